@@ -9,15 +9,20 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result};
 use clap::{CommandFactory, Parser};
+use cobble_lab::cluster::Holdings;
 use cobble_lab::fault::Fault;
-use cobble_lab::load::{self, Credentials, Plan, Record, Stage};
+use cobble_lab::load::{self, Credentials, Plan, Record, Sender, Stage};
 use cobble_lab::report::{Evidence, Plot, Report};
 use cobble_lab::rig::Rig;
 use cobble_lab::run::{Lab, Options};
-use cobble_lab::sandbox::{allow_many_sockets, isolate};
+use cobble_lab::sandbox::isolate;
 use cobble_lab::scenario::Choice;
 use cobble_lab::wan::{Links, Topology};
 use cobble_lab::{bench, script};
+
+/// Packets are freed by another thread than made them, which took a sixth of the WAN's time with the system's allocator.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// Real processes on an emulated WAN, with load, faults, a judge and a report.
 #[derive(Parser)]
@@ -80,9 +85,8 @@ enum Cli {
         stage: Stage,
         #[arg(long)]
         plan: PathBuf,
-        /// Counting from 0.
-        #[arg(long)]
-        site: usize,
+        #[command(flatten)]
+        sender: Sender,
         #[arg(required = true, value_name = "HOST:PORT")]
         endpoints: Vec<String>,
     },
@@ -93,6 +97,13 @@ enum Cli {
         /// How far the clocks of the machines that ran the load may differ.
         #[arg(long, default_value_t = 0)]
         clock_error_ms: u64,
+        /// What `cobble inspect entries` printed on each node, between the traffic and the sweep. With these,
+        /// convergence is checked too.
+        #[arg(long, value_name = "SITE=FILE")]
+        entries: Vec<String>,
+        /// How long after the traffic that was, for the report.
+        #[arg(long, value_name = "SECONDS", default_value_t = 0.0)]
+        inspected_after: f64,
         #[arg(long, default_value = "target/lab/judged")]
         out: PathBuf,
         #[arg(required = true)]
@@ -140,8 +151,7 @@ impl Cli {
                 let (start, seed) = (SystemTime::UNIX_EPOCH + Duration::from_secs(start), seed.unwrap_or(plan.seed));
                 println!("{}", serde_json::to_string(&Plan { start, seed, ..plan })?);
             }
-            Self::Load { stage, plan, site, endpoints } => {
-                allow_many_sockets()?;
+            Self::Load { stage, plan, sender, endpoints } => {
                 let resolve = |name: &String| {
                     name.to_socket_addrs()
                         .ok()
@@ -149,10 +159,15 @@ impl Cli {
                         .with_context(|| format!("{name} is no HOST:PORT"))
                 };
                 let endpoints = endpoints.iter().map(resolve).collect::<Result<Vec<_>>>()?;
-                load::run(read_plan(&plan)?, stage, site, &endpoints, std::io::stdout())?;
+                load::run(read_plan(&plan)?, stage, sender, &endpoints, std::io::stdout())?;
             }
-            Self::Judge { plan, clock_error_ms, out, records } => {
-                let report = Report::new(&read_evidence(read_plan(&plan)?, &records, clock_error_ms)?)?;
+            Self::Judge { plan, clock_error_ms, entries, inspected_after, out, records } => {
+                let mut evidence = read_evidence(read_plan(&plan)?, &records, clock_error_ms)?;
+                if !entries.is_empty() {
+                    let holdings = read_holdings(&evidence.plan, &entries)?;
+                    evidence.replicas = Some((holdings.convergence(inspected_after), holdings));
+                }
+                let report = Report::new(&evidence)?;
                 report.save(&out)?;
                 return Ok(show(&report, &out));
             }
@@ -169,6 +184,16 @@ fn show(report: &Report, folder: &Path) -> bool {
 
 fn read_plan(path: &Path) -> Result<Plan> {
     Ok(serde_json::from_slice(&fs::read(path).with_context(|| format!("cannot read {}", path.display()))?)?)
+}
+
+fn read_holdings(plan: &Plan, entries: &[String]) -> Result<Holdings> {
+    let mut holdings = Holdings::default();
+    for named in entries {
+        let (site, path) = named.split_once('=').with_context(|| format!("{named} is not SITE=FILE"))?;
+        let lines = fs::read_to_string(path).with_context(|| format!("cannot read {path}"))?;
+        holdings.add(plan.topology.site(site)?, &lines)?;
+    }
+    Ok(holdings)
 }
 
 fn read_evidence(plan: Plan, paths: &[PathBuf], clock_error_ms: u64) -> Result<Evidence> {

@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 
 use crate::cluster::{Cluster, Node, Store, Usage};
 use crate::fault::{Fault, NodeFault};
-use crate::load::{Micros, Plan, Record, SECOND};
+use crate::load::{Micros, Plan, Record, SECOND, Sender};
 use crate::report::{Evidence, Report, Sample, millis, percentile};
 use crate::rig::Rig;
 use crate::sandbox::NotAllowed;
@@ -131,13 +131,13 @@ fn run_stage(
     let rig = cluster.rig;
     let plan_file = rig.sandbox.scratch().join("plan.json");
     fs::write(&plan_file, serde_json::to_vec(plan)?)?;
-    let start = |site: usize| {
+    let start = |Sender { site, part, parts }| {
         // Still this program, even if its file has been rebuilt since it started.
         let mut load = rig.sandbox.command(format!("/proc/{}/exe", std::process::id()));
-        load.args(["load", stage, "--site", &site.to_string(), "--plan"]).arg(&plan_file);
+        load.args(format!("load {stage} --site {site} --part {part} --parts {parts} --plan").split(' ')).arg(&plan_file);
         rig.spawn(site, load.args(cluster.endpoints(site).iter().map(ToString::to_string)).stdout(Stdio::piped()))
     };
-    let mut clients = (0..rig.topology.sites()).map(start).collect::<Result<Vec<Child>>>()?;
+    let mut clients = plan.senders().map(start).collect::<Result<Vec<Child>>>()?;
     std::thread::scope(|scope| {
         let collect = |output| {
             Record::read_all(BufReader::new(output))

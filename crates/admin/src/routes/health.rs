@@ -68,7 +68,10 @@ async fn entries(State(admin): State<Arc<Admin>>, Query(cursor): Query<Cursor>) 
     while partition < admin.cluster.partitions() && entries.len() < ENTRIES_PER_PAGE {
         let page = admin.objects.inspect(PartitionId(partition), from, ENTRIES_PER_PAGE).await?;
         entries.extend(page.entries.iter().map(|entry| serde_json::json!(entry)));
-        partition += u16::from(page.next.is_none());
+        if page.next.is_none() {
+            let next = admin.cluster.next_local_partition(PartitionId(partition + 1)).await?;
+            partition = next.map_or(admin.cluster.partitions(), |next| next.0);
+        }
         from = page.next.unwrap_or_default();
     }
     let next = (partition < admin.cluster.partitions()).then(|| HEXLOWER.encode(&from));

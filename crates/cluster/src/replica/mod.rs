@@ -90,12 +90,16 @@ impl Cluster {
     pub async fn local_entries(&self, partition: PartitionId, from: Bytes, limit: usize) -> Result<Vec<(Key, Entry)>> {
         let snapshot = self.replica.store.snapshot();
         let heads = rows::scan_heads(&*snapshot, partition, &from, &[], limit).await?;
-        let mut entries = Vec::with_capacity(heads.len());
-        for (name, head) in heads {
+        let entry = async |(name, head): (Bytes, rows::Head)| {
             let key = Key { partition, name };
             let content = rows::content(&*snapshot, &key, &head).await?;
-            entries.push((key, Entry { stamp: head.stamp, content }));
-        }
-        Ok(entries)
+            Ok((key, Entry { stamp: head.stamp, content }))
+        };
+        futures::future::try_join_all(heads.into_iter().map(entry)).await
+    }
+
+    /// The first partition from `from` on in which this node's disk holds any entry, whatever the layout says.
+    pub async fn next_local_partition(&self, from: PartitionId) -> Result<Option<PartitionId>> {
+        Ok(rows::next_partition(&*self.replica.store, from).await?)
     }
 }

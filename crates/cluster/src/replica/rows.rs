@@ -124,6 +124,13 @@ pub(crate) async fn scan_heads(
     found.into_iter().map(|(key, value)| Ok((key.slice(1 + partition.len()..), decode(&value)?))).collect()
 }
 
+/// The first partition from `from` on that has a head.
+pub(crate) async fn next_partition(rows: &dyn Rows, from: PartitionId) -> Result<Option<PartitionId>, DiskError> {
+    let (from, until) = (Table::Heads.key(&[&from.0.to_be_bytes()]), prefix_end(&Table::Heads.key(&[])));
+    let found = rows.scan(Scan { from, until, max_rows: 1, max_bytes: usize::MAX }).await?;
+    Ok(found.first().and_then(|(key, _)| Some(PartitionId(u16::from_be_bytes(*key.get(1..)?.first_chunk()?)))))
+}
+
 /// For the tables that a node keeps in memory.
 pub(crate) async fn whole_table(rows: &dyn Rows, table: Table) -> Result<Vec<Row>, DiskError> {
     let from = table.key(&[]);

@@ -1,7 +1,8 @@
 //! Who holds what, by each node's own account: whether the replicas have converged, and where each key lives.
 
 use std::collections::HashMap;
-use std::hash::{BuildHasher, RandomState};
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
@@ -12,6 +13,8 @@ use serde::{Deserialize, Serialize};
 use super::{Cluster, Node, Store};
 
 const COPIES: usize = 3;
+/// A node spends most of an inspection waiting for its store, so far more are asked at once than there are cores.
+const INSPECTED_AT_ONCE: usize = 128;
 
 #[derive(Deserialize)]
 struct Inspected {
@@ -46,6 +49,24 @@ pub struct Convergence {
 }
 
 impl Holdings {
+    /// Adds what `cobble inspect entries` printed on a node of `site`.
+    pub fn add(&mut self, site: usize, lines: &str) -> Result<()> {
+        for line in lines.lines() {
+            let Inspected { bucket, key, stamp, deleted, blocks_missing } = serde_json::from_str(line)?;
+            let version = BuildHasherDefault::<DefaultHasher>::new().hash_one(stamp);
+            let replica = Replica { site, version, deleted, whole: blocks_missing == 0 };
+            self.0.entry(format!("/{bucket}/{key}")).or_default().push(replica);
+        }
+        Ok(())
+    }
+
+    /// For an inspection that began `seconds` after the load.
+    pub fn convergence(&self, seconds: f64) -> Convergence {
+        let mut unsettled = self.0.iter().filter(|(_, replicas)| !is_settled(replicas)).peekable();
+        let example = unsettled.peek().map(|(path, replicas)| format!("{path}: {replicas:x?}"));
+        Convergence { keys: self.0.len(), unsettled: unsettled.count(), example, seconds }
+    }
+
     /// The sites of a key's replicas, unless some are missing.
     pub fn sites_of(&self, path: &str) -> Option<[usize; COPIES]> {
         <&[Replica; COPIES]>::try_from(&self.0.get(path)?[..]).ok().map(|replicas| replicas.map(|replica| replica.site))
@@ -67,30 +88,22 @@ impl Cluster<'_> {
         let start = Instant::now();
         loop {
             let (waited, holdings) = (start.elapsed(), self.inspect()?);
-            let mut unsettled = holdings.0.iter().filter(|(_, replicas)| !is_settled(replicas)).peekable();
-            let example = unsettled.peek().map(|(path, replicas)| format!("{path}: {replicas:x?}"));
-            if example.is_none() || start.elapsed() >= patience {
-                let (keys, unsettled, seconds) = (holdings.0.len(), unsettled.count(), waited.as_secs_f64());
-                return Ok(Some((Convergence { keys, unsettled, example, seconds }, holdings)));
+            let convergence = holdings.convergence(waited.as_secs_f64());
+            if convergence.unsettled == 0 || waited >= patience {
+                return Ok(Some((convergence, holdings)));
             }
             std::thread::sleep(Duration::from_secs(1));
         }
     }
 
     fn inspect(&self) -> Result<Holdings> {
-        let (holdings, hasher) = (Mutex::new(Holdings::default()), RandomState::new());
-        let inspect = |node: &Node| {
+        let (holdings, nodes) = (Mutex::new(Holdings::default()), self.nodes());
+        let inspect = |node: &Arc<Node>| {
             let lines = self.cobble(node, &["inspect", "entries"])?;
-            let entries = lines.lines().map(serde_json::from_str).collect::<Result<Vec<Inspected>, _>>()?;
-            let holdings = &mut holdings.lock().0;
-            for Inspected { bucket, key, stamp, deleted, blocks_missing } in entries {
-                let replica =
-                    Replica { site: node.site, version: hasher.hash_one(stamp), deleted, whole: blocks_missing == 0 };
-                holdings.entry(format!("/{bucket}/{key}")).or_default().push(replica);
-            }
-            anyhow::Ok(())
+            holdings.lock().add(node.site, &lines)
         };
-        self.nodes().par_iter().try_for_each(|node| inspect(node))?;
+        let inspectors = rayon::ThreadPoolBuilder::new().num_threads(nodes.len().min(INSPECTED_AT_ONCE)).build()?;
+        inspectors.install(|| nodes.par_iter().with_max_len(1).try_for_each(inspect))?;
         Ok(holdings.into_inner())
     }
 }

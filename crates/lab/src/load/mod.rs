@@ -1,4 +1,4 @@
-//! The open-loop load generator. One process stands for one site's members, and writes down all that they see.
+//! The open-loop load generator. One process stands for members in one site, and writes down all that they see.
 //!
 //! It needs only a [`Plan`] and the site's S3 endpoints, so it also serves other stores and separate machines.
 
@@ -14,7 +14,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result, anyhow, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
 use md5::{Digest, Md5};
 use rand::Rng;
@@ -29,6 +29,7 @@ pub use self::record::{Answer, Micros, Record, Request, SECOND};
 pub use self::schedule::Stream;
 use self::schedule::{Due, PART_BYTES, Schedule, Task};
 pub use self::workload::{Family, Key, Workload};
+use crate::sandbox::allow_many_sockets;
 use crate::scenario::Scenario;
 use crate::wan::Topology;
 
@@ -37,6 +38,11 @@ const PATIENCE: Duration = Duration::from_secs(30);
 const SLOWEST_BYTES_PER_S: u64 = 100_000;
 /// How long a new access key or bucket may take to reach every node of a store.
 const SETUP_PATIENCE: Duration = Duration::from_secs(60);
+
+/// The table of sockets is made this large before the start, as far as the limit on open files allows.
+const MOST_SOCKETS: u64 = 1 << 16;
+/// What one process is given to send. That takes about half a core, and 12,000 sockets while a cut site holds requests.
+const SENDER_REQUESTS_PER_S: f64 = 6_000.0;
 
 /// All that the sites' processes must agree on.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -68,6 +74,16 @@ impl Plan {
         format!("/{}/{}", self.bucket_of(key), key.name())
     }
 
+    /// Enough processes for each site to keep up.
+    pub fn senders(&self) -> impl Iterator<Item = Sender> {
+        let (load, sites) = (&self.scenario.load, self.topology.sites());
+        (0..sites).flat_map(move |site| {
+            let per_s = (load.puts_per_s + load.gets_per_s) * schedule::share_of(site, sites);
+            let parts = (per_s / SENDER_REQUESTS_PER_S) as usize + 1;
+            (0..parts).map(move |part| Sender { site, part, parts })
+        })
+    }
+
     /// The start, on this process's monotonic clock.
     pub fn start_instant(&self) -> std::time::Instant {
         // The two clocks cannot be read at once, so of a few tries take the one that was interrupted least.
@@ -75,6 +91,27 @@ impl Plan {
         let (now, wall, _) =
             (0..8).map(read).min_by_key(|(before, _, after)| *after - *before).unwrap_or_else(|| read(0));
         self.start.duration_since(wall).map_or_else(|past| now - past.duration(), |ahead| now + ahead)
+    }
+}
+
+/// Which of a plan's requests one process sends.
+#[derive(Clone, Copy, Debug, clap::Args)]
+pub struct Sender {
+    /// Counting from 0.
+    #[arg(long)]
+    pub site: usize,
+    /// Which of the site's processes this is, counting from 0.
+    #[arg(long, default_value_t = 0)]
+    pub part: usize,
+    /// How many processes the site has. Give each at most 6,000 requests a second.
+    #[arg(long, default_value_t = 1)]
+    pub parts: usize,
+}
+
+impl Sender {
+    /// Its turns among all that its site does.
+    fn turns<T>(self, of_site: impl Iterator<Item = T>) -> impl Iterator<Item = T> {
+        of_site.skip(self.part).step_by(self.parts)
     }
 }
 
@@ -88,13 +125,17 @@ pub enum Stage {
     Sweep,
 }
 
-/// Runs one stage for one site, and writes its records to `output`.
-pub fn run(plan: Plan, stage: Stage, site: usize, endpoints: &[SocketAddr], output: impl Write + Send) -> Result<()> {
+/// Runs one sender's share of one stage, and writes its records to `output`.
+pub fn run(plan: Plan, stage: Stage, sender: Sender, endpoints: &[SocketAddr], output: impl Write + Send) -> Result<()> {
+    ensure!(sender.part < sender.parts, "--part must be below --parts");
+    // The kernel stops a process with threads for tens of milliseconds each time that it doubles its table of sockets.
+    let sockets = allow_many_sockets()?.min(MOST_SOCKETS);
+    drop(rustix::io::fcntl_dupfd_cloexec(std::io::stderr(), sockets as i32 - 1)?);
     // Members do not share a CPU with the nodes. Where this is not allowed, late starts make the run void.
     let _ = thread_priority::set_current_thread_priority(thread_priority::ThreadPriority::Max);
     let (records, to_write) = mpsc::unbounded_channel();
     let clients = endpoints.iter().map(|&endpoint| Client::new(endpoint, plan.credentials.clone())).collect();
-    let members = Arc::new(Members { start: plan.start_instant().into(), plan, site, clients, records });
+    let members = Arc::new(Members { start: plan.start_instant().into(), plan, sender, clients, records });
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     std::thread::scope(|scope| {
         let writer = scope.spawn(|| write_records(to_write, output));
@@ -127,7 +168,7 @@ fn write_records(mut records: mpsc::UnboundedReceiver<Record>, output: impl Writ
 struct Members {
     plan: Plan,
     start: Instant,
-    site: usize,
+    sender: Sender,
     clients: Vec<Client>,
     records: mpsc::UnboundedSender<Record>,
 }
@@ -138,7 +179,7 @@ impl Members {
     }
 
     async fn make_buckets(self: Arc<Self>) -> Result<()> {
-        let ours = (self.site as u32..self.plan.scenario.load.buckets).step_by(self.plan.topology.sites());
+        let ours = (self.sender.site as u32..self.plan.scenario.load.buckets).step_by(self.plan.topology.sites());
         let deadline = Instant::now() + SETUP_PATIENCE;
         let make = async |number| loop {
             let made =
@@ -155,12 +196,12 @@ impl Members {
                 made => return made.context("cannot make a bucket"),
             }
         };
-        stream::iter(ours).map(Ok).try_for_each_concurrent(None, make).await
+        stream::iter(self.sender.turns(ours)).map(Ok).try_for_each_concurrent(None, make).await
     }
 
     async fn send_traffic(self: Arc<Self>) {
         let mut in_flight = tokio::task::JoinSet::new();
-        for due in Schedule::new(&self.plan).filter(|due| due.site == self.site) {
+        for due in self.sender.turns(Schedule::new(&self.plan).filter(|due| due.site == self.sender.site)) {
             if due.at > self.now() || Instant::now() < self.start {
                 sleep_until(self.start + Duration::from_micros(due.at)).await;
             }
@@ -178,11 +219,11 @@ impl Members {
             _ => None,
         });
         let ours =
-            ours.filter(|(key, _)| key.number as usize % plan.topology.sites() == self.site && seen.insert(*key));
+            ours.filter(|(key, _)| key.number as usize % plan.topology.sites() == self.sender.site && seen.insert(*key));
         // At a third of a second each, about as many GETs a second as the load itself sent.
-        let at_once = (plan.scenario.load.gets_per_s / 3.0 / plan.topology.sites() as f64) as usize;
+        let at_once = (plan.scenario.load.gets_per_s / 3.0 / plan.topology.sites() as f64) as usize / self.sender.parts;
         let read = async |(key, size)| self.get(self.now(), key, size).await;
-        stream::iter(ours).for_each_concurrent(at_once.max(16), read).await;
+        stream::iter(self.sender.turns(ours)).for_each_concurrent(at_once.max(16), read).await;
     }
 
     async fn perform(&self, Due { at, key, task, .. }: Due) {
@@ -258,7 +299,7 @@ impl Members {
         let answer = outcome.as_ref().map_or_else(|error| Answer::Failed(format!("{error:#}")), answer);
         // The writer only stops when it cannot write, and then the process fails.
         let _ = self.records.send(Record {
-            site: self.site,
+            site: self.sender.site,
             node,
             due,
             start,

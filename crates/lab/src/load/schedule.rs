@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use super::Plan;
 use super::body::{Body, scramble};
 use super::record::{Micros, SECOND};
-use super::workload::{Family, Key, PHOTO_MEAN_BYTES, log_normal, zipf};
+use super::workload::{Family, Key, PHOTO_MEAN_BYTES, Ranks, log_normal};
 use crate::wan::PAYLOAD_SHARE;
 
 pub const PART_BYTES: u64 = 5 << 20;
@@ -77,6 +77,14 @@ pub struct Schedule<'a> {
     written: [u32; 4],
     versions: u64,
     photos_per_s: f64,
+    busy_sites: Ranks,
+    popular_keys: Ranks,
+}
+
+/// The share of the small requests that `site` sends.
+pub fn share_of(site: usize, sites: usize) -> f64 {
+    let weight = |site: usize| (site as f64 + 1.0).powf(-SITE_SKEW);
+    weight(site) / (0..sites).map(weight).sum::<f64>()
 }
 
 impl<'a> Schedule<'a> {
@@ -106,7 +114,7 @@ impl<'a> Schedule<'a> {
         });
         let sources = rates.into_iter().map(|(stream, per_s)| Source { stream, per_s, next: 0.0, site: 0 });
         let sources = sources.chain(backups).filter(|source| source.per_s > 0.0).collect();
-        Self { plan, random: SmallRng::seed_from_u64(plan.seed), sources, written: [0; 4], versions: 0, photos_per_s }
+        Self { plan, random: SmallRng::seed_from_u64(plan.seed), sources, written: [0; 4], versions: 0, photos_per_s, busy_sites: Ranks::new(sites as u32, SITE_SKEW), popular_keys: Ranks::new(load.shared_keys, load.key_skew) }
     }
 
     fn first_version_of(&mut self, family: Family) -> Key {
@@ -130,8 +138,7 @@ impl<'a> Schedule<'a> {
     }
 
     fn popular_key(&mut self) -> Key {
-        let load = &self.plan.scenario.load;
-        let rank = zipf(load.shared_keys, load.key_skew, &mut self.random);
+        let rank = self.popular_keys.draw(&mut self.random);
         self.shared_key(rank)
     }
 
@@ -206,7 +213,7 @@ impl Iterator for Schedule<'_> {
             let site = match stream {
                 Stream::Backups => source.site,
                 Stream::Fill | Stream::Photos | Stream::Downloads => self.random.random_range(0..sites),
-                _ => zipf(sites as u32, SITE_SKEW, &mut self.random) as usize,
+                _ => self.busy_sites.draw(&mut self.random) as usize,
             };
             if (phase == 0) == (stream == Stream::Fill)
                 && !self.plan.scenario.phases[phase].without.contains(&stream)

@@ -112,7 +112,7 @@ impl Workload {
     }
 
     pub fn bucket_of(&self, key: Key) -> u32 {
-        zipf(self.buckets, 1.0, &mut key.dice(key.number / FOLDER))
+        Ranks::new(self.buckets, 1.0).draw(&mut key.dice(key.number / FOLDER))
     }
 
     /// Of every version of a key. A backup's size is set by the time that it has.
@@ -125,9 +125,17 @@ impl Workload {
     }
 }
 
-/// A rank below `ranks`, low ones far more often.
-pub fn zipf(ranks: u32, skew: f64, random: &mut SmallRng) -> u32 {
-    Zipf::new(f64::from(ranks), skew).map_or(0, |zipf| zipf.sample(random) as u32 - 1)
+/// Ranks from 0, of which the low ones are drawn far more often.
+pub struct Ranks(Option<Zipf<f64>>);
+
+impl Ranks {
+    pub fn new(ranks: u32, skew: f64) -> Self {
+        Self(Zipf::new(f64::from(ranks), skew).ok())
+    }
+
+    pub fn draw(&self, random: &mut SmallRng) -> u32 {
+        self.0.as_ref().map_or(0, |zipf| zipf.sample(random) as u32 - 1)
+    }
 }
 
 pub fn log_normal(mean: f64, spread: f64, random: &mut SmallRng) -> f64 {

@@ -46,7 +46,7 @@ pub struct Sample {
     pub most_resident_bytes: u64,
 }
 
-/// All that a run left behind. One on separate machines has no samples, and nobody inspects its replicas.
+/// All that a run left behind. One on separate machines has no samples.
 pub struct Evidence {
     pub plan: Plan,
     pub records: Vec<Record>,

@@ -3,7 +3,7 @@
 //! Each thread serves a few sites, and visits them on a short tick. Waking for every packet would cost more than
 //! moving it, and the kernel would charge that cost to the sender, which is the store under test.
 
-use std::collections::{BTreeMap, HashSet, VecDeque};
+use std::collections::{HashSet, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
@@ -11,6 +11,7 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
+use rustix::io::{read, write};
 use thread_priority::{RealtimeThreadSchedulePolicy, ThreadPriority, ThreadSchedulePolicy};
 use tun_rs::SyncDevice;
 
@@ -28,8 +29,8 @@ pub(super) struct Port {
     pub device: SyncDevice,
     pub outbound: Mutex<Outbound>,
     pub inbound: Mutex<Inbound>,
-    /// Packets on their way here, with the time at which they reach the site's line.
-    pub arriving: Mutex<Vec<(Instant, Packet)>>,
+    /// Packets on their way here, with their sender and the time at which they reach the site's line.
+    pub arriving: Mutex<Vec<(usize, Instant, Packet)>>,
 }
 
 pub(super) struct Outbound {
@@ -49,9 +50,9 @@ pub(super) struct Inbound {
 struct Served {
     site: usize,
     last_drained: Instant,
-    /// By arrival, then by a serial number.
-    in_flight: BTreeMap<(Instant, u64), Packet>,
-    serial: u64,
+    taken: Vec<Packet>,
+    /// By sender. A pair never reorders, so each queue is in order of arrival.
+    in_flight: Vec<VecDeque<(Instant, Packet)>>,
     on_line: VecDeque<(Instant, Packet)>,
     random: SmallRng,
 }
@@ -63,7 +64,7 @@ pub(super) fn forward(ports: Arc<[Port]>, sites: Vec<usize>, stop: Arc<AtomicBoo
         ThreadPriority::Min,
         ThreadSchedulePolicy::Realtime(RealtimeThreadSchedulePolicy::Fifo),
     );
-    let mut served: Vec<_> = sites.into_iter().map(Served::new).collect();
+    let mut served: Vec<_> = sites.into_iter().map(|site| Served::new(site, ports.len())).collect();
     while !stop.load(Relaxed) {
         let mut drained = true;
         for site in &mut served {
@@ -77,12 +78,12 @@ pub(super) fn forward(ports: Arc<[Port]>, sites: Vec<usize>, stop: Arc<AtomicBoo
 }
 
 impl Served {
-    fn new(site: usize) -> Self {
+    fn new(site: usize, sites: usize) -> Self {
         Self {
             site,
             last_drained: Instant::now(),
-            in_flight: BTreeMap::new(),
-            serial: 0,
+            taken: Vec::new(),
+            in_flight: vec![VecDeque::new(); sites],
             on_line: VecDeque::new(),
             random: SmallRng::from_os_rng(),
         }
@@ -92,46 +93,46 @@ impl Served {
     fn take_sent(&mut self, ports: &[Port]) -> bool {
         let port = &ports[self.site];
         let mut buffer = [0; MTU];
-        let (mut taken, mut drained) = (0, false);
+        let sent = std::iter::from_fn(|| read(&port.device, &mut buffer).ok().map(|length| buffer[..length].into()));
+        self.taken.extend(sent.take(BATCH));
+        // Read after the last packet, so that none enters the WAN before it was sent.
+        let (now, drained) = (Instant::now(), self.taken.len() < BATCH);
+        // No packet has waited in the device for longer than it has gone without being empty.
+        if now - self.last_drained > LATE {
+            port.inbound.lock().health.late += self.taken.len() as u64;
+        }
+        if drained {
+            self.last_drained = now;
+        }
         let Outbound { line, pairs, flows } = &mut *port.outbound.lock();
-        while taken < BATCH as u64 {
-            let Ok(length) = port.device.recv(&mut buffer) else {
-                drained = true;
-                break;
-            };
-            taken += 1;
-            let packet = &buffer[..length];
-            let Some(to) = destination(packet).filter(|&to| to < ports.len() && to != self.site) else { continue };
+        for packet in self.taken.drain(..) {
+            let Some(to) = destination(&packet).filter(|&to| to < ports.len() && to != self.site) else { continue };
             let (pair, traffic) = &mut pairs[to];
-            traffic.count(length);
-            flows.extend(ports_of(packet).map(|ports| (to, ports)));
-            let on_wire = line.carry(Instant::now(), length, &mut self.random);
-            match on_wire.and_then(|at| pair.carry(at, length, &mut self.random)) {
-                Ok(arrival) => ports[to].arriving.lock().push((arrival, packet.into())),
+            traffic.count(packet.len());
+            flows.extend(ports_of(&packet).map(|ports| (to, ports)));
+            let on_wire = line.carry(now, packet.len(), &mut self.random);
+            match on_wire.and_then(|at| pair.carry(at, packet.len(), &mut self.random)) {
+                Ok(arrival) => ports[to].arriving.lock().push((self.site, arrival, packet)),
                 Err(Dropped::Overflowed) => traffic.overflowed += 1,
                 Err(Dropped::Lost) => {}
             }
         }
-        // No packet has waited in the device for longer than it has gone without being empty.
-        if self.last_drained.elapsed() > LATE {
-            port.inbound.lock().health.late += taken;
-        }
-        if drained {
-            self.last_drained = Instant::now();
-        }
         drained
     }
 
+    /// The first packet to have reached the site's line by `now`.
+    fn next_arrival(&mut self, now: Instant) -> Option<(Instant, Packet)> {
+        let arrived = self.in_flight.iter_mut().filter(|queue| queue.front().is_some_and(|(at, _)| *at <= now));
+        arrived.min_by_key(|queue| queue[0].0)?.pop_front()
+    }
+
     fn deliver(&mut self, port: &Port) {
-        let arriving = std::mem::take(&mut *port.arriving.lock());
-        for (arrival, packet) in arriving {
-            self.serial += 1;
-            self.in_flight.insert((arrival, self.serial), packet);
+        for (from, arrival, packet) in port.arriving.lock().drain(..) {
+            self.in_flight[from].push_back((arrival, packet));
         }
         let now = Instant::now();
         let Inbound { line, traffic, health } = &mut *port.inbound.lock();
-        while let Some(first) = self.in_flight.first_entry().filter(|first| first.key().0 <= now) {
-            let ((arrival, _), packet) = first.remove_entry();
+        while let Some((arrival, packet)) = self.next_arrival(now) {
             traffic.count(packet.len());
             match line.carry(arrival, packet.len(), &mut self.random) {
                 Ok(due) => self.on_line.push_back((due, packet)),
@@ -139,11 +140,13 @@ impl Served {
                 Err(Dropped::Lost) => {}
             }
         }
-        while let Some((due, packet)) = self.on_line.pop_front_if(|(due, _)| *due <= now) {
-            health.delivered += 1;
-            health.late += u64::from(due.elapsed() > LATE);
-            health.missed += u64::from(port.device.send(&packet).is_err());
-        }
+        let due = self.on_line.partition_point(|(due, _)| *due <= now);
+        let missed = self.on_line.range(..due).filter(|(_, packet)| write(&port.device, packet).is_err()).count();
+        // Each packet is taken to have been as late as the last one written.
+        let written = if due > 0 { Instant::now() } else { now };
+        health.late += self.on_line.drain(..due).filter(|(due, _)| written - *due > LATE).count() as u64;
+        health.delivered += due as u64;
+        health.missed += missed as u64;
     }
 }
 

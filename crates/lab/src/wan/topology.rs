@@ -57,6 +57,9 @@ pub struct Links {
     /// One rate for all pairs, or for all lines [default: 20 to 200].
     #[arg(long)]
     pub mbit: Option<f64>,
+    /// Multiplies every rate. With the load's scale, a small machine meets links as full as the whole peak makes them.
+    #[arg(long)]
+    pub rate_scale: Option<f64>,
 }
 
 /// One direction of a pair of sites, or of a site's line.
@@ -83,17 +86,18 @@ impl Topology {
     pub fn new(sites: usize, links: &Links) -> Result<Self> {
         ensure!((1..=CITIES.len()).contains(&sites), "the map has 1 to {} sites", CITIES.len());
         let one_way = |round_trip_ms: f64| Duration::from_secs_f64(round_trip_ms / 2e3);
+        let rate = |of_map: f64| links.mbit.unwrap_or(of_map) * links.rate_scale.unwrap_or(1.0);
         let pair = |from, to| Conditions {
             delay: one_way(links.round_trip_ms.unwrap_or_else(|| round_trip_ms(from, to))),
             jitter: one_way(links.jitter_ms.unwrap_or(JITTER_MS)),
             loss_percent: links.loss_percent.unwrap_or(LOSS_PERCENT),
-            mbit: (links.limit == Limit::Pairs).then(|| links.mbit.unwrap_or_else(|| pair_mbit(from, to))),
+            mbit: (links.limit == Limit::Pairs).then(|| rate(pair_mbit(from, to))),
             cut: false,
         };
         let line = |site: usize| match links.limit {
             Limit::Pairs => Conditions::default(),
             Limit::Lines => Conditions {
-                mbit: links.mbit.or(Some(CITIES[site].3)),
+                mbit: Some(rate(CITIES[site].3)),
                 loss_percent: if site == LOSSY_SITE && links.loss_percent.is_none() { 1.0 } else { 0.0 },
                 ..Conditions::default()
             },
