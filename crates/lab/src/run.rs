@@ -134,7 +134,8 @@ fn run_stage(
     let start = |Sender { site, part, parts }| {
         // Still this program, even if its file has been rebuilt since it started.
         let mut load = rig.sandbox.command(format!("/proc/{}/exe", std::process::id()));
-        load.args(format!("load {stage} --site {site} --part {part} --parts {parts} --plan").split(' ')).arg(&plan_file);
+        load.args(format!("load {stage} --site {site} --part {part} --parts {parts} --plan").split(' '))
+            .arg(&plan_file);
         rig.spawn(site, load.args(cluster.endpoints(site).iter().map(ToString::to_string)).stdout(Stdio::piped()))
     };
     let mut clients = plan.senders().map(start).collect::<Result<Vec<Child>>>()?;
@@ -261,8 +262,9 @@ impl Director<'_> {
             if let (Some(last), Some(phase)) = (samples.last(), scenario.phase_at((second * SECOND).saturating_sub(1)))
             {
                 let line = format!(
-                    "{second:4} s  {:10} {:6} answers/s  p99 {:>5} ms  {failed} failed so far  \
+                    "{}: {second:3} s  {:10} {:6} answers/s  p99 {:>5} ms  {failed} failed so far  \
                      WAN {:4.0} Mbit/s  nodes {:4.1} cores",
+                    scenario.name,
                     scenario.phases[phase].name,
                     waits.len(),
                     millis(percentile(&mut waits, 99.0)),

@@ -97,7 +97,7 @@ pub fn copies(bench: &Bench) -> Result<Vec<Figure>> {
         let read_everywhere = |_| nodes.par_iter().try_for_each(|node| probe.get(node.site, node.s3(), hot).map(drop));
         let reads = probe.traffic(bench, || everybody.install(|| (0..3).try_for_each(read_everywhere)))?;
         Ok(vec![
-            Figure::new("WAN copies of a large upload", copies(upload, large), "").at_most(2.2),
+            Figure::new("WAN copies of a large upload", copies(upload, large), "").at_most(2.2).beyond(2.0),
             Figure::new("WAN copies of a hot block", copies(reads, hot) / sites as f64, "a site").at_most(1.0),
         ])
     })
@@ -107,8 +107,13 @@ pub fn copies(bench: &Bench) -> Result<Vec<Figure>> {
 /// no credit for the blocks that its own site holds.
 pub fn transfer(bench: &Bench) -> Result<Vec<Figure>> {
     let line = format!("links.mbit={TRANSFER_MBIT}");
-    let links = ["links.limit='lines'", "links.round_trip_ms=150", "links.loss_percent=1", &line];
+    let links = ["links.limit='lines'", "links.round_trip_ms=150", "links.loss_percent=0", &line];
     bench.lab.with_cluster(&scenario("transfer", 12, &links)?, |cluster, plan| {
+        let (wan, sites) = (cluster.rig.wan.as_ref().context("there is no WAN")?, cluster.rig.topology.sites());
+        // Only now, so that a store which cannot form a cluster on such links still gets a figure.
+        for from in 0..sites {
+            (0..sites).for_each(|to| wan.change_pair(from, to, |pair| pair.loss_percent = 1.0));
+        }
         let (probe, body) = (Probe { cluster, plan }, new_body(TRANSFER_BYTES));
         let share =
             |took: Duration, crossing: f64| crossing * body.size as f64 * 8e-4 / took.as_secs_f64() / TRANSFER_MBIT;
@@ -120,9 +125,11 @@ pub fn transfer(bench: &Bench) -> Result<Vec<Figure>> {
         let crossing = ((received()? - before) as f64 * PAYLOAD_SHARE / body.size as f64).min(1.0);
         Ok(vec![
             Figure::new("one upload, 150 ms, 1% loss", share(upload.unwrap_or_default(), 1.0), "% of the line")
-                .at_least(70.0),
+                .at_least(70.0)
+                .beyond(90.0),
             Figure::new("one download, the part that crosses the WAN", share(download, crossing), "% of the line")
-                .at_least(70.0),
+                .at_least(70.0)
+                .beyond(90.0),
         ])
     })
 }

@@ -13,7 +13,7 @@ use cobble_model::{Content, Entry, Key, Kind, PartitionId, Stamp};
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 
-use super::{Bench, Figure, blocks::scenario};
+use super::{Bench, FULL_CHANGES, Figure, blocks::scenario};
 use crate::cluster::{Cluster, Node, wait_for};
 use crate::fault::{LinkFault, NodeFault};
 use crate::load::body::{Body, scramble};
@@ -240,7 +240,8 @@ impl Trial<'_> {
             Figure::new(name("serving after a kill"), serving.as_secs_f64(), "s").at_most(10.0),
             Figure::new(name("ready to repair"), whole.as_secs_f64(), "s"),
             Figure::new(name("resident then"), node.usage().resident_bytes as f64 / f64::from(1 << 20), "MiB")
-                .at_most(512.0),
+                .at_most(512.0)
+                .beyond(256.0),
         ])
     }
 }
@@ -271,13 +272,21 @@ pub fn catch_up(bench: &Bench) -> Result<Vec<Figure>> {
                 format!("{} missed in {} partitions, {} stored: {what}", point.missed, point.partitions, point.stored)
             };
             figures.push(
-                Figure::new(name("bytes"), point.wan_bytes / point.missed_bytes as f64, "x the entries").at_most(1.3),
+                Figure::new(name("bytes"), point.wan_bytes / point.missed_bytes as f64, "x the entries")
+                    .at_most(1.3)
+                    .beyond(1.1),
             );
-            figures.push(Figure::new(name("time"), point.seconds, "s").at_most(600.0));
+            figures.push(Figure::new(name("time"), point.seconds, "s").at_most(600.0).beyond(300.0));
             if let Some(p99) = point.members_p99_ms {
-                figures.push(Figure::new(name("members' p99"), p99 / idle_p99, "x idle").at_most(1.5));
-                figures.push(Figure::new(name("most resident"), point.most_resident_mib, "MiB").at_most(512.0));
+                figures.push(Figure::new(name("members' p99"), p99 / idle_p99, "x idle").at_most(1.5).beyond(1.1));
+                figures.push(
+                    Figure::new(name("most resident"), point.most_resident_mib, "MiB").at_most(512.0).beyond(256.0),
+                );
             }
+        }
+        if bench.changes < FULL_CHANGES {
+            let name = format!("{FULL_CHANGES} missed: time, and a full node's memory and restart (needs --changes)");
+            figures.push(Figure::not_measured(name).at_most(600.0));
         }
         figures.extend(trial.restart()?);
         Ok(figures)

@@ -1,49 +1,98 @@
 //! Every figure that Cobble is held to, each beside its bar.
 //!
-//! A group of figures is one function that takes a [`Bench`] and returns [`Figure`]s. Those in `loads` come from the
-//! reports of scenarios, and those in `blocks` from single large requests.
+//! A group of figures is one function that takes a [`Bench`] and returns [`Figure`]s, from a cluster of its own. Groups
+//! that need the machine's cores run alone. The rest mostly wait for their links, so a few run side by side.
 
 mod blocks;
 mod catch_up;
+mod figure;
 mod loads;
 mod moves;
 
-use std::fmt;
+use std::time::Instant;
 
-use anyhow::Result;
+use anyhow::{Result, anyhow};
 use clap::ValueEnum;
-use serde::Serialize;
+use parking_lot::Mutex;
 
 pub use self::catch_up::Point;
-use crate::report::{Report, machine, table};
+use self::figure::Measured;
+pub use self::figure::{Figure, Results};
+use crate::report::{Report, machine};
 use crate::run::Lab;
 use crate::scenario::{Choice, Scenario};
 
 /// The cores for which the defaults are the whole peak on 120 nodes.
 const FULL_CORES: usize = 32;
+const FULL_NODES: usize = 120;
+/// What a site misses in six hours.
+const FULL_CHANGES: u64 = 40_000_000;
+/// Of the scratch folder, with room for the stores to compact.
+const DISK_PER_CHANGE: u64 = 1_000;
+/// For each of the groups that run side by side.
+const CORES_PER_LIGHT_GROUP: usize = 8;
 
-#[derive(Clone, Copy, Debug, PartialEq, ValueEnum)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, ValueEnum)]
 pub enum Group {
     /// Waits, refusals, CPU and memory under the peak.
     Peak,
-    /// Small requests beside photos and backups.
-    Photos,
     /// WAN bytes besides bodies.
     Overhead,
-    /// WAN copies of a large upload and of a hot block.
-    Copies,
-    /// One large upload and download on a long, lossy link.
-    Transfer,
-    /// The data that moves when nodes are added, and small requests meanwhile.
-    Moves,
-    /// Idle traffic, and a light load, at 12, 120 and 1,000 nodes, as far as memory allows.
-    Sizes,
+    /// Small requests while nodes are added.
+    Grow,
+    /// Idle traffic, and a light load, on 1,000 nodes.
+    Thousand,
     /// Time, bytes and memory for a site to catch up, and a full node's restart.
     CatchUp,
     /// The same for uploads with real bodies: entries and blocks apart.
     CatchUpBodies,
+    /// Idle traffic, and a light load, on 12 and 120 nodes.
+    Sizes,
+    /// Small requests beside photos and backups.
+    Photos,
+    /// The data that moves when nodes are added.
+    Moves,
+    /// WAN copies of a large upload and of a hot block.
+    Copies,
+    /// One large upload and download on a long, lossy link.
+    Transfer,
     /// Raises the load until the small p99 passes one second. Runs only when it is named.
     Ceiling,
+}
+
+impl Group {
+    fn runs_alone(self) -> bool {
+        matches!(self, Self::Peak | Self::Overhead | Self::Grow | Self::Thousand | Self::Ceiling)
+    }
+
+    fn figures(self, bench: &Bench) -> Result<Vec<Figure>> {
+        match self {
+            Self::Peak => loads::peak(bench),
+            Self::Overhead => loads::overhead(bench),
+            Self::Grow => moves::grow(bench),
+            Self::Thousand => loads::sizes(bench, &[1_000]),
+            Self::CatchUp => catch_up::catch_up(bench),
+            Self::CatchUpBodies => catch_up::with_bodies(bench),
+            Self::Sizes => loads::sizes(bench, &[12, FULL_NODES]),
+            Self::Photos => loads::photos(bench),
+            Self::Moves => moves::moves(bench),
+            Self::Copies => blocks::copies(bench),
+            Self::Transfer => blocks::transfer(bench),
+            Self::Ceiling => loads::ceiling(bench),
+        }
+    }
+
+    /// On a thread of its own, so that not even a panic stops the other groups.
+    fn measure(self, bench: &Bench) -> Measured {
+        let start = Instant::now();
+        let outcome = std::thread::scope(|scope| scope.spawn(|| self.figures(bench)).join());
+        let (figures, error) = match outcome.unwrap_or_else(|_| Err(anyhow!("the lab panicked"))) {
+            Ok(figures) => (figures, None),
+            Err(error) => (Vec::new(), Some(format!("{error:#}"))),
+        };
+        let group = self.to_possible_value().map(|value| value.get_name().to_owned()).unwrap_or_default();
+        Measured { group, seconds: start.elapsed().as_secs_f64(), figures, error }
+    }
 }
 
 #[derive(Clone, Debug, clap::Args)]
@@ -59,9 +108,13 @@ pub struct Request {
     /// The length of each reported phase.
     #[arg(long)]
     seconds: Option<u64>,
-    /// The most changes that a site misses. Each million takes about 700 MB of disk.
-    #[arg(long, default_value_t = 1_000_000)]
-    changes: u64,
+    /// The most changes that a site misses. Each million takes up to 1 GB of disk [default: 40 million on 32 cores, one
+    /// million on fewer, as far as the disk has room].
+    #[arg(long)]
+    changes: Option<u64>,
+    /// How many of the light groups run side by side [default: one for every 8 cores].
+    #[arg(long)]
+    at_once: Option<usize>,
 }
 
 pub struct Bench<'a> {
@@ -70,120 +123,67 @@ pub struct Bench<'a> {
     nodes: usize,
     seconds: Option<u64>,
     changes: u64,
+    at_once: usize,
 }
 
-#[derive(Serialize)]
-pub struct Figure {
-    name: String,
-    value: f64,
-    unit: &'static str,
-    bar: Option<Bar>,
-    /// Why the value is no result.
-    caveat: Option<&'static str>,
-}
-
-const MISSED_GATE: &str = "run missed a gate";
-
-#[derive(Clone, Copy, Serialize)]
-enum Bar {
-    AtMost(f64),
-    AtLeast(f64),
-}
-
-impl Figure {
-    fn new(name: impl Into<String>, value: f64, unit: &'static str) -> Self {
-        Self { name: name.into(), value, unit, bar: None, caveat: None }
-    }
-
-    fn at_most(self, bar: f64) -> Self {
-        Self { bar: Some(Bar::AtMost(bar)), ..self }
-    }
-
-    fn at_least(self, bar: f64) -> Self {
-        Self { bar: Some(Bar::AtLeast(bar)), ..self }
-    }
-
-    /// A run that misses a gate has no number.
-    fn taken_from(self, report: &Report) -> Self {
-        let void = (!report.void.is_empty()).then_some("void run");
-        Self { caveat: if report.passed() { void } else { Some(MISSED_GATE) }, ..self }
-    }
-
-    fn row(&self) -> Vec<String> {
-        let (bar, met) = match self.bar {
-            Some(Bar::AtMost(bar)) => (format!("<= {bar}"), Some(self.value <= bar)),
-            Some(Bar::AtLeast(bar)) => (format!(">= {bar}"), Some(self.value >= bar)),
-            None => (String::new(), None),
-        };
-        let outcome = self.caveat.or(met.map(|met| if met { "met" } else { "MISSED" })).unwrap_or_default();
-        let value = format!("{:.*} {}", if self.value < 20.0 { 2 } else { 0 }, self.value, self.unit);
-        vec![self.name.clone(), value, bar, outcome.into()]
-    }
-}
-
-#[derive(Serialize)]
-pub struct Results {
-    machine: String,
-    scale: f64,
-    nodes: usize,
-    figures: Vec<Figure>,
-    /// Groups that could not be measured, and why.
-    errors: Vec<String>,
-}
-
-impl Results {
-    /// A missed bar is a result. A missed gate, or a figure that could not be taken, is a failure.
-    pub fn passed(&self) -> bool {
-        self.errors.is_empty() && self.figures.iter().all(|figure| figure.caveat != Some(MISSED_GATE))
-    }
-}
-
-impl fmt::Display for Results {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        writeln!(f, "{} of the peak, {} nodes, on {}", self.scale, self.nodes, self.machine)?;
-        let header = ["figure", "measured", "bar", ""].map(String::from).to_vec();
-        writeln!(
-            f,
-            "{}",
-            table(&[header].into_iter().chain(self.figures.iter().map(Figure::row)).collect(), 4).trim_fmt()
-        )?;
-        self.errors.iter().try_for_each(|error| writeln!(f, "{error}"))
-    }
-}
-
-/// Measures the groups in turn, and saves `bench.json`. One that fails does not stop the others.
+/// Measures the groups, and saves `bench.json` and `bench.txt` after each. One that fails does not stop the others.
 pub fn run(lab: &Lab, request: &Request) -> Result<Results> {
     lab.isolated.clone()?;
-    let cores = std::thread::available_parallelism()?.get().min(FULL_CORES);
-    let scale = request.scale.unwrap_or(cores as f64 / FULL_CORES as f64);
-    let nodes = request.nodes.unwrap_or(12 * (10 * cores / FULL_CORES).max(1));
-    let bench = Bench { lab, scale, nodes, seconds: request.seconds, changes: request.changes };
-    let mut results = Results { machine: machine()?, scale, nodes, figures: Vec::new(), errors: Vec::new() };
-    let usual: Vec<_> = Group::value_variants().iter().copied().filter(|&group| group != Group::Ceiling).collect();
-    for group in if request.groups.is_empty() { &usual } else { &request.groups } {
-        let figures = match group {
-            Group::Peak => loads::peak(&bench),
-            Group::Photos => loads::photos(&bench),
-            Group::Overhead => loads::overhead(&bench),
-            Group::Copies => blocks::copies(&bench),
-            Group::Transfer => blocks::transfer(&bench),
-            Group::Moves => moves::moves(&bench),
-            Group::Sizes => loads::sizes(&bench),
-            Group::CatchUpBodies => catch_up::with_bodies(&bench),
-            Group::CatchUp => catch_up::catch_up(&bench),
-            Group::Ceiling => loads::ceiling(&bench),
-        };
-        match figures {
-            Ok(figures) => results.figures.extend(figures),
-            Err(error) => results.errors.push(format!("{group:?}: {error:#}")),
-        }
-    }
+    let bench = Bench::sized_to_the_machine(lab, request)?;
+    let results = Mutex::new(Results { setting: bench.setting()?, groups: Vec::new() });
+    eprintln!("{}", results.lock().setting);
     std::fs::create_dir_all(&lab.options.out)?;
-    std::fs::write(lab.options.out.join("bench.json"), serde_json::to_vec_pretty(&results)?)?;
-    Ok(results)
+    let measure = |group: Group| {
+        let measured = group.measure(&bench);
+        let mut results = results.lock();
+        results.groups.push(measured);
+        results.groups.sort_by_key(|measured| Group::from_str(&measured.group, false).ok());
+        std::fs::write(lab.options.out.join("bench.json"), serde_json::to_vec_pretty(&*results)?)?;
+        anyhow::Ok(std::fs::write(lab.options.out.join("bench.txt"), results.to_string())?)
+    };
+    let is_wanted =
+        |group: &Group| request.groups.contains(group) || request.groups.is_empty() && *group != Group::Ceiling;
+    let (alone, light): (Vec<_>, Vec<_>) =
+        Group::value_variants().iter().copied().filter(is_wanted).partition(|group| group.runs_alone());
+    alone.into_iter().try_for_each(measure)?;
+    let light = Mutex::new(light.into_iter());
+    let take_turns = || std::iter::from_fn(|| light.lock().next()).try_for_each(measure);
+    std::thread::scope(|scope| {
+        let lanes: Vec<_> = (0..bench.at_once).map(|_| scope.spawn(take_turns)).collect();
+        lanes.into_iter().try_for_each(|lane| lane.join().map_err(|_| anyhow!("the lab panicked"))?)
+    })?;
+    Ok(results.into_inner())
 }
 
-impl Bench<'_> {
+impl<'a> Bench<'a> {
+    fn sized_to_the_machine(lab: &'a Lab, request: &Request) -> Result<Self> {
+        let cores = std::thread::available_parallelism()?.get().min(FULL_CORES);
+        let disk = nix::sys::statvfs::statvfs(&lab.options.scratch)?;
+        let room = disk.blocks_available() * disk.fragment_size() / DISK_PER_CHANGE;
+        let changes = if cores == FULL_CORES { FULL_CHANGES } else { 1_000_000 };
+        Ok(Self {
+            lab,
+            scale: request.scale.unwrap_or(cores as f64 / FULL_CORES as f64),
+            nodes: request.nodes.unwrap_or((FULL_NODES * cores / FULL_CORES / 12).max(1) * 12),
+            seconds: request.seconds,
+            changes: request.changes.unwrap_or(changes.min(room)),
+            at_once: request.at_once.unwrap_or(cores / CORES_PER_LIGHT_GROUP).max(1),
+        })
+    }
+
+    fn setting(&self) -> Result<String> {
+        let Self { scale, nodes, changes, at_once, .. } = *self;
+        let sizes = format!("{:.0}% of the peak, {nodes} nodes, {changes} changes missed", scale * 100.0);
+        let verdict = match scale >= 1.0 && nodes >= FULL_NODES && changes >= FULL_CHANGES {
+            true => "That is the full size".to_owned(),
+            false => format!("THAT IS SCALED DOWN from the whole peak, {FULL_NODES} nodes and {FULL_CHANGES} changes"),
+        };
+        Ok(format!(
+            "On {}: {sizes}; light groups {at_once} at a time.\n{verdict}. To compare another store, run again with --store.",
+            machine()?
+        ))
+    }
+
     /// A built-in scenario on this bench's nodes, at the scenario's own rates.
     fn choose(&self, name: &str) -> Choice {
         Choice { scenario: name.into(), nodes: Some(self.nodes), seconds: self.seconds, ..Choice::default() }

@@ -36,15 +36,18 @@ struct Transfer {
 }
 
 pub fn moves(bench: &Bench) -> Result<Vec<Figure>> {
-    let mut figures = bench.lab.with_cluster(&scenario("move", bench.nodes, &[])?, |cluster, plan| {
-        data_moved(bench, &Probe { cluster, plan })
-    })?;
+    let scenario = scenario("move", bench.nodes, &[])?;
+    bench.lab.with_cluster(&scenario, |cluster, plan| data_moved(bench, &Probe { cluster, plan }))
+}
+
+pub fn grow(bench: &Bench) -> Result<Vec<Figure>> {
+    let mut figures = Vec::new();
     let report = bench.run(&Choice { scale: Some(bench.scale), ..bench.choose("grow") }.scenario()?)?;
     for class in SMALL {
         let (healthy, moving) = (waits(&report, "healthy", class)?.p99, waits(&report, "moving", class)?.p99);
         let measured = [
             Figure::new(format!("grow: {} p99, before the move", class.label()), healthy, "ms"),
-            Figure::new("  during it", moving / healthy, "x that").at_most(1.5),
+            Figure::new("  during it", moving / healthy, "x that").at_most(1.5).beyond(1.1),
         ];
         figures.extend(taken_from(&report, measured));
     }

@@ -89,7 +89,7 @@ impl Cluster<'_> {
         loop {
             let (waited, holdings) = (start.elapsed(), self.inspect()?);
             let convergence = holdings.convergence(waited.as_secs_f64());
-            if convergence.unsettled == 0 || waited >= patience {
+            if convergence.unsettled == 0 || start.elapsed() >= patience {
                 return Ok(Some((convergence, holdings)));
             }
             std::thread::sleep(Duration::from_secs(1));

@@ -126,7 +126,13 @@ pub enum Stage {
 }
 
 /// Runs one sender's share of one stage, and writes its records to `output`.
-pub fn run(plan: Plan, stage: Stage, sender: Sender, endpoints: &[SocketAddr], output: impl Write + Send) -> Result<()> {
+pub fn run(
+    plan: Plan,
+    stage: Stage,
+    sender: Sender,
+    endpoints: &[SocketAddr],
+    output: impl Write + Send,
+) -> Result<()> {
     ensure!(sender.part < sender.parts, "--part must be below --parts");
     // The kernel stops a process with threads for tens of milliseconds each time that it doubles its table of sockets.
     let sockets = allow_many_sockets()?.min(MOST_SOCKETS);
@@ -218,8 +224,8 @@ impl Members {
             Task::Put(body) | Task::Backup { body, .. } => Some((due.key, body.size)),
             _ => None,
         });
-        let ours =
-            ours.filter(|(key, _)| key.number as usize % plan.topology.sites() == self.sender.site && seen.insert(*key));
+        let ours = ours
+            .filter(|(key, _)| key.number as usize % plan.topology.sites() == self.sender.site && seen.insert(*key));
         // At a third of a second each, about as many GETs a second as the load itself sent.
         let at_once = (plan.scenario.load.gets_per_s / 3.0 / plan.topology.sites() as f64) as usize / self.sender.parts;
         let read = async |(key, size)| self.get(self.now(), key, size).await;

@@ -114,7 +114,16 @@ impl<'a> Schedule<'a> {
         });
         let sources = rates.into_iter().map(|(stream, per_s)| Source { stream, per_s, next: 0.0, site: 0 });
         let sources = sources.chain(backups).filter(|source| source.per_s > 0.0).collect();
-        Self { plan, random: SmallRng::seed_from_u64(plan.seed), sources, written: [0; 4], versions: 0, photos_per_s, busy_sites: Ranks::new(sites as u32, SITE_SKEW), popular_keys: Ranks::new(load.shared_keys, load.key_skew) }
+        Self {
+            plan,
+            random: SmallRng::seed_from_u64(plan.seed),
+            sources,
+            written: [0; 4],
+            versions: 0,
+            photos_per_s,
+            busy_sites: Ranks::new(sites as u32, SITE_SKEW),
+            popular_keys: Ranks::new(load.shared_keys, load.key_skew),
+        }
     }
 
     fn first_version_of(&mut self, family: Family) -> Key {
