@@ -5,12 +5,30 @@
 //!
 //! Without the feature `probe` both are constants that the compiler removes. With it they consult a table that belongs
 //! to the calling thread, which suits the simulator: a whole cluster runs on one thread, and other tests see nothing.
+//! The feature `plant` is for real processes: the rule that `COBBLE_WITHOUT` names is out on every thread.
 
 /// Whether the named rule is in force: always, unless a test has taken it out.
 #[inline]
 #[must_use]
 pub fn rule(name: &'static str) -> bool {
+    #[cfg(feature = "plant")]
+    if is_planted(name) {
+        return false;
+    }
     switchboard::is_in_force(name)
+}
+
+/// Says so the first time, so that a node's log shows whether a run came to the rule at all.
+#[cfg(feature = "plant")]
+fn is_planted(name: &str) -> bool {
+    use std::sync::{LazyLock, Once};
+    static TAKEN_OUT: LazyLock<String> = LazyLock::new(|| std::env::var("COBBLE_WITHOUT").unwrap_or_default());
+    static SAID: Once = Once::new();
+    let is_planted = *TAKEN_OUT == name;
+    if is_planted {
+        SAID.call_once(|| eprintln!("PLANTED BUG: this node skips the rule {name}"));
+    }
+    is_planted
 }
 
 /// Notes that the named branch was taken.

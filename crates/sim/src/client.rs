@@ -126,11 +126,10 @@ impl World {
     }
 }
 
-/// Two tempting ways to tidy up after a failed write. The gateway has no code for either, so they are planted here.
+/// A tempting way to finish a failed write. The gateway has no code for it, so it is planted here.
 async fn write_once(cluster: &Arc<Cluster>, key: &Key, content: Option<Content>) -> Result<(), Error> {
     match cluster.write(key, content.clone()).await {
         Err(_) if !rule("never_restamp") => cluster.write(key, content).await.map(drop),
-        Err(error) if !rule("never_undo") => cluster.write(key, None).await.and(Err(error)),
         written => written.map(drop),
     }
 }

@@ -108,7 +108,21 @@ impl Cluster {
         entry: &Entry,
     ) -> Result<()> {
         let question = |_| Store { name: key.name.clone(), entry: entry.clone(), source: Source::Writer };
-        self.complete_quorum(holders, Fanout::All, &[], question).await
+        let stored = self.complete_quorum(holders, Fanout::All, &[], question).await;
+        if stored.is_err() && !rule("never_undo") {
+            self.undo(key, entry.stamp);
+        }
+        stored
+    }
+
+    /// The tempting way to tidy up after a failed write, which loses the version before it too.
+    fn undo(self: &Arc<Self>, key: &Key, failed: Stamp) {
+        let (cluster, key) = (self.clone(), key.clone());
+        let tombstone = Entry { stamp: Stamp::after(failed, 0, Stamp::writer(self.random())), content: None };
+        self.spawn(async move {
+            let store = || Store { name: key.name.clone(), entry: tombstone.clone(), source: Source::Writer };
+            drop(cluster.gather(key.partition, Fanout::All, store).await);
+        });
     }
 
     /// Gets `entry` from its `holders` onto a quorum, past their fences if need be.

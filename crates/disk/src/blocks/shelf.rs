@@ -19,6 +19,7 @@ use std::{
 };
 
 use bytes::Bytes;
+use cobble_model::probe::rule;
 use cobble_model::{BlockHash, PartitionId};
 use parking_lot::Mutex;
 
@@ -172,7 +173,9 @@ impl Shelf {
             places.insert(name, Some(place));
             *end = place.next();
         }
-        file.sync_data()?;
+        if rule("disk_syncs") {
+            file.sync_data()?;
+        }
         if is_new {
             File::open(&self.root)?.sync_all()?;
         }

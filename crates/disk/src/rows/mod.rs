@@ -22,6 +22,7 @@ use cobble_host::{
     Batch, DiskError, Row, Rows, Scan, Store,
     disk::{DiskFuture, LARGE_TABLE},
 };
+use cobble_model::probe::rule;
 use futures::{FutureExt, future::ready};
 use rust_rocksdb::{
     ColumnFamily, ColumnFamilyDescriptor, DB, DEFAULT_COLUMN_FAMILY_NAME, ErrorKind, ReadOptions, ReadTier, Snapshot,
@@ -126,7 +127,7 @@ impl Engine {
             }
         }
         let mut synced = WriteOptions::default();
-        synced.set_sync(true);
+        synced.set_sync(rule("disk_syncs"));
         let outcome = self.db.write_opt(&changes, &synced);
         self.halted.store(outcome.is_err(), Ordering::Relaxed);
         outcome.map_err(|error| self.error(error))
