@@ -255,11 +255,13 @@ impl Pull {
     async fn drop_extras(&self, span: Span, is_extra: impl Fn(Item) -> bool) -> Result<(), PullError> {
         let (terms, floor) = (self.terms, self.standing.marks.floor);
         let (span, drops): (_, fn(Stamp, &Key, Stamp) -> bool) = match self.mode {
-            Mode::Merge => return Ok(()),
+            Mode::Merge if rule("only_a_joiner_drops") => return Ok(()),
             Mode::Mirror => (span, |_, _, _| true),
-            Mode::Join { .. } => (Span { last: span.last.min(floor.time), ..span }, |floor, key, stamp| {
-                key.kind().is_collected() && join_drops(floor, stamp)
-            }),
+            Mode::Merge | Mode::Join { .. } => {
+                (Span { last: span.last.min(floor.time), ..span }, |floor, key, stamp| {
+                    key.kind().is_collected() && join_drops(floor, stamp)
+                })
+            }
         };
         let doomed = |key: &Key, entry: &Entry| {
             drops(floor, key, entry.stamp) && is_extra(index::item(key, entry.stamp, entry.content.is_some()))
@@ -281,6 +283,9 @@ fn unpack(seat: Seat, packed: &Packed<Page>) -> Option<(Vec<(Key, Entry)>, Finge
 fn take(txn: &mut Txn, mode: Mode, entries: Vec<(Key, Entry)>) -> Option<(Key, Stamp)> {
     let mut disputed = None;
     for (key, entry) in entries {
+        if !rule("pull_everything") && entry.stamp > txn.state().partition(key.partition).marks.fence {
+            continue;
+        }
         let held = txn.held(&key).map(|held| held.stamp);
         let floor = match mode {
             Mode::Join { earlier_floor } if key.kind().is_collected() => earlier_floor,

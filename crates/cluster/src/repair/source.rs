@@ -105,7 +105,8 @@ async fn open(
     wishes.truncate(MAX_PARTITIONS);
     reach_seats(&cluster, puller, wishes.iter().map(|wish| wish.seat)).await;
     let joins: Vec<(Seat, u32)> = wishes.iter().filter_map(|wish| Some((wish.seat, wish.incarnation?))).collect();
-    if !joins.is_empty() {
+    let listens = rule("source_notes_incarnation");
+    if !joins.is_empty() && listens {
         note_incarnations(&cluster, puller, joins).await?;
     }
     let partitions: Vec<PartitionId> = wishes.iter().map(|wish| wish.seat.partition).collect();
@@ -115,7 +116,7 @@ async fn open(
     let mut offers = Vec::with_capacity(wishes.len());
     for (wish, view) in wishes.iter().zip(views) {
         let knows_incarnation = wish.incarnation <= Some(state.partition(wish.seat.partition).incarnation(puller));
-        let served = standing(&state, wish.seat, puller).filter(|_| knows_incarnation).zip(view);
+        let served = standing(&state, wish.seat, puller).filter(|_| knows_incarnation || !listens).zip(view);
         offers.push(match served {
             Some((standing, view)) => {
                 let partition = view.partition;

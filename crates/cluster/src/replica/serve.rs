@@ -43,7 +43,8 @@ impl Cluster {
             let after = self.replica.state();
             let incarnations = after.admit(seat)?;
             let after = after.partition(seat.partition);
-            if after.marks.floor == before.marks.floor && after.incarnations == before.incarnations {
+            let is_one_moment = after.marks.floor == before.marks.floor || !rule("entry_and_marks_from_one_snapshot");
+            if is_one_moment && after.incarnations == before.incarnations {
                 return Ok(Voted { incarnations, position: None, answer });
             }
         }

@@ -70,6 +70,7 @@ struct State {
     /// The last commit, if it failed. It may turn up after a restart.
     refused: Option<Change>,
     slowness: u32,
+    read_lag: Duration,
     full: bool,
 }
 
@@ -94,6 +95,11 @@ impl Disk {
     /// Makes everything take this many times longer.
     pub fn slow_down(&self, times: u32) {
         self.state.lock().slowness = times;
+    }
+
+    /// Lookups of rows that begin from now on find the rows as they are this much later. Others overtake them.
+    pub fn lag_lookups(&self, lag: Duration) {
+        self.state.lock().read_lag = lag;
     }
 
     /// Nothing finishes until [`Disk::mend`].
@@ -213,7 +219,14 @@ impl View {
 impl Rows for View {
     /// Each row is read either before the wait or after it, which exposes a reader that needed a snapshot.
     fn get(&self, keys: Vec<Bytes>) -> DiskFuture<Vec<Option<Bytes>>> {
-        let (view, before) = (self.clone(), self.rows());
+        let (view, lag) = (self.clone(), self.disk.state.lock().read_lag);
+        if !lag.is_zero() && !keys.is_empty() {
+            return Box::pin(async move {
+                sleep(lag).await;
+                Ok(keys.iter().map(|key| view.rows().get(key).cloned()).collect())
+            });
+        }
+        let before = self.rows();
         Box::pin(async move {
             view.disk.work(READ_MILLIS).await;
             let after = view.rows();

@@ -1,24 +1,14 @@
 //! Tombstones are really purged, and nothing that they deleted returns.
-//!
-//! Three rules have no story here, because in the running code another rule always catches the fault first: absence,
-//! reading an entry and its marks together, and fencing before pulling. `cobble-proofs` shows each to be needed.
 
-use cobble_model::NodeId;
 use cobble_sim::{Calls, World, fake::Trap, needs_rule};
 
 use crate::staging::{
-    SEVERAL_COLLECTIONS, collecting, outsider, put_unknown_to, recover, stop_exchanges, unknown_to, without,
-    write_in_bulk, write_only_to,
+    SEVERAL_COLLECTIONS, assert_held_nowhere, collecting, outsider, put_unknown_to, recover, stop_exchanges,
+    stop_pulls, unknown_to, until_purged, without, write_in_bulk, write_only_to,
 };
 
 /// The one table that may gain a row for each node.
 const POSITIONS_OF_PEERS: u8 = b'w';
-
-async fn until_purged(w: &World, key: &str) {
-    for replica in w.replicas(key) {
-        w.until("the tombstone is purged", async || w.held(replica, key).await.is_none()).await;
-    }
-}
 
 /// A reader freezes while it writes a version back. The key is deleted and purged, and the write-back is still to come.
 async fn purge_behind_a_frozen_write_back(w: &World) -> Trap {
@@ -37,18 +27,6 @@ async fn purge_behind_a_frozen_write_back(w: &World) -> Trap {
     w.wait(SEVERAL_COLLECTIONS).await;
     until_purged(w, "k").await;
     frozen
-}
-
-async fn assert_held_nowhere(w: &World, key: &str) {
-    w.wait(2).await;
-    for replica in w.replicas(key) {
-        assert_eq!(w.held(replica, key).await, None);
-        assert_eq!(w.get(replica, key).await.unwrap(), None);
-    }
-}
-
-fn stop_pulls(w: &World, puller: NodeId, source: NodeId) -> Trap {
-    w.net().lose(Calls::named("Compare").from(puller).to(source))
 }
 
 #[test]

@@ -8,19 +8,12 @@ use cobble_model::NodeId;
 use cobble_sim::{Calls, Setup, World, fake::Image, needs_rule};
 
 use crate::staging::{
-    SEVERAL_COLLECTIONS, collecting, missing_writes, outsider, put_unknown_to, recover, stop_exchanges, without,
-    write_in_bulk, write_only_to,
+    SEVERAL_COLLECTIONS, collecting, damage, missing_writes, outsider, place, put_unknown_to, recover, stop_exchanges,
+    without, write_in_bulk, write_only_to,
 };
 
 fn one_partition() -> Setup {
     Setup { zones: 4, partitions: 1, ..Setup::default() }
-}
-
-/// Makes `near` answer `node` before `far` does.
-fn place(w: &World, node: NodeId, near: NodeId, far: NodeId) {
-    for (peer, millis) in [(near, 40), (far, 200)] {
-        w.net().set_round_trip(&w.zone_of(node), &w.zone_of(peer), Duration::from_millis(millis));
-    }
 }
 
 /// A write reaches a and b, and a forgets it. While it cannot join, a read that does not hear b must fail.
@@ -170,7 +163,7 @@ fn a_key_that_is_overwritten_during_a_join_is_not_missed() {
 
 #[test]
 fn a_vote_from_before_a_disk_was_lost_completes_no_quorum() {
-    needs_rule("incarnations", || {
+    let story = || {
         one_partition().run(async |w| {
             let ([a, b, c], gateway) = (w.replicas("k"), outsider(w, "k"));
             let (_repair, _missing) = (stop_exchanges(w), missing_writes(w, &[c]));
@@ -185,7 +178,9 @@ fn a_vote_from_before_a_disk_was_lost_completes_no_quorum() {
             w.crash(b);
             assert_eq!(w.get(c, "k").await.unwrap(), Some(value));
         })
-    });
+    };
+    needs_rule("incarnations", story);
+    needs_rule("source_notes_incarnation", story);
 }
 
 #[test]
@@ -223,20 +218,6 @@ fn an_old_disk_keeps_nothing_that_its_peers_do_not_have() {
             recover(w, a).await;
             assert_eq!(w.held(a, "k").await, None);
         })
-    });
-}
-
-/// Overwrites or removes all rows of these tables: small rows, large rows, or the index.
-fn damage(w: &World, node: NodeId, tables: &[u8], to: Option<&'static [u8]>) {
-    w.disk(node).tamper(|image| {
-        let hit: Vec<Bytes> = image.rows.keys().filter(|key| tables.contains(&key[0])).cloned().collect();
-        assert!(!hit.is_empty());
-        for key in hit {
-            match to {
-                Some(garbage) => image.rows.insert(key, Bytes::from_static(garbage)),
-                None => image.rows.remove(&key),
-            };
-        }
     });
 }
 

@@ -1,5 +1,6 @@
 //! One story for each way in which a store like this can go wrong. Every story's record is judged when it ends.
 
+mod absence;
 mod agreement;
 mod availability;
 mod blocks;

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use cobble_cluster::Tuning;
 use cobble_judge::Value;
 use cobble_model::{Content, Key, Kind, NodeId, PartitionId};
@@ -106,4 +107,43 @@ pub fn stop_exchanges(w: &World) -> Trap {
 pub async fn recover(w: &World, node: NodeId) {
     w.restart(node).await;
     w.until("it has recovered", async || w.is_ready(node) && w.cluster(node).recovering_partitions() == 0).await;
+}
+
+pub async fn until_purged(w: &World, key: &str) {
+    for replica in w.replicas(key) {
+        w.until("the tombstone is purged", async || w.held(replica, key).await.is_none()).await;
+    }
+}
+
+pub async fn assert_held_nowhere(w: &World, key: &str) {
+    w.wait(2).await;
+    for replica in w.replicas(key) {
+        assert_eq!(w.held(replica, key).await, None);
+        assert_eq!(w.get(replica, key).await.unwrap(), None);
+    }
+}
+
+pub fn stop_pulls(w: &World, puller: NodeId, source: NodeId) -> Trap {
+    w.net().lose(Calls::named("Compare").from(puller).to(source))
+}
+
+/// Makes `near` answer `node` before `far` does.
+pub fn place(w: &World, node: NodeId, near: NodeId, far: NodeId) {
+    for (peer, millis) in [(near, 40), (far, 200)] {
+        w.net().set_round_trip(&w.zone_of(node), &w.zone_of(peer), Duration::from_millis(millis));
+    }
+}
+
+/// Overwrites or removes all rows of these tables: small rows, large rows, or the index.
+pub fn damage(w: &World, node: NodeId, tables: &[u8], to: Option<&'static [u8]>) {
+    w.disk(node).tamper(|image| {
+        let hit: Vec<Bytes> = image.rows.keys().filter(|key| tables.contains(&key[0])).cloned().collect();
+        assert!(!hit.is_empty());
+        for key in hit {
+            match to {
+                Some(garbage) => image.rows.insert(key, Bytes::from_static(garbage)),
+                None => image.rows.remove(&key),
+            };
+        }
+    });
 }
