@@ -21,6 +21,18 @@ with the data and can destroy it, but must not be able to crash nodes by acciden
 
 The first four were reproduced against the old behaviour. The last three come from reading the code.
 
+## Fixed in a second pass
+
+Each test fails with its cure taken out.
+
+| Who | What they could do | Cure | Test |
+|---|---|---|---|
+| Stranger who forges a member's address | Use up the second allowance of hellos too | A cookie, as in WireGuard, earns a third. It costs a round trip, and only during such a flood | `a_flood_of_hellos_from_a_members_forged_address_…` |
+| Stranger | Spend a member's whole uplink by having it relay packets | 100 a second for all strangers together | `a_relay_passes_on_only_a_trickle_…` |
+| Stranger with a session | Have refusals sent to a forged address, a few times the size of what asked for them | A stranger's session stays at the address that its handshake proved | `a_stranger_cannot_have_answers_sent_…` |
+| On the path, or a peer | Keep one session's keys in use for ever, by dropping hellos | Keys are forgotten after seven hours, whatever happens | `keys_expire_although_…` |
+| Stranger | Cause any number of quorum reads at once with made-up access keys | Eight at a time for each node | `a_flood_of_made_up_keys_…` |
+
 ## Examined, and nothing found
 
 - **Identity.** The id in a hello must match the Noise static key, and weak keys are refused. A key also answers to the id
@@ -37,14 +49,8 @@ The first four were reproduced against the old behaviour. The last three come fr
 
 ## Known, and left
 
-- A flood of hellos with a member's forged source address still competes with members' hellos. WireGuard's cookies would
-  cure that. Sessions that are open are not affected.
-- Any member relays a stranger's packets to other members, one for one and without a limit, because a node behind a
-  router must be able to ask to join. That spends the relay's uplink.
-- A stranger with a session can forge its source address and have a short refusal sent there, a few times the size of
-  the packet that asked for it.
 - Somebody on the path can end a session, or draw its packets away until the peer's next one, as they could by dropping.
-- Keys are replaced after six hours only if a new handshake succeeds, and an old session lasts while the peer uses it.
-- A request with a well-formed but unknown access key costs a quorum read before it is refused.
-- Version 2 signs neither the host nor a listing's parameters, and its URLs may last for ever. `sigv2 = false` turns it
-  off. Version 4 accepts any region.
+- Strangers share their allowances. So one who floods can keep a new node from joining, and can delay the first request
+  with an access key that has not yet reached that node. Members and known keys are not affected.
+- Version 2 signs neither the host nor a listing's parameters, and its URLs may last for ever. That is the protocol, and
+  boto3's default for presigned URLs; `sigv2 = false` turns it off. Version 4 accepts any region, since clients guess one.

@@ -10,7 +10,7 @@ use snow::{Builder, HandshakeState, StatelessTransportState};
 
 use crate::{
     NodeKey,
-    wire::{MAX_PACKET, Packet, Receipt, SessionId, VERSION},
+    wire::{Cookie, MAX_PACKET, Packet, Receipt, SessionId, VERSION},
 };
 
 /// ChaCha20 is fast on old processors that have no instructions for AES.
@@ -48,7 +48,11 @@ impl Opening {
     }
 
     pub fn hello(&self) -> Packet<'_> {
-        Packet::Hello { version: VERSION, from: self.session, noise: &self.hello }
+        self.hello_with(None)
+    }
+
+    pub fn hello_with(&self, cookie: Option<Cookie>) -> Packet<'_> {
+        Packet::Hello { version: VERSION, from: self.session, cookie, noise: &self.hello }
     }
 
     /// A forged welcome leaves the handshake as it was.

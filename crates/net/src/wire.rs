@@ -33,6 +33,8 @@ const HELLO: u8 = 1;
 const WELCOME: u8 = 2;
 const UNKNOWN: u8 = 3;
 const INCOMPATIBLE: u8 = 4;
+const CHALLENGE: u8 = 5;
+const HELLO_WITH_COOKIE: u8 = 6;
 /// A first byte from here up begins a session's id.
 const FIRST_SEALED: u8 = 16;
 
@@ -46,12 +48,21 @@ impl SessionId {
     }
 }
 
+/// Repeating it proves that a hello really comes from its source address.
+pub type Cookie = [u8; 8];
+
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Packet<'a> {
     Hello {
         version: u8,
         from: SessionId,
+        cookie: Option<Cookie>,
         noise: &'a [u8],
+    },
+    /// The answer to a hello during a flood of them: send it again, with this cookie.
+    Challenge {
+        to: SessionId,
+        cookie: Cookie,
     },
     Welcome {
         to: SessionId,
@@ -76,7 +87,17 @@ impl<'a> Packet<'a> {
         let id = |bytes: &'a [u8]| bytes.split_first_chunk().map(|(id, rest)| (SessionId(*id), rest));
         match *bytes {
             _ if bytes.len() > MAX_PACKET => None,
-            [HELLO, version, ref rest @ ..] => id(rest).map(|(from, noise)| Self::Hello { version, from, noise }),
+            [HELLO, version, ref rest @ ..] => {
+                id(rest).map(|(from, noise)| Self::Hello { version, from, cookie: None, noise })
+            }
+            [HELLO_WITH_COOKIE, version, ref rest @ ..] => {
+                let (from, rest) = id(rest)?;
+                let (cookie, noise) = rest.split_first_chunk()?;
+                Some(Self::Hello { version, from, cookie: Some(*cookie), noise })
+            }
+            [CHALLENGE, ref rest @ ..] => {
+                id(rest).and_then(|(to, rest)| Some(Self::Challenge { to, cookie: *rest.first_chunk()? }))
+            }
             [WELCOME, ref rest @ ..] => id(rest).map(|(to, noise)| Self::Welcome { to, noise }),
             [UNKNOWN, ref rest @ ..] => id(rest).map(|(session, _)| Self::Unknown(session)),
             [INCOMPATIBLE, version, ref rest @ ..] => id(rest).map(|(to, _)| Self::Incompatible { version, to }),
@@ -92,7 +113,11 @@ impl<'a> Packet<'a> {
     pub fn write(self, to_buffer: &mut Vec<u8>) {
         let mut put = |parts: [&[u8]; 3]| parts.iter().for_each(|part| to_buffer.extend_from_slice(part));
         match self {
-            Self::Hello { version, from, noise } => put([&[HELLO, version], &from.0, noise]),
+            Self::Hello { version, from, cookie: None, noise } => put([&[HELLO, version], &from.0, noise]),
+            Self::Hello { version, from, cookie: Some(cookie), noise } => {
+                put([&[HELLO_WITH_COOKIE, version], &from.0, &[&cookie, noise].concat()]);
+            }
+            Self::Challenge { to, cookie } => put([&[CHALLENGE], &to.0, &cookie]),
             Self::Welcome { to, noise } => put([&[WELCOME], &to.0, noise]),
             Self::Unknown(session) => put([&[UNKNOWN], &session.0, &[]]),
             Self::Incompatible { version, to } => put([&[INCOMPATIBLE, version], &to.0, &[]]),

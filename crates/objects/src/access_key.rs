@@ -9,6 +9,8 @@ use crate::{Error, Objects, Quota, Result, record::Registered};
 
 const ID_PREFIX: &str = "CK";
 const ID_LENGTH: usize = 20;
+/// Anybody can make up an id, so only this many at a time get to cost a quorum read. The others wait their turn.
+pub(crate) const MAX_LOOKUPS: usize = 8;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct AccessKey {
@@ -54,10 +56,18 @@ impl Objects {
     /// Takes a trip only if this node has not heard of the key, and the id could be one of ours.
     pub async fn key(&self, id: &str) -> Result<Arc<AccessKey>> {
         let key = match self.cached(id) {
-            None if id.len() == ID_LENGTH && id.starts_with(ID_PREFIX) => Box::pin(self.lookup(id)).await?,
+            None if id.len() == ID_LENGTH && id.starts_with(ID_PREFIX) => Box::pin(self.look_up_key(id)).await?,
             cached => cached,
         };
         key.map(Arc::new).ok_or(Error::NoSuchAccessKey)
+    }
+
+    async fn look_up_key(&self, id: &str) -> Result<Option<AccessKey>> {
+        let _turn = self.key_lookups.acquire().await;
+        match self.cached(id) {
+            None => self.lookup(id).await,
+            heard_meanwhile => Ok(heard_meanwhile),
+        }
     }
 
     /// Every key that this node has heard of, revoked ones included.

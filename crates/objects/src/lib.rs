@@ -50,6 +50,7 @@ pub struct Objects {
     ledger: usage::Ledger,
     bucket_names: inspect::BucketNames,
     prompt_passes: Arc<Semaphore>,
+    key_lookups: Semaphore,
 }
 
 impl Objects {
@@ -61,6 +62,7 @@ impl Objects {
             ledger: Default::default(),
             bucket_names: Default::default(),
             prompt_passes: Arc::new(Semaphore::new(housekeeping::PROMPT_PASSES)),
+            key_lookups: Semaphore::new(access_key::MAX_LOOKUPS),
         });
         objects.cluster.spawn(housekeeping::run(objects.clone()));
         objects

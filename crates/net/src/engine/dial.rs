@@ -16,7 +16,7 @@ use crate::{
     crypto::{self, Greeting, Opening},
     outbox::{Outbox, Route},
     session::{Link, MAX_CALL_BYTES, MAX_CALLS, Order, Session},
-    wire::{Packet, SessionId, VERSION},
+    wire::{Cookie, Packet, SessionId, VERSION},
 };
 
 const HELLO_INTERVAL: Duration = Duration::from_millis(500);
@@ -176,7 +176,7 @@ impl Engine {
         &mut self,
         now: Instant,
         route: Route,
-        (version, from, hello): (u8, SessionId, &[u8]),
+        (version, from, cookie, hello): (u8, SessionId, Option<Cookie>, &[u8]),
         out: &mut Outbox,
     ) {
         if version != VERSION {
@@ -194,7 +194,14 @@ impl Engine {
             Route::Relayed { peer, .. } => self.is_introduced(peer),
         };
         if !self.rations.may_welcome(now, is_familiar) {
-            return;
+            let Some(remote) = route.remote().filter(|_| is_familiar) else { return };
+            let expected = self.rations.cookie(now, remote);
+            if cookie.is_none() {
+                out.send(route, |buffer| Packet::Challenge { to: from, cookie: expected }.write(buffer));
+            }
+            if cookie != Some(expected) || !self.rations.may_welcome_proven(now) {
+                return;
+            }
         }
         let mine = self.greeting();
         let Some(crypto::Welcomed { peer, greeting, welcome, cipher }) = crypto::welcome(&self.key, hello, mine) else {
@@ -206,6 +213,14 @@ impl Engine {
         self.welcomed.insert(greeting.session, mine.session);
         self.settle(now, mine.session, out);
         self.admit_newcomer(now, mine.session, out);
+    }
+
+    pub(super) fn on_challenge(&mut self, route: Route, id: SessionId, cookie: Cookie, out: &mut Outbox) {
+        let opening = self.openings.get(&id).and_then(|peer| self.peers.get(peer)?.dial.opening.as_ref());
+        let is_familiar = route.remote().is_some_and(|remote| self.rations.is_familiar(remote.ip()));
+        if let Some(opening) = opening.filter(|_| is_familiar) {
+            out.send(route, |buffer| opening.hello_with(Some(cookie)).write(buffer));
+        }
     }
 
     pub(super) fn on_welcome(&mut self, now: Instant, route: Route, id: SessionId, welcome: &[u8], out: &mut Outbox) {

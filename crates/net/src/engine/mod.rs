@@ -43,6 +43,8 @@ const QUIET_MARGIN: Duration = Duration::from_secs(10);
 /// Keys are replaced by a new handshake after this long, or this many packets.
 const MAX_SESSION_AGE: Duration = Duration::from_secs(6 * 3600);
 const MAX_SESSION_PACKETS: u32 = 1 << 30;
+/// They are forgotten after this long even if no handshake has succeeded, or the peer still uses them.
+const KEY_LIFE: Duration = Duration::from_secs(7 * 3600);
 
 /// The most sessions that are not known to be a member's, at about 2 KiB each. The oldest makes way for a new one.
 const MAX_STRANGER_SESSIONS: usize = 2048;
@@ -158,7 +160,10 @@ impl Engine {
             Some(Packet::Sealed { to, counter, sealed }) => {
                 self.on_sealed(now, route, (to, counter, sealed), member, out)
             }
-            Some(Packet::Hello { version, from, noise }) => self.on_hello(now, route, (version, from, noise), out),
+            Some(Packet::Hello { version, from, cookie, noise }) => {
+                self.on_hello(now, route, (version, from, cookie, noise), out)
+            }
+            Some(Packet::Challenge { to, cookie }) => self.on_challenge(route, to, cookie, out),
             Some(Packet::Welcome { to, noise }) => self.on_welcome(now, route, to, noise, out),
             Some(Packet::Incompatible { version, to }) => self.on_incompatible(to, version),
             Some(Packet::Unknown(remote)) => self.on_unknown(now, route, remote, out),
@@ -216,8 +221,10 @@ impl Engine {
         let (session, plain) = (&mut slot.session, &mut [0; MAX_PACKET]);
         let newest = session.link.cipher.newest();
         let Some((frame, payload)) = session.link.open(now, counter, sealed, plain) else { return };
-        if counter == session.link.cipher.newest() {
-            // The peer's address may have changed.
+        // The peer's address may have changed. A stranger stays where its handshake proved it to be, or it could have
+        // answers sent to anybody.
+        let may_move = || member || self.peers.get(&session.peer).is_some_and(|peer| peer.reach.is_introduced());
+        if counter == session.link.cipher.newest() && may_move() {
             session.link.route = route;
         }
         let missed = if counter < newest { -1.0 } else { (counter - newest).saturating_sub(1).min(MAX_MISSED).into() };
@@ -271,6 +278,9 @@ impl Engine {
         if silence >= self.quiet(slot) + 2 * QUIET_MARGIN {
             return self.end_session(now, id, "it has stopped answering", out);
         }
+        if now - slot.opened >= KEY_LIFE {
+            return self.end_session(now, id, "its keys have expired", out);
+        }
         let keep_alive = self.keep_alive_at(now, slot).is_some_and(|at| at <= now);
         self.with_session(now, id, out, |session, out| {
             if keep_alive {
@@ -297,7 +307,7 @@ impl Engine {
     fn settle(&mut self, now: Instant, id: SessionId, out: &mut Outbox) {
         let Some(slot) = self.sessions.get(&id) else { return };
         let (session, peer) = (&slot.session, slot.session.peer);
-        let end = session.heard + self.quiet(slot) + 2 * QUIET_MARGIN;
+        let end = (session.heard + self.quiet(slot) + 2 * QUIET_MARGIN).min(slot.opened + KEY_LIFE);
         let at = [session.deadline(), self.keep_alive_at(now, slot), Some(end)].into_iter().flatten().min();
 
         let worn = now - slot.opened > MAX_SESSION_AGE || session.link.cipher.next() > MAX_SESSION_PACKETS;

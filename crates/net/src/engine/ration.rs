@@ -1,17 +1,21 @@
-//! Bounds on the work that packets can cause before anybody is authenticated.
+//! Bounds on the work that packets can cause before anybody is known to be a member.
 
 use std::{
     collections::HashSet,
-    net::IpAddr,
+    net::{IpAddr, SocketAddr},
     time::{Duration, Instant},
 };
 
-use crate::outbox::Route;
+use crate::{outbox::Route, wire::Cookie};
 
 /// Welcoming a hello takes a quarter of a millisecond. At one in each, a flood takes a quarter of a core at most.
 const WELCOME_SPACING: Duration = Duration::from_millis(1);
 /// Word that a session is unknown costs a search of them all.
 const SEARCH_SPACING: Duration = Duration::from_micros(200);
+/// Asking to join takes a dozen packets. At one in each of these, strangers take 1.2 Mbit/s of a relay's line at most.
+const STRANGER_RELAY_SPACING: Duration = Duration::from_millis(10);
+/// A cookie that was overheard is of no use after this.
+const COOKIE_LIFE: Duration = Duration::from_secs(120);
 const BURST: Duration = Duration::from_millis(500);
 
 /// Room for eight addresses of each of a thousand peers, twice over. Beyond that they are learned afresh.
@@ -36,7 +40,11 @@ pub struct Rations {
     /// Only for hellos from where a peer lives, so that a flood from elsewhere keeps no member out.
     familiar_welcomes: Allowance,
     familiar: HashSet<IpAddr>,
+    /// Only for those that repeat a cookie, so that forging such an address keeps no member out either.
+    proven_welcomes: Allowance,
+    cookie_key: Option<(Instant, [u8; 32])>,
     searches: Allowance,
+    stranger_relays: Allowance,
 }
 
 impl Rations {
@@ -54,6 +62,22 @@ impl Rations {
 
     pub fn may_welcome(&mut self, now: Instant, is_familiar: bool) -> bool {
         self.welcomes.take(now, WELCOME_SPACING) || (is_familiar && self.familiar_welcomes.take(now, WELCOME_SPACING))
+    }
+
+    /// What only somebody who receives at this address can know.
+    pub fn cookie(&mut self, now: Instant, address: SocketAddr) -> Cookie {
+        self.cookie_key.take_if(|(drawn, _)| now - *drawn > COOKIE_LIFE);
+        let (_, key) = self.cookie_key.get_or_insert_with(|| (now, rand::random()));
+        let hash = blake3::keyed_hash(key, address.to_string().as_bytes());
+        std::array::from_fn(|index| hash.as_bytes()[index])
+    }
+
+    pub fn may_welcome_proven(&mut self, now: Instant) -> bool {
+        self.proven_welcomes.take(now, WELCOME_SPACING)
+    }
+
+    pub fn may_relay_for_a_stranger(&mut self, now: Instant) -> bool {
+        self.stranger_relays.take(now, STRANGER_RELAY_SPACING)
     }
 
     pub fn may_search(&mut self, now: Instant) -> bool {

@@ -255,6 +255,9 @@ impl Engine {
             (Frame::Meet, _) if trusted => self.dial(now, peer, out),
             (Frame::RelayTo(to), _) if route.remote().is_some() => {
                 // One end may be a node that is asking to join, but two strangers get no relay.
+                if !trusted && !self.rations.may_relay_for_a_stranger(now) {
+                    return;
+                }
                 let introduced = self.is_introduced(to);
                 let passed_on =
                     (trusted || introduced) && self.send_directly(now, to, Frame::RelayedFrom(peer), payload, out);

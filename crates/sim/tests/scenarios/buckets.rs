@@ -95,6 +95,23 @@ fn a_node_that_has_not_heard_of_a_new_key_asks_a_quorum() {
 }
 
 #[test]
+fn a_flood_of_made_up_keys_keeps_only_a_few_quorum_reads_in_flight() {
+    Setup::default().run(async |w| {
+        let in_flight = w.net().hold(Calls::named("Prepare"));
+        let guess =
+            |n| w.as_member(w.nodes()[0], move |objects| async move { objects.key(&format!("CK{n:018}")).await });
+        let guesses: Vec<_> = (0..200).map(guess).collect();
+        w.wait(1).await;
+        assert!((1..50).contains(&in_flight.caught()), "{}", in_flight.caught());
+
+        in_flight.release();
+        for refused in futures::future::join_all(guesses).await {
+            assert!(matches!(refused, Err(cobble_sim::Failure::Objects(cobble_objects::Error::NoSuchAccessKey))));
+        }
+    });
+}
+
+#[test]
 fn a_creation_that_tries_again_does_not_bring_back_the_bucket_that_it_had_made() {
     needs_rule("bucket_id_lives_once", || {
         Setup::default().run(async |w| {

@@ -11,6 +11,9 @@ use super::{
 use crate::{
     NodeKey,
     crypto::{Greeting, Opening},
+    engine::KEY_LIFE,
+    outbox::Outbox,
+    session::Session,
     wire::{Frame, SessionId, Sighting},
 };
 
@@ -41,8 +44,8 @@ fn a_stranger_cannot_get_itself_dialled_by_coming_through_a_relay() {
     assert!(engine.openings.is_empty());
 }
 
-#[test]
-fn a_flood_of_hellos_keeps_no_member_out() {
+/// Node 0 restarts and calls node 1, while hellos flood in from the address of `source`.
+fn connects_through_a_flood(source: usize, within_millis: u32) -> bool {
     let mut world = warm(2);
     world.restart(0);
     let mut hello = Vec::new();
@@ -50,16 +53,21 @@ fn a_flood_of_hellos_keeps_no_member_out() {
     Opening::new(&NodeKey::generate(), world.id(1), greeting).unwrap().hello().write(&mut hello);
     // One recorded hello will do: under another id it is not recognised as a repeat.
     hello[5] ^= 1;
-    (0..600).for_each(|_| world.deliver(9, 1, &hello));
+    (0..600).for_each(|_| world.deliver(source, 1, &hello));
 
     // The member's hello arrives between two of the moments at which the allowance has room.
     world.one_way = Duration::from_micros(74_500);
     let mut pending = world.start(0, 1, Class::Request, request(1, 8, 8));
-    for _ in 0..400 {
-        (0..3).for_each(|_| world.deliver(9, 1, &hello));
+    for _ in 0..within_millis {
+        (0..3).for_each(|_| world.deliver(source, 1, &hello));
         world.run(Duration::from_millis(1));
     }
-    assert!(pending.try_recv().unwrap().is_ok());
+    pending.try_recv().is_ok_and(|reply| reply.is_ok())
+}
+
+#[test]
+fn a_flood_of_hellos_keeps_no_member_out() {
+    assert!(connects_through_a_flood(9, 400));
 }
 
 #[test]
@@ -74,4 +82,55 @@ fn an_expelled_node_is_no_relay_and_is_not_believed() {
 
     world.cut(0, 1);
     assert!(world.call(0, 1).is_err() && world.call(0, 1).is_err());
+}
+
+#[test]
+fn a_flood_of_hellos_from_a_members_forged_address_costs_it_one_round_trip() {
+    assert!(connects_through_a_flood(0, 480));
+}
+
+#[test]
+fn a_relay_passes_on_only_a_trickle_of_a_strangers_packets() {
+    let mut world = warm(3);
+    estrange(&mut world, 0);
+    let (session, to) = (world.nodes[0].engine.best_session(world.now, world.id(1)).unwrap(), world.id(2));
+    world.sent.clear();
+    for _ in 0..1000 {
+        let send =
+            |session: &mut Session, now, out: &mut Outbox| session.send(now, Frame::RelayTo(to), &[0; 1000], out);
+        world.act(0, |engine, now, out| engine.with_session(now, session, out, |session, out| send(session, now, out)));
+    }
+    world.run(SECOND);
+    let relayed = world.sent.iter().filter(|(from, packet)| *from == 1 && packet.len() > 1000).count();
+    assert!((10..100).contains(&relayed), "{relayed}");
+}
+
+#[test]
+fn a_stranger_cannot_have_answers_sent_to_somebody_else() {
+    let mut world = warm(2);
+    estrange(&mut world, 0);
+    let route = |world: &World| world.nodes[1].engine.sessions.values().map(|slot| slot.session.link.route).collect();
+    let before: Vec<_> = route(&world);
+    world.cut(0, 1);
+    let _pending = world.start(0, 1, Class::Request, request(1, 8, 8));
+    let (_, packet) = world.sent.last().unwrap().clone();
+    world.deliver(9, 1, &packet);
+    assert_eq!(world.nodes[1].served.len(), 1);
+    assert_eq!(route(&world), before);
+}
+
+#[test]
+fn keys_expire_although_the_peer_goes_on_using_them() {
+    let mut world = warm(2);
+    let old = world.nodes[0].engine.best_session(world.now, world.id(1)).unwrap();
+    let at_the_peer = world.nodes[0].engine.sessions[&old].session.link.remote;
+    for _ in 0..KEY_LIFE.as_secs() / 100 + 1 {
+        let ping = |session: &mut Session, now, out: &mut Outbox| {
+            session.ping(now, Sighting { you: None, my_router: None }, out)
+        };
+        world.act(0, |engine, now, out| engine.with_session(now, old, out, |session, out| ping(session, now, out)));
+        world.run(100 * SECOND);
+    }
+    assert!(!world.nodes[1].engine.sessions.contains_key(&at_the_peer));
+    world.call(0, 1).unwrap();
 }
