@@ -12,15 +12,18 @@ use std::{
 
 use bytes::Bytes;
 use cobble_host::{DiskError, Rows};
-use cobble_model::{NodeId, id::short_hash};
+use cobble_model::{NodeId, id::short_hash, probe::rule};
 use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::{
     Cluster, Error, Result,
-    replica::rows::{self, Table},
+    replica::{
+        Txn,
+        rows::{self, Table},
+    },
     rpc::{Call, Failure, Refusal, Router, encode},
 };
 
@@ -82,6 +85,8 @@ impl Tree {
 pub struct Bulletin {
     tree: RwLock<Tree>,
     pulling: tokio::sync::Mutex<()>,
+    /// Records that the disk has refused. No peer would send them again, since the digests agree.
+    unsaved: Mutex<BTreeSet<Bytes>>,
 }
 
 impl Bulletin {
@@ -90,7 +95,7 @@ impl Bulletin {
         for (key, value) in rows::whole_table(store, Table::Bulletin).await? {
             tree.merge(&key.slice(1..), &rows::decode(&value)?);
         }
-        Ok(Self { tree: RwLock::new(tree), pulling: tokio::sync::Mutex::new(()) })
+        Ok(Self { tree: RwLock::new(tree), pulling: tokio::sync::Mutex::new(()), unsaved: Mutex::default() })
     }
 
     pub fn get(&self, name: &[u8]) -> Option<Bytes> {
@@ -257,14 +262,21 @@ impl Cluster {
     }
 
     async fn save(self: &Arc<Self>, names: Vec<Bytes>) -> Result<(), Refusal> {
-        let cluster = self.clone();
-        self.replica
-            .update(Vec::new(), move |txn| {
-                let tree = cluster.bulletin.tree.read();
-                for (name, record) in names.iter().filter_map(|name| tree.records.get_key_value(name)) {
-                    txn.set_row(Table::Bulletin.key(&[name]), Some(encode(record)));
-                }
-            })
-            .await
+        let (cluster, wanted) = (self.clone(), names.clone());
+        let write = move |txn: &mut Txn| {
+            let tree = cluster.bulletin.tree.read();
+            for (name, record) in wanted.iter().filter_map(|name| tree.records.get_key_value(name)) {
+                txn.set_row(Table::Bulletin.key(&[name]), Some(encode(record)));
+            }
+        };
+        self.replica.update(Vec::new(), write).await.inspect_err(|_| self.bulletin.unsaved.lock().extend(names))
+    }
+
+    /// Tries again to save what the disk has refused.
+    pub(crate) fn save_bulletin(self: &Arc<Self>) {
+        let (cluster, unsaved) = (self.clone(), std::mem::take(&mut *self.bulletin.unsaved.lock()));
+        if !unsaved.is_empty() && rule("bulletin_is_saved_later") {
+            self.spawn(async move { drop(cluster.save(unsaved.into_iter().collect()).await) });
+        }
     }
 }

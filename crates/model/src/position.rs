@@ -6,6 +6,8 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::probe::rule;
+
 /// Starts that a disk keeps. A peer that slept through more of them than this is no longer a witness.
 const STARTS_KEPT: usize = 64;
 
@@ -55,6 +57,10 @@ impl History {
     pub fn is_behind(&self, batches: u64, remembered: Position) -> bool {
         if remembered.life != self.life {
             return remembered.life > self.life;
+        }
+        // An empty disk that is also full has no start on record, and nothing to forget.
+        if remembered.batches == 0 && rule("nothing_synced_proves_nothing") {
+            return false;
         }
         let Some(index) = self.starts.iter().position(|&(id, _)| id == remembered.start) else {
             let may_be_trimmed = self.starts.len() == STARTS_KEPT && remembered.batches < self.starts[0].1;
@@ -139,7 +145,7 @@ mod tests {
         #[test]
         fn an_intact_disk_is_never_behind(restarts in restarts(300)) {
             let mut disk = Disk::default();
-            for position in disk.run(0, &restarts) {
+            for position in [vec![disk.history.position(0)], disk.run(1, &restarts)].concat() {
                 prop_assert!(!disk.is_behind(&memory_of(&[position])));
             }
         }

@@ -149,6 +149,7 @@ pub(super) async fn stay_a_member(cluster: Arc<Cluster>) {
             cluster.enrol(own.clone());
             let _ = cluster.publish_record(&own).await;
         }
+        cluster.save_bulletin();
         sleep(CHECK_EVERY).await;
     }
 }

@@ -7,6 +7,8 @@ use cobble_model::NodeId;
 use cobble_sim::{Calls, Failure, Setup, World, fake::Trap, needs_rule};
 use futures::join;
 
+use crate::staging::outsider;
+
 fn zones(zones: usize) -> Setup {
     Setup { zones, ..Setup::default() }
 }
@@ -179,6 +181,29 @@ fn an_elector_that_was_appointed_while_away_can_help_an_empty_disk_back() {
             w.wipe(wiped);
             w.heal().await;
             w.recover().await;
+        })
+    });
+}
+
+#[test]
+fn an_elector_whose_empty_disk_was_also_full_does_not_lose_its_vote_a_second_time() {
+    needs_rule("nothing_synced_proves_nothing", || {
+        Setup { partitions: 1, ..zones(4) }.run(async |w| {
+            // Nobody compares entries with it, so it hears what the others remember only when it starts.
+            let ([replica, ..], idle) = (w.replicas("k"), outsider(w, "k"));
+            w.wipe(idle);
+            w.disk(idle).fill();
+            w.restart(idle).await;
+            w.wait(10).await;
+            w.heal().await;
+            w.recover().await;
+            w.wait(10).await;
+
+            w.crash(idle);
+            w.wipe(replica);
+            w.heal().await;
+            w.recover().await;
+            assert_eq!(w.remove(replica, &[idle]).await.unwrap(), 2);
         })
     });
 }

@@ -7,7 +7,7 @@ use cobble_model::NodeId;
 use cobble_objects::{
     Acl, Attributes, Bucket, DAY, Error, Expiry, INLINE_LIMIT, ListRequest, MultipartId, Quota, Rule, Usage,
 };
-use cobble_sim::{Calls, Failure, Setup, Started, World};
+use cobble_sim::{Calls, Failure, Setup, Started, World, needs_rule};
 use futures::TryStreamExt;
 
 /// These stories expire objects behind the judge's back, so they make their requests without it.
@@ -172,5 +172,23 @@ fn finding_a_key_a_bucket_and_room_under_a_quota_waits_for_no_trip() {
         };
         admit(10).await.unwrap();
         assert!(matches!(admit(11).await, Err(Failure::Objects(Error::QuotaExceeded(_)))));
+    });
+}
+
+#[test]
+fn what_a_node_heard_while_its_disk_was_full_outlasts_a_later_restart() {
+    needs_rule("bulletin_is_saved_later", || {
+        Setup::default().run(async |w| {
+            let node = w.site(2)[0];
+            w.disk(node).fill();
+            let added = w.add_node(0).await;
+            w.wait(10).await;
+            w.heal().await;
+            w.wait(10).await;
+
+            w.isolate(&[node]);
+            w.restart(node).await;
+            assert!(w.cluster(node).members().iter().any(|member| member.id == added));
+        })
     });
 }
