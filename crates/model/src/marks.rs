@@ -32,6 +32,19 @@ impl Marks {
         self.announced = self.announced.max(next);
     }
 
+    /// The highest fence that may be enforced, given what the other two replicas have announced. A write that was
+    /// stamped above the announcement of any one replica is then refused by none.
+    pub fn enforceable(&self, [first, second]: [Stamp; 2]) -> Stamp {
+        if rule("fence_waits_for_all_announcements") { self.announced.min(first).min(second) } else { self.announced }
+    }
+
+    /// The fence to announce next: at `now`, unless wrong clocks have left a replica's announcement in the future.
+    /// Writes are stamped there too, so the marks follow, and go on by `step` until the time has caught up with them.
+    pub fn next_announcement(&self, [first, second]: [Stamp; 2], now: u64, step: u64) -> Stamp {
+        let ahead = Stamp::last_at(self.announced.time.saturating_add(step)).max(first).max(second);
+        Stamp::last_at(now).max(if rule("marks_go_on_ahead_of_the_clock") { ahead } else { self.announced })
+    }
+
     /// Raises the floor, given what a finished pull from each of the other two replicas has [`covered`].
     pub fn raise_floor(&mut self, [first, second]: [Stamp; 2]) {
         let covered = if rule("floor_needs_both_pulls") { first.min(second) } else { first.max(second) };
@@ -99,6 +112,19 @@ mod tests {
     }
 
     proptest! {
+        /// Each round is one replica's, at any time by its clock, with the others' announcements as of any earlier round.
+        #[test]
+        fn no_fence_is_above_any_announcement(rounds in prop::collection::vec((0..3usize, 0..99u64, 0..9usize), 0..40)) {
+            let mut states = vec![[Marks::default(); 3]];
+            for (own, now, age) in rounds {
+                let (heard, mut all) = (states[states.len().saturating_sub(1 + age)], states[states.len() - 1]);
+                let others = [1, 2].map(|further| heard[(own + further) % 3].announced);
+                all[own].raise_fence(heard[own].enforceable(others), heard[own].next_announcement(others, now, 1));
+                prop_assert!(all.iter().all(|other| all[own].fence <= other.announced));
+                states.push(all);
+            }
+        }
+
         #[test]
         fn marks_only_rise_and_keep_their_order(before in marks(), others in [marks(), marks()], joins: bool) {
             let mut after = before;

@@ -81,12 +81,12 @@ impl Cluster {
         let Some(share) = placement.and_then(|it| it.replicas.iter().position(|&node| node == self.id())) else {
             return Ok(None);
         };
-        let (store, now) = (&*self.host.store, self.now());
+        let (store, running) = (&*self.host.store, self.running_deadlines());
         let page = rows::scan_heads(store, partition, from, &[Kind::REFERENCE.0], PAGE).await?;
         let next = page.last().filter(|_| page.len() == PAGE).map(|(name, _)| rows::successor(name));
         for (name, head) in page {
             let key = Key { partition, name };
-            let is_due = |(upload, deadline)| upload % 3 == share as u64 && deadline < now;
+            let is_due = |(upload, deadline)| upload % 3 == share as u64 && !running.contains(&deadline);
             // A body that has gone since the scan was replaced by a tombstone, or is for the scrub of rows to mend.
             if Reference::upload_and_deadline(&key).is_some_and(is_due)
                 && let Ok(Some(content)) = rows::content(store, &key, &head).await

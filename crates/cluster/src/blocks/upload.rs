@@ -3,7 +3,7 @@
 //! Invariant: the entry is sent only when, for each block, a quorum holds the bytes and a reference whose deadline is
 //! at or after the entry's stamp.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, ops::RangeInclusive, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use cobble_model::{BLOCK_SIZE, BlockRef, Content, Entry, Key, Salt, Stamp, probe, reference::Claim};
@@ -52,6 +52,17 @@ impl Cluster {
     pub fn begin_edit(self: &Arc<Self>, turn: &Turn, salt: Salt) -> Upload {
         Upload::begin(self, turn.key.clone(), salt, turn.stamp.writer)
     }
+
+    fn shortest_lease(&self) -> Duration {
+        self.settings.tuning.collection_delay.max(MIN_LEASE)
+    }
+
+    /// The deadlines that are not worth asking about yet. A later one is a very long upload's or a wrong clock's, and
+    /// the floors may pass it long before the time does.
+    pub(super) fn running_deadlines(&self) -> RangeInclusive<u64> {
+        let ahead = if probe::rule("far_deadlines_are_checked") { self.shortest_lease() * 2 } else { Duration::MAX };
+        self.now()..=self.now().saturating_add(ahead.as_micros().try_into().unwrap_or(u64::MAX))
+    }
 }
 
 impl Upload {
@@ -72,12 +83,20 @@ impl Upload {
         Self { claims, salt, first_trip, _stops_renewing: stops_renewing }
     }
 
+    /// A clock that no others bear out may be years ahead, and the references of a failed upload would stay that long.
+    /// The deadline is then reckoned from the object's announced fence, which the floors are sure to pass.
+    async fn claim(&self) -> Result<Claim> {
+        let cluster = &self.claims.cluster;
+        let is_trusted = cluster.clock.is_agreed() || !probe::rule("deadline_from_agreed_clock");
+        Ok(self.claims.claim(if is_trusted { cluster.now() } else { self.first_trip.clone().await?.announced.time }))
+    }
+
     /// Stores up to [`BLOCK_SIZE`] bytes. Resolves when they are synced in two zones. Many may run at once.
     pub async fn put(&self, bytes: Bytes) -> Result<BlockRef> {
         assert!(bytes.len() <= BLOCK_SIZE, "a block of {} bytes is too large", bytes.len());
         let cluster = &self.claims.cluster;
         let block = cluster.encode_block(self.salt, bytes).await.ok_or(Error::Overloaded)?;
-        let claim = self.claims.claim(cluster.now());
+        let claim = self.claim().await?;
         let placed = cluster.place(&block, &claim, &cluster.rank_candidates(block.hash)).await?;
         self.claims.note(&[placed], &claim);
         Ok(placed)
@@ -85,7 +104,7 @@ impl Upload {
 
     /// Keeps blocks that are stored already. The entry must name them as they are returned, since one may have moved.
     pub async fn adopt(&self, blocks: &[BlockRef]) -> Result<Vec<BlockRef>> {
-        let claim = self.claims.claim(self.claims.cluster.now());
+        let claim = self.claim().await?;
         let adopted = self.claims.cluster.adopt(blocks, &claim, Home::AnyCandidate).await?;
         self.claims.note(&adopted, &claim);
         Ok(adopted)
@@ -122,7 +141,7 @@ impl Upload {
 impl Claims {
     /// It grows with the upload's age, so that even a very long upload renews only a few times.
     fn lease(&self) -> Duration {
-        self.cluster.settings.tuning.collection_delay.max(MIN_LEASE).max(self.began.elapsed())
+        self.cluster.shortest_lease().max(self.began.elapsed())
     }
 
     /// A claim that runs for at least half a lease after `time`.

@@ -6,57 +6,92 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use cobble_model::{
-    Entry, Key, PartitionId, Stamp,
+    Entry, Key, Marks, NodeId, PartitionId, Stamp,
     probe::{reached, rule},
     tree::Span,
 };
+use futures::{StreamExt, stream};
 use tokio::time::sleep;
 
-use super::pull::PullError;
+use super::{join::find_sources, pull::PullError};
 use crate::{
     Cluster,
-    replica::{State, Txn, index::Entries},
+    replica::{State, Txn, calls::Seat, index::Entries},
 };
 
 /// Rows read for one removal.
 const REMOVAL_BYTES: usize = 64 << 10;
+/// Pairs of replicas that are asked for their announcements at once.
+const MAX_ENQUIRIES: usize = 32;
 
 /// In microseconds. However short the delay, a fence stays this far behind, so that an ordinary write is never refused.
 const LEAST_LAG: u64 = 3_000_000;
 
-/// Once in each collection delay, enforces the fence that the last round announced, and announces the next.
+/// What the three replicas of a partition had announced, early in a round.
+struct Announcements {
+    seat: Seat,
+    own: Marks,
+    others: [Stamp; 2],
+}
+
+/// Once in each collection delay, enforces the fence that all replicas announced in the last round, and announces the
+/// next.
 ///
 /// Rounds fall on multiples of the delay in the cluster's time. So replicas raise the same fences at the same moment,
 /// and one exchange serves them all.
 pub(super) async fn raise_fences(cluster: Arc<Cluster>) {
     let delay = delay_in_micros(&cluster);
-    let mut last_announced = Stamp::default();
     loop {
+        sleep(Duration::from_micros(delay / 8)).await;
+        let mut heard = hear_announcements(&cluster).await;
         let shortest = delay - delay / 4;
         let wait = shortest + (delay - cluster.now().saturating_add(shortest) % delay) % delay;
         sleep(Duration::from_micros(wait)).await;
 
         let now = cluster.now().saturating_add(delay / 8);
-        let (enforced, announced) =
-            (last_announced, Stamp::last_at((now - now % delay).saturating_sub(LEAST_LAG.saturating_sub(delay))));
-        let state = cluster.replica.state();
         // The marks stand still while a replica is away. Then the cluster's time is also a median of at least three.
-        let all_up = |partition| {
-            state.other_settled_replicas(partition).is_some_and(|two| two.iter().all(|&node| cluster.is_up(node)))
-        };
-        let partitions: Vec<PartitionId> =
-            state.own_partitions().map(|(partition, _)| partition).filter(|&p| all_up(p)).collect();
+        let state = cluster.replica.state();
+        heard.retain(|Announcements { seat, .. }| others_if_up(&cluster, &state, seat.partition).is_some());
         let raise = move |txn: &mut Txn| {
-            for partition in partitions {
-                if txn.state().other_settled_replicas(partition).is_some() {
-                    txn.change_partition(partition, |state| state.marks.raise_fence(enforced, announced));
+            for Announcements { seat, own, others } in heard {
+                let enforced = own.enforceable(others).time.saturating_sub(LEAST_LAG.saturating_sub(delay));
+                let next = own.next_announcement(others, now - now % delay, delay / 2);
+                if txn.state().whole_seat(seat.partition).is_some_and(|held| held.since == seat.since) {
+                    txn.change_partition(seat.partition, |state| {
+                        state.marks.raise_fence(Stamp::last_at(enforced), next)
+                    });
                 }
             }
         };
-        if cluster.replica.update(Vec::new(), raise).await.is_ok() {
-            last_announced = announced;
+        if let Err(refusal) = cluster.replica.update(Vec::new(), raise).await {
+            tracing::debug!("cannot raise the fences in this round: {refusal}");
         }
     }
+}
+
+fn others_if_up(cluster: &Cluster, state: &State, partition: PartitionId) -> Option<[NodeId; 2]> {
+    state.other_settled_replicas(partition).filter(|two| two.iter().all(|&node| cluster.is_up(node)))
+}
+
+/// Leaves out the partitions of which a replica does not answer.
+async fn hear_announcements(cluster: &Arc<Cluster>) -> Vec<Announcements> {
+    let state = &cluster.replica.state();
+    let mut by_others = BTreeMap::<[NodeId; 2], Vec<Seat>>::new();
+    for (partition, placement) in state.own_partitions() {
+        if let Some(others) = others_if_up(cluster, state, partition) {
+            by_others.entry(others).or_default().push(Seat { partition, since: placement.since });
+        }
+    }
+    let ask = |(others, seats): ([NodeId; 2], Vec<Seat>)| async move {
+        let standings = find_sources(cluster, others.into(), &seats).await;
+        let heard = seats.into_iter().zip(standings).filter_map(|(seat, standings)| {
+            let [(_, first), (_, second)] = &standings[..] else { return None };
+            let others = [first.marks.announced, second.marks.announced];
+            Some(Announcements { seat, own: state.partition(seat.partition).marks, others })
+        });
+        heard.collect::<Vec<_>>()
+    };
+    stream::iter(by_others).map(ask).buffer_unordered(MAX_ENQUIRIES).concat().await
 }
 
 /// The cleared mark up to which each partition has been purged since the start.

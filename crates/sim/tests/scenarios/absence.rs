@@ -7,8 +7,8 @@ use cobble_model::NodeId;
 use cobble_sim::{Calls, Setup, World, fake::Trap, needs_rule};
 
 use crate::staging::{
-    SEVERAL_COLLECTIONS, assert_held_nowhere, collecting, damage, missing_writes, outsider, place, put_unknown_to,
-    recover, stop_exchanges, stop_pulls, unknown_to, until_purged, without, write_only_to,
+    SEVERAL_COLLECTIONS, assert_held_nowhere, collecting, damage, lagging_fences, missing_writes, outsider, place,
+    put_unknown_to, recover, stop_exchanges, stop_pulls, unknown_to, until_purged, without, write_only_to,
 };
 
 /// Purges a tombstone in less time than a gateway waits for a replica.
@@ -102,13 +102,11 @@ fn a_floor_waits_for_the_replicas_own_fence() {
     needs_rule("floor_after_own_fence", || {
         collecting().run(async |w| {
             let ([a, b, c], gateway) = (w.replicas("k"), outsider(w, "k"));
+            let _lagging = lagging_fences(w, &[c]).await;
             let frozen = w.net().hold(Calls::named("Store").from(gateway));
             drop(w.put(gateway, "k"));
-            // It never runs for long enough to enforce a fence, but it pulls from two replicas that do.
-            for _ in 0..8 {
-                w.restart(c).await;
-                w.wait(5).await;
-            }
+            // It pulls from two replicas that have fenced the write off.
+            w.wait(SEVERAL_COLLECTIONS).await;
             w.restart(c).await;
 
             // A joiner takes over its floor, which must not have passed what it can still accept.

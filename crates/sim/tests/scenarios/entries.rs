@@ -5,7 +5,9 @@ use std::time::Duration;
 use cobble_model::Content;
 use cobble_sim::{Calls, Setup, needs_rule};
 
-use crate::staging::{collecting, missing_writes, outsider, put_and_drop_what_is_unsynced, unknown_to, without};
+use crate::staging::{
+    collecting, lagging_fences, missing_writes, outsider, put_and_drop_what_is_unsynced, unknown_to, without,
+};
 
 const CENTURY: i64 = 100 * 365 * 24 * 3600;
 
@@ -226,9 +228,7 @@ fn an_expiry_in_flight_does_not_beat_a_stalled_put_that_lagging_fences_let_throu
             w.put(a, "k").await.unwrap();
             let seen = w.held(a, "k").await.unwrap().stamp;
             let _repair = w.stop_repair();
-            // Neither of these two sees all replicas up, so only the fence of a rises.
-            w.net().cut(&[b], &[c]);
-            w.wait(20).await;
+            let _lagging = lagging_fences(w, &[b, c]).await;
             let on_its_way = w.net().hold(Calls::named("Store").from(slow));
             let put = w.put(slow, "k");
             on_its_way.catches(3).await;

@@ -3,8 +3,8 @@
 use cobble_sim::{Calls, World, fake::Trap, needs_rule};
 
 use crate::staging::{
-    SEVERAL_COLLECTIONS, assert_held_nowhere, collecting, outsider, put_unknown_to, recover, stop_exchanges,
-    stop_pulls, unknown_to, until_purged, without, write_in_bulk, write_only_to,
+    SEVERAL_COLLECTIONS, assert_held_nowhere, collecting, lagging_fences, outsider, put_unknown_to, recover,
+    stop_exchanges, stop_pulls, unknown_to, until_purged, without, write_in_bulk, write_only_to,
 };
 
 /// The one table that may gain a row for each node.
@@ -184,10 +184,8 @@ fn a_floor_waits_for_a_pull_from_both_peers() {
 fn a_floor_waits_until_the_peers_have_fenced_too() {
     needs_rule("floor_after_source_fence", || {
         collecting().run(async |w| {
-            // Each of a and b takes the other for away, so only c's fence rises.
             let ([a, b, c], gateway) = (w.replicas("k"), outsider(w, "k"));
-            w.net().cut(&[a], &[b]);
-            w.wait(SEVERAL_COLLECTIONS).await;
+            let _lagging = lagging_fences(w, &[a, b]).await;
             let frozen = w.net().hold(Calls::named("Store").from(gateway));
             drop(w.put(gateway, "k"));
             w.wait(SEVERAL_COLLECTIONS).await;

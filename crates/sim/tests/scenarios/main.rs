@@ -6,6 +6,7 @@ mod availability;
 mod blocks;
 mod buckets;
 mod catch_up;
+mod clocks;
 mod edits;
 mod entries;
 mod forgetting;

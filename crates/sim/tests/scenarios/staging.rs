@@ -93,6 +93,15 @@ pub fn collecting() -> Setup {
 /// In a world that is [`collecting`], this many seconds let every mark pass the present, if nothing holds it back.
 pub const SEVERAL_COLLECTIONS: u64 = 25;
 
+/// In a world that is [`collecting`], these replicas announce one more fence and never enforce it. So the others' fences
+/// pass a write that begins now, and theirs do not.
+pub async fn lagging_fences(w: &World, replicas: &[NodeId]) -> Trap {
+    let delay = w.setup().tuning.collection_delay.as_micros() as u64;
+    let until_next_round = delay - w.cluster(replicas[0]).now() % delay;
+    tokio::time::sleep(Duration::from_micros(until_next_round + delay * 5 / 2)).await;
+    w.net().lose(replicas.iter().fold(Calls::named("Enquire"), |calls, &replica| calls.from(replica)))
+}
+
 /// A node that is no replica of this key.
 pub fn outsider(w: &World, key: &str) -> NodeId {
     w.nodes_except(&w.replicas(key))[0]
@@ -146,4 +155,12 @@ pub fn damage(w: &World, node: NodeId, tables: &[u8], to: Option<&'static [u8]>)
             };
         }
     });
+}
+
+pub const YEAR: i64 = 365 * 24 * 3600;
+
+/// Makes these clocks wrong by `error` seconds, and waits until every node has read them.
+pub async fn set_clocks(w: &World, nodes: &[NodeId], error: i64) {
+    nodes.iter().for_each(|&node| w.clock(node).set_error(error));
+    w.wait(10).await;
 }

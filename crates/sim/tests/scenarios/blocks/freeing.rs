@@ -3,7 +3,7 @@
 use cobble_sim::{Calls, needs_rule};
 
 use super::*;
-use crate::staging::missing_writes;
+use crate::staging::{YEAR, missing_writes, set_clocks};
 
 /// Long enough for leases to end, floors to pass them, and anything released to be freed, several times over.
 const MANY_COLLECTIONS: u64 = 150;
@@ -220,5 +220,38 @@ fn blocks_deleted_while_a_replica_was_away_are_freed_when_it_returns() {
         w.wait(MANY_COLLECTIONS).await;
         w.heal().await;
         stored.is_freed(w).await;
+    });
+}
+
+#[test]
+fn blocks_are_freed_after_the_clocks_have_been_set_back() {
+    for rule in ["far_deadlines_are_checked", "marks_go_on_ahead_of_the_clock"] {
+        needs_rule(rule, || {
+            collecting().run(async |w| {
+                w.wait(10).await;
+                let stored = store(w, w.nodes()[0], "k", noise(w, 3, SMALL)).await;
+                set_clocks(w, &w.nodes(), -YEAR).await;
+                delete(w, w.nodes()[0], "k").await.unwrap();
+                stored.is_freed(w).await;
+            })
+        });
+    }
+}
+
+#[test]
+fn an_upload_that_a_gateway_began_before_it_had_compared_clocks_leaves_nothing_behind() {
+    needs_rule("deadline_from_agreed_clock", || {
+        collecting().run(async |w| {
+            let gateway = w.nodes()[0];
+            w.wait(10).await;
+            set_clocks(w, &[gateway], YEAR).await;
+            let unread = w.net().lose(Calls::named("Probe"));
+            w.restart(gateway).await;
+            w.wait(2).await;
+            let body = noise(w, 3, SMALL);
+            let abandoned = Stored { blocks: Draft::begin(w, gateway, "k").put(&body).await.unwrap(), body };
+            unread.release();
+            abandoned.is_freed(w).await;
+        })
     });
 }
