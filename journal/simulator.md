@@ -94,6 +94,22 @@ one is a DELETE that fails (20026966), three are LISTs that take over 4 s (20002
 (20048115), with every object whole. One is new and the worst: in 20040593, after a series of empty disks and layout
 changes, no further layout can be agreed and one node never finishes recovering. It is not traced.
 
+## Tracing those
+
+Any change of timing redraws the seeds, so each was traced with the build that failed it, with log lines added and nothing
+else. Another 60,000 seeds of that build (from 21110000) gave 12 more failures, all of the same kinds. Each row has a story
+that fails without its rule.
+
+| What happened | Seeds | Cause, and wrong guesses | Fix, and its rule |
+|---|---|---|---|
+| No further layout could be agreed | 20040593 | An empty disk that was also full told its peers a position with no start in it. Much later it compared entries with one of them, was shown that position, and took itself for old. That cost an intact elector its vote just when a second one had really lost its disk. We had suspected the appointing of electors | A position with nothing synced proves nothing: `nothing_synced_proves_nothing` |
+| A restarted node knew one member of three | the story for the row above | What it had heard while its disk was full stayed in memory, and no peer sent it again | It is saved when the disk takes it: `bulletin_is_saved_later` |
+| A PUT was refused as stalled | 20007013 | Two fences in the future: [wrong-clocks.md](wrong-clocks.md) | `fence_waits_for_all_announcements` |
+| A reference was never released | 20048115, 21166725 | A deadline in the future, or a floor held in the past: the same page | `deadline_from_agreed_clock`, `far_deadlines_are_checked`, `marks_go_on_ahead_of_the_clock` |
+| A write failed, or waited for a dead replica | 20026966, 21146770; at `f079ad7` 10016320, 10031266, 10036312, 10096354 | A whole move fitted between an offer and its withdrawal. The newcomer cannot say what the replica before it vouched for | A move lasts at least four seconds: `move_outlasts_offers` |
+| A PUT failed with every node well | 21153830, and by its traces 10077442 | Two replicas had joined while one stamp of the partition was in the future. Each took a rival's write to a new key for something that the join might have brought | A row says when its key was absent: `absent_key_has_no_past` |
+| A LIST waited for a dead replica | 20002486 | A newcomer finished joining between a read and its write-back, and refused a tombstone that it had purged. We first blamed a round that did not notice a new layout, and built a cure for that before the trace showed that the placement had never changed | Its absence counts as a copy of that tombstone: `absence_stands_for_its_tombstone` |
+
 ## Planted bugs
 
 [planted-bugs.md](planted-bugs.md) says which of ten the stories, the models and random runs catch, and which they miss.

@@ -52,6 +52,11 @@ pub struct Past {
 }
 
 impl Past {
+    /// The past of a key that a replica did not hold. Then no join brought it either, or a floor has passed it since.
+    pub fn of_absent_key() -> Self {
+        Self { first: rule("absent_key_has_no_past").then_some(0), ..Self::default() }
+    }
+
     /// Allows for the pasts that went with purged tombstones, and with a lost disk. Whatever this seat vouched for
     /// before a join is no greater than what the join brought for the key, which is no greater than `joined` or than
     /// any stamp held since.
@@ -162,6 +167,7 @@ mod tests {
         assert_eq!(trace(Past::default()), Trace::Unknown);
         assert_eq!(trace(Past::default().after(at(6), at(8))), Trace::Unknown);
         assert_eq!(trace(Past::default().after(at(4), at(8))), Trace::Never);
+        assert_eq!(trace(Past::of_absent_key()), Trace::Never);
     }
 
     proptest! {

@@ -110,6 +110,7 @@ async fn withdraw(
         let past = txn.state().partition(key.partition).past_of(txn.held(&key));
         let seal = take(txn, &key, &greater)?;
         let standing = node.replica.standings.settle(offer, Standing::Withdrawn);
+        tracing::debug!(%offer, ?standing, ?held, ?past, "an offer is withdrawn");
         Ok(Withdrawn { trace: trace(offer, standing, held, &past), is_fenced: is_fenced(txn, &key, offer), seal })
     };
     cluster.vote_writing(gateway, seat, keys, change).await

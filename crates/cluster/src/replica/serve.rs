@@ -140,6 +140,9 @@ async fn store(cluster: Arc<Cluster>, gateway: NodeId, At(seat, store): At<Store
         if source == Source::Writer && is_fenced(txn, &key, entry.stamp) && rule("stalled_write_checks_for_edits") {
             return Err(Refusal::Fenced);
         }
+        if entry.content.is_none() && is_purged(txn, &key, entry.stamp) && rule("absence_stands_for_its_tombstone") {
+            return Ok(Stored { seal: seal_of(txn, &key), kept: Kept::Superseded });
+        }
         let seal = take(txn, &key, &entry)?;
         let is_held = txn.held(&key).is_some_and(|held| held.stamp == entry.stamp);
         let vouches = node.replica.standings.voucher();
@@ -161,6 +164,10 @@ pub(super) fn is_fenced(txn: &Txn, key: &Key, stamp: Stamp) -> bool {
     key.kind().is_collected() && !txn.state().partition(key.partition).marks.admits(stamp)
 }
 
+fn is_purged(txn: &Txn, key: &Key, stamp: Stamp) -> bool {
+    txn.held(key).is_none() && absence_kills(txn.state().partition(key.partition).floor_for(key), stamp)
+}
+
 pub(super) fn seal_of(txn: &Txn, key: &Key) -> u64 {
     attempt(key.seal().and_then(|seal| txn.held(&seal)))
 }
@@ -174,9 +181,8 @@ struct Pulled {
 impl Pulled {
     /// Only an entry from a replica in its current incarnation passes, and not one that was purged here meanwhile.
     fn passes_fence(&self, txn: &Txn, key: &Key) -> bool {
-        let state = txn.state().partition(key.partition);
-        let purged = txn.held(key).is_none() && absence_kills(state.floor_for(key), self.entry.stamp);
-        !purged && self.incarnation >= state.incarnation(self.holder)
+        !is_purged(txn, key, self.entry.stamp)
+            && self.incarnation >= txn.state().partition(key.partition).incarnation(self.holder)
     }
 }
 

@@ -8,7 +8,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
 use cobble_host::{Batch, DiskError, Store};
-use cobble_model::{Entry, Key, Layout, PartitionId, Stamp, position::Position, probe::rule};
+use cobble_model::{Entry, Key, Layout, PartitionId, Stamp, offer::Past, position::Position, probe::rule};
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot, watch};
 
@@ -84,14 +84,15 @@ impl Txn {
             let newest = self.newest_while_joining.entry(key.partition).or_default();
             *newest = entry.stamp.max(*newest);
         }
+        let is_in_doubt = self.state.partition(key.partition).past_unknown != Stamp::default();
         let head = entry.map(|entry| Head {
             stamp: entry.stamp,
             head: entry.content.as_ref().map(|content| content.head.clone()),
-            past: self
-                .held(key)
-                .filter(|_| has_joined)
-                .map(|old| old.past.after(old.stamp, entry.stamp))
-                .unwrap_or_default(),
+            past: match self.held(key) {
+                Some(old) if has_joined => old.past.after(old.stamp, entry.stamp),
+                None if has_joined && is_in_doubt => Past::of_absent_key(),
+                _ => Past::default(),
+            },
         });
         self.set_row(rows::head_key(key), head.as_ref().map(encode));
         self.heads.insert(key.clone(), head);

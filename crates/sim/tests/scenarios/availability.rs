@@ -6,7 +6,7 @@ use cobble_cluster::Error;
 use cobble_model::NodeId;
 use cobble_sim::{Calls, Failure, Setup, World, needs_rule};
 
-use crate::staging::{SEVERAL_COLLECTIONS, collecting};
+use crate::staging::{SEVERAL_COLLECTIONS, collecting, stop_pulls};
 
 /// Three of the slowest round trips and a little more: a write's two, and one to notice that a replica is late.
 const WITHOUT_A_TIMEOUT: Duration = Duration::from_millis(1200);
@@ -157,6 +157,40 @@ fn a_gateway_that_was_frozen_does_not_take_the_other_sites_for_silent() {
             w.wait(2).await;
             slow_to_reconnect.release();
             assert_eq!(get.await.unwrap(), Some(value));
+        })
+    });
+}
+
+#[test]
+fn the_write_back_of_a_tombstone_that_a_newcomer_has_purged_does_not_wait_for_a_dead_replica() {
+    needs_rule("absence_stands_for_its_tombstone", || {
+        Setup { zones: 3, ..collecting() }.run(async |w| {
+            let [gateway, leaver, dead] = [0, 1, 2].map(|site| w.site(site)[0]);
+            let newcomer = w.add_node(1).await;
+            // Only one replica learns that all floors have passed the tombstone, and the newcomer joins from it.
+            let dead_lags = stop_pulls(w, dead, gateway);
+            w.delete(leaver, "k").await.unwrap();
+            w.wait(SEVERAL_COLLECTIONS).await;
+            let _others_lag = [gateway, leaver].map(|puller| stop_pulls(w, puller, dead));
+            w.wait(2).await;
+            dead_lags.release();
+            w.wait(SEVERAL_COLLECTIONS).await;
+            let _no_source = w.net().lose(Calls::named("Enquire").from(newcomer).to(gateway));
+            let _unfinished = w.net().lose(Calls::named("AskProgress"));
+            let join = w.net().hold(Calls::named("Open").from(newcomer));
+            w.remove(leaver, &[leaver]).await.unwrap();
+            join.catches(1).await;
+
+            let _silent = ["Read", "Store"].map(|name| w.net().lose(Calls::named(name).to(dead)));
+            let write_back = w.net().hold(Calls::named("Store"));
+            let read = w.get(gateway, "k");
+            write_back.catches(1).await;
+            join.release();
+            w.wait(3).await;
+            write_back.release();
+            let (read, time) = timed(w, read).await;
+            assert_eq!(read.unwrap(), None);
+            assert!(time < 2 * WITHOUT_A_TIMEOUT, "{time:?}");
         })
     });
 }

@@ -1,9 +1,11 @@
 //! Writes in one trip.
 
+use cobble_cluster::Staged;
+use cobble_judge::Value;
 use cobble_model::{NodeId, probe};
-use cobble_sim::{Calls, Setup, World, fake::Trap, needs_rule};
+use cobble_sim::{Calls, Setup, Started, World, fake::Trap, needs_rule};
 
-use crate::staging::{collecting, outsider, put_and_drop_what_is_unsynced, without};
+use crate::staging::{YEAR, collecting, outsider, put_and_drop_what_is_unsynced, recover, set_clocks, without};
 
 fn with_offers(story: impl AsyncFnOnce(&World)) {
     Setup { offers: true, ..Setup::default() }.run(async |w| {
@@ -22,8 +24,7 @@ async fn write_and_turn_back_the_clocks(w: &World, gateway: NodeId, stale: NodeI
     w.put(gateway, "k").await.unwrap();
     w.wait(30).await;
     drop(missing);
-    w.nodes().into_iter().for_each(|node| w.clock(node).set_error(-3600));
-    w.wait(10).await;
+    set_clocks(w, &w.nodes(), -3600).await;
 }
 
 #[test]
@@ -164,5 +165,62 @@ fn an_expiry_does_not_beat_an_offer_that_stalled_and_is_acknowledged() {
         if let Ok(value) = put.await {
             assert_eq!(w.get(a, "k").await.unwrap(), Some(value));
         }
+    });
+}
+
+/// Begins a write through `taker`, whose offer it alone takes, since a rival's entry reaches the others first. The
+/// write goes on to its withdrawal when the trap is released.
+async fn offer_below_a_rival(w: &World, taker: NodeId, rival: NodeId) -> (impl Started<Value> + use<>, Trap) {
+    let late = w.net().hold(Calls::named("Offer").from(taker));
+    let put = w.put(taker, "k");
+    late.catches(1).await;
+    let _missing = missing_everything(w, taker);
+    w.put(rival, "k").await.unwrap();
+    (put, late)
+}
+
+#[test]
+fn a_join_that_brought_a_stamp_from_the_future_casts_no_doubt_on_new_keys() {
+    needs_rule("absent_key_has_no_past", || {
+        Setup { offers: true, partitions: 1, ..Setup::default() }.run(async |w| {
+            let [a, b, c] = w.replicas("k");
+            set_clocks(w, &w.nodes(), YEAR).await;
+            w.put(a, "other").await.unwrap();
+            set_clocks(w, &w.nodes(), 0).await;
+            for replica in [b, c] {
+                w.wipe(replica);
+                recover(w, replica).await;
+            }
+            w.wait(10).await;
+
+            let _repair = w.stop_repair();
+            let (put, late) = offer_below_a_rival(w, a, b).await;
+            late.release();
+            put.await.unwrap();
+        })
+    });
+}
+
+#[test]
+fn an_offer_from_just_before_a_move_is_withdrawn_with_a_replica_down() {
+    needs_rule("move_outlasts_offers", || {
+        Setup { offers: true, partitions: 1, ..Setup::default() }.run(async |w| {
+            let [gateway, leaver, dead] = [0, 1, 2].map(|site| w.site(site)[0]);
+            w.add_node(1).await;
+            w.stage(gateway, leaver, Staged::Remove).await.unwrap();
+            w.wait(10).await;
+            let repair = w.stop_repair();
+            let (put, late) = offer_below_a_rival(w, gateway, leaver).await;
+            let withdrawal = w.net().hold(Calls::named("Withdraw"));
+            late.release();
+            withdrawal.catches(1).await;
+
+            w.apply_layout(gateway).await.unwrap();
+            repair.release();
+            w.wait(3).await;
+            w.crash(dead);
+            withdrawal.release();
+            put.await.unwrap();
+        })
     });
 }
