@@ -115,3 +115,11 @@ impl LinkFault {
         Ok(())
     }
 }
+
+#[test]
+fn a_flap_cuts_and_heals_in_turn_and_ends_healed() {
+    let steps = "flap pune 1.5 2".parse::<Fault>().unwrap().steps();
+    let is_cut = |fault: &Fault| matches!(fault, Fault::Link(LinkFault::Cut { .. }));
+    let steps: Vec<_> = steps.iter().map(|(after, fault)| (after.as_millis(), is_cut(fault))).collect();
+    assert_eq!(steps, [(0, true), (1500, false), (3000, true), (4500, false)]);
+}

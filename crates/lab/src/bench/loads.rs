@@ -69,9 +69,11 @@ fn main_job(report: &Report) -> Result<Vec<Figure>> {
         figures.push(worst.at_most(2.0).beyond(1.2));
     }
     let refusals = report.phase("cut").and_then(|phase| phase.apart.as_ref()).context("the cut site sent nothing")?;
+    let under_way = report.phase("healthy").and_then(|phase| phase.apart.as_ref());
+    let longest_ms = under_way.map_or(0.0, |apart| apart.longest_ms).max(refusals.longest_ms);
     let costs = costs(report, "cut")?;
     figures.extend([
-        Figure::new("  a refusal in the cut site, longest", refusals.longest_ms / 1e3, "s").at_most(5.0),
+        Figure::new("  a refusal in the cut site, longest", longest_ms / 1e3, "s").at_most(5.0),
         Figure::new("    p99 after the first 5 s", refusals.later_p99_ms, "ms").at_most(AT_ONCE_MS),
         Figure::new("  CPU of all nodes per request, a site cut", costs.cpu_us_per_request, "µs")
             .at_most(400.0)

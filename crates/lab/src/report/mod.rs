@@ -291,3 +291,37 @@ pub fn machine() -> Result<String> {
         model.map_or("CPU", |model| model.1)
     ))
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::load::{Credentials, Family, Key, Request};
+
+    /// The report of `peak` for 200 GETs, 10 ms apart, from the moment at which gdansk is cut.
+    fn report(change: impl Fn(&mut Record)) -> Report {
+        let credentials = Credentials { access_key_id: String::new(), secret_access_key: String::new() };
+        let plan = Plan::new(Scenario::named("peak").unwrap(), credentials).unwrap();
+        let get = |number: u32| {
+            let (due, key) = (30 * SECOND + Micros::from(number) * 10_000, Key { family: Family::Shared, number });
+            let (request, answer) = (Request::Get, Answer::Absent);
+            Record { site: 0, node: 0, due, start: due, end: due + 100_000, key, size: 16, request, answer }
+        };
+        let mut records: Vec<_> = (0..200).map(get).collect();
+        records[..2].iter_mut().for_each(change);
+        let (absences, samples) = (plan.scenario.outages().unwrap(), Vec::new());
+        Report::new(&Evidence { plan, records, absences, samples, replicas: None, has_wan: true, clock_error: 0 })
+            .unwrap()
+    }
+
+    #[test]
+    fn a_load_that_leaves_late_makes_the_run_void() {
+        assert_eq!(report(|record| record.start += LATE).verdict(), "passed");
+        assert_eq!(report(|record| record.start += LATE + 1).verdict(), "passed, but its waits are VOID");
+    }
+
+    #[test]
+    fn a_failure_misses_the_gate_unless_its_site_is_away() {
+        let failed_at = |site| report(|record| (record.site, record.answer) = (site, Answer::Failed("503".into())));
+        assert_eq!([0, 2].map(|site| failed_at(site).verdict()), ["FAILED", "passed"]);
+    }
+}
