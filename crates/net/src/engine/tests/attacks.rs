@@ -45,7 +45,7 @@ fn a_stranger_cannot_get_itself_dialled_by_coming_through_a_relay() {
 }
 
 /// Node 0 restarts and calls node 1, while hellos flood in from the address of `source`.
-fn connects_through_a_flood(source: usize, within_millis: u32) -> bool {
+fn connects_through_a_flood(source: usize, burst: u32, within_millis: u32) -> bool {
     let mut world = warm(2);
     world.restart(0);
     let mut hello = Vec::new();
@@ -53,7 +53,7 @@ fn connects_through_a_flood(source: usize, within_millis: u32) -> bool {
     Opening::new(&NodeKey::generate(), world.id(1), greeting).unwrap().hello().write(&mut hello);
     // One recorded hello will do: under another id it is not recognised as a repeat.
     hello[5] ^= 1;
-    (0..600).for_each(|_| world.deliver(source, 1, &hello));
+    (0..burst).for_each(|_| world.deliver(source, 1, &hello));
 
     // The member's hello arrives between two of the moments at which the allowance has room.
     world.one_way = Duration::from_micros(74_500);
@@ -67,7 +67,7 @@ fn connects_through_a_flood(source: usize, within_millis: u32) -> bool {
 
 #[test]
 fn a_flood_of_hellos_keeps_no_member_out() {
-    assert!(connects_through_a_flood(9, 400));
+    assert!(connects_through_a_flood(9, 600, 400));
 }
 
 #[test]
@@ -86,7 +86,7 @@ fn an_expelled_node_is_no_relay_and_is_not_believed() {
 
 #[test]
 fn a_flood_of_hellos_from_a_members_forged_address_costs_it_one_round_trip() {
-    assert!(connects_through_a_flood(0, 480));
+    assert!(connects_through_a_flood(0, 1200, 480));
 }
 
 #[test]
