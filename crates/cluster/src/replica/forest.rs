@@ -14,7 +14,10 @@ use cobble_model::{
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
-use super::{Replica, State, index};
+use super::{
+    Replica, State, index,
+    rows::{Table, next_partition},
+};
 
 /// Scans that repair may have the disk work on at once. The store runs eight, so a listing never waits for a turn.
 const BACKGROUND_SCANS: usize = 6;
@@ -204,7 +207,7 @@ impl Replica {
         let (rows, mut built) = self.begin_building().await;
         let mut next = 0;
         while next < partitions {
-            let found = index::next_partition(&*rows, PartitionId(next)).await;
+            let found = next_partition(&*rows, Table::Items, PartitionId(next)).await;
             let Some(partition) = found.unwrap_or(Some(PartitionId(next))) else { break };
             built.insert(partition, build(&*rows, partition, Span::ALL).await.ok().map(Arc::new));
             next = partition.0.saturating_add(1);

@@ -75,14 +75,6 @@ pub(crate) async fn visit_items(
     Ok(())
 }
 
-/// The first partition from `from` on that has any item.
-pub(super) async fn next_partition(rows: &dyn Rows, from: PartitionId) -> Result<Option<PartitionId>, DiskError> {
-    let (from, until) = (Table::Items.key(&[&from.0.to_be_bytes()]), rows::prefix_end(&Table::Items.key(&[])));
-    let found = rows.scan(Scan { from, until, max_rows: 1, max_bytes: usize::MAX }).await?;
-    let number = |(key, _): &Row| key[1..].first_chunk().map(|&bytes| u16::from_be_bytes(bytes)).ok_or_else(malformed);
-    Ok(found.first().map(number).transpose()?.map(PartitionId))
-}
-
 /// Goes through the entries of a span, oldest first.
 pub(crate) struct Entries {
     partition: PartitionId,

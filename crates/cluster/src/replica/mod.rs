@@ -100,6 +100,6 @@ impl Cluster {
 
     /// The first partition from `from` on in which this node's disk holds any entry, whatever the layout says.
     pub async fn next_local_partition(&self, from: PartitionId) -> Result<Option<PartitionId>> {
-        Ok(rows::next_partition(&*self.replica.store, from).await?)
+        Ok(rows::next_partition(&*self.replica.store, rows::Table::Heads, from).await?)
     }
 }

@@ -124,11 +124,17 @@ pub(crate) async fn scan_heads(
     found.into_iter().map(|(key, value)| Ok((key.slice(1 + partition.len()..), decode(&value)?))).collect()
 }
 
-/// The first partition from `from` on that has a head.
-pub(crate) async fn next_partition(rows: &dyn Rows, from: PartitionId) -> Result<Option<PartitionId>, DiskError> {
-    let (from, until) = (Table::Heads.key(&[&from.0.to_be_bytes()]), prefix_end(&Table::Heads.key(&[])));
+/// The first partition from `from` on that has a row in `table`.
+pub(super) async fn next_partition(
+    rows: &dyn Rows,
+    table: Table,
+    from: PartitionId,
+) -> Result<Option<PartitionId>, DiskError> {
+    let (from, until) = (table.key(&[&from.0.to_be_bytes()]), prefix_end(&table.key(&[])));
     let found = rows.scan(Scan { from, until, max_rows: 1, max_bytes: usize::MAX }).await?;
-    Ok(found.first().and_then(|(key, _)| Some(PartitionId(u16::from_be_bytes(*key.get(1..)?.first_chunk()?)))))
+    let Some((key, _)) = found.first() else { return Ok(None) };
+    let number = key[1..].first_chunk().ok_or_else(|| DiskError::Corrupt("a row names no partition".into()))?;
+    Ok(Some(PartitionId(u16::from_be_bytes(*number))))
 }
 
 /// For the tables that a node keeps in memory.

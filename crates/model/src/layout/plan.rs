@@ -140,11 +140,6 @@ impl Plan {
         self.transfers.iter().map(|transfer| transfer.replicas).sum()
     }
 
-    /// How many replicas move without crossing the WAN.
-    pub fn moved_within_zones(&self) -> u32 {
-        self.transfers.iter().filter(|transfer| transfer.from == transfer.to).map(|transfer| transfer.replicas).sum()
-    }
-
     /// How long the busiest line or LAN is busy, if each site's line carries `line_speed` bytes a second each way.
     pub fn duration(&self, partition_bytes: u64, line_speed: u64) -> Duration {
         let mut seconds = BTreeMap::<(Option<&Zone>, Option<&Zone>), f64>::new();

@@ -49,7 +49,8 @@ fn adding_20_nodes_to_120_moves_the_least_and_mostly_within_sites() {
     let plan = next(&before, &before.nodes.iter().cloned().chain(added).collect::<Vec<_>>());
     assert!(imbalance(&before) < 0.05 && imbalance(&plan.layout) < 0.05);
     assert_eq!(plan.moved(), least_moved(&before, &plan.layout));
-    assert!(plan.moved_within_zones() * 5 >= plan.moved() * 4);
+    let within_sites = plan.transfers.iter().filter(|transfer| transfer.from == transfer.to);
+    assert!(within_sites.map(|transfer| transfer.replicas).sum::<u32>() * 5 >= plan.moved() * 4);
     assert!(plan.layout.placements.iter().all(|placement| placement.newcomers().count() <= 1));
 }
 
