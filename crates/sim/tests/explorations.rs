@@ -20,7 +20,14 @@ fn a_seed_replays_message_for_message() {
 
 #[test]
 fn random_runs_find_planted_bugs_without_being_told_where() {
-    for rule in ["two_copies", "stamp_above_what_was_heard", "write_back", "list_merges_tombstones"] {
+    for rule in [
+        "two_copies",
+        "stamp_above_what_was_heard",
+        "write_back",
+        "list_merges_tombstones",
+        "joining_does_not_count",
+        "release_waits_for_floors",
+    ] {
         let fails = |seed| {
             let _without = probe::without(rule);
             catch_unwind(|| explore::run(seed)).is_err()

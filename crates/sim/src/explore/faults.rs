@@ -20,7 +20,7 @@ use crate::{Calls, World, fake::Image};
 const YEAR: i64 = 365 * 24 * 3600;
 
 /// How long after a site has recovered its own clients are owed answers again, and the next site may be struck.
-const GRACE_SECONDS: u64 = 10;
+pub const GRACE_SECONDS: u64 = 10;
 
 #[derive(Clone, Copy, Debug)]
 enum Fault {

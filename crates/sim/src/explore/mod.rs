@@ -4,7 +4,9 @@
 //! promptly. Odd seeds are **storms**: faults strike anywhere at once, requests may fail, and no answer may be wrong.
 //! Either way the record must be linearizable, the replicas must converge, and everything must be readable afterwards.
 //! In every third pair of seeds the layout keeps changing meanwhile, by operators' commands and by itself.
+//! Each run ends with an [`ambush`].
 
+mod ambush;
 mod changes;
 mod faults;
 mod load;
@@ -112,10 +114,11 @@ async fn tell(world: &World, is_storm: bool, spares: usize) -> Report {
     world.recover().await;
     world.converge().await;
     load.read_everything().await;
+    let ambush = ambush::spring(world).await;
     Report {
         runs: 1,
         simulated: world.elapsed(),
-        faults: weather.faults().into_iter().chain([("LayoutChange".into(), changes.made())]).collect(),
+        faults: weather.faults().into_iter().chain([("LayoutChange".into(), changes.made()), (ambush, 1)]).collect(),
         digest: world.net().digest(),
         ..load.report()
     }
