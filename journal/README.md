@@ -42,5 +42,6 @@ Figures hold for the commit and the machine that each file names. Current ones a
 - [simulator.md](simulator.md): the simulator, and what it found
 - [judge.md](judge.md): deciding whether a history is linearizable
 - [lab.md](lab.md): an emulated WAN on one machine
+- [rules.md](rules.md): every rule, and the story that fails without it
 - [planted-bugs.md](planted-bugs.md): ten bugs put in on purpose, and which checks catch or miss each
 - [security-review.md](security-review.md): the transport and the signatures, read as an attacker would

@@ -1,0 +1,125 @@
+# Every rule, and the story that fails without it
+
+**The problem.** Most of what keeps Cobble right is a condition of one line, which looks redundant and breaks nothing
+obvious when it goes. So each is a named `probe::rule`, and `needs_rule` runs its story twice: it must pass, and then fail
+without the rule. This page goes through the invariants and traps of [the architecture](../docs/ARCHITECTURE.md), to
+show which have such a story. The stories are in `crates/sim/tests/scenarios`; `grep -r '"RULE"'` there finds one.
+
+A rule marked † mends a counterexample that a model produced before the code existed. A dash means that there is no line
+to take out, because the wrong way would be code that we do not have. The story then only shows the promise kept.
+
+## Reading and writing
+
+| Must hold | Rule | Story |
+|---|---|---|
+| A write is on two replicas before it is acknowledged | `two_copies` | `an_acknowledged_write_survives_the_loss_of_its_gateways_site` |
+| A stamp passes all that was heard, whatever the clock says | `stamp_above_what_was_heard` | `a_later_write_wins_although_every_clock_has_jumped_back` |
+| One wrong clock dates no stamp and refuses no request | `median_clock` | `one_wrong_clock_dates_neither_stamps_nor_requests` |
+| What is not synced is no copy | `sync_before_reply` | `a_write_that_is_not_yet_synced_counts_as_no_copy` |
+| A read gets its answer onto a quorum first | `write_back` | `a_version_that_one_read_returned_is_returned_by_every_later_read` |
+| So does a listing | `write_back` | `what_a_listing_showed_a_later_read_returns` |
+| A failed write is never undone | `never_undo` | `an_overwrite_that_fails_leaves_the_old_version_or_the_new` |
+| † Nor is it sent again under a higher stamp | `never_restamp` | `a_write_that_was_seen_and_deleted_does_not_come_back_when_its_gateway_gives_up` |
+| † An offer takes a new stamp only once nobody can read it | `withdraw_before_restamping` | `an_offer_that_was_read_and_then_deleted_does_not_come_back` |
+| † The entry and the floor in a reply are of one moment | `entry_and_marks_from_one_snapshot` | `a_replica_that_purges_while_it_reads_does_not_answer_with_its_earlier_floor` |
+| A read never joins a query that left before it | - | `a_read_does_not_share_the_answers_of_one_that_left_before_it_began` |
+| A listing merges tombstones before it drops them | `list_merges_tombstones` | `a_listing_hides_a_key_whose_deletion_one_replica_missed` |
+| It shows nothing past the lowest cut of any reply | `list_stops_at_lowest_cut` | `a_listing_skips_no_key_behind_tombstones_that_fill_one_replicas_page` |
+| It shows a common prefix only for a live key | `list_merges_tombstones` | `a_common_prefix_is_not_shown_for_a_deleted_key` |
+| A register keeps its promises | `promises_are_kept` | `a_claim_that_was_overtaken_between_its_two_trips_loses` |
+| Keys and buckets cost no trip, and a miss asks a quorum | - | `finding_a_key_a_bucket_and_room_under_a_quota_waits_for_no_trip`, `a_node_that_has_not_heard_of_a_new_key_asks_a_quorum` |
+| No PUT is acknowledged into a deleted bucket | `seal_before_listing` | `a_put_through_a_gateway_that_missed_the_deletion_is_refused` |
+| A gateway that meets a seal finishes the deletion | - | `a_put_that_meets_the_seal_of_a_deletion_that_stalled_keeps_the_bucket` |
+
+## Blocks
+
+| Must hold | Rule | Story |
+|---|---|---|
+| No entry is visible before its blocks are in two zones | `block_in_two_zones` | `an_acknowledged_block_survives_the_loss_of_the_gateways_site` |
+| A block is verified on every receipt and read | `verify_blocks` | `a_read_that_meets_rot_is_served_from_another_copy_and_the_rot_is_mended` |
+| A site that is away is owed no new blocks | `steer_blocks` | `no_new_block_is_owed_to_a_site_that_is_cut_off` |
+| A site fetches a hot block once | `site_cache` | `a_hot_block_crosses_the_wan_once_for_each_site` |
+| A newer version at one replica frees nothing | `release_needs_quorum` | `an_unacknowledged_delete_that_dies_with_its_replica_frees_nothing` |
+| A reference is released only once floors have passed its deadline | `release_waits_for_floors` | `an_entry_that_is_long_on_its_way_still_finds_its_blocks` |
+| An entry is stamped by its references' deadline, or they are renewed | `commit_within_deadline` | `a_slow_upload_renews_its_references`, `a_gateway_that_was_frozen_until_its_blocks_were_freed_commits_nothing` |
+| A copy may race with the freeing of its source | `block_lock` | `a_copy_that_races_with_the_freeing_of_its_source_either_fails_or_keeps_the_block` |
+| A reference is acknowledged only with the bytes | `reference_needs_bytes` | `a_copy_moves_the_bytes_where_only_one_reachable_replica_has_them` |
+| A reader of a replaced version gets a delay | `readers_get_a_delay` | `a_reader_of_a_deleted_version_has_the_collection_delay_to_finish` |
+
+## Repair
+
+| Must hold | Rule | Story |
+|---|---|---|
+| A backlog is never a queue | - | `a_replica_too_slow_for_the_load_holds_up_no_write_and_catches_up_later` |
+| The newest span comes first | `newest_first` | `the_versions_that_new_entries_replace_are_not_searched_for` |
+| Tombstones that may have been purged are not compared | `compare_without_cleared` | `tombstones_that_one_replica_has_yet_to_purge_are_not_fetched_back` |
+| Each missing byte comes from one peer | `one_source_at_a_time` | `each_missed_entry_comes_from_one_peer` |
+| † A pull reads one snapshot | `pull_reads_one_snapshot` | `a_key_that_is_overwritten_during_a_join_is_not_missed` |
+| Blocks with the fewest copies go first | `fewest_copies_first` | `blocks_with_one_copy_are_fetched_before_those_with_two` |
+
+That repair yields on the line is the transport's work, and is tested in `crates/net`.
+
+## Forgetting
+
+| Must hold | Rule | Story |
+|---|---|---|
+| No absence brings a deleted key back | `purge_on_proof_alone` | `a_deleted_key_does_not_return_with_a_replica_that_was_away_while_others_worked` |
+| † The fence refuses gateways, write-backs included | `fence` | `a_gateway_frozen_in_a_write_back_cannot_bring_a_purged_key_back` |
+| A fenced replica pulls the key from a holder | `fenced_replica_fetches` | `a_version_below_the_fence_is_written_back_by_fetching_it_from_its_holder` |
+| Only a current incarnation's entries pass the fence | `pull_from_current_incarnation` | `a_page_from_a_disk_that_has_been_lost_since_does_not_pass_the_fence` |
+| † A floor waits for the replica's own fence | `floor_after_own_fence` | `a_floor_waits_for_the_replicas_own_fence` |
+| And for its peers' fences | `floor_after_source_fence` | `a_floor_waits_until_the_peers_have_fenced_too` |
+| And for a pull from both | `floor_needs_both_pulls` | `a_floor_waits_for_a_pull_from_both_peers` |
+| † Those pulls take everything, also above the fence | `pull_everything` | `a_floor_waits_for_the_entries_above_the_fence_too` |
+| A tombstone waits for all three floors | `purge_needs_all_floors` | `a_tombstone_stays_until_the_replica_that_missed_it_has_pulled` |
+| Absence below a floor means deleted, to a read | `absence` | `a_read_that_straddles_a_purge_takes_absence_for_the_deletion` |
+| † And to a write-back | `absence` | `a_write_back_that_fetched_its_version_before_a_purge_does_not_store_it_afterwards` |
+| And to a joiner | `join_drops_the_dead` | `a_joiner_drops_what_its_second_source_has_purged_since_it_copied_the_first` |
+| Nobody else drops a live entry for a peer's absence | `only_a_joiner_drops` | `a_replica_that_has_lost_a_row_takes_it_from_nobody_else` |
+| Where a disk has lost a row, the third replica decides | - | `an_entry_lost_without_trace_below_the_floor_is_not_taken_for_deleted` |
+
+## Joining
+
+| Must hold | Rule | Story |
+|---|---|---|
+| A replica that may have forgotten does not count | `joining_does_not_count` | `an_empty_disk_does_not_count_until_it_has_joined` |
+| An intact one counts although a site is away | - | `an_intact_disk_counts_at_once_although_another_site_is_away` |
+| A join pulls from both others | `join_from_both` | `a_join_pulls_from_the_far_replica_too` |
+| † It takes their marks | `join_inherits_marks` | `nor_can_it_through_a_replica_that_has_lost_its_disk_since` |
+| † An old disk keeps nothing of its own | `join_mirrors_first_source` | `an_old_disk_keeps_nothing_that_its_peers_do_not_have` |
+| A disk behind a peer's memory is old | `old_disk_is_detected` | `an_old_disk_is_exposed_by_what_its_peers_remember` |
+| A node counts only once others have confirmed its position | `confirm_before_counting` | `no_disk_counts_before_its_peers_have_been_asked` |
+| Also those that were away at its start | `every_witness_is_heard` | `an_old_disk_is_exposed_by_a_gateway_that_was_away_when_it_started` |
+| † A lost disk's vote is void | `incarnations` | `a_vote_from_before_a_disk_was_lost_completes_no_quorum` |
+| † A source syncs the new incarnation before it serves a join | `source_notes_incarnation` | the same |
+| Two lost replicas stop their partition | - | `with_two_disks_lost_a_partition_refuses_requests` |
+
+## Changing the layout
+
+| Must hold | Rule | Story |
+|---|---|---|
+| One layout for each number | `adopt_pending_step` | `a_version_that_only_its_proposer_knows_of_is_not_made_again` |
+| A request reaches a quorum of the old replicas | `old_quorum` | `a_read_during_a_move_finds_what_only_the_old_replicas_hold` |
+| And of the new | `new_quorum` | `a_write_after_the_newcomers_have_joined_still_reaches_them` |
+| A replica refuses an older placement | `same_placement` | `a_gateway_frozen_through_a_whole_move_cannot_finish_on_the_old_replicas` |
+| A newcomer takes the fence before it votes | `newcomer_takes_fence` | `a_newcomer_refuses_a_stalled_write_that_was_deleted_and_purged_before_the_move` |
+| A move waits for its newcomers | `wait_for_newcomers` | `a_move_does_not_finish_before_its_newcomers_have_joined` |
+| A former replica keeps its blocks until they have arrived | `former_keeps_blocks`, `wait_for_blocks` | `former_replicas_keep_and_serve_their_blocks`, `a_move_is_not_over_until_the_blocks_have_followed` |
+| Nobody is replaced with more than one zone away | `replace_with_one_zone_away` | `nobody_is_replaced_while_two_zones_are_away` |
+| Nor where that would overfill the rest | - | `a_dead_node_is_not_replaced_until_there_is_room` |
+
+A former replica erases its marks and its entries in one batch, so there is no order to get wrong.
+
+## The ones that were hard to stage
+
+For a long time six of these failed only in a model, or nowhere. We had written that in the running code "another rule
+always catches the fault first". That was wrong for each of them; the stories only had to be longer.
+
+- **Absence.** A stale winner is normally stopped by the fence when it is written back. But a gateway that remembers that
+  version writes nothing back, so for it absence is the only guard.
+- **One moment.** The replica must purge between reading its floor and reading the row, so the simulated disk had to
+  learn to let one lookup lag behind later writes.
+- **The replica's own fence.** A floor above its own fence hurts nobody at that replica. It hurts a joiner that inherits
+  the floor. The model's shortest counterexample showed that, and the story follows it step by step.
+- **What a joiner drops.** The first two attempts passed without the rule: a peer pulled the leftover version, disputed
+  it, and its read wrote the tombstone back. Only once every tombstone is purged does the leftover stay.
