@@ -23,7 +23,7 @@ pub use bulletin::Bulletin;
 use cobble_host::{DiskError, Host};
 use cobble_model::{NodeId, Zone};
 pub use error::{Error, Result};
-pub use gateway::{Found, ListQuery, Listed, Listing, Tally, Turn, Written};
+pub use gateway::{Edited, Found, ListQuery, Listed, Listing, Tally, Written};
 pub use layout::Staged;
 pub use membership::{Contact, Link, Member, Token};
 pub use repair::EntryBacklog;

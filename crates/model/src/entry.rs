@@ -16,30 +16,49 @@ use crate::{BucketId, PartitionId};
 pub struct Stamp {
     /// Microseconds since 1970, raised where needed to pass every stamp that the writer heard of.
     pub time: u64,
-    /// Drawn at random for each write. It breaks ties, and names the upload in block references.
+    /// Drawn at random for each write. It breaks ties, and names the upload in block references. Its lowest bits count
+    /// the [edits](crate::edit) that the write has had.
     pub writer: u64,
 }
 
-/// The writers from here up are for writes, and those below for edits, which thus lose every tie with a write.
-const FIRST_WRITE: u64 = 1 << 63;
-/// An edit's writer counts the edits of one time above this, and is random below.
-const EDIT_STEP: u64 = 1 << 44;
+/// Enough for a month of edits without a pause. Two writes of one key in one microsecond tie once in 10^12 times.
+const EDIT_BITS: u32 = 24;
+const MAX_EDITS: u64 = (1 << EDIT_BITS) - 1;
 
 impl Stamp {
     /// The writer of a write, from a random number.
-    pub fn writer(random: u64) -> u64 {
-        random | FIRST_WRITE
+    pub const fn writer(random: u64) -> u64 {
+        random << EDIT_BITS
     }
 
-    /// An edit's stamp: above `heard`, and as little as can be. Edits of an edit keep its time, so that no number of
-    /// them overtakes a write that is stamped after the version they all began with.
-    pub fn edit_after(heard: Stamp, random: u64) -> Self {
-        let next = (heard.writer / EDIT_STEP + 1).saturating_mul(EDIT_STEP);
-        if next < FIRST_WRITE && !heard.is_offered() {
-            Self { time: heard.time, writer: next + random % EDIT_STEP }
-        } else {
-            Self::after(heard, 0, random % EDIT_STEP)
-        }
+    /// The number that the writer was made from, which all edits of a write share.
+    pub fn origin(self) -> u64 {
+        self.writer >> EDIT_BITS
+    }
+
+    /// How many edits have led to this version.
+    pub fn edits(self) -> u64 {
+        self.writer & MAX_EDITS
+    }
+
+    /// Whether one more edit leaves room for an expiry.
+    pub fn can_be_edited(self) -> bool {
+        self.edits() < MAX_EDITS - 1
+    }
+
+    /// The stamp of this version's edit. No other lies between the two.
+    pub fn edited(self) -> Self {
+        Self { writer: self.writer.saturating_add(1), ..self }
+    }
+
+    /// The stamp that the write had before any edit.
+    pub fn unedited(self) -> Self {
+        Self { writer: Self::writer(self.origin()), ..self }
+    }
+
+    /// A stamp above `mark`, and below every write that is above it.
+    pub fn just_above(mark: Stamp) -> Self {
+        Self { time: mark.time.saturating_add(1), writer: 0 }.edited()
     }
 
     /// A stamp at `now`, or just after `heard` if the clock has not passed it.
@@ -47,13 +66,13 @@ impl Stamp {
         Self { time: now.max(heard.time.saturating_add(1)).saturating_add(1) & !1, writer }
     }
 
-    /// A stamp from the clock alone, for an [offer](crate::offer). Only such stamps have an odd time.
+    /// A stamp from the clock alone, for an [offer](crate::offer). No other write has an odd time.
     pub fn offered(now: u64, writer: u64) -> Self {
         Self { time: now | 1, writer }
     }
 
     pub fn is_offered(self) -> bool {
-        self.time & 1 == 1
+        self.time & 1 == 1 && self.edits() == 0
     }
 
     /// The greatest stamp with this time. Marks and deadlines are of this form.
@@ -101,14 +120,21 @@ impl Kind {
     pub const SEAL: Self = Self(3);
     /// An upload's claim on a block.
     pub const REFERENCE: Self = Self(8);
-    /// The latest bid to edit the entry whose name follows. It is only ever a tombstone, so it goes by itself.
+    /// The highest bid to [edit](crate::edit) the entry whose name follows: a tombstone, stamped with the ballot.
     pub const BID: Self = Self(9);
+    /// The edit last accepted for the entry whose name follows. Its stamp is the ballot.
+    pub const PROPOSAL: Self = Self(10);
     /// An object. This kind and all above it belong to a bucket, whose id follows in the name.
     pub const OBJECT: Self = Self(16);
 
     /// Whether the marks apply. Entries of the other kinds pass every fence and are never purged.
     pub fn is_collected(self) -> bool {
         self.0 >= Self::REFERENCE.0
+    }
+
+    /// Whether an entry is purged once all floors have passed it.
+    pub fn is_mortal(self, is_live: bool) -> bool {
+        self.is_collected() && (!is_live || self == Self::PROPOSAL)
     }
 }
 
@@ -147,9 +173,9 @@ impl Key {
         self.bucket().map(|bucket| Self::new(self.partition, Kind::SEAL, &[&bucket.0]))
     }
 
-    /// The key under which edits of this entry bid.
-    pub fn bid(&self) -> Key {
-        Self::new(self.partition, Kind::BID, &[&self.name])
+    /// The keys of the bid and the proposal by which this entry's edits are decided.
+    pub fn bid_and_proposal(&self) -> [Key; 2] {
+        [Kind::BID, Kind::PROPOSAL].map(|kind| Self::new(self.partition, kind, &[&self.name]))
     }
 
     /// This key, and its seal's if it has one.
@@ -176,6 +202,11 @@ pub struct Entry {
 }
 
 impl Entry {
+    /// `None` for a tombstone.
+    pub fn head(&self) -> Option<&Bytes> {
+        self.content.as_ref().map(|content| &content.head)
+    }
+
     /// The merge rule: whether this entry takes the place of the one stamped `held`.
     pub fn replaces(&self, held: Option<Stamp>) -> bool {
         Some(self.stamp) > held
@@ -205,14 +236,12 @@ mod tests {
         }
 
         #[test]
-        fn edits_rise_and_never_pass_a_write_that_heard_the_same(time in 0..u64::MAX / 2, randoms: [u64; 8]) {
-            let seen = Stamp { time, writer: Stamp::writer(randoms[0]) };
-            let (write, mut last) = (Stamp::after(seen, 0, Stamp::writer(0)), seen);
-            for random in randoms {
-                let edit = Stamp::edit_after(last, random);
-                prop_assert!(last < edit && edit < write && !edit.is_offered());
-                last = edit;
-            }
+        fn no_write_lies_between_a_version_and_its_edits(times in [0..3u64, 0..3u64], origins in [0..3u64, 0..3u64]) {
+            let [write, other] = [0, 1].map(|n| Stamp { time: times[n], writer: Stamp::writer(origins[n]) });
+            let edit = write.edited().edited();
+            prop_assert!(write < edit && edit.edits() == 2 && !edit.is_offered());
+            prop_assert_eq!(other > write, other > edit);
+            prop_assert_eq!(other == write, other == edit.unedited());
         }
 
         #[test]

@@ -1,6 +1,7 @@
 //! Cobble's pure types and rules. Nothing here touches a clock, a socket or a disk.
 
 pub mod block;
+pub mod edit;
 pub mod entry;
 pub mod id;
 pub mod layout;

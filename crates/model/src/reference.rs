@@ -22,9 +22,9 @@ pub struct Claim {
 }
 
 impl Claim {
-    /// Whether the version with this stamp is the one claimed.
+    /// Whether the version with this stamp is the one claimed, or an edit of it.
     pub fn covers(&self, stamp: Stamp) -> bool {
-        stamp.writer == self.upload && stamp.time <= self.deadline
+        stamp.unedited().writer == self.upload && stamp.time <= self.deadline
     }
 
     /// Whether a replica of the object that holds `held`, and has this floor, can never take the claimed version.
@@ -99,7 +99,7 @@ mod tests {
     }
 
     fn stamp() -> impl Strategy<Value = Stamp> {
-        (0..6u64, 0..3u64).prop_map(|(time, writer)| Stamp { time, writer })
+        (0..6u64, 0..3u64).prop_map(|(time, origin)| Stamp { time, writer: Stamp::writer(origin) })
     }
 
     proptest! {

@@ -28,11 +28,11 @@ const FAN_OUT: u64 = 8;
 pub struct Item {
     pub time: u64,
     pub id: ItemId,
-    /// A tombstone that will be purged.
+    /// A tombstone or a proposal, which will be purged.
     pub mortal: bool,
 }
 
-/// A hash of an entry's name and stamp. Each stamp has 64 random bits, so nobody can choose a collision.
+/// A hash of an entry's name and stamp. Each stamp has 40 random bits, so nobody can choose a collision.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct ItemId(#[serde(with = "postcard::fixint::le")] pub u64);
 

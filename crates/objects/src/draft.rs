@@ -90,7 +90,7 @@ impl Draft {
 
     /// Makes the body the key's newest version.
     pub async fn commit(mut self, etag: Etag, attributes: &Attributes) -> Result<Summary> {
-        let head = Head { size: self.size, etag, modified: None };
+        let head = Head::new(self.size, etag);
         let written = if self.transfer.is_none() {
             let content = Data::Inline(mem::take(&mut self.buffer).into()).content(&head, attributes);
             self.objects.cluster.write(&self.key, Some(content)).await?
@@ -125,7 +125,7 @@ impl Objects {
     pub(crate) async fn conclude(&self, bucket: &Bucket, key: &Key, head: &Head, written: Written) -> Result<Summary> {
         self.keep(bucket, key, written.seal, Shows::AnObject).await?;
         self.ledger.note(bucket, head.size, 1);
-        Ok(Summary { size: head.size, etag: head.etag, modified: written.stamp.time })
+        Ok(head.summary(written.stamp))
     }
 
     /// Confirms that the bucket which an entry was written into still exists, and otherwise takes the entry away. That

@@ -6,6 +6,8 @@ pub type Result<T, E = Error> = std::result::Result<T, E>;
 pub enum Error {
     #[error("there is no such bucket")]
     NoSuchBucket,
+    #[error("there is no such object")]
+    NoSuchKey,
     #[error("there is no such access key")]
     NoSuchAccessKey,
     #[error("there is no such upload; it may have been completed or aborted")]
@@ -16,7 +18,7 @@ pub enum Error {
     BucketNotEmpty,
     #[error("the bucket was deleted and made again during this request; send it again")]
     BucketReplaced,
-    #[error("others keep changing this object's tags or ACL; try again")]
+    #[error("others are changing this object too, and this change may not have been made; try again")]
     Contended,
     #[error("a key may own {0} buckets; delete one first")]
     TooManyBuckets(usize),

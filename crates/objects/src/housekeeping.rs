@@ -1,8 +1,8 @@
 //! What nobody asks for: expiring objects, giving up old uploads, and removing what failed requests left behind.
 //!
 //! Each bucket is tidied once a day, in an hour that its id picks, by its **steward**: the first reachable replica of
-//! its first shard. Two nodes may both think that they are the steward, which only wastes work. An expiry supersedes
-//! the version that was examined, so it loses to any write that it did not see.
+//! its first shard. Two nodes may both think that they are the steward, which only wastes work. An expiry is an
+//! edit of the version that was examined, so it removes no other. One that is not made is tried again the next day.
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
@@ -110,7 +110,7 @@ impl Objects {
             due = object.is_some_and(|object| object.stamp == row.stamp && is_due(&object.attributes.tags));
         }
         if due {
-            self.cluster.supersede(&row.key, row.stamp, None).await?;
+            self.expire(bucket, &key, row.stamp).await?;
         }
         Ok(())
     }

@@ -181,7 +181,7 @@ impl Objects {
         let key = upload.bucket.object_key(&upload.key);
         let references = self.cluster.begin_upload(key.clone(), upload.bucket.salt());
         let segments: Vec<_> = parts.iter().map(|part| part.segment.clone()).collect();
-        let head = Head { size: segments.iter().map(|segment| segment.size).sum(), etag, modified: None };
+        let head = Head::new(segments.iter().map(|segment| segment.size).sum(), etag);
 
         let load = |part: Part| async move { self.load(&part.blocks.ok_or(Error::NoSuchUpload)?).await };
         let blocks: Vec<_> = stream::iter(parts).map(load).buffered(PARTS_AT_ONCE).try_concat().await?;

@@ -6,14 +6,11 @@ use std::sync::Arc;
 use bytes::Bytes;
 use cobble_model::{BlockRef, Content, Entry, Stamp};
 use serde::{Deserialize, Serialize};
-use tokio::time::Instant;
 
 use crate::{
-    Attributes, Bucket, Checksum, Error, Etag, MultipartId, Nonce, Objects, Result, deletion::Shows, record,
-    table::Table,
+    Attributes, Bucket, Checksum, Error, Etag, MultipartId, Nonce, Objects, Result, deletion::Shows, edit::Editors,
+    record, table::Table,
 };
-
-const MAX_EDIT_ATTEMPTS: u32 = 8;
 
 /// What a listing shows of an object.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -28,14 +25,22 @@ pub struct Summary {
 pub(crate) struct Head {
     pub size: u64,
     pub etag: Etag,
-    /// Absent unless the attributes were edited later: until then the entry's stamp says it.
-    pub modified: Option<u64>,
+    pub editors: Editors,
+}
+
+impl Head {
+    pub(crate) fn new(size: u64, etag: Etag) -> Self {
+        Self { size, etag, editors: Editors::default() }
+    }
+
+    pub(crate) fn summary(&self, stamp: Stamp) -> Summary {
+        Summary { size: self.size, etag: self.etag, modified: stamp.time }
+    }
 }
 
 impl Summary {
     pub(crate) fn decode(head: &[u8], stamp: Stamp) -> Result<Self> {
-        let Head { size, etag, modified } = record::decode_head(head)?;
-        Ok(Self { size, etag, modified: modified.unwrap_or(stamp.time) })
+        Ok(record::decode_head::<Head>(head)?.summary(stamp))
     }
 }
 
@@ -76,7 +81,8 @@ impl Data {
 pub struct Object {
     pub summary: Summary,
     pub attributes: Attributes,
-    pub(crate) stamp: Stamp,
+    pub stamp: Stamp,
+    pub(crate) editors: Editors,
     pub(crate) data: Data,
 }
 
@@ -84,14 +90,15 @@ impl Object {
     /// `None` for a tombstone.
     pub(crate) fn decode(entry: Entry) -> Result<Option<Self>> {
         let Some(content) = entry.content else { return Ok(None) };
-        let summary = Summary::decode(&content.head, entry.stamp)?;
+        let head: Head = record::decode_head(&content.head)?;
+        let summary = head.summary(entry.stamp);
         let ((attributes, manifest), tail): ((_, Option<_>), _) = record::decode_with_tail(&content.body)?;
         let data = match manifest {
             Some(manifest) => Data::Blocks(manifest),
             None if tail.len() as u64 == summary.size => Data::Inline(tail),
             None => return Err(Error::Unreadable),
         };
-        Ok(Some(Self { summary, attributes, stamp: entry.stamp, data }))
+        Ok(Some(Self { summary, attributes, stamp: entry.stamp, editors: head.editors, data }))
     }
 
     /// The whole body, if it came with the entry.
@@ -131,7 +138,7 @@ impl Objects {
     /// Stores `source` again under `key`, with other attributes. No block moves.
     pub async fn copy(&self, source: &Object, bucket: &Bucket, key: &str, attributes: &Attributes) -> Result<Summary> {
         let Summary { size, etag, .. } = source.summary;
-        let (key, head) = (bucket.object_key(key), Head { size, etag, modified: None });
+        let (key, head) = (bucket.object_key(key), Head::new(size, etag));
         let written = match &source.data {
             Data::Inline(_) => self.cluster.write(&key, Some(source.data.content(&head, attributes))).await?,
             Data::Blocks(manifest) => {
@@ -142,47 +149,6 @@ impl Objects {
         };
         self.conclude(bucket, &key, &head, written).await
     }
-
-    /// Changes some attributes of `object`, and keeps what other edits make of the rest. A PUT or DELETE that runs at
-    /// the same time wins over this, so editing never brings back old bytes.
-    pub async fn edit(
-        &self,
-        bucket: &Bucket,
-        key: &str,
-        mut object: Object,
-        change: impl Fn(&mut Attributes),
-    ) -> Result<()> {
-        for losses in 0..MAX_EDIT_ATTEMPTS {
-            let began = Instant::now();
-            change(&mut object.attributes);
-            match self.try_edit(bucket, key, &object).await {
-                Ok(true) => return Ok(()),
-                // An old object's edit is stamped just above a fence, so the next one to rise passes it.
-                Ok(false) | Err(Error::Cluster(cobble_cluster::Error::Expired)) => {}
-                Err(error) => return Err(error),
-            }
-            self.cluster.back_off(began, losses).await;
-            match self.get(bucket, key).await? {
-                Some(current) if current.summary == object.summary => object = current,
-                _ => return Ok(()),
-            }
-        }
-        Err(Error::Contended)
-    }
-
-    async fn try_edit(&self, bucket: &Bucket, key: &str, object: &Object) -> Result<bool> {
-        let Some(turn) = self.cluster.take_turn(&bucket.object_key(key), object.stamp).await? else { return Ok(false) };
-        let Summary { size, etag, modified } = object.summary;
-        let content = |data: &Data| data.content(&Head { size, etag, modified: Some(modified) }, &object.attributes);
-        Ok(match &object.data {
-            Data::Inline(_) => self.cluster.edit(turn, Some(content(&object.data))).await?,
-            Data::Blocks(manifest) => {
-                let upload = self.cluster.begin_edit(&turn, bucket.salt());
-                let data = self.adopt(&upload, manifest).await?;
-                upload.edit(turn, content(&data)).await?
-            }
-        })
-    }
 }
 
 #[cfg(test)]
@@ -191,7 +157,7 @@ mod tests {
     use crate::Field;
 
     fn entry(data: &Data, size: u64, attributes: &Attributes) -> Entry {
-        let content = data.content(&Head { size, etag: Etag::default(), modified: None }, attributes);
+        let content = data.content(&Head::new(size, Etag::default()), attributes);
         Entry { stamp: Stamp { time: 99, writer: 1 }, content: Some(content) }
     }
 

@@ -7,6 +7,7 @@
 
 mod agreement;
 mod blocks;
+mod edits;
 mod forgetting;
 mod moves;
 mod offers;

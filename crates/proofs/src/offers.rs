@@ -35,7 +35,7 @@ impl Replica {
     }
 
     fn vouches(&self) -> bool {
-        !self.held.is_offered() || vouches(self.standings[self.held.writer as usize])
+        !self.held.is_offered() || vouches(self.standings[self.held.origin() as usize])
     }
 }
 
@@ -144,7 +144,7 @@ impl World {
     /// A client learns of `stamp`, by a read or by an acknowledgement.
     fn show(&mut self, stamp: Stamp) {
         if stamp != OLD {
-            let writer = &mut self.writers[stamp.writer as usize];
+            let writer = &mut self.writers[stamp.origin() as usize];
             self.wrong |= stamp <= writer.complete_at_start || *writer.took_effect_as.get_or_insert(stamp) != stamp;
         }
         self.complete = self.complete.max(stamp);
@@ -233,7 +233,7 @@ impl World {
             self.wrong |= winner.held < winner.complete_at_start;
             self.show(winner.held);
         } else if is_held || !rule("confirm_only_what_a_quorum_held") {
-            self.writers[winner.held.writer as usize].confirmed = true;
+            self.writers[winner.held.origin() as usize].confirmed = true;
         }
     }
 
@@ -245,7 +245,7 @@ impl World {
                 (is_next && self.writers[writer].phase == Phase::Idle).then_some(())?;
                 self.writers[writer] = Writer {
                     phase: Phase::Offering,
-                    offer: Stamp::offered(time, writer as u64),
+                    offer: Stamp::offered(time, Stamp::writer(writer as u64)),
                     sent: to.map(|sent| if sent { Sent::InFlight } else { Sent::No }),
                     complete_at_start: self.complete,
                     ..Writer::default()

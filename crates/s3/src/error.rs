@@ -50,18 +50,18 @@ impl From<Error> for Refusal {
         let message = error.to_string();
         let code = match error {
             Error::NoSuchBucket => S3ErrorCode::NoSuchBucket,
+            Error::NoSuchKey => S3ErrorCode::NoSuchKey,
             Error::NoSuchAccessKey => S3ErrorCode::InvalidAccessKeyId,
             Error::NoSuchUpload => S3ErrorCode::NoSuchUpload,
             Error::BucketTaken => S3ErrorCode::BucketAlreadyExists,
             Error::BucketNotEmpty => S3ErrorCode::BucketNotEmpty,
-            Error::Contended => S3ErrorCode::OperationAborted,
             Error::TooManyBuckets(_) => S3ErrorCode::TooManyBuckets,
             Error::QuotaExceeded(_) => return Self::custom(StatusCode::FORBIDDEN, "QuotaExceeded", message),
             Error::Unreadable => S3ErrorCode::InternalError,
             Error::Cluster(ClusterError::DiskFull) => {
                 return Self::custom(StatusCode::INSUFFICIENT_STORAGE, "InsufficientStorage", message);
             }
-            Error::Cluster(ClusterError::Overloaded) => S3ErrorCode::SlowDown,
+            Error::Contended | Error::Cluster(ClusterError::Overloaded) => S3ErrorCode::SlowDown,
             Error::BucketReplaced | Error::Cluster(_) => S3ErrorCode::ServiceUnavailable,
         };
         Self(S3Error::with_message(code, message))

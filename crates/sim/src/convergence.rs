@@ -79,11 +79,12 @@ impl World {
         self.until_ok(async || self.compare_replicas().await).await;
     }
 
-    /// Leaves out tombstones and block references, since each replica drops those at a moment of its own.
+    /// Leaves out tombstones, proposals and block references, since each replica drops those at a moment of its own.
     async fn compare_replicas(&self) -> Result<(), String> {
         let live = async |node, partition| {
             let mut entries = self.entries(node, partition).await;
-            entries.retain(|(key, entry)| entry.content.is_some() && key.kind() != Kind::REFERENCE);
+            entries
+                .retain(|(key, entry)| !key.kind().is_mortal(entry.content.is_some()) && key.kind() != Kind::REFERENCE);
             entries
         };
         for (partition, placement) in self.layout().partitions() {

@@ -10,6 +10,7 @@
 
 mod client;
 mod convergence;
+mod edits;
 pub mod explore;
 pub mod fake;
 mod member;
@@ -19,6 +20,7 @@ mod setup;
 mod world;
 
 pub use client::{Failure, Page, Started};
+pub use edits::Edits;
 pub use fake::Calls;
 pub use setup::{Setup, needs_rule};
 pub use world::World;

@@ -2,7 +2,6 @@
 
 use std::{
     cell::RefCell,
-    ops::Range,
     panic::{catch_unwind, set_hook},
     process::ExitCode,
 };
@@ -15,8 +14,8 @@ use rayon::prelude::*;
 use tracing::Level;
 use tracing_subscriber::fmt::{format::Writer, time::FormatTime};
 
-/// One seed in this many is run twice, to check that it replays. Odd, so that both kinds of seed are.
-const REPLAY_EVERY: u64 = 25;
+/// One seed in this many is run twice, to check that it replays. A prime, so that all kinds of seed are.
+const REPLAY_EVERY: u64 = 23;
 
 /// Simulates Cobble clusters under random faults, and checks every promise.
 #[derive(Parser)]
@@ -33,12 +32,15 @@ enum Command {
     /// Runs many seeds, and prints those that fail
     Run {
         #[arg(long, default_value_t = 1000)]
-        seeds: u64,
+        seeds: usize,
         #[arg(long, default_value_t = 0)]
         first: u64,
         /// 0 takes every core
         #[arg(long, default_value_t = 0)]
         threads: usize,
+        /// Skips the seeds in which no tags change and nothing expires
+        #[arg(long)]
+        only_edits: bool,
     },
     /// Runs one seed again, exactly as before, and prints what happens
     Replay {
@@ -52,9 +54,10 @@ enum Command {
 fn main() -> anyhow::Result<ExitCode> {
     let Options { command, without } = Options::parse();
     match command {
-        Command::Run { seeds, first, threads } => {
+        Command::Run { seeds, first, threads, only_edits } => {
             rayon::ThreadPoolBuilder::new().num_threads(threads).build_global()?;
-            Ok(run(first..first.saturating_add(seeds), without.as_deref()))
+            let wanted = (first..u64::MAX).filter(|&seed| !only_edits || explore::has_edits(seed));
+            Ok(run(wanted.take(seeds).collect(), without.as_deref()))
         }
         Command::Replay { seed, level } => {
             tracing_subscriber::fmt().with_max_level(level).with_timer(Simulated).with_target(false).init();
@@ -65,14 +68,14 @@ fn main() -> anyhow::Result<ExitCode> {
     }
 }
 
-fn run(seeds: Range<u64>, without: Option<&str>) -> ExitCode {
+fn run(seeds: Vec<u64>, without: Option<&str>) -> ExitCode {
     thread_local! {
         /// A node's panic ends the run with a second one, which says less.
         static FIRST_PANIC: RefCell<Option<String>> = const { RefCell::new(None) };
     }
     set_hook(Box::new(|panic| FIRST_PANIC.with_borrow_mut(|first| _ = first.get_or_insert(panic.to_string()))));
 
-    let total = seeds.end - seeds.start;
+    let total = seeds.len() as u64;
     let progress = ProgressBar::new(total);
     let passed = seeds.into_par_iter().progress_with(progress.clone()).filter_map(|seed| {
         let _without = without.map(probe::without);

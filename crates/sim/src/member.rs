@@ -29,13 +29,25 @@ fn etag(value: Value) -> Etag {
     Etag { digest: u128::from(value).to_le_bytes(), parts: 0 }
 }
 
-fn value_of(etag: Etag) -> Value {
+pub(crate) fn value_of(etag: Etag) -> Value {
     u128::from_le_bytes(etag.digest) as Value
 }
 
-async fn is_whole(objects: &Arc<Objects>, object: &Object) -> Result<bool, Error> {
+pub(crate) async fn is_whole(objects: &Arc<Objects>, object: &Object) -> Result<bool, Error> {
     let pieces: Vec<Bytes> = objects.body(object, 0..object.summary.size).try_collect().await?;
     Ok(pieces.concat() == body(value_of(object.summary.etag)))
+}
+
+pub(crate) async fn upload(
+    objects: &Arc<Objects>,
+    bucket: &Arc<Bucket>,
+    key: &str,
+    value: Value,
+    attributes: &Attributes,
+) -> Result<(), Error> {
+    let mut draft = objects.draft(bucket, key);
+    draft.write(&body(value)).await?;
+    draft.commit(etag(value), attributes).await.map(drop)
 }
 
 async fn upload_in_parts(objects: &Arc<Objects>, bucket: &Arc<Bucket>, key: &str, value: Value) -> Result<(), Error> {
@@ -64,7 +76,7 @@ impl World {
         self.on(node, move |_| work(world.objects(node)))
     }
 
-    fn request_in(&self, node: NodeId, bucket: &Bucket) -> Request {
+    pub(crate) fn request_in(&self, node: NodeId, bucket: &Bucket) -> Request {
         Request::begin(&self.record, node, format_args!("{}.{:x}", bucket.name, u64::from_be_bytes(bucket.id.0)))
     }
 
@@ -92,12 +104,8 @@ impl World {
         let (request, bucket, key) = (self.request_in(node, bucket), bucket.clone(), key.to_owned());
         let value = self.record.lock().new_value();
         self.as_member(node, move |objects| async move {
-            let upload = async {
-                let mut draft = objects.draft(&bucket, &key);
-                draft.write(&body(value)).await?;
-                draft.commit(etag(value), &Attributes::default()).await
-            };
-            request.write(&key, Some(value), upload).await.map(|_| value)
+            request.write(&key, Some(value), upload(&objects, &bucket, &key, value, &Attributes::default())).await?;
+            Ok(value)
         })
     }
 

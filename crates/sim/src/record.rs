@@ -14,7 +14,7 @@ pub(crate) struct Record {
     last_value: Value,
     reads: History,
     /// Each counts as failed from its start until it is acknowledged, which covers those that never end.
-    writes: Vec<(String, Op)>,
+    writes: Vec<Option<(String, Op)>>,
 }
 
 impl Record {
@@ -41,9 +41,13 @@ impl Record {
 
     pub fn verdict(&self) -> Verdict {
         let mut history = self.reads.clone();
-        self.writes.iter().for_each(|(key, op)| history.record(key, *op));
+        self.writes.iter().flatten().for_each(|(key, op)| history.record(key, *op));
         history.check()
     }
+}
+
+fn failed(value: Option<Value>) -> Action {
+    value.map_or(Action::FailedDelete, Action::FailedPut)
 }
 
 /// One request, from its start.
@@ -78,16 +82,24 @@ impl Request {
         value: Option<Value>,
         write: impl Future<Output = Result<T, E>>,
     ) -> Result<T, E> {
-        let action = value.map_or(Action::FailedDelete, Action::FailedPut);
-        let index = {
-            let writes = &mut self.record.lock().writes;
-            writes.push((self.key(key), Op { client: self.client, start: self.start, end: self.start, action }));
-            writes.len() - 1
-        };
+        let index = self.begin_write(key, value);
         let written = write.await.inspect_err(|error| debug!("a write of {} failed: {error}", self.key(key)));
-        let ended = self.ended(key, if written.is_ok() { value.map_or(Action::Delete, Action::Put) } else { action });
-        self.record.lock().writes[index] = ended;
+        let action = if written.is_ok() { value.map_or(Action::Delete, Action::Put) } else { failed(value) };
+        self.end_write(key, index, Some(action));
         written
+    }
+
+    pub fn begin_write(&self, key: &str, value: Option<Value>) -> usize {
+        let op = Op { client: self.client, start: self.start, end: self.start, action: failed(value) };
+        let writes = &mut self.record.lock().writes;
+        writes.push(Some((self.key(key), op)));
+        writes.len() - 1
+    }
+
+    /// `None` if the write is known to have had no effect.
+    pub fn end_write(&self, key: &str, index: usize, action: Option<Action>) {
+        let ended = action.map(|action| self.ended(key, action));
+        self.record.lock().writes[index] = ended;
     }
 
     pub fn read(&self, key: &str, action: Action) {

@@ -18,7 +18,7 @@ use tokio::{
 };
 
 use super::adopt::Home;
-use crate::{Cluster, Error, Result, Turn, Written, gateway::Heard};
+use crate::{Cluster, Error, Result, Written, gateway::Heard};
 
 /// References run for a collection delay, but no less than this, which is many times what one block should take.
 const MIN_LEASE: Duration = Duration::from_secs(20);
@@ -45,12 +45,20 @@ struct Claims {
 impl Cluster {
     /// The write's first trip runs beside the blocks. `salt` is that of the bucket's owner.
     pub fn begin_upload(self: &Arc<Self>, key: Key, salt: Salt) -> Upload {
-        Upload::begin(self, key, salt, Stamp::writer(self.random()))
-    }
-
-    /// An upload that is to end with [`Upload::edit`].
-    pub fn begin_edit(self: &Arc<Self>, turn: &Turn, salt: Salt) -> Upload {
-        Upload::begin(self, turn.key.clone(), salt, turn.stamp.writer)
+        let (asker, asked) = (self.clone(), key.clone());
+        let first_trip = async move { asker.ask(&asked).await }.boxed().shared();
+        let claims = Arc::new(Claims {
+            cluster: self.clone(),
+            key,
+            id: Stamp::writer(self.random()),
+            began: Instant::now(),
+            deadline: Mutex::new(0),
+            blocks: Mutex::default(),
+        });
+        let (stops_renewing, stopped) = oneshot::channel();
+        let background = futures::future::join(first_trip.clone(), keep_renewing(claims.clone()));
+        self.spawn(futures::future::select(stopped, background.boxed()).map(drop));
+        Upload { claims, salt, first_trip, _stops_renewing: stops_renewing }
     }
 
     fn shortest_lease(&self) -> Duration {
@@ -66,23 +74,6 @@ impl Cluster {
 }
 
 impl Upload {
-    fn begin(cluster: &Arc<Cluster>, key: Key, salt: Salt, id: u64) -> Self {
-        let (asker, asked) = (cluster.clone(), key.clone());
-        let first_trip = async move { asker.ask(&asked).await }.boxed().shared();
-        let claims = Arc::new(Claims {
-            cluster: cluster.clone(),
-            key,
-            id,
-            began: Instant::now(),
-            deadline: Mutex::new(0),
-            blocks: Mutex::default(),
-        });
-        let (stops_renewing, stopped) = oneshot::channel();
-        let background = futures::future::join(first_trip.clone(), keep_renewing(claims.clone()));
-        cluster.spawn(futures::future::select(stopped, background.boxed()).map(drop));
-        Self { claims, salt, first_trip, _stops_renewing: stops_renewing }
-    }
-
     /// A clock that no others bear out may be years ahead, and the references of a failed upload would stay that long.
     /// The deadline is then reckoned from the object's announced fence, which the floors are sure to pass.
     async fn claim(&self) -> Result<Claim> {
@@ -129,12 +120,6 @@ impl Upload {
         let stamp = stamp(heard);
         self.claims.renew_through(stamp.time).await?;
         cluster.store(key, Entry { stamp, content: Some(content) }).await
-    }
-
-    /// As [`Cluster::edit`], for an upload from [`Cluster::begin_edit`] with the same turn.
-    pub async fn edit(&self, turn: Turn, content: Content) -> Result<bool> {
-        self.claims.renew_through(turn.stamp.time).await?;
-        self.claims.cluster.edit(turn, Some(content)).await
     }
 }
 

@@ -1,70 +1,119 @@
-//! Editing an entry: replacing one version by another that is made from it, such as an object with other tags.
+//! Editing or expiring one version of an entry, in three trips: bid, propose, install. The rules, and why they are
+//! safe, are in [`cobble_model::edit`].
 //!
-//! Invariant: an edit loses to every write that it did not see, and one that is reported as made is lost to no other edit.
-//!
-//! A write that is acknowledged later has yet to reach one of the replicas that answered the edit, and to pass its fence.
-//! So an edit is stamped just above the lowest of their fences, and the others take it from a holder.
-//!
-//! Among themselves edits are ordered as in Disk Paxos, with their stamps for ballots. An edit stores its stamp as a
-//! **bid** under a second key, checks that its version is still the latest, stores the entry, and checks that its bid is
-//! still the highest. If so, every higher bid was complete only after the entry was, and that edit's check finds it.
+//! Invariant: an edit takes effect directly after the version that it was made from, or not at all.
 
-use std::sync::Arc;
+use std::{ops::ControlFlow, sync::Arc};
 
-use cobble_model::{Content, Entry, Key, Stamp, probe::rule};
+use cobble_model::{
+    Content, Entry, Key, Stamp,
+    edit::{self, Promise, Proposal},
+    probe::reached,
+};
+use tokio::time::Instant;
 
-use super::Heard;
+use super::quorum::Fanout;
 use crate::{
-    Cluster, Result,
-    replica::calls::{Bid, Store},
+    Cluster, Error, Result,
+    replica::calls::{Bid, Install, Propose},
 };
 
-/// The right to try one edit of one version.
-pub struct Turn {
-    pub(crate) key: Key,
-    pub(crate) stamp: Stamp,
+/// With the pauses between them, these outlast a crowd of rivals.
+const MAX_BALLOTS: u32 = 10;
+
+/// What became of an edit.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Edited {
+    /// It is synced in two zones, or a write has replaced it since.
+    Made,
+    /// Nobody will ever see it.
+    NotMade,
+    /// The version has been replaced, perhaps by this very edit, which a rival may have finished.
+    Unknown,
+}
+
+/// One gateway's part in deciding the edit of one version.
+struct Contest<'a> {
+    cluster: &'a Arc<Cluster>,
+    key: &'a Key,
+    own: Proposal<Content>,
+    has_proposed: bool,
+    /// What the next ballot has to pass.
+    highest: Stamp,
 }
 
 impl Cluster {
-    /// Replaces the version stamped `seen`. See [`Self::take_turn`] and [`Self::edit`].
-    pub async fn supersede(self: &Arc<Self>, key: &Key, seen: Stamp, content: Option<Content>) -> Result<bool> {
-        match self.take_turn(key, seen).await? {
-            Some(turn) => self.edit(turn, content).await,
-            None => Ok(false),
+    /// Replaces the version stamped `seen`, which a read or a listing has returned. `None` expires it, but only while
+    /// the floors have reached the fences: after a fence has risen, that takes an exchange between all three replicas.
+    ///
+    /// Two different edits of one version must differ in their heads, by which repair tells them apart.
+    pub async fn edit(self: &Arc<Self>, key: &Key, seen: Stamp, content: Option<Content>) -> Result<Edited> {
+        if content.is_some() && !seen.can_be_edited() {
+            return Err(Error::Refused("this version has been edited too often; copy it onto itself first".into()));
+        }
+        let own = Proposal { of: seen, content };
+        let mut contest = Contest { cluster: self, key, own, has_proposed: false, highest: seen };
+        for losses in 0..MAX_BALLOTS {
+            let began = Instant::now();
+            if let ControlFlow::Break(edited) = contest.ballot().await? {
+                return Ok(edited);
+            }
+            self.back_off(began, losses).await;
+        }
+        Err(Error::Overloaded)
+    }
+}
+
+impl Contest<'_> {
+    async fn ballot(&mut self) -> Result<ControlFlow<Edited>> {
+        let Self { cluster, key, .. } = *self;
+        let ballot = Stamp::after(self.highest, cluster.now(), cluster.random());
+        let bid = || Bid { name: key.name.clone(), of: self.own.of, ballot };
+        let votes = cluster.gather(key.partition, Fanout::All, bid).await?;
+        let promises: Vec<_> = votes.answers().cloned().collect();
+        self.highest = promises.iter().map(|promise| promise.promised).fold(ballot, Stamp::max);
+        if self.is_too_late(&promises).await? {
+            return Ok(ControlFlow::Break(if self.has_proposed { Edited::Unknown } else { Edited::NotMade }));
+        } else if promises.iter().any(|promise| promise.promised != ballot) {
+            return Ok(ControlFlow::Continue(()));
+        }
+
+        let proposal = edit::pending(&promises).unwrap_or(&self.own);
+        let is_own = *proposal == self.own;
+        let Some(stamp) = edit::stamp(proposal, &promises) else {
+            reached("expiry_waits_for_floors");
+            let can_give_up = !self.has_proposed && edit::pending(&promises).is_none();
+            return Ok(if can_give_up { ControlFlow::Break(Edited::NotMade) } else { ControlFlow::Continue(()) });
+        };
+        self.has_proposed |= is_own;
+        let propose = || Propose { name: key.name.clone(), ballot, proposal: proposal.clone() };
+        let votes = cluster.gather(key.partition, Fanout::All, propose).await?;
+        self.highest = votes.answers().copied().fold(ballot, Stamp::max);
+        if self.highest != ballot {
+            return Ok(ControlFlow::Continue(()));
+        }
+
+        let entry = Entry { stamp, content: proposal.content.clone() };
+        let install = |holder| Install { name: key.name.clone(), ballot, entry: entry.clone(), holder };
+        match cluster.complete_past_fences(&mut cluster.no_votes(key.partition)?, install).await {
+            Ok(()) if is_own => Ok(ControlFlow::Break(Edited::Made)),
+            Ok(()) => {
+                reached("edit_finished_by_a_rival");
+                Ok(ControlFlow::Break(Edited::NotMade))
+            }
+            Err(Error::Expired) => Ok(ControlFlow::Continue(())),
+            Err(error) => Err(error),
         }
     }
 
-    /// Bids to edit the version stamped `seen`. `None` if that is no longer the latest, or soon may not be.
-    pub async fn take_turn(self: &Arc<Self>, key: &Key, seen: Stamp) -> Result<Option<Turn>> {
-        let bids = key.bid();
-        let (heard, last_bid) = futures::try_join!(self.ask(key), self.ask(&bids))?;
-        let floor = seen.max(heard.lowest_fence).max(last_bid.held.unwrap_or_default());
-        let stamp = Stamp::edit_after(floor, self.random());
-        if !self.replaces_only(key, seen, stamp, heard).await? {
-            return Ok(None);
+    /// Whether the version is no longer the latest.
+    async fn is_too_late(&self, promises: &[Promise<Content>]) -> Result<bool> {
+        let seen = self.own.of;
+        if edit::is_overtaken(seen, promises) {
+            return Ok(true);
         }
-        let bid = Entry { stamp, content: None };
-        self.store_beyond::<Bid>(&mut self.no_votes(key.partition)?, &bids, &bid).await?;
-        let is_clear = !rule("edit_looks_again_after_its_bid")
-            || self.replaces_only(key, seen, stamp, self.ask(key).await?).await?;
-        Ok(is_clear.then(|| Turn { key: key.clone(), stamp }))
-    }
-
-    /// Stores the new version; `None` deletes. Returns false if another edit has bid higher: readers may see this one,
-    /// but the other may undo it, so it is to be made again from the version that is then the latest.
-    pub async fn edit(self: &Arc<Self>, Turn { key, stamp }: Turn, content: Option<Content>) -> Result<bool> {
-        self.store_beyond::<Store>(&mut self.no_votes(key.partition)?, &key, &Entry { stamp, content }).await?;
-        Ok(!rule("edit_checks_its_bid") || self.ask(&key.bid()).await?.held == Some(stamp))
-    }
-
-    /// Whether `seen` is the latest version, and an entry at `stamp` would bury no other.
-    async fn replaces_only(self: &Arc<Self>, key: &Key, seen: Stamp, stamp: Stamp, heard: Heard) -> Result<bool> {
-        Ok(match heard.held {
-            Some(held) if held == seen => true,
-            // That write is past a fence already, and may yet be acknowledged.
-            Some(held) if seen < held && held < stamp => false,
-            // It may be a failed write's, on one replica only. A read either settles that one or finds `seen`.
-            _ => self.read(key).await?.entry.is_some_and(|entry| entry.stamp == seen),
-        })
+        // A later stamp may be a failed write's, on one replica only. A read either settles that one or finds `seen`.
+        Ok(edit::must_read_again(seen, promises)
+            && self.cluster.read(self.key).await?.entry.is_none_or(|entry| entry.stamp != seen))
     }
 }

@@ -21,7 +21,7 @@ use tokio::sync::Semaphore;
 
 pub(crate) use self::write::Heard;
 pub use self::{
-    edit::Turn,
+    edit::Edited,
     list::{ListQuery, Listed, Listing},
     read::Found,
     tally::Tally,

@@ -59,7 +59,8 @@ impl Cluster {
         key: &Key,
         content: Option<Content>,
     ) -> Result<ControlFlow<Written, Heard>> {
-        let (asked_at, entry) = (Instant::now(), Entry { stamp: Stamp::offered(self.now(), self.random()), content });
+        let (asked_at, entry) =
+            (Instant::now(), Entry { stamp: Stamp::offered(self.now(), Stamp::writer(self.random())), content });
         let votes = self
             .gather(key.partition, Fanout::Nearest, || Offer { name: key.name.clone(), entry: entry.clone() })
             .await?;

@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use cobble_model::{
     Entry, Key, NodeId,
+    edit::may_return,
     probe::{reached, rule},
     verdict::{Holding, Verdict, verdict},
 };
@@ -13,7 +14,7 @@ use cobble_model::{
 use super::quorum::Fanout;
 use crate::{
     Cluster, Error, Result,
-    replica::calls::{Held, Kept, Read, Store, Stored},
+    replica::calls::{Held, Kept, Read, Stored},
 };
 
 /// A read starts again only after an event that cannot keep happening, such as a purge between two replies, or
@@ -79,11 +80,15 @@ impl Cluster {
                         self.gateway.settled.insert(key.clone(), entry.clone());
                         return Ok(Found { entry: Some(entry), seal });
                     }
-                    stored = Box::pin(self.store_beyond::<Store>(&mut holders, key, &entry)) => match stored {
+                    stored = Box::pin(self.store_beyond(&mut holders, key, &entry)) => match stored {
                         Err(Error::Expired) => continue,
                         stored => stored?,
                     },
                 }
+            }
+            let has_first_holder = holders.votes.iter().any(|vote| !holders.asked.contains(&vote.node));
+            if !may_return(winner.stamp, has_first_holder) {
+                continue;
             }
             // Any other stamp is final. An offer that a quorum does not vouch for may yet come back under a new one.
             if winner.stamp.is_offered() && !holders.is_quorum_of(|vote| vote.answer.kept == Kept::Vouched) {

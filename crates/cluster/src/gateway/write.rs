@@ -5,7 +5,7 @@
 
 use std::{ops::ControlFlow, sync::Arc};
 
-use cobble_model::{Content, Entry, Key, Stamp, probe::rule};
+use cobble_model::{Content, Entry, Key, NodeId, Stamp, probe::rule};
 use tokio::time::Instant;
 
 use super::quorum::{Fanout, Votes};
@@ -21,12 +21,11 @@ pub struct Written {
     pub seal: u64,
 }
 
-/// What a write's first trip learned: the highest stamps of a quorum, and its lowest fence.
+/// What a write's first trip learned: the highest stamps of a quorum.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Heard {
     pub held: Option<Stamp>,
     pub announced: Stamp,
-    pub lowest_fence: Stamp,
     /// The median of the clocks, so that one dead battery stamps nothing in the year 2100.
     pub time: u64,
     pub asked_at: Instant,
@@ -75,14 +74,10 @@ impl Cluster {
         let others = votes.votes.iter().filter(|vote| vote.node != self.id()).map(|vote| vote.answer.clock);
         let mut clocks: Vec<u64> = others.chain([self.now()]).collect();
         clocks.sort_unstable();
-        let fences = votes.answers().map(|asked| asked.fence);
         self.note_stamps_ahead(votes);
         Heard {
             held: votes.answers().filter_map(|asked| asked.held).max(),
             announced: Stamp::last_at(votes.answers().map(|asked| asked.announced).max().unwrap_or(0)),
-            lowest_fence: Stamp::last_at(
-                if rule("edit_takes_the_lowest_fence") { fences.min() } else { fences.max() }.unwrap_or(0),
-            ),
             time: clocks[(clocks.len() - 1) / 2],
             asked_at,
         }
@@ -126,17 +121,25 @@ impl Cluster {
     }
 
     /// Gets `entry` from its `holders` onto a quorum, past their fences if need be.
-    pub(super) async fn store_beyond<Q: Question<Answer = Stored> + From<Store>>(
+    pub(super) async fn store_beyond(
         self: &Arc<Self>,
         holders: &mut Votes<Stored>,
         key: &Key,
         entry: &Entry,
     ) -> Result<()> {
+        let store = |holder| Store { name: key.name.clone(), entry: entry.clone(), source: Source::Copy { holder } };
+        self.complete_past_fences(holders, store).await
+    }
+
+    /// Asks again once a fence is in the way, naming one of the `holders` for the others to pull the entry from.
+    pub(super) async fn complete_past_fences<Q: Question>(
+        self: &Arc<Self>,
+        holders: &mut Votes<Q::Answer>,
+        question: impl Fn(Option<NodeId>) -> Q,
+    ) -> Result<()> {
         let mut holder = None;
         loop {
-            let question =
-                |_| Q::from(Store { name: key.name.clone(), entry: entry.clone(), source: Source::Copy { holder } });
-            match self.complete_quorum(holders, Fanout::All, &[], question).await {
+            match self.complete_quorum(holders, Fanout::All, &[], |_| question(holder)).await {
                 Err(Error::Expired) if holder.is_none() && !holders.votes.is_empty() => {
                     holder = Some(holders.votes[0].node)
                 }

@@ -122,8 +122,7 @@ fn delay_in_micros(cluster: &Cluster) -> u64 {
 }
 
 async fn purge(cluster: &Arc<Cluster>, partition: PartitionId, cleared: Stamp) -> Result<(), PullError> {
-    let is_dead =
-        |key: &Key, entry: &Entry| entry.content.is_none() && key.kind().is_collected() && entry.stamp <= cleared;
+    let is_dead = |key: &Key, entry: &Entry| key.kind().is_mortal(entry.content.is_some()) && entry.stamp <= cleared;
     let still_cleared = move |state: &State| {
         let is_cleared = state.partition(partition).marks.cleared >= cleared || !rule("purge_on_proof_alone");
         if is_cleared { Ok(()) } else { Err(PullError::Overtaken) }

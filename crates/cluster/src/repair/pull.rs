@@ -185,7 +185,7 @@ impl Pull {
     async fn step(&self, span: Span, theirs: Fingerprint) -> Result<Vec<Compared>, PullError> {
         let Some(Compared { mine, .. }) = self.compare(&[(span, theirs)]).await?.pop() else { return Ok(Vec::new()) };
         if theirs.count == 0 {
-            self.drop_extras(span, |_| true).await?;
+            self.drop_extras(span, |_, _| true).await?;
             return Ok(Vec::new());
         }
         let worth_naming = (theirs.count.saturating_sub(mine.count) / 2).clamp(FEW_ITEMS, MANY_ITEMS);
@@ -204,7 +204,7 @@ impl Pull {
         let (cluster, Terms { source, seat, .. }) = (&self.cluster, self.terms);
         let mut unmatched: Vec<Item> = Vec::new();
         self.view()?.visit(span, self.cleared, |item| unmatched.push(item)).await?;
-        let (mut seen, mut bookmark) = (Fingerprint::default(), None);
+        let (mut seen, mut bookmark, mut writes_sent) = (Fingerprint::default(), None, BTreeSet::new());
         let mut wanted_bytes = usize::try_from(theirs.count).unwrap_or(usize::MAX).saturating_mul(ENTRY_BYTES);
         loop {
             let mut turn = cluster.repair.pacer.turn(source, wanted_bytes).await;
@@ -220,6 +220,9 @@ impl Pull {
             let (matched, rest): (Vec<_>, Vec<_>) = (0..).zip(unmatched).partition(|(at, _)| shared.contains(at));
             seen = seen + sent + matched.iter().map(|(_, item)| item.fingerprint()).sum();
             unmatched = rest.into_iter().map(|(_, item)| item).collect();
+            if matches!(self.mode, Mode::Join { .. }) && !unmatched.is_empty() && rule("join_keeps_edits") {
+                writes_sent.extend(entries.iter().map(|(key, entry)| write_of(key, entry)));
+            }
             self.apply(entries).await?;
 
             (bookmark, wanted_bytes) = (fetched.bookmark, MAX_PAGE);
@@ -233,7 +236,12 @@ impl Pull {
             return Err(PullError::Inconsistent);
         }
         let extras: BTreeSet<Item> = unmatched.into_iter().take(MAX_NAMED).collect();
-        if extras.is_empty() { Ok(()) } else { self.drop_extras(span, |item| extras.contains(&item)).await }
+        // A floor knows of every write below it, but not of every edit. An edit has its write's time, and so its span.
+        let is_extra = |key: &Key, entry: &Entry| {
+            extras.contains(&index::item(key, entry.stamp, entry.head()))
+                && !writes_sent.contains(&write_of(key, entry))
+        };
+        if extras.is_empty() { Ok(()) } else { self.drop_extras(span, is_extra).await }
     }
 
     async fn apply(&self, mut entries: Vec<(Key, Entry)>) -> Result<(), PullError> {
@@ -252,7 +260,7 @@ impl Pull {
     }
 
     /// Removes the entries of a span that the source lacks, where the mode says so.
-    async fn drop_extras(&self, span: Span, is_extra: impl Fn(Item) -> bool) -> Result<(), PullError> {
+    async fn drop_extras(&self, span: Span, is_extra: impl Fn(&Key, &Entry) -> bool) -> Result<(), PullError> {
         let (terms, floor) = (self.terms, self.standing.marks.floor);
         let (span, drops): (_, fn(Stamp, &Key, Stamp) -> bool) = match self.mode {
             Mode::Merge if rule("only_a_joiner_drops") => return Ok(()),
@@ -263,18 +271,21 @@ impl Pull {
                 })
             }
         };
-        let doomed = |key: &Key, entry: &Entry| {
-            drops(floor, key, entry.stamp) && is_extra(index::item(key, entry.stamp, entry.content.is_some()))
-        };
+        let doomed = |key: &Key, entry: &Entry| drops(floor, key, entry.stamp) && is_extra(key, entry);
         let entries = Entries::new(terms.seat.partition, span);
         self.cluster.remove_entries(entries, doomed, move |state| terms.check(state)).await.map(drop)
     }
 }
 
+/// The same for a write and all its edits.
+fn write_of(key: &Key, entry: &Entry) -> Item {
+    index::item(key, entry.stamp.unedited(), None)
+}
+
 fn unpack(seat: Seat, packed: &Packed<Page>) -> Option<(Vec<(Key, Entry)>, Fingerprint)> {
     let page = packed.unpack()?;
     let entries: Vec<_> = page.into_iter().map(|(name, entry)| (seat.key(name), entry)).collect();
-    let items = entries.iter().map(|(key, entry)| index::item(key, entry.stamp, entry.content.is_some()));
+    let items = entries.iter().map(|(key, entry)| index::item(key, entry.stamp, entry.head()));
     let sum = items.map(|item| item.fingerprint()).sum();
     Some((entries, sum))
 }
@@ -293,7 +304,7 @@ fn take(txn: &mut Txn, mode: Mode, entries: Vec<(Key, Entry)>) -> Option<(Key, S
         };
         if matches!(mode, Mode::Mirror) || takes_pulled(floor, held, entry.stamp) {
             txn.replace(&key, Some(&entry));
-        } else if held.is_none() && entry.content.is_some() && matches!(mode, Mode::Merge) {
+        } else if held.is_none() && !key.kind().is_mortal(entry.content.is_some()) && matches!(mode, Mode::Merge) {
             reached("pulled_entry_is_dead");
             disputed = Some((key, entry.stamp));
         }

@@ -170,7 +170,7 @@ async fn adds_up(view: &View, rest: u32) -> Result<bool, DiskError> {
     // Each entry adds its item, and a hash of the head that both its small and its large row hold.
     let add = |(items, heads): (Fingerprint, u64), key: &Key, stamp, head: Option<&Bytes>| {
         let hash = head.map_or(0, |head| short_hash(&[&key.name, head]));
-        (items + index::item(key, stamp, head.is_some()).fingerprint(), heads.wrapping_add(hash))
+        (items + index::item(key, stamp, head).fingerprint(), heads.wrapping_add(hash))
     };
     let (mut small, mut large) = (Default::default(), Default::default());
     let (mut from, mut entries) = (Some(Bytes::new()), Entries::new(partition, Span::ALL));
@@ -184,7 +184,7 @@ async fn adds_up(view: &View, rest: u32) -> Result<bool, DiskError> {
             }
         }
         for (key, entry) in entries.page(rows, PAGE_BYTES).await? {
-            large = add(large, &key, entry.stamp, entry.content.as_ref().map(|content| &content.head));
+            large = add(large, &key, entry.stamp, entry.head());
         }
         sleep(began.elapsed() * rest).await;
     }

@@ -206,7 +206,7 @@ async fn fetch(cluster: Arc<Cluster>, puller: NodeId, call: Fetch) -> Result<Fet
     let have: BTreeMap<_, u32> = call.have.into_iter().zip(0..).collect();
     let (mut page, mut shared) = (Page::new(), Vec::new());
     for (key, entry) in cluster.doubt_if_damaged(view.partition, found)? {
-        let item = index::item(&key, entry.stamp, entry.content.is_some());
+        let item = index::item(&key, entry.stamp, entry.head());
         match have.get(&item.id) {
             _ if !item.is_compared(cleared) => {}
             Some(&position) => shared.push(position),

@@ -4,6 +4,7 @@ use bytes::Bytes;
 use cobble_host::Class;
 use cobble_model::{
     Content, Entry, Epoch, NodeId, PartitionId, Stamp,
+    edit::{Promise, Proposal},
     offer::Trace,
     position::Position,
     verdict::{Holding, Version},
@@ -94,9 +95,8 @@ pub(crate) struct Ask {
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct Asked {
     pub held: Option<Stamp>,
-    /// The times of the announced and the enforced fence.
+    /// The time of the announced fence.
     pub announced: u64,
-    pub fence: u64,
     /// The time up to which the replica cannot say which offers it has held, and so takes none.
     pub past_unknown: u64,
     pub clock: u64,
@@ -119,9 +119,9 @@ pub(crate) struct Store {
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Source {
     /// The vote may acknowledge a write, so it is refused below the fence whatever the replica holds: the greater entry
-    /// could be an edit of the version before, which brought no new body.
+    /// could be the expiry of the version before.
     Writer,
-    /// A write-back or an edit. A replica that has fenced the entry off may pull it from the holder.
+    /// A write-back. A replica that has fenced the entry off may pull it from the holder.
     Copy { holder: Option<NodeId> },
 }
 
@@ -131,25 +131,6 @@ impl Question for Store {
 
     fn lacks_holder(&self) -> bool {
         self.source == Source::Copy { holder: None }
-    }
-}
-
-/// Stores an [edit](crate::gateway)'s bid. It is a call of its own so that traces and metrics tell it from the edit.
-#[derive(Serialize, Deserialize)]
-pub(crate) struct Bid(pub Store);
-
-impl From<Store> for Bid {
-    fn from(store: Store) -> Self {
-        Self(store)
-    }
-}
-
-impl Question for Bid {
-    const ID: u8 = 29;
-    type Answer = Stored;
-
-    fn lacks_holder(&self) -> bool {
-        self.0.lacks_holder()
     }
 }
 
@@ -235,6 +216,51 @@ pub(crate) struct Withdrawn {
     /// Whether the offer is below the fence, and so can no longer be acknowledged. See [`Source::Writer`].
     pub is_fenced: bool,
     pub seal: u64,
+}
+
+/// An [edit](cobble_model::edit)'s first trip, for the version stamped `of`.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Bid {
+    pub name: Bytes,
+    pub of: Stamp,
+    pub ballot: Stamp,
+}
+
+impl Question for Bid {
+    const ID: u8 = 28;
+    type Answer = Promise<Content>;
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Propose {
+    pub name: Bytes,
+    pub ballot: Stamp,
+    pub proposal: Proposal<Content>,
+}
+
+impl Question for Propose {
+    const ID: u8 = 29;
+    /// This ballot if the proposal was accepted, and otherwise what a ballot has to pass.
+    type Answer = Stamp;
+}
+
+/// Stores an edit that was chosen under `ballot`. The vote says that this entry or a greater one is synced.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Install {
+    pub name: Bytes,
+    pub ballot: Stamp,
+    pub entry: Entry,
+    /// As in [`Source::Copy`].
+    pub holder: Option<NodeId>,
+}
+
+impl Question for Install {
+    const ID: u8 = 30;
+    type Answer = ();
+
+    fn lacks_holder(&self) -> bool {
+        self.holder.is_none()
+    }
 }
 
 /// Names in order, tombstones included. Of the names that share a common prefix, none follow the first live one.

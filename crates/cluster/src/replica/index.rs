@@ -6,6 +6,7 @@ use bytes::Bytes;
 use cobble_host::{DiskError, Row, Rows, Scan};
 use cobble_model::{
     Entry, Key, PartitionId, Stamp,
+    probe::rule,
     tree::{Item, ItemId, Span},
 };
 
@@ -15,9 +16,14 @@ use super::rows::{self, Table};
 const PREFIX: usize = 3;
 const ITEMS_PER_SCAN: usize = 4096;
 
-/// An entry as the hash tree sees it.
-pub(crate) fn item(key: &Key, stamp: Stamp, live: bool) -> Item {
-    Item::new(&key.name, stamp, !live && key.kind().is_collected())
+/// An entry as the hash tree sees it, given its head if it is live.
+pub(crate) fn item(key: &Key, stamp: Stamp, head: Option<&Bytes>) -> Item {
+    let mortal = key.kind().is_mortal(head.is_some());
+    match head.filter(|_| stamp.edits() > 0 && rule("tree_tells_edits_apart")) {
+        // An old disk may hold an edit that was given up, and whose stamp another has had since.
+        Some(head) => Item::new(&[&key.name[..], head].concat(), stamp, mortal),
+        None => Item::new(&key.name, stamp, mortal),
+    }
 }
 
 pub(super) fn item_row(partition: PartitionId, item: Item) -> Row {

@@ -4,6 +4,7 @@
 //! straight to the store. Every change goes through the one [`writer`], which lets concurrent changes share a sync.
 
 pub(crate) mod calls;
+mod edits;
 mod forest;
 mod import;
 pub(crate) mod index;
@@ -79,6 +80,7 @@ impl Replica {
 }
 
 pub(crate) fn routes(router: &mut Router) {
+    edits::routes(router);
     offers::routes(router);
     range::routes(router);
     registers::routes(router);

@@ -7,7 +7,7 @@ use cobble_model::{Entry, Key, NodeId, Stamp, marks::absence_kills, offer::Stand
 
 use super::{
     Replica, Txn,
-    calls::{Ask, Asked, At, Bid, Held, Kept, Read, Seat, Source, Store, Stored, Voted},
+    calls::{Ask, Asked, At, Held, Kept, Read, Seat, Source, Store, Stored, Voted},
     rows::{self, Head},
     state::PartitionState,
 };
@@ -23,7 +23,6 @@ pub(super) fn routes(router: &mut Router) {
     router.on(read);
     router.on(ask);
     router.on(store);
-    router.on(|cluster, gateway, At(seat, Bid(bid))| store(cluster, gateway, At(seat, bid)));
 }
 
 impl Cluster {
@@ -54,7 +53,6 @@ impl Cluster {
         Asked {
             held: held.map(|held| held.stamp),
             announced: state.marks.announced.time,
-            fence: state.marks.fence.time,
             past_unknown: state.past_of(held).unknown_until(),
             clock: self.now(),
         }
@@ -134,8 +132,8 @@ async fn store(cluster: Arc<Cluster>, gateway: NodeId, At(seat, store): At<Store
     };
     let (keys, node) = (key.and_seal(), cluster.clone());
     let change = move |txn: &mut Txn| {
-        if let Some(pulled) = pulled.filter(|pulled| pulled.passes_fence(txn, &key)) {
-            txn.merge(&key, &pulled.entry);
+        if let Some(pulled) = pulled {
+            pulled.merge(txn, &key);
         }
         if source == Source::Writer && is_fenced(txn, &key, entry.stamp) && rule("stalled_write_checks_for_edits") {
             return Err(Refusal::Fenced);
@@ -172,7 +170,7 @@ pub(super) fn seal_of(txn: &Txn, key: &Key) -> u64 {
     attempt(key.seal().and_then(|seal| txn.held(&seal)))
 }
 
-struct Pulled {
+pub(super) struct Pulled {
     entry: Entry,
     holder: NodeId,
     incarnation: u32,
@@ -180,13 +178,15 @@ struct Pulled {
 
 impl Pulled {
     /// Only an entry from a replica in its current incarnation passes, and not one that was purged here meanwhile.
-    fn passes_fence(&self, txn: &Txn, key: &Key) -> bool {
-        !is_purged(txn, key, self.entry.stamp)
-            && self.incarnation >= txn.state().partition(key.partition).incarnation(self.holder)
+    pub(super) fn merge(&self, txn: &mut Txn, key: &Key) {
+        let is_current = self.incarnation >= txn.state().partition(key.partition).incarnation(self.holder);
+        if is_current && !is_purged(txn, key, self.entry.stamp) {
+            txn.merge(key, &self.entry);
+        }
     }
 }
 
-async fn pull(cluster: &Arc<Cluster>, holder: NodeId, seat: Seat, key: &Key) -> Option<Pulled> {
+pub(super) async fn pull(cluster: &Arc<Cluster>, holder: NodeId, seat: Seat, key: &Key) -> Option<Pulled> {
     let read = Read { name: key.name.clone(), want_content: true, cached: None, confirm: None };
     let Voted { incarnations, answer, .. } = cluster.call(holder, &At(seat, read)).await.ok()?;
     let index = cluster.layout()?.placement(seat.partition)?.voters().position(|node| node == holder)?;

@@ -66,14 +66,14 @@ impl Txn {
 
     /// Every change to an entry passes here.
     pub(crate) fn replace(&mut self, key: &Key, entry: Option<&Entry>) {
-        if let Some(old) = self.held(key).map(Head::version) {
-            let item = index::item(key, old.stamp, old.live);
+        if let Some((old, item)) = self.held(key).map(|old| (old.stamp, index::item(key, old.stamp, old.head.as_ref())))
+        {
             self.set_row(index::item_row(key.partition, item).0, None);
             self.tree_changes.push((key.partition, TreeChange::Remove(item)));
-            self.set_row(rows::version_key(key, old.stamp), None);
+            self.set_row(rows::version_key(key, old), None);
         }
         if let Some(entry) = entry {
-            let item = index::item(key, entry.stamp, entry.content.is_some());
+            let item = index::item(key, entry.stamp, entry.head());
             let (item_key, item_value) = index::item_row(key.partition, item);
             self.set_row(item_key, Some(item_value));
             self.tree_changes.push((key.partition, TreeChange::Insert(item)));
@@ -87,7 +87,7 @@ impl Txn {
         let is_in_doubt = self.state.partition(key.partition).past_unknown != Stamp::default();
         let head = entry.map(|entry| Head {
             stamp: entry.stamp,
-            head: entry.content.as_ref().map(|content| content.head.clone()),
+            head: entry.head().cloned(),
             past: match self.held(key) {
                 Some(old) if has_joined => old.past.after(old.stamp, entry.stamp),
                 None if has_joined && is_in_doubt => Past::of_absent_key(),

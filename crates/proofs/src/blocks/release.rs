@@ -8,8 +8,8 @@
 use cobble_model::{Key, Kind, Marks, PartitionId, Stamp, probe, quorum::is_void, reference::Claim};
 use stateright::{Model, Property};
 
-const UPLOAD: u64 = 1;
-const RIVAL: u64 = 2;
+const UPLOAD: u64 = Stamp::writer(1);
+const RIVAL: u64 = Stamp::writer(2);
 /// Those of the first claim and of its renewal.
 const DEADLINES: [u64; 2] = [1, 2];
 const LAST_TIME: u64 = 3;

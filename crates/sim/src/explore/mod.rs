@@ -3,11 +3,13 @@
 //! Even seeds are **spells**: one site at a time suffers anything at all, and requests at the other sites must succeed
 //! promptly. Odd seeds are **storms**: faults strike anywhere at once, requests may fail, and no answer may be wrong.
 //! Either way the record must be linearizable, the replicas must converge, and everything must be readable afterwards.
-//! In every third pair of seeds the layout keeps changing meanwhile, by operators' commands and by itself.
+//! In every third pair of seeds the layout keeps changing meanwhile, by operators' commands and by itself. In every
+//! fifth pair, those that end in 8 and 9, objects also have their tags changed and expire.
 //! Each run ends with an [`ambush`].
 
 mod ambush;
 mod changes;
+mod editors;
 mod faults;
 mod load;
 mod members;
@@ -17,9 +19,9 @@ use std::{collections::BTreeMap, fmt, time::Duration};
 
 use cobble_cluster::Tuning;
 use cobble_model::probe;
-use futures::join;
+use futures::{future::OptionFuture, join};
 
-use self::{changes::Changes, faults::Weather, load::Load};
+use self::{changes::Changes, editors::Editors, faults::Weather, load::Load};
 use crate::{Setup, World, fake::Dice};
 
 /// What one or more runs did.
@@ -69,6 +71,10 @@ impl fmt::Display for Report {
     }
 }
 
+pub fn has_edits(seed: u64) -> bool {
+    seed % 10 >= 8
+}
+
 /// Runs one seed.
 ///
 /// # Panics
@@ -109,11 +115,16 @@ async fn tell(world: &World, is_storm: bool, spares: usize) -> Report {
     let weather = Weather::new(world, is_storm);
     let load = Load::new(world, &weather).await;
     let changes = Changes::new(world, &weather, spares).await;
-    join!(weather.run(), load.run(), changes.run());
+    let editors = OptionFuture::from(has_edits(world.setup().seed).then(|| Editors::new(world))).await;
+    let editing = OptionFuture::from(editors.as_ref().map(|editors| editors.run(&load, &weather)));
+    join!(weather.run(), load.run(), changes.run(), editing);
     world.settle().await;
     world.recover().await;
     world.converge().await;
     load.read_everything().await;
+    if let Some(editors) = &editors {
+        editors.read_everything(world).await;
+    }
     let ambush = ambush::spring(world).await;
     Report {
         runs: 1,

@@ -60,10 +60,10 @@ fn publish(attributes: &mut Attributes) {
 }
 
 #[test]
-fn an_edit_that_was_outbid_is_made_again_before_it_is_acknowledged() {
-    needs_rule("edit_checks_its_bid", || {
+fn an_edit_that_outbids_another_finishes_it_first() {
+    needs_rule("edit_finishes_a_pending_one", || {
         let attributes = with_object(Setup::default(), 3, async |w, bucket, [x, y]| {
-            let [lower, higher] = [x, y].map(|node| w.net().hold(Calls::named("Store").from(node)));
+            let [lower, higher] = [x, y].map(|node| w.net().hold(Calls::named("Install").from(node)));
             let first = edit(w, x, bucket, publish);
             lower.catches(3).await;
             let second = edit(w, y, bucket, tag(0));
@@ -80,20 +80,18 @@ fn an_edit_that_was_outbid_is_made_again_before_it_is_acknowledged() {
 
 #[test]
 fn an_edit_that_stalled_before_its_bid_finds_the_one_that_overtook_it() {
-    needs_rule("edit_looks_again_after_its_bid", || {
-        // Which of the two stamps is the greater is a matter of chance.
-        for seed in 0..16 {
-            let attributes = with_object(Setup { seed, ..Setup::default() }, 3, async |w, bucket, [x, y]| {
-                let stalled = w.net().hold(Calls::named("Bid").from(y));
-                let second = edit(w, y, bucket, tag(0));
-                stalled.catches(3).await;
-                edit(w, x, bucket, publish).await.unwrap();
-                stalled.release();
-                second.await.unwrap();
-            });
-            assert_eq!((attributes.acl, attributes.tags.len()), (Acl::PublicRead, 1));
-        }
-    });
+    // Which of the two ballots is the greater is a matter of chance.
+    for seed in 0..16 {
+        let attributes = with_object(Setup { seed, ..Setup::default() }, 3, async |w, bucket, [x, y]| {
+            let stalled = w.net().hold(Calls::named("Bid").from(y));
+            let second = edit(w, y, bucket, tag(0));
+            stalled.catches(3).await;
+            edit(w, x, bucket, publish).await.unwrap();
+            stalled.release();
+            second.await.unwrap();
+        });
+        assert_eq!((attributes.acl, attributes.tags.len()), (Acl::PublicRead, 1));
+    }
 }
 
 #[test]
@@ -108,7 +106,7 @@ fn a_crowd_of_edits_of_an_old_object_loses_nothing_and_leaves_nothing_behind() {
 
             w.wait(600).await;
             let entries = w.entries(w.replicas("")[0], PartitionId(0)).await;
-            assert!(entries.iter().all(|(key, _)| key.kind() != Kind::BID));
+            assert!(entries.iter().all(|(key, _)| ![Kind::BID, Kind::PROPOSAL].contains(&key.kind())));
         });
         let is_kept = |name: &usize| has_tag(&attributes, *name);
         assert!(acknowledged.len() > 1 && acknowledged.iter().all(is_kept), "{acknowledged:?} left {attributes:?}");
@@ -148,5 +146,5 @@ fn edit_amid_faults() {
 
 #[test]
 fn edits_lose_nothing_while_nodes_crash_and_sites_are_cut_off() {
-    needs_rule("edit_checks_its_bid", edit_amid_faults);
+    needs_rule("edit_finishes_a_pending_one", edit_amid_faults);
 }

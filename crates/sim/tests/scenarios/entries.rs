@@ -172,7 +172,7 @@ fn a_change_to_the_version_in_force_is_not_lost_to_a_failed_write() {
         missing.release();
 
         let expiring = key.clone();
-        w.on(a, |cluster| async move { cluster.supersede(&expiring, seen, None).await }).await.unwrap();
+        w.on(a, |cluster| async move { cluster.edit(&expiring, seen, None).await }).await.unwrap();
         let found = without(w, a, async || w.on(b, |cluster| async move { cluster.read(&key).await }).await).await;
         assert_ne!(found.unwrap().entry.unwrap().stamp, seen);
     });
@@ -191,7 +191,7 @@ fn a_put_that_stalled_while_the_version_before_it_expired_is_not_acknowledged() 
 
             // Long enough for a fence to pass it, and not for its gateway to give up.
             w.wait(12).await;
-            w.on(a, |cluster| async move { cluster.supersede(&key, seen, None).await }).await.unwrap();
+            w.on(a, |cluster| async move { cluster.edit(&key, seen, None).await }).await.unwrap();
             on_its_way.release();
             put.await.unwrap_err();
         })
@@ -222,7 +222,7 @@ fn a_read_of_a_busy_key_needs_no_write_back_and_misses_no_acknowledged_write() {
 
 #[test]
 fn an_expiry_in_flight_does_not_beat_a_stalled_put_that_lagging_fences_let_through() {
-    needs_rule("edit_takes_the_lowest_fence", || {
+    needs_rule("expiry_above_a_floor", || {
         collecting().run(async |w| {
             let ([a, b, c], slow, key) = (w.replicas("k"), outsider(w, "k"), w.key("k"));
             w.put(a, "k").await.unwrap();
@@ -234,9 +234,10 @@ fn an_expiry_in_flight_does_not_beat_a_stalled_put_that_lagging_fences_let_throu
             on_its_way.catches(3).await;
             w.wait(11).await;
 
-            let in_flight = w.net().hold(Calls::named("Store").from(a));
-            let expiry = w.on(a, |cluster| async move { cluster.supersede(&key, seen, None).await });
-            in_flight.catches(2).await;
+            let in_flight = w.net().hold(Calls::named("Install").from(a));
+            let expiry = w.on(a, |cluster| async move { cluster.edit(&key, seen, None).await });
+            // It is either put off, or about to be installed.
+            w.wait(2).await;
             on_its_way.release();
             let value = put.await.unwrap();
             in_flight.release();

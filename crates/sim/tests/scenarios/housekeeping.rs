@@ -95,8 +95,8 @@ fn a_steward_expires_objects_unasked_while_a_site_is_away() {
 
 #[test]
 fn an_expiry_loses_to_an_overwrite_that_it_did_not_see() {
-    // The overwrite comes after the listing in one case, and after the expiry has chosen its stamp in the other.
-    for held_up in ["Ask", "Store"] {
+    // The overwrite comes after the listing, and before each of the expiry's trips.
+    for held_up in ["Bid", "Propose", "Install"] {
         with_rule(after_two_days(), async |w, bucket, [a, b, _]| {
             put(w, a, bucket, b"old".into()).await.unwrap();
             w.wait(1).await;
@@ -125,7 +125,9 @@ fn an_edit_brings_back_neither_replaced_bytes_nor_a_deleted_object() {
                 }
                 objects.edit(&bucket_there, "k", seen, |attributes| attributes.acl = Acl::PublicRead).await
             });
-            edit.await.unwrap();
+            let edited = edit.await;
+            let is_gone = matches!(edited, Err(Failure::Objects(Error::NoSuchKey)));
+            assert!(if replacement.is_some() { edited.is_ok() } else { is_gone }, "{edited:?}");
             assert_eq!(get(w, a, bucket).await, replacement.map(Vec::from));
         });
     }

@@ -9,6 +9,7 @@ mod catch_up;
 mod clocks;
 mod edits;
 mod entries;
+mod expiries;
 mod forgetting;
 mod housekeeping;
 mod joins;

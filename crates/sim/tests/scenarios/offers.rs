@@ -159,7 +159,7 @@ fn an_expiry_does_not_beat_an_offer_that_stalled_and_is_acknowledged() {
 
         // Long enough for a fence to pass it, and not for its gateway to give up.
         w.wait(12).await;
-        w.on(a, |cluster| async move { cluster.supersede(&key, seen, None).await }).await.unwrap();
+        w.on(a, |cluster| async move { cluster.edit(&key, seen, None).await }).await.unwrap();
         on_its_way.release();
         // The expiry is made behind the judge's back, so only an acknowledged write is looked for.
         if let Ok(value) = put.await {

@@ -1,0 +1,89 @@
+//! The rules of an edit: replacing one version by another that is made from it, such as an object with other tags.
+//!
+//! Invariant: a version has at most one edit, and no write is stamped between the two.
+//!
+//! **Which edit** is decided by Paxos, in two entries beside the key's own: the highest **bid**, and the **proposal**
+//! last accepted. Only a chosen proposal is **installed** as the key's entry, so readers need not look at those two.
+//! The marks collect bids and proposals like tombstones. That is safe because a replica heeds no ballot below its fence:
+//! by the time a proposal is purged, it has been installed on all three replicas or never will be.
+//!
+//! **Which stamp** follows from the version. An edit keeps its time and counts on in its writer, so it is the very next
+//! stamp. It passes the fence of a replica that holds its write, since floors need to know only of writes. An expiry
+//! does not, or it could be purged before it has spread. It is stamped just above a floor, below which no write is unknown.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Marks, Stamp, marks::absence_kills, probe::rule};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Proposal<C> {
+    /// The version to be replaced. A quorum held it before this was proposed.
+    pub of: Stamp,
+    /// `None` is an expiry.
+    pub content: Option<C>,
+}
+
+/// A replica's answer to a bid.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Promise<C> {
+    /// This is the bid's ballot if the replica will accept no lower one, and otherwise what a ballot has to pass.
+    pub promised: Stamp,
+    /// With its ballot. One for an earlier version than the bid's is left out.
+    pub accepted: Option<(Stamp, Proposal<C>)>,
+    /// The stamp of the key's own entry.
+    pub held: Option<Stamp>,
+    pub marks: Marks,
+}
+
+/// What a ballot has to reach at a replica, given those of its bid and its proposal. `mark` stands in for purged ones.
+pub fn promised(ballots: [Option<Stamp>; 2], mark: Stamp) -> Stamp {
+    ballots.into_iter().flatten().fold(mark, Stamp::max)
+}
+
+/// Whether a later version than `seen` is already being edited. A proposal for `seen` would overwrite that one's.
+pub fn is_overtaken<C>(seen: Stamp, promises: &[Promise<C>]) -> bool {
+    let mut proposals = promises.iter().filter_map(|promise| promise.accepted.as_ref());
+    proposals.any(|(_, proposal)| proposal.of > seen) && rule("edit_yields_to_later_proposals")
+}
+
+/// Whether an edit of `seen` may have been chosen and its proposal purged. Then a read that begins now finds that edit.
+pub fn must_read_again<C>(seen: Stamp, promises: &[Promise<C>]) -> bool {
+    let is_past = |promise: &Promise<C>| {
+        promise.held.map_or_else(|| absence_kills(promise.marks.floor, seen), |held| held > seen)
+    };
+    promises.iter().any(is_past) && rule("edit_looks_again_after_its_bid")
+}
+
+/// The proposal that may have been chosen already, and so must be made again in place of one's own.
+pub fn pending<C>(promises: &[Promise<C>]) -> Option<&Proposal<C>> {
+    let latest = promises.iter().filter_map(|promise| promise.accepted.as_ref()).max_by_key(|(ballot, _)| *ballot);
+    latest.map(|(_, proposal)| proposal).filter(|_| rule("edit_finishes_a_pending_one"))
+}
+
+/// The stamp under which `proposal` is installed. `None` for an expiry while the floors have yet to reach the fences,
+/// since a write that nobody here has seen may lie between them.
+pub fn stamp<C>(proposal: &Proposal<C>, promises: &[Promise<C>]) -> Option<Stamp> {
+    let next = proposal.of.edited();
+    if proposal.content.is_some() {
+        return Some(next);
+    }
+    // A replica that holds a later version may have seen such a write, and replaced it.
+    let witnesses = promises.iter().filter(|promise| promise.held <= Some(proposal.of) || !rule("floor_of_a_holder"));
+    let clear =
+        witnesses.map(|Promise { marks, .. }| if rule("expiry_above_a_floor") { marks.floor } else { marks.fence });
+    let stamp = clear.map(Stamp::just_above).fold(next, Stamp::max);
+    promises.iter().all(|promise| promise.marks.admits(stamp)).then_some(stamp)
+}
+
+/// Whether a replica that holds `held` votes for an entry that was chosen under `ballot`.
+pub fn may_install(ballot: Stamp, stamp: Stamp, is_live: bool, held: Option<Stamp>, marks: &Marks) -> bool {
+    let is_remembered = marks.admits(ballot) || !rule("install_heeds_its_ballot");
+    let has_the_write = held.is_some_and(|held| held.unedited() == stamp.unedited()) || !rule("edit_revives_nothing");
+    is_remembered && (marks.admits(stamp) || held >= Some(stamp) || (is_live && has_the_write))
+}
+
+/// Whether a reader may return a version that it has written back, given whether a vote of a replica that showed it the
+/// version still counts. An edit whose only copy was lost is given up with its proposal, and another may get its stamp.
+pub fn may_return(stamp: Stamp, has_first_holder: bool) -> bool {
+    stamp.edits() == 0 || has_first_holder || !rule("edit_is_read_from_a_holder")
+}

@@ -1,0 +1,70 @@
+//! Changing an object's tags or ACL, and expiring it. The body and its blocks stay as they are.
+//!
+//! Invariant: a change takes effect at most once. A rival may finish it without its gateway's knowledge, so each
+//! version names the requests that made its latest edits, and a request looks for its own name before it tries again.
+
+use cobble_cluster::Edited;
+use cobble_model::{Stamp, probe::rule};
+use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
+
+use crate::{Attributes, Bucket, Error, Object, Objects, Result, object::Head};
+
+/// How often a request lets a rival go first.
+const MAX_ATTEMPTS: u32 = 16;
+/// More edits than fit into the longest pause of a request that was outbid. They add 160 bytes to a listing's row.
+const MAX_EDITORS: usize = 32;
+
+/// A random number for each of a version's latest edits, the last one first.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Editors(Vec<u32>);
+
+impl Object {
+    /// Who made the edit of the version stamped `edited`, if this later one remembers.
+    fn editor_of(&self, edited: Stamp) -> Option<u32> {
+        let since = self.stamp.edits().checked_sub(edited.edits() + 1)?;
+        self.editors.0.get(since as usize).copied().filter(|_| self.stamp.unedited() == edited.unedited())
+    }
+}
+
+impl Objects {
+    /// Changes some attributes of `object`, which this request has read. If it has been replaced since, `change` is
+    /// made to whatever has taken its place.
+    pub async fn edit(
+        &self,
+        bucket: &Bucket,
+        key: &str,
+        mut object: Object,
+        change: impl Fn(&mut Attributes),
+    ) -> Result<()> {
+        let (entry_key, editor) = (bucket.object_key(key), self.cluster.random() as u32);
+        for losses in 0..MAX_ATTEMPTS {
+            let (began, Object { summary, mut attributes, stamp, editors, data }) = (Instant::now(), object);
+            change(&mut attributes);
+            let editors = Editors([editor].into_iter().chain(editors.0).take(MAX_EDITORS).collect());
+            let content = data.content(&Head { size: summary.size, etag: summary.etag, editors }, &attributes);
+            let current = match self.cluster.edit(&entry_key, stamp, Some(content)).await? {
+                Edited::Made => return Ok(()),
+                Edited::Unknown if rule("edit_looks_for_itself") => {
+                    let current = self.get(bucket, key).await?;
+                    if current.as_ref().and_then(|current| current.editor_of(stamp)).ok_or(Error::Contended)? == editor
+                    {
+                        return Ok(());
+                    }
+                    current
+                }
+                Edited::NotMade | Edited::Unknown => {
+                    self.cluster.back_off(began, losses).await;
+                    self.get(bucket, key).await?
+                }
+            };
+            object = current.ok_or(Error::NoSuchKey)?;
+        }
+        Err(Error::Contended)
+    }
+
+    /// Deletes the version stamped `seen`, if it has been neither replaced nor edited.
+    pub async fn expire(&self, bucket: &Bucket, key: &str, seen: Stamp) -> Result<Edited> {
+        Ok(self.cluster.edit(&bucket.object_key(key), seen, None).await?)
+    }
+}

@@ -1,0 +1,364 @@
+//! Edits and expiries of one old object on three replicas, while the marks pass their ballots and purge their proposals.
+//!
+//! Three gateways each make one attempt, and may freeze at any point. Beside them a write has stalled, which may be a
+//! deletion. Any message may be lost or late, and one disk. Whatever a quorum holds, a reader may return, and what readers return
+//! must be one history: each edit follows the version that it was made from, with nothing between them.
+
+use cobble_model::{
+    Marks, Stamp,
+    edit::{self, Promise, Proposal},
+    marks::takes_pulled,
+    probe,
+};
+use stateright::{Checker, HasDiscoveries, Model, Property};
+
+const ATTEMPTS: usize = 3;
+const OBJECT: Stamp = Stamp { time: 2, writer: Stamp::writer(1) };
+/// The times of the ballots, and of the one fence, which has two of them below it.
+const BALLOTS: [u64; ATTEMPTS] = [10, 12, 30];
+const FENCE: u64 = 20;
+
+/// A content names the attempts that have led to it, a bit for each.
+type Edits = u8;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+struct Version {
+    stamp: Stamp,
+    content: Option<Edits>,
+    /// The version that it was made from, unless it is a write.
+    of: Option<Stamp>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+struct Replica {
+    held: Option<Version>,
+    bid: Option<Stamp>,
+    accepted: Option<(Stamp, Proposal<Edits>)>,
+    is_fenced: bool,
+    has_floor: bool,
+    /// Whether it has voted in the present round of each attempt.
+    voted: [bool; ATTEMPTS],
+    /// Whether it has shown the slow reader its version, and has the same disk as then.
+    has_shown: bool,
+}
+
+impl Replica {
+    fn marks(&self) -> Marks {
+        let mark = |is_raised| if is_raised { Stamp::last_at(FENCE) } else { Stamp::default() };
+        let fence = mark(self.is_fenced);
+        Marks { announced: fence, fence, floor: mark(self.has_floor), cleared: Stamp::default() }
+    }
+
+    fn stamp(&self) -> Option<Stamp> {
+        self.held.map(|held| held.stamp)
+    }
+
+    fn promised(&self) -> Stamp {
+        edit::promised([self.bid, self.accepted.map(|(ballot, _)| ballot)], self.marks().fence)
+    }
+
+    fn pull(&mut self, source: &Self) {
+        let floor = self.marks().floor;
+        if source.stamp().is_some_and(|stamp| takes_pulled(floor, self.stamp(), stamp)) {
+            self.held = source.held;
+        }
+        let own = self.accepted.map(|(ballot, _)| ballot);
+        if source.accepted.is_some_and(|(ballot, _)| takes_pulled(floor, own, ballot)) {
+            self.accepted = source.accepted;
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+enum Attempt {
+    Unborn,
+    Bidding { seen: Version, first: Option<Promise<Edits>> },
+    Proposing(Proposal<Edits>, Stamp),
+    Installing(Proposal<Edits>, Stamp),
+    Over,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+struct State {
+    replicas: [Replica; 3],
+    attempts: [Attempt; ATTEMPTS],
+    /// The latest version that a reader can have returned.
+    read: Version,
+    /// What a slow reader is writing back.
+    fetched: Option<Version>,
+    has_lost_a_disk: bool,
+    has_purged: bool,
+    is_wrong: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Step {
+    Begin(usize),
+    /// The attempt's present call reaches a replica.
+    Call {
+        attempt: usize,
+        at: usize,
+    },
+    Write {
+        which: usize,
+        at: usize,
+    },
+    Pull {
+        at: usize,
+        from: usize,
+    },
+    Fence(usize),
+    Floor(usize),
+    Purge(usize),
+    /// The replica loses its disk, and joins again.
+    Rejoin(usize),
+    Fetch(usize),
+    WriteBack(usize),
+}
+
+#[derive(Clone)]
+struct Story {
+    /// What each attempt wants: an expiry, an edit, or nothing.
+    expires: [Option<bool>; ATTEMPTS],
+    writes: Vec<Version>,
+    /// Whether a disk is lost, and a reader is slow.
+    loses_a_disk: bool,
+    without: Option<&'static str>,
+}
+
+impl State {
+    /// Counts a vote, and says whether it completes a quorum.
+    fn vote(&mut self, attempt: usize, at: usize) -> bool {
+        let is_second = self.replicas.iter().any(|replica| replica.voted[attempt]);
+        self.replicas.iter_mut().for_each(|replica| replica.voted[attempt] = false);
+        self.replicas[at].voted[attempt] = !is_second;
+        is_second
+    }
+
+    fn call(&mut self, attempt: usize, at: usize, expires: bool) -> Option<()> {
+        let (ballot, replica) = (Stamp { time: BALLOTS[attempt], writer: 0 }, &mut self.replicas[at]);
+        match self.attempts[attempt] {
+            Attempt::Unborn | Attempt::Over => return None,
+            Attempt::Bidding { seen, first } => {
+                (ballot >= replica.promised()).then(|| replica.bid = Some(ballot))?;
+                let accepted = replica.accepted.filter(|(_, proposal)| proposal.of >= seen.stamp);
+                let promise = Promise { promised: ballot, accepted, held: replica.stamp(), marks: replica.marks() };
+                self.vote(attempt, at);
+                let content = seen.content.filter(|_| !expires).map(|edits| edits | 1 << attempt);
+                self.attempts[attempt] = match first {
+                    None => Attempt::Bidding { seen, first: Some(promise) },
+                    Some(first) => self.propose(Proposal { of: seen.stamp, content }, &[first, promise]),
+                };
+            }
+            Attempt::Proposing(proposal, stamp) => {
+                (ballot >= replica.promised()).then(|| replica.accepted = Some((ballot, proposal)))?;
+                if self.vote(attempt, at) {
+                    self.attempts[attempt] = Attempt::Installing(proposal, stamp);
+                }
+            }
+            // The call may reach any number of replicas, at any time.
+            Attempt::Installing(Proposal { of, content }, stamp) => {
+                edit::may_install(ballot, stamp, content.is_some(), replica.stamp(), &replica.marks()).then_some(())?;
+                self.store(at, Version { stamp, content, of: Some(of) });
+            }
+        }
+        Some(())
+    }
+
+    fn propose(&self, own: Proposal<Edits>, promises: &[Promise<Edits>]) -> Attempt {
+        let is_replaced = edit::must_read_again(own.of, promises) && self.read.stamp != own.of;
+        let proposal = edit::pending(promises).filter(|pending| pending.of == own.of).copied().unwrap_or(own);
+        match edit::stamp(&proposal, promises) {
+            Some(stamp) if !is_replaced && !edit::is_overtaken(own.of, promises) => Attempt::Proposing(proposal, stamp),
+            _ => Attempt::Over,
+        }
+    }
+
+    fn store(&mut self, at: usize, version: Version) {
+        // One version must never get two different edits. Two tombstones are the same edit.
+        let is_rival =
+            |other: &Version| other.of.is_some() && other.of == version.of && other.content != version.content;
+        self.is_wrong |= self.replicas.iter().flat_map(|replica| &replica.held).chain([&self.read]).any(is_rival);
+        if Some(version.stamp) > self.replicas[at].stamp() {
+            self.replicas[at].held = Some(version);
+        }
+    }
+
+    /// The votes of the lost disk become void.
+    fn rejoin(&mut self, at: usize) {
+        let [first, second] = [1, 2].map(|offset| self.replicas[(at + offset) % 3]);
+        for (attempt, has_voted) in self.attempts.iter_mut().zip(self.replicas[at].voted) {
+            if let Attempt::Bidding { first, .. } = attempt {
+                first.take_if(|_| has_voted);
+            }
+        }
+        let mut joined = Replica { voted: [false; ATTEMPTS], has_shown: false, ..first };
+        joined.pull(&second);
+        joined.bid = joined.bid.max(second.bid);
+        joined.is_fenced |= second.is_fenced;
+        joined.has_floor |= second.has_floor;
+        (self.replicas[at], self.has_lost_a_disk) = (joined, true);
+    }
+
+    /// The slow reader finds its stamp on a second replica, and returns what it fetched.
+    fn write_back(&mut self, at: usize) -> Option<()> {
+        let (fetched, replica) = (self.fetched?, self.replicas[at]);
+        let may_return = edit::may_return(fetched.stamp, self.replicas.iter().any(|replica| replica.has_shown));
+        (!replica.has_shown && replica.stamp() == Some(fetched.stamp) && may_return).then_some(())?;
+        self.is_wrong |= replica.held != Some(fetched);
+        Some(())
+    }
+
+    /// Notes what a reader can return now.
+    fn observe(&mut self) {
+        let is_on_a_quorum =
+            |version: &Version| self.replicas.iter().filter(|it| it.held == Some(*version)).count() > 1;
+        let Some(now) = self.replicas.iter().filter_map(|replica| replica.held).find(is_on_a_quorum) else { return };
+        let is_still_expired = now.of.is_some() && now.of == self.read.of && now.content.is_none();
+        let follows = now.stamp > self.read.stamp && now.of.is_none_or(|of| of == self.read.stamp);
+        self.is_wrong |= now != self.read && !follows && !is_still_expired;
+        self.read = now;
+    }
+}
+
+impl Model for Story {
+    type State = State;
+    type Action = Step;
+
+    fn init_states(&self) -> Vec<State> {
+        let read = Version { stamp: OBJECT, content: Some(0), of: None };
+        let replicas = [Replica { held: Some(read), ..Replica::default() }; 3];
+        vec![State {
+            replicas,
+            attempts: [Attempt::Unborn; ATTEMPTS],
+            read,
+            fetched: None,
+            has_lost_a_disk: false,
+            has_purged: false,
+            is_wrong: false,
+        }]
+    }
+
+    fn actions(&self, state: &State, steps: &mut Vec<Step>) {
+        let attempts = || (0..ATTEMPTS).filter(|&attempt| self.expires[attempt].is_some());
+        steps.extend(attempts().filter(|&attempt| state.attempts[attempt] == Attempt::Unborn).map(Step::Begin));
+        for (at, replica) in state.replicas.iter().enumerate() {
+            steps.extend(
+                attempts().filter(|&attempt| !replica.voted[attempt]).map(|attempt| Step::Call { attempt, at }),
+            );
+            steps.extend((0..self.writes.len()).map(|which| Step::Write { which, at }));
+            steps.extend([1, 2].map(|offset| Step::Pull { at, from: (at + offset) % 3 }));
+            steps.push(Step::Fence(at));
+            if self.loses_a_disk {
+                steps.extend((!state.has_lost_a_disk).then_some(Step::Rejoin(at)));
+                steps.push(if state.fetched.is_none() { Step::Fetch(at) } else { Step::WriteBack(at) });
+            }
+            steps.extend(state.replicas.iter().all(|it| it.is_fenced).then_some(Step::Floor(at)));
+            steps.extend(state.replicas.iter().all(|it| it.has_floor).then_some(Step::Purge(at)));
+        }
+    }
+
+    fn next_state(&self, before: &State, step: Step) -> Option<State> {
+        let _without = self.without.map(probe::without);
+        let mut state = before.clone();
+        match step {
+            Step::Begin(attempt) => {
+                state.read.content?;
+                state.attempts[attempt] = Attempt::Bidding { seen: state.read, first: None };
+            }
+            Step::Call { attempt, at } => state.call(attempt, at, self.expires[attempt]?)?,
+            Step::Write { which, at } => {
+                let write = self.writes[which];
+                state.replicas[at].marks().admits(write.stamp).then(|| state.store(at, write))?;
+            }
+            Step::Pull { at, from } => state.replicas[at].pull(&before.replicas[from]),
+            Step::Fence(at) => state.replicas[at].is_fenced = true,
+            Step::Floor(at) => {
+                before.replicas.iter().for_each(|source| state.replicas[at].pull(source));
+                state.replicas[at].has_floor = true;
+            }
+            Step::Rejoin(at) => state.rejoin(at),
+            Step::Fetch(at) => {
+                state.fetched = Some(state.replicas[at].held.filter(|held| held.stamp > state.read.stamp)?);
+                state.replicas[at].has_shown = true;
+            }
+            Step::WriteBack(at) => state.write_back(at)?,
+            Step::Purge(at) => {
+                let Replica { held, bid, accepted, .. } = &mut state.replicas[at];
+                held.take_if(|held| held.content.is_none() && held.stamp.time <= FENCE);
+                bid.take_if(|ballot| ballot.time <= FENCE);
+                state.has_purged |= accepted.take_if(|(ballot, _)| ballot.time <= FENCE).is_some();
+            }
+        }
+        state.observe();
+        state.replicas.sort_unstable();
+        Some(state)
+    }
+
+    fn properties(&self) -> Vec<Property<Self>> {
+        vec![
+            Property::always("one history", |_, state: &State| !state.is_wrong),
+            Property::sometimes("a proposal is purged", |_, state: &State| state.has_purged),
+            Property::sometimes("an edit is read", |_, state: &State| state.read.of.is_some()),
+        ]
+    }
+}
+
+const EDIT: Option<bool> = Some(false);
+const EXPIRY: Option<bool> = Some(true);
+
+fn write(time: u64, content: Option<Edits>) -> Version {
+    Version { stamp: Stamp { time, writer: Stamp::writer(2) }, content, of: None }
+}
+
+impl Story {
+    fn of(expires: [Option<bool>; ATTEMPTS]) -> Self {
+        Self { expires, writes: Vec::new(), loses_a_disk: false, without: None }
+    }
+
+    /// The story must be sound, and go wrong without each of these rules.
+    fn needs(self, rules: &[&'static str]) {
+        let checker = |without| Self { without, ..self.clone() }.checker().threads(4);
+        let sound = checker(None).spawn_bfs().join();
+        println!("{} states", sound.unique_state_count());
+        sound.assert_properties();
+        for &rule in rules {
+            let broken = checker(Some(rule)).finish_when(HasDiscoveries::AnyFailures).spawn_bfs().join();
+            assert!(broken.discovery("one history").is_some(), "the story is sound without {rule:?}");
+        }
+    }
+}
+
+#[test]
+fn three_edits_make_one_history() {
+    Story::of([EDIT; ATTEMPTS]).needs(&[
+        "edit_finishes_a_pending_one",
+        "edit_looks_again_after_its_bid",
+        "install_heeds_its_ballot",
+        "edit_yields_to_later_proposals",
+    ]);
+}
+
+#[test]
+fn an_expiry_and_an_edit_never_both_win() {
+    for expires in [[EXPIRY, EDIT, EXPIRY], [EDIT, EXPIRY, EDIT]] {
+        Story::of(expires).needs(&["edit_finishes_a_pending_one"]);
+    }
+}
+
+#[test]
+fn an_expiry_buries_no_write_that_it_did_not_see() {
+    let writes = vec![write(6, Some(0)), write(40, Some(0))];
+    Story { writes, ..Story::of([EXPIRY, None, EXPIRY]) }.needs(&["expiry_above_a_floor", "floor_of_a_holder"]);
+    Story { writes: vec![write(6, Some(0))], ..Story::of([EXPIRY, None, EDIT]) }.needs(&[]);
+}
+
+#[test]
+fn an_edit_revives_no_deleted_object() {
+    Story { writes: vec![write(6, None)], ..Story::of([EDIT, None, EDIT]) }.needs(&["edit_revives_nothing"]);
+}
+
+#[test]
+fn an_edit_that_was_lost_with_its_disk_is_not_taken_for_another() {
+    Story { loses_a_disk: true, ..Story::of([EDIT, None, EDIT]) }.needs(&["edit_is_read_from_a_holder"]);
+}

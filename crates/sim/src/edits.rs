@@ -1,0 +1,183 @@
+//! Objects whose tags change and that expire, with every answer checked.
+//!
+//! An object's tags are its **history**: the value of its PUT, and then one more for each edit. The judge sees each key
+//! as two registers, the body and the history's last value. What registers cannot express is checked here: the
+//! histories of one PUT never fork, hold no edit twice and none that was refused, and end where they expired.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use cobble_judge::{Action, Value};
+use cobble_model::NodeId;
+use cobble_objects::{Attributes, Bucket, Edited, Error, Object, Objects, Tag};
+use parking_lot::Mutex;
+
+use crate::{
+    Started, World,
+    member::{is_whole, upload, value_of},
+    record::Request,
+};
+
+/// One bucket of such objects.
+pub struct Edits {
+    world: World,
+    pub bucket: Arc<Bucket>,
+    histories: Arc<Mutex<Histories>>,
+}
+
+#[derive(Default)]
+struct Histories {
+    /// What follows each value that was seen. `None` is an expiry.
+    next: BTreeMap<Value, Option<Value>>,
+    /// What each edit follows. `None` if it was refused.
+    previous: BTreeMap<Value, Option<Value>>,
+}
+
+fn settle(known: &mut BTreeMap<Value, Option<Value>>, value: Value, neighbour: Option<Value>, what: &str) {
+    let before = *known.entry(value).or_insert(neighbour);
+    assert_eq!(before, neighbour, "edits: {value} has two {what}s");
+}
+
+impl Histories {
+    fn note(&mut self, history: &[Value]) {
+        for (&earlier, &later) in history.iter().zip(&history[1..]) {
+            settle(&mut self.next, earlier, Some(later), "successor");
+            settle(&mut self.previous, later, Some(earlier), "predecessor");
+        }
+    }
+}
+
+fn tag(value: Value) -> Tag {
+    Tag { key: value.to_string(), value: String::new() }
+}
+
+fn history(attributes: &Attributes) -> Vec<Value> {
+    attributes.tags.iter().map(|tag| tag.key.parse().expect("every tag is a value")).collect()
+}
+
+fn last_value(object: &Object) -> Value {
+    history(&object.attributes).pop().expect("a history begins with its PUT")
+}
+
+/// One request about one key.
+struct Visit {
+    objects: Arc<Objects>,
+    bucket: Arc<Bucket>,
+    key: String,
+    body: Request,
+    tags: Request,
+    histories: Arc<Mutex<Histories>>,
+}
+
+impl Visit {
+    async fn get(&self) -> Result<Option<Object>, Error> {
+        let object = self.objects.get(&self.bucket, &self.key).await?;
+        self.body.read(&self.key, Action::Read(object.as_ref().map(|object| value_of(object.summary.etag))));
+        self.tags.read(&self.key, Action::Read(object.as_ref().map(last_value)));
+        if let Some(object) = &object {
+            let history = history(&object.attributes);
+            assert_eq!(history[0], value_of(object.summary.etag), "edits: the tags are those of another body");
+            self.histories.lock().note(&history);
+        }
+        Ok(object)
+    }
+
+    async fn write<T>(&self, value: Option<Value>, write: impl Future<Output = Result<T, Error>>) -> Result<T, Error> {
+        self.body.write(&self.key, value, self.tags.write(&self.key, value, write)).await
+    }
+
+    async fn edit(&self, value: Value) -> Result<(), Error> {
+        let seen = self.get().await?.ok_or(Error::NoSuchKey)?;
+        let made = Mutex::new(Vec::new());
+        let change = |attributes: &mut Attributes| {
+            attributes.tags.push(tag(value));
+            *made.lock() = history(attributes);
+        };
+        let edited =
+            self.tags.write(&self.key, Some(value), self.objects.edit(&self.bucket, &self.key, seen, change)).await;
+        match edited {
+            Ok(()) => {
+                self.body.read(&self.key, Action::Read(made.lock().first().copied()));
+                self.histories.lock().note(&made.lock());
+            }
+            Err(Error::NoSuchKey) => {
+                self.body.read(&self.key, Action::Read(None));
+                settle(&mut self.histories.lock().previous, value, None, "predecessor");
+            }
+            Err(_) => {}
+        }
+        edited
+    }
+
+    async fn expire(&self) -> Result<Edited, Error> {
+        let seen = self.get().await?.ok_or(Error::NoSuchKey)?;
+        let deletions = [&self.body, &self.tags].map(|request| (request, request.begin_write(&self.key, None)));
+        let edited = self.objects.expire(&self.bucket, &self.key, seen.stamp).await?;
+        if edited == Edited::Made {
+            settle(&mut self.histories.lock().next, last_value(&seen), None, "successor");
+        }
+        if edited != Edited::Unknown {
+            let action = (edited == Edited::Made).then_some(Action::Delete);
+            deletions.into_iter().for_each(|(request, write)| request.end_write(&self.key, write, action));
+        }
+        Ok(edited)
+    }
+}
+
+impl Edits {
+    pub async fn new(world: &World) -> Self {
+        let bucket = world.create_bucket(world.nodes()[0], "edited").await.expect("nothing has failed yet");
+        Self { world: world.clone(), bucket, histories: Arc::default() }
+    }
+
+    fn visit<T, F, W>(&self, node: NodeId, key: &str, work: W) -> impl Started<T> + use<T, F, W>
+    where
+        W: FnOnce(Visit) -> F,
+        F: Future<Output = Result<T, Error>> + Send + 'static,
+        T: Send + 'static,
+    {
+        let (body, tags) =
+            (self.world.request_in(node, &self.bucket), Request::begin(&self.world.record, node, "tags"));
+        let (bucket, key, histories) = (self.bucket.clone(), key.to_owned(), self.histories.clone());
+        self.world.as_member(node, |objects| work(Visit { objects, bucket, key, body, tags, histories }))
+    }
+
+    pub fn put(&self, node: NodeId, key: &str) -> impl Started<Value> + use<> {
+        let value = self.world.record.lock().new_value();
+        self.visit(node, key, move |visit| async move {
+            let attributes = Attributes { tags: vec![tag(value)], ..Attributes::default() };
+            visit.write(Some(value), upload(&visit.objects, &visit.bucket, &visit.key, value, &attributes)).await?;
+            Ok(value)
+        })
+    }
+
+    pub fn delete(&self, node: NodeId, key: &str) -> impl Started<()> + use<> {
+        self.visit(node, key, |visit| async move {
+            visit.write(None, visit.objects.delete(&visit.bucket, &visit.key)).await
+        })
+    }
+
+    /// The history, which is empty if there is no object. Fails unless the whole body can be read.
+    pub fn get(&self, node: NodeId, key: &str) -> impl Started<Vec<Value>> + use<> {
+        self.visit(node, key, |visit| async move {
+            let Some(object) = visit.get().await? else { return Ok(Vec::new()) };
+            assert!(is_whole(&visit.objects, &object).await?, "edits: the body is not that of its PUT");
+            Ok(history(&object.attributes))
+        })
+    }
+
+    /// Adds a new value to the history, and says which. `None` if there is no object.
+    pub fn edit(&self, node: NodeId, key: &str) -> impl Started<Option<Value>> + use<> {
+        let value = self.world.record.lock().new_value();
+        self.visit(node, key, move |visit| async move {
+            match visit.edit(value).await {
+                Err(Error::NoSuchKey) => Ok(None),
+                edited => edited.map(|()| Some(value)),
+            }
+        })
+    }
+
+    /// Expires the version that it finds, as a lifecycle rule would that depends on the tags.
+    pub fn expire(&self, node: NodeId, key: &str) -> impl Started<Edited> + use<> {
+        self.visit(node, key, |visit| async move { visit.expire().await })
+    }
+}

@@ -1,0 +1,246 @@
+//! Edits and expiries that meet each other, stalled writes, purges and joins. [`Edits`] checks every answer.
+
+use cobble_cluster::Edited;
+use cobble_judge::Value;
+use cobble_model::NodeId;
+use cobble_sim::{Calls, Edits, Setup, World, fake::Trap, needs_rule};
+
+use crate::{
+    moves::old_and_new,
+    staging::{SEVERAL_COLLECTIONS, collecting, missing_writes, recover, stop_exchanges, without},
+};
+
+/// Gives the story the object "k", which the marks have passed, its replicas, and two gateways that are no replicas.
+fn with_old_object(story: impl AsyncFnOnce(&World, &Edits, [NodeId; 3], [NodeId; 2])) {
+    Setup { zones: 5, ..collecting() }.run(async |w| {
+        let (edits, replicas) = (Edits::new(w).await, w.replicas(""));
+        edits.put(replicas[0], "k").await.unwrap();
+        w.wait(SEVERAL_COLLECTIONS).await;
+        let gateways = w.nodes_except(&replicas);
+        story(w, &edits, replicas, [gateways[0], gateways[1]]).await;
+        for node in w.nodes() {
+            edits.get(node, "k").await.unwrap();
+        }
+    });
+}
+
+fn hold(w: &World, call: &'static str, gateway: NodeId) -> Trap {
+    w.net().hold(Calls::named(call).from(gateway))
+}
+
+#[test]
+fn an_object_that_expires_just_as_its_tags_change_does_not_come_back() {
+    needs_rule("edit_finishes_a_pending_one", || {
+        Setup { zones: 5, partitions: 1, ..Setup::default() }.run(async |w| {
+            let (edits, replicas) = (Edits::new(w).await, w.replicas(""));
+            let [x, y] = [0, 1].map(|index| w.nodes_except(&replicas)[index]);
+            edits.put(x, "k").await.unwrap();
+            w.wait(5).await;
+            let [first, second] = [x, y].map(|node| hold(w, "Install", node));
+            let expiry = edits.expire(x, "k");
+            first.catches(3).await;
+            let edit = edits.edit(y, "k");
+            second.catches(3).await;
+
+            first.release();
+            assert_eq!(expiry.await.unwrap(), Edited::Made);
+            assert!(edits.get(x, "k").await.unwrap().is_empty());
+            second.release();
+            assert_eq!(edit.await.unwrap(), None);
+            assert!(edits.get(x, "k").await.unwrap().is_empty());
+        })
+    });
+}
+
+#[test]
+fn a_change_of_tags_that_is_acknowledged_stops_an_expiry_that_had_not_seen_it() {
+    for call in ["Bid", "Propose"] {
+        with_old_object(async |w, edits, _, [x, y]| {
+            let (stalled, expiry) = loop {
+                let (stalled, expiry) = (hold(w, call, x), edits.expire(x, "k"));
+                w.wait(2).await;
+                if stalled.caught() > 0 {
+                    break (stalled, expiry);
+                }
+            };
+            let value = edits.edit(y, "k").await.unwrap();
+            stalled.release();
+            assert_ne!(expiry.await.unwrap(), Edited::Made);
+            assert_eq!(edits.get(x, "k").await.unwrap().pop(), value);
+        });
+    }
+}
+
+#[test]
+fn an_edit_that_a_rival_finished_is_not_made_a_second_time() {
+    needs_rule("edit_looks_for_itself", || {
+        with_old_object(async |w, edits, [a, b, c], [x, y]| {
+            let unaccepted = w.net().hold(Calls::named("Propose").from(x).to(b).to(c));
+            let first = edits.edit(x, "k");
+            unaccepted.catches(2).await;
+            w.wait(1).await;
+            let _hears_a = w.net().lose(Calls::named("Bid").from(y).to(c));
+            edits.edit(y, "k").await.unwrap();
+            unaccepted.release();
+            first.await.unwrap();
+            assert_eq!(edits.get(a, "k").await.unwrap().len(), 3);
+        })
+    });
+}
+
+#[test]
+fn an_edit_brings_back_no_bytes_that_a_failed_put_was_seen_to_replace() {
+    with_old_object(async |w, edits, [a, b, c], [_, y]| {
+        let original = edits.get(c, "k").await.unwrap();
+        let _apart = stop_exchanges(w);
+        let missing = missing_writes(w, &[a, b]);
+        edits.put(c, "k").await.unwrap_err();
+        missing.release();
+        // The fences pass the failed PUT, and then stand still.
+        w.wait(SEVERAL_COLLECTIONS).await;
+        w.net().cut(&[a], &[b, c]);
+        w.wait(15).await;
+
+        let (unaware, stalled) = (w.net().lose(Calls::any().from(y).to(c)), hold(w, "Install", y));
+        let edit = edits.edit(y, "k");
+        stalled.catches(2).await;
+        let replaced = without(w, a, async || edits.get(c, "k").await).await.unwrap();
+        assert_ne!(replaced, original);
+        drop((unaware, stalled));
+        edit.await.unwrap();
+        assert_eq!(edits.get(y, "k").await.unwrap(), replaced);
+        w.heal().await;
+        w.wait(5).await;
+    });
+}
+
+#[test]
+fn an_edit_that_stalled_until_its_proposal_was_purged_undoes_no_other() {
+    needs_rule("install_heeds_its_ballot", || {
+        with_old_object(async |w, edits, [a, ..], [x, y]| {
+            let stalled = hold(w, "Install", x);
+            let first = edits.edit(x, "k");
+            stalled.catches(3).await;
+            w.pause(x);
+            w.wait(SEVERAL_COLLECTIONS).await;
+            let overtaken = hold(w, "Install", y);
+            let second = edits.edit(y, "k");
+            overtaken.catches(3).await;
+
+            stalled.release();
+            w.wait(1).await;
+            edits.get(a, "k").await.unwrap();
+            overtaken.release();
+            let value = second.await.unwrap().unwrap();
+            w.resume(x);
+            let _ = first.await;
+            assert!(edits.get(a, "k").await.unwrap().contains(&value));
+        })
+    });
+}
+
+#[test]
+fn an_edit_that_comes_late_finds_the_one_whose_proposal_is_purged() {
+    needs_rule("edit_looks_again_after_its_bid", || {
+        collecting().run(async |w| {
+            let [a, b, _] = w.replicas("k");
+            w.put(a, "k").await.unwrap();
+            let seen = w.held(a, "k").await.unwrap();
+            let edit = |node| {
+                let (key, seen) = (w.key("k"), seen.clone());
+                w.on(node, move |cluster| async move { cluster.edit(&key, seen.stamp, seen.content).await })
+            };
+            assert_eq!(edit(a).await.unwrap(), Edited::Made);
+            w.wait(SEVERAL_COLLECTIONS).await;
+            assert_eq!(edit(b).await.unwrap(), Edited::NotMade);
+        })
+    });
+}
+
+#[test]
+fn a_replica_that_joins_from_two_which_differ_by_an_edit_keeps_it() {
+    // Either of the two may be the first source.
+    needs_rule("join_keeps_edits", || {
+        for holder in [0, 1] {
+            with_old_object(async |w, edits, replicas, [x, _]| {
+                let (lagging, c) = (replicas[1 - holder], replicas[2]);
+                let _apart = stop_exchanges(w);
+                let _missing = w.net().lose(Calls::named("Install").to(lagging));
+                let value = edits.edit(x, "k").await.unwrap();
+                w.wipe(c);
+                recover(w, c).await;
+                let read = without(w, replicas[holder], async || edits.get(x, "k").await).await;
+                assert_eq!(read.unwrap().pop(), value);
+            });
+        }
+    });
+}
+
+/// Leaves an edit on the first replica alone, and keeps it there until the trap is released.
+async fn edit_one_replica(w: &World, edits: &Edits, [_, b, c]: [NodeId; 3], gateway: NodeId) -> Trap {
+    let (apart, _missing) = (stop_exchanges(w), w.net().lose(Calls::named("Install").to(b).to(c)));
+    edits.edit(gateway, "k").await.unwrap_err();
+    apart
+}
+
+/// Wipes the replica that held an edit, lets the proposal be purged, and makes another edit under the same stamp.
+async fn lose_it_and_edit_again(w: &World, edits: &Edits, holder: NodeId, apart: Trap) -> Vec<Value> {
+    w.wipe(holder);
+    recover(w, holder).await;
+    apart.release();
+    w.wait(SEVERAL_COLLECTIONS).await;
+    edits.edit(holder, "k").await.unwrap();
+    let history = edits.get(holder, "k").await.unwrap();
+    assert_eq!(history.len(), 2);
+    history
+}
+
+#[test]
+fn a_slow_reader_does_not_take_a_lost_edit_for_the_one_that_got_its_stamp() {
+    needs_rule("edit_is_read_from_a_holder", || {
+        with_old_object(async |w, edits, replicas @ [a, _, c], [x, y]| {
+            let apart = edit_one_replica(w, edits, replicas, x).await;
+            let (unasked, stalled) = (w.net().lose(Calls::named("Read").from(y).to(c)), hold(w, "Store", y));
+            let read = edits.get(y, "k");
+            stalled.catches(2).await;
+            w.pause(y);
+
+            let history = lose_it_and_edit_again(w, edits, a, apart).await;
+            drop((unasked, stalled));
+            w.wait(1).await;
+            w.resume(y);
+            assert_eq!(read.await.unwrap(), history);
+        })
+    });
+}
+
+#[test]
+fn an_old_disk_does_not_keep_a_lost_edit_for_the_one_that_got_its_stamp() {
+    needs_rule("tree_tells_edits_apart", || {
+        with_old_object(async |w, edits, replicas @ [a, ..], [x, _]| {
+            let apart = edit_one_replica(w, edits, replicas, x).await;
+            let old_disk = w.disk(a).image();
+            lose_it_and_edit_again(w, edits, a, apart).await;
+            w.restore(a, old_disk);
+            recover(w, a).await;
+            w.converge().await;
+        })
+    });
+}
+
+#[test]
+fn an_old_object_can_be_edited_while_its_newcomers_hold_nothing() {
+    Setup { zones: 3, ..collecting() }.run(async |w| {
+        let edits = Edits::new(w).await;
+        let (old, new) = old_and_new(w).await;
+        edits.put(old[0], "k").await.unwrap();
+        w.wait(SEVERAL_COLLECTIONS).await;
+
+        let no_joins = w.stop_repair();
+        w.remove(old[0], &old).await.unwrap();
+        let value = edits.edit(new[0], "k").await.unwrap();
+        no_joins.release();
+        w.settle().await;
+        assert_eq!(edits.get(new[1], "k").await.unwrap().pop(), value);
+    });
+}
