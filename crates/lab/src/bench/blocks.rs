@@ -107,13 +107,8 @@ pub fn copies(bench: &Bench) -> Result<Vec<Figure>> {
 /// no credit for the blocks that its own site holds.
 pub fn transfer(bench: &Bench) -> Result<Vec<Figure>> {
     let line = format!("links.mbit={TRANSFER_MBIT}");
-    let links = ["links.limit='lines'", "links.round_trip_ms=150", "links.loss_percent=0", &line];
+    let links = ["links.limit='lines'", "links.round_trip_ms=150", "links.loss_percent=1", &line];
     bench.lab.with_cluster(&scenario("transfer", 12, &links)?, |cluster, plan| {
-        let (wan, sites) = (cluster.rig.wan.as_ref().context("there is no WAN")?, cluster.rig.topology.sites());
-        // Only now, so that a store which cannot form a cluster on such links still gets a figure.
-        for from in 0..sites {
-            (0..sites).for_each(|to| wan.change_pair(from, to, |pair| pair.loss_percent = 1.0));
-        }
         let (probe, body) = (Probe { cluster, plan }, new_body(TRANSFER_BYTES));
         let share =
             |took: Duration, crossing: f64| crossing * body.size as f64 * 8e-4 / took.as_secs_f64() / TRANSFER_MBIT;

@@ -2,13 +2,11 @@
 
 use anyhow::{Context, Result};
 
-use super::{Bench, Figure};
+use super::{Bench, Figure, MEMORY_PER_NODE, has_memory_for};
 use crate::report::{Class, Costs, Report, Waits};
 use crate::scenario::{Choice, Scenario};
 
 pub(super) const SMALL: [Class; 2] = [Class::SmallGet, Class::SmallPut];
-/// What the machine must have for each node before `sizes` starts that many.
-const MEMORY_PER_NODE: u64 = 100 << 20;
 /// A refusal is at once if it takes less than the shortest round trip.
 const AT_ONCE_MS: f64 = 40.0;
 /// Bytes per request only fall with more load, so `overhead` needs no more than this share of the bench's.
@@ -114,10 +112,10 @@ pub fn overhead(bench: &Bench) -> Result<Vec<Figure>> {
 }
 
 pub fn sizes(bench: &Bench, sizes: &[usize]) -> Result<Vec<Figure>> {
-    let (memory, mut figures) = (nix::sys::sysinfo::sysinfo()?.ram_total(), Vec::new());
+    let mut figures = Vec::new();
     for &nodes in sizes {
-        let needed = nodes as u64 * MEMORY_PER_NODE;
-        if needed > memory {
+        if !has_memory_for(nodes)? {
+            let needed = nodes as u64 * MEMORY_PER_NODE;
             let name = format!("{nodes} nodes: idle WAN traffic (needs {} GiB of memory)", needed >> 30);
             figures.push(Figure::not_measured(name).at_most(5_000.0));
             continue;

@@ -29,6 +29,7 @@ const FULL_NODES: usize = 120;
 const FULL_CHANGES: u64 = 40_000_000;
 /// Of the scratch folder, with room for the stores to compact.
 const DISK_PER_CHANGE: u64 = 1_000;
+const MEMORY_PER_NODE: u64 = 100 << 20;
 /// For each of the groups that run side by side.
 const CORES_PER_LIGHT_GROUP: usize = 8;
 
@@ -121,6 +122,8 @@ pub struct Bench<'a> {
     lab: &'a Lab,
     scale: f64,
     nodes: usize,
+    /// For groups that need few cores, and whose figures mean little on a small cluster.
+    quiet_nodes: usize,
     seconds: Option<u64>,
     changes: u64,
     at_once: usize,
@@ -155,6 +158,10 @@ pub fn run(lab: &Lab, request: &Request) -> Result<Results> {
     Ok(results.into_inner())
 }
 
+fn has_memory_for(nodes: usize) -> Result<bool> {
+    Ok(nodes as u64 * MEMORY_PER_NODE <= nix::sys::sysinfo::sysinfo()?.ram_total())
+}
+
 impl<'a> Bench<'a> {
     fn sized_to_the_machine(lab: &'a Lab, request: &Request) -> Result<Self> {
         let cores = std::thread::available_parallelism()?.get().min(FULL_CORES);
@@ -165,6 +172,7 @@ impl<'a> Bench<'a> {
             lab,
             scale: request.scale.unwrap_or(cores as f64 / FULL_CORES as f64),
             nodes: request.nodes.unwrap_or((FULL_NODES * cores / FULL_CORES / 12).max(1) * 12),
+            quiet_nodes: request.nodes.unwrap_or(if has_memory_for(FULL_NODES)? { FULL_NODES } else { 12 }),
             seconds: request.seconds,
             changes: request.changes.unwrap_or(changes.min(room)),
             at_once: request.at_once.unwrap_or(cores / CORES_PER_LIGHT_GROUP).max(1),

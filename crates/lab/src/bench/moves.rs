@@ -36,13 +36,15 @@ struct Transfer {
 }
 
 pub fn moves(bench: &Bench) -> Result<Vec<Figure>> {
-    let scenario = scenario("move", bench.nodes, &[])?;
+    let scenario = scenario("move", bench.quiet_nodes, &[])?;
     bench.lab.with_cluster(&scenario, |cluster, plan| data_moved(bench, &Probe { cluster, plan }))
 }
 
 pub fn grow(bench: &Bench) -> Result<Vec<Figure>> {
     let mut figures = Vec::new();
-    let report = bench.run(&Choice { scale: Some(bench.scale), ..bench.choose("grow") }.scenario()?)?;
+    let report = bench.run(
+        &Choice { scale: Some(bench.scale), nodes: Some(bench.quiet_nodes), ..bench.choose("grow") }.scenario()?,
+    )?;
     for class in SMALL {
         let (healthy, moving) = (waits(&report, "healthy", class)?.p99, waits(&report, "moving", class)?.p99);
         let measured = [
@@ -56,7 +58,7 @@ pub fn grow(bench: &Bench) -> Result<Vec<Figure>> {
 
 /// Everything that crosses the WAN during the move counts against it: layouts, entries and headers too.
 fn data_moved(bench: &Bench, probe: &Probe) -> Result<Vec<Figure>> {
-    let (cluster, added) = (probe.cluster, bench.nodes / 6);
+    let (cluster, added) = (probe.cluster, bench.quiet_nodes / 6);
     let sites = &cluster.rig.topology.names;
     let upload = |site| probe.put(site, new_body(UPLOAD_BYTES)).map(drop);
     probe.traffic(bench, || (0..sites.len()).into_par_iter().try_for_each(upload))?;
@@ -73,10 +75,14 @@ fn data_moved(bench: &Bench, probe: &Probe) -> Result<Vec<Figure>> {
     let (bytes, seconds) = probe.traffic(bench, || apply_and_wait(cluster).map(|seconds| took = Some(seconds)))?;
     let over_the_wan = bytes - idle_bytes / idle_seconds * seconds;
     let moved =
-        nodes[bench.nodes..].iter().map(|node| disk_use(&node.dir().join("blocks"))).sum::<Result<u64>>()? as f64;
+        nodes[bench.quiet_nodes..].iter().map(|node| disk_use(&node.dir().join("blocks"))).sum::<Result<u64>>()? as f64;
     Ok(vec![
-        Figure::new(format!("adding {added} nodes to {}: replicas moved", bench.nodes), planned / least, "x the least")
-            .at_most(1.1),
+        Figure::new(
+            format!("adding {added} nodes to {}: replicas moved", bench.quiet_nodes),
+            planned / least,
+            "x the least",
+        )
+        .at_most(1.1),
         Figure::new("  blocks moved", moved / MIB as f64, "MiB"),
         Figure::new("  within sites", 100.0 * (1.0 - over_the_wan / moved), "%").at_least(80.0),
         Figure::new("  until nothing moves", took.context("nothing was applied")?, "s"),
