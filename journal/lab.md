@@ -48,6 +48,36 @@ A wrong guess: that hyper's pooled client would do. With thousands of requests w
 the pool may not deserve all the blame. With a plain stack of connections, the whole peak against an in-memory server
 that answers after 200 ms cost 65 µs a request, 2.5 cores, and measured a p99 of 209 to 219 ms on a busy machine.
 
+## Making the lab cheaper
+
+The lab's cores are lost to the nodes, and in overload at the whole peak it took 7.5 of 32. Profiled on 8 cores with 36
+nodes at 11,500 requests a second, old and new in turn, twice each:
+
+| | Before | After |
+|---|---|---|
+| The WAN, cores | 0.5 / 0.5 | 0.4 / 0.4 |
+| The load, cores | 0.9 / 0.9 | 0.8 / 0.8 |
+| The nodes, µs a request, which must not move | 465 / 469 | 457 / 466 |
+
+That came from mimalloc, one reading of the clock for each batch of packets, a queue for each pair in place of a sorted
+tree, and fewer threads. We had hoped for half. What is left is a read and a write for each packet, and wake-ups, and
+each way of saving those would change the nodes' figure too, so none was built:
+
+| Option | Why not |
+|---|---|
+| A tick of 1 ms | Packets would arrive in bursts, and the nodes would wake less often than on a real link. |
+| Segmentation and checksum offload on the devices | Moves the cutting of packets out of the nodes' CPU time. |
+| A load that polls its sockets | The nodes would no longer pay for waking it. |
+
+**Inspecting replicas took 39 s for 44,000 keys**, and minutes at the whole peak. We guessed at JSON and locks, but the
+machine was 92% idle. A node naps up to 2 ms between looks for work, and an inspection made one trip to the disk's
+threads for each of 4,096 partitions, and one for each entry. It now skips the partitions in which the disk holds
+nothing and reads a page's entries together, and the lab asks 128 nodes at once: 1 to 3 s for 55,000 keys.
+
+**The load ran late on separate machines**, where one process sent a third of the peak through a tunnel. A site's requests
+are now dealt to several processes, beside the nodes, and each makes its table of sockets large before it starts. No run
+since has been late; we did not try the changes apart.
+
 ## Choices in the load that move the figures
 
 They were made before the store could serve a request, and have not been changed since.
