@@ -103,6 +103,8 @@ impl Command {
 }
 
 fn main() -> ExitCode {
+    // Each thread has a heap of its own, and one that is idle never gets round to giving back what it put off.
+    mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, 0);
     let arguments = match Arguments::try_parse() {
         Ok(arguments) => arguments,
         Err(error) if !error.use_stderr() || error.kind() == ErrorKind::DisplayHelpOnMissingArgumentOrSubcommand => {
