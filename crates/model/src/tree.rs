@@ -23,6 +23,9 @@ const OVERGROWN: u64 = 4 * LEAF_ITEMS;
 /// The parts that a range is split into. Eight cost fewer bytes for each difference found than sixteen.
 const FAN_OUT: u64 = 8;
 
+/// In microseconds. What a shorter break delays, the transport still delivers.
+const SHORTEST_OUTAGE: u64 = 1_000_000;
+
 /// One entry, as far as the tree is concerned.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Item {
@@ -224,6 +227,11 @@ impl Tree {
         })
     }
 
+    /// The time from which on the tree has no more than this many leaves.
+    pub fn start_of_newest(&self, leaves: usize) -> u64 {
+        self.leaves.iter().rev().nth(leaves).map_or(0, |older| older.span.last.saturating_add(1))
+    }
+
     /// The span of the oldest leaf that ends at or after `from`, starts at or below `cleared` and holds a tombstone.
     pub fn next_to_purge(&self, from: u64, cleared: u64) -> Option<Span> {
         let mut old = self.leaves[self.seek(from)..].iter().take_while(|leaf| leaf.span.first <= cleared);
@@ -262,6 +270,21 @@ pub fn split(span: Span, pieces: &[(Span, Fingerprint)], how: Split) -> Vec<(Spa
     parts.push((Span { first: span.first, last }, sum));
     parts.reverse();
     parts
+}
+
+/// The spans of `recent` that hold none of `times` and look most like an outage, the likeliest first: those that are
+/// long for their age. The newest reaches to the end of time.
+pub fn likeliest_gaps(recent: Span, mut times: Vec<u64>, most: usize) -> Vec<Span> {
+    times.retain(|&time| recent.contains(time));
+    times.sort_unstable();
+    let starts = || [recent.first].into_iter().chain(times.iter().map(|time| time.saturating_add(1)));
+    let ends = times.iter().copied().chain([u64::MAX]);
+    let long = starts().zip(ends).filter(|&(start, end)| end.saturating_sub(start) >= SHORTEST_OUTAGE);
+    let mut gaps: Vec<Span> = long.map(|(first, end)| Span { first, last: end - 1 }).collect();
+    let likelihood = |gap: &Span| (gap.last - gap.first) as f64 / recent.last.saturating_sub(gap.first) as f64;
+    gaps.sort_by(|a, b| likelihood(b).total_cmp(&likelihood(a)));
+    gaps.truncate(most);
+    gaps
 }
 
 #[cfg(test)]
@@ -303,6 +326,16 @@ mod tests {
         let (gone, kept): (Vec<_>, Vec<_>) = items.iter().partition(|item| item.id.0 % 8 < removed);
         gone.into_iter().for_each(|item| tree.remove(item));
         (tree, kept.into_iter().collect())
+    }
+
+    #[test]
+    fn a_short_outage_just_now_is_likelier_than_a_long_silence_yesterday() {
+        let second = |n: u64| n * SHORTEST_OUTAGE;
+        let busy = |from, until| (second(from)..=second(until)).step_by(SHORTEST_OUTAGE as usize / 2);
+        let times = busy(0, 100).chain(busy(1000, 9000)).chain(busy(9020, 9022)).collect();
+        let gaps = likeliest_gaps(Span { first: 0, last: second(9022) }, times, 2);
+        let outage = Span { first: second(9000) + 1, last: second(9020) - 1 };
+        assert_eq!(gaps, [Span { first: second(9022) + 1, last: u64::MAX - 1 }, outage]);
     }
 
     proptest! {

@@ -39,12 +39,38 @@ impl<T: Wire> Packed<T> {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Digest(#[serde(with = "postcard::fixint::le")] pub u64);
 
-/// Finds the shared partitions that differ.
+/// Asks whether any shared partition differs, given the digest of them all.
 #[derive(Serialize, Deserialize)]
-pub(super) struct Compare {
-    /// A digest for each group of the shared partitions, in order.
-    pub groups: Vec<Digest>,
+pub(super) struct Compare(pub Digest);
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct Compared {
+    /// `None` if nothing differs.
+    pub difference: Option<Difference>,
+    /// The positions of the caller that the peer remembers.
+    pub remembered: Memory,
 }
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct Difference {
+    /// Of all the shared partitions together.
+    pub weight: u64,
+    /// Whether the peer has yet to look for the gaps that an outage may have left.
+    pub may_have_gaps: bool,
+    /// All of them, if they are so few that it would cost more to ask.
+    pub partitions: Option<Vec<Summary>>,
+}
+
+impl Call for Compare {
+    const ID: u8 = 48;
+    const CLASS: Class = Class::Repair;
+    type Reply = Compared;
+}
+
+/// Finds the shared partitions that differ, given a digest for each group of them. The reply has those of the groups
+/// that differ.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Summarise(pub Vec<Digest>);
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(super) struct Summary {
@@ -55,18 +81,43 @@ pub(super) struct Summary {
     pub weight: u64,
 }
 
-#[derive(Serialize, Deserialize)]
-pub(super) struct Compared {
-    /// The partitions of the groups that differ.
-    pub partitions: Vec<Summary>,
-    /// The positions of the caller that the peer remembers.
-    pub remembered: Memory,
+impl Call for Summarise {
+    const ID: u8 = 55;
+    const CLASS: Class = Class::Repair;
+    type Reply = Vec<Summary>;
 }
 
-impl Call for Compare {
-    const ID: u8 = 48;
+/// Partitions in rising order, each as its distance from the one before, which mostly takes one byte.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Partitions(Vec<u16>);
+
+impl Partitions {
+    pub(super) fn new(partitions: impl Iterator<Item = PartitionId>) -> Self {
+        Self(partitions.scan(0, |last, PartitionId(it)| Some(it.wrapping_sub(std::mem::replace(last, it)))).collect())
+    }
+
+    pub(super) fn iter(&self) -> impl Iterator<Item = PartitionId> {
+        self.0.iter().scan(0u16, |last, &distance| {
+            *last = last.wrapping_add(distance);
+            Some(PartitionId(*last))
+        })
+    }
+}
+
+/// Asks for the entries in some spans of many partitions. The reply has a page for each, as far as `max_bytes` reach.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Fill {
+    pub partitions: Partitions,
+    /// The source refuses unless it has the placements and incarnations that the puller takes it to have.
+    pub terms: Digest,
+    pub gaps: Vec<Span>,
+    pub max_bytes: u32,
+}
+
+impl Call for Fill {
+    const ID: u8 = 56;
     const CLASS: Class = Class::Repair;
-    type Reply = Compared;
+    type Reply = Packed<Vec<Page>>;
 }
 
 /// Has the source take a snapshot of some partitions.

@@ -16,7 +16,8 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
 use super::{
-    calls::{Compare, Compared, Digest, Summary},
+    calls::{Compare, Compared, Difference, Digest, Summarise, Summary},
+    gaps,
     pull::{Mode, Pull, PullError, Terms},
     round::{MAX_PARTITIONS, Order, pull_all},
 };
@@ -39,11 +40,11 @@ const FIRST_RETRY: Duration = Duration::from_millis(500);
 /// Partitions under one digest. Three nodes share 4,096, which then take 2 kB to compare.
 const GROUP: usize = 16;
 
-type Groups = Vec<Digest>;
-
 struct Peer {
     shared: Vec<PartitionId>,
     was_up: bool,
+    /// Whether the link has been down since gaps were last looked for.
+    may_have_gaps: bool,
     running: bool,
     /// Whether an exchange is due whatever this node's digests say.
     owed: bool,
@@ -52,29 +53,29 @@ struct Peer {
     differs: bool,
     finished_at: Option<Instant>,
     retry: Duration,
-    /// This node's digests as last sent, the batch at which they were last looked at, and the peer's as last received.
-    sent: Groups,
+    /// This node's digest as last sent, the batch at which it was last looked at, and the peer's as last received.
+    sent: Digest,
     looked_at: u64,
-    received: Groups,
+    received: Digest,
     /// By how much this node was the heavier in the partitions that the last exchange left alone.
     lead: Option<u64>,
 }
 
 impl Peer {
     fn new() -> Self {
-        let (shared, sent, received, not_before) = (Vec::new(), Vec::new(), Vec::new(), Instant::now());
         Self {
-            shared,
+            shared: Vec::new(),
             was_up: false,
+            may_have_gaps: true,
             running: false,
             owed: true,
-            not_before,
+            not_before: Instant::now(),
             differs: false,
             finished_at: None,
             retry: FIRST_RETRY,
-            sent,
+            sent: Digest::default(),
             looked_at: 0,
-            received,
+            received: Digest::default(),
             lead: None,
         }
     }
@@ -98,6 +99,10 @@ pub(super) struct Exchanges {
 impl Exchanges {
     fn shared(&self, peer: NodeId) -> Vec<PartitionId> {
         self.peers.lock().get(&peer).map(|peer| peer.shared.clone()).unwrap_or_default()
+    }
+
+    fn change<R>(&self, peer: NodeId, change: impl FnOnce(&mut Peer) -> R) -> Option<R> {
+        self.peers.lock().get_mut(&peer).map(change)
     }
 
     pub(super) fn peers(&self) -> Vec<NodeId> {
@@ -140,6 +145,7 @@ impl Exchanges {
 
 pub(super) fn routes(router: &mut Router) {
     router.on(compare);
+    router.on(summarise);
 }
 
 fn summary(cluster: &Cluster, state: &State, partition: PartitionId) -> Summary {
@@ -157,25 +163,40 @@ fn summaries(cluster: &Cluster, shared: &[PartitionId]) -> Vec<Summary> {
     shared.iter().map(|&partition| summary(cluster, &state, partition)).collect()
 }
 
-fn groups(summaries: &[Summary]) -> Groups {
-    let sum = |group: &[Summary]| Digest(group.iter().fold(0, |sum, summary| summary.digest.0.wrapping_add(sum)));
-    summaries.chunks(GROUP).map(sum).collect()
+fn digest(summaries: &[Summary]) -> Digest {
+    Digest(summaries.iter().fold(0, |sum, summary| summary.digest.0.wrapping_add(sum)))
 }
 
-async fn compare(cluster: Arc<Cluster>, from: NodeId, call: Compare) -> Result<Compared, Refusal> {
-    let exchanges = &cluster.repair.exchanges;
+fn weight(summaries: &[Summary]) -> u64 {
+    summaries.iter().fold(0, |sum, summary| summary.weight.saturating_add(sum))
+}
+
+async fn compare(cluster: Arc<Cluster>, from: NodeId, Compare(theirs): Compare) -> Result<Compared, Refusal> {
+    let (exchanges, state) = (&cluster.repair.exchanges, cluster.replica.state());
     let own = summaries(&cluster, &exchanges.shared(from));
-    let compared = own.chunks(GROUP).zip(groups(&own)).enumerate();
-    let differing = compared.filter(|(index, (_, digest))| call.groups.get(*index) != Some(digest));
-    let partitions: Vec<Summary> = differing.flat_map(|(_, (group, _))| group).copied().collect();
-    match exchanges.peers.lock().get_mut(&from) {
-        Some(peer) => {
-            peer.owed |= peer.received != call.groups;
-            (peer.received, peer.differs) = (call.groups, !partitions.is_empty());
+    let differs = digest(&own) != theirs;
+    let is_of_use = differs || own.iter().any(|own| marks_wait_for(&cluster, &state, own.partition, from));
+    let may_have_gaps = exchanges.change(from, |peer| {
+        if is_of_use {
+            peer.owed |= peer.received != theirs;
+        } else {
+            // Asking the same question back would show nothing new, but after an outage it has the position checked.
+            (peer.owed, peer.sent) = (peer.owed && peer.may_have_gaps, theirs);
+            own.iter().for_each(|own| cluster.repair.backlog.caught_up(own.partition));
         }
-        None => return Err(Refusal::NotCounting),
-    }
-    Ok(Compared { partitions, remembered: cluster.repair.witness.memory_of(from) })
+        (peer.received, peer.differs) = (theirs, differs);
+        peer.may_have_gaps
+    });
+    let may_have_gaps = may_have_gaps.ok_or(Refusal::NotCounting)?;
+    let difference =
+        Difference { weight: weight(&own), may_have_gaps, partitions: (own.len() <= GROUP).then_some(own) };
+    Ok(Compared { difference: differs.then_some(difference), remembered: cluster.repair.witness.memory_of(from) })
+}
+
+async fn summarise(cluster: Arc<Cluster>, from: NodeId, Summarise(theirs): Summarise) -> Result<Vec<Summary>, Refusal> {
+    let own = summaries(&cluster, &cluster.repair.exchanges.shared(from));
+    let differing = own.chunks(GROUP).enumerate().filter(|&(index, group)| theirs.get(index) != Some(&digest(group)));
+    Ok(differing.flat_map(|(_, group)| group).copied().collect())
 }
 
 pub(super) async fn run(cluster: Arc<Cluster>) {
@@ -202,6 +223,7 @@ fn start_due_exchanges(cluster: &Arc<Cluster>, batches: u64, is_calm: bool) {
     let now = Instant::now();
     for (&id, peer) in cluster.repair.exchanges.peers.lock().iter_mut() {
         let is_up = cluster.is_up(id);
+        peer.may_have_gaps |= !is_up;
         if !std::mem::replace(&mut peer.was_up, is_up) && is_up {
             (peer.owed, peer.not_before, peer.retry) = (true, now, FIRST_RETRY);
         }
@@ -211,10 +233,9 @@ fn start_due_exchanges(cluster: &Arc<Cluster>, batches: u64, is_calm: bool) {
             continue;
         }
         let summaries = summaries(cluster, &peer.shared);
-        let groups = groups(&summaries);
         peer.looked_at = batches;
-        if peer.owed || groups != peer.sent {
-            (peer.running, peer.owed, peer.sent) = (true, false, groups);
+        if peer.owed || digest(&summaries) != peer.sent {
+            (peer.running, peer.owed) = (true, false);
             cluster.spawn(exchange(cluster.clone(), id, summaries));
         }
     }
@@ -240,11 +261,51 @@ async fn exchange(cluster: Arc<Cluster>, id: NodeId, summaries: Vec<Summary>) {
     (peer.running, peer.owed, peer.not_before) = (false, peer.owed || !finished, Instant::now() + pause);
 }
 
-/// Returns whether nothing was left undone.
-async fn compare_and_pull(cluster: &Arc<Cluster>, peer: NodeId, own: Vec<Summary>) -> Result<bool, PullError> {
-    let Compared { partitions, remembered } = cluster.call(peer, &Compare { groups: groups(&own) }).await?;
+async fn compare_with(cluster: &Arc<Cluster>, id: NodeId, own: &[Summary]) -> Result<Option<Difference>, PullError> {
+    let Compared { difference, remembered } = cluster.call(id, &Compare(digest(own))).await?;
     cluster.check_position(&remembered).await?;
-    cluster.repair.exchanges.peers.lock().entry(peer).and_modify(|peer| peer.differs = !partitions.is_empty());
+    cluster.repair.exchanges.change(id, |peer| (peer.sent, peer.differs) = (digest(own), difference.is_some()));
+    Ok(difference)
+}
+
+/// Returns whether nothing was left undone.
+async fn compare_and_pull(cluster: &Arc<Cluster>, peer: NodeId, mut own: Vec<Summary>) -> Result<bool, PullError> {
+    let exchanges = &cluster.repair.exchanges;
+    let mut difference = compare_with(cluster, peer, &own).await?;
+    let is_after_outage = exchanges.change(peer, |peer| peer.may_have_gaps) == Some(true) && rule("gaps_first");
+    let mut peer_fills = false;
+    match difference.as_ref().filter(|_| is_after_outage) {
+        Some(theirs) if theirs.weight > weight(&own) => {
+            if let Err(error) = gaps::fill(cluster, peer, &exchanges.shared(peer)).await {
+                tracing::debug!(?peer, "the gaps were not filled: {error}");
+            }
+            own = summaries(cluster, &exchanges.shared(peer));
+            difference = compare_with(cluster, peer, &own).await?;
+        }
+        Some(theirs) => peer_fills = theirs.weight < weight(&own) && theirs.may_have_gaps,
+        None => {}
+    }
+    exchanges.change(peer, |peer| peer.may_have_gaps = false);
+    let partitions = match difference {
+        None => Vec::new(),
+        Some(Difference { partitions: Some(all), .. }) => all,
+        Some(_) if peer_fills => {
+            // The peer compares again when it is done.
+            exchanges.change(peer, |peer| (peer.owed, peer.differs) = (true, false));
+            return Ok(true);
+        }
+        Some(_) => cluster.call(peer, &Summarise(own.chunks(GROUP).map(digest).collect())).await?,
+    };
+    pull_differing(cluster, peer, own, partitions).await
+}
+
+/// The partitions that `partitions` leaves out do not differ.
+async fn pull_differing(
+    cluster: &Arc<Cluster>,
+    peer: NodeId,
+    own: Vec<Summary>,
+    partitions: Vec<Summary>,
+) -> Result<bool, PullError> {
     let theirs: BTreeMap<PartitionId, Summary> =
         partitions.into_iter().map(|summary| (summary.partition, summary)).collect();
     let state = cluster.replica.state();

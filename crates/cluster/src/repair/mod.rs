@@ -5,6 +5,7 @@
 //!
 //! - An [`exchange`] with a peer finds the shared partitions that differ. A [`round`] then has that [`source`] take a
 //!   snapshot, and makes one [`pull`] for each partition, as fast as the [`pacer`] allows.
+//! - After an outage, filling the [`gaps`] comes first, and leaves little for that to find.
 //! - Finished pulls raise floors, which lets [`collect`] purge tombstones.
 //! - The [`witness`]es of a node tell it when its disk is empty or old, and the [`scrub`] when it is damaged. It then
 //!   has to [`join`], as the newcomers of a move do.
@@ -14,6 +15,7 @@ mod backlog;
 mod calls;
 mod collect;
 mod exchange;
+mod gaps;
 mod join;
 mod pacer;
 mod pull;
@@ -55,6 +57,7 @@ pub(crate) struct Repair {
     exchanges: exchange::Exchanges,
     snapshots: source::Snapshots,
     claims: round::Claims,
+    fills: gaps::Fills,
     joins: join::Joins,
     doubts: scrub::Doubts,
     pacer: pacer::Pacer,
@@ -70,6 +73,7 @@ impl Repair {
             exchanges: Default::default(),
             snapshots: Default::default(),
             claims: Default::default(),
+            fills: Default::default(),
             joins: Default::default(),
             doubts: Default::default(),
             pacer: Default::default(),
@@ -82,6 +86,7 @@ impl Repair {
 
 pub(crate) fn routes(router: &mut Router) {
     exchange::routes(router);
+    gaps::routes(router);
     scrub::routes(router);
     source::routes(router);
     witness::routes(router);

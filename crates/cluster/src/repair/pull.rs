@@ -223,7 +223,7 @@ impl Pull {
             if matches!(self.mode, Mode::Join { .. }) && !unmatched.is_empty() && rule("join_keeps_edits") {
                 writes_sent.extend(entries.iter().map(|(key, entry)| write_of(key, entry)));
             }
-            self.apply(entries).await?;
+            cluster.take_pulled(self.terms, self.mode, entries).await?;
 
             (bookmark, wanted_bytes) = (fetched.bookmark, MAX_PAGE);
             if bookmark.is_none() {
@@ -242,21 +242,6 @@ impl Pull {
                 && !writes_sent.contains(&write_of(key, entry))
         };
         if extras.is_empty() { Ok(()) } else { self.drop_extras(span, is_extra).await }
-    }
-
-    async fn apply(&self, mut entries: Vec<(Key, Entry)>) -> Result<(), PullError> {
-        let (terms, mode) = (self.terms, self.mode);
-        while !entries.is_empty() {
-            let some = entries.split_off(entries.len().saturating_sub(ENTRIES_PER_CHANGE));
-            let (keys, count) = (some.iter().map(|(key, _)| key.clone()).collect(), some.len() as u64);
-            let change = move |txn: &mut Txn| terms.check(txn.state()).map(|()| take(txn, mode, some));
-            let disputed = self.cluster.update_in_background(keys, change).await??;
-            self.cluster.repair.backlog.pulled(terms.seat.partition, count);
-            if let Some((key, stamp)) = disputed {
-                self.cluster.settle_dispute(&key, stamp).await;
-            }
-        }
-        Ok(())
     }
 
     /// Removes the entries of a span that the source lacks, where the mode says so.
@@ -280,6 +265,27 @@ impl Pull {
 /// The same for a write and all its edits.
 fn write_of(key: &Key, entry: &Entry) -> Item {
     index::item(key, entry.stamp.unedited(), None)
+}
+
+impl Cluster {
+    pub(super) async fn take_pulled(
+        self: &Arc<Self>,
+        terms: Terms,
+        mode: Mode,
+        mut entries: Vec<(Key, Entry)>,
+    ) -> Result<(), PullError> {
+        while !entries.is_empty() {
+            let some = entries.split_off(entries.len().saturating_sub(ENTRIES_PER_CHANGE));
+            let (keys, count) = (some.iter().map(|(key, _)| key.clone()).collect(), some.len() as u64);
+            let change = move |txn: &mut Txn| terms.check(txn.state()).map(|()| take(txn, mode, some));
+            let disputed = self.update_in_background(keys, change).await??;
+            self.repair.backlog.pulled(terms.seat.partition, count);
+            if let Some((key, stamp)) = disputed {
+                self.settle_dispute(&key, stamp).await;
+            }
+        }
+        Ok(())
+    }
 }
 
 fn unpack(seat: Seat, packed: &Packed<Page>) -> Option<(Vec<(Key, Entry)>, Fingerprint)> {

@@ -36,14 +36,17 @@ pub(super) struct Order {
 pub(super) struct Claims(Mutex<BTreeMap<PartitionId, Arc<tokio::sync::Mutex<()>>>>);
 
 impl Claims {
+    fn claim(&self, partition: PartitionId) -> Arc<tokio::sync::Mutex<()>> {
+        if rule("one_source_at_a_time") { self.0.lock().entry(partition).or_default().clone() } else { Arc::default() }
+    }
+
+    pub(super) fn try_take(&self, partition: PartitionId) -> Option<OwnedMutexGuard<()>> {
+        self.claim(partition).try_lock_owned().ok()
+    }
+
     /// It is not worth waiting for a heavy partition, since there are others to get on with.
     async fn take(&self, partition: PartitionId, is_heavy: bool) -> Option<OwnedMutexGuard<()>> {
-        let claim = if rule("one_source_at_a_time") {
-            self.0.lock().entry(partition).or_default().clone()
-        } else {
-            Arc::default()
-        };
-        if is_heavy { claim.try_lock_owned().ok() } else { Some(claim.lock_owned().await) }
+        if is_heavy { self.try_take(partition) } else { Some(self.claim(partition).lock_owned().await) }
     }
 }
 

@@ -78,7 +78,7 @@ pub(super) fn routes(router: &mut Router) {
 }
 
 /// This replica's standing, if it may serve that puller: it counts, and has all that it should have.
-fn standing(state: &State, seat: Seat, puller: NodeId) -> Option<Standing> {
+pub(super) fn standing(state: &State, seat: Seat, puller: NodeId) -> Option<Standing> {
     let incarnations = state.admit(seat).ok()?;
     let may_pull = state.placement(seat.partition)?.voters().any(|node| node == puller);
     let marks = state.partition(seat.partition).marks;

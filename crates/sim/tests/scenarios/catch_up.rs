@@ -8,7 +8,7 @@ use futures::future::join_all;
 
 use crate::staging::{BULK_ENTRY_BYTES, write_in_bulk};
 
-const REPAIR_CALLS: [&str; 4] = ["Compare", "Open", "Descend", "Fetch"];
+const REPAIR_CALLS: [&str; 6] = ["Compare", "Summarise", "Fill", "Open", "Descend", "Fetch"];
 
 fn repair_bytes(w: &World) -> u64 {
     w.net().traffic(|_, _, name| REPAIR_CALLS.contains(&name)).bytes
@@ -17,7 +17,11 @@ fn repair_bytes(w: &World) -> u64 {
 /// Has a site miss overwrites that are spread over all that it stores. Returns the repair traffic of all three sites,
 /// in both directions, over the bytes of the entries missed.
 fn cost_of_missing(missed: u64, stored: u64, meanwhile: impl AsyncFnOnce(&World)) -> f64 {
-    Setup { partitions: 2, ..Setup::default() }.run(async |w| {
+    cost_in_partitions(2, missed, stored, meanwhile)
+}
+
+fn cost_in_partitions(partitions: u16, missed: u64, stored: u64, meanwhile: impl AsyncFnOnce(&World)) -> f64 {
+    Setup { partitions, ..Setup::default() }.run(async |w| {
         let [a, _, c] = w.replicas("k");
         write_in_bulk(w, a, 0..stored, true).await;
         w.wait(60).await;
@@ -52,6 +56,26 @@ fn catching_up_is_cheap() {
 fn the_cost_follows_what_was_missed_and_not_what_is_stored() {
     let [small, large] = [1000, 30_000].map(|stored| cost_of_missing(1000, stored, async |_| {}));
     assert!(small < 1.1 && large < 1.1, "{small} and {large}");
+}
+
+#[test]
+fn a_few_entries_in_each_of_many_partitions_are_as_cheap() {
+    needs_rule("gaps_first", || {
+        let cost = cost_in_partitions(512, 600, 4000, async |_| {});
+        assert!(cost < 1.1, "{cost}");
+    });
+}
+
+#[test]
+fn that_shortcut_finds_an_outage_although_newer_writes_have_arrived_since() {
+    let cost = cost_in_partitions(512, 600, 4000, async |w| {
+        let [a, _, c] = w.replicas("k");
+        let _not_yet = w.net().hold(Calls::named("Compare"));
+        w.wait(3).await;
+        write_in_bulk(w, a, 5000..5200, true).await;
+        w.until("they have arrived", async || w.cluster(c).entry_backlog().held >= 4200).await;
+    });
+    assert!(cost < 1.1, "{cost}");
 }
 
 #[test]
