@@ -90,6 +90,7 @@ impl Collector for NodeMetrics {
         let repair = cluster.entry_backlog();
         gauges.one("entries_pulled", "Entries that repair has fetched since the start", repair.pulled as f64)?;
         gauges.one("tombstones_purged", "Tombstones purged since the start", repair.purged as f64)?;
+        gauges.one("entries_scrubbed", "Entries read and checked since the start", repair.scrubbed as f64)?;
         let left = repair.time_left.unwrap_or_default().as_secs_f64();
         gauges.one("catch_up_seconds_left", "How long the missing entries will take at the present pace", left)?;
         gauges.one("blocks_missing", "Blocks that this node should hold and does not", vitals.blocks_missing as f64)?;
@@ -98,6 +99,11 @@ impl Collector for NodeMetrics {
             "Missing blocks with at most one copy in reach",
             vitals.blocks_endangered as f64,
         )?;
+        let blocks = cluster.block_backlog();
+        gauges.one("blocks_scrubbed", "Blocks read and checked since the start", blocks.scrubbed as f64)?;
+        gauges.one("blocks_freed", "Blocks freed since the start", blocks.freed as f64)?;
+        let checked = blocks.references_checked as f64;
+        gauges.one("references_checked", "References checked against their objects since the start", checked)?;
         gauges.one("stored_bytes", "What this node's blocks take", vitals.used as f64)?;
         gauges.one(
             "capacity_bytes",

@@ -36,6 +36,8 @@ pub struct Scenario {
     pub sites: usize,
     /// Dealt to the sites in turn.
     pub nodes: usize,
+    /// Instead of the store's default.
+    pub partitions: Option<u16>,
     /// TOML to append to each node's `cobble.toml`.
     #[serde(default)]
     pub settings: String,

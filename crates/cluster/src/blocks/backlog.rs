@@ -41,6 +41,9 @@ pub struct BlockBacklog {
     pub mended: u64,
     pub freed: u64,
     pub damaged: u64,
+    /// Blocks that the scrub has read since then, and references that were checked against their objects.
+    pub scrubbed: u64,
+    pub references_checked: u64,
 }
 
 /// What the last audit of a partition found, and when the next is due.

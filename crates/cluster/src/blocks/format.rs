@@ -21,7 +21,7 @@ const INLINE_WORK: usize = 32 << 10;
 
 /// A block that is known to match its hash.
 #[derive(Clone)]
-pub(super) struct Verified {
+pub(crate) struct Verified {
     pub hash: BlockHash,
     pub stored: Bytes,
     pub plain: Bytes,
@@ -34,7 +34,7 @@ impl Verified {
     }
 }
 
-fn encode(salt: &Salt, plain: Bytes) -> Verified {
+pub(crate) fn encode(salt: &Salt, plain: Bytes) -> Verified {
     let mut samples = plain.chunks(plain.len().div_ceil(SAMPLES).max(SAMPLE_SIZE));
     let promising = samples.any(|piece| compress(&piece[..piece.len().min(SAMPLE_SIZE)]).is_some());
     let hash = BlockHash::of(salt, &plain);

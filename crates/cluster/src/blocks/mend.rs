@@ -13,7 +13,7 @@ use std::{
 
 use cobble_model::{BlockRef, NodeId, PartitionId, probe};
 use futures::{
-    StreamExt,
+    FutureExt, StreamExt,
     future::{join_all, try_join_all},
     stream,
 };
@@ -21,15 +21,17 @@ use tokio::time::{Instant, sleep};
 
 use super::{
     audit::{Duty, Findings, RETRY_PAUSE},
-    backlog::Fetching,
+    backlog::{Fetching, Ledger},
     calls::{FetchBlock, HasBlocks, MAX_BATCH},
     steering::Direction,
 };
 use crate::{Cluster, replica::State};
 
 const TICK: Duration = Duration::from_millis(250);
-/// For each of the two kinds. Eight mean blocks fill half the fastest line at the longest round trip.
+/// Third copies that are fetched at once. Eight mean blocks fill half the fastest line at the longest round trip.
 const MAX_FETCHING: usize = 8;
+/// Partitions that are audited at once. Nothing is fetched meanwhile.
+const MAX_AUDITING: usize = 4;
 /// The missing blocks that one round names, and the time after which it starts no more fetches.
 const MAX_IN_ROUND: usize = 2048;
 const ROUND_TIME: Duration = Duration::from_secs(15);
@@ -149,10 +151,11 @@ impl Cluster {
             wanted.sort_by_key(|wanted| wanted.sources.len());
         }
         let fetches = stream::iter(wanted).take_until(sleep(ROUND_TIME)).map(|wanted| self.fetch_wanted(wanted));
-        for (partition, fetched) in fetches.buffer_unordered(MAX_FETCHING).collect::<Vec<_>>().await {
+        let count = |(partition, fetched)| {
             let outcome = outcomes.entry(partition).or_default();
             *(if fetched { &mut outcome.fetched } else { &mut outcome.failed }) += 1;
-        }
+        };
+        self.blocks.width.run(fetches, count).await;
         for (&partition, findings) in &audited {
             self.conclude(partition, findings, &outcomes[&partition]);
         }
@@ -165,27 +168,32 @@ impl Cluster {
         let mut due = backlog.due();
         due.sort_by_key(|(_, ledger)| (ledger.missing > 0, Reverse(ledger.endangered > 0), ledger.due));
         let (mut audited, mut named) = (BTreeMap::new(), 0);
-        for (partition, before) in due {
-            if named >= MAX_IN_ROUND {
-                return (audited, before.missing == 0);
-            }
+        let audit = |&(partition, _): &(PartitionId, Ledger)| {
             backlog.ledger(partition, |ledger| ledger.due = None);
-            match self.audit(partition).await {
-                Ok(findings) => {
-                    backlog.ledger(partition, |ledger| {
-                        (ledger.missing, ledger.missing_bytes) = (findings.missing, findings.missing_bytes);
-                        findings.again_in.inspect(|&pause| ledger.audit_by(Instant::now() + pause));
-                    });
-                    named += findings.named.len();
-                    if findings.missing == 0 {
-                        self.conclude(partition, &findings, &Outcome::default());
-                    } else {
-                        audited.insert(partition, findings);
+            self.audit(partition).map(move |outcome| (partition, outcome))
+        };
+        for some in due.chunks(MAX_AUDITING) {
+            if named >= MAX_IN_ROUND {
+                return (audited, some[0].1.missing == 0);
+            }
+            for (partition, outcome) in join_all(some.iter().map(audit)).await {
+                match outcome {
+                    Ok(findings) => {
+                        backlog.ledger(partition, |ledger| {
+                            (ledger.missing, ledger.missing_bytes) = (findings.missing, findings.missing_bytes);
+                            findings.again_in.inspect(|&pause| ledger.audit_by(Instant::now() + pause));
+                        });
+                        named += findings.named.len();
+                        if findings.missing == 0 {
+                            self.conclude(partition, &findings, &Outcome::default());
+                        } else {
+                            audited.insert(partition, findings);
+                        }
                     }
-                }
-                Err(error) => {
-                    tracing::warn!("cannot check the blocks of partition {}: {error}", partition.0);
-                    backlog.ledger(partition, |ledger| ledger.audit_by(Instant::now() + UNAVAILABLE_PAUSE));
+                    Err(error) => {
+                        tracing::warn!("cannot check the blocks of partition {}: {error}", partition.0);
+                        backlog.ledger(partition, |ledger| ledger.audit_by(Instant::now() + UNAVAILABLE_PAUSE));
+                    }
                 }
             }
         }
@@ -237,6 +245,7 @@ impl Cluster {
 
     async fn fetch_wanted(self: &Arc<Self>, Wanted { block, found_in, sources, .. }: Wanted) -> (PartitionId, bool) {
         let Some(fetching) = self.blocks.backlog.begin_fetch(block) else { return (block.partition, false) };
+        let _room = self.blocks.width.room_for(block.len).await;
         let is_endangered = sources.len() == 1;
         let mut sources = self.soonest_first(sources.into_iter(), Direction::In, block.len as usize);
         sources.sort_by_key(|&node| !self.is_in_site(node));
@@ -266,6 +275,7 @@ impl Cluster {
             }
             let call = self.receive_block(source, block.hash, FetchBlock(BlockRef { partition: found_in, ..block }));
             let Ok(Some(found)) = self.while_answering(source, call).await else { continue };
+            let _turn = self.blocks.width.writing.acquire().await;
             let _pin = holdings.pin(block.hash).await;
             let kept = self.keep_block(block.partition, &found).await.is_ok();
             if kept {

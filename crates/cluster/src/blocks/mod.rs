@@ -9,8 +9,9 @@
 //!
 //! As a replica, it [`serve`]s those calls from its [`holdings`], and keeps one rule true: it holds a block exactly
 //! when it holds a live reference to it. An [`audit`] finds where that fails and frees what nothing needs, [`mend`]
-//! fetches what is missing, the third copy of each new block included, and [`scrub`] finds what has rotted. [`backlog`]
-//! says where to look. [`release`] turns the references of dead versions into tombstones.
+//! fetches what is missing, the third copy of each new block included, at a [`width`] that suits the line, and [`scrub`]
+//! finds what has rotted. [`backlog`] says where to look. [`release`] turns the references of dead versions into
+//! tombstones.
 
 mod adopt;
 mod audit;
@@ -27,10 +28,11 @@ mod scrub;
 mod serve;
 mod steering;
 mod upload;
+mod width;
 
 use std::sync::Arc;
 
-pub(crate) use self::{backlog::Backlog, serve::routes};
+pub(crate) use self::{backlog::Backlog, format::encode as encode_block, serve::routes};
 pub use self::{backlog::BlockBacklog, upload::Upload};
 use crate::Cluster;
 
@@ -39,11 +41,18 @@ pub(crate) struct Blocks {
     cache: read::SiteCache,
     holdings: holdings::Holdings,
     steering: steering::Steering,
+    width: width::Width,
 }
 
 impl Blocks {
     pub(crate) fn new(backlog: Arc<Backlog>) -> Self {
-        Self { backlog, cache: Default::default(), holdings: Default::default(), steering: Default::default() }
+        Self {
+            backlog,
+            cache: Default::default(),
+            holdings: Default::default(),
+            steering: Default::default(),
+            width: Default::default(),
+        }
     }
 }
 

@@ -108,6 +108,7 @@ impl Cluster {
         for batch in dead.chunks(MAX_BATCH) {
             self.release(batch.iter().map(Reference::key).collect()).await;
         }
+        self.blocks.backlog.count(|totals| totals.references_checked += count as u64);
         (count - dead.len()) as u32
     }
 

@@ -57,6 +57,7 @@ async fn scrub(cluster: &Cluster, partition: PartitionId, turn: Duration) {
         sleep_until(began + turn.mul_f64((index as f64 + 0.5) / count as f64)).await;
         let reading = Instant::now();
         cluster.read_own(partition, hash).await;
+        cluster.blocks.backlog.count(|totals| totals.scrubbed += 1);
         sleep(reading.elapsed() * REST_FACTOR).await;
     }
     cluster.blocks.backlog.audit_soon(partition);

@@ -23,9 +23,10 @@ pub struct EntryBacklog {
     pub missing: u64,
     /// At the pace since the backlog appeared.
     pub time_left: Option<Duration>,
-    /// Entries pulled and tombstones purged since the start.
+    /// Entries pulled, tombstones purged and entries scrubbed since the start.
     pub pulled: u64,
     pub purged: u64,
+    pub scrubbed: u64,
 }
 
 #[derive(Default)]
@@ -35,6 +36,7 @@ struct Figures {
     refilled: BTreeSet<PartitionId>,
     pulled: u64,
     purged: u64,
+    scrubbed: u64,
     /// When the backlog appeared, and how many entries had been pulled by then.
     began: Option<(Instant, u64)>,
 }
@@ -69,6 +71,10 @@ impl Backlog {
 
     pub(super) fn purged(&self, tombstones: u64) {
         self.0.lock().purged += tombstones;
+    }
+
+    pub(super) fn scrubbed(&self, entries: u64) {
+        self.0.lock().scrubbed += entries;
     }
 }
 
@@ -110,6 +116,7 @@ impl Cluster {
                 let seconds = at.elapsed().as_secs_f64() * missing as f64 / (figures.pulled - before) as f64;
                 Duration::try_from_secs_f64(seconds).ok()
             });
-        EntryBacklog { held, missing, time_left, pulled: figures.pulled, purged: figures.purged }
+        let Figures { pulled, purged, scrubbed, .. } = *figures;
+        EntryBacklog { held, missing, time_left, pulled, purged, scrubbed }
     }
 }

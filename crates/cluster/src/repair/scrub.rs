@@ -154,7 +154,7 @@ async fn scrub(cluster: &Cluster, partition: PartitionId, rest: u32) {
         return;
     }
     let sound = match cluster.replica.freeze(&[partition]).await.1.pop().flatten() {
-        Some(view) => adds_up(&view, rest).await,
+        Some(view) => adds_up(&view, rest).await.inspect(|_| cluster.repair.backlog.scrubbed(view.tree.root().count)),
         None => Ok(false),
     };
     if matches!(sound, Ok(false) | Err(DiskError::Corrupt(_))) {

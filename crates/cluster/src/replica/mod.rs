@@ -6,7 +6,6 @@
 pub(crate) mod calls;
 mod edits;
 mod forest;
-mod import;
 pub(crate) mod index;
 mod offers;
 mod range;
@@ -24,7 +23,6 @@ use cobble_model::{Entry, Key, NodeId, PartitionId, position::Position};
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, watch};
 
-pub use self::import::import;
 use self::{forest::Forest, rows::Table, writer::Writer};
 pub(crate) use self::{forest::View, state::State, writer::Txn};
 use crate::{Cluster, Result, blocks::Backlog, rpc::Router};

@@ -11,21 +11,35 @@ mod shelf;
 #[cfg(test)]
 mod tests;
 
-use std::{path::PathBuf, sync::Arc};
+use std::{
+    io,
+    path::{Path, PathBuf},
+    sync::Arc,
+};
 
 use bytes::Bytes;
 use cobble_host::{BlockStore, DiskError, Space, disk::DiskFuture};
 use cobble_model::{BlockHash, PartitionId};
 use futures::{FutureExt, future::join_all};
 
-use self::disk::Disk;
 pub use self::disk::DiskState;
+use self::{disk::Disk, shelf::Shelf};
 
 pub struct BlockDisks {
     disks: Vec<Arc<Disk>>,
 }
 
 impl BlockDisks {
+    /// Fills a folder that no node has open with small blocks, for benchmarks that need millions.
+    pub fn import(folder: &Path, blocks: impl Iterator<Item = (PartitionId, BlockHash, Bytes)>) -> io::Result<()> {
+        const IN_ONE_SYNC: usize = 4096;
+        let (shelf, mut blocks) = (Shelf::open(folder, Arc::default())?, blocks.peekable());
+        while blocks.peek().is_some() {
+            shelf.put_all(blocks.by_ref().take(IN_ONE_SYNC))?;
+        }
+        Ok(())
+    }
+
     /// Opens a store in each folder. One that cannot be opened is set aside, unless that leaves none.
     pub fn open(folders: &[PathBuf]) -> Result<Self, DiskError> {
         let disks: Vec<_> = folders.iter().map(|folder| Arc::new(Disk::open(folder))).collect();

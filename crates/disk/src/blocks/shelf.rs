@@ -91,6 +91,17 @@ impl Shelf {
         self.change(pack::name(partition, hash), Some(bytes))
     }
 
+    /// Stores the blocks with one sync.
+    pub fn put_all(&self, blocks: impl Iterator<Item = (PartitionId, BlockHash, Bytes)>) -> io::Result<()> {
+        let done = mpsc::channel().0;
+        let wait = |(partition, hash, bytes)| Waiting {
+            name: pack::name(partition, hash),
+            bytes: Some(bytes),
+            done: done.clone(),
+        };
+        self.apply(&mut self.end.lock(), &blocks.map(wait).collect::<Vec<_>>())
+    }
+
     pub fn remove(&self, partition: PartitionId, hash: BlockHash) -> io::Result<()> {
         let name = pack::name(partition, hash);
         if self.index.place(&name)?.is_some() { self.change(name, None) } else { Ok(()) }

@@ -92,7 +92,7 @@ impl Changes {
                 + entry.content.map_or(0, |content| content.head.len() + content.body.len())
         };
         let sample = self.count.min(100_000);
-        (0..sample).map(|n| size(self.nth(n)) as u64).sum::<u64>() * self.count / sample
+        (0..sample).map(|n| size(self.nth(n)) as u64).sum::<u64>() * self.count / sample.max(1)
     }
 }
 
@@ -115,12 +115,7 @@ impl Trial<'_> {
 
     /// The sum of a metric over a site's nodes.
     fn gauge(&self, site: usize, metric: &str) -> Result<u64> {
-        let read = |node: Arc<Node>| {
-            let metrics = node.ask_admin(self.cluster.rig, "/metrics")?;
-            let value = metrics.lines().find_map(|line| line.strip_prefix(metric)?.strip_prefix(' '));
-            Ok(value.with_context(|| format!("there is no metric {metric}"))?.parse::<f64>()? as u64)
-        };
-        self.site(site).into_iter().map(read).sum()
+        self.site(site).iter().map(|node| Ok(node.gauge(self.cluster.rig, metric)? as u64)).sum()
     }
 
     /// Stops the first `sites` sites, gives them `count` changes, and starts them again.
@@ -141,7 +136,9 @@ impl Trial<'_> {
                         .map(move |n| changes.nth(n))
                 };
                 let runtime = tokio::runtime::Builder::new_current_thread().build()?;
-                anyhow::Ok(runtime.block_on(cobble_cluster::import(store, id, of))?)
+                anyhow::Ok(
+                    runtime.block_on(cobble_cluster::import::entries(store, id, |own| own.into_iter().flat_map(of)))?,
+                )
             };
             let fills: Vec<_> = nodes.iter().zip(ids).map(|(node, id)| scope.spawn(move || fill(node, id))).collect();
             fills.into_iter().try_for_each(|fill| fill.join().map_err(|_| anyhow!("an import panicked"))?)
@@ -262,11 +259,12 @@ pub fn catch_up(bench: &Bench) -> Result<Vec<Figure>> {
         let sizes = tenfold.take_while(|&missed| missed * 10 <= bench.changes).chain([bench.changes, FEWEST_MISSED]);
         let one_bucket = [(FEWEST_MISSED, SHARDS)];
         let sizes = one_bucket.into_iter().chain(sizes.map(|missed| (missed, PARTITIONS))).chain(one_bucket);
+        let reunion = trial.catch_up((0, SHARDS), idle_bytes / idle_seconds)?.wan_bytes;
         let points = sizes.map(|size| trial.catch_up(size, idle_bytes / idle_seconds)).collect::<Result<Vec<_>>>()?;
         std::fs::create_dir_all(bench.lab.folder(&scenario))?;
         std::fs::write(bench.lab.folder(&scenario).join("points.json"), serde_json::to_vec_pretty(&points)?)?;
 
-        let mut figures = Vec::new();
+        let mut figures = vec![Figure::new("nothing missed: bytes for the link's return", reunion / 1e3, "kB")];
         for point in &points {
             let name = |what| {
                 format!("{} missed in {} partitions, {} stored: {what}", point.missed, point.partitions, point.stored)

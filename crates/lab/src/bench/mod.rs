@@ -6,6 +6,7 @@
 mod blocks;
 mod catch_up;
 mod figure;
+mod full_node;
 mod loads;
 mod moves;
 
@@ -18,6 +19,7 @@ use parking_lot::Mutex;
 pub use self::catch_up::Point;
 use self::figure::Measured;
 pub use self::figure::{Figure, Results};
+use self::full_node::{DISK_PER_OBJECT, FULL_OBJECTS};
 use crate::report::{Report, machine};
 use crate::run::Lab;
 use crate::scenario::{Choice, Scenario};
@@ -57,13 +59,16 @@ pub enum Group {
     Copies,
     /// One large upload and download on a long, lossy link.
     Transfer,
+    /// One node with 10 million entries and 5 million blocks: memory, a restart, and what LIST, repair, scrub and
+    /// collection cost it. Runs only when it is named.
+    FullNode,
     /// Raises the load until the small p99 passes one second. Runs only when it is named.
     Ceiling,
 }
 
 impl Group {
     fn runs_alone(self) -> bool {
-        matches!(self, Self::Peak | Self::Overhead | Self::Grow | Self::Thousand | Self::Ceiling)
+        matches!(self, Self::Peak | Self::Overhead | Self::Grow | Self::Thousand | Self::FullNode | Self::Ceiling)
     }
 
     fn figures(self, bench: &Bench) -> Result<Vec<Figure>> {
@@ -79,6 +84,7 @@ impl Group {
             Self::Moves => moves::moves(bench),
             Self::Copies => blocks::copies(bench),
             Self::Transfer => blocks::transfer(bench),
+            Self::FullNode => full_node::full_node(bench),
             Self::Ceiling => loads::ceiling(bench),
         }
     }
@@ -113,6 +119,10 @@ pub struct Request {
     /// million on fewer, as far as the disk has room].
     #[arg(long)]
     changes: Option<u64>,
+    /// The objects on a full node, each two entries and a block. Each million takes up to 6 GB of disk [default: 5
+    /// million, as far as the disk has room].
+    #[arg(long)]
+    objects: Option<u64>,
     /// How many of the light groups run side by side [default: one for every 8 cores].
     #[arg(long)]
     at_once: Option<usize>,
@@ -126,6 +136,7 @@ pub struct Bench<'a> {
     quiet_nodes: usize,
     seconds: Option<u64>,
     changes: u64,
+    objects: u64,
     at_once: usize,
 }
 
@@ -145,7 +156,7 @@ pub fn run(lab: &Lab, request: &Request) -> Result<Results> {
         anyhow::Ok(std::fs::write(lab.options.out.join("bench.txt"), results.to_string())?)
     };
     let is_wanted =
-        |group: &Group| request.groups.contains(group) || request.groups.is_empty() && *group != Group::Ceiling;
+        |group: &Group| request.groups.contains(group) || request.groups.is_empty() && *group < Group::FullNode;
     let (alone, light): (Vec<_>, Vec<_>) =
         Group::value_variants().iter().copied().filter(is_wanted).partition(|group| group.runs_alone());
     alone.into_iter().try_for_each(measure)?;
@@ -166,7 +177,7 @@ impl<'a> Bench<'a> {
     fn sized_to_the_machine(lab: &'a Lab, request: &Request) -> Result<Self> {
         let cores = std::thread::available_parallelism()?.get().min(FULL_CORES);
         let disk = nix::sys::statvfs::statvfs(&lab.options.scratch)?;
-        let room = disk.blocks_available() * disk.fragment_size() / DISK_PER_CHANGE;
+        let room = disk.blocks_available() * disk.fragment_size();
         let changes = if cores == FULL_CORES { FULL_CHANGES } else { 1_000_000 };
         Ok(Self {
             lab,
@@ -174,7 +185,8 @@ impl<'a> Bench<'a> {
             nodes: request.nodes.unwrap_or((FULL_NODES * cores / FULL_CORES / 12).max(1) * 12),
             quiet_nodes: request.nodes.unwrap_or(if has_memory_for(FULL_NODES)? { FULL_NODES } else { 12 }),
             seconds: request.seconds,
-            changes: request.changes.unwrap_or(changes.min(room)),
+            changes: request.changes.unwrap_or(changes.min(room / DISK_PER_CHANGE)),
+            objects: request.objects.unwrap_or(FULL_OBJECTS.min(room / DISK_PER_OBJECT)),
             at_once: request.at_once.unwrap_or(cores / CORES_PER_LIGHT_GROUP).max(1),
         })
     }

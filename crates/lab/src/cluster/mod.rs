@@ -77,7 +77,7 @@ impl<'a> Cluster<'a> {
         cluster.prepare_for_faults(scenario)?;
         let key = match &cluster.store {
             Store::Cobble(_) => {
-                cluster.found(&nodes[0])?;
+                cluster.found(&nodes[0], scenario.partitions)?;
                 cluster.join(&nodes[1..])?;
                 cluster.inflict(&NodeFault::Apply)?;
                 cluster.wait_until_healthy()?;
@@ -222,8 +222,9 @@ impl<'a> Cluster<'a> {
         Ok(writeln!(settings, "\n{}", self.settings)?)
     }
 
-    fn found(&self, founder: &Node) -> Result<()> {
-        self.init(founder, &[])?;
+    fn found(&self, founder: &Node, partitions: Option<u16>) -> Result<()> {
+        let partitions = partitions.map(|count| format!("--partitions={count}"));
+        self.init(founder, partitions.as_deref().as_slice())?;
         self.serve(founder)?;
         self.wait_while_alive("the first node to answer", || self.status(founder).is_ok())
     }

@@ -116,7 +116,7 @@ impl Node {
     }
 
     /// Sends `signal`, and waits for the process to end.
-    pub(super) fn stop(&self, signal: Signal) -> Result<()> {
+    pub fn stop(&self, signal: Signal) -> Result<()> {
         self.ensure_alive()?;
         let cpu = self.usage().cpu;
         self.signal(signal)?;
@@ -154,6 +154,12 @@ impl Node {
         let mut reply = String::new();
         connection.read_to_string(&mut reply).context("the admin port did not answer")?;
         Ok(reply)
+    }
+
+    pub fn gauge(&self, rig: &Rig, metric: &str) -> Result<f64> {
+        let metrics = self.ask_admin(rig, "/metrics")?;
+        let value = metrics.lines().find_map(|line| line.strip_prefix(metric)?.strip_prefix(' '));
+        Ok(value.with_context(|| format!("there is no metric {metric}"))?.parse()?)
     }
 
     pub fn is_healthy(&self, rig: &Rig) -> bool {

@@ -1,0 +1,50 @@
+//! Filling the stores of a node that is stopped, for benchmarks that need more than requests could bring.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use cobble_host::{RealRuntime, Store};
+use cobble_model::{BlockHash, Entry, Key, NodeId, PartitionId, Salt};
+
+use crate::{
+    Bulletin, Result, Tuning,
+    blocks::{Backlog, encode_block},
+    replica::Replica,
+};
+
+const ENTRIES_PER_CHANGE: usize = 4096;
+
+/// Merges what `entries` gives for the partitions of which the node is a replica. It asks no quorum and heeds no fence,
+/// so it is not for a cluster that holds anything of value.
+pub async fn entries<I: Iterator<Item = (Key, Entry)>>(
+    store: Arc<dyn Store>,
+    id: NodeId,
+    entries: impl FnOnce(Vec<PartitionId>) -> I,
+) -> Result<()> {
+    let blocks = Arc::new(Backlog::new(Tuning::default().collection_delay));
+    let replica = Replica::open(&RealRuntime, store, id, false, blocks).await?;
+    let mut entries = entries(replica.state().own_partitions().map(|(partition, _)| partition).collect()).peekable();
+    while entries.peek().is_some() {
+        let some: Vec<(Key, Entry)> = entries.by_ref().take(ENTRIES_PER_CHANGE).collect();
+        let keys = some.iter().map(|(key, _)| key.clone()).collect();
+        replica.update(keys, move |txn| some.iter().for_each(|(key, entry)| txn.merge(key, entry))).await?;
+    }
+    Ok(())
+}
+
+pub async fn bulletin(store: &dyn Store) -> Result<Bulletin> {
+    Ok(Bulletin::load(store).await?)
+}
+
+/// A block as a block store takes it.
+pub struct Block {
+    pub hash: BlockHash,
+    pub stored: Bytes,
+}
+
+impl Block {
+    pub fn new(salt: &Salt, plain: Bytes) -> Self {
+        let block = encode_block(salt, plain);
+        Self { hash: block.hash, stored: block.stored }
+    }
+}
