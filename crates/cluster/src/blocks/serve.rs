@@ -24,7 +24,7 @@ use super::{
 use crate::{
     Cluster,
     replica::{
-        Txn,
+        Haste, Txn,
         calls::{At, Seat, Voted},
         rows,
     },
@@ -76,7 +76,7 @@ impl Cluster {
     async fn vote_for_reference(
         self: &Arc<Self>,
         gateway: NodeId,
-        seat: Seat,
+        (seat, haste): (Seat, Haste),
         reference: Reference,
         time: u64,
     ) -> Result<Voted<Condition>, Refusal> {
@@ -85,7 +85,7 @@ impl Cluster {
             record(txn, &reference, time);
             Ok(condition)
         };
-        self.vote_writing(gateway, seat, keys, change).await
+        self.vote_writing(gateway, (seat, haste), keys, change).await
     }
 }
 
@@ -100,14 +100,14 @@ async fn hold(cluster: Arc<Cluster>, gateway: NodeId, at: At<HoldBlock>) -> Resu
     let verified = verified.ok_or_else(|| Refusal::Denied("the block does not match its hash".into()))?;
     let _pin = cluster.blocks.holdings.pin(block.hash).await;
     cluster.keep_block(block.partition, &verified).await?;
-    cluster.vote_for_reference(gateway, seat, Reference { block, claim }, time).await
+    cluster.vote_for_reference(gateway, (seat, Haste::Now), Reference { block, claim }, time).await
 }
 
 /// Nobody counts this vote.
 async fn owe(cluster: Arc<Cluster>, gateway: NodeId, at: At<OweBlock>) -> Result<Voted<Condition>, Refusal> {
     let At(seat, OweBlock { block, claim, time, sources }) = at;
     require(block.partition == seat.partition && sources.len() <= MAX_BATCH)?;
-    let vote = cluster.vote_for_reference(gateway, seat, Reference { block, claim }, time).await?;
+    let vote = cluster.vote_for_reference(gateway, (seat, Haste::Soon), Reference { block, claim }, time).await?;
     cluster.blocks.backlog.owe(block, sources);
     Ok(vote)
 }

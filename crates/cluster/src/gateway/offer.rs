@@ -7,7 +7,7 @@
 use std::{ops::ControlFlow, sync::Arc};
 
 use cobble_model::{
-    Content, Entry, Key, NodeId, Stamp,
+    Content, Entry, Key, NodeId, Placement, Stamp,
     offer::{Next, Trace, Withdrawal, after_refusal, after_withdrawal},
     probe::reached,
 };
@@ -20,6 +20,7 @@ use super::{
 };
 use crate::{
     Cluster, Error, Result,
+    replica::Haste,
     replica::calls::{Asked, At, Confirm, Held, Offer, Offered, Read, Source, Store, Stored, Withdraw},
 };
 
@@ -61,9 +62,12 @@ impl Cluster {
     ) -> Result<ControlFlow<Written, Heard>> {
         let (asked_at, entry) =
             (Instant::now(), Entry { stamp: Stamp::offered(self.now(), Stamp::writer(self.random())), content });
-        let votes = self
-            .gather(key.partition, Fanout::Nearest, || Offer { name: key.name.clone(), entry: entry.clone() })
-            .await?;
+        let mut votes = self.no_votes(key.partition)?;
+        let first_haste = self.haste_of_nearest(votes.placement());
+        let haste = |asked_before| if asked_before == 0 { first_haste } else { Haste::Now };
+        let question =
+            |asked_before| Offer { name: key.name.clone(), entry: entry.clone(), haste: haste(asked_before) };
+        self.complete_quorum(&mut votes, Fanout::Nearest, &[], question).await?;
         let mut holders = votes.carry(Offered::stored);
         if !holders.is_quorum() {
             let refusals = votes.carry(Offered::refusal);
@@ -85,10 +89,18 @@ impl Cluster {
         Ok(ControlFlow::Break(written))
     }
 
+    /// The nearest replica need not hurry if its vote would then wait for the next one's.
+    fn haste_of_nearest(&self, placement: &Placement) -> Haste {
+        let ranked = self.health.rank(placement.voters());
+        let [(first, false), (second, _), ..] = ranked[..] else { return Haste::Now };
+        let lead = self.health.round_trip(second).saturating_sub(self.health.round_trip(first));
+        if lead > 2 * Haste::Soon.leeway() { Haste::Soon } else { Haste::Now }
+    }
+
     /// Confirms the offer where it went, and sends the entry where it did not.
     fn follow_up(self: &Arc<Self>, key: &Key, entry: Entry, offered: &Votes<Offered>, holders: &Votes<Stored>) {
         let confirm = Confirm(entry.stamp);
-        let store = At(holders.seat(), Store { name: key.name.clone(), entry, source: Source::Copy { holder: None } });
+        let store = At(holders.seat(), Store { name: key.name.clone(), entry, source: Source::Spare });
         let calls = FuturesUnordered::new();
         for node in holders.placement().voters() {
             if offered.asked.contains(&node) {

@@ -298,7 +298,8 @@ impl<'a, Q: Question> Round<'a, Q> {
         let voter = &mut self.voters[index];
         let (node, cluster) = (voter.node, self.cluster.clone());
         voter.first_asked.get_or_insert(now);
-        voter.standing = Standing::Awaited { late_at: now + cluster.health.asking(node, now) };
+        let leeway = question.1.haste().leeway();
+        voter.standing = Standing::Awaited { late_at: now + cluster.health.asking(node, now) + leeway };
         let call = cluster.call(node, &question);
         let reply = async move {
             let reply = call.await;
@@ -306,7 +307,7 @@ impl<'a, Q: Question> Round<'a, Q> {
                 cluster.repair.witness.hear(node, position);
             }
             match reply {
-                Ok(_) => cluster.health.answered(node, Q::QUICK.then(|| now.elapsed())),
+                Ok(_) => cluster.health.answered(node, (Q::QUICK && leeway.is_zero()).then(|| now.elapsed())),
                 Err(Failure::Refused(Refusal::NewerLayout(epoch))) => Box::pin(cluster.reach_epoch(node, epoch)).await,
                 Err(Failure::Refused(Refusal::Fenced | Refusal::DiskFull)) => cluster.health.answered(node, None),
                 Err(_) => cluster.health.missed(node),

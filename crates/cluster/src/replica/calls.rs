@@ -11,6 +11,7 @@ use cobble_model::{
 };
 use serde::{Deserialize, Serialize};
 
+use super::Haste;
 use crate::rpc::{Call, Wire};
 
 /// A call whose replies are votes toward a quorum.
@@ -24,6 +25,10 @@ pub(crate) trait Question: Wire {
     /// Whether a replica that refuses this as fenced off might take it if it were told who holds the entry.
     fn lacks_holder(&self) -> bool {
         false
+    }
+
+    fn haste(&self) -> Haste {
+        Haste::Now
     }
 }
 
@@ -123,6 +128,8 @@ pub(crate) enum Source {
     Writer,
     /// A write-back. A replica that has fenced the entry off may pull it from the holder.
     Copy { holder: Option<NodeId> },
+    /// The third copy of a write that has been acknowledged.
+    Spare,
 }
 
 impl Question for Store {
@@ -160,6 +167,7 @@ impl Kept {
 pub(crate) struct Offer {
     pub name: Bytes,
     pub entry: Entry,
+    pub haste: Haste,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -186,6 +194,10 @@ impl Question for Offer {
     /// A sync is short beside a trip, and a node whose syncs are not had better be asked last.
     const QUICK: bool = true;
     type Answer = Offered;
+
+    fn haste(&self) -> Haste {
+        self.haste
+    }
 }
 
 /// The write keeps its offered stamp. If this is lost, the next reader finds that out.

@@ -11,7 +11,7 @@ use cobble_model::{
 };
 
 use super::{
-    Txn,
+    Haste, Txn,
     calls::{At, Bid, Install, Propose, Voted},
     rows,
     serve::pull,
@@ -48,7 +48,7 @@ async fn bid(cluster: Arc<Cluster>, from: NodeId, At(seat, call): At<Bid>) -> Re
         let accepted = accepted.filter(|(_, proposal): &(_, Proposal<Content>)| proposal.of >= of);
         Ok(Promise { promised, accepted, held: txn.held(&key).map(|held| held.stamp), marks })
     };
-    cluster.vote_writing(from, seat, keys, change).await
+    cluster.vote_writing(from, (seat, Haste::Now), keys, change).await
 }
 
 async fn propose(cluster: Arc<Cluster>, from: NodeId, At(seat, call): At<Propose>) -> Result<Voted<Stamp>, Refusal> {
@@ -67,7 +67,7 @@ async fn propose(cluster: Arc<Cluster>, from: NodeId, At(seat, call): At<Propose
         }
         Ok(promised)
     };
-    cluster.vote_writing(from, seat, used, change).await
+    cluster.vote_writing(from, (seat, Haste::Now), used, change).await
 }
 
 async fn install(cluster: Arc<Cluster>, from: NodeId, At(seat, call): At<Install>) -> Result<Voted<()>, Refusal> {
@@ -89,5 +89,5 @@ async fn install(cluster: Arc<Cluster>, from: NodeId, At(seat, call): At<Install
         txn.merge(&key, &entry);
         Ok(())
     };
-    cluster.vote_writing(from, seat, keys, change).await
+    cluster.vote_writing(from, (seat, Haste::Now), keys, change).await
 }

@@ -24,7 +24,11 @@ use parking_lot::Mutex;
 use tokio::sync::{mpsc, watch};
 
 use self::{forest::Forest, rows::Table, writer::Writer};
-pub(crate) use self::{forest::View, state::State, writer::Txn};
+pub(crate) use self::{
+    forest::View,
+    state::State,
+    writer::{Haste, Txn},
+};
 use crate::{Cluster, Result, blocks::Backlog, rpc::Router};
 
 pub(crate) struct Replica {

@@ -12,7 +12,7 @@ use cobble_model::{
 use parking_lot::Mutex;
 
 use super::{
-    Txn,
+    Haste, Txn,
     calls::{At, Confirm, Offer, Offered, Voted, Withdraw, Withdrawn},
     serve::{is_fenced, seal_of, take},
 };
@@ -78,7 +78,7 @@ pub(super) fn routes(router: &mut Router) {
 }
 
 async fn offer(cluster: Arc<Cluster>, gateway: NodeId, At(seat, offer): At<Offer>) -> Result<Voted<Offered>, Refusal> {
-    let Offer { name, entry } = offer;
+    let Offer { name, entry, haste } = offer;
     let (key, node) = (seat.key(name), cluster.clone());
     let keys = key.and_seal();
     let change = move |txn: &mut Txn| {
@@ -95,7 +95,7 @@ async fn offer(cluster: Arc<Cluster>, gateway: NodeId, At(seat, offer): At<Offer
         }
         Ok(Offered::Taken { seal: seal_of(txn, &key) })
     };
-    cluster.vote_writing(gateway, seat, keys, change).await
+    cluster.vote_writing(gateway, (seat, haste), keys, change).await
 }
 
 async fn withdraw(
@@ -113,5 +113,5 @@ async fn withdraw(
         tracing::debug!(%offer, ?standing, ?held, ?past, "an offer is withdrawn");
         Ok(Withdrawn { trace: trace(offer, standing, held, &past), is_fenced: is_fenced(txn, &key, offer), seal })
     };
-    cluster.vote_writing(gateway, seat, keys, change).await
+    cluster.vote_writing(gateway, (seat, Haste::Now), keys, change).await
 }

@@ -6,7 +6,7 @@ use cobble_host::DiskError;
 use cobble_model::{Content, Entry, Key, NodeId, Stamp, probe::rule};
 
 use super::{
-    Replica, Txn,
+    Haste, Replica, Txn,
     calls::{At, Page, PageRow, Range, Voted},
     rows::{self, Head},
     serve::attempt,
@@ -36,7 +36,7 @@ async fn range(cluster: Arc<Cluster>, gateway: NodeId, At(seat, range): At<Range
             txn.merge(&key, &seal);
             Ok(())
         };
-        cluster.vote_writing(gateway, seat, keys, change).await?;
+        cluster.vote_writing(gateway, (seat, Haste::Now), keys, change).await?;
     }
     cluster.vote_reading(gateway, seat, |state| page(&cluster.replica, &prefix, &range, state.floor_for(&prefix))).await
 }

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use cobble_model::{Content, Entry, Key, Kind, NodeId, Stamp, probe::rule};
 
 use super::{
-    Txn,
+    Haste, Txn,
     calls::{Accept, At, Prepare, Register, Seat, Voted},
 };
 use crate::{
@@ -47,7 +47,7 @@ async fn prepare(cluster: Arc<Cluster>, from: NodeId, At(seat, call): At<Prepare
         let accepted = txn.held(register).and_then(|held| Some((held.stamp, held.head.clone()?)));
         Ok(Register { promised: promised(txn, &keys), accepted })
     };
-    cluster.vote_writing(from, seat, used, change).await
+    cluster.vote_writing(from, (seat, Haste::Now), used, change).await
 }
 
 async fn accept(cluster: Arc<Cluster>, from: NodeId, At(seat, call): At<Accept>) -> Result<Voted<Stamp>, Refusal> {
@@ -64,5 +64,5 @@ async fn accept(cluster: Arc<Cluster>, from: NodeId, At(seat, call): At<Accept>)
         }
         Ok(promised(txn, &keys))
     };
-    cluster.vote_writing(from, seat, used, change).await
+    cluster.vote_writing(from, (seat, Haste::Now), used, change).await
 }

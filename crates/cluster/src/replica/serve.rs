@@ -6,7 +6,7 @@ use cobble_host::{DiskError, Rows};
 use cobble_model::{Entry, Key, NodeId, Stamp, marks::absence_kills, offer::Standing, probe::rule, verdict::Holding};
 
 use super::{
-    Replica, Txn,
+    Haste, Replica, Txn,
     calls::{Ask, Asked, At, Held, Kept, Read, Seat, Source, Store, Stored, Voted},
     rows::{self, Head},
     state::PartitionState,
@@ -62,13 +62,13 @@ impl Cluster {
     pub(crate) async fn vote_writing<A: Send + 'static>(
         self: &Arc<Self>,
         gateway: NodeId,
-        seat: Seat,
+        (seat, haste): (Seat, Haste),
         keys: Vec<Key>,
         change: impl FnOnce(&mut Txn) -> Result<A, Refusal> + Send + 'static,
     ) -> Result<Voted<A>, Refusal> {
         self.reach_epoch(gateway, seat.since).await;
         let vote = move |txn: &mut Txn| Ok::<_, Refusal>((txn.state().admit(seat)?, change(txn)?));
-        let (incarnations, answer) = self.replica.update(keys, vote).await??;
+        let (incarnations, answer) = self.replica.update_with(haste, keys, vote).await??;
         Ok(Voted { incarnations, position: Some(self.replica.position()), answer })
     }
 }
@@ -146,7 +146,8 @@ async fn store(cluster: Arc<Cluster>, gateway: NodeId, At(seat, store): At<Store
         let vouches = node.replica.standings.voucher();
         Ok(Stored { seal, kept: if is_held { Kept::held(vouches(entry.stamp)) } else { Kept::Superseded } })
     };
-    cluster.vote_writing(gateway, seat, keys, change).await
+    let haste = if source == Source::Spare { Haste::Soon } else { Haste::Now };
+    cluster.vote_writing(gateway, (seat, haste), keys, change).await
 }
 
 /// Merges an entry from a gateway, unless the fence keeps it out, and returns the seal.

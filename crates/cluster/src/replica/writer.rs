@@ -4,13 +4,17 @@
 //! one sync. Only then does it publish the new [`State`] and tell the callers. Readers see the rows a moment before the
 //! state, so a change that removes rows must come in a later `update` than the state that allows it.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use cobble_host::{Batch, DiskError, Store};
 use cobble_model::{Entry, Key, Layout, PartitionId, Stamp, offer::Past, position::Position, probe::rule};
 use parking_lot::Mutex;
-use tokio::sync::{mpsc, oneshot, watch};
+use serde::{Deserialize, Serialize};
+use tokio::{
+    sync::{mpsc, oneshot, watch},
+    time::{Instant, timeout_at},
+};
 
 use super::{
     Replica,
@@ -27,12 +31,31 @@ pub(super) const MAX_WAITING: usize = 2048;
 /// Changes that share one sync.
 const MAX_BATCH: usize = 512;
 
+/// Whether a member is waiting for this very sync. Of a write's three, that is only the second to end. The others let
+/// the disk rest until it has to sync anyway, which saves its seeks and leaves it idle for the sync that matters.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Haste {
+    Now,
+    Soon,
+}
+
+impl Haste {
+    /// How long the change may wait for company: less than the 20 ms after which a caller takes its packet for lost.
+    pub(crate) const fn leeway(self) -> Duration {
+        match self {
+            Self::Now => Duration::ZERO,
+            Self::Soon => Duration::from_millis(12),
+        }
+    }
+}
+
 type Finish = Box<dyn FnOnce(Result<(), DiskError>) + Send>;
 type Change = Box<dyn FnOnce(Result<&mut Txn, DiskError>) -> Finish + Send>;
 
 pub(super) struct Job {
     keys: Vec<Key>,
     change: Change,
+    haste: Haste,
 }
 
 /// The replica as the changes so far in this batch have left it.
@@ -161,12 +184,21 @@ impl Replica {
         keys: Vec<Key>,
         change: impl FnOnce(&mut Txn) -> R + Send + 'static,
     ) -> Result<R, Refusal> {
+        self.update_with(Haste::Now, keys, change).await
+    }
+
+    pub(crate) async fn update_with<R: Send + 'static>(
+        &self,
+        haste: Haste,
+        keys: Vec<Key>,
+        change: impl FnOnce(&mut Txn) -> R + Send + 'static,
+    ) -> Result<R, Refusal> {
         let (tell, told) = oneshot::channel();
         let change: Change = Box::new(move |txn| {
             let outcome = txn.map(change);
             Box::new(move |committed| drop(tell.send(committed.and(outcome))))
         });
-        self.jobs.try_send(Job { keys, change }).map_err(|_| Refusal::Busy)?;
+        self.jobs.try_send(Job { keys, change, haste }).map_err(|_| Refusal::Busy)?;
         Ok(told.await.map_err(|_| Refusal::Busy)??)
     }
 }
@@ -185,6 +217,7 @@ impl Writer {
     pub(super) async fn run(mut self, mut queue: mpsc::Receiver<Job>) {
         let mut jobs = Vec::new();
         while queue.recv_many(&mut jobs, MAX_BATCH).await > 0 {
+            wait_for_company(&mut queue, &mut jobs).await;
             let state = self.state.borrow().clone();
             let mut txn = Txn {
                 state,
@@ -232,5 +265,16 @@ impl Writer {
         }
         *self.position.lock() = position;
         Ok(())
+    }
+}
+
+/// Adds to `jobs` until one is in a hurry, or the first has used up its leeway.
+async fn wait_for_company(queue: &mut mpsc::Receiver<Job>, jobs: &mut Vec<Job>) {
+    let due = Instant::now() + Haste::Soon.leeway();
+    while jobs.len() < MAX_BATCH && jobs.iter().all(|job| job.haste == Haste::Soon) {
+        let room = MAX_BATCH - jobs.len();
+        if !matches!(timeout_at(due, queue.recv_many(jobs, room)).await, Ok(1..)) {
+            break;
+        }
     }
 }
