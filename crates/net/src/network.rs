@@ -37,6 +37,9 @@ const OWN_ADDRESS_INTERVAL: Duration = Duration::from_secs(30);
 /// About what the socket holds, at eight datagrams each.
 const MAX_RECEIVES_PER_TURN: usize = 512;
 
+/// Most requests this small are answered from memory, in less time than it takes to start a task for them.
+const MAX_ANSWERED_IN_PLACE: usize = 256;
+
 /// The [`Transport`] of a real node. Dropping it frees its port.
 pub struct Network {
     shared: Arc<Shared>,
@@ -180,13 +183,14 @@ impl Shared {
     }
 
     fn answer(self: &Arc<Self>, from: NodeId, ticket: Ticket, request: Bytes) {
-        let service = self.service.get().cloned();
         let mut answer = Answer { shared: Arc::downgrade(self), ticket, reply: None };
-        tokio::spawn(async move {
-            if let Some(service) = service {
-                answer.set(service.answer(from, request).await);
-            }
-        });
+        let Some(service) = self.service.get() else { return };
+        let is_small = request.len() <= MAX_ANSWERED_IN_PLACE;
+        let mut reply = service.clone().answer(from, request);
+        match is_small.then(|| (&mut reply).now_or_never()).flatten() {
+            Some(reply) => answer.set(reply),
+            None => drop(tokio::spawn(async move { answer.set(reply.await) })),
+        }
     }
 
     async fn run(self: Arc<Self>) {
