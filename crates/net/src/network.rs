@@ -1,7 +1,6 @@
 //! Joins the engine to a socket, a clock and the service.
 //!
-//! A call or a reply is sealed on the thread that makes it. One task receives packets, keeps the alarms, and sends what
-//! the others have sealed in their turns, since the kernel sends the second packet in a row for much less than the first.
+//! A call or a reply is sealed and sent on the thread that makes it. One task receives packets and keeps the alarms.
 //! The engine's lock is never held across a system call, or while the service runs.
 
 use std::{
@@ -38,13 +37,6 @@ const OWN_ADDRESS_INTERVAL: Duration = Duration::from_secs(30);
 /// About what the socket holds, at eight datagrams each.
 const MAX_RECEIVES_PER_TURN: usize = 512;
 
-/// On a busy node that task's turn comes seldom, so whoever finds this much held, or held for this long, sends it.
-const MAX_HELD_BYTES: usize = 32 << 10;
-const MAX_HOLD: Duration = Duration::from_micros(300);
-
-/// Most requests this small are answered from memory, in less time than it takes to start a task for them.
-const MAX_ANSWERED_IN_PLACE: usize = 256;
-
 /// The [`Transport`] of a real node. Dropping it frees its port.
 pub struct Network {
     shared: Arc<Shared>,
@@ -60,9 +52,6 @@ struct Shared {
 
 struct State {
     engine: Engine,
-    out: Outbox,
-    /// When the first of the packets in `out` was sealed.
-    held_since: Option<Instant>,
     /// The receiving task while it sleeps, and the alarm that it will wake for.
     sleeper: Option<(Waker, Option<Instant>)>,
     closed: bool,
@@ -73,8 +62,7 @@ impl Network {
         let socket = Socket::bind(settings.listen).await?;
         let mut engine = Engine::new(key.clone());
         engine.set_own_addresses(socket.addresses());
-        let state =
-            Mutex::new(State { engine, out: Outbox::default(), held_since: None, sleeper: None, closed: false });
+        let state = Mutex::new(State { engine, sleeper: None, closed: false });
         let shared = Arc::new(Shared { socket, advertise: settings.advertise, service: OnceLock::new(), state });
         let mut tasks = JoinSet::new();
         tasks.spawn(shared.clone().watch_own_addresses());
@@ -87,7 +75,6 @@ impl Network {
         let mut tasks = std::mem::take(&mut *self.tasks.lock());
         tasks.shutdown().await;
         self.shared.act(Engine::close);
-        self.shared.send();
         self.shared.state.lock().closed = true;
     }
 
@@ -150,40 +137,24 @@ impl Transport for Network {
 impl Shared {
     /// Lets `action` change the engine, and then does what the engine asks for.
     fn act(self: &Arc<Self>, action: impl FnOnce(&mut Engine, Instant, &mut Outbox)) {
-        let mut guard = self.state.lock();
-        let State { engine, out, held_since, sleeper, closed: false } = &mut *guard else { return };
-        let now = Instant::now();
-        action(engine, now, out);
-        let has_packets = !out.packets.is_empty();
-        let is_due =
-            has_packets && (out.bytes.len() >= MAX_HELD_BYTES || now - *held_since.get_or_insert(now) >= MAX_HOLD);
-        let oversleeps =
-            |until: Option<Instant>| engine.deadline().is_some_and(|at| until.is_none_or(|until| at < until));
-        let sleeper = sleeper.take_if(|(_, until)| has_packets || oversleeps(*until));
-        let errands = out.take_errands();
-        drop(guard);
-
-        if is_due {
-            self.send();
-        }
-        if let Some((waker, _)) = sleeper {
-            waker.wake();
-        }
-        self.follow_up(errands);
-    }
-
-    fn send(&self) {
-        let mut guard = self.state.lock();
-        let State { engine, out, held_since, .. } = &mut *guard;
-        if out.packets.is_empty() {
+        let mut out = Outbox::default();
+        let mut state = self.state.lock();
+        if state.closed {
             return;
         }
-        engine.finish(Instant::now(), out);
-        let mut leaving = out.take_packets();
-        *held_since = None;
-        drop(guard);
-        self.socket.send(&leaving);
-        self.state.lock().out.reuse(&mut leaving);
+        let now = Instant::now();
+        action(&mut state.engine, now, &mut out);
+        state.engine.finish(now, &mut out);
+        let deadline = state.engine.deadline();
+        let oversleeping =
+            state.sleeper.take_if(|(_, until)| deadline.is_some_and(|at| until.is_none_or(|until| at < until)));
+        drop(state);
+
+        self.socket.send(&out);
+        if let Some((waker, _)) = oversleeping {
+            waker.wake();
+        }
+        self.follow_up(out);
     }
 
     fn follow_up(self: &Arc<Self>, out: Outbox) {
@@ -209,14 +180,13 @@ impl Shared {
     }
 
     fn answer(self: &Arc<Self>, from: NodeId, ticket: Ticket, request: Bytes) {
+        let service = self.service.get().cloned();
         let mut answer = Answer { shared: Arc::downgrade(self), ticket, reply: None };
-        let Some(service) = self.service.get() else { return };
-        let is_small = request.len() <= MAX_ANSWERED_IN_PLACE;
-        let mut reply = service.clone().answer(from, request);
-        match is_small.then(|| (&mut reply).now_or_never()).flatten() {
-            Some(reply) => answer.set(reply),
-            None => drop(tokio::spawn(async move { answer.set(reply.await) })),
-        }
+        tokio::spawn(async move {
+            if let Some(service) = service {
+                answer.set(service.answer(from, request).await);
+            }
+        });
     }
 
     async fn run(self: Arc<Self>) {
@@ -234,10 +204,8 @@ impl Shared {
             if self.state.lock().engine.deadline().is_some_and(|at| at <= Instant::now()) {
                 self.act(Engine::on_time);
             }
-            self.send();
 
             let mut state = self.state.lock();
-            let has_packets = !state.out.packets.is_empty();
             let deadline = state.engine.deadline();
             state.sleeper = Some((context.waker().clone(), deadline));
             drop(state);
@@ -247,7 +215,7 @@ impl Shared {
                 }
                 deadline <= Instant::now() || alarm.as_mut().poll(context).is_ready()
             });
-            if due || !drained || has_packets {
+            if due || !drained {
                 context.waker().wake_by_ref();
             }
             Poll::Pending

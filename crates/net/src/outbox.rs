@@ -1,7 +1,6 @@
 //! What the engine wants done, collected under its lock and carried out after it.
 
 use std::{
-    mem::take,
     net::{IpAddr, SocketAddr},
     ops::Range,
 };
@@ -51,25 +50,6 @@ pub struct Outbox {
 }
 
 impl Outbox {
-    /// Takes all but the packets.
-    pub fn take_errands(&mut self) -> Self {
-        let Self { requests, unwrapped, lookups, .. } = self;
-        Self { requests: take(requests), unwrapped: take(unwrapped), lookups: take(lookups), ..Self::default() }
-    }
-
-    pub fn take_packets(&mut self) -> Self {
-        Self { bytes: take(&mut self.bytes), packets: take(&mut self.packets), ..Self::default() }
-    }
-
-    /// Takes over the room of packets that have been sent, unless it has new ones already.
-    pub fn reuse(&mut self, sent: &mut Self) {
-        if self.packets.is_empty() {
-            (self.bytes, self.packets) = (take(&mut sent.bytes), take(&mut sent.packets));
-            self.bytes.clear();
-            self.packets.clear();
-        }
-    }
-
     /// Adds the packet that `write` appends, and returns its length.
     pub fn send(&mut self, route: Route, write: impl FnOnce(&mut Vec<u8>)) -> usize {
         let start = self.bytes.len();
