@@ -3,7 +3,7 @@
 
 use std::{fmt, str::FromStr, sync::Arc};
 
-use cobble_model::{BlockRef, Content, Key, Stamp};
+use cobble_model::{BlockRef, Content, Key, Stamp, probe::rule};
 use data_encoding::HEXLOWER;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
@@ -161,7 +161,17 @@ impl Objects {
     pub async fn list_parts(&self, upload: &Multipart, first: u16, limit: usize) -> Result<Vec<Part>> {
         let mut scan = self.scan_parts(upload);
         scan.skip_to(upload.part_key(first).name.into());
-        scan.rows(limit).await?.iter().map(|row| Part::decode_head(&row.head, row.stamp)).collect()
+        let rows = scan.rows(limit).await?;
+        self.confirm_under_way(upload).await?;
+        rows.iter().map(|row| Part::decode_head(&row.head, row.stamp)).collect()
+    }
+
+    /// Parts are removed only after their upload has ended, so if it is still under way, none has been.
+    async fn confirm_under_way(&self, upload: &Multipart) -> Result<()> {
+        if rule("missing_parts_need_their_upload") {
+            self.multipart(&upload.bucket, &upload.key, upload.summary.id).await?;
+        }
+        Ok(())
     }
 
     /// The parts with these numbers, ready to be assembled. `None` stands for one that was never stored.
@@ -169,11 +179,15 @@ impl Objects {
         let read = |number| async move {
             let found = self.cluster.read(&upload.part_key(number)).await?;
             let Some((stamp, Some(content))) = found.entry.map(|entry| (entry.stamp, entry.content)) else {
-                return Ok(None);
+                return Result::<_>::Ok(None);
             };
             Ok(Some(Part { blocks: Some(record::decode(&content.body)?), ..Part::decode_head(&content.head, stamp)? }))
         };
-        stream::iter(numbers).map(read).buffered(PARTS_AT_ONCE).try_collect().await
+        let parts: Vec<_> = stream::iter(numbers).map(read).buffered(PARTS_AT_ONCE).try_collect().await?;
+        if parts.iter().any(Option::is_none) {
+            self.confirm_under_way(upload).await?;
+        }
+        Ok(parts)
     }
 
     /// Makes an object of `parts`, which came from [`Self::parts`], and ends the upload.

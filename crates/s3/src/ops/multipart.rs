@@ -8,7 +8,7 @@ use cobble_objects::{
 use futures::Stream;
 use hyper::HeaderMap;
 use s3s::{
-    S3Response,
+    S3ErrorCode, S3Response,
     crypto::{Checksum as _, Md5},
     dto::{
         self, AbortMultipartUploadInput, AbortMultipartUploadOutput, ChecksumType, CompleteMultipartUploadInput,
@@ -219,7 +219,7 @@ fn whole_checksum(call: &Call<'_>, plan: Option<ChecksumPlan>, parts: &[Part]) -
 async fn assemble(
     call: &Call<'_>,
     mut upload: Multipart,
-    listed: Vec<CompletedPart>,
+    listed: &[CompletedPart],
     claimed_size: Option<i64>,
 ) -> Result<(Summary, Attributes)> {
     if encryption::OF_OBJECT.read(&call.headers)?.is_some() {
@@ -228,7 +228,7 @@ async fn assemble(
     let numbers = listed.iter().map(|part| part_number(part.part_number.unwrap_or_default()));
     let numbers = numbers.collect::<Result<Vec<_>>>()?;
     require!(numbers.is_sorted_by(|a, b| a < b), InvalidPartOrder, "Parts must be listed in ascending order.");
-    let parts = check_parts(listed, call.objects().parts(&upload, numbers).await?)?;
+    let parts = check_parts(listed.to_vec(), call.objects().parts(&upload, numbers).await?)?;
     let total: u64 = parts.iter().map(|part| part.segment.size).sum();
     require!(total <= MAX_OBJECT_SIZE, EntityTooLarge, "An object may have {MAX_OBJECT_SIZE} bytes.");
     require!(claimed_size.is_none() || claimed_size == size(total), InvalidRequest, "The parts have {total} bytes.");
@@ -255,14 +255,17 @@ pub(crate) async fn complete_multipart_upload(
     let listed = input.multipart_upload.and_then(|upload| upload.parts).unwrap_or_default();
     require!(!listed.is_empty(), MalformedXML, "An upload needs at least one part.");
     let id: MultipartId = input.upload_id.parse()?;
-    let (summary, attributes) = match call.objects().multipart(&bucket, key, id).await {
-        // If the answer to an earlier request was lost, this one gets it again.
-        Err(Error::NoSuchUpload) => {
+    let assembled = async {
+        assemble(call, call.objects().multipart(&bucket, key, id).await?, &listed, input.mpu_object_size).await
+    };
+    let (summary, attributes) = match assembled.await {
+        // If the answer to an earlier request was lost, this one gets it again, also if that was still under way.
+        Err(refusal) if *refusal.0.code() == S3ErrorCode::NoSuchUpload => {
             let is_done = |object: &Object| object.assembled_from() == Some(id) && made(object.summary.etag, &listed);
             let object = call.objects().get(&bucket, key).await?.filter(is_done).ok_or(Error::NoSuchUpload)?;
             (object.summary, object.attributes)
         }
-        upload => assemble(call, upload?, listed, input.mpu_object_size).await?,
+        assembled => assembled?,
     };
 
     let mut headers = HeaderMap::new();

@@ -154,6 +154,22 @@ fn a_part_that_arrives_after_its_upload_ended_is_removed_and_other_uploads_are_s
 }
 
 #[test]
+fn a_request_that_an_uploads_end_overtakes_does_not_take_its_parts_for_missing() {
+    needs_rule("missing_parts_need_their_upload", || {
+        with_rule(Rule::default(), async |w, bucket, [a, ..]| {
+            let (id, bucket) = (half_an_upload(w, a, bucket).await, bucket.clone());
+            let overtaken = w.as_member(a, move |objects| async move {
+                let upload = objects.multipart(&bucket, "k", id).await?;
+                objects.end_multipart(upload.clone()).await?;
+                tokio::time::sleep(std::time::Duration::from_secs(10)).await;
+                Ok((objects.list_parts(&upload, 1, 10).await, objects.parts(&upload, vec![1]).await))
+            });
+            assert!(matches!(overtaken.await.unwrap(), (Err(Error::NoSuchUpload), Err(Error::NoSuchUpload))));
+        })
+    });
+}
+
+#[test]
 fn finding_a_key_a_bucket_and_room_under_a_quota_waits_for_no_trip() {
     with_rule(Rule::default(), async |w, bucket, [a, b, _]| {
         let bucket = bucket.clone();
