@@ -17,6 +17,7 @@ Figures hold for the commit and the machine that each file names. Current ones a
 - [inline-size.md](inline-size.md): how large a body lives in its entry
 - [blocks.md](blocks.md): where blocks go, and when they may be freed
 - [objects.md](objects.md): buckets and objects in terms of entries
+- [edits.md](edits.md): changing tags, and expiring an object, without a wrong answer
 - [seals.md](seals.md): deleting a bucket while somebody writes to it
 - [s3-front.md](s3-front.md): what the `s3s` library does, and what we do
 

@@ -67,22 +67,4 @@ Only the last was built; the others fell to this arithmetic. Its price is that q
 
 ## Tags, ACLs and expiry
 
-They must not beat a concurrent PUT, or old bytes come back. So they `supersede` the version that they read. Tags in an
-entry of their own would have made edits independent of each other, but then every GET needs a second read, for the ACL
-and the tag count. At first two edits of one object within a round trip could both succeed and one be lost. Reading the
-edit back and repeating it only narrowed that: the rival's entry can land after the read. We thought that closing it
-needed conditional writes. It needs only a second key.
-
-| Option | Why not, or what it costs |
-|---|---|
-| A compare-and-set register for each edited object | Registers are never purged, and every node keeps them all |
-| A lease | Safe only while clocks and processes keep time |
-| Tags and ACL in entries of their own | A second read in every GET of an edited object, and leftovers to collect |
-| **Bids** (`gateway/edit.rs`) | An edit takes six trips where it took four, an expiry four where it took two; GET and PUT are untouched |
-
-A bid is a tombstone, so the marks collect it. Both of its checks have a story in `scenarios/edits.rs` that loses an
-acknowledged edit without them. In 1,500 seeds of twelve overlapping edits amid crashes and cuts, 14,881 were acknowledged
-and none was lost. The first draft failed five edits of five when a fence rose between bid and entry, so an
-edit now starts again then. Edits of an edit used to add 2 µs each to the stamp, and could so overtake a PUT from a slow
-clock; they now count in the stamp's writer. What is left: edits are not linearizable, since one that is repeated can be
-seen twice, and an expiry that an edit outbids can be seen for a moment before the object is back.
+They must not beat a concurrent PUT, or old bytes come back. [edits.md](edits.md) tells the three designs that we built.

@@ -31,6 +31,23 @@ to take out, because the wrong way would be code that we do not have. The story 
 | No PUT is acknowledged into a deleted bucket | `seal_before_listing` | `a_put_through_a_gateway_that_missed_the_deletion_is_refused` |
 | A gateway that meets a seal finishes the deletion | - | `a_put_that_meets_the_seal_of_a_deletion_that_stalled_keeps_the_bucket` |
 
+## Edits
+
+| Must hold | Rule | Story |
+|---|---|---|
+| An edit that may have been chosen is finished first | `edit_finishes_a_pending_one` | `an_object_that_expires_just_as_its_tags_change_does_not_come_back` |
+| A purged proposal is made up for by a read | `edit_looks_again_after_its_bid` | `an_edit_that_comes_late_finds_the_one_whose_proposal_is_purged` |
+| Nothing is installed under a ballot below the fence | `install_heeds_its_ballot` | `an_edit_that_stalled_until_its_proposal_was_purged_undoes_no_other` |
+| A change takes effect once | `edit_looks_for_itself` | `an_edit_that_a_rival_finished_is_not_made_a_second_time` |
+| An expiry buries no unknown write | `expiry_above_a_floor` | `an_expiry_in_flight_does_not_beat_a_stalled_put_that_lagging_fences_let_through` |
+| A joiner keeps an edit that one source lacks | `join_keeps_edits` | `a_replica_that_joins_from_two_which_differ_by_an_edit_keeps_it` |
+| A lost edit is not read under its successor's stamp | `edit_is_read_from_a_holder` | `a_slow_reader_does_not_take_a_lost_edit_for_the_one_that_got_its_stamp` |
+| Nor kept on an old disk | `tree_tells_edits_apart` | `an_old_disk_does_not_keep_a_lost_edit_for_the_one_that_got_its_stamp` |
+| An edit revives no purged object | `edit_revives_nothing` | `an_edit_that_stalled_until_a_deletion_was_purged_revives_nothing` |
+| A late gateway overwrites no later version's proposal | `edit_yields_to_later_proposals` | only the model, `proofs/src/edits.rs` |
+| A part is missing only if its upload is not | `missing_parts_need_their_upload` | `a_request_that_an_uploads_end_overtakes_does_not_take_its_parts_for_missing` |
+| An expiry trusts only the floor of a replica that holds nothing later | `floor_of_a_holder` | only the model |
+
 ## Blocks
 
 | Must hold | Rule | Story |

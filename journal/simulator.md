@@ -47,8 +47,8 @@ we flipped was, as far as we can tell, one that a zstd frame does not use. Rot n
 **Closed since.** That first cure left a gap: if the PUT was let through by two replicas whose fences lagged the third's,
 and the edit was between its own two trips, the edit still won. We thought that only a floor could close it. But the PUT
 has yet to pass the fence of one replica that the edit asked, so an edit now stamps just above the *lowest* of those
-fences, and a replica refuses a writer below its fence whatever it holds. No clock is involved any more. Random runs
-make no edits.
+fences, and a replica refuses a writer below its fence whatever it holds. No clock is involved any more. That still left two
+wrong answers, which [edits.md](edits.md) tells, with the design that replaced this one.
 
 ## The load was too gentle at first
 

@@ -1,6 +1,6 @@
 //! The marks that let replicas forget tombstones without a grace period.
 //!
-//! Invariant: a replica whose floor has passed a stamp holds that version or a later one, or has purged the later one.
+//! Invariant: a replica whose floor has passed a stamp holds that write or a later one, or has purged the later one.
 //! So where it holds nothing, every version at or below its floor is dead. `cobble-proofs` checks these rules together.
 
 use serde::{Deserialize, Serialize};
@@ -12,9 +12,9 @@ use crate::{Stamp, probe::rule};
 pub struct Marks {
     /// The fence to come. Gateways stamp above it, so only a frozen one ever meets the fence itself.
     pub announced: Stamp,
-    /// Gateways may add nothing at or below this stamp.
+    /// Gateways may add nothing at or below this stamp, but for [edits](crate::edit) of a write that is held.
     pub fence: Stamp,
-    /// The replica has seen everything that any replica will ever hold at or below this stamp.
+    /// The replica has seen every write and tombstone that any replica will ever hold at or below this stamp.
     pub floor: Stamp,
     /// All three floors have passed this stamp, so tombstones at or below it are purged.
     pub cleared: Stamp,

@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use cobble_model::{Kind, NodeId, PartitionId};
+use cobble_model::{BLOCK_SIZE, Kind, NodeId, PartitionId};
 use cobble_objects::{Acl, Attributes, Bucket, INLINE_LIMIT, Tag};
 use cobble_sim::{Calls, Setup, Started, World, needs_rule};
 use futures::{TryStreamExt, future::join_all};
@@ -91,6 +91,20 @@ fn an_edit_that_stalled_before_its_bid_finds_the_one_that_overtook_it() {
             second.await.unwrap();
         });
         assert_eq!((attributes.acl, attributes.tags.len()), (Acl::PublicRead, 1));
+    }
+}
+
+#[test]
+fn an_edit_takes_four_trips_whatever_the_size_and_the_age() {
+    const TRIP: Duration = Duration::from_millis(200);
+    for size in [3, 3 * BLOCK_SIZE] {
+        with_object(collecting(), size, async |w, bucket, [x, _]| {
+            w.replicas("").iter().for_each(|&replica| w.net().set_round_trip(&w.zone_of(x), &w.zone_of(replica), TRIP));
+            w.wait(60).await;
+            let began = w.elapsed();
+            edit(w, x, bucket, publish).await.unwrap();
+            assert_eq!((w.elapsed() - began).div_duration_f64(TRIP) as u32, 4);
+        });
     }
 }
 

@@ -1,8 +1,10 @@
 //! Edits and expiries that meet each other, stalled writes, purges and joins. [`Edits`] checks every answer.
 
-use cobble_cluster::Edited;
+use std::time::Duration;
+
+use cobble_cluster::{Edited, Tuning};
 use cobble_judge::Value;
-use cobble_model::NodeId;
+use cobble_model::{Kind, NodeId, PartitionId};
 use cobble_sim::{Calls, Edits, Setup, World, fake::Trap, needs_rule};
 
 use crate::{
@@ -153,6 +155,36 @@ fn an_edit_that_comes_late_finds_the_one_whose_proposal_is_purged() {
             assert_eq!(edit(a).await.unwrap(), Edited::Made);
             w.wait(SEVERAL_COLLECTIONS).await;
             assert_eq!(edit(b).await.unwrap(), Edited::NotMade);
+        })
+    });
+}
+
+#[test]
+fn an_edit_that_stalled_until_a_deletion_was_purged_revives_nothing() {
+    needs_rule("edit_revives_nothing", || {
+        let tuning = Tuning { collection_delay: Duration::from_secs(60), ..Tuning::default() };
+        Setup { zones: 5, tuning, ..collecting() }.run(async |w| {
+            let (edits, replicas) = (Edits::new(w).await, w.replicas(""));
+            let [x, y] = [0, 1].map(|index| w.nodes_except(&replicas)[index]);
+            edits.put(x, "k").await.unwrap();
+            // A fence comes to lie between the deletion's stamp and the edit's ballot.
+            w.wait(178 - w.cluster(x).now() / 1_000_000 % 60).await;
+            let (undelivered, deletion) = (hold(w, "Store", y), edits.delete(y, "k"));
+            w.wait(4).await;
+            let (stalled, edit) = (hold(w, "Install", x), edits.edit(x, "k"));
+            stalled.catches(3).await;
+            undelivered.release();
+            deletion.await.unwrap();
+            edit.await.unwrap_err();
+            let is_purged =
+                async |node| w.entries(node, PartitionId(0)).await.iter().all(|(key, _)| key.kind() != Kind::OBJECT);
+            for node in replicas {
+                w.until("the tombstone is purged", async || is_purged(node).await).await;
+            }
+
+            stalled.release();
+            w.wait(1).await;
+            assert!(edits.get(y, "k").await.unwrap().is_empty());
         })
     });
 }

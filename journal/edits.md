@@ -1,0 +1,90 @@
+# Changing tags, and expiring an object
+
+**The problem.** A PUT does not care what it replaces. A change of tags does: it keeps the body, and the ACL. So does an
+expiry, whose rule may depend on the tags. These **edits** are read-modify-writes, among plain writes that must not pay
+for them. The promise is still that each key is one linearizable register, and that what is deleted stays deleted.
+
+## Two designs that were not enough
+
+The first stamped an edit just above the version that it saw, or above the fence if that had passed. Two edits within a
+round trip could both be acknowledged, and one be lost. The second ordered them by bids, as in Disk Paxos: bid, look
+again, store, check the bid. That lost nothing. But it stored an edit where readers look *before* it knew that it had won.
+
+We knew of one wrong answer, and had written that we saw no safe cure: an expiry that is outbid is seen, and then the
+object is back. Working out what a cure must guarantee turned up a second that nobody had suspected. Both are stories in
+`scenarios/expiries.rs`, and both were seen on that design, at `a9f6ee5`. `85b8416` replaced it.
+
+- A PUT fails, on one replica. Fences pass it. An edit of the version before asks the other two, and is stamped above
+  their fence, and so above the PUT. A reader meets the PUT and returns it. The edit lands, and **the old bytes are back**.
+
+Random runs had made no edits. Once they did, that design failed 152 of 200 seeds, 139 of them on the judge's verdict.
+
+## The options
+
+| Option | Why not, or what it costs |
+|---|---|
+| An expiry outranks every edit of its version | Cures the known bug in a line. But a tag that saves an object could be acknowledged, and the object still go |
+| Tags and ACL in entries of their own | A second lookup in every GET, leftovers to collect, and the same trouble with expiry |
+| A compare-and-set register for each edited object | Registers are never purged |
+| Paxos in the object's own entry | Readers and listings must then tell chosen from accepted, and run Paxos themselves |
+| Paxos beside the entry, stamps above the fence as before | Leaves the second bug: a write can lie between a version and its edit |
+| **Paxos beside the entry, and Gryff's stamps** | Live entries can now appear below a floor, which joins and repair must allow for |
+
+Only the last was built; the others fell to counterexamples on paper. `model/src/edit.rs` has its rules.
+
+| | Bids | Now |
+|---|---|---|
+| Trips to change tags, with the read | 6, and more to take references to the blocks | 4, at any size (a story counts them) |
+| Trips to expire | 4 | 3 |
+| Added to a PUT or a GET | nothing | nothing; a first trip's reply lost the fence's 8 bytes |
+| Random bits in a stamp | 63 | 40. The other 24 count edits |
+
+## Why Gryff's stamps did not clash with the marks after all
+
+We had ruled them out at the very start, since an edit of an old object would be stamped below the fence. But what the
+marks must know is every *write* below a floor. An edit that a replica takes only on top of its own write brings nothing
+back. It also keeps its write's references, so the code that adopted a terabyte's blocks to change one tag is gone.
+
+An expiry is different. A tombstone below the floors would be purged from one replica before the others had it. So it needs
+a stamp above the fence, and then a write could lie between. The way out is the floor: a replica that has one, and holds
+the version, proves that no write up to it exists anywhere. The tombstone goes just above it. For the seconds in each
+hour in which the fence is ahead of the floor there is no such stamp, and the expiry is put off. Nobody waits for one.
+
+The price: if a site goes away in those seconds, that partition's expiries wait until it returns. And if a steward then
+dies between choosing an expiry and installing it, changes of that one object's tags get 503 for as long.
+
+**Forgetting Paxos.** An acceptor must never forget, yet nothing may stay for ever. So bids and proposals are purged like
+tombstones, and no replica heeds a ballot below its fence, not even to install. Once all floors have passed a ballot, its
+edit is on every replica or will never be on any.
+
+**Exactly once.** A rival may finish an edit whose gateway was outbid. Made again, it would show, go and show again. So a
+version names the requests behind its last 32 edits. If the object was replaced as well, nobody can say, and the answer is 503.
+
+## What we got wrong on the way
+
+| Found by | The hole | The cure |
+|---|---|---|
+| Reading the join | A joiner drops what a source lacks below its floor. With one source an edit behind, it dropped the object altogether | It keeps an edit of any write that the source sent |
+| Reading the join | The first rule let an edit past the fence unless absence proved it dead. A move's newcomer has no floor yet, and would take a purged object | Only a replica that holds the write lets its edit pass |
+| A reviewer | **A stamp no longer names one content.** An edit's only copy is lost, its proposal is purged, and the next edit gets its stamp. A stalled reader then returns the lost one, and caches it for ever | A reader returns an edit only while the vote of a replica that showed it still counts |
+| The same reviewer | An old disk with that lost edit looks equal in the hash tree, and keeps it | An edit's head is hashed into its item |
+| The model | We had made it a rule that bids and proposals below the fence are refused. The history is sound without it | It stays, for the marks' sake, but is not called a rule of edits |
+
+The model (`proofs/src/edits.rs`) was written before the gateway, and at first had no lost disk, which is how it missed
+the reviewer's hole. It now has three attempts, a stalled write, a fence, floors, purges and a lost disk, in six stories
+of up to 770,000 states, and catches each of eight rules when it is taken out. It has no moves and no offers.
+
+## What the random runs say
+
+In a fifth of the seeds, clients change tags, expire, overwrite, delete, read and list two busy keys. Each edit appends
+a value of its own to the tags, so an answer shows the object's whole history (`sim/src/edits.rs`). Edits of keys that
+nobody else touches must succeed promptly with a site in trouble.
+
+## What is still not one step
+
+A copy is a read and then a write, also onto itself. Aborting an upload does not stop a completion that is under way.
+[docs/s3.md](../docs/s3.md) says both.
+
+Looking for more of the kind, we found two in uploads. Parts are removed after their upload has ended, and a request
+that had found the upload just before could see some of them gone. ListParts then showed a part of the list as the whole,
+and a repeated completion got `InvalidPart` for an object that was complete. Both now look for the upload again.
