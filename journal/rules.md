@@ -21,6 +21,8 @@ to take out, because the wrong way would be code that we do not have. The story 
 | A failed write is never undone | `never_undo` | `an_overwrite_that_fails_leaves_the_old_version_or_the_new` |
 | † Nor is it sent again under a higher stamp | `never_restamp` | `a_write_that_was_seen_and_deleted_does_not_come_back_when_its_gateway_gives_up` |
 | † An offer takes a new stamp only once nobody can read it | `withdraw_before_restamping` | `an_offer_that_was_read_and_then_deleted_does_not_come_back` |
+| Two replicas that held an offer prove it valid | `two_holders_are_a_quorum` | `an_offer_that_two_replicas_have_held_is_acknowledged_though_neither_remembers_taking_it` |
+| A join casts no doubt on keys that it did not bring | `absent_key_has_no_past` | `a_join_that_brought_a_stamp_from_the_future_casts_no_doubt_on_new_keys` |
 | † The entry and the floor in a reply are of one moment | `entry_and_marks_from_one_snapshot` | `a_replica_that_purges_while_it_reads_does_not_answer_with_its_earlier_floor` |
 | A read never joins a query that left before it | - | `a_read_does_not_share_the_answers_of_one_that_left_before_it_began` |
 | A listing merges tombstones before it drops them | `list_merges_tombstones` | `a_listing_hides_a_key_whose_deletion_one_replica_missed` |
@@ -71,6 +73,7 @@ to take out, because the wrong way would be code that we do not have. The story 
 | The newest span comes first | `newest_first` | `the_versions_that_new_entries_replace_are_not_searched_for` |
 | Tombstones that may have been purged are not compared | `compare_without_cleared` | `tombstones_that_one_replica_has_yet_to_purge_are_not_fetched_back` |
 | Each missing byte comes from one peer | `one_source_at_a_time` | `each_missed_entry_comes_from_one_peer` |
+| A busy source is not taken to be behind | `later_writes_are_no_lead` | `a_partition_that_is_never_quiet_is_repaired_all_the_same` |
 | † A pull reads one snapshot | `pull_reads_one_snapshot` | `a_key_that_is_overwritten_during_a_join_is_not_missed` |
 | Blocks with the fewest copies go first | `fewest_copies_first` | `blocks_with_one_copy_are_fetched_before_those_with_two` |
 
@@ -83,6 +86,9 @@ That repair yields on the line is the transport's work, and is tested in `crates
 | No absence brings a deleted key back | `purge_on_proof_alone` | `a_deleted_key_does_not_return_with_a_replica_that_was_away_while_others_worked` |
 | † The fence refuses gateways, write-backs included | `fence` | `a_gateway_frozen_in_a_write_back_cannot_bring_a_purged_key_back` |
 | A fenced replica pulls the key from a holder | `fenced_replica_fetches` | `a_version_below_the_fence_is_written_back_by_fetching_it_from_its_holder` |
+| A fence waits until all three have announced it | `fence_waits_for_all_announcements` | `an_offer_that_one_replica_has_taken_meets_no_fence_at_the_others` |
+| Marks that are ahead of the time go on | `marks_go_on_ahead_of_the_clock` | `tombstones_that_are_stamped_in_the_future_are_purged_all_the_same` |
+| A purged tombstone needs no write-back | `absence_stands_for_its_tombstone` | `the_write_back_of_a_tombstone_that_a_newcomer_has_purged_does_not_wait_for_a_dead_replica` |
 | Only a current incarnation's entries pass the fence | `pull_from_current_incarnation` | `a_page_from_a_disk_that_has_been_lost_since_does_not_pass_the_fence` |
 | † A floor waits for the replica's own fence | `floor_after_own_fence` | `a_floor_waits_for_the_replicas_own_fence` |
 | And for its peers' fences | `floor_after_source_fence` | `a_floor_waits_until_the_peers_have_fenced_too` |
@@ -105,6 +111,7 @@ That repair yields on the line is the transport's work, and is tested in `crates
 | † It takes their marks | `join_inherits_marks` | `nor_can_it_through_a_replica_that_has_lost_its_disk_since` |
 | † An old disk keeps nothing of its own | `join_mirrors_first_source` | `an_old_disk_keeps_nothing_that_its_peers_do_not_have` |
 | A disk behind a peer's memory is old | `old_disk_is_detected` | `an_old_disk_is_exposed_by_what_its_peers_remember` |
+| An intact one is never taken for old | `nothing_synced_proves_nothing` | `an_elector_whose_empty_disk_was_also_full_does_not_lose_its_vote_a_second_time` |
 | A node counts only once others have confirmed its position | `confirm_before_counting` | `no_disk_counts_before_its_peers_have_been_asked` |
 | Also those that were away at its start | `every_witness_is_heard` | `an_old_disk_is_exposed_by_a_gateway_that_was_away_when_it_started` |
 | † A lost disk's vote is void | `incarnations` | `a_vote_from_before_a_disk_was_lost_completes_no_quorum` |
@@ -121,6 +128,7 @@ That repair yields on the line is the transport's work, and is tested in `crates
 | A replica refuses an older placement | `same_placement` | `a_gateway_frozen_through_a_whole_move_cannot_finish_on_the_old_replicas` |
 | A newcomer takes the fence before it votes | `newcomer_takes_fence` | `a_newcomer_refuses_a_stalled_write_that_was_deleted_and_purged_before_the_move` |
 | A move waits for its newcomers | `wait_for_newcomers` | `a_move_does_not_finish_before_its_newcomers_have_joined` |
+| And for the offers from before it | `move_outlasts_offers` | `an_offer_from_just_before_a_move_is_withdrawn_with_a_replica_down` |
 | A former replica keeps its blocks until they have arrived | `former_keeps_blocks`, `wait_for_blocks` | `former_replicas_keep_and_serve_their_blocks`, `a_move_is_not_over_until_the_blocks_have_followed` |
 | Nobody is replaced with more than one zone away | `replace_with_one_zone_away` | `nobody_is_replaced_while_two_zones_are_away` |
 | Nor where that would overfill the rest | - | `a_dead_node_is_not_replaced_until_there_is_room` |

@@ -145,7 +145,8 @@ pub fn after_withdrawal(traces: &[(Trace, bool)]) -> Withdrawal {
     let proves = |&(trace, is_not_alone): &(Trace, bool)| {
         trace == Trace::Confirmed || (trace == Trace::Held && (is_not_alone || !rule("one_holder_proves_nothing")))
     };
-    if traces.iter().any(proves) {
+    let holders = traces.iter().filter(|(trace, _)| *trace == Trace::Held).count();
+    if traces.iter().any(proves) || (holders >= 2 && rule("two_holders_are_a_quorum")) {
         Withdrawal::TooLate
     } else if traces.iter().all(|(trace, _)| *trace == Trace::Never) {
         Withdrawal::Done

@@ -137,9 +137,13 @@ impl Pull {
     }
 
     async fn compare(&self, parts: &[(Span, Fingerprint)]) -> Result<Vec<Compared>, PullError> {
+        self.compare_with(&self.view()?, parts).await
+    }
+
+    async fn compare_with(&self, own: &View, parts: &[(Span, Fingerprint)]) -> Result<Vec<Compared>, PullError> {
         let mut differing: Vec<Compared> = Vec::new();
         let spans: Vec<Span> = parts.iter().map(|&(span, _)| span).collect();
-        for (&(span, theirs), mine) in parts.iter().zip(self.view()?.fingerprints(&spans, self.cleared).await?) {
+        for (&(span, theirs), mine) in parts.iter().zip(own.fingerprints(&spans, self.cleared).await?) {
             let part = Compared { span, theirs, mine };
             let is_one_fetch = |both: &Compared| both.mine.count <= FEW_ITEMS && both.theirs.count <= MAX_STREAM;
             match differing.last_mut().and_then(|older| Some((older.joined_to(part).filter(is_one_fetch)?, older))) {
@@ -150,8 +154,11 @@ impl Pull {
         Ok(differing)
     }
 
-    pub(super) async fn survey(&self) -> Result<Survey, PullError> {
-        let differing = self.compare(&self.outline).await?;
+    /// `earlier` is this replica before the source took its snapshot. With the writes that have come since, every source
+    /// of a busy partition would seem behind.
+    pub(super) async fn survey(&self, earlier: Option<View>) -> Result<Survey, PullError> {
+        let own = earlier.filter(|_| rule("later_writes_are_no_lead")).map_or_else(|| self.view(), Ok)?;
+        let differing = self.compare_with(&own, &self.outline).await?;
         let missing = differing.iter().map(Compared::missing);
         let mut surpluses = differing.iter().rev().scan(0, |surplus, part| {
             *surplus += i128::from(part.mine.count) - i128::from(part.theirs.count);
@@ -159,8 +166,7 @@ impl Pull {
         });
         let lacks_the_newest = surpluses.find(|surplus| surplus.abs() > FAR_BEHIND).is_some_and(i128::is_positive);
         // Of two replicas only one is the heavier, so they never wait for each other.
-        let source_is_behind =
-            lacks_the_newest && self.view()?.tree.weight() > self.weight && rule("behind_pulls_first");
+        let source_is_behind = lacks_the_newest && own.tree.weight() > self.weight && rule("behind_pulls_first");
         Ok(Survey { missing: missing.fold(0, u64::saturating_add), source_is_behind })
     }
 

@@ -52,8 +52,15 @@ impl Claims {
 
 /// Returns the pulls that were finished. The others failed or were put off, and are for the caller to try again.
 pub(super) async fn pull_all(cluster: &Arc<Cluster>, source: NodeId, orders: &[Order]) -> Result<Vec<Pull>, PullError> {
+    let partitions: Vec<PartitionId> = orders.iter().map(|order| order.seat.partition).collect();
+    let (_, views) = cluster.replica.freeze(&partitions).await;
+    let mut earlier: BTreeMap<PartitionId, _> =
+        views.into_iter().flatten().map(|view| (view.partition, view)).collect();
     let pulls = open(cluster, source, orders).await?;
-    let surveys = pulls.into_iter().map(|(order, pull)| async move { (order, pull.survey().await, pull) });
+    let surveys = pulls.into_iter().map(move |(order, pull)| {
+        let earlier = earlier.remove(&order.seat.partition);
+        async move { (order, pull.survey(earlier).await, pull) }
+    });
     let surveyed: Vec<_> = stream::iter(surveys).buffered(MAX_WALKS).collect().await;
     let mut walks = Vec::with_capacity(surveyed.len());
     for (order, survey, pull) in surveyed {

@@ -6,7 +6,10 @@ use cobble_cluster::{Error, Tuning};
 use cobble_sim::{Calls, Failure, Setup, World, needs_rule};
 use futures::future::join_all;
 
-use crate::staging::{BULK_ENTRY_BYTES, write_in_bulk};
+use crate::staging::{
+    BULK_ENTRY_BYTES, SEVERAL_COLLECTIONS, collecting, outsider, stop_exchanges, unknown_to, write_in_bulk,
+    write_only_to,
+};
 
 const REPAIR_CALLS: [&str; 6] = ["Compare", "Summarise", "Fill", "Open", "Descend", "Fetch"];
 
@@ -160,6 +163,29 @@ fn a_replica_too_slow_for_the_load_holds_up_no_write_and_catches_up_later() {
             .await;
         });
     }
+}
+
+#[test]
+fn a_partition_that_is_never_quiet_is_repaired_all_the_same() {
+    needs_rule("later_writes_are_no_lead", || {
+        collecting().run(async |w| {
+            let ([a, b, c], gateway) = (w.replicas("k"), outsider(w, "k"));
+            for (from, to) in [(a, b), (b, c), (c, a)] {
+                w.net().set_round_trip(&w.zone_of(from), &w.zone_of(to), Duration::from_millis(300));
+            }
+            let repair = stop_exchanges(w);
+            write_only_to(w, c, "stray").await;
+            unknown_to(w, c, async || w.delete(a, "k").await.unwrap()).await;
+            repair.release();
+            // A write every millisecond, so over a hundred while one answer travels between replicas.
+            for number in 0..SEVERAL_COLLECTIONS * 1000 {
+                drop(w.put(gateway, &number.to_string()));
+                tokio::time::sleep(Duration::from_millis(1)).await;
+            }
+            assert!(w.held(a, "stray").await.is_some());
+            assert_eq!(w.held(a, "k").await, None, "its tombstone is not purged");
+        })
+    });
 }
 
 #[test]

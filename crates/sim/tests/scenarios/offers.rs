@@ -224,3 +224,24 @@ fn an_offer_from_just_before_a_move_is_withdrawn_with_a_replica_down() {
         })
     });
 }
+
+#[test]
+fn an_offer_that_two_replicas_have_held_is_acknowledged_though_neither_remembers_taking_it() {
+    needs_rule("two_holders_are_a_quorum", || {
+        Setup { offers: true, zones: 4, ..Setup::default() }.run(async |w| {
+            w.wait(10).await;
+            let ([a, b, c], gateway) = (w.replicas("k"), outsider(w, "k"));
+            let unheard = w.net().lose(Calls::named("Offer").from(gateway).replies());
+            let put = w.put(gateway, "k");
+            unheard.catches(3).await;
+            w.delete(a, "k").await.unwrap();
+            w.wait(1).await;
+
+            unheard.release();
+            w.crash(a);
+            futures::join!(w.restart(b), w.restart(c));
+            put.await.unwrap();
+            assert_eq!(w.get(b, "k").await.unwrap(), None);
+        })
+    });
+}
