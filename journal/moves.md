@@ -75,13 +75,21 @@ has joined, or two stayers, which are an old quorum. That is what lets a move fi
 
 ## Does anything notice when the two-layout rule is gone?
 
-| Taken out of `is_quorum` | Model | Its scenario | 300 random seeds | The lab, first change of `reshape` |
-|---|---|---|---|---|
-| the quorum of the old replicas | fails | fails | fail | 117 wrong answers in 7,858 |
-| the quorum of the new replicas | fails | fails | fail | passes |
+| Taken out of `is_quorum` | Model | Its story | 300 random seeds | The lab's `reshape` | The lab's `relocate`, two runs of 47,000 requests |
+|---|---|---|---|---|---|
+| nothing | passes | passes | pass | passes | 0 and 0 wrong answers |
+| the quorum of the old replicas | fails | fails | fail | 117 wrong answers | 115 and 187 |
+| the quorum of the new replicas | fails | fails | fail | passes | 54 and 41 |
 
-The lab misses the second, since on working links every write reaches all six replicas anyway. To lose one, it must miss
-two newcomers between their pull and the end of the move, and the lab cannot stop single messages.
+`reshape` misses the second, since on working links every write reaches all six replicas anyway. To lose one, it must miss
+the newcomers between their pull and the end of the move. We had thought that this takes stopping single messages, which the
+lab cannot do. But it can cut a pair of sites. In `relocate` the new replicas are in other sites, and each old site in turn
+loses its links to them for two seconds. With the rule those writes wait. Without it they are acknowledged, and gone.
+
+```
+cargo build --release --ignore-rust-version -p cobble --features plant
+COBBLE_WITHOUT=new_quorum cobble-lab run relocate
+```
 
 ## A frozen gateway blamed everybody else
 

@@ -71,6 +71,12 @@ pub enum NodeFault {
     Add { site: String, count: usize },
     /// NODES: stages their removal. They keep running.
     Remove { nodes: String },
+    /// NODES: stages their return, after they were removed or replaced.
+    TakeBack { nodes: String },
+    /// NODES CAPACITY: restarts them with another capacity, for the next `apply`.
+    Resize { nodes: String, capacity: String },
+    /// NODES...: each removes itself and applies that, all at once. Some may be refused, but not all.
+    Resign { rivals: Vec<String> },
     /// Applies the layout.
     Apply,
 }

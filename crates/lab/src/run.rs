@@ -219,19 +219,31 @@ impl Director<'_> {
         absences: &'scope Mutex<Vec<Absence>>,
         scope: &'scope std::thread::Scope<'scope, '_>,
     ) -> Result<()> {
-        use NodeFault::{Kill, Pause, Restart, Restore, Resume, Start, Wipe};
+        use NodeFault::{Kill, Pause, Resize, Restart, Restore, Resume, Start, Wipe};
         for Event { at, text, fault } in events {
             let Fault::Node(fault) = fault else { continue };
             if !self.sleep_until(*at) {
                 break;
             }
-            if let Kill { nodes } | Pause { nodes } | Restart { nodes } | Wipe { nodes } | Restore { nodes } = fault {
+            if let Kill { nodes }
+            | Pause { nodes }
+            | Restart { nodes }
+            | Wipe { nodes }
+            | Restore { nodes }
+            | Resize { nodes, .. } = fault
+            {
                 let absent =
                     |node: &Node| Absence { site: node.site, node: Some(node.number), time: self.now()..Micros::MAX };
                 absences.lock().extend(self.cluster.named(nodes)?.iter().map(|node| absent(node)));
             }
             self.cluster.inflict(fault).with_context(|| format!("the fault `{text}` failed"))?;
-            if let Start { nodes } | Resume { nodes } | Restart { nodes } | Wipe { nodes } | Restore { nodes } = fault {
+            if let Start { nodes }
+            | Resume { nodes }
+            | Restart { nodes }
+            | Wipe { nodes }
+            | Restore { nodes }
+            | Resize { nodes, .. } = fault
+            {
                 for node in self.cluster.named(nodes)? {
                     scope.spawn(move || self.note_return(&node, absences));
                 }

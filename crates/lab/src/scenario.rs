@@ -10,7 +10,7 @@ use crate::fault::{Fault, LinkFault};
 use crate::load::{Micros, SECOND, Stream, Workload};
 use crate::wan::{Links, Topology};
 
-const BUILT_IN: [(&str, &str); 12] = [
+const BUILT_IN: [(&str, &str); 14] = [
     ("peak", include_str!("../scenarios/peak.toml")),
     ("photos", include_str!("../scenarios/photos.toml")),
     ("overhead", include_str!("../scenarios/overhead.toml")),
@@ -20,6 +20,8 @@ const BUILT_IN: [(&str, &str); 12] = [
     ("grow", include_str!("../scenarios/grow.toml")),
     ("grow-faults", include_str!("../scenarios/grow-faults.toml")),
     ("reshape", include_str!("../scenarios/reshape.toml")),
+    ("operators", include_str!("../scenarios/operators.toml")),
+    ("relocate", include_str!("../scenarios/relocate.toml")),
     ("long-cuts", include_str!("../scenarios/long-cuts.toml")),
     ("clocks-back", include_str!("../scenarios/clocks-back.toml")),
     ("stale-site", include_str!("../scenarios/stale-site.toml")),
@@ -86,7 +88,7 @@ pub struct Absence {
 #[derive(Clone, Debug, Default, clap::Args)]
 pub struct Choice {
     /// A file, or one of: peak, photos, overhead, idle, short-faults, all-faults, grow, grow-faults, reshape,
-    /// long-cuts, clocks-back, stale-site.
+    /// operators, relocate, long-cuts, clocks-back, stale-site.
     pub scenario: PathBuf,
     /// Multiplies the rates of small requests, and the number of keys.
     #[arg(long)]

@@ -62,6 +62,8 @@ pub enum Group {
     /// One node with 10 million entries and 5 million blocks: memory, a restart, and what LIST, repair, scrub and
     /// collection cost it. Runs only when it is named.
     FullNode,
+    /// How long a move takes, beside what `cobble layout show` said. Runs only when it is named.
+    Estimate,
     /// Raises the load until the small p99 passes one second. Runs only when it is named.
     Ceiling,
 }
@@ -85,6 +87,7 @@ impl Group {
             Self::Copies => blocks::copies(bench),
             Self::Transfer => blocks::transfer(bench),
             Self::FullNode => full_node::full_node(bench),
+            Self::Estimate => moves::estimate(bench),
             Self::Ceiling => loads::ceiling(bench),
         }
     }

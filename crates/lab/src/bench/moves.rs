@@ -1,4 +1,4 @@
-//! The figures of adding 20 nodes to 120.
+//! The figures of changing the layout.
 
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
@@ -17,6 +17,7 @@ use crate::scenario::Choice;
 
 /// From each site. That makes about 330 blocks move.
 const UPLOAD_BYTES: u64 = 64 * MIB;
+const LINE_MBIT: u32 = 50;
 
 /// The part of `cobble layout show --json` that is read here.
 #[derive(Deserialize)]
@@ -28,6 +29,7 @@ struct Preview {
 #[derive(Deserialize)]
 struct Change {
     transfers: Vec<Transfer>,
+    seconds: f64,
 }
 
 #[derive(Deserialize)]
@@ -56,17 +58,45 @@ pub fn grow(bench: &Bench) -> Result<Vec<Figure>> {
     Ok(figures)
 }
 
+/// Removes one of twelve sites and adds it again, on lines of the speed that `cobble layout show` is told to assume.
+pub fn estimate(bench: &Bench) -> Result<Vec<Figure>> {
+    let line = format!("links.mbit={LINE_MBIT}");
+    bench.lab.with_cluster(&scenario("estimate", 12, &["links.limit='lines'", &line])?, |cluster, plan| {
+        fill(bench, &Probe { cluster, plan })?;
+        let site = cluster.rig.topology.names[1].clone();
+        let mut figures = Vec::new();
+        for (what, change) in
+            [("removing", NodeFault::Remove { nodes: site.clone() }), ("adding", NodeFault::Add { site, count: 1 })]
+        {
+            cluster.inflict(&change)?;
+            let estimate = preview(cluster)?.change.seconds;
+            figures.push(Figure::new(format!("{what} a site: the estimate"), estimate, "s"));
+            figures.push(Figure::new("  until nothing moves", apply_and_wait(cluster)?, "s"));
+        }
+        Ok(figures)
+    })
+}
+
+fn fill(bench: &Bench, probe: &Probe) -> Result<()> {
+    let upload = |site| probe.put(site, new_body(UPLOAD_BYTES)).map(drop);
+    probe.traffic(bench, || (0..probe.cluster.rig.topology.sites()).into_par_iter().try_for_each(upload)).map(drop)
+}
+
+fn preview(cluster: &Cluster) -> Result<Preview> {
+    let show = ["layout", "show", "--json", "--line-mbit", &LINE_MBIT.to_string()];
+    Ok(serde_json::from_str(&cluster.cobble(&cluster.nodes()[0], &show)?)?)
+}
+
 /// Everything that crosses the WAN during the move counts against it: layouts, entries and headers too.
 fn data_moved(bench: &Bench, probe: &Probe) -> Result<Vec<Figure>> {
     let (cluster, added) = (probe.cluster, bench.quiet_nodes / 6);
     let sites = &cluster.rig.topology.names;
-    let upload = |site| probe.put(site, new_body(UPLOAD_BYTES)).map(drop);
-    probe.traffic(bench, || (0..sites.len()).into_par_iter().try_for_each(upload))?;
+    fill(bench, probe)?;
     for site in sites.iter().cycle().take(added) {
         cluster.inflict(&NodeFault::Add { site: site.clone(), count: 1 })?;
     }
     let nodes = cluster.nodes();
-    let preview: Preview = serde_json::from_str(&cluster.cobble(&nodes[0], &["layout", "show", "--json"])?)?;
+    let preview = preview(cluster)?;
     let planned: f64 = preview.change.transfers.iter().map(|transfer| transfer.replicas).sum();
     let least = 3.0 * preview.partitions * added as f64 / nodes.len() as f64;
 

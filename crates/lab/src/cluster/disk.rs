@@ -96,6 +96,13 @@ impl Node {
         ["meta", "blocks"].iter().try_for_each(|folder| remove(&self.dir().join(folder)))
     }
 
+    pub(super) fn set_capacity(&self, capacity: &str) -> Result<()> {
+        let file = self.dir().join("cobble.toml");
+        let mut settings: toml::Table = fs::read_to_string(&file)?.parse()?;
+        settings.insert("capacity".into(), capacity.into());
+        Ok(fs::write(file, settings.to_string())?)
+    }
+
     fn snapshot(&self) -> PathBuf {
         self.disk.with_extension("old")
     }

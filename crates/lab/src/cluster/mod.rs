@@ -153,11 +153,28 @@ impl<'a> Cluster<'a> {
                 let site = self.rig.topology.site(site)?;
                 self.join(&(0..*count).map(|_| self.new_node(site)).collect::<Result<Vec<_>>>()?)
             }
-            NodeFault::Remove { nodes } => each(nodes, &|node| {
-                self.cobble(&self.nodes()[0], &["layout", "remove", &self.status(node)?.node_id]).map(drop)
-            }),
+            NodeFault::Remove { nodes } => each(nodes, &|node| self.stage(&self.nodes()[0], "remove", node)),
+            NodeFault::TakeBack { nodes } => each(nodes, &|node| self.stage(&self.nodes()[0], "restore", node)),
+            NodeFault::Resize { nodes, capacity } => {
+                while_stopped(nodes, Signal::SIGTERM, &|node| node.set_capacity(capacity))
+            }
+            NodeFault::Resign { rivals } => self.resign(rivals),
             NodeFault::Apply => self.cobble(&self.nodes()[0], &["layout", "apply", "--yes"]).map(drop),
         }
+    }
+
+    fn stage(&self, through: &Node, wish: &str, node: &Node) -> Result<()> {
+        self.cobble(through, &["layout", wish, &self.status(node)?.node_id]).map(drop)
+    }
+
+    fn resign(&self, rivals: &[String]) -> Result<()> {
+        let rivals = rivals.iter().map(|name| self.named(name)).collect::<Result<Vec<_>>>()?.concat();
+        let resign = |node: &Arc<Node>| {
+            // A node that is cut off cannot spread its wish, but keeps it.
+            let _ = self.stage(node, "remove", node);
+            self.cobble(node, &["layout", "apply", "--yes"]).map(drop)
+        };
+        rivals.par_iter().map(resign).reduce_with(Result::or).context("`resign` needs a node")?
     }
 
     /// Ends every fault that is still in force, but leaves clocks shifted.
