@@ -157,6 +157,7 @@ static ROUTER: LazyLock<Router> = LazyLock::new(|| {
     let mut router = Router::default();
     blocks::routes(&mut router);
     bulletin::routes(&mut router);
+    crate::gateway::acknowledged::routes(&mut router);
     crate::gateway::tally::routes(&mut router);
     layout::routes(&mut router);
     membership::routes(&mut router);

@@ -8,6 +8,8 @@
 //! A reader returns an offered entry only when a quorum **vouches** for it: holds exactly that entry, and is not still
 //! waiting to hear what became of the offer. A writer restamps only when a quorum has never vouched for it and now
 //! holds something greater. The two quorums meet. Clocks decide how often one trip is enough, and nothing else.
+//!
+//! A writer that has acknowledged its offer never restamps it, so word of that is as good as a quorum's vouching.
 
 use serde::{Deserialize, Serialize};
 
@@ -39,6 +41,12 @@ impl Standing {
 /// Whether a replica that holds an offered entry vouches for it.
 pub fn vouches(standing: Option<Standing>) -> bool {
     matches!(standing, None | Some(Standing::Confirmed)) || !rule("pending_offer_is_not_vouched_for")
+}
+
+/// Whether a reader may return an offered entry on this one replica's word. Another reader's confirmation will not do:
+/// the writer may yet withdraw the offer from the other two.
+pub fn speaks_alone(standing: Standing, has_writers_word: bool) -> bool {
+    has_writers_word || (standing == Standing::Confirmed && !rule("only_the_writers_word_is_final"))
 }
 
 /// The offered stamps that a replica held for a key before its present one. It is stored with the entry.

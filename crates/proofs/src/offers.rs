@@ -8,7 +8,7 @@ use std::cmp::Ordering;
 
 use cobble_model::{
     Stamp,
-    offer::{Next, Past, Standing, Trace, Withdrawal, after_refusal, after_withdrawal, trace, vouches},
+    offer::{Next, Past, Standing, Trace, Withdrawal, after_refusal, after_withdrawal, speaks_alone, trace, vouches},
     probe::{self, rule},
 };
 use stateright::{Checker, Model, Property};
@@ -125,15 +125,44 @@ struct World {
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Step {
-    Begin { writer: usize, time: u64, to: [bool; 3] },
+    Begin {
+        writer: usize,
+        time: u64,
+        to: [bool; 3],
+    },
     BeginInTwoTrips,
-    Offer { writer: usize, replica: usize, busy: bool, heard: bool },
-    Withdraw { writer: usize, replica: usize, heard: bool },
-    Store { writer: usize, replica: usize },
-    Confirm { writer: usize, replica: usize },
-    Forget { writer: usize, replica: usize },
-    Repair { from: usize, to: usize },
-    Read { replica: usize },
+    Offer {
+        writer: usize,
+        replica: usize,
+        busy: bool,
+        heard: bool,
+    },
+    Withdraw {
+        writer: usize,
+        replica: usize,
+        heard: bool,
+    },
+    Store {
+        writer: usize,
+        replica: usize,
+    },
+    Confirm {
+        writer: usize,
+        replica: usize,
+    },
+    Forget {
+        writer: usize,
+        replica: usize,
+    },
+    Repair {
+        from: usize,
+        to: usize,
+    },
+    Read {
+        replica: usize,
+    },
+    /// The replica that showed the winner says that it is acknowledged.
+    Word,
 }
 
 impl World {
@@ -209,6 +238,7 @@ impl World {
                 self.reader = Reader::OneReply(Reply { complete_at_start: self.complete, from: at, held, vouched })
             }
             Reader::OneReply(first) if first.from != at => match first.held.cmp(&held) {
+                Ordering::Equal if self.has_word(first) => self.finish_read(first),
                 Ordering::Equal => self.end_attempt(first, at),
                 Ordering::Greater => self.reader = Reader::WritingBack(first),
                 Ordering::Less => self.reader = Reader::WritingBack(Reply { from: at, held, vouched, ..first }),
@@ -222,6 +252,21 @@ impl World {
         Some(())
     }
 
+    fn has_word(&self, Reply { from, held, .. }: Reply) -> bool {
+        let (index, is_offer) = (held.writer as usize, held.is_offered());
+        is_offer && {
+            let writer = &self.writers[index];
+            let is_acknowledged = writer.phase == Phase::Acknowledged && writer.took_effect_as == Some(held);
+            speaks_alone(self.replicas[from].standings[index].unwrap_or(Standing::Pending), is_acknowledged)
+        }
+    }
+
+    fn finish_read(&mut self, winner: Reply) {
+        self.reader = Reader::Idle;
+        self.wrong |= winner.held < winner.complete_at_start || !self.is_on_a_quorum(winner.held);
+        self.show(winner.held);
+    }
+
     /// The replica `at` has the winner or something greater. The reader returns it, or starts again.
     fn end_attempt(&mut self, winner: Reply, at: usize) {
         let is_held = self.replicas[at].held == winner.held;
@@ -230,8 +275,7 @@ impl World {
         if !winner.held.is_offered()
             || (winner.vouched && (is_vouched || !(is_held || rule("greater_entry_is_no_vouch"))))
         {
-            self.wrong |= winner.held < winner.complete_at_start;
-            self.show(winner.held);
+            self.finish_read(winner);
         } else if is_held || !rule("confirm_only_what_a_quorum_held") {
             self.writers[winner.held.origin() as usize].confirmed = true;
         }
@@ -274,6 +318,10 @@ impl World {
             }
             Step::Repair { from, to } => self.replicas[to].merge(self.replicas[from].held),
             Step::Read { replica } => self.read(replica)?,
+            Step::Word => match self.reader {
+                Reader::WritingBack(winner) if self.has_word(winner) => self.finish_read(winner),
+                _ => return None,
+            },
         }
         self.drop_what_no_longer_matters();
         Some(())
@@ -343,6 +391,7 @@ impl Model for Offers {
             PAIRS.into_iter().flat_map(|[a, b]| [Step::Repair { from: a, to: b }, Step::Repair { from: b, to: a }]),
         );
         steps.extend(REPLICAS.map(|replica| Step::Read { replica }));
+        steps.push(Step::Word);
     }
 
     fn next_state(&self, world: &World, step: Step) -> Option<World> {
@@ -395,6 +444,7 @@ fn each_rule_of_offers_is_needed() {
         "offer_settles_once",
         "remember_replaced_offers",
         "one_holder_proves_nothing",
+        "only_the_writers_word_is_final",
     ] {
         assert!(
             check(Trouble::Forgetting, Some(rule)).discovery("linearizable").is_some(),

@@ -2,6 +2,7 @@
 //!
 //! Invariant: every key is a linearizable register, whatever the clocks say.
 
+pub(crate) mod acknowledged;
 mod edit;
 mod list;
 mod median;
@@ -39,19 +40,25 @@ pub(crate) struct Gateway {
     stragglers: Arc<Semaphore>,
     /// Partitions that get no offers until the cluster's time has reached this.
     stamps_ahead: Mutex<BTreeMap<PartitionId, u64>>,
+    acknowledged: acknowledged::Lately,
 }
 
 impl Gateway {
     pub(crate) fn new() -> Self {
         let settled = Cache::with_weighter((CACHE_BYTES / 4096) as usize, CACHE_BYTES, EntryBytes);
-        Self { settled, stragglers: Arc::new(Semaphore::new(MAX_STRAGGLERS)), stamps_ahead: Mutex::default() }
+        Self {
+            settled,
+            stragglers: Arc::new(Semaphore::new(MAX_STRAGGLERS)),
+            stamps_ahead: Mutex::default(),
+            acknowledged: Default::default(),
+        }
     }
 }
 
 impl Cluster {
     /// Lets calls that no request waits for finish by themselves. When too many are out they are dropped, and repair
     /// finds what is missing.
-    fn straggle(&self, calls: impl Future<Output = ()> + Send + 'static) {
+    pub(crate) fn straggle(&self, calls: impl Future<Output = ()> + Send + 'static) {
         if let Ok(permit) = self.gateway.stragglers.clone().try_acquire_owned() {
             self.spawn(async move {
                 calls.await;

@@ -99,7 +99,7 @@ impl Cluster {
 
     /// Confirms the offer where it went, and sends the entry where it did not.
     fn follow_up(self: &Arc<Self>, key: &Key, entry: Entry, offered: &Votes<Offered>, holders: &Votes<Stored>) {
-        let confirm = Confirm(entry.stamp);
+        let confirm = Confirm { offer: entry.stamp, seal: holders.seal() };
         let store = At(holders.seat(), Store { name: key.name.clone(), entry, source: Source::Spare });
         let calls = FuturesUnordered::new();
         for node in holders.placement().voters() {

@@ -10,8 +10,9 @@ use cobble_model::{
     probe::{reached, rule},
     verdict::{Holding, Verdict, verdict},
 };
+use tokio::sync::oneshot;
 
-use super::quorum::Fanout;
+use super::quorum::{Fanout, Votes};
 use crate::{
     Cluster, Error, Result,
     replica::calls::{Held, Kept, Read, Stored},
@@ -31,6 +32,16 @@ pub struct Found {
 
 impl Cluster {
     pub async fn read(self: &Arc<Self>, key: &Key) -> Result<Found> {
+        let (tell, met) = oneshot::channel();
+        tokio::select! {
+            biased;
+            found = self.read_unaided(key, Some(tell)) => found,
+            Some(found) = async { self.once_acknowledged(met.await.ok()?).await } => Ok(found),
+        }
+    }
+
+    /// `met` is told of the first offer that wins an attempt and cannot be returned yet.
+    async fn read_unaided(self: &Arc<Self>, key: &Key, mut met: Option<oneshot::Sender<Found>>) -> Result<Found> {
         let mut contradictions = 0;
         let mut doubted: Vec<NodeId> = Vec::new();
         let (mut confirm, mut shunned) = (None, Vec::new());
@@ -72,7 +83,17 @@ impl Cluster {
             let Some(entry) = votes.answers().filter(|held| is_winner(held)).find_map(Held::entry) else { continue };
             let mut holders =
                 votes.carry(|held| is_winner(held).then(|| Stored { seal, kept: Kept::held(held.vouches) }));
-            if !holders.is_quorum() && rule("write_back") {
+            let is_acknowledged = votes.answers().any(|held| is_winner(held) && held.acknowledged);
+            // Any other stamp is final. An offer that a quorum does not vouch for may yet come back under a new one.
+            let is_in_doubt = |holders: &Votes<Stored>| {
+                winner.stamp.is_offered()
+                    && !is_acknowledged
+                    && !holders.is_quorum_of(|vote| vote.answer.kept == Kept::Vouched)
+            };
+            if let Some(met) = met.take_if(|_| is_in_doubt(&holders)) {
+                let _ = met.send(Found { entry: Some(entry.clone()), seal });
+            }
+            if !is_acknowledged && !holders.is_quorum() && rule("write_back") {
                 let median = async { third?.median(votes, cached).await };
                 tokio::select! {
                     biased;
@@ -90,8 +111,7 @@ impl Cluster {
             if !may_return(winner.stamp, has_first_holder) {
                 continue;
             }
-            // Any other stamp is final. An offer that a quorum does not vouch for may yet come back under a new one.
-            if winner.stamp.is_offered() && !holders.is_quorum_of(|vote| vote.answer.kept == Kept::Vouched) {
+            if is_in_doubt(&holders) {
                 reached("read_meets_offer");
                 confirm = holders.is_quorum_of(|vote| vote.answer.kept != Kept::Superseded).then_some(winner.stamp);
                 // A replica that answers reads and takes no writes would stand in the way every time.

@@ -74,6 +74,8 @@ pub(crate) struct Held {
     pub content: Option<Content>,
     /// False while the entry is an offer whose fate the replica has yet to hear.
     pub vouches: bool,
+    /// Whether the entry is an offer that its writer has acknowledged. Then `seal` covers the writer's too.
+    pub acknowledged: bool,
     pub seal: u64,
 }
 
@@ -200,12 +202,25 @@ impl Question for Offer {
     }
 }
 
-/// The write keeps its offered stamp. If this is lost, the next reader finds that out.
-#[derive(Serialize, Deserialize)]
-pub(crate) struct Confirm(pub Stamp);
+/// The writer has acknowledged its offer. If this is lost, the next reader finds out for itself that the offer stands.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Confirm {
+    pub offer: Stamp,
+    /// The latest that the writer's quorum had seen.
+    pub seal: u64,
+}
 
 impl Call for Confirm {
     const ID: u8 = 23;
+    type Reply = ();
+}
+
+/// A confirmation, passed on by a replica to a gateway that read the offer there too early.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Acknowledged(pub Confirm);
+
+impl Call for Acknowledged {
+    const ID: u8 = 26;
     type Reply = ();
 }
 

@@ -7,13 +7,14 @@ use std::{
 
 use cobble_model::{
     NodeId, Stamp,
-    offer::{Standing, trace, vouches},
+    offer::{Standing, speaks_alone, trace, vouches},
 };
+use futures::FutureExt;
 use parking_lot::Mutex;
 
 use super::{
     Haste, Txn,
-    calls::{At, Confirm, Offer, Offered, Voted, Withdraw, Withdrawn},
+    calls::{Acknowledged, At, Confirm, Offer, Offered, Voted, Withdraw, Withdrawn},
     serve::{is_fenced, seal_of, take},
 };
 use crate::{
@@ -21,8 +22,10 @@ use crate::{
     rpc::{Refusal, Router},
 };
 
-/// Over a minute of a node's share of the peak, in about 1 MiB. A writer needs its offer kept for a second or two.
+/// Over a minute of a node's share of the peak, in under 2 MiB. A writer needs its offer kept for a second or two.
 const MAX_STANDINGS: usize = 16_384;
+/// Readers beyond these get no word of an offer, and take their second trip.
+const MAX_READERS: usize = 32;
 
 /// What has become of the offers that this replica accepted lately.
 #[derive(Default)]
@@ -30,19 +33,29 @@ pub(super) struct Standings(Mutex<Recent>);
 
 #[derive(Default)]
 struct Recent {
-    standings: BTreeMap<Stamp, Standing>,
+    standings: BTreeMap<Stamp, Accepted>,
     oldest_first: VecDeque<Stamp>,
     withdrawals_forgotten: u64,
+}
+
+struct Accepted {
+    standing: Standing,
+    /// The seal in the writer's confirmation, once that has come.
+    acknowledged: Option<u64>,
+    /// The gateways that have read the offer before then.
+    readers: Vec<NodeId>,
 }
 
 impl Standings {
     fn open(&self, offer: Stamp) {
         let mut recent = self.0.lock();
-        recent.standings.insert(offer, Standing::Pending);
+        recent
+            .standings
+            .insert(offer, Accepted { standing: Standing::Pending, acknowledged: None, readers: Vec::new() });
         recent.oldest_first.push_back(offer);
         if recent.oldest_first.len() > MAX_STANDINGS
             && let Some(oldest) = recent.oldest_first.pop_front()
-            && recent.standings.remove(&oldest) == Some(Standing::Withdrawn)
+            && recent.standings.remove(&oldest).is_some_and(|accepted| accepted.standing == Standing::Withdrawn)
         {
             recent.withdrawals_forgotten += 1;
         }
@@ -50,9 +63,31 @@ impl Standings {
 
     pub(super) fn settle(&self, offer: Stamp, outcome: Standing) -> Option<Standing> {
         let mut recent = self.0.lock();
-        let standing = recent.standings.get_mut(&offer)?;
+        let standing = &mut recent.standings.get_mut(&offer)?.standing;
         standing.settle(outcome);
         Some(*standing)
+    }
+
+    /// Takes the writer's confirmation, and returns the readers that wait for it.
+    fn acknowledge(&self, Confirm { offer, seal }: Confirm) -> Option<Vec<NodeId>> {
+        let mut recent = self.0.lock();
+        let accepted = recent.standings.get_mut(&offer)?;
+        accepted.standing.settle(Standing::Confirmed);
+        accepted.acknowledged = Some(seal);
+        Some(std::mem::take(&mut accepted.readers))
+    }
+
+    /// The seal with which the writer has acknowledged an offer. If it has yet to, `reader` will be told.
+    pub(super) fn acknowledged(&self, offer: Stamp, reader: NodeId) -> Option<u64> {
+        let mut recent = self.0.lock();
+        let Accepted { standing, acknowledged, readers } = recent.standings.get_mut(&offer)?;
+        if speaks_alone(*standing, acknowledged.is_some()) {
+            return acknowledged.or(Some(0));
+        }
+        if readers.len() < MAX_READERS && !readers.contains(&reader) {
+            readers.push(reader);
+        }
+        None
     }
 
     /// Tells whether this replica vouches for a stamp. Take it before reading the row: by the time that a slow read
@@ -62,7 +97,8 @@ impl Standings {
         move |stamp| {
             !stamp.is_offered() || {
                 let recent = self.0.lock();
-                recent.withdrawals_forgotten == forgotten && vouches(recent.standings.get(&stamp).copied())
+                recent.withdrawals_forgotten == forgotten
+                    && vouches(recent.standings.get(&stamp).map(|accepted| accepted.standing))
             }
         }
     }
@@ -71,8 +107,10 @@ impl Standings {
 pub(super) fn routes(router: &mut Router) {
     router.on(offer);
     router.on(withdraw);
-    router.on(|cluster, _, Confirm(offer)| async move {
-        cluster.replica.standings.settle(offer, Standing::Confirmed);
+    router.on(|cluster, _, confirm: Confirm| async move {
+        for reader in cluster.replica.standings.acknowledge(confirm).unwrap_or_default() {
+            cluster.straggle(cluster.call(reader, &Acknowledged(confirm)).map(drop));
+        }
         Ok(())
     });
 }

@@ -3,7 +3,13 @@
 use std::sync::Arc;
 
 use cobble_host::{DiskError, Rows};
-use cobble_model::{Entry, Key, NodeId, Stamp, marks::absence_kills, offer::Standing, probe::rule, verdict::Holding};
+use cobble_model::{
+    Entry, Key, NodeId, Stamp,
+    marks::absence_kills,
+    offer::Standing,
+    probe::rule,
+    verdict::{Holding, Version},
+};
 
 use super::{
     Haste, Replica, Txn,
@@ -95,7 +101,10 @@ async fn read(cluster: Arc<Cluster>, gateway: NodeId, At(seat, read): At<Read>) 
                 Err(DiskError::Corrupt(_)) => held(&*store.snapshot(), key, floor, wanted).await?,
                 other => other?,
             };
-            Ok(Held { vouches: matches!(held.holding, Holding::Version(held) if vouches(held.stamp)), ..held })
+            let Holding::Version(Version { stamp, .. }) = held.holding else { return Ok(held) };
+            let writers_seal = stamp.is_offered().then(|| standings.acknowledged(stamp, gateway)).flatten();
+            let seal = held.seal.max(writers_seal.unwrap_or(0));
+            Ok(Held { vouches: vouches(stamp), acknowledged: writers_seal.is_some(), seal, ..held })
         }
     };
     cluster.vote_reading(gateway, seat, look).await
@@ -106,10 +115,16 @@ async fn held(rows: &dyn Rows, key: &Key, floor: Stamp, wanted: impl Fn(Stamp) -
     let mut heads = rows::heads(rows, [key].into_iter().chain(&seal_key)).await?.into_iter();
     let (head, seal) = (heads.next().flatten(), attempt(heads.next().flatten().as_ref()));
     let Some(head) = head else {
-        return Ok(Held { holding: Holding::Nothing { floor }, content: None, vouches: false, seal });
+        return Ok(Held {
+            holding: Holding::Nothing { floor },
+            content: None,
+            vouches: false,
+            acknowledged: false,
+            seal,
+        });
     };
     let content = if wanted(head.stamp) { rows::content(rows, key, &head).await? } else { None };
-    Ok(Held { holding: Holding::Version(head.version()), content, vouches: false, seal })
+    Ok(Held { holding: Holding::Version(head.version()), content, vouches: false, acknowledged: false, seal })
 }
 
 async fn ask(cluster: Arc<Cluster>, gateway: NodeId, At(seat, ask): At<Ask>) -> Result<Voted<Asked>, Refusal> {

@@ -160,3 +160,32 @@ fn a_read_that_straddles_the_deletion_shows_no_object_that_came_after_it() {
         })
     });
 }
+
+#[test]
+fn a_read_that_straddles_the_deletion_shows_no_offer_that_came_after_it() {
+    needs_rule("confirmation_reports_seal", || {
+        Setup { partitions: 1, offers: true, ..Setup::default() }.run(async |w| {
+            let [a, b, c] = w.replicas("");
+            let bucket = &w.create_bucket(a, "photos").await.unwrap();
+            w.wait(10).await;
+            let _repair = w.stop_repair();
+            let _unheard = w.net().lose(Calls::named("Read").to(c));
+            let second_reply = w.net().hold(Calls::named("Read").to(b));
+            let get = w.get_object(a, bucket, "k");
+            second_reply.catches(1).await;
+
+            // Only the writer learns of the seal, and it is held up before it can take its entry away again.
+            let _unsealed = w.net().lose(Calls::named("Range").to(b));
+            w.delete_bucket(c, bucket).await.unwrap();
+            let [_consulting, confirming] = ["Prepare", "Confirm"].map(|name| w.net().hold(Calls::named(name).from(b)));
+            let (objects, stale) = (w.objects(b), bucket.clone());
+            let _put = w.on(b, |_| async move { objects.put(&stale, "k", "small enough to offer".into()).await });
+            confirming.catches(1).await;
+            tokio::time::sleep(Duration::from_millis(50)).await;
+
+            second_reply.release();
+            let get = get.await;
+            assert!(matches!(get, Err(Failure::Objects(Error::NoSuchBucket))), "{get:?}");
+        })
+    });
+}

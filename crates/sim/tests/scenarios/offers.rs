@@ -1,9 +1,12 @@
 //! Writes in one trip.
 
+use std::time::Duration;
+
 use cobble_cluster::Staged;
 use cobble_judge::Value;
 use cobble_model::{NodeId, probe};
 use cobble_sim::{Calls, Setup, Started, World, fake::Trap, needs_rule};
+use tokio::time::timeout;
 
 use crate::staging::{YEAR, collecting, outsider, put_and_drop_what_is_unsynced, recover, set_clocks, without};
 
@@ -53,6 +56,27 @@ fn a_reader_confirms_the_offer_of_a_gateway_that_died() {
 
         assert_eq!(w.list(b, "").await.unwrap(), ["k"]);
         assert_eq!(w.get(b, "k").await.unwrap(), Some(value));
+    });
+}
+
+#[test]
+fn a_read_that_meets_an_offer_ends_on_its_writers_word_and_not_before() {
+    with_offers(async |w| {
+        let [a, b, c] = w.replicas("k");
+        let _repair = w.stop_repair();
+        w.disk(c).fill();
+        let _deaf = w.net().lose(Calls::named("Read").to(b));
+        let unheard = w.net().hold(Calls::named("Offer").to(b).replies());
+        let put = w.put(a, "k");
+        unheard.catches(1).await;
+
+        let mut get = Box::pin(w.get(c, "k"));
+        assert!(timeout(Duration::from_secs(2), &mut get).await.is_err());
+        unheard.release();
+        assert_eq!(get.await.unwrap(), Some(put.await.unwrap()));
+        // Later readers find the word waiting.
+        assert!(w.get(a, "k").await.unwrap().is_some());
+        assert_eq!(w.held(c, "k").await, None);
     });
 }
 
