@@ -9,7 +9,7 @@ use std::{ops::ControlFlow, sync::Arc};
 use cobble_model::{
     Content, Entry, Key, NodeId, Placement, Stamp,
     offer::{Next, Trace, Withdrawal, after_refusal, after_withdrawal},
-    probe::reached,
+    probe::{reached, rule},
 };
 use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 use tokio::time::Instant;
@@ -37,9 +37,8 @@ impl Cluster {
     /// Whether an offer is likely to be taken.
     pub(super) fn should_offer(&self, key: &Key) -> bool {
         let last_written = self.gateway.settled.peek(key).map(|entry| entry.stamp).unwrap_or_default();
-        let is_moving = self.replica.state().placement(key.partition).is_none_or(|placement| placement.old.is_some());
         let (now, ahead) = (self.now(), self.gateway.stamps_ahead.lock().get(&key.partition).copied());
-        self.clock.is_agreed() && self.is_quiet(last_written, now) && !is_moving && ahead.is_none_or(|time| time < now)
+        self.clock.is_agreed() && self.is_quiet(last_written, now) && ahead.is_none_or(|time| time < now)
     }
 
     /// Where wrong clocks have left stamps in the future, offers lose, and replicas may be unable to help withdraw them.
@@ -99,7 +98,8 @@ impl Cluster {
 
     /// Confirms the offer where it went, and sends the entry where it did not.
     fn follow_up(self: &Arc<Self>, key: &Key, entry: Entry, offered: &Votes<Offered>, holders: &Votes<Stored>) {
-        let confirm = Confirm { offer: entry.stamp, seal: holders.seal() };
+        let confirm =
+            Confirm { offer: entry.stamp, seal: if rule("confirmation_reports_seal") { holders.seal() } else { 0 } };
         let store = At(holders.seat(), Store { name: key.name.clone(), entry, source: Source::Spare });
         let calls = FuturesUnordered::new();
         for node in holders.placement().voters() {
