@@ -174,7 +174,7 @@ impl Attempt<'_> {
             match &reply {
                 Ok(voted) => cluster.blocks.steering.heard(node, voted.answer),
                 Err(Failure::Refused(Refusal::NewerLayout(epoch))) => cluster.reach_epoch(node, *epoch).await,
-                Err(Failure::Unreachable) => cluster.health.missed(node),
+                Err(Failure::Unreachable) => cluster.missed(node),
                 Err(failure) => cluster.blocks.steering.refused(node, failure),
             }
             reply

@@ -161,7 +161,7 @@ async fn watch(cluster: &Arc<Cluster>, peer: NodeId, disk_limit: Duration, doubt
         let mut reply = timeout(silent_after, &mut check).await;
         let in_time = reply.is_ok();
         if !in_time {
-            cluster.health.missed(peer);
+            cluster.missed(peer);
             cast_doubt();
         }
         while reply.is_err() {

@@ -22,6 +22,8 @@ use crate::{Cluster, Error, Result, Written, gateway::Heard};
 
 /// References run for a collection delay, but no less than this, which is many times what one block should take.
 const MIN_LEASE: Duration = Duration::from_secs(20);
+/// How often a block on its way checks that its site still hears another.
+const LOOK_UP_EVERY: Duration = Duration::from_millis(100);
 
 /// Dropping an upload abandons it. Its blocks are freed once its references have run out.
 pub struct Upload {
@@ -88,9 +90,24 @@ impl Upload {
         let cluster = &self.claims.cluster;
         let block = cluster.encode_block(self.salt, bytes).await.ok_or(Error::Overloaded)?;
         let claim = self.claim().await?;
-        let placed = cluster.place(&block, &claim, &cluster.rank_candidates(block.hash)).await?;
+        let candidates = cluster.rank_candidates(block.hash);
+        let placed = tokio::select! {
+            biased;
+            placed = cluster.place(&block, &claim, &candidates) => placed?,
+            error = self.until_cut_off(), if probe::rule("cut_off_upload_gives_up") => return Err(error),
+        };
         self.claims.note(&[placed], &claim);
         Ok(placed)
+    }
+
+    /// Inside a site that is cut off, a block would otherwise try one candidate partition after another.
+    async fn until_cut_off(&self) -> Error {
+        let (cluster, is_under_way) = (&self.claims.cluster, self.first_trip.clone().await.is_ok());
+        while !cluster.health.is_cut_off(is_under_way) {
+            sleep(LOOK_UP_EVERY).await;
+        }
+        let others = cluster.links().into_iter().map(|link| link.zone).filter(|zone| zone != cluster.zone());
+        Error::NoQuorum { unreachable: others.collect() }
     }
 
     /// Keeps blocks that are stored already. The entry must name them as they are returned, since one may have moved.

@@ -260,7 +260,7 @@ impl<'a, Q: Question> Round<'a, Q> {
             if matches!(voter.standing, Standing::Awaited { late_at } if late_at <= now) {
                 voter.standing = Standing::Late;
                 if Q::QUICK {
-                    self.cluster.health.missed(voter.node);
+                    self.cluster.missed(voter.node);
                 }
             }
         }
@@ -278,6 +278,7 @@ impl<'a, Q: Question> Round<'a, Q> {
         let fresh = nodes(|voter| matches!(voter.standing, Standing::Unasked) && !voter.suspect);
         let chosen = complete(placement, &relied_on, &fresh);
         let health = &self.cluster.health;
+        let is_first = self.voters.iter().all(|voter| voter.first_asked.is_none());
         let wanted = |voter: &Voter| match (&voter.standing, &chosen) {
             (Standing::Unasked, None) => true,
             (Standing::Failed { retry_at, .. }, None) => {
@@ -287,7 +288,7 @@ impl<'a, Q: Question> Round<'a, Q> {
             (Standing::Unasked, Some(chosen)) => {
                 chosen.contains(&voter.node)
                     || (self.fanout == Fanout::All && !health.is_away(voter.node))
-                    || (voter.suspect && !voter.shunned && health.take_second_chance(voter.node))
+                    || (is_first && !voter.shunned && health.is_worth_asking(voter.node, chosen.iter().copied()))
             }
             _ => false,
         };
@@ -310,7 +311,7 @@ impl<'a, Q: Question> Round<'a, Q> {
                 Ok(_) => cluster.health.answered(node, (Q::QUICK && leeway.is_zero()).then(|| now.elapsed())),
                 Err(Failure::Refused(Refusal::NewerLayout(epoch))) => Box::pin(cluster.reach_epoch(node, epoch)).await,
                 Err(Failure::Refused(Refusal::Fenced | Refusal::DiskFull)) => cluster.health.answered(node, None),
-                Err(_) => cluster.health.missed(node),
+                Err(_) => cluster.missed(node),
             }
             (node, reply)
         };
@@ -370,9 +371,18 @@ impl<'a, Q: Question> Round<'a, Q> {
     }
 
     /// A late replica's answer is a write's third copy, or its chance to clear its name.
-    fn leave_stragglers(self) {
+    fn leave_stragglers(mut self) {
         if !self.pending.is_empty() {
-            self.cluster.straggle(self.pending.for_each(|_| async {}));
+            self.cluster.straggle(std::mem::take(&mut self.pending).for_each(|_| async {}));
         }
+    }
+}
+
+impl<Q: Question> Drop for Round<'_, Q> {
+    /// A round is dropped with its calls when its request has found a shorter way, or its client has gone.
+    fn drop(&mut self) {
+        let is_dropped =
+            |voter: &&Voter| !self.pending.is_empty() && matches!(voter.standing, Standing::Awaited { .. });
+        self.voters.iter().filter(is_dropped).for_each(|voter| self.cluster.health.abandoned(voter.node));
     }
 }

@@ -1,7 +1,9 @@
 //! How fast each node and zone answers, as seen from here.
 //!
 //! A gateway cannot know in advance that a link has gone silent. So a node that is late once becomes a suspect, and is
-//! not relied on until it answers again; a zone from which nothing has come since makes all its nodes suspects.
+//! not relied on until it answers again; a zone from which nothing has come since makes all its nodes suspects, here and
+//! on this node's neighbours. A link that answers but is queued or often late is **shaky**: it is relied on only with a
+//! **spare** call to the third replica beside it.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -12,15 +14,11 @@ use cobble_model::{NodeId, Zone};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-use super::Link;
+use super::{
+    Link,
+    pace::{Pace, SLACK, UNKNOWN_ROUND_TRIP},
+};
 
-/// Assumed of a zone that has never answered: the longest round trip that links are expected to have.
-const UNKNOWN_ROUND_TRIP: Duration = Duration::from_millis(300);
-/// Added to every expectation, for the scheduling of two busy machines.
-const SLACK: Duration = Duration::from_millis(15);
-/// An answer is late after this whatever the pace. When a cut ends, everything that it held up arrives at once and
-/// looks like a pace of many seconds, which must not be waited out if the link goes silent again.
-const ALWAYS_LATE: Duration = Duration::from_secs(1);
 /// A node's own pace is trusted for this long. After that its zone's stands in, so that a bad spell is forgotten.
 const PACE_LIFE: Duration = Duration::from_secs(5);
 /// A zone or node is away once it has left calls unanswered for this long. It keeps a refusal within five seconds.
@@ -30,37 +28,15 @@ const CUT_OFF_AFTER: Duration = Duration::from_secs(2);
 /// How long a silent node is waited for when its zone answers, and the longest wait even for one that answers others.
 const NODE_PATIENCE: Duration = Duration::from_secs(8);
 const MAX_PATIENCE: Duration = Duration::from_secs(20);
-/// How often a suspect is asked although it is not needed.
+/// How often a suspect, or a node that used to be quicker, is asked although it is not needed.
 const SECOND_CHANCE: Duration = Duration::from_secs(1);
-
-/// A smoothed round trip and its mean deviation, as TCP keeps them.
-#[derive(Clone, Copy)]
-struct Pace {
-    smooth: Duration,
-    spread: Duration,
-    at: Instant,
-}
-
-impl Pace {
-    fn after(earlier: Option<Self>, sample: Duration, now: Instant) -> Self {
-        let Some(Self { smooth, spread, at }) = earlier else {
-            return Self { smooth: sample, spread: sample / 16, at: now };
-        };
-        // One lost packet must not spoil the estimate, but a queue that keeps growing must show within a few samples.
-        let sample = sample.min(smooth * 2 + SLACK * 4);
-        let weight = if now - at > Duration::from_secs(1) { 2 } else { 8 };
-        let blend = |old: Duration, new: Duration| (old * (weight - 1) + new) / weight;
-        Self { smooth: blend(smooth, sample), spread: blend(spread, sample.saturating_sub(smooth)), at: now }
-    }
-
-    fn likely(self) -> Duration {
-        self.smooth + self.spread * 2
-    }
-
-    fn late(self) -> Duration {
-        (self.smooth + self.spread * 4 + SLACK).min(ALWAYS_LATE)
-    }
-}
+/// A zone is shaky while two of about its last sixteen calls were late.
+const LATENESS_CALLS: f32 = 16.0;
+const SHAKY: f32 = 1.25 / LATENESS_CALLS;
+/// One round in four may make a spare call, which covers all that one troubled site in twelve takes part in. The bound
+/// keeps a cluster that is late because it is overloaded from making that much worse.
+const ROUNDS_PER_SPARE: u32 = 4;
+const MAX_SPARE_CREDIT: u32 = 32 * ROUNDS_PER_SPARE;
 
 /// The calls to one node, or to any node of one zone.
 #[derive(Default)]
@@ -98,6 +74,8 @@ impl Track {
 struct ZoneHealth {
     name: Zone,
     track: Track,
+    /// The share of its latest calls that were late.
+    lateness: f32,
     /// The nodes that a node of that zone last said were away.
     reported_away: BTreeSet<NodeId>,
 }
@@ -109,6 +87,8 @@ struct Tracks {
     nodes: BTreeMap<NodeId, (Track, usize)>,
     /// When a request last found this node cut off.
     last_refusal: Option<Instant>,
+    /// In rounds.
+    spare_credit: u32,
 }
 
 const OWN_ZONE: usize = 0;
@@ -125,11 +105,27 @@ struct Peer<'a> {
 impl Peer<'_> {
     fn pace(&self) -> Pace {
         let own = self.node.pace.filter(|pace| self.now - pace.at < PACE_LIFE);
-        own.or(self.zone.track.pace).unwrap_or(Pace {
-            smooth: UNKNOWN_ROUND_TRIP,
-            spread: Duration::ZERO,
-            at: self.now,
-        })
+        own.or(self.zone.track.pace).unwrap_or(Pace::unknown(self.now))
+    }
+
+    fn is_suspect(&self) -> bool {
+        self.node.suspect || self.zone.track.suspect || self.is_reported_away()
+    }
+
+    /// Whether it answers, but may well be late with the next call.
+    fn is_shaky(&self) -> bool {
+        self.zone.lateness > SHAKY || self.pace().is_queued()
+    }
+
+    /// Whether it is a suspect only for a late answer or two, which a lost packet would explain.
+    fn is_barely_suspect(&self) -> bool {
+        let is_silent = |track: &Track| track.is_silent_for(SECOND_CHANCE, self.now);
+        !is_silent(self.node) && !is_silent(&self.zone.track) && !self.is_reported_away()
+    }
+
+    fn take_second_chance(self) -> bool {
+        let is_own_fault = !self.zone.track.suspect && !self.zone.track.pace.is_some_and(Pace::is_queued);
+        (if is_own_fault { self.node } else { &mut self.zone.track }).take_second_chance(self.now)
     }
 
     fn is_reported_away(&self) -> bool {
@@ -147,9 +143,19 @@ impl Tracks {
         Some(Peer { id, node, zone: &mut self.zones[*zone], is_remote: *zone != OWN_ZONE, now })
     }
 
+    fn hears_no_zone_for(&self, time: Duration, now: Instant) -> bool {
+        let others = &self.zones[OWN_ZONE + 1..];
+        !others.is_empty() && others.iter().all(|zone| zone.track.is_silent_for(time, now))
+    }
+
     fn zone_index(&mut self, name: &Zone) -> usize {
         self.zones.iter().position(|zone| zone.name == *name).unwrap_or_else(|| {
-            self.zones.push(ZoneHealth { name: name.clone(), track: Track::default(), reported_away: BTreeSet::new() });
+            self.zones.push(ZoneHealth {
+                name: name.clone(),
+                track: Track::default(),
+                lateness: 0.0,
+                reported_away: BTreeSet::new(),
+            });
             self.zones.len() - 1
         })
     }
@@ -159,7 +165,8 @@ pub(crate) struct Health(Mutex<Tracks>);
 
 impl Health {
     pub(crate) fn new(own_zone: Zone) -> Self {
-        let mut tracks = Tracks { zones: Vec::new(), nodes: BTreeMap::new(), last_refusal: None };
+        let mut tracks =
+            Tracks { zones: Vec::new(), nodes: BTreeMap::new(), last_refusal: None, spare_credit: MAX_SPARE_CREDIT };
         tracks.zone_index(&own_zone);
         Self(Mutex::new(tracks))
     }
@@ -177,9 +184,7 @@ impl Health {
     /// The nodes, those likely to answer first coming first, and whether each is a suspect.
     pub(crate) fn rank(&self, nodes: impl Iterator<Item = NodeId>) -> Vec<(NodeId, bool)> {
         let (mut tracks, now) = (self.0.lock(), Instant::now());
-        let standing = |peer: Peer<'_>| {
-            (peer.node.suspect || peer.zone.track.suspect || peer.is_reported_away(), peer.pace().likely())
-        };
+        let standing = |peer: Peer<'_>| (peer.is_suspect(), peer.pace().likely());
         let mut ranked: Vec<_> =
             nodes.map(|node| (tracks.peer(node, now).map_or((true, Duration::MAX), standing), node)).collect();
         drop(tracks);
@@ -209,18 +214,42 @@ impl Health {
                 peer.node.pace = Some(Pace::after(known, sample, peer.now));
                 peer.zone.track.pace = Some(Pace::after(peer.zone.track.pace, sample, peer.now));
             }
+            peer.zone.lateness -= peer.zone.lateness / LATENESS_CALLS;
             peer.node.answered(peer.now);
             peer.zone.track.answered(peer.now);
         });
     }
 
-    /// Notes that a call is late or has failed.
-    pub(crate) fn missed(&self, node: NodeId) {
-        self.with(node, |peer| {
-            peer.node.suspect = true;
+    /// Notes that a call is late or has failed, and returns whether that has made another zone a suspect.
+    pub(super) fn missed(&self, node: NodeId) -> bool {
+        let note = |peer: Peer<'_>| {
+            // A node that stays down says nothing about its zone's line.
+            if !std::mem::replace(&mut peer.node.suspect, true) {
+                peer.zone.lateness += (1.0 - peer.zone.lateness) / LATENESS_CALLS;
+            }
             let silence = peer.zone.track.unanswered_since.map(|since| peer.now - since);
             let zone_is_late = silence.is_some_and(|silence| silence >= peer.pace().smooth);
-            peer.zone.track.suspect |= peer.is_remote && zone_is_late;
+            peer.is_remote && zone_is_late && !std::mem::replace(&mut peer.zone.track.suspect, true)
+        };
+        self.with(node, note).unwrap_or(false)
+    }
+
+    /// Takes a neighbour's word that the zone of `node` has fallen silent, unless this node knows better.
+    pub(super) fn warned_of(&self, node: NodeId) {
+        self.with(node, |peer| {
+            if peer.is_remote && peer.zone.track.heard.is_none_or(|heard| peer.now - heard > peer.pace().smooth) {
+                peer.zone.lateness += (1.0 - peer.zone.lateness) / LATENESS_CALLS;
+                peer.zone.track.suspect = true;
+            }
+        });
+    }
+
+    /// Notes that nobody waits any more for a call that is not yet late, so that its silence means nothing.
+    pub(crate) fn abandoned(&self, node: NodeId) {
+        self.with(node, |peer| {
+            for track in [peer.node, &mut peer.zone.track].into_iter().filter(|track| !track.suspect) {
+                track.unanswered_since = None;
+            }
         });
     }
 
@@ -232,13 +261,34 @@ impl Health {
         }
     }
 
-    /// Whether it is time to find out if a suspect has recovered.
-    pub(crate) fn take_second_chance(&self, node: NodeId) -> bool {
-        let take = |peer: Peer<'_>| {
-            let track = if peer.zone.track.suspect { &mut peer.zone.track } else { peer.node };
-            track.take_second_chance(peer.now)
+    /// Whether a round that relies on `chosen` should ask `spare` as well: because it may well answer before one of
+    /// them, or because it is time to find out whether it has recovered.
+    pub(crate) fn is_worth_asking(&self, spare: NodeId, chosen: impl Iterator<Item = NodeId>) -> bool {
+        let (mut tracks, now) = (self.0.lock(), Instant::now());
+        let (mut slowest, mut is_risky) = (Duration::ZERO, false);
+        for node in chosen {
+            if let Some(peer) = tracks.peer(node, now) {
+                (slowest, is_risky) =
+                    (slowest.max(peer.pace().smooth), is_risky || (peer.is_remote && peer.is_shaky()));
+            }
+        }
+        let credit = MAX_SPARE_CREDIT.min(tracks.spare_credit + 1);
+        tracks.spare_credit = credit;
+        let Some(peer) = tracks.peer(spare, now) else { return false };
+        let (pace, is_suspect) = (peer.pace(), peer.is_suspect());
+        // During a move, a quick replica may be left out only because no quorum needs it.
+        if !is_suspect && pace.likely() < slowest {
+            return false;
+        }
+        let may_help = match is_suspect {
+            true => peer.is_barely_suspect() && pace.smooth + SLACK < slowest,
+            false => (is_risky && !peer.is_shaky()) || pace.smooth + SLACK < slowest,
         };
-        self.with(node, take).unwrap_or(false)
+        if may_help && credit >= ROUNDS_PER_SPARE {
+            tracks.spare_credit -= ROUNDS_PER_SPARE;
+            return true;
+        }
+        (is_suspect || pace.least + SLACK < slowest) && peer.take_second_chance()
     }
 
     /// Until when an answer to a call made at `asked` is worth waiting for. A zone that is already away gets only two
@@ -258,9 +308,13 @@ impl Health {
     /// lull asks all the same, in case the link has just returned.
     pub(crate) fn refuses_at_once(&self) -> bool {
         let (mut tracks, now) = (self.0.lock(), Instant::now());
-        let others = &tracks.zones[OWN_ZONE + 1..];
-        let is_cut_off = !others.is_empty() && others.iter().all(|zone| zone.track.is_silent_for(CUT_OFF_AFTER, now));
-        is_cut_off && tracks.last_refusal.replace(now).is_some_and(|last| now - last < AWAY_AFTER)
+        tracks.hears_no_zone_for(CUT_OFF_AFTER, now)
+            && tracks.last_refusal.replace(now).is_some_and(|last| now - last < AWAY_AFTER)
+    }
+
+    /// Whether to give up a transfer because every other zone is silent. One that is under way waits for longer.
+    pub(crate) fn is_cut_off(&self, is_under_way: bool) -> bool {
+        self.0.lock().hears_no_zone_for(if is_under_way { AWAY_AFTER } else { CUT_OFF_AFTER }, Instant::now())
     }
 
     /// A call shows that the link works one way, and so may be about to work both ways.

@@ -6,6 +6,7 @@
 mod admission;
 mod clock;
 mod health;
+mod pace;
 mod probe;
 
 use std::{

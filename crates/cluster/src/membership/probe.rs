@@ -7,6 +7,7 @@
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use cobble_model::{Epoch, NodeId, position::Position, probe::rule};
+use futures::{FutureExt, future::join_all};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -43,7 +44,30 @@ impl Call for Probe {
     type Reply = Echo;
 }
 
+/// Tells a neighbour that the zone of this node has fallen silent, so that not each must lose a request to learn it.
+#[derive(Serialize, Deserialize)]
+struct Warn(NodeId);
+
+impl Call for Warn {
+    const ID: u8 = 3;
+    type Reply = ();
+}
+
+impl Cluster {
+    /// Notes that a call is late or has failed.
+    pub(crate) fn missed(self: &Arc<Self>, node: NodeId) {
+        if self.health.missed(node) && rule("neighbours_are_warned") {
+            let mates = self.zone_mates().into_iter().filter(|&mate| self.is_up(mate));
+            self.straggle(join_all(mates.map(|mate| self.call(mate, &Warn(node)))).map(drop));
+        }
+    }
+}
+
 pub(super) fn routes(router: &mut Router) {
+    router.on(|cluster, _, Warn(node)| async move {
+        cluster.health.warned_of(node);
+        Ok(())
+    });
     router.on(|cluster, from, Probe| async move {
         cluster.health.called_by(from);
         Ok(Echo {
@@ -102,11 +126,11 @@ async fn probe(cluster: Arc<Cluster>, peer: NodeId) {
     let (echo, in_time) = match timeout(late, &mut call).await {
         Ok(echo) => (echo.ok(), true),
         Err(_) => {
-            cluster.health.missed(peer);
+            cluster.missed(peer);
             (timeout(PROBE_LIMIT, call).await.ok().and_then(Result::ok), false)
         }
     };
-    let Some(echo) = echo else { return cluster.health.missed(peer) };
+    let Some(echo) = echo else { return cluster.missed(peer) };
 
     let round_trip = sent.elapsed();
     cluster.health.answered(peer, Some(round_trip));

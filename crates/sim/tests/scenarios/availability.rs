@@ -194,3 +194,42 @@ fn the_write_back_of_a_tombstone_that_a_newcomer_has_purged_does_not_wait_for_a_
         })
     });
 }
+
+/// Without the warning, each node of a site would first wait for the silent replica, and only then ask the far one.
+#[test]
+fn only_one_node_of_a_site_pays_for_finding_a_link_silent() {
+    needs_rule("neighbours_are_warned", || {
+        Setup { nodes_per_zone: 6, ..Setup::default() }.run(async |w| {
+            let (near, far) = (Duration::from_millis(150), Duration::from_millis(200));
+            w.net().set_round_trip(&w.zone(0), &w.zone(1), near);
+            w.net().set_round_trip(&w.zone(0), &w.zone(2), far);
+            w.wait(30).await;
+            w.isolate(&w.site(1));
+
+            let mut slow = 0;
+            for node in w.site(0) {
+                let (read, time) = timed(w, w.get(node, "k")).await;
+                assert_eq!(read.unwrap(), None);
+                slow += usize::from(time > far + near / 2);
+            }
+            assert_eq!(slow, 1);
+        })
+    });
+}
+
+#[test]
+fn a_near_site_is_preferred_again_soon_after_its_queue_has_gone() {
+    Setup::default().run(async |w| {
+        let (node, [near, far]) = (w.site(0)[0], [50, 250].map(Duration::from_millis));
+        w.net().set_round_trip(&w.zone(0), &w.zone(2), far);
+        for (round_trip, expected) in [(near, near), (near * 16, far), (near, near)] {
+            w.net().set_round_trip(&w.zone(0), &w.zone(1), round_trip);
+            let start = w.elapsed();
+            while w.elapsed() - start < Duration::from_secs(3) {
+                w.get(node, "k").await.unwrap();
+            }
+            let (_, time) = timed(w, w.get(node, "k")).await;
+            assert!(time < expected + near / 2, "{time:?} with the near site at {round_trip:?}");
+        }
+    });
+}

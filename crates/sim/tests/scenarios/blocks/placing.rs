@@ -259,3 +259,25 @@ fn a_copy_moves_the_bytes_where_only_one_reachable_replica_has_them() {
         })
     });
 }
+
+#[test]
+fn a_cut_off_site_refuses_an_upload_within_five_seconds_then_at_once_and_takes_one_as_soon_as_it_is_back() {
+    needs_rule("cut_off_upload_gives_up", || {
+        twelve_sites().run(async |w| {
+            let node = w.site(0)[0];
+            w.wait(30).await;
+            w.isolate(&[node]);
+            w.wait(30).await;
+
+            for limit in [5000, 1] {
+                let start = w.elapsed();
+                let put = Draft::begin(w, node, "k").put(&noise(w, 1, SMALL)).await;
+                assert!(matches!(put, Err(Failure::Cluster(Error::NoQuorum { .. }))), "{put:?}");
+                assert!(w.elapsed() - start < Duration::from_millis(limit), "{:?}", w.elapsed() - start);
+            }
+            w.wait(30).await;
+            w.heal().await;
+            store(w, node, "k", noise(w, 1, SMALL)).await;
+        })
+    });
+}
