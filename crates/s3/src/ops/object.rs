@@ -24,7 +24,8 @@ use crate::{
 
 pub(crate) const MAX_KEY_BYTES: usize = 1024;
 const MAX_BATCH: usize = 1000;
-const DELETES_AT_ONCE: usize = 250;
+/// A full batch takes two trips. All at once, it would fill the queue of a thin line.
+const DELETES_AT_ONCE: usize = MAX_BATCH / 2;
 
 /// The response headers that a request may choose, each by a parameter such as `response-expires`.
 const OVERRIDABLE: [&str; 6] =
