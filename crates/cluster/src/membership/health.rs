@@ -105,7 +105,8 @@ struct Peer<'a> {
 impl Peer<'_> {
     fn pace(&self) -> Pace {
         let own = self.node.pace.filter(|pace| self.now - pace.at < PACE_LIFE);
-        own.or(self.zone.track.pace).unwrap_or(Pace::unknown(self.now))
+        let assumed = if self.is_remote { UNKNOWN_ROUND_TRIP } else { Duration::ZERO };
+        own.or(self.zone.track.pace).unwrap_or(Pace::assumed(assumed, self.now))
     }
 
     fn is_suspect(&self) -> bool {

@@ -27,8 +27,8 @@ pub(super) struct Pace {
 }
 
 impl Pace {
-    pub(super) fn unknown(now: Instant) -> Self {
-        Self { smooth: UNKNOWN_ROUND_TRIP, spread: Duration::ZERO, least: UNKNOWN_ROUND_TRIP, at: now }
+    pub(super) fn assumed(round_trip: Duration, now: Instant) -> Self {
+        Self { smooth: round_trip, spread: Duration::ZERO, least: round_trip, at: now }
     }
 
     pub(super) fn after(earlier: Option<Self>, sample: Duration, now: Instant) -> Self {
