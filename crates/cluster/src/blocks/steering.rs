@@ -207,7 +207,7 @@ impl Cluster {
                 let voters = layout.placement(partition).into_iter().flat_map(|placement| placement.voters());
                 let voters = self.health.rank(voters).into_iter();
                 Rank::of(voters.map(|(node, suspect)| {
-                    let is_strained = suspect || self.pace_to(node) > choked;
+                    let is_strained = suspect || self.health.is_shaky(node) || self.pace_to(node) > choked;
                     let of_link = if is_strained { Fitness::Strained } else { Fitness::Fit };
                     (self.fitness(node).max(of_link), self.is_in_site(node))
                 }))

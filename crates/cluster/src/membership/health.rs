@@ -115,7 +115,7 @@ impl Peer<'_> {
 
     /// Whether it answers, but may well be late with the next call.
     fn is_shaky(&self) -> bool {
-        self.zone.lateness > SHAKY || self.pace().is_queued()
+        self.is_remote && (self.zone.lateness > SHAKY || self.pace().is_queued())
     }
 
     /// Whether it is a suspect only for a late answer or two, which a lost packet would explain.
@@ -191,6 +191,11 @@ impl Health {
         drop(tracks);
         ranked.sort_unstable();
         ranked.into_iter().map(|((suspect, _), node)| (node, suspect)).collect()
+    }
+
+    /// Whether the way to a node in another site is queued, or often late.
+    pub(crate) fn is_shaky(&self, node: NodeId) -> bool {
+        self.with(node, |peer| peer.is_shaky()).unwrap_or(false)
     }
 
     pub(crate) fn round_trip(&self, node: NodeId) -> Duration {
@@ -269,8 +274,7 @@ impl Health {
         let (mut slowest, mut is_risky) = (Duration::ZERO, false);
         for node in chosen {
             if let Some(peer) = tracks.peer(node, now) {
-                (slowest, is_risky) =
-                    (slowest.max(peer.pace().smooth), is_risky || (peer.is_remote && peer.is_shaky()));
+                (slowest, is_risky) = (slowest.max(peer.pace().smooth), is_risky || peer.is_shaky());
             }
         }
         let credit = MAX_SPARE_CREDIT.min(tracks.spare_credit + 1);
