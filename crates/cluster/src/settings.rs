@@ -53,7 +53,7 @@ impl Default for Tuning {
     fn default() -> Self {
         Self {
             collection_delay: Duration::from_secs(3600),
-            quiet_after: Some(Duration::from_secs(3)),
+            quiet_after: Some(Duration::from_secs(1)),
             replace_node_after: 3 * DAY,
             replace_zone_after: 14 * DAY,
             row_scrub_interval: 7 * DAY,
