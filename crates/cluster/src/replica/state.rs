@@ -83,6 +83,8 @@ pub(super) const BATCHES_ROW: &[u8] = b"batches";
 pub(crate) struct State {
     pub id: NodeId,
     pub layout: Option<Arc<Layout>>,
+    /// Where `layout` makes this node a voter. Many tasks ask at every change, and few of all partitions are.
+    own: Arc<[PartitionId]>,
     pub(super) partitions: BTreeMap<PartitionId, Arc<PartitionState>>,
     untouched: Arc<PartitionState>,
     pub disk: DiskState,
@@ -104,7 +106,18 @@ impl State {
             }
             disk
         });
-        Ok(Self { id, layout, partitions, untouched: Arc::default(), disk, confirmed: false })
+        let (own, untouched) = Default::default();
+        let mut state = Self { id, layout: None, own, partitions, untouched, disk, confirmed: false };
+        if let Some(layout) = layout {
+            state.set_layout(layout);
+        }
+        Ok(state)
+    }
+
+    pub(super) fn set_layout(&mut self, layout: Arc<Layout>) {
+        let own = layout.partitions().filter(|(_, placement)| placement.voters().any(|node| node == self.id));
+        self.own = own.map(|(partition, _)| partition).collect();
+        self.layout = Some(layout);
     }
 
     pub(crate) fn epoch(&self) -> Epoch {
@@ -121,8 +134,7 @@ impl State {
 
     /// The partitions in which this node is a voter.
     pub(crate) fn own_partitions(&self) -> impl Iterator<Item = (PartitionId, &Placement)> {
-        let all = self.layout.iter().flat_map(|layout| layout.partitions());
-        all.filter(|(_, placement)| placement.voters().any(|node| node == self.id))
+        self.own.iter().filter_map(|&partition| Some((partition, self.placement(partition)?)))
     }
 
     /// Whether the disk as a whole can be trusted.

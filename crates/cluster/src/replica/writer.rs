@@ -132,7 +132,7 @@ impl Txn {
             for partition in self.state.unearned_partitions(&layout) {
                 self.change_partition(partition, |state| state.begin_joining(id));
             }
-            Arc::make_mut(&mut self.state).layout = Some(layout);
+            Arc::make_mut(&mut self.state).set_layout(layout);
         }
     }
 

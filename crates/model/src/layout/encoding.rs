@@ -1,8 +1,7 @@
 //! Placements as they travel and rest: each node's key once, and small indices in its place. That makes a layout of
 //! 4,096 partitions about 30 kB instead of 400.
 
-use std::collections::HashMap;
-
+use foldhash::HashMap;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
 
 use super::{Epoch, Placement};
@@ -24,7 +23,7 @@ struct PackedPlacement {
 
 pub fn serialize<S: Serializer>(placements: &[Placement], serializer: S) -> Result<S::Ok, S::Error> {
     // Nodes are numbered as they come. Every node does this at every epoch, and sorting would be most of its cost.
-    let (mut nodes, mut indices) = (Vec::new(), HashMap::new());
+    let (mut nodes, mut indices) = (Vec::new(), HashMap::default());
     let mut index = |node: NodeId| {
         *indices.entry(node).or_insert_with(|| {
             nodes.push(node);
