@@ -105,6 +105,10 @@ impl Cluster {
                 Some(Event::Done(_, Ok(Some(found)))) => return Ok(found),
                 Some(Event::Done(node, Err(failure))) => {
                     failures.push((node, failure));
+                    // A relay has spent the time that a refusal may take.
+                    if self.health.is_cut_off(true) {
+                        sources.retain(|&(Source::Holder(node) | Source::Relay(node))| self.is_in_site(node));
+                    }
                     node
                 }
                 Some(Event::Done(node, Ok(None)) | Event::Slow(node) | Event::Doubt(node)) => node,
