@@ -15,7 +15,7 @@ use tokio::time::{Instant, timeout_at};
 
 use crate::{
     Cluster, Error, Result,
-    replica::calls::{At, Question, Seat, Store, Voted},
+    replica::calls::{At, Question, Read, Seat, Store, Voted},
     rpc::{Failure, Refusal},
 };
 
@@ -292,7 +292,17 @@ impl<'a, Q: Question> Round<'a, Q> {
             }
             _ => false,
         };
-        (0..self.voters.len()).filter(|&index| wanted(&self.voters[index])).collect()
+        let mut wanted: Vec<usize> = (0..self.voters.len()).filter(|&index| wanted(&self.voters[index])).collect();
+        // The first to be asked sends a read's content. Both answers are needed, so it may as well take the freer link.
+        if let [first, second, ..] = wanted[..]
+            && is_first
+            && Q::ID == Read::ID
+            && !self.voters[second].suspect
+            && health.has_freer_link(self.voters[second].node, self.voters[first].node)
+        {
+            wanted.swap(0, 1);
+        }
+        wanted
     }
 
     fn ask(&mut self, index: usize, question: At<Q>, now: Instant) {

@@ -198,6 +198,15 @@ impl Health {
         self.with(node, |peer| peer.is_shaky()).unwrap_or(false)
     }
 
+    /// Whether the way to `other` is clearly more queued than the way to `node`.
+    pub(crate) fn has_freer_link(&self, node: NodeId, other: NodeId) -> bool {
+        let (mut tracks, now) = (self.0.lock(), Instant::now());
+        let mut queue = |node| {
+            tracks.peer(node, now).filter(|peer| peer.is_remote).and_then(|peer| peer.zone.track.pace).map(Pace::queue)
+        };
+        queue(other).is_some_and(|longer| longer > SLACK && queue(node).is_some_and(|shorter| shorter < longer / 2))
+    }
+
     pub(crate) fn round_trip(&self, node: NodeId) -> Duration {
         self.with(node, |peer| peer.pace().smooth).unwrap_or(UNKNOWN_ROUND_TRIP)
     }

@@ -55,8 +55,12 @@ impl Pace {
         (self.smooth + self.spread * 4 + SLACK).min(ALWAYS_LATE)
     }
 
+    pub(super) fn queue(self) -> Duration {
+        self.smooth.saturating_sub(self.least)
+    }
+
     pub(super) fn is_queued(self) -> bool {
-        self.smooth > self.least + SLACK * 2
+        self.queue() > SLACK * 2
     }
 }
 
