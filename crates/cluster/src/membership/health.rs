@@ -288,6 +288,8 @@ impl Health {
         }
         let credit = MAX_SPARE_CREDIT.min(tracks.spare_credit + 1);
         tracks.spare_credit = credit;
+        // If even calls within the site are slow, it is CPU that is short, and one more call would only add to that.
+        let is_strained = tracks.zones[OWN_ZONE].track.pace.is_some_and(|pace| pace.likely() > SLACK);
         let Some(peer) = tracks.peer(spare, now) else { return false };
         let (pace, is_suspect) = (peer.pace(), peer.is_suspect());
         // During a move, a quick replica may be left out only because no quorum needs it.
@@ -298,7 +300,7 @@ impl Health {
             true => peer.is_barely_suspect() && pace.smooth + SLACK < slowest,
             false => (is_risky && !peer.is_shaky()) || pace.smooth + SLACK < slowest,
         };
-        if may_help && credit >= ROUNDS_PER_SPARE {
+        if may_help && !is_strained && credit >= ROUNDS_PER_SPARE {
             tracks.spare_credit -= ROUNDS_PER_SPARE;
             return true;
         }
