@@ -125,29 +125,33 @@ fn a_floor_waits_for_the_replicas_own_fence() {
 #[test]
 fn a_floor_waits_for_the_entries_above_the_fence_too() {
     needs_rule("pull_everything", || {
-        collecting().run(async |w| {
-            let [a, b, c] = w.replicas("k");
-            let _b_lags = stop_pulls(w, b, a);
-            let c_lags = stop_pulls(w, c, a);
-            w.wait(2).await;
-            write_only_to(w, a, "k").await;
-            w.wait(SEVERAL_COLLECTIONS).await;
+        // Whether c's floor can rise at all depends on where in a round of collection the story begins.
+        for delay in 0..4 {
+            collecting().run(async |w| {
+                w.wait(delay).await;
+                let [a, b, c] = w.replicas("k");
+                let _b_lags = stop_pulls(w, b, a);
+                let c_lags = stop_pulls(w, c, a);
+                w.wait(2).await;
+                write_only_to(w, a, "k").await;
+                w.wait(SEVERAL_COLLECTIONS).await;
 
-            // The first version reaches b after c has pulled from b, and leaves a before c pulls from a.
-            let _c_misses_it = stop_pulls(w, c, b);
-            w.wait(2).await;
-            let missing = missing_writes(w, &[c]);
-            assert!(without(w, c, async || w.get(a, "k").await.unwrap()).await.is_some());
-            let (first, unshared) = (w.held(a, "k").await, missing_writes(w, &[b]));
-            drop(w.put(a, "k"));
-            w.until("a holds the second version", async || w.held(a, "k").await != first).await;
-            c_lags.release();
-            w.wait(2).await;
+                // The first version reaches b after c has pulled from b, and leaves a before c pulls from a.
+                let _c_misses_it = stop_pulls(w, c, b);
+                w.wait(2).await;
+                let missing = missing_writes(w, &[c]);
+                assert!(without(w, c, async || w.get(a, "k").await.unwrap()).await.is_some());
+                let (first, unshared) = (w.held(a, "k").await, missing_writes(w, &[b]));
+                drop(w.put(a, "k"));
+                w.until("a holds the second version", async || w.held(a, "k").await != first).await;
+                c_lags.release();
+                w.wait(2).await;
 
-            w.crash(a);
-            drop((unshared, missing));
-            assert!(w.get(c, "k").await.unwrap().is_some());
-        })
+                w.crash(a);
+                drop((unshared, missing));
+                assert!(w.get(c, "k").await.unwrap().is_some());
+            });
+        }
     });
 }
 

@@ -9,7 +9,7 @@ use cobble_sim::{Calls, Edits, Setup, World, fake::Trap, needs_rule};
 
 use crate::{
     moves::old_and_new,
-    staging::{SEVERAL_COLLECTIONS, collecting, missing_writes, recover, stop_exchanges, without},
+    staging::{SEVERAL_COLLECTIONS, collecting, missing_writes, place, recover, stop_exchanges, without},
 };
 
 /// Gives the story the object "k", which the marks have passed, its replicas, and two gateways that are no replicas.
@@ -193,12 +193,14 @@ fn an_edit_that_stalled_until_a_deletion_was_purged_revives_nothing() {
 fn a_replica_that_joins_from_two_which_differ_by_an_edit_keeps_it() {
     // Either of the two may be the first source.
     needs_rule("join_keeps_edits", || {
-        for holder in [0, 1] {
+        for (holder, is_first) in [(0, false), (0, true), (1, false), (1, true)] {
             with_old_object(async |w, edits, replicas, [x, _]| {
                 let (lagging, c) = (replicas[1 - holder], replicas[2]);
                 let _apart = stop_exchanges(w);
                 let _missing = w.net().lose(Calls::named("Install").to(lagging));
                 let value = edits.edit(x, "k").await.unwrap();
+                let (near, far) = if is_first { (replicas[holder], lagging) } else { (lagging, replicas[holder]) };
+                place(w, c, near, far);
                 w.wipe(c);
                 recover(w, c).await;
                 let read = without(w, replicas[holder], async || edits.get(x, "k").await).await;
