@@ -3,7 +3,7 @@
 //! A gateway cannot know in advance that a link has gone silent. So a node that is late once becomes a suspect, and is
 //! not relied on until it answers again; a zone from which nothing has come since makes all its nodes suspects, here and
 //! on this node's neighbours. A link that answers but is queued or often late is **shaky**: it is relied on only with a
-//! **spare** call to the third replica beside it.
+//! **hedge**, a call to the third replica at the same time.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -33,10 +33,10 @@ const SECOND_CHANCE: Duration = Duration::from_secs(1);
 /// A zone is shaky while two of about its last sixteen calls were late.
 const LATENESS_CALLS: f32 = 16.0;
 const SHAKY: f32 = 1.25 / LATENESS_CALLS;
-/// One round in four may make a spare call, which covers all that one troubled site in twelve takes part in. The bound
+/// One round in four may be hedged from its start, which covers all that one troubled site in twelve takes part in. The bound
 /// keeps a cluster that is late because it is overloaded from making that much worse.
-const ROUNDS_PER_SPARE: u32 = 4;
-const MAX_SPARE_CREDIT: u32 = 32 * ROUNDS_PER_SPARE;
+const ROUNDS_PER_HEDGE: u32 = 4;
+const MAX_HEDGE_CREDIT: u32 = 32 * ROUNDS_PER_HEDGE;
 
 /// The calls to one node, or to any node of one zone.
 #[derive(Default)]
@@ -88,7 +88,7 @@ struct Tracks {
     /// When a request last found this node cut off.
     last_refusal: Option<Instant>,
     /// In rounds.
-    spare_credit: u32,
+    hedge_credit: u32,
 }
 
 const OWN_ZONE: usize = 0;
@@ -167,7 +167,7 @@ pub(crate) struct Health(Mutex<Tracks>);
 impl Health {
     pub(crate) fn new(own_zone: Zone) -> Self {
         let mut tracks =
-            Tracks { zones: Vec::new(), nodes: BTreeMap::new(), last_refusal: None, spare_credit: MAX_SPARE_CREDIT };
+            Tracks { zones: Vec::new(), nodes: BTreeMap::new(), last_refusal: None, hedge_credit: MAX_HEDGE_CREDIT };
         tracks.zone_index(&own_zone);
         Self(Mutex::new(tracks))
     }
@@ -276,9 +276,9 @@ impl Health {
         }
     }
 
-    /// Whether a round that relies on `chosen` should ask `spare` as well: because it may well answer before one of
+    /// Whether a round that relies on `chosen` should ask `third` as well: because it may well answer before one of
     /// them, or because it is time to find out whether it has recovered.
-    pub(crate) fn is_worth_asking(&self, spare: NodeId, chosen: impl Iterator<Item = NodeId>) -> bool {
+    pub(crate) fn is_worth_asking(&self, third: NodeId, chosen: impl Iterator<Item = NodeId>) -> bool {
         let (mut tracks, now) = (self.0.lock(), Instant::now());
         let (mut slowest, mut is_risky) = (Duration::ZERO, false);
         for node in chosen {
@@ -286,11 +286,11 @@ impl Health {
                 (slowest, is_risky) = (slowest.max(peer.pace().smooth), is_risky || peer.is_shaky());
             }
         }
-        let credit = MAX_SPARE_CREDIT.min(tracks.spare_credit + 1);
-        tracks.spare_credit = credit;
+        let credit = MAX_HEDGE_CREDIT.min(tracks.hedge_credit + 1);
+        tracks.hedge_credit = credit;
         // If even calls within the site are slow, it is CPU that is short, and one more call would only add to that.
         let is_strained = tracks.zones[OWN_ZONE].track.pace.is_some_and(|pace| pace.likely() > SLACK);
-        let Some(peer) = tracks.peer(spare, now) else { return false };
+        let Some(peer) = tracks.peer(third, now) else { return false };
         let (pace, is_suspect) = (peer.pace(), peer.is_suspect());
         // During a move, a quick replica may be left out only because no quorum needs it.
         if !is_suspect && pace.likely() < slowest {
@@ -300,8 +300,8 @@ impl Health {
             true => peer.is_barely_suspect() && pace.smooth + SLACK < slowest,
             false => (is_risky && !peer.is_shaky()) || pace.smooth + SLACK < slowest,
         };
-        if may_help && !is_strained && credit >= ROUNDS_PER_SPARE {
-            tracks.spare_credit -= ROUNDS_PER_SPARE;
+        if may_help && !is_strained && credit >= ROUNDS_PER_HEDGE {
+            tracks.hedge_credit -= ROUNDS_PER_HEDGE;
             return true;
         }
         (is_suspect || pace.least + SLACK < slowest) && peer.take_second_chance()
