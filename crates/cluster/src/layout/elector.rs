@@ -29,6 +29,7 @@ const LIFE: &[u8] = b"life/";
 /// Stands for the life of an elector that could not be asked and has published none. It names its own when it returns.
 const UNKNOWN_LIFE: u64 = 0;
 
+/// The first two fields are also read by themselves.
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) struct Ledger {
     pub life: u64,
@@ -91,9 +92,13 @@ async fn vote(cluster: Arc<Cluster>, proposer: NodeId, canvass: Canvass) -> Resu
 }
 
 impl Cluster {
+    fn disk_life(&self) -> u32 {
+        self.replica.state().disk.history.position(0).life
+    }
+
     /// The caller holds `voting`.
     async fn ledger(&self) -> Result<Ledger, Refusal> {
-        let disk = self.replica.state().disk.history.position(0).life;
+        let disk = self.disk_life();
         let saved: Option<Ledger> = rows::get(&*self.host.store, Table::Ledger.key(&[])).await?;
         if let Some(ledger) = saved.filter(|ledger| ledger.disk == disk) {
             return Ok(ledger);
@@ -110,7 +115,12 @@ impl Cluster {
 
     pub(super) async fn life(&self) -> Result<u64, Refusal> {
         let _alone = self.layouts.voting.lock().await;
-        Ok(self.ledger().await?.life)
+        // This is asked every few seconds, and the rest of the ledger can be a whole layout.
+        let start: Option<(u64, u32)> = rows::get(&*self.host.store, Table::Ledger.key(&[])).await?;
+        match start {
+            Some((life, disk)) if disk == self.disk_life() => Ok(life),
+            _ => Ok(self.ledger().await?.life),
+        }
     }
 
     fn published_life(&self, node: NodeId) -> Option<u64> {
