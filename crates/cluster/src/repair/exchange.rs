@@ -37,6 +37,9 @@ const MAX_PAUSE: Duration = Duration::from_secs(30);
 const CALM: Duration = Duration::from_secs(1);
 /// The pause after an exchange that left something undone. It doubles, up to the ordinary one.
 const FIRST_RETRY: Duration = Duration::from_millis(500);
+/// The first pause after a link has returned, which doubles likewise. Gateways notice the return at different moments,
+/// and until then go on leaving the replica out.
+const FIRST_FOLLOW_UP: Duration = Duration::from_secs(2);
 /// Partitions under one digest. Three nodes share 4,096, which then take 2 kB to compare.
 const GROUP: usize = 16;
 
@@ -53,6 +56,7 @@ struct Peer {
     differs: bool,
     finished_at: Option<Instant>,
     retry: Duration,
+    follow_up: Duration,
     /// This node's digest as last sent, the batch at which it was last looked at, and the peer's as last received.
     sent: Digest,
     looked_at: u64,
@@ -73,6 +77,7 @@ impl Peer {
             differs: false,
             finished_at: None,
             retry: FIRST_RETRY,
+            follow_up: MAX_PAUSE,
             sent: Digest::default(),
             looked_at: 0,
             received: Digest::default(),
@@ -224,6 +229,9 @@ fn start_due_exchanges(cluster: &Arc<Cluster>, batches: u64, is_calm: bool) {
     for (&id, peer) in cluster.repair.exchanges.peers.lock().iter_mut() {
         let is_up = cluster.is_up(id);
         peer.may_have_gaps |= !is_up;
+        if peer.was_up && !is_up && rule("follow_up_an_outage") {
+            peer.follow_up = FIRST_FOLLOW_UP;
+        }
         if !std::mem::replace(&mut peer.was_up, is_up) && is_up {
             (peer.owed, peer.not_before, peer.retry) = (true, now, FIRST_RETRY);
         }
@@ -254,6 +262,8 @@ async fn exchange(cluster: Arc<Cluster>, id: NodeId, summaries: Vec<Summary>) {
     let pause = (PAUSE_PER_PEER * peers.len() as u32).clamp(MIN_PAUSE, MAX_PAUSE);
     let pause = pause.min(cluster.settings.tuning.collection_delay / 4);
     let Some(peer) = peers.get_mut(&id) else { return };
+    let pause = if finished { pause.min(peer.follow_up) } else { pause };
+    peer.follow_up = if finished { MAX_PAUSE.min(peer.follow_up * 2) } else { peer.follow_up };
     // Jitter keeps the exchanges with all peers, which begin together, from staying together.
     let pause = if finished { pause - pause * (cluster.random() % 64) as u32 / 256 } else { peer.retry.min(pause) };
     peer.finished_at = finished.then(Instant::now);

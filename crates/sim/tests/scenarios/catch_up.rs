@@ -7,7 +7,7 @@ use cobble_sim::{Calls, Failure, Setup, World, needs_rule};
 use futures::future::join_all;
 
 use crate::staging::{
-    BULK_ENTRY_BYTES, SEVERAL_COLLECTIONS, collecting, outsider, stop_exchanges, unknown_to, write_in_bulk,
+    BULK_ENTRY_BYTES, SEVERAL_COLLECTIONS, collecting, missing_writes, outsider, stop_exchanges, unknown_to, write_in_bulk,
     write_only_to,
 };
 
@@ -137,6 +137,27 @@ fn repair_begins_when_the_link_returns_and_an_idle_cluster_does_none() {
         w.wait(600).await;
         assert_eq!(repair_bytes(w), traffic);
         assert!(w.disk(a).image().rows == rows, "an idle node writes nothing");
+    });
+}
+
+#[test]
+fn what_is_missed_just_after_a_link_has_returned_does_not_wait_for_the_ordinary_pause() {
+    needs_rule("follow_up_an_outage", || {
+        Setup::default().run(async |w| {
+            let [a, _, c] = w.replicas("k");
+            w.wait(10).await;
+            w.isolate(&[c]);
+            w.wait(10).await;
+            w.heal().await;
+            w.wait(2).await;
+            let _never_arrives = missing_writes(w, &[c]);
+            w.put(a, "k").await.unwrap();
+            // Other writes go on, so that no node is calm.
+            for n in 0..8 {
+                futures::join!(write_in_bulk(w, a, [n], true), tokio::time::sleep(Duration::from_millis(500)));
+            }
+            assert!(w.held(c, "k").await.is_some());
+        })
     });
 }
 
