@@ -123,6 +123,10 @@ class Node:
     def status(self):
         return self.json("status")
 
+    def gauge(self, name):
+        metrics = http(f"{self.admin_url}/metrics")[1]
+        return next(float(line.split()[1]) for line in metrics.splitlines() if line.startswith(f"cobble_{name} "))
+
     def entries(self):
         return [json.loads(line) for line in self.cli("inspect", "entries").stdout.splitlines()]
 

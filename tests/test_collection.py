@@ -2,14 +2,9 @@
 
 import os
 
-from harness import http, wait_for
+from harness import wait_for
 
 MIB = 1 << 20
-
-
-def gauge(node, name):
-    metrics = http(f"{node.admin_url}/metrics")[1]
-    return next(float(line.split()[1]) for line in metrics.splitlines() if line.startswith(f"cobble_{name} "))
 
 
 def block_bytes(node):
@@ -28,6 +23,6 @@ def test_tombstones_and_blocks_go_although_a_site_missed_the_deletes(new_cluster
     s3.delete_objects(Bucket=bucket, Delete={"Objects": [{"Key": key} for key in keys]})
     porto.start()
     for node in cluster.nodes:
-        wait_for("the tombstones to go", lambda: node.entries() == [] and gauge(node, "tombstones_purged") >= 100)
+        wait_for("the tombstones to go", lambda: node.entries() == [] and node.gauge("tombstones_purged") >= 100)
         wait_for("the blocks to go", lambda: block_bytes(node) < MIB)
     assert cluster.s3(porto).list_objects_v2(Bucket=bucket)["KeyCount"] == 0

@@ -91,8 +91,8 @@ impl Collector for NodeMetrics {
         gauges.one("entries_pulled", "Entries that repair has fetched since the start", repair.pulled as f64)?;
         gauges.one("tombstones_purged", "Tombstones purged since the start", repair.purged as f64)?;
         gauges.one("entries_scrubbed", "Entries read and checked since the start", repair.scrubbed as f64)?;
-        let left = repair.time_left.unwrap_or_default().as_secs_f64();
-        gauges.one("catch_up_seconds_left", "How long the missing entries will take at the present pace", left)?;
+        let left = admin.behind().and_then(|behind| behind.seconds_left).unwrap_or(0) as f64;
+        gauges.one("catch_up_seconds_left", "How long the missing entries and blocks will take", left)?;
         gauges.one("blocks_missing", "Blocks that this node should hold and does not", vitals.blocks_missing as f64)?;
         gauges.one(
             "blocks_endangered",

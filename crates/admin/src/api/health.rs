@@ -74,6 +74,18 @@ pub struct NodeStatus {
     /// Of how many partitions it is a replica.
     pub partitions: u32,
     pub addresses: Vec<String>,
+    /// Absent unless the node answered, and knows that it lacks something.
+    pub behind: Option<Behind>,
+}
+
+/// What a node has yet to fetch from other replicas.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Behind {
+    /// At least this many.
+    pub entries: u64,
+    pub blocks: u64,
+    /// At its recent pace, once it has one.
+    pub seconds_left: Option<u64>,
 }
 
 /// The status, and what every node in reach says about itself.

@@ -232,6 +232,7 @@ mod tests {
             capacity: TB,
             partitions: 1,
             addresses: Vec::new(),
+            behind: None,
         };
         let status = Status {
             summary: String::new(),

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use super::{RELEASE, Reports};
 use crate::{
     Admin,
-    api::{Link, Vitals},
+    api::{Behind, Link, Vitals},
 };
 
 /// Part of the wire format, like the API types in it.
@@ -18,6 +18,7 @@ use crate::{
 pub(super) struct Report {
     pub not_counting: Vec<PartitionId>,
     pub blocks_endangered: u64,
+    pub behind: Option<Behind>,
     /// Only at [`Depth::Full`].
     pub details: Option<Details>,
 }
@@ -32,7 +33,10 @@ pub(super) struct Details {
 impl Admin {
     pub(crate) fn report(&self, depth: Depth) -> Option<Bytes> {
         let report = self.own_report(depth);
-        let has_news = !report.not_counting.is_empty() || report.blocks_endangered > 0 || report.details.is_some();
+        let has_news = !report.not_counting.is_empty()
+            || report.blocks_endangered > 0
+            || report.behind.is_some()
+            || report.details.is_some();
         has_news.then(|| postcard::to_stdvec(&report).ok().map(Bytes::from))?
     }
 
@@ -47,15 +51,22 @@ impl Admin {
         Report {
             not_counting: self.cluster.not_counting(),
             blocks_endangered: self.cluster.block_backlog().endangered,
+            behind: self.behind(),
             details: (depth == Depth::Full).then(|| Details { vitals: self.vitals(), links: self.own_links() }),
         }
+    }
+
+    pub(crate) fn behind(&self) -> Option<Behind> {
+        let (entries, blocks) = (self.cluster.entry_backlog(), self.cluster.block_backlog());
+        let seconds_left = entries.time_left.max(blocks.time_left).map(|left| left.as_secs());
+        let behind = Behind { entries: entries.missing, blocks: blocks.overdue(), seconds_left };
+        (behind.entries > 0 || behind.blocks > 0).then_some(behind)
     }
 
     pub(crate) fn vitals(&self) -> Vitals {
         let wall_clock = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as i64;
         let (entries, blocks) = (self.cluster.entry_backlog(), self.cluster.block_backlog());
-        // Under any load, some third copies are always on their way.
-        let blocks_missing = blocks.missing - blocks.arriving;
+        let blocks_missing = blocks.overdue();
         Vitals {
             release: RELEASE.into(),
             clock_offset_ms: wall_clock - (self.cluster.now() / 1000) as i64,

@@ -46,6 +46,13 @@ pub struct BlockBacklog {
     pub references_checked: u64,
 }
 
+impl BlockBacklog {
+    /// Leaves out the third copies that are always on their way under any load.
+    pub fn overdue(&self) -> u64 {
+        self.missing - self.arriving
+    }
+}
+
 /// What the last audit of a partition found, and when the next is due.
 #[derive(Clone, Default)]
 pub(super) struct Ledger {

@@ -11,8 +11,8 @@ use std::{
 use anyhow::{Result, ensure};
 use cobble_admin::{
     Client,
-    api::{self, Finding, NodeStatus, Overview, Safety, Severity, Work, ZoneStatus},
-    words::{about, counted, short, size},
+    api::{self, Behind, Finding, NodeStatus, Overview, Safety, Severity, Work, ZoneStatus},
+    words::{about, counted, listed, short, size},
 };
 use console::style;
 use indicatif::{MultiProgress, ProgressBar, ProgressFinish, ProgressStyle};
@@ -20,7 +20,7 @@ use indicatif::{MultiProgress, ProgressBar, ProgressFinish, ProgressStyle};
 use super::{Output, say, spinner, table};
 use crate::folder::{Folder, PRIVATE};
 
-/// In a larger cluster, `status` lists only the nodes that are not simply up and in the layout.
+/// In a larger cluster, `status` lists only the nodes that are not simply up, in the layout and up to date.
 const NODES_SHOWN: usize = 24;
 const WAIT_POLL: Duration = Duration::from_secs(1);
 
@@ -63,7 +63,8 @@ impl Status {
         let mut paragraphs = vec![summary.to_string(), here, zones];
 
         let all = self.all || status.nodes.len() <= NODES_SHOWN;
-        let shown: Vec<_> = status.nodes.iter().filter(|node| all || !node.up || !node.in_layout).collect();
+        let shown: Vec<_> =
+            status.nodes.iter().filter(|node| all || !node.up || !node.in_layout || node.behind.is_some()).collect();
         if !shown.is_empty() {
             paragraphs
                 .push(table(["NODE", "ZONE", "CAPACITY", "PARTITIONS", "STATE"], shown.iter().copied().map(node_row)));
@@ -93,11 +94,19 @@ fn zone_row(zone: &ZoneStatus, status: &api::Status) -> [String; 4] {
     [zone.zone.clone(), format!("{} of {}", zone.nodes_up, zone.nodes), trip, spare.to_string()]
 }
 
+fn describe_lag(Behind { entries, blocks, seconds_left }: Behind) -> String {
+    let lacking = [(entries, "change"), (blocks, "block")].into_iter().filter(|&(count, _)| count > 0);
+    let left = seconds_left.map(|seconds| format!(", {} left", about(seconds))).unwrap_or_default();
+    format!("{} behind{left}", listed(lacking.map(|(count, what)| counted(count, what))))
+}
+
 fn node_row(node: &NodeStatus) -> [String; 5] {
+    let behind = node.behind.map(describe_lag).unwrap_or_default();
     let state = match node {
         NodeStatus { up: false, .. } => style("out of reach").red(),
         NodeStatus { safe_to_stop: true, .. } => style("removed, and safe to stop").green(),
         NodeStatus { in_layout: false, .. } => style("up, not in the layout: keep it running").yellow(),
+        NodeStatus { behind: Some(_), .. } => style(&*behind).yellow(),
         _ => style("up"),
     };
     [short(&node.id).into(), node.zone.clone(), size(node.capacity), node.partitions.to_string(), state.to_string()]
