@@ -123,7 +123,7 @@ async fn fetch_page(
     turn.arrived();
 
     let _unpacked = cluster.repair.unpacked_bytes.acquire_many(turn.bytes as u32).await;
-    let pages = cluster.compute(move || packed.unpack()).await.flatten();
+    let pages = cluster.work_on_page(move || packed.unpack()).await.flatten();
     let pages = pages.filter(|pages| (1..=bundle.len()).contains(&pages.len())).ok_or(PullError::Inconsistent)?;
     let take = |(&terms, page): (&Terms, Page)| {
         let entries = page.into_iter().map(|(name, entry)| (terms.seat.key(name), entry));
@@ -165,7 +165,7 @@ async fn serve(cluster: Arc<Cluster>, puller: NodeId, call: Fill) -> Result<Pack
         room = room.saturating_sub(bytes);
     }
     drop(reads);
-    cluster.compute(move || Packed::new(&pages)).await.ok_or(Refusal::Busy)?
+    cluster.work_on_page(move || Packed::new(&pages)).await.ok_or(Refusal::Busy)?
 }
 
 /// The entries, and about how many bytes they take.

@@ -48,6 +48,8 @@ const WAITING_ENTRIES: usize = 2 * ENTRIES_PER_CHANGE;
 const SMALLEST_CHANGE: usize = 16;
 /// A page takes several times the memory once it is unpacked, so it stays packed until the writer is nearly ready.
 const UNPACKED_BYTES: usize = 4 * pacer::MAX_PAGE;
+/// Each page that is being packed or unpacked takes a thread, which keeps a megabyte or so for as long as it lives.
+const PAGES_AT_WORK: usize = 4;
 const HOUSEKEEPING_PAUSE: Duration = Duration::from_secs(2);
 /// A pull is given up once its source has been away at this many looks in a row, a second apart.
 const AWAY_LOOKS: u32 = 2;
@@ -64,6 +66,7 @@ pub(crate) struct Repair {
     backlog: backlog::Backlog,
     writer_turns: Semaphore,
     unpacked_bytes: Semaphore,
+    page_turns: Semaphore,
 }
 
 impl Repair {
@@ -80,6 +83,7 @@ impl Repair {
             backlog: Default::default(),
             writer_turns: Semaphore::new(WAITING_ENTRIES),
             unpacked_bytes: Semaphore::new(UNPACKED_BYTES),
+            page_turns: Semaphore::new(PAGES_AT_WORK),
         })
     }
 }
@@ -144,6 +148,11 @@ impl Cluster {
             sleep(Duration::from_secs(1)).await;
             looks = if self.health.is_away(peer) { looks + 1 } else { 0 };
         }
+    }
+
+    async fn work_on_page<R: Send + 'static>(&self, work: impl FnOnce() -> R + Send + 'static) -> Option<R> {
+        let _turn = self.repair.page_turns.acquire().await;
+        self.compute(work).await
     }
 
     /// Runs `work` away from the threads that serve requests. `None` if the node is stopping.

@@ -220,7 +220,7 @@ impl Pull {
             turn.arrived();
 
             let _unpacked = cluster.repair.unpacked_bytes.acquire_many(turn.bytes as u32).await;
-            let page = cluster.compute(move || unpack(seat, &fetched.page)).await.flatten();
+            let page = cluster.work_on_page(move || unpack(seat, &fetched.page)).await.flatten();
             let (entries, sent) = page.ok_or(PullError::Inconsistent)?;
             let shared: BTreeSet<usize> = fetched.shared.into_iter().map(|position| position as usize).collect();
             let (matched, rest): (Vec<_>, Vec<_>) = (0..).zip(unmatched).partition(|(at, _)| shared.contains(at));

@@ -213,6 +213,6 @@ async fn fetch(cluster: Arc<Cluster>, puller: NodeId, call: Fetch) -> Result<Fet
             None => page.push((key.name, entry)),
         }
     }
-    let page = cluster.compute(move || Packed::new(&page)).await.ok_or(Refusal::Busy)??;
+    let page = cluster.work_on_page(move || Packed::new(&page)).await.ok_or(Refusal::Busy)??;
     Ok(Fetched { page, shared, bookmark: entries.bookmark() })
 }

@@ -7,8 +7,8 @@ use cobble_sim::{Calls, Failure, Setup, World, needs_rule};
 use futures::future::join_all;
 
 use crate::staging::{
-    BULK_ENTRY_BYTES, SEVERAL_COLLECTIONS, collecting, missing_writes, outsider, stop_exchanges, unknown_to, write_in_bulk,
-    write_only_to,
+    BULK_ENTRY_BYTES, SEVERAL_COLLECTIONS, collecting, missing_writes, outsider, stop_exchanges, unknown_to,
+    write_in_bulk, write_only_to,
 };
 
 const REPAIR_CALLS: [&str; 6] = ["Compare", "Summarise", "Fill", "Open", "Descend", "Fetch"];
