@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use cobble_cluster::Edited;
 use cobble_model::Content;
 use cobble_sim::{Calls, Setup, needs_rule};
 
@@ -191,7 +192,8 @@ fn a_put_that_stalled_while_the_version_before_it_expired_is_not_acknowledged() 
 
             // Long enough for a fence to pass it, and not for its gateway to give up.
             w.wait(12).await;
-            w.on(a, |cluster| async move { cluster.edit(&key, seen, None).await }).await.unwrap();
+            let expired = w.on(a, |cluster| async move { cluster.edit(&key, seen, None).await }).await;
+            assert_eq!(expired.unwrap(), Edited::Made);
             on_its_way.release();
             put.await.unwrap_err();
         })

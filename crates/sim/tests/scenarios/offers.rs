@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use cobble_cluster::Staged;
 use cobble_judge::Value;
+use cobble_cluster::Edited;
 use cobble_model::{NodeId, probe};
 use cobble_sim::{Calls, Setup, Started, World, fake::Trap, needs_rule};
 use tokio::time::timeout;
@@ -183,7 +184,8 @@ fn an_expiry_does_not_beat_an_offer_that_stalled_and_is_acknowledged() {
 
         // Long enough for a fence to pass it, and not for its gateway to give up.
         w.wait(12).await;
-        w.on(a, |cluster| async move { cluster.edit(&key, seen, None).await }).await.unwrap();
+        let expired = w.on(a, |cluster| async move { cluster.edit(&key, seen, None).await }).await;
+        assert_eq!(expired.unwrap(), Edited::Made);
         on_its_way.release();
         // The expiry is made behind the judge's back, so only an acknowledged write is looked for.
         if let Ok(value) = put.await {
