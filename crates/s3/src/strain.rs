@@ -13,8 +13,10 @@ use crate::fairness::{CROWDED, Fairness};
 const TICK: Duration = Duration::from_millis(100);
 /// A request waits for its turn about six times, so this much adds half a second. Up to that, slow is better than refused.
 const TOO_LONG: Duration = Duration::from_millis(80);
-/// For how much longer ticks must have been late than on time. A pause, however long, counts as half of it.
+/// For how much longer ticks must have been late than on time. One tick, however late, counts as half of it.
 const PERSISTENT: Duration = Duration::from_millis(600);
+/// A tick this late, out of the blue, shows that the node was frozen. It gets as long again to work off what has piled up.
+const FROZEN: Duration = Duration::from_secs(3);
 /// However strained, a node takes this many requests: what the busiest site's share of the peak keeps in flight.
 const LEAST_CROWDED: usize = 128;
 
@@ -22,15 +24,22 @@ const LEAST_CROWDED: usize = 128;
 struct Strain {
     late_for: Duration,
     crowded: usize,
+    thawing_for: Duration,
 }
 
 impl Strain {
-    const NONE: Self = Self { late_for: Duration::ZERO, crowded: CROWDED };
+    const NONE: Self = Self { late_for: Duration::ZERO, crowded: CROWDED, thawing_for: Duration::ZERO };
 
     fn after(self, lag: Duration, in_progress: usize) -> Self {
+        if !self.thawing_for.is_zero() {
+            return Self { thawing_for: self.thawing_for.saturating_sub(TICK + lag), ..self };
+        }
+        if lag >= FROZEN && self == Self::NONE {
+            return Self { thawing_for: FROZEN, ..self };
+        }
         if lag < TOO_LONG {
             let crowded = (self.crowded + self.crowded / 16).min(CROWDED);
-            return Self { late_for: self.late_for.saturating_sub(TICK), crowded };
+            return Self { late_for: self.late_for.saturating_sub(TICK), crowded, ..self };
         }
         let late_for = (self.late_for + (TICK + lag).min(PERSISTENT / 2)).min(PERSISTENT);
         if late_for < PERSISTENT {
@@ -38,7 +47,7 @@ impl Strain {
         }
         // Ticks come seldom on a node that is far behind, so each must cut deeper.
         let share = TOO_LONG.div_duration_f64(lag).clamp(0.25, 0.875);
-        Self { late_for, crowded: ((self.crowded.min(in_progress) as f64 * share) as usize).max(LEAST_CROWDED) }
+        Self { late_for, crowded: ((self.crowded.min(in_progress) as f64 * share) as usize).max(LEAST_CROWDED), ..self }
     }
 }
 
@@ -63,6 +72,13 @@ mod tests {
     #[test]
     fn a_pause_refuses_nobody() {
         assert_eq!(after(Strain::NONE, 1, Duration::from_secs(60)).crowded, CROWDED);
+    }
+
+    #[test]
+    fn nor_does_working_off_what_piled_up_in_it_unless_that_goes_on() {
+        let (thawed, lag) = (after(Strain::NONE, 1, Duration::from_secs(60)), Duration::from_millis(400));
+        assert_eq!(after(thawed, 4, lag).crowded, CROWDED);
+        assert_eq!(after(thawed, 10, lag).crowded, LEAST_CROWDED);
     }
 
     #[test]

@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
+use cobble_cluster::Edited;
 use cobble_cluster::Staged;
 use cobble_judge::Value;
-use cobble_cluster::Edited;
 use cobble_model::{NodeId, probe};
 use cobble_sim::{Calls, Setup, Started, World, fake::Trap, needs_rule};
 use tokio::time::timeout;
