@@ -4,9 +4,9 @@
 this kind are known for, one at a time, and noted which checks catch each and which miss it. Each bug is a named
 `probe::rule` taken out; [simulator.md](simulator.md) says why it is a switch and not a patch.
 
-Three kinds of check can use the switch: a **story** in `crates/sim/tests/scenarios`, a **model** in `crates/proofs`,
-and **random runs** of the simulator. The stories and models below are part of `./run test`, which fails if one of them
-passes without its rule.
+Four kinds of check can use the switch: a **story** in `crates/sim/tests/scenarios`, a **model** in `crates/proofs`,
+**random runs** of the simulator, and the checks of **real processes**. The stories and models below are part of
+`./run test`, which fails if one of them passes without its rule. [rules.md](rules.md) lists all the other rules.
 
 ## Stories and models
 
@@ -23,8 +23,7 @@ passes without its rule.
 | Free a block early | `release_waits_for_floors` | `an_entry_that_is_long_on_its_way_still_finds_its_blocks` | `blocks::release` |
 | Undo a failed overwrite | `never_undo` | `an_overwrite_that_fails_leaves_the_old_version_or_the_new` | none |
 
-"None" means that no model has that switch. The gateway has no code that undoes or restamps a failed write, so those
-bugs are planted in the simulator's client. Without `old_quorum`, neither reads nor writes wait for the old replicas.
+"None" means that no model has that switch. Without `old_quorum`, neither reads nor writes wait for the old replicas.
 
 ## Random runs
 
@@ -53,12 +52,12 @@ Four of their relatives, each with a story too:
 | `release_needs_quorum` | **0** | | |
 | `never_restamp` | **0** | | |
 
-## What this tells us
+### What that told us
 
-- **Random runs miss a block that is freed early,** in both forms, although they skipped those two rules 101,000 and
-  20,000 times. The story has to hold an entry on its way for many collection delays. So a clean run of many seeds says
-  little about freeing, which rests on the stories and the model.
-- **They nearly miss an empty disk that votes.** A read must ask it and the one replica that lacks a write, before
+- **Random runs missed a block that is freed early,** in both forms, although they skipped those two rules 101,000 and
+  20,000 times. The story has to hold an entry on its way for many collection delays. So a clean run of many seeds said
+  little about freeing.
+- **They nearly missed an empty disk that votes.** A read must ask it and the one replica that lacks a write, before
   repair has reached either.
 - **The judge alone would be a weak check.** Three bugs show mostly as requests that fail or replicas that never
   converge, so a run must demand availability and convergence too.
@@ -66,7 +65,64 @@ Four of their relatives, each with a story too:
   leftover tombstone: its cluster is idle, and an idle node does not look for anything to purge. The new story keeps
   writing another key, and the deleted object really returns.
 
-## Not tried
+### Ambushes
 
-No bug was planted in real processes, since the shipped binary has no switch. The lab's checks and those in `checks/`
-are instead fed made-up histories with each kind of lie (`crates/lab`'s unit tests, `tests/test_checks.py`).
+More of the same faults would not have helped. No fault lasted as long as a reference runs, and on busy keys the next
+write replaced the damage. So each run now ends with one of three **ambushes** (`explore/ambush.rs`): an aimed sequence of
+faults, with random timing, on keys that are written once. It has dice of its own, so older seeds replay as they did.
+
+| Seeds of 400 that fail | Before | First ambushes | Sharpened |
+|---|---|---|---|
+| `joining_does_not_count` | 1 | 2 | **101** |
+| `release_waits_for_floors` | 0 | 16 | **35** |
+| `release_needs_quorum` | 0 | | **20** |
+
+The first ambush for the empty disk cut a site off for a second, and was useless: a short cut only delays the third
+copies, which all arrive when it ends. They have to be lost. With every rule in force, 4,000 seeds pass.
+
+## Real processes
+
+```sh
+cargo build --release --ignore-rust-version -p cobble -p cobble-lab --features cobble/plant
+COBBLE_WITHOUT=old_quorum target/release/cobble-lab run reshape
+```
+
+The feature `plant` is in no other build, and a node says in its log when it first skips its rule. We ran each bug, and no
+bug, once through three of the lab's scenarios and eight of `checks/faults.py`, on 8-core VMs, four runs at a time. The
+code is that of c925ef4. Counts are of wrong answers, unless they say otherwise.
+
+| Bug | The lab's scenarios | `checks/faults.py` | Added for it |
+|---|---|---|---|
+| Acknowledge on one copy | `all-faults` 23, `reshape` 7 | all eight, 22 to 173 | |
+| Skip the sync (`disk_syncs`) | cannot | cannot | `machines.py` through a real power cut: 956, and 1,247 keys unreadable |
+| Answer before the sync (`sync_before_reply`) | `all-faults`, by failed requests alone | `empty_disks`, which gets stuck | the same power cut: 1 |
+| Stamp from the clock alone | **none** | `clocks` 634, `mayhem` 147, two others 1 and 2 | `clocks-back` 119 |
+| Skip the write-back | `all-faults` and `reshape`, by failed requests alone | all eight by failed requests; `two_away` 3 | |
+| Filter tombstones before merging a LIST | all three, 3 to 107 | all eight, 10 to 2,413 | |
+| Purge on a timer | **none** | `empty_disks` 198, `long_absence` 171, `cuts` 10, `crashes` 8 | `long-cuts` 132 |
+| Let an empty disk vote | **none** | `empty_disks` 379 | `stale-site` 193 |
+| Write to the new layout only | `reshape` 1, and 72, 94 and 96 in three more runs | `moves` 145 | |
+| Free a block early | **none** | **none** | `long-cuts`: 36 keys without their blocks, 89 failed GETs |
+| Undo a failed overwrite | **none**, nor `long-cuts` | `cuts` 9, `long_absence` 1 | |
+
+Without a bug, all eleven passed, as did the three new scenarios and the power cut (75,671 acknowledged writes).
+
+- **The lab's `all-faults` had every fault and missed six bugs of the ten.** It shifts one clock at a time, which the median
+  hides. Its collection delay is an hour, so nothing is freed. And it wipes a disk when all replicas agree. A fault finds a
+  bug only if it comes with the right second fault.
+- **Nothing caught a block freed early,** and neither did the first two forms of `long-cuts`. It needs an entry that is
+  stored in the cut-off site alone, after its blocks were acknowledged. The lab's cut also drops what is on its way into
+  the site, so no acknowledgement ever arrived late enough. The site has to go mute a moment before it goes deaf.
+- **Adding 20 nodes to 120 does not need the old quorum.** `grow-faults` gave no wrong answer without it, at full load or a
+  quarter. Such a change replaces one replica of a partition, so nearly any new quorum meets an old one. `reshape`
+  replaces all three at once.
+- **The write-back shows as failures, not as wrong answers,** because a read of an offer that it may not confirm gives up.
+
+### What it found in the product
+
+Two failures had nothing to do with the planted bug.
+
+- **A node that thawed refused requests.** In one run of `reshape` and both of `grow-faults` at full load, 7 to 24 requests
+  got `SlowDown` just after a frozen node woke. THAW
+- **Small blocks caught up slowly.** After a cut of 55 s under uploads of 25 kB, some blocks still lacked their third copy
+  110 s later. A replica fetched eight blocks at a time whatever their size, which is 40 a second at 200 ms.

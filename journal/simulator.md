@@ -19,7 +19,7 @@ through caches and `select!`; none has shown.
 **Taking a rule out.** A cargo feature for each planted bug means a build for each, and patches rot. Instead each rule is
 wrapped in `probe::rule("name")`, which is the constant `true` in the shipped binary and a thread-local switch in tests.
 `needs_rule` runs a story with and without, so a story that loses its teeth fails. The cost is that the wrong behaviour
-is written in the source, beside the right one.
+is written in the source, beside the right one. A build with the feature `plant` has one switch for a whole process.
 
 **Two kinds of seed.** With faults everywhere any request may fail, so a store that refused everything would pass. Half
 the seeds therefore strike one site at a time, and require every request elsewhere to succeed within four seconds. That
