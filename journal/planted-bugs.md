@@ -123,6 +123,9 @@ Without a bug, all eleven passed, as did the three new scenarios and the power c
 Two failures had nothing to do with the planted bug.
 
 - **A node that thawed refused requests.** In one run of `reshape` and both of `grow-faults` at full load, 7 to 24 requests
-  got `SlowDown` just after a frozen node woke. THAW
+  got `SlowDown` just after a frozen node woke. The pause was forgiven, but working off what had piled up in it looked
+  like overload. A node now gets three seconds for that. `grow-faults` failed 5 runs of 8 before and none of 8 after, on the
+  same four VMs.
 - **Small blocks caught up slowly.** After a cut of 55 s under uploads of 25 kB, some blocks still lacked their third copy
-  110 s later. A replica fetched eight blocks at a time whatever their size, which is 40 a second at 200 ms.
+  110 s later. A replica fetched eight blocks at a time whatever their size, which is 40 a second at 200 ms. The
+  number now follows the line (`blocks/width.rs`).
