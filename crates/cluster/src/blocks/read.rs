@@ -111,7 +111,11 @@ impl Cluster {
                     }
                     node
                 }
-                Some(Event::Done(node, Ok(None)) | Event::Slow(node) | Event::Doubt(node)) => node,
+                Some(Event::Done(node, Ok(None))) => node,
+                Some(Event::Slow(node) | Event::Doubt(node)) => {
+                    self.put_off_its_site(node, &mut sources);
+                    node
+                }
                 None if failures.is_empty() => return Err(Error::MissingBlock),
                 None if failures.iter().any(|(_, failure)| *failure == Refusal::Busy.into()) => {
                     return Err(Error::Overloaded);
@@ -120,6 +124,15 @@ impl Cluster {
             };
             tracing::debug!(?block, ?node, "a source of a block is not relied on");
             newest = newest.filter(|&newest| newest != node);
+        }
+    }
+
+    /// After moves, one site may have several holders. When one of them lags, so may its whole site.
+    fn put_off_its_site(&self, lagging: NodeId, sources: &mut VecDeque<Source>) {
+        if !self.is_in_site(lagging) && probe::rule("next_holder_in_another_site") {
+            let site = self.zone_of(lagging);
+            let is_there = |&(Source::Holder(node) | Source::Relay(node)): &Source| self.zone_of(node) == site;
+            sources.make_contiguous().sort_by_key(is_there);
         }
     }
 

@@ -8,7 +8,7 @@ use std::{ops::ControlFlow, sync::Arc};
 use cobble_model::{
     Content, Entry, Key, Stamp,
     edit::{self, Promise, Proposal},
-    probe::reached,
+    probe::{reached, rule},
 };
 use tokio::time::Instant;
 
@@ -20,6 +20,8 @@ use crate::{
 
 /// With the pauses between them, these outlast a crowd of rivals.
 const MAX_BALLOTS: u32 = 10;
+/// In microseconds: more than the marks rise in the longest pause between two ballots.
+const HEAD_START: u64 = 10_000_000;
 
 /// What became of an edit.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -64,6 +66,12 @@ impl Cluster {
     }
 }
 
+/// Marks that are ahead of the clock keep rising, so a bid just above them could be too low again at every attempt.
+fn to_outbid(Promise { promised, marks, .. }: &Promise<Content>) -> Stamp {
+    let is_by_marks = *promised == marks.announced && rule("bid_runs_ahead_of_the_marks");
+    if is_by_marks { Stamp::last_at(promised.time.saturating_add(HEAD_START)) } else { *promised }
+}
+
 impl Contest<'_> {
     async fn ballot(&mut self) -> Result<ControlFlow<Edited>> {
         let Self { cluster, key, .. } = *self;
@@ -71,7 +79,7 @@ impl Contest<'_> {
         let bid = || Bid { name: key.name.clone(), of: self.own.of, ballot };
         let votes = cluster.gather(key.partition, Fanout::All, bid).await?;
         let promises: Vec<_> = votes.answers().cloned().collect();
-        self.highest = promises.iter().map(|promise| promise.promised).fold(ballot, Stamp::max);
+        self.highest = promises.iter().map(to_outbid).fold(ballot, Stamp::max);
         if self.is_too_late(&promises).await? {
             return Ok(ControlFlow::Break(if self.has_proposed { Edited::Unknown } else { Edited::NotMade }));
         } else if promises.iter().any(|promise| promise.promised != ballot) {

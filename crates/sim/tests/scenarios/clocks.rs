@@ -1,9 +1,12 @@
 //! Wrong clocks may cost time. They must not get a write refused, or keep what is deleted from being forgotten.
 
+use std::time::Duration;
+
+use cobble_cluster::{Edited, Tuning};
 use cobble_model::NodeId;
 use cobble_sim::{Calls, Setup, World, fake::Trap, needs_rule};
 
-use crate::staging::{SEVERAL_COLLECTIONS, YEAR, collecting, set_clocks, until_purged};
+use crate::staging::{SEVERAL_COLLECTIONS, YEAR, collecting, outsider, place, set_clocks, until_purged};
 
 /// All clocks are a year ahead for a while, and one replica's marks miss that. The others' are left in the future.
 async fn jump_ahead_without(w: &World, replica: NodeId) -> Trap {
@@ -54,5 +57,25 @@ fn the_time_catches_up_with_marks_that_are_ahead_of_it() {
         assert!(is_stamped_ahead().await);
         w.wait(300).await;
         assert!(!is_stamped_ahead().await);
+    });
+}
+
+#[test]
+fn an_edit_is_not_outbid_for_ever_by_marks_that_are_ahead_of_the_clock() {
+    needs_rule("bid_runs_ahead_of_the_marks", || {
+        let tuning = Tuning { collection_delay: Duration::from_millis(100), ..Tuning::default() };
+        Setup { tuning, ..collecting() }.run(async |w| {
+            let ([a, b, c], gateway, key) = (w.replicas("k"), outsider(w, "k"), w.key("k"));
+            // Several rounds of marks fit between two bids.
+            place(w, a, b, gateway);
+            place(w, b, c, gateway);
+            place(w, c, a, gateway);
+            w.put(a, "k").await.unwrap();
+            let held = w.held(a, "k").await.unwrap();
+            set_clocks(w, &w.nodes(), -YEAR).await;
+
+            let edit = w.on(gateway, |cluster| async move { cluster.edit(&key, held.stamp, held.content).await });
+            assert_eq!(edit.await.unwrap(), Edited::Made);
+        })
     });
 }

@@ -3,6 +3,7 @@
 use cobble_sim::{Calls, needs_rule};
 
 use super::*;
+use crate::staging::place;
 
 /// Adds a node to each of the three sites, and returns the old nodes and the new.
 async fn add_successors(w: &World) -> (Vec<NodeId>, Vec<NodeId>) {
@@ -92,5 +93,34 @@ fn a_dead_node_is_replaced_from_the_other_sites() {
         w.remove(w.nodes()[0], &[w.nodes()[3]]).await.unwrap();
         w.settle().await;
         stored.settles(w).await;
+    });
+}
+
+#[test]
+fn a_read_does_not_try_one_holder_after_another_in_a_site_that_has_just_gone_silent() {
+    needs_rule("next_holder_in_another_site", || {
+        Setup { partitions: 1, ..Setup::default() }.run(async |w| {
+            let [first, near, far] = [0, 1, 2].map(|site| w.site(site)[0]);
+            let stored = store(w, far, "k", noise(w, 1, SMALL)).await;
+            stored.settles(w).await;
+            // Every replica that the near site has had remains a holder.
+            let _unfinished = w.net().lose(Calls::named("AskProgress"));
+            let mut leaver = near;
+            for _ in 0..5 {
+                let next = w.add_node(1).await;
+                w.remove(first, &[leaver]).await.unwrap();
+                leaver = next;
+            }
+            w.wait(5).await;
+            place(w, first, near, far);
+            w.disk(first).tamper(|image| image.blocks.clear());
+            let _unmended = w.stop_repair();
+            w.wait(20).await;
+
+            w.isolate(&w.site(1));
+            let began = w.elapsed();
+            stored.assert_readable(w, first).await;
+            assert!(w.elapsed() - began < Duration::from_millis(1500), "{:?}", w.elapsed() - began);
+        })
     });
 }
