@@ -77,7 +77,7 @@ so the model checks those two troubles apart.
   every key of the partition. Now the doubt is bounded for each key by what that key held since.
 - **Writes that failed when a move overtook them** (about 1 seed in 25,000). A small move ended in under a second, and took
   the one replica away that could speak of the offer. Carrying each key's past through a join would not have been enough,
-  since the leaver goes on vouching after the newcomer's pull. A move now lasts four seconds at least. A write that is held up
+  since the leaver goes on vouching after the newcomer's pull. A move now ends no sooner than four seconds after its joins. A write that is held up
   for longer than that, while a third replica is down, can still fail.
 
 ## What it gained

@@ -129,6 +129,7 @@ That repair yields on the line is the transport's work, and is tested in `crates
 | And of the new | `new_quorum` | `a_write_after_the_newcomers_have_joined_still_reaches_them` |
 | A replica refuses an older placement | `same_placement` | `a_gateway_frozen_through_a_whole_move_cannot_finish_on_the_old_replicas` |
 | A newcomer takes the fence before it votes | `newcomer_takes_fence` | `a_newcomer_refuses_a_stalled_write_that_was_deleted_and_purged_before_the_move` |
+| And then it votes, whatever it forgot before | `forgetting_ends_with_its_placement` | `a_node_that_left_before_it_had_refilled_counts_at_once_when_it_is_taken_back` |
 | A move waits for its newcomers | `wait_for_newcomers` | `a_move_does_not_finish_before_its_newcomers_have_joined` |
 | And for the offers from before it | `move_outlasts_offers` | `an_offer_from_just_before_a_move_is_withdrawn_with_a_replica_down` |
 | A former replica keeps its blocks until they have arrived | `former_keeps_blocks`, `wait_for_blocks` | `former_replicas_keep_and_serve_their_blocks`, `a_move_is_not_over_until_the_blocks_have_followed` |

@@ -106,11 +106,14 @@ that fails without its rule.
 | A restarted node knew one member of three | the story for the row above | What it had heard while its disk was full stayed in memory, and no peer sent it again | It is saved when the disk takes it: `bulletin_is_saved_later` |
 | A PUT was refused as stalled | 20007013 | Two fences in the future: [wrong-clocks.md](wrong-clocks.md) | `fence_waits_for_all_announcements` |
 | A reference was never released | 20048115, 21166725 | A deadline in the future, or a floor held in the past: the same page | `deadline_from_agreed_clock`, `far_deadlines_are_checked`, `marks_go_on_ahead_of_the_clock` |
-| A write failed, or waited for a dead replica | 20026966, 21146770; at `f079ad7` 10016320, 10031266, 10036312, 10096354 | A whole move fitted between an offer and its withdrawal. The newcomer cannot say what the replica before it vouched for | A move lasts at least four seconds: `move_outlasts_offers` |
+| A write failed, or waited for a dead replica | 20026966, 21146770; at `f079ad7` 10016320, 10031266, 10036312, 10096354 | A whole move fitted between an offer and its withdrawal. The newcomer cannot say what the replica before it vouched for | A move ends no sooner than four seconds after its joins: `move_outlasts_offers` |
 | A PUT failed with every node well | 21153830, and by its traces 10077442 | Two replicas had joined while one stamp of the partition was in the future. Each took a rival's write to a new key for something that the join might have brought | A row says when its key was absent: `absent_key_has_no_past` |
 | A LIST waited for a dead replica | 20002486 | A newcomer finished joining between a read and its write-back, and refused a tombstone that it had purged. We first blamed a round that did not notice a new layout, and built a cure for that before the trace showed that the placement had never changed | Its absence counts as a copy of that tombstone: `absence_stands_for_its_tombstone` |
 | A PUT failed although two replicas had held its offer | 23286748, at `210c989` | Each holder counted only if the writer knew of a second one, and it did not count the other's answer as that | `two_holders_are_a_quorum` |
 | Nobody pulled from a replica for as long as the load lasted | a story; the seed was not kept | A replica compared the source's snapshot with what it held a round trip later. In a busy partition that made the source look behind, so it was left to pull first, and floors stood still. We had blamed wrong clocks, and the story needs none | It compares with what it held before: `later_writes_are_no_lead` |
+| A GET of a block took over 4 s | 24324916, at `abbdf29` or just before | After several moves three of its holders were in the site that had just died, and each was given its second | `next_holder_in_another_site` |
+| A change of tags lost ten ballots with no rival | 24281329, the same | Our own cure for marks in the future: they now keep rising, and each new bid was only just above where they had been | `bid_runs_ahead_of_the_marks` |
+| A LIST took over 4 s | 40003138, at `85b8416` | A node had left a partition before it refilled. Taken back much later, it still counted as forgetful, so it did not vote as a newcomer should. The model had this right, and the code did not. It looked like a join stuck on a dead source, which was only why it lasted | `forgetting_ends_with_its_placement` |
 
 ## Planted bugs
 

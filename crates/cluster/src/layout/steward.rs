@@ -27,9 +27,6 @@ const TICK: Duration = Duration::from_millis(500);
 /// The steward pauses for this part of a version's age. So a small move ends promptly, and a long one in few epochs.
 const AGE_PER_PAUSE: u32 = 8;
 const MAX_PAUSE: Duration = Duration::from_secs(20);
-/// A move lasts at least this long, so that writes which were offered before it began can finish. Only the old replicas
-/// can say what became of such an offer.
-const SHORTEST_MOVE: Duration = Duration::from_secs(4);
 /// The further pause of the steward, and of each of its deputies.
 const TURNS: [Duration; 3] = [Duration::ZERO, Duration::from_secs(15), Duration::from_secs(45)];
 
@@ -61,7 +58,7 @@ async fn progress(
     let (state, mut progress) = (cluster.replica.state(), Progress::default());
     for (partition, placement) in state.own_partitions().filter(|(_, placement)| placement.is_moving()) {
         match (state.whole_seat(partition), placement.old) {
-            (Some(_), Some(_)) => progress.joined.extend([partition]),
+            (Some(_), Some(_)) if !cluster.has_just_joined(partition) => progress.joined.extend([partition]),
             (Some(_), None) if cluster.blocks_complete(partition) => progress.filled.extend([partition]),
             _ => {}
         }
@@ -81,8 +78,7 @@ pub(super) async fn run(cluster: Arc<Cluster>) {
         let stewards = layout.electors.iter().filter(|elector| cluster.is_up(elector.node));
         let Some((_, turn)) = stewards.zip(TURNS).find(|(elector, _)| elector.node == cluster.id()) else { continue };
         let pause = turn + (version_seen.elapsed() / AGE_PER_PAUSE).min(MAX_PAUSE);
-        let is_early = version_seen.elapsed() < SHORTEST_MOVE && probe::rule("move_outlasts_offers");
-        if !is_early && last_look.elapsed() >= pause && layout.moving_partitions() > 0 {
+        if last_look.elapsed() >= pause && layout.moving_partitions() > 0 {
             if let Err(error) = note_progress(&cluster, layout).await {
                 tracing::debug!("cannot finish moves yet: {error}");
             }

@@ -14,7 +14,7 @@ use std::{
 use cobble_model::{Epoch, Marks, NodeId, PartitionId, probe::rule};
 use futures::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::{
     calls::{Enquire, Standing},
@@ -32,12 +32,15 @@ const GROUP: usize = 256;
 /// How long a join waits for an answer to its first trip.
 const ENQUIRY_LIMIT: Duration = Duration::from_secs(4);
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
+/// Time for the writes that were offered before a join ended to finish.
+const OFFERS_SETTLE: Duration = Duration::from_secs(4);
 
 #[derive(Default)]
 pub(super) struct Joins {
     running: Mutex<BTreeSet<(PartitionId, Epoch)>>,
     /// Where an operator has accepted a loss, the number of sources that will do instead of two.
     forced: Mutex<BTreeMap<PartitionId, usize>>,
+    finished: Mutex<BTreeMap<PartitionId, Instant>>,
 }
 
 impl Joins {
@@ -55,6 +58,13 @@ struct Join {
 }
 
 impl Cluster {
+    /// A newcomer cannot say what became of an offer from before its join. So its move must not yet take away the old
+    /// replica that can.
+    pub(crate) fn has_just_joined(&self, partition: PartitionId) -> bool {
+        let finished = self.repair.joins.finished.lock().get(&partition).copied();
+        finished.is_some_and(|at| at.elapsed() < OFFERS_SETTLE) && rule("move_outlasts_offers")
+    }
+
     /// Has a partition that is waiting to join do so from the replicas that are `left`, although acknowledged writes
     /// may be lost.
     pub(crate) fn force_join(&self, partition: PartitionId, left: usize) {
@@ -234,6 +244,7 @@ async fn pull_and_finish(cluster: &Arc<Cluster>, sources: &[NodeId], joins: Vec<
         .repair
         .backlog
         .refilled(pulled.values().filter(|(join, _)| join.forgot).map(|(join, _)| join.seat.partition));
+    cluster.repair.joins.finished.lock().extend(pulled.keys().map(|&partition| (partition, Instant::now())));
     let finish = move |txn: &mut Txn| {
         let id = txn.state().id;
         pulled.retain(|&partition, (join, marks)| {

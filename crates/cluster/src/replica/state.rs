@@ -189,6 +189,17 @@ impl State {
         outdated.filter(|_| rule("incarnations_end_with_their_placement")).collect()
     }
 
+    /// The partitions in which what this replica has forgotten no longer matters, since `next` gives them a placement
+    /// whose history others keep. Under that one it has cast no vote, and as a newcomer it starts from nothing.
+    pub(super) fn needless_joins(&self, next: &Layout) -> Vec<PartitionId> {
+        let is_relieved = |&partition: &PartitionId| {
+            let both = self.placement(partition).zip(next.placement(partition));
+            both.is_some_and(|(now, next)| next.since > now.since && !next.keepers().contains(&self.id))
+        };
+        let joining = self.partitions.iter().filter(|(_, state)| state.joining).map(|(&partition, _)| partition);
+        joining.filter(is_relieved).filter(|_| rule("forgetting_ends_with_its_placement")).collect()
+    }
+
     /// The partitions whose history `next` trusts this node with, although it never had that history.
     pub(super) fn unearned_partitions(&self, next: &Layout) -> Vec<PartitionId> {
         let keeps = |placement: &Placement| placement.keepers().contains(&self.id);

@@ -129,6 +129,9 @@ impl Txn {
             for partition in self.state.outdated_incarnations(&layout) {
                 self.change_partition(partition, |state| state.incarnations.clear());
             }
+            for partition in self.state.needless_joins(&layout) {
+                self.change_partition(partition, |state| state.joining = false);
+            }
             for partition in self.state.unearned_partitions(&layout) {
                 self.change_partition(partition, |state| state.begin_joining(id));
             }

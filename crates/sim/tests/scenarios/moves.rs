@@ -308,3 +308,26 @@ fn the_joins_of_one_newcomer_do_not_break_each_other_off() {
         })
     });
 }
+
+#[test]
+fn a_node_that_left_before_it_had_refilled_counts_at_once_when_it_is_taken_back() {
+    needs_rule("forgetting_ends_with_its_placement", || {
+        Setup { partitions: 1, ..Setup::default() }.run(async |w| {
+            let [wiped, gateway, dead] = [0, 1, 2].map(|site| w.site(site)[0]);
+            let value = w.put(gateway, "k").await.unwrap();
+            let _never_refilled = w.net().lose(Calls::named("Open").from(wiped));
+            w.wipe(wiped);
+            w.restart(wiped).await;
+            let stand_in = w.add_node(0).await;
+            w.wait(10).await;
+            w.remove(gateway, &[wiped]).await.unwrap();
+            w.settle().await;
+
+            w.stage(gateway, wiped, Staged::Restore).await.unwrap();
+            w.remove(gateway, &[stand_in]).await.unwrap();
+            w.wait(5).await;
+            w.crash(dead);
+            assert_eq!(w.get(gateway, "k").await.unwrap(), Some(value));
+        })
+    });
+}
