@@ -21,7 +21,7 @@ use super::{
 use crate::{
     Cluster, Error, Result,
     replica::Haste,
-    replica::calls::{Asked, At, Confirm, Held, Offer, Offered, Read, Source, Store, Stored, Withdraw},
+    replica::calls::{Asked, At, Confirm, Held, Offer, Offered, PassOn, Read, Source, Store, Stored, Withdraw},
 };
 
 /// In microseconds: more than a concurrent write's stamp can be ahead, between clocks that agree.
@@ -96,7 +96,7 @@ impl Cluster {
         if lead > 2 * Haste::Soon.leeway() { Haste::Soon } else { Haste::Now }
     }
 
-    /// Confirms the offer where it went, and sends the entry where it did not.
+    /// Confirms the offer where it went, and sends the entry where it did not, around a link that is queued.
     fn follow_up(self: &Arc<Self>, key: &Key, entry: Entry, offered: &Votes<Offered>, holders: &Votes<Stored>) {
         let confirm =
             Confirm { offer: entry.stamp, seal: if rule("confirmation_reports_seal") { holders.seal() } else { 0 } };
@@ -104,9 +104,14 @@ impl Cluster {
         let calls = FuturesUnordered::new();
         for node in holders.placement().voters() {
             if offered.asked.contains(&node) {
-                calls.push(self.call(node, &confirm).map(drop).left_future());
+                calls.push(self.call(node, &confirm).map(drop).boxed());
             } else if !holders.asked.contains(&node) && !self.health.is_away(node) {
-                calls.push(self.call(node, &store).map(drop).right_future());
+                let pass_on =
+                    || PassOn { seat: holders.seat(), name: key.name.clone(), offer: confirm.offer, to: node };
+                calls.push(match holders.votes.iter().find(|vote| self.health.has_freer_link(vote.node, node)) {
+                    Some(holder) => self.call(holder.node, &pass_on()).map(drop).boxed(),
+                    None => self.call(node, &store).map(drop).boxed(),
+                });
             }
         }
         self.straggle(calls.collect());

@@ -224,6 +224,20 @@ impl Call for Acknowledged {
     type Reply = ();
 }
 
+/// Has a holder of an acknowledged offer send the third copy, because the writer's own link to that replica is queued.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct PassOn {
+    pub seat: Seat,
+    pub name: Bytes,
+    pub offer: Stamp,
+    pub to: NodeId,
+}
+
+impl Call for PassOn {
+    const ID: u8 = 27;
+    type Reply = ();
+}
+
 /// Makes sure that the replica never vouches for an offer from now on, by giving it a greater entry.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Withdraw {

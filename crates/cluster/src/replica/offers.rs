@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 
 use super::{
     Haste, Txn,
-    calls::{Acknowledged, At, Confirm, Offer, Offered, Voted, Withdraw, Withdrawn},
+    calls::{Acknowledged, At, Confirm, Offer, Offered, PassOn, Read, Source, Store, Voted, Withdraw, Withdrawn},
     serve::{is_fenced, seal_of, take},
 };
 use crate::{
@@ -107,6 +107,7 @@ impl Standings {
 pub(super) fn routes(router: &mut Router) {
     router.on(offer);
     router.on(withdraw);
+    router.on(pass_on);
     router.on(|cluster, _, confirm: Confirm| async move {
         for reader in cluster.replica.standings.acknowledge(confirm).unwrap_or_default() {
             cluster.straggle(cluster.call(reader, &Acknowledged(confirm)).map(drop));
@@ -134,6 +135,16 @@ async fn offer(cluster: Arc<Cluster>, gateway: NodeId, At(seat, offer): At<Offer
         Ok(Offered::Taken { seal: seal_of(txn, &key) })
     };
     cluster.vote_writing(gateway, (seat, haste), keys, change).await
+}
+
+/// Whatever has replaced the offer here has a third copy of its own on the way.
+async fn pass_on(cluster: Arc<Cluster>, _: NodeId, PassOn { seat, name, offer, to }: PassOn) -> Result<(), Refusal> {
+    let read = Read { name: name.clone(), want_content: true, cached: None, confirm: None };
+    let held = cluster.call(cluster.id(), &At(seat, read)).await.ok().and_then(|voted| voted.answer.entry());
+    if let Some(entry) = held.filter(|entry| entry.stamp == offer) {
+        cluster.straggle(cluster.call(to, &At(seat, Store { name, entry, source: Source::Spare })).map(drop));
+    }
+    Ok(())
 }
 
 async fn withdraw(

@@ -48,6 +48,24 @@ fn a_write_to_a_quiet_key_needs_no_second_trip_and_reaches_all_three() {
 }
 
 #[test]
+fn a_third_copy_goes_around_a_link_that_is_queued() {
+    Setup { offers: true, zones: 4, partitions: 1, ..Setup::default() }.run(async |w| {
+        let ([a, b, c], gateway) = (w.replicas("k"), outsider(w, "k"));
+        let link =
+            |node, millis| w.net().set_round_trip(&w.zone_of(gateway), &w.zone_of(node), Duration::from_millis(millis));
+        let _repair = w.stop_repair();
+        for millis in [40, 400] {
+            [(a, 100), (b, 120), (c, millis)].into_iter().for_each(|(node, millis)| link(node, millis));
+            w.wait(30).await;
+        }
+        let _direct = w.net().lose(Calls::named("Store").from(gateway));
+        w.put(gateway, "k").await.unwrap();
+        w.wait(2).await;
+        assert!(w.held(c, "k").await.is_some());
+    });
+}
+
+#[test]
 fn a_reader_confirms_the_offer_of_a_gateway_that_died() {
     with_offers(async |w| {
         let [a, b, _] = w.replicas("k");
