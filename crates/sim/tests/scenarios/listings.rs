@@ -2,6 +2,7 @@
 
 use cobble_model::NodeId;
 use cobble_sim::{Setup, World, needs_rule};
+use futures::future::try_join_all;
 
 use crate::staging::{missing_writes, unknown_to, without};
 
@@ -121,4 +122,24 @@ fn pages_of_any_size_add_up_to_the_live_keys_however_the_replicas_differ() {
             assert_eq!(listed, expected);
         });
     }
+}
+
+#[test]
+fn a_full_page_takes_one_trip_and_fetches_few_rows_that_it_does_not_show() {
+    Setup { partitions: 16, ..Setup::default() }.run(async |w| {
+        let node = w.site(0)[0];
+        for hundred in 0..40 {
+            let names = (0..100).map(|number| format!("photos/{hundred:02}{number:02}.jpg"));
+            try_join_all(names.map(|name| w.put(node, &name))).await.unwrap();
+        }
+        w.converge().await;
+        let traffic = || w.net().traffic(|from, to, name| from != to && name == "Range");
+        let before = traffic();
+        let page = w.list_page(node, "photos/", None, None, 1000).await.unwrap();
+        let after = traffic();
+        assert_eq!(page.found.len(), 1000);
+        // One call and its reply for each shard, since the other replica is in this site. A row is 37 bytes.
+        assert_eq!(after.messages - before.messages, 2 * 16);
+        assert!(after.bytes - before.bytes < 37 * 1500, "{} bytes", after.bytes - before.bytes);
+    });
 }
