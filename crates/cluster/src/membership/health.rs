@@ -149,6 +149,12 @@ impl Tracks {
         !others.is_empty() && others.iter().all(|zone| zone.track.is_silent_for(time, now))
     }
 
+    /// Then it is CPU that is short, or this site's own line, and one more call would only add to that.
+    fn is_slow_everywhere(&self) -> bool {
+        let is_slow = |zone: &&ZoneHealth| zone.track.pace.is_some_and(|pace| pace.likely() > pace.least + SLACK);
+        self.zones.iter().filter(is_slow).count() > self.zones.len() / 2
+    }
+
     fn zone_index(&mut self, name: &Zone) -> usize {
         self.zones.iter().position(|zone| zone.name == *name).unwrap_or_else(|| {
             self.zones.push(ZoneHealth {
@@ -205,6 +211,7 @@ impl Health {
             tracks.peer(node, now).filter(|peer| peer.is_remote).and_then(|peer| peer.zone.track.pace).map(Pace::queue)
         };
         queue(other).is_some_and(|longer| longer > SLACK && queue(node).is_some_and(|shorter| shorter < longer / 2))
+            && !tracks.is_slow_everywhere()
     }
 
     pub(crate) fn round_trip(&self, node: NodeId) -> Duration {
@@ -288,8 +295,6 @@ impl Health {
         }
         let credit = MAX_HEDGE_CREDIT.min(tracks.hedge_credit + 1);
         tracks.hedge_credit = credit;
-        // If even calls within the site are slow, it is CPU that is short, and one more call would only add to that.
-        let is_strained = tracks.zones[OWN_ZONE].track.pace.is_some_and(|pace| pace.likely() > SLACK);
         let Some(peer) = tracks.peer(third, now) else { return false };
         let (pace, is_suspect) = (peer.pace(), peer.is_suspect());
         // During a move, a quick replica may be left out only because no quorum needs it.
@@ -300,11 +305,11 @@ impl Health {
             true => peer.is_barely_suspect() && pace.smooth + SLACK < slowest,
             false => (is_risky && !peer.is_shaky()) || pace.smooth + SLACK < slowest,
         };
-        if may_help && !is_strained && credit >= ROUNDS_PER_HEDGE {
+        if may_help && credit >= ROUNDS_PER_HEDGE && !tracks.is_slow_everywhere() {
             tracks.hedge_credit -= ROUNDS_PER_HEDGE;
             return true;
         }
-        (is_suspect || pace.least + SLACK < slowest) && peer.take_second_chance()
+        (is_suspect || pace.least + SLACK < slowest) && tracks.peer(third, now).is_some_and(Peer::take_second_chance)
     }
 
     /// Until when an answer to a call made at `asked` is worth waiting for. A zone that is already away gets only two
