@@ -105,8 +105,8 @@ impl Cluster {
                 Some(Event::Done(_, Ok(Some(found)))) => return Ok(found),
                 Some(Event::Done(node, Err(failure))) => {
                     failures.push((node, failure));
-                    // A relay has spent the time that a refusal may take.
-                    if self.health.is_cut_off(true) {
+                    // This source has spent the time that a refusal may take, so the others get no more than a new request.
+                    if self.health.is_cut_off(false) {
                         sources.retain(|&(Source::Holder(node) | Source::Relay(node))| self.is_in_site(node));
                     }
                     node
