@@ -52,14 +52,16 @@ fn a_block_that_two_objects_share_goes_with_the_last() {
 fn an_unacknowledged_delete_that_dies_with_its_replica_frees_nothing() {
     needs_rule("release_needs_quorum", || {
         collecting().run(async |w| {
+            // Each replica checks a random third of the references, and some must fall to the doomed one.
+            const OBJECTS: u32 = 40;
             let [doomed, second, third] = w.replicas("k");
             let mut stored = Vec::new();
-            for key in 0..10 {
+            for key in 0..OBJECTS {
                 stored.push(store(w, doomed, &key.to_string(), noise(w, 1, SMALL)).await);
             }
             w.wait(60).await;
             let unheard = (missing_writes(w, &[second, third]), w.stop_repair());
-            futures::future::join_all((0..10).map(|key| delete(w, doomed, &key.to_string()))).await;
+            futures::future::join_all((0..OBJECTS).map(|key| delete(w, doomed, &key.to_string()))).await;
             w.wait(MANY_COLLECTIONS).await;
             stored.iter().for_each(|stored| stored.assert_copies(w, 3));
             w.wipe(doomed);
