@@ -187,7 +187,7 @@ fn moves(change: &Change, partitions: u16) -> [String; 2] {
     let row = |transfer: &&Transfer| {
         let Transfer { from, to, replicas, bytes } = transfer;
         [
-            if from == to { format!("within {from}") } else { format!("{from} to {to}") },
+            if from == to { format!("within {from}") } else { format!("into {to}, in place of {from}") },
             replicas.to_string(),
             size(*bytes),
         ]

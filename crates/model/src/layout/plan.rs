@@ -17,6 +17,8 @@ use crate::{NodeId, Zone};
 
 /// What a site's LAN is taken to carry, in bytes a second: gigabit Ethernet, or one spinning disk.
 const LAN_SPEED: u64 = 100_000_000;
+/// The part of an idle line that blocks get, after headers and the pauses between rounds of fetching.
+const LINE_SHARE: f64 = 0.8;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Refusal {
@@ -141,19 +143,18 @@ impl Plan {
     }
 
     /// How long the busiest line or LAN is busy, if each site's line carries `line_speed` bytes a second each way.
+    ///
+    /// A block comes from any of its holders, so the sites that were there before share the sending.
     pub fn duration(&self, partition_bytes: u64, line_speed: u64) -> Duration {
-        let mut seconds = BTreeMap::<(Option<&Zone>, Option<&Zone>), f64>::new();
+        let stayers = self.layout.nodes.iter().filter(|node| !self.added.contains(node));
+        let senders = stayers.chain(&self.removed).map(|node| &node.zone).collect::<BTreeSet<_>>().len().max(1);
+        let (mut sending, mut receiving) = (0.0, BTreeMap::<(&Zone, bool), f64>::new());
         for Transfer { from, to, replicas } in &self.transfers {
-            let mut load = |link, speed: u64| {
-                *seconds.entry(link).or_default() += f64::from(*replicas) * partition_bytes as f64 / speed as f64;
-            };
-            if from == to {
-                load((Some(from), Some(to)), LAN_SPEED);
-            } else {
-                load((Some(from), None), line_speed);
-                load((None, Some(to)), line_speed);
-            }
+            let speed = if from == to { LAN_SPEED as f64 } else { line_speed as f64 * LINE_SHARE };
+            let seconds = f64::from(*replicas) * partition_bytes as f64 / speed;
+            *receiving.entry((to, from == to)).or_default() += seconds;
+            sending += if from == to { 0.0 } else { seconds / senders as f64 };
         }
-        Duration::try_from_secs_f64(seconds.into_values().fold(0.0, f64::max)).unwrap_or(Duration::MAX)
+        Duration::try_from_secs_f64(receiving.into_values().fold(sending, f64::max)).unwrap_or(Duration::MAX)
     }
 }

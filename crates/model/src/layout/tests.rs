@@ -112,9 +112,18 @@ fn a_second_change_keeps_the_old_replicas_and_remembers_who_may_hold_blocks() {
 
 #[test]
 fn a_move_takes_as_long_as_its_busiest_line() {
-    let transfer = |from: &str, to: &str, replicas| Transfer { from: from.into(), to: to.into(), replicas };
-    let transfers = vec![transfer("a", "c", 2), transfer("b", "c", 3), transfer("a", "a", 40)];
-    assert_eq!(Plan { transfers, ..Plan::default() }.duration(1_000_000_000, 10_000_000).as_secs(), 500);
+    let (all, three) = (desktops(12, 12), desktops(3, 3));
+    let seconds = |from: &[LayoutNode], to: &[LayoutNode]| {
+        let plan = next(&first(from), to);
+        // A line carries one replica a second.
+        (plan.duration(1_000_000, 1_250_000).as_secs_f64().round() as u32, plan)
+    };
+    let (adding, plan) = seconds(&all[1..], &all);
+    assert_eq!(adding, plan.moved(), "all goes to one site");
+    let (removing, plan) = seconds(&all, &all[1..]);
+    assert_eq!(Some(removing), plan.transfers.iter().map(|transfer| transfer.replicas).max(), "all sites take some");
+    let (spreading, plan) = seconds(&three, &all);
+    assert!(spreading.abs_diff(plan.moved() / 3) <= 1, "three sites send it all");
 }
 
 #[test]
