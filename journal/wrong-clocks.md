@@ -46,6 +46,9 @@ their fences held the floors down.
 
 ## What is left
 
+A gateway learns that a partition's fences are in the future from its first offer there. If that very offer went to a
+replica that has just died, nobody can say whether it was taken, and the PUT gets a 503. The next one succeeds.
+
 A version that was committed under a stamp far beyond its partition's marks keeps its blocks after it is replaced, and its
 tombstone after it is deleted, until the marks get there. That takes a majority of clocks wrong for less than a collection
 delay. Dragging the marks after it would cost the whole partition its one-trip writes, which is worse.

@@ -21,11 +21,10 @@ use super::{
 use crate::{
     Cluster, Error, Result,
     replica::Haste,
-    replica::calls::{Asked, At, Confirm, Held, Offer, Offered, PassOn, Read, Source, Store, Stored, Withdraw},
+    replica::calls::{
+        Asked, At, Confirm, FAR_AHEAD, Held, Offer, Offered, PassOn, Read, Source, Store, Stored, Withdraw,
+    },
 };
-
-/// In microseconds: more than a concurrent write's stamp can be ahead, between clocks that agree.
-const FAR_AHEAD: u64 = 2_000_000;
 
 impl Cluster {
     /// Whether a key that was last written at `held` takes an offer at `time`. Reading an entry between its offer and

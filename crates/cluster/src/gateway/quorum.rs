@@ -21,6 +21,8 @@ use crate::{
 
 /// The pause before a replica that failed is asked again, when no other can take its place.
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
+/// How long a round that has its quorum waits for the other answers, where they matter.
+const LAST_ANSWERS: Duration = Duration::from_secs(2);
 
 /// Whom a round asks at first.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -160,6 +162,9 @@ impl Cluster {
         while !votes.decide::<Q>() {
             let mut round = Round::<Q>::new(self, fanout, votes, excluded);
             let outcome = round.run(votes, &question).await;
+            if outcome.is_ok() && votes.answers().any(Q::calls_for_every_answer) {
+                Box::pin(round.hear_the_rest(votes)).await;
+            }
             round.leave_stragglers();
             outcome?;
         }
@@ -378,6 +383,15 @@ impl<'a, Q: Question> Round<'a, Q> {
         unreachable.sort();
         unreachable.dedup();
         Error::NoQuorum { unreachable }
+    }
+
+    async fn hear_the_rest(&mut self, votes: &mut Votes<Q::Answer>) {
+        let until = Instant::now() + LAST_ANSWERS;
+        while let Ok(Some((node, reply))) = timeout_at(until, self.pending.next()).await {
+            if let Ok(voted) = reply {
+                votes.add(node, voted);
+            }
+        }
     }
 
     /// A late replica's answer is a write's third copy, or its chance to clear its name.

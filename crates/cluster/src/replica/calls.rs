@@ -7,12 +7,16 @@ use cobble_model::{
     edit::{Promise, Proposal},
     offer::Trace,
     position::Position,
+    probe::rule,
     verdict::{Holding, Version},
 };
 use serde::{Deserialize, Serialize};
 
 use super::Haste;
 use crate::rpc::{Call, Wire};
+
+/// In microseconds: more than a concurrent write's stamp can be ahead, between clocks that agree.
+pub(crate) const FAR_AHEAD: u64 = 2_000_000;
 
 /// A call whose replies are votes toward a quorum.
 pub(crate) trait Question: Wire {
@@ -21,6 +25,11 @@ pub(crate) trait Question: Wire {
     /// Whether the answer takes a replica next to no time, so that the wait for it measures the link.
     const QUICK: bool = false;
     type Answer: Wire;
+
+    /// Whether, after this answer, a quorum may not be enough to go on with.
+    fn calls_for_every_answer(_: &Self::Answer) -> bool {
+        false
+    }
 
     /// Whether a replica that refuses this as fenced off might take it if it were told who holds the entry.
     fn lacks_holder(&self) -> bool {
@@ -196,6 +205,12 @@ impl Question for Offer {
     /// A sync is short beside a trip, and a node whose syncs are not had better be asked last.
     const QUICK: bool = true;
     type Answer = Offered;
+
+    /// An offer cannot be spread past a fence in the future. It can be given up, once all who got it have refused it.
+    fn calls_for_every_answer(answer: &Offered) -> bool {
+        answer.refusal().is_some_and(|asked| asked.announced.saturating_sub(asked.clock) > FAR_AHEAD)
+            && rule("fenced_offer_awaits_every_refusal")
+    }
 
     fn haste(&self) -> Haste {
         self.haste

@@ -79,3 +79,21 @@ fn an_edit_is_not_outbid_for_ever_by_marks_that_are_ahead_of_the_clock() {
         })
     });
 }
+
+#[test]
+fn an_offer_below_all_fences_is_given_up_although_one_refusal_comes_late() {
+    needs_rule("fenced_offer_awaits_every_refusal", || {
+        Setup { offers: true, ..collecting() }.run(async |w| {
+            let gateway = outsider(w, "k");
+            set_clocks(w, &w.nodes(), YEAR).await;
+            w.wait(SEVERAL_COLLECTIONS).await;
+            set_clocks(w, &w.nodes(), 0).await;
+
+            let late = w.net().hold(Calls::named("Offer").replies().first(1));
+            let put = w.put(gateway, "k");
+            w.wait(2).await;
+            late.release();
+            put.await.unwrap();
+        })
+    });
+}
