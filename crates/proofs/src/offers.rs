@@ -125,43 +125,15 @@ struct World {
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Step {
-    Begin {
-        writer: usize,
-        time: u64,
-        to: [bool; 3],
-    },
+    Begin { writer: usize, time: u64, to: [bool; 3] },
     BeginInTwoTrips,
-    Offer {
-        writer: usize,
-        replica: usize,
-        busy: bool,
-        heard: bool,
-    },
-    Withdraw {
-        writer: usize,
-        replica: usize,
-        heard: bool,
-    },
-    Store {
-        writer: usize,
-        replica: usize,
-    },
-    Confirm {
-        writer: usize,
-        replica: usize,
-    },
-    Forget {
-        writer: usize,
-        replica: usize,
-    },
-    Repair {
-        from: usize,
-        to: usize,
-    },
-    Read {
-        replica: usize,
-    },
-    /// The replica that showed the winner says that it is acknowledged.
+    Offer { writer: usize, replica: usize, busy: bool, heard: bool },
+    Withdraw { writer: usize, replica: usize, heard: bool },
+    Store { writer: usize, replica: usize },
+    Confirm { writer: usize, replica: usize },
+    Forget { writer: usize, replica: usize },
+    Repair { from: usize, to: usize },
+    Read { replica: usize },
     Word,
 }
 
@@ -252,8 +224,9 @@ impl World {
         Some(())
     }
 
+    /// Whether the replica that showed the winner can say that it is acknowledged.
     fn has_word(&self, Reply { from, held, .. }: Reply) -> bool {
-        let (index, is_offer) = (held.writer as usize, held.is_offered());
+        let (index, is_offer) = (held.origin() as usize, held.is_offered());
         is_offer && {
             let writer = &self.writers[index];
             let is_acknowledged = writer.phase == Phase::Acknowledged && writer.took_effect_as == Some(held);
