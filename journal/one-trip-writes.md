@@ -94,3 +94,14 @@ GET's stayed at 1.01. [docs/benchmarks.md](../docs/benchmarks.md) has the altern
 - A read is no longer wait-free in theory: it starts again if it meets a new offer, so a reader whose trips take over a
   second could lose to a key rewritten every three. It gives up with a 503 after ten attempts.
 - Large objects keep two trips. Their first runs beside the blocks, so it costs nothing.
+
+## A deleted object came back after a move
+
+Found by reading, and then staged; no random run had met it. Two replicas take an offer, a reader returns it, and it is
+deleted, while the writer hears nothing. A move begins, and the writer sends the offer again under the new placement. The
+newcomer is still empty, so it accepts. If the move ends before the withdrawal arrives, the newcomer says that it never
+vouched for the offer, which is true of itself and false of its seat, and the writer restamps.
+
+We had guarded the seat's past at a join, but only for offers that the replica had not accepted itself. The four seconds
+that a move waits after a join hid the rest. Refusing offers until the join would cure it, at two trips for every write
+meanwhile. Instead the newcomer remembers that the offer came early, and answers that it cannot say.

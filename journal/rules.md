@@ -23,6 +23,7 @@ to take out, because the wrong way would be code that we do not have. The story 
 | † An offer takes a new stamp only once nobody can read it | `withdraw_before_restamping` | `an_offer_that_was_read_and_then_deleted_does_not_come_back` |
 | Two replicas that held an offer prove it valid | `two_holders_are_a_quorum` | `an_offer_that_two_replicas_have_held_is_acknowledged_though_neither_remembers_taking_it` |
 | A join casts no doubt on keys that it did not bring | `absent_key_has_no_past` | `a_join_that_brought_a_stamp_from_the_future_casts_no_doubt_on_new_keys` |
+| Also when a newcomer has taken the offer as new | `early_offer_has_no_past` | `an_offer_that_was_read_and_deleted_before_a_move_does_not_come_back_after_it` |
 | † The entry and the floor in a reply are of one moment | `entry_and_marks_from_one_snapshot` | `a_replica_that_purges_while_it_reads_does_not_answer_with_its_earlier_floor` |
 | A read never joins a query that left before it | - | `a_read_does_not_share_the_answers_of_one_that_left_before_it_began` |
 | A listing merges tombstones before it drops them | `list_merges_tombstones` | `a_listing_hides_a_key_whose_deletion_one_replica_missed` |

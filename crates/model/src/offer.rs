@@ -102,6 +102,14 @@ pub enum Trace {
     Unknown,
 }
 
+impl Trace {
+    /// Allows for a move's newcomer that accepted the offer before it had the partition's history. It can speak for
+    /// itself, but the replica whose seat it took may have vouched for the same offer earlier.
+    pub fn given(self, is_early: bool) -> Self {
+        if self == Self::Never && is_early && rule("early_offer_has_no_past") { Self::Unknown } else { self }
+    }
+}
+
 /// `standing` is what the withdrawal has left it at.
 pub fn trace(offer: Stamp, standing: Option<Standing>, held: Option<Stamp>, past: &Past) -> Trace {
     match standing {

@@ -40,6 +40,8 @@ struct Recent {
 
 struct Accepted {
     standing: Standing,
+    /// Whether it came while this replica, as a move's newcomer, had yet to pull the partition's history.
+    is_early: bool,
     /// The seal in the writer's confirmation, once that has come.
     acknowledged: Option<u64>,
     /// The gateways that have read the offer before then.
@@ -47,11 +49,11 @@ struct Accepted {
 }
 
 impl Standings {
-    fn open(&self, offer: Stamp) {
+    fn open(&self, offer: Stamp, is_early: bool) {
         let mut recent = self.0.lock();
         recent
             .standings
-            .insert(offer, Accepted { standing: Standing::Pending, acknowledged: None, readers: Vec::new() });
+            .insert(offer, Accepted { standing: Standing::Pending, is_early, acknowledged: None, readers: Vec::new() });
         recent.oldest_first.push_back(offer);
         if recent.oldest_first.len() > MAX_STANDINGS
             && let Some(oldest) = recent.oldest_first.pop_front()
@@ -68,6 +70,10 @@ impl Standings {
         Some(*standing)
     }
 
+    fn is_early(&self, offer: Stamp) -> bool {
+        self.0.lock().standings.get(&offer).is_some_and(|accepted| accepted.is_early)
+    }
+
     /// Takes the writer's confirmation, and returns the readers that wait for it.
     fn acknowledge(&self, Confirm { offer, seal }: Confirm) -> Option<Vec<NodeId>> {
         let mut recent = self.0.lock();
@@ -80,7 +86,7 @@ impl Standings {
     /// The seal with which the writer has acknowledged an offer. If it has yet to, `reader` will be told.
     pub(super) fn acknowledged(&self, offer: Stamp, reader: NodeId) -> Option<u64> {
         let mut recent = self.0.lock();
-        let Accepted { standing, acknowledged, readers } = recent.standings.get_mut(&offer)?;
+        let Accepted { standing, acknowledged, readers, .. } = recent.standings.get_mut(&offer)?;
         if speaks_alone(*standing, acknowledged.is_some()) {
             return acknowledged.or(Some(0));
         }
@@ -125,7 +131,7 @@ async fn offer(cluster: Arc<Cluster>, gateway: NodeId, At(seat, offer): At<Offer
         let is_quiet = asked.held.is_none_or(|held| node.is_quiet(held, entry.stamp.time));
         let is_fenced = is_fenced(txn, &key, entry.stamp);
         if is_quiet && entry.stamp.time > asked.past_unknown.max(asked.announced) {
-            node.replica.standings.open(entry.stamp);
+            node.replica.standings.open(entry.stamp, !txn.state().has_joined(key.partition));
             txn.merge(&key, &entry);
         } else if asked.held != Some(entry.stamp) {
             return Ok(Offered::Refused(asked));
@@ -160,7 +166,8 @@ async fn withdraw(
         let seal = take(txn, &key, &greater)?;
         let standing = node.replica.standings.settle(offer, Standing::Withdrawn);
         tracing::debug!(%offer, ?standing, ?held, ?past, "an offer is withdrawn");
-        Ok(Withdrawn { trace: trace(offer, standing, held, &past), is_fenced: is_fenced(txn, &key, offer), seal })
+        let trace = trace(offer, standing, held, &past).given(node.replica.standings.is_early(offer));
+        Ok(Withdrawn { trace, is_fenced: is_fenced(txn, &key, offer), seal })
     };
     cluster.vote_writing(gateway, (seat, Haste::Now), keys, change).await
 }

@@ -9,7 +9,9 @@ use cobble_model::{NodeId, probe};
 use cobble_sim::{Calls, Setup, Started, World, fake::Trap, needs_rule};
 use tokio::time::timeout;
 
-use crate::staging::{YEAR, collecting, outsider, put_and_drop_what_is_unsynced, recover, set_clocks, without};
+use crate::staging::{
+    YEAR, collecting, outsider, put_and_drop_what_is_unsynced, recover, set_clocks, stop_exchanges, without,
+};
 
 fn with_offers(story: impl AsyncFnOnce(&World)) {
     Setup { offers: true, ..Setup::default() }.run(async |w| {
@@ -286,6 +288,41 @@ fn an_offer_that_two_replicas_have_held_is_acknowledged_though_neither_remembers
             futures::join!(w.restart(b), w.restart(c));
             put.await.unwrap();
             assert_eq!(w.get(b, "k").await.unwrap(), None);
+        })
+    });
+}
+
+/// The newcomer takes the offer as if it were new, and so cannot know that the replica it replaces has vouched for it.
+#[test]
+fn an_offer_that_was_read_and_deleted_before_a_move_does_not_come_back_after_it() {
+    needs_rule("early_offer_has_no_past", || {
+        Setup { offers: true, zones: 4, partitions: 1, ..Setup::default() }.run(async |w| {
+            let ([a, b, c], gateway) = (w.replicas("k"), outsider(w, "k"));
+            let newcomer = w.add_node((0..4).find(|&site| w.site(site) == [a]).unwrap()).await;
+            w.wait(10).await;
+            let _repair = stop_exchanges(w);
+            let unheard = w.net().hold(Calls::named("Offer").to(a).to(b).replies().first(2));
+            let late = w.net().hold(Calls::named("Offer").to(c).first(1));
+            let put = w.put(gateway, "k");
+            unheard.catches(2).await;
+            late.catches(1).await;
+            assert!(without(w, c, async || w.get(a, "k").await.unwrap()).await.is_some());
+            w.delete(a, "k").await.unwrap();
+
+            let joining = w.net().hold(Calls::named("Open").from(newcomer));
+            w.remove(b, &[a]).await.unwrap();
+            joining.catches(1).await;
+            let _deaf = missing_everything(w, b);
+            let withdrawing = w.net().hold(Calls::named("Withdraw"));
+            late.release();
+            withdrawing.catches(2).await;
+            assert!(w.held(newcomer, "k").await.is_some_and(|entry| entry.content.is_some()));
+            joining.release();
+            w.entries_have_moved().await;
+            w.wait(1).await;
+            withdrawing.release();
+            let _either = put.await;
+            assert_eq!(w.get(c, "k").await.unwrap(), None);
         })
     });
 }
