@@ -201,10 +201,9 @@ impl<'a> Bench<'a> {
             true => "That is the full size".to_owned(),
             false => format!("THAT IS SCALED DOWN from the whole peak, {FULL_NODES} nodes and {FULL_CHANGES} changes"),
         };
-        Ok(format!(
-            "On {}: {sizes}; light groups {at_once} at a time.\n{verdict}. To compare another store, run again with --store.",
-            machine()?
-        ))
+        let by_name = "Only by name: `full-node` (a node at its real share, under load), `ceiling` (the highest load).";
+        let others = "To compare another store, run again with --store.";
+        Ok(format!("On {}: {sizes}; light groups {at_once} at a time.\n{verdict}.\n{by_name}\n{others}", machine()?))
     }
 
     /// A built-in scenario on this bench's nodes, at the scenario's own rates.
