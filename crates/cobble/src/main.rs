@@ -5,6 +5,7 @@ mod dev;
 mod folder;
 mod init;
 mod machine;
+mod memory;
 mod panics;
 mod rot;
 mod runtime;
@@ -21,9 +22,6 @@ use crate::{
     commands::{buckets, health, inspect, keys, layout, members, say},
     folder::Folder,
 };
-
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// An S3 store for old desktops in many homes
 #[derive(Parser)]
@@ -103,8 +101,6 @@ impl Command {
 }
 
 fn main() -> ExitCode {
-    // Each thread has a heap of its own, and one that is idle never gets round to giving back what it put off.
-    mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, 0);
     let arguments = match Arguments::try_parse() {
         Ok(arguments) => arguments,
         Err(error) if !error.use_stderr() || error.kind() == ErrorKind::DisplayHelpOnMissingArgumentOrSubcommand => {

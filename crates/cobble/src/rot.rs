@@ -4,7 +4,7 @@
 //! whole store aside and starts again as an empty disk does. Its blocks stay. The rotten store is deleted only after
 //! the refill, since until then it may hold the second copy of something.
 
-use std::{fs, os::unix::process::CommandExt, path::PathBuf, process::Command, sync::Arc, time::Duration};
+use std::{fs, os::unix::process::CommandExt, path::PathBuf, sync::Arc, time::Duration};
 
 use anyhow::{Context, Error, Result};
 use cobble_cluster::Cluster;
@@ -54,5 +54,5 @@ pub fn start_afresh_after(error: Error, folder: &Folder) -> Result<()> {
     }
     tracing::error!("{error:#}; moving them aside and refilling from the other sites; check this disk");
     fs::rename(folder.rows(), aside(folder)).context("cannot move the damaged rows aside")?;
-    Err(Command::new(std::env::current_exe()?).args(std::env::args_os().skip(1)).exec()).context("cannot start again")
+    Err(crate::memory::this_command()?.exec()).context("cannot start again")
 }

@@ -18,7 +18,7 @@ use tracing_subscriber::EnvFilter;
 use crate::{
     folder::Folder,
     machine::RealMachine,
-    panics, rot,
+    memory, panics, rot,
     runtime::{self, Nap},
     settings::Settings,
 };
@@ -44,6 +44,7 @@ pub struct Serve {
 
 impl Serve {
     pub fn run(self, folder: &Folder) -> Result<()> {
+        memory::keep_lean();
         let settings = folder.settings()?;
         let filter = EnvFilter::try_from_env("COBBLE_LOG").unwrap_or_else(|_| DEFAULT_LOG_FILTER.into());
         let logs = tracing_subscriber::fmt().with_env_filter(filter).with_target(false).with_writer(std::io::stderr);
