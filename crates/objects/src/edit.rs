@@ -3,15 +3,17 @@
 //! Invariant: a change takes effect at most once. A rival may finish it without its gateway's knowledge, so each
 //! version names the requests that made its latest edits, and a request looks for its own name before it tries again.
 
+use std::time::Duration;
+
 use cobble_cluster::Edited;
 use cobble_model::{Stamp, probe::rule};
 use serde::{Deserialize, Serialize};
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 
 use crate::{Attributes, Bucket, Error, Object, Objects, Result, object::Head};
 
-/// How often a request lets a rival go first.
-const MAX_ATTEMPTS: u32 = 16;
+/// How long a request waits for its turn: several rivals' turns over the longest links, and less than clients wait.
+const CONTEST_LIMIT: Duration = Duration::from_secs(10);
 /// More edits than fit into the longest pause of a request that was outbid. They add 160 bytes to a listing's row.
 const MAX_EDITORS: usize = 32;
 
@@ -34,11 +36,23 @@ impl Objects {
         &self,
         bucket: &Bucket,
         key: &str,
+        object: Object,
+        change: impl Fn(&mut Attributes),
+    ) -> Result<()> {
+        // Giving up at any point is as safe as dying there.
+        let limit = if rule("edit_gives_up_in_time") { CONTEST_LIMIT } else { Duration::MAX };
+        timeout(limit, self.edit_in_turn(bucket, key, object, change)).await.unwrap_or(Err(Error::Contended))
+    }
+
+    async fn edit_in_turn(
+        &self,
+        bucket: &Bucket,
+        key: &str,
         mut object: Object,
         change: impl Fn(&mut Attributes),
     ) -> Result<()> {
         let (entry_key, editor) = (bucket.object_key(key), self.cluster.random() as u32);
-        for losses in 0..MAX_ATTEMPTS {
+        for losses in 0.. {
             let (began, Object { summary, mut attributes, stamp, editors, data }) = (Instant::now(), object);
             change(&mut attributes);
             let editors = Editors([editor].into_iter().chain(editors.0).take(MAX_EDITORS).collect());

@@ -127,6 +127,21 @@ fn a_crowd_of_edits_of_an_old_object_loses_nothing_and_leaves_nothing_behind() {
     }
 }
 
+#[test]
+fn in_a_crowd_over_long_links_every_edit_is_answered_in_time() {
+    needs_rule("edit_gives_up_in_time", || {
+        with_object(Setup::default(), 3, async |w, bucket, _| {
+            let (nodes, began) = (w.nodes(), w.elapsed());
+            for (site, other) in (0..nodes.len()).flat_map(|site| (0..site).map(move |other| (site, other))) {
+                w.net().set_round_trip(&w.zone(site), &w.zone(other), Duration::from_millis(300));
+            }
+            let edits: Vec<_> = (0..20).map(|name| edit(w, nodes[name % nodes.len()], bucket, tag(name))).collect();
+            assert!(join_all(edits).await.iter().any(Result::is_ok));
+            assert!(w.elapsed() - began < Duration::from_secs(11));
+        });
+    });
+}
+
 fn edit_amid_faults() {
     let mut total = 0;
     for seed in 0..40 {
