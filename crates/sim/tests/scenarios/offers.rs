@@ -122,7 +122,7 @@ fn an_offer_below_an_acknowledged_write_is_withdrawn_with_a_replica_down() {
 /// replica. A new stamp would bring it back.
 #[test]
 fn an_offer_that_was_read_and_then_deleted_does_not_come_back() {
-    for rule in ["withdraw_before_restamping", "pending_offer_is_not_vouched_for"] {
+    for rule in ["withdraw_before_restamping", "pending_offer_is_not_vouched_for", "offer_settles_once"] {
         needs_rule(rule, || {
             with_offers(async |w| {
                 let [a, b, c] = w.replicas("k");
@@ -296,25 +296,18 @@ fn an_offer_that_two_replicas_have_held_is_acknowledged_though_neither_remembers
 #[test]
 fn an_offer_that_was_read_and_deleted_before_a_move_does_not_come_back_after_it() {
     needs_rule("early_offer_has_no_past", || {
-        Setup { offers: true, zones: 4, partitions: 1, ..Setup::default() }.run(async |w| {
-            let ([a, b, c], gateway) = (w.replicas("k"), outsider(w, "k"));
+        with_an_outsider(async |w, [a, b, c], gateway| {
             let newcomer = w.add_node((0..4).find(|&site| w.site(site) == [a]).unwrap()).await;
             w.wait(10).await;
-            let _repair = stop_exchanges(w);
-            let unheard = w.net().hold(Calls::named("Offer").to(a).to(b).replies().first(2));
-            let late = w.net().hold(Calls::named("Offer").to(c).first(1));
             let put = w.put(gateway, "k");
-            unheard.catches(2).await;
-            late.catches(1).await;
-            assert!(without(w, c, async || w.get(a, "k").await.unwrap()).await.is_some());
-            w.delete(a, "k").await.unwrap();
+            let (stalled, _unheard) = read_and_delete_behind_the_writer(w, [a, b, c]).await;
 
             let joining = w.net().hold(Calls::named("Open").from(newcomer));
             w.remove(b, &[a]).await.unwrap();
             joining.catches(1).await;
             let _deaf = missing_everything(w, b);
             let withdrawing = w.net().hold(Calls::named("Withdraw"));
-            late.release();
+            drop(stalled);
             withdrawing.catches(2).await;
             assert!(w.held(newcomer, "k").await.is_some_and(|entry| entry.content.is_some()));
             joining.release();
@@ -323,6 +316,61 @@ fn an_offer_that_was_read_and_deleted_before_a_move_does_not_come_back_after_it(
             withdrawing.release();
             let _either = put.await;
             assert_eq!(w.get(c, "k").await.unwrap(), None);
+        })
+    });
+}
+
+fn with_an_outsider(story: impl AsyncFnOnce(&World, [NodeId; 3], NodeId)) {
+    Setup { offers: true, zones: 4, partitions: 1, ..Setup::default() }.run(async |w| {
+        w.wait(10).await;
+        let _repair = stop_exchanges(w);
+        story(w, w.replicas("k"), outsider(w, "k")).await;
+    });
+}
+
+/// Two replicas take an offer, a reader returns it, and it is deleted. The writer hears nothing of the second ever, and
+/// nothing of the other two until the traps are released.
+async fn read_and_delete_behind_the_writer(w: &World, [a, b, c]: [NodeId; 3]) -> ([Trap; 2], Trap) {
+    let [unheard, never_heard] = [a, b].map(|replica| w.net().lose(Calls::named("Offer").to(replica).replies()));
+    let late = w.net().hold(Calls::named("Offer").to(c));
+    unheard.catches(1).await;
+    never_heard.catches(1).await;
+    assert!(without(w, c, async || w.get(a, "k").await.unwrap()).await.is_some());
+    w.delete(a, "k").await.unwrap();
+    ([unheard, late], never_heard)
+}
+
+#[test]
+fn a_replica_that_has_restarted_still_knows_of_the_offer_that_a_deletion_replaced() {
+    needs_rule("remember_replaced_offers", || {
+        with_an_outsider(async |w, [a, b, c], gateway| {
+            let put = w.put(gateway, "k");
+            let (stalled, _unheard) = read_and_delete_behind_the_writer(w, [a, b, c]).await;
+            w.crash(b);
+            w.restart(a).await;
+            drop(stalled);
+            let _either = put.await;
+            assert_eq!(w.get(c, "k").await.unwrap(), None);
+        })
+    });
+}
+
+#[test]
+fn an_offer_that_only_a_stale_replica_has_held_is_not_acknowledged() {
+    needs_rule("one_holder_proves_nothing", || {
+        with_an_outsider(async |w, [a, b, c], gateway| {
+            write_and_turn_back_the_clocks(w, a, c).await;
+            let deaf = missing_everything(w, b);
+            let withdrawing = w.net().hold(Calls::named("Withdraw").to(c));
+            let put = w.put(gateway, "k");
+            withdrawing.catches(1).await;
+            w.restart(c).await;
+            withdrawing.release();
+            w.wait(3).await;
+
+            drop(deaf);
+            let value = put.await.unwrap();
+            assert_eq!(w.get(a, "k").await.unwrap(), Some(value));
         })
     });
 }
