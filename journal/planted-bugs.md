@@ -95,9 +95,9 @@ code is that of c925ef4. Counts are of wrong answers, unless they say otherwise.
 |---|---|---|---|
 | Acknowledge on one copy | `all-faults` 23, `reshape` 7 | all eight, 22 to 173 | |
 | Skip the sync (`disk_syncs`) | cannot | cannot | `machines.py` through a real power cut: 956, and 1,247 keys unreadable |
-| Answer before the sync (`sync_before_reply`) | `all-faults`, by failed requests alone | `empty_disks`, which gets stuck | the same power cut: 1 |
+| Answer before the sync (`sync_before_reply`) | `all-faults`, by failed requests alone | `empty_disks`, which gets stuck | the same power cut: 1; `slow-disks`: all 4 keys |
 | Stamp from the clock alone | **none** | `clocks` 634, `mayhem` 147, two others 1 and 2 | `clocks-back` 119 |
-| Skip the write-back | `all-faults` and `reshape`, by failed requests alone | all eight by failed requests; `two_away` 3 | |
+| Skip the write-back | `all-faults` and `reshape`, by failed requests alone | all eight by failed requests; `two_away` 3 | `slow-disks`: all 4 keys |
 | Filter tombstones before merging a LIST | all three, 3 to 107 | all eight, 10 to 2,413 | |
 | Purge on a timer | **none** | `empty_disks` 198, `long_absence` 171, `cuts` 10, `crashes` 8 | `long-cuts` 132 |
 | Let an empty disk vote | **none** | `empty_disks` 379 | `stale-site` 193 |
@@ -105,7 +105,12 @@ code is that of c925ef4. Counts are of wrong answers, unless they say otherwise.
 | Free a block early | **none** | **none** | `long-cuts`: 36 keys without their blocks, 89 failed GETs |
 | Undo a failed overwrite | **none**, nor `long-cuts` | `cuts` 9, `long_absence` 1 | |
 
-Without a bug, all eleven passed, as did the three new scenarios and the power cut (75,671 acknowledged writes).
+Without a bug, all eleven passed, as did the four new scenarios and the power cut (75,671 acknowledged writes). The
+lab counts a key once, however many of its answers were wrong.
+
+After the reads of offers and the catch-up had changed (880ee22), we ran each bug again through one check that had caught
+it, except the two of syncs. All were caught again but the write-back in `two_away`. `slow-disks` was written for that, and
+ran only on this later code.
 
 - **The lab's `all-faults` had every fault and missed six bugs of the ten.** It shifts one clock at a time, which the median
   hides. Its collection delay is an hour, so nothing is freed. And it wipes a disk when all replicas agree. A fault finds a
@@ -116,7 +121,9 @@ Without a bug, all eleven passed, as did the three new scenarios and the power c
 - **Adding 20 nodes to 120 does not need the old quorum.** `grow-faults` gave no wrong answer without it, at full load or a
   quarter. Such a change replaces one replica of a partition, so nearly any new quorum meets an old one. `reshape`
   replaces all three at once.
-- **The write-back shows as failures, not as wrong answers,** because a read of an offer that it may not confirm gives up.
+- **The write-back shows mostly as failures,** because a read of an offer that it may not confirm gives up. A wrong answer
+  needs a write that stays on one replica for longer than a read takes. Disks capped at 80 or 30 operations a second were
+  still too quick for that; at 4, a write takes a second.
 
 ### What it found in the product
 

@@ -23,6 +23,7 @@ to take out, because the wrong way would be code that we do not have. The story 
 | † An offer takes a new stamp only once nobody can read it | `withdraw_before_restamping` | `an_offer_that_was_read_and_then_deleted_does_not_come_back` |
 | Two replicas that held an offer prove it valid | `two_holders_are_a_quorum` | `an_offer_that_two_replicas_have_held_is_acknowledged_though_neither_remembers_taking_it` |
 | A join casts no doubt on keys that it did not bring | `absent_key_has_no_past` | `a_join_that_brought_a_stamp_from_the_future_casts_no_doubt_on_new_keys` |
+| Also after a replica has restarted | `remember_replaced_offers` | `a_replica_that_has_restarted_still_knows_of_the_offer_that_a_deletion_replaced` |
 | Also when a newcomer has taken the offer as new | `early_offer_has_no_past` | `an_offer_that_was_read_and_deleted_before_a_move_does_not_come_back_after_it` |
 | † The entry and the floor in a reply are of one moment | `entry_and_marks_from_one_snapshot` | `a_replica_that_purges_while_it_reads_does_not_answer_with_its_earlier_floor` |
 | A read never joins a query that left before it | - | `a_read_does_not_share_the_answers_of_one_that_left_before_it_began` |
@@ -139,6 +140,10 @@ That repair yields on the line is the transport's work, and is tested in `crates
 | Nor where that would overfill the rest | - | `a_dead_node_is_not_replaced_until_there_is_room` |
 
 A former replica erases its marks and its entries in one batch, so there is no order to get wrong.
+
+Smaller rules, which grew out of the code, are not listed, and have stories of their own. Three fail only in a model when
+taken out: `edit_yields_to_later_proposals`, `floor_of_a_holder` and `only_the_writers_word_is_final`. `disk_syncs` needs
+[a real power cut](planted-bugs.md).
 
 ## The ones that were hard to stage
 

@@ -10,7 +10,7 @@ use crate::fault::{Fault, LinkFault};
 use crate::load::{Micros, SECOND, Stream, Workload};
 use crate::wan::{Links, Topology};
 
-const BUILT_IN: [(&str, &str); 14] = [
+const BUILT_IN: [(&str, &str); 15] = [
     ("peak", include_str!("../scenarios/peak.toml")),
     ("photos", include_str!("../scenarios/photos.toml")),
     ("overhead", include_str!("../scenarios/overhead.toml")),
@@ -25,6 +25,7 @@ const BUILT_IN: [(&str, &str); 14] = [
     ("long-cuts", include_str!("../scenarios/long-cuts.toml")),
     ("clocks-back", include_str!("../scenarios/clocks-back.toml")),
     ("stale-site", include_str!("../scenarios/stale-site.toml")),
+    ("slow-disks", include_str!("../scenarios/slow-disks.toml")),
 ];
 
 /// A site that refuses requests at once cannot know in the same instant that its line is back. From this long after,
@@ -88,7 +89,7 @@ pub struct Absence {
 #[derive(Clone, Debug, Default, clap::Args)]
 pub struct Choice {
     /// A file, or one of: peak, photos, overhead, idle, short-faults, all-faults, grow, grow-faults, reshape,
-    /// operators, relocate, long-cuts, clocks-back, stale-site.
+    /// operators, relocate, long-cuts, clocks-back, slow-disks, stale-site.
     pub scenario: PathBuf,
     /// Multiplies the rates of small requests, and the number of keys.
     #[arg(long)]
