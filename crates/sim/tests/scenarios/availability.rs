@@ -6,7 +6,7 @@ use cobble_cluster::Error;
 use cobble_model::NodeId;
 use cobble_sim::{Calls, Failure, Setup, World, needs_rule};
 
-use crate::staging::{SEVERAL_COLLECTIONS, collecting, stop_pulls};
+use crate::staging::{SEVERAL_COLLECTIONS, collecting, outsider, stop_pulls};
 
 /// Three of the slowest round trips and a little more: a write's two, and one to notice that a replica is late.
 const WITHOUT_A_TIMEOUT: Duration = Duration::from_millis(1200);
@@ -231,5 +231,22 @@ fn a_near_site_is_preferred_again_soon_after_its_queue_has_gone() {
             let (_, time) = timed(w, w.get(node, "k")).await;
             assert!(time < expected + near / 2, "{time:?} with the near site at {round_trip:?}");
         }
+    });
+}
+
+#[test]
+fn a_read_loses_no_time_when_a_link_that_was_queued_goes_silent() {
+    Setup { zones: 4, partitions: 1, ..Setup::default() }.run(async |w| {
+        let ([a, b, c], gateway) = (w.replicas("k"), outsider(w, "k"));
+        for queued in [40, 100] {
+            for (node, millis) in [(a, 50), (b, queued), (c, 200)] {
+                w.net().set_round_trip(&w.zone_of(gateway), &w.zone_of(node), Duration::from_millis(millis));
+            }
+            w.wait(30).await;
+        }
+        let _silent = w.net().lose(Calls::named("Read").to(b));
+        let (read, time) = timed(w, w.get(gateway, "k")).await;
+        assert_eq!(read.unwrap(), None);
+        assert!(time < Duration::from_millis(250), "{time:?}");
     });
 }
