@@ -193,7 +193,7 @@ impl<'a, Q: Question> Round<'a, Q> {
     async fn run(&mut self, votes: &mut Votes<Q::Answer>, question: &impl Fn(usize) -> Q) -> Result<()> {
         let seat = votes.seat();
         if self.cluster.health.refuses_at_once() {
-            return Err(self.shortfall());
+            return Err(self.shortfall(votes.placement()));
         }
         while !votes.decide::<Q>() {
             // Asking again with a holder is quicker than waiting for a third replica, which may be dead.
@@ -355,10 +355,10 @@ impl<'a, Q: Question> Round<'a, Q> {
         let hopeful = |node| {
             self.voters.iter().any(|voter| voter.node == node) && !hopeless.iter().any(|voter| voter.node == node)
         };
-        wake.filter(|_| is_quorum(placement, hopeful)).ok_or_else(|| self.shortfall())
+        wake.filter(|_| is_quorum(placement, hopeful)).ok_or_else(|| self.shortfall(placement))
     }
 
-    fn shortfall(&self) -> Error {
+    fn shortfall(&self, placement: &Placement) -> Error {
         let is_missing = |voter: &&Voter| match voter.standing {
             Standing::Voted => false,
             Standing::Unasked => voter.suspect && !voter.shunned,
@@ -373,9 +373,12 @@ impl<'a, Q: Question> Round<'a, Q> {
                 return telling.into();
             }
         }
-        // A replica that answers probes and other calls, but has left this one waiting, is busy too.
-        if missing()
-            .any(|voter| matches!(voter.standing, Standing::Late) && self.cluster.health.has_just_answered(voter.node))
+        // A replica that answers probes and other calls, but has left this one waiting, is busy too. That is not the
+        // cause if the others are too few for a quorum anyway.
+        let answers = |node| self.cluster.health.has_just_answered(node);
+        let is_there = |node| answers(node) || missing().all(|voter| voter.node != node);
+        if missing().any(|voter| matches!(voter.standing, Standing::Late) && answers(voter.node))
+            && (is_quorum(placement, is_there) || !rule("absent_zones_are_named_first"))
         {
             return Error::Overloaded;
         }

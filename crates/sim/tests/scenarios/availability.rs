@@ -250,3 +250,21 @@ fn a_read_loses_no_time_when_a_link_that_was_queued_goes_silent() {
         assert!(time < Duration::from_millis(250), "{time:?}");
     });
 }
+
+#[test]
+fn a_refusal_names_the_absent_zones_although_the_last_replica_is_late() {
+    needs_rule("absent_zones_are_named_first", || {
+        Setup { zones: 4, partitions: 1, ..Setup::default() }.run(async |w| {
+            let ([a, b, c], gateway) = (w.replicas("k"), outsider(w, "k"));
+            w.net().set_round_trip(&w.zone_of(gateway), &w.zone_of(a), Duration::from_millis(40));
+            w.isolate(&[b, c]);
+            w.wait(30).await;
+            w.get(gateway, "k").await.unwrap_err();
+
+            let _late = w.net().hold(Calls::named("Read").to(a));
+            let read = w.get(gateway, "k").await;
+            let Err(Failure::Cluster(Error::NoQuorum { unreachable })) = read else { panic!("{read:?}") };
+            assert!([b, c].iter().all(|&node| unreachable.contains(&w.zone_of(node))), "{unreachable:?}");
+        })
+    });
+}
