@@ -81,6 +81,18 @@ In a fifth of the seeds, clients change tags, expire, overwrite, delete, read an
 a value of its own to the tags, so an answer shows the object's whole history (`sim/src/edits.rs`). Edits of keys that
 nobody else touches must succeed promptly with a site in trouble.
 
+| `cobble-sim run --only-edits` at | Seeds | Wrong answers | Other failures |
+|---|---|---|---|
+| `85b8416` | 12,000 | 0 | 0 |
+| `1eb177d` | 30,000 | 0 | 3. After clock jumps the marks ran ahead of the time, and outbid a lone edit ten times. They pass with the cure in `101b862` |
+| `526a57d` | 21,000 | 0 | 0 |
+| `23ae781` | 12,000 | 0 | 1 (75118558). A plain DELETE is refused during a move, while its offer is being withdrawn |
+
+Taking each of eleven rules out, in the same 1,000 seeds at `85b8416`, shows how blunt random runs are. They caught three:
+`edit_finishes_a_pending_one` in 971 seeds, `edit_looks_for_itself` in 828 and `join_keeps_edits` in 5. The other eight
+need a gateway frozen through a purge, or a failed write below a fence, and only [stories or the model](rules.md) catch
+them. One of those seeds, 40003138, failed whichever of several rules was out: a slow LIST, since mended in the join.
+
 ## What is still not one step
 
 A copy is a read and then a write, also onto itself. Aborting an upload does not stop a completion that is under way.
