@@ -19,6 +19,8 @@ use crate::{NodeId, Zone};
 const LAN_SPEED: u64 = 100_000_000;
 /// The part of an idle line that blocks get, after headers and the pauses between rounds of fetching.
 const LINE_SHARE: f64 = 0.8;
+/// What even the smallest move takes, for its epochs and its joins.
+const FORMALITIES: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Refusal {
@@ -142,7 +144,7 @@ impl Plan {
         self.transfers.iter().map(|transfer| transfer.replicas).sum()
     }
 
-    /// How long the busiest line or LAN is busy, if each site's line carries `line_speed` bytes a second each way.
+    /// About how long the move takes, if each site's line carries `line_speed` bytes a second each way.
     ///
     /// A block comes from any of its holders, so the sites that were there before share the sending.
     pub fn duration(&self, partition_bytes: u64, line_speed: u64) -> Duration {
@@ -155,6 +157,7 @@ impl Plan {
             *receiving.entry((to, from == to)).or_default() += seconds;
             sending += if from == to { 0.0 } else { seconds / senders as f64 };
         }
-        Duration::try_from_secs_f64(receiving.into_values().fold(sending, f64::max)).unwrap_or(Duration::MAX)
+        let busiest = Duration::try_from_secs_f64(receiving.into_values().fold(sending, f64::max));
+        busiest.unwrap_or(Duration::MAX).saturating_add(FORMALITIES)
     }
 }
