@@ -37,7 +37,17 @@ impl Cluster {
     pub(super) fn should_offer(&self, key: &Key) -> bool {
         let last_written = self.gateway.settled.peek(key).map(|entry| entry.stamp).unwrap_or_default();
         let (now, ahead) = (self.now(), self.gateway.stamps_ahead.lock().get(&key.partition).copied());
-        self.clock.is_agreed() && self.is_quiet(last_written, now) && ahead.is_none_or(|time| time < now)
+        self.clock.is_agreed()
+            && self.is_quiet(last_written, now)
+            && ahead.is_none_or(|time| time < now)
+            && !self.moves_short_handed(key)
+    }
+
+    /// To withdraw an offer that has spread from a newcomer may take all three old replicas.
+    fn moves_short_handed(&self, key: &Key) -> bool {
+        let old = self.replica.state().placement(key.partition).and_then(|placement| placement.old);
+        old.is_some_and(|old| self.health.rank(old.into_iter()).iter().any(|&(_, is_suspect)| is_suspect))
+            && rule("offer_in_a_move_needs_all_three")
     }
 
     /// Where wrong clocks have left stamps in the future, offers lose, and replicas may be unable to help withdraw them.
@@ -126,12 +136,16 @@ impl Cluster {
     ) -> Result<ControlFlow<Written, Heard>> {
         let question = |_| Withdraw { name: key.name.clone(), offer, greater: greater.clone() };
         let (mut votes, mut forgetful) = (self.no_votes(key.partition)?, Vec::new());
+        // One that has held the offer is left out of the next quorum, but a second holder makes a quorum with it.
+        let mut holder = None;
         loop {
             self.complete_quorum(&mut votes, Fanout::All, &forgetful, question).await?;
             // A move's newcomers may not have the history yet. The old replicas are a quorum without them.
             let placement = votes.placement();
             let keepers = || votes.votes.iter().filter(|vote| placement.newcomers().all(|node| node != vote.node));
-            let traces: Vec<_> = keepers().map(|vote| (vote.answer.trace, is_not_alone(offered, vote.node))).collect();
+            let has_holder = holder.is_some_and(|node| placement.keepers().contains(&node));
+            let is_not_alone = |node| has_holder || is_not_alone(offered, node);
+            let traces: Vec<_> = keepers().map(|vote| (vote.answer.trace, is_not_alone(vote.node))).collect();
             match after_withdrawal(&traces) {
                 Withdrawal::Done => {
                     reached("offer_withdrawn");
@@ -148,6 +162,8 @@ impl Cluster {
                 Withdrawal::Undecided => {
                     reached("offer_needs_third_trace");
                     tracing::debug!(?traces, %offer, "a replica cannot say what became of an offer");
+                    let held = keepers().find(|vote| vote.answer.trace == Trace::Held);
+                    holder = holder.or(held.map(|vote| vote.node)).filter(|_| rule("first_holder_is_remembered"));
                     forgetful.extend(keepers().filter(|vote| vote.answer.trace != Trace::Never).map(|vote| vote.node));
                     votes.votes.retain(|vote| !forgetful.contains(&vote.node));
                 }

@@ -10,7 +10,8 @@ use cobble_sim::{Calls, Setup, Started, World, fake::Trap, needs_rule};
 use tokio::time::timeout;
 
 use crate::staging::{
-    YEAR, collecting, outsider, put_and_drop_what_is_unsynced, recover, set_clocks, stop_exchanges, without,
+    YEAR, collecting, missing_writes, outsider, place, put_and_drop_what_is_unsynced, recover, set_clocks,
+    stop_exchanges, without,
 };
 
 fn with_offers(story: impl AsyncFnOnce(&World)) {
@@ -373,4 +374,45 @@ fn an_offer_that_only_a_stale_replica_has_held_is_not_acknowledged() {
             assert_eq!(w.get(a, "k").await.unwrap(), Some(value));
         })
     });
+}
+
+/// In a move that never ends, the newcomer begins a write. If that is an offer, a reader copies it from the newcomer to
+/// the other replicas but the leaver, and a rival overwrites it before any of them is offered it.
+fn overwritten_after_spreading_from_a_newcomer(trouble: fn(&World, NodeId) -> Option<Trap>) {
+    Setup { offers: true, partitions: 1, ..Setup::default() }.run(async |w| {
+        let [reader, leaver, third] = [0, 1, 2].map(|site| w.site(site)[0]);
+        let newcomer = w.add_node(1).await;
+        let _unfinished = w.stop_repair();
+        w.remove(reader, &[leaver]).await.unwrap();
+        place(w, reader, newcomer, third);
+        let late_withdrawal = trouble(w, third);
+        w.wait(15).await;
+
+        let late = w.net().hold(Calls::named("Offer").from(newcomer));
+        let put = w.put(newcomer, "k");
+        let missing = missing_writes(w, &[leaver]);
+        drop(w.get(reader, "k"));
+        w.wait(1).await;
+        drop(missing);
+        w.delete(reader, "k").await.unwrap();
+        late.release();
+        w.wait(1).await;
+        drop(late_withdrawal);
+        put.await.unwrap();
+    })
+}
+
+#[test]
+fn a_withdrawal_that_hears_of_two_holders_one_after_the_other_ends_the_write() {
+    let is_late = |w: &World, third| Some(w.net().hold(Calls::named("Withdraw").to(third)));
+    needs_rule("first_holder_is_remembered", || overwritten_after_spreading_from_a_newcomer(is_late));
+}
+
+#[test]
+fn a_write_in_a_move_does_not_come_to_need_a_replica_that_is_down() {
+    let is_down = |w: &World, third| {
+        w.crash(third);
+        None
+    };
+    needs_rule("offer_in_a_move_needs_all_three", || overwritten_after_spreading_from_a_newcomer(is_down));
 }
