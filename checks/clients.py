@@ -20,7 +20,6 @@ from history import Request
 
 BUCKET = "checked"
 MIB = 1 << 20
-SMALL_CLIENTS = 12  # for each node, beside one client of large objects
 KEYS_IN_FOLDER = 50
 CLONE_NEWNET = 0x40000000
 # Different objects share these, so that freeing one object's blocks can harm another.
@@ -53,6 +52,7 @@ class Client:
 
     def __init__(self, load, endpoint):
         self.load, self.endpoint = load, endpoint
+        self.modified = self.refusal = ""  # the last Last-Modified, and the body of the last refusal
         if endpoint.namespace:
             with open(endpoint.namespace) as namespace:
                 assert ctypes.CDLL(None).setns(namespace.fileno(), CLONE_NEWNET) == 0
@@ -77,26 +77,30 @@ class Client:
         reply = self.connection.getresponse()
         data = reply.read()
         if reply.status >= 300 or (method != "GET" and b"<Error>" in data):
-            text = data.decode(errors="replace")
+            self.refusal = text = data.decode(errors="replace")
             raise Refusal(reply.status, ": ".join(tags("Code", text) + tags("Message", text)))
+        self.modified = reply.getheader("last-modified", "")
         return reply.getheader("etag", "").strip('"'), data
 
     def record(self, verb, key, action, **sent):
+        self.load.requests.append(request := self.attempt(verb, key, action, **sent))
+        return request.ok
+
+    def attempt(self, verb, key, action, **sent):
         request = Request(verb, key, self.load.now(), zone=self.endpoint.zone, node=self.endpoint.name, **sent)
         try:
             action(request)
             request.ok, request.status = True, 200
         except Refusal as refusal:
             request.status, request.error = refusal.args
-            request.ok = verb == "GET" and request.error.startswith("NoSuchKey")
+            request.ok = verb not in ("PUT", "DELETE", "LIST") and request.error.startswith("NoSuchKey")
         except (OSError, http.client.HTTPException) as error:
             request.error = repr(error)
         request.end = self.load.now()
-        self.load.requests.append(request)
         if not request.ok:
             self.connection.close()
             time.sleep(0.2)
-        return request.ok
+        return request
 
     def write(self, key, body, action, etag=None):
         return self.record("PUT", key, action, etag=etag or md5(body), digest=md5(body), size=len(body))
@@ -129,9 +133,13 @@ class Client:
     def get(self, key):
         def action(request):
             request.etag, data = self.send("GET", key)
-            request.digest, request.size = md5(data), len(data)
+            request.digest, request.size, request.modified = md5(data), len(data), self.modified
 
         return self.record("GET", key, action)
+
+    def read_back(self, key):
+        """The last read of a key, once the load has ended."""
+        return self.get(key)
 
     def list(self, prefix, page=1000):
         def action(request):
@@ -180,6 +188,17 @@ class Client:
             self.get(key or "large/0")
         time.sleep(0.3)
 
+    def upload_step(self):
+        self.put(self.load.new_key(), os.urandom(random.choice([900, 5000, 16384, 30000, 450_000, MIB + 200_000])))
+
+
+def upload_crew(_):
+    return [Client.upload_step] * 24
+
+
+def plain_crew(_):
+    return [Client.small_step] * 12 + [Client.large_step]
+
 
 def once_key(number):
     """Each is written once, and only the even ones are ever deleted."""
@@ -187,8 +206,11 @@ def once_key(number):
 
 
 class Load:
-    def __init__(self, key, timeout=30):
-        self.key, self.timeout, self.requests, self.once = key, timeout, [], [0]
+    """`crew` gives, for the number of a node, the step that each of its clients repeats."""
+
+    def __init__(self, key, crew, client=Client, timeout=30):
+        self.key, self.crew, self.client, self.timeout = key, crew, client, timeout
+        self.requests, self.once, self._nodes = [], [0], itertools.count()
         self._numbers, self._began = itertools.count(1), time.monotonic()
         self._stopping, self._pool, self._work = threading.Event(), ThreadPoolExecutor(1000), []
 
@@ -204,12 +226,12 @@ class Load:
 
     def start(self, endpoint):
         def work(step):
-            client = Client(self, endpoint)
+            client = self.client(self, endpoint)
             while not self._stopping.is_set() and not endpoint.retired:
                 step(client)
                 time.sleep(random.uniform(0, 0.04))
 
-        self._work += [self._pool.submit(work, step) for step in [Client.small_step] * SMALL_CLIENTS + [Client.large_step]]
+        self._work += [self._pool.submit(work, step) for step in self.crew(next(self._nodes))]
 
     def stop(self):
         self._stopping.set()
@@ -218,11 +240,11 @@ class Load:
 
     def sweep(self, endpoints, clients=60):
         """Reads every key once more, and lists the bucket through each node. Yields a breach for each failure."""
-        keys = sorted({request.key for request in self.requests if request.verb != "LIST"})
+        keys = sorted({request.key for request in self.requests if request.verb != "LIST"} - {""})
 
         def work(index):
-            client = Client(self, endpoints[index % len(endpoints)])
-            failed = [key for key in keys[index::clients] if not client.get(key)]
+            client = self.client(self, endpoints[index % len(endpoints)])
+            failed = [key for key in keys[index::clients] if not client.read_back(key)]
             return failed + (["the listing"] if index < len(endpoints) and not client.list("") else [])
 
         for failed in self._pool.map(work, range(clients)):

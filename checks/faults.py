@@ -2,24 +2,32 @@
 """Runs scenarios side by side on this machine, each on its own emulated WAN. Needs root, and libfaketime."""
 
 import argparse
+import json
 import os
 import shutil
 import subprocess
 import sys
 import time
+from collections import defaultdict
 from pathlib import Path
 
-from history import ABSENT, differences, report, wrong_answers, wrong_outcomes
+import wide  # noqa: F401  (adds its scenarios)
+from editors import editing_crew
+from edits import doomed, wrong_edits
+from history import ABSENT, differences, report, wrong_outcomes
 from rig import ZONES, Rig, Stuck
 from scenarios import CALM, SCENARIOS
 
+FEWEST_SITES = 5  # Some scenarios add sites.
+WITH_EDITS = "+edits"
+
 
 def play(name, cobble, out):
-    faults, sites, _, false_clocks = SCENARIOS[name]
+    faults, sites, _, false_clocks, crew = SCENARIOS[name.removesuffix(WITH_EDITS)]
     shutil.rmtree(out, ignore_errors=True)
     out.mkdir(parents=True)
-    rig, breaches = Rig(cobble, out, false_clocks), []
-    rig.form(sites)
+    rig, breaches, homes = Rig(cobble, out, false_clocks), [], defaultdict(set)
+    rig.form(sites, editing_crew if name.endswith(WITH_EDITS) else crew)
     try:
         time.sleep(CALM)
         faults(rig)
@@ -27,11 +35,14 @@ def play(name, cobble, out):
         rig.load.stop()
         entries = rig.converge()
         breaches += [("replicas differ", evidence) for evidence in differences(entries)]
+        for zone, _, entry in entries:
+            homes[entry["key"]].add(zone)
         swept = len(rig.load.requests)
         breaches += rig.load.sweep([node.endpoint for node in rig.live()])
         read = {r.key for r in rig.load.requests[swept:] if r.verb == "GET" and r.ok and r.etag != ABSENT}
         held = {entry["key"] for _, _, entry in entries if not entry["deleted"]}
-        breaches += [("replicas and reads disagree", key) for key in read ^ held]
+        may_expire = {request.key for request in rig.load.requests if doomed(request)}
+        breaches += [("replicas and reads disagree", key) for key in (read - held) | (held - read - may_expire)]
     except (Stuck, subprocess.TimeoutExpired) as error:
         breaches.append(("stuck", f"at {rig.load.now():.0f} s: {error}"))
     finally:
@@ -40,15 +51,16 @@ def play(name, cobble, out):
     for node in rig.live():
         node.kill()
     rig.load.save(out / "requests.jsonl")
-    breaches += wrong_answers(rig.load.requests)
-    breaches += wrong_outcomes(rig.load.requests, rig.troubles, ZONES, rig.tally)
+    (out / "troubles.json").write_text(json.dumps([vars(trouble) for trouble in rig.troubles]))
+    breaches += wrong_edits(rig.load.requests, rig.tally)
+    breaches += wrong_outcomes(rig.load.requests, rig.troubles, ZONES, rig.tally, homes if rig.layouts == 1 else None)
     rig.tally["seconds"] = round(rig.load.now())
     return report(name, rig.load.requests, breaches, rig.tally)
 
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("scenarios", nargs="+", choices=SCENARIOS)
+    parser.add_argument("scenarios", nargs="+", choices=[*SCENARIOS, *(name + WITH_EDITS for name in SCENARIOS)])
     parser.add_argument("--binaries", type=Path, required=True, help="the folder of cobble and cobble-lab")
     parser.add_argument("--out", type=Path, required=True, help="a folder for the records and logs")
     options = parser.parse_args()
@@ -57,8 +69,9 @@ def main():
         return play(name, options.binaries.resolve() / "cobble", options.out / name)
     runs = []
     for name in options.scenarios:
-        round_trip = SCENARIOS[name][2]
-        wan = ["wan", "--sites", str(len(ZONES)), *(["--round-trip-ms", str(round_trip)] if round_trip else [])]
+        _, sites, round_trip, *_ = SCENARIOS[name.removesuffix(WITH_EDITS)]
+        count = max(FEWEST_SITES, len(set(sites)))
+        wan = ["wan", "--sites", str(count), *(["--round-trip-ms", str(round_trip)] if round_trip else [])]
         inside = [sys.executable, __file__, name, "--binaries", options.binaries, "--out", options.out]
         runs.append(subprocess.Popen([options.binaries / "cobble-lab", *wan, "--", *inside]))
     return not any([run.wait() for run in runs])

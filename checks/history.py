@@ -12,11 +12,12 @@ from collections import Counter, defaultdict
 from dataclasses import dataclass, field
 
 ABSENT = "absent"
+EDITS = ("PUT tags", "PUT acl")  # These take turns, and may be told to slow down.
 
 
 @dataclass
 class Request:
-    verb: str  # PUT, DELETE, GET or LIST
+    verb: str  # PUT, DELETE, GET or LIST; `edits.py` has the others
     key: str  # for LIST, the prefix
     start: float
     end: float = 0
@@ -29,6 +30,10 @@ class Request:
     node: str = ""
     status: int = 0  # 0 if there was no whole answer
     error: str = ""
+    tag: str = ""  # that was sent or received
+    acl: str = ""  # likewise
+    source: str = ""  # of a copy
+    modified: str = ""  # the Last-Modified that a GET was told
 
     @property
     def latest(self):
@@ -36,7 +41,8 @@ class Request:
         return self.end if self.ok else math.inf
 
     def __str__(self):
-        result = ("" if self.verb == "LIST" else self.etag[:8]) if self.ok else f"failed {self.status} {self.error}"
+        value = " ".join(filter(None, ["" if self.verb == "LIST" else self.etag[:8], self.tag, self.acl]))
+        result = value if self.ok else f"failed {self.status} {self.error}"
         return f"[{self.start:.3f}..{self.end:.3f}] {self.verb} {self.key} at {self.node}: {result}"
 
 
@@ -122,18 +128,25 @@ def _register(own, reads):
             yield "lost write", f"{miss} found nothing after {older}"
 
 
-def wrong_outcomes(requests, troubles, zones, tally):
-    """Yields (kind, evidence) for requests that had to succeed or to fail, and did not. Counts both in `tally`."""
+def wrong_outcomes(requests, troubles, zones, tally, homes=None):
+    """Yields (kind, evidence) for requests that had to succeed or to fail, and did not. Counts both in `tally`.
+
+    If the layout never changed, `homes` gives the three zones that hold each key.
+    """
     for request in requests:
         during = [trouble for trouble in troubles if trouble.start <= request.end and request.start <= trouble.end]
         away = {trouble.zone for trouble in during}
-        if any(t.alone and t.zone == request.zone and t.start <= request.start and request.end <= t.end for t in during):
+        alone = {t.zone for t in during if t.alone and t.start <= request.start and request.end <= t.end}
+        if request.zone in alone or len(alone.intersection((homes or {}).get(request.key, ()))) >= 2:
             tally["had to fail"] += 1
             if request.ok:
                 yield "success without a quorum", str(request)
             elif request.status != 503 or not any(zone in request.error for zone in zones):
                 yield "no 503 that names a zone", str(request)
         elif len(away) <= 1 and request.zone not in away:
+            if request.verb in EDITS and request.error.startswith("SlowDown"):
+                tally["edits that got no turn"] += 1
+                continue
             tally["had to succeed"] += 1
             if not request.ok:
                 yield "failure with a quorum", f"{request}; away: {', '.join(away) or 'nothing'}"

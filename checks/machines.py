@@ -5,10 +5,13 @@ import argparse
 import json
 import sys
 import time
+from collections import Counter
 from pathlib import Path
 
-from clients import Endpoint, Load
-from history import report, wrong_answers
+from clients import Endpoint, Load, upload_crew
+from editors import Editor, editing_crew
+from edits import wrong_edits
+from history import report
 
 # A power cut closes no connection. Its clients must give up in time to load the node again before the next one.
 TIMEOUT = 6
@@ -20,10 +23,12 @@ def main():
     parser.add_argument("--key", type=Path, required=True, help="what `cobble key create --json` printed")
     parser.add_argument("--seconds", type=float, required=True, help="how long the load lasts")
     parser.add_argument("--lost", nargs="*", default=[], metavar="HOST:PORT", help="nodes that you will destroy")
+    parser.add_argument("--burst", action="store_true", help="send only uploads, as fast as they are taken")
     parser.add_argument("--record", type=Path, required=True, help="a file for the record")
     options = parser.parse_args()
     endpoints = [Endpoint(address, "", address) for address in options.nodes]
-    load = Load(json.loads(options.key.read_text()), TIMEOUT)
+    crew = upload_crew if options.burst else editing_crew
+    load = Load(json.loads(options.key.read_text()), crew, Editor, TIMEOUT)
     load.create_bucket(endpoints[0])
     for endpoint in endpoints:
         load.start(endpoint)
@@ -31,8 +36,8 @@ def main():
     load.stop()
     breaches = list(load.sweep([endpoint for endpoint in endpoints if endpoint.address not in options.lost]))
     load.save(options.record)
-    tally = {"acknowledged writes": sum(r.ok and r.verb in ("PUT", "DELETE") for r in load.requests)}
-    return report("machines", load.requests, [*breaches, *wrong_answers(load.requests)], tally)
+    tally = Counter("acknowledged writes" for r in load.requests if r.ok and r.verb in ("PUT", "DELETE"))
+    return report("machines", load.requests, [*breaches, *wrong_edits(load.requests, tally)], tally)
 
 
 if __name__ == "__main__":

@@ -9,12 +9,14 @@ import signal
 import subprocess
 import time
 from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from clients import Endpoint, Load
+from editors import Editor
 from history import Trouble, differences
 
-ZONES = ("lyon", "gent", "porto", "graz", "pune")
+ZONES = ("lyon", "gent", "porto", "graz", "pune", "oslo", "riga", "cork", "bari", "lima", "kobe", "accra")
 SETTINGS = '\n[tuning]\ncollection_delay = "5s"\n'
 PATIENCE = 120  # seconds for a start, a recovery, a move or convergence
 GRACE = 2  # seconds after a heal in which a zone still counts as away
@@ -92,14 +94,13 @@ class Node:
 class Rig:
     def __init__(self, cobble, out, false_clocks):
         self.cobble, self.out, self.false_clocks = cobble, out, false_clocks
-        self.nodes, self.troubles, self.load, self.tally = [], [], None, Counter()
+        self.nodes, self.troubles, self.load, self.tally, self.layouts = [], [], None, Counter(), 0
 
-    def form(self, sites):
-        for site in sites:
-            self.add(site)
+    def form(self, sites, crew):
+        self.add_all(sites)
         self.apply(self.nodes[0])
         self.recover()
-        self.load = Load(json.loads(self.nodes[0].cli("key", "create", "checks", "--json")))
+        self.load = Load(json.loads(self.nodes[0].cli("key", "create", "checks", "--json")), crew, Editor)
         self.load.create_bucket(self.nodes[0].endpoint)
         for node in self.nodes:
             self.load.start(node.endpoint)
@@ -108,6 +109,16 @@ class Rig:
         return [node for node in self.nodes if not node.endpoint.retired and (not sites or node.site in sites)]
 
     def add(self, site):
+        return self.add_all([site])[0]
+
+    def add_all(self, sites):
+        added = [self._launch(site) for site in sites]
+        joined = {node.cli("id") for node in added}
+        for peer in self.live():
+            wait_for("a join", lambda: joined <= {node["id"] for node in peer.status()["nodes"]})
+        return added
+
+    def _launch(self, site):
         sponsor, node = next(iter(self.live()), None), Node(self, site)
         flags = ["--join", sponsor.cli("invite")] if sponsor else []
         for offset, flag in enumerate(["--s3", "--admin", "--listen"]):
@@ -117,13 +128,12 @@ class Rig:
             file.write(SETTINGS)
         self.nodes.append(node)
         node.start()
-        joined = node.cli("id")
-        wait_for("a join", lambda: all(joined in [n["id"] for n in peer.status()["nodes"]] for peer in self.live()))
         return node
 
     def apply(self, node):
         self.note(f"apply at {node.endpoint.name}")
         node.cli("layout", "apply", "--yes")
+        self.layouts += 1
 
     def recover(self, nodes=None):
         """Waits as an operator would before touching the next site."""
@@ -213,7 +223,9 @@ class Rig:
                 node.process.send_signal(signal.SIGCONT)
 
     def entries(self):
-        lines = [(node.endpoint, line) for node in self.live() for line in node.cli("inspect", "entries").splitlines()]
+        with ThreadPoolExecutor() as pool:
+            texts = pool.map(lambda node: (node.endpoint, node.cli("inspect", "entries")), self.live())
+        lines = [(endpoint, line) for endpoint, text in texts for line in text.splitlines()]
         return [(endpoint.zone, endpoint.name, json.loads(line)) for endpoint, line in lines]
 
     def converge(self):

@@ -4,17 +4,18 @@ import random
 import signal
 from time import sleep
 
+from clients import plain_crew
 from rig import wait_for
 
 SCENARIOS = {}
 CALM = 6  # seconds between faults
 
 
-def scenario(sites, round_trip_ms=None, false_clocks=False):
+def scenario(sites, round_trip_ms=None, false_clocks=False, crew=plain_crew):
     """Without a round trip, each pair of sites has its own, of 40 to 300 ms."""
 
     def register(faults):
-        SCENARIOS[faults.__name__] = (faults, sites, round_trip_ms, false_clocks)
+        SCENARIOS[faults.__name__] = (faults, sites, round_trip_ms, false_clocks, crew)
 
     return register
 
@@ -215,4 +216,28 @@ def mayhem(rig):
             rig.wan(f"heal-pair {third.site} {one.site}")
         rig.recover()
         rig.finish_move()
+        sleep(CALM)
+
+
+@scenario([0, 1, 2], 40, false_clocks=True)
+def amnesia(rig):
+    """One node loses its disk, or gets an old one, again and again, while the others are cut apart and frozen."""
+    forgetful = rig.nodes[2]
+    with rig.away(0, 1, 2):
+        for turn in range(12):
+            one, other = random.sample(rig.nodes[:2], 2)
+            random.choice(rig.nodes).set_clock(random.choice([0, -5, 5, -3600, 3600]))
+            if turn % 4 == 0:
+                with rig.paused([forgetful]):
+                    forgetful.back_up()
+                sleep(3)
+            with rig.cut(one.site):
+                sleep(random.uniform(1, 4))
+                with rig.crashed([forgetful]):
+                    random.choice([forgetful.wipe, forgetful.restore])()
+                sleep(random.uniform(0, 1))
+            with rig.paused([other]):
+                sleep(random.uniform(0, 3))
+            rig.recover()
+            sleep(random.uniform(0, 3))
         sleep(CALM)
