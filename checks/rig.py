@@ -76,6 +76,8 @@ class Node:
         self.process.wait(PATIENCE)
 
     def set_clock(self, seconds):
+        if seconds or self.process:
+            self.rig.note(f"clock of {self.endpoint.name} {seconds:+}")
         self.dir.with_suffix(".new").write_text(f"{seconds:+}\n")
         self.dir.with_suffix(".new").replace(self.dir.with_suffix(".clock"))
 
