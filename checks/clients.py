@@ -50,8 +50,8 @@ def tags(name, xml):
 class Client:
     """One connection, to be made and used by one thread."""
 
-    def __init__(self, load, endpoint):
-        self.load, self.endpoint = load, endpoint
+    def __init__(self, load, endpoint, bucket=BUCKET, key=None):
+        self.load, self.endpoint, self.bucket, self.key = load, endpoint, bucket, key or load.key
         self.modified = self.refusal = ""  # the last Last-Modified, and the body of the last refusal
         if endpoint.namespace:
             with open(endpoint.namespace) as namespace:
@@ -59,7 +59,7 @@ class Client:
         self.connection = http.client.HTTPConnection(endpoint.address, timeout=load.timeout)
 
     def send(self, method, key, query=None, body=b"", headers=None):
-        path = f"/{BUCKET}/{key}".rstrip("/")
+        path = f"/{self.bucket}/{key}".rstrip("/")
         query = "&".join(f"{name}={quote(str(value), safe='')}" for name, value in sorted((query or {}).items()))
         date = time.strftime("%Y%m%dT%H%M%SZ", time.gmtime())
         always = {"host": self.endpoint.address, "x-amz-content-sha256": "UNSIGNED-PAYLOAD", "x-amz-date": date}
@@ -68,10 +68,10 @@ class Client:
         canonical = "\n".join([method, path, query, lines, names, "UNSIGNED-PAYLOAD"])
         scope = f"{date[:8]}/us-east-1/s3/aws4_request"
         text = f"AWS4-HMAC-SHA256\n{date}\n{scope}\n{hashlib.sha256(canonical.encode()).hexdigest()}"
-        signature = f"AWS4{self.load.key['secret_access_key']}".encode()
+        signature = f"AWS4{self.key['secret_access_key']}".encode()
         for part in [*scope.split("/"), text]:
             signature = hmac.digest(signature, part.encode(), "sha256")
-        credential = f"Credential={self.load.key['access_key_id']}/{scope}"
+        credential = f"Credential={self.key['access_key_id']}/{scope}"
         headers["authorization"] = f"AWS4-HMAC-SHA256 {credential}, SignedHeaders={names}, Signature={signature.hex()}"
         self.connection.request(method, f"{path}?{query}".rstrip("?"), body, headers)
         reply = self.connection.getresponse()
@@ -115,12 +115,21 @@ class Client:
             self.write(key, body, lambda _: self.send("PUT", key, headers={"x-amz-copy-source": f"{BUCKET}/{source}"}))
         self.delete(source)
 
-    def put_in_parts(self, key, parts):
+    def put_slowly(self, key, body, seconds):
+        def pieces():
+            for offset in range(0, len(body), step := len(body) // 8):
+                yield body[offset : offset + step]
+                time.sleep(seconds / 8)
+
+        self.write(key, body, lambda _: self.send("PUT", key, None, pieces(), {"content-length": len(body)}))
+
+    def put_in_parts(self, key, parts, pause=0):
         def action(_):
             upload = {"uploadId": tags("UploadId", self.send("POST", key, {"uploads": ""})[1].decode())[0]}
             manifest = ""
             for number, part in enumerate(parts, 1):
                 etag, _ = self.send("PUT", key, upload | {"partNumber": number}, part)
+                time.sleep(pause)
                 manifest += f'<Part><PartNumber>{number}</PartNumber><ETag>"{etag}"</ETag></Part>'
             self.send("POST", key, upload, f"<CompleteMultipartUpload>{manifest}</CompleteMultipartUpload>".encode())
 
@@ -187,6 +196,16 @@ class Client:
         else:
             self.get(key or "large/0")
         time.sleep(0.3)
+
+    def slow_step(self):
+        """Uploads that outlast several collection delays, while other objects with the same blocks are deleted."""
+        key = random.choice([f"large/{random.randrange(4)}", self.load.new_key()])
+        body = b"".join(random.sample(SHARED_BLOCKS, 2)) + os.urandom(MIB + 200_000)
+        if random.random() < 0.6:
+            self.put_slowly(key, body, random.uniform(5, 40))
+        else:
+            self.put_in_parts(key, [os.urandom(5 * MIB), body], random.uniform(2, 20))
+        self.get(key)
 
     def upload_step(self):
         self.put(self.load.new_key(), os.urandom(random.choice([900, 5000, 16384, 30000, 450_000, MIB + 200_000])))

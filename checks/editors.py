@@ -107,11 +107,16 @@ class Editor(Client):
 
     def rule_step(self):
         self.put_rule()
+        self.connection.close()  # Its node may be restarted before the next one.
         time.sleep(random.uniform(1, 6))
 
 
 def editing_crew(_):
     return [Client.small_step] * 6 + [Editor.edit_step] * 8 + [Client.large_step, Editor.rule_step]
+
+
+def slow_crew(number):
+    return editing_crew(number) + [Client.slow_step] * 2
 
 
 def wide_crew(number):

@@ -11,6 +11,7 @@ import time
 from collections import defaultdict
 from pathlib import Path
 
+import buckets  # noqa: F401  (adds its scenario)
 import wide  # noqa: F401  (adds its scenarios)
 from editors import editing_crew
 from edits import doomed, wrong_edits
@@ -26,7 +27,8 @@ def play(name, cobble, out):
     faults, sites, _, false_clocks, crew = SCENARIOS[name.removesuffix(WITH_EDITS)]
     shutil.rmtree(out, ignore_errors=True)
     out.mkdir(parents=True)
-    rig, breaches, homes = Rig(cobble, out, false_clocks), [], defaultdict(set)
+    rig, homes = Rig(cobble, out, false_clocks), defaultdict(set)
+    breaches = rig.breaches
     rig.form(sites, editing_crew if name.endswith(WITH_EDITS) else crew)
     try:
         time.sleep(CALM)

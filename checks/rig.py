@@ -12,7 +12,7 @@ from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from clients import Endpoint, Load
+from clients import BUCKET, Endpoint, Load
 from editors import Editor
 from history import Trouble, differences
 
@@ -96,6 +96,7 @@ class Node:
 class Rig:
     def __init__(self, cobble, out, false_clocks):
         self.cobble, self.out, self.false_clocks = cobble, out, false_clocks
+        self.breaches = []  # (kind, evidence), as a scenario finds them
         self.nodes, self.troubles, self.load, self.tally, self.layouts = [], [], None, Counter(), 0
 
     def form(self, sites, crew):
@@ -228,7 +229,8 @@ class Rig:
         with ThreadPoolExecutor() as pool:
             texts = pool.map(lambda node: (node.endpoint, node.cli("inspect", "entries")), self.live())
         lines = [(endpoint, line) for endpoint, text in texts for line in text.splitlines()]
-        return [(endpoint.zone, endpoint.name, json.loads(line)) for endpoint, line in lines]
+        entries = [(endpoint.zone, endpoint.name, json.loads(line)) for endpoint, line in lines]
+        return [(zone, name, entry) for zone, name, entry in entries if entry["bucket"] == BUCKET]
 
     def converge(self):
         """Waits, without a read that could do repair's work, until replicas agree. Returns their entries."""

@@ -5,6 +5,7 @@ import signal
 from time import sleep
 
 from clients import plain_crew
+from editors import slow_crew
 from rig import wait_for
 
 SCENARIOS = {}
@@ -241,3 +242,42 @@ def amnesia(rig):
             rig.recover()
             sleep(random.uniform(0, 3))
         sleep(CALM)
+
+
+@scenario([0, 1, 2, 3, 4], 80, crew=slow_crew)
+def churn(rig):
+    """Nodes leave the layout and are taken back. One that is outside it freezes, with writes under way, for each move."""
+    ids = {node: node.cli("id") for node in rig.nodes}
+    stalled, spare, operator = rig.nodes[4], rig.nodes[3], rig.nodes[0]
+    for node in (stalled, spare):
+        operator.cli("layout", "remove", ids[node])
+    rig.apply(operator)
+    rig.finish_move()
+    for _ in range(6):
+        leaving = random.choice([node for node in rig.nodes[1:4] if node is not spare])
+        with random.choice([rig.paused([stalled]), rig.cut(stalled.site)]):
+            operator.cli("layout", "restore", ids[spare])
+            operator.cli("layout", "remove", ids[leaving])
+            rig.apply(operator)
+            sleep(random.choice([2, 8, 25]))
+        spare = leaving
+        sleep(random.uniform(0, CALM))
+    rig.finish_move()
+
+
+@scenario([0, 1, 2, 3], 80, crew=slow_crew)
+def stalls(rig):
+    """Each site in turn stalls for five collection delays, and is then heard before it hears."""
+    for site in range(4):
+        with rig.away(site):
+            inward = [f"{other} {site}" for other in range(4) if other != site]
+            for link in inward:
+                rig.wan(f"cut-pair {link}")
+            sleep(random.uniform(0, 0.3))
+            with rig.paused(rig.live(site)):
+                sleep(25)
+            sleep(random.uniform(0, 2))
+            for link in inward:
+                rig.wan(f"heal-pair {link}")
+        sleep(2 * CALM)
+    rig.await_collection()
