@@ -1,4 +1,4 @@
-"""Two members race for the names of buckets, and uploads race with their deletion, while sites are cut off in turn."""
+"""Scenarios of buckets and access keys, which the clients of objects do not reach."""
 
 import http.client
 import itertools
@@ -14,18 +14,29 @@ RACERS = 6
 FAILED = (0, 503)  # statuses that decide nothing
 
 
+def ask_node(rig, node, access_key, method, bucket, key=""):
+    """Returns the status and the body or message."""
+
+    def send():
+        return Client(rig.load, node.endpoint, bucket, access_key).send(
+            method, key, body=b"k" * (method == "PUT" and bool(key))
+        )
+
+    with ThreadPoolExecutor(1) as pool:  # A client moves its thread to its site.
+        try:
+            return 200, pool.submit(send).result()[1]
+        except Refusal as refusal:
+            return refusal.args
+        except (OSError, http.client.HTTPException) as error:
+            return 0, repr(error)
+
+
 def race(rig, keys, name):
     """One bucket's life. Yields (kind, evidence)."""
 
     def ask(member, method, key="", delay=0):
         sleep(delay)
-        client = Client(rig.load, random.choice(rig.nodes).endpoint, name, keys[member])
-        try:
-            return 200, client.send(method, key, body=name.encode() if key and method == "PUT" else b"")[1]
-        except Refusal as refusal:
-            return refusal.args
-        except (OSError, http.client.HTTPException) as error:
-            return 0, repr(error)
+        return ask_node(rig, random.choice(rig.nodes), keys[member], method, name, key)
 
     def at_once(*requests):
         with ThreadPoolExecutor() as pool:
@@ -57,6 +68,7 @@ def race(rig, keys, name):
 
 @scenario([0, 1, 2, 3])
 def bucket_races(rig):
+    """Two members race for names, and uploads race with their bucket's deletion, while sites are cut off in turn."""
     keys = [json.loads(rig.nodes[member].cli("key", "create", f"member{member}", "--json")) for member in range(2)]
     numbers, end = itertools.count(), rig.load.now() + 70
 
@@ -73,3 +85,27 @@ def bucket_races(rig):
                 rig.alone([site], 10)
     for done in racers:
         done.result()
+
+
+@scenario([0, 1, 2, 3, 4])
+def revocations(rig):
+    """A key works at once everywhere. Its revocation takes a round trip, and seconds at a site that was cut off."""
+    for turn, absent in enumerate(rig.nodes):
+        others, bucket = [node for node in rig.nodes if node is not absent], f"revoked-{turn}"
+        key = json.loads(others[0].cli("key", "create", bucket, "--json"))
+
+        def expect(status, nodes, method, *path):
+            for node in nodes:
+                rig.tally["rights tried"] += 1
+                if (answer := ask_node(rig, node, key, method, bucket, *path))[0] != status:
+                    rig.breaches.append(("wrong rights", f"{method} {bucket} at {node.endpoint.name}: {answer}"))
+
+        expect(200, [absent], "PUT")
+        expect(200, rig.nodes, "PUT", "k")
+        with rig.cut(absent.site):
+            sleep(CALM)
+            random.choice(others).cli("key", "revoke", key["access_key_id"])
+            sleep(1)
+            expect(403, others, "GET", "k")
+        sleep(10)
+        expect(403, rig.nodes, "GET", "k")

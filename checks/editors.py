@@ -43,7 +43,9 @@ class Editor(Client):
 
     def put_acl(self, key):
         acl = random.choice(ACLS)
-        self.record("PUT acl", key, lambda _: self.send("PUT", key, {"acl": ""}, b"", {"x-amz-acl": acl}), acl=acl, etag="")
+        self.record(
+            "PUT acl", key, lambda _: self.send("PUT", key, {"acl": ""}, b"", {"x-amz-acl": acl}), acl=acl, etag=""
+        )
 
     def get_tags(self, key):
         def action(request):

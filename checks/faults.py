@@ -11,7 +11,7 @@ import time
 from collections import defaultdict
 from pathlib import Path
 
-import buckets  # noqa: F401  (adds its scenario)
+import buckets  # noqa: F401  (adds its scenarios)
 import wide  # noqa: F401  (adds its scenarios)
 from editors import editing_crew
 from edits import doomed, wrong_edits

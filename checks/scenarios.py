@@ -281,3 +281,32 @@ def stalls(rig):
                 rig.wan(f"heal-pair {link}")
         sleep(2 * CALM)
     rig.await_collection()
+
+
+@scenario([0, 1, 2, 3, 4], false_clocks=True, crew=slow_crew)
+def storm(rig):
+    """Over long links, layouts change with no pause and amid every fault. Only one node loses disks."""
+    ids, forgetful = [node.cli("id") for node in rig.nodes], rig.nodes[2]
+    with rig.away(*range(5)):
+        for turn in range(20):
+            one, other, third, operator = random.sample(rig.nodes, 4)
+            third.set_clock(random.choice([0, -0.3, 0.3, -5, 5, -300, 300]))
+            if turn % 5 == 0:
+                with rig.paused([forgetful]):
+                    forgetful.back_up()
+            staying = random.sample(ids, random.choice([3, 3, 4]))
+            for node_id in sorted(ids, key=lambda node_id: node_id not in staying):
+                operator.run("layout", "restore" if node_id in staying else "remove", node_id)
+            rig.tally["layouts applied"] += not operator.run("layout", "apply", "--yes").returncode
+            rig.layouts += 1
+            rig.wan(f"choke {third.site} 5 {random.choice([0, 10, 30])}")
+            with rig.cut(one.site), random.choice([rig.paused, rig.crashed])([other]):
+                sleep(random.uniform(0.3, 5))
+            if random.random() < 0.3:
+                with rig.crashed([forgetful]):
+                    random.choice([forgetful.wipe, forgetful.restore])()
+            sleep(random.uniform(0, 5))
+            rig.wan(f"heal {third.site}")
+        rig.recover()
+        rig.finish_move()
+        sleep(CALM)

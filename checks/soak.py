@@ -59,7 +59,9 @@ def main():
     series, began = defaultdict(list), time.monotonic()
     with tempfile.TemporaryDirectory(dir="/var/tmp") as scratch:
         scenario = Path(__file__).with_name("soak.toml")
-        lab = subprocess.Popen([options.binaries / "cobble-lab", "run", scenario, "--scratch", scratch, "--out", options.out])
+        lab = subprocess.Popen(
+            [options.binaries / "cobble-lab", "run", scenario, "--scratch", scratch, "--out", options.out]
+        )
         while lab.poll() is None:
             time.sleep(SAMPLE_SECONDS)
             for name, sizes in sample(scratch):

@@ -90,7 +90,12 @@ LIES_OF_EDITS = [
     ("tags: stale read", [KEPT, side("PUT tags", 2, 3, tag="kept-2"), side("GET tags", 4, 5, tag="kept-1")]),
     (
         "tags: stale read",
-        [KEPT, side("PUT tags", 2, 9, tag="kept-2"), side("GET tags", 3, 4, tag="kept-2"), side("GET tags", 5, 6, tag="kept-1")],
+        [
+            KEPT,
+            side("PUT tags", 2, 9, tag="kept-2"),
+            side("GET tags", 3, 4, tag="kept-2"),
+            side("GET tags", 5, 6, tag="kept-1"),
+        ],
     ),
     ("stale read", [KEPT, side("PUT tags", 2, 9, tag="kept-2"), tagged("b", "kept-3", 3, 4), get("a", 10, 11)]),
     ("stale ACL", [KEPT, side("PUT acl", 2, 3, acl="public-read"), side("GET acl", 4, 5, acl="private")]),
