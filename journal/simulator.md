@@ -114,7 +114,8 @@ that fails without its rule.
 | A GET of a block took over 4 s | 24324916, at `abbdf29` or just before | After several moves three of its holders were in the site that had just died, and each was given its second | `next_holder_in_another_site` |
 | A change of tags lost ten ballots with no rival | 24281329, the same | Our own cure for marks in the future: they now keep rising, and each new bid was only just above where they had been | `bid_runs_ahead_of_the_marks` |
 | A PUT was refused as stalled, again | 25284921, just before `526a57d`; 26246013 and 26310149, at it | All three fences were in the future. Two refusals were a quorum while the third was late, so the offer had to be spread, in case that one had taken it | The late answer is waited for: `fenced_offer_awaits_every_refusal` |
-| A PUT failed in a move, with every node well | 26288920, at `526a57d` | Offers had just been allowed during moves. This one spread from the newcomer to two old replicas, whose answers came in different rounds. With one of them down it could not have been decided at all | `first_holder_is_remembered`, and no offer in a move while an old replica is suspect: `offer_in_a_move_needs_all_three` |
+| A PUT failed in a move, with every node well | 26288920, at `526a57d`; 28261498, 28301860 and 28307998, at `025b995` | Offers had just been allowed during moves. This one spread from the newcomer to two old replicas, whose answers came in different rounds. With one of them down it could not have been decided at all | `first_holder_is_remembered`, and no offer in a move while an old replica is suspect: `offer_in_a_move_needs_all_three` |
+| A DELETE waited for a dead replica | 28243210, at `025b995` | One replica had taken the offer and another had held it, which is a quorum. But the first one's vote went with a change of placement, and its answer to the withdrawal only said "never vouched" | It now says that it took the offer: `taker_is_a_holder` |
 | A LIST took over 4 s | 40003138, at `85b8416` | A node had left a partition before it refilled. Taken back much later, it still counted as forgetful, so it did not vote as a newcomer should. The model had this right, and the code did not. It looked like a join stuck on a dead source, which was only why it lasted | `forgetting_ends_with_its_placement` |
 
 ## Planted bugs

@@ -96,6 +96,8 @@ impl Past {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Trace {
     Never,
+    /// It accepted the offer, and has never vouched for it.
+    Withdrawn,
     Confirmed,
     /// It has held the entry, and does not remember accepting it as an offer.
     Held,
@@ -103,10 +105,14 @@ pub enum Trace {
 }
 
 impl Trace {
-    /// Allows for a move's newcomer that accepted the offer before it had the partition's history. It can speak for
+    pub fn denies_vouching(self) -> bool {
+        matches!(self, Self::Never | Self::Withdrawn)
+    }
+
+    /// Allows for a move's newcomer that accepted the offer before it joined the partition. It can speak for
     /// itself, but the replica whose seat it took may have vouched for the same offer earlier.
     pub fn given(self, is_early: bool) -> Self {
-        if self == Self::Never && is_early && rule("early_offer_has_no_past") { Self::Unknown } else { self }
+        if self.denies_vouching() && is_early && rule("early_offer_has_no_past") { Self::Unknown } else { self }
     }
 }
 
@@ -114,7 +120,7 @@ impl Trace {
 pub fn trace(offer: Stamp, standing: Option<Standing>, held: Option<Stamp>, past: &Past) -> Trace {
     match standing {
         Some(Standing::Confirmed) => Trace::Confirmed,
-        Some(_) => Trace::Never,
+        Some(_) => Trace::Withdrawn,
         None if held == Some(offer) || past.offered.contains(&offer) => Trace::Held,
         None if offer.time <= past.unknown_up_to => Trace::Unknown,
         None => Trace::Never,
@@ -161,10 +167,14 @@ pub fn after_withdrawal(traces: &[(Trace, bool)]) -> Withdrawal {
     let proves = |&(trace, is_not_alone): &(Trace, bool)| {
         trace == Trace::Confirmed || (trace == Trace::Held && (is_not_alone || !rule("one_holder_proves_nothing")))
     };
-    let holders = traces.iter().filter(|(trace, _)| *trace == Trace::Held).count();
-    if traces.iter().any(proves) || (holders >= 2 && rule("two_holders_are_a_quorum")) {
+    let count = |wanted| traces.iter().filter(|(trace, _)| *trace == wanted).count();
+    let (held, taken) = (count(Trace::Held), count(Trace::Withdrawn));
+    if traces.iter().any(proves)
+        || (held >= 2 && rule("two_holders_are_a_quorum"))
+        || (held >= 1 && taken >= 1 && rule("taker_is_a_holder"))
+    {
         Withdrawal::TooLate
-    } else if traces.iter().all(|(trace, _)| *trace == Trace::Never) {
+    } else if traces.iter().all(|(trace, _)| trace.denies_vouching()) {
         Withdrawal::Done
     } else {
         Withdrawal::Undecided

@@ -164,7 +164,8 @@ impl Cluster {
                     tracing::debug!(?traces, %offer, "a replica cannot say what became of an offer");
                     let held = keepers().find(|vote| vote.answer.trace == Trace::Held);
                     holder = holder.or(held.map(|vote| vote.node)).filter(|_| rule("first_holder_is_remembered"));
-                    forgetful.extend(keepers().filter(|vote| vote.answer.trace != Trace::Never).map(|vote| vote.node));
+                    forgetful
+                        .extend(keepers().filter(|vote| !vote.answer.trace.denies_vouching()).map(|vote| vote.node));
                     votes.votes.retain(|vote| !forgetful.contains(&vote.node));
                 }
             }

@@ -6,7 +6,7 @@ use std::{
 };
 
 use cobble_model::{
-    NodeId, Stamp,
+    Epoch, NodeId, Stamp,
     offer::{Standing, speaks_alone, trace, vouches},
 };
 use futures::FutureExt;
@@ -40,8 +40,8 @@ struct Recent {
 
 struct Accepted {
     standing: Standing,
-    /// Whether it came while this replica, as a move's newcomer, had yet to pull the partition's history.
-    is_early: bool,
+    /// The last move in which this replica had joined the partition by then. `None` if it was about to.
+    joined: Option<Epoch>,
     /// The seal in the writer's confirmation, once that has come.
     acknowledged: Option<u64>,
     /// The gateways that have read the offer before then.
@@ -49,11 +49,11 @@ struct Accepted {
 }
 
 impl Standings {
-    fn open(&self, offer: Stamp, is_early: bool) {
+    fn open(&self, offer: Stamp, joined: Option<Epoch>) {
         let mut recent = self.0.lock();
         recent
             .standings
-            .insert(offer, Accepted { standing: Standing::Pending, is_early, acknowledged: None, readers: Vec::new() });
+            .insert(offer, Accepted { standing: Standing::Pending, joined, acknowledged: None, readers: Vec::new() });
         recent.oldest_first.push_back(offer);
         if recent.oldest_first.len() > MAX_STANDINGS
             && let Some(oldest) = recent.oldest_first.pop_front()
@@ -70,8 +70,9 @@ impl Standings {
         Some(*standing)
     }
 
-    fn is_early(&self, offer: Stamp) -> bool {
-        self.0.lock().standings.get(&offer).is_some_and(|accepted| accepted.is_early)
+    /// Whether the offer came before this replica joined in that move.
+    fn is_early(&self, offer: Stamp, joined: Epoch) -> bool {
+        self.0.lock().standings.get(&offer).is_some_and(|accepted| accepted.joined != Some(joined))
     }
 
     /// Takes the writer's confirmation, and returns the readers that wait for it.
@@ -131,7 +132,8 @@ async fn offer(cluster: Arc<Cluster>, gateway: NodeId, At(seat, offer): At<Offer
         let is_quiet = asked.held.is_none_or(|held| node.is_quiet(held, entry.stamp.time));
         let is_fenced = is_fenced(txn, &key, entry.stamp);
         if is_quiet && entry.stamp.time > asked.past_unknown.max(asked.announced) {
-            node.replica.standings.open(entry.stamp, !txn.state().has_joined(key.partition));
+            let joined = txn.state().has_joined(key.partition).then_some(txn.state().partition(key.partition).joined);
+            node.replica.standings.open(entry.stamp, joined);
             txn.merge(&key, &entry);
         } else if asked.held != Some(entry.stamp) {
             return Ok(Offered::Refused(asked));
@@ -166,7 +168,8 @@ async fn withdraw(
         let seal = take(txn, &key, &greater)?;
         let standing = node.replica.standings.settle(offer, Standing::Withdrawn);
         tracing::debug!(%offer, ?standing, ?held, ?past, "an offer is withdrawn");
-        let trace = trace(offer, standing, held, &past).given(node.replica.standings.is_early(offer));
+        let is_early = node.replica.standings.is_early(offer, txn.state().partition(key.partition).joined);
+        let trace = trace(offer, standing, held, &past).given(is_early);
         Ok(Withdrawn { trace, is_fenced: is_fenced(txn, &key, offer), seal })
     };
     cluster.vote_writing(gateway, (seat, Haste::Now), keys, change).await

@@ -416,3 +416,27 @@ fn a_write_in_a_move_does_not_come_to_need_a_replica_that_is_down() {
     };
     needs_rule("offer_in_a_move_needs_all_three", || overwritten_after_spreading_from_a_newcomer(is_down));
 }
+
+#[test]
+fn a_replica_whose_acceptance_was_not_heard_still_counts_as_a_holder() {
+    needs_rule("taker_is_a_holder", || {
+        Setup { offers: true, zones: 4, partitions: 1, ..Setup::default() }.run(async |w| {
+            let ([a, b, c], gateway) = (w.replicas("k"), outsider(w, "k"));
+            w.add_node(0).await;
+            w.wait(10).await;
+            let _repair = w.stop_repair();
+            let unheard = w.net().lose(Calls::named("Offer").from(gateway).replies());
+            let put = w.put(gateway, "k");
+            unheard.catches(3).await;
+            w.delete(a, "k").await.unwrap();
+            w.wait(1).await;
+
+            // The restart makes one replica forget, and a move makes the gateway ask the other again.
+            w.remove(a, &[gateway]).await.unwrap();
+            let _silent = w.net().lose(Calls::any().to(c));
+            unheard.release();
+            w.restart(b).await;
+            put.await.unwrap();
+        })
+    });
+}
