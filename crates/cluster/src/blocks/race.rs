@@ -199,6 +199,15 @@ impl Cluster {
         }
     }
 
+    /// Resolves once this site hears no other. A transfer that is under way waits longer for that than a new one.
+    pub(super) async fn until_cut_off(&self, is_under_way: bool) -> Error {
+        while !self.health.is_cut_off(is_under_way) {
+            sleep(CHECK_EVERY / 2).await;
+        }
+        let others = self.links().into_iter().map(|link| link.zone).filter(|zone| zone != self.zone());
+        Error::NoQuorum { unreachable: others.collect() }
+    }
+
     pub(super) fn unreachable(&self, nodes: impl Iterator<Item = NodeId>) -> Error {
         let mut unreachable: Vec<_> = nodes.filter_map(|node| self.zone_of(node)).collect();
         unreachable.sort();

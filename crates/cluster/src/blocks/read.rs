@@ -4,11 +4,13 @@
 //! site does not hold comes through the one node of the site that its hash picks, which remembers it for the others.
 //! So a hot block crosses the WAN once for each site, and the site's cache is the sum of its nodes'.
 
-use std::{collections::VecDeque, sync::Arc};
+use std::{collections::VecDeque, pin::pin, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use cobble_model::{BLOCK_SIZE, BlockHash, BlockRef, NodeId, id::short_hash, probe};
+use futures::FutureExt;
 use quick_cache::{OptionsBuilder, Weighter, sync::Cache};
+use tokio::time::sleep;
 
 use super::{
     calls::{ReadBlock, RelayBlock},
@@ -24,6 +26,8 @@ use crate::{
 const CACHE_BYTES: u64 = 64 * BLOCK_SIZE as u64;
 /// The mean block is about half the largest, and the cache should also remember the names of those that it dropped.
 const CACHE_ITEMS: usize = 1024;
+/// How long a site that has just been cut off tries all sources together. It keeps a refusal within five seconds.
+const CUT_OFF_PATIENCE: Duration = Duration::from_secs(4);
 
 pub(super) struct SiteCache(Cache<BlockHash, Verified, BlockBytes>);
 
@@ -97,18 +101,20 @@ impl Cluster {
     /// Asks one source at a time, and the next as soon as one fails or lags.
     async fn read_from(self: &Arc<Self>, block: BlockRef, mut sources: VecDeque<Source>) -> Result<Verified> {
         let (mut race, mut failures, mut newest) = (Race::new(self), Vec::new(), None);
+        let mut cut_off = pin!(sleep(CUT_OFF_PATIENCE).then(|()| self.until_cut_off(false)));
         loop {
             if newest.is_none() {
                 newest = sources.pop_front().map(|source| self.ask_for_block(&mut race, source, block));
             }
-            let node = match race.next().await {
+            let event = tokio::select! {
+                biased;
+                event = race.next() => event,
+                error = &mut cut_off, if probe::rule("cut_off_download_gives_up") => return Err(error),
+            };
+            let node = match event {
                 Some(Event::Done(_, Ok(Some(found)))) => return Ok(found),
                 Some(Event::Done(node, Err(failure))) => {
                     failures.push((node, failure));
-                    // This source has spent the time that a refusal may take, so the others get no more than a new request.
-                    if self.health.is_cut_off(false) {
-                        sources.retain(|&(Source::Holder(node) | Source::Relay(node))| self.is_in_site(node));
-                    }
                     node
                 }
                 Some(Event::Done(node, Ok(None))) => node,

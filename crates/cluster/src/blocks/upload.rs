@@ -22,8 +22,6 @@ use crate::{Cluster, Error, Result, Written, gateway::Heard};
 
 /// References run for a collection delay, but no less than this, which is many times what one block should take.
 const MIN_LEASE: Duration = Duration::from_secs(20);
-/// How often a block on its way checks that its site still hears another.
-const LOOK_UP_EVERY: Duration = Duration::from_millis(100);
 
 /// Dropping an upload abandons it. Its blocks are freed once its references have run out.
 pub struct Upload {
@@ -102,12 +100,7 @@ impl Upload {
 
     /// Inside a site that is cut off, a block would otherwise try one candidate partition after another.
     async fn until_cut_off(&self) -> Error {
-        let (cluster, is_under_way) = (&self.claims.cluster, self.first_trip.clone().await.is_ok());
-        while !cluster.health.is_cut_off(is_under_way) {
-            sleep(LOOK_UP_EVERY).await;
-        }
-        let others = cluster.links().into_iter().map(|link| link.zone).filter(|zone| zone != cluster.zone());
-        Error::NoQuorum { unreachable: others.collect() }
+        self.claims.cluster.until_cut_off(self.first_trip.clone().await.is_ok()).await
     }
 
     /// Keeps blocks that are stored already. The entry must name them as they are returned, since one may have moved.

@@ -281,3 +281,21 @@ fn a_cut_off_site_refuses_an_upload_within_five_seconds_then_at_once_and_takes_o
         })
     });
 }
+
+#[test]
+fn a_busy_site_that_is_cut_off_gives_up_a_block_that_it_lacks_within_five_seconds() {
+    needs_rule("cut_off_download_gives_up", || {
+        twelve_sites().run(async |w| {
+            let stored = store(w, w.site(0)[0], "k", noise(w, 1, SMALL)).await;
+            stored.settles(w).await;
+            let reader = w.nodes_except(&replicas(w, &stored.blocks[0]))[0];
+            w.isolate(&[reader]);
+
+            let (start, block) = (w.elapsed(), read(w, reader, &stored.blocks));
+            w.wait(1).await;
+            let _others: Vec<_> = (0..100).map(|number| w.get(reader, &format!("k{number}"))).collect();
+            block.await.unwrap_err();
+            assert!(w.elapsed() - start < Duration::from_secs(5), "{:?}", w.elapsed() - start);
+        })
+    });
+}
