@@ -14,6 +14,7 @@ Figures hold for the commit and the machine that each file names. Current ones a
 - [quorum-rounds.md](quorum-rounds.md): whom to ask, and when to stop waiting
 - [one-trip-writes.md](one-trip-writes.md): a small PUT in one trip, whatever the clocks say
 - [busy-keys.md](busy-keys.md): reading a key that is being rewritten all the time
+- [slowest-requests.md](slowest-requests.md): what the slowest 1% of small requests were waiting for
 - [inline-size.md](inline-size.md): how large a body lives in its entry
 - [blocks.md](blocks.md): where blocks go, and when they may be freed
 - [objects.md](objects.md): buckets and objects in terms of entries

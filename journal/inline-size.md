@@ -16,8 +16,21 @@ healed`. Small means up to 16 kB whatever the limit.
 We kept 16 KiB. Below it, small requests pay a second trip. Above it, the 6% of objects that are larger gain a trip, and
 every link pays 10% more, which is the scarcer thing.
 
-The limit costs a LIST nothing, because a replica keeps bodies in rows of their own and a listing never reads them. The
-`photos` load was not run with other limits.
+The limit costs a LIST nothing, because a replica keeps bodies in rows of their own and a listing never reads them.
+
+Later we ran the same limits side by side on one 8-core machine: three times under `photos --nodes 24 --seconds 30 --until
+healed`, and twice with a site cut off for 45 s of 800 PUTs a second and then healed with the PUTs stopped. Waits are in ms.
+
+| Limit | `photos`, healthy: small GET p99 | Small PUT p99 | Large PUT p50 | LIST p50 | WAN MB in the 40 s after the heal | Mbit/s during the cut |
+|---|---|---|---|---|---|---|
+| 4 KiB | 371, 351, 356 | 511, 515, 510 | 519, 530, 504 | 216, 190, 212 | 34, 31 | 75, 75 |
+| **16 KiB** | 263, 266, 277 | 274, 278, 308 | 535, 513, 539 | 204, 180, 227 | 37, 31 | 79, 80 |
+| 64 KiB | 264, 275, 275 | 276, 288, 266 | 522, 522, 511 | 217, 213, 184 | 41, 38 | 84, 85 |
+
+That confirms the choice: photos are far above any of the limits, and a LIST does not notice. We expected the catch-up to
+follow the mean body that an entry carries, which for these sizes is 1.1, 3.3 and 4.7 kB. It rose far less, and we did not
+find out what else the bytes at 4 KiB are. By that arithmetic, the bodies of 40 million such changes are 44, 130 or 190 GB,
+which is half an hour, an hour and a half, or two hours at 200 Mbit/s. That is the real price of one trip for a 16 kB object.
 
 Wrong guesses: that a higher limit would save CPU, since a block is three more syncs and a reference (it cost more, in
 longer messages and larger rows); and that the catch-up would show in the bytes of the healing phase (after a cut of 12 s it

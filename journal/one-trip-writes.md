@@ -42,7 +42,7 @@ can, and restamping is safe. If one did, T was valid, and the write is done.
 
 Three things keep the price down.
 
-- **Only a quiet key takes offers** (none written in the last 3 s). Otherwise a key written ten times a second would always
+- **Only a quiet key takes offers** (none written in the last second; at first, 3 s). Otherwise a key written ten times a second would always
   be pending, and every read of it would take two trips. A refused offer returns what a first trip would have, so a busy
   key costs two trips as before.
 - **The offer goes to two replicas**, and the third gets its copy afterwards. When both refuse, the entry is nowhere and
@@ -83,16 +83,17 @@ so the model checks those two troubles apart.
 ## What it gained
 
 `cobble-lab run peak --nodes 24 --scale 0.2`: the small PUT's p99 fell from 2.05 trips to 1.02 with a site cut, and the
-GET's stayed at 1.01. [docs/benchmarks.md](../docs/benchmarks.md) has the alternated runs against the baseline.
+GET's stayed at 1.01. [docs/benchmarks.md](../docs/benchmarks.md) has the alternated runs against the baseline, on both
+loads. In `photos` the small PUT's p99 with a site cut was 409, 343 and 368 ms against 607, 568 and 608.
 
 ## What it costs
 
-- A read that comes between an offer and its confirmation, about one trip long, takes two trips. So does a LIST whose page
-  holds such a key.
+- A read that comes between an offer and its confirmation, about one trip long, waits for that confirmation or takes
+  further trips, [whichever ends first](slowest-requests.md). A LIST whose page holds such a key takes two trips.
 - The third copy is written one trip later.
 - A busy key's body is sent five times instead of three, unless the gateway already knows that the key is busy.
 - A read is no longer wait-free in theory: it starts again if it meets a new offer, so a reader whose trips take over a
-  second could lose to a key rewritten every three. It gives up with a 503 after ten attempts.
+  second could lose to a key rewritten that often, if no word of an acknowledgement reaches it. It gives up with a 503 after ten attempts.
 - Large objects keep two trips. Their first runs beside the blocks, so it costs nothing.
 
 ## A deleted object came back after a move

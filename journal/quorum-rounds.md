@@ -16,6 +16,7 @@ enough to be safe is ten times a healthy wait. Yet without a quorum the client s
 Late means the smoothed round trip, plus four deviations, plus 15 ms. One late answer makes a node a *suspect*, and
 silence from its whole zone makes all of that zone's nodes suspects at once, so a gateway pays for a cut about once. A
 suspect is still asked once a second, but never relied on, and its first answer clears it.
+[slowest-requests.md](slowest-requests.md) adds warnings between neighbours, and hedges beside a link that is queued.
 
 A request gives up only when no quorum is left to hope for: a zone has been silent for 4 s, or a node for 8 s while its
 zone answers. A zone already known to be away still gets two round trips, because it may have just returned. A node that

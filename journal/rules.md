@@ -25,6 +25,8 @@ to take out, because the wrong way would be code that we do not have. The story 
 | A join casts no doubt on keys that it did not bring | `absent_key_has_no_past` | `a_join_that_brought_a_stamp_from_the_future_casts_no_doubt_on_new_keys` |
 | Also after a replica has restarted | `remember_replaced_offers` | `a_replica_that_has_restarted_still_knows_of_the_offer_that_a_deletion_replaced` |
 | Also when a newcomer has taken the offer as new | `early_offer_has_no_past` | `an_offer_that_was_read_and_deleted_before_a_move_does_not_come_back_after_it` |
+| One replica's word ends a read only if it is the writer's | `only_the_writers_word_is_final` | the model in `crates/proofs/src/offers.rs` |
+| That word carries the seal that the writer met | `confirmation_reports_seal` | `a_read_that_straddles_the_deletion_shows_no_offer_that_came_after_it` |
 | † The entry and the floor in a reply are of one moment | `entry_and_marks_from_one_snapshot` | `a_replica_that_purges_while_it_reads_does_not_answer_with_its_earlier_floor` |
 | A read never joins a query that left before it | - | `a_read_does_not_share_the_answers_of_one_that_left_before_it_began` |
 | A listing merges tombstones before it drops them | `list_merges_tombstones` | `a_listing_hides_a_key_whose_deletion_one_replica_missed` |
