@@ -37,6 +37,7 @@ Figures hold for the commit and the machine that each file names. Current ones a
 - [rows.md](rows.md): entries in RocksDB
 - [block-files.md](block-files.md): one file for each block, or packs
 - [cpu.md](cpu.md): where the CPU goes
+- [memory.md](memory.md): a leak that was two allocators
 - [overload.md](overload.md): why an overloaded cluster collapsed, and what cured it
 
 ## How we know

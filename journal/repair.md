@@ -48,15 +48,12 @@ more. That was enough for the simulator, which has few partitions. On real proce
 | 100,000 | 3.7 | 1.4 |
 | 1,000,000 | 1.05 | 0.99 |
 
-What remains is about 250 kB to find the partitions that differ, and 400 bytes for each of them. It hardly grows with the
-store, but a catch-up of a few entries in each of thousands of partitions misses the bar of 1.3 by far. Batching the
-fetches of many partitions into one message would save perhaps a third of it. At under a megabyte, we left it.
+What remained was about 250 kB to find the partitions that differ, and 400 bytes for each of them.
+[Filling the gaps](#a-few-changes-in-many-partitions) removed most of that.
 
 **Huge pages.** A node that had pulled one million entries was 440 MiB resident. Pages were unpacked as they arrived, and
 the allocator asked the kernel for huge pages, which it never gave back. With pages kept packed until the writer is ready,
-and huge pages off, it was 235 MiB. In a catch-up of ten million a node still reaches 320 MiB, most of it in some twenty
-arenas of the C library's allocator, which RocksDB uses. Routing RocksDB through mimalloc did not help at the one size
-tried (187 MiB against 175 to 182, for 1.25 million), so we left it.
+and huge pages off, it was 235 MiB. [memory.md](memory.md) has the rest of that story.
 
 **The count of missing entries** fell to zero halfway through a catch-up of overwrites, because the oldest span held as
 many outdated entries as it lacked new ones. It is now taken again at each step down.
@@ -65,6 +62,61 @@ many outdated entries as it lacked new ones. It is now taken again at each step 
 had not yet heard of any layout, found that they had no partitions, then took the first layout for a fresh cluster's, and
 answered "no such key" together. The story `with_two_disks_lost_a_partition_refuses_requests` found it on its first run.
 A disk that has ever forgotten now has to earn every partition that a layout gives it.
+
+## A few changes in many partitions
+
+With one missed entry of 140 bytes in every fourth partition, any cost for each partition is too much.
+
+| Option | |
+|---|---|
+| Batch the fetches of many partitions | Saves the packets' headers, and leaves the summaries and outlines: a third at best. Not built |
+| One tree over all the partitions that two nodes share | Every boundary of a span ends inside a leaf of each partition, so one step down reads some 2,000 leaves. Floors and joins would need the trees for each partition all the same. Not built |
+| Ask for everything since the link was lost | The link's times are not the stamps', and a restart forgets them. Not built |
+| **Ask for what lies in the replica's own longest silences** | One call for 256 partitions, which names four spans and no entry |
+
+An outage leaves the same gap in the stamps of every partition, and the replica can see it without asking anybody. What a
+peer holds in that gap is missing here, or has been replaced. So after a link has returned, the lighter side fills its gaps
+first (`repair/gaps.rs`). That is a guess, and is treated as one: it only merges, under the same terms as a pull, and counts
+toward no floor and no join. The ordinary comparison follows and finds whatever is left. It now begins with one digest for
+all shared partitions, so finding nothing costs two small packets. A partition with hundreds of entries to fetch is left to
+a pull, which has parallel pages and two sources.
+
+| Changes missed, in partitions | Before | With the gaps filled |
+|---|---|---|
+| 1,000 in 16 | 1.59 to 1.69 times their bytes | 1.37 to 1.48 |
+| 1,000 in 4,096 | 4.75 to 5.56 | 1.42 to 1.52 |
+| 10,000 in 4,096 | 2.20 | 0.99 |
+| 100,000 in 4,096 | 1.11 | 0.91 to 0.92 |
+
+A thousand changes still miss the bar of 1.3. A link's return costs 55 kB when nothing at all was missed, for the
+handshakes, positions and first comparisons of 32 pairs of nodes, and that is 0.39 of their 140 kB. Two things cost more
+than we had guessed. Cutting the rest of a bundle into pieces the size of its first page made 112 calls for one busy bucket,
+so it is halved instead. And each side used to answer a comparison with one of its own, even after seeing that nothing
+differed.
+
+The shortcut does nothing for a choked line, which leaves no gap. With 120 nodes a pair shares two partitions, so there
+it saves trips more than bytes. We have not measured that.
+
+## Blocks: as many at once as stay prompt
+
+A site that had missed 2,000 photos fetched them at 60% of its line (60 s), and blocks of 25 kB came at 40 a second, since
+eight were asked for at a time. A larger constant would let fetches on a choked line outlive their time limit. So the number
+now grows while fetches take under 2 s and shrinks when they do not (`blocks/width.rs`), within 16 MiB, and the audits
+between rounds run four at a time. The photos then took 50 s. That is 72% of the line for the bodies alone, where
+entries fill over 90%. The rate falls in the last seconds. We suspect the end of each round too, and have not traced it.
+
+## Convergence, and a ruler that was wrong
+
+After a cut, replicas seemed to need 28 s to converge where the baseline needed 13, and 36 to 54 s after a choke. We
+suspected offers, third copies and the pacer. It was mostly the measurement. `inspect entries` visited the disk for each of
+4,096 partitions, and since the [serving thread naps](cpu.md), each visit took 2 ms. On 8 cores one inspection of 120 nodes
+took 95 s, and found no difference; the nodes' logs showed the last difference 2 s after the load. The figure counted
+inspections. One now takes under 2 s.
+
+With that ruler one real delay showed. Gateways notice a link's return at different moments, and until then leave the
+replica out. What it missed after its first exchange waited for the ordinary pause, up to 30 s. Now the pauses after an
+outage begin at 2 s and double. With 120 nodes in 8 sites and the load ending 10 s after the heal, replicas agreed 3 and 9 s
+later before that change, and at the first inspection, twice, after it.
 
 ## When to compare
 
