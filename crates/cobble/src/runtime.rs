@@ -27,8 +27,8 @@ const MIN_NAP: Duration = Duration::from_micros(500);
 /// Any nap ends this late, by the kernel's timer.
 const USUAL_LATENESS: Duration = Duration::from_micros(200);
 /// The nap grows by this many times the mean wait for a core, and up to this many times its usual length.
-const GROWTH: u32 = 6;
-const MAX_STRETCH: u32 = 6;
+const GROWTH: u32 = 8;
+const MAX_STRETCH: u32 = 10;
 /// Each nap moves that mean by one part in this many.
 const SMOOTHING: u32 = 32;
 const ADJUST_EVERY: Duration = Duration::from_secs(2);
@@ -93,6 +93,6 @@ fn naps_grow_while_cores_are_scarce_and_hardly_for_one_pause() {
     let crowded = after(calm, 200, Duration::from_millis(20));
     assert_eq!(crowded.length(), usual * MAX_STRETCH);
     assert_eq!(after(crowded, 1000, USUAL_LATENESS).length(), usual);
-    assert!(after(calm, 1, Duration::from_secs(60)).length() < usual * 3);
+    assert!(after(calm, 1, Duration::from_secs(60)).length() < usual * 4);
     assert_eq!(after(Napping::default(), 200, usual).length(), Duration::ZERO);
 }

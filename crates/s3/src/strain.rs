@@ -17,8 +17,8 @@ const TOO_LONG: Duration = Duration::from_millis(80);
 const PERSISTENT: Duration = Duration::from_millis(600);
 /// A tick this late, out of the blue, shows that the node was frozen. It gets as long again to work off what has piled up.
 const FROZEN: Duration = Duration::from_secs(3);
-/// However strained, a node takes this many requests: what the busiest site's share of the peak keeps in flight.
-const LEAST_CROWDED: usize = 128;
+/// However strained, a node takes this many requests: 850 a second in the busiest site, for 300 ms each.
+const LEAST_CROWDED: usize = 256;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 struct Strain {
