@@ -27,3 +27,21 @@ second beside the lab. Each figure is one run, and the VMs differ by a tenth or 
 
 **What remains.** Requests that are let in wait up to 2 s at the p99. A node sheds by its own lag alone, so a gateway with
 CPU to spare still sends to a replica that has none.
+
+## Catching up on a machine with nothing to spare
+
+With 120 nodes on 40 small machines at the whole peak, one machine of the site that had been cut refused 73 requests,
+two to three seconds after the heal. It was the only one whose cores were all busy. Repair yielded the line and the disk,
+but not the processor, so the node shed members to make room for work that nobody waited for.
+
+Now a node whose tasks lag by 25 ms, with 64 requests or more in progress, works on one page or block of repair every
+20 ms, until a second after the last such lag. Stopping repair altogether would let a node that is always busy never converge.
+
+| Failed requests after the heal | Before | After |
+|---|---|---|
+| The same 40 machines | 73 / 0 | 0 / 0 |
+| 24 nodes on 8 cores that cannot carry their load (`peak --scale 0.33`), one run each | 51,153 | 21,527 |
+| Seconds until replicas had converged, on the 40 machines | 6 / 12 | 32 / 8 |
+
+That is weak evidence: the failure did not repeat without the change, and the two builds differ in other commits too.
+On a faster machine that just carried its load, no request failed with either, and the healed p99 was no better with it.

@@ -72,6 +72,11 @@ impl Objects {
         objects
     }
 
+    /// Members' requests are waiting for the processor.
+    pub fn note_strain(&self) {
+        self.cluster.note_strain();
+    }
+
     /// The cluster's time, in microseconds since 1970. One node's wrong clock does not move it.
     pub fn now(&self) -> u64 {
         self.cluster.now()

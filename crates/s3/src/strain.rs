@@ -6,6 +6,7 @@
 
 use std::{sync::Arc, time::Duration};
 
+use cobble_objects::Objects;
 use tokio::time::{Instant, sleep};
 
 use crate::fairness::{CROWDED, Fairness};
@@ -13,6 +14,8 @@ use crate::fairness::{CROWDED, Fairness};
 const TICK: Duration = Duration::from_millis(100);
 /// A request waits for its turn about six times, so this much adds half a second. Up to that, slow is better than refused.
 const TOO_LONG: Duration = Duration::from_millis(80);
+/// Well before members are refused, repair is held back, unless too few requests are in progress for any to be refused.
+const REPAIR_YIELDS_AT: Duration = Duration::from_millis(25);
 /// For how much longer ticks must have been late than on time. One tick, however late, counts as half of it.
 const PERSISTENT: Duration = Duration::from_millis(600);
 /// A tick this late, out of the blue, shows that the node was frozen. It gets as long again to work off what has piled up.
@@ -51,12 +54,16 @@ impl Strain {
     }
 }
 
-pub(crate) async fn watch(fairness: Arc<Fairness>) {
+pub(crate) async fn watch(fairness: Arc<Fairness>, objects: Arc<Objects>) {
     let mut strain = Strain::NONE;
     loop {
         let due = Instant::now() + TICK;
         sleep(TICK).await;
-        strain = strain.after(due.elapsed(), fairness.in_progress());
+        let (lag, in_progress) = (due.elapsed(), fairness.in_progress());
+        if lag >= REPAIR_YIELDS_AT && in_progress >= LEAST_CROWDED / 2 {
+            objects.note_strain();
+        }
+        strain = strain.after(lag, in_progress);
         fairness.set_crowded_turns(strain.crowded);
     }
 }

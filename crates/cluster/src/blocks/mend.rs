@@ -244,6 +244,7 @@ impl Cluster {
     }
 
     async fn fetch_wanted(self: &Arc<Self>, Wanted { block, found_in, sources, .. }: Wanted) -> (PartitionId, bool) {
+        self.repair.restraint.turn().await;
         let Some(fetching) = self.blocks.backlog.begin_fetch(block) else { return (block.partition, false) };
         let _room = self.blocks.width.room_for(block.len).await;
         let is_endangered = sources.len() == 1;

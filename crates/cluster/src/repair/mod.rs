@@ -4,7 +4,7 @@
 //! them, at its own pace, and nobody keeps anything for it meanwhile.
 //!
 //! - An [`exchange`] with a peer finds the shared partitions that differ. A [`round`] then has that [`source`] take a
-//!   snapshot, and makes one [`pull`] for each partition, as fast as the [`pacer`] allows.
+//!   snapshot, and makes one [`pull`] for each partition, as fast as the [`pacer`] and the [`restraint`] allow.
 //! - After an outage, filling the [`gaps`] comes first, and leaves little for that to find.
 //! - Finished pulls raise floors, which lets [`collect`] purge tombstones.
 //! - The [`witness`]es of a node tell it when its disk is empty or old, and the [`scrub`] when it is damaged. It then
@@ -19,6 +19,7 @@ mod gaps;
 mod join;
 mod pacer;
 mod pull;
+mod restraint;
 mod round;
 mod scrub;
 mod source;
@@ -56,6 +57,7 @@ const AWAY_LOOKS: u32 = 2;
 
 pub(crate) struct Repair {
     pub witness: witness::Witness,
+    pub restraint: restraint::Restraint,
     exchanges: exchange::Exchanges,
     snapshots: source::Snapshots,
     claims: round::Claims,
@@ -73,6 +75,7 @@ impl Repair {
     pub(crate) async fn load(store: &dyn Rows) -> Result<Self, DiskError> {
         Ok(Self {
             witness: witness::Witness::load(store).await?,
+            restraint: Default::default(),
             exchanges: Default::default(),
             snapshots: Default::default(),
             claims: Default::default(),
@@ -150,7 +153,13 @@ impl Cluster {
         }
     }
 
+    /// Members' requests are waiting for the processor, so repair goes slowly for a moment.
+    pub fn note_strain(&self) {
+        self.repair.restraint.note_strain();
+    }
+
     async fn work_on_page<R: Send + 'static>(&self, work: impl FnOnce() -> R + Send + 'static) -> Option<R> {
+        self.repair.restraint.turn().await;
         let _turn = self.repair.page_turns.acquire().await;
         self.compute(work).await
     }

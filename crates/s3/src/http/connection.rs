@@ -45,7 +45,7 @@ impl Server {
     pub async fn serve(&self, listener: TcpListener, shutdown: impl Future<Output = ()>) {
         let slots = Fairness::new(CROWDED);
         let mut background = tokio::task::JoinSet::new();
-        background.spawn(crate::strain::watch(self.0.context.fairness.clone()));
+        background.spawn(crate::strain::watch(self.0.context.fairness.clone(), self.0.context.objects.clone()));
         let (stop, stopping) = watch::channel(());
         let accept = async {
             loop {
