@@ -53,7 +53,8 @@ Three things keep the price down.
 ## How we know
 
 `crates/proofs/src/offers.rs` checks 2.1 million states, and each of nine rules taken out gives a wrong history. It has two
-writers and leaves out marks, joins and moves; the simulator covers those, with offers on in every random run and the
+writers and leaves out marks, joins and moves. [One move](#a-model-of-an-offer-across-a-move) has a model of its own, and
+the simulator covers the rest, with offers on in every random run and the
 quiet time drawn as low as 200 ms. One run with both rival offers and forgetful replicas passed 8 GB of memory unfinished,
 so the model checks those two troubles apart.
 
@@ -106,3 +107,33 @@ vouched for the offer, which is true of itself and false of its seat, and the wr
 We had guarded the seat's past at a join, but only for offers that the replica had not accepted itself. The four seconds
 that a move waits after a join hid the rest. Refusing offers until the join would cure it, at two trips for every write
 meanwhile. Instead the newcomer remembers that the offer came early, and answers that it cannot say.
+
+## A model of an offer across a move
+
+That bug lay exactly in what the first model leaves out, and the rules of withdrawal changed twice more after it. So
+`crates/proofs/src/offers_in_a_move` has one offer, one rival with a greater stamp, and readers, while D replaces C. It
+calls the product's rules for traces, pasts, withdrawals and quorums, and copies the gateway's and the replica's steps
+around them by hand. It checks 5.1 million states, in 16 s on four cores of a busy machine, and finds nothing wrong.
+
+Without `early_offer_has_no_past` it finds the resurrection in nine steps. It also finds a lost write, which we had not
+seen: the rival is complete on A and C, and B and the empty D take the offer. After the move B, which has restarted, says
+that it held the offer, and D that it took it. They pass for a quorum, and the write is acknowledged under a stamp that
+has lost. So `taker_is_a_holder` is safe only beside that rule. Six other rules each give a wrong history when taken out.
+
+| Version | States | Outcome |
+|---|---|---|
+| The writer's every step, and readers that confirm | over 195 million | Stopped unfinished, nothing found |
+| The same without busy keys, lost standings, lost withdrawals or other keys | 31.5 million | Nothing found |
+| Two cases apart: the rival is complete before the write begins, or is not | 19.6 million | Nothing found |
+| As kept: each case tracks only what can make it go wrong | 2.6 million | Nothing found |
+
+These counts are for a key that was absent. The test also starts from a key that has an entry, which doubles them.
+
+Left out, and so covered by the simulator alone:
+
+- A second move, a move that another replaces, and two newcomers at once. So the model never has a replica that joins in
+  another move after it took the offer.
+- Marks, purges, edits, seals and lost disks.
+- A rival that is an offer too. The first model has that, without a move.
+- The reader's own steps. Whatever a quorum has vouched for counts as read; the first model has the steps.
+- Whether a write ends. A withdrawal may stay undecided for ever.

@@ -11,3 +11,4 @@ mod edits;
 mod forgetting;
 mod moves;
 mod offers;
+mod offers_in_a_move;

@@ -1,0 +1,130 @@
+//! What must hold in every state, and the rules without which it does not.
+
+use cobble_model::probe;
+use stateright::{Checker, HasDiscoveries, Model, Property};
+
+use super::{Case, D, NODES, OFFER, OLD, RIVAL, STAGES, Stage, Step, World, Writer};
+
+const ONCE: &str = "no write takes effect twice";
+const IN_ORDER: &str = "no write keeps a stamp below one that was complete";
+const KEPT: &str = "no quorum misses what is complete";
+
+impl World {
+    fn offer_stands(&self) -> bool {
+        self.is_read || self.writer == Writer::KeptStamp
+    }
+
+    fn misses_what_is_complete(&self) -> bool {
+        match self.case {
+            Case::Concurrent => self.offer_stands() && self.can_miss(OFFER),
+            Case::Behind => self.writer != Writer::AwaitingRival && self.can_miss(RIVAL),
+        }
+    }
+}
+
+/// Each placement's quorums that have nobody to spare.
+fn quorums() -> impl Iterator<Item = (Stage, [bool; 4])> {
+    let sets = |stage| (0..16).map(move |bits| (stage, NODES.map(|node| bits >> node & 1 == 1)));
+    STAGES.into_iter().flat_map(sets).filter(|(stage, set)| {
+        let is_needed = |spare: usize| !set[spare] || !stage.is_quorum(|node| set[node] && node != spare);
+        stage.is_quorum(|node| set[node]) && NODES.into_iter().all(is_needed)
+    })
+}
+
+fn every_step(case: Case) -> Vec<Step> {
+    let mut steps: Vec<_> = STAGES.into_iter().flat_map(|stage| [Step::Begin(stage), Step::Resend(stage)]).collect();
+    for node in NODES {
+        steps.extend([Step::ArriveLate, Step::Withdraw, Step::Forget, Step::EndMove].map(|step| step(node)));
+        steps.extend([OFFER, RIVAL].map(|stamp| Step::Copy(stamp, node)));
+        if node != D {
+            steps.extend([false, true].map(|amid_other_keys| Step::Pull { source: node, amid_other_keys }));
+        }
+    }
+    match case {
+        Case::Concurrent => steps.extend(NODES.map(Step::Confirm)),
+        Case::Behind => {
+            steps.extend(quorums().map(|(stage, quorum)| Step::CompleteRival(stage, quorum)));
+            steps.extend(NODES.map(Step::SendUnanswered));
+            steps.extend([false, true].into_iter().flat_map(|busy| NODES.map(|node| Step::Offer { node, busy })));
+        }
+    }
+    steps
+}
+
+struct OffersInAMove {
+    case: Case,
+    steps: Vec<Step>,
+    without: Option<&'static str>,
+}
+
+impl Model for OffersInAMove {
+    type State = World;
+    type Action = Step;
+
+    fn init_states(&self) -> Vec<World> {
+        [None, Some(OLD)].map(|held| World::new(self.case, held)).into()
+    }
+
+    fn actions(&self, _: &World, steps: &mut Vec<Step>) {
+        steps.extend(&self.steps);
+    }
+
+    fn next_state(&self, world: &World, step: Step) -> Option<World> {
+        let _out = self.without.map(probe::without);
+        let mut next = world.clone();
+        next.step(step).filter(|()| next != *world)?;
+        next.read_everywhere();
+        next.drop_what_no_longer_matters();
+        Some(next)
+    }
+
+    fn properties(&self) -> Vec<Property<Self>> {
+        let mut properties = vec![
+            Property::always(KEPT, |_, world: &World| !world.misses_what_is_complete()),
+            Property::sometimes("an offer is withdrawn after the move", |_, world: &World| {
+                world.is_out && world.writer == Writer::Restamped && world.stage == Stage::After
+            }),
+        ];
+        properties.push(match self.case {
+            Case::Concurrent => {
+                Property::always(ONCE, |_, world: &World| !(world.is_read && world.writer == Writer::Restamped))
+            }
+            Case::Behind => Property::always(IN_ORDER, |_, world: &World| !world.offer_stands()),
+        });
+        properties
+    }
+}
+
+/// Stops as soon as something is `sought`.
+fn check(case: Case, without: Option<&'static str>, sought: HasDiscoveries) -> impl Checker<OffersInAMove> {
+    let threads = std::thread::available_parallelism().map_or(1, |cores| cores.get().min(8));
+    let model = OffersInAMove { case, steps: every_step(case), without };
+    model.checker().threads(threads).finish_when(sought).spawn_bfs().join()
+}
+
+#[test]
+fn an_offer_is_linearizable_across_a_move() {
+    for case in [Case::Concurrent, Case::Behind] {
+        let checker = check(case, None, HasDiscoveries::AnyFailures);
+        println!("{case:?}: {} states", checker.unique_state_count());
+        checker.assert_properties();
+    }
+}
+
+#[test]
+fn each_rule_of_offers_in_a_move_is_needed() {
+    for (rule, case, broken) in [
+        ("early_offer_has_no_past", Case::Concurrent, ONCE),
+        ("early_offer_has_no_past", Case::Behind, IN_ORDER),
+        ("remember_replaced_offers", Case::Concurrent, ONCE),
+        ("pending_offer_is_not_vouched_for", Case::Concurrent, ONCE),
+        ("one_holder_proves_nothing", Case::Behind, IN_ORDER),
+        ("join_from_both", Case::Concurrent, ONCE),
+        ("old_quorum", Case::Behind, IN_ORDER),
+        ("new_quorum", Case::Concurrent, ONCE),
+    ] {
+        let checker = check(case, Some(rule), HasDiscoveries::AnyOf([broken].into()));
+        let path = checker.discovery(broken).unwrap_or_else(|| panic!("without {rule}, still {broken}"));
+        println!("without {rule}: {:?}", path.into_actions());
+    }
+}

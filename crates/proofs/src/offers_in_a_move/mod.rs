@@ -1,0 +1,318 @@
+//! One offer across one move: D replaces C, while a rival write or delete with a greater stamp goes round.
+//!
+//! Nodes and the writer adopt the three placements late and in their own time, and the move may end the moment that D
+//! has joined. A replica may refuse the offer or lose its standing. Either entry may be copied anywhere at any time,
+//! which stands for the rival's second trip, write-backs, repair, and withdrawals that go unanswered. Readers are
+//! everywhere: what a quorum has shown under one placement, each member at any time, counts as read.
+//!
+//! Each [`Case`] can go wrong in one way, and gives the writer and the readers more freedom than they really have
+//! wherever that saves states.
+//!
+//! Left out: marks, lost disks, a second move or newcomer, a rival that is an offer too, and whether a write ever ends.
+
+mod checks;
+mod replica;
+
+use cobble_model::{
+    Stamp,
+    offer::{Next, Standing, Trace, Withdrawal, after_refusal, after_withdrawal, vouches},
+    probe::rule,
+};
+use replica::{A, B, C, D, NODES, Replica, STAGES, Stage};
+
+const OLD: Stamp = Stamp { time: 2, writer: 0 };
+const OFFER: Stamp = Stamp { time: 5, writer: 0 };
+const RIVAL: Stamp = Stamp { time: 8, writer: 0 };
+/// Of another key in the partition.
+const NEWEST: Stamp = Stamp { time: 10, writer: 0 };
+
+#[derive(Clone, Copy, Debug, PartialEq, Hash)]
+enum Case {
+    /// The rival is not complete when the writer begins, so either stamp will do for the write, but not both. The offer
+    /// may reach anybody and be confirmed at any time, and the writer withdraws it whatever the answers were.
+    Concurrent,
+    /// The rival is complete when the writer begins, so the offered stamp must not stand. No quorum may even hold it,
+    /// which is what a confirmation takes.
+    Behind,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Hash)]
+enum Answer {
+    /// Refused, though for a lesser stamp.
+    Busy,
+    Taken,
+    Outdone,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Hash)]
+enum Writer {
+    AwaitingRival,
+    Idle,
+    Offering([Option<Answer>; 4]),
+    Withdrawing(Withdrawing),
+    Restamped,
+    KeptStamp,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Hash)]
+struct Withdrawing {
+    is_not_alone: [bool; 4],
+    traces: [Option<Trace>; 4],
+    holder: Option<usize>,
+}
+
+#[derive(Clone, Debug, PartialEq, Hash)]
+struct World {
+    case: Case,
+    replicas: [Replica; 4],
+    /// The old replica that the newcomer has pulled first.
+    first_source: Option<usize>,
+    writer: Writer,
+    /// The placement of the writer's votes.
+    stage: Stage,
+    /// Who was sent a copy of the offer that none of those votes answers.
+    unanswered: [bool; 4],
+    /// Whether some replica has held the offer.
+    is_out: bool,
+    /// Whether a quorum has shown the offer.
+    is_read: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Step {
+    CompleteRival(Stage, [bool; 4]),
+    Begin(Stage),
+    Offer { node: usize, busy: bool },
+    SendUnanswered(usize),
+    ArriveLate(usize),
+    Withdraw(usize),
+    Resend(Stage),
+    Confirm(usize),
+    Forget(usize),
+    Copy(Stamp, usize),
+    Pull { source: usize, amid_other_keys: bool },
+    EndMove(usize),
+}
+
+impl World {
+    /// `held` is what the old replicas have for the key.
+    fn new(case: Case, held: Option<Stamp>) -> Self {
+        Self {
+            case,
+            replicas: NODES.map(|node| if node == D { Replica::newcomer() } else { Replica::holding(held) }),
+            first_source: None,
+            writer: if case == Case::Behind { Writer::AwaitingRival } else { Writer::Idle },
+            stage: Stage::Before,
+            unanswered: [false; 4],
+            is_out: false,
+            is_read: false,
+        }
+    }
+
+    fn is_agreed(&self, stage: Stage) -> bool {
+        stage < Stage::After || self.replicas[D].has_joined
+    }
+
+    fn may_vote(&self, node: usize, stage: Stage) -> bool {
+        self.is_agreed(stage) && stage.has_voter(node) && self.replicas[node].stage <= stage
+    }
+
+    /// Whether some quorum can still answer with nothing as great as `stamp`.
+    fn can_miss(&self, stamp: Stamp) -> bool {
+        let misses = |node, stage| self.may_vote(node, stage) && self.replicas[node].held < Some(stamp);
+        STAGES.into_iter().any(|stage| stage.is_quorum(|node| misses(node, stage)))
+    }
+
+    /// A call under an outdated placement is refused. Old replicas learn that the move has begun from a pull alone,
+    /// which is later than real ones do, so they refuse less.
+    fn call(&mut self, node: usize, stage: Stage) -> Option<&mut Replica> {
+        self.may_vote(node, stage).then_some(())?;
+        if stage == Stage::After {
+            self.replicas[node].stage = stage;
+        }
+        Some(&mut self.replicas[node])
+    }
+
+    /// As the gateway's `offer`. Its second look for the greater entry is left out, since no quorum can miss that.
+    fn offer(&mut self, node: usize, busy: bool) -> Option<()> {
+        let (Writer::Offering(mut answers), stage) = (self.writer, self.stage) else { return None };
+        answers[node].is_none().then_some(())?;
+        let replica = self.call(node, stage)?;
+        if !busy {
+            replica.take_offer();
+        }
+        answers[node] = Some(match replica.held {
+            Some(OFFER) => Answer::Taken,
+            Some(RIVAL) => Answer::Outdone,
+            _ => Answer::Busy,
+        });
+        let took_it = |node: usize| answers[node] == Some(Answer::Taken);
+        let never_accepted = |node: usize| !self.unanswered[node] && !took_it(node);
+        let is_not_alone = |node: usize| {
+            let keepers = stage.keepers();
+            let mut asked = NODES.iter().filter(|&&at| self.unanswered[at] || answers[at].is_some());
+            let came_from_a_keeper = never_accepted(node) && asked.all(|at| keepers.contains(at));
+            keepers.contains(&node) && (came_from_a_keeper || keepers.iter().any(|&at| at != node && took_it(at)))
+        };
+        self.writer = if stage.is_quorum(took_it) {
+            Writer::KeptStamp
+        } else if stage.is_quorum(|node| answers[node].is_some()) {
+            let greatest = answers.contains(&Some(Answer::Outdone)).then_some(RIVAL);
+            match after_refusal(OFFER, greatest, !NODES.into_iter().all(never_accepted)) {
+                Next::Restamp => Writer::Restamped,
+                Next::Spread => Writer::KeptStamp,
+                Next::Withdraw => {
+                    Writer::Withdrawing(Withdrawing { is_not_alone: NODES.map(is_not_alone), ..Withdrawing::default() })
+                }
+            }
+        } else {
+            Writer::Offering(answers)
+        };
+        Some(())
+    }
+
+    /// As the gateway's `withdraw`, but that a replica which could not say may be asked again.
+    fn withdraw(&mut self, node: usize) -> Option<()> {
+        let (Writer::Withdrawing(mut round), stage) = (self.writer, self.stage) else { return None };
+        (round.traces[node].is_none() && round.holder != Some(node)).then_some(())?;
+        let (trace, keepers) = (self.call(node, stage)?.withdraw(), stage.keepers());
+        // A newcomer's vote counts, and its trace is not looked at.
+        round.traces[node] = Some(if keepers.contains(&node) { trace } else { Trace::Unknown });
+        self.writer = Writer::Withdrawing(round);
+        if !stage.is_quorum(|node| round.traces[node].is_some()) {
+            return Some(());
+        }
+        let has_holder = round.holder.is_some_and(|holder| keepers.contains(&holder));
+        let traces: Vec<_> =
+            keepers.iter().filter_map(|&at| Some((round.traces[at]?, has_holder || round.is_not_alone[at]))).collect();
+        self.writer = match after_withdrawal(&traces) {
+            Withdrawal::Done => Writer::Restamped,
+            Withdrawal::TooLate => Writer::KeptStamp,
+            Withdrawal::Undecided => {
+                // A holder is only a reason to keep the stamp.
+                let held = keepers.into_iter().find(|&at| round.traces[at] == Some(Trace::Held));
+                round.holder = round.holder.or(held).filter(|_| self.case == Case::Behind);
+                for at in keepers {
+                    round.traces[at].take_if(|trace| !trace.denies_vouching());
+                }
+                Writer::Withdrawing(round)
+            }
+        };
+        Some(())
+    }
+
+    /// The writer hears of a newer placement, and drops its votes.
+    fn resend(&mut self, stage: Stage) -> Option<()> {
+        (stage > self.stage && self.is_agreed(stage)).then_some(())?;
+        match &mut self.writer {
+            Writer::Offering(answers) => {
+                self.unanswered = NODES.map(|node| answers[node].take().is_some() || self.unanswered[node]);
+                // A round begins by asking a whole quorum.
+                self.stage.is_quorum(|node| self.unanswered[node]).then_some(())?;
+            }
+            Writer::Withdrawing(round) => round.traces = [None; 4],
+            _ => return None,
+        }
+        self.stage = stage;
+        Some(())
+    }
+
+    fn pull(&mut self, source: usize, amid_other_keys: bool) -> Option<()> {
+        (!self.replicas[D].has_joined && self.first_source != Some(source)).then_some(())?;
+        self.replicas[source].stage = Stage::Moving;
+        if let Some(pulled) = self.replicas[source].held {
+            self.replicas[D].merge(pulled);
+        }
+        if self.first_source.take().is_none() && rule("join_from_both") {
+            self.first_source = Some(source);
+        } else {
+            self.replicas[D].finish_join(amid_other_keys.then_some(NEWEST));
+        }
+        Some(())
+    }
+
+    fn step(&mut self, step: Step) -> Option<()> {
+        let is_offering = matches!(self.writer, Writer::Offering(_));
+        let holds_offer = |node: usize| self.replicas[node].held == Some(OFFER);
+        match step {
+            Step::CompleteRival(stage, quorum) if self.writer == Writer::AwaitingRival => {
+                for node in NODES.into_iter().filter(|&node| quorum[node]) {
+                    self.call(node, stage)?.merge(RIVAL);
+                }
+                self.writer = Writer::Idle;
+            }
+            Step::Begin(stage) if self.writer == Writer::Idle && self.is_agreed(stage) => {
+                self.stage = stage;
+                (self.writer, self.unanswered) = match self.case {
+                    Case::Concurrent => (Writer::Withdrawing(Withdrawing::default()), [true; 4]),
+                    Case::Behind => (Writer::Offering([None; 4]), [false; 4]),
+                };
+            }
+            Step::Offer { node, busy } => self.offer(node, busy)?,
+            Step::SendUnanswered(node) if is_offering && self.stage.has_voter(node) => self.unanswered[node] = true,
+            Step::ArriveLate(node) if self.unanswered[node] => self.replicas[node].take_offer(),
+            Step::Withdraw(node) => self.withdraw(node)?,
+            Step::Resend(stage) => self.resend(stage)?,
+            // Once the offer is overwritten, these two add nothing to their having happened just before.
+            Step::Confirm(node) if holds_offer(node) && self.case == Case::Concurrent => {
+                self.replicas[node].settle(Standing::Confirmed);
+            }
+            Step::Forget(node) if holds_offer(node) => self.replicas[node].forget(),
+            Step::Copy(stamp, node) if stamp == RIVAL || self.is_out => self.replicas[node].merge(stamp),
+            Step::Pull { source, amid_other_keys } => self.pull(source, amid_other_keys)?,
+            Step::EndMove(node) => self.call(node, Stage::After).map(drop)?,
+            _ => return None,
+        }
+        Some(())
+    }
+
+    fn read_everywhere(&mut self) {
+        for (node, replica) in self.replicas.iter_mut().enumerate().filter(|(_, at)| at.held == Some(OFFER)) {
+            self.is_out = true;
+            if self.case == Case::Behind || vouches(replica.standing) {
+                // A reader could have brought it the move's placement.
+                for stage in [replica.stage, replica.stage.max(Stage::Moving)] {
+                    replica.has_shown[stage as usize] = stage.has_voter(node);
+                }
+            }
+        }
+        self.is_read |= STAGES.iter().any(|&at| at.is_quorum(|node| self.replicas[node].has_shown[at as usize]));
+    }
+
+    fn drop_what_no_longer_matters(&mut self) {
+        for stage in STAGES {
+            if self.is_read || !stage.is_quorum(|node| self.replicas[node].may_show(stage)) {
+                self.replicas.iter_mut().for_each(|replica| replica.has_shown[stage as usize] = false);
+            }
+        }
+        let is_decided = matches!(self.writer, Writer::Restamped | Writer::KeptStamp);
+        for (replica, unanswered) in self.replicas.iter_mut().zip(&mut self.unanswered) {
+            replica.keep_only_its_trace(is_decided);
+            *unanswered &= matches!(self.writer, Writer::Offering(_)) || replica.held < Some(OFFER);
+        }
+        let rank = |node: usize| {
+            let Replica { held, stage, standing, has_shown, .. } = self.replicas[node];
+            (held, stage, standing.map(|standing| standing as u8), has_shown, self.unanswered[node])
+        };
+        if rank(A) > rank(B) {
+            self.swap_a_and_b();
+        }
+    }
+
+    /// The two are alike, so of two worlds that differ by their names one will do.
+    fn swap_a_and_b(&mut self) {
+        let other = |node: usize| [B, A, C, D][node];
+        self.replicas.swap(A, B);
+        self.unanswered.swap(A, B);
+        self.first_source = self.first_source.map(other);
+        match &mut self.writer {
+            Writer::Offering(answers) => answers.swap(A, B),
+            Writer::Withdrawing(round) => {
+                round.is_not_alone.swap(A, B);
+                round.traces.swap(A, B);
+                round.holder = round.holder.map(other);
+            }
+            _ => {}
+        }
+    }
+}

@@ -1,0 +1,134 @@
+//! The four nodes, their three placements, and what each keeps for the key.
+
+use std::sync::LazyLock;
+
+use cobble_model::{
+    Epoch, NodeId, Placement, Stamp,
+    offer::{Past, Standing, Trace, trace},
+    quorum,
+};
+
+use super::{OFFER, RIVAL};
+
+pub const A: usize = 0;
+pub const B: usize = 1;
+pub const C: usize = 2;
+pub const D: usize = 3;
+pub const NODES: [usize; 4] = [A, B, C, D];
+pub const STAGES: [Stage; 3] = [Stage::Before, Stage::Moving, Stage::After];
+
+/// A placement.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Stage {
+    #[default]
+    Before,
+    Moving,
+    After,
+}
+
+impl Stage {
+    /// The replicas that have the partition's history.
+    pub fn keepers(self) -> [usize; 3] {
+        if self == Self::After { [A, B, D] } else { [A, B, C] }
+    }
+
+    pub fn has_voter(self, node: usize) -> bool {
+        self == Self::Moving || self.keepers().contains(&node)
+    }
+
+    pub fn is_quorum(self, voted: impl Fn(usize) -> bool) -> bool {
+        static PLACEMENTS: LazyLock<[Placement; 3]> = LazyLock::new(|| {
+            let [old, new] = [Stage::Before, Stage::After].map(|at| at.keepers().map(|node| NodeId([node as u8; 32])));
+            let moving = Placement { old: Some(old), ..Placement::settled(Epoch(2), new) };
+            [Placement::settled(Epoch(1), old), moving, Placement::settled(Epoch(3), new)]
+        });
+        quorum::is_quorum(&PLACEMENTS[self as usize], |node| voted(node.0[0].into()))
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Hash)]
+pub struct Replica {
+    pub stage: Stage,
+    pub has_joined: bool,
+    pub held: Option<Stamp>,
+    past: Past,
+    past_unknown: Stamp,
+    pub standing: Option<Standing>,
+    /// Whether the standing dates from before the join.
+    is_early: bool,
+    /// The placements under which a reader can have seen the offer here.
+    pub has_shown: [bool; 3],
+}
+
+impl Replica {
+    pub fn holding(held: Option<Stamp>) -> Self {
+        Self { held, has_joined: true, ..Self::default() }
+    }
+
+    pub fn newcomer() -> Self {
+        Self { stage: Stage::Moving, ..Self::default() }
+    }
+
+    /// As the replica's `Txn::merge`.
+    pub fn merge(&mut self, stamp: Stamp) {
+        if Some(stamp) > self.held {
+            self.past = match self.held {
+                Some(old) if self.has_joined => self.past.after(old, stamp),
+                None if self.has_joined && self.past_unknown != Stamp::default() => Past::of_absent_key(),
+                _ => Past::default(),
+            };
+            self.held = Some(stamp);
+            if !self.has_joined {
+                self.past_unknown = stamp;
+            }
+        }
+    }
+
+    pub fn finish_join(&mut self, newest_of_other_keys: Option<Stamp>) {
+        self.has_joined = true;
+        self.past_unknown = self.past_unknown.max(newest_of_other_keys.unwrap_or_default());
+    }
+
+    fn past(&self) -> Past {
+        self.past.clone().given(self.held, Stamp::default(), self.past_unknown)
+    }
+
+    pub fn take_offer(&mut self) {
+        if self.held < Some(OFFER) && OFFER.time > self.past().unknown_until() {
+            (self.standing, self.is_early) = (Some(Standing::Pending), !self.has_joined);
+            self.merge(OFFER);
+        }
+    }
+
+    pub fn settle(&mut self, outcome: Standing) {
+        self.standing.iter_mut().for_each(|standing| standing.settle(outcome));
+    }
+
+    pub fn forget(&mut self) {
+        (self.standing, self.is_early) = (None, false);
+    }
+
+    pub fn withdraw(&mut self) -> Trace {
+        self.settle(Standing::Withdrawn);
+        let trace = trace(OFFER, self.standing, self.held, &self.past()).given(self.is_early);
+        self.merge(RIVAL);
+        trace
+    }
+
+    pub fn may_show(&self, stage: Stage) -> bool {
+        self.has_shown[stage as usize] || (self.stage <= stage && self.held <= Some(OFFER))
+    }
+
+    /// Once the rival is here, only a withdrawal looks at the rest, and none comes after the writer has decided.
+    pub fn keep_only_its_trace(&mut self, is_decided: bool) {
+        if self.held == Some(RIVAL) {
+            self.settle(Standing::Withdrawn);
+            if is_decided {
+                self.forget();
+            }
+            if is_decided || self.standing.is_some() {
+                (self.past, self.past_unknown) = Default::default();
+            }
+        }
+    }
+}
