@@ -38,3 +38,21 @@ capacity grows must take data from the others. Removing one node looks worse tha
 nine neighbours could take everything over the LAN only by running a tenth fuller than everybody else.
 
 A layout is 34 kB at 120 nodes, 43 kB in mid-move, and 113 kB at 1,000, of which most is the nodes' keys.
+
+## Is the estimate right?
+
+`layout show` first charged each transfer to the line of the site that gives the replica up. Nobody had timed it.
+`cobble-lab bench estimate` removes one of 12 sites that holds 192 MiB, and adds it again. Removing took 13 and 16 s of an estimated 32,
+since a block comes from whichever holder is quickest, and so the eleven receiving lines are the limit. Adding took 40 and
+52 s, for headers and the move's own steps. The estimate now counts the receiving lines at 80%, and ten seconds.
+
+| Seconds, two runs each on 8-core machines that also ran the simulator | First estimate | Estimate now | Measured |
+|---|---|---|---|
+| Remove a site, 50 Mbit/s | 32 | 13, by arithmetic | 19, 17 |
+| Add a site, 50 Mbit/s | 32 | 50, by arithmetic | 48, 54 |
+| Remove a site, 20 Mbit/s | 80, by arithmetic | 19 | 32, 37 |
+| Add a site, 20 Mbit/s | 80, by arithmetic | 111 | 110, 114 |
+
+The two constants were fitted to the first two rows, and the other two test them. A removal takes up to twice the estimate at
+this size, where each site receives only some 17 blocks, and we suspect that the unluckiest decides. No move of days has been timed, and members'
+traffic comes first on every line, so give `--line-mbit` what is left.

@@ -22,6 +22,10 @@ to take out, because the wrong way would be code that we do not have. The story 
 | † Nor is it sent again under a higher stamp | `never_restamp` | `a_write_that_was_seen_and_deleted_does_not_come_back_when_its_gateway_gives_up` |
 | † An offer takes a new stamp only once nobody can read it | `withdraw_before_restamping` | `an_offer_that_was_read_and_then_deleted_does_not_come_back` |
 | Two replicas that held an offer prove it valid | `two_holders_are_a_quorum` | `an_offer_that_two_replicas_have_held_is_acknowledged_though_neither_remembers_taking_it` |
+| Also when they answer in turn | `first_holder_is_remembered` | `a_withdrawal_that_hears_of_two_holders_one_after_the_other_ends_the_write` |
+| Or when one of them took it | `taker_is_a_holder` | `a_replica_whose_acceptance_was_not_heard_still_counts_as_a_holder` |
+| An offer in a move needs all three old replicas | `offer_in_a_move_needs_all_three` | `a_write_in_a_move_does_not_come_to_need_a_replica_that_is_down` |
+| An offer below the fences waits for every refusal | `fenced_offer_awaits_every_refusal` | `an_offer_below_all_fences_is_given_up_although_one_refusal_comes_late` |
 | A join casts no doubt on keys that it did not bring | `absent_key_has_no_past` | `a_join_that_brought_a_stamp_from_the_future_casts_no_doubt_on_new_keys` |
 | Also after a replica has restarted | `remember_replaced_offers` | `a_replica_that_has_restarted_still_knows_of_the_offer_that_a_deletion_replaced` |
 | Also when a newcomer has taken the offer as new | `early_offer_has_no_past` | `an_offer_that_was_read_and_deleted_before_a_move_does_not_come_back_after_it` |

@@ -75,8 +75,8 @@ hours, 88 million requests and 1.5 million faults. No answer was wrong and no ac
 
 Three sweeps in between, of 28,000 to 72,000 seeds, led to the fixes told in [one-trip-writes.md](one-trip-writes.md), and
 found one more wrong answer, told in [seals.md](seals.md). Then, at `f079ad7`, `cobble-sim run --first 10000000 --seeds
-100000`: 2,691 simulated hours, 88.7 million requests and 1.48 million faults. **No answer was wrong. 23 seeds fail, and are
-open.**
+100000`: 2,691 simulated hours, 88.7 million requests and 1.48 million faults. **No answer was wrong. 23 seeds
+failed.**
 
 | Seeds | What happened | What we know |
 |---|---|---|
@@ -89,10 +89,10 @@ One seed of an earlier sweep showed a replica that stays behind for as long as t
 apart and a collection delay of a second. Nobody pulls from a replica that is behind, so what it alone holds waits too.
 
 After the last fix, at `71465c1`, `cobble-sim run --first 20000000 --seeds 100000`: 2,695 simulated hours, 89.3 million
-requests and 1.49 million faults. **No answer was wrong. 25 seeds fail, and are open.** 18 are PUTs refused as stalled (20007013),
+requests and 1.49 million faults. **No answer was wrong. 25 seeds failed.** 18 are PUTs refused as stalled (20007013),
 one is a DELETE that fails (20026966), three are LISTs that take over 4 s (20002486), and two are leftover references
 (20048115), with every object whole. One is new and the worst: in 20040593, after a series of empty disks and layout
-changes, no further layout can be agreed and one node never finishes recovering. It is not traced.
+changes, no further layout can be agreed and one node never finishes recovering.
 
 ## Tracing those
 
@@ -111,7 +111,7 @@ that fails without its rule.
 | A LIST waited for a dead replica | 20002486 | A newcomer finished joining between a read and its write-back, and refused a tombstone that it had purged. We first blamed a round that did not notice a new layout, and built a cure for that before the trace showed that the placement had never changed | Its absence counts as a copy of that tombstone: `absence_stands_for_its_tombstone` |
 | A PUT failed although two replicas had held its offer | 23286748, at `210c989` | Each holder counted only if the writer knew of a second one, and it did not count the other's answer as that | `two_holders_are_a_quorum` |
 | Nobody pulled from a replica for as long as the load lasted | a story; the seed was not kept | A replica compared the source's snapshot with what it held a round trip later. In a busy partition that made the source look behind, so it was left to pull first, and floors stood still. We had blamed wrong clocks, and the story needs none | It compares with what it held before: `later_writes_are_no_lead` |
-| A GET of a block took over 4 s | 24324916, at `abbdf29` or just before | After several moves three of its holders were in the site that had just died, and each was given its second | `next_holder_in_another_site` |
+| A GET of a block took over 4 s | 24324916, just before `abbdf29` | After several moves three of its holders were in the site that had just died, and each was given its second | `next_holder_in_another_site` |
 | A change of tags lost ten ballots with no rival | 24281329, the same | Our own cure for marks in the future: they now keep rising, and each new bid was only just above where they had been | `bid_runs_ahead_of_the_marks` |
 | A PUT was refused as stalled, again | 25284921, just before `526a57d`; 26246013 and 26310149, at it | All three fences were in the future. Two refusals were a quorum while the third was late, so the offer had to be spread, in case that one had taken it | The late answer is waited for: `fenced_offer_awaits_every_refusal` |
 | A PUT failed in a move, with every node well | 26288920, at `526a57d`; 28261498, 28301860 and 28307998, at `025b995` | Offers had just been allowed during moves. This one spread from the newcomer to two old replicas, whose answers came in different rounds. With one of them down it could not have been decided at all | `first_holder_is_remembered`, and no offer in a move while an old replica is suspect: `offer_in_a_move_needs_all_three` |
