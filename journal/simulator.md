@@ -118,6 +118,32 @@ that fails without its rule.
 | A DELETE waited for a dead replica | 28243210, at `025b995` | One replica had taken the offer and another had held it, which is a quorum. But the first one's vote went with a change of placement, and its answer to the withdrawal only said "never vouched" | It now says that it took the offer: `taker_is_a_holder` |
 | A LIST took over 4 s | 40003138, at `85b8416` | A node had left a partition before it refilled. Taken back much later, it still counted as forgetful, so it did not vote as a newcomer should. The model had this right, and the code did not. It looked like a join stuck on a dead source, which was only why it lasted | `forgetting_ends_with_its_placement` |
 
+One more, 24250728, was a GET that kept meeting new offers on a busy key, by its trace. That was before a read could end on
+the writer's word, and we have no story of our own for it.
+
+## Where that leaves us
+
+Each sweep was of fresh seeds and of the code of its moment, while edits, one-trip writes in moves and much else arrived.
+None gave a wrong answer. Yet a review found one meanwhile, a deleted object that came back after a move (`1ac4c34`), so
+seeds alone prove little about rare orders.
+
+| Code | First seed | Seeds | Failed |
+|---|---|---|---|
+| `a9f6ee5`, before any fix | 21110000 | 60,000 | 12 |
+| Most of `210c989` | 22110000 | 60,000 | 0 |
+| `210c989` | 23220000, in ranges | 120,000 | 1 |
+| Four builds from just before `abbdf29` to `025b995` | 24220000 and on, in ranges | 72,000 each | 3, 1, 3, 4 |
+| `073c2ef` | 30000000 | 120,000 | 2 |
+| **`d06850a`**: 4,750 simulated hours, 112 million requests | 31000000 to 31119999, less 6,000 from 31108000 | 114,000 | **2** |
+
+**These are open.** Each is one refused or slow request.
+
+| Seeds | What happens | What we know |
+|---|---|---|
+| 30072759 at `073c2ef`; 31082569 at `d06850a` | A change of tags gets a 503 after ten seconds, with every node well | In the first, a half-made expiry of that object stood in its way, which waits until the floors reach the fences. With a collection delay of seconds, a replica whose enquiry is slow misses a round, and then they seldom do. The second looks the same, and was not confirmed. With a delay of an hour an enquiry has seven minutes |
+| 30066778 at `073c2ef` | A PUT fails during a move | A newcomer took the offer, one old replica got it from there, a rival overwrote it, and another old replica was cut off at that moment. Making no offers during moves would cure it, and cost such writes a trip |
+| 31055956 at `d06850a` | A LIST takes over 4 s as a move begins | It seems that a newcomer was told to fetch an entry from a holder that had just died, and waited for it. Not confirmed |
+
 ## Planted bugs
 
 [planted-bugs.md](planted-bugs.md) says which of ten the stories, the models and random runs catch, and which they miss.
