@@ -134,7 +134,7 @@ seeds alone prove little about rare orders.
 | `210c989` | 23220000, in ranges | 120,000 | 1 |
 | Four builds from just before `abbdf29` to `025b995` | 24220000 and on, in ranges | 72,000 each | 3, 1, 3, 4 |
 | `073c2ef` | 30000000 | 120,000 | 2 |
-| **`d06850a`**: 4,750 simulated hours, 112 million requests | 31000000 to 31119999, less 6,000 from 31108000 | 114,000 | **2** |
+| **`d06850a`**: 5,000 simulated hours, 118 million requests | 31000000 | 120,000 | **2** |
 
 **These are open.** Each is one refused or slow request.
 
