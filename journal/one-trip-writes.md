@@ -122,12 +122,12 @@ has lost. So `taker_is_a_holder` is safe only beside that rule. Six other rules 
 
 | Version | States | Outcome |
 |---|---|---|
-| The writer's every step, and readers that confirm | over 195 million | Stopped unfinished, nothing found |
+| The writer's every step, and readers that confirm | 218 million | Nothing found, in 390 s on eight cores |
 | The same without busy keys, lost standings, lost withdrawals or other keys | 31.5 million | Nothing found |
 | Two cases apart: the rival is complete before the write begins, or is not | 19.6 million | Nothing found |
 | As kept: each case tracks only what can make it go wrong | 2.6 million | Nothing found |
 
-These counts are for a key that was absent. The test also starts from a key that has an entry, which doubles them.
+Only the last was kept. These counts are for a key that was absent. The test also starts from a key that has an entry, which doubles them.
 
 Left out, and so covered by the simulator alone:
 
