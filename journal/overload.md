@@ -40,7 +40,7 @@ Now a node whose tasks lag by 25 ms, with 64 requests or more in progress, works
 | Failed requests after the heal | Before | After |
 |---|---|---|
 | The same 40 machines | 73 / 0 | 0 / 0 |
-| 24 nodes on 8 cores that cannot carry their load (`peak --scale 0.33`), one run each | 51,153 | 21,527 |
+| 24 nodes on 8 cores that cannot carry their load (`peak --scale 0.33`), in turn | 51,153 / 14,817 | 21,527 / 6,781 |
 | Seconds until replicas had converged, on the 40 machines | 6 / 12 | 32 / 8 |
 
 That is weak evidence: the failure did not repeat without the change, and the two builds differ in other commits too.
