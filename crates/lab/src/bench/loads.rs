@@ -70,13 +70,14 @@ fn main_job(report: &Report) -> Result<Vec<Figure>> {
     let under_way = report.phase("healthy").and_then(|phase| phase.apart.as_ref());
     let longest_ms = under_way.map_or(0.0, |apart| apart.longest_ms).max(refusals.longest_ms);
     let costs = costs(report, "cut")?;
+    let resident = report.phases.iter().filter_map(|phase| Some(phase.costs.as_ref()?.most_resident_mib));
     figures.extend([
         Figure::new("  a refusal in the cut site, longest", longest_ms / 1e3, "s").at_most(5.0),
         Figure::new("    p99 after the first 5 s", refusals.later_p99_ms, "ms").at_most(AT_ONCE_MS),
         Figure::new("  CPU of all nodes per request, a site cut", costs.cpu_us_per_request, "µs")
             .at_most(400.0)
             .beyond(150.0),
-        Figure::new("  the largest node's memory", costs.most_resident_mib, "MiB").at_most(512.0).beyond(256.0),
+        Figure::new("  the largest node's memory", resident.fold(0.0, f64::max), "MiB").at_most(512.0).beyond(256.0),
     ]);
     Ok(taken_from(report, figures))
 }

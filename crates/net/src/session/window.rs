@@ -24,8 +24,17 @@ const DRAIN: f64 = 0.95;
 
 /// Less loss than this in a round is taken for noise. More means a queue too short to show as delay.
 const TOLERATED_LOSS: f64 = 0.08;
-const MIN_LOSSES: u32 = 4;
+/// It takes this many losses too, or in a small window one for every so many pieces.
+const MIN_LOSSES: f64 = 4.0;
+const PIECES_PER_LOSS: f64 = 8.0;
 const LOSS_CUT: f64 = 0.7;
+/// Such loss takes a window below its class's least, down to this. A site can have hundreds of flows on its one line,
+/// and their least windows together would drown it.
+const LEAST_AFTER_LOSS: f64 = 1.0;
+/// Down there a round adds only this.
+const TIMID_GROWTH: f64 = 0.5;
+/// A round that has lost over this share halves the window as well.
+const RUINOUS_LOSS: f64 = 0.25;
 
 /// How many times its target a class may be over a cap before it pauses.
 const PAUSE_TARGETS: u32 = 4;
@@ -47,14 +56,18 @@ struct Manners {
     least: f64,
     /// The most growth in a round, as a share of the window.
     eagerness: f64,
+    /// How long it sends nothing when loss has cut it below its first window. A queue that never empties does not show
+    /// as delay, and then this is how repair yields.
+    rest: Duration,
 }
 
 impl Manners {
-    const fn of(class: Class) -> Self {
+    fn of(class: Class) -> Self {
+        let (ms, none) = (Duration::from_millis, Duration::ZERO);
         match class {
-            Class::Request => Self { target: Duration::from_millis(100), first: 256.0, least: 32.0, eagerness: 1.0 },
-            Class::Bulk => Self { target: Duration::from_millis(25), first: 64.0, least: 12.0, eagerness: 0.5 },
-            Class::Repair => Self { target: Duration::from_millis(12), first: 16.0, least: 2.0, eagerness: 0.5 },
+            Class::Request => Self { target: ms(100), first: 256.0, least: 32.0, eagerness: 1.0, rest: none },
+            Class::Bulk => Self { target: ms(25), first: 64.0, least: 12.0, eagerness: 0.5, rest: none },
+            Class::Repair => Self { target: ms(12), first: 16.0, least: 2.0, eagerness: 0.5, rest: ms(3000) },
         }
     }
 }
@@ -121,9 +134,10 @@ impl Window {
         self.round.calm &= headroom > 0.75;
         if headroom < 0.0 {
             let unqueued = 1.0 - queue.div_duration_f64(round_trip.max(queue));
-            self.cut(now, sent, (unqueued * DRAIN).max(0.5));
+            self.cut(now, sent, (unqueued * DRAIN).max(0.5), self.manners.least);
         } else if self.held_back.is_some_and(|at| at >= sent) {
-            self.pieces = (self.pieces + headroom * self.growth + FAIR_GROWTH / self.pieces).min(MAX_PIECES);
+            let fair = if self.pieces < self.manners.least { TIMID_GROWTH } else { FAIR_GROWTH };
+            self.pieces = (self.pieces + headroom * self.growth + fair / self.pieces).min(MAX_PIECES);
         }
     }
 
@@ -138,9 +152,13 @@ impl Window {
         self.round.lost += 1;
         let Round { arrived, lost, .. } = self.round;
         let expected = f64::from(arrived + lost).max(self.pieces / 2.0);
-        if lost >= MIN_LOSSES && f64::from(lost) > TOLERATED_LOSS * expected {
+        let enough = MIN_LOSSES.min(self.pieces / PIECES_PER_LOSS);
+        if f64::from(lost) >= enough && f64::from(lost) > TOLERATED_LOSS * expected {
             self.round.calm = false;
-            self.cut(now, sent, LOSS_CUT);
+            self.cut(now, sent, LOSS_CUT, LEAST_AFTER_LOSS);
+            if self.pieces < self.manners.first {
+                self.next_send = self.next_send.max(now + self.manners.rest);
+            }
         }
         self.account(now, sent);
     }
@@ -148,15 +166,19 @@ impl Window {
     fn account(&mut self, now: Instant, sent: Instant) {
         self.in_flight -= 1;
         if sent > self.round.began {
+            let Round { arrived, lost, .. } = self.round;
+            if f64::from(lost) >= MIN_LOSSES.max(RUINOUS_LOSS * f64::from(arrived + lost)) {
+                self.pieces = (self.pieces / 2.0).max(LEAST_AFTER_LOSS);
+            }
             let growth = if self.round.calm { self.growth * ACCELERATION } else { self.growth / ACCELERATION };
             self.growth = growth.clamp(CAUTIOUS_GROWTH, self.manners.eagerness);
             self.round = Round::new(now);
         }
     }
 
-    fn cut(&mut self, now: Instant, sent: Instant, share: f64) {
+    fn cut(&mut self, now: Instant, sent: Instant, share: f64, least: f64) {
         if sent >= self.last_cut {
-            self.pieces = (self.pieces * share).max(self.manners.least);
+            self.pieces = (self.pieces * share).max(least.min(self.pieces));
             (self.growth, self.last_cut) = (CAUTIOUS_GROWTH, now);
         }
     }

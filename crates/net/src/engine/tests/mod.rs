@@ -367,6 +367,17 @@ fn uploads_from_many_nodes_leave_small_calls_their_speed() {
 }
 
 #[test]
+fn fifty_uploads_do_not_drown_a_line_whose_queue_does_not_show() {
+    let mut world = warm(51);
+    world.longest_queue = Duration::from_millis(10);
+    let (before, start) = (world.sent.len(), world.now);
+    let (shares, _) = share_a_line(&mut world, &[Class::Bulk; 50]);
+    let bytes: usize = world.sent[before..].iter().filter(|(from, _)| *from < 50).map(|(_, packet)| packet.len()).sum();
+    let offered = (world.line.unwrap().0 * bytes as u32).div_duration_f64(world.now - start);
+    assert!(offered < 1.3 && shares.iter().sum::<f64>() > 0.6, "{offered} of the line, {shares:?}");
+}
+
+#[test]
 fn repair_takes_an_idle_line_and_yields_it_to_an_upload_from_another_node() {
     let (alone, _) = share_a_line(&mut warm(4), &[Class::Repair; 3]);
     assert!(alone.iter().sum::<f64>() > 0.75, "{alone:?}");

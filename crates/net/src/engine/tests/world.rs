@@ -34,6 +34,8 @@ pub struct World {
     pub one_way: Duration,
     /// The time that a byte takes on the one line that all of the first nodes' packets share, and which nodes those are.
     pub line: Option<(Duration, usize)>,
+    /// What would wait longer for that line is dropped.
+    pub longest_queue: Duration,
     line_free: Instant,
     /// Packets from the first to the second are lost.
     pub cuts: HashSet<(usize, usize)>,
@@ -89,6 +91,7 @@ impl World {
             jitter: Duration::ZERO,
             one_way: ONE_WAY,
             line: None,
+            longest_queue: Duration::MAX,
             line_free: now,
             cuts: HashSet::new(),
             sent: Vec::new(),
@@ -217,6 +220,9 @@ impl World {
     fn transmit(&mut self, from: usize, to: SocketAddr, packet: Bytes) {
         let mut leaves = self.now;
         if let Some((byte_time, _)) = self.line.filter(|(_, behind)| from < *behind) {
+            if self.line_free - self.now > self.longest_queue {
+                return self.sent.push((from, packet));
+            }
             self.line_free = self.line_free.max(self.now) + byte_time * (packet.len() as u32 + 28);
             leaves = self.line_free;
         }
