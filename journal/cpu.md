@@ -49,7 +49,7 @@ agrees within 1%. Each pair below is one run: µs a request without the change, 
 | Small calls answered without a task, and a turn's packets sent together | 445/439, 483/478 | no: `1b8ea2f` and `2fb073f`, removed in `4e83839` |
 | Thin LTO, optimised for size | 432/466, 431/464, 849/911, 815/879 | no |
 | Fat LTO, optimised for size | 451/444, 440/427, 871/823, 888/837 | no |
-| Fat LTO | 883/819, 666/622 | **yes**, in `./run build` only. It costs three minutes of one core |
+| Fat LTO | 883/819, 666/622 | **yes**, in `./run build` only. It costs six minutes of one core, so `./run` and the tests go without |
 | Naps of 4 ms, not 1.5 | 691/618, 852/739; p99 up 5 to 13 ms | |
 | Of 8 ms | 652/503, 860/636; up 11 to 23 ms | |
 | Of 14 ms | 712/474, 853/540; up 20 to 46 ms | only while cores are scarce |
@@ -62,7 +62,7 @@ the two round trips to spare, and the third all the time in the world. Those two
 anyway: it measures how late it wakes, which is the queue for a core, and naps eight times that much longer, up to ten
 times the usual. With 30 nodes on an 8-core machine at its limit, and a first version that stretched six times:
 
-| Refused, of about 130,000 small requests | The faster machine | The slower |
+| Refused, of about 120,000 small requests | The faster machine | The slower |
 |---|---|---|
 | Fixed naps | 190, 1,481 | 490, 163 |
 | Stretching | 754, 0, 0 | 0, 62, 69 |

@@ -10,7 +10,7 @@ use crate::fault::{Fault, LinkFault};
 use crate::load::{Micros, SECOND, Stream, Workload};
 use crate::wan::{Links, Topology};
 
-const BUILT_IN: [(&str, &str); 15] = [
+const BUILT_IN: [(&str, &str); 16] = [
     ("peak", include_str!("../scenarios/peak.toml")),
     ("photos", include_str!("../scenarios/photos.toml")),
     ("overhead", include_str!("../scenarios/overhead.toml")),
@@ -26,6 +26,7 @@ const BUILT_IN: [(&str, &str); 15] = [
     ("clocks-back", include_str!("../scenarios/clocks-back.toml")),
     ("stale-site", include_str!("../scenarios/stale-site.toml")),
     ("slow-disks", include_str!("../scenarios/slow-disks.toml")),
+    ("full-line", include_str!("../scenarios/full-line.toml")),
 ];
 
 /// A site that refuses requests at once cannot know in the same instant that its line is back. From this long after,
