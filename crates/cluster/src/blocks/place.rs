@@ -227,10 +227,9 @@ impl Attempt<'_> {
     fn finish(self) -> BlockRef {
         let cluster = self.cluster;
         tracing::debug!(block = ?self.block, standings = ?self.standings, took = ?self.began.elapsed(), "placed");
-        let budget = cluster.blocks.steering.stragglers.clone().try_acquire_owned().ok();
-        let budget = budget.filter(|_| !cluster.health.is_own_line_full());
+        let budget = cluster.blocks.steering.stragglers.clone().try_acquire_owned();
         let mut owing: Vec<_> = self.unasked().collect();
-        if budget.is_none() {
+        if budget.is_err() {
             owing.extend(self.nodes(|standing| matches!(standing, Standing::Awaited | Standing::Slow)));
         }
         let mut sources = self.nodes(|standing| *standing == Standing::Voted);
@@ -245,7 +244,7 @@ impl Attempt<'_> {
                 }
             });
         }
-        if let Some(budget) = budget
+        if let Ok(budget) = budget
             && !self.race.is_empty()
         {
             self.race.leave_running(budget);
