@@ -34,6 +34,7 @@ Figures hold for the commit and the machine that each file names. Current ones a
 ## Network, disk and CPU
 
 - [transport.md](transport.md): QUIC, TCP or datagrams of our own
+- [full-line.md](full-line.md): a thin line that fell behind once, and stayed full
 - [rows.md](rows.md): entries in RocksDB
 - [block-files.md](block-files.md): one file for each block, or packs
 - [cpu.md](cpu.md): where the CPU goes
