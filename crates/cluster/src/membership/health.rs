@@ -80,6 +80,12 @@ struct ZoneHealth {
     reported_away: BTreeSet<NodeId>,
 }
 
+impl ZoneHealth {
+    fn note_late_call(&mut self) {
+        self.lateness += (1.0 - self.lateness) / LATENESS_CALLS;
+    }
+}
+
 struct Tracks {
     /// This node's own zone comes first.
     zones: Vec<ZoneHealth>,
@@ -247,7 +253,7 @@ impl Health {
         let note = |peer: Peer<'_>| {
             // A node that stays down says nothing about its zone's line.
             if !std::mem::replace(&mut peer.node.suspect, true) {
-                peer.zone.lateness += (1.0 - peer.zone.lateness) / LATENESS_CALLS;
+                peer.zone.note_late_call();
             }
             let silence = peer.zone.track.unanswered_since.map(|since| peer.now - since);
             let zone_is_late = silence.is_some_and(|silence| silence >= peer.pace().smooth);
@@ -260,7 +266,7 @@ impl Health {
     pub(super) fn warned_of(&self, node: NodeId) {
         self.with(node, |peer| {
             if peer.is_remote && peer.zone.track.heard.is_none_or(|heard| peer.now - heard > peer.pace().smooth) {
-                peer.zone.lateness += (1.0 - peer.zone.lateness) / LATENESS_CALLS;
+                peer.zone.note_late_call();
                 peer.zone.track.suspect = true;
             }
         });
