@@ -278,7 +278,7 @@ impl Engine {
         self.stop_dialling(now, id, out);
     }
 
-    /// This session answers, and gets the calls that were waiting for one.
+    /// The peer has answered on `id`, which gets the calls that were waiting for a connection.
     pub(super) fn stop_dialling(&mut self, now: Instant, id: SessionId, out: &mut Outbox) {
         let Some(Slot { session, .. }) = self.sessions.get_mut(&id).map(Box::as_mut) else { return };
         let Some(dial) = self.peers.get_mut(&session.peer).map(|peer| &mut peer.dial) else { return };
