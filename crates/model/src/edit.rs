@@ -9,7 +9,11 @@
 //!
 //! **Which stamp** follows from the version. An edit keeps its time and counts on in its writer, so it is the very next
 //! stamp. It passes the fence of a replica that holds its write, since floors need to know only of writes. An expiry
-//! does not, or it could be purged before it has spread. It is stamped just above a floor, below which no write is unknown.
+//! is stamped just above a floor, below which no write is unknown, and is then a tombstone like any other.
+//!
+//! While a fence is ahead of the floors there is no such stamp, and the expiry takes an edit's. That is a **grave**: a
+//! tombstone of which floors know nothing, and which therefore is never purged. A replica **buries** it once its own
+//! floor has reached its fence, by putting the ordinary tombstone in its place. So any quorum can finish any proposal.
 
 use serde::{Deserialize, Serialize};
 
@@ -60,26 +64,33 @@ pub fn pending<C>(promises: &[Promise<C>]) -> Option<&Proposal<C>> {
     latest.map(|(_, proposal)| proposal).filter(|_| rule("edit_finishes_a_pending_one"))
 }
 
-/// The stamp under which `proposal` is installed. `None` for an expiry while the floors have yet to reach the fences,
+/// The stamp under which `proposal` is installed. An expiry is a grave while the floors have yet to reach the fences,
 /// since a write that nobody here has seen may lie between them.
-pub fn stamp<C>(proposal: &Proposal<C>, promises: &[Promise<C>]) -> Option<Stamp> {
+pub fn stamp<C>(proposal: &Proposal<C>, promises: &[Promise<C>]) -> Stamp {
     let next = proposal.of.edited();
     if proposal.content.is_some() {
-        return Some(next);
+        return next;
     }
     // A replica that holds a later version may have seen such a write, and replaced it.
     let witnesses = promises.iter().filter(|promise| promise.held <= Some(proposal.of) || !rule("floor_of_a_holder"));
     let clear =
         witnesses.map(|Promise { marks, .. }| if rule("expiry_above_a_floor") { marks.floor } else { marks.fence });
     let stamp = clear.map(Stamp::just_above).fold(next, Stamp::max);
-    promises.iter().all(|promise| promise.marks.admits(stamp)).then_some(stamp)
+    if promises.iter().all(|promise| promise.marks.admits(stamp)) { stamp } else { next }
+}
+
+/// The stamp of the tombstone that a replica with these marks may put in the place of its grave. No write lies between
+/// the two, or the replica would hold it. And no floor has passed the new one, since this replica's fence has not.
+pub fn burial(grave: Stamp, marks: &Marks) -> Option<Stamp> {
+    let stamp = Stamp::just_above(if rule("burial_above_a_floor") { marks.floor } else { marks.fence });
+    (stamp > grave && (marks.admits(stamp) || !rule("burial_above_the_fence"))).then_some(stamp)
 }
 
 /// Whether a replica that holds `held` votes for an entry that was chosen under `ballot`.
-pub fn may_install(ballot: Stamp, stamp: Stamp, is_live: bool, held: Option<Stamp>, marks: &Marks) -> bool {
+pub fn may_install(ballot: Stamp, stamp: Stamp, held: Option<Stamp>, marks: &Marks) -> bool {
     let is_remembered = marks.admits(ballot) || !rule("install_heeds_its_ballot");
     let has_the_write = held.is_some_and(|held| held.unedited() == stamp.unedited()) || !rule("edit_revives_nothing");
-    is_remembered && (marks.admits(stamp) || held >= Some(stamp) || (is_live && has_the_write))
+    is_remembered && (marks.admits(stamp) || held >= Some(stamp) || has_the_write)
 }
 
 /// Whether a reader may return a version that it has written back, given whether a vote of a replica that showed it the

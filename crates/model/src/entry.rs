@@ -8,7 +8,7 @@ use std::fmt;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{BucketId, PartitionId};
+use crate::{BucketId, PartitionId, probe::rule, verdict::Version};
 
 /// Orders the versions of one key.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -56,7 +56,7 @@ impl Stamp {
         Self { writer: Self::writer(self.origin()), ..self }
     }
 
-    /// A stamp above `mark`, and below every write that is above it.
+    /// A stamp above `mark`, and below every write that is above it. Its origin is 0, since it is no edit of any.
     pub fn just_above(mark: Stamp) -> Self {
         Self { time: mark.time.saturating_add(1), writer: 0 }.edited()
     }
@@ -133,8 +133,14 @@ impl Kind {
     }
 
     /// Whether an entry is purged once all floors have passed it.
-    pub fn is_mortal(self, is_live: bool) -> bool {
-        self.is_collected() && (!is_live || self == Self::PROPOSAL)
+    pub fn is_mortal(self, version: Version) -> bool {
+        let is_kept = version.live || (self.is_grave(version) && rule("grave_is_not_purged"));
+        self.is_collected() && (!is_kept || self == Self::PROPOSAL)
+    }
+
+    /// Whether an entry is a tombstone that is stamped as an [edit](crate::edit) of the version that it expired.
+    pub fn is_grave(self, Version { stamp, live }: Version) -> bool {
+        self.0 >= Self::OBJECT.0 && !live && stamp.edits() > 0 && stamp.origin() != 0
     }
 }
 
@@ -205,6 +211,10 @@ impl Entry {
     /// `None` for a tombstone.
     pub fn head(&self) -> Option<&Bytes> {
         self.content.as_ref().map(|content| &content.head)
+    }
+
+    pub fn version(&self) -> Version {
+        Version { stamp: self.stamp, live: self.content.is_some() }
     }
 
     /// The merge rule: whether this entry takes the place of the one stamped `held`.

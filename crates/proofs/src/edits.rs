@@ -5,10 +5,10 @@
 //! must be one history: each edit follows the version that it was made from, with nothing between them.
 
 use cobble_model::{
-    Marks, Stamp,
+    Kind, Marks, Stamp,
     edit::{self, Promise, Proposal},
     marks::takes_pulled,
-    probe,
+    probe, verdict,
 };
 use stateright::{Checker, HasDiscoveries, Model, Property};
 
@@ -17,6 +17,8 @@ const OBJECT: Stamp = Stamp { time: 2, writer: Stamp::writer(1) };
 /// The times of the ballots, and of the one fence, which has two of them below it.
 const BALLOTS: [u64; ATTEMPTS] = [10, 12, 30];
 const FENCE: u64 = 20;
+/// In some stories the marks have passed the object once before.
+const EARLIER_FENCE: u64 = 4;
 
 /// A content names the attempts that have led to it, a bit for each.
 type Edits = u8;
@@ -29,11 +31,18 @@ struct Version {
     of: Option<Stamp>,
 }
 
+impl Version {
+    fn outline(self) -> verdict::Version {
+        verdict::Version { stamp: self.stamp, live: self.content.is_some() }
+    }
+}
+
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 struct Replica {
     held: Option<Version>,
     bid: Option<Stamp>,
     accepted: Option<(Stamp, Proposal<Edits>)>,
+    earlier_fence: u64,
     is_fenced: bool,
     has_floor: bool,
     /// Whether it has voted in the present round of each attempt.
@@ -44,7 +53,7 @@ struct Replica {
 
 impl Replica {
     fn marks(&self) -> Marks {
-        let mark = |is_raised| if is_raised { Stamp::last_at(FENCE) } else { Stamp::default() };
+        let mark = |is_raised| Stamp::last_at(if is_raised { FENCE } else { self.earlier_fence });
         let fence = mark(self.is_fenced);
         Marks { announced: fence, fence, floor: mark(self.has_floor), cleared: Stamp::default() }
     }
@@ -88,6 +97,7 @@ struct State {
     fetched: Option<Version>,
     has_lost_a_disk: bool,
     has_purged: bool,
+    has_buried: bool,
     is_wrong: bool,
 }
 
@@ -109,6 +119,7 @@ enum Step {
     },
     Fence(usize),
     Floor(usize),
+    Bury(usize),
     Purge(usize),
     /// The replica loses its disk, and joins again.
     Rejoin(usize),
@@ -121,6 +132,7 @@ struct Story {
     /// What each attempt wants: an expiry, an edit, or nothing.
     expires: [Option<bool>; ATTEMPTS],
     writes: Vec<Version>,
+    earlier_fence: u64,
     /// Whether a disk is lost, and a reader is slow.
     loses_a_disk: bool,
     without: Option<&'static str>,
@@ -158,7 +170,7 @@ impl State {
             }
             // The call may reach any number of replicas, at any time.
             Attempt::Installing(Proposal { of, content }, stamp) => {
-                edit::may_install(ballot, stamp, content.is_some(), replica.stamp(), &replica.marks()).then_some(())?;
+                edit::may_install(ballot, stamp, replica.stamp(), &replica.marks()).then_some(())?;
                 self.store(at, Version { stamp, content, of: Some(of) });
             }
         }
@@ -168,10 +180,10 @@ impl State {
     fn propose(&self, own: Proposal<Edits>, promises: &[Promise<Edits>]) -> Attempt {
         let is_replaced = edit::must_read_again(own.of, promises) && self.read.stamp != own.of;
         let proposal = edit::pending(promises).filter(|pending| pending.of == own.of).copied().unwrap_or(own);
-        match edit::stamp(&proposal, promises) {
-            Some(stamp) if !is_replaced && !edit::is_overtaken(own.of, promises) => Attempt::Proposing(proposal, stamp),
-            _ => Attempt::Over,
+        if is_replaced || edit::is_overtaken(own.of, promises) {
+            return Attempt::Over;
         }
+        Attempt::Proposing(proposal, edit::stamp(&proposal, promises))
     }
 
     fn store(&mut self, at: usize, version: Version) {
@@ -211,6 +223,9 @@ impl State {
 
     /// Notes what a reader can return now.
     fn observe(&mut self) {
+        // A replica that has purged the object would contradict one that still holds it, for ever.
+        let is_old = |it: &Replica| it.held.is_some_and(|held| held.outline().live && held.stamp.time <= FENCE);
+        self.is_wrong |= self.replicas.iter().any(|it| it.held.is_none()) && self.replicas.iter().any(is_old);
         let is_on_a_quorum =
             |version: &Version| self.replicas.iter().filter(|it| it.held == Some(*version)).count() > 1;
         let Some(now) = self.replicas.iter().filter_map(|replica| replica.held).find(is_on_a_quorum) else { return };
@@ -227,7 +242,7 @@ impl Model for Story {
 
     fn init_states(&self) -> Vec<State> {
         let read = Version { stamp: OBJECT, content: Some(0), of: None };
-        let replicas = [Replica { held: Some(read), ..Replica::default() }; 3];
+        let replicas = [Replica { held: Some(read), earlier_fence: self.earlier_fence, ..Replica::default() }; 3];
         vec![State {
             replicas,
             attempts: [Attempt::Unborn; ATTEMPTS],
@@ -235,6 +250,7 @@ impl Model for Story {
             fetched: None,
             has_lost_a_disk: false,
             has_purged: false,
+            has_buried: false,
             is_wrong: false,
         }]
     }
@@ -248,7 +264,7 @@ impl Model for Story {
             );
             steps.extend((0..self.writes.len()).map(|which| Step::Write { which, at }));
             steps.extend([1, 2].map(|offset| Step::Pull { at, from: (at + offset) % 3 }));
-            steps.push(Step::Fence(at));
+            steps.extend([Step::Fence(at), Step::Bury(at)]);
             if self.loses_a_disk {
                 steps.extend((!state.has_lost_a_disk).then_some(Step::Rejoin(at)));
                 steps.push(if state.fetched.is_none() { Step::Fetch(at) } else { Step::WriteBack(at) });
@@ -283,9 +299,15 @@ impl Model for Story {
                 state.replicas[at].has_shown = true;
             }
             Step::WriteBack(at) => state.write_back(at)?,
+            Step::Bury(at) => {
+                let grave = state.replicas[at].held.filter(|held| Kind::OBJECT.is_grave(held.outline()))?;
+                let stamp = edit::burial(grave.stamp, &state.replicas[at].marks())?;
+                state.store(at, Version { stamp, ..grave });
+                state.has_buried = true;
+            }
             Step::Purge(at) => {
                 let Replica { held, bid, accepted, .. } = &mut state.replicas[at];
-                held.take_if(|held| held.content.is_none() && held.stamp.time <= FENCE);
+                held.take_if(|held| Kind::OBJECT.is_mortal(held.outline()) && held.stamp.time <= FENCE);
                 bid.take_if(|ballot| ballot.time <= FENCE);
                 state.has_purged |= accepted.take_if(|(ballot, _)| ballot.time <= FENCE).is_some();
             }
@@ -300,6 +322,9 @@ impl Model for Story {
             Property::always("one history", |_, state: &State| !state.is_wrong),
             Property::sometimes("a proposal is purged", |_, state: &State| state.has_purged),
             Property::sometimes("an edit is read", |_, state: &State| state.read.of.is_some()),
+            Property::sometimes("a grave is buried", |story: &Self, state: &State| {
+                state.has_buried || !story.expires.contains(&EXPIRY)
+            }),
         ]
     }
 }
@@ -313,7 +338,7 @@ fn write(time: u64, content: Option<Edits>) -> Version {
 
 impl Story {
     fn of(expires: [Option<bool>; ATTEMPTS]) -> Self {
-        Self { expires, writes: Vec::new(), loses_a_disk: false, without: None }
+        Self { expires, writes: Vec::new(), earlier_fence: 0, loses_a_disk: false, without: None }
     }
 
     /// The story must be sound, and go wrong without each of these rules.
@@ -349,8 +374,16 @@ fn an_expiry_and_an_edit_never_both_win() {
 #[test]
 fn an_expiry_buries_no_write_that_it_did_not_see() {
     let writes = vec![write(6, Some(0)), write(40, Some(0))];
-    Story { writes, ..Story::of([EXPIRY, None, EXPIRY]) }.needs(&["expiry_above_a_floor", "floor_of_a_holder"]);
+    Story { writes, ..Story::of([EXPIRY, None, EXPIRY]) }.needs(&["expiry_above_a_floor", "floor_of_a_holder", "burial_above_a_floor"]);
     Story { writes: vec![write(6, Some(0))], ..Story::of([EXPIRY, None, EDIT]) }.needs(&[]);
+}
+
+#[test]
+fn a_grave_is_kept_until_every_replica_knows_of_the_expiry() {
+    let old = |expires| Story { earlier_fence: EARLIER_FENCE, ..Story::of(expires) };
+    old([EXPIRY, None, EXPIRY]).needs(&["grave_is_not_purged", "burial_above_the_fence"]);
+    Story { writes: vec![write(6, Some(0))], ..old([EXPIRY, None, EDIT]) }.needs(&[]);
+    Story { loses_a_disk: true, ..old([EXPIRY, None, EDIT]) }.needs(&[]);
 }
 
 #[test]

@@ -84,7 +84,7 @@ impl World {
         let live = async |node, partition| {
             let mut entries = self.entries(node, partition).await;
             entries
-                .retain(|(key, entry)| !key.kind().is_mortal(entry.content.is_some()) && key.kind() != Kind::REFERENCE);
+                .retain(|(key, entry)| !key.kind().is_mortal(entry.version()) && key.kind() != Kind::REFERENCE);
             entries
         };
         for (partition, placement) in self.layout().partitions() {

@@ -45,8 +45,7 @@ struct Contest<'a> {
 }
 
 impl Cluster {
-    /// Replaces the version stamped `seen`, which a read or a listing has returned. `None` expires it, but only while
-    /// the floors have reached the fences: after a fence has risen, that takes an exchange between all three replicas.
+    /// Replaces the version stamped `seen`, which a read or a listing has returned. `None` expires it.
     ///
     /// Two different edits of one version must differ in their heads, by which repair tells them apart.
     pub async fn edit(self: &Arc<Self>, key: &Key, seen: Stamp, content: Option<Content>) -> Result<Edited> {
@@ -88,11 +87,6 @@ impl Contest<'_> {
 
         let proposal = edit::pending(&promises).unwrap_or(&self.own);
         let is_own = *proposal == self.own;
-        let Some(stamp) = edit::stamp(proposal, &promises) else {
-            reached("expiry_waits_for_floors");
-            let can_give_up = !self.has_proposed && edit::pending(&promises).is_none();
-            return Ok(if can_give_up { ControlFlow::Break(Edited::NotMade) } else { ControlFlow::Continue(()) });
-        };
         self.has_proposed |= is_own;
         let propose = || Propose { name: key.name.clone(), ballot, proposal: proposal.clone() };
         let votes = cluster.gather(key.partition, Fanout::All, propose).await?;
@@ -101,7 +95,7 @@ impl Contest<'_> {
             return Ok(ControlFlow::Continue(()));
         }
 
-        let entry = Entry { stamp, content: proposal.content.clone() };
+        let entry = Entry { stamp: edit::stamp(proposal, &promises), content: proposal.content.clone() };
         let install = |holder| Install { name: key.name.clone(), ballot, entry: entry.clone(), holder };
         match cluster.complete_past_fences(&mut cluster.no_votes(key.partition)?, install).await {
             Ok(()) if is_own => Ok(ControlFlow::Break(Edited::Made)),

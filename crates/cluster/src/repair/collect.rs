@@ -13,7 +13,7 @@ use cobble_model::{
 use futures::{StreamExt, stream};
 use tokio::time::sleep;
 
-use super::{join::find_sources, pull::PullError};
+use super::{bury::bury_graves, join::find_sources, pull::PullError};
 use crate::{
     Cluster,
     replica::{State, Txn, calls::Seat, index::Entries},
@@ -122,7 +122,8 @@ fn delay_in_micros(cluster: &Cluster) -> u64 {
 }
 
 async fn purge(cluster: &Arc<Cluster>, partition: PartitionId, cleared: Stamp) -> Result<(), PullError> {
-    let is_dead = |key: &Key, entry: &Entry| key.kind().is_mortal(entry.content.is_some()) && entry.stamp <= cleared;
+    bury_graves(cluster, partition).await?;
+    let is_dead = |key: &Key, entry: &Entry| key.kind().is_mortal(entry.version()) && entry.stamp <= cleared;
     let still_cleared = move |state: &State| {
         let is_cleared = state.partition(partition).marks.cleared >= cleared || !rule("purge_on_proof_alone");
         if is_cleared { Ok(()) } else { Err(PullError::Overtaken) }

@@ -6,12 +6,13 @@
 //! - An [`exchange`] with a peer finds the shared partitions that differ. A [`round`] then has that [`source`] take a
 //!   snapshot, and makes one [`pull`] for each partition, as fast as the [`pacer`] and the [`restraint`] allow.
 //! - After an outage, filling the [`gaps`] comes first, and leaves little for that to find.
-//! - Finished pulls raise floors, which lets [`collect`] purge tombstones.
+//! - Finished pulls raise floors, which lets [`collect`] purge tombstones, and [`bury`] turn graves into them.
 //! - The [`witness`]es of a node tell it when its disk is empty or old, and the [`scrub`] when it is damaged. It then
 //!   has to [`join`], as the newcomers of a move do.
 
 mod agenda;
 mod backlog;
+mod bury;
 mod calls;
 mod collect;
 mod exchange;

@@ -316,7 +316,7 @@ fn take(txn: &mut Txn, mode: Mode, entries: Vec<(Key, Entry)>) -> Option<(Key, S
         };
         if matches!(mode, Mode::Mirror) || takes_pulled(floor, held, entry.stamp) {
             txn.replace(&key, Some(&entry));
-        } else if held.is_none() && !key.kind().is_mortal(entry.content.is_some()) && matches!(mode, Mode::Merge) {
+        } else if held.is_none() && !key.kind().is_mortal(entry.version()) && matches!(mode, Mode::Merge) {
             reached("pulled_entry_is_dead");
             disputed = Some((key, entry.stamp));
         }

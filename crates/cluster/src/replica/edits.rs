@@ -83,7 +83,7 @@ async fn install(cluster: Arc<Cluster>, from: NodeId, At(seat, call): At<Install
             pulled.merge(txn, &key);
         }
         let (held, marks) = (txn.held(&key).map(|held| held.stamp), &txn.state().partition(key.partition).marks);
-        if !edit::may_install(ballot, entry.stamp, entry.content.is_some(), held, marks) {
+        if !edit::may_install(ballot, entry.stamp, held, marks) {
             return Err(Refusal::Fenced);
         }
         txn.merge(&key, &entry);

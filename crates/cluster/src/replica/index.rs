@@ -8,6 +8,7 @@ use cobble_model::{
     Entry, Key, PartitionId, Stamp,
     probe::rule,
     tree::{Item, ItemId, Span},
+    verdict::Version,
 };
 
 use super::rows::{self, Table};
@@ -18,7 +19,7 @@ const ITEMS_PER_SCAN: usize = 4096;
 
 /// An entry as the hash tree sees it, given its head if it is live.
 pub(crate) fn item(key: &Key, stamp: Stamp, head: Option<&Bytes>) -> Item {
-    let mortal = key.kind().is_mortal(head.is_some());
+    let mortal = key.kind().is_mortal(Version { stamp, live: head.is_some() });
     match head.filter(|_| stamp.edits() > 0 && rule("tree_tells_edits_apart")) {
         // An old disk may hold an edit that was given up, and whose stamp another has had since.
         Some(head) => Item::new(&[&key.name[..], head].concat(), stamp, mortal),

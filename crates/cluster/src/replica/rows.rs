@@ -19,6 +19,8 @@ pub(crate) enum Table {
     Versions = LARGE_TABLE,
     /// Partition, time and id of each entry's item in the hash tree, to whether it is a tombstone.
     Items = b'x',
+    /// Partition and name of each entry that is a grave, to nothing.
+    Graves = b'g',
     Partitions = b'p',
     /// This disk's history, and its count of batches.
     Disk = b'd',
@@ -61,6 +63,10 @@ pub(crate) fn head_key(key: &Key) -> Bytes {
 
 pub(crate) fn version_key(key: &Key, stamp: Stamp) -> Bytes {
     Table::Versions.key(&[&key.partition.0.to_be_bytes(), &<[u8; 16]>::from(stamp), &key.name])
+}
+
+pub(crate) fn grave_key(partition: PartitionId, name: &[u8]) -> Bytes {
+    Table::Graves.key(&[&partition.0.to_be_bytes(), name])
 }
 
 pub(crate) fn decode<T: DeserializeOwned>(value: &[u8]) -> Result<T, DiskError> {

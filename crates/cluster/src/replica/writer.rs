@@ -102,6 +102,10 @@ impl Txn {
             self.tree_changes.push((key.partition, TreeChange::Insert(item)));
             self.set_row(rows::version_key(key, entry.stamp), Some(encode(&entry.content)));
         }
+        let is_grave = entry.is_some_and(|entry| key.kind().is_grave(entry.version()));
+        if is_grave != self.held(key).is_some_and(|old| key.kind().is_grave(old.version())) {
+            self.set_row(rows::grave_key(key.partition, &key.name), is_grave.then(Bytes::new));
+        }
         let has_joined = self.state.has_joined(key.partition);
         if let Some(entry) = entry.filter(|_| !has_joined) {
             let newest = self.newest_while_joining.entry(key.partition).or_default();
@@ -142,7 +146,7 @@ impl Txn {
     /// Removes all entries of a partition in which this replica does not count.
     pub(crate) fn erase_entries(&mut self, partition: PartitionId) {
         let starts =
-            [Table::Heads, Table::Versions, Table::Items].map(|table| table.key(&[&partition.0.to_be_bytes()]));
+            [Table::Heads, Table::Versions, Table::Items, Table::Graves].map(|table| table.key(&[&partition.0.to_be_bytes()]));
         self.batch.rows.retain(|(key, _)| !starts.iter().any(|start| key.starts_with(start)));
         self.batch.erase.extend(starts.map(|start| (start.clone(), rows::prefix_end(&start))));
         self.heads.iter_mut().filter(|(key, _)| key.partition == partition).for_each(|(_, head)| *head = None);

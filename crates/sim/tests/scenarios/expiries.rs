@@ -26,6 +26,10 @@ fn with_old_object(story: impl AsyncFnOnce(&World, &Edits, [NodeId; 3], [NodeId;
     });
 }
 
+async fn holds_no_object(w: &World, node: NodeId) -> bool {
+    w.entries(node, PartitionId(0)).await.iter().all(|(key, _)| key.kind() != Kind::OBJECT)
+}
+
 fn hold(w: &World, call: &'static str, gateway: NodeId) -> Trap {
     w.net().hold(Calls::named(call).from(gateway))
 }
@@ -71,6 +75,49 @@ fn a_change_of_tags_that_is_acknowledged_stops_an_expiry_that_had_not_seen_it() 
             assert_eq!(edits.get(x, "k").await.unwrap().pop(), value);
         });
     }
+}
+
+/// Lets the fences get ahead of the floors, and then takes a replica away, so that they stay there.
+async fn lose_a_site_between_fence_and_floor(w: &World, replica: NodeId) {
+    let _apart = stop_exchanges(w);
+    w.wait(SEVERAL_COLLECTIONS).await;
+    w.crash(replica);
+    w.wait(5).await;
+}
+
+#[test]
+fn a_change_of_tags_finishes_a_half_made_expiry_while_a_site_is_away() {
+    with_old_object(async |w, edits, [_, _, c], [x, y]| {
+        let (_stalled, _expiry) = loop {
+            let (stalled, expiry) = (w.net().lose(Calls::named("Install").from(x)), edits.expire(x, "k"));
+            w.wait(2).await;
+            if stalled.caught() > 0 {
+                break (stalled, expiry);
+            }
+        };
+        w.crash(x);
+        lose_a_site_between_fence_and_floor(w, c).await;
+
+        let began = w.elapsed();
+        assert_eq!(edits.edit(y, "k").await.unwrap(), None);
+        assert!(w.elapsed() - began < Duration::from_secs(2));
+        recover(w, c).await;
+        recover(w, x).await;
+    });
+}
+
+#[test]
+fn an_object_that_expires_while_a_site_is_away_stays_gone_and_is_forgotten() {
+    needs_rule("grave_is_not_purged", || {
+        with_old_object(async |w, edits, replicas @ [.., c], [x, _]| {
+            lose_a_site_between_fence_and_floor(w, c).await;
+            assert_eq!(edits.expire(x, "k").await.unwrap(), Edited::Made);
+            recover(w, c).await;
+            for node in replicas {
+                w.until("nothing is left of the object", async || holds_no_object(w, node).await).await;
+            }
+        })
+    });
 }
 
 #[test]
@@ -176,10 +223,8 @@ fn an_edit_that_stalled_until_a_deletion_was_purged_revives_nothing() {
             undelivered.release();
             deletion.await.unwrap();
             edit.await.unwrap_err();
-            let is_purged =
-                async |node| w.entries(node, PartitionId(0)).await.iter().all(|(key, _)| key.kind() != Kind::OBJECT);
             for node in replicas {
-                w.until("the tombstone is purged", async || is_purged(node).await).await;
+                w.until("the tombstone is purged", async || holds_no_object(w, node).await).await;
             }
 
             stalled.release();

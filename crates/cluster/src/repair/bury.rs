@@ -1,0 +1,39 @@
+//! Burying graves: replacing each by an ordinary tombstone, which the marks then collect.
+//!
+//! Every replica buries its own, without asking anybody. The rule is [`edit::burial`].
+
+use std::sync::Arc;
+
+use cobble_host::Scan;
+use cobble_model::{Entry, Key, PartitionId, edit, probe::reached};
+
+use super::{ENTRIES_PER_CHANGE, pull::PullError};
+use crate::{
+    Cluster,
+    replica::{Txn, rows},
+};
+
+/// Graves that cannot be buried yet stay for the next time.
+pub(super) async fn bury_graves(cluster: &Arc<Cluster>, partition: PartitionId) -> Result<(), PullError> {
+    let start = rows::grave_key(partition, b"");
+    let (mut from, until) = (start.clone(), rows::prefix_end(&start));
+    loop {
+        let scan = Scan { from, until: until.clone(), max_rows: ENTRIES_PER_CHANGE, max_bytes: usize::MAX };
+        let found = cluster.replica.store.scan(scan).await?;
+        let Some((last, _)) = found.last() else { return Ok(()) };
+        from = rows::successor(last);
+        let keys: Vec<Key> = found.iter().map(|(row, _)| Key { partition, name: row.slice(start.len()..) }).collect();
+        cluster.update_in_background(keys.clone(), move |txn| keys.iter().for_each(|key| bury(txn, key))).await?;
+    }
+}
+
+fn bury(txn: &mut Txn, key: &Key) {
+    let marks = txn.state().partition(key.partition).marks;
+    let grave = txn.held(key).filter(|held| key.kind().is_grave(held.version()));
+    if let Some(stamp) = grave.and_then(|grave| edit::burial(grave.stamp, &marks))
+        && txn.state().other_settled_replicas(key.partition).is_some()
+    {
+        reached("grave_is_buried");
+        txn.merge(key, &Entry { stamp, content: None });
+    }
+}
