@@ -1,8 +1,10 @@
-"""The ways of reaching S3: HTTPS, host names, the old signature, and a node whose clock is wrong."""
+"""The ways of reaching S3: HTTPS, host names, the old signature, and wrong clocks."""
 
+import datetime
 import glob
 import random
 import ssl
+from unittest import mock
 
 import pytest
 from harness import run, s3_client, wait_for
@@ -103,3 +105,63 @@ def test_a_node_with_a_wrong_clock_judges_signatures_by_the_clusters_time(new_cl
         short = signer.generate_presigned_url("get_object", target, ExpiresIn=1)
         wait_for("a presigned URL to expire", lambda: send("GET", short).status == 403)
         assert post_form(**signer.generate_presigned_post(bucket, "posted")).status == 204
+
+
+def dated(hours):
+    """Signatures made within this context are dated so many hours ahead."""
+    date = datetime.datetime.now(datetime.UTC).replace(tzinfo=None) + datetime.timedelta(hours=hours)
+    return mock.patch("botocore.auth.get_current_datetime", return_value=date)
+
+
+def test_right_dates_work_and_expired_urls_do_not_when_most_clocks_jump(new_cluster, tmp_path):
+    cluster = new_cluster(partitions=16).form()
+    bucket, (library,) = cluster.new_bucket(), glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1")
+    cluster.s3().put_object(Bucket=bucket, Key="k", Body=b"body")
+
+    def answers(hours):
+        urls = [f"{node.s3_url}/{bucket}/k" for node in cluster.nodes]
+        with dated(hours):
+            return {send("GET", url, Signer(cluster.key, "GET", url).headers).status for url in urls}
+
+    def presigned(hours):
+        with dated(hours):
+            url = cluster.s3(signature_version="s3v4").generate_presigned_url(
+                "get_object", {"Bucket": bucket, "Key": "k"}, ExpiresIn=3600
+            )
+        return send("GET", url).status
+
+    def restart(node):
+        node.stop()
+        clock = [f"FAKETIME_TIMESTAMP_FILE={tmp_path / node.id}", "FAKETIME_CACHE_DURATION=1"]
+        node.start(["env", f"LD_PRELOAD={library}", "FAKETIME_DONT_FAKE_MONOTONIC=1", *clock])
+        node.wait_ready()
+
+    def set_clocks(*hours):
+        for node, error in zip(cluster.nodes, hours):
+            (tmp_path / "next").write_text(f"{error * 3600:+}\n")
+            (tmp_path / "next").replace(tmp_path / node.id)
+
+    def await_jump(hours):
+        jumps = lambda: {round(node.status()["clock_jump_seconds"] / 3600) for node in cluster.nodes}
+        wait_for(f"a jump of {hours} hours", lambda: jumps() == {hours})
+
+    set_clocks(0, 0, 0)
+    for node in cluster.nodes:
+        restart(node)
+    set_clocks(-3, 0, 0)
+    wait_for("the wrong clock to be named", lambda: "3 hours behind" in cluster.nodes[1].cli("doctor", check=False).stdout)
+    wait_for("it to be outvoted", lambda: answers(-3) == {403})
+    assert [answers(hours) for hours in (0, -0.3, 0.3)] == [{200}, {403}, {403}]
+
+    for hours in (-3, 3):
+        set_clocks(hours, hours, hours)
+        for node in cluster.nodes:
+            restart(node)
+            await_jump(hours)
+        assert "Most clocks have jumped" in cluster.nodes[0].cli("status").stdout
+        assert [answers(date) for date in (0, hours, hours / 2, -hours)] == [{200}, {200}, {403}, {403}]
+        assert [presigned(date) for date in (0, -3)] == [200, 403]
+
+    set_clocks(0, 0, 0)
+    await_jump(0)
+    assert [answers(hours) for hours in (0, 3)] == [{200}, {403}]

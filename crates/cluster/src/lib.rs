@@ -26,7 +26,7 @@ use cobble_model::{NodeId, Zone};
 pub use error::{Error, Result};
 pub use gateway::{Edited, Found, ListQuery, Listed, Listing, Tally, Written};
 pub use layout::Staged;
-pub use membership::{Contact, Link, Member, Token};
+pub use membership::{Contact, Link, Member, Times, Token};
 pub use repair::EntryBacklog;
 pub use rpc::message_name;
 pub use settings::{Origin, Settings, Tuning};

@@ -3,6 +3,7 @@
 //! Each bucket is tidied once a day, in an hour that its id picks, by its **steward**: the first reachable replica of
 //! its first shard. Two nodes may both think that they are the steward, which only wastes work. An expiry is an
 //! edit of the version that was examined, so it removes no other. One that is not made is tried again the next day.
+//! When most clocks have jumped, ages are judged by the earlier of the two times.
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
@@ -42,7 +43,7 @@ pub(crate) async fn run(objects: Arc<Objects>) {
             let result = match bucket.state {
                 State::Deleted { at } if objects.now().saturating_sub(at) > AFTERCARE => Ok(()),
                 State::Deleted { .. } => objects.clear_deleted(&bucket).await,
-                _ => objects.tidy(&bucket, objects.now()).await,
+                _ => objects.tidy(&bucket, objects.times().earlier()).await,
             };
             if let Err(error) = result {
                 tracing::info!(bucket = bucket.name, %error, "housekeeping will try this bucket again tomorrow");
@@ -67,7 +68,7 @@ impl Objects {
         let Ok(turn) = self.prompt_passes.clone().try_acquire_owned() else { return };
         let objects = self.clone();
         self.cluster.spawn(async move {
-            if let Err(error) = objects.tidy(&bucket, objects.now()).await {
+            if let Err(error) = objects.tidy(&bucket, objects.times().earlier()).await {
                 tracing::debug!(bucket = bucket.name, %error, "left new lifecycle rules to the bucket's steward");
             }
             drop(turn);

@@ -35,7 +35,7 @@ pub use access_key::AccessKey;
 pub use attributes::{Acl, Algorithm, Attributes, Checksum, Encryption, Etag, Field, Nonce, Tag};
 pub use bucket::{Bucket, BucketSettings, Document, MAX_SHARDS, NewBucket, Rights};
 use cobble_cluster::Cluster;
-pub use cobble_cluster::Edited;
+pub use cobble_cluster::{Edited, Times};
 pub use draft::{Draft, INLINE_LIMIT};
 pub use error::{Error, Result};
 pub use import::Uploaded;
@@ -80,6 +80,11 @@ impl Objects {
     /// The cluster's time, in microseconds since 1970. One node's wrong clock does not move it.
     pub fn now(&self) -> u64 {
         self.cluster.now()
+    }
+
+    /// For what must be right even when most clocks jump.
+    pub fn times(&self) -> Times {
+        self.cluster.times()
     }
 
     /// Bytes that are unpredictable enough for secrets.

@@ -5,6 +5,8 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+use crate::words::about;
+
 /// Whether the data is safe, and whether another site could be lost.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
@@ -38,9 +40,19 @@ pub struct Status {
     pub moving_partitions: usize,
     /// On this node.
     pub recovering_partitions: usize,
+    /// How far ahead most clocks have jumped, or back if negative. 0 again when they return, or after a day.
+    pub clock_jump_seconds: i64,
     pub zones: Vec<ZoneStatus>,
     /// This node and every joined one. A removed node is listed until it is stopped.
     pub nodes: Vec<NodeStatus>,
+}
+
+impl Status {
+    /// In a sentence, if there was one.
+    pub fn clock_jump(&self) -> Option<String> {
+        let (size, way) = (self.clock_jump_seconds.unsigned_abs(), if self.clock_jump_seconds > 0 { "ahead" } else { "back" });
+        (size > 0).then(|| format!("Most clocks have jumped {way} by {}.", about(size)))
+    }
 }
 
 /// How many partitions have three, two and fewer replicas that are in reach and count in quorums.

@@ -196,6 +196,15 @@ impl Findings {
                  look for a full disk or a cut link.",
             );
         }
+        if let Some(jump) = status.clock_jump() {
+            self.add(
+                Severity::Critical,
+                "clocks_jumped",
+                jump,
+                "If they are wrong, set them: a day after the jump they are believed, by signatures and by lifecycle \
+                 rules. If they were set right, this clears by itself.",
+            );
+        }
         let releases: BTreeSet<_> = vitals.values().map(|vitals| &vitals.release).collect();
         if releases.len() > 1 {
             self.add(
@@ -235,6 +244,7 @@ mod tests {
             behind: None,
         };
         let status = Status {
+            clock_jump_seconds: 0,
             summary: String::new(),
             safety: Safety::Safe,
             node_id: "lyon".into(),

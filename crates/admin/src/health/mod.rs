@@ -91,7 +91,9 @@ impl Admin {
                 round_trip_ms: report::round_trip_ms(&link),
             })
         };
+        let times = self.cluster.times();
         Status {
+            clock_jump_seconds: (times.median as i64).saturating_sub(times.steady as i64) / 1_000_000,
             summary,
             safety,
             node_id: self.cluster.id().to_string(),

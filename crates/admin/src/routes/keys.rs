@@ -72,7 +72,7 @@ async fn expire_key(
     Json(expiry): Json<Expiry>,
 ) -> Answer<Key> {
     let expires =
-        expiry.in_seconds.map(|seconds| admin.objects.now().saturating_add(seconds.saturating_mul(1_000_000)));
+        expiry.in_seconds.map(|seconds| admin.objects.times().later().saturating_add(seconds.saturating_mul(1_000_000)));
     Ok(Json(describe(&admin, &*admin.objects.expire_key(&id, expires).await?)))
 }
 
@@ -83,7 +83,7 @@ async fn revoke_key(State(admin): State<Arc<Admin>>, Path(id): Path<String>) -> 
 }
 
 fn describe(admin: &Admin, key: &AccessKey) -> Key {
-    let state = match key.works_at(admin.objects.now()) {
+    let state = match key.works_at(admin.objects.times().later()) {
         true => "active",
         false if key.revoked => "revoked",
         false => "expired",

@@ -90,7 +90,7 @@ impl Cluster {
     /// The token works while this node runs.
     pub async fn invite(&self, uses: u32, valid_for: Duration) -> Result<Token> {
         let secret = (u128::from(self.random()) << 64 | u128::from(self.random())).to_le_bytes();
-        let expires = self.now().saturating_add(valid_for.as_micros().try_into().unwrap_or(u64::MAX));
+        let expires = self.times().later().saturating_add(valid_for.as_micros().try_into().unwrap_or(u64::MAX));
         let invitation = encode(&Invitation { uses, expires, admitted: BTreeSet::new() });
         self.replica.update(Vec::new(), move |txn| txn.set_row(invitation_key(&secret), Some(invitation))).await?;
         let inviter = Contact { id: self.id(), addresses: self.host.net.addresses() };
@@ -112,7 +112,7 @@ impl Cluster {
         if !invitation.admitted.insert(node) {
             return Ok(());
         }
-        if self.now() > invitation.expires {
+        if self.times().later() > invitation.expires {
             return Err(denied("the token has expired"));
         }
         if invitation.admitted.len() > invitation.uses as usize {

@@ -1,6 +1,10 @@
 //! The cluster's time: the median of the zones' clocks, so that one wrong clock refuses no request.
 //!
-//! Nothing is safe or unsafe because of it. It dates objects, judges signatures, and keeps stamps near the truth.
+//! No entry is safe or unsafe because of it. It dates objects, judges signatures, and keeps stamps near the truth.
+//!
+//! Most clocks can also jump at once, and nobody here can tell whether they broke or were set right. So beside the median
+//! runs the **steady** time: what the clocks once agreed on, carried forward by monotonic clocks and passed on in
+//! probes. It follows the median's drift and not its jumps. For a day after one, both [`Times`] may be the true one.
 
 use std::{
     collections::BTreeMap,
@@ -10,6 +14,7 @@ use std::{
 
 use cobble_model::{Zone, probe::rule};
 use parking_lot::{Mutex, RwLock};
+use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 use crate::Cluster;
@@ -19,52 +24,107 @@ const MAX_AGE: Duration = Duration::from_secs(120);
 
 /// In microseconds: how close to the median a clock must be to agree with it.
 const AGREEMENT: u64 = 1_000_000;
+/// In microseconds: a difference from here on is a jump. It is well within the 15 minutes that a signature may be off.
+const JUMP: u64 = 60_000_000;
+/// In microseconds: how long the steady time outlives a jump. Then the clocks are taken to be right.
+const DOUBT: u64 = 24 * 3600 * 1_000_000;
 
-/// A wall clock's reading, carried forward by the monotonic clock.
+/// What the time may be, in microseconds since 1970. The two are the same unless most clocks have jumped.
+#[derive(Clone, Copy, Debug)]
+pub struct Times {
+    pub median: u64,
+    pub steady: u64,
+}
+
+impl Times {
+    /// For removing what has grown old.
+    pub fn earlier(self) -> u64 {
+        self.median.min(self.steady)
+    }
+
+    /// For refusing what has run out.
+    pub fn later(self) -> u64 {
+        self.median.max(self.steady)
+    }
+}
+
+/// The clocks of one node, at one moment.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) struct Clocks {
+    wall: u64,
+    steady: Option<Steady>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+struct Steady {
+    micros: u64,
+    /// What it read when the median last bore it out.
+    confirmed: u64,
+}
+
+impl Clocks {
+    fn after(self, span: Duration) -> Self {
+        let on = |micros: u64| micros.saturating_add(span.as_micros() as u64);
+        Self { wall: on(self.wall), steady: self.steady.map(|steady| Steady { micros: on(steady.micros), ..steady }) }
+    }
+}
+
+/// Clocks that were read, carried forward by the monotonic clock.
 #[derive(Clone, Copy)]
 struct Reading {
-    micros: u64,
+    clocks: Clocks,
     at: Instant,
 }
 
 impl Reading {
-    fn new(micros: u64) -> Self {
-        Self { micros, at: Instant::now() }
+    fn new(clocks: Clocks) -> Self {
+        Self { clocks, at: Instant::now() }
     }
 
-    fn now(self) -> u64 {
-        self.micros.saturating_add(self.at.elapsed().as_micros() as u64)
+    fn now(self) -> Clocks {
+        self.clocks.after(self.at.elapsed())
     }
 }
 
 pub(crate) struct ClusterClock {
-    median: RwLock<Reading>,
+    /// Its wall clock is the median.
+    cluster: RwLock<Reading>,
     agreed: AtomicBool,
     zones: Mutex<BTreeMap<Zone, Reading>>,
 }
 
 impl ClusterClock {
     pub(crate) fn new(own: u64) -> Self {
-        Self { median: RwLock::new(Reading::new(own)), agreed: AtomicBool::new(false), zones: Mutex::default() }
+        let cluster = RwLock::new(Reading::new(Clocks { wall: own, steady: None }));
+        Self { cluster, agreed: AtomicBool::new(false), zones: Mutex::default() }
     }
 
-    pub(super) fn observe(&self, zone: Zone, micros: u64, round_trip: Duration) {
-        self.zones.lock().insert(zone, Reading::new(micros.saturating_add(round_trip.as_micros() as u64 / 2)));
+    /// What a node whose wall clock reads `own` tells the others.
+    pub(super) fn show(&self, own: u64) -> Clocks {
+        Clocks { wall: own, ..self.cluster.read().now() }
     }
 
-    /// Of two middle readings, it takes the one nearer to this node's own.
-    pub(super) fn adjust(&self, own: u64) {
+    pub(super) fn observe(&self, zone: Zone, clocks: Clocks, round_trip: Duration) {
+        self.zones.lock().insert(zone, Reading::new(clocks.after(round_trip / 2)));
+    }
+
+    /// Of two middle readings, it takes the one nearer to this node's own. `all_zones` counts those not heard too.
+    pub(super) fn adjust(&self, own: u64, all_zones: usize) {
         let zones = self.zones.lock();
-        let fresh = zones
-            .values()
-            .filter(|reading| reading.at.elapsed() < MAX_AGE && rule("median_clock"))
-            .map(|reading| reading.now());
-        let mut readings: Vec<u64> = fresh.chain([own]).collect();
-        readings.sort_unstable();
-        let median = own.clamp(readings[(readings.len() - 1) / 2], readings[readings.len() / 2]);
-        *self.median.write() = Reading::new(median);
-        let agreeing = readings.iter().filter(|reading| reading.abs_diff(median) < AGREEMENT).count();
-        self.agreed.store(agreeing >= 2 && agreeing * 2 > readings.len(), Ordering::Relaxed);
+        let fresh = zones.values().filter(|reading| reading.at.elapsed() < MAX_AGE && rule("median_clock"));
+        let readings: Vec<Clocks> = [self.show(own)].into_iter().chain(fresh.map(|reading| reading.now())).collect();
+        let mut walls: Vec<u64> = readings.iter().map(|clocks| clocks.wall).collect();
+        walls.sort_unstable();
+        let median = own.clamp(walls[(walls.len() - 1) / 2], walls[walls.len() / 2]);
+        let agreeing = walls.iter().filter(|wall| wall.abs_diff(median) < AGREEMENT).count();
+        let is_most_of = |count: usize| agreeing >= 2 && agreeing * 2 > count;
+        self.agreed.store(is_most_of(walls.len()), Ordering::Relaxed);
+
+        let carried = carried(&readings, median).filter(|_| rule("steady_time"));
+        let may_begin = is_most_of(if rule("steady_time_begins_with_most_zones") { all_zones } else { walls.len() });
+        let is_borne_out = carried.map_or(may_begin, |steady| steady.micros.abs_diff(median) < JUMP);
+        let steady = if is_borne_out { Some(Steady { micros: median, confirmed: median }) } else { carried };
+        *self.cluster.write() = Reading::new(Clocks { wall: median, steady });
     }
 
     /// Whether most clocks, and at least two, bear out the cluster's time.
@@ -73,9 +133,61 @@ impl ClusterClock {
     }
 }
 
+/// The steady time that most of those who have one carry. A node that has restarted learns it again this way, and one
+/// whose monotonic clock stood still, in a suspended machine, is outvoted. A node's own reading comes first.
+fn carried(readings: &[Clocks], median: u64) -> Option<Steady> {
+    let in_force = |clocks: &Clocks| clocks.steady.filter(|it| it.micros.saturating_sub(it.confirmed) < DOUBT);
+    let mut all: Vec<Steady> = readings.iter().filter_map(in_force).collect();
+    all.sort_unstable();
+    let middles = [all[all.len().checked_sub(1)? / 2], all[all.len() / 2]];
+    let common = middles.into_iter().min_by_key(|steady| steady.micros.abs_diff(median))?;
+    // Taking over each other's readings at every tick would add up the errors of their round trips.
+    in_force(readings.first()?).filter(|own| own.micros.abs_diff(common.micros) < JUMP).or(Some(common))
+}
+
 impl Cluster {
     /// The cluster's time, in microseconds since 1970.
     pub fn now(&self) -> u64 {
-        self.clock.median.read().now()
+        self.times().median
+    }
+
+    pub fn times(&self) -> Times {
+        let Clocks { wall: median, steady } = self.clock.cluster.read().now();
+        Times { median, steady: steady.map_or(median, |steady| steady.micros) }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn clocks_that_have_jumped_are_believed_after_a_day() {
+        const HOUR: u64 = DOUBT / 24;
+        let nodes = ["lyon", "gent", "porto"].map(|zone| (Zone(zone.into()), ClusterClock::new(0)));
+        for hour in 0..30 {
+            let wall = (hour + if hour < 3 { 0 } else { 100 }) * HOUR;
+            for (own, clock) in &nodes {
+                for (zone, other) in nodes.iter().filter(|(zone, _)| zone != own) {
+                    clock.observe(zone.clone(), other.show(wall), Duration::ZERO);
+                }
+                clock.adjust(wall, nodes.len());
+                let steady = clock.show(wall).steady.map(|steady| steady.micros);
+                assert_eq!(steady, Some(if hour < 2 + 24 { hour * HOUR } else { wall }), "in hour {hour}");
+            }
+            tokio::time::advance(Duration::from_micros(HOUR)).await;
+        }
+    }
+
+    #[test]
+    fn a_node_that_was_suspended_takes_the_others_steady_time_and_gives_them_none() {
+        let at = |hours: u64| {
+            let micros = hours * 3600 * 1_000_000;
+            Clocks { wall: micros, steady: Some(Steady { micros, confirmed: micros }) }
+        };
+        let (asleep, awake) = (at(1), at(5));
+        for readings in [&[asleep, awake, awake][..], &[asleep, awake], &[awake, asleep]] {
+            assert_eq!(carried(readings, awake.wall).map(|steady| steady.micros), Some(awake.wall));
+        }
     }
 }

@@ -21,6 +21,7 @@ use parking_lot::RwLock;
 use serde::{Deserialize, Serialize};
 
 pub use self::admission::Token;
+pub use self::clock::Times;
 pub(crate) use self::{clock::ClusterClock, health::Health};
 use crate::{
     Cluster, Result,

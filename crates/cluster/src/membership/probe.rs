@@ -1,7 +1,7 @@
 //! Probes: the only traffic of an idle cluster, and the same for a node whether there are 12 nodes or 1,000.
 //!
 //! A node probes the nodes of its own zone in turn, over the LAN, and one other zone a second. The reply carries that
-//! zone's view of its own nodes, its clock, and enough to notice a newer layout or bulletin. Whoever is in doubt is
+//! zone's view of its own nodes, its clocks, and enough to notice a newer layout or bulletin. Whoever is in doubt is
 //! probed at every tick, so that a link's return is seen at once.
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
@@ -11,6 +11,7 @@ use futures::{FutureExt, future::join_all};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
 
+use super::clock::Clocks;
 use crate::{
     Cluster,
     rpc::{Call, Router},
@@ -31,7 +32,7 @@ struct Probe;
 
 #[derive(Serialize, Deserialize)]
 struct Echo {
-    wall_clock: u64,
+    clocks: Clocks,
     bulletin: u64,
     epoch: Epoch,
     position: Position,
@@ -71,7 +72,7 @@ pub(super) fn routes(router: &mut Router) {
     router.on(|cluster, from, Probe| async move {
         cluster.health.called_by(from);
         Ok(Echo {
-            wall_clock: cluster.host.runtime.wall_clock(),
+            clocks: cluster.clock.show(cluster.host.runtime.wall_clock()),
             bulletin: cluster.bulletin.digest(),
             epoch: cluster.epoch(),
             position: cluster.replica.position(),
@@ -83,7 +84,7 @@ pub(super) fn routes(router: &mut Router) {
 pub(super) async fn run(cluster: Arc<Cluster>) {
     // Nodes start at different points of the rota, so that they do not all probe the same one.
     for tick in (cluster.random() as u16 as usize).. {
-        cluster.clock.adjust(cluster.host.runtime.wall_clock());
+        cluster.clock.adjust(cluster.host.runtime.wall_clock(), cluster.members.zones().len());
         for peer in whom_to_probe(&cluster, tick) {
             cluster.spawn(probe(cluster.clone(), peer));
         }
@@ -137,7 +138,7 @@ async fn probe(cluster: Arc<Cluster>, peer: NodeId) {
     cluster.repair.witness.hear(peer, echo.position);
     cluster.health.report(peer, echo.away);
     if let Some(zone) = cluster.zone_of(peer).filter(|zone| in_time && zone != cluster.zone()) {
-        cluster.clock.observe(zone, echo.wall_clock, round_trip);
+        cluster.clock.observe(zone, echo.clocks, round_trip);
     }
     if echo.bulletin != cluster.bulletin.digest() {
         // A pull that fails is made up for after a later probe.

@@ -56,6 +56,9 @@ impl Status {
                 here += &format!("\n{} {what}. Follow it with `cobble wait`.", counted(number, "partition"));
             }
         }
+        if let Some(jump) = status.clock_jump() {
+            here += &format!("\n{} `cobble doctor` says what to do.", style(jump).yellow());
+        }
         let zones = table(
             ["ZONE", "NODES UP", "ROUND TRIP", "COULD BE LOST NOW"],
             status.zones.iter().map(|zone| zone_row(zone, status)),

@@ -6,6 +6,7 @@
 
 use std::collections::HashSet;
 
+use cobble_objects::Times;
 use hyper::{
     HeaderMap, Uri,
     header::{AUTHORIZATION, DATE, HOST},
@@ -70,9 +71,15 @@ pub(super) fn check_match(sent: &str, computed: &str) -> Result<()> {
     Ok(())
 }
 
-fn check_skew(date: u64, now: u64) -> Result<()> {
-    let is_close = date.abs_diff(now) <= MAX_SKEW;
-    require!(is_close, RequestTimeTooSkewed, "The cluster's time is {}; check your clock.", dates::http_date(now));
+fn check_skew(date: u64, Times { median, steady }: Times) -> Result<()> {
+    let is_close = date.abs_diff(median).min(date.abs_diff(steady)) <= MAX_SKEW;
+    require!(is_close, RequestTimeTooSkewed, "The cluster's time is {}; check your clock.", dates::http_date(median));
+    Ok(())
+}
+
+fn check_lifetime(from: u64, until: u64, now: u64) -> Result<()> {
+    require!(from <= now + MAX_SKEW, AccessDenied, "Request is not valid yet");
+    require!(now < until, AccessDenied, "Request has expired");
     Ok(())
 }
 
@@ -144,7 +151,7 @@ impl V4<'_> {
 async fn v4_header(context: &Context, request: &Parts, query: &Query, header: &str) -> Result<String> {
     let header = AuthorizationV4::parse(header).map_err(|_| refusal!(AuthorizationHeaderMalformed))?;
     let sent = sent_at(&request.headers)?;
-    check_skew(sent, context.objects.now())?;
+    check_skew(sent, context.objects.times())?;
     let payload = text(&request.headers, X_AMZ_CONTENT_SHA256);
     require!(payload.is_some(), InvalidRequest, "A signed request needs the header {X_AMZ_CONTENT_SHA256}.");
     let AuthorizationV4 { algorithm, credential, signed_headers, signature } = header;
@@ -162,9 +169,10 @@ async fn v4_url(context: &Context, request: &Parts, query: &Query) -> Result<Str
             "A presigned URL needs all its parameters, and lasts a week at most."
         )
     })?;
-    let (from, now) = (dates::from_amz_date(&url.amz_date).unwrap_or(0), context.objects.now());
-    require!(from <= now + MAX_SKEW, AccessDenied, "Request is not valid yet");
-    require!(now < from + dates::from_seconds(url.expires.as_secs()), AccessDenied, "Request has expired");
+    let (from, times) = (dates::from_amz_date(&url.amz_date).unwrap_or(0), context.objects.times());
+    let until = from + dates::from_seconds(url.expires.as_secs());
+    // Clocks that have jumped back must not revive a URL.
+    check_lifetime(from, until, times.steady).or_else(|_| check_lifetime(from, until, times.later()))?;
     let PresignedUrlV4 { algorithm, credential, amz_date: date, signed_headers, signature, .. } = url;
     let parts = V4 { algorithm, credential, date, signed_headers: &signed_headers, signature, payload: None };
     parts.verify(context, request, query).await
@@ -190,13 +198,13 @@ async fn v2(context: &Context, request: &Parts, query: &Query, mode: Mode) -> Re
         let url =
             PresignedUrlV2::parse(query.as_slice()).map_err(|_| refusal!(AccessDenied, "The URL is incomplete."))?;
         let expires = dates::from_seconds(url.expires_time.as_second());
-        require!(context.objects.now() < expires, AccessDenied, "Request has expired");
+        require!(context.objects.times().later() < expires, AccessDenied, "Request has expired");
         (url.access_key, url.signature)
     } else {
         let header = AuthorizationV2::parse(text(&request.headers, AUTHORIZATION).unwrap_or_default());
         let header = header.map_err(|_| refusal!(InvalidArgument, "The Authorization header cannot be read."))?;
         // The date that is signed, which is not the Date header if the query has an x-amz-date.
-        check_skew(sent_at(&covered)?, context.objects.now())?;
+        check_skew(sent_at(&covered)?, context.objects.times())?;
         (header.access_key, header.signature)
     };
     let mut headers = Vec::with_capacity(covered.len());

@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
-use cobble_cluster::{Edited, Tuning};
+use cobble_cluster::{Edited, Times, Tuning};
 use cobble_model::NodeId;
 use cobble_sim::{Calls, Setup, World, fake::Trap, needs_rule};
 
-use crate::staging::{SEVERAL_COLLECTIONS, YEAR, collecting, outsider, place, set_clocks, until_purged};
+use crate::staging::{SEVERAL_COLLECTIONS, YEAR, collecting, outsider, place, recover, set_clocks, until_purged};
 
 /// All clocks are a year ahead for a while, and one replica's marks miss that. The others' are left in the future.
 async fn jump_ahead_without(w: &World, replica: NodeId) -> Trap {
@@ -94,6 +94,58 @@ fn an_offer_below_all_fences_is_given_up_although_one_refusal_comes_late() {
             w.wait(2).await;
             late.release();
             put.await.unwrap();
+        })
+    });
+}
+
+const HOUR: i64 = 3600;
+
+/// How many hours the median and the steady time of every node are ahead of `began`, less the time since.
+fn assert_errors(w: &World, began: u64, hours: [i64; 2]) {
+    let truth = (began + w.elapsed().as_micros() as u64) as i64;
+    for node in w.nodes() {
+        let Times { median, steady } = w.cluster(node).times();
+        let errors = [median, steady].map(|time| ((time as i64 - truth) as f64 / 1e6 / HOUR as f64).round() as i64);
+        assert_eq!(errors, hours, "at {node:?}");
+    }
+}
+
+/// The true time at which the world began.
+fn beginning(w: &World) -> u64 {
+    w.cluster(w.nodes()[0]).now() - w.elapsed().as_micros() as u64
+}
+
+#[test]
+fn the_steady_time_outlives_jumps_of_all_clocks_and_restarts_of_all_nodes() {
+    needs_rule("steady_time", || {
+        Setup { partitions: 1, ..Setup::default() }.run(async |w| {
+            let began = beginning(w);
+            w.wait(10).await;
+            for hours in [3, 0, -24, 5] {
+                set_clocks(w, &w.nodes(), hours * HOUR).await;
+                for node in w.nodes() {
+                    w.wipe(node);
+                    recover(w, node).await;
+                    w.wait(5).await;
+                }
+                assert_errors(w, began, [hours, 0]);
+            }
+        })
+    });
+}
+
+#[test]
+fn a_few_wrong_clocks_that_are_first_back_from_a_blackout_leave_no_time_behind() {
+    needs_rule("steady_time_begins_with_most_zones", || {
+        Setup { zones: 5, partitions: 1, ..Setup::default() }.run(async |w| {
+            let (began, nodes) = (beginning(w), w.nodes());
+            nodes.iter().for_each(|&node| w.crash(node));
+            set_clocks(w, &nodes[..2], -HOUR).await;
+            for &node in &nodes {
+                w.restart(node).await;
+                w.wait(20).await;
+            }
+            assert_errors(w, began, [0, 0]);
         })
     });
 }

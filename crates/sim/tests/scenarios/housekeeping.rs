@@ -10,6 +10,8 @@ use cobble_objects::{
 use cobble_sim::{Calls, Failure, Setup, Started, World, needs_rule};
 use futures::TryStreamExt;
 
+use crate::staging::{YEAR, set_clocks};
+
 /// These stories expire objects behind the judge's back, so they make their requests without it.
 fn with_rule(rule: Rule, story: impl AsyncFnOnce(&World, &Arc<Bucket>, [NodeId; 3])) {
     Setup { partitions: 1, ..Setup::default() }.run(async |w| {
@@ -90,6 +92,20 @@ fn a_steward_expires_objects_unasked_while_a_site_is_away() {
         w.nodes().into_iter().for_each(|node| w.clock(node).set_error(24 * 60 * 60));
         w.wait(30 * 60).await;
         assert_eq!(get(w, b, bucket).await, None);
+    });
+}
+
+#[test]
+fn clocks_that_all_jump_ahead_expire_nothing_and_abort_no_upload() {
+    needs_rule("steady_time", || {
+        with_rule(after_two_days(), async |w, bucket, [a, b, _]| {
+            put(w, a, bucket, b"new".into()).await.unwrap();
+            half_an_upload(w, a, bucket).await;
+            w.wait(30 * 60).await;
+            set_clocks(w, &w.nodes(), YEAR).await;
+            w.wait(30 * 60).await;
+            assert_eq!(usage(w, b, bucket).await, Usage { bytes: 103, objects: 1 });
+        })
     });
 }
 
