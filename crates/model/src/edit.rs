@@ -64,6 +64,13 @@ pub fn pending<C>(promises: &[Promise<C>]) -> Option<&Proposal<C>> {
     latest.map(|(_, proposal)| proposal).filter(|_| rule("edit_finishes_a_pending_one"))
 }
 
+/// The proposal that a whole quorum has accepted under one ballot. No other edit of its version will be installed.
+pub fn chosen<C>(promises: &[Promise<C>]) -> Option<&Proposal<C>> {
+    let (ballot, proposal) = promises.first()?.accepted.as_ref()?;
+    let has_accepted = |promise: &Promise<C>| promise.accepted.as_ref().is_some_and(|(other, _)| other == ballot);
+    (promises.iter().all(has_accepted) && rule("edit_sees_that_it_lost")).then_some(proposal)
+}
+
 /// The stamp under which `proposal` is installed. An expiry is a grave while the floors have yet to reach the fences,
 /// since a write that nobody here has seen may lie between them.
 pub fn stamp<C>(proposal: &Proposal<C>, promises: &[Promise<C>]) -> Stamp {

@@ -4,12 +4,13 @@
 //! as two registers, the body and the history's last value. What registers cannot express is checked here: the
 //! histories of one PUT never fork, hold no edit twice and none that was refused, and end where they expired.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use cobble_judge::{Action, Value};
 use cobble_model::NodeId;
 use cobble_objects::{Attributes, Bucket, Edited, Error, Object, Objects, Tag};
 use parking_lot::Mutex;
+use tokio::time::timeout;
 
 use crate::{
     Started, World,
@@ -179,5 +180,13 @@ impl Edits {
     /// Expires the version that it finds, as a lifecycle rule would that depends on the tags.
     pub fn expire(&self, node: NodeId, key: &str) -> impl Started<Edited> + use<> {
         self.visit(node, key, |visit| async move { visit.expire().await })
+    }
+
+    /// Begins an expiry and leaves it after a while, as a steward does that dies.
+    pub fn half_expire(&self, node: NodeId, key: &str, after: Duration) -> impl Started<()> + use<> {
+        self.visit(node, key, move |visit| async move {
+            let _ = timeout(after, visit.expire()).await;
+            Ok(())
+        })
     }
 }

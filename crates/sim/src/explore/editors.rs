@@ -2,10 +2,11 @@
 
 use std::cell::Cell;
 
-use futures::future::{join_all, try_join_all};
+use futures::future::{join, join_all, try_join_all};
 use tokio::time::{sleep, timeout};
 
 use super::{
+    FIRST_WITH_HALF_EXPIRIES,
     faults::Weather,
     load::{Load, PROMPT},
 };
@@ -15,25 +16,43 @@ use crate::{Edits, World};
 const BUSY_KEYS: [(&str, u32); 2] = [("young", 1), ("old", 12)];
 /// Each of these is edited once. With no rival, that is owed a prompt answer.
 const QUIET_KEYS: usize = 16;
+/// Each of these is edited once too, behind a half-made expiry. That is no rival either.
+const DOOMED_KEYS: usize = 24;
 
 pub struct Editors {
     edits: Edits,
     quiet_edits: Cell<usize>,
 }
 
-fn keys() -> impl Iterator<Item = String> {
-    (0..QUIET_KEYS).map(|number| number.to_string()).chain(BUSY_KEYS.map(|(key, _)| key.into()))
+fn doomed_keys(world: &World) -> impl Iterator<Item = String> {
+    let count = if world.setup().seed >= FIRST_WITH_HALF_EXPIRIES { DOOMED_KEYS } else { 0 };
+    (0..count).map(|number| format!("doomed {number}"))
+}
+
+fn keys(world: &World) -> impl Iterator<Item = String> {
+    let quiet = (0..QUIET_KEYS).map(|number| number.to_string());
+    quiet.chain(BUSY_KEYS.map(|(key, _)| key.into())).chain(doomed_keys(world))
 }
 
 impl Editors {
     pub async fn new(world: &World) -> Self {
         let edits = Edits::new(world).await;
-        try_join_all(keys().map(|key| edits.put(world.nodes()[0], &key))).await.expect("nothing has failed yet");
+        try_join_all(keys(world).map(|key| edits.put(world.nodes()[0], &key))).await.expect("nothing has failed yet");
         Self { edits, quiet_edits: Cell::new(0) }
     }
 
     pub async fn run(&self, load: &Load<'_>, weather: &Weather<'_>) {
-        join_all((0..load.world.dice().within(2..=6)).map(|_| self.client(load, weather))).await;
+        let clients = join_all((0..load.world.dice().within(2..=6)).map(|_| self.client(load, weather)));
+        join(clients, join_all(doomed_keys(load.world).map(|key| self.edit_behind_an_expiry(load, key)))).await;
+    }
+
+    async fn edit_behind_an_expiry(&self, load: &Load<'_>, key: String) {
+        let (world, dice) = (load.world, load.world.dice());
+        sleep(dice.millis(0..=60_000)).await;
+        let _ = timeout(PROMPT, self.edits.half_expire(dice.pick(&world.nodes()), &key, dice.millis(50..=800))).await;
+        sleep(dice.millis(0..=20_000)).await;
+        let node = dice.pick(&world.nodes());
+        load.request(node, "change of tags behind an expiry", self.edits.edit(node, &key)).await;
     }
 
     async fn client(&self, load: &Load<'_>, weather: &Weather<'_>) {
@@ -64,7 +83,7 @@ impl Editors {
 
     pub async fn read_everything(&self, world: &World) {
         let node = world.dice().pick(&world.nodes());
-        try_join_all(keys().map(|key| self.edits.get(node, &key)))
+        try_join_all(keys(world).map(|key| self.edits.get(node, &key)))
             .await
             .expect("a GET of an edited object after healing");
         for (key, _) in BUSY_KEYS {

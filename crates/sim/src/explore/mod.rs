@@ -71,8 +71,11 @@ impl fmt::Display for Report {
     }
 }
 
+/// From here on every seed has edits, and many of them come after an expiry that was left half made.
+pub const FIRST_WITH_HALF_EXPIRIES: u64 = 1_000_000_000_000;
+
 pub fn has_edits(seed: u64) -> bool {
-    seed % 10 >= 8
+    seed % 10 >= 8 || seed >= FIRST_WITH_HALF_EXPIRIES
 }
 
 /// Runs one seed.

@@ -30,6 +30,10 @@ async fn holds_no_object(w: &World, node: NodeId) -> bool {
     w.entries(node, PartitionId(0)).await.iter().all(|(key, _)| key.kind() != Kind::OBJECT)
 }
 
+async fn holds_a_grave(w: &World, node: NodeId) -> bool {
+    w.entries(node, PartitionId(0)).await.iter().any(|(key, entry)| key.kind().is_grave(entry.version()))
+}
+
 fn hold(w: &World, call: &'static str, gateway: NodeId) -> Trap {
     w.net().hold(Calls::named(call).from(gateway))
 }
@@ -77,6 +81,19 @@ fn a_change_of_tags_that_is_acknowledged_stops_an_expiry_that_had_not_seen_it() 
     }
 }
 
+#[test]
+fn a_change_of_tags_that_an_expiry_overtakes_learns_that_the_object_is_gone() {
+    needs_rule("edit_sees_that_it_lost", || {
+        with_old_object(async |w, edits, _, [x, y]| {
+            let (stalled, edit) = (hold(w, "Propose", y), edits.edit(y, "k"));
+            stalled.catches(3).await;
+            assert_eq!(edits.expire(x, "k").await.unwrap(), Edited::Made);
+            stalled.release();
+            assert_eq!(edit.await.unwrap(), None);
+        })
+    });
+}
+
 /// Lets the fences get ahead of the floors, and then takes a replica away, so that they stay there.
 async fn lose_a_site_between_fence_and_floor(w: &World, replica: NodeId) {
     let _apart = stop_exchanges(w);
@@ -88,13 +105,8 @@ async fn lose_a_site_between_fence_and_floor(w: &World, replica: NodeId) {
 #[test]
 fn a_change_of_tags_finishes_a_half_made_expiry_while_a_site_is_away() {
     with_old_object(async |w, edits, [_, _, c], [x, y]| {
-        let (_stalled, _expiry) = loop {
-            let (stalled, expiry) = (w.net().lose(Calls::named("Install").from(x)), edits.expire(x, "k"));
-            w.wait(2).await;
-            if stalled.caught() > 0 {
-                break (stalled, expiry);
-            }
-        };
+        let (lost, _expiry) = (w.net().lose(Calls::named("Install").from(x)), edits.expire(x, "k"));
+        lost.catches(3).await;
         w.crash(x);
         lose_a_site_between_fence_and_floor(w, c).await;
 
@@ -112,11 +124,55 @@ fn an_object_that_expires_while_a_site_is_away_stays_gone_and_is_forgotten() {
         with_old_object(async |w, edits, replicas @ [.., c], [x, _]| {
             lose_a_site_between_fence_and_floor(w, c).await;
             assert_eq!(edits.expire(x, "k").await.unwrap(), Edited::Made);
+            assert!(holds_a_grave(w, replicas[0]).await);
+            w.list_objects(x, &edits.bucket).await.unwrap();
             recover(w, c).await;
             for node in replicas {
                 w.until("nothing is left of the object", async || holds_no_object(w, node).await).await;
             }
         })
+    });
+}
+
+#[test]
+fn a_grave_on_one_replica_buries_no_put_that_only_another_holds() {
+    with_old_object(async |w, edits, [a, b, c], [x, y]| {
+        let apart = stop_exchanges(w);
+        let missing = missing_writes(w, &[a, b]);
+        edits.put(c, "k").await.unwrap_err();
+        missing.release();
+        w.wait(SEVERAL_COLLECTIONS).await;
+        w.crash(c);
+        let lost = w.net().lose(Calls::named("Install").to(b));
+        edits.expire(x, "k").await.unwrap_err();
+        assert!(holds_a_grave(w, a).await);
+
+        drop((apart, lost));
+        recover(w, c).await;
+        w.wait(SEVERAL_COLLECTIONS).await;
+        assert!(!edits.get(y, "k").await.unwrap().is_empty());
+    });
+}
+
+#[test]
+fn a_grave_is_carried_through_a_move_and_buried_after_it() {
+    Setup { zones: 3, ..collecting() }.run(async |w| {
+        let edits = Edits::new(w).await;
+        let (old, new) = old_and_new(w).await;
+        edits.put(old[0], "k").await.unwrap();
+        w.wait(SEVERAL_COLLECTIONS).await;
+        let (apart, lost) = (stop_exchanges(w), w.net().lose(Calls::named("Install").to(old[2])));
+        w.wait(SEVERAL_COLLECTIONS).await;
+        assert_eq!(edits.expire(old[0], "k").await.unwrap(), Edited::Made);
+        assert!(holds_a_grave(w, old[0]).await);
+
+        w.remove(old[0], &old).await.unwrap();
+        drop((apart, lost));
+        w.settle().await;
+        assert!(edits.get(new[0], "k").await.unwrap().is_empty());
+        for node in new {
+            w.until("nothing is left of the object", async || holds_no_object(w, node).await).await;
+        }
     });
 }
 
