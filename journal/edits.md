@@ -48,10 +48,7 @@ back. It also keeps its write's references, so the code that adopted a terabyte'
 An expiry is different. A tombstone below the floors would be purged from one replica before the others had it. So it needs
 a stamp above the fence, and then a write could lie between. The way out is the floor: a replica that has one, and holds
 the version, proves that no write up to it exists anywhere. The tombstone goes just above it. For the seconds in each
-hour in which the fence is ahead of the floor there is no such stamp, and the expiry is put off. Nobody waits for one.
-
-The price: if a site goes away in those seconds, that partition's expiries wait until it returns. And if a steward then
-dies between choosing an expiry and installing it, changes of that one object's tags get 503 for as long.
+hour in which the fence is ahead of the floor there is no such stamp, and the expiry leaves a [grave](#graves).
 
 **Forgetting Paxos.** An acceptor must never forget, yet nothing may stay for ever. So bids and proposals are purged like
 tombstones, and no replica heeds a ballot below its fence, not even to install. Once all floors have passed a ballot, its
@@ -59,6 +56,34 @@ edit is on every replica or will never be on any.
 
 **Exactly once.** A rival may finish an edit whose gateway was outbid. Made again, it would show, go and show again. So a
 version names the requests behind its last 32 edits. If the object was replaced as well, nobody can say, and the answer is 503.
+
+## Graves
+
+At first an expiry without a stamp was put off, and we wrote that nobody waits for one. That was wrong. One that had been
+proposed just before a fence rose could be neither finished nor dropped, and every change of that object's tags got 503
+until the floors caught up: with a site away, until it returned. We had called that a price. It broke the promise that
+writes succeed with one zone away, and two of 240,000 random runs met it with every node well.
+
+| Option | Why not, or what it costs |
+|---|---|
+| Let the change overrule the expiry | The replica that is away may have installed it. The tag would be acknowledged, and the object still go |
+| Finish it above the fence, like a DELETE | Buries a PUT that the expiry never saw. The model shows it, without `expiry_above_a_floor` |
+| Keep the stamp in the proposal, and let it pass the fence | Floors have passed it, so one replica purges it before another has it. The model shows that too |
+| Hold the floors back while an expiry is pending | Proposals are purged by those floors |
+| A live edit that says "expired" | Every reader, listing, quota and bucket deletion would have to look inside, and somebody to come back for it |
+| **A tombstone under an edit's stamp, which replicas bury** | Chosen. One more small table, so that a replica finds its graves, and one more write for each |
+
+Readers take a grave for any tombstone. Repair takes it for an edit: it is compared below the cleared mark, and never purged.
+The step that had to wait is still there, but each replica now takes it alone and with nobody behind it: once its floor has
+reached its fence, it writes the tombstone just above. The object's blocks are released after that. Every expiry could go
+this way, but when the floors are level the direct tombstone saves the second write.
+
+Writing a story for it showed one more 503. A change that had proposed, and was then overtaken by an expiry, found the
+object gone and could not tell whether it had been made first. If a whole quorum shows the rival's proposal, now it can.
+Otherwise, and when a plain DELETE or PUT overtakes it, it still cannot.
+
+**A wrong guess.** The model first passed without the rule that a burial must lie above the fence. It had one fence and
+began with no floor, so there was nowhere lower to bury. Some stories now begin with marks that have passed the object.
 
 ## What we got wrong on the way
 
@@ -72,8 +97,8 @@ version names the requests behind its last 32 edits. If the object was replaced 
 | The model | We had made it a rule that bids and proposals below the fence are refused. The history is sound without it | It stays, for the marks' sake, but is not called a rule of edits |
 
 The model (`proofs/src/edits.rs`) was written before the gateway, and at first had no lost disk, which is how it missed
-the reviewer's hole. It now has three attempts, a stalled write, a fence, floors, purges and a lost disk, in six stories
-of up to 770,000 states, and catches each of eight rules when it is taken out. It has no moves and no offers.
+the reviewer's hole. It now has three attempts, a stalled write, a fence, floors, purges and a lost disk, in ten stories
+of up to 910,000 states, and catches each of eleven rules when it is taken out. It has no moves and no offers.
 
 ## What the random runs say
 

@@ -15,6 +15,8 @@ to take out, because the wrong way would be code that we do not have. The story 
 | A write is on two replicas before it is acknowledged | `two_copies` | `an_acknowledged_write_survives_the_loss_of_its_gateways_site` |
 | A stamp passes all that was heard, whatever the clock says | `stamp_above_what_was_heard` | `a_later_write_wins_although_every_clock_has_jumped_back` |
 | One wrong clock dates no stamp and refuses no request | `median_clock` | `one_wrong_clock_dates_neither_stamps_nor_requests` |
+| A jump of most clocks erases neither the time nor an object | `steady_time` | `the_steady_time_outlives_jumps_of_all_clocks_and_restarts_of_all_nodes`, `clocks_that_all_jump_ahead_expire_nothing_and_abort_no_upload` |
+| A few wrong clocks found no steady time | `steady_time_begins_with_most_zones` | `a_few_wrong_clocks_that_are_first_back_from_a_blackout_leave_no_time_behind` |
 | What is not synced is no copy | `sync_before_reply` | `a_write_that_is_not_yet_synced_counts_as_no_copy` |
 | A read gets its answer onto a quorum first | `write_back` | `a_version_that_one_read_returned_is_returned_by_every_later_read` |
 | So does a listing | `write_back` | `what_a_listing_showed_a_later_read_returns` |
@@ -50,6 +52,9 @@ to take out, because the wrong way would be code that we do not have. The story 
 | Nothing is installed under a ballot below the fence | `install_heeds_its_ballot` | `an_edit_that_stalled_until_its_proposal_was_purged_undoes_no_other` |
 | A change takes effect once | `edit_looks_for_itself` | `an_edit_that_a_rival_finished_is_not_made_a_second_time` |
 | An expiry buries no unknown write | `expiry_above_a_floor` | `an_expiry_in_flight_does_not_beat_a_stalled_put_that_lagging_fences_let_through` |
+| A grave stays until it is buried | `grave_is_not_purged` | `an_object_that_expires_while_a_site_is_away_stays_gone_and_is_forgotten` |
+| Its burial covers no write, and no floor has passed it | `burial_above_a_floor`, `burial_above_the_fence` | only the model |
+| A change that an expiry overtook says so | `edit_sees_that_it_lost` | `a_change_of_tags_that_an_expiry_overtakes_learns_that_the_object_is_gone` |
 | A joiner keeps an edit that one source lacks | `join_keeps_edits` | `a_replica_that_joins_from_two_which_differ_by_an_edit_keeps_it` |
 | A lost edit is not read under its successor's stamp | `edit_is_read_from_a_holder` | `a_slow_reader_does_not_take_a_lost_edit_for_the_one_that_got_its_stamp` |
 | Nor kept on an old disk | `tree_tells_edits_apart` | `an_old_disk_does_not_keep_a_lost_edit_for_the_one_that_got_its_stamp` |

@@ -141,7 +141,7 @@ seeds alone prove little about rare orders.
 
 | Seeds | What happens | What we know |
 |---|---|---|
-| 30072759 at `073c2ef`; 31082569 at `d06850a` | A change of tags gets a 503 after ten seconds, with every node well | In the first, a half-made expiry of that object stood in its way, which waits until the floors reach the fences. With a collection delay of seconds, a replica whose enquiry is slow misses a round, and then they seldom do. The second looks the same, and was not confirmed. With a delay of an hour an enquiry has seven minutes |
+| 30072759 at `073c2ef`; 31082569 at `d06850a`. **Mended** by [graves](edits.md#graves) | A change of tags gets a 503 after ten seconds, with every node well | In the first, a half-made expiry of that object stood in its way, which waits until the floors reach the fences. With a collection delay of seconds, a replica whose enquiry is slow misses a round, and then they seldom do. The second looks the same, and was not confirmed. With a delay of an hour an enquiry has seven minutes |
 | 30066778 at `073c2ef` | A PUT fails during a move | A newcomer took the offer, one old replica got it from there, a rival overwrote it, and another old replica was cut off at that moment. Making no offers during moves would cure it, and cost such writes a trip |
 | 90021658 at `4a68707` | A DELETE takes over 4 s during a move | Of the same kind, by its trace: two old replicas could not say what had become of its offer, while a site's syncs were stalled |
 | 31055956 at `d06850a` | A LIST takes over 4 s as a move begins | It seems that a newcomer was told to fetch an entry from a holder that had just died, and waited for it. Not confirmed |

@@ -44,6 +44,30 @@ announced fence. That costs such an upload one trip.
 traced it was ten minutes in the past: two of four zones disagreed with the others, some nodes lived five years back, and
 their fences held the floors down.
 
+## When most clocks jump
+
+The outside check sets clocks at random, and twice ended with most of them an hour or a day off the same way. The median
+followed, and every rightly dated request got 403. **Our wrong guess** was that nothing could be done, since such a request
+looks like a replay, and we narrowed the promise. But the nodes had known the time a moment before, and their monotonic
+clocks had not jumped. Looking again showed worse than a 403: all clocks a year ahead expired objects that were an hour old.
+
+| Option | Why not, or why |
+|---|---|
+| Accept a date near any one member's clock | One dead battery lets old requests be replayed, and it fails when all clocks are wrong |
+| Never follow a jump | Clocks that were wrong could not be set right |
+| Keep the old time while some clock bears it out | With three nodes all three can be wrong. And one clock that nobody sets keeps it for ever |
+| Keep it on disk | A node cannot know how long it was off |
+| Take it from the node that has run longest | A suspended machine's monotonic clock stands still, and it would mislead all others |
+| **A second median, of times carried by monotonic clocks, for a day** | Chosen. It adds about 17 bytes to a probe's reply |
+
+Stamps and marks still go by the plain median, for which they were already safe. Each other use takes the time that errs
+on the harmless side; [docs/s3.md](../docs/s3.md#when-most-clocks-jump) has the table, and what stays impossible. Dead nodes
+were already timed by the monotonic clock. The day is a guess at a balance: longer protects objects from clocks that nobody
+sets, and shorter ends sooner the doubt after clocks were set right.
+
+A steady time begins only when the clocks of most zones agree, counting those that are not heard. Otherwise two wrong
+clocks that came back first from a blackout would hand theirs to everybody for a day.
+
 ## What is left
 
 A gateway learns that a partition's fences are in the future from its first offer there. If that very offer went to a

@@ -374,7 +374,11 @@ fn an_expiry_and_an_edit_never_both_win() {
 #[test]
 fn an_expiry_buries_no_write_that_it_did_not_see() {
     let writes = vec![write(6, Some(0)), write(40, Some(0))];
-    Story { writes, ..Story::of([EXPIRY, None, EXPIRY]) }.needs(&["expiry_above_a_floor", "floor_of_a_holder", "burial_above_a_floor"]);
+    Story { writes, ..Story::of([EXPIRY, None, EXPIRY]) }.needs(&[
+        "expiry_above_a_floor",
+        "floor_of_a_holder",
+        "burial_above_a_floor",
+    ]);
     Story { writes: vec![write(6, Some(0))], ..Story::of([EXPIRY, None, EDIT]) }.needs(&[]);
 }
 

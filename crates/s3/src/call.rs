@@ -22,7 +22,11 @@ pub(crate) struct Context {
 impl Context {
     pub(crate) async fn secret(&self, id: &str) -> Result<SecretKey> {
         let key = self.objects.key(id).await?;
-        require!(key.works_at(self.objects.times().later()), InvalidAccessKeyId, "This access key has expired or was revoked.");
+        require!(
+            key.works_at(self.objects.times().later()),
+            InvalidAccessKeyId,
+            "This access key has expired or was revoked."
+        );
         Ok(key.secret.as_str().into())
     }
 

@@ -83,8 +83,7 @@ impl World {
     async fn compare_replicas(&self) -> Result<(), String> {
         let live = async |node, partition| {
             let mut entries = self.entries(node, partition).await;
-            entries
-                .retain(|(key, entry)| !key.kind().is_mortal(entry.version()) && key.kind() != Kind::REFERENCE);
+            entries.retain(|(key, entry)| !key.kind().is_mortal(entry.version()) && key.kind() != Kind::REFERENCE);
             entries
         };
         for (partition, placement) in self.layout().partitions() {

@@ -50,7 +50,8 @@ pub struct Status {
 impl Status {
     /// In a sentence, if there was one.
     pub fn clock_jump(&self) -> Option<String> {
-        let (size, way) = (self.clock_jump_seconds.unsigned_abs(), if self.clock_jump_seconds > 0 { "ahead" } else { "back" });
+        let (size, way) =
+            (self.clock_jump_seconds.unsigned_abs(), if self.clock_jump_seconds > 0 { "ahead" } else { "back" });
         (size > 0).then(|| format!("Most clocks have jumped {way} by {}.", about(size)))
     }
 }

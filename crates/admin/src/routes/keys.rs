@@ -71,8 +71,9 @@ async fn expire_key(
     Path(id): Path<String>,
     Json(expiry): Json<Expiry>,
 ) -> Answer<Key> {
-    let expires =
-        expiry.in_seconds.map(|seconds| admin.objects.times().later().saturating_add(seconds.saturating_mul(1_000_000)));
+    let expires = expiry
+        .in_seconds
+        .map(|seconds| admin.objects.times().later().saturating_add(seconds.saturating_mul(1_000_000)));
     Ok(Json(describe(&admin, &*admin.objects.expire_key(&id, expires).await?)))
 }
 

@@ -80,7 +80,8 @@ impl Contest<'_> {
         let promises: Vec<_> = votes.answers().cloned().collect();
         self.highest = promises.iter().map(to_outbid).fold(ballot, Stamp::max);
         if self.is_too_late(&promises).await? {
-            let has_lost = edit::chosen(&promises).is_some_and(|chosen| chosen.of == self.own.of && *chosen != self.own);
+            let has_lost =
+                edit::chosen(&promises).is_some_and(|chosen| chosen.of == self.own.of && *chosen != self.own);
             let may_be_made = self.has_proposed && !has_lost;
             return Ok(ControlFlow::Break(if may_be_made { Edited::Unknown } else { Edited::NotMade }));
         } else if promises.iter().any(|promise| promise.promised != ballot) {

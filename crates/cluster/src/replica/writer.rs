@@ -145,8 +145,8 @@ impl Txn {
 
     /// Removes all entries of a partition in which this replica does not count.
     pub(crate) fn erase_entries(&mut self, partition: PartitionId) {
-        let starts =
-            [Table::Heads, Table::Versions, Table::Items, Table::Graves].map(|table| table.key(&[&partition.0.to_be_bytes()]));
+        let starts = [Table::Heads, Table::Versions, Table::Items, Table::Graves]
+            .map(|table| table.key(&[&partition.0.to_be_bytes()]));
         self.batch.rows.retain(|(key, _)| !starts.iter().any(|start| key.starts_with(start)));
         self.batch.erase.extend(starts.map(|start| (start.clone(), rows::prefix_end(&start))));
         self.heads.iter_mut().filter(|(key, _)| key.partition == partition).for_each(|(_, head)| *head = None);
