@@ -8,7 +8,7 @@ use std::{
 
 use clap::{Parser, Subcommand};
 use cobble_model::probe;
-use cobble_sim::explore::{self, Report};
+use cobble_sim::explore::{self, Mix, Report};
 use indicatif::{ParallelProgressIterator, ProgressBar};
 use rayon::prelude::*;
 use tracing::Level;
@@ -25,6 +25,9 @@ struct Options {
     /// Takes a named rule out of the code, to see whether the checks notice
     #[arg(long, global = true, value_name = "RULE")]
     without: Option<String>,
+    /// Dwells on moves during which a site suddenly falls silent
+    #[arg(long, global = true)]
+    moves: bool,
 }
 
 #[derive(Subcommand)]
@@ -52,23 +55,24 @@ enum Command {
 }
 
 fn main() -> anyhow::Result<ExitCode> {
-    let Options { command, without } = Options::parse();
+    let Options { command, without, moves } = Options::parse();
+    let mix = if moves { &Mix::MOVES } else { &Mix::BROAD };
     match command {
         Command::Run { seeds, first, threads, only_edits } => {
             rayon::ThreadPoolBuilder::new().num_threads(threads).build_global()?;
             let wanted = (first..u64::MAX).filter(|&seed| !only_edits || explore::has_edits(seed));
-            Ok(run(wanted.take(seeds).collect(), without.as_deref()))
+            Ok(run(mix, wanted.take(seeds).collect(), without.as_deref()))
         }
         Command::Replay { seed, level } => {
             tracing_subscriber::fmt().with_max_level(level).with_timer(Simulated).with_target(false).init();
             let _without = without.as_deref().map(probe::without);
-            print!("{}", explore::run(seed));
+            print!("{}", explore::run_in(mix, seed));
             Ok(ExitCode::SUCCESS)
         }
     }
 }
 
-fn run(seeds: Vec<u64>, without: Option<&str>) -> ExitCode {
+fn run(mix: &Mix, seeds: Vec<u64>, without: Option<&str>) -> ExitCode {
     thread_local! {
         /// A node's panic ends the run with a second one, which says less.
         static FIRST_PANIC: RefCell<Option<String>> = const { RefCell::new(None) };
@@ -80,8 +84,11 @@ fn run(seeds: Vec<u64>, without: Option<&str>) -> ExitCode {
     let passed = seeds.into_par_iter().progress_with(progress.clone()).filter_map(|seed| {
         let _without = without.map(probe::without);
         let outcome = catch_unwind(|| {
-            let report = explore::run(seed);
-            assert!(!seed.is_multiple_of(REPLAY_EVERY) || explore::run(seed) == report, "the seed does not replay");
+            let report = explore::run_in(mix, seed);
+            assert!(
+                !seed.is_multiple_of(REPLAY_EVERY) || explore::run_in(mix, seed) == report,
+                "the seed does not replay"
+            );
             report
         });
         if let Some(panic) = FIRST_PANIC.take() {
@@ -95,7 +102,7 @@ fn run(seeds: Vec<u64>, without: Option<&str>) -> ExitCode {
     if report.runs == total {
         return ExitCode::SUCCESS;
     }
-    println!("{} seeds FAILED. To see one: cobble-sim replay SEED", total - report.runs);
+    println!("{} seeds FAILED. To see one: cobble-sim replay SEED, with the same options", total - report.runs);
     ExitCode::FAILURE
 }
 

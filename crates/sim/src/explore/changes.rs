@@ -36,7 +36,7 @@ impl<'a> Changes<'a> {
             world.until("the spare is ready", async || world.is_ready(spare)).await;
             world.stage(spare, spare, Staged::Remove).await.expect("nothing has failed yet");
         }
-        Self { world, weather, seen: RefCell::default(), commands: Cell::new(spares * 8) }
+        Self { world, weather, seen: RefCell::default(), commands: Cell::new(spares * weather.mix.commands_per_spare) }
     }
 
     pub async fn run(&self) {
@@ -50,7 +50,7 @@ impl<'a> Changes<'a> {
 
     async fn operator(&self) {
         let (world, dice) = (self.world, self.world.dice());
-        let longest_pause = dice.pick(&[1_000, 10_000, 30_000]);
+        let longest_pause = dice.pick(self.weather.mix.longest_pause_of_operators);
         while !self.weather.is_over() && self.commands.get() > 0 {
             self.commands.set(self.commands.get() - 1);
             sleep(dice.millis(1..=longest_pause)).await;
@@ -61,6 +61,7 @@ impl<'a> Changes<'a> {
                     // It may still spread later.
                     let _ = world.stage(through, dice.pick(&world.nodes()), staged).await;
                 }
+                self.weather.start_a_rush();
                 world.apply_layout(through).await
             };
             let outcome = timeout(PATIENCE, command).await;

@@ -15,6 +15,7 @@ use futures::future::join_all;
 use tokio::time::sleep;
 use tracing::info;
 
+use super::Mix;
 use crate::{Calls, World, fake::Image};
 
 const YEAR: i64 = 365 * 24 * 3600;
@@ -22,8 +23,14 @@ const YEAR: i64 = 365 * 24 * 3600;
 /// How long after a site has recovered its own clients are owed answers again, and the next site may be struck.
 pub const GRACE_SECONDS: u64 = 10;
 
+/// In a mix that is aimed: how long clients are about, how often they and the faults look for their moment, and how
+/// long a fault waits for a move.
+const RUSH: Duration = Duration::from_secs(1);
+const GLANCE: Duration = Duration::from_millis(100);
+const LONGEST_LURK: Duration = Duration::from_secs(10);
+
 #[derive(Clone, Copy, Debug)]
-enum Fault {
+pub enum Fault {
     CutSite,
     CutPair,
     CutOneWay,
@@ -50,7 +57,7 @@ enum Fault {
     NoRepair,
 }
 
-const WITHIN_ONE_SITE: &[Fault] = &[
+pub const WITHIN_ONE_SITE: &[Fault] = &[
     Fault::CutSite,
     Fault::CutPair,
     Fault::CutOneWay,
@@ -69,11 +76,24 @@ const WITHIN_ONE_SITE: &[Fault] = &[
     Fault::RottenBlocks,
     Fault::OneKindOfCall,
 ];
+/// Those that leave calls without any answer, from one moment to the next.
+pub const SUDDEN: &[Fault] = &[
+    Fault::CutSite,
+    Fault::CutPair,
+    Fault::CutOneWay,
+    Fault::Crash,
+    Fault::CrashSite,
+    Fault::Pause,
+    Fault::HungDisk,
+    Fault::StalledSyncs,
+    Fault::EmptyDisk,
+];
 const EVERYWHERE: &[Fault] =
     &[Fault::BrokenConnections, Fault::Blackout, Fault::AllClocksJump, Fault::Stragglers, Fault::NoRepair];
 
 pub struct Weather<'a> {
     world: &'a World,
+    pub mix: &'a Mix,
     is_storm: bool,
     /// The faults of this run. Leaving many out lets the rest meet more often.
     kinds: Vec<Fault>,
@@ -81,20 +101,23 @@ pub struct Weather<'a> {
     troubled_until: RefCell<BTreeMap<Zone, Duration>>,
     /// Copies of the disks, from before calm times.
     backups: RefCell<BTreeMap<NodeId, Vec<Image>>>,
+    rush_ends: Cell<Duration>,
     is_over: Cell<bool>,
     counts: RefCell<BTreeMap<String, u64>>,
 }
 
 impl<'a> Weather<'a> {
-    pub fn new(world: &'a World, is_storm: bool) -> Self {
-        let possible = [WITHIN_ONE_SITE, if is_storm { EVERYWHERE } else { &[] }].concat();
+    pub fn new(world: &'a World, mix: &'a Mix, is_storm: bool) -> Self {
+        let possible = [mix.faults, if is_storm { EVERYWHERE } else { &[] }].concat();
         let kinds = (0..world.dice().within(2..=12)).map(|_| world.dice().pick(&possible)).collect();
         Self {
             world,
+            mix,
             is_storm,
             kinds,
             troubled_until: <_>::default(),
             backups: <_>::default(),
+            rush_ends: <_>::default(),
             is_over: <_>::default(),
             counts: <_>::default(),
         }
@@ -110,6 +133,17 @@ impl<'a> Weather<'a> {
         self.is_over.get()
     }
 
+    pub fn start_a_rush(&self) {
+        self.rush_ends.set(self.world.elapsed() + RUSH);
+    }
+
+    /// Waits until it is time for requests.
+    pub async fn rush(&self) {
+        while self.mix.is_aimed && self.world.elapsed() > self.rush_ends.get() && !self.is_over() {
+            sleep(GLANCE).await;
+        }
+    }
+
     pub fn faults(&self) -> BTreeMap<String, u64> {
         self.counts.take()
     }
@@ -123,7 +157,7 @@ impl<'a> Weather<'a> {
             let victim = self.any_site();
             let site = (!self.is_storm).then_some(victim);
             self.note_trouble(site, Duration::MAX);
-            join_all((0..dice.within(1..=4)).map(|_| self.episodes(victim))).await;
+            join_all((0..dice.within(self.mix.faults_at_once.clone())).map(|_| self.episodes(victim))).await;
             self.recover().await;
             self.note_trouble(site, world.elapsed());
         }
@@ -154,8 +188,11 @@ impl<'a> Weather<'a> {
     /// A few faults in a row, in the victim's site or, in a storm, anywhere.
     async fn episodes(&self, victim: usize) {
         let dice = self.world.dice();
-        for _ in 0..dice.within(1..=4) {
+        for _ in 0..dice.within(self.mix.faults_in_a_row.clone()) {
             sleep(dice.millis(0..=3_000)).await;
+            if self.mix.is_aimed {
+                self.lurk().await;
+            }
             let fault = dice.pick(&self.kinds);
             let loses_data = matches!(fault, Fault::EmptyDisk | Fault::OldDisk | Fault::RottenBlocks);
             let site = if self.is_storm && !loses_data { self.any_site() } else { victim };
@@ -164,12 +201,29 @@ impl<'a> Weather<'a> {
         }
     }
 
+    /// Waits for the start of a move or for some later moment, and then until requests are under way.
+    async fn lurk(&self) {
+        let (world, dice) = (self.world, self.world.dice());
+        let moves = || {
+            let running = world.nodes().into_iter().filter(|&node| world.is_running(node));
+            let mut layouts = running.filter_map(|node| world.cluster(node).layout());
+            layouts.any(|layout| layout.placements.iter().any(|placement| placement.old.is_some()))
+        };
+        let give_up_at = world.elapsed() + LONGEST_LURK;
+        while !moves() && world.elapsed() < give_up_at {
+            sleep(GLANCE).await;
+        }
+        sleep(dice.millis(0..=dice.pick(&[0, 2_000, 6_000]))).await;
+        self.start_a_rush();
+        sleep(dice.millis(0..=700)).await;
+    }
+
     async fn episode(&self, fault: Fault, site: usize) {
         let (world, dice, net) = (self.world, self.world.dice(), self.world.net());
         let inside = world.site(site);
         let outside = world.nodes_except(&inside);
         let node = dice.pick(&inside);
-        let longest = dice.pick(&[500, 5_000, 20_000]);
+        let longest = dice.pick(self.mix.longest_fault);
         let a_while = async || sleep(dice.millis(1..=longest)).await;
         info!("{fault:?} strikes site{site}, at {node:?}");
         match fault {

@@ -41,7 +41,7 @@ impl<'a> Load<'a> {
     }
 
     pub async fn run(&self) {
-        join_all((0..self.world.dice().within(2..=8)).map(|_| self.client())).await;
+        join_all((0..self.world.dice().within(self.weather.mix.clients.clone())).map(|_| self.client())).await;
     }
 
     pub fn report(&self) -> Report {
@@ -55,9 +55,10 @@ impl<'a> Load<'a> {
 
     async fn client(&self) {
         let (world, dice) = (self.world, self.world.dice());
-        let longest_pause = dice.pick(&[20, 300, 2_000]);
+        let longest_pause = dice.pick(self.weather.mix.longest_pause_of_clients);
         let (uses_objects, uses_buckets) = (dice.chance(0.4), dice.chance(0.2));
         while !self.weather.is_over() {
+            self.weather.rush().await;
             sleep(dice.millis(1..=longest_pause)).await;
             // Most faults show only to a request that comes right after another for the same key.
             let key = if dice.chance(0.5) { self.last_key.get() } else { self.any_key() };

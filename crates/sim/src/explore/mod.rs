@@ -5,7 +5,7 @@
 //! Either way the record must be linearizable, the replicas must converge, and everything must be readable afterwards.
 //! In every third pair of seeds the layout keeps changing meanwhile, by operators' commands and by itself. In every
 //! fifth pair, those that end in 8 and 9, objects also have their tags changed and expire.
-//! Each run ends with an [`ambush`].
+//! Each run ends with an [`ambush`]. That is the broad [`Mix`]; another one dwells on moves.
 
 mod ambush;
 mod changes;
@@ -13,6 +13,7 @@ mod editors;
 mod faults;
 mod load;
 mod members;
+mod mix;
 mod register;
 
 use std::{collections::BTreeMap, fmt, time::Duration};
@@ -21,6 +22,7 @@ use cobble_cluster::Tuning;
 use cobble_model::probe;
 use futures::{future::OptionFuture, join};
 
+pub use self::mix::Mix;
 use self::{changes::Changes, editors::Editors, faults::Weather, load::Load};
 use crate::{Setup, World, fake::Dice};
 
@@ -78,23 +80,25 @@ pub fn has_edits(seed: u64) -> bool {
     seed % 10 >= 8 || seed >= FIRST_WITH_HALF_EXPIRIES
 }
 
-/// Runs one seed.
-///
+/// Runs one seed of the broad mix.
+pub fn run(seed: u64) -> Report {
+    run_in(&Mix::BROAD, seed)
+}
+
 /// # Panics
 /// If a promise is broken, saying which and how.
-pub fn run(seed: u64) -> Report {
+pub fn run_in(mix: &Mix, seed: u64) -> Report {
     let dice = Dice::new(!seed);
-    let is_storm = seed % 2 == 1;
+    let is_storm = seed % mix.storms_every == 1;
     // Safety must not depend on the delay. Requests succeed only if it is longer than they take.
     let mut tuning = Tuning {
         collection_delay: dice.millis(if is_storm { 300..=8_000 } else { 6_000..=15_000 }),
         row_scrub_interval: dice.millis(10_000..=100_000),
         block_scrub_interval: dice.millis(10_000..=30_000),
-        // Short, so that offers meet each other and their readers far more often than in real life.
-        quiet_after: Some(dice.millis(200..=3_000)),
+        quiet_after: Some(dice.millis(mix.quiet_after.clone())),
         ..Tuning::default()
     };
-    let spares = if seed / 2 % 3 == 2 { dice.within(1..=4) } else { 0 };
+    let spares = if (seed / 2 + 1).is_multiple_of(mix.changes_every) { dice.within(1..=4) } else { 0 };
     if spares > 0 && dice.chance(0.5) {
         (tuning.replace_node_after, tuning.replace_zone_after) =
             (dice.millis(1_000..=9_000), dice.millis(3_000..=15_000));
@@ -109,13 +113,13 @@ pub fn run(seed: u64) -> Report {
         has_layout: true,
     };
     probe::take_counts();
-    let report = setup.run(async |world| tell(world, is_storm, spares).await);
+    let report = setup.run(async |world| tell(world, mix, is_storm, spares).await);
     let branches = probe::take_counts().into_iter().map(|(name, count)| (name.into(), count)).collect();
     Report { branches, ..report }
 }
 
-async fn tell(world: &World, is_storm: bool, spares: usize) -> Report {
-    let weather = Weather::new(world, is_storm);
+async fn tell(world: &World, mix: &Mix, is_storm: bool, spares: usize) -> Report {
+    let weather = Weather::new(world, mix, is_storm);
     let load = Load::new(world, &weather).await;
     let changes = Changes::new(world, &weather, spares).await;
     let editors = OptionFuture::from(has_edits(world.setup().seed).then(|| Editors::new(world))).await;
@@ -128,11 +132,12 @@ async fn tell(world: &World, is_storm: bool, spares: usize) -> Report {
     if let Some(editors) = &editors {
         editors.read_everything(world).await;
     }
-    let ambush = ambush::spring(world).await;
+    let ambush = OptionFuture::from(mix.has_ambush.then(|| ambush::spring(world))).await;
+    let others = ambush.map(|name| (name, 1)).into_iter().chain([("LayoutChange".into(), changes.made())]);
     Report {
         runs: 1,
         simulated: world.elapsed(),
-        faults: weather.faults().into_iter().chain([("LayoutChange".into(), changes.made()), (ambush, 1)]).collect(),
+        faults: weather.faults().into_iter().chain(others).collect(),
         digest: world.net().digest(),
         ..load.report()
     }

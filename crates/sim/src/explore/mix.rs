@@ -1,0 +1,64 @@
+//! What a seed draws from. The same seed tells another story in each mix.
+
+use std::ops::RangeInclusive;
+
+use super::faults::{Fault, SUDDEN, WITHIN_ONE_SITE};
+
+/// Times are in milliseconds.
+pub struct Mix {
+    pub(super) quiet_after: RangeInclusive<u64>,
+    /// One of this many seeds is a storm.
+    pub(super) storms_every: u64,
+    /// The layout changes in one of this many pairs of seeds.
+    pub(super) changes_every: u64,
+    pub(super) commands_per_spare: usize,
+    /// This and the other lists are drawn from once for each run, operator, client or fault.
+    pub(super) longest_pause_of_operators: &'static [u64],
+    pub(super) faults: &'static [Fault],
+    pub(super) faults_in_a_row: RangeInclusive<usize>,
+    pub(super) faults_at_once: RangeInclusive<usize>,
+    pub(super) longest_fault: &'static [u64],
+    pub(super) clients: RangeInclusive<usize>,
+    pub(super) longest_pause_of_clients: &'static [u64],
+    /// Whether each fault waits for a move, and clients come only in a rush around a fault's or a move's first moment.
+    pub(super) is_aimed: bool,
+    pub(super) has_ambush: bool,
+}
+
+impl Mix {
+    /// A little of everything.
+    pub const BROAD: Self = Self {
+        // Short, so that offers meet each other and their readers far more often than in real life.
+        quiet_after: 200..=3_000,
+        storms_every: 2,
+        changes_every: 3,
+        commands_per_spare: 8,
+        longest_pause_of_operators: &[1_000, 10_000, 30_000],
+        faults: WITHIN_ONE_SITE,
+        faults_in_a_row: 1..=4,
+        faults_at_once: 1..=4,
+        longest_fault: &[500, 5_000, 20_000],
+        clients: 2..=8,
+        longest_pause_of_clients: &[20, 300, 2_000],
+        is_aimed: false,
+        has_ambush: true,
+    };
+
+    /// One move after another under a crowd of clients, while a site falls silent again and again. It comes back in
+    /// between, because the hardest moment is the one before anybody suspects it.
+    pub const MOVES: Self = Self {
+        quiet_after: 200..=500,
+        storms_every: 6,
+        changes_every: 1,
+        commands_per_spare: 30,
+        longest_pause_of_operators: &[5_000, 15_000],
+        faults: SUDDEN,
+        faults_in_a_row: 6..=12,
+        faults_at_once: 1..=1,
+        longest_fault: &[8_000],
+        clients: 8..=24,
+        longest_pause_of_clients: &[100, 300],
+        is_aimed: true,
+        has_ambush: false,
+    };
+}
