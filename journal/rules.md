@@ -26,7 +26,8 @@ to take out, because the wrong way would be code that we do not have. The story 
 | Two replicas that held an offer prove it valid | `two_holders_are_a_quorum` | `an_offer_that_two_replicas_have_held_is_acknowledged_though_neither_remembers_taking_it` |
 | Also when they answer in turn | `first_holder_is_remembered` | `a_withdrawal_that_hears_of_two_holders_one_after_the_other_ends_the_write` |
 | Or when one of them took it | `taker_is_a_holder` | `a_replica_whose_acceptance_was_not_heard_still_counts_as_a_holder` |
-| An offer in a move needs all three old replicas | `offer_in_a_move_needs_all_three` | `a_write_in_a_move_does_not_come_to_need_a_replica_that_is_down` |
+| The copy of a fresh offer is pending too | `copy_of_an_offer_is_pending` | `a_write_in_a_move_does_not_come_to_need_a_replica_that_stalls_unnoticed` |
+| A read takes the writer's word of any offer that it has met | `read_listens_for_every_offer` | `a_read_ends_on_the_writers_word_of_any_offer_that_it_has_met` |
 | An offer below the fences waits for every refusal | `fenced_offer_awaits_every_refusal` | `an_offer_below_all_fences_is_given_up_although_one_refusal_comes_late` |
 | A join casts no doubt on keys that it did not bring | `absent_key_has_no_past` | `a_join_that_brought_a_stamp_from_the_future_casts_no_doubt_on_new_keys` |
 | Also after a replica has restarted | `remember_replaced_offers` | `a_replica_that_has_restarted_still_knows_of_the_offer_that_a_deletion_replaced` |
@@ -104,7 +105,8 @@ That repair yields on the line is the transport's work, and is tested in `crates
 | A fenced replica pulls the key from a holder | `fenced_replica_fetches` | `a_version_below_the_fence_is_written_back_by_fetching_it_from_its_holder` |
 | A fence waits until all three have announced it | `fence_waits_for_all_announcements` | `an_offer_that_one_replica_has_taken_meets_no_fence_at_the_others` |
 | Marks that are ahead of the time go on | `marks_go_on_ahead_of_the_clock` | `tombstones_that_are_stamped_in_the_future_are_purged_all_the_same` |
-| A purged tombstone needs no write-back | `absence_stands_for_its_tombstone` | `the_write_back_of_a_tombstone_that_a_newcomer_has_purged_does_not_wait_for_a_dead_replica` |
+| If that brings nothing, the read starts again | `vain_fetch_ends_the_wait` | `the_write_back_of_a_tombstone_that_its_holder_has_purged_does_not_wait_for_a_dead_replica` |
+| Also if the holder is late | `late_holder_is_not_waited_for` | `a_write_back_does_not_wait_for_a_holder_that_was_cut_off_after_it_was_read` |
 | Only a current incarnation's entries pass the fence | `pull_from_current_incarnation` | `a_page_from_a_disk_that_has_been_lost_since_does_not_pass_the_fence` |
 | † A floor waits for the replica's own fence | `floor_after_own_fence` | `a_floor_waits_for_the_replicas_own_fence` |
 | And for its peers' fences | `floor_after_source_fence` | `a_floor_waits_until_the_peers_have_fenced_too` |

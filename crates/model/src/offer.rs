@@ -9,6 +9,9 @@
 //! waiting to hear what became of the offer. A writer restamps only when a quorum has never vouched for it and now
 //! holds something greater. The two quorums meet. Clocks decide how often one trip is enough, and nothing else.
 //!
+//! A replica that gets a **copy** of a fresh offer waits to hear of it just as one that was offered it. So a replica
+//! vouches only for what it knows to stand, unless it has restarted, and any two others can decide a withdrawal.
+//!
 //! A writer that has acknowledged its offer never restamps it, so word of that is as good as a quorum's vouching.
 
 use serde::{Deserialize, Serialize};
@@ -19,6 +22,8 @@ use crate::{Stamp, probe::rule};
 const MAX_REMEMBERED: usize = 32;
 /// In microseconds: how long after an offer its writer may still ask about it.
 const REMEMBERED_FOR: u64 = 30_000_000;
+/// In microseconds: for how long a write that is answered promptly can be in doubt.
+const FRESH_FOR: u64 = 5_000_000;
 
 /// What a replica that accepted an offer has heard of it since. It is kept in memory, and may be lost at any time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -41,6 +46,18 @@ impl Standing {
 /// Whether a replica that holds an offered entry vouches for it.
 pub fn vouches(standing: Option<Standing>) -> bool {
     matches!(standing, None | Some(Standing::Confirmed)) || !rule("pending_offer_is_not_vouched_for")
+}
+
+/// Whether the writer of this stamp may still have to withdraw it. A wrong clock does no harm either way: an old offer
+/// that is pending costs its first reader a trip, and a fresh one that is not may need the third replica to withdraw it.
+pub fn is_fresh(stamp: Stamp, now: u64) -> bool {
+    stamp.is_offered() && stamp.time.abs_diff(now) < FRESH_FOR
+}
+
+/// Whether a replica that has joined accepts the copy of a fresh offer as if it were the offer. It must be sure that its
+/// seat has never vouched for it.
+pub fn copy_is_pending(copy: Stamp, held: Option<Stamp>, past: &Past) -> bool {
+    Some(copy) > held && copy.time > past.unknown_up_to && rule("copy_of_an_offer_is_pending")
 }
 
 /// Whether a reader may return an offered entry on this one replica's word. Another reader's confirmation will not do:

@@ -8,7 +8,10 @@ use std::cmp::Ordering;
 
 use cobble_model::{
     Stamp,
-    offer::{Next, Past, Standing, Trace, Withdrawal, after_refusal, after_withdrawal, speaks_alone, trace, vouches},
+    offer::{
+        Next, Past, Standing, Trace, Withdrawal, after_refusal, after_withdrawal, copy_is_pending, speaks_alone, trace,
+        vouches,
+    },
     probe::{self, rule},
 };
 use stateright::{Checker, Model, Property};
@@ -32,6 +35,13 @@ impl Replica {
             self.past = self.past.after(self.held, stamp);
             self.held = stamp;
         }
+    }
+
+    fn copy(&mut self, stamp: Stamp, is_fresh: bool) {
+        if is_fresh && stamp.is_offered() && copy_is_pending(stamp, Some(self.held), &self.past) {
+            self.standings[stamp.origin() as usize] = Some(Standing::Pending);
+        }
+        self.merge(stamp);
     }
 
     fn vouches(&self) -> bool {
@@ -118,6 +128,8 @@ struct World {
     replicas: [Replica; 3],
     writers: [Writer; 2],
     reader: Reader,
+    /// Whether the replicas' clocks make offers look fresh.
+    is_fresh: bool,
     /// The greatest stamp that an acknowledged write or a finished read has shown.
     complete: Stamp,
     wrong: bool,
@@ -188,7 +200,7 @@ impl World {
         standing.iter_mut().for_each(|standing| standing.settle(Standing::Withdrawn));
         writer.traces[at] = heard.then(|| trace(writer.offer, *standing, Some(replica.held), &replica.past));
         if rule("withdrawal_stores_the_greater_entry") {
-            replica.merge(greater);
+            replica.copy(greater, self.is_fresh);
         }
         let traces: Vec<_> =
             REPLICAS.iter().filter_map(|&at| Some((writer.traces[at]?, writer.is_not_alone(at)))).collect();
@@ -216,7 +228,7 @@ impl World {
                 Ordering::Less => self.reader = Reader::WritingBack(Reply { from: at, held, vouched, ..first }),
             },
             Reader::WritingBack(winner) if winner.from != at => {
-                self.replicas[at].merge(winner.held);
+                self.replicas[at].copy(winner.held, self.is_fresh);
                 self.end_attempt(winner, at);
             }
             _ => return None,
@@ -289,7 +301,7 @@ impl World {
             Step::Forget { writer, replica } => {
                 self.replicas[replica].standings[writer].take()?;
             }
-            Step::Repair { from, to } => self.replicas[to].merge(self.replicas[from].held),
+            Step::Repair { from, to } => self.replicas[to].copy(self.replicas[from].held, self.is_fresh),
             Step::Read { replica } => self.read(replica)?,
             Step::Word => match self.reader {
                 Reader::WritingBack(winner) if self.has_word(winner) => self.finish_read(winner),
@@ -332,7 +344,7 @@ impl Model for Offers {
     type Action = Step;
 
     fn init_states(&self) -> Vec<World> {
-        vec![World::default()]
+        [false, true].map(|is_fresh| World { is_fresh, ..World::default() }).into()
     }
 
     fn actions(&self, _: &World, steps: &mut Vec<Step>) {

@@ -7,6 +7,7 @@
 use std::collections::VecDeque;
 
 use cobble_model::probe::reached;
+use futures::{FutureExt, Stream, StreamExt, future::ready, stream};
 use tokio::sync::watch;
 
 use super::Found;
@@ -33,8 +34,17 @@ pub(crate) fn routes(router: &mut Router) {
 }
 
 impl Cluster {
+    /// Any offer that has won an attempt of a read will do for it. On a key that takes one offer after another, the
+    /// first may be withdrawn and each later one overwritten before the reader can confirm it.
+    pub(super) async fn first_acknowledged(&self, mut met: impl Stream<Item = Found> + Unpin) -> Option<Found> {
+        // Most reads meet none, and should not pay for the rest.
+        let met = stream::iter([met.next().await?]).chain(met);
+        let words = met.flat_map_unordered(None, |found| self.once_acknowledged(found).boxed().into_stream());
+        words.filter_map(ready).next().await
+    }
+
     /// Waits until the writer of an offer that won a read has acknowledged it, which may be never.
-    pub(super) async fn once_acknowledged(&self, found: Found) -> Option<Found> {
+    async fn once_acknowledged(&self, found: Found) -> Option<Found> {
         let (offer, mut lately) = (found.entry.as_ref()?.stamp, self.gateway.acknowledged.subscribe());
         let is_awaited = |confirm: &Confirm| confirm.offer == offer;
         let lately = lately.wait_for(|lately| lately.iter().any(is_awaited)).await.ok()?;

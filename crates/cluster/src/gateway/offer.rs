@@ -37,17 +37,7 @@ impl Cluster {
     pub(super) fn should_offer(&self, key: &Key) -> bool {
         let last_written = self.gateway.settled.peek(key).map(|entry| entry.stamp).unwrap_or_default();
         let (now, ahead) = (self.now(), self.gateway.stamps_ahead.lock().get(&key.partition).copied());
-        self.clock.is_agreed()
-            && self.is_quiet(last_written, now)
-            && ahead.is_none_or(|time| time < now)
-            && !self.moves_short_handed(key)
-    }
-
-    /// To withdraw an offer that has spread from a newcomer may take all three old replicas.
-    fn moves_short_handed(&self, key: &Key) -> bool {
-        let old = self.replica.state().placement(key.partition).and_then(|placement| placement.old);
-        old.is_some_and(|old| self.health.rank(old.into_iter()).iter().any(|&(_, is_suspect)| is_suspect))
-            && rule("offer_in_a_move_needs_all_three")
+        self.clock.is_agreed() && self.is_quiet(last_written, now) && ahead.is_none_or(|time| time < now)
     }
 
     /// Where wrong clocks have left stamps in the future, offers lose, and replicas may be unable to help withdraw them.

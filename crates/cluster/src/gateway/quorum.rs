@@ -196,10 +196,10 @@ impl<'a, Q: Question> Round<'a, Q> {
             return Err(self.shortfall(votes.placement()));
         }
         while !votes.decide::<Q>() {
-            // Asking again with a holder is quicker than waiting for a third replica, which may be dead.
+            // Going another way is quicker than waiting for a third replica, which may be dead.
             if self.has_met_a_fence()
                 && !votes.votes.is_empty()
-                && question(0).lacks_holder()
+                && question(0).yields_to_a_fence()
                 && rule("fence_ends_the_wait")
             {
                 return Err(Error::Expired);

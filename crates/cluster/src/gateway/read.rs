@@ -10,7 +10,7 @@ use cobble_model::{
     probe::{reached, rule},
     verdict::{Holding, Verdict, verdict},
 };
-use tokio::sync::oneshot;
+use futures::channel::mpsc;
 
 use super::quorum::{Fanout, Votes};
 use crate::{
@@ -32,16 +32,16 @@ pub struct Found {
 
 impl Cluster {
     pub async fn read(self: &Arc<Self>, key: &Key) -> Result<Found> {
-        let (tell, met) = oneshot::channel();
+        let (tell, met) = mpsc::unbounded();
         tokio::select! {
             biased;
-            found = self.read_unaided(key, Some(tell)) => found,
-            Some(found) = async { self.once_acknowledged(met.await.ok()?).await } => Ok(found),
+            found = self.read_unaided(key, tell) => found,
+            Some(found) = self.first_acknowledged(met) => Ok(found),
         }
     }
 
-    /// `met` is told of the first offer that wins an attempt and cannot be returned yet.
-    async fn read_unaided(self: &Arc<Self>, key: &Key, mut met: Option<oneshot::Sender<Found>>) -> Result<Found> {
+    /// `met` is told of each offer that wins an attempt and cannot be returned yet.
+    async fn read_unaided(self: &Arc<Self>, key: &Key, met: mpsc::UnboundedSender<Found>) -> Result<Found> {
         let mut contradictions = 0;
         let mut doubted: Vec<NodeId> = Vec::new();
         let (mut confirm, mut shunned) = (None, Vec::new());
@@ -90,8 +90,8 @@ impl Cluster {
                     && !is_acknowledged
                     && !holders.is_quorum_of(|vote| vote.answer.kept == Kept::Vouched)
             };
-            if let Some(met) = met.take_if(|_| is_in_doubt(&holders)) {
-                let _ = met.send(Found { entry: Some(entry.clone()), seal });
+            if is_in_doubt(&holders) && (attempt == 0 || rule("read_listens_for_every_offer")) {
+                let _ = met.unbounded_send(Found { entry: Some(entry.clone()), seal });
             }
             if !is_acknowledged && !holders.is_quorum() && rule("write_back") {
                 let median = async { third?.median(votes, cached).await };
@@ -102,7 +102,11 @@ impl Cluster {
                         return Ok(Found { entry: Some(entry), seal });
                     }
                     stored = Box::pin(self.store_beyond(&mut holders, key, &entry)) => match stored {
-                        Err(Error::Expired) => continue,
+                        Err(Error::Expired) => {
+                            // The holder that was named may be out of the others' reach.
+                            shunned = holders.votes.iter().take(1).map(|vote| vote.node).collect();
+                            continue;
+                        }
                         stored => stored?,
                     },
                 }

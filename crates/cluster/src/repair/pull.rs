@@ -283,7 +283,8 @@ impl Cluster {
         while !entries.is_empty() {
             let some = entries.split_off(entries.len().saturating_sub(ENTRIES_PER_CHANGE));
             let (keys, count) = (some.iter().map(|(key, _)| key.clone()).collect(), some.len() as u64);
-            let change = move |txn: &mut Txn| terms.check(txn.state()).map(|()| take(txn, mode, some));
+            let cluster = self.clone();
+            let change = move |txn: &mut Txn| terms.check(txn.state()).map(|()| take(&cluster, txn, mode, some));
             let disputed = self.update_in_background(keys, change).await??;
             self.repair.backlog.pulled(terms.seat.partition, count);
             if let Some((key, stamp)) = disputed {
@@ -303,7 +304,7 @@ fn unpack(seat: Seat, packed: &Packed<Page>) -> Option<(Vec<(Key, Entry)>, Finge
 }
 
 /// Returns a live version that this replica's own floor calls dead, if there was one.
-fn take(txn: &mut Txn, mode: Mode, entries: Vec<(Key, Entry)>) -> Option<(Key, Stamp)> {
+fn take(cluster: &Cluster, txn: &mut Txn, mode: Mode, entries: Vec<(Key, Entry)>) -> Option<(Key, Stamp)> {
     let mut disputed = None;
     for (key, entry) in entries {
         if !rule("pull_everything") && entry.stamp > txn.state().partition(key.partition).marks.fence {
@@ -315,6 +316,7 @@ fn take(txn: &mut Txn, mode: Mode, entries: Vec<(Key, Entry)>) -> Option<(Key, S
             _ => txn.state().partition(key.partition).floor_for(&key),
         };
         if matches!(mode, Mode::Mirror) || takes_pulled(floor, held, entry.stamp) {
+            cluster.expect_copy(txn, &key, entry.stamp);
             txn.replace(&key, Some(&entry));
         } else if held.is_none() && !key.kind().is_mortal(entry.version()) && matches!(mode, Mode::Merge) {
             reached("pulled_entry_is_dead");

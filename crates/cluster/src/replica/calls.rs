@@ -31,8 +31,9 @@ pub(crate) trait Question: Wire {
         false
     }
 
-    /// Whether a replica that refuses this as fenced off might take it if it were told who holds the entry.
-    fn lacks_holder(&self) -> bool {
+    /// Whether the gateway has another way to go if a replica refuses this as fenced off: to name a holder of the entry,
+    /// or to start again.
+    fn yields_to_a_fence(&self) -> bool {
         false
     }
 
@@ -147,8 +148,8 @@ impl Question for Store {
     const ID: u8 = 18;
     type Answer = Stored;
 
-    fn lacks_holder(&self) -> bool {
-        self.source == Source::Copy { holder: None }
+    fn yields_to_a_fence(&self) -> bool {
+        matches!(self.source, Source::Copy { holder } if holder.is_none() || rule("vain_fetch_ends_the_wait"))
     }
 }
 
@@ -314,8 +315,8 @@ impl Question for Install {
     const ID: u8 = 30;
     type Answer = ();
 
-    fn lacks_holder(&self) -> bool {
-        self.holder.is_none()
+    fn yields_to_a_fence(&self) -> bool {
+        true
     }
 }
 

@@ -14,7 +14,7 @@ use super::{
     Haste, Txn,
     calls::{At, Bid, Install, Propose, Voted},
     rows,
-    serve::pull,
+    serve::fetch,
 };
 use crate::{
     Cluster,
@@ -73,15 +73,11 @@ async fn propose(cluster: Arc<Cluster>, from: NodeId, At(seat, call): At<Propose
 async fn install(cluster: Arc<Cluster>, from: NodeId, At(seat, call): At<Install>) -> Result<Voted<()>, Refusal> {
     let Install { name, ballot, entry, holder } = call;
     let key = seat.key(name);
-    let pulled = match holder {
-        Some(holder) => pull(&cluster, holder, seat, &key).await,
-        None => None,
-    };
+    if let Some(holder) = holder {
+        fetch(&cluster, holder, seat, &key).await;
+    }
     let keys = vec![key.clone()];
     let change = move |txn: &mut Txn| {
-        if let Some(pulled) = pulled {
-            pulled.merge(txn, &key);
-        }
         let (held, marks) = (txn.held(&key).map(|held| held.stamp), &txn.state().partition(key.partition).marks);
         if !edit::may_install(ballot, entry.stamp, held, marks) {
             return Err(Refusal::Fenced);

@@ -6,8 +6,8 @@ use std::{
 };
 
 use cobble_model::{
-    Epoch, NodeId, Stamp,
-    offer::{Standing, speaks_alone, trace, vouches},
+    Epoch, Key, NodeId, Stamp,
+    offer::{Standing, copy_is_pending, is_fresh, speaks_alone, trace, vouches},
 };
 use futures::FutureExt;
 use parking_lot::Mutex;
@@ -111,6 +111,18 @@ impl Standings {
     }
 }
 
+impl Cluster {
+    /// Comes before the merge of any entry that another replica has supplied, directly or through a gateway.
+    pub(crate) fn expect_copy(&self, txn: &Txn, key: &Key, copy: Stamp) {
+        if is_fresh(copy, self.now()) && txn.state().has_joined(key.partition) && !is_fenced(txn, key, copy) {
+            let (held, state) = (txn.held(key), txn.state().partition(key.partition));
+            if copy_is_pending(copy, held.map(|held| held.stamp), &state.past_of(held)) {
+                self.replica.standings.open(copy, Some(state.joined));
+            }
+        }
+    }
+}
+
 pub(super) fn routes(router: &mut Router) {
     router.on(offer);
     router.on(withdraw);
@@ -165,6 +177,7 @@ async fn withdraw(
     let change = move |txn: &mut Txn| {
         let held = txn.held(&key).map(|held| held.stamp);
         let past = txn.state().partition(key.partition).past_of(txn.held(&key));
+        node.expect_copy(txn, &key, greater.stamp);
         let seal = take(txn, &key, &greater)?;
         let standing = node.replica.standings.settle(offer, Standing::Withdrawn);
         tracing::debug!(%offer, ?standing, ?held, ?past, "an offer is withdrawn");

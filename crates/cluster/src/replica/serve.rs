@@ -1,6 +1,6 @@
 //! Voting on single entries.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use cobble_host::{DiskError, Rows};
 use cobble_model::{
@@ -10,6 +10,7 @@ use cobble_model::{
     probe::rule,
     verdict::{Holding, Version},
 };
+use tokio::{sync::oneshot, time::timeout};
 
 use super::{
     Haste, Replica, Txn,
@@ -24,6 +25,8 @@ use crate::{
 
 /// In microseconds. An entry younger than this may still be on its way to the other replicas.
 const IN_FLIGHT: u64 = 600_000;
+/// How long a replica waits for a holder beyond two round trips.
+const HOLDERS_LEEWAY: Duration = Duration::from_millis(400);
 
 pub(super) fn routes(router: &mut Router) {
     router.on(read);
@@ -139,22 +142,20 @@ async fn ask(cluster: Arc<Cluster>, gateway: NodeId, At(seat, ask): At<Ask>) -> 
 async fn store(cluster: Arc<Cluster>, gateway: NodeId, At(seat, store): At<Store>) -> Result<Voted<Stored>, Refusal> {
     let Store { name, entry, source } = store;
     let key = seat.key(name);
-    let pulled = match source {
-        Source::Copy { holder: Some(holder) } if rule("fenced_replica_fetches") => {
-            pull(&cluster, holder, seat, &key).await
-        }
-        _ => None,
-    };
+    if let Source::Copy { holder: Some(holder) } = source
+        && rule("fenced_replica_fetches")
+    {
+        fetch(&cluster, holder, seat, &key).await;
+    }
     let (keys, node) = (key.and_seal(), cluster.clone());
     let change = move |txn: &mut Txn| {
-        if let Some(pulled) = pulled {
-            pulled.merge(txn, &key);
-        }
         if source == Source::Writer && is_fenced(txn, &key, entry.stamp) && rule("stalled_write_checks_for_edits") {
             return Err(Refusal::Fenced);
         }
-        if entry.content.is_none() && is_purged(txn, &key, entry.stamp) && rule("absence_stands_for_its_tombstone") {
-            return Ok(Stored { seal: seal_of(txn, &key), kept: Kept::Superseded });
+        match source {
+            Source::Copy { .. } => node.expect_copy(txn, &key, entry.stamp),
+            // A writer that stores its offer has decided to keep the stamp.
+            Source::Writer | Source::Spare => _ = node.replica.standings.settle(entry.stamp, Standing::Confirmed),
         }
         let seal = take(txn, &key, &entry)?;
         let is_held = txn.held(&key).is_some_and(|held| held.stamp == entry.stamp);
@@ -186,25 +187,29 @@ pub(super) fn seal_of(txn: &Txn, key: &Key) -> u64 {
     attempt(key.seal().and_then(|seal| txn.held(&seal)))
 }
 
-pub(super) struct Pulled {
-    entry: Entry,
-    holder: NodeId,
-    incarnation: u32,
+/// Takes what `holder` has for the key, past the fence. The gateway cannot hedge a wait that it does not see, so this
+/// returns as soon as the holder is late. What comes afterwards is there for the gateway's next attempt.
+pub(super) async fn fetch(cluster: &Arc<Cluster>, holder: NodeId, seat: Seat, key: &Key) {
+    let ((tell, told), pull) = (oneshot::channel(), pull(cluster.clone(), holder, seat, key.clone()));
+    cluster.spawn(async move { _ = tell.send(pull.await) });
+    let limit = cluster.health.round_trip(holder) * 2 + HOLDERS_LEEWAY;
+    let _ = timeout(if rule("late_holder_is_not_waited_for") { limit } else { Duration::MAX }, told).await;
 }
 
-impl Pulled {
-    /// Only an entry from a replica in its current incarnation passes, and not one that was purged here meanwhile.
-    pub(super) fn merge(&self, txn: &mut Txn, key: &Key) {
-        let is_current = self.incarnation >= txn.state().partition(key.partition).incarnation(self.holder);
-        if is_current && !is_purged(txn, key, self.entry.stamp) {
-            txn.merge(key, &self.entry);
-        }
-    }
-}
-
-pub(super) async fn pull(cluster: &Arc<Cluster>, holder: NodeId, seat: Seat, key: &Key) -> Option<Pulled> {
+/// Only an entry from a replica in its current incarnation passes, and not one that was purged here meanwhile.
+async fn pull(cluster: Arc<Cluster>, holder: NodeId, seat: Seat, key: Key) -> Option<()> {
     let read = Read { name: key.name.clone(), want_content: true, cached: None, confirm: None };
     let Voted { incarnations, answer, .. } = cluster.call(holder, &At(seat, read)).await.ok()?;
     let index = cluster.layout()?.placement(seat.partition)?.voters().position(|node| node == holder)?;
-    Some(Pulled { entry: answer.entry()?, holder, incarnation: *incarnations.get(index)? })
+    let (entry, incarnation) = (answer.entry()?, *incarnations.get(index)?);
+    let (keys, node) = (vec![key.clone()], cluster.clone());
+    let change = move |txn: &mut Txn| {
+        txn.state().admit(seat).ok()?;
+        let is_current = incarnation >= txn.state().partition(key.partition).incarnation(holder);
+        (is_current && !is_purged(txn, &key, entry.stamp)).then(|| {
+            node.expect_copy(txn, &key, entry.stamp);
+            txn.merge(&key, &entry);
+        })
+    };
+    cluster.replica.update(keys, change).await.ok()?
 }

@@ -1,6 +1,9 @@
 //! What must hold in every state, and the rules without which it does not.
 
-use cobble_model::probe;
+use cobble_model::{
+    offer::{Withdrawal, after_withdrawal},
+    probe,
+};
 use stateright::{Checker, HasDiscoveries, Model, Property};
 
 use super::{Case, D, NODES, OFFER, OLD, RIVAL, STAGES, Stage, Step, World, Writer};
@@ -8,6 +11,7 @@ use super::{Case, D, NODES, OFFER, OLD, RIVAL, STAGES, Stage, Step, World, Write
 const ONCE: &str = "no write takes effect twice";
 const IN_ORDER: &str = "no write keeps a stamp below one that was complete";
 const KEPT: &str = "no quorum misses what is complete";
+const DECIDED: &str = "any two replicas decide a withdrawal";
 
 impl World {
     fn offer_stands(&self) -> bool {
@@ -16,9 +20,22 @@ impl World {
 
     fn misses_what_is_complete(&self) -> bool {
         match self.case {
-            Case::Concurrent => self.offer_stands() && self.can_miss(OFFER),
+            Case::Concurrent | Case::OneAway => self.offer_stands() && self.can_miss(OFFER),
             Case::Behind => self.writer != Writer::AwaitingRival && self.can_miss(RIVAL),
         }
+    }
+
+    /// Whether some two replicas would leave the writer in doubt, even if it remembers nothing of their answers.
+    fn needs_a_third(&self) -> bool {
+        let is_undecided = |stage: Stage, away| {
+            let others = stage.keepers().into_iter().filter(|&node| node != away);
+            let traces: Vec<_> = others.map(|node| (self.replicas[node].clone().withdraw(), false)).collect();
+            after_withdrawal(&traces) == Withdrawal::Undecided
+        };
+        let mut stages =
+            STAGES.into_iter().filter(|&at| self.is_agreed(at) && (at < Stage::After || !self.precedes_join));
+        matches!(self.writer, Writer::Withdrawing(_))
+            && stages.any(|stage| stage.keepers().into_iter().any(|away| is_undecided(stage, away)))
     }
 }
 
@@ -34,14 +51,17 @@ fn quorums() -> impl Iterator<Item = (Stage, [bool; 4])> {
 fn every_step(case: Case) -> Vec<Step> {
     let mut steps: Vec<_> = STAGES.into_iter().flat_map(|stage| [Step::Begin(stage), Step::Resend(stage)]).collect();
     for node in NODES {
-        steps.extend([Step::ArriveLate, Step::Withdraw, Step::Forget, Step::EndMove].map(|step| step(node)));
-        steps.extend([OFFER, RIVAL].map(|stamp| Step::Copy(stamp, node)));
+        steps.extend([Step::ArriveLate, Step::Withdraw, Step::FreshCopy, Step::EndMove].map(|step| step(node)));
+        steps.push(Step::Copy(RIVAL, node));
+        if case != Case::OneAway {
+            steps.extend([Step::Forget(node), Step::Copy(OFFER, node)]);
+        }
         if node != D {
             steps.extend([false, true].map(|amid_other_keys| Step::Pull { source: node, amid_other_keys }));
         }
     }
     match case {
-        Case::Concurrent => steps.extend(NODES.map(Step::Confirm)),
+        Case::Concurrent | Case::OneAway => steps.extend(NODES.map(Step::Confirm)),
         Case::Behind => {
             steps.extend(quorums().map(|(stage, quorum)| Step::CompleteRival(stage, quorum)));
             steps.extend(NODES.map(Step::SendUnanswered));
@@ -55,6 +75,18 @@ struct OffersInAMove {
     case: Case,
     steps: Vec<Step>,
     without: Option<&'static str>,
+}
+
+impl OffersInAMove {
+    fn new(case: Case) -> Self {
+        Self { case, steps: every_step(case), without: None }
+    }
+
+    fn prove(self) {
+        let (case, checker) = (self.case, check(self, HasDiscoveries::AnyFailures));
+        println!("{case:?}: {} states", checker.unique_state_count());
+        checker.assert_properties();
+    }
 }
 
 impl Model for OffersInAMove {
@@ -90,24 +122,33 @@ impl Model for OffersInAMove {
                 Property::always(ONCE, |_, world: &World| !(world.is_read && world.writer == Writer::Restamped))
             }
             Case::Behind => Property::always(IN_ORDER, |_, world: &World| !world.offer_stands()),
+            Case::OneAway => Property::always(DECIDED, |_, world: &World| !world.needs_a_third()),
         });
         properties
     }
 }
 
 /// Stops as soon as something is `sought`.
-fn check(case: Case, without: Option<&'static str>, sought: HasDiscoveries) -> impl Checker<OffersInAMove> {
+fn check(model: OffersInAMove, sought: HasDiscoveries) -> impl Checker<OffersInAMove> {
     let threads = std::thread::available_parallelism().map_or(1, |cores| cores.get().min(8));
-    let model = OffersInAMove { case, steps: every_step(case), without };
     model.checker().threads(threads).finish_when(sought).spawn_bfs().join()
 }
 
 #[test]
 fn an_offer_is_linearizable_across_a_move() {
-    for case in [Case::Concurrent, Case::Behind] {
-        let checker = check(case, None, HasDiscoveries::AnyFailures);
-        println!("{case:?}: {} states", checker.unique_state_count());
-        checker.assert_properties();
+    for case in [Case::OneAway, Case::Concurrent, Case::Behind] {
+        OffersInAMove::new(case).prove();
+    }
+}
+
+#[test]
+#[ignore = "21 million states"]
+fn an_offer_is_linearizable_across_a_move_and_a_lost_disk() {
+    for mut model in [Case::Concurrent, Case::Behind].map(OffersInAMove::new) {
+        for amid_other_keys in [false, true] {
+            model.steps.extend(NODES.map(|node| Step::Rejoin { node, amid_other_keys }));
+        }
+        model.prove();
     }
 }
 
@@ -119,11 +160,13 @@ fn each_rule_of_offers_in_a_move_is_needed() {
         ("remember_replaced_offers", Case::Concurrent, ONCE),
         ("pending_offer_is_not_vouched_for", Case::Concurrent, ONCE),
         ("one_holder_proves_nothing", Case::Behind, IN_ORDER),
+        ("copy_of_an_offer_is_pending", Case::OneAway, DECIDED),
         ("join_from_both", Case::Concurrent, ONCE),
         ("old_quorum", Case::Behind, IN_ORDER),
         ("new_quorum", Case::Concurrent, ONCE),
     ] {
-        let checker = check(case, Some(rule), HasDiscoveries::AnyOf([broken].into()));
+        let model = OffersInAMove { without: Some(rule), ..OffersInAMove::new(case) };
+        let checker = check(model, HasDiscoveries::AnyOf([broken].into()));
         let path = checker.discovery(broken).unwrap_or_else(|| panic!("without {rule}, still {broken}"));
         println!("without {rule}: {:?}", path.into_actions());
     }

@@ -6,9 +6,9 @@
 //! everywhere: what a quorum has shown under one placement, each member at any time, counts as read.
 //!
 //! Each [`Case`] can go wrong in one way, and gives the writer and the readers more freedom than they really have
-//! wherever that saves states.
+//! wherever that saves states. In a longer check, one replica may also lose its disk and join again.
 //!
-//! Left out: marks, lost disks, a second move or newcomer, a rival that is an offer too, and whether a write ever ends.
+//! Left out: marks, a second move or newcomer, and a rival that is an offer too.
 
 mod checks;
 mod replica;
@@ -34,6 +34,9 @@ enum Case {
     /// The rival is complete when the writer begins, so the offered stamp must not stand. No quorum may even hold it,
     /// which is what a confirmation takes.
     Behind,
+    /// As `Concurrent`, while the offer is fresh, and no replica forgets but one that the writer does without. Any two
+    /// others must be able to decide the withdrawal.
+    OneAway,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Hash)]
@@ -76,6 +79,9 @@ struct World {
     is_out: bool,
     /// Whether a quorum has shown the offer.
     is_read: bool,
+    has_lost_a_disk: bool,
+    /// In [`Case::OneAway`]: whether the offer or the rival is older than the newcomer's join. The move outlasts such.
+    precedes_join: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -90,6 +96,8 @@ enum Step {
     Confirm(usize),
     Forget(usize),
     Copy(Stamp, usize),
+    FreshCopy(usize),
+    Rejoin { node: usize, amid_other_keys: bool },
     Pull { source: usize, amid_other_keys: bool },
     EndMove(usize),
 }
@@ -99,13 +107,15 @@ impl World {
     fn new(case: Case, held: Option<Stamp>) -> Self {
         Self {
             case,
-            replicas: NODES.map(|node| if node == D { Replica::newcomer() } else { Replica::holding(held) }),
+            replicas: NODES.map(|node| if node == D { Replica::empty(Stage::Moving) } else { Replica::holding(held) }),
             first_source: None,
             writer: if case == Case::Behind { Writer::AwaitingRival } else { Writer::Idle },
             stage: Stage::Before,
             unanswered: [false; 4],
             is_out: false,
             is_read: false,
+            has_lost_a_disk: false,
+            precedes_join: false,
         }
     }
 
@@ -231,6 +241,25 @@ impl World {
         Some(())
     }
 
+    /// An empty disk learns the latest placement and pulls from both others. Its earlier votes are void from then on.
+    fn rejoin(&mut self, node: usize, amid_other_keys: bool) -> Option<()> {
+        let stage = self.replicas.iter().map(|replica| replica.stage).max()?;
+        (!self.has_lost_a_disk && stage.keepers().contains(&node)).then_some(())?;
+        let mut replica = Replica::empty(stage);
+        for source in stage.keepers().into_iter().filter(|&source| source != node) {
+            self.replicas[source].stage = stage;
+            self.replicas[source].held.inspect(|&pulled| replica.merge(pulled));
+        }
+        replica.finish_join(amid_other_keys.then_some(NEWEST));
+        (self.replicas[node], self.has_lost_a_disk) = (replica, true);
+        match &mut self.writer {
+            Writer::Offering(answers) => self.unanswered[node] |= answers[node].take().is_some(),
+            Writer::Withdrawing(round) => round.traces[node] = None,
+            _ => {}
+        }
+        Some(())
+    }
+
     fn step(&mut self, step: Step) -> Option<()> {
         let is_offering = matches!(self.writer, Writer::Offering(_));
         let holds_offer = |node: usize| self.replicas[node].held == Some(OFFER);
@@ -244,7 +273,7 @@ impl World {
             Step::Begin(stage) if self.writer == Writer::Idle && self.is_agreed(stage) => {
                 self.stage = stage;
                 (self.writer, self.unanswered) = match self.case {
-                    Case::Concurrent => (Writer::Withdrawing(Withdrawing::default()), [true; 4]),
+                    Case::Concurrent | Case::OneAway => (Writer::Withdrawing(Withdrawing::default()), [true; 4]),
                     Case::Behind => (Writer::Offering([None; 4]), [false; 4]),
                 };
             }
@@ -254,11 +283,13 @@ impl World {
             Step::Withdraw(node) => self.withdraw(node)?,
             Step::Resend(stage) => self.resend(stage)?,
             // Once the offer is overwritten, these two add nothing to their having happened just before.
-            Step::Confirm(node) if holds_offer(node) && self.case == Case::Concurrent => {
+            Step::Confirm(node) if holds_offer(node) => {
                 self.replicas[node].settle(Standing::Confirmed);
             }
             Step::Forget(node) if holds_offer(node) => self.replicas[node].forget(),
             Step::Copy(stamp, node) if stamp == RIVAL || self.is_out => self.replicas[node].merge(stamp),
+            Step::FreshCopy(node) if self.is_out => self.replicas[node].take_fresh_copy(),
+            Step::Rejoin { node, amid_other_keys } => self.rejoin(node, amid_other_keys)?,
             Step::Pull { source, amid_other_keys } => self.pull(source, amid_other_keys)?,
             Step::EndMove(node) => self.call(node, Stage::After).map(drop)?,
             _ => return None,
@@ -276,6 +307,8 @@ impl World {
                 }
             }
         }
+        let is_written = self.replicas.iter().any(|replica| replica.held >= Some(OFFER));
+        self.precedes_join |= self.case == Case::OneAway && is_written && !self.replicas[D].has_joined;
         self.is_read |= STAGES.iter().any(|&at| at.is_quorum(|node| self.replicas[node].has_shown[at as usize]));
     }
 

@@ -4,7 +4,7 @@ use std::sync::LazyLock;
 
 use cobble_model::{
     Epoch, NodeId, Placement, Stamp,
-    offer::{Past, Standing, Trace, trace},
+    offer::{Past, Standing, Trace, copy_is_pending, trace},
     quorum,
 };
 
@@ -65,8 +65,8 @@ impl Replica {
         Self { held, has_joined: true, ..Self::default() }
     }
 
-    pub fn newcomer() -> Self {
-        Self { stage: Stage::Moving, ..Self::default() }
+    pub fn empty(stage: Stage) -> Self {
+        Self { stage, ..Self::default() }
     }
 
     /// As the replica's `Txn::merge`.
@@ -98,6 +98,14 @@ impl Replica {
             (self.standing, self.is_early) = (Some(Standing::Pending), !self.has_joined);
             self.merge(OFFER);
         }
+    }
+
+    /// As the replica's `expect_copy`, and the merge that follows it.
+    pub fn take_fresh_copy(&mut self) {
+        if self.has_joined && copy_is_pending(OFFER, self.held, &self.past()) {
+            (self.standing, self.is_early) = (Some(Standing::Pending), false);
+        }
+        self.merge(OFFER);
     }
 
     pub fn settle(&mut self, outcome: Standing) {

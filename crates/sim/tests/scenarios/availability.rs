@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
-use cobble_cluster::Error;
+use cobble_cluster::{Error, Staged};
 use cobble_model::NodeId;
 use cobble_sim::{Calls, Failure, Setup, World, needs_rule};
 
-use crate::staging::{SEVERAL_COLLECTIONS, collecting, outsider, stop_pulls};
+use crate::staging::{SEVERAL_COLLECTIONS, collecting, outsider, place, stop_exchanges, stop_pulls, write_only_to};
 
 /// Three of the slowest round trips and a little more: a write's two, and one to notice that a replica is late.
 const WITHOUT_A_TIMEOUT: Duration = Duration::from_millis(1200);
@@ -163,7 +163,7 @@ fn a_gateway_that_was_frozen_does_not_take_the_other_sites_for_silent() {
 
 #[test]
 fn the_write_back_of_a_tombstone_that_a_newcomer_has_purged_does_not_wait_for_a_dead_replica() {
-    needs_rule("absence_stands_for_its_tombstone", || {
+    needs_rule("vain_fetch_ends_the_wait", || {
         Setup { zones: 3, ..collecting() }.run(async |w| {
             let [gateway, leaver, dead] = [0, 1, 2].map(|site| w.site(site)[0]);
             let newcomer = w.add_node(1).await;
@@ -187,6 +187,58 @@ fn the_write_back_of_a_tombstone_that_a_newcomer_has_purged_does_not_wait_for_a_
             write_back.catches(1).await;
             join.release();
             w.wait(3).await;
+            write_back.release();
+            let (read, time) = timed(w, read).await;
+            assert_eq!(read.unwrap(), None);
+            assert!(time < 2 * WITHOUT_A_TIMEOUT, "{time:?}");
+        })
+    });
+}
+
+/// The purge was allowed before the move began, and comes between a read and its write-back. That is a matter of a
+/// moment, so the move begins at one time after another.
+#[test]
+fn the_write_back_of_a_tombstone_that_its_holder_has_purged_does_not_wait_for_a_dead_replica() {
+    let begin_move_after = |pause| {
+        Setup { zones: 3, ..collecting() }.run(async |w| {
+            let [gateway, leaver, dead] = [0, 1, 2].map(|site| w.site(site)[0]);
+            let newcomer = w.add_node(1).await;
+            w.stage(gateway, leaver, Staged::Remove).await.unwrap();
+            w.net().set_round_trip(&w.zone_of(gateway), &w.zone_of(leaver), Duration::from_millis(40));
+            let _unjoined = w.net().hold(Calls::named("Open").from(newcomer));
+            w.delete(gateway, "k").await.unwrap();
+            tokio::time::sleep(pause).await;
+
+            let _silent = ["Read", "Store"].map(|name| w.net().lose(Calls::named(name).to(dead)));
+            let write_back = w.net().hold(Calls::named("Store"));
+            w.apply_layout(gateway).await.unwrap();
+            let read = w.get(gateway, "k");
+            w.wait(2).await;
+            write_back.release();
+            let (read, time) = timed(w, read).await;
+            assert_eq!(read.unwrap(), None);
+            assert!(time < 2 * WITHOUT_A_TIMEOUT, "{time:?}");
+        })
+    };
+    let pauses = (8_000..20_000).step_by(100).map(Duration::from_millis);
+    needs_rule("vain_fetch_ends_the_wait", || pauses.clone().for_each(begin_move_after));
+}
+
+#[test]
+fn a_write_back_does_not_wait_for_a_holder_that_was_cut_off_after_it_was_read() {
+    needs_rule("late_holder_is_not_waited_for", || {
+        collecting().run(async |w| {
+            let ([holder, near, far], gateway) = (w.replicas("k"), outsider(w, "k"));
+            place(w, gateway, holder, far);
+            place(w, gateway, near, far);
+            let _repair = stop_exchanges(w);
+            write_only_to(w, holder, "k").await;
+            w.wait(SEVERAL_COLLECTIONS).await;
+
+            let write_back = w.net().hold(Calls::named("Store"));
+            let read = w.get(gateway, "k");
+            write_back.catches(1).await;
+            w.isolate(&[holder]);
             write_back.release();
             let (read, time) = timed(w, read).await;
             assert_eq!(read.unwrap(), None);

@@ -18,6 +18,7 @@ mod moves;
 mod moving_blocks;
 mod nonsense;
 mod offers;
+mod offers_in_moves;
 mod registers;
 mod replacement;
 mod staging;

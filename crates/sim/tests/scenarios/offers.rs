@@ -3,15 +3,14 @@
 use std::time::Duration;
 
 use cobble_cluster::Edited;
-use cobble_cluster::Staged;
 use cobble_judge::Value;
 use cobble_model::{NodeId, probe};
 use cobble_sim::{Calls, Setup, Started, World, fake::Trap, needs_rule};
 use tokio::time::timeout;
 
 use crate::staging::{
-    YEAR, collecting, missing_writes, outsider, place, put_and_drop_what_is_unsynced, recover, set_clocks,
-    stop_exchanges, without,
+    YEAR, collecting, missing_writes, outsider, put_and_drop_what_is_unsynced, recover, set_clocks, stop_exchanges,
+    without,
 };
 
 fn with_offers(story: impl AsyncFnOnce(&World)) {
@@ -21,7 +20,7 @@ fn with_offers(story: impl AsyncFnOnce(&World)) {
     });
 }
 
-fn missing_everything(w: &World, replica: NodeId) -> [Trap; 3] {
+pub fn missing_everything(w: &World, replica: NodeId) -> [Trap; 3] {
     ["Offer", "Store", "Withdraw"].map(|name| w.net().lose(Calls::named(name).to(replica)))
 }
 
@@ -217,7 +216,7 @@ fn an_expiry_does_not_beat_an_offer_that_stalled_and_is_acknowledged() {
 
 /// Begins a write through `taker`, whose offer it alone takes, since a rival's entry reaches the others first. The
 /// write goes on to its withdrawal when the trap is released.
-async fn offer_below_a_rival(w: &World, taker: NodeId, rival: NodeId) -> (impl Started<Value> + use<>, Trap) {
+pub async fn offer_below_a_rival(w: &World, taker: NodeId, rival: NodeId) -> (impl Started<Value> + use<>, Trap) {
     let late = w.net().hold(Calls::named("Offer").from(taker));
     let put = w.put(taker, "k");
     late.catches(1).await;
@@ -249,30 +248,6 @@ fn a_join_that_brought_a_stamp_from_the_future_casts_no_doubt_on_new_keys() {
 }
 
 #[test]
-fn an_offer_from_just_before_a_move_is_withdrawn_with_a_replica_down() {
-    needs_rule("move_outlasts_offers", || {
-        Setup { offers: true, partitions: 1, ..Setup::default() }.run(async |w| {
-            let [gateway, leaver, dead] = [0, 1, 2].map(|site| w.site(site)[0]);
-            w.add_node(1).await;
-            w.stage(gateway, leaver, Staged::Remove).await.unwrap();
-            w.wait(10).await;
-            let repair = w.stop_repair();
-            let (put, late) = offer_below_a_rival(w, gateway, leaver).await;
-            let withdrawal = w.net().hold(Calls::named("Withdraw"));
-            late.release();
-            withdrawal.catches(1).await;
-
-            w.apply_layout(gateway).await.unwrap();
-            repair.release();
-            w.wait(3).await;
-            w.crash(dead);
-            withdrawal.release();
-            put.await.unwrap();
-        })
-    });
-}
-
-#[test]
 fn an_offer_that_two_replicas_have_held_is_acknowledged_though_neither_remembers_taking_it() {
     needs_rule("two_holders_are_a_quorum", || {
         Setup { offers: true, zones: 4, ..Setup::default() }.run(async |w| {
@@ -293,35 +268,7 @@ fn an_offer_that_two_replicas_have_held_is_acknowledged_though_neither_remembers
     });
 }
 
-/// The newcomer takes the offer as if it were new, and so cannot know that the replica it replaces has vouched for it.
-#[test]
-fn an_offer_that_was_read_and_deleted_before_a_move_does_not_come_back_after_it() {
-    needs_rule("early_offer_has_no_past", || {
-        with_an_outsider(async |w, [a, b, c], gateway| {
-            let newcomer = w.add_node((0..4).find(|&site| w.site(site) == [a]).unwrap()).await;
-            w.wait(10).await;
-            let put = w.put(gateway, "k");
-            let (stalled, _unheard) = read_and_delete_behind_the_writer(w, [a, b, c]).await;
-
-            let joining = w.net().hold(Calls::named("Open").from(newcomer));
-            w.remove(b, &[a]).await.unwrap();
-            joining.catches(1).await;
-            let _deaf = missing_everything(w, b);
-            let withdrawing = w.net().hold(Calls::named("Withdraw"));
-            drop(stalled);
-            withdrawing.catches(2).await;
-            assert!(w.held(newcomer, "k").await.is_some_and(|entry| entry.content.is_some()));
-            joining.release();
-            w.entries_have_moved().await;
-            w.wait(1).await;
-            withdrawing.release();
-            let _either = put.await;
-            assert_eq!(w.get(c, "k").await.unwrap(), None);
-        })
-    });
-}
-
-fn with_an_outsider(story: impl AsyncFnOnce(&World, [NodeId; 3], NodeId)) {
+pub fn with_an_outsider(story: impl AsyncFnOnce(&World, [NodeId; 3], NodeId)) {
     Setup { offers: true, zones: 4, partitions: 1, ..Setup::default() }.run(async |w| {
         w.wait(10).await;
         let _repair = stop_exchanges(w);
@@ -331,7 +278,7 @@ fn with_an_outsider(story: impl AsyncFnOnce(&World, [NodeId; 3], NodeId)) {
 
 /// Two replicas take an offer, a reader returns it, and it is deleted. The writer hears nothing of the second ever, and
 /// nothing of the other two until the traps are released.
-async fn read_and_delete_behind_the_writer(w: &World, [a, b, c]: [NodeId; 3]) -> ([Trap; 2], Trap) {
+pub async fn read_and_delete_behind_the_writer(w: &World, [a, b, c]: [NodeId; 3]) -> ([Trap; 2], Trap) {
     let [unheard, never_heard] = [a, b].map(|replica| w.net().lose(Calls::named("Offer").to(replica).replies()));
     let late = w.net().hold(Calls::named("Offer").to(c));
     unheard.catches(1).await;
@@ -376,45 +323,55 @@ fn an_offer_that_only_a_stale_replica_has_held_is_not_acknowledged() {
     });
 }
 
-/// In a move that never ends, the newcomer begins a write. If that is an offer, a reader copies it from the newcomer to
-/// the other replicas but the leaver, and a rival overwrites it before any of them is offered it.
-fn overwritten_after_spreading_from_a_newcomer(trouble: fn(&World, NodeId) -> Option<Trap>) {
-    Setup { offers: true, partitions: 1, ..Setup::default() }.run(async |w| {
-        let [reader, leaver, third] = [0, 1, 2].map(|site| w.site(site)[0]);
-        let newcomer = w.add_node(1).await;
-        let _unfinished = w.stop_repair();
-        w.remove(reader, &[leaver]).await.unwrap();
-        place(w, reader, newcomer, third);
-        let late_withdrawal = trouble(w, third);
-        w.wait(15).await;
+/// The first replica takes the offer and is cut off before it can say so, but a reader has copied it to the second.
+#[test]
+fn an_offer_whose_copy_overtook_it_is_withdrawn_without_the_replica_that_took_it() {
+    needs_rule("copy_of_an_offer_is_pending", || {
+        with_an_outsider(async |w, [a, b, c], gateway| {
+            let unheard = w.net().lose(Calls::named("Offer").to(a).replies());
+            let late = w.net().hold(Calls::named("Offer").to(b).to(c));
+            let put = w.put(gateway, "k");
+            unheard.catches(1).await;
+            let missing = missing_writes(w, &[c]);
+            assert!(w.get(a, "k").await.unwrap().is_some());
+            drop(missing);
 
-        let late = w.net().hold(Calls::named("Offer").from(newcomer));
-        let put = w.put(newcomer, "k");
-        let missing = missing_writes(w, &[leaver]);
-        drop(w.get(reader, "k"));
-        w.wait(1).await;
-        drop(missing);
-        w.delete(reader, "k").await.unwrap();
-        late.release();
-        w.wait(1).await;
-        drop(late_withdrawal);
-        put.await.unwrap();
-    })
+            w.isolate(&[a]);
+            let _missing = missing_writes(w, &[b]);
+            drop(w.delete(c, "k"));
+            w.wait(1).await;
+            late.release();
+            put.await.unwrap();
+        })
+    });
 }
 
+/// Word of the first offer never comes, and the reader gets no further than meeting the second.
 #[test]
-fn a_withdrawal_that_hears_of_two_holders_one_after_the_other_ends_the_write() {
-    let is_late = |w: &World, third| Some(w.net().hold(Calls::named("Withdraw").to(third)));
-    needs_rule("first_holder_is_remembered", || overwritten_after_spreading_from_a_newcomer(is_late));
-}
+fn a_read_ends_on_the_writers_word_of_any_offer_that_it_has_met() {
+    needs_rule("read_listens_for_every_offer", || {
+        with_an_outsider(async |w, [.., c], reader| {
+            let _deaf = missing_everything(w, c);
+            let _unasked = w.net().lose(Calls::named("Read").to(c));
+            let replies = || w.net().hold(Calls::named("Read").from(reader).replies());
+            let unconfirmed = w.net().lose(Calls::named("Confirm"));
+            w.put(reader, "k").await.unwrap();
+            w.wait(2).await;
+            unconfirmed.release();
+            let first_trip = replies();
+            let get = w.get(reader, "k");
+            first_trip.catches(2).await;
 
-#[test]
-fn a_write_in_a_move_does_not_come_to_need_a_replica_that_is_down() {
-    let is_down = |w: &World, third| {
-        w.crash(third);
-        None
-    };
-    needs_rule("offer_in_a_move_needs_all_three", || overwritten_after_spreading_from_a_newcomer(is_down));
+            let confirmation = w.net().hold(Calls::named("Confirm"));
+            let value = w.put(reader, "k").await.unwrap();
+            let second_trip = replies();
+            first_trip.release();
+            second_trip.catches(2).await;
+            let _no_more = w.net().lose(Calls::named("Read").from(reader));
+            drop((second_trip, confirmation));
+            assert_eq!(get.await.unwrap(), Some(value));
+        })
+    });
 }
 
 #[test]
