@@ -72,10 +72,11 @@ pub fn chosen<C>(promises: &[Promise<C>]) -> Option<&Proposal<C>> {
 }
 
 /// The stamp under which `proposal` is installed. An expiry is a grave while the floors have yet to reach the fences,
-/// since a write that nobody here has seen may lie between them.
-pub fn stamp<C>(proposal: &Proposal<C>, promises: &[Promise<C>]) -> Stamp {
+/// since a write that nobody here has seen may lie between them. So is one that a rival finishes: that has a client
+/// waiting, and a fence that rose meanwhile would send it back to the start.
+pub fn stamp<C>(proposal: &Proposal<C>, is_own: bool, promises: &[Promise<C>]) -> Stamp {
     let next = proposal.of.edited();
-    if proposal.content.is_some() {
+    if proposal.content.is_some() || (!is_own && rule("rivals_expiry_is_a_grave")) {
         return next;
     }
     // A replica that holds a later version may have seen such a write, and replaced it.

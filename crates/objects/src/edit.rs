@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use cobble_cluster::Edited;
 use cobble_model::{Stamp, probe::rule};
+use futures::{FutureExt, future::try_join};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, timeout};
 
@@ -68,7 +69,9 @@ impl Objects {
                     current
                 }
                 Edited::NotMade | Edited::Unknown => {
-                    self.cluster.back_off(began, losses).await;
+                    // An object that is gone has no rivals to make way for.
+                    let is_there = async { self.get(bucket, key).await?.ok_or(Error::NoSuchKey) };
+                    try_join(self.cluster.back_off(began, losses).map(Ok), is_there).await?;
                     self.get(bucket, key).await?
                 }
             };

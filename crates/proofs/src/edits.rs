@@ -183,7 +183,7 @@ impl State {
         if is_replaced || edit::is_overtaken(own.of, promises) {
             return Attempt::Over;
         }
-        Attempt::Proposing(proposal, edit::stamp(&proposal, promises))
+        Attempt::Proposing(proposal, edit::stamp(&proposal, proposal == own, promises))
     }
 
     fn store(&mut self, at: usize, version: Version) {

@@ -28,6 +28,9 @@ struct Options {
     /// Dwells on moves during which a site suddenly falls silent
     #[arg(long, global = true)]
     moves: bool,
+    /// Dwells on changes of tags that meet a half-made expiry
+    #[arg(long, global = true, conflicts_with = "moves")]
+    expiries: bool,
 }
 
 #[derive(Subcommand)]
@@ -55,8 +58,12 @@ enum Command {
 }
 
 fn main() -> anyhow::Result<ExitCode> {
-    let Options { command, without, moves } = Options::parse();
-    let mix = if moves { &Mix::MOVES } else { &Mix::BROAD };
+    let Options { command, without, moves, expiries } = Options::parse();
+    let mix = match (moves, expiries) {
+        (true, _) => &Mix::MOVES,
+        (_, true) => &Mix::EXPIRIES,
+        _ => &Mix::BROAD,
+    };
     match command {
         Command::Run { seeds, first, threads, only_edits } => {
             rayon::ThreadPoolBuilder::new().num_threads(threads).build_global()?;

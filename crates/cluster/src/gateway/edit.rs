@@ -98,7 +98,7 @@ impl Contest<'_> {
             return Ok(ControlFlow::Continue(()));
         }
 
-        let entry = Entry { stamp: edit::stamp(proposal, &promises), content: proposal.content.clone() };
+        let entry = Entry { stamp: edit::stamp(proposal, is_own, &promises), content: proposal.content.clone() };
         let install = |holder| Install { name: key.name.clone(), ballot, entry: entry.clone(), holder };
         match cluster.complete_past_fences(&mut cluster.no_votes(key.partition)?, install).await {
             Ok(()) if is_own => Ok(ControlFlow::Break(Edited::Made)),

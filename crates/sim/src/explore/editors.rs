@@ -6,7 +6,6 @@ use futures::future::{join, join_all, try_join_all};
 use tokio::time::{sleep, timeout};
 
 use super::{
-    FIRST_WITH_HALF_EXPIRIES,
     faults::Weather,
     load::{Load, PROMPT},
 };
@@ -16,34 +15,33 @@ use crate::{Edits, World};
 const BUSY_KEYS: [(&str, u32); 2] = [("young", 1), ("old", 12)];
 /// Each of these is edited once. With no rival, that is owed a prompt answer.
 const QUIET_KEYS: usize = 16;
-/// Each of these is edited once too, behind a half-made expiry. That is no rival either.
-const DOOMED_KEYS: usize = 24;
 
 pub struct Editors {
     edits: Edits,
     quiet_edits: Cell<usize>,
+    doomed: usize,
 }
 
-fn doomed_keys(world: &World) -> impl Iterator<Item = String> {
-    let count = if world.setup().seed >= FIRST_WITH_HALF_EXPIRIES { DOOMED_KEYS } else { 0 };
+/// Each of these is edited once too, behind a half-made expiry. That is no rival either.
+fn doomed_keys(count: usize) -> impl Iterator<Item = String> {
     (0..count).map(|number| format!("doomed {number}"))
 }
 
-fn keys(world: &World) -> impl Iterator<Item = String> {
+fn keys(doomed: usize) -> impl Iterator<Item = String> {
     let quiet = (0..QUIET_KEYS).map(|number| number.to_string());
-    quiet.chain(BUSY_KEYS.map(|(key, _)| key.into())).chain(doomed_keys(world))
+    quiet.chain(BUSY_KEYS.map(|(key, _)| key.into())).chain(doomed_keys(doomed))
 }
 
 impl Editors {
-    pub async fn new(world: &World) -> Self {
+    pub async fn new(world: &World, doomed: usize) -> Self {
         let edits = Edits::new(world).await;
-        try_join_all(keys(world).map(|key| edits.put(world.nodes()[0], &key))).await.expect("nothing has failed yet");
-        Self { edits, quiet_edits: Cell::new(0) }
+        try_join_all(keys(doomed).map(|key| edits.put(world.nodes()[0], &key))).await.expect("nothing has failed yet");
+        Self { edits, quiet_edits: Cell::new(0), doomed }
     }
 
     pub async fn run(&self, load: &Load<'_>, weather: &Weather<'_>) {
         let clients = join_all((0..load.world.dice().within(2..=6)).map(|_| self.client(load, weather)));
-        join(clients, join_all(doomed_keys(load.world).map(|key| self.edit_behind_an_expiry(load, key)))).await;
+        join(clients, join_all(doomed_keys(self.doomed).map(|key| self.edit_behind_an_expiry(load, key)))).await;
     }
 
     async fn edit_behind_an_expiry(&self, load: &Load<'_>, key: String) {
@@ -83,7 +81,7 @@ impl Editors {
 
     pub async fn read_everything(&self, world: &World) {
         let node = world.dice().pick(&world.nodes());
-        try_join_all(keys(world).map(|key| self.edits.get(node, &key)))
+        try_join_all(keys(self.doomed).map(|key| self.edits.get(node, &key)))
             .await
             .expect("a GET of an edited object after healing");
         for (key, _) in BUSY_KEYS {

@@ -23,6 +23,8 @@ pub struct Mix {
     /// Whether each fault waits for a move, and clients come only in a rush around a fault's or a move's first moment.
     pub(super) is_aimed: bool,
     pub(super) has_ambush: bool,
+    /// Objects that are each edited once, behind a half-made expiry. If there are any, every seed has edits.
+    pub(super) doomed_keys: usize,
 }
 
 impl Mix {
@@ -42,7 +44,10 @@ impl Mix {
         longest_pause_of_clients: &[20, 300, 2_000],
         is_aimed: false,
         has_ambush: true,
+        doomed_keys: 0,
     };
+
+    pub const EXPIRIES: Self = Self { doomed_keys: 24, ..Self::BROAD };
 
     /// One move after another under a crowd of clients, while a site falls silent again and again. It comes back in
     /// between, because the hardest moment is the one before anybody suspects it.
@@ -60,5 +65,6 @@ impl Mix {
         longest_pause_of_clients: &[100, 300],
         is_aimed: true,
         has_ambush: false,
+        doomed_keys: 0,
     };
 }

@@ -5,7 +5,7 @@
 //! Either way the record must be linearizable, the replicas must converge, and everything must be readable afterwards.
 //! In every third pair of seeds the layout keeps changing meanwhile, by operators' commands and by itself. In every
 //! fifth pair, those that end in 8 and 9, objects also have their tags changed and expire.
-//! Each run ends with an [`ambush`]. That is the broad [`Mix`]; another one dwells on moves.
+//! Each run ends with an [`ambush`]. That is the broad [`Mix`]; others dwell on moves or expiries.
 
 mod ambush;
 mod changes;
@@ -73,11 +73,8 @@ impl fmt::Display for Report {
     }
 }
 
-/// From here on every seed has edits, and many of them come after an expiry that was left half made.
-pub const FIRST_WITH_HALF_EXPIRIES: u64 = 1_000_000_000_000;
-
 pub fn has_edits(seed: u64) -> bool {
-    seed % 10 >= 8 || seed >= FIRST_WITH_HALF_EXPIRIES
+    seed % 10 >= 8
 }
 
 /// Runs one seed of the broad mix.
@@ -122,7 +119,8 @@ async fn tell(world: &World, mix: &Mix, is_storm: bool, spares: usize) -> Report
     let weather = Weather::new(world, mix, is_storm);
     let load = Load::new(world, &weather).await;
     let changes = Changes::new(world, &weather, spares).await;
-    let editors = OptionFuture::from(has_edits(world.setup().seed).then(|| Editors::new(world))).await;
+    let has_editors = has_edits(world.setup().seed) || mix.doomed_keys > 0;
+    let editors = OptionFuture::from(has_editors.then(|| Editors::new(world, mix.doomed_keys))).await;
     let editing = OptionFuture::from(editors.as_ref().map(|editors| editors.run(&load, &weather)));
     join!(weather.run(), load.run(), changes.run(), editing);
     world.settle().await;

@@ -119,6 +119,26 @@ fn a_change_of_tags_finishes_a_half_made_expiry_while_a_site_is_away() {
 }
 
 #[test]
+fn a_change_of_tags_that_finishes_an_expiry_is_not_sent_back_by_a_rising_fence() {
+    needs_rule("rivals_expiry_is_a_grave", || {
+        with_old_object(async |w, edits, _, [x, y]| {
+            // Halfway between two rounds the floors are level with the fences.
+            w.wait(6 - w.cluster(x).now() / 1_000_000 % 4).await;
+            let (lost, _expiry) = (w.net().lose(Calls::named("Install").from(x)), edits.expire(x, "k"));
+            lost.catches(3).await;
+            let (stalled, edit) = (hold(w, "Install", y), edits.edit(y, "k"));
+            stalled.catches(3).await;
+            w.wait(3).await;
+
+            let (again, released) = (hold(w, "Bid", y), w.elapsed());
+            stalled.release();
+            assert_eq!(edit.await.unwrap(), None);
+            assert!(again.caught() == 0 && w.elapsed() - released < Duration::from_secs(1));
+        })
+    });
+}
+
+#[test]
 fn an_object_that_expires_while_a_site_is_away_stays_gone_and_is_forgotten() {
     needs_rule("grave_is_not_purged", || {
         with_old_object(async |w, edits, replicas @ [.., c], [x, _]| {
