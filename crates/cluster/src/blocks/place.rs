@@ -227,9 +227,10 @@ impl Attempt<'_> {
     fn finish(self) -> BlockRef {
         let cluster = self.cluster;
         tracing::debug!(block = ?self.block, standings = ?self.standings, took = ?self.began.elapsed(), "placed");
-        let budget = cluster.blocks.steering.stragglers.clone().try_acquire_owned();
+        let budget = cluster.blocks.steering.stragglers.clone().try_acquire_owned().ok();
+        let budget = budget.filter(|_| !cluster.health.is_own_line_full());
         let mut owing: Vec<_> = self.unasked().collect();
-        if budget.is_err() {
+        if budget.is_none() {
             owing.extend(self.nodes(|standing| matches!(standing, Standing::Awaited | Standing::Slow)));
         }
         let mut sources = self.nodes(|standing| *standing == Standing::Voted);
@@ -244,7 +245,7 @@ impl Attempt<'_> {
                 }
             });
         }
-        if let Ok(budget) = budget
+        if let Some(budget) = budget
             && !self.race.is_empty()
         {
             self.race.leave_running(budget);

@@ -2,6 +2,9 @@
 //!
 //! A block may rightly take seconds, so its time alone says little. While a call is out, its peer is asked a tiny
 //! question now and then. Silence, or word of a stalled disk, casts doubt on it within a few round trips.
+//!
+//! While this site's own line is full, every peer looks slow and now and then silent. Sending the block again would then
+//! fill the line further, until nothing arrives, so both warnings come later for a block on its way out.
 
 use std::{sync::Arc, time::Duration};
 
@@ -24,6 +27,9 @@ const CHECK_EVERY: Duration = Duration::from_millis(200);
 /// silent after the longer time.
 const LONGEST_ROUND_TRIP: Duration = Duration::from_millis(300);
 const LONGEST_SILENCE: Duration = Duration::from_secs(1);
+/// While the own line is full: the silence that casts doubt, and how much longer a slow transfer is left alone.
+const SILENCE_ON_FULL_LINE: Duration = Duration::from_millis(2500);
+const SLOWNESS_ON_FULL_LINE: Duration = Duration::from_secs(10);
 const STRAGGLE_FOR: Duration = Duration::from_secs(20);
 const LOOK_UP_EVERY: Duration = Duration::from_secs(1);
 
@@ -58,7 +64,7 @@ impl<T: Send + 'static> Race<T> {
     }
 
     pub(super) fn start(&mut self, peer: NodeId, call: impl Future<Output = Result<T, Failure>> + Send + 'static) {
-        self.start_watching(peer, STALLED_DISK, call);
+        self.start_watching(peer, (Direction::In, STALLED_DISK), call);
     }
 
     /// Starts a call that does not touch the peer's disks.
@@ -67,13 +73,13 @@ impl<T: Send + 'static> Race<T> {
         peer: NodeId,
         call: impl Future<Output = Result<T, Failure>> + Send + 'static,
     ) {
-        self.start_watching(peer, Duration::MAX, call);
+        self.start_watching(peer, (Direction::In, Duration::MAX), call);
     }
 
     fn start_watching(
         &mut self,
         peer: NodeId,
-        disk_limit: Duration,
+        (direction, disk_limit): (Direction, Duration),
         call: impl Future<Output = Result<T, Failure>> + Send + 'static,
     ) {
         let (cluster, warn) = (self.cluster.clone(), self.warn.clone());
@@ -82,7 +88,7 @@ impl<T: Send + 'static> Race<T> {
             let outcome = tokio::select! {
                 biased;
                 outcome = call => outcome,
-                () = watch(&cluster, peer, disk_limit, doubt) => Err(Failure::Unreachable),
+                () = watch(&cluster, peer, (direction, disk_limit), doubt) => Err(Failure::Unreachable),
             };
             Event::Done(peer, outcome)
         };
@@ -99,10 +105,14 @@ impl<T: Send + 'static> Race<T> {
     ) {
         let (cluster, warn) = (self.cluster.clone(), self.warn.clone());
         let mut transfer = cluster.begin_transfer(peer, direction, len);
-        self.start(peer, async move {
+        self.start_watching(peer, (direction, STALLED_DISK), async move {
             let hedge = async {
                 while let Some(pause) = transfer.time_until_slow() {
                     sleep(pause).await;
+                }
+                let was_slow = Instant::now();
+                while is_on_full_line(&cluster, peer, direction) && was_slow.elapsed() < SLOWNESS_ON_FULL_LINE {
+                    sleep(CHECK_EVERY).await;
                 }
                 let permit = cluster.blocks.steering.slow_hedges.clone().acquire_owned().await;
                 drop(warn.send((Event::Slow(peer), permit.ok())));
@@ -141,8 +151,17 @@ impl<T: Send + 'static> Race<T> {
     }
 }
 
+fn is_on_full_line(cluster: &Cluster, peer: NodeId, direction: Direction) -> bool {
+    direction == Direction::Out && cluster.health.is_own_line_full() && !cluster.is_in_site(peer)
+}
+
 /// Calls `doubt` at the first sign of trouble, and returns once the peer is not worth waiting for.
-async fn watch(cluster: &Arc<Cluster>, peer: NodeId, disk_limit: Duration, doubt: impl FnOnce()) {
+async fn watch(
+    cluster: &Arc<Cluster>,
+    peer: NodeId,
+    (direction, disk_limit): (Direction, Duration),
+    doubt: impl FnOnce(),
+) {
     let mut doubt = Some(doubt);
     let mut cast_doubt = || {
         probe::reached("transfer_doubted");
@@ -162,7 +181,12 @@ async fn watch(cluster: &Arc<Cluster>, peer: NodeId, disk_limit: Duration, doubt
         let in_time = reply.is_ok();
         if !in_time {
             cluster.missed(peer);
-            cast_doubt();
+            if is_on_full_line(cluster, peer, direction) {
+                reply = timeout_at(asked + SILENCE_ON_FULL_LINE, &mut check).await;
+            }
+            if reply.is_err() {
+                cast_doubt();
+            }
         }
         while reply.is_err() {
             let patience = cluster.health.patience(peer, asked);

@@ -210,6 +210,13 @@ impl Health {
         self.with(node, |peer| peer.is_shaky()).unwrap_or(false)
     }
 
+    /// Whether most zones are slow or late at once, which one site's trouble cannot explain.
+    pub(crate) fn is_own_line_full(&self) -> bool {
+        let tracks = self.0.lock();
+        let late = tracks.zones.iter().filter(|zone| zone.lateness > SHAKY).count();
+        late > tracks.zones.len() / 2 || tracks.is_slow_everywhere()
+    }
+
     /// Whether the way to `other` is clearly more queued than the way to `node`.
     pub(crate) fn has_freer_link(&self, node: NodeId, other: NodeId) -> bool {
         let (mut tracks, now) = (self.0.lock(), Instant::now());
