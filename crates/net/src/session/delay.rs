@@ -3,7 +3,7 @@
 //! Each packet carries the time by its sender's clock. The receiver subtracts that from its own, and echoes the
 //! difference on its next packet. A difference is the one-way delay plus the offset between the clocks. So the two
 //! directions' differences add up to the round trip, free of any time spent serving, and one direction's difference
-//! less its recent minimum is the time spent in queues on the way there, whatever is queued on the way back.
+//! less its minimum, the **base**, is the time spent in queues on the way there, whatever is queued on the way back.
 
 use std::{
     collections::VecDeque,
@@ -19,12 +19,14 @@ const ECHO_LIFE: Duration = Duration::from_secs(1);
 /// Assumed until the first sample: the longest link that we expect.
 const FIRST_ROUND_TRIP: Duration = Duration::from_millis(300);
 
-/// The queues are taken to have been empty at least once in this time.
-const BASE_HORIZON: Duration = Duration::from_secs(20);
+/// The base rises by a tick in this time, since the clocks may drift apart by 200 parts in a million. It must not simply
+/// be forgotten: each transfer that began on a busy line would take the queue for part of the path, and add its own.
+const DRIFT_PER_TICK: Duration = Duration::from_millis(1250);
+
 const BASE_PERIOD: Duration = Duration::from_secs(1);
 
 /// When this many periods in a row have the same minimum, within [`STEADY_TICKS`], that is the path's own delay. A
-/// route that has become longer is thus not mistaken for a queue for the whole horizon.
+/// route that has become longer is thus not mistaken for a queue for minutes.
 const STEADY_PERIODS: usize = 4;
 const STEADY_TICKS: i64 = 8;
 
@@ -43,8 +45,11 @@ pub struct Delay {
     variation: Duration,
     /// The peer's first echo, to which the others are relative so that they do not wrap.
     origin: Option<u16>,
+    /// Of the latest periods.
     minima: VecDeque<(Instant, i64)>,
+    /// The difference when nothing is queued, and until when drift has been allowed for.
     base: i64,
+    base_at: Instant,
     latest: VecDeque<i64>,
 }
 
@@ -59,6 +64,7 @@ impl Delay {
             origin: None,
             minima: VecDeque::new(),
             base: 0,
+            base_at: now,
             latest: VecDeque::new(),
         }
     }
@@ -105,31 +111,32 @@ impl Delay {
     }
 
     fn sample_one_way(&mut self, now: Instant, echo: u16) {
-        while self.minima.pop_front_if(|(since, _)| now - *since > BASE_HORIZON).is_some() {}
         // Following the base keeps the samples near zero however far the clocks drift apart.
         let origin = self.origin.get_or_insert(echo).wrapping_add(self.base as u16);
         let sample = self.base + between(origin, echo);
         match self.minima.back_mut() {
-            Some((since, least)) if now - *since < BASE_PERIOD => {
-                *least = sample.min(*least);
-                self.base = sample.min(self.base);
-            }
+            Some((since, least)) if now - *since < BASE_PERIOD => *least = sample.min(*least),
             _ => {
-                self.forget_an_old_route();
+                self.let_the_base_rise(now);
                 self.latest.clear();
                 self.minima.push_back((now, sample));
-                self.base = self.minima.iter().map(|(_, least)| *least).min().unwrap_or(sample);
             }
         }
+        self.base = sample.min(self.base);
         self.latest.truncate(QUEUE_SAMPLES - 1);
         self.latest.push_front(sample);
     }
 
-    fn forget_an_old_route(&mut self) {
-        let Some(first) = self.minima.len().checked_sub(STEADY_PERIODS) else { return };
-        let reference = self.minima[first].1;
-        if self.minima.range(first..).all(|(_, least)| (least - reference).abs() <= STEADY_TICKS) {
-            self.minima.drain(..first);
+    fn let_the_base_rise(&mut self, now: Instant) {
+        let drift = (now - self.base_at).div_duration_f64(DRIFT_PER_TICK) as u32;
+        (self.base, self.base_at) = (self.base + i64::from(drift), self.base_at + DRIFT_PER_TICK * drift);
+        if self.minima.len() == STEADY_PERIODS {
+            let minima = || self.minima.iter().map(|(_, least)| *least);
+            let lowest = minima().min().unwrap_or(self.base);
+            if minima().all(|least| least - lowest <= STEADY_TICKS) {
+                self.base = lowest;
+            }
+            self.minima.pop_front();
         }
     }
 

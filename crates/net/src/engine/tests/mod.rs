@@ -367,6 +367,22 @@ fn uploads_from_many_nodes_leave_small_calls_their_speed() {
 }
 
 #[test]
+fn repair_that_begins_behind_a_standing_queue_does_not_take_it_for_part_of_the_path() {
+    const UPLOADS: usize = 30;
+    let (mut world, far) = (warm(UPLOADS + 2), UPLOADS + 1);
+    world.run(30 * SECOND);
+    world.line = Some((Duration::from_nanos(400), far));
+    let upload = |sender| world.start(sender, far, Class::Bulk, request(0, 3 * MIB, 0));
+    let _uploads: Vec<_> = (1..=UPLOADS).map(upload).collect();
+    world.run(5 * SECOND);
+
+    let (before, _repair) = (world.sent.len(), world.start(0, far, Class::Repair, request(0, 3 * MIB, 0)));
+    world.run(15 * SECOND);
+    let packets = |node| world.sent[before..].iter().filter(|(from, _)| *from == node).count();
+    assert!(packets(0) < packets(1) / 2, "repair sent {} packets, and an upload {}", packets(0), packets(1));
+}
+
+#[test]
 fn fifty_uploads_do_not_drown_a_line_whose_queue_does_not_show() {
     let mut world = warm(51);
     world.longest_queue = Duration::from_millis(10);
