@@ -90,7 +90,11 @@ impl Call for ReadBlock {
 
 /// The same for a replica that lacks it.
 #[derive(Serialize, Deserialize)]
-pub(super) struct FetchBlock(pub BlockRef);
+pub(super) struct FetchBlock {
+    pub block: BlockRef,
+    /// Whether another holder could be asked, if this one's line is busy.
+    pub has_choice: bool,
+}
 
 impl Call for FetchBlock {
     const ID: u8 = 85;

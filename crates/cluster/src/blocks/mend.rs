@@ -6,7 +6,7 @@
 
 use std::{
     cmp::Reverse,
-    collections::{BTreeMap, BTreeSet},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     sync::Arc,
     time::Duration,
 };
@@ -25,7 +25,11 @@ use super::{
     calls::{FetchBlock, HasBlocks, MAX_BATCH},
     steering::Direction,
 };
-use crate::{Cluster, replica::State};
+use crate::{
+    Cluster,
+    replica::State,
+    rpc::{Failure, Refusal},
+};
 
 const TICK: Duration = Duration::from_millis(250);
 /// Third copies that are fetched at once. Eight mean blocks fill half the fastest line at the longest round trip.
@@ -270,12 +274,19 @@ impl Cluster {
         if self.holds(&block).await {
             return true;
         }
-        for source in sources {
+        let has_choice = sources.len() > 1;
+        let mut sources: VecDeque<_> = sources.into_iter().map(|source| (source, has_choice)).collect();
+        while let Some((source, has_choice)) = sources.pop_front() {
             if self.condition().full || !self.is_up(source) {
                 continue;
             }
-            let call = self.receive_block(source, block.hash, FetchBlock(BlockRef { partition: found_in, ..block }));
-            let Ok(Some(found)) = self.while_answering(source, call).await else { continue };
+            self.room_to_fetch(source).await;
+            let call = FetchBlock { block: BlockRef { partition: found_in, ..block }, has_choice };
+            let reply = self.while_answering(source, self.receive_block(source, block.hash, call)).await;
+            if has_choice && matches!(reply, Err(Failure::Refused(Refusal::Busy))) {
+                sources.push_back((source, false));
+            }
+            let Ok(Some(found)) = reply else { continue };
             let _turn = self.blocks.width.writing.acquire().await;
             let _pin = holdings.pin(block.hash).await;
             let kept = self.keep_block(block.partition, &found).await.is_ok();

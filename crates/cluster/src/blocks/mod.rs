@@ -6,6 +6,7 @@
 //! As a gateway, a node runs an [`upload`], which has each block [`place`]d on two replicas of the best candidate
 //! partition, or [`adopt`]s blocks that are there already. It [`read`]s from the nearest holder, through a cache that
 //! its site shares. Every transfer runs in a [`race`], which moves on from a silent peer, and teaches [`steering`].
+//! On a line that is full, the [`crowd`] of them takes turns.
 //!
 //! As a replica, it [`serve`]s those calls from its [`holdings`], and keeps one rule true: it holds a block exactly
 //! when it holds a live reference to it. An [`audit`] finds where that fails and frees what nothing needs, [`mend`]
@@ -17,6 +18,7 @@ mod adopt;
 mod audit;
 mod backlog;
 mod calls;
+mod crowd;
 mod format;
 mod holdings;
 mod mend;
@@ -39,6 +41,7 @@ use crate::Cluster;
 pub(crate) struct Blocks {
     backlog: Arc<Backlog>,
     cache: read::SiteCache,
+    crowd: crowd::Crowd,
     holdings: holdings::Holdings,
     steering: steering::Steering,
     width: width::Width,
@@ -49,6 +52,7 @@ impl Blocks {
         Self {
             backlog,
             cache: Default::default(),
+            crowd: Default::default(),
             holdings: Default::default(),
             steering: Default::default(),
             width: Default::default(),

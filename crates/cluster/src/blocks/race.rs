@@ -4,7 +4,7 @@
 //! question now and then. Silence, or word of a stalled disk, casts doubt on it within a few round trips.
 //!
 //! While this site's own line is full, every peer looks slow and now and then silent. Sending the block again would then
-//! fill the line further, until nothing arrives, so both warnings come later for a block on its way out.
+//! fill the line further, until nothing arrives, so the warnings come later. Only a reader still hears of silence at once.
 
 use std::{sync::Arc, time::Duration};
 
@@ -29,7 +29,7 @@ const LONGEST_ROUND_TRIP: Duration = Duration::from_millis(300);
 const LONGEST_SILENCE: Duration = Duration::from_secs(1);
 /// While the own line is full: the silence that casts doubt, and how much longer a slow transfer is left alone.
 const SILENCE_ON_FULL_LINE: Duration = Duration::from_millis(2500);
-const SLOWNESS_ON_FULL_LINE: Duration = Duration::from_secs(10);
+const SLOWNESS_ON_FULL_LINE: Duration = Duration::from_secs(20);
 const STRAGGLE_FOR: Duration = Duration::from_secs(20);
 const LOOK_UP_EVERY: Duration = Duration::from_secs(1);
 
@@ -111,7 +111,7 @@ impl<T: Send + 'static> Race<T> {
                     sleep(pause).await;
                 }
                 let was_slow = Instant::now();
-                while is_on_full_line(&cluster, peer, direction) && was_slow.elapsed() < SLOWNESS_ON_FULL_LINE {
+                while is_on_full_line(&cluster, peer) && was_slow.elapsed() < SLOWNESS_ON_FULL_LINE {
                     sleep(CHECK_EVERY).await;
                 }
                 let permit = cluster.blocks.steering.slow_hedges.clone().acquire_owned().await;
@@ -151,8 +151,8 @@ impl<T: Send + 'static> Race<T> {
     }
 }
 
-fn is_on_full_line(cluster: &Cluster, peer: NodeId, direction: Direction) -> bool {
-    direction == Direction::Out && cluster.health.is_own_line_full() && !cluster.is_in_site(peer)
+fn is_on_full_line(cluster: &Cluster, peer: NodeId) -> bool {
+    cluster.is_line_full() && !cluster.is_in_site(peer)
 }
 
 /// Calls `doubt` at the first sign of trouble, and returns once the peer is not worth waiting for.
@@ -181,8 +181,9 @@ async fn watch(
         let in_time = reply.is_ok();
         if !in_time {
             cluster.missed(peer);
-            if is_on_full_line(cluster, peer, direction) {
-                reply = timeout_at(asked + SILENCE_ON_FULL_LINE, &mut check).await;
+            let is_excused = || direction == Direction::Out && is_on_full_line(cluster, peer);
+            while reply.is_err() && is_excused() && asked.elapsed() < SILENCE_ON_FULL_LINE {
+                reply = timeout(CHECK_EVERY, &mut check).await;
             }
             if reply.is_err() {
                 cast_doubt();

@@ -81,6 +81,7 @@ impl Cluster {
     /// Fetches the block from other sites, once for all who ask at the same time or soon after.
     pub(super) async fn read_through_cache(self: &Arc<Self>, block: BlockRef) -> Result<Verified> {
         let fetch = async {
+            let _turn = self.turn_on_line(Direction::In, block.len as usize).await?;
             let far = self.holders(block)?.into_iter().filter(|&node| !self.is_in_site(node) && self.is_up(node));
             self.read_from(block, far.map(Source::Holder).collect()).await
         };

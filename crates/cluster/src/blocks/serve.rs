@@ -37,7 +37,7 @@ pub(crate) fn routes(router: &mut Router) {
     router.on(owe);
     router.on(adopt);
     router.on(|cluster, _, ReadBlock(block)| async move { Ok(stored(cluster.serve_block(block).await?)) });
-    router.on(|cluster, _, FetchBlock(block)| async move { Ok(stored(cluster.serve_block(block).await?)) });
+    router.on(fetch);
     router.on(|cluster, _, RelayBlock(block)| async move { Ok(stored(cluster.read_through_cache(block).await.ok())) });
     router.on(has);
     router.on(screen);
@@ -101,6 +101,13 @@ async fn hold(cluster: Arc<Cluster>, gateway: NodeId, at: At<HoldBlock>) -> Resu
     let _pin = cluster.blocks.holdings.pin(block.hash).await;
     cluster.keep_block(block.partition, &verified).await?;
     cluster.vote_for_reference(gateway, (seat, Haste::Now), Reference { block, claim }, time).await
+}
+
+async fn fetch(cluster: Arc<Cluster>, peer: NodeId, call: FetchBlock) -> Result<Option<Bytes>, Refusal> {
+    if !cluster.has_room_to_serve(peer, call.has_choice) {
+        return Err(Refusal::Busy);
+    }
+    Ok(stored(cluster.serve_block(call.block).await?))
 }
 
 /// Nobody counts this vote.

@@ -17,7 +17,7 @@ use tokio::{
     time::{Instant, sleep},
 };
 
-use super::adopt::Home;
+use super::{adopt::Home, format::Verified, steering::Direction};
 use crate::{Cluster, Error, Result, Written, gateway::Heard};
 
 /// References run for a collection delay, but no less than this, which is many times what one block should take.
@@ -28,6 +28,8 @@ pub struct Upload {
     claims: Arc<Claims>,
     salt: Salt,
     first_trip: Shared<BoxFuture<'static, Result<Heard>>>,
+    /// Held by the one block that waits for a turn on the line, so that a photo does not queue behind a whole backup.
+    queueing: tokio::sync::Mutex<()>,
     _stops_renewing: oneshot::Sender<()>,
 }
 
@@ -58,7 +60,7 @@ impl Cluster {
         let (stops_renewing, stopped) = oneshot::channel();
         let background = futures::future::join(first_trip.clone(), keep_renewing(claims.clone()));
         self.spawn(futures::future::select(stopped, background.boxed()).map(drop));
-        Upload { claims, salt, first_trip, _stops_renewing: stops_renewing }
+        Upload { claims, salt, first_trip, queueing: Default::default(), _stops_renewing: stops_renewing }
     }
 
     fn shortest_lease(&self) -> Duration {
@@ -87,13 +89,21 @@ impl Upload {
         assert!(bytes.len() <= BLOCK_SIZE, "a block of {} bytes is too large", bytes.len());
         let cluster = &self.claims.cluster;
         let block = cluster.encode_block(self.salt, bytes).await.ok_or(Error::Overloaded)?;
-        let claim = self.claim().await?;
-        let candidates = cluster.rank_candidates(block.hash);
-        let placed = tokio::select! {
+        tokio::select! {
             biased;
-            placed = cluster.place(&block, &claim, &candidates) => placed?,
-            error = self.until_cut_off(), if probe::rule("cut_off_upload_gives_up") => return Err(error),
+            placed = self.place_in_turn(&block) => placed,
+            error = self.until_cut_off(), if probe::rule("cut_off_upload_gives_up") => Err(error),
+        }
+    }
+
+    async fn place_in_turn(&self, block: &Verified) -> Result<BlockRef> {
+        let cluster = &self.claims.cluster;
+        let _turn = {
+            let _only_one = self.queueing.lock().await;
+            cluster.turn_on_line(Direction::Out, block.stored.len()).await?
         };
+        let claim = self.claim().await?;
+        let placed = cluster.place(block, &claim, &cluster.rank_candidates(block.hash)).await?;
         self.claims.note(&[placed], &claim);
         Ok(placed)
     }

@@ -37,6 +37,8 @@ const SHAKY: f32 = 1.25 / LATENESS_CALLS;
 /// keeps a cluster that is late because it is overloaded from making that much worse.
 const ROUNDS_PER_HEDGE: u32 = 4;
 const MAX_HEDGE_CREDIT: u32 = 32 * ROUNDS_PER_HEDGE;
+/// How long a call says something about this site's own line.
+const LINE_MEMORY: Duration = Duration::from_secs(3);
 
 /// The calls to one node, or to any node of one zone.
 #[derive(Default)]
@@ -76,8 +78,16 @@ struct ZoneHealth {
     track: Track,
     /// The share of its latest calls that were late.
     lateness: f32,
+    latest_call: Option<TimedCall>,
     /// The nodes that a node of that zone last said were away.
     reported_away: BTreeSet<NodeId>,
+}
+
+#[derive(Clone, Copy)]
+struct TimedCall {
+    at: Instant,
+    /// Without end for a call that was late.
+    queued: Duration,
 }
 
 impl ZoneHealth {
@@ -167,6 +177,7 @@ impl Tracks {
                 name: name.clone(),
                 track: Track::default(),
                 lateness: 0.0,
+                latest_call: None,
                 reported_away: BTreeSet::new(),
             });
             self.zones.len() - 1
@@ -210,11 +221,14 @@ impl Health {
         self.with(node, |peer| peer.is_shaky()).unwrap_or(false)
     }
 
-    /// Whether most zones are slow or late at once, which one site's trouble cannot explain.
-    pub(crate) fn is_own_line_full(&self) -> bool {
-        let tracks = self.0.lock();
-        let late = tracks.zones.iter().filter(|zone| zone.lateness > SHAKY).count();
-        late > tracks.zones.len() / 2 || tracks.is_slow_everywhere()
+    /// The time that the latest calls to most other zones spent in queues. One site's trouble cannot explain that, so it
+    /// is taken for the queue on this site's own line.
+    pub(crate) fn own_queue(&self) -> Duration {
+        let (tracks, now) = (self.0.lock(), Instant::now());
+        let latest = tracks.zones[OWN_ZONE + 1..].iter().filter_map(|zone| zone.latest_call);
+        let mut queues: Vec<_> = latest.filter(|call| now - call.at < LINE_MEMORY).map(|call| call.queued).collect();
+        queues.sort_unstable();
+        if queues.len() < 2 { Duration::ZERO } else { queues[(queues.len() - 1) / 2] }
     }
 
     /// Whether the way to `other` is clearly more queued than the way to `node`.
@@ -247,7 +261,9 @@ impl Health {
             if let Some(sample) = round_trip {
                 let known = peer.zone.track.pace.map(|_| peer.pace());
                 peer.node.pace = Some(Pace::after(known, sample, peer.now));
-                peer.zone.track.pace = Some(Pace::after(peer.zone.track.pace, sample, peer.now));
+                let pace = Pace::after(peer.zone.track.pace, sample, peer.now);
+                peer.zone.track.pace = Some(pace);
+                peer.zone.latest_call = Some(TimedCall { at: peer.now, queued: sample.saturating_sub(pace.least) });
             }
             peer.zone.lateness -= peer.zone.lateness / LATENESS_CALLS;
             peer.node.answered(peer.now);
@@ -261,6 +277,7 @@ impl Health {
             // A node that stays down says nothing about its zone's line.
             if !std::mem::replace(&mut peer.node.suspect, true) {
                 peer.zone.note_late_call();
+                peer.zone.latest_call = Some(TimedCall { at: peer.now, queued: Duration::MAX });
             }
             let silence = peer.zone.track.unanswered_since.map(|since| peer.now - since);
             let zone_is_late = silence.is_some_and(|silence| silence >= peer.pace().smooth);

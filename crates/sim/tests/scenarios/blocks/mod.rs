@@ -1,5 +1,6 @@
 //! Bodies that live in blocks: placing and reading them, mending them, freeing them, and moving them.
 
+mod crowding;
 mod freeing;
 mod mending;
 mod moving;

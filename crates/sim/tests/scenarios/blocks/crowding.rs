@@ -1,0 +1,58 @@
+//! Blocks on a line that is full.
+
+use cobble_model::BLOCK_SIZE;
+use cobble_sim::{Calls, needs_rule};
+
+use super::*;
+
+const QUEUE: Duration = Duration::from_millis(150);
+
+/// Every call from the first site waits for `queue` more than its link takes. Small reads go on, and show it.
+async fn queue_at_first_site(w: &World, queue: Duration) {
+    for other in 1..w.setup().zones {
+        w.net().set_round_trip(&w.zone(0), &w.zone(other), Duration::from_millis(50) + queue);
+    }
+    for number in 0..40 {
+        w.get(w.site(0)[0], &format!("small{number}")).await.unwrap();
+    }
+}
+
+fn four_sites() -> Setup {
+    Setup { zones: 4, ..Setup::default() }
+}
+
+#[test]
+fn on_a_full_line_blocks_take_turns_and_a_photo_does_not_wait_for_a_whole_backup() {
+    needs_rule("blocks_take_turns", || {
+        four_sites().run(async |w| {
+            queue_at_first_site(w, Duration::ZERO).await;
+            queue_at_first_site(w, QUEUE).await;
+            let (node, door) = (w.site(0)[0], w.net().hold(Calls::named("HoldBlock")));
+            let backup = Draft::begin(w, node, "backup").put(&noise(w, 12, BLOCK_SIZE));
+            w.wait(1).await;
+            assert!(wan_bytes(w, &["HoldBlock"]) < 5 * BLOCK_SIZE as u64);
+
+            let photo = Draft::begin(w, node, "photo").put(&noise(w, 1, LARGE));
+            door.release();
+            photo.await.unwrap();
+            assert!(wan_bytes(w, &["HoldBlock"]) < 10 * BLOCK_SIZE as u64);
+            backup.await.unwrap();
+        })
+    });
+}
+
+#[test]
+fn a_third_copy_comes_from_the_holder_whose_line_is_free() {
+    needs_rule("repair_keeps_off_a_full_line", || {
+        four_sites().run(async |w| {
+            let held_up = w.net().hold(Calls::named("FetchBlock"));
+            queue_at_first_site(w, Duration::ZERO).await;
+            let stored = store(w, w.site(1)[0], "k", noise(w, 16, LARGE)).await;
+            queue_at_first_site(w, QUEUE).await;
+            held_up.release();
+            tokio::join!(stored.settles(w), queue_at_first_site(w, QUEUE));
+            let served = w.net().traffic(|from, _, name| *from == w.zone(0) && name == "FetchBlock");
+            assert!(served.bytes < LARGE as u64, "{served:?}");
+        })
+    });
+}
