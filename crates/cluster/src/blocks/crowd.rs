@@ -30,7 +30,7 @@ const LOOK_EVERY: Duration = Duration::from_millis(250);
 const LONGEST_WAIT: Duration = Duration::from_secs(60);
 /// Repair keeps off a line for this long after it was last seen full, since its queue comes and goes.
 const REST: Duration = Duration::from_secs(3);
-/// Between two of repair's blocks meanwhile. Repair never stops, however long that lasts.
+/// Meanwhile it gets one whole block in this time, or more small ones. Ten nodes then take a quarter of the thinnest line.
 const TRICKLE: Duration = Duration::from_secs(15);
 
 #[derive(Default)]
@@ -50,7 +50,8 @@ struct Queue {
 /// A spell in which repair keeps off the line.
 struct Rest {
     until: Instant,
-    next_block: Instant,
+    /// Up to when the trickle has been used.
+    spent_to: Instant,
 }
 
 struct Room {
@@ -103,13 +104,19 @@ impl Queue {
         Turn { queue: self, len }
     }
 
-    fn admits_repair(&self, is_line_full: bool) -> bool {
+    fn admits_repair(&self, len: u32, is_line_full: bool) -> bool {
         let (mut rest, now) = (self.rest.lock(), Instant::now());
+        rest.take_if(|rest| rest.until <= now);
         if is_line_full {
-            rest.get_or_insert(Rest { until: now, next_block: now + TRICKLE }).until = now + REST;
+            rest.get_or_insert(Rest { until: now, spent_to: now + REST }).until = now + REST;
         }
-        rest.take_if(|rest| rest.until <= now || rest.next_block <= now);
-        rest.is_none()
+        let Some(rest) = &mut *rest else { return true };
+        // Small blocks must not use up what a large one waits for, so one that is let through may run up a debt.
+        let is_due = rest.spent_to <= now;
+        if is_due {
+            rest.spent_to = now + TRICKLE.mul_f64(f64::from(len) / BLOCK_SIZE as f64);
+        }
+        is_due
     }
 }
 
@@ -134,19 +141,19 @@ impl Cluster {
     }
 
     /// Whether to send `peer` a block for repair. One that has a choice of holders is spared even a busy line.
-    pub(super) fn has_room_to_serve(&self, peer: NodeId, has_choice: bool) -> bool {
+    pub(super) fn has_room_to_serve(&self, peer: NodeId, len: u32, has_choice: bool) -> bool {
         if self.is_in_site(peer) || !rule("repair_keeps_off_a_full_line") {
             return true;
         }
         match has_choice {
             true => self.health.own_queue() <= BUSY_LINE,
-            false => self.blocks.crowd.outward.admits_repair(self.is_line_full()),
+            false => self.blocks.crowd.outward.admits_repair(len, self.is_line_full()),
         }
     }
 
     /// Waits until a block may be fetched from `source` for repair.
-    pub(super) async fn room_to_fetch(&self, source: NodeId) {
-        while !self.is_in_site(source) && !self.blocks.crowd.inward.admits_repair(self.is_line_full()) {
+    pub(super) async fn room_to_fetch(&self, source: NodeId, len: u32) {
+        while !self.is_in_site(source) && !self.blocks.crowd.inward.admits_repair(len, self.is_line_full()) {
             sleep(LOOK_EVERY).await;
         }
     }
@@ -157,6 +164,8 @@ mod tests {
     use futures::FutureExt;
 
     use super::*;
+
+    const WHOLE: u32 = BLOCK_SIZE as u32;
 
     /// As many turns as are to be had without waiting.
     fn turns(queue: &Queue, is_line_full: bool) -> Vec<Turn<'_>> {
@@ -180,12 +189,12 @@ mod tests {
     async fn repair_trickles_on_a_full_line_and_rests_a_moment_longer() {
         let (queue, mut admitted) = (Queue::default(), 0);
         for _ in 0..100 {
-            admitted += usize::from(queue.admits_repair(true));
+            admitted += usize::from(queue.admits_repair(WHOLE, true));
             sleep(Duration::from_secs(1)).await;
         }
-        assert_eq!(admitted, 6);
-        assert!(!queue.admits_repair(false));
+        assert_eq!(admitted, 7);
+        assert!(!queue.admits_repair(WHOLE, false));
         sleep(REST).await;
-        assert!(queue.admits_repair(false));
+        assert!(queue.admits_repair(WHOLE, false));
     }
 }

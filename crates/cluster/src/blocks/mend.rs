@@ -280,7 +280,7 @@ impl Cluster {
             if self.condition().full || !self.is_up(source) {
                 continue;
             }
-            self.room_to_fetch(source).await;
+            self.room_to_fetch(source, block.len).await;
             let call = FetchBlock { block: BlockRef { partition: found_in, ..block }, has_choice };
             let reply = self.while_answering(source, self.receive_block(source, block.hash, call)).await;
             if has_choice && matches!(reply, Err(Failure::Refused(Refusal::Busy))) {

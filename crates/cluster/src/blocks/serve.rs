@@ -104,7 +104,7 @@ async fn hold(cluster: Arc<Cluster>, gateway: NodeId, at: At<HoldBlock>) -> Resu
 }
 
 async fn fetch(cluster: Arc<Cluster>, peer: NodeId, call: FetchBlock) -> Result<Option<Bytes>, Refusal> {
-    if !cluster.has_room_to_serve(peer, call.has_choice) {
+    if !cluster.has_room_to_serve(peer, call.block.len, call.has_choice) {
         return Err(Refusal::Busy);
     }
     Ok(stored(cluster.serve_block(call.block).await?))

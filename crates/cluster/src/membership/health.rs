@@ -78,19 +78,23 @@ struct ZoneHealth {
     track: Track,
     /// The share of its latest calls that were late.
     lateness: f32,
-    latest_call: Option<TimedCall>,
+    /// What its last two calls spent in queues, without end for one that was late.
+    queues: [Duration; 2],
+    timed_at: Option<Instant>,
     /// The nodes that a node of that zone last said were away.
     reported_away: BTreeSet<NodeId>,
 }
 
-#[derive(Clone, Copy)]
-struct TimedCall {
-    at: Instant,
-    /// Without end for a call that was late.
-    queued: Duration,
-}
-
 impl ZoneHealth {
+    fn note_queue(&mut self, queued: Duration, now: Instant) {
+        (self.queues, self.timed_at) = ([queued, self.queues[0]], Some(now));
+    }
+
+    /// Jitter and loss delay single calls, and a queue delays them all.
+    fn recent_queue(&self, now: Instant) -> Option<Duration> {
+        self.timed_at.filter(|&at| now - at < LINE_MEMORY).map(|_| self.queues[0].min(self.queues[1]))
+    }
+
     fn note_late_call(&mut self) {
         self.lateness += (1.0 - self.lateness) / LATENESS_CALLS;
     }
@@ -177,7 +181,8 @@ impl Tracks {
                 name: name.clone(),
                 track: Track::default(),
                 lateness: 0.0,
-                latest_call: None,
+                queues: Default::default(),
+                timed_at: None,
                 reported_away: BTreeSet::new(),
             });
             self.zones.len() - 1
@@ -225,8 +230,8 @@ impl Health {
     /// is taken for the queue on this site's own line.
     pub(crate) fn own_queue(&self) -> Duration {
         let (tracks, now) = (self.0.lock(), Instant::now());
-        let latest = tracks.zones[OWN_ZONE + 1..].iter().filter_map(|zone| zone.latest_call);
-        let mut queues: Vec<_> = latest.filter(|call| now - call.at < LINE_MEMORY).map(|call| call.queued).collect();
+        let mut queues: Vec<_> =
+            tracks.zones[OWN_ZONE + 1..].iter().filter_map(|zone| zone.recent_queue(now)).collect();
         queues.sort_unstable();
         if queues.len() < 2 { Duration::ZERO } else { queues[(queues.len() - 1) / 2] }
     }
@@ -263,7 +268,7 @@ impl Health {
                 peer.node.pace = Some(Pace::after(known, sample, peer.now));
                 let pace = Pace::after(peer.zone.track.pace, sample, peer.now);
                 peer.zone.track.pace = Some(pace);
-                peer.zone.latest_call = Some(TimedCall { at: peer.now, queued: sample.saturating_sub(pace.least) });
+                peer.zone.note_queue(sample.saturating_sub(pace.least), peer.now);
             }
             peer.zone.lateness -= peer.zone.lateness / LATENESS_CALLS;
             peer.node.answered(peer.now);
@@ -277,7 +282,7 @@ impl Health {
             // A node that stays down says nothing about its zone's line.
             if !std::mem::replace(&mut peer.node.suspect, true) {
                 peer.zone.note_late_call();
-                peer.zone.latest_call = Some(TimedCall { at: peer.now, queued: Duration::MAX });
+                peer.zone.note_queue(Duration::MAX, peer.now);
             }
             let silence = peer.zone.track.unanswered_since.map(|since| peer.now - since);
             let zone_is_late = silence.is_some_and(|silence| silence >= peer.pace().smooth);
