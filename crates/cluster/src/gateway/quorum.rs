@@ -15,7 +15,7 @@ use tokio::time::{Instant, timeout_at};
 
 use crate::{
     Cluster, Error, Result,
-    replica::calls::{At, Question, Read, Seat, Store, Voted},
+    replica::calls::{At, Question, Seat, Store, Voted},
     rpc::{Failure, Refusal},
 };
 
@@ -298,10 +298,10 @@ impl<'a, Q: Question> Round<'a, Q> {
             _ => false,
         };
         let mut wanted: Vec<usize> = (0..self.voters.len()).filter(|&index| wanted(&self.voters[index])).collect();
-        // The first to be asked sends a read's content. Both answers are needed, so it may as well take the freer link.
+        // Both answers are needed, so the one with the content may as well take the freer link.
         if let [first, second, ..] = wanted[..]
             && is_first
-            && Q::ID == Read::ID
+            && Q::FIRST_SENDS_CONTENT
             && !self.voters[second].suspect
             && health.has_freer_link(self.voters[second].node, self.voters[first].node)
         {

@@ -24,6 +24,8 @@ pub(crate) trait Question: Wire {
     const CLASS: Class = Class::Request;
     /// Whether the answer takes a replica next to no time, so that the wait for it measures the link.
     const QUICK: bool = false;
+    /// Whether the replica that is asked first answers with an entry's content, and the next with only its stamp.
+    const FIRST_SENDS_CONTENT: bool = false;
     type Answer: Wire;
 
     /// Whether, after this answer, a quorum may not be enough to go on with.
@@ -100,6 +102,7 @@ impl Held {
 impl Question for Read {
     const ID: u8 = 16;
     const QUICK: bool = true;
+    const FIRST_SENDS_CONTENT: bool = true;
     type Answer = Held;
 }
 

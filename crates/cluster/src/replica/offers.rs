@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use super::{
     Haste, Txn,
     calls::{Acknowledged, At, Confirm, Offer, Offered, PassOn, Read, Source, Store, Voted, Withdraw, Withdrawn},
-    serve::{is_fenced, seal_of, take},
+    serve::{is_fenced, read, seal_of, take},
 };
 use crate::{
     Cluster,
@@ -159,8 +159,8 @@ async fn offer(cluster: Arc<Cluster>, gateway: NodeId, At(seat, offer): At<Offer
 
 /// Whatever has replaced the offer here has a third copy of its own on the way.
 async fn pass_on(cluster: Arc<Cluster>, _: NodeId, PassOn { seat, name, offer, to }: PassOn) -> Result<(), Refusal> {
-    let read = Read { name: name.clone(), want_content: true, cached: None, confirm: None };
-    let held = cluster.call(cluster.id(), &At(seat, read)).await.ok().and_then(|voted| voted.answer.entry());
+    let whole = Read { name: name.clone(), want_content: true, cached: None, confirm: None };
+    let held = read(cluster.clone(), cluster.id(), At(seat, whole)).await.ok().and_then(|voted| voted.answer.entry());
     if let Some(entry) = held.filter(|entry| entry.stamp == offer) {
         cluster.straggle(cluster.call(to, &At(seat, Store { name, entry, source: Source::Spare })).map(drop));
     }
