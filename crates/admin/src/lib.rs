@@ -71,6 +71,7 @@ impl Admin {
 
     /// Serves the admin port for as long as the node runs.
     pub async fn serve(self: Arc<Self>, listener: TcpListener, token: String) -> std::io::Result<()> {
-        axum::serve(listener, routes::router(self, &token)).await
+        // As a service, the routes are built once. A bare router builds them again for each connection.
+        axum::serve(listener, routes::router(self, &token).into_make_service()).await
     }
 }
