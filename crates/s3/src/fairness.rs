@@ -55,6 +55,11 @@ impl Fairness {
         self.held.lock().turns
     }
 
+    /// Of all the turns that are held.
+    pub(crate) fn weight(&self) -> usize {
+        self.held.lock().total
+    }
+
     pub(crate) fn set_crowded_turns(&self, turns: usize) {
         self.held.lock().crowded_turns = turns;
     }

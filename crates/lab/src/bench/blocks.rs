@@ -29,8 +29,8 @@ pub(super) struct Probe<'a> {
 }
 
 impl Probe<'_> {
-    /// Makes one request through a node, and returns how long that took.
-    fn time(
+    /// Makes requests through a node, and returns how long they took.
+    pub(super) fn time(
         &self,
         site: usize,
         node: SocketAddr,

@@ -3,6 +3,7 @@
 //! A group of figures is one function that takes a [`Bench`] and returns [`Figure`]s, from a cluster of its own. Groups
 //! that need the machine's cores run alone. The rest mostly wait for their links, so a few run side by side.
 
+mod batch_delete;
 mod blocks;
 mod catch_up;
 mod figure;
@@ -59,6 +60,8 @@ pub enum Group {
     Copies,
     /// One large upload and download on a long, lossy link.
     Transfer,
+    /// One request that deletes 1,000 keys.
+    BatchDelete,
     /// One node with 10 million entries and 5 million blocks: memory, a restart, and what LIST, repair, scrub and
     /// collection cost it. Runs only when it is named.
     FullNode,
@@ -86,6 +89,7 @@ impl Group {
             Self::Moves => moves::moves(bench),
             Self::Copies => blocks::copies(bench),
             Self::Transfer => blocks::transfer(bench),
+            Self::BatchDelete => batch_delete::batch_delete(bench),
             Self::FullNode => full_node::full_node(bench),
             Self::Estimate => moves::estimate(bench),
             Self::Ceiling => loads::ceiling(bench),

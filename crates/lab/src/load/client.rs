@@ -103,6 +103,13 @@ impl Client {
         self.exchange(Method::DELETE, path, "", Bytes::new()).await.map(drop)
     }
 
+    pub async fn delete_many(&self, bucket: &str, keys: impl Iterator<Item = String>) -> Result<()> {
+        let objects: String = keys.map(|key| format!("<Object><Key>{key}</Key></Object>")).collect();
+        let body = format!("<Delete>{objects}</Delete>");
+        let reply = self.exchange(Method::POST, &format!("/{bucket}"), "delete=", body.into()).await?;
+        error_code(&reply).map_or(Ok(()), |code| bail!("200 {code}"))
+    }
+
     pub async fn get(&self, path: &str) -> Result<Answer> {
         let mut checker = Checker::default();
         match self.send(Method::GET, path, "", Bytes::new(), |bytes| checker.take(bytes)).await {

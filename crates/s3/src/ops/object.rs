@@ -24,8 +24,9 @@ use crate::{
 
 pub(crate) const MAX_KEY_BYTES: usize = 1024;
 const MAX_BATCH: usize = 1000;
-/// A full batch takes two trips. All at once, it would fill the queue of a thin line.
-const DELETES_AT_ONCE: usize = MAX_BATCH / 2;
+/// A batch goes all at once, and takes a trip or two. Beside as much other work it goes this many at a time, which takes
+/// a trip more and lets a client send eight batches side by side before the node is crowded.
+const DELETES_WHEN_BUSY: usize = MAX_BATCH / 2;
 
 /// The response headers that a request may choose, each by a parameter such as `response-expires`.
 const OVERRIDABLE: [&str; 6] =
@@ -181,7 +182,9 @@ pub(crate) async fn delete_objects(call: &Call<'_>, input: DeleteObjectsInput) -
     let bucket = &call.bucket_if(&input.bucket, may_any).await?;
 
     let member = call.caller.as_deref().unwrap_or(&bucket.name);
-    let _turn = call.context.fairness.admit_many(member, objects.len().min(DELETES_AT_ONCE))?;
+    let fairness = &call.context.fairness;
+    let at_once = objects.len().min(if fairness.weight() < MAX_BATCH { MAX_BATCH } else { DELETES_WHEN_BUSY });
+    let _turn = fairness.admit_many(member, at_once)?;
     let delete = |object: ObjectIdentifier| async move {
         let result = match may(bucket, &object) {
             Ok(true) => call.objects().delete(bucket, &object.key).await.map_err(Into::into),
@@ -189,7 +192,7 @@ pub(crate) async fn delete_objects(call: &Call<'_>, input: DeleteObjectsInput) -
         };
         (object, result)
     };
-    let results: Vec<_> = stream::iter(objects).map(delete).buffered(DELETES_AT_ONCE).collect().await;
+    let results: Vec<_> = stream::iter(objects).map(delete).buffered(at_once).collect().await;
     let none_succeeded = results.iter().all(|(_, result)| result.is_err());
     let (mut deleted, mut errors) = (Vec::new(), Vec::new());
     for (ObjectIdentifier { key, version_id, .. }, result) in results {
