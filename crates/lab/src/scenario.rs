@@ -10,7 +10,7 @@ use crate::fault::{Fault, LinkFault};
 use crate::load::{Micros, SECOND, Stream, Workload};
 use crate::wan::{Links, Topology};
 
-const BUILT_IN: [(&str, &str); 16] = [
+const BUILT_IN: [(&str, &str); 17] = [
     ("peak", include_str!("../scenarios/peak.toml")),
     ("photos", include_str!("../scenarios/photos.toml")),
     ("overhead", include_str!("../scenarios/overhead.toml")),
@@ -27,6 +27,7 @@ const BUILT_IN: [(&str, &str); 16] = [
     ("stale-site", include_str!("../scenarios/stale-site.toml")),
     ("slow-disks", include_str!("../scenarios/slow-disks.toml")),
     ("full-line", include_str!("../scenarios/full-line.toml")),
+    ("training", include_str!("../scenarios/training.toml")),
 ];
 
 /// A site that refuses requests at once cannot know in the same instant that its line is back. From this long after,
@@ -90,7 +91,7 @@ pub struct Absence {
 #[derive(Clone, Debug, Default, clap::Args)]
 pub struct Choice {
     /// A file, or one of: peak, photos, overhead, idle, short-faults, all-faults, grow, grow-faults, reshape,
-    /// operators, relocate, long-cuts, clocks-back, slow-disks, stale-site.
+    /// operators, relocate, long-cuts, clocks-back, slow-disks, stale-site, full-line, training.
     pub scenario: PathBuf,
     /// Multiplies the rates of small requests, and the number of keys.
     #[arg(long)]

@@ -87,7 +87,11 @@ pub(super) fn attempt(seal: Option<&Head>) -> u64 {
     seal.map_or(0, |seal| seal.stamp.time)
 }
 
-pub(super) async fn read(cluster: Arc<Cluster>, gateway: NodeId, At(seat, read): At<Read>) -> Result<Voted<Held>, Refusal> {
+pub(super) async fn read(
+    cluster: Arc<Cluster>,
+    gateway: NodeId,
+    At(seat, read): At<Read>,
+) -> Result<Voted<Held>, Refusal> {
     let key = &seat.key(read.name);
     let wanted = &|stamp: Stamp| {
         Some(stamp) > read.cached && (read.want_content || cluster.now().abs_diff(stamp.time) < IN_FLIGHT)
