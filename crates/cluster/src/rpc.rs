@@ -14,7 +14,6 @@ use bytes::Bytes;
 use cobble_host::{Class, DiskError, NetError, Service};
 use cobble_model::{Epoch, NodeId};
 use futures::{FutureExt, future::BoxFuture};
-use postcard::ser_flavors::Size;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::{Cluster, Error, blocks, bulletin, layout, membership, repair, replica, survey};
@@ -83,10 +82,11 @@ pub(crate) enum Failure {
 }
 
 pub(crate) fn encode<T: Serialize>(value: &T) -> Bytes {
-    // Measuring first spares a body the copy that growing would make, and a kept message the room left over.
-    let size = postcard::serialize_with_flavor(value, Size::default());
-    let encoded = size.and_then(|size| postcard::to_extend(value, Vec::with_capacity(size)));
-    encoded.expect("our own types always encode").into()
+    encode_after(Vec::with_capacity(64), value)
+}
+
+fn encode_after<T: Serialize>(start: Vec<u8>, value: &T) -> Bytes {
+    postcard::to_extend(value, start).expect("our own types always encode").into()
 }
 
 /// How long a call may stay unanswered. Nothing that a member waits for depends on these: lateness moves it on sooner.
@@ -103,7 +103,10 @@ impl Cluster {
         peer: NodeId,
         call: &C,
     ) -> impl Future<Output = Result<C::Reply, Failure>> + Send + 'static + use<C> {
-        let (request, cluster) = (encode(&(C::ID, call)), self.clone());
+        let mut request = Vec::with_capacity(128);
+        request.push(C::ID);
+        let request = encode_after(request, call);
+        let cluster = self.clone();
         async move {
             let exchange = async {
                 if peer == cluster.id() {

@@ -4,7 +4,6 @@
 //! The engine's lock is never held across a system call, or while the service runs.
 
 use std::{
-    cell::Cell,
     future::poll_fn,
     io,
     net::SocketAddr,
@@ -37,11 +36,6 @@ const OWN_ADDRESS_INTERVAL: Duration = Duration::from_secs(30);
 
 /// About what the socket holds, at eight datagrams each.
 const MAX_RECEIVES_PER_TURN: usize = 512;
-
-thread_local! {
-    /// An empty one with room, since growing a new one for each message costs as much as sealing it.
-    static SPARE_OUTBOX: Cell<Outbox> = Cell::default();
-}
 
 /// The [`Transport`] of a real node. Dropping it frees its port.
 pub struct Network {
@@ -143,11 +137,12 @@ impl Transport for Network {
 impl Shared {
     /// Lets `action` change the engine, and then does what the engine asks for.
     fn act(self: &Arc<Self>, action: impl FnOnce(&mut Engine, Instant, &mut Outbox)) {
+        let mut out = Outbox::default();
         let mut state = self.state.lock();
         if state.closed {
             return;
         }
-        let (now, mut out) = (Instant::now(), SPARE_OUTBOX.take());
+        let now = Instant::now();
         action(&mut state.engine, now, &mut out);
         state.engine.finish(now, &mut out);
         let deadline = state.engine.deadline();
@@ -159,19 +154,17 @@ impl Shared {
         if let Some((waker, _)) = oversleeping {
             waker.wake();
         }
-        self.follow_up(&mut out);
-        out.forget_packets();
-        SPARE_OUTBOX.set(out);
+        self.follow_up(out);
     }
 
-    fn follow_up(self: &Arc<Self>, out: &mut Outbox) {
-        for (from, ticket, request) in out.requests.drain(..) {
+    fn follow_up(self: &Arc<Self>, out: Outbox) {
+        for (from, ticket, request) in out.requests {
             self.answer(from, ticket, request);
         }
-        for (route, packet) in out.unwrapped.drain(..) {
+        for (route, packet) in out.unwrapped {
             self.receive(route, &packet);
         }
-        for (peer, names) in out.lookups.drain(..) {
+        for (peer, names) in out.lookups {
             let shared = self.clone();
             tokio::spawn(async move {
                 let found = look_up(&names).await;

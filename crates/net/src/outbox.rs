@@ -10,9 +10,6 @@ use cobble_model::NodeId;
 
 use crate::wire::{CallId, SessionId};
 
-/// The room that an empty outbox keeps: enough for the largest short message, and for most bursts of a long one.
-const KEPT_BYTES: usize = 64 << 10;
-
 /// How packets get to a peer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Route {
@@ -59,11 +56,5 @@ impl Outbox {
         write(&mut self.bytes);
         self.packets.push((route, start..self.bytes.len()));
         self.bytes.len() - start
-    }
-
-    pub fn forget_packets(&mut self) {
-        self.packets.clear();
-        self.bytes.clear();
-        self.bytes.shrink_to(KEPT_BYTES);
     }
 }
