@@ -15,7 +15,7 @@ expecting no failure.
   sessions, were third copies that other sites were fetching.
 - **Lost packets made every peer look silent,** so gateways sent their blocks a second time.
 
-## What we tried
+## First we tried the transport
 
 Each row adds to the one above, unless it says otherwise. Several runs shared one machine of 32 cores.
 
@@ -31,16 +31,56 @@ Each row adds to the one above, unless it says otherwise. Several runs shared on
 On 8-core machines, with a like scenario and the lines 90% full, `4a68707` failed 160, 185 and 205 requests, and the last
 row 1, 55, 1 and 25.
 
-**We kept the last row, and it is no cure.** The fourth makes a read wait for a silent holder, which a story forbids.
-`1607d6f` (removed in `391b676`) looks better than what we kept, but it changes when gateways give up on a replica, and has
-been through neither the simulator's seeds nor the outside check. That is the next thing to do. The few 503s that remain
-with it are not traced.
+We kept the last row for a while, and it was no cure. It also had a price: with windows of one piece, a far peer's transfer
+could starve, and now and then a large GET ran out of time.
 
-**What it cost.** Ten runs of `photos` with 120 nodes had no collapse. Six on the large machine held the gates, with a small
-p99 of 1.04 to 1.48 times that on idle links. Of four on small machines, one lost a large GET of the final sweep to its time
-limit, which we have not traced, and two still lacked a replica of a key or two when they were stopped 10 s after the
-load. On the large machine replicas needed 7 to 14 s to converge. A catch-up of photos takes 56 s, not 50 to 53.
-One large transfer at 1% loss is as fast as before.
+## Then fewer transfers
+
+The transport can slow each transfer, but cannot make them fewer, and the gateway can. It also knows the zones, which the
+transport does not. When the latest calls to most other zones have all waited in a queue, that queue is on the site's own
+line. [`blocks/crowd.rs`](../crates/cluster/src/blocks/crowd.rs) acts on that.
+
+Each row adds to the one above. The figures are of the 25 s after the line is freed, on 8-core machines, two runs at a time.
+
+| | Runs that failed a request | Small PUT p99, ms | Offered, % of the line |
+|---|---|---|---|
+| `391b676`, the transport's changes alone | 4 of 4 | 484 to 4,221 | 114 to 169 |
+| No block is sent twice while the own line is full (`e6ec216`, as `1607d6f`) | 0 of 4 | 1,257 to 1,979 | 120 to 122 |
+| A session remembers its path's delay, and lets it rise only as fast as clocks drift (`3769999`) | 0 of 2 | 654, 1,710 | 109 |
+| Members' blocks take turns, and repair gets a block every 5 s | 1 of 5 | 300 to 1,351 | 95 to 116 |
+| A holder with a busy line sends the fetcher to the other holder | 0 of 5 | 310 to 395 | 98 to 109 |
+| Repair rests 3 s longer and gets a block every 15 s, and uploads share the turns (`fc04796`) | 0 of 8 | 281 to 808 | 93 to 108 |
+| **Small blocks trickle by their size, and one late call is no queue** (`2fa8908`) | 0 of 8 | 305 to 669 | 93 to 109 |
+
+We also took single parts out of the fourth and fifth rows, one or two runs each. Without the turns, and without the trickle,
+nothing failed and the line was offered 111% and 108%. Without the longer patience for a silent peer, the site sent twice as
+many blocks in the one run that we counted, and an upload ran out of time. Asking shaky holders last changed nothing that we could
+see, since the thin site served hardly any reads, and we left it out. The one failure of the fourth row was a 503 for a
+large GET, in its fullest run. It did not come again, and we did not trace it.
+
+**Most of repair's bytes were copies of uploads that had not finished.** A gateway's own site takes a block at once. Ten
+seconds later the other two replicas have its reference by repair, miss the block, and fetch it from that site, beside the
+gateway's own slow transfer. So a line that had fallen behind carried each block up to three times. We saw it in the count
+of refused fetches, which came to several times the site's uploads.
+
+**The last row mends a fault of the one before.** Six of 1,500 seeds never converged, all with 30% of the packets lost for good.
+To those nodes their line was always full, and repair got one block in 15 s however small it was.
+
+**What it gained** in `photos` with 120 nodes, side by side with `391b676` on four machines, at `fc04796`: the fullest line
+carried 47 to 70% of its rate instead of 58 to 98%, since third copies now come from the freer holder. The slowest backup
+parts took 4 to 11 s instead of 6 to 17. The small p99 was the same or a little better.
+
+**What it cost.**
+
+- A line that looks full for other reasons holds repair to 70 kB/s a node, for as long as that lasts. A home's own video
+  calls can do that, and so can a machine that is short of cores. Members' blocks then go one or two at a time on each node.
+- A photo's median upload took 510 to 806 ms, against 521 to 736.
+- A third copy may be asked for three times before it comes.
+- Nothing that we could measure on free lines, one run each: 2,000 missed photos took 54 s against 55, and one transfer at
+  1% loss got 84 and 77% of the line against 85 and 80. With 40 ms of jitter, `photos` held its gates and its waits.
+
+**Not done.** While the line is choked to a tenth of its need, the site's own clients still lose about four requests in ten.
+Small messages have no window, and they drown it.
 
 ## Wrong guesses
 
@@ -48,3 +88,6 @@ One large transfer at 1% loss is as fast as before.
   own uploads were only a quarter of its line.
 - That the least window was the cause. Its first two runs, of a milder scenario, passed by luck.
 - That repair was polite. We believed it until we counted the bytes, which we should have done first.
+- That a transfer which begins on a busy line always adds a queue of its own, as in LEDBAT. A test of that passed with the old
+  code, since the earlier transfers back off and let the queue empty. It takes a queue that never empties.
+- That a block every 5 s was a trickle. Ten nodes made it half the line.

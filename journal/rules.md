@@ -73,6 +73,8 @@ to take out, because the wrong way would be code that we do not have. The story 
 | No entry is visible before its blocks are in two zones | `block_in_two_zones` | `an_acknowledged_block_survives_the_loss_of_the_gateways_site` |
 | A block is verified on every receipt and read | `verify_blocks` | `a_read_that_meets_rot_is_served_from_another_copy_and_the_rot_is_mended` |
 | A site that is away is owed no new blocks | `steer_blocks` | `no_new_block_is_owed_to_a_site_that_is_cut_off` |
+| On a full line, blocks take turns | `blocks_take_turns` | `on_a_full_line_blocks_take_turns_and_a_photo_does_not_wait_for_a_whole_backup` |
+| And repair uses other holders | `repair_keeps_off_a_full_line` | `a_third_copy_comes_from_the_holder_whose_line_is_free` |
 | A site fetches a hot block once | `site_cache` | `a_hot_block_crosses_the_wan_once_for_each_site` |
 | A newer version at one replica frees nothing | `release_needs_quorum` | `an_unacknowledged_delete_that_dies_with_its_replica_frees_nothing` |
 | A reference is released only once floors have passed its deadline | `release_waits_for_floors` | `an_entry_that_is_long_on_its_way_still_finds_its_blocks` |
