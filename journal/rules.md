@@ -56,6 +56,7 @@ to take out, because the wrong way would be code that we do not have. The story 
 | A grave stays until it is buried | `grave_is_not_purged` | `an_object_that_expires_while_a_site_is_away_stays_gone_and_is_forgotten` |
 | Its burial covers no write, and no floor has passed it | `burial_above_a_floor`, `burial_above_the_fence` | only the model |
 | A change finishes an expiry in one ballot | `rivals_expiry_is_a_grave` | `a_change_of_tags_that_finishes_an_expiry_is_not_sent_back_by_a_rising_fence` |
+| A replica that can take nothing does not end a write-back | `fence_lets_the_third_answer` | `an_edit_is_read_although_the_nearest_replica_missed_it_and_has_a_full_disk` |
 | A change that an expiry overtook says so | `edit_sees_that_it_lost` | `a_change_of_tags_that_an_expiry_overtakes_learns_that_the_object_is_gone` |
 | A joiner keeps an edit that one source lacks | `join_keeps_edits` | `a_replica_that_joins_from_two_which_differ_by_an_edit_keeps_it` |
 | A lost edit is not read under its successor's stamp | `edit_is_read_from_a_holder` | `a_slow_reader_does_not_take_a_lost_edit_for_the_one_that_got_its_stamp` |

@@ -196,16 +196,17 @@ impl<'a, Q: Question> Round<'a, Q> {
             return Err(self.shortfall(votes.placement()));
         }
         while !votes.decide::<Q>() {
-            // Going another way is quicker than waiting for a third replica, which may be dead.
+            let now = Instant::now();
+            self.note_lateness(now);
+            // Going another way is quicker than waiting for a third replica that is late, and may be dead.
             if self.has_met_a_fence()
+                && !self.expects_an_answer()
                 && !votes.votes.is_empty()
                 && question(0).yields_to_a_fence()
                 && rule("fence_ends_the_wait")
             {
                 return Err(Error::Expired);
             }
-            let now = Instant::now();
-            self.note_lateness(now);
             for index in self.whom_to_ask(votes.placement(), now) {
                 let asked_before = self.voters.iter().filter(|voter| voter.first_asked.is_some()).count();
                 votes.asked.push(self.voters[index].node);
@@ -258,6 +259,12 @@ impl<'a, Q: Question> Round<'a, Q> {
         self.voters
             .iter()
             .any(|voter| matches!(&voter.standing, Standing::Failed { failure, .. } if *failure == fenced))
+    }
+
+    fn expects_an_answer(&self) -> bool {
+        let is_due =
+            |voter: &Voter| matches!(voter.standing, Standing::Awaited { .. }) && (!voter.suspect || voter.shunned);
+        self.voters.iter().any(is_due) && rule("fence_lets_the_third_answer")
     }
 
     fn note_lateness(&mut self, now: Instant) {

@@ -331,6 +331,24 @@ fn a_replica_that_joins_from_two_which_differ_by_an_edit_keeps_it() {
     });
 }
 
+#[test]
+fn an_edit_is_read_although_the_nearest_replica_missed_it_and_has_a_full_disk() {
+    needs_rule("fence_lets_the_third_answer", || {
+        with_old_object(async |w, edits, [near, b, c], [x, y]| {
+            let _apart = stop_exchanges(w);
+            place(w, y, near, b);
+            place(w, y, near, c);
+            let _missing = w.net().lose(Calls::named("Install").to(near));
+            let value = edits.edit(x, "k").await.unwrap();
+            w.wait(60).await;
+            w.disk(near).fill();
+            let began = w.elapsed();
+            assert_eq!(edits.get(y, "k").await.unwrap().pop(), value);
+            assert!(w.elapsed() - began < Duration::from_secs(2));
+        })
+    });
+}
+
 /// Leaves an edit on the first replica alone, and keeps it there until the trap is released.
 async fn edit_one_replica(w: &World, edits: &Edits, [_, b, c]: [NodeId; 3], gateway: NodeId) -> Trap {
     let (apart, _missing) = (stop_exchanges(w), w.net().lose(Calls::named("Install").to(b).to(c)));
