@@ -26,7 +26,7 @@ to take out, because the wrong way would be code that we do not have. The story 
 | Two replicas that held an offer prove it valid | `two_holders_are_a_quorum` | `an_offer_that_two_replicas_have_held_is_acknowledged_though_neither_remembers_taking_it` |
 | Also when they answer in turn | `first_holder_is_remembered` | `a_withdrawal_that_hears_of_two_holders_one_after_the_other_ends_the_write` |
 | Or when one of them took it | `taker_is_a_holder` | `a_replica_whose_acceptance_was_not_heard_still_counts_as_a_holder` |
-| The copy of a fresh offer is pending too | `copy_of_an_offer_is_pending` | `a_write_in_a_move_does_not_come_to_need_a_replica_that_stalls_unnoticed` |
+| The copy of a fresh offer is pending too | `copy_of_an_offer_is_pending` | `a_write_in_a_move_does_not_come_to_need_a_replica_that_falls_silent` |
 | A read takes the writer's word of any offer that it has met | `read_listens_for_every_offer` | `a_read_ends_on_the_writers_word_of_any_offer_that_it_has_met` |
 | An offer below the fences waits for every refusal | `fenced_offer_awaits_every_refusal` | `an_offer_below_all_fences_is_given_up_although_one_refusal_comes_late` |
 | A join casts no doubt on keys that it did not bring | `absent_key_has_no_past` | `a_join_that_brought_a_stamp_from_the_future_casts_no_doubt_on_new_keys` |

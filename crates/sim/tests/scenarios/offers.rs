@@ -10,7 +10,7 @@ use tokio::time::timeout;
 
 use crate::staging::{
     YEAR, collecting, missing_writes, outsider, put_and_drop_what_is_unsynced, recover, set_clocks, stop_exchanges,
-    without,
+    until_purged, without,
 };
 
 fn with_offers(story: impl AsyncFnOnce(&World)) {
@@ -343,6 +343,23 @@ fn an_offer_whose_copy_overtook_it_is_withdrawn_without_the_replica_that_took_it
             late.release();
             put.await.unwrap();
         })
+    });
+}
+
+#[test]
+fn an_offer_that_stays_pending_is_repaired_and_purged_like_any_entry() {
+    Setup { offers: true, ..collecting() }.run(async |w| {
+        w.wait(10).await;
+        let ([a, b, c], gateway) = (w.replicas("k"), outsider(w, "k"));
+        let _missing = [b, c].map(|replica| missing_everything(w, replica));
+        drop(w.delete(gateway, "k"));
+        w.until("one replica has the offer", async || w.held(a, "k").await.is_some()).await;
+        w.crash(gateway);
+
+        for replica in [b, c] {
+            w.until("repair has copied it", async || w.held(replica, "k").await.is_some()).await;
+        }
+        until_purged(w, "k").await;
     });
 }
 

@@ -1,8 +1,7 @@
 //! Writes in one trip while their partition moves.
 
 use cobble_cluster::Staged;
-use cobble_model::NodeId;
-use cobble_sim::{Calls, Setup, World, fake::Trap, needs_rule};
+use cobble_sim::{Calls, Setup, needs_rule};
 
 use crate::{
     offers::{missing_everything, offer_below_a_rival, read_and_delete_behind_the_writer, with_an_outsider},
@@ -61,22 +60,36 @@ fn an_offer_that_was_read_and_deleted_before_a_move_does_not_come_back_after_it(
     });
 }
 
-/// In a move that never ends, the newcomer begins a write. If that is an offer, a reader copies it from the newcomer to
-/// the other replicas but the leaver, and a rival overwrites it before any of them is offered it. The offer is `age`
-/// seconds old when it is copied.
-fn overwritten_after_spreading_from_a_newcomer(age: u64, trouble: fn(&World, NodeId) -> Option<Trap>) {
+/// What ails the old replica that is neither the reader nor the leaver.
+#[derive(Clone, Copy, PartialEq)]
+enum Third {
+    IsDown,
+    /// From the withdrawal on, so that nobody can suspect it when the offer is made.
+    FallsSilent,
+    /// It answers the withdrawal after the others, about an offer that was no longer fresh when it was copied.
+    IsLate,
+}
+
+/// In a move that never ends, the newcomer begins a write. A reader copies its offer from the newcomer to the other
+/// replicas but the leaver, and a rival overwrites it before any of them is offered it.
+fn overwritten_after_spreading_from_a_newcomer(trouble: Third) {
     Setup { offers: true, partitions: 1, ..Setup::default() }.run(async |w| {
         let [reader, leaver, third] = [0, 1, 2].map(|site| w.site(site)[0]);
         let newcomer = w.add_node(1).await;
         let _unfinished = w.stop_repair();
         w.remove(reader, &[leaver]).await.unwrap();
         place(w, reader, newcomer, third);
-        let late_withdrawal = trouble(w, third);
+        let mut withdrawal = Some(w.net().hold(Calls::named("Withdraw").to(third)));
+        if trouble == Third::IsDown {
+            w.crash(third);
+        }
         w.wait(15).await;
 
         let late = w.net().hold(Calls::named("Offer").from(newcomer));
         let put = w.put(newcomer, "k");
-        w.wait(age).await;
+        if trouble == Third::IsLate {
+            w.wait(6).await;
+        }
         let missing = missing_writes(w, &[leaver]);
         drop(w.get(reader, "k"));
         w.wait(1).await;
@@ -84,34 +97,24 @@ fn overwritten_after_spreading_from_a_newcomer(age: u64, trouble: fn(&World, Nod
         w.delete(reader, "k").await.unwrap();
         late.release();
         w.wait(1).await;
-        drop(late_withdrawal);
+        withdrawal.take_if(|_| trouble == Third::IsLate);
         put.await.unwrap();
     })
 }
 
 #[test]
 fn a_withdrawal_that_hears_of_two_holders_one_after_the_other_ends_the_write() {
-    let is_late = |w: &World, third| Some(w.net().hold(Calls::named("Withdraw").to(third)));
-    needs_rule("first_holder_is_remembered", || overwritten_after_spreading_from_a_newcomer(6, is_late));
+    needs_rule("first_holder_is_remembered", || overwritten_after_spreading_from_a_newcomer(Third::IsLate));
 }
 
 #[test]
 fn a_write_in_a_move_does_not_come_to_need_a_replica_that_is_down() {
-    let is_down = |w: &World, third| {
-        w.crash(third);
-        None
-    };
-    needs_rule("copy_of_an_offer_is_pending", || overwritten_after_spreading_from_a_newcomer(0, is_down));
+    needs_rule("copy_of_an_offer_is_pending", || overwritten_after_spreading_from_a_newcomer(Third::IsDown));
 }
 
-/// Nobody can suspect that replica when the offer is made.
 #[test]
-fn a_write_in_a_move_does_not_come_to_need_a_replica_that_stalls_unnoticed() {
-    let stalls = |w: &World, third| {
-        w.disk(third).stall_syncs();
-        None
-    };
-    needs_rule("copy_of_an_offer_is_pending", || overwritten_after_spreading_from_a_newcomer(0, stalls));
+fn a_write_in_a_move_does_not_come_to_need_a_replica_that_falls_silent() {
+    needs_rule("copy_of_an_offer_is_pending", || overwritten_after_spreading_from_a_newcomer(Third::FallsSilent));
 }
 
 #[test]
