@@ -106,3 +106,20 @@ of "the snapshot is gone". A source keeps one snapshot for each puller's repair 
 the new incarnation that it announces. A newcomer announces none. So its joins, which run side by side, took each other's
 snapshots away, and those that needed several pages started over in step. Now the puller says which it is (`71465c1`),
 and the same scenario converged in 9 and 10 s in its next two runs.
+
+## A write-back that waited for a dead replica
+
+A newcomer has the fence before it has the entries. So while it joins, a read of any old key must have it fetch that key from
+a holder, and with one of the staying replicas away nobody else can complete the new quorum. Seed 31055956 at `d06850a` had a
+LIST wait there. We guessed that the holder had died. It had not: it had *purged* the tombstone between the read and the
+fetch, as its marks had allowed just before the move. The newcomer got nothing and refused again, and the gateway, which
+took only a first refusal as a reason to go another way, waited for the dead replica.
+
+| Option | Why not, or why |
+|---|---|
+| The holder's absence counts as a copy | We had mended the mirror image that way, a newcomer that had purged. Each further reason for an empty fetch would need its own rule |
+| **Any refusal by a fence starts the read again** | Chosen. It covers both, so the earlier rule is gone |
+
+The wrong guess was a real bug too, and needed no move. A fetch waited twenty seconds for a silent holder, inside a call that
+the gateway could not hedge. Now the replica votes after two round trips and 400 ms, and the gateway's next attempt avoids
+that holder. The fetch itself goes on, so on a slow link the next attempt finds the entry there.

@@ -133,7 +133,54 @@ Left out, and so covered by the simulator alone:
 
 - A second move, a move that another replaces, and two newcomers at once. So the model never has a replica that joins in
   another move after it took the offer.
-- Marks, purges, edits, seals and lost disks.
+- Marks, purges, edits and seals.
 - A rival that is an offer too. The first model has that, without a move.
 - The reader's own steps. Whatever a quorum has vouched for counts as read; the first model has the steps.
-- Whether a write ends. A withdrawal may stay undecided for ever.
+
+## A withdrawal that needed all three
+
+Two seeds, 30066778 at `073c2ef` and 90021658 at `4a68707`, each failed a write during a move with one site in trouble. Both
+traces end alike: of the two old replicas that answer, one has never held the offer, and the other has held it and does not
+know how it came.
+
+> A held the offer T. B holds a greater S, and never held T. C is silent.
+>
+> 1. A got T from C, a reader returned it from both, and S came later. The writer **must not** restamp.
+> 2. A got T from the newcomer, and S was complete on B and C before the write began. The writer **must**.
+
+It is the doubt that this page began with. Readers were made to leave a trace, but only at a replica that had been *offered*
+the entry: one that got a copy vouched at once. Among three replicas that seemed harmless, since a copy and its source are a
+quorum. A newcomer and one old replica are not.
+
+| Option | Trips in a move | Why not, or why |
+|---|---|---|
+| No offer while an old replica is suspect (what we had) | one, and two with a site cut | Nobody is suspect in a fault's first moment, which is where both seeds struck |
+| No offers in a moving partition | two | Misses the bar for waits during a move, and an offer can be under way when the move begins |
+| Offer to the old replicas only | one if the two that stay are the nearest, else two | The newcomer is needed for the new quorum whenever one of those two is away |
+| Never copy from a newcomer | one | Once the move has ended, a copy from the leaver raises the same doubt |
+| Each copy carries its source's standing | one | Needs no clock, but a new field in write-backs, withdrawals and every page of repair |
+| **The copy of a fresh offer is pending too** | one | Chosen. No message changes |
+
+A replica that has joined treats the copy of an offer under five seconds old as if the offer itself had come late. Then it can
+answer a withdrawal only with "never", "withdrawn" or "confirmed", and any two such answers decide. "Held" is left to a replica
+that has restarted, and that is the one site in trouble. The clock chooses between two safe things. A copy that wrongly looks
+old is what every copy used to be, and one that wrongly looks fresh costs its first reader a trip. Repair and the marks never
+look at a standing, so a copy that stays pending is compared and purged like any other.
+
+The model of a move has a third case for this: any two replicas decide (1.6 million states). Without the rule that fails in
+four steps. Safety holds with the new step, also if one replica loses its disk and joins again (21 million states, with
+`--run-ignored all`), and in the first model with copies fresh or old (8.2 million).
+
+- **Wrong guess: that this takes a move.** A copy can overtake the offer, and the replica that took it can be cut off before it
+  answers. `an_offer_whose_copy_overtook_it_is_withdrawn_without_the_replica_that_took_it` failed with three replicas at rest.
+- **A story that proved nothing.** Our first staging stalled the third replica's syncs, as the seed had. It failed without the
+  new rule, and yet passed on the old code, where the reader got to confirm the offer. Running each new story against the old
+  commit caught that.
+- **What remains.** A write that is held up for over five seconds, or whose replica's clock is that far from the cluster's, may
+  still need the third replica.
+
+## A reader that never caught up
+
+A key that is written ten times a second stays quiet enough for one offer after another, if the quiet time is as short as
+random runs draw it. A far reader met ten in a row and gave up, though several were acknowledged meanwhile: it listened for
+the writer's word of the first alone. Now it listens for each (`read_listens_for_every_offer`).
