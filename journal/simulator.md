@@ -108,13 +108,13 @@ that fails without its rule.
 | A reference was never released | 20048115, 21166725 | A deadline in the future, or a floor held in the past: the same page | `deadline_from_agreed_clock`, `far_deadlines_are_checked`, `marks_go_on_ahead_of_the_clock` |
 | A write failed, or waited for a dead replica | 20026966, 21146770; at `f079ad7` 10016320, 10031266, 10036312, 10096354 | A whole move fitted between an offer and its withdrawal. The newcomer cannot say what the replica before it vouched for | A move ends no sooner than four seconds after its joins: `move_outlasts_offers` |
 | A PUT failed with every node well | 21153830, and by its traces 10077442 | Two replicas had joined while one stamp of the partition was in the future. Each took a rival's write to a new key for something that the join might have brought | A row says when its key was absent: `absent_key_has_no_past` |
-| A LIST waited for a dead replica | 20002486 | A newcomer finished joining between a read and its write-back, and refused a tombstone that it had purged. We first blamed a round that did not notice a new layout, and built a cure for that before the trace showed that the placement had never changed | Its absence counts as a copy of that tombstone: `absence_stands_for_its_tombstone` |
+| A LIST waited for a dead replica | 20002486 | A newcomer finished joining between a read and its write-back, and refused a tombstone that it had purged. We first blamed a round that did not notice a new layout, and built a cure for that before the trace showed that the placement had never changed | Its absence counts as a copy of that tombstone: `absence_stands_for_its_tombstone`, since replaced by `vain_fetch_ends_the_wait` |
 | A PUT failed although two replicas had held its offer | 23286748, at `210c989` | Each holder counted only if the writer knew of a second one, and it did not count the other's answer as that | `two_holders_are_a_quorum` |
 | Nobody pulled from a replica for as long as the load lasted | a story; the seed was not kept | A replica compared the source's snapshot with what it held a round trip later. In a busy partition that made the source look behind, so it was left to pull first, and floors stood still. We had blamed wrong clocks, and the story needs none | It compares with what it held before: `later_writes_are_no_lead` |
 | A GET of a block took over 4 s | 24324916, just before `abbdf29` | After several moves three of its holders were in the site that had just died, and each was given its second | `next_holder_in_another_site` |
 | A change of tags lost ten ballots with no rival | 24281329, the same | Our own cure for marks in the future: they now keep rising, and each new bid was only just above where they had been | `bid_runs_ahead_of_the_marks` |
 | A PUT was refused as stalled, again | 25284921, just before `526a57d`; 26246013 and 26310149, at it | All three fences were in the future. Two refusals were a quorum while the third was late, so the offer had to be spread, in case that one had taken it | The late answer is waited for: `fenced_offer_awaits_every_refusal` |
-| A PUT failed in a move, with every node well | 26288920, at `526a57d`; 28261498, 28301860 and 28307998, at `025b995` | Offers had just been allowed during moves. This one spread from the newcomer to two old replicas, whose answers came in different rounds. With one of them down it could not have been decided at all | `first_holder_is_remembered`, and no offer in a move while an old replica is suspect: `offer_in_a_move_needs_all_three` |
+| A PUT failed in a move, with every node well | 26288920, at `526a57d`; 28261498, 28301860 and 28307998, at `025b995` | Offers had just been allowed during moves. This one spread from the newcomer to two old replicas, whose answers came in different rounds. With one of them down it could not have been decided at all | `first_holder_is_remembered`, and no offer in a move while an old replica is suspect: `offer_in_a_move_needs_all_three`, since replaced by `copy_of_an_offer_is_pending` |
 | A DELETE waited for a dead replica | 28243210, at `025b995` | One replica had taken the offer and another had held it, which is a quorum. But the first one's vote went with a change of placement, and its answer to the withdrawal only said "never vouched" | It now says that it took the offer: `taker_is_a_holder` |
 | A LIST took over 4 s | 40003138, at `85b8416` | A node had left a partition before it refilled. Taken back much later, it still counted as forgetful, so it did not vote as a newcomer should. The model had this right, and the code did not. It looked like a join stuck on a dead source, which was only why it lasted | `forgetting_ends_with_its_placement` |
 
@@ -137,14 +137,29 @@ seeds alone prove little about rare orders.
 | `d06850a` | 31000000 | 120,000 | 2 |
 | **`4a68707`**: 4,198 simulated hours, 99 million requests, 1.6 million faults | 90000000 | 100,800 | **1** |
 
-**These are open.** Each is one refused or slow request.
+**These five have been mended since**, each with a story that fails on the code before. Each was one refused or slow request.
 
 | Seeds | What happens | What we know |
 |---|---|---|
 | 30072759 at `073c2ef`; 31082569 at `d06850a`. **Mended** by [graves](edits.md#graves) | A change of tags gets a 503 after ten seconds, with every node well | In the first, a half-made expiry of that object stood in its way, which waits until the floors reach the fences. With a collection delay of seconds, a replica whose enquiry is slow misses a round, and then they seldom do. The second looks the same, and was not confirmed. With a delay of an hour an enquiry has seven minutes |
-| 30066778 at `073c2ef` | A PUT fails during a move | A newcomer took the offer, one old replica got it from there, a rival overwrote it, and another old replica was cut off at that moment. Making no offers during moves would cure it, and cost such writes a trip |
-| 90021658 at `4a68707` | A DELETE takes over 4 s during a move | Of the same kind, by its trace: two old replicas could not say what had become of its offer, while a site's syncs were stalled |
-| 31055956 at `d06850a` | A LIST takes over 4 s as a move begins | It seems that a newcomer was told to fetch an entry from a holder that had just died, and waited for it. Not confirmed |
+| 30066778 at `073c2ef` | A PUT fails during a move | A newcomer took the offer, one old replica got it from there, a rival overwrote it, and another old replica was cut off at that moment. Now [its copy is pending too](one-trip-writes.md#a-withdrawal-that-needed-all-three) |
+| 90021658 at `4a68707` | A DELETE takes over 4 s during a move | Of the same kind, by its trace: one old replica had held its offer and one had not, while the third's syncs were stalled |
+| 31055956 at `d06850a` | A LIST takes over 4 s as a move begins | We guessed that a newcomer waited for a dead holder. In fact [the holder had purged the tombstone](moves.md#a-write-back-that-waited-for-a-dead-replica), and the gateway waited for a dead replica |
+
+### Dwelling on moves
+
+One failure in 50,000 seeds cannot show that a fix works. `cobble-sim run --moves` draws from another mix, and leaves the
+ordinary seeds as they were, message for message. The layout always changes, each fault waits for a move, and up to 24
+clients come in a rush around its first moment.
+
+| Code | Seeds | Failed |
+|---|---|---|
+| Before the fixes, with a first mix that had a steady crowd and unaimed faults | 400 | 1: [a reader that never caught up](one-trip-writes.md#a-reader-that-never-caught-up) |
+| Before the fixes, when every second seed was a storm | 1,000 | 2 undecided withdrawals (1230, 1990) |
+| With the fixes | 1,500 from 1000 | 0 |
+
+We had expected far more. Such a seed costs four times the processor time of an ordinary one, so for the same time it
+finds these about twenty times as often, by very small counts. It did not find the purged tombstone, whose story tries 120 moments.
 
 ## Planted bugs
 
