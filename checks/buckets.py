@@ -1,13 +1,12 @@
 """Scenarios of buckets and access keys, which the clients of objects do not reach."""
 
-import http.client
 import itertools
 import json
 import random
 from concurrent.futures import ThreadPoolExecutor
 from time import sleep
 
-from clients import Client, Refusal
+from clients import answer
 from scenarios import CALM, scenario
 
 RACERS = 6
@@ -16,19 +15,9 @@ FAILED = (0, 503)  # statuses that decide nothing
 
 def ask_node(rig, node, access_key, method, bucket, key=""):
     """Returns the status and the body or message."""
-
-    def send():
-        return Client(rig.load, node.endpoint, bucket, access_key).send(
-            method, key, body=b"k" * (method == "PUT" and bool(key))
-        )
-
-    with ThreadPoolExecutor(1) as pool:  # A client moves its thread to its site.
-        try:
-            return 200, pool.submit(send).result()[1]
-        except Refusal as refusal:
-            return refusal.args
-        except (OSError, http.client.HTTPException) as error:
-            return 0, repr(error)
+    body = b"k" * (method == "PUT" and bool(key))
+    ask = lambda client: answer(lambda: client.send(method, key, body=body))
+    return rig.load.at(node.endpoint, ask, bucket, access_key).result()
 
 
 def race(rig, keys, name):
@@ -49,16 +38,16 @@ def race(rig, keys, name):
         return
     rig.tally["names raced for"] += 1
     owner = made.index(200)
-    if (answer := ask(owner, "GET"))[0] not in (200, *FAILED):
-        yield "a new bucket does not work at once", f"{name}: {answer}"
-    if (answer := ask(1 - owner, "GET"))[0] not in (403, *FAILED):
-        yield "a stranger is not refused", f"{name}: {answer}"
+    if (got := ask(owner, "GET"))[0] not in (200, *FAILED):
+        yield "a new bucket does not work at once", f"{name}: {got}"
+    if (got := ask(1 - owner, "GET"))[0] not in (403, *FAILED):
+        yield "a stranger is not refused", f"{name}: {got}"
     put, deleted = at_once((owner, "PUT", "k", random.uniform(0, 0.6)), (owner, "DELETE"))
     rig.tally[f"upload {put} beside deletion {deleted}"] += 1
     if put == deleted == 200:
         yield "a bucket was deleted around an acknowledged upload", name
-    elif put == 200 and deleted == 409 and (answer := ask(owner, "GET", "k"))[0] not in (200, *FAILED):
-        yield "a refused deletion hid an upload", f"{name}: {answer}"
+    elif put == 200 and deleted == 409 and (got := ask(owner, "GET", "k"))[0] not in (200, *FAILED):
+        yield "a refused deletion hid an upload", f"{name}: {got}"
     elif deleted == 200 and ask(1 - owner, "PUT")[0] == 200:
         if ask(1 - owner, "GET", "k")[0] == 200:
             yield "a new owner reads the old one's object", name
@@ -97,8 +86,8 @@ def revocations(rig):
         def expect(status, nodes, method, *path):
             for node in nodes:
                 rig.tally["rights tried"] += 1
-                if (answer := ask_node(rig, node, key, method, bucket, *path))[0] != status:
-                    rig.breaches.append(("wrong rights", f"{method} {bucket} at {node.endpoint.name}: {answer}"))
+                if (got := ask_node(rig, node, key, method, bucket, *path))[0] != status:
+                    rig.breaches.append(("wrong rights", f"{method} {bucket} at {node.endpoint.name}: {got}"))
 
         expect(200, [absent], "PUT")
         expect(200, rig.nodes, "PUT", "k")

@@ -47,33 +47,56 @@ def tags(name, xml):
     return [html.unescape(text).strip('"') for text in re.findall(f"<{name}>(.*?)</{name}>", xml, re.DOTALL)]
 
 
+def query_string(query):
+    return "&".join(f"{name}={quote(str(value), safe='')}" for name, value in sorted(query.items()))
+
+
+def amz_date(skew):
+    return time.strftime("%Y%m%dT%H%M%SZ", time.gmtime(time.time() + skew))
+
+
+def scope(date):
+    return f"{date[:8]}/us-east-1/s3/aws4_request"
+
+
 class Client:
     """One connection, to be made and used by one thread."""
 
     def __init__(self, load, endpoint, bucket=BUCKET, key=None):
         self.load, self.endpoint, self.bucket, self.key = load, endpoint, bucket, key or load.key
         self.modified = self.refusal = ""  # the last Last-Modified, and the body of the last refusal
+        self.skew = 0  # seconds by which its requests are dated ahead
         if endpoint.namespace:
             with open(endpoint.namespace) as namespace:
                 assert ctypes.CDLL(None).setns(namespace.fileno(), CLONE_NEWNET) == 0
         self.connection = http.client.HTTPConnection(endpoint.address, timeout=load.timeout)
 
     def send(self, method, key, query=None, body=b"", headers=None):
-        path = f"/{self.bucket}/{key}".rstrip("/")
-        query = "&".join(f"{name}={quote(str(value), safe='')}" for name, value in sorted((query or {}).items()))
-        date = time.strftime("%Y%m%dT%H%M%SZ", time.gmtime())
+        path, query, date = self.path(key), query_string(query or {}), amz_date(self.skew)
         always = {"host": self.endpoint.address, "x-amz-content-sha256": "UNSIGNED-PAYLOAD", "x-amz-date": date}
         headers = dict(sorted((always | (headers or {})).items()))
-        lines, names = "".join(f"{name}:{value}\n" for name, value in headers.items()), ";".join(headers)
-        canonical = "\n".join([method, path, query, lines, names, "UNSIGNED-PAYLOAD"])
-        scope = f"{date[:8]}/us-east-1/s3/aws4_request"
-        text = f"AWS4-HMAC-SHA256\n{date}\n{scope}\n{hashlib.sha256(canonical.encode()).hexdigest()}"
+        signature = self.sign(date, method, path, query, headers)
+        fields = f"Credential={self.credential(date)}, SignedHeaders={';'.join(headers)}, Signature={signature}"
+        headers["authorization"] = f"AWS4-HMAC-SHA256 {fields}"
+        return self.exchange(method, f"{path}?{query}".rstrip("?"), body, headers)
+
+    def path(self, key):
+        return "/" + f"{self.bucket}/{key}".rstrip("/")
+
+    def credential(self, date):
+        return f"{self.key['access_key_id']}/{scope(date)}"
+
+    def sign(self, date, method, path, query, headers):
+        lines = "".join(f"{name}:{value}\n" for name, value in headers.items())
+        canonical = "\n".join([method, path, query, lines, ";".join(headers), "UNSIGNED-PAYLOAD"])
+        text = f"AWS4-HMAC-SHA256\n{date}\n{scope(date)}\n{hashlib.sha256(canonical.encode()).hexdigest()}"
         signature = f"AWS4{self.key['secret_access_key']}".encode()
-        for part in [*scope.split("/"), text]:
+        for part in [*scope(date).split("/"), text]:
             signature = hmac.digest(signature, part.encode(), "sha256")
-        credential = f"Credential={self.key['access_key_id']}/{scope}"
-        headers["authorization"] = f"AWS4-HMAC-SHA256 {credential}, SignedHeaders={names}, Signature={signature.hex()}"
-        self.connection.request(method, f"{path}?{query}".rstrip("?"), body, headers)
+        return signature.hex()
+
+    def exchange(self, method, target, body=b"", headers=None):
+        self.connection.request(method, target, body, headers or {})
         reply = self.connection.getresponse()
         data = reply.read()
         if reply.status >= 300 or (method != "GET" and b"<Error>" in data):
@@ -224,6 +247,16 @@ def once_key(number):
     return f"once/{number // KEYS_IN_FOLDER:04}/{number:06}"
 
 
+def answer(action):
+    """Returns the status, which is 0 if there was no whole answer, and the body or message."""
+    try:
+        return 200, action()[1]
+    except Refusal as refusal:
+        return refusal.args
+    except (OSError, http.client.HTTPException) as error:
+        return 0, repr(error)
+
+
 class Load:
     """`crew` gives, for the number of a node, the step that each of its clients repeats."""
 
@@ -240,8 +273,12 @@ class Load:
         self.once.append(number := next(self._numbers))
         return once_key(number)
 
+    def at(self, endpoint, action, *whose, client=None):
+        """Gives `action` a client, in a thread of its own, since a client moves its thread to its site."""
+        return self._pool.submit(lambda: action((client or self.client)(self, endpoint, *whose)))
+
     def create_bucket(self, endpoint):
-        self._pool.submit(lambda: Client(self, endpoint).send("PUT", "")).result()
+        self.at(endpoint, lambda client: client.send("PUT", "")).result()
 
     def start(self, endpoint):
         def work(step):

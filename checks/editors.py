@@ -19,8 +19,8 @@ def tag_xml(name, value):
     return f"<Tag><Key>{name}</Key><Value>{value}</Value></Tag>"
 
 
-def new_tag():
-    return f"{random.choice([KEPT, KEPT, DOOMED])}-{os.urandom(6).hex()}"
+def new_tag(fate=None):
+    return f"{fate or random.choice([KEPT, KEPT, DOOMED])}-{os.urandom(6).hex()}"
 
 
 class Editor(Client):
@@ -30,16 +30,16 @@ class Editor(Client):
         checksum = {"content-md5": base64.b64encode(hashlib.md5(xml.encode()).digest()).decode()}
         return self.send(method, key, {resource: ""}, xml.encode(), checksum)
 
-    def put_tagged(self, key):
-        body, tag, acl = os.urandom(random.choice([100, 5000, 20000])), new_tag(), random.choice(ACLS)
+    def put_tagged(self, key, fate=None):
+        body, tag, acl = os.urandom(random.choice([100, 5000, 20000])), new_tag(fate), random.choice(ACLS)
         headers = {"x-amz-tagging": "fate={}&id={}".format(*tag.split("-")), "x-amz-acl": acl}
         sent = {"etag": md5(body), "digest": md5(body), "size": len(body), "tag": tag, "acl": acl}
-        self.record("PUT", key, lambda _: self.send("PUT", key, body=body, headers=headers), **sent)
+        return self.record("PUT", key, lambda _: self.send("PUT", key, body=body, headers=headers), **sent)
 
-    def put_tags(self, key):
-        tag = new_tag()
+    def put_tags(self, key, fate=None):
+        tag = new_tag(fate)
         xml = f"<Tagging><TagSet>{''.join(map(tag_xml, ['fate', 'id'], tag.split('-')))}</TagSet></Tagging>"
-        self.record("PUT tags", key, lambda _: self.send_xml("PUT", key, "tagging", xml), tag=tag, etag="")
+        return self.record("PUT tags", key, lambda _: self.send_xml("PUT", key, "tagging", xml), tag=tag, etag="")
 
     def put_acl(self, key):
         acl = random.choice(ACLS)

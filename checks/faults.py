@@ -12,6 +12,8 @@ from collections import defaultdict
 from pathlib import Path
 
 import buckets  # noqa: F401  (adds its scenarios)
+import dates  # noqa: F401  (adds its scenarios)
+import expiries  # noqa: F401  (adds its scenarios)
 import wide  # noqa: F401  (adds its scenarios)
 from editors import editing_crew
 from edits import doomed, wrong_edits
@@ -56,6 +58,7 @@ def play(name, cobble, out):
     (out / "troubles.json").write_text(json.dumps([vars(trouble) for trouble in rig.troubles]))
     breaches += wrong_edits(rig.load.requests, rig.tally)
     breaches += wrong_outcomes(rig.load.requests, rig.troubles, ZONES, rig.tally, homes if rig.layouts == 1 else None)
+    (out / "breaches.txt").write_text("".join(f"{kind}: {evidence}\n" for kind, evidence in breaches))
     rig.tally["seconds"] = round(rig.load.now())
     return report(name, rig.load.requests, breaches, rig.tally)
 
