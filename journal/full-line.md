@@ -80,7 +80,8 @@ parts took 4 to 11 s instead of 6 to 17. The small p99 was the same or a little 
   1% loss got 84 and 77% of the line against 85 and 80. With 40 ms of jitter, `photos` held its gates and its waits.
 
 **Not done.** While the line is choked to a tenth of its need, the site's own clients still lose 19 to 37% of their requests.
-Small messages have no window, and they drown it.
+Small messages have no window, and they drown it. And it takes two other zones to tell whose line is full, so three sites of
+which one is away have only the transport's manners.
 
 ## Wrong guesses
 

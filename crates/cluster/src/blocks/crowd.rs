@@ -151,11 +151,15 @@ impl Cluster {
         }
     }
 
-    /// Waits until a block may be fetched from `source` for repair.
-    pub(super) async fn room_to_fetch(&self, source: NodeId, len: u32) {
-        while !self.is_in_site(source) && !self.blocks.crowd.inward.admits_repair(len, self.is_line_full()) {
-            sleep(LOOK_EVERY).await;
-        }
+    /// Whether a block may be fetched from another site for repair. The wait is bounded, since the round of mending that
+    /// wants it has other work too.
+    pub(super) async fn has_room_to_fetch(&self, len: u32) -> bool {
+        let room = async {
+            while !self.blocks.crowd.inward.admits_repair(len, self.is_line_full()) {
+                sleep(LOOK_EVERY).await;
+            }
+        };
+        timeout(TRICKLE, room).await.is_ok()
     }
 }
 

@@ -274,13 +274,18 @@ impl Cluster {
         if self.holds(&block).await {
             return true;
         }
-        let has_choice = sources.len() > 1;
+        let (has_choice, mut has_room) = (sources.len() > 1, false);
         let mut sources: VecDeque<_> = sources.into_iter().map(|source| (source, has_choice)).collect();
         while let Some((source, has_choice)) = sources.pop_front() {
             if self.condition().full || !self.is_up(source) {
                 continue;
             }
-            self.room_to_fetch(source, block.len).await;
+            if !self.is_in_site(source) && !has_room {
+                has_room = self.has_room_to_fetch(block.len).await;
+                if !has_room {
+                    return false;
+                }
+            }
             let call = FetchBlock { block: BlockRef { partition: found_in, ..block }, has_choice };
             let reply = self.while_answering(source, self.receive_block(source, block.hash, call)).await;
             if has_choice && matches!(reply, Err(Failure::Refused(Refusal::Busy))) {
