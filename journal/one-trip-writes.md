@@ -184,3 +184,14 @@ four steps. Safety holds with the new step, also if one replica loses its disk a
 A key that is written ten times a second stays quiet enough for one offer after another, if the quiet time is as short as
 random runs draw it. A far reader met ten in a row and gave up, though several were acknowledged meanwhile: it listened for
 the writer's word of the first alone. Now it listens for each (`read_listens_for_every_offer`).
+
+
+## An offer below the fences, and a site just cut off
+
+The outside check set most clocks an hour back and cut a site, and the first PUT to a quiet bucket got a 503. Its offer lay
+below the fences. Two replicas refused it and the third was silent, so it could be neither given up nor spread. A gateway
+stopped offering once a refusal had shown it such marks, but for that partition only, and so one write too late.
+
+Two refusals do not allow a new stamp: the silent replica may have taken the offer before it announced that fence, and only
+elapsed time says otherwise. So the gateway now looks at its own marks first, which rise together with everybody's. A node
+that holds no partition, or whose marks stood still while the others rose, can still lose a write this way.

@@ -37,7 +37,20 @@ impl Cluster {
     pub(super) fn should_offer(&self, key: &Key) -> bool {
         let last_written = self.gateway.settled.peek(key).map(|entry| entry.stamp).unwrap_or_default();
         let (now, ahead) = (self.now(), self.gateway.stamps_ahead.lock().get(&key.partition).copied());
-        self.clock.is_agreed() && self.is_quiet(last_written, now) && ahead.is_none_or(|time| time < now)
+        self.clock.is_agreed()
+            && self.is_quiet(last_written, now)
+            && ahead.is_none_or(|time| time < now)
+            && !self.has_marks_ahead(key, now)
+    }
+
+    /// Once the clocks have gone back, an offer is below the fences, and can be neither spread nor given up unless every
+    /// replica answers it. All partitions raise their marks together, so any that this node holds will tell.
+    fn has_marks_ahead(&self, key: &Key, now: u64) -> bool {
+        let state = self.replica.state();
+        let is_ahead = |partition| state.partition(partition).marks.announced.time.saturating_sub(now) > FAR_AHEAD;
+        let any_own = state.own_partitions().next();
+        (is_ahead(key.partition) || any_own.is_some_and(|(partition, _)| is_ahead(partition)))
+            && rule("no_offer_below_own_marks")
     }
 
     /// Where wrong clocks have left stamps in the future, offers lose, and replicas may be unable to help withdraw them.

@@ -98,6 +98,25 @@ fn an_offer_below_all_fences_is_given_up_although_one_refusal_comes_late() {
     });
 }
 
+#[test]
+fn the_first_write_after_the_clocks_went_back_needs_no_answer_from_a_site_just_cut_off() {
+    for site in 0..4 {
+        needs_rule("no_offer_below_own_marks", || {
+            Setup { offers: true, partitions: 8, ..collecting() }.run(async |w| {
+                let gateway = w.site(site)[0];
+                let [near, far, other] = w.nodes_except(&[gateway])[..] else { unreachable!() };
+                [far, other].into_iter().for_each(|far| place(w, gateway, near, far));
+                w.wait(SEVERAL_COLLECTIONS).await;
+                set_clocks(w, &w.nodes(), -HOUR).await;
+
+                w.isolate(&[near]);
+                let puts = (0..20).map(|number| w.put(gateway, &format!("k{number}")));
+                futures::future::try_join_all(puts).await.unwrap();
+            })
+        });
+    }
+}
+
 const HOUR: i64 = 3600;
 
 /// How many hours the median and the steady time of every node are ahead of `began`, less the time since.
