@@ -49,7 +49,7 @@ agrees within 1%. Each pair below is one run: µs a request without the change, 
 | Small calls answered without a task, and a turn's packets sent together | 445/439, 483/478 | no: `1b8ea2f` and `2fb073f`, removed in `4e83839` |
 | Thin LTO, optimised for size | 432/466, 431/464, 849/911, 815/879 | no |
 | Fat LTO, optimised for size | 451/444, 440/427, 871/823, 888/837 | no |
-| Fat LTO | 883/819, 666/622 | **yes**, in `./run build` only. It costs six minutes of one core, so `./run` and the tests go without |
+| Fat LTO | 883/819, 666/622 | **yes**, in `./run build` only, where it is now the fallback. It costs six minutes of one core, so `./run` and the tests go without |
 | Naps of 4 ms, not 1.5 | 691/618, 852/739; p99 up 5 to 13 ms | |
 | Of 8 ms | 652/503, 860/636; up 11 to 23 ms | |
 | Of 14 ms | 712/474, 853/540; up 20 to 46 ms | only while cores are scarce |
@@ -72,6 +72,86 @@ times the usual. With 30 nodes on an 8-core machine at its limit, and a first ve
 The first run of each machine overlapped the end of another. The gain helps where nodes share a machine, or a machine has
 other work. A node alone on its desktop never queues, and keeps its short naps.
 
+## A third round: telling the compiler what is hot
+
+The whole peak still cost 460 to 580 µs. With 24 nodes at a fifth of the peak, which is the same 320 requests a second for
+each node, the samples fell like this:
+
+| Where | % | Of which |
+|---|---|---|
+| The kernel | 35 | sending datagrams 7, `fdatasync` 6, writing to clients 4, page faults 3, waking threads 2 |
+| RocksDB | 10 | on the serving thread 4.6 |
+| Allocators | 9 | no caller has 0.7 |
+| The transport and all hashing | 9 | |
+| hyper, s3s and our S3 | 8 | |
+| tokio and futures | 8 | |
+| Gateway and replica | 7 | |
+
+With 120 nodes at 41 requests a second each, a request cost 930 µs and the shape was the same. Repair, probes and sampling
+together had about 3%, and naps 7%. So light load is dear because the caches are colder, and not because of background work.
+
+A flat profile of cold code is what profile-guided optimisation (PGO) is for: it lays the paths that are taken end to end.
+Pairs are side by side as above, with `--nodes 12 --scale 0.1`, or in *italics* with `--nodes 36` and 0.05 or 0.06. The same binary
+cost 454 to 641 µs within the hour, as the machine's neighbours came and went, so compare only within a pair.
+
+| Change | Pairs | Kept |
+|---|---|---|
+| Fat LTO again, against the plain build | 502/471 | as the fallback |
+| PGO, against the plain build | 535/452, 552/465, *781/646* | |
+| PGO and thin LTO, against PGO | 449/434, 452/438, *644/616* | |
+| PGO and fat LTO, against PGO | 444/437, *693/679* | no: thin does as well, on all cores |
+| **PGO and thin LTO, against fat LTO, which we shipped** | 461/402, *877/761* | **yes**: `packaging/build-tuned` |
+| The same, trained over the loopback, for a machine without namespaces | 641/584, *1,028/916* | **yes**, there |
+| Also moving the cold parts of hot functions away (LLVM's machine function splitter) | 412/405, 424/420, *791/791* | no: flags that no compiler promises to keep |
+| Reusing the transport's outbox, and encoding each message to its exact size | 500/499, 529/528, *844/835* | no: `2444c31`, removed in `c99feb2` |
+| A cache of 16,384 entries' heads, absent ones too, in front of RocksDB | 609/605, *1,150/1,141* | no: it could give a wrong answer, for under 1% |
+| One thread for all commits, and not any of the pool | 646/639, *881/880* | no |
+| mimalloc keeps freed pages for a second, and RocksDB inserts without atomics | 621/622, *1,294/1,276* | no |
+| RocksDB reuses its log files, kept to 4 MiB so that a short run shows it | 631/657 | no |
+| No naps at 53 requests a second for each node | *881/900* | no |
+| Naps twice as long | 636/605; p99 up 6 to 8 ms | no: the wait matters more |
+
+The cache, the thread and the settings were rough trials to find what a careful version could gain, and were never committed.
+
+**The tuned build saves 13% of what we shipped, or 9 to 11% where it must train without a WAN.** Waits, memory and WAN bytes
+did not move. Through all four phases of `peak` the pairs were 600/524, 585/524, 622/558 and 622/567, with the small p99 at 1.03
+to 1.08 trips before and 1.03 to 1.09 after. It does not meet the bar: 13% off 510 µs would be 445.
+
+- **The profile is made by each build.** One in the repository would be 24 MB that fits one compiler and goes stale with each
+  commit. The price is two more builds of the Rust code and a minute of training: 5.5 minutes on 16 busy cores, where fat LTO
+  took six of one core, so a machine with few cores waits longer than before. RocksDB is built once, and is not tuned.
+  Two builds no longer give the same bytes.
+- **The training is not the benchmark.** `training` has six nodes, small requests, photos, backups, listings, deletes, a cut, a
+  catch-up and a move. Code that it never runs is left out of the profile, so that it is not compiled for size. For 256 MiB up and down, with
+  a signed payload and what the training never sends, the nodes' user time in ms before and after was 3,450/3,180 with CRC32,
+  3,960/3,690 with SHA-1, 3,670/3,710 with a customer's key, and 7,360/7,020 for text. Catching up a million changes took 8.8 and
+  8.2 s. Serving after a kill took 0.7 and 1.2 s, one run each, and we did not look into that.
+- **Not tried:** getting `llvm-profdata` through rustup, where Debian has none of the compiler's version. If that fails too,
+  `./run build` says so and falls back to fat LTO.
+
+What is left is work that each request really asks for: eight packets, 2.7 calls, an HTTP exchange and a share of three syncs.
+We counted one more idea and left it. A confirmation needs no reply, but those replies are only 0.4 of the eight packets.
+
+## Deleting a batch
+
+A batch of 1,000 keys was meant to take two trips: two halves of one trip each. It had never been timed. Of some 4,000 packets
+two are lost even on a good day, and each half waits for its slowest key. `cobble-lab bench batch-delete`, in trips, over
+both kinds of links, healthy and with a site cut:
+
+| | The median site | The worst site |
+|---|---|---|
+| 500 at a time, in order | 2.2 to 3.0 | 3.2 to 4.0 |
+| 500 at a time, in any order | 2.1 to 2.3 | 2.6 to 3.6 |
+| All at once | 1.2 to 2.0 | 1.9 to 2.6 |
+
+All at once has two costs. One member's eight batches side by side crowded the node, and 5 of 40 were told to slow down. So a
+batch goes all at once only on a node that holds less other work than that, and then none of the 40 was refused. And it is a burst: on a
+20 Mbit/s line with a batch every two seconds, the slowest 1% of other GETs waited 52 and 87 ms longer than usual, where it had been 21 and 29. A call for
+each shard would send fewer bytes, but needs offers, withdrawals and seals for many keys at once, and we did not build it.
+
+A LIST asks each shard for 1.4 times its share of the page, and we left that. The margin is what makes a second trip rare, and
+listings are under 1% of the profile.
+
 ## Wrong guesses
 
 - That syncs would dominate, at three for each PUT. The whole commit path is under a tenth.
@@ -81,3 +161,7 @@ other work. A node alone on its desktop never queues, and keeps its short naps.
   spare a virtual machine its page walks. Neither changed anything.
 - That smaller code would be faster cold. It first seemed to save 13%, against a build that was incremental and so
   slow for another reason.
+- That a light load is dear because of timers, gossip and repair. They are 3%.
+- That the 1.3% of samples in growing buffers, or the 4.6% in RocksDB's reads, would go with the code that held them. Hardly any did.
+  Most likely they are the first touch of cold memory, which then falls to whatever touches it next.
+- That a nap on a nearly idle node is only one more wake-up. Without naps it cost 2% more.
