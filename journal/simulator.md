@@ -156,7 +156,8 @@ clients come in a rush around its first moment.
 |---|---|---|
 | Before the fixes, with a first mix that had a steady crowd and unaimed faults | 400 | 1: [a reader that never caught up](one-trip-writes.md#a-reader-that-never-caught-up) |
 | Before the fixes, when every second seed was a storm | 1,000 | 2 undecided withdrawals (1230, 1990) |
-| With the fixes | 1,500 from 1000 | 0 |
+| With the fixes | 1,500 from 1000, and at `89d75c5` 1,500 from 100000 | 0 |
+| `89d75c5`, ordinary seeds | 12,000 from 50000000 | 0 |
 
 We had expected far more. Such a seed costs four times the processor time of an ordinary one, so for the same time it
 finds these about twenty times as often, by very small counts. It did not find the purged tombstone, whose story tries 120 moments.

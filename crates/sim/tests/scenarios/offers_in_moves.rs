@@ -66,8 +66,8 @@ enum Third {
     IsDown,
     /// From the withdrawal on, so that nobody can suspect it when the offer is made.
     FallsSilent,
-    /// It answers the withdrawal after the others, about an offer that was no longer fresh when it was copied.
-    IsLate,
+    /// It answers the withdrawal after the others, about an offer that was this many seconds old when it was copied.
+    IsLate(u64),
 }
 
 /// In a move that never ends, the newcomer begins a write. A reader copies its offer from the newcomer to the other
@@ -87,8 +87,8 @@ fn overwritten_after_spreading_from_a_newcomer(trouble: Third) {
 
         let late = w.net().hold(Calls::named("Offer").from(newcomer));
         let put = w.put(newcomer, "k");
-        if trouble == Third::IsLate {
-            w.wait(6).await;
+        if let Third::IsLate(age @ 1..) = trouble {
+            w.wait(age).await;
         }
         let missing = missing_writes(w, &[leaver]);
         drop(w.get(reader, "k"));
@@ -97,14 +97,19 @@ fn overwritten_after_spreading_from_a_newcomer(trouble: Third) {
         w.delete(reader, "k").await.unwrap();
         late.release();
         w.wait(1).await;
-        withdrawal.take_if(|_| trouble == Third::IsLate);
+        withdrawal.take_if(|_| matches!(trouble, Third::IsLate(_)));
         put.await.unwrap();
     })
 }
 
 #[test]
 fn a_withdrawal_that_hears_of_two_holders_one_after_the_other_ends_the_write() {
-    needs_rule("first_holder_is_remembered", || overwritten_after_spreading_from_a_newcomer(Third::IsLate));
+    needs_rule("first_holder_is_remembered", || overwritten_after_spreading_from_a_newcomer(Third::IsLate(6)));
+}
+
+#[test]
+fn a_withdrawal_of_fresh_copies_ends_the_write_although_one_holder_is_late() {
+    overwritten_after_spreading_from_a_newcomer(Third::IsLate(0));
 }
 
 #[test]
