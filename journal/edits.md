@@ -76,7 +76,8 @@ writes succeed with one zone away, and two of 240,000 random runs met it with ev
 Readers take a grave for any tombstone. Repair takes it for an edit: it is compared below the cleared mark, and never purged.
 The step that had to wait is still there, but each replica now takes it alone and with nobody behind it: once its floor has
 reached its fence, it writes the tombstone just above. The object's blocks are released after that. Every expiry could go
-this way, but when the floors are level the direct tombstone saves the second write.
+this way, but when the floors are level the direct tombstone saves the second write. A change of tags that finishes
+another's expiry always leaves a grave: we first let it try the direct way, and a fence that rose meanwhile cost it a ballot.
 
 Writing a story for it showed one more 503. A change that had proposed, and was then overtaken by an expiry, found the
 object gone and could not tell whether it had been made first. If a whole quorum shows the rival's proposal, now it can.

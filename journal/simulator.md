@@ -141,7 +141,7 @@ seeds alone prove little about rare orders.
 
 | Seeds | What happens | What we know |
 |---|---|---|
-| 30072759 at `073c2ef`; 31082569 at `d06850a`. **Mended** by [graves](edits.md#graves) | A change of tags gets a 503 after ten seconds, with every node well | In the first, a half-made expiry of that object stood in its way, which waits until the floors reach the fences. With a collection delay of seconds, a replica whose enquiry is slow misses a round, and then they seldom do. The second looks the same, and was not confirmed. With a delay of an hour an enquiry has seven minutes |
+| 30072759 at `073c2ef`; 31082569 at `d06850a`. **Mended** by [graves](edits.md#graves) | A change of tags gets a 503 after ten seconds, with every node well | In the first, a half-made expiry of that object stood in its way, which waits until the floors reach the fences. With a collection delay of seconds, a replica whose enquiry is slow misses a round, and then they seldom do. So it did in the second, by a later trace. With a delay of an hour an enquiry has seven minutes |
 | 30066778 at `073c2ef` | A PUT fails during a move | A newcomer took the offer, one old replica got it from there, a rival overwrote it, and another old replica was cut off at that moment. Now [its copy is pending too](one-trip-writes.md#a-withdrawal-that-needed-all-three) |
 | 90021658 at `4a68707` | A DELETE takes over 4 s during a move | Of the same kind, by its trace: one old replica had held its offer and one had not, while the third's syncs were stalled |
 | 31055956 at `d06850a` | A LIST takes over 4 s as a move begins | We guessed that a newcomer waited for a dead holder. In fact [the holder had purged the tombstone](moves.md#a-write-back-that-waited-for-a-dead-replica), and the gateway waited for a dead replica |
@@ -161,6 +161,18 @@ clients come in a rush around its first moment.
 
 We had expected far more. Such a seed costs four times the processor time of an ordinary one, so for the same time it
 finds these about twenty times as often, by very small counts. It did not find the purged tombstone, whose story tries 120 moments.
+
+### Dwelling on expiries
+
+With `--expiries` every seed has edits, and 24 more objects. Each has an expiry that is dropped at a random moment, and
+later one change of tags, which is owed a prompt answer. None of the failures below was a wrong answer.
+
+| Code | Seeds | Failed |
+|---|---|---|
+| Before [graves](edits.md#graves) | 200 | 23, all changes behind an expiry |
+| `f6fcefb` | 2,200 | 3. Two LISTs waited for a holder that had just gone (mended in `89d75c5`). One change finished the expiry twice, since a fence rose, and then paused for rivals that it did not have |
+| `d503be5` | 4,130 | 1 (50000938). A replica with a full disk refused each write-back of an old edit before the healthy one could answer, and the GET started again and again |
+| `a6a16bb` | 4,000 from 51000000 | 0 |
 
 ## Planted bugs
 

@@ -68,6 +68,10 @@ sets, and shorter ends sooner the doubt after clocks were set right.
 A steady time begins only when the clocks of most zones agree, counting those that are not heard. Otherwise two wrong
 clocks that came back first from a blackout would hand theirs to everybody for a day.
 
+The failing runs' draws were not recorded, so we ran `amnesia+edits` and `mayhem+edits` with the worst: every draw an hour
+or a day ahead, which left all clocks wrong. The code before failed both, with thousands of keys unreadable at the end.
+`cc3b6d5` passed both, and again with every draw behind. With their own draws they passed at `a6a16bb`, and so did `clocks`.
+
 ## What is left
 
 A gateway learns that a partition's fences are in the future from its first offer there. If that very offer went to a
