@@ -1,10 +1,11 @@
 //! Taking turns on a site's line that is full.
 //!
 //! The transport slows each transfer down, but cannot make them fewer. Hundreds at their slowest still drown a thin
-//! line, and then none arrives in time. So while the line is full, a node lets fewer and fewer of its members' blocks
-//! cross it at once, the oldest first, and repair's blocks only trickle.
+//! line, and then none arrives in time. So for each second in which the line is full, a node lets half as many of its
+//! members' blocks cross it at once, the oldest first, and half as many of repair's begin. Each free second adds half
+//! again, so a line that only looks full now and then holds nothing back for long.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use cobble_model::{BLOCK_SIZE, NodeId, probe::rule};
 use parking_lot::Mutex;
@@ -19,19 +20,21 @@ use crate::{Cluster, Error, Result};
 /// With this queue a line is busy, and repair is at its slowest. With the longer one it is full, and so are all transfers.
 const BUSY_LINE: Duration = Duration::from_millis(20);
 const FULL_LINE: Duration = Duration::from_millis(60);
+/// Long enough for the last change to show.
+const ADJUST_EVERY: Duration = Duration::from_secs(1);
+const GROWTH: f64 = 1.5;
+
 /// The bytes under way at which a block waits. Ten nodes' least still fill 200 Mbit/s at a round trip of 300 ms.
 const LEAST_ROOM: usize = BLOCK_SIZE;
 const MOST_ROOM: usize = 256 * BLOCK_SIZE;
-/// The room halves or grows by half in this time, which is enough for the last change to show.
-const ADJUST_EVERY: Duration = Duration::from_secs(1);
-const GROWTH: f64 = 1.5;
-const LOOK_EVERY: Duration = Duration::from_millis(250);
 /// By then most clients have given up.
 const LONGEST_WAIT: Duration = Duration::from_secs(60);
-/// Repair keeps off a line for this long after it was last seen full, since its queue comes and goes.
-const REST: Duration = Duration::from_secs(3);
-/// Meanwhile it gets one whole block in this time, or more small ones. Ten nodes then take a quarter of the thinnest line.
-const TRICKLE: Duration = Duration::from_secs(15);
+
+/// The time between whole blocks of repair. The shortest is over twice the fastest line. At the longest, ten nodes take a
+/// quarter of the thinnest.
+const SHORTEST_GAP: Duration = Duration::from_millis(16);
+const LONGEST_GAP: Duration = Duration::from_secs(15);
+const LOOK_EVERY: Duration = Duration::from_millis(250);
 
 #[derive(Default)]
 pub(super) struct Crowd {
@@ -39,46 +42,26 @@ pub(super) struct Crowd {
     inward: Queue,
 }
 
+/// One direction of the line.
 #[derive(Default)]
 struct Queue {
+    shares: Mutex<Shares>,
     waiting: tokio::sync::Mutex<()>,
-    room: Mutex<Room>,
     freed: Notify,
-    rest: Mutex<Option<Rest>>,
 }
 
-/// A spell in which repair keeps off the line.
-struct Rest {
-    until: Instant,
-    /// Up to when the trickle has been used.
+struct Shares {
+    /// In bytes of members' blocks.
+    room: usize,
+    taken: usize,
+    gap: Duration,
+    /// Until when the gaps of repair's blocks so far last.
     spent_to: Instant,
 }
 
-struct Room {
-    bytes: usize,
-    taken: usize,
-    adjusted_at: Instant,
-}
-
-impl Default for Room {
+impl Default for Shares {
     fn default() -> Self {
-        Self { bytes: MOST_ROOM, taken: 0, adjusted_at: Instant::now() }
-    }
-}
-
-impl Room {
-    fn take(&mut self, len: usize, is_line_full: bool) -> bool {
-        let steps = self.adjusted_at.elapsed().div_duration_f64(ADJUST_EVERY);
-        if steps >= 1.0 {
-            let bytes = match is_line_full {
-                true => self.bytes.min(self.taken) / 2,
-                false => (self.bytes as f64 * GROWTH.powf(steps)) as usize,
-            };
-            (self.bytes, self.adjusted_at) = (bytes.clamp(LEAST_ROOM, MOST_ROOM), Instant::now());
-        }
-        let has_room = self.taken < self.bytes;
-        self.taken += if has_room { len } else { 0 };
-        has_room
+        Self { room: MOST_ROOM, taken: 0, gap: SHORTEST_GAP, spent_to: Instant::now() }
     }
 }
 
@@ -90,42 +73,57 @@ pub(super) struct Turn<'a> {
 
 impl Drop for Turn<'_> {
     fn drop(&mut self) {
-        self.queue.room.lock().taken -= self.len;
+        self.queue.shares.lock().taken -= self.len;
         self.queue.freed.notify_one();
     }
 }
 
 impl Queue {
-    async fn turn(&self, len: usize, is_line_full: impl Fn() -> bool) -> Turn<'_> {
-        let _first = self.waiting.lock().await;
-        while !self.room.lock().take(len, is_line_full()) {
-            let _ = timeout(LOOK_EVERY, self.freed.notified()).await;
-        }
-        Turn { queue: self, len }
+    fn adjust(&self, is_line_full: bool) {
+        let shares = &mut *self.shares.lock();
+        let (room, gap) = match is_line_full {
+            true => (shares.room.min(shares.taken) / 2, shares.gap * 2),
+            false => ((shares.room as f64 * GROWTH) as usize, shares.gap.div_f64(GROWTH)),
+        };
+        (shares.room, shares.gap) = (room.clamp(LEAST_ROOM, MOST_ROOM), gap.clamp(SHORTEST_GAP, LONGEST_GAP));
+        shares.spent_to = shares.spent_to.min(Instant::now() + ADJUST_EVERY + shares.gap);
+        self.freed.notify_one();
     }
 
-    fn admits_repair(&self, len: u32, is_line_full: bool) -> bool {
-        let (mut rest, now) = (self.rest.lock(), Instant::now());
-        rest.take_if(|rest| rest.until <= now);
-        if is_line_full {
-            rest.get_or_insert(Rest { until: now, spent_to: now + REST }).until = now + REST;
+    async fn turn(&self, len: usize) -> Turn<'_> {
+        let _first = self.waiting.lock().await;
+        loop {
+            if let Some(turn) = self.try_turn(len) {
+                return turn;
+            }
+            self.freed.notified().await;
         }
-        let Some(rest) = &mut *rest else { return true };
-        // Small blocks must not use up what a large one waits for, so one that is let through may run up a debt.
-        let is_due = rest.spent_to <= now;
+    }
+
+    fn try_turn(&self, len: usize) -> Option<Turn<'_>> {
+        let mut shares = self.shares.lock();
+        (shares.taken < shares.room || !rule("blocks_take_turns")).then(|| {
+            shares.taken += len;
+            Turn { queue: self, len }
+        })
+    }
+
+    /// A second's worth may begin at once. A block pays afterwards, so that small ones cannot keep a large one out.
+    fn admits_repair(&self, len: u32) -> bool {
+        let (shares, now) = (&mut *self.shares.lock(), Instant::now());
+        let is_due = shares.spent_to <= now + ADJUST_EVERY;
         if is_due {
-            rest.spent_to = now + TRICKLE.mul_f64(f64::from(len) / BLOCK_SIZE as f64);
+            shares.spent_to = shares.spent_to.max(now) + shares.gap.mul_f64(f64::from(len) / BLOCK_SIZE as f64);
         }
         is_due
     }
 }
 
-impl Crowd {
-    fn queue(&self, direction: Direction) -> &Queue {
-        match direction {
-            Direction::Out => &self.outward,
-            Direction::In => &self.inward,
-        }
+pub(super) async fn run(cluster: Arc<Cluster>) {
+    loop {
+        sleep(ADJUST_EVERY).await;
+        let (Crowd { outward, inward }, is_full) = (&cluster.blocks.crowd, cluster.is_line_full());
+        [outward, inward].into_iter().for_each(|queue| queue.adjust(is_full));
     }
 }
 
@@ -136,8 +134,11 @@ impl Cluster {
 
     /// Waits until a member's block may cross this site's line.
     pub(super) async fn turn_on_line(&self, direction: Direction, len: usize) -> Result<Turn<'_>> {
-        let turn = self.blocks.crowd.queue(direction).turn(len, || self.is_line_full() && rule("blocks_take_turns"));
-        timeout(LONGEST_WAIT, turn).await.map_err(|_| Error::Overloaded)
+        let queue = match direction {
+            Direction::Out => &self.blocks.crowd.outward,
+            Direction::In => &self.blocks.crowd.inward,
+        };
+        timeout(LONGEST_WAIT, queue.turn(len)).await.map_err(|_| Error::Overloaded)
     }
 
     /// Whether to send `peer` a block for repair. One that has a choice of holders is spared even a busy line.
@@ -145,60 +146,49 @@ impl Cluster {
         if self.is_in_site(peer) || !rule("repair_keeps_off_a_full_line") {
             return true;
         }
-        match has_choice {
-            true => self.health.own_queue() <= BUSY_LINE,
-            false => self.blocks.crowd.outward.admits_repair(len, self.is_line_full()),
-        }
+        (!has_choice || self.health.own_queue() <= BUSY_LINE) && self.blocks.crowd.outward.admits_repair(len)
     }
 
     /// Whether a block may be fetched from another site for repair. The wait is bounded, since the round of mending that
     /// wants it has other work too.
     pub(super) async fn has_room_to_fetch(&self, len: u32) -> bool {
         let room = async {
-            while !self.blocks.crowd.inward.admits_repair(len, self.is_line_full()) {
+            while !self.blocks.crowd.inward.admits_repair(len) {
                 sleep(LOOK_EVERY).await;
             }
         };
-        timeout(TRICKLE, room).await.is_ok()
+        timeout(LONGEST_GAP, room).await.is_ok()
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use futures::FutureExt;
-
     use super::*;
 
-    const WHOLE: u32 = BLOCK_SIZE as u32;
-
-    /// As many turns as are to be had without waiting.
-    fn turns(queue: &Queue, is_line_full: bool) -> Vec<Turn<'_>> {
-        let turn = || tokio::task::unconstrained(queue.turn(BLOCK_SIZE, || is_line_full)).now_or_never();
-        std::iter::from_fn(turn).collect()
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn the_room_shrinks_to_one_block_while_the_line_is_full_and_comes_back_afterwards() {
-        let queue = Queue::default();
-        assert_eq!(turns(&queue, false).len(), MOST_ROOM / BLOCK_SIZE);
-        sleep(ADJUST_EVERY).await;
-        assert_eq!(turns(&queue, true).len(), 1);
-        sleep(ADJUST_EVERY * 4).await;
-        assert_eq!(turns(&queue, false).len(), 6);
-        sleep(Duration::from_secs(86_400)).await;
-        assert_eq!(turns(&queue, false).len(), MOST_ROOM / BLOCK_SIZE);
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn repair_trickles_on_a_full_line_and_rests_a_moment_longer() {
-        let (queue, mut admitted) = (Queue::default(), 0);
-        for _ in 0..100 {
-            admitted += usize::from(queue.admits_repair(WHOLE, true));
-            sleep(Duration::from_secs(1)).await;
+    /// The members' blocks that may be under way at once, and the blocks that repair got in the last `seconds`.
+    async fn after(queue: &Queue, seconds: usize, is_full: impl Fn(usize) -> bool) -> (usize, usize) {
+        let mut repaired = 0;
+        for second in 0..seconds {
+            repaired += std::iter::from_fn(|| queue.admits_repair(BLOCK_SIZE as u32).then_some(())).count();
+            sleep(ADJUST_EVERY).await;
+            queue.adjust(is_full(second));
         }
-        assert_eq!(admitted, 7);
-        assert!(!queue.admits_repair(WHOLE, false));
-        sleep(REST).await;
-        assert!(queue.admits_repair(WHOLE, false));
+        (std::iter::from_fn(|| queue.try_turn(BLOCK_SIZE)).collect::<Vec<_>>().len(), repaired)
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_full_line_leaves_one_turn_and_a_trickle_and_everything_comes_back_afterwards() {
+        let queue = Queue::default();
+        after(&queue, 20, |_| true).await;
+        assert_eq!(after(&queue, 60, |_| true).await, (1, 4));
+        after(&queue, 20, |_| false).await;
+        let (turns, repaired) = after(&queue, 1, |_| false).await;
+        assert!(turns == MOST_ROOM / BLOCK_SIZE && repaired > 50, "{turns} turns, {repaired} blocks");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_line_that_looks_full_every_third_second_leaves_repair_more_than_it_can_carry() {
+        let (_, repaired) = after(&Queue::default(), 60, |second| second % 3 == 0).await;
+        assert!(repaired > 60 * 25, "{repaired} blocks");
     }
 }

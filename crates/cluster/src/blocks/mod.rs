@@ -61,6 +61,7 @@ impl Blocks {
 }
 
 pub(crate) fn start(cluster: &Arc<Cluster>) {
+    cluster.spawn(crowd::run(cluster.clone()));
     cluster.spawn(mend::third_copies(cluster.clone()));
     cluster.spawn(mend::missing_blocks(cluster.clone()));
     cluster.spawn(release::run(cluster.clone()));
