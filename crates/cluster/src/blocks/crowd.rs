@@ -132,6 +132,11 @@ impl Cluster {
         self.health.own_queue() > FULL_LINE
     }
 
+    /// Whether it has been full since it last had time to recover.
+    pub(super) fn was_line_full(&self) -> bool {
+        self.blocks.crowd.outward.shares.lock().gap > SHORTEST_GAP
+    }
+
     /// Waits until a member's block may cross this site's line.
     pub(super) async fn turn_on_line(&self, direction: Direction, len: usize) -> Result<Turn<'_>> {
         let queue = match direction {

@@ -147,18 +147,27 @@ impl Attempt<'_> {
     fn send_to_enough(&mut self) {
         let cluster = self.cluster;
         let costs_nothing = |&node: &NodeId| cluster.is_in_site(node) && cluster.fitness(node) != Fitness::Unfit;
-        for node in self.unasked().filter(costs_nothing).collect::<Vec<_>>() {
-            self.send(node, Duration::ZERO);
+        let mut near: Vec<_> = self.unasked().filter(costs_nothing).collect();
+        if !self.puts_off_own_site() {
+            near.drain(..).for_each(|node| self.send(node, Duration::ZERO));
         }
         let is_reliable =
             |node: &NodeId| !self.lagged_before.contains(node) && cluster.fitness(*node) != Fitness::Unfit;
         let awaited = self.nodes(|standing| *standing == Standing::Awaited).into_iter().filter(is_reliable);
-        let relied_on: Vec<_> = awaited.chain(self.nodes(|standing| *standing == Standing::Voted)).collect();
-        let unasked = cluster.soonest_first(self.unasked(), Direction::Out, self.stored.len());
+        let voted = self.nodes(|standing| *standing == Standing::Voted);
+        let relied_on: Vec<_> = awaited.chain(voted).chain(near.iter().copied()).collect();
+        let far = self.unasked().filter(|node| !near.contains(node));
+        let unasked = cluster.soonest_first(far, Direction::Out, self.stored.len());
         let reliable: Vec<_> = unasked.iter().copied().filter(is_reliable).collect();
         for node in complete(self.votes.placement(), &relied_on, &reliable).unwrap_or(unasked) {
             self.send(node, Duration::ZERO);
         }
+    }
+
+    /// On a full line the own site's copy comes last. Or the other replicas would soon hear of it by repair, and each fetch
+    /// it over that line while it is still on its way.
+    fn puts_off_own_site(&self) -> bool {
+        self.votes.votes.is_empty() && self.cluster.was_line_full() && probe::rule("own_site_comes_last")
     }
 
     fn send(&mut self, node: NodeId, after: Duration) {

@@ -42,6 +42,22 @@ fn on_a_full_line_blocks_take_turns_and_a_photo_does_not_wait_for_a_whole_backup
 }
 
 #[test]
+fn a_block_that_is_slow_to_leave_a_full_line_is_not_fetched_over_it_meanwhile() {
+    needs_rule("own_site_comes_last", || {
+        Setup::default().run(async |w| {
+            queue_at_first_site(w, Duration::ZERO).await;
+            queue_at_first_site(w, QUEUE).await;
+            let doors = [1, 2].map(|site| w.net().hold(Calls::named("HoldBlock").to(w.site(site)[0])));
+            let upload = Draft::begin(w, w.site(0)[0], "k").put(&noise(w, 1, LARGE));
+            w.wait(60).await;
+            assert_eq!(wan_bytes(w, &["FetchBlock"]), 0);
+            drop(doors);
+            upload.await.unwrap();
+        })
+    });
+}
+
+#[test]
 fn a_third_copy_comes_from_the_holder_whose_line_is_free() {
     needs_rule("repair_keeps_off_a_full_line", || {
         four_sites().run(async |w| {
