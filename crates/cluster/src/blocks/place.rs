@@ -201,12 +201,22 @@ impl Attempt<'_> {
 
     fn retry_if_needed(&mut self) -> Result<()> {
         let placement = self.votes.placement();
-        let promising = self.nodes(|standing| !matches!(standing, Standing::Failed(_) | Standing::InDoubt));
-        if is_quorum(placement, |node| promising.contains(&node)) {
+        let is_promising = |node| !matches!(self.standings.get(&node), Some(Standing::Failed(_) | Standing::InDoubt));
+        let lags = |node| match self.standings.get(&node) {
+            Some(Standing::Awaited) => self.lagged_before.contains(&node),
+            standing => standing == Some(&Standing::Slow),
+        };
+        if is_quorum(placement, |node| {
+            is_promising(node) && !(lags(node) && probe::rule("retry_beside_a_slow_replica"))
+        }) {
             return Ok(());
         }
+        // A busy replica is left alone for as long as a slow one may do.
+        let has_no_other_hope = !is_quorum(placement, is_promising);
         let may_retry = |node: &NodeId| match &self.standings[node] {
-            Standing::Failed(Failure::Refused(Refusal::Busy)) => self.began.elapsed() < RETRY_BUSY_FOR,
+            Standing::Failed(Failure::Refused(Refusal::Busy)) => {
+                has_no_other_hope && self.began.elapsed() < RETRY_BUSY_FOR
+            }
             Standing::Failed(Failure::Refused(Refusal::NotCounting) | Failure::Unreachable) => {
                 self.began.elapsed() < RETRY_FOR && self.cluster.is_up(*node)
             }

@@ -119,6 +119,25 @@ fn uploads_go_on_past_a_node_that_answers_everything_but_blocks() {
 }
 
 #[test]
+fn a_replica_that_failed_once_is_tried_again_when_the_one_in_its_place_is_slow() {
+    needs_rule("retry_beside_a_slow_replica", || {
+        Setup::default().run(async |w| {
+            for (site, millis) in [(1, 40), (2, 200)] {
+                w.net().set_round_trip(&w.zone(0), &w.zone(site), Duration::from_millis(millis));
+            }
+            w.wait(20).await;
+            let broken = w.net().lose(Calls::named("HoldBlock").to(w.site(1)[0]));
+            let _swallowed = w.net().hold(Calls::named("HoldBlock").to(w.site(2)[0]));
+            let (began, upload) = (w.elapsed(), Draft::begin(w, w.site(0)[0], "k").put(&noise(w, 1, SMALL)));
+            w.wait(1).await;
+            broken.release();
+            upload.await.unwrap();
+            assert!(w.elapsed() - began < PROMPT, "it took {:?}", w.elapsed() - began);
+        })
+    });
+}
+
+#[test]
 fn an_upload_passes_a_full_disk_by() {
     upload_outlasts(|w, node| w.disk(node).fill());
 }
