@@ -127,3 +127,6 @@ now gets its usual time (`fence_lets_the_third_answer`).
 The wrong guess was a real bug too, and needed no move. A fetch waited twenty seconds for a silent holder, inside a call that
 the gateway could not hedge. Now the replica votes after two round trips and 400 ms, and the gateway's next attempt avoids
 that holder. The fetch itself goes on, so on a slow link the next attempt finds the entry there.
+
+With these fixes `reshape`, `relocate` and `operators` passed once each, and at `8d69470` so did `grow-faults`: 282,911
+requests, no wrong answer, and no failure at a connected site.

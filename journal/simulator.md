@@ -158,6 +158,7 @@ clients come in a rush around its first moment.
 | Before the fixes, when every second seed was a storm | 1,000 | 2 undecided withdrawals (1230, 1990) |
 | With the fixes | 1,500 from 1000, and at `89d75c5` 1,500 from 100000 | 0 |
 | `89d75c5`, ordinary seeds | 12,000 from 50000000 | 0 |
+| `8d69470`, ordinary seeds | 3,600 from 52000000 | 0 |
 
 We had expected far more. Such a seed costs four times the processor time of an ordinary one, so for the same time it
 finds these about twenty times as often, by very small counts. It did not find the purged tombstone, whose story tries 120 moments.
