@@ -89,7 +89,13 @@ pub fn stamp<C>(proposal: &Proposal<C>, is_own: bool, promises: &[Promise<C>]) -
 
 /// The stamp of the tombstone that a replica with these marks may put in the place of its grave. No write lies between
 /// the two, or the replica would hold it. And no floor has passed the new one, since this replica's fence has not.
-pub fn burial(grave: Stamp, marks: &Marks) -> Option<Stamp> {
+///
+/// It waits while the replica holds the proposal. Until that is purged the grave may be the only one, and a tombstone that
+/// outlived both could come back from a slow reader and beat a later edit.
+pub fn burial(grave: Stamp, marks: &Marks, holds_proposal: bool) -> Option<Stamp> {
+    if holds_proposal && rule("burial_waits_for_its_proposal") {
+        return None;
+    }
     let stamp = Stamp::just_above(if rule("burial_above_a_floor") { marks.floor } else { marks.fence });
     (stamp > grave && (marks.admits(stamp) || !rule("burial_above_the_fence"))).then_some(stamp)
 }

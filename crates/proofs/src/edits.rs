@@ -212,9 +212,13 @@ impl State {
         (self.replicas[at], self.has_lost_a_disk) = (joined, true);
     }
 
-    /// The slow reader finds its stamp on a second replica, and returns what it fetched.
+    /// The slow reader stores what it fetched on a second replica, or finds its stamp there and returns it.
     fn write_back(&mut self, at: usize) -> Option<()> {
         let (fetched, replica) = (self.fetched?, self.replicas[at]);
+        if replica.marks().admits(fetched.stamp) && Some(fetched.stamp) > replica.stamp() {
+            self.store(at, fetched);
+            return Some(());
+        }
         let may_return = edit::may_return(fetched.stamp, self.replicas.iter().any(|replica| replica.has_shown));
         (!replica.has_shown && replica.stamp() == Some(fetched.stamp) && may_return).then_some(())?;
         self.is_wrong |= replica.held != Some(fetched);
@@ -301,7 +305,8 @@ impl Model for Story {
             Step::WriteBack(at) => state.write_back(at)?,
             Step::Bury(at) => {
                 let grave = state.replicas[at].held.filter(|held| Kind::OBJECT.is_grave(held.outline()))?;
-                let stamp = edit::burial(grave.stamp, &state.replicas[at].marks())?;
+                let replica = state.replicas[at];
+                let stamp = edit::burial(grave.stamp, &replica.marks(), replica.accepted.is_some())?;
                 state.store(at, Version { stamp, ..grave });
                 state.has_buried = true;
             }
@@ -379,7 +384,8 @@ fn an_expiry_buries_no_write_that_it_did_not_see() {
         "floor_of_a_holder",
         "burial_above_a_floor",
     ]);
-    Story { writes: vec![write(6, Some(0))], ..Story::of([EXPIRY, None, EDIT]) }.needs(&[]);
+    Story { writes: vec![write(6, Some(0))], ..Story::of([EXPIRY, None, EDIT]) }
+        .needs(&["burial_waits_for_its_proposal"]);
 }
 
 #[test]
@@ -398,4 +404,9 @@ fn an_edit_revives_no_deleted_object() {
 #[test]
 fn an_edit_that_was_lost_with_its_disk_is_not_taken_for_another() {
     Story { loses_a_disk: true, ..Story::of([EDIT, None, EDIT]) }.needs(&["edit_is_read_from_a_holder"]);
+}
+
+#[test]
+fn a_grave_that_was_lost_with_its_disk_beats_no_later_edit() {
+    Story { loses_a_disk: true, ..Story::of([EXPIRY, None, EDIT]) }.needs(&[]);
 }

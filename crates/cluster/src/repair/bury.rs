@@ -23,17 +23,24 @@ pub(super) async fn bury_graves(cluster: &Arc<Cluster>, partition: PartitionId) 
         let Some((last, _)) = found.last() else { return Ok(()) };
         from = rows::successor(last);
         let keys: Vec<Key> = found.iter().map(|(row, _)| Key { partition, name: row.slice(start.len()..) }).collect();
-        cluster.update_in_background(keys.clone(), move |txn| keys.iter().for_each(|key| bury(txn, key))).await?;
+        let with_proposals = keys.iter().flat_map(|key| [key.clone(), proposal_of(key)]).collect();
+        cluster.update_in_background(with_proposals, move |txn| keys.iter().for_each(|key| bury(txn, key))).await?;
     }
 }
 
 fn bury(txn: &mut Txn, key: &Key) {
     let marks = txn.state().partition(key.partition).marks;
     let grave = txn.held(key).filter(|held| key.kind().is_grave(held.version()));
-    if let Some(stamp) = grave.and_then(|grave| edit::burial(grave.stamp, &marks))
+    let holds_proposal = txn.held(&proposal_of(key)).is_some();
+    if let Some(stamp) = grave.and_then(|grave| edit::burial(grave.stamp, &marks, holds_proposal))
         && txn.state().other_settled_replicas(key.partition).is_some()
     {
         reached("grave_is_buried");
         txn.merge(key, &Entry { stamp, content: None });
     }
+}
+
+fn proposal_of(key: &Key) -> Key {
+    let [_, proposal] = key.bid_and_proposal();
+    proposal
 }

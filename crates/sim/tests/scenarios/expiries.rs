@@ -417,3 +417,56 @@ fn an_old_object_can_be_edited_while_its_newcomers_hold_nothing() {
         assert_eq!(edits.get(new[1], "k").await.unwrap().pop(), value);
     });
 }
+
+#[test]
+fn a_slow_reader_does_not_bring_back_an_expiry_that_was_buried_and_lost() {
+    needs_rule("burial_waits_for_its_proposal", || {
+        with_old_object(async |w, edits, replicas @ [a, b, c], [x, y]| {
+            let apart = stop_exchanges(w);
+            w.wait(SEVERAL_COLLECTIONS).await;
+            let lost = w.net().lose(Calls::named("Install").to(b).to(c));
+            edits.expire(x, "k").await.unwrap_err();
+            assert!(holds_a_grave(w, a).await);
+            drop(lost);
+            w.wait(SEVERAL_COLLECTIONS).await;
+
+            // The rest happens between two rounds of fences.
+            let [still, _b, _c] = replicas.map(|node| hold_fences(w, node));
+            w.wait(10).await;
+            let unpulled = [b, c].map(|node| crate::staging::stop_pulls(w, node, a));
+            drop(apart);
+            w.wait(15).await;
+            w.crash(a);
+            recover(w, a).await;
+            w.wait(15).await;
+
+            let (unasked, stalled) = (w.net().lose(Calls::named("Read").from(y).to(c)), hold(w, "Store", y));
+            let _read = edits.get(y, "k");
+            stalled.catches(2).await;
+            w.pause(y);
+
+            w.wipe(a);
+            drop((still, unpulled));
+            recover(w, a).await;
+            for node in replicas {
+                let has_none =
+                    async || w.entries(node, PartitionId(0)).await.iter().all(|(key, _)| key.kind() != Kind::PROPOSAL);
+                w.until("the proposal is purged", has_none).await;
+            }
+            let value = edits.edit(x, "k").await.unwrap().expect("the expiry was lost");
+            drop((unasked, stalled));
+            w.wait(1).await;
+            w.resume(y);
+            w.wait(10).await;
+            assert_eq!(
+                edits.get(x, "k").await.unwrap().pop(),
+                Some(value),
+                "an acknowledged change of tags was expired"
+            );
+        })
+    });
+}
+
+fn hold_fences(w: &World, node: NodeId) -> Trap {
+    w.net().lose(Calls::named("Enquire").from(node))
+}
