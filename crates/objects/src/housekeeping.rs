@@ -43,7 +43,7 @@ pub(crate) async fn run(objects: Arc<Objects>) {
             let result = match bucket.state {
                 State::Deleted { at } if objects.now().saturating_sub(at) > AFTERCARE => Ok(()),
                 State::Deleted { .. } => objects.clear_deleted(&bucket).await,
-                _ => objects.tidy(&bucket, objects.times().earlier()).await,
+                _ => objects.tidy_now(&bucket).await,
             };
             if let Err(error) = result {
                 tracing::info!(bucket = bucket.name, %error, "housekeeping will try this bucket again tomorrow");
@@ -68,11 +68,15 @@ impl Objects {
         let Ok(turn) = self.prompt_passes.clone().try_acquire_owned() else { return };
         let objects = self.clone();
         self.cluster.spawn(async move {
-            if let Err(error) = objects.tidy(&bucket, objects.times().earlier()).await {
+            if let Err(error) = objects.tidy_now(&bucket).await {
                 tracing::debug!(bucket = bucket.name, %error, "left new lifecycle rules to the bucket's steward");
             }
             drop(turn);
         });
+    }
+
+    async fn tidy_now(&self, bucket: &Bucket) -> Result<()> {
+        self.tidy(bucket, self.times().await?.earlier()).await
     }
 
     /// Does everything that is due in this bucket at the time `now`.

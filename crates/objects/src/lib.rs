@@ -83,8 +83,8 @@ impl Objects {
     }
 
     /// For what must be right even when most clocks jump.
-    pub fn times(&self) -> Times {
-        self.cluster.times()
+    pub async fn times(&self) -> Result<Times> {
+        Ok(self.cluster.heard_times().await?)
     }
 
     /// Bytes that are unpredictable enough for secrets.

@@ -132,7 +132,7 @@ impl Objects {
         checksum: Option<ChecksumPlan>,
         attributes: &Attributes,
     ) -> Result<MultipartId> {
-        let id = MultipartId(Stamp { time: self.times().later(), writer: self.cluster.random() }.into());
+        let id = MultipartId(Stamp { time: self.times().await?.later(), writer: self.cluster.random() }.into());
         let head = record::encode_head(&UploadSummary { id, initiator, checksum });
         let key = bucket.multipart_key(key, id);
         let written = self.cluster.write(&key, Some(Content { head, body: record::encode(attributes) })).await?;

@@ -23,7 +23,7 @@ impl Context {
     pub(crate) async fn secret(&self, id: &str) -> Result<SecretKey> {
         let key = self.objects.key(id).await?;
         require!(
-            key.works_at(self.objects.times().later()),
+            key.works_at(self.objects.times().await?.later()),
             InvalidAccessKeyId,
             "This access key has expired or was revoked."
         );

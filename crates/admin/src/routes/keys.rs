@@ -71,9 +71,9 @@ async fn expire_key(
     Path(id): Path<String>,
     Json(expiry): Json<Expiry>,
 ) -> Answer<Key> {
-    let expires = expiry
-        .in_seconds
-        .map(|seconds| admin.objects.times().later().saturating_add(seconds.saturating_mul(1_000_000)));
+    // Reckoned from a time that proves to be ahead, a key would work again once that time is given up.
+    let now = admin.objects.times().await?.earlier();
+    let expires = expiry.in_seconds.map(|seconds| now.saturating_add(seconds.saturating_mul(1_000_000)));
     Ok(Json(describe(&admin, &*admin.objects.expire_key(&id, expires).await?)))
 }
 
@@ -84,7 +84,7 @@ async fn revoke_key(State(admin): State<Arc<Admin>>, Path(id): Path<String>) -> 
 }
 
 fn describe(admin: &Admin, key: &AccessKey) -> Key {
-    let state = match key.works_at(admin.objects.times().later()) {
+    let state = match key.works_at(admin.cluster.times().later()) {
         true => "active",
         false if key.revoked => "revoked",
         false => "expired",

@@ -15,12 +15,16 @@ use std::{
 use cobble_model::{Zone, probe::rule};
 use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
-use crate::Cluster;
+use crate::{Cluster, Error, Result};
 
 /// A reading older than this is from a zone that has gone away.
 const MAX_AGE: Duration = Duration::from_secs(120);
+
+/// How long a request waits for other clocks after a start. It keeps a refusal within five seconds.
+const HEARING: Duration = Duration::from_secs(4);
+const LISTEN_EVERY: Duration = Duration::from_millis(20);
 
 /// In microseconds: how close to the median a clock must be to agree with it.
 const AGREEMENT: u64 = 1_000_000;
@@ -62,6 +66,16 @@ struct Steady {
     confirmed: u64,
 }
 
+impl Steady {
+    fn is_in_force(&self) -> bool {
+        self.micros.saturating_sub(self.confirmed) < DOUBT
+    }
+
+    fn is_near(self, other: Self) -> bool {
+        self.micros.abs_diff(other.micros) < JUMP
+    }
+}
+
 impl Clocks {
     fn after(self, span: Duration) -> Self {
         let on = |micros: u64| micros.saturating_add(span.as_micros() as u64);
@@ -90,18 +104,27 @@ pub(crate) struct ClusterClock {
     /// Its wall clock is the median.
     cluster: RwLock<Reading>,
     agreed: AtomicBool,
+    /// Whether enough others have been heard since the start that the own clock is not all there is to go by.
+    heard: AtomicBool,
+    /// Whether the steady time rests on one other zone's word. Passing it on would count that word twice.
+    borrowed: AtomicBool,
     zones: Mutex<BTreeMap<Zone, Reading>>,
 }
 
 impl ClusterClock {
     pub(crate) fn new(own: u64) -> Self {
         let cluster = RwLock::new(Reading::new(Clocks { wall: own, steady: None }));
-        Self { cluster, agreed: AtomicBool::new(false), zones: Mutex::default() }
+        let [agreed, heard, borrowed] = Default::default();
+        Self { cluster, agreed, heard, borrowed, zones: Mutex::default() }
     }
 
     /// What a node whose wall clock reads `own` tells the others.
     pub(super) fn show(&self, own: u64) -> Clocks {
-        Clocks { wall: own, ..self.cluster.read().now() }
+        Clocks { wall: own, steady: self.steady().filter(|_| !self.borrowed.load(Ordering::Relaxed)) }
+    }
+
+    fn steady(&self) -> Option<Steady> {
+        self.cluster.read().now().steady
     }
 
     pub(super) fn observe(&self, zone: Zone, clocks: Clocks, round_trip: Duration) {
@@ -120,11 +143,20 @@ impl ClusterClock {
         let is_most_of = |count: usize| agreeing >= 2 && agreeing * 2 > count;
         self.agreed.store(is_most_of(walls.len()), Ordering::Relaxed);
 
-        let carried = carried(&readings, median).filter(|_| rule("steady_time"));
+        let kept = self.steady().filter(Steady::is_in_force);
+        let carried = carried(&readings, median).or(kept).filter(|_| rule("steady_time"));
         let may_begin = is_most_of(if rule("steady_time_begins_with_most_zones") { all_zones } else { walls.len() });
         let is_borne_out = carried.map_or(may_begin, |steady| steady.micros.abs_diff(median) < JUMP);
         let steady = if is_borne_out { Some(Steady { micros: median, confirmed: median }) } else { carried };
+        let shows_it = |clocks: &&Clocks| clocks.steady.zip(steady).is_some_and(|(it, steady)| it.is_near(steady));
+        let is_own = is_borne_out || shows_it(&&readings[0]) || readings.iter().filter(shows_it).count() >= 2;
+        self.borrowed.store(!is_own, Ordering::Relaxed);
         *self.cluster.write() = Reading::new(Clocks { wall: median, steady });
+        self.heard.fetch_or(steady.is_some() || walls.len() * 2 > all_zones, Ordering::Release);
+    }
+
+    pub(super) fn has_heard(&self) -> bool {
+        self.heard.load(Ordering::Acquire)
     }
 
     /// Whether most clocks, and at least two, bear out the cluster's time.
@@ -136,19 +168,32 @@ impl ClusterClock {
 /// The steady time that most of those who have one carry. A node that has restarted learns it again this way, and one
 /// whose monotonic clock stood still, in a suspended machine, is outvoted. A node's own reading comes first.
 fn carried(readings: &[Clocks], median: u64) -> Option<Steady> {
-    let in_force = |clocks: &Clocks| clocks.steady.filter(|it| it.micros.saturating_sub(it.confirmed) < DOUBT);
+    let in_force = |clocks: &Clocks| clocks.steady.filter(Steady::is_in_force);
     let mut all: Vec<Steady> = readings.iter().filter_map(in_force).collect();
     all.sort_unstable();
     let middles = [all[all.len().checked_sub(1)? / 2], all[all.len() / 2]];
     let common = middles.into_iter().min_by_key(|steady| steady.micros.abs_diff(median))?;
     // Taking over each other's readings at every tick would add up the errors of their round trips.
-    in_force(readings.first()?).filter(|own| own.micros.abs_diff(common.micros) < JUMP).or(Some(common))
+    in_force(readings.first()?).filter(|own| own.is_near(common)).or(Some(common))
 }
 
 impl Cluster {
     /// The cluster's time, in microseconds since 1970.
     pub fn now(&self) -> u64 {
         self.times().median
+    }
+
+    /// For judging a date. A node that has just started knows only its own clock, and first waits to hear others.
+    pub async fn heard_times(&self) -> Result<Times> {
+        let began = Instant::now();
+        while !self.clock.has_heard() && rule("dates_wait_for_other_clocks") {
+            if self.health.is_cut_off(false) || began.elapsed() > HEARING {
+                let silent = self.links().into_iter().filter(|link| !link.up);
+                return Err(Error::NoQuorum { unreachable: silent.map(|link| link.zone).collect() });
+            }
+            sleep(LISTEN_EVERY).await;
+        }
+        Ok(self.times())
     }
 
     pub fn times(&self) -> Times {
@@ -189,5 +234,26 @@ mod tests {
         for readings in [&[asleep, awake, awake][..], &[asleep, awake], &[awake, asleep]] {
             assert_eq!(carried(readings, awake.wall).map(|steady| steady.micros), Some(awake.wall));
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_restart_does_not_give_one_wrong_steady_time_a_second_vote() {
+        const HOUR: u64 = DOUBT / 24;
+        let (now, z) = (100 * HOUR, |name: &str| Zone(name.into()));
+        let wrong = Clocks { wall: now, steady: Some(Steady { micros: 95 * HOUR, confirmed: 95 * HOUR }) };
+        let (right, restarted) = (ClusterClock::new(now), ClusterClock::new(now));
+        right.observe(z("restarted"), restarted.show(now), Duration::ZERO);
+        right.adjust(now, 3);
+        assert_eq!(right.show(now).steady.unwrap().micros, now);
+        restarted.observe(z("wrong"), wrong, Duration::ZERO);
+        restarted.adjust(now, 3);
+        for _ in 0..5 {
+            restarted.observe(z("right"), right.show(now), Duration::ZERO);
+            restarted.adjust(now, 3);
+            right.observe(z("wrong"), wrong, Duration::ZERO);
+            right.observe(z("restarted"), restarted.show(now), Duration::ZERO);
+            right.adjust(now, 3);
+        }
+        assert_eq!([&right, &restarted].map(|it| it.show(now).steady.unwrap().micros / HOUR), [100, 100]);
     }
 }

@@ -55,6 +55,10 @@ impl Call for Warn {
 }
 
 impl Cluster {
+    fn adjust_clock(&self) {
+        self.clock.adjust(self.host.runtime.wall_clock(), self.members.zones().len());
+    }
+
     /// Notes that a call is late or has failed.
     pub(crate) fn missed(self: &Arc<Self>, node: NodeId) {
         if self.health.missed(node) && rule("neighbours_are_warned") {
@@ -84,7 +88,7 @@ pub(super) fn routes(router: &mut Router) {
 pub(super) async fn run(cluster: Arc<Cluster>) {
     // Nodes start at different points of the rota, so that they do not all probe the same one.
     for tick in (cluster.random() as u16 as usize).. {
-        cluster.clock.adjust(cluster.host.runtime.wall_clock(), cluster.members.zones().len());
+        cluster.adjust_clock();
         for peer in whom_to_probe(&cluster, tick) {
             cluster.spawn(probe(cluster.clone(), peer));
         }
@@ -137,8 +141,12 @@ async fn probe(cluster: Arc<Cluster>, peer: NodeId) {
     cluster.health.answered(peer, Some(round_trip));
     cluster.repair.witness.hear(peer, echo.position);
     cluster.health.report(peer, echo.away);
-    if let Some(zone) = cluster.zone_of(peer).filter(|zone| in_time && zone != cluster.zone()) {
+    let is_first = !cluster.clock.has_heard();
+    if let Some(zone) = cluster.zone_of(peer).filter(|zone| (in_time || is_first) && zone != cluster.zone()) {
         cluster.clock.observe(zone, echo.clocks, round_trip);
+        if is_first {
+            cluster.adjust_clock();
+        }
     }
     if echo.bulletin != cluster.bulletin.digest() {
         // A pull that fails is made up for after a later probe.

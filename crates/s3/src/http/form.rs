@@ -236,7 +236,7 @@ pub(super) async fn upload(context: &Context, request: Request, exchange: &Excha
     fields.0.insert("bucket".into(), bucket.clone());
     let caller = fields.signer(context).await?;
     let sizes = match fields.get("policy") {
-        Some(policy) => fields.obey(&parse_policy(policy)?, context.objects.times().later())?,
+        Some(policy) => fields.obey(&parse_policy(policy)?, context.objects.times().await?.later())?,
         None => (0, u64::MAX),
     };
 

@@ -151,7 +151,7 @@ impl V4<'_> {
 async fn v4_header(context: &Context, request: &Parts, query: &Query, header: &str) -> Result<String> {
     let header = AuthorizationV4::parse(header).map_err(|_| refusal!(AuthorizationHeaderMalformed))?;
     let sent = sent_at(&request.headers)?;
-    check_skew(sent, context.objects.times())?;
+    check_skew(sent, context.objects.times().await?)?;
     let payload = text(&request.headers, X_AMZ_CONTENT_SHA256);
     require!(payload.is_some(), InvalidRequest, "A signed request needs the header {X_AMZ_CONTENT_SHA256}.");
     let AuthorizationV4 { algorithm, credential, signed_headers, signature } = header;
@@ -169,7 +169,7 @@ async fn v4_url(context: &Context, request: &Parts, query: &Query) -> Result<Str
             "A presigned URL needs all its parameters, and lasts a week at most."
         )
     })?;
-    let (from, times) = (dates::from_amz_date(&url.amz_date).unwrap_or(0), context.objects.times());
+    let (from, times) = (dates::from_amz_date(&url.amz_date).unwrap_or(0), context.objects.times().await?);
     let until = from + dates::from_seconds(url.expires.as_secs());
     // Clocks that have jumped back must not revive a URL.
     check_lifetime(from, until, times.steady).or_else(|_| check_lifetime(from, until, times.later()))?;
@@ -198,13 +198,13 @@ async fn v2(context: &Context, request: &Parts, query: &Query, mode: Mode) -> Re
         let url =
             PresignedUrlV2::parse(query.as_slice()).map_err(|_| refusal!(AccessDenied, "The URL is incomplete."))?;
         let expires = dates::from_seconds(url.expires_time.as_second());
-        require!(context.objects.times().later() < expires, AccessDenied, "Request has expired");
+        require!(context.objects.times().await?.later() < expires, AccessDenied, "Request has expired");
         (url.access_key, url.signature)
     } else {
         let header = AuthorizationV2::parse(text(&request.headers, AUTHORIZATION).unwrap_or_default());
         let header = header.map_err(|_| refusal!(InvalidArgument, "The Authorization header cannot be read."))?;
         // The date that is signed, which is not the Date header if the query has an x-amz-date.
-        check_skew(sent_at(&covered)?, context.objects.times())?;
+        check_skew(sent_at(&covered)?, context.objects.times().await?)?;
         (header.access_key, header.signature)
     };
     let mut headers = Vec::with_capacity(covered.len());

@@ -168,3 +168,19 @@ fn a_few_wrong_clocks_that_are_first_back_from_a_blackout_leave_no_time_behind()
         })
     });
 }
+
+#[test]
+fn a_node_that_starts_with_a_wrong_clock_judges_no_date_by_it() {
+    needs_rule("dates_wait_for_other_clocks", || {
+        Setup::default().run(async |w| {
+            let [a, b, _] = w.replicas("k");
+            w.wait(10).await;
+            let truth = w.cluster(b).now();
+            set_clocks(w, &w.nodes(), -YEAR).await;
+            w.crash(a);
+            w.restart(a).await;
+            let times = w.on(a, |cluster| async move { cluster.heard_times().await }).await.unwrap();
+            assert!(times.steady >= truth, "{times:?}");
+        })
+    });
+}
