@@ -18,6 +18,9 @@ use crate::{Objects, Result};
 /// 200 Mbit/s for two round trips of 300 ms are 14.3 MiB, and blocks finish out of order.
 const WIDEST: usize = 20;
 
+/// More would only stand in the queue ahead of other members' blocks.
+const WIDEST_ON_FULL_LINE: usize = 4;
+
 const NARROWEST: usize = 1;
 
 /// Blocks in flight for all of a node's transfers together.
@@ -40,7 +43,8 @@ impl<T: Send + 'static> Window<T> {
     }
 
     pub(crate) fn is_full(&self) -> bool {
-        self.flying.len() >= (POOL / self.objects.transfers.0.load(Relaxed).max(1)).clamp(NARROWEST, WIDEST)
+        let widest = if self.objects.cluster.was_line_full() { WIDEST_ON_FULL_LINE } else { WIDEST };
+        self.flying.len() >= (POOL / self.objects.transfers.0.load(Relaxed).max(1)).clamp(NARROWEST, widest)
     }
 
     /// The operation gets a task of its own, so that it goes on while the transfer waits for a slow client.

@@ -24,7 +24,7 @@ const FULL_LINE: Duration = Duration::from_millis(60);
 const ADJUST_EVERY: Duration = Duration::from_secs(1);
 const GROWTH: f64 = 1.5;
 
-/// The bytes under way at which a block waits. Ten nodes' least still fill 200 Mbit/s at a round trip of 300 ms.
+/// The bytes under way in one queue at which a block waits. Ten nodes' least still fill 200 Mbit/s at a round trip of 300 ms.
 const LEAST_ROOM: usize = BLOCK_SIZE;
 const MOST_ROOM: usize = 256 * BLOCK_SIZE;
 /// By then most clients have given up.
@@ -38,30 +38,34 @@ const LOOK_EVERY: Duration = Duration::from_millis(250);
 
 #[derive(Default)]
 pub(super) struct Crowd {
-    outward: Queue,
-    inward: Queue,
+    outward: Way,
+    inward: Way,
 }
 
 /// One direction of the line.
 #[derive(Default)]
+struct Way {
+    /// Whole blocks are parts of something long, and the others mostly photos, which should not wait for them.
+    whole: Queue,
+    short: Queue,
+    trickle: Mutex<Trickle>,
+}
+
+#[derive(Default)]
 struct Queue {
-    shares: Mutex<Shares>,
+    room: Mutex<Room>,
     waiting: tokio::sync::Mutex<()>,
     freed: Notify,
 }
 
-struct Shares {
-    /// In bytes of members' blocks.
-    room: usize,
+struct Room {
+    bytes: usize,
     taken: usize,
-    gap: Duration,
-    /// Until when the gaps of repair's blocks so far last.
-    spent_to: Instant,
 }
 
-impl Default for Shares {
+impl Default for Room {
     fn default() -> Self {
-        Self { room: MOST_ROOM, taken: 0, gap: SHORTEST_GAP, spent_to: Instant::now() }
+        Self { bytes: MOST_ROOM, taken: 0 }
     }
 }
 
@@ -73,20 +77,16 @@ pub(super) struct Turn<'a> {
 
 impl Drop for Turn<'_> {
     fn drop(&mut self) {
-        self.queue.shares.lock().taken -= self.len;
+        self.queue.room.lock().taken -= self.len;
         self.queue.freed.notify_one();
     }
 }
 
 impl Queue {
     fn adjust(&self, is_line_full: bool) {
-        let shares = &mut *self.shares.lock();
-        let (room, gap) = match is_line_full {
-            true => (shares.room.min(shares.taken) / 2, shares.gap * 2),
-            false => ((shares.room as f64 * GROWTH) as usize, shares.gap.div_f64(GROWTH)),
-        };
-        (shares.room, shares.gap) = (room.clamp(LEAST_ROOM, MOST_ROOM), gap.clamp(SHORTEST_GAP, LONGEST_GAP));
-        shares.spent_to = shares.spent_to.min(Instant::now() + ADJUST_EVERY + shares.gap);
+        let mut room = self.room.lock();
+        let bytes = if is_line_full { room.bytes.min(room.taken) / 2 } else { (room.bytes as f64 * GROWTH) as usize };
+        room.bytes = bytes.clamp(LEAST_ROOM, MOST_ROOM);
         self.freed.notify_one();
     }
 
@@ -101,21 +101,50 @@ impl Queue {
     }
 
     fn try_turn(&self, len: usize) -> Option<Turn<'_>> {
-        let mut shares = self.shares.lock();
-        (shares.taken < shares.room || !rule("blocks_take_turns")).then(|| {
-            shares.taken += len;
+        let mut room = self.room.lock();
+        (room.taken < room.bytes || !rule("blocks_take_turns")).then(|| {
+            room.taken += len;
             Turn { queue: self, len }
         })
     }
+}
+
+/// The pace of repair's blocks.
+struct Trickle {
+    gap: Duration,
+    /// Until when the gaps of the blocks so far last.
+    spent_to: Instant,
+}
+
+impl Default for Trickle {
+    fn default() -> Self {
+        Self { gap: SHORTEST_GAP, spent_to: Instant::now() }
+    }
+}
+
+impl Trickle {
+    fn adjust(&mut self, is_line_full: bool) {
+        let gap = if is_line_full { self.gap * 2 } else { self.gap.div_f64(GROWTH) };
+        self.gap = gap.clamp(SHORTEST_GAP, LONGEST_GAP);
+        self.spent_to = self.spent_to.min(Instant::now() + ADJUST_EVERY + self.gap);
+    }
 
     /// A second's worth may begin at once. A block pays afterwards, so that small ones cannot keep a large one out.
-    fn admits_repair(&self, len: u32) -> bool {
-        let (shares, now) = (&mut *self.shares.lock(), Instant::now());
-        let is_due = shares.spent_to <= now + ADJUST_EVERY;
+    fn admits(&mut self, len: u32) -> bool {
+        let now = Instant::now();
+        let is_due = self.spent_to <= now + ADJUST_EVERY;
         if is_due {
-            shares.spent_to = shares.spent_to.max(now) + shares.gap.mul_f64(f64::from(len) / BLOCK_SIZE as f64);
+            self.spent_to = self.spent_to.max(now) + self.gap.mul_f64(f64::from(len) / BLOCK_SIZE as f64);
         }
         is_due
+    }
+}
+
+impl Way {
+    fn adjust(&self, is_line_full: bool) {
+        self.whole.adjust(is_line_full);
+        self.short.adjust(is_line_full);
+        self.trickle.lock().adjust(is_line_full);
     }
 }
 
@@ -123,7 +152,8 @@ pub(super) async fn run(cluster: Arc<Cluster>) {
     loop {
         sleep(ADJUST_EVERY).await;
         let (Crowd { outward, inward }, is_full) = (&cluster.blocks.crowd, cluster.is_line_full());
-        [outward, inward].into_iter().for_each(|queue| queue.adjust(is_full));
+        outward.adjust(is_full);
+        inward.adjust(is_full);
     }
 }
 
@@ -132,17 +162,18 @@ impl Cluster {
         self.health.own_queue() > FULL_LINE
     }
 
-    /// Whether it has been full since it last had time to recover.
-    pub(super) fn was_line_full(&self) -> bool {
-        self.blocks.crowd.outward.shares.lock().gap > SHORTEST_GAP
+    /// Whether this site's line has been full since it last had time to recover.
+    pub fn was_line_full(&self) -> bool {
+        self.blocks.crowd.outward.trickle.lock().gap > SHORTEST_GAP
     }
 
     /// Waits until a member's block may cross this site's line.
     pub(super) async fn turn_on_line(&self, direction: Direction, len: usize) -> Result<Turn<'_>> {
-        let queue = match direction {
+        let way = match direction {
             Direction::Out => &self.blocks.crowd.outward,
             Direction::In => &self.blocks.crowd.inward,
         };
+        let queue = if len >= BLOCK_SIZE { &way.whole } else { &way.short };
         timeout(LONGEST_WAIT, queue.turn(len)).await.map_err(|_| Error::Overloaded)
     }
 
@@ -151,14 +182,14 @@ impl Cluster {
         if self.is_in_site(peer) || !rule("repair_keeps_off_a_full_line") {
             return true;
         }
-        (!has_choice || self.health.own_queue() <= BUSY_LINE) && self.blocks.crowd.outward.admits_repair(len)
+        (!has_choice || self.health.own_queue() <= BUSY_LINE) && self.blocks.crowd.outward.trickle.lock().admits(len)
     }
 
     /// Whether a block may be fetched from another site for repair. The wait is bounded, since the round of mending that
     /// wants it has other work too.
     pub(super) async fn has_room_to_fetch(&self, len: u32) -> bool {
         let room = async {
-            while !self.blocks.crowd.inward.admits_repair(len) {
+            while !self.blocks.crowd.inward.trickle.lock().admits(len) {
                 sleep(LOOK_EVERY).await;
             }
         };
@@ -171,29 +202,29 @@ mod tests {
     use super::*;
 
     /// The members' blocks that may be under way at once, and the blocks that repair got in the last `seconds`.
-    async fn after(queue: &Queue, seconds: usize, is_full: impl Fn(usize) -> bool) -> (usize, usize) {
+    async fn after(way: &Way, seconds: usize, is_full: impl Fn(usize) -> bool) -> (usize, usize) {
         let mut repaired = 0;
         for second in 0..seconds {
-            repaired += std::iter::from_fn(|| queue.admits_repair(BLOCK_SIZE as u32).then_some(())).count();
+            repaired += std::iter::from_fn(|| way.trickle.lock().admits(BLOCK_SIZE as u32).then_some(())).count();
             sleep(ADJUST_EVERY).await;
-            queue.adjust(is_full(second));
+            way.adjust(is_full(second));
         }
-        (std::iter::from_fn(|| queue.try_turn(BLOCK_SIZE)).collect::<Vec<_>>().len(), repaired)
+        (std::iter::from_fn(|| way.whole.try_turn(BLOCK_SIZE)).collect::<Vec<_>>().len(), repaired)
     }
 
     #[tokio::test(start_paused = true)]
     async fn a_full_line_leaves_one_turn_and_a_trickle_and_everything_comes_back_afterwards() {
-        let queue = Queue::default();
-        after(&queue, 20, |_| true).await;
-        assert_eq!(after(&queue, 60, |_| true).await, (1, 4));
-        after(&queue, 20, |_| false).await;
-        let (turns, repaired) = after(&queue, 1, |_| false).await;
+        let way = Way::default();
+        after(&way, 20, |_| true).await;
+        assert_eq!(after(&way, 60, |_| true).await, (1, 4));
+        after(&way, 20, |_| false).await;
+        let (turns, repaired) = after(&way, 1, |_| false).await;
         assert!(turns == MOST_ROOM / BLOCK_SIZE && repaired > 50, "{turns} turns, {repaired} blocks");
     }
 
     #[tokio::test(start_paused = true)]
     async fn a_line_that_looks_full_every_third_second_leaves_repair_more_than_it_can_carry() {
-        let (_, repaired) = after(&Queue::default(), 60, |second| second % 3 == 0).await;
+        let (_, repaired) = after(&Way::default(), 60, |second| second % 3 == 0).await;
         assert!(repaired > 60 * 25, "{repaired} blocks");
     }
 }

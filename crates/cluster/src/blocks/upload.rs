@@ -100,7 +100,7 @@ impl Upload {
         let cluster = &self.claims.cluster;
         let _turn = {
             let _only_one = self.queueing.lock().await;
-            cluster.turn_on_line(Direction::Out, block.stored.len()).await?
+            cluster.turn_on_line(Direction::Out, block.plain.len()).await?
         };
         let claim = self.claim().await?;
         let placed = cluster.place(block, &claim, &cluster.rank_candidates(block.hash)).await?;
