@@ -384,8 +384,7 @@ fn an_expiry_buries_no_write_that_it_did_not_see() {
         "floor_of_a_holder",
         "burial_above_a_floor",
     ]);
-    Story { writes: vec![write(6, Some(0))], ..Story::of([EXPIRY, None, EDIT]) }
-        .needs(&["burial_waits_for_its_proposal"]);
+    Story { writes: vec![write(6, Some(0))], ..Story::of([EXPIRY, None, EDIT]) }.needs(&[]);
 }
 
 #[test]
@@ -408,5 +407,5 @@ fn an_edit_that_was_lost_with_its_disk_is_not_taken_for_another() {
 
 #[test]
 fn a_grave_that_was_lost_with_its_disk_beats_no_later_edit() {
-    Story { loses_a_disk: true, ..Story::of([EXPIRY, None, EDIT]) }.needs(&[]);
+    Story { loses_a_disk: true, ..Story::of([EXPIRY, None, EDIT]) }.needs(&["burial_waits_for_its_proposal"]);
 }

@@ -370,6 +370,8 @@ fn uploads_from_many_nodes_leave_small_calls_their_speed() {
 fn repair_that_begins_behind_a_standing_queue_does_not_take_it_for_part_of_the_path() {
     const UPLOADS: usize = 30;
     let (mut world, far) = (warm(UPLOADS + 2), UPLOADS + 1);
+    // A handshake alone times the path only for the end that began it.
+    world.call(0, far).unwrap();
     world.run(30 * SECOND);
     world.line = Some((Duration::from_nanos(400), far));
     let upload = |sender| world.start(sender, far, Class::Bulk, request(0, 3 * MIB, 0));
