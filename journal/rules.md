@@ -79,6 +79,7 @@ to take out, because the wrong way would be code that we do not have. The story 
 | And repair uses other holders | `repair_keeps_off_a_full_line` | `a_third_copy_comes_from_the_holder_whose_line_is_free` |
 | It does not fetch a block that is still on its way out | `own_site_comes_last` | `a_block_that_is_slow_to_leave_a_full_line_is_not_fetched_over_it_meanwhile` |
 | A slow replica is not the last hope while a failed one may be back | `retry_beside_a_slow_replica` | `a_replica_that_failed_once_is_tried_again_when_the_one_in_its_place_is_slow` |
+| A transfer that has ended leaves no zone looking silent | `ended_transfer_leaves_no_silence` | `an_upload_that_has_ended_does_not_leave_its_zones_looking_silent` |
 | A site fetches a hot block once | `site_cache` | `a_hot_block_crosses_the_wan_once_for_each_site` |
 | A newer version at one replica frees nothing | `release_needs_quorum` | `an_unacknowledged_delete_that_dies_with_its_replica_frees_nothing` |
 | A reference is released only once floors have passed its deadline | `release_waits_for_floors` | `an_entry_that_is_long_on_its_way_still_finds_its_blocks` |

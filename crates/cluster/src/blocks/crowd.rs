@@ -17,9 +17,8 @@ use tokio::{
 use super::steering::Direction;
 use crate::{Cluster, Error, Result};
 
-/// With this queue a line is busy, and repair is at its slowest. With the longer one it is full, and so are all transfers.
+/// With this queue a line is busy, and repair is at its slowest.
 const BUSY_LINE: Duration = Duration::from_millis(20);
-const FULL_LINE: Duration = Duration::from_millis(60);
 /// Long enough for the last change to show.
 const ADJUST_EVERY: Duration = Duration::from_secs(1);
 const GROWTH: f64 = 1.5;
@@ -151,17 +150,13 @@ impl Way {
 pub(super) async fn run(cluster: Arc<Cluster>) {
     loop {
         sleep(ADJUST_EVERY).await;
-        let (Crowd { outward, inward }, is_full) = (&cluster.blocks.crowd, cluster.is_line_full());
+        let (Crowd { outward, inward }, is_full) = (&cluster.blocks.crowd, cluster.health.is_line_full());
         outward.adjust(is_full);
         inward.adjust(is_full);
     }
 }
 
 impl Cluster {
-    pub(super) fn is_line_full(&self) -> bool {
-        self.health.own_queue() > FULL_LINE
-    }
-
     /// Whether this site's line has been full since it last had time to recover.
     pub fn was_line_full(&self) -> bool {
         self.blocks.crowd.outward.trickle.lock().gap > SHORTEST_GAP

@@ -247,7 +247,7 @@ impl Attempt<'_> {
         let cluster = self.cluster;
         tracing::debug!(block = ?self.block, standings = ?self.standings, took = ?self.began.elapsed(), "placed");
         let budget = cluster.blocks.steering.stragglers.clone().try_acquire_owned().ok();
-        let budget = budget.filter(|_| !cluster.is_line_full());
+        let budget = budget.filter(|_| !cluster.health.is_line_full());
         let mut owing: Vec<_> = self.unasked().collect();
         if budget.is_none() {
             owing.extend(self.nodes(|standing| matches!(standing, Standing::Awaited | Standing::Slow)));

@@ -152,7 +152,19 @@ impl<T: Send + 'static> Race<T> {
 }
 
 fn is_on_full_line(cluster: &Cluster, peer: NodeId) -> bool {
-    cluster.is_line_full() && !cluster.is_in_site(peer)
+    cluster.health.is_line_full() && !cluster.is_in_site(peer)
+}
+
+/// A transfer may end before the last question beside it is answered. Nobody hears that answer, and its zone must not
+/// count as silent from then on.
+struct OpenQuestion<'a>(Option<(&'a Cluster, NodeId)>);
+
+impl Drop for OpenQuestion<'_> {
+    fn drop(&mut self) {
+        if let Some((cluster, peer)) = self.0.filter(|_| probe::rule("ended_transfer_leaves_no_silence")) {
+            cluster.health.abandoned(peer);
+        }
+    }
 }
 
 /// Calls `doubt` at the first sign of trouble, and returns once the peer is not worth waiting for.
@@ -177,7 +189,9 @@ async fn watch(
         // Twice the usual lateness lets one lost packet be sent again.
         let silent_after = (cluster.health.asking(peer, asked) * 2 + CHECK_EVERY / 2).min(LONGEST_SILENCE);
         let mut check = Box::pin(cluster.call(peer, &CheckCondition));
+        let mut question = OpenQuestion(Some((cluster, peer)));
         let mut reply = timeout(silent_after, &mut check).await;
+        question.0 = None;
         let in_time = reply.is_ok();
         if !in_time {
             cluster.missed(peer);

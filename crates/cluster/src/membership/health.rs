@@ -37,6 +37,8 @@ const SHAKY: f32 = 1.25 / LATENESS_CALLS;
 /// keeps a cluster that is late because it is overloaded from making that much worse.
 const ROUNDS_PER_HEDGE: u32 = 4;
 const MAX_HEDGE_CREDIT: u32 = 32 * ROUNDS_PER_HEDGE;
+/// With this queue a line is full. Transfers aim at less than half of it.
+const FULL_LINE: Duration = Duration::from_millis(60);
 /// How long a call says something about this site's own line.
 const LINE_MEMORY: Duration = Duration::from_secs(3);
 
@@ -175,6 +177,20 @@ impl Tracks {
         self.zones.iter().filter(is_slow).count() > self.zones.len() / 2
     }
 
+    /// The time that the latest calls to most other zones spent in queues. One site's trouble cannot explain that, so it
+    /// is taken for the queue on this site's own line.
+    fn own_queue(&self, now: Instant) -> Duration {
+        let mut queues: Vec<_> = self.zones[OWN_ZONE + 1..].iter().filter_map(|zone| zone.recent_queue(now)).collect();
+        queues.sort_unstable();
+        if queues.len() < 2 { Duration::ZERO } else { queues[(queues.len() - 1) / 2] }
+    }
+
+    /// Whether this site's own line works but is full, which would explain any one zone's silence.
+    fn is_drowning(&self, now: Instant) -> bool {
+        let answers = |zone: &ZoneHealth| zone.track.heard.is_some_and(|heard| now - heard < SECOND_CHANCE);
+        self.zones[OWN_ZONE + 1..].iter().any(answers) && self.own_queue(now) > FULL_LINE
+    }
+
     fn zone_index(&mut self, name: &Zone) -> usize {
         self.zones.iter().position(|zone| zone.name == *name).unwrap_or_else(|| {
             self.zones.push(ZoneHealth {
@@ -226,14 +242,12 @@ impl Health {
         self.with(node, |peer| peer.is_shaky()).unwrap_or(false)
     }
 
-    /// The time that the latest calls to most other zones spent in queues. One site's trouble cannot explain that, so it
-    /// is taken for the queue on this site's own line.
     pub(crate) fn own_queue(&self) -> Duration {
-        let (tracks, now) = (self.0.lock(), Instant::now());
-        let mut queues: Vec<_> =
-            tracks.zones[OWN_ZONE + 1..].iter().filter_map(|zone| zone.recent_queue(now)).collect();
-        queues.sort_unstable();
-        if queues.len() < 2 { Duration::ZERO } else { queues[(queues.len() - 1) / 2] }
+        self.0.lock().own_queue(Instant::now())
+    }
+
+    pub(crate) fn is_line_full(&self) -> bool {
+        self.own_queue() > FULL_LINE
     }
 
     /// Whether the way to `other` is clearly more queued than the way to `node`.
@@ -348,12 +362,14 @@ impl Health {
     }
 
     /// Until when an answer to a call made at `asked` is worth waiting for. A zone that is already away gets only two
-    /// round trips, in case it has just returned.
+    /// round trips, in case it has just returned, unless this site's own line may be to blame.
     pub(crate) fn patience(&self, node: NodeId, asked: Instant) -> Instant {
+        let is_drowning = self.0.lock().is_drowning(Instant::now());
         let patience = |peer: Peer<'_>| {
             let for_node =
                 (peer.node.heard.map_or(asked, |heard| heard.max(asked)) + NODE_PATIENCE).min(asked + MAX_PATIENCE);
-            let last_chance = asked + peer.pace().late().min(UNKNOWN_ROUND_TRIP) * 2 + SLACK * 8;
+            let two_trips = peer.pace().late().min(UNKNOWN_ROUND_TRIP) * 2 + SLACK * 8;
+            let last_chance = asked + if is_drowning { AWAY_AFTER } else { two_trips };
             let silent_since = peer.zone.track.unanswered_since.filter(|_| peer.is_remote);
             silent_since.map_or(for_node, |since| for_node.min(last_chance.max(since + AWAY_AFTER)))
         };
@@ -430,4 +446,22 @@ impl Health {
             }
         }
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_zone_that_is_away_gets_two_trips_unless_the_own_line_is_full() {
+    let (health, trip) = (Health::new(Zone("own".into())), Duration::from_millis(50));
+    let nodes @ [silent, ..] = [1, 2, 3].map(|number| NodeId([number; 32]));
+    for node in nodes {
+        health.place(node, &Zone(node.to_string().into()));
+        health.answered(node, Some(trip));
+    }
+    health.asking(silent, Instant::now());
+    tokio::time::advance(AWAY_AFTER * 2).await;
+    let patience_after = |round_trip| {
+        nodes[1..].iter().cycle().take(4).for_each(|&node| health.answered(node, Some(round_trip)));
+        health.patience(silent, Instant::now()) - Instant::now()
+    };
+    assert!(patience_after(trip) < SECOND_CHANCE);
+    assert_eq!(patience_after(trip + FULL_LINE * 2), AWAY_AFTER);
 }

@@ -72,3 +72,27 @@ fn a_third_copy_comes_from_the_holder_whose_line_is_free() {
         })
     });
 }
+
+#[test]
+fn an_upload_that_has_ended_does_not_leave_its_zones_looking_silent() {
+    needs_rule("ended_transfer_leaves_no_silence", || {
+        twelve_sites().run(async |w| {
+            w.wait(30).await;
+            let node = w.site(0)[0];
+            let unanswered = w.net().hold(Calls::named("CheckCondition"));
+            let slow = w.net().hold(Calls::named("HoldBlock"));
+            let upload = Draft::begin(w, node, "k").put(&noise(w, 60, SMALL));
+            tokio::time::sleep(Duration::from_millis(300)).await;
+            drop(slow);
+            upload.await.unwrap();
+            drop(unanswered);
+            w.wait(5).await;
+
+            let delayed = ["Read", "Probe"].map(|name| w.net().hold(Calls::named(name).from(node)));
+            let reads: Vec<_> = (0..20).map(|number| w.get(node, &format!("k{number}"))).collect();
+            w.wait(2).await;
+            drop(delayed);
+            try_join_all(reads).await.unwrap();
+        })
+    });
+}
