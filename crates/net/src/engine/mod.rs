@@ -239,6 +239,10 @@ impl Engine {
             Some(unproven) => {
                 // This packet answers the welcome.
                 session.link.delay.sample_round_trip(now - slot.opened);
+                // Its echo will show this end too what the path takes now, before any queue has formed.
+                if member {
+                    session.ping(now, self.reach.sighting(route), out);
+                }
                 self.welcomed.remove(&session.link.remote);
                 self.adopt(now, id, unproven.life, out);
             }

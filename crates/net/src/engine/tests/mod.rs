@@ -368,10 +368,16 @@ fn uploads_from_many_nodes_leave_small_calls_their_speed() {
 
 #[test]
 fn repair_that_begins_behind_a_standing_queue_does_not_take_it_for_part_of_the_path() {
+    [true, false].into_iter().for_each(repair_yields_to_a_standing_queue);
+}
+
+fn repair_yields_to_a_standing_queue(began_the_handshake: bool) {
     const UPLOADS: usize = 30;
-    let (mut world, far) = (warm(UPLOADS + 2), UPLOADS + 1);
-    // A handshake alone times the path only for the end that began it.
-    world.call(0, far).unwrap();
+    let (mut world, far) = (World::new(UPLOADS + 2, 0), UPLOADS + 1);
+    let (dialler, other) = if began_the_handshake { (0, world.id(far)) } else { (far, world.id(0)) };
+    world.act(dialler, |engine, now, out| engine.keep_warm(now, other, out));
+    world.run(SECOND);
+    world.warm_all();
     world.run(30 * SECOND);
     world.line = Some((Duration::from_nanos(400), far));
     let upload = |sender| world.start(sender, far, Class::Bulk, request(0, 3 * MIB, 0));
