@@ -204,14 +204,17 @@ mod tests {
             sleep(ADJUST_EVERY).await;
             way.adjust(is_full(second));
         }
-        (std::iter::from_fn(|| way.whole.try_turn(BLOCK_SIZE)).collect::<Vec<_>>().len(), repaired)
+        let turn = || futures::FutureExt::now_or_never(tokio::task::unconstrained(way.whole.turn(BLOCK_SIZE)));
+        (std::iter::from_fn(turn).collect::<Vec<_>>().len(), repaired)
     }
 
     #[tokio::test(start_paused = true)]
     async fn a_full_line_leaves_one_turn_and_a_trickle_and_everything_comes_back_afterwards() {
         let way = Way::default();
-        after(&way, 20, |_| true).await;
+        assert_eq!(after(&way, 1, |_| true).await.0, 1);
+        after(&way, 19, |_| true).await;
         assert_eq!(after(&way, 60, |_| true).await, (1, 4));
+        assert_eq!(after(&way, 4, |_| false).await.0, 6);
         after(&way, 20, |_| false).await;
         let (turns, repaired) = after(&way, 1, |_| false).await;
         assert!(turns == MOST_ROOM / BLOCK_SIZE && repaired > 50, "{turns} turns, {repaired} blocks");

@@ -8,7 +8,10 @@
 
 use std::{
     collections::BTreeMap,
-    sync::atomic::{AtomicBool, Ordering},
+    sync::{
+        OnceLock,
+        atomic::{AtomicBool, Ordering},
+    },
     time::Duration,
 };
 
@@ -22,6 +25,8 @@ use crate::{Cluster, Error, Result};
 /// A reading older than this is from a zone that has gone away.
 const MAX_AGE: Duration = Duration::from_secs(120);
 
+/// After a start, the zones that can answer have done so this long after the first.
+const LAST_ANSWER: Duration = Duration::from_secs(2);
 /// How long a request waits for other clocks after a start. It keeps a refusal within five seconds.
 const HEARING: Duration = Duration::from_secs(4);
 const LISTEN_EVERY: Duration = Duration::from_millis(20);
@@ -64,6 +69,8 @@ struct Steady {
     micros: u64,
     /// What it read when the median last bore it out.
     confirmed: u64,
+    /// Whether it rests on one other zone's word. Beside that word it must not count as a second.
+    is_borrowed: bool,
 }
 
 impl Steady {
@@ -106,28 +113,24 @@ pub(crate) struct ClusterClock {
     agreed: AtomicBool,
     /// Whether enough others have been heard since the start that the own clock is not all there is to go by.
     heard: AtomicBool,
-    /// Whether the steady time rests on one other zone's word. Passing it on would count that word twice.
-    borrowed: AtomicBool,
+    first_answer: OnceLock<Instant>,
     zones: Mutex<BTreeMap<Zone, Reading>>,
 }
 
 impl ClusterClock {
     pub(crate) fn new(own: u64) -> Self {
         let cluster = RwLock::new(Reading::new(Clocks { wall: own, steady: None }));
-        let [agreed, heard, borrowed] = Default::default();
-        Self { cluster, agreed, heard, borrowed, zones: Mutex::default() }
+        let [agreed, heard] = Default::default();
+        Self { cluster, agreed, heard, first_answer: OnceLock::new(), zones: Mutex::default() }
     }
 
     /// What a node whose wall clock reads `own` tells the others.
     pub(super) fn show(&self, own: u64) -> Clocks {
-        Clocks { wall: own, steady: self.steady().filter(|_| !self.borrowed.load(Ordering::Relaxed)) }
-    }
-
-    fn steady(&self) -> Option<Steady> {
-        self.cluster.read().now().steady
+        Clocks { wall: own, ..self.cluster.read().now() }
     }
 
     pub(super) fn observe(&self, zone: Zone, clocks: Clocks, round_trip: Duration) {
+        self.first_answer.get_or_init(Instant::now);
         self.zones.lock().insert(zone, Reading::new(clocks.after(round_trip / 2)));
     }
 
@@ -143,16 +146,16 @@ impl ClusterClock {
         let is_most_of = |count: usize| agreeing >= 2 && agreeing * 2 > count;
         self.agreed.store(is_most_of(walls.len()), Ordering::Relaxed);
 
-        let kept = self.steady().filter(Steady::is_in_force);
-        let carried = carried(&readings, median).or(kept).filter(|_| rule("steady_time"));
-        let may_begin = is_most_of(if rule("steady_time_begins_with_most_zones") { all_zones } else { walls.len() });
+        // The first to answer may have just started too, and the last may have a steady time.
+        let has_all = self.first_answer.get().is_some_and(|at| walls.len() >= all_zones || at.elapsed() > LAST_ANSWER);
+        let carried = carried(&readings, median).filter(|_| rule("steady_time"));
+        let may_begin =
+            has_all && is_most_of(if rule("steady_time_begins_with_most_zones") { all_zones } else { walls.len() });
         let is_borne_out = carried.map_or(may_begin, |steady| steady.micros.abs_diff(median) < JUMP);
-        let steady = if is_borne_out { Some(Steady { micros: median, confirmed: median }) } else { carried };
-        let shows_it = |clocks: &&Clocks| clocks.steady.zip(steady).is_some_and(|(it, steady)| it.is_near(steady));
-        let is_own = is_borne_out || shows_it(&&readings[0]) || readings.iter().filter(shows_it).count() >= 2;
-        self.borrowed.store(!is_own, Ordering::Relaxed);
+        let afresh = Steady { micros: median, confirmed: median, is_borrowed: false };
+        let steady = if is_borne_out { Some(afresh) } else { carried };
         *self.cluster.write() = Reading::new(Clocks { wall: median, steady });
-        self.heard.fetch_or(steady.is_some() || walls.len() * 2 > all_zones, Ordering::Release);
+        self.heard.fetch_or(steady.is_some() || has_all, Ordering::Release);
     }
 
     pub(super) fn has_heard(&self) -> bool {
@@ -169,12 +172,15 @@ impl ClusterClock {
 /// whose monotonic clock stood still, in a suspended machine, is outvoted. A node's own reading comes first.
 fn carried(readings: &[Clocks], median: u64) -> Option<Steady> {
     let in_force = |clocks: &Clocks| clocks.steady.filter(Steady::is_in_force);
-    let mut all: Vec<Steady> = readings.iter().filter_map(in_force).collect();
+    let (firm, borrowed): (Vec<_>, Vec<_>) = readings.iter().filter_map(in_force).partition(|it| !it.is_borrowed);
+    let mut all = if firm.is_empty() { borrowed } else { firm };
     all.sort_unstable();
     let middles = [all[all.len().checked_sub(1)? / 2], all[all.len() / 2]];
     let common = middles.into_iter().min_by_key(|steady| steady.micros.abs_diff(median))?;
     // Taking over each other's readings at every tick would add up the errors of their round trips.
-    in_force(readings.first()?).filter(|own| own.is_near(common)).or(Some(common))
+    let own = in_force(readings.first()?).filter(|own| own.is_near(common));
+    let has_two_words = all.iter().filter(|it| !it.is_borrowed && it.is_near(common)).count() >= 2;
+    Some(Steady { is_borrowed: !has_two_words && own.is_none_or(|own| own.is_borrowed), ..own.unwrap_or(common) })
 }
 
 impl Cluster {
@@ -186,7 +192,7 @@ impl Cluster {
     /// For judging a date. A node that has just started knows only its own clock, and first waits to hear others.
     pub async fn heard_times(&self) -> Result<Times> {
         let began = Instant::now();
-        while !self.clock.has_heard() && rule("dates_wait_for_other_clocks") {
+        while !self.clock.has_heard() && self.members.zones().len() > 1 && rule("dates_wait_for_other_clocks") {
             if self.health.is_cut_off(false) || began.elapsed() > HEARING {
                 let silent = self.links().into_iter().filter(|link| !link.up);
                 return Err(Error::NoQuorum { unreachable: silent.map(|link| link.zone).collect() });
@@ -228,7 +234,7 @@ mod tests {
     fn a_node_that_was_suspended_takes_the_others_steady_time_and_gives_them_none() {
         let at = |hours: u64| {
             let micros = hours * 3600 * 1_000_000;
-            Clocks { wall: micros, steady: Some(Steady { micros, confirmed: micros }) }
+            Clocks { wall: micros, steady: Some(Steady { micros, confirmed: micros, is_borrowed: false }) }
         };
         let (asleep, awake) = (at(1), at(5));
         for readings in [&[asleep, awake, awake][..], &[asleep, awake], &[awake, asleep]] {
@@ -240,9 +246,12 @@ mod tests {
     async fn a_restart_does_not_give_one_wrong_steady_time_a_second_vote() {
         const HOUR: u64 = DOUBT / 24;
         let (now, z) = (100 * HOUR, |name: &str| Zone(name.into()));
-        let wrong = Clocks { wall: now, steady: Some(Steady { micros: 95 * HOUR, confirmed: 95 * HOUR }) };
+        let wrong =
+            Clocks { wall: now, steady: Some(Steady { micros: 95 * HOUR, confirmed: 95 * HOUR, is_borrowed: false }) };
         let (right, restarted) = (ClusterClock::new(now), ClusterClock::new(now));
         right.observe(z("restarted"), restarted.show(now), Duration::ZERO);
+        tokio::time::advance(LAST_ANSWER * 2).await;
+        let now = now + 2 * LAST_ANSWER.as_micros() as u64;
         right.adjust(now, 3);
         assert_eq!(right.show(now).steady.unwrap().micros, now);
         restarted.observe(z("wrong"), wrong, Duration::ZERO);
@@ -255,5 +264,33 @@ mod tests {
             right.adjust(now, 3);
         }
         assert_eq!([&right, &restarted].map(|it| it.show(now).steady.unwrap().micros / HOUR), [100, 100]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn restarts_together_or_in_turn_keep_the_steady_time() {
+        let (truth, jumped) = (DOUBT, 9 * DOUBT);
+        let survivor =
+            Clocks { wall: jumped, steady: Some(Steady { micros: truth, confirmed: truth, is_borrowed: false }) };
+        let hear = |clock: &ClusterClock, zone: &str, clocks| {
+            clock.observe(Zone(zone.into()), clocks, Duration::ZERO);
+            clock.adjust(jumped, 3);
+            clock.has_heard().then(|| clock.show(jumped).steady.map(|steady| steady.micros))
+        };
+        let [first, second] = [jumped; 2].map(ClusterClock::new);
+        assert_eq!(hear(&first, "second", second.show(jumped)), None);
+        assert_eq!(hear(&first, "survivor", survivor), Some(Some(truth)));
+        assert_eq!(hear(&second, "first", first.show(jumped)), Some(Some(truth)));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn one_other_zone_is_enough_to_go_by_once_the_rest_have_had_their_time() {
+        let clock = ClusterClock::new(0);
+        clock.adjust(0, 1);
+        clock.observe(Zone("other".into()), Clocks { wall: 0, steady: None }, Duration::ZERO);
+        clock.adjust(0, 4);
+        assert!(!clock.has_heard());
+        tokio::time::advance(LAST_ANSWER * 2).await;
+        clock.adjust(0, 4);
+        assert!(clock.has_heard());
     }
 }
