@@ -86,6 +86,13 @@ Otherwise, and when a plain DELETE or PUT overtakes it, it still cannot.
 **A wrong guess.** The model first passed without the rule that a burial must lie above the fence. It had one fence and
 began with no floor, so there was nowhere lower to bury. Some stories now begin with marks that have passed the object.
 
+**The first graves could lose a change of tags.** Burial stamps the tombstone above the expiry's ballot, so it could outlive the
+proposal. One replica alone held the grave and buried it, a reader fetched the tombstone and stalled, and that replica lost its
+disk. The proposal was purged, a change of tags was acknowledged, and the reader's late write-back beat it. A review found
+this within minutes, after thousands of seeds full of expiries had not. The model had missed it because its write-back never stored
+anything. Now a replica buries nothing while it holds the key's proposal (`burial_waits_for_its_proposal`), and both the model
+and a story fail without that.
+
 ## What we got wrong on the way
 
 | Found by | The hole | The cure |

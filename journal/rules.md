@@ -16,6 +16,7 @@ to take out, because the wrong way would be code that we do not have. The story 
 | A stamp passes all that was heard, whatever the clock says | `stamp_above_what_was_heard` | `a_later_write_wins_although_every_clock_has_jumped_back` |
 | One wrong clock dates no stamp and refuses no request | `median_clock` | `one_wrong_clock_dates_neither_stamps_nor_requests` |
 | A jump of most clocks erases neither the time nor an object | `steady_time` | `the_steady_time_outlives_jumps_of_all_clocks_and_restarts_of_all_nodes`, `clocks_that_all_jump_ahead_expire_nothing_and_abort_no_upload` |
+| A node that has just started judges no date by its own clock | `dates_wait_for_other_clocks` | `a_node_that_starts_with_a_wrong_clock_judges_no_date_by_it` |
 | A few wrong clocks found no steady time | `steady_time_begins_with_most_zones` | `a_few_wrong_clocks_that_are_first_back_from_a_blackout_leave_no_time_behind` |
 | What is not synced is no copy | `sync_before_reply` | `a_write_that_is_not_yet_synced_counts_as_no_copy` |
 | A read gets its answer onto a quorum first | `write_back` | `a_version_that_one_read_returned_is_returned_by_every_later_read` |
@@ -54,6 +55,7 @@ to take out, because the wrong way would be code that we do not have. The story 
 | Nothing is installed under a ballot below the fence | `install_heeds_its_ballot` | `an_edit_that_stalled_until_its_proposal_was_purged_undoes_no_other` |
 | A change takes effect once | `edit_looks_for_itself` | `an_edit_that_a_rival_finished_is_not_made_a_second_time` |
 | An expiry buries no unknown write | `expiry_above_a_floor` | `an_expiry_in_flight_does_not_beat_a_stalled_put_that_lagging_fences_let_through` |
+| A grave is buried only once its proposal is gone | `burial_waits_for_its_proposal` | `a_slow_reader_does_not_bring_back_an_expiry_that_was_buried_and_lost` |
 | A grave stays until it is buried | `grave_is_not_purged` | `an_object_that_expires_while_a_site_is_away_stays_gone_and_is_forgotten` |
 | Its burial covers no write, and no floor has passed it | `burial_above_a_floor`, `burial_above_the_fence` | only the model |
 | A change finishes an expiry in one ballot | `rivals_expiry_is_a_grave` | `a_change_of_tags_that_finishes_an_expiry_is_not_sent_back_by_a_rising_fence` |

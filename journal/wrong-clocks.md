@@ -72,6 +72,17 @@ The failing runs' draws were not recorded, so we ran `amnesia+edits` and `mayhem
 or a day ahead, which left all clocks wrong. The code before failed both, with thousands of keys unreadable at the end.
 `cc3b6d5` passed both, and again with every draw behind. With their own draws they passed at `a6a16bb`, and so did `clocks`.
 
+### Restarts undid it four times
+
+The stories restarted one node at a time, and asked only once it had settled.
+
+| Found by | What happened | Now |
+|---|---|---|
+| The outside check | For its first second a restarted node judged dates by its own wrong clock. It refused right ones, and served expired URLs | A signed request waits until another zone's time is heard: `dates_wait_for_other_clocks` |
+| A review | A restarted node took one wrong node's steady time, and then gave it a second vote | A time that rests on one zone's word is **borrowed**, and counts only where nobody has a firm one |
+| A review of that cure | Two nodes that restarted together heard each other first, founded a wrong time, and outvoted the one that knew. Hiding borrowed times also lost the right one in a rolling restart | Nothing is founded until all zones have answered, or have had 2 s to. Borrowed times are passed on as such |
+| The same | Waiting for most zones to answer never ended where some had been dead for long, and a new node that knew only itself did not wait at all | One other zone is enough after those 2 s, and none is never enough |
+
 ## What is left
 
 A gateway learns that a partition's fences are in the future from its first offer there. If that very offer went to a
