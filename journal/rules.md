@@ -31,6 +31,7 @@ to take out, because the wrong way would be code that we do not have. The story 
 | A read takes the writer's word of any offer that it has met | `read_listens_for_every_offer` | `a_read_ends_on_the_writers_word_of_any_offer_that_it_has_met` |
 | A gateway whose own marks are ahead makes none | `no_offer_below_own_marks` | `the_first_write_after_the_clocks_went_back_needs_no_answer_from_a_site_just_cut_off` |
 | An offer below the fences waits for every refusal | `fenced_offer_awaits_every_refusal` | `an_offer_below_all_fences_is_given_up_although_one_refusal_comes_late` |
+| Also when it is the gateway's time that is behind | `fence_is_judged_by_the_offer` | `so_is_one_that_is_below_them_because_its_gateways_time_is_behind` |
 | A join casts no doubt on keys that it did not bring | `absent_key_has_no_past` | `a_join_that_brought_a_stamp_from_the_future_casts_no_doubt_on_new_keys` |
 | Also after a replica has restarted | `remember_replaced_offers` | `a_replica_that_has_restarted_still_knows_of_the_offer_that_a_deletion_replaced` |
 | Also when a newcomer has taken the offer as new | `early_offer_has_no_past` | `an_offer_that_was_read_and_deleted_before_a_move_does_not_come_back_after_it` |

@@ -162,7 +162,7 @@ impl Cluster {
         while !votes.decide::<Q>() {
             let mut round = Round::<Q>::new(self, fanout, votes, excluded);
             let outcome = round.run(votes, &question).await;
-            if outcome.is_ok() && votes.answers().any(Q::calls_for_every_answer) {
+            if outcome.is_ok() && votes.answers().any(|answer| question(0).calls_for_every_answer(answer)) {
                 Box::pin(round.hear_the_rest(votes)).await;
             }
             round.leave_stragglers();

@@ -29,7 +29,7 @@ pub(crate) trait Question: Wire {
     type Answer: Wire;
 
     /// Whether, after this answer, a quorum may not be enough to go on with.
-    fn calls_for_every_answer(_: &Self::Answer) -> bool {
+    fn calls_for_every_answer(&self, _: &Self::Answer) -> bool {
         false
     }
 
@@ -211,8 +211,10 @@ impl Question for Offer {
     type Answer = Offered;
 
     /// An offer cannot be spread past a fence in the future. It can be given up, once all who got it have refused it.
-    fn calls_for_every_answer(answer: &Offered) -> bool {
-        answer.refusal().is_some_and(|asked| asked.announced.saturating_sub(asked.clock) > FAR_AHEAD)
+    /// The fence may also be right, and the gateway's time behind.
+    fn calls_for_every_answer(&self, answer: &Offered) -> bool {
+        let offered = if rule("fence_is_judged_by_the_offer") { self.entry.stamp.time } else { u64::MAX };
+        answer.refusal().is_some_and(|asked| asked.announced.saturating_sub(asked.clock.min(offered)) > FAR_AHEAD)
             && rule("fenced_offer_awaits_every_refusal")
     }
 

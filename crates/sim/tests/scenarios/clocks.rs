@@ -99,6 +99,25 @@ fn an_offer_below_all_fences_is_given_up_although_one_refusal_comes_late() {
 }
 
 #[test]
+fn so_is_one_that_is_below_them_because_its_gateways_time_is_behind() {
+    needs_rule("fence_is_judged_by_the_offer", || {
+        Setup { offers: true, ..collecting() }.run(async |w| {
+            let gateway = outsider(w, "k");
+            w.wait(10).await;
+            let _unaware = w.net().lose(Calls::named("Probe").from(gateway));
+            set_clocks(w, &w.nodes_except(&[gateway]), HOUR).await;
+            w.wait(SEVERAL_COLLECTIONS).await;
+
+            let late = w.net().hold(Calls::named("Offer").replies().first(1));
+            let put = w.put(gateway, "k");
+            w.wait(1).await;
+            late.release();
+            put.await.unwrap();
+        })
+    });
+}
+
+#[test]
 fn the_first_write_after_the_clocks_went_back_needs_no_answer_from_a_site_just_cut_off() {
     for site in 0..4 {
         needs_rule("no_offer_below_own_marks", || {
