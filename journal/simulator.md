@@ -175,6 +175,20 @@ later one change of tags, which is owed a prompt answer. None of the failures be
 | `d503be5` | 4,130 | 1 (50000938). A replica with a full disk refused each write-back of an old edit before the healthy one could answer, and the GET started again and again |
 | `a6a16bb` | 4,000 from 51000000 | 0 |
 
+### The sweeps after that
+
+| Code | First seed | Seeds | Failed |
+|---|---|---|---|
+| `fc04796`, before it was rebased | 110000000 | 1,500 | 6 that never converged: [repair starved on a lossy line](full-line.md#then-fewer-transfers) |
+| `2fa8908` | 120000000, in ranges | 32,000 | 1 (121001638): a slow GET beside a full disk. It looks like 50000938 above, which we did not confirm |
+| About `83e1407` | 130000000 and 140000000 | 11,500 | 1 (140001370): a slow PUT in a move. One newcomer had refused its block for a moment, and was not asked again while a slow one might still do: `retry_beside_a_slow_replica` |
+| `ee001fe` | 150000000 and on, in ranges | 101,000, and 2,000 `--moves` and 3,000 `--expiries` | 0 |
+| `a619e0d` | 360000000 and on, in ranges | 100,000 | 1 (3120000613): a PUT refused as stalled. Its gateway's time was behind the fences, but the replicas' was not, so it did not wait for the third refusal: `fence_is_judged_by_the_offer` |
+| **`9c4d071`**: 4,160 simulated hours, 98 million requests, 1.6 million faults | 460000000 and on, in ranges | 100,000 | **0** |
+
+None gave a wrong answer. The faults share their dice with the network, so any change to the product draws a seed anew. That an old
+seed now passes proves nothing; a story does. One clean sweep also leaves room for a failure in every 100,000 seeds or so, as the row before it shows.
+
 ## Planted bugs
 
 [planted-bugs.md](planted-bugs.md) says which of ten the stories, the models and random runs catch, and which they miss.

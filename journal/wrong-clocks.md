@@ -85,7 +85,7 @@ The stories restarted one node at a time, and asked only once it had settled.
 
 ## What is left
 
-A gateway learns that a partition's fences are in the future from its first offer there. If that very offer went to a
+A gateway whose own marks do not show it learns that a partition's fences are in the future from its first offer there. If that very offer went to a
 replica that has just died, nobody can say whether it was taken, and the PUT gets a 503. The next one succeeds.
 
 A version that was committed under a stamp far beyond its partition's marks keeps its blocks after it is replaced, and its
