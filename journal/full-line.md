@@ -54,7 +54,7 @@ Each row adds to the one above. The figures are of the 25 s after the line is fr
 | Repair slows down by halves instead of resting (`e0cc999`) | 1 of 8 | 311 to 922 | 96 to 114 |
 | The own site takes its copy last (`83e1407`) | 0 of 8, and 2 of 8 more on machines that we had overloaded by mistake | 301 to 857 | 82 to 104 |
 | Photos queue apart from whole blocks, and long transfers keep 4 under way (`363aded`) | 1 of 16 | 292 to 859 | 78 to 111 |
-| **An ended transfer or a full line makes no zone count as silent** (`ee001fe`) | @FL@ | @FLPUT@ | @FLOFF@ |
+| **An ended transfer or a full line makes no zone count as silent** (`ee001fe`) | 0 of 20, with two later builds | 294 to 1,408 | 86 to 120 |
 
 We also took single parts out of the fourth and fifth rows, one or two runs each. Without the turns, and without the trickle,
 nothing failed and the line was offered 111% and 108%. Without the longer patience for a silent peer, the site sent twice as
