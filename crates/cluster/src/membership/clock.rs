@@ -155,7 +155,8 @@ impl ClusterClock {
         let afresh = Steady { micros: median, confirmed: median, is_borrowed: false };
         let steady = if is_borne_out { Some(afresh) } else { carried };
         *self.cluster.write() = Reading::new(Clocks { wall: median, steady });
-        self.heard.fetch_or(steady.is_some() || has_all, Ordering::Release);
+        // Of two readings the median is the own one. If the steady time gainsays it, the next zone may well settle that.
+        self.heard.fetch_or(is_borne_out || has_all, Ordering::Release);
     }
 
     pub(super) fn has_heard(&self) -> bool {
@@ -279,7 +280,10 @@ mod tests {
         let [first, second] = [jumped; 2].map(ClusterClock::new);
         assert_eq!(hear(&first, "second", second.show(jumped)), None);
         assert_eq!(hear(&first, "survivor", survivor), Some(Some(truth)));
-        assert_eq!(hear(&second, "first", first.show(jumped)), Some(Some(truth)));
+        assert_eq!(hear(&second, "first", first.show(jumped)), None);
+        tokio::time::advance(LAST_ANSWER * 2).await;
+        second.adjust(jumped, 3);
+        assert!(second.has_heard() && second.show(jumped).steady.is_some_and(|it| it.micros - truth < JUMP));
     }
 
     #[tokio::test(start_paused = true)]
