@@ -72,7 +72,7 @@ The failing runs' draws were not recorded, so we ran `amnesia+edits` and `mayhem
 or a day ahead, which left all clocks wrong. The code before failed both, with thousands of keys unreadable at the end.
 `cc3b6d5` passed both, and again with every draw behind. With their own draws they passed at `a6a16bb`, and so did `clocks`.
 
-### Restarts undid it four times
+### Restarts undid it five times
 
 The stories restarted one node at a time, and asked only once it had settled.
 
@@ -82,8 +82,12 @@ The stories restarted one node at a time, and asked only once it had settled.
 | A review | A restarted node took one wrong node's steady time, and then gave it a second vote | A time that rests on one zone's word is **borrowed**, and counts only where nobody has a firm one |
 | A review of that cure | Two nodes that restarted together heard each other first, founded a wrong time, and outvoted the one that knew. Hiding borrowed times also lost the right one in a rolling restart | Nothing is founded until all zones have answered, or have had 2 s to. Borrowed times are passed on as such |
 | The same | Waiting for most zones to answer never ended where some had been dead for long, and a new node that knew only itself did not wait at all | One other zone is enough after those 2 s, and none is never enough |
+| An old test, in 14 runs of 24 | A node with its own clock ahead stopped waiting at the first steady time. The median of two readings was still its own, so it took URLs of version 2 for expired | It waits on while the two times differ (`50c6f1e`): 0 of 24 |
 
 ## What is left
+
+Of two readings the median is a node's own. So by the code, with three sites of which one is away, a node whose clock is ahead refuses
+URLs of version 2, forms, and keys that have an end. Breaking that tie by the steady time should cure it. No test shows it yet.
 
 A gateway whose own marks do not show it learns that a partition's fences are in the future from its first offer there. If that very offer went to a
 replica that has just died, nobody can say whether it was taken, and the PUT gets a 503. The next one succeeds.
