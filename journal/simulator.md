@@ -184,10 +184,11 @@ later one change of tags, which is owed a prompt answer. None of the failures be
 | About `83e1407` | 130000000 and 140000000 | 11,500 | 1 (140001370): a slow PUT in a move. One newcomer had refused its block for a moment, and was not asked again while a slow one might still do: `retry_beside_a_slow_replica` |
 | `ee001fe` | 150000000 and on, in ranges | 101,000, and 2,000 `--moves` and 3,000 `--expiries` | 0 |
 | `a619e0d` | 360000000 and on, in ranges | 100,000 | 1 (3120000613): a PUT refused as stalled. Its gateway's time was behind the fences, but the replicas' was not, so it did not wait for the third refusal: `fence_is_judged_by_the_offer` |
-| **`9c4d071`**: 4,160 simulated hours, 98 million requests, 1.6 million faults | 460000000 and on, in ranges | 100,000 | **0** |
+| `9c4d071` | 460000000 and on, in ranges | 100,000 | 0 |
+| **`50c6f1e`**: 4,160 simulated hours, 98 million requests, 1.6 million faults | 593000000 and on, in ranges | 100,000 | **0** |
 
 None gave a wrong answer. The faults share their dice with the network, so any change to the product draws a seed anew. That an old
-seed now passes proves nothing; a story does. One clean sweep also leaves room for a failure in every 100,000 seeds or so, as the row before it shows.
+seed now passes proves nothing; a story does. Clean sweeps also leave room for a failure in every 100,000 seeds or so, as `a619e0d` shows.
 
 ## Planted bugs
 
