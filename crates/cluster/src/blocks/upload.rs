@@ -28,7 +28,7 @@ pub struct Upload {
     claims: Arc<Claims>,
     salt: Salt,
     first_trip: Shared<BoxFuture<'static, Result<Heard>>>,
-    /// Held by the one block that waits for a turn on the line, so that a photo does not queue behind a whole backup.
+    /// Held by the one block that waits for a turn on the line, so that uploads share the turns equally.
     queueing: tokio::sync::Mutex<()>,
     _stops_renewing: oneshot::Sender<()>,
 }

@@ -20,7 +20,7 @@ const ECHO_LIFE: Duration = Duration::from_secs(1);
 const FIRST_ROUND_TRIP: Duration = Duration::from_millis(300);
 
 /// The base rises by a tick in this time, since the clocks may drift apart by 200 parts in a million. It must not simply
-/// be forgotten: each transfer that began on a busy line would take the queue for part of the path, and add its own.
+/// be forgotten: a transfer that began behind a queue that never empties would take it for part of the path.
 const DRIFT_PER_TICK: Duration = Duration::from_millis(1250);
 
 const BASE_PERIOD: Duration = Duration::from_secs(1);

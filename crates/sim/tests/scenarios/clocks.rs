@@ -80,6 +80,14 @@ fn an_edit_is_not_outbid_for_ever_by_marks_that_are_ahead_of_the_clock() {
     });
 }
 
+async fn put_succeeds_with_one_late_answer(w: &World, gateway: NodeId, seconds: u64) {
+    let late = w.net().hold(Calls::named("Offer").replies().first(1));
+    let put = w.put(gateway, "k");
+    w.wait(seconds).await;
+    late.release();
+    put.await.unwrap();
+}
+
 #[test]
 fn an_offer_below_all_fences_is_given_up_although_one_refusal_comes_late() {
     needs_rule("fenced_offer_awaits_every_refusal", || {
@@ -89,11 +97,7 @@ fn an_offer_below_all_fences_is_given_up_although_one_refusal_comes_late() {
             w.wait(SEVERAL_COLLECTIONS).await;
             set_clocks(w, &w.nodes(), 0).await;
 
-            let late = w.net().hold(Calls::named("Offer").replies().first(1));
-            let put = w.put(gateway, "k");
-            w.wait(2).await;
-            late.release();
-            put.await.unwrap();
+            put_succeeds_with_one_late_answer(w, gateway, 2).await;
         })
     });
 }
@@ -108,11 +112,7 @@ fn so_is_one_that_is_below_them_because_its_gateways_time_is_behind() {
             set_clocks(w, &w.nodes_except(&[gateway]), HOUR).await;
             w.wait(SEVERAL_COLLECTIONS).await;
 
-            let late = w.net().hold(Calls::named("Offer").replies().first(1));
-            let put = w.put(gateway, "k");
-            w.wait(1).await;
-            late.release();
-            put.await.unwrap();
+            put_succeeds_with_one_late_answer(w, gateway, 1).await;
         })
     });
 }
