@@ -84,10 +84,23 @@ The stories restarted one node at a time, and asked only once it had settled.
 | The same | Waiting for most zones to answer never ended where some had been dead for long, and a new node that knew only itself did not wait at all | One other zone is enough after those 2 s, and none is never enough |
 | An old test, in 14 runs of 24 | A node with its own clock ahead stopped waiting at the first steady time. The median of two readings was still its own, so it took URLs of version 2 for expired | It waits on while the two times differ (`50c6f1e`): 0 of 24 |
 
+### Two clocks left
+
+Of two readings the median was a node's own. So with three sites of which one was away, a node whose clock was ahead refused URLs
+of version 2, forms, and keys that have an end. Now the steady time breaks the tie. That can move a node's time back, which revives
+URLs if the steady time is the wrong one, and we found two ways in which it is.
+
+| The steady time is wrong because | So it has no say |
+|---|---|
+| The clocks were behind, two were set right, and one of those left | once most clocks have gainsaid it: `tie_undoes_no_jump` |
+| It followed a clock that crept back while a site was away, and a restarted node took it from there | while it is borrowed: `borrowed_time_breaks_no_tie` |
+
+**A wrong guess** was that this would replace the wait of `50c6f1e`. A starting node has only a borrowed time, so the wait stays.
+
 ## What is left
 
-Of two readings the median is a node's own. So by the code, with three sites of which one is away, a node whose clock is ahead refuses
-URLs of version 2, forms, and keys that have an end. Breaking that tie by the steady time should cure it. No test shows it yet.
+A node that restarts with its clock ahead, while one of three sites is away, still ends those things early. It sees exactly what
+the restarted node of the last row sees, and refusing a URL is the lesser harm.
 
 A gateway whose own marks do not show it learns that a partition's fences are in the future from its first offer there. If that very offer went to a
 replica that has just died, nobody can say whether it was taken, and the PUT gets a 503. The next one succeeds.

@@ -111,6 +111,8 @@ pub(crate) struct ClusterClock {
     /// Its wall clock is the median.
     cluster: RwLock<Reading>,
     agreed: AtomicBool,
+    /// Whether most clocks gainsaid the steady time when they last agreed.
+    has_jumped: AtomicBool,
     /// Whether enough others have been heard since the start that the own clock is not all there is to go by.
     heard: AtomicBool,
     first_answer: OnceLock<Instant>,
@@ -120,8 +122,8 @@ pub(crate) struct ClusterClock {
 impl ClusterClock {
     pub(crate) fn new(own: u64) -> Self {
         let cluster = RwLock::new(Reading::new(Clocks { wall: own, steady: None }));
-        let [agreed, heard] = Default::default();
-        Self { cluster, agreed, heard, first_answer: OnceLock::new(), zones: Mutex::default() }
+        let [agreed, has_jumped, heard] = Default::default();
+        Self { cluster, agreed, has_jumped, heard, first_answer: OnceLock::new(), zones: Mutex::default() }
     }
 
     /// What a node whose wall clock reads `own` tells the others.
@@ -134,14 +136,14 @@ impl ClusterClock {
         self.zones.lock().insert(zone, Reading::new(clocks.after(round_trip / 2)));
     }
 
-    /// Of two middle readings, it takes the one nearer to this node's own. `all_zones` counts those not heard too.
+    /// `all_zones` counts those not heard too.
     pub(super) fn adjust(&self, own: u64, all_zones: usize) {
         let zones = self.zones.lock();
         let fresh = zones.values().filter(|reading| reading.at.elapsed() < MAX_AGE && rule("median_clock"));
         let readings: Vec<Clocks> = [self.show(own)].into_iter().chain(fresh.map(|reading| reading.now())).collect();
         let mut walls: Vec<u64> = readings.iter().map(|clocks| clocks.wall).collect();
         walls.sort_unstable();
-        let median = own.clamp(walls[(walls.len() - 1) / 2], walls[walls.len() / 2]);
+        let median = self.break_tie(readings[0], [walls[(walls.len() - 1) / 2], walls[walls.len() / 2]]);
         let agreeing = walls.iter().filter(|wall| wall.abs_diff(median) < AGREEMENT).count();
         let is_most_of = |count: usize| agreeing >= 2 && agreeing * 2 > count;
         self.agreed.store(is_most_of(walls.len()), Ordering::Relaxed);
@@ -155,8 +157,27 @@ impl ClusterClock {
         let afresh = Steady { micros: median, confirmed: median, is_borrowed: false };
         let steady = if is_borne_out { Some(afresh) } else { carried };
         *self.cluster.write() = Reading::new(Clocks { wall: median, steady });
-        // Of two readings the median is the own one. If the steady time gainsays it, the next zone may well settle that.
+        if self.is_agreed() {
+            self.has_jumped.store(carried.is_some() && !is_borne_out, Ordering::Relaxed);
+        }
+        // At a start the median of two readings is the own one. If the steady time gainsays it, the next zone may settle that.
         self.heard.fetch_or(is_borne_out || has_all, Ordering::Release);
+    }
+
+    /// Of two middle readings, takes the one nearer to the own clock, unless the own steady time bears out only the other.
+    /// That could revive what has run out if the steady time were wrong, so it has no say once most clocks have gainsaid
+    /// it, or while it rests on one zone's word.
+    fn break_tie(&self, own: Clocks, [low, high]: [u64; 2]) -> u64 {
+        let nearer = own.wall.clamp(low, high);
+        let has_a_say = |steady: &Steady| {
+            steady.is_in_force()
+                && !(steady.is_borrowed && rule("borrowed_time_breaks_no_tie"))
+                && !(self.has_jumped.load(Ordering::Relaxed) && rule("tie_undoes_no_jump"))
+                && rule("steady_time_breaks_a_tie")
+        };
+        let borne_out =
+            |steady: Steady| [nearer, low, high].into_iter().find(|wall| wall.abs_diff(steady.micros) < JUMP);
+        own.steady.filter(has_a_say).and_then(borne_out).unwrap_or(nearer)
     }
 
     pub(super) fn has_heard(&self) -> bool {

@@ -138,13 +138,17 @@ fn the_first_write_after_the_clocks_went_back_needs_no_answer_from_a_site_just_c
 
 const HOUR: i64 = 3600;
 
-/// How many hours the median and the steady time of every node are ahead of `began`, less the time since.
-fn assert_errors(w: &World, began: u64, hours: [i64; 2]) {
+/// How many hours `time` is ahead of `began`, less the time since.
+fn hours_ahead(w: &World, began: u64, time: u64) -> i64 {
     let truth = (began + w.elapsed().as_micros() as u64) as i64;
+    ((time as i64 - truth) as f64 / 1e6 / HOUR as f64).round() as i64
+}
+
+/// How many hours the median and the steady time of every node are ahead.
+fn assert_errors(w: &World, began: u64, hours: [i64; 2]) {
     for node in w.nodes() {
         let Times { median, steady } = w.cluster(node).times();
-        let errors = [median, steady].map(|time| ((time as i64 - truth) as f64 / 1e6 / HOUR as f64).round() as i64);
-        assert_eq!(errors, hours, "at {node:?}");
+        assert_eq!([median, steady].map(|time| hours_ahead(w, began, time)), hours, "at {node:?}");
     }
 }
 
@@ -200,6 +204,65 @@ fn a_node_that_starts_with_a_wrong_clock_judges_no_date_by_it() {
             w.restart(a).await;
             let times = w.on(a, |cluster| async move { cluster.heard_times().await }).await.unwrap();
             assert!(times.steady >= truth, "{times:?}");
+        })
+    });
+}
+
+/// Three sites, of which the last has been away for so long that its clock no longer counts.
+async fn with_two_clocks_left(w: &World) -> [NodeId; 2] {
+    let [a, b, c] = w.replicas("k");
+    w.crash(c);
+    w.wait(150).await;
+    [a, b]
+}
+
+/// How many hours ahead the time is by which this node refuses what has run out.
+fn error_of_expiries(w: &World, node: NodeId, began: u64) -> i64 {
+    hours_ahead(w, began, w.cluster(node).times().later())
+}
+
+#[test]
+fn one_wrong_clock_of_the_two_that_are_left_ends_nothing_early() {
+    needs_rule("steady_time_breaks_a_tie", || {
+        Setup { partitions: 1, ..Setup::default() }.run(async |w| {
+            let began = beginning(w);
+            w.wait(10).await;
+            let two = with_two_clocks_left(w).await;
+            for hours in [3, -3, 0] {
+                set_clocks(w, &two[..1], hours * HOUR).await;
+                assert_eq!(two.map(|node| error_of_expiries(w, node, began)), [0, 0]);
+            }
+        })
+    });
+}
+
+#[test]
+fn clocks_that_were_set_right_do_not_go_back_when_one_of_them_leaves() {
+    needs_rule("tie_undoes_no_jump", || {
+        Setup { partitions: 1, ..Setup::default() }.run(async |w| {
+            let (began, [a, _, c]) = (beginning(w), w.replicas("k"));
+            w.wait(10).await;
+            set_clocks(w, &[a, c], HOUR).await;
+            with_two_clocks_left(w).await;
+            assert_eq!(error_of_expiries(w, a, began), 1);
+        })
+    });
+}
+
+#[test]
+fn a_node_that_restarts_beside_a_clock_that_has_crept_back_revives_nothing() {
+    needs_rule("borrowed_time_breaks_no_tie", || {
+        Setup { partitions: 1, ..Setup::default() }.run(async |w| {
+            let began = beginning(w);
+            w.wait(10).await;
+            let [a, b] = with_two_clocks_left(w).await;
+            for step in 1..=HOUR / 50 {
+                set_clocks(w, &[b], -50 * step).await;
+            }
+            assert_eq!(error_of_expiries(w, b, began), -1);
+            w.restart(a).await;
+            w.wait(10).await;
+            assert_eq!(error_of_expiries(w, a, began), 0);
         })
     });
 }
