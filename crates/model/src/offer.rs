@@ -22,8 +22,6 @@ use crate::{Stamp, probe::rule};
 const MAX_REMEMBERED: usize = 32;
 /// In microseconds: how long after an offer its writer may still ask about it.
 const REMEMBERED_FOR: u64 = 30_000_000;
-/// In microseconds: for how long a write that is answered promptly can be in doubt.
-const FRESH_FOR: u64 = 5_000_000;
 
 /// What a replica that accepted an offer has heard of it since. It is kept in memory, and may be lost at any time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -51,7 +49,7 @@ pub fn vouches(standing: Option<Standing>) -> bool {
 /// Whether the writer of this stamp may still have to withdraw it. A wrong clock does no harm either way: an old offer
 /// that is pending costs its first reader a trip, and a fresh one that is not may need the third replica to withdraw it.
 pub fn is_fresh(stamp: Stamp, now: u64) -> bool {
-    stamp.is_offered() && stamp.time.abs_diff(now) < FRESH_FOR
+    stamp.is_offered() && stamp.time.abs_diff(now) < REMEMBERED_FOR
 }
 
 /// Whether a replica that has joined accepts the copy of a fresh offer as if it were the offer. It must be sure that its

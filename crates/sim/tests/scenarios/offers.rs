@@ -324,14 +324,14 @@ fn an_offer_that_only_a_stale_replica_has_held_is_not_acknowledged() {
 }
 
 /// The first replica takes the offer and is cut off before it can say so, but a reader has copied it to the second.
-#[test]
-fn an_offer_whose_copy_overtook_it_is_withdrawn_without_the_replica_that_took_it() {
+fn copy_overtakes_its_offer(before_the_read: impl AsyncFn(&World)) {
     needs_rule("copy_of_an_offer_is_pending", || {
         with_an_outsider(async |w, [a, b, c], gateway| {
             let unheard = w.net().lose(Calls::named("Offer").to(a).replies());
             let late = w.net().hold(Calls::named("Offer").to(b).to(c));
             let put = w.put(gateway, "k");
             unheard.catches(1).await;
+            before_the_read(w).await;
             let missing = missing_writes(w, &[c]);
             assert!(w.get(a, "k").await.unwrap().is_some());
             drop(missing);
@@ -344,6 +344,16 @@ fn an_offer_whose_copy_overtook_it_is_withdrawn_without_the_replica_that_took_it
             put.await.unwrap();
         })
     });
+}
+
+#[test]
+fn an_offer_whose_copy_overtook_it_is_withdrawn_without_the_replica_that_took_it() {
+    copy_overtakes_its_offer(async |_| {});
+}
+
+#[test]
+fn so_is_one_that_was_held_up_for_almost_as_long_as_its_writer_waits() {
+    copy_overtakes_its_offer(async |w| w.wait(15).await);
 }
 
 #[test]

@@ -1,6 +1,7 @@
 //! Writes in one trip while their partition moves.
 
 use cobble_cluster::Staged;
+use cobble_model::probe;
 use cobble_sim::{Calls, Setup, needs_rule};
 
 use crate::{
@@ -104,12 +105,19 @@ fn overwritten_after_spreading_from_a_newcomer(trouble: Third) {
 
 #[test]
 fn a_withdrawal_that_hears_of_two_holders_one_after_the_other_ends_the_write() {
+    // As at replicas to whose clocks the offer looks old.
+    let _no_copy_is_fresh = probe::without("copy_of_an_offer_is_pending");
     needs_rule("first_holder_is_remembered", || overwritten_after_spreading_from_a_newcomer(Third::IsLate(6)));
 }
 
 #[test]
 fn a_withdrawal_of_fresh_copies_ends_the_write_although_one_holder_is_late() {
     overwritten_after_spreading_from_a_newcomer(Third::IsLate(0));
+}
+
+#[test]
+fn so_does_one_of_copies_that_were_made_six_seconds_late() {
+    overwritten_after_spreading_from_a_newcomer(Third::IsLate(6));
 }
 
 #[test]
