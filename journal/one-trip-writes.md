@@ -161,7 +161,7 @@ quorum. A newcomer and one old replica are not.
 | Each copy carries its source's standing | one | Needs no clock, but a new field in write-backs, withdrawals and every page of repair |
 | **The copy of a fresh offer is pending too** | one | Chosen. No message changes |
 
-A replica that has joined treats the copy of an offer under five seconds old as if the offer itself had come late. Then it can
+A replica that has joined treats the copy of an offer under thirty seconds old as if the offer itself had come late. Then it can
 answer a withdrawal only with "never", "withdrawn" or "confirmed", and any two such answers decide. "Held" is left to a replica
 that has restarted, and that is the one site in trouble. The clock chooses between two safe things. A copy that wrongly looks
 old is what every copy used to be, and one that wrongly looks fresh costs its first reader a trip. Repair and the marks never
@@ -176,8 +176,14 @@ four steps. Safety holds with the new step, also if one replica loses its disk a
 - **A story that proved nothing.** Our first staging stalled the third replica's syncs, as the seed had. It failed without the
   new rule, and yet passed on the old code, where the reader got to confirm the offer. Running each new story against the old
   commit caught that.
-- **What remains.** A write that is held up for over five seconds, or whose replica's clock is that far from the cluster's, may
-  still need the third replica.
+- **Five seconds were too few.** With the default settings, the same story failed when the copy came after 6, 10 or 15 s. An offer is
+  now fresh for 30 s, and a round waits 20 s at most. The models allow either. By the code a GET pays nothing for it where the
+  other replica has the writer's word, and a LIST may take a second trip; we did not measure that.
+- **Wrong guess: that this was why stalled writes failed.** We paused a gateway in mid-write with a site away and no rival, and 9
+  of 30 timings failed for every pause from 6 s up. The round woke before the answers were read, and its patience was over. Now
+  a round that has overslept begins its patience anew (`own_pause_is_no_silence`): none of 792 failed, with pauses of 3 to 60 s.
+- **What remains.** A write whose gateway is paused for over 30 s, or whose replica's clock is that far from the cluster's, may
+  still need the third replica if it also meets a rival.
 
 ## A reader that never caught up
 

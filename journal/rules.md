@@ -31,6 +31,7 @@ to take out, because the wrong way would be code that we do not have. The story 
 | Also when they answer in turn | `first_holder_is_remembered` | `a_withdrawal_that_hears_of_two_holders_one_after_the_other_ends_the_write` |
 | Or when one of them took it | `taker_is_a_holder` | `a_replica_whose_acceptance_was_not_heard_still_counts_as_a_holder` |
 | The copy of a fresh offer is pending too | `copy_of_an_offer_is_pending` | `a_write_in_a_move_does_not_come_to_need_a_replica_that_falls_silent` |
+| A gateway does not take its own pause for the replicas' silence | `own_pause_is_no_silence` | `a_gateway_that_was_paused_in_a_write_hears_its_quorum_out_with_a_site_away` |
 | A read takes the writer's word of any offer that it has met | `read_listens_for_every_offer` | `a_read_ends_on_the_writers_word_of_any_offer_that_it_has_met` |
 | A gateway whose own marks are ahead makes none | `no_offer_below_own_marks` | `the_first_write_after_the_clocks_went_back_needs_no_answer_from_a_site_just_cut_off` |
 | An offer below the fences waits for every refusal | `fenced_offer_awaits_every_refusal` | `an_offer_below_all_fences_is_given_up_although_one_refusal_comes_late` |

@@ -23,6 +23,8 @@ use crate::{
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 /// How long a round that has its quorum waits for the other answers, where they matter.
 const LAST_ANSWERS: Duration = Duration::from_secs(2);
+/// A round that wakes this much later than it meant to has not been running.
+const OVERSLEPT: Duration = Duration::from_secs(1);
 
 /// Whom a round asks at first.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -219,7 +221,9 @@ impl<'a, Q: Question> Round<'a, Q> {
                     None => std::future::pending().await,
                 }
             };
-            match timeout_at(wake, reply).await {
+            let reply = timeout_at(wake, reply).await;
+            self.allow_for_own_pause(wake);
+            match reply {
                 Ok((node, Ok(voted))) => {
                     self.set(node, Standing::Voted);
                     for void in votes.add(node, voted) {
@@ -238,6 +242,14 @@ impl<'a, Q: Question> Round<'a, Q> {
             }
         }
         Ok(())
+    }
+
+    /// While this node was paused its questions may not have left, and it read no answer. So its patience begins anew.
+    fn allow_for_own_pause(&mut self, wake: Instant) {
+        let now = Instant::now();
+        if now > wake + OVERSLEPT && rule("own_pause_is_no_silence") {
+            self.voters.iter_mut().filter_map(|voter| voter.first_asked.as_mut()).for_each(|asked| *asked = now);
+        }
     }
 
     fn set(&mut self, node: NodeId, standing: Standing) {

@@ -320,3 +320,24 @@ fn a_refusal_names_the_absent_zones_although_the_last_replica_is_late() {
         })
     });
 }
+
+#[test]
+fn a_gateway_that_was_paused_in_a_write_hears_its_quorum_out_with_a_site_away() {
+    needs_rule("own_pause_is_no_silence", || {
+        for (away, millis, seconds) in [(0, 1, 6), (1, 30, 10), (2, 100, 25), (0, 200, 60)] {
+            Setup { offers: true, zones: 4, partitions: 1, ..Setup::default() }.run(async |w| {
+                let (replicas, gateway) = (w.replicas("k"), outsider(w, "k"));
+                w.wait(10).await;
+                w.isolate(&[replicas[away]]);
+                w.wait(10).await;
+                let put = w.put(gateway, "k");
+                tokio::time::sleep(Duration::from_millis(millis)).await;
+                w.pause(gateway);
+                w.wait(seconds).await;
+                w.resume(gateway);
+                let value = put.await.unwrap();
+                assert_eq!(w.get(gateway, "k").await.unwrap(), Some(value));
+            })
+        }
+    });
+}
