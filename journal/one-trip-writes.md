@@ -199,5 +199,5 @@ below the fences. Two replicas refused it and the third was silent, so it could 
 stopped offering once a refusal had shown it such marks, but for that partition only, and so one write too late.
 
 Two refusals do not allow a new stamp: the silent replica may have taken the offer before it announced that fence, and only
-elapsed time says otherwise. So the gateway now looks at its own marks first, which rise together with everybody's. A node
-that holds no partition, or whose marks stood still while the others rose, can still lose a write this way.
+elapsed time says otherwise. So the gateway now looks at its own marks first, which rise together with everybody's. For a node
+that holds no partition, or whose marks stood still, see [wrong-clocks.md](wrong-clocks.md#the-first-write-after-a-setback).

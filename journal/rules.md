@@ -34,6 +34,8 @@ to take out, because the wrong way would be code that we do not have. The story 
 | A gateway does not take its own pause for the replicas' silence | `own_pause_is_no_silence` | `a_gateway_that_was_paused_in_a_write_hears_its_quorum_out_with_a_site_away` |
 | A read takes the writer's word of any offer that it has met | `read_listens_for_every_offer` | `a_read_ends_on_the_writers_word_of_any_offer_that_it_has_met` |
 | A gateway whose own marks are ahead makes none | `no_offer_below_own_marks` | `the_first_write_after_the_clocks_went_back_needs_no_answer_from_a_site_just_cut_off` |
+| Nor does one whose time has jumped back, until it has asked that partition | `first_write_after_a_setback_asks` | `nor_does_it_when_its_gateway_holds_no_partition`, `nor_when_that_gateway_has_restarted_since` |
+| Nor until the time has met marks that go on meanwhile | `outlook_allows_for_half_pace` | `nor_does_the_first_after_a_lull_in_which_the_fences_went_on` |
 | An offer below the fences waits for every refusal | `fenced_offer_awaits_every_refusal` | `an_offer_below_all_fences_is_given_up_although_one_refusal_comes_late` |
 | Also when it is the gateway's time that is behind | `fence_is_judged_by_the_offer` | `so_is_one_that_is_below_them_because_its_gateways_time_is_behind` |
 | A join casts no doubt on keys that it did not bring | `absent_key_has_no_past` | `a_join_that_brought_a_stamp_from_the_future_casts_no_doubt_on_new_keys` |

@@ -97,13 +97,32 @@ URLs if the steady time is the wrong one, and we found two ways in which it is.
 
 **A wrong guess** was that this would replace the wait of `50c6f1e`. A starting node has only a borrowed time, so the wait stays.
 
+## The first write after a setback
+
+A gateway whose own marks did not show it learned that a partition's fences were in the future from its first offer there. If that
+very offer went to a replica that had just died, nobody could say whether it was taken, and the PUT got a 503. A story shows it with
+the default collection delay.
+
+| Option | Why not, or why |
+|---|---|
+| Restamp after two refusals | Unsafe: the silent replica may have taken the offer, and repair would bring it past the fences |
+| No offers while the median is behind the steady time | Misses clocks that ran ahead and were set right, and costs every write a trip for a day |
+| No offers until the time is back where it was | Clocks that were a year ahead for a minute would cost a year |
+| Pass the highest announcement on in probes | Would also reach a gateway that missed the jump. But it changes a message, and one partition's marks would stop offers in all |
+| **After its time has jumped back by a minute, a gateway's first write to each partition takes two trips** | Chosen. Two trips are always safe, and the first shows where the fences are |
+
+Writing the story showed a second way. A gateway offered again once the time had reached the announcement that it had heard, but those
+marks go on at half pace, and after a lull they were still ahead. It now allows for that. Six older stories set the clocks back
+in order to get a low offer. They run with the new rule taken out, which is how a gateway that missed the jump behaves.
+
 ## What is left
 
 A node that restarts with its clock ahead, while one of three sites is away, still ends those things early. It sees exactly what
 the restarted node of the last row sees, and refusing a URL is the lesser harm.
 
-A gateway whose own marks do not show it learns that a partition's fences are in the future from its first offer there. If that very offer went to a
-replica that has just died, nobody can say whether it was taken, and the PUT gets a 503. The next one succeeds.
+A gateway can still be unaware of fences in the future. Its own marks must not show them, and it must have missed the jump: it was
+started after clocks that had run ahead were set right, or over a day after they went back. If its first offer there goes to a replica
+that has just died, the PUT gets a 503. The next one succeeds.
 
 A version that was committed under a stamp far beyond its partition's marks keeps its blocks after it is replaced, and its
 tombstone after it is deleted, until the marks get there. That takes a majority of clocks wrong for less than a collection

@@ -38,8 +38,7 @@ pub(crate) struct Gateway {
     /// Entries known to have reached a quorum. A read that finds the same stamp needs no content and no write-back.
     settled: Cache<Key, Entry, EntryBytes>,
     stragglers: Arc<Semaphore>,
-    /// Partitions that get no offers until the cluster's time has reached this.
-    stamps_ahead: Mutex<BTreeMap<PartitionId, u64>>,
+    outlooks: Mutex<BTreeMap<PartitionId, offer::Outlook>>,
     acknowledged: acknowledged::Lately,
 }
 
@@ -49,7 +48,7 @@ impl Gateway {
         Self {
             settled,
             stragglers: Arc::new(Semaphore::new(MAX_STRAGGLERS)),
-            stamps_ahead: Mutex::default(),
+            outlooks: Mutex::default(),
             acknowledged: Default::default(),
         }
     }

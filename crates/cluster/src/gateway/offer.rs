@@ -26,6 +26,15 @@ use crate::{
     },
 };
 
+/// What first trips have shown of the stamps in one partition.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Outlook {
+    /// It gets no offers until the cluster's time has reached this.
+    stamps_ahead: u64,
+    /// How often that time had jumped back by the last of them. After one more jump, its fences may be anywhere.
+    setbacks: u64,
+}
+
 impl Cluster {
     /// Whether a key that was last written at `held` takes an offer at `time`. Reading an entry between its offer and
     /// its confirmation costs extra trips, so a key that is written often is better off without offers.
@@ -36,10 +45,12 @@ impl Cluster {
     /// Whether an offer is likely to be taken.
     pub(super) fn should_offer(&self, key: &Key) -> bool {
         let last_written = self.gateway.settled.peek(key).map(|entry| entry.stamp).unwrap_or_default();
-        let (now, ahead) = (self.now(), self.gateway.stamps_ahead.lock().get(&key.partition).copied());
+        let (now, outlook) =
+            (self.now(), self.gateway.outlooks.lock().get(&key.partition).copied().unwrap_or_default());
         self.clock.is_agreed()
             && self.is_quiet(last_written, now)
-            && ahead.is_none_or(|time| time < now)
+            && outlook.stamps_ahead < now
+            && (outlook.setbacks == self.clock.setbacks() || !rule("first_write_after_a_setback_asks"))
             && !self.has_marks_ahead(key, now)
     }
 
@@ -55,13 +66,17 @@ impl Cluster {
 
     /// Where wrong clocks have left stamps in the future, offers lose, and replicas may be unable to help withdraw them.
     pub(super) fn note_stamps_ahead(&self, votes: &Votes<Asked>) {
-        let times = votes
-            .answers()
-            .flat_map(|asked| [asked.held.unwrap_or_default().time, asked.announced, asked.past_unknown]);
-        if let Some(time) = times.max().filter(|time| time.saturating_sub(self.now()) > FAR_AHEAD) {
-            let mut ahead = self.gateway.stamps_ahead.lock();
-            let until = ahead.entry(votes.seat().partition).or_default();
-            *until = time.max(*until);
+        let (setbacks, now) = (self.clock.setbacks(), self.now());
+        let is_ahead = |time: &u64| time.saturating_sub(now) > FAR_AHEAD;
+        let stamps = votes.answers().flat_map(|asked| [asked.held.unwrap_or_default().time, asked.past_unknown]);
+        // Marks that are ahead go on at half pace, so the time takes twice their lead to meet them.
+        let met = |mark: u64| if rule("outlook_allows_for_half_pace") { mark.saturating_add(mark - now) } else { mark };
+        let marks = votes.answers().map(|asked| asked.announced).filter(is_ahead).map(met);
+        let ahead = stamps.filter(is_ahead).chain(marks).max();
+        if ahead.is_some() || setbacks > 0 {
+            let mut outlooks = self.gateway.outlooks.lock();
+            let outlook = outlooks.entry(votes.seat().partition).or_default();
+            *outlook = Outlook { stamps_ahead: outlook.stamps_ahead.max(ahead.unwrap_or(0)), setbacks };
         }
     }
 

@@ -8,9 +8,10 @@
 
 use std::{
     collections::BTreeMap,
+    mem::replace,
     sync::{
         OnceLock,
-        atomic::{AtomicBool, Ordering},
+        atomic::{AtomicBool, AtomicU64, Ordering},
     },
     time::Duration,
 };
@@ -116,6 +117,7 @@ pub(crate) struct ClusterClock {
     /// Whether enough others have been heard since the start that the own clock is not all there is to go by.
     heard: AtomicBool,
     first_answer: OnceLock<Instant>,
+    setbacks: AtomicU64,
     zones: Mutex<BTreeMap<Zone, Reading>>,
 }
 
@@ -123,7 +125,15 @@ impl ClusterClock {
     pub(crate) fn new(own: u64) -> Self {
         let cluster = RwLock::new(Reading::new(Clocks { wall: own, steady: None }));
         let [agreed, has_jumped, heard] = Default::default();
-        Self { cluster, agreed, has_jumped, heard, first_answer: OnceLock::new(), zones: Mutex::default() }
+        Self {
+            cluster,
+            agreed,
+            has_jumped,
+            heard,
+            first_answer: OnceLock::new(),
+            setbacks: AtomicU64::new(0),
+            zones: Mutex::default(),
+        }
     }
 
     /// What a node whose wall clock reads `own` tells the others.
@@ -156,7 +166,12 @@ impl ClusterClock {
         let is_borne_out = carried.map_or(may_begin, |steady| steady.micros.abs_diff(median) < JUMP);
         let afresh = Steady { micros: median, confirmed: median, is_borrowed: false };
         let steady = if is_borne_out { Some(afresh) } else { carried };
-        *self.cluster.write() = Reading::new(Clocks { wall: median, steady });
+        let before = replace(&mut *self.cluster.write(), Reading::new(Clocks { wall: median, steady })).now();
+        // A node that has just started learns from the steady time where the median has been.
+        let learned = steady.filter(|_| before.steady.is_none()).map_or(0, |steady| steady.micros);
+        if before.wall.max(learned).saturating_sub(median) >= JUMP {
+            self.setbacks.fetch_add(1, Ordering::Release);
+        }
         if self.is_agreed() {
             self.has_jumped.store(carried.is_some() && !is_borne_out, Ordering::Relaxed);
         }
@@ -182,6 +197,11 @@ impl ClusterClock {
 
     pub(super) fn has_heard(&self) -> bool {
         self.heard.load(Ordering::Acquire)
+    }
+
+    /// How often the cluster's time has jumped back.
+    pub(crate) fn setbacks(&self) -> u64 {
+        self.setbacks.load(Ordering::Acquire)
     }
 
     /// Whether most clocks, and at least two, bear out the cluster's time.

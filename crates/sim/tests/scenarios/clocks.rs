@@ -6,7 +6,9 @@ use cobble_cluster::{Edited, Times, Tuning};
 use cobble_model::NodeId;
 use cobble_sim::{Calls, Setup, World, fake::Trap, needs_rule};
 
-use crate::staging::{SEVERAL_COLLECTIONS, YEAR, collecting, outsider, place, recover, set_clocks, until_purged};
+use crate::staging::{
+    SEVERAL_COLLECTIONS, YEAR, collecting, outsider, place, recover, set_clocks, unaware_of_setbacks, until_purged,
+};
 
 /// All clocks are a year ahead for a while, and one replica's marks miss that. The others' are left in the future.
 async fn jump_ahead_without(w: &World, replica: NodeId) -> Trap {
@@ -20,6 +22,7 @@ async fn jump_ahead_without(w: &World, replica: NodeId) -> Trap {
 
 #[test]
 fn an_offer_that_one_replica_has_taken_meets_no_fence_at_the_others() {
+    let _offering = unaware_of_setbacks();
     needs_rule("fence_waits_for_all_announcements", || {
         Setup { offers: true, ..collecting() }.run(async |w| {
             let [a, b, c] = w.replicas("k");
@@ -90,6 +93,7 @@ async fn put_succeeds_with_one_late_answer(w: &World, gateway: NodeId, seconds: 
 
 #[test]
 fn an_offer_below_all_fences_is_given_up_although_one_refusal_comes_late() {
+    let _offering = unaware_of_setbacks();
     needs_rule("fenced_offer_awaits_every_refusal", || {
         Setup { offers: true, ..collecting() }.run(async |w| {
             let gateway = outsider(w, "k");
@@ -119,6 +123,7 @@ fn so_is_one_that_is_below_them_because_its_gateways_time_is_behind() {
 
 #[test]
 fn the_first_write_after_the_clocks_went_back_needs_no_answer_from_a_site_just_cut_off() {
+    let _offering = unaware_of_setbacks();
     for site in 0..4 {
         needs_rule("no_offer_below_own_marks", || {
             Setup { offers: true, partitions: 8, ..collecting() }.run(async |w| {
@@ -134,6 +139,68 @@ fn the_first_write_after_the_clocks_went_back_needs_no_answer_from_a_site_just_c
             })
         });
     }
+}
+
+/// All clocks go from one error to another, in hours. The gateway has no marks of its own.
+fn write_after_a_setback(collection_delay: Duration, hours: [i64; 2], meanwhile: impl AsyncFn(&World, NodeId)) {
+    let tuning = Tuning { collection_delay, ..Tuning::default() };
+    Setup { offers: true, tuning, ..collecting() }.run(async |w| {
+        let ([near, far, other], gateway) = (w.replicas("k"), outsider(w, "k"));
+        [far, other].into_iter().for_each(|far| place(w, gateway, near, far));
+        w.wait(10).await;
+        set_clocks(w, &w.nodes(), hours[0] * HOUR).await;
+        w.wait(3 * collection_delay.as_secs()).await;
+        w.put(gateway, "earlier").await.unwrap();
+        set_clocks(w, &w.nodes(), hours[1] * HOUR).await;
+        meanwhile(w, gateway).await;
+
+        w.isolate(&[near]);
+        for key in ["k", "next"] {
+            let value = w.put(gateway, key).await.unwrap();
+            assert_eq!(w.get(far, key).await.unwrap(), Some(value));
+        }
+    })
+}
+
+const MINUTE: Duration = Duration::from_secs(60);
+
+#[test]
+fn nor_does_it_when_its_gateway_holds_no_partition() {
+    for (delay, hours) in [(Tuning::default().collection_delay, [0, -24]), (MINUTE, [1, 0])] {
+        needs_rule("first_write_after_a_setback_asks", || write_after_a_setback(delay, hours, async |_, _| {}));
+    }
+}
+
+#[test]
+fn nor_when_that_gateway_has_restarted_since() {
+    needs_rule("first_write_after_a_setback_asks", || {
+        write_after_a_setback(MINUTE, [0, -1], async |w, gateway| {
+            recover(w, gateway).await;
+            w.wait(10).await;
+        })
+    });
+}
+
+#[test]
+fn nor_does_the_first_after_a_lull_in_which_the_fences_went_on() {
+    needs_rule("outlook_allows_for_half_pace", || {
+        write_after_a_setback(MINUTE, [0, -1], async |w, gateway| {
+            w.put(gateway, "before the lull").await.unwrap();
+            w.wait(70 * 60).await;
+        })
+    });
+}
+
+#[test]
+fn offers_resume_after_a_setback_that_left_no_stamp_ahead() {
+    Setup { offers: true, partitions: 1, ..Setup::default() }.run(async |w| {
+        let [a, ..] = w.replicas("k");
+        set_clocks(w, &w.nodes(), HOUR).await;
+        set_clocks(w, &w.nodes(), 0).await;
+        w.put(a, "first").await.unwrap();
+        let _first_trips = w.net().lose(Calls::named("Ask"));
+        w.put(a, "k").await.unwrap();
+    });
 }
 
 const HOUR: i64 = 3600;

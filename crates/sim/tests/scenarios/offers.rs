@@ -10,7 +10,7 @@ use tokio::time::timeout;
 
 use crate::staging::{
     YEAR, collecting, missing_writes, outsider, put_and_drop_what_is_unsynced, recover, set_clocks, stop_exchanges,
-    until_purged, without,
+    unaware_of_setbacks, until_purged, without,
 };
 
 fn with_offers(story: impl AsyncFnOnce(&World)) {
@@ -103,6 +103,7 @@ fn a_read_that_meets_an_offer_ends_on_its_writers_word_and_not_before() {
 
 #[test]
 fn an_offer_below_an_acknowledged_write_is_withdrawn_with_a_replica_down() {
+    let _offering = unaware_of_setbacks();
     needs_rule("offer_yields_to_a_greater_stamp", || {
         with_offers(async |w| {
             let [a, b, c] = w.replicas("k");
@@ -227,6 +228,7 @@ pub async fn offer_below_a_rival(w: &World, taker: NodeId, rival: NodeId) -> (im
 
 #[test]
 fn a_join_that_brought_a_stamp_from_the_future_casts_no_doubt_on_new_keys() {
+    let _offering = unaware_of_setbacks();
     needs_rule("absent_key_has_no_past", || {
         Setup { offers: true, partitions: 1, ..Setup::default() }.run(async |w| {
             let [a, b, c] = w.replicas("k");
@@ -305,6 +307,7 @@ fn a_replica_that_has_restarted_still_knows_of_the_offer_that_a_deletion_replace
 
 #[test]
 fn an_offer_that_only_a_stale_replica_has_held_is_not_acknowledged() {
+    let _offering = unaware_of_setbacks();
     needs_rule("one_holder_proves_nothing", || {
         with_an_outsider(async |w, [a, b, c], gateway| {
             write_and_turn_back_the_clocks(w, a, c).await;

@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use cobble_cluster::Tuning;
 use cobble_judge::Value;
-use cobble_model::{Content, Key, Kind, NodeId, PartitionId};
+use cobble_model::{Content, Key, Kind, NodeId, PartitionId, probe};
 use cobble_sim::{Calls, Setup, World, fake::Trap};
 use futures::{StreamExt, TryStreamExt};
 
@@ -163,4 +163,9 @@ pub const YEAR: i64 = 365 * 24 * 3600;
 pub async fn set_clocks(w: &World, nodes: &[NodeId], error: i64) {
     nodes.iter().for_each(|&node| w.clock(node).set_error(error));
     w.wait(10).await;
+}
+
+/// Gateways go on making offers after the clocks have gone back, as one does that never saw them ahead.
+pub fn unaware_of_setbacks() -> impl Sized {
+    probe::without("first_write_after_a_setback_asks")
 }
