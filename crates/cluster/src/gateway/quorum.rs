@@ -131,6 +131,7 @@ struct Round<'a, Q: Question> {
     /// The likeliest to answer first comes first.
     voters: Vec<Voter>,
     pending: FuturesUnordered<BoxFuture<'static, Reply<Q::Answer>>>,
+    last_question: Option<Q>,
 }
 
 impl Cluster {
@@ -164,7 +165,8 @@ impl Cluster {
         while !votes.decide::<Q>() {
             let mut round = Round::<Q>::new(self, fanout, votes, excluded);
             let outcome = round.run(votes, &question).await;
-            if outcome.is_ok() && votes.answers().any(|answer| question(0).calls_for_every_answer(answer)) {
+            let is_incomplete = |asked: &Q| votes.answers().any(|answer| asked.calls_for_every_answer(answer));
+            if outcome.is_ok() && round.last_question.as_ref().is_some_and(is_incomplete) {
                 Box::pin(round.hear_the_rest(votes)).await;
             }
             round.leave_stragglers();
@@ -188,7 +190,7 @@ impl<'a, Q: Question> Round<'a, Q> {
                 standing: if voted { Standing::Voted } else { Standing::Unasked },
             }
         });
-        Self { cluster, fanout, voters: voters.collect(), pending: FuturesUnordered::new() }
+        Self { cluster, fanout, voters: voters.collect(), pending: FuturesUnordered::new(), last_question: None }
     }
 
     /// Returns with a quorum, or with no votes and a newer placement.
@@ -204,7 +206,7 @@ impl<'a, Q: Question> Round<'a, Q> {
             if self.has_met_a_fence()
                 && !self.expects_an_answer()
                 && !votes.votes.is_empty()
-                && question(0).yields_to_a_fence()
+                && self.last_question.as_ref().is_some_and(Q::yields_to_a_fence)
                 && rule("fence_ends_the_wait")
             {
                 return Err(Error::Expired);
@@ -350,6 +352,7 @@ impl<'a, Q: Question> Round<'a, Q> {
             (node, reply)
         };
         self.pending.push(reply.boxed());
+        self.last_question = Some(question.1);
     }
 
     /// When there is next something to do, or the error if no quorum can be hoped for any more.
