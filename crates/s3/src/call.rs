@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use cobble_objects::Objects;
+use cobble_objects::{Objects, Times};
 use hyper::{
     HeaderMap,
     header::{AsHeaderName, HeaderName, HeaderValue},
@@ -21,12 +21,12 @@ pub(crate) struct Context {
 
 impl Context {
     pub(crate) async fn secret(&self, id: &str) -> Result<SecretKey> {
+        self.secret_at(id, self.objects.times().await?).await
+    }
+
+    pub(crate) async fn secret_at(&self, id: &str, times: Times) -> Result<SecretKey> {
         let key = self.objects.key(id).await?;
-        require!(
-            key.works_at(self.objects.times().await?.later()),
-            InvalidAccessKeyId,
-            "This access key has expired or was revoked."
-        );
+        require!(key.works_at(times.later()), InvalidAccessKeyId, "This access key has expired or was revoked.");
         Ok(key.secret.as_str().into())
     }
 

@@ -101,7 +101,7 @@ struct V4<'a> {
 }
 
 impl V4<'_> {
-    async fn verify(&self, context: &Context, request: &Parts, query: &Query) -> Result<String> {
+    async fn verify(&self, context: &Context, request: &Parts, query: &Query, times: Times) -> Result<String> {
         let CredentialV4 { access_key_id, date, aws_region, aws_service } = self.credential;
         require!(self.algorithm == V4_ALGORITHM, NotImplemented, "The only algorithm is {V4_ALGORITHM}.");
         let is_ours = aws_service == "s3" && date == self.date.fmt_date().as_str();
@@ -125,7 +125,7 @@ impl V4<'_> {
             }
         }
 
-        let secret = context.secret(access_key_id).await?;
+        let secret = context.secret_at(access_key_id, times).await?;
         let check = |canonical: String| {
             let signed = s3s_sigv4::create_string_to_sign(&canonical, &self.date, aws_region, aws_service);
             let computed =
@@ -150,8 +150,8 @@ impl V4<'_> {
 
 async fn v4_header(context: &Context, request: &Parts, query: &Query, header: &str) -> Result<String> {
     let header = AuthorizationV4::parse(header).map_err(|_| refusal!(AuthorizationHeaderMalformed))?;
-    let sent = sent_at(&request.headers)?;
-    check_skew(sent, context.objects.times().await?)?;
+    let (sent, times) = (sent_at(&request.headers)?, context.objects.times().await?);
+    check_skew(sent, times)?;
     let payload = text(&request.headers, X_AMZ_CONTENT_SHA256);
     require!(payload.is_some(), InvalidRequest, "A signed request needs the header {X_AMZ_CONTENT_SHA256}.");
     let AuthorizationV4 { algorithm, credential, signed_headers, signature } = header;
@@ -159,7 +159,7 @@ async fn v4_header(context: &Context, request: &Parts, query: &Query, header: &s
     let date =
         date.or_else(|| dates::amz_date(sent)).ok_or_else(|| refusal!(AccessDenied, "The date is not valid."))?;
     let parts = V4 { algorithm, credential, date, signed_headers: &signed_headers, signature, payload };
-    parts.verify(context, request, query).await
+    parts.verify(context, request, query, times).await
 }
 
 async fn v4_url(context: &Context, request: &Parts, query: &Query) -> Result<String> {
@@ -175,7 +175,7 @@ async fn v4_url(context: &Context, request: &Parts, query: &Query) -> Result<Str
     check_lifetime(from, until, times.steady).or_else(|_| check_lifetime(from, until, times.later()))?;
     let PresignedUrlV4 { algorithm, credential, amz_date: date, signed_headers, signature, .. } = url;
     let parts = V4 { algorithm, credential, date, signed_headers: &signed_headers, signature, payload: None };
-    parts.verify(context, request, query).await
+    parts.verify(context, request, query, times).await
 }
 
 async fn v2(context: &Context, request: &Parts, query: &Query, mode: Mode) -> Result<String> {
@@ -194,17 +194,18 @@ async fn v2(context: &Context, request: &Parts, query: &Query, mode: Mode) -> Re
     let mut covered = request.headers.clone();
     query.hoist(&mut covered, |_| false)?;
 
+    let times = context.objects.times().await?;
     let (id, signature) = if let Mode::PresignedUrl = mode {
         let url =
             PresignedUrlV2::parse(query.as_slice()).map_err(|_| refusal!(AccessDenied, "The URL is incomplete."))?;
         let expires = dates::from_seconds(url.expires_time.as_second());
-        require!(context.objects.times().await?.later() < expires, AccessDenied, "Request has expired");
+        require!(times.later() < expires, AccessDenied, "Request has expired");
         (url.access_key, url.signature)
     } else {
         let header = AuthorizationV2::parse(text(&request.headers, AUTHORIZATION).unwrap_or_default());
         let header = header.map_err(|_| refusal!(InvalidArgument, "The Authorization header cannot be read."))?;
         // The date that is signed, which is not the Date header if the query has an x-amz-date.
-        check_skew(sent_at(&covered)?, context.objects.times().await?)?;
+        check_skew(sent_at(&covered)?, times)?;
         (header.access_key, header.signature)
     };
     let mut headers = Vec::with_capacity(covered.len());
@@ -215,7 +216,7 @@ async fn v2(context: &Context, request: &Parts, query: &Query, mode: Mode) -> Re
             .push((name.as_str(), value.ok_or_else(|| refusal!(InvalidArgument, "{name} is repeated or not UTF-8."))?));
     }
     let bucket = bucket_in_host(text(&request.headers, HOST).unwrap_or_default(), &context.settings.domains);
-    let secret = context.secret(id).await?;
+    let secret = context.secret_at(id, times).await?;
     let check = |path: &str| {
         let (method, query) = (request.method.as_str(), Some(query.as_slice()));
         let signed = s3s_sigv2::create_string_to_sign(mode, method, path, query, &headers, bucket.as_deref());
