@@ -188,6 +188,8 @@ pub enum Frame {
     /// What the sender has put on the site's line since it last said so.
     Used(Traffic),
     Goodbye,
+    /// The sender has heard nothing for long, and asks for a ping. This is no sign that packets reach it.
+    Knock,
 }
 
 /// Which of the latest packets have arrived.

@@ -2,9 +2,13 @@
 //!
 //! A call always starts the hellos at once, however long the peer has been away, so a link that returns is in use
 //! again within one interval and a round trip. Only warming, which nobody waits for, slows down.
+//!
+//! When a site returns, every node that was dialling it gets through in the same moment. So where the keys of a silent
+//! session are still good, most attempts are only a **knock** on that session, which costs neither end a handshake.
 
 use std::{
     collections::VecDeque,
+    net::SocketAddr,
     time::{Duration, Instant},
 };
 
@@ -15,8 +19,8 @@ use super::{Alarm, Engine, Slot};
 use crate::{
     crypto::{self, Greeting, Opening},
     outbox::{Outbox, Route},
-    session::{Link, MAX_CALL_BYTES, MAX_CALLS, Order, Session},
-    wire::{Cookie, Packet, SessionId, VERSION},
+    session::{Health, Link, MAX_CALL_BYTES, MAX_CALLS, Order, Session},
+    wire::{Cookie, Frame, Packet, SessionId, VERSION},
 };
 
 const HELLO_INTERVAL: Duration = Duration::from_millis(500);
@@ -52,6 +56,8 @@ pub struct Dial {
     /// Hellos sent since the last session opened, and the count at which they stop.
     hellos: u64,
     last_hello: u64,
+    /// The count up to which this node wants the session itself, and not only to relay for another.
+    last_own_hello: u64,
     next_hello: Option<Instant>,
     /// Each with the count of hellos at which it fails.
     orders: VecDeque<(u64, Order)>,
@@ -70,6 +76,7 @@ impl Dial {
 
     fn extend(&mut self, now: Instant) {
         self.last_hello = self.hellos + HELLOS_PER_DIAL;
+        self.last_own_hello = self.last_hello;
         self.next_hello.get_or_insert(now);
     }
 
@@ -116,6 +123,26 @@ impl Engine {
         }
     }
 
+    /// A relay tries once for each packet that it cannot pass on, and only directly. If it asked other relays, they would
+    /// ask others in turn, and the whole cluster would dial an absent node for as long as it was away.
+    pub(super) fn dial_for_another(&mut self, now: Instant, id: NodeId, out: &mut Outbox) {
+        if self.best_session(now, id).is_none() {
+            let dial = &mut self.peers.entry(id).or_default().dial;
+            dial.last_hello = dial.last_hello.max(dial.hellos + 1);
+            dial.next_hello.get_or_insert(now);
+            self.on_dial_time(now, id, out);
+        }
+    }
+
+    /// For a peer that has forgotten the session: a knock on it does not count, and a hello is due at once.
+    pub(super) fn repeat_last_attempt(&mut self, now: Instant, id: NodeId, out: &mut Outbox) {
+        if let Some(dial) = self.peers.get_mut(&id).map(|peer| &mut peer.dial).filter(|dial| dial.next_hello.is_some())
+        {
+            (dial.next_hello, dial.hellos) = (Some(now), dial.hellos.saturating_sub(1));
+            self.on_dial_time(now, id, out);
+        }
+    }
+
     /// Does whatever is due for getting a session with this peer, and forgets a peer that nothing refers to.
     pub(super) fn on_dial_time(&mut self, now: Instant, id: NodeId, out: &mut Outbox) {
         let (connected, peers) = (self.best_session(now, id).is_some(), self.peers.len() as f64);
@@ -129,7 +156,7 @@ impl Engine {
         if dial.next_hello.take_if(|at| *at <= now).is_some() {
             dial.fail_overdue_orders();
             if dial.hellos < dial.last_hello {
-                hello = Some(dial.hellos);
+                hello = Some((dial.hellos, dial.hellos < dial.last_own_hello));
                 dial.hellos += 1;
                 dial.next_hello = Some(now + HELLO_INTERVAL);
             }
@@ -141,18 +168,43 @@ impl Engine {
         let at = dial.next_hello.into_iter().chain(dial.warming_at).min();
         self.alarms.set(Alarm::Dial(id), &mut dial.alarm, at);
 
-        if let Some(attempt) = hello {
-            self.send_hello(now, id, attempt, out);
+        if let Some((attempt, is_own)) = hello {
+            let mut routes = self.direct_routes_to(id, attempt, out);
+            // One attempt of each dial is a hello all the same, in case this machine's own address has changed.
+            if !attempt.is_multiple_of(HELLOS_PER_DIAL)
+                && let Some(knocked) = self.knock(now, id, out)
+            {
+                routes.retain(|route| route.remote() != Some(knocked));
+            }
+            if is_own {
+                routes.extend(self.relayed_routes_to(now, id, attempt, out));
+            }
+            self.send_hello(id, routes, out);
         } else if at.is_none() && peer.sessions.is_empty() && !peer.reach.is_introduced() {
             let opening = self.peers.remove(&id).and_then(|peer| peer.dial.opening);
             opening.map(|opening| self.openings.remove(&opening.session));
         }
     }
 
-    fn send_hello(&mut self, now: Instant, id: NodeId, attempt: u64, out: &mut Outbox) {
-        let (routes, greeting) = (self.routes_to(now, id, attempt, out), self.greeting());
+    /// Tries the preferred session, if it is a direct one that has lapsed, and returns where that goes to.
+    fn knock(&mut self, now: Instant, id: NodeId, out: &mut Outbox) -> Option<SocketAddr> {
+        let preferred = *self.peers.get(&id)?.sessions.last()?;
+        self.sessions.get(&preferred).filter(|slot| self.is_remembered(now, slot))?;
+        let session = &mut self.sessions.get_mut(&preferred)?.session;
+        let address = session.link.route.remote()?;
+        match session.health() {
+            Health::Answering => return None,
+            // It is still sending its own pings.
+            Health::Doubted => {}
+            Health::Silent => session.send(now, Frame::Knock, &[], out),
+        }
+        Some(address)
+    }
+
+    fn send_hello(&mut self, id: NodeId, routes: Vec<Route>, out: &mut Outbox) {
+        let greeting = self.greeting();
         self.rations.expect_hellos(&routes);
-        let Some(peer) = self.peers.get_mut(&id) else { return };
+        let Some(peer) = self.peers.get_mut(&id).filter(|_| !routes.is_empty()) else { return };
         if peer.dial.opening.is_none() {
             peer.dial.opening = Opening::new(&self.key, id, greeting);
         }
@@ -225,10 +277,13 @@ impl Engine {
 
     pub(super) fn on_welcome(&mut self, now: Instant, route: Route, id: SessionId, welcome: &[u8], out: &mut Outbox) {
         let Some(&peer) = self.openings.get(&id) else { return };
+        // A direct session that has come back meanwhile is better than a new one through a relay.
+        let is_needless =
+            route.remote().is_none() && self.working_route(now, peer).is_some_and(|best| best.remote().is_some());
         let Some(opening) = self.peers.get_mut(&peer).map(|peer| &mut peer.dial.opening) else { return };
         let Some(greeting) = opening.as_mut().and_then(|opening| opening.read_welcome(welcome)) else { return };
         self.openings.remove(&id);
-        let Some(cipher) = opening.take().and_then(Opening::into_cipher) else { return };
+        let Some(cipher) = opening.take().filter(|_| !is_needless).and_then(Opening::into_cipher) else { return };
         self.open_session(now, id, peer, Link::new(now, route, greeting.session, cipher), None);
         let sighting = self.reach.sighting(route);
         self.sessions.entry(id).and_modify(|slot| slot.session.ping(now, sighting, out));

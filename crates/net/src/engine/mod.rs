@@ -227,6 +227,10 @@ impl Engine {
         if counter == session.link.cipher.newest() && may_move() {
             session.link.route = route;
         }
+        if matches!(frame, Frame::Knock) {
+            session.ping(now, self.reach.sighting(route), out);
+            return self.settle(now, id, out);
+        }
         let missed = if counter < newest { -1.0 } else { (counter - newest).saturating_sub(1).min(MAX_MISSED).into() };
         if session.link.note_loss(missed) && member {
             self.line.note_loss(missed);
@@ -273,7 +277,9 @@ impl Engine {
         // The sessions that came before this one are gone too.
         let all = self.peers.get(&session.peer).map_or(&[][..], |peer| &peer.sessions);
         let gone = all.iter().position(|id| *id == session.id).map_or(vec![session.id], |last| all[..=last].to_vec());
+        let peer = session.peer;
         gone.into_iter().for_each(|id| self.end_session(now, id, "it has restarted", out));
+        self.repeat_last_attempt(now, peer, out);
     }
 
     fn on_session_time(&mut self, now: Instant, id: SessionId, out: &mut Outbox) {
@@ -368,9 +374,20 @@ impl Engine {
         self.slots_of(peer)
             .filter(|slot| slot.session.id == preferred.id || stands_in(&slot.session))
             .filter(|slot| slot.session.health() != Health::Silent)
-            .filter(|slot| now - slot.session.heard < self.quiet(slot) + QUIET_MARGIN)
+            .filter(|slot| self.is_remembered(now, slot))
             .max_by_key(|slot| slot.session.health())
             .map(|slot| slot.session.id)
+    }
+
+    /// Whether the peer must still have the session's keys, unless it has restarted.
+    fn is_remembered(&self, now: Instant, slot: &Slot) -> bool {
+        now - slot.session.heard < self.quiet(slot) + QUIET_MARGIN
+    }
+
+    /// The route of the best session, if the peer answers there.
+    fn working_route(&self, now: Instant, peer: NodeId) -> Option<Route> {
+        let session = &self.sessions.get(&self.best_session(now, peer)?)?.session;
+        (session.health() == Health::Answering).then_some(session.link.route)
     }
 
     fn end_session(&mut self, now: Instant, id: SessionId, cause: &str, out: &mut Outbox) {

@@ -18,7 +18,6 @@ use cobble_model::NodeId;
 use super::Engine;
 use crate::{
     outbox::{Outbox, Route},
-    session::Health,
     wire::{Frame, SessionId, Sighting},
 };
 
@@ -178,16 +177,20 @@ impl Engine {
     }
 
     /// Where the hello with this number goes.
-    pub(super) fn routes_to(&mut self, now: Instant, id: NodeId, hello: u64, out: &mut Outbox) -> Vec<Route> {
+    pub(super) fn direct_routes_to(&self, id: NodeId, hello: u64, out: &mut Outbox) -> Vec<Route> {
         let Some(reach) = self.peers.get(&id).map(|peer| &peer.reach) else { return Vec::new() };
         if hello.is_multiple_of(HELLOS_PER_LOOKUP) {
             out.lookups.extend(Some((id, reach.names())).filter(|(_, names)| !names.is_empty()));
         }
-        let mut routes: Vec<Route> = reach.addresses().into_iter().map(Route::to).collect();
-        let best = self.best_session(now, id).and_then(|best| self.sessions.get(&best));
-        let meeting = best.is_some_and(|slot| slot.session.health() == Health::Answering);
+        reach.addresses().into_iter().map(Route::to).collect()
+    }
+
+    /// The relays that it goes through as well.
+    pub(super) fn relayed_routes_to(&mut self, now: Instant, id: NodeId, hello: u64, out: &mut Outbox) -> Vec<Route> {
+        let Some(reach) = self.peers.get(&id).map(|peer| &peer.reach) else { return Vec::new() };
+        let meeting = self.working_route(now, id).is_some();
         if meeting || (hello >= EAGER_HELLOS && !hello.is_multiple_of(HELLOS_PER_RELAYED)) {
-            return routes;
+            return Vec::new();
         }
         let (ready, cold): (Vec<_>, Vec<_>) =
             reach.relays().into_iter().partition(|(relay, _)| self.relay_route(now, *relay).is_some());
@@ -199,7 +202,6 @@ impl Engine {
                 1
             }));
         }
-        routes.extend(relays.into_iter().map(|relay| Route::Relayed { relay, peer: id }));
         for (relay, address) in cold {
             if relay != self.id {
                 let introduced = &mut self.peers.entry(relay).or_default().reach.introduced;
@@ -210,7 +212,7 @@ impl Engine {
                 self.dial_unless_connected(now, relay, out);
             }
         }
-        routes
+        relays.into_iter().map(|relay| Route::Relayed { relay, peer: id }).collect()
     }
 
     /// Asks the other end of a relayed session to meet, unless that was tried a moment ago.
@@ -262,7 +264,7 @@ impl Engine {
                 let passed_on =
                     (trusted || introduced) && self.send_directly(now, to, Frame::RelayedFrom(peer), payload, out);
                 if !passed_on && introduced {
-                    self.dial_unless_connected(now, to, out);
+                    self.dial_for_another(now, to, out);
                 }
             }
             (Frame::RelayedFrom(from), _) if trusted => {
@@ -274,17 +276,15 @@ impl Engine {
 
     /// Peers that could be relays, from a random one on.
     fn some_relays(&self, now: Instant) -> impl Iterator<Item = NodeId> {
-        let open = self.peers.iter().filter(|(_, peer)| !peer.reach.is_hidden() && !peer.sessions.is_empty());
-        let first = rand::random_range(0..=open.clone().count());
-        let in_turn = open.clone().skip(first).chain(open.take(first)).map(|(id, _)| *id);
+        let first = rand::random_range(0..=self.peers.len());
+        let in_turn = self.peers.keys().skip(first).chain(self.peers.keys().take(first)).copied();
         in_turn.filter(move |id| self.relay_route(now, *id).is_some())
     }
 
     /// Where a peer is that could be a relay: it is known, is in the open, and answers directly.
     fn relay_route(&self, now: Instant, id: NodeId) -> Option<SocketAddr> {
         self.peers.get(&id).filter(|peer| peer.reach.is_introduced() && !peer.reach.is_hidden())?;
-        let session = &self.sessions.get(&self.best_session(now, id)?)?.session;
-        session.link.route.remote().filter(|_| session.health() == Health::Answering)
+        self.working_route(now, id)?.remote()
     }
 
     /// Returns whether there is a direct session to send it by. No packet is relayed twice.

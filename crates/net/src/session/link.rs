@@ -73,7 +73,6 @@ impl Link {
         let (stamps, rest) = self.cipher.open(counter, sealed, plain)?.split_first_chunk()?;
         self.delay.observe(now, *stamps);
         self.traffic.received += HEADERS + (size_of::<SessionId>() + size_of_val(&counter) + sealed.len()) as u64;
-        self.awaited = None;
         let ((lossy, frame), payload) = postcard::take_from_bytes(rest).ok()?;
         self.peer_is_lossy = lossy;
         Some((frame, payload))

@@ -112,7 +112,7 @@ impl Session {
 
     /// Takes any frame that has arrived, and acts on those that concern calls.
     pub fn on_frame(&mut self, now: Instant, frame: Frame, payload: &[u8], out: &mut Outbox) {
-        (self.heard, self.unanswered) = (now, None);
+        (self.heard, self.unanswered, self.link.awaited) = (now, None, None);
         self.caller.heard();
         let (flow, sender) = (&mut self.flow, &mut Sender { now, link: &mut self.link, out });
         let mut acknowledge = false;

@@ -108,6 +108,65 @@ fn calls_fail_while_a_link_is_cut_and_work_as_soon_as_it_returns() {
 }
 
 #[test]
+fn a_call_to_an_absent_node_does_not_set_the_whole_cluster_dialling() {
+    let (mut world, others) = (warm(12), 1..12);
+    others.clone().for_each(|other| world.cut(0, other));
+    others.clone().for_each(|other| assert!(world.call(other, 0).is_err()));
+    world.run(200 * SECOND);
+    world.sent.clear();
+    assert!(world.call(1, 0).is_err());
+    world.run(30 * SECOND);
+    let sent = world.sent.iter().filter(|(from, _)| others.contains(from)).count();
+    assert!(sent < 300, "{sent} packets");
+}
+
+#[test]
+fn a_link_that_returns_keeps_its_keys() {
+    let mut world = warm(2);
+    let keys = |world: &World| world.nodes[0].engine.best_session(world.now, world.id(1));
+    let mut kept = 0;
+    for seconds in 5..25 {
+        let before = keys(&world);
+        world.cut(0, 1);
+        for _ in 0..seconds * 2 + seconds % 2 {
+            drop(world.start(0, 1, Class::Request, request(1, 100, 100)));
+            world.run(SECOND / 2);
+        }
+        world.cuts.clear();
+        assert!(world.call(0, 1).unwrap() < SECOND);
+        world.run(5 * SECOND);
+        kept += u32::from(before.is_some() && keys(&world) == before);
+    }
+    assert!(kept >= 12, "{kept} of 20");
+}
+
+#[test]
+fn knocks_from_a_peer_that_hears_nothing_keep_no_call_waiting() {
+    let mut world = warm(2);
+    world.cuts.insert((0, 1));
+    assert!(world.call(1, 0).is_err());
+    let mut pending = world.start(0, 1, Class::Request, request(1, 100, 100));
+    (0..3).for_each(|_| assert!(world.call(1, 0).is_err()));
+    assert!(matches!(pending.try_recv(), Ok(Err(_))));
+}
+
+#[test]
+fn a_node_that_restarted_while_it_was_cut_off_is_reached_as_soon_as_it_returns() {
+    for returns_after in (0..5).map(|hellos| hellos * SECOND / 2) {
+        let mut world = warm(2);
+        world.cut(0, 1);
+        assert!(world.call(0, 1).is_err());
+        world.run(3 * SECOND);
+        world.restart(1);
+        let pending = world.start(0, 1, Class::Request, request(1, 100, 100));
+        world.run(returns_after);
+        world.cuts.clear();
+        let start = world.now;
+        assert!(world.finish(pending).is_ok() && world.now - start < SECOND, "{returns_after:?}");
+    }
+}
+
+#[test]
 fn a_link_that_works_one_way_fails_calls_in_both() {
     let mut world = warm(2);
     world.cuts.insert((0, 1));
