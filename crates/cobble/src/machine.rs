@@ -59,11 +59,7 @@ impl RealMachine {
     /// Keeps telling the network which nodes share the site's cap.
     pub async fn hold_to(self, cap: Cap, cluster: Arc<Cluster>) {
         loop {
-            let neighbours = cluster
-                .members()
-                .into_iter()
-                .filter(|member| member.zone == *cluster.zone() && member.id != cluster.id());
-            self.network.set_cap(cap, neighbours.map(|member| member.id).collect());
+            self.network.set_cap(cap, cluster.zone_mates());
             tokio::time::sleep(NEIGHBOURS_CHECKED_EVERY).await;
         }
     }

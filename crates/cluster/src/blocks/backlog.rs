@@ -54,7 +54,7 @@ impl BlockBacklog {
 }
 
 /// What the last audit of a partition found, and when the next is due.
-#[derive(Clone, Default)]
+#[derive(Clone, Default, PartialEq)]
 pub(super) struct Ledger {
     pub due: Option<Instant>,
     pub missing: u64,
@@ -175,9 +175,14 @@ impl Backlog {
 
     /// The partitions whose audit is due.
     pub(super) fn due(&self) -> Vec<(PartitionId, Ledger)> {
-        let (notes, now) = (self.notes.lock(), Instant::now());
+        let (mut notes, now) = (self.notes.lock(), Instant::now());
+        notes.ledgers.retain(|_, ledger| *ledger != Ledger::default());
         let due = notes.ledgers.iter().filter(|(_, ledger)| ledger.due.is_some_and(|due| due <= now));
         due.map(|(&partition, ledger)| (partition, ledger.clone())).collect()
+    }
+
+    pub(super) fn has_found_any_missing(&self) -> bool {
+        self.notes.lock().ledgers.values().any(|ledger| ledger.missing > 0)
     }
 
     pub(super) fn found_damage(&self, partition: PartitionId) {

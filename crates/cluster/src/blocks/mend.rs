@@ -118,7 +118,7 @@ impl Lookout {
                 backlog.audit_soon(block.partition);
             }
         }
-        if cluster.block_backlog().missing > 0 {
+        if backlog.has_found_any_missing() {
             let nodes = cluster.members().into_iter().map(|member| member.id);
             let down: BTreeSet<NodeId> = nodes.filter(|&node| !cluster.is_up(node)).collect();
             if !down.is_superset(&self.down) {
