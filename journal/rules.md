@@ -105,6 +105,8 @@ to take out, because the wrong way would be code that we do not have. The story 
 | The newest span comes first | `newest_first` | `the_versions_that_new_entries_replace_are_not_searched_for` |
 | A few changes in many partitions share one call | `gaps_first` | `a_few_entries_in_each_of_many_partitions_are_as_cheap` |
 | An outage is followed up | `follow_up_an_outage` | `what_is_missed_just_after_a_link_has_returned_does_not_wait_for_the_ordinary_pause` |
+| A zone's return is that of all its nodes | `return_of_a_zone_excuses_its_nodes` | `no_node_of_a_large_site_is_still_left_out_once_the_site_has_returned` |
+| A node that calls is not left for away | `absent_caller_is_probed` | `the_one_node_of_a_large_site_that_returns_is_found_by_its_calls` |
 | Tombstones that may have been purged are not compared | `compare_without_cleared` | `tombstones_that_one_replica_has_yet_to_purge_are_not_fetched_back` |
 | Each missing byte comes from one peer | `one_source_at_a_time` | `each_missed_entry_comes_from_one_peer` |
 | A busy source is not taken to be behind | `later_writes_are_no_lead` | `a_partition_that_is_never_quiet_is_repaired_all_the_same` |

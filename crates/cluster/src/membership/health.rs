@@ -5,12 +5,10 @@
 //! on this node's neighbours. A link that answers but is queued or often late is **shaky**: it is relied on only with a
 //! **hedge**, a call to the third replica at the same time.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    time::Duration,
-};
+use std::{collections::BTreeSet, time::Duration};
 
-use cobble_model::{NodeId, Zone};
+use cobble_model::{NodeId, Zone, probe::rule};
+use foldhash::HashMap;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
@@ -106,7 +104,7 @@ struct Tracks {
     /// This node's own zone comes first.
     zones: Vec<ZoneHealth>,
     /// With the index of the node's zone.
-    nodes: BTreeMap<NodeId, (Track, usize)>,
+    nodes: HashMap<NodeId, (Track, usize)>,
     /// When a request last found this node cut off.
     last_refusal: Option<Instant>,
     /// In rounds.
@@ -146,7 +144,11 @@ impl Peer<'_> {
         !is_silent(self.node) && !is_silent(&self.zone.track) && !self.is_reported_away()
     }
 
+    /// A zone that is away gets none: it is being probed.
     fn take_second_chance(self) -> bool {
+        if self.zone.track.is_away(self.now) {
+            return false;
+        }
         let is_own_fault = !self.zone.track.suspect && !self.zone.track.pace.is_some_and(Pace::is_queued);
         (if is_own_fault { self.node } else { &mut self.zone.track }).take_second_chance(self.now)
     }
@@ -191,6 +193,18 @@ impl Tracks {
         self.zones[OWN_ZONE + 1..].iter().any(answers) && self.own_queue(now) > FULL_LINE
     }
 
+    /// A zone's absence explains the silence of its nodes meanwhile. They stay suspects, but are no longer away, or in a
+    /// large zone nothing might be sent to them for a quarter of an hour.
+    fn note_return_of_zone(&mut self, answered: NodeId, now: Instant) {
+        let Some(&(_, index)) = self.nodes.get(&answered) else { return };
+        let zone = &self.zones[index].track;
+        if zone.is_silent_for(CUT_OFF_AFTER, now) && rule("return_of_a_zone_excuses_its_nodes") {
+            for (node, _) in self.nodes.values_mut().filter(|(_, zone)| *zone == index) {
+                node.unanswered_since.take_if(|since| zone.heard.is_none_or(|heard| *since + SECOND_CHANCE >= heard));
+            }
+        }
+    }
+
     fn zone_index(&mut self, name: &Zone) -> usize {
         self.zones.iter().position(|zone| zone.name == *name).unwrap_or_else(|| {
             self.zones.push(ZoneHealth {
@@ -211,7 +225,7 @@ pub(crate) struct Health(Mutex<Tracks>);
 impl Health {
     pub(crate) fn new(own_zone: Zone) -> Self {
         let mut tracks =
-            Tracks { zones: Vec::new(), nodes: BTreeMap::new(), last_refusal: None, hedge_credit: MAX_HEDGE_CREDIT };
+            Tracks { zones: Vec::new(), nodes: HashMap::default(), last_refusal: None, hedge_credit: MAX_HEDGE_CREDIT };
         tracks.zone_index(&own_zone);
         Self(Mutex::new(tracks))
     }
@@ -276,7 +290,9 @@ impl Health {
 
     /// `round_trip` is given if the call's time measures the link.
     pub(crate) fn answered(&self, node: NodeId, round_trip: Option<Duration>) {
-        self.with(node, |peer| {
+        let (mut tracks, now) = (self.0.lock(), Instant::now());
+        tracks.note_return_of_zone(node, now);
+        if let Some(peer) = tracks.peer(node, now) {
             if let Some(sample) = round_trip {
                 let known = peer.zone.track.pace.map(|_| peer.pace());
                 peer.node.pace = Some(Pace::after(known, sample, peer.now));
@@ -287,7 +303,7 @@ impl Health {
             peer.zone.lateness -= peer.zone.lateness / LATENESS_CALLS;
             peer.node.answered(peer.now);
             peer.zone.track.answered(peer.now);
-        });
+        }
     }
 
     /// Notes that a call is late or has failed, and returns whether that has made another zone a suspect.
@@ -389,12 +405,13 @@ impl Health {
         self.0.lock().hears_no_zone_for(if is_under_way { AWAY_AFTER } else { CUT_OFF_AFTER }, Instant::now())
     }
 
-    /// A call shows that the link works one way, and so may be about to work both ways.
-    pub(super) fn called_by(&self, node: NodeId) {
+    /// A call shows that the link works one way, and so may be about to work both ways. Returns whether to find out.
+    pub(super) fn called_by(&self, node: NodeId) -> bool {
         let (mut tracks, now) = (self.0.lock(), Instant::now());
-        if tracks.peer(node, now).is_some_and(|peer| peer.is_remote) {
-            tracks.last_refusal = None;
-        }
+        let Some(peer) = tracks.peer(node, now).filter(|peer| peer.is_remote) else { return false };
+        let is_worth_a_probe = peer.is_away() && peer.node.take_second_chance(now);
+        tracks.last_refusal = None;
+        is_worth_a_probe
     }
 
     /// Whether the node has been silent for long enough that nothing optional should be sent to it.

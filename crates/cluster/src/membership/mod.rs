@@ -150,7 +150,7 @@ impl Cluster {
     }
 
     /// The other nodes of this zone.
-    pub(crate) fn zone_mates(&self) -> Vec<NodeId> {
+    pub fn zone_mates(&self) -> Vec<NodeId> {
         self.members.in_zone(self.zone()).into_iter().filter(|&node| node != self.id()).collect()
     }
 

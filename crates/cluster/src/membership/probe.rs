@@ -26,6 +26,9 @@ const TICKS_PER_ZONE: usize = 2;
 const PROBE_LIMIT: Duration = Duration::from_secs(6);
 /// Nodes in doubt that are probed in one tick, besides one in each zone that is in doubt as a whole.
 const MAX_RECHECKS: usize = 2;
+/// The probes of such a zone go round this many of its nodes, and move on by one in each round. Every node that is called
+/// during a cut is slower to reach after it.
+const ROTA: usize = 10;
 
 #[derive(Serialize, Deserialize)]
 struct Probe;
@@ -59,6 +62,13 @@ impl Cluster {
         self.clock.adjust(self.host.runtime.wall_clock(), self.members.zones().len());
     }
 
+    /// Probes a caller that was thought to be away. In a large zone its turn might not come for minutes.
+    pub(crate) fn called_by(self: &Arc<Self>, node: NodeId) {
+        if self.health.called_by(node) && rule("absent_caller_is_probed") {
+            self.spawn(probe(self.clone(), node));
+        }
+    }
+
     /// Notes that a call is late or has failed.
     pub(crate) fn missed(self: &Arc<Self>, node: NodeId) {
         if self.health.missed(node) && rule("neighbours_are_warned") {
@@ -74,7 +84,7 @@ pub(super) fn routes(router: &mut Router) {
         Ok(())
     });
     router.on(|cluster, from, Probe| async move {
-        cluster.health.called_by(from);
+        cluster.called_by(from);
         Ok(Echo {
             clocks: cluster.clock.show(cluster.host.runtime.wall_clock()),
             bulletin: cluster.bulletin.digest(),
@@ -110,7 +120,7 @@ fn whom_to_probe(cluster: &Cluster, tick: usize) -> BTreeSet<NodeId> {
     zones.retain(|zone| zone != cluster.zone());
     for (index, zone) in zones.iter().enumerate() {
         if cluster.health.is_in_doubt(zone) {
-            peers.extend(in_turn(&cluster.members.in_zone(zone), tick));
+            peers.extend(in_turn(&cluster.members.in_zone(zone), tick % ROTA + tick / ROTA));
         } else if tick % (zones.len() * TICKS_PER_ZONE) == index * TICKS_PER_ZONE {
             let relays = cluster.relays(zone);
             peers.extend(relays.first());

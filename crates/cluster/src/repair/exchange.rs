@@ -177,6 +177,7 @@ fn weight(summaries: &[Summary]) -> u64 {
 }
 
 async fn compare(cluster: Arc<Cluster>, from: NodeId, Compare(theirs): Compare) -> Result<Compared, Refusal> {
+    cluster.called_by(from);
     let (exchanges, state) = (&cluster.repair.exchanges, cluster.replica.state());
     let own = summaries(&cluster, &exchanges.shared(from));
     let differs = digest(&own) != theirs;

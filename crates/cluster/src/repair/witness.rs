@@ -69,6 +69,7 @@ impl Witness {
 
 pub(super) fn routes(router: &mut Router) {
     router.on(|cluster, from, Recall(position)| async move {
+        cluster.called_by(from);
         let remembered = cluster.repair.witness.memory_of(from);
         cluster.repair.witness.hear(from, position);
         cluster.spawn(save(cluster.clone()));

@@ -162,6 +162,37 @@ fn what_is_missed_just_after_a_link_has_returned_does_not_wait_for_the_ordinary_
 }
 
 #[test]
+fn no_node_of_a_large_site_is_still_left_out_once_the_site_has_returned() {
+    needs_rule("return_of_a_zone_excuses_its_nodes", || {
+        Setup { nodes_per_zone: 30, ..Setup::default() }.run(async |w| {
+            w.wait(10).await;
+            w.isolate(&w.site(0));
+            w.wait(60).await;
+            w.heal().await;
+            w.wait(5).await;
+            for node in w.nodes() {
+                assert!(w.nodes().into_iter().all(|other| w.cluster(node).is_up(other)));
+            }
+        })
+    });
+}
+
+#[test]
+fn the_one_node_of_a_large_site_that_returns_is_found_by_its_calls() {
+    needs_rule("absent_caller_is_probed", || {
+        Setup { nodes_per_zone: 30, ..Setup::default() }.run(async |w| {
+            let (site, survivor) = (w.site(0), w.site(0)[0]);
+            w.wait(10).await;
+            site.iter().for_each(|&node| w.crash(node));
+            w.wait(20).await;
+            w.restart(survivor).await;
+            w.wait(1).await;
+            assert!(w.nodes_except(&site).into_iter().all(|node| w.cluster(node).is_up(survivor)));
+        })
+    });
+}
+
+#[test]
 fn a_replica_too_slow_for_the_load_holds_up_no_write_and_catches_up_later() {
     let troubles: [fn(&World, _); 3] = [
         |w, node| w.disk(node).slow_down(1000),
