@@ -70,6 +70,13 @@ queued. Three VMs, each running all three in another order:
 | Hedges, and reads over the freer link (`cae3065`) | **379**, 308, 306 | **403**, 314, 314 | **434**, 320, 287 | **767**, 293, 288 |
 | And third copies passed on (`6fd92eb`) | 308, 309, 285 | 314, 312, 309 | 282, 284, 287 | 289, 287, 290 |
 
+**Shrunken links overstate it.** With 120 nodes, load and links both at a tenth, the GET p99 beside a choked site was 1.12 to 2.46 trips in six
+runs, and over its bar in two. We logged every round of every slow request. The choke was not the cause: the choked site is
+Montreal, the cut one Gdansk, and without Montreal the busiest site turns to its two thinnest pairs. At a tenth those have 2 Mbit/s, where the first
+window of one block is a queue of 340 ms; at their real rate it is 34. With load and links at a half, and so just as full, two runs gave 1.05 and
+1.06. We left the window alone, since a smaller one [costs photos](#photos-the-queue-on-the-thin-lines) and would serve only links that Cobblenet lacks.
+What remains at that rate is the first second of the choke, and 0.15 to 0.2% of GETs that take a second or third trip.
+
 ## `photos`: the queue on the thin lines
 
 `photos --nodes 24`, 80 s of the healthy phase, one run each, three at a time on a VM. On idle links the p99 is 256.

@@ -92,13 +92,7 @@ it is late. Small requests have no window: a choked line is still offered more t
 of that phase of `peak` die there. Somebody who knows a node's id and sends it over a thousand hellos a second can keep
 new sessions from opening, though not disturb those that are open.
 
-## A cut among 1,000 nodes
-
-This is open. When a site of a cluster that large returns, requests fail: [2 or 3 on one machine, and 801 on slow ones](../docs/benchmarks.md#the-whole-peak).
-On the one machine a request took 12 packets while all was well, 32 during the cut and 17 after it. By the code, every call to a peer
-that has gone silent starts hellos, directly and through relays, and at the heal each pair that is dialling makes new keys although the
-old ones still work. With 1,000 nodes that can be 100,000 pairs. We have not profiled that moment. The first thing to try is to ping the
-old session before any hello, and to dial a zone that is away through one of its nodes and not all.
+What a cut and a heal cost among 1,000 nodes has [a page of its own](large-sites.md).
 
 ## Wrong guesses
 
