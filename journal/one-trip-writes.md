@@ -181,7 +181,7 @@ four steps. Safety holds with the new step, also if one replica loses its disk a
   other replica has the writer's word, and a LIST may take a second trip; we did not measure that.
 - **Wrong guess: that this was why stalled writes failed.** We paused a gateway in mid-write with a site away and no rival, and 9
   of 30 timings failed for every pause from 6 s up. The round woke before the answers were read, and its patience was over. Now
-  a round that has overslept begins its patience anew (`own_pause_is_no_silence`): none of 792 failed, with pauses of 3 to 60 s.
+  a round that has overslept begins its patience anew, at most twice (`own_pause_is_no_silence`): none of 792 failed, with pauses of 3 to 60 s.
 - **What remains.** A write whose gateway is paused for over 30 s, or whose replica's clock is that far from the cluster's, may
   still need the third replica if it also meets a rival.
 

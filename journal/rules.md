@@ -19,7 +19,7 @@ to take out, because the wrong way would be code that we do not have. The story 
 | A node that has just started judges no date by its own clock | `dates_wait_for_other_clocks` | `a_node_that_starts_with_a_wrong_clock_judges_no_date_by_it` |
 | Of two clocks, the steady time picks the right one | `steady_time_breaks_a_tie` | `one_wrong_clock_of_the_two_that_are_left_ends_nothing_early` |
 | But not against what most clocks last said | `tie_undoes_no_jump` | `clocks_that_were_set_right_do_not_go_back_when_one_of_them_leaves` |
-| Nor on one zone's word | `borrowed_time_breaks_no_tie` | `a_node_that_restarts_beside_a_clock_that_has_crept_back_revives_nothing` |
+| Nor on one zone's word | `tie_undoes_no_jump` | `a_node_that_restarts_beside_a_clock_that_has_crept_back_revives_nothing` |
 | A few wrong clocks found no steady time | `steady_time_begins_with_most_zones` | `a_few_wrong_clocks_that_are_first_back_from_a_blackout_leave_no_time_behind` |
 | What is not synced is no copy | `sync_before_reply` | `a_write_that_is_not_yet_synced_counts_as_no_copy` |
 | A read gets its answer onto a quorum first | `write_back` | `a_version_that_one_read_returned_is_returned_by_every_later_read` |

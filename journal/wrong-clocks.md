@@ -90,10 +90,12 @@ Of two readings the median was a node's own. So with three sites of which one wa
 of version 2, forms, and keys that have an end. Now the steady time breaks the tie. That can move a node's time back, which revives
 URLs if the steady time is the wrong one, and we found two ways in which it is.
 
-| The steady time is wrong because | So it has no say |
-|---|---|
-| The clocks were behind, two were set right, and one of those left | once most clocks have gainsaid it: `tie_undoes_no_jump` |
-| It followed a clock that crept back while a site was away, and a restarted node took it from there | while it is borrowed: `borrowed_time_breaks_no_tie` |
+- The clocks were behind, two were set right, and one of those left.
+- It followed a clock that crept back while a site was away, and a restarted node took it from there.
+
+So it has no say from when the median gainsays it until most clocks bear it out again (`tie_undoes_no_jump`). The first version
+(`7e24b4f`) noticed a jump only if the clocks agreed within a second, which clocks set by hand do not, and so **revived URLs**. Review found
+that. The mended rule also covers the second way, which had needed one of its own.
 
 **A wrong guess** was that this would replace the wait of `50c6f1e`. A starting node has only a borrowed time, so the wait stays.
 
@@ -112,13 +114,15 @@ the default collection delay.
 | **After its time has jumped back by a minute, a gateway's first write to each partition takes two trips** | Chosen. Two trips are always safe, and the first shows where the fences are |
 
 Writing the story showed a second way. A gateway offered again once the time had reached the announcement that it had heard, but those
-marks go on at half pace, and after a lull they were still ahead. It now allows for that. Six older stories set the clocks back
-in order to get a low offer. They run with the new rule taken out, which is how a gateway that missed the jump behaves.
+marks go on at half pace, and after a lull they were still ahead. It now allows for that, by the marks as it last saw them: at first it kept the
+highest estimate, and clocks that were a year behind for a moment cost a year of offers. Six older stories set the clocks back in order to get a
+low offer. They run with the new rule taken out, which is how a gateway that missed the jump behaves. Three of them make sense without an
+offer, and run with it too.
 
 ## What is left
 
 A node that restarts with its clock ahead, while one of three sites is away, still ends those things early. It sees exactly what
-the restarted node of the last row sees, and refusing a URL is the lesser harm.
+the restarted node of the second way above sees, and refusing a URL is the lesser harm.
 
 A gateway can still be unaware of fences in the future. Its own marks must not show them, and it must have missed the jump: it was
 started after clocks that had run ahead were set right, or over a day after they went back. If its first offer there goes to a replica

@@ -29,8 +29,9 @@ use crate::{
 /// What first trips have shown of the stamps in one partition.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Outlook {
-    /// It gets no offers until the cluster's time has reached this.
+    /// It gets no offers until the cluster's time has passed the highest stamp, and met the marks as they were last seen.
     stamps_ahead: u64,
+    marks_met: u64,
     /// How often that time had jumped back by the last of them. After one more jump, its fences may be anywhere.
     setbacks: u64,
 }
@@ -49,7 +50,7 @@ impl Cluster {
             (self.now(), self.gateway.outlooks.lock().get(&key.partition).copied().unwrap_or_default());
         self.clock.is_agreed()
             && self.is_quiet(last_written, now)
-            && outlook.stamps_ahead < now
+            && outlook.stamps_ahead.max(outlook.marks_met) < now
             && (outlook.setbacks == self.clock.setbacks() || !rule("first_write_after_a_setback_asks"))
             && !self.has_marks_ahead(key, now)
     }
@@ -71,13 +72,11 @@ impl Cluster {
         let stamps = votes.answers().flat_map(|asked| [asked.held.unwrap_or_default().time, asked.past_unknown]);
         // Marks that are ahead go on at half pace, so the time takes twice their lead to meet them.
         let met = |mark: u64| if rule("outlook_allows_for_half_pace") { mark.saturating_add(mark - now) } else { mark };
-        let marks = votes.answers().map(|asked| asked.announced).filter(is_ahead).map(met);
-        let ahead = stamps.filter(is_ahead).chain(marks).max();
-        if ahead.is_some() || setbacks > 0 {
-            let mut outlooks = self.gateway.outlooks.lock();
-            let outlook = outlooks.entry(votes.seat().partition).or_default();
-            *outlook = Outlook { stamps_ahead: outlook.stamps_ahead.max(ahead.unwrap_or(0)), setbacks };
-        }
+        let marks_met = votes.answers().map(|asked| asked.announced).filter(is_ahead).map(met).max().unwrap_or(0);
+        let mut outlooks = self.gateway.outlooks.lock();
+        let outlook = outlooks.entry(votes.seat().partition).or_default();
+        let stamps_ahead = stamps.filter(is_ahead).fold(outlook.stamps_ahead, u64::max);
+        *outlook = Outlook { stamps_ahead, marks_met, setbacks };
     }
 
     /// Finishes the write, or returns what a first trip would have heard, once no reader can ever see the offer.

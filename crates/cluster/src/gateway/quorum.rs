@@ -25,6 +25,8 @@ const RETRY_PAUSE: Duration = Duration::from_millis(100);
 const LAST_ANSWERS: Duration = Duration::from_secs(2);
 /// A round that wakes this much later than it meant to has not been running.
 const OVERSLEPT: Duration = Duration::from_secs(1);
+/// It allows for that only so often, or a node that always runs late would never give up.
+const MAX_PAUSES: u8 = 2;
 
 /// Whom a round asks at first.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -132,6 +134,7 @@ struct Round<'a, Q: Question> {
     voters: Vec<Voter>,
     pending: FuturesUnordered<BoxFuture<'static, Reply<Q::Answer>>>,
     last_question: Option<Q>,
+    pauses: u8,
 }
 
 impl Cluster {
@@ -190,7 +193,14 @@ impl<'a, Q: Question> Round<'a, Q> {
                 standing: if voted { Standing::Voted } else { Standing::Unasked },
             }
         });
-        Self { cluster, fanout, voters: voters.collect(), pending: FuturesUnordered::new(), last_question: None }
+        Self {
+            cluster,
+            fanout,
+            voters: voters.collect(),
+            pending: FuturesUnordered::new(),
+            last_question: None,
+            pauses: 0,
+        }
     }
 
     /// Returns with a quorum, or with no votes and a newer placement.
@@ -249,7 +259,8 @@ impl<'a, Q: Question> Round<'a, Q> {
     /// While this node was paused its questions may not have left, and it read no answer. So its patience begins anew.
     fn allow_for_own_pause(&mut self, wake: Instant) {
         let now = Instant::now();
-        if now > wake + OVERSLEPT && rule("own_pause_is_no_silence") {
+        if now > wake + OVERSLEPT && self.pauses < MAX_PAUSES && rule("own_pause_is_no_silence") {
+            self.pauses += 1;
             self.voters.iter_mut().filter_map(|voter| voter.first_asked.as_mut()).for_each(|asked| *asked = now);
         }
     }

@@ -112,7 +112,7 @@ pub(crate) struct ClusterClock {
     /// Its wall clock is the median.
     cluster: RwLock<Reading>,
     agreed: AtomicBool,
-    /// Whether most clocks gainsaid the steady time when they last agreed.
+    /// Whether the median has gainsaid the steady time since most clocks last agreed with it.
     has_jumped: AtomicBool,
     /// Whether enough others have been heard since the start that the own clock is not all there is to go by.
     heard: AtomicBool,
@@ -172,21 +172,20 @@ impl ClusterClock {
         if before.wall.max(learned).saturating_sub(median) >= JUMP {
             self.setbacks.fetch_add(1, Ordering::Release);
         }
-        if self.is_agreed() {
-            self.has_jumped.store(carried.is_some() && !is_borne_out, Ordering::Relaxed);
+        let is_gainsaid = carried.is_some() && !is_borne_out;
+        if is_gainsaid || self.is_agreed() {
+            self.has_jumped.store(is_gainsaid, Ordering::Relaxed);
         }
         // At a start the median of two readings is the own one. If the steady time gainsays it, the next zone may settle that.
         self.heard.fetch_or(is_borne_out || has_all, Ordering::Release);
     }
 
     /// Of two middle readings, takes the one nearer to the own clock, unless the own steady time bears out only the other.
-    /// That could revive what has run out if the steady time were wrong, so it has no say once most clocks have gainsaid
-    /// it, or while it rests on one zone's word.
+    /// That could revive what has run out if the steady time were wrong, so it has no say once the median has gainsaid it.
     fn break_tie(&self, own: Clocks, [low, high]: [u64; 2]) -> u64 {
         let nearer = own.wall.clamp(low, high);
         let has_a_say = |steady: &Steady| {
             steady.is_in_force()
-                && !(steady.is_borrowed && rule("borrowed_time_breaks_no_tie"))
                 && !(self.has_jumped.load(Ordering::Relaxed) && rule("tie_undoes_no_jump"))
                 && rule("steady_time_breaks_a_tie")
         };

@@ -409,7 +409,7 @@ impl Health {
     pub(super) fn called_by(&self, node: NodeId) -> bool {
         let (mut tracks, now) = (self.0.lock(), Instant::now());
         let Some(peer) = tracks.peer(node, now).filter(|peer| peer.is_remote) else { return false };
-        let is_worth_a_probe = peer.is_away() && peer.node.take_second_chance(now);
+        let is_worth_a_probe = peer.is_away() && peer.zone.track.take_second_chance(now);
         tracks.last_refusal = None;
         is_worth_a_probe
     }

@@ -324,12 +324,14 @@ fn a_refusal_names_the_absent_zones_although_the_last_replica_is_late() {
 #[test]
 fn a_gateway_that_was_paused_in_a_write_hears_its_quorum_out_with_a_site_away() {
     needs_rule("own_pause_is_no_silence", || {
-        for (away, millis, seconds) in [(0, 1, 6), (1, 30, 10), (2, 100, 25), (0, 200, 60)] {
+        let moments = (0..3).flat_map(|away| [1, 30, 100, 200].map(|millis| (away, millis)));
+        let spells = [(1, 6), (1, 25), (10, 6), (10, 10), (10, 25), (10, 60)];
+        for ((away, millis), (away_for, seconds)) in moments.flat_map(|moment| spells.map(|spell| (moment, spell))) {
             Setup { offers: true, zones: 4, partitions: 1, ..Setup::default() }.run(async |w| {
                 let (replicas, gateway) = (w.replicas("k"), outsider(w, "k"));
                 w.wait(10).await;
                 w.isolate(&[replicas[away]]);
-                w.wait(10).await;
+                w.wait(away_for).await;
                 let put = w.put(gateway, "k");
                 tokio::time::sleep(Duration::from_millis(millis)).await;
                 w.pause(gateway);

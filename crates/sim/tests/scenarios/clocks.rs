@@ -7,7 +7,7 @@ use cobble_model::NodeId;
 use cobble_sim::{Calls, Setup, World, fake::Trap, needs_rule};
 
 use crate::staging::{
-    SEVERAL_COLLECTIONS, YEAR, collecting, outsider, place, recover, set_clocks, unaware_of_setbacks, until_purged,
+    SEVERAL_COLLECTIONS, YEAR, collecting, needs_rule_if_unaware, outsider, place, recover, set_clocks, until_purged,
 };
 
 /// All clocks are a year ahead for a while, and one replica's marks miss that. The others' are left in the future.
@@ -22,8 +22,7 @@ async fn jump_ahead_without(w: &World, replica: NodeId) -> Trap {
 
 #[test]
 fn an_offer_that_one_replica_has_taken_meets_no_fence_at_the_others() {
-    let _offering = unaware_of_setbacks();
-    needs_rule("fence_waits_for_all_announcements", || {
+    needs_rule_if_unaware("fence_waits_for_all_announcements", || {
         Setup { offers: true, ..collecting() }.run(async |w| {
             let [a, b, c] = w.replicas("k");
             let _unaware = jump_ahead_without(w, a).await;
@@ -93,8 +92,7 @@ async fn put_succeeds_with_one_late_answer(w: &World, gateway: NodeId, seconds: 
 
 #[test]
 fn an_offer_below_all_fences_is_given_up_although_one_refusal_comes_late() {
-    let _offering = unaware_of_setbacks();
-    needs_rule("fenced_offer_awaits_every_refusal", || {
+    needs_rule_if_unaware("fenced_offer_awaits_every_refusal", || {
         Setup { offers: true, ..collecting() }.run(async |w| {
             let gateway = outsider(w, "k");
             set_clocks(w, &w.nodes(), YEAR).await;
@@ -123,9 +121,8 @@ fn so_is_one_that_is_below_them_because_its_gateways_time_is_behind() {
 
 #[test]
 fn the_first_write_after_the_clocks_went_back_needs_no_answer_from_a_site_just_cut_off() {
-    let _offering = unaware_of_setbacks();
     for site in 0..4 {
-        needs_rule("no_offer_below_own_marks", || {
+        needs_rule_if_unaware("no_offer_below_own_marks", || {
             Setup { offers: true, partitions: 8, ..collecting() }.run(async |w| {
                 let gateway = w.site(site)[0];
                 let [near, far, other] = w.nodes_except(&[gateway])[..] else { unreachable!() };
@@ -200,6 +197,20 @@ fn offers_resume_after_a_setback_that_left_no_stamp_ahead() {
         w.put(a, "first").await.unwrap();
         let _first_trips = w.net().lose(Calls::named("Ask"));
         w.put(a, "k").await.unwrap();
+    });
+}
+
+#[test]
+fn they_also_resume_once_clocks_that_went_back_are_set_right() {
+    Setup { offers: true, ..collecting() }.run(async |w| {
+        let gateway = outsider(w, "k");
+        w.wait(SEVERAL_COLLECTIONS).await;
+        set_clocks(w, &w.nodes(), -YEAR).await;
+        w.put(gateway, "while they were wrong").await.unwrap();
+        set_clocks(w, &w.nodes(), 0).await;
+        w.put(gateway, "first").await.unwrap();
+        let _first_trips = w.net().lose(Calls::named("Ask"));
+        w.put(gateway, "k").await.unwrap();
     });
 }
 
@@ -305,20 +316,23 @@ fn one_wrong_clock_of_the_two_that_are_left_ends_nothing_early() {
 
 #[test]
 fn clocks_that_were_set_right_do_not_go_back_when_one_of_them_leaves() {
-    needs_rule("tie_undoes_no_jump", || {
-        Setup { partitions: 1, ..Setup::default() }.run(async |w| {
-            let (began, [a, _, c]) = (beginning(w), w.replicas("k"));
-            w.wait(10).await;
-            set_clocks(w, &[a, c], HOUR).await;
-            with_two_clocks_left(w).await;
-            assert_eq!(error_of_expiries(w, a, began), 1);
-        })
-    });
+    for seconds_apart in [0, 5] {
+        needs_rule("tie_undoes_no_jump", || {
+            Setup { partitions: 1, ..Setup::default() }.run(async |w| {
+                let (began, [a, _, c]) = (beginning(w), w.replicas("k"));
+                w.wait(10).await;
+                w.clock(c).set_error(HOUR + seconds_apart);
+                set_clocks(w, &[a], HOUR).await;
+                with_two_clocks_left(w).await;
+                assert_eq!(error_of_expiries(w, a, began), 1);
+            })
+        });
+    }
 }
 
 #[test]
 fn a_node_that_restarts_beside_a_clock_that_has_crept_back_revives_nothing() {
-    needs_rule("borrowed_time_breaks_no_tie", || {
+    needs_rule("tie_undoes_no_jump", || {
         Setup { partitions: 1, ..Setup::default() }.run(async |w| {
             let began = beginning(w);
             w.wait(10).await;

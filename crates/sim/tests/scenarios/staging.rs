@@ -6,7 +6,7 @@ use bytes::Bytes;
 use cobble_cluster::Tuning;
 use cobble_judge::Value;
 use cobble_model::{Content, Key, Kind, NodeId, PartitionId, probe};
-use cobble_sim::{Calls, Setup, World, fake::Trap};
+use cobble_sim::{Calls, Setup, World, fake::Trap, needs_rule};
 use futures::{StreamExt, TryStreamExt};
 
 /// These replicas miss every write and write-back until the trap is released.
@@ -168,4 +168,11 @@ pub async fn set_clocks(w: &World, nodes: &[NodeId], error: i64) {
 /// Gateways go on making offers after the clocks have gone back, as one does that never saw them ahead.
 pub fn unaware_of_setbacks() -> impl Sized {
     probe::without("first_write_after_a_setback_asks")
+}
+
+/// The story must pass as the code stands, and shows the need for `rule` with gateways that missed the setback.
+pub fn needs_rule_if_unaware(rule: &str, story: impl Fn()) {
+    story();
+    let _offering = unaware_of_setbacks();
+    needs_rule(rule, story);
 }
