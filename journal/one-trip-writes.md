@@ -183,7 +183,7 @@ four steps. Safety holds with the new step, also if one replica loses its disk a
   of 30 timings failed for every pause from 6 s up. The round woke before the answers were read, and its patience was over. Now
   a round that has overslept begins its patience anew, at most twice (`own_pause_is_no_silence`): none of 792 failed, with pauses of 3 to 60 s.
 - **What remains.** A write whose gateway is paused for over 30 s, or whose replica's clock is that far from the cluster's, may
-  still need the third replica if it also meets a rival.
+  still need the third replica if it also meets a rival. A third pause within one round may fail it too; no story shows that.
 
 ## A reader that never caught up
 

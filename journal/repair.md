@@ -88,7 +88,7 @@ a pull, which has parallel pages and two sources.
 | 10,000 in 4,096 | 2.20 | 0.99 |
 | 100,000 in 4,096 | 1.11 | 0.91 to 0.92 |
 
-A thousand changes still miss the bar of 1.3. A link's return costs 55 kB when nothing at all was missed, for the
+A thousand changes still miss the bar of 1.3 ([every byte of them](#the-bytes-of-a-thousand-changes)). A link's return costs 55 kB when nothing at all was missed, for the
 handshakes, positions and first comparisons of 32 pairs of nodes, and that is 0.39 of their 140 kB. Two things cost more
 than we had guessed. Cutting the rest of a bundle into pieces the size of its first page made 112 calls for one busy bucket,
 so it is halved instead. And each side used to answer a comparison with one of its own, even after seeing that nothing
@@ -96,6 +96,18 @@ differed.
 
 The shortcut does nothing for a choked line, which leaves no gap. With 120 nodes a pair shares two partitions, so there
 it saves trips more than bytes. We have not measured that.
+
+### The bytes of a thousand changes
+
+A link's return seemed to have grown from 42 to 65 kB, so a throwaway build logged every packet. Three runs within ten minutes gave 47, 52 and 59 kB, so
+much of that is noise. For 141 kB of entries, two catch-ups sent, in kB:
+
+| The pages, with the replies to comparisons | Asking for pages | Asking to compare | Handshakes, knocks and pings | Acknowledgements | Probes beyond the idle rate, and positions |
+|---|---|---|---|---|---|
+| 137, 138 | 7, 8 | 5, 6 | 18, 27 | 3, 4 | about 25 |
+
+The bar allows 184 in all. The handshakes cannot go, since the other sites have restarted, as they may in any long absence. Dropping the probes that wait
+for a link would save about 10 kB, and still miss. We left it: the excess is fixed, and takes 15 ms of the thinnest line.
 
 ## Blocks: as many at once as stay prompt
 

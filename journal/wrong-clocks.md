@@ -122,7 +122,11 @@ offer, and run with it too.
 ## What is left
 
 A node that restarts with its clock ahead, while one of three sites is away, still ends those things early. It sees exactly what
-the restarted node of the second way above sees, and refusing a URL is the lesser harm.
+the restarted node of the second way above sees, and refusing a URL is the lesser harm. By the code it may do the same in a later absence, if the other two
+clocks have not been within a second of each other since it started.
+
+If all three clocks were behind and two were set right, the third node goes by those two. Once one of them has been away for two minutes, by the code it
+falls back to its own clock, which the steady time bears out, and takes URLs that it had refused.
 
 A gateway can still be unaware of fences in the future. Its own marks must not show them, and it must have missed the jump: it was
 started after clocks that had run ahead were set right, or over a day after they went back. If its first offer there goes to a replica

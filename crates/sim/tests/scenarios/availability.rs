@@ -325,7 +325,7 @@ fn a_refusal_names_the_absent_zones_although_the_last_replica_is_late() {
 fn a_gateway_that_was_paused_in_a_write_hears_its_quorum_out_with_a_site_away() {
     needs_rule("own_pause_is_no_silence", || {
         let moments = (0..3).flat_map(|away| [1, 30, 100, 200].map(|millis| (away, millis)));
-        let spells = [(1, 6), (1, 25), (10, 6), (10, 10), (10, 25), (10, 60)];
+        let spells = [(1, 6), (1, 10), (1, 25), (1, 60), (10, 6), (10, 10), (10, 25), (10, 60)];
         for ((away, millis), (away_for, seconds)) in moments.flat_map(|moment| spells.map(|spell| (moment, spell))) {
             Setup { offers: true, zones: 4, partitions: 1, ..Setup::default() }.run(async |w| {
                 let (replicas, gateway) = (w.replicas("k"), outsider(w, "k"));

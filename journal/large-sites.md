@@ -1,0 +1,70 @@
+# A cut and a heal among 1,000 nodes
+
+## The problem, and how we knew
+
+With 1,000 nodes, a site that returned made requests fail: 2 or 3 on one large machine, and 801 on slow ones. A request took 12 packets
+while all was well, 33 during the cut and 17 after it. We profiled the whole machine, second by second, through
+`cobble-lab run peak --nodes 1000 --scale 0.2 --until healed` at `1b8f4e4`:
+
+| Cores | Healthy | A site cut | The three seconds after the heal |
+|---|---|---|---|
+| Making keys | 0.7 | 1.3 | 6.5, 10.7, 6.6 |
+| Idle | 9.5 | 5.4 | 3.3, 0.2, 1.3 |
+
+That is about 50,000 handshakes at once, and half of each falls on the 84 nodes of the returning site. The same run showed a
+second defect that we had not been looking for: **two keys still lacked replicas two minutes after the load.**
+
+## Four causes
+
+**Relays dialled in a chain.** A hello that gets no answer also goes through two relays. A relay with no session to that node dialled it
+as for a call of its own, and so through two more relays, three times over. Each dial began six. Within seconds every node was dialling every
+node beyond the cut, and went on with no call waiting. It had always been so, and at 120 nodes it was only cheap enough to miss.
+
+**A returning link got new keys,** although the old ones were good at both ends.
+
+**The cluster called every node of the absent site in turn,** with its probes and its second chances, so all their sessions fell silent.
+
+**Each of those nodes then stayed away.** A node that had left a call unanswered was away until it answered one, and repair calls no node
+that is away. Two suspects in each zone are probed in each round of the zones. For 10 nodes that clears them within two minutes even with no
+traffic, and for 84 it takes a quarter of an hour. It probably also explains why the earlier runs took 49 and 56 s to converge.
+
+## Options
+
+| Option | |
+|---|---|
+| A relay never dials | Then it is no relay to a node from which it was once cut off, until that is warmed again minutes later |
+| **A relay tries once for each packet, and only directly** | Built |
+| Move the old session to whichever route answers | No handshake at all, but packets by two routes would pull it back and forth. Not built |
+| The hello names the old session, and the peer decides | Changes the handshake, and is wrong where the link works one way. Not built |
+| Ping the old session in place of a hello | The peer would take the pings for a working link, and in a one-way cut its own calls would never fail |
+| **Knock on it: a frame that asks for a ping, and proves nothing** | Built. One attempt in five is still a hello, in case the node's own address has changed |
+| A ration of relayed hellos, earned by success | A site that is gone would use up the ration of one that needs a relay. Not built |
+| **Probe an absent zone through ten of its nodes, and give it no second chances** | Built. Nothing changes in the probes of a zone of ten |
+| When a zone returns, trust all its nodes again | Requests would rely on sessions that are still silent |
+| **They stay suspects, but are no longer away; and one that calls is probed at once** | Built |
+
+An older node ignores a knock, so during an upgrade a link to it may take 2.5 s to return, and not half a second. We did not run that.
+
+Two walks that cost an idle node more the larger its cluster went too: one over an empty note for each of 4,096 partitions, four times a
+second, and one that copied every member's record.
+
+## What it gained
+
+BENCH
+
+## What review found
+
+- A knock that met a restarted peer used up a call's last attempt, so the call failed against a node that was there.
+- With only ten nodes probed, the one survivor of a large site could go unfound for six minutes. Hence the probe of a caller.
+- Those probes could answer each other without end on a link slower than their time limit. Now a zone gets one a second.
+
+## Wrong guesses
+
+- *The storm is the pairs that have calls waiting.* Those were a few thousand. The rest were dialling for nobody.
+- *Fewer handshakes will bring the cut's wait down to that of 120 nodes.* In this run the cluster is a minute old, and its nodes take 200 s to
+  meet, so many a third replica is first dialled when it is first needed. We think that this is most of what remains.
+
+## What is left
+
+A request among 1,000 nodes still costs 2,500 to 3,000 µs at this load, for nodes that each wake eight times a second on cold caches. Where
+that fills a machine, its nodes refuse requests even with every site connected, as [one run](../docs/benchmarks.md#the-whole-peak) shows.
