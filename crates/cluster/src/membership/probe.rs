@@ -29,6 +29,9 @@ const MAX_RECHECKS: usize = 2;
 /// The probes of such a zone go round this many of its nodes, and move on by one in each round. Every node that is called
 /// during a cut is slower to reach after it.
 const ROTA: usize = 10;
+/// A node warns this many neighbours, those that follow it by id. Most warnings are of one late call, and if each went to a
+/// whole large site they would outnumber the requests, and make more calls late.
+const MAX_WARNED: usize = 9;
 
 #[derive(Serialize, Deserialize)]
 struct Probe;
@@ -72,7 +75,11 @@ impl Cluster {
     /// Notes that a call is late or has failed.
     pub(crate) fn missed(self: &Arc<Self>, node: NodeId) {
         if self.health.missed(node) && rule("neighbours_are_warned") {
-            let mates = self.zone_mates().into_iter().filter(|&mate| self.is_up(mate));
+            let mut mates = self.zone_mates();
+            let next = mates.partition_point(|&mate| mate < self.id());
+            mates.rotate_left(next);
+            let most = if rule("only_a_few_are_warned") { MAX_WARNED } else { mates.len() };
+            let mates = mates.into_iter().filter(|&mate| self.is_up(mate)).take(most);
             self.straggle(join_all(mates.map(|mate| self.call(mate, &Warn(node)))).map(drop));
         }
     }

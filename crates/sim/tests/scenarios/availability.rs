@@ -270,6 +270,23 @@ fn only_one_node_of_a_site_pays_for_finding_a_link_silent() {
 }
 
 #[test]
+fn one_late_call_does_not_alarm_the_whole_of_a_large_site() {
+    needs_rule("only_a_few_are_warned", || {
+        Setup { nodes_per_zone: 30, ..Setup::default() }.run(async |w| {
+            let (gateway, warnings) = (outsider(w, "k"), || w.net().traffic(|_, _, name| name == "Warn").messages);
+            w.wait(30).await;
+            let (before, late) = (warnings(), w.net().hold(Calls::named("Read").from(gateway)));
+            let get = w.get(gateway, "k");
+            w.wait(1).await;
+            late.release();
+            assert_eq!(get.await.unwrap(), None);
+            // A call and its reply, to nine neighbours, about each of two zones.
+            assert!((1..=2 * 9 * 2).contains(&(warnings() - before)), "{}", warnings() - before);
+        })
+    });
+}
+
+#[test]
 fn a_near_site_is_preferred_again_soon_after_its_queue_has_gone() {
     Setup::default().run(async |w| {
         let (node, [near, far]) = (w.site(0)[0], [50, 250].map(Duration::from_millis));
