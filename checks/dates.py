@@ -1,4 +1,4 @@
-"""Scenarios in which most clocks jump at once. The clients' own clocks stay right, so no failure is excused."""
+"""Scenarios in which most clocks jump at once, or one of the only two in reach. The clients' own clocks stay right, so no failure is excused."""
 
 import base64
 import hmac
@@ -196,3 +196,27 @@ def jumps_about(rig):
     """Only just most sites jump, first one way and then the other, and at last no two clocks agree."""
     far = 5 * DAY
     through_jumps(rig, [[0, 0, far, far, far], [-far, -far, -far, 0, 0], [far, 2 * far, -far, HOUR, 3 * far]])
+
+
+@scenario([0, 1, 2], 40, false_clocks=True, crew=editing_crew)
+def two_clocks(rig):
+    """One site is away and one of the two clocks left is wrong, from before or only since. Every date goes by the true time."""
+    calendar = Calendar(rig)
+    lasting = json.loads(rig.nodes[0].cli("key", "create", "lasting", "--json"))
+    rig.nodes[0].cli("key", "expire", lasting["access_key_id"], "--in", "30m")
+    for turn, (offset, seconds) in enumerate([(5 * DAY, 150), (HOUR, 80), (-5 * DAY, 80), (3650 * DAY, 20)]):
+        wrong, right, absent = (rig.nodes[(turn + step) % 3] for step in range(3))
+        if turn % 2:
+            wrong.set_clock(offset)
+            time.sleep(CALM)
+        with rig.down([absent]) if turn == 1 else rig.cut(absent.site):
+            end = time.monotonic() + seconds
+            time.sleep(CALM)
+            wrong.set_clock(offset)
+            while time.monotonic() < end:
+                time.sleep(CALM)
+                calendar.try_all([wrong, right])
+                for node in (wrong, right):
+                    calendar.expect(200, node, "the key that lasts", lambda c: c.send("GET", ""), ("", lasting))
+        wrong.set_clock(0)
+        time.sleep(CALM)

@@ -14,6 +14,8 @@ from pathlib import Path
 import buckets  # noqa: F401  (adds its scenarios)
 import dates  # noqa: F401  (adds its scenarios)
 import expiries  # noqa: F401  (adds its scenarios)
+import large  # noqa: F401  (adds its scenarios)
+import pauses  # noqa: F401  (adds its scenarios)
 import wide  # noqa: F401  (adds its scenarios)
 from editors import editing_crew
 from edits import doomed, wrong_edits

@@ -81,6 +81,10 @@ class Node:
         self.dir.with_suffix(".new").write_text(f"{seconds:+}\n")
         self.dir.with_suffix(".new").replace(self.dir.with_suffix(".clock"))
 
+    def use_default_settings(self):
+        settings = self.dir / "cobble.toml"
+        settings.write_text(settings.read_text().removesuffix(SETTINGS))
+
     def wipe(self):
         for folder in ("meta", "blocks"):
             shutil.rmtree(self.dir / folder)
