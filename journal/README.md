@@ -34,7 +34,7 @@ Figures hold for the commit and the machine that each file names. Current ones a
 ## Network, disk and CPU
 
 - [transport.md](transport.md): QUIC, TCP or datagrams of our own
-- [large-sites.md](large-sites.md): a cut that set 1,000 nodes dialling, and a heal that cost them all new keys
+- [large-sites.md](large-sites.md): the storms of dials, handshakes and warnings among 1,000 nodes
 - [full-line.md](full-line.md): a thin line that fell behind once, and stayed full
 - [rows.md](rows.md): entries in RocksDB
 - [block-files.md](block-files.md): one file for each block, or packs

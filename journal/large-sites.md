@@ -18,7 +18,7 @@ second defect that we had not been looking for: **two keys still lacked replicas
 
 **Relays dialled in a chain.** A hello that gets no answer also goes through two relays. A relay with no session to that node dialled it
 as for a call of its own, and so through two more relays, three times over. Each dial began six. Within seconds every node was dialling every
-node beyond the cut, and went on with no call waiting. It had always been so, and at 120 nodes it was only cheap enough to miss.
+node beyond the cut, and went on with no call waiting. At 120 nodes it was cheap enough to miss.
 
 **A returning link got new keys,** although the old ones were good at both ends.
 
@@ -48,9 +48,29 @@ An older node ignores a knock, so during an upgrade a link to it may take 2.5 s 
 Two walks that cost an idle node more the larger its cluster went too: one over an empty note for each of 4,096 partitions, four times a
 second, and one that copied every member's record.
 
-## What it gained
+Those changes (`eae4ee0`) took the making of keys after the heal from 24 core-seconds to 3, and the healed phase's GET p99 from 864 to 261 ms, with
+nothing failed and every key in place at once. We took the matter for closed.
 
-BENCH
+## A fifth cause, on a machine with less to spare
+
+Then the two builds ran in turns on a machine whose host withheld part of its cores. **The new one did no better:** it failed 0, 1,120 and 272 requests,
+and the old one 22 and 67, many of them before any site was cut. On separate machines, `e097973` passed at a fifth of the peak, and at a quarter refused 16
+requests with every site connected. We first put that down to full machines. But packets had risen from 12 to 19 a request, and a machine that is merely full sends no more.
+
+So we held the lab to 26 cores, and counted the calls by kind. **Half of all calls were warnings.** A node that finds a zone late
+[tells its neighbours](slowest-requests.md#whom-to-ask), and here it has 82. A node that serves eight requests a second takes nearly any late call for a late zone.
+Each neighbour then probes that zone twice a second, the machine gets fuller, and more calls are late.
+
+| `--seconds 12` on 26 cores, one run each | Warnings a second | GET p99: healthy, cut, healed | Failed |
+|---|---|---|---|
+| All neighbours | 21,000 to 40,000 | 4,105, 6,191, 3,766 | 1 |
+| Nine, and none while most zones are slow | up to 3,800 | 1,153, 1,653, 303 | 0 |
+| **Nine**, in the tuned build, which the other two were not (`4e0d171`) | not counted | 277, 300, 273 | 0 |
+
+Nine is every neighbour in a site of ten, so nothing changes there. In a real cut many nodes of a large site notice within a moment, and each warns nine others. We
+left out the second condition, which was a throwaway: most zones also look slow from behind a busy thin line, where the warning is still wanted.
+
+[The benchmarks](../docs/benchmarks.md#a-thousand-nodes) have the runs of the final build.
 
 ## What review found
 
@@ -60,11 +80,13 @@ BENCH
 
 ## Wrong guesses
 
-- *The storm is the pairs that have calls waiting.* Those were a few thousand. The rest were dialling for nobody.
-- *Fewer handshakes will bring the cut's wait down to that of 120 nodes.* In this run the cluster is a minute old, and its nodes take 200 s to
-  meet, so many a third replica is first dialled when it is first needed. We think that this is most of what remains.
+- *The storm is the pairs that have calls waiting.* Most were dialling for nobody.
+- *What remained of the cut's wait, 1.4 to 1.6 trips, was a new cluster's nodes meeting.* With fewer warnings, one as new waits 1.0 to 1.2.
+- *A run with cores to spare shows that a storm is gone.* Both storms feed on lateness, and only a machine at its limit shows them whole.
 
 ## What is left
 
-A request among 1,000 nodes still costs 2,500 to 3,000 µs at this load, for nodes that each wake eight times a second on cold caches. Where
-that fills a machine, its nodes refuse requests even with every site connected, as [one run](../docs/benchmarks.md#the-whole-peak) shows.
+A request among 1,000 nodes still costs 1,800 to 2,200 µs at these loads, for nodes that each serve ten a second on cold caches.
+
+Each node that joins is announced to every other, so 1,000 that join at once make a million calls. On a machine that was short of cores, `layout apply` in the
+middle of that was twice refused for want of votes, and told the operator to try again. We left that.

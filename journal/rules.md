@@ -106,6 +106,7 @@ to take out, because the wrong way would be code that we do not have. The story 
 | A few changes in many partitions share one call | `gaps_first` | `a_few_entries_in_each_of_many_partitions_are_as_cheap` |
 | An outage is followed up | `follow_up_an_outage` | `what_is_missed_just_after_a_link_has_returned_does_not_wait_for_the_ordinary_pause` |
 | A zone's return is that of all its nodes | `return_of_a_zone_excuses_its_nodes` | `no_node_of_a_large_site_is_still_left_out_once_the_site_has_returned` |
+| One late call alarms only a few | `only_a_few_are_warned` | `one_late_call_does_not_alarm_the_whole_of_a_large_site` |
 | A node that calls is not left for away | `absent_caller_is_probed` | `the_one_node_of_a_large_site_that_returns_is_found_by_its_calls` |
 | Tombstones that may have been purged are not compared | `compare_without_cleared` | `tombstones_that_one_replica_has_yet_to_purge_are_not_fetched_back` |
 | Each missing byte comes from one peer | `one_source_at_a_time` | `each_missed_entry_comes_from_one_peer` |

@@ -48,7 +48,7 @@ stopped at 1 s because a row lists only 32 past offers, and those must span a wr
 - **A link that looked slow got no calls, and so kept looking slow.** After a cut, some gateways avoided the healed site for
   over ten seconds. Now a replica that used to be quicker gets one call a second, and one prompt answer resets its estimate.
 - **Each gateway found a cut by losing a request.** With 120 nodes at a light load that alone is 0.5% of a phase.
-  The first to notice now tells its neighbours, over the LAN.
+  The first to notice now tells its neighbours over the LAN, [nine at most](large-sites.md).
 - **A link that is queued, or was late twice lately, is *shaky*.** A round that relies on one asks the third replica at
   the same time. At most one round in four is hedged so, and none while most zones are slow.
 - **A node alone in its site ranked itself last**, because its own zone had never been timed.
