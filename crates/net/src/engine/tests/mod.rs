@@ -109,15 +109,18 @@ fn calls_fail_while_a_link_is_cut_and_work_as_soon_as_it_returns() {
 
 #[test]
 fn a_call_to_an_absent_node_does_not_set_the_whole_cluster_dialling() {
-    let (mut world, others) = (warm(12), 1..12);
-    others.clone().for_each(|other| world.cut(0, other));
-    others.clone().for_each(|other| assert!(world.call(other, 0).is_err()));
-    world.run(200 * SECOND);
+    let (mut world, others) = (World::new(30, 0), 1..30);
+    for node in others.clone() {
+        world.cut(0, node);
+        (1..node).for_each(|other| assert!(world.call(node, other).is_ok()));
+    }
+    world.run(SECOND);
     world.sent.clear();
     assert!(world.call(1, 0).is_err());
     world.run(30 * SECOND);
-    let sent = world.sent.iter().filter(|(from, _)| others.contains(from)).count();
-    assert!(sent < 300, "{sent} packets");
+    // The caller, and two relays for each of three hellos.
+    let senders: HashSet<usize> = world.sent.iter().map(|(from, _)| *from).collect();
+    assert!(senders.len() <= 7, "{senders:?}");
 }
 
 #[test]
