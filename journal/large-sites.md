@@ -17,8 +17,8 @@ second defect that we had not been looking for: **two keys still lacked replicas
 ## Four causes
 
 **Relays dialled in a chain.** A hello that gets no answer also goes through two relays. A relay with no session to that node dialled it
-as for a call of its own, and so through two more relays, three times over. Each dial began six. Within seconds every node was dialling every
-node beyond the cut, and went on with no call waiting. At 120 nodes it was cheap enough to miss.
+as for a call of its own, and so through two more relays, three times over. So a dial began up to six, and in a test of 30 nodes one call set all 29 dialling the
+one that was cut off. At 120 nodes it was cheap enough to miss.
 
 **A returning link got new keys,** although the old ones were good at both ends.
 
@@ -82,6 +82,7 @@ left out the second condition, which was a throwaway: most zones also look slow 
 
 - *The storm is the pairs that have calls waiting.* Most were dialling for nobody.
 - *What remained of the cut's wait, 1.4 to 1.6 trips, was a new cluster's nodes meeting.* With fewer warnings, one as new waits 1.0 to 1.2.
+- *The chain goes on for as long as the cut.* Our first test looked for it after 200 s, and so passed on the old code too. After a pair's eighth hello, only one in five is relayed.
 - *A run with cores to spare shows that a storm is gone.* Both storms feed on lateness, and only a machine at its limit shows them whole.
 
 ## What is left

@@ -124,7 +124,7 @@ impl Engine {
     }
 
     /// A relay tries once for each packet that it cannot pass on, and only directly. If it asked other relays, they would
-    /// ask others in turn, and the whole cluster would dial an absent node for as long as it was away.
+    /// ask others in turn, and one call would set the whole cluster dialling an absent node.
     pub(super) fn dial_for_another(&mut self, now: Instant, id: NodeId, out: &mut Outbox) {
         if self.best_session(now, id).is_none() {
             let dial = &mut self.peers.entry(id).or_default().dial;
