@@ -89,5 +89,8 @@ left out the second condition, which was a throwaway: most zones also look slow 
 
 A request among 1,000 nodes still costs 1,800 to 2,200 µs at these loads, for nodes that each serve ten a second on cold caches.
 
+On one crowded machine, three runs of three now hold the gates, where the old build held none. But each had one phase, a cut or a heal, with a p99 of 2 to 4 s.
+Packets rose in those phases, so something may still feed on lateness. Probes of zones in doubt, 8,000 a second in one cut, are where we would look first.
+
 Each node that joins is announced to every other, so 1,000 that join at once make a million calls. On a machine that was short of cores, `layout apply` in the
 middle of that was twice refused for want of votes, and told the operator to try again. We left that.

@@ -178,7 +178,8 @@ four steps. Safety holds with the new step, also if one replica loses its disk a
   commit caught that.
 - **Five seconds were too few.** With the default settings, the same story failed when the copy came after 6, 10 or 15 s. An offer is
   now fresh for 30 s, and a round waits 20 s at most. The models allow either. By the code a GET pays nothing for it where the
-  other replica has the writer's word, and a LIST may take a second trip; we did not measure that.
+  other replica has the writer's word, and a LIST may take a second trip. In `peak` the healed phase's GET p99
+  [did not move](../docs/benchmarks.md#a-thousand-nodes); we did not measure the LIST.
 - **Wrong guess: that this was why stalled writes failed.** We paused a gateway in mid-write with a site away and no rival, and 9
   of 30 timings failed for every pause from 6 s up. The round woke before the answers were read, and its patience was over. Now
   a round that has overslept begins its patience anew, at most twice (`own_pause_is_no_silence`): none of 792 failed, with pauses of 3 to 60 s.
