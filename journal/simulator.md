@@ -185,7 +185,9 @@ later one change of tags, which is owed a prompt answer. None of the failures be
 | `ee001fe` | 150000000 and on, in ranges | 101,000, and 2,000 `--moves` and 3,000 `--expiries` | 0 |
 | `a619e0d` | 360000000 and on, in ranges | 100,000 | 1 (3120000613): a PUT refused as stalled. Its gateway's time was behind the fences, but the replicas' was not, so it did not wait for the third refusal: `fence_is_judged_by_the_offer` |
 | `9c4d071` | 460000000 and on, in ranges | 100,000 | 0 |
-| **`50c6f1e`**: 4,160 simulated hours, 98 million requests, 1.6 million faults | 593000000 and on, in ranges | 100,000 | **0** |
+| `50c6f1e` | 593000000 and on, in ranges | 100,000 | 0 |
+| `e097973`, broken off for the next change | 7000000000 | 25,000 | 0 |
+| **`4e0d171`**: 4,169 simulated hours, 98 million requests, 1.6 million faults | 7100000000 | 100,000, and 600 `--moves` and 1,500 `--expiries` | **0** |
 
 None gave a wrong answer. The faults share their dice with the network, so any change to the product draws a seed anew. That an old
 seed now passes proves nothing; a story does. Clean sweeps also leave room for a failure in every 100,000 seeds or so, as `a619e0d` shows.
