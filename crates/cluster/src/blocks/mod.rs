@@ -5,8 +5,8 @@
 //!
 //! As a gateway, a node runs an [`upload`], which has each block [`place`]d on two replicas of the best candidate
 //! partition, or [`adopt`]s blocks that are there already. It [`read`]s from the nearest holder, through a cache that
-//! its site shares. Every transfer runs in a [`race`], which moves on from a silent peer, and teaches [`steering`].
-//! On a line that is full, the [`crowd`] of them takes turns.
+//! its site shares. Every transfer runs in a [`race`], which moves on from a peer that fails its [`check`], and
+//! teaches [`steering`]. On a line that is full, the [`crowd`] of them takes turns.
 //!
 //! As a replica, it [`serve`]s those calls from its [`holdings`], and keeps one rule true: it holds a block exactly
 //! when it holds a live reference to it. An [`audit`] finds where that fails and frees what nothing needs, [`mend`]
@@ -18,6 +18,7 @@ mod adopt;
 mod audit;
 mod backlog;
 mod calls;
+mod check;
 mod crowd;
 mod format;
 mod holdings;
@@ -41,6 +42,7 @@ use crate::Cluster;
 pub(crate) struct Blocks {
     backlog: Arc<Backlog>,
     cache: read::SiteCache,
+    checks: check::Checks,
     crowd: crowd::Crowd,
     holdings: holdings::Holdings,
     steering: steering::Steering,
@@ -52,6 +54,7 @@ impl Blocks {
         Self {
             backlog,
             cache: Default::default(),
+            checks: Default::default(),
             crowd: Default::default(),
             holdings: Default::default(),
             steering: Default::default(),

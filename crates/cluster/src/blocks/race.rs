@@ -1,7 +1,7 @@
 //! Long calls to several peers, with early word of any that should no longer be relied on.
 //!
-//! A block may rightly take seconds, so its time alone says little. While a call is out, its peer is asked a tiny
-//! question now and then. Silence, or word of a stalled disk, casts doubt on it within a few round trips.
+//! A block may rightly take seconds, so its time alone says little. While a call is out, its peer is checked
+//! now and then. Silence, or word of a stalled disk, casts doubt on it within a few round trips.
 //!
 //! While this site's own line is full, every peer looks slow and now and then silent. Sending the block again would then
 //! fill the line further, until nothing arrives, so the warnings come later. Only a reader still hears of silence at once.
@@ -12,21 +12,17 @@ use cobble_model::{NodeId, probe};
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
 use tokio::{
     sync::{OwnedSemaphorePermit, mpsc},
-    time::{Instant, sleep, timeout, timeout_at},
+    time::{Instant, sleep, sleep_until, timeout, timeout_at},
 };
 
 use super::{
-    calls::CheckCondition,
+    check::{CHECK_EVERY, Check, Outcome},
     steering::{Direction, STALLED_DISK},
 };
 use crate::{Cluster, Error, rpc::Failure};
 
-/// The pause between questions, besides a round trip. Each costs about 400 bytes.
-const CHECK_EVERY: Duration = Duration::from_millis(200);
-/// Whatever a bad spell has made of a link's estimates, it is taken to be no longer than this, and its peer to be
-/// silent after the longer time.
+/// Whatever a bad spell has made of a link's estimates, it is taken to be no longer than this.
 const LONGEST_ROUND_TRIP: Duration = Duration::from_millis(300);
-const LONGEST_SILENCE: Duration = Duration::from_secs(1);
 /// While the own line is full: the silence that casts doubt, and how much longer a slow transfer is left alone.
 const SILENCE_ON_FULL_LINE: Duration = Duration::from_millis(2500);
 const SLOWNESS_ON_FULL_LINE: Duration = Duration::from_secs(20);
@@ -155,18 +151,6 @@ fn is_on_full_line(cluster: &Cluster, peer: NodeId) -> bool {
     cluster.health.is_line_full() && !cluster.is_in_site(peer)
 }
 
-/// A transfer may end before the last question beside it is answered. Nobody hears that answer, and its zone must not
-/// count as silent from then on.
-struct OpenQuestion<'a>(Option<(&'a Cluster, NodeId)>);
-
-impl Drop for OpenQuestion<'_> {
-    fn drop(&mut self) {
-        if let Some((cluster, peer)) = self.0.filter(|_| probe::rule("ended_transfer_leaves_no_silence")) {
-            cluster.health.abandoned(peer);
-        }
-    }
-}
-
 /// Calls `doubt` at the first sign of trouble, and returns once the peer is not worth waiting for.
 async fn watch(
     cluster: &Arc<Cluster>,
@@ -185,39 +169,28 @@ async fn watch(
         cast_doubt();
     }
     loop {
-        let asked = Instant::now();
-        // Twice the usual lateness lets one lost packet be sent again.
-        let silent_after = (cluster.health.asking(peer, asked) * 2 + CHECK_EVERY / 2).min(LONGEST_SILENCE);
-        let mut check = Box::pin(cluster.call(peer, &CheckCondition));
-        let mut question = OpenQuestion(Some((cluster, peer)));
-        let mut reply = timeout(silent_after, &mut check).await;
-        question.0 = None;
-        let in_time = reply.is_ok();
-        if !in_time {
-            cluster.missed(peer);
-            let is_excused = || direction == Direction::Out && is_on_full_line(cluster, peer);
-            while reply.is_err() && is_excused() && asked.elapsed() < SILENCE_ON_FULL_LINE {
-                reply = timeout(CHECK_EVERY, &mut check).await;
-            }
-            if reply.is_err() {
-                cast_doubt();
-            }
+        let Check { asked, silent_at, outcome } = cluster.check(peer);
+        let wait_until = |time| timeout_at(time, outcome.clone());
+        let mut reply = wait_until(silent_at).await;
+        let is_excused = || direction == Direction::Out && is_on_full_line(cluster, peer);
+        while reply.is_err() && is_excused() && asked.elapsed() < SILENCE_ON_FULL_LINE {
+            reply = wait_until(Instant::now() + CHECK_EVERY).await;
         }
-        while reply.is_err() {
+        let Outcome { condition, next_check } = loop {
+            if let Ok(outcome) = reply {
+                break outcome;
+            }
+            cast_doubt();
             let patience = cluster.health.patience(peer, asked);
             if patience <= Instant::now() {
                 return;
             }
-            reply = timeout_at(patience, &mut check).await;
+            reply = wait_until(patience).await;
+        };
+        if condition.is_some_and(|condition| condition.disk_time >= disk_limit) {
+            cast_doubt();
         }
-        if let Ok(Ok(condition)) = reply {
-            cluster.health.answered(peer, in_time.then(|| asked.elapsed()));
-            cluster.blocks.steering.heard(peer, condition);
-            if condition.disk_time >= disk_limit {
-                cast_doubt();
-            }
-        }
-        sleep(CHECK_EVERY).await;
+        sleep_until(next_check).await;
     }
 }
 

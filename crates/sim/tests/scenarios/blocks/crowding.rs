@@ -96,3 +96,24 @@ fn an_upload_that_has_ended_does_not_leave_its_zones_looking_silent() {
         })
     });
 }
+
+#[test]
+fn two_hundred_transfers_that_wait_ask_their_peers_no_more_than_one_would() {
+    needs_rule("transfers_share_a_check", || {
+        Setup::default().run(async |w| {
+            let (node, door) = (w.site(0)[0], w.net().hold(Calls::named("HoldBlock")));
+            let mut uploads = Vec::new();
+            for number in 0..200 {
+                uploads.push(Draft::begin(w, node, &format!("k{number}")).put(&noise(w, 1, SMALL)));
+                tokio::time::sleep(Duration::from_millis(7)).await;
+            }
+            let messages = || w.net().traffic(|_, _, name| name == "CheckCondition").messages;
+            let before = messages();
+            w.wait(5).await;
+            // Two peers are each asked, and answer, at most five times a second.
+            assert!((10..=2 * 2 * 5 * 5).contains(&(messages() - before)), "{}", messages() - before);
+            door.release();
+            try_join_all(uploads).await.unwrap();
+        })
+    });
+}
