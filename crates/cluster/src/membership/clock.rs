@@ -23,7 +23,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::{Cluster, Error, Result};
 
-/// A reading older than this is from a zone that has gone away.
+/// A reading older than this is from a zone that has gone away. It is forgotten, unless most clocks have jumped.
 const MAX_AGE: Duration = Duration::from_secs(120);
 
 /// After a start, the zones that can answer have done so this long after the first.
@@ -148,9 +148,13 @@ impl ClusterClock {
 
     /// `all_zones` counts those not heard too.
     pub(super) fn adjust(&self, own: u64, all_zones: usize) {
-        let zones = self.zones.lock();
-        let fresh = zones.values().filter(|reading| reading.at.elapsed() < MAX_AGE && rule("median_clock"));
-        let readings: Vec<Clocks> = [self.show(own)].into_iter().chain(fresh.map(|reading| reading.now())).collect();
+        let mut zones = self.zones.lock();
+        // Clocks that were set right would otherwise lose their majority by an absence, and what had run out would revive.
+        if !(self.has_jumped.load(Ordering::Relaxed) && rule("absence_undoes_no_jump")) {
+            zones.retain(|_, reading| reading.at.elapsed() < MAX_AGE);
+        }
+        let others = zones.values().filter(|_| rule("median_clock")).map(|reading| reading.now());
+        let readings: Vec<Clocks> = [self.show(own)].into_iter().chain(others).collect();
         let mut walls: Vec<u64> = readings.iter().map(|clocks| clocks.wall).collect();
         walls.sort_unstable();
         let median = self.break_tie(readings[0], [walls[(walls.len() - 1) / 2], walls[walls.len() / 2]]);

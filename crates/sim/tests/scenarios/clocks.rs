@@ -286,7 +286,7 @@ fn a_node_that_starts_with_a_wrong_clock_judges_no_date_by_it() {
     });
 }
 
-/// Three sites, of which the last has been away for so long that its clock no longer counts.
+/// Three sites, of which the last has been away for longer than its clock usually counts.
 async fn with_two_clocks_left(w: &World) -> [NodeId; 2] {
     let [a, b, c] = w.replicas("k");
     w.crash(c);
@@ -317,14 +317,14 @@ fn one_wrong_clock_of_the_two_that_are_left_ends_nothing_early() {
 #[test]
 fn clocks_that_were_set_right_do_not_go_back_when_one_of_them_leaves() {
     for seconds_apart in [0, 5] {
-        needs_rule("tie_undoes_no_jump", || {
+        needs_rule("absence_undoes_no_jump", || {
             Setup { partitions: 1, ..Setup::default() }.run(async |w| {
                 let (began, [a, _, c]) = (beginning(w), w.replicas("k"));
                 w.wait(10).await;
                 w.clock(c).set_error(HOUR + seconds_apart);
                 set_clocks(w, &[a], HOUR).await;
-                with_two_clocks_left(w).await;
-                assert_eq!(error_of_expiries(w, a, began), 1);
+                let two = with_two_clocks_left(w).await;
+                assert_eq!(two.map(|node| error_of_expiries(w, node, began)), [1, 1]);
             })
         });
     }
