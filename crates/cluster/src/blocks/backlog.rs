@@ -166,7 +166,13 @@ impl Backlog {
     }
 
     pub(super) fn ledger<R>(&self, partition: PartitionId, change: impl FnOnce(&mut Ledger) -> R) -> R {
-        change(self.notes.lock().ledgers.entry(partition).or_default())
+        let ledgers = &mut self.notes.lock().ledgers;
+        let ledger = ledgers.entry(partition).or_default();
+        let result = change(ledger);
+        if *ledger == Ledger::default() {
+            ledgers.remove(&partition);
+        }
+        result
     }
 
     pub(super) fn audit_soon(&self, partition: PartitionId) {
@@ -175,8 +181,7 @@ impl Backlog {
 
     /// The partitions whose audit is due.
     pub(super) fn due(&self) -> Vec<(PartitionId, Ledger)> {
-        let (mut notes, now) = (self.notes.lock(), Instant::now());
-        notes.ledgers.retain(|_, ledger| *ledger != Ledger::default());
+        let (notes, now) = (self.notes.lock(), Instant::now());
         let due = notes.ledgers.iter().filter(|(_, ledger)| ledger.due.is_some_and(|due| due <= now));
         due.map(|(&partition, ledger)| (partition, ledger.clone())).collect()
     }

@@ -135,9 +135,7 @@ impl Engine {
 
     pub fn call(&mut self, now: Instant, peer: NodeId, order: Order, out: &mut Outbox) {
         // A session in doubt is given nothing more: it may be dead, and its line may be choked.
-        let answering =
-            |id: &SessionId| self.sessions.get(id).is_some_and(|slot| slot.session.health() == Health::Answering);
-        match self.best_session(now, peer).filter(answering) {
+        match self.answering_session(now, peer).map(|session| session.id) {
             Some(id) => self.with_session(now, id, out, |session, out| session.call(now, order, out)),
             None => self.call_when_connected(now, peer, order, out),
         }
@@ -384,10 +382,14 @@ impl Engine {
         now - slot.session.heard < self.quiet(slot) + QUIET_MARGIN
     }
 
-    /// The route of the best session, if the peer answers there.
-    fn working_route(&self, now: Instant, peer: NodeId) -> Option<Route> {
+    /// The best session, if the peer answers there.
+    fn answering_session(&self, now: Instant, peer: NodeId) -> Option<&Session> {
         let session = &self.sessions.get(&self.best_session(now, peer)?)?.session;
-        (session.health() == Health::Answering).then_some(session.link.route)
+        (session.health() == Health::Answering).then_some(session)
+    }
+
+    fn working_route(&self, now: Instant, peer: NodeId) -> Option<Route> {
+        self.answering_session(now, peer).map(|session| session.link.route)
     }
 
     fn end_session(&mut self, now: Instant, id: SessionId, cause: &str, out: &mut Outbox) {
