@@ -2,8 +2,10 @@
 //!
 //! A gateway cannot know in advance that a link has gone silent. So a node that is late once becomes a suspect, and is
 //! not relied on until it answers again; a zone from which nothing has come since makes all its nodes suspects, here and
-//! on this node's neighbours. A link that answers but is queued or often late is **shaky**: it is relied on only with a
-//! **hedge**, a call to the third replica at the same time.
+//! on this node's neighbours. The same answers show which [`line`](mod@line) is queued, and when to [`hedge`].
+
+mod hedge;
+mod line;
 
 use std::{collections::BTreeSet, time::Duration};
 
@@ -12,6 +14,7 @@ use foldhash::HashMap;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
+use self::hedge::MAX_HEDGE_CREDIT;
 use super::{
     Link,
     pace::{Pace, SLACK, UNKNOWN_ROUND_TRIP},
@@ -28,17 +31,6 @@ const NODE_PATIENCE: Duration = Duration::from_secs(8);
 const MAX_PATIENCE: Duration = Duration::from_secs(20);
 /// How often a suspect, or a node that used to be quicker, is asked although it is not needed.
 const SECOND_CHANCE: Duration = Duration::from_secs(1);
-/// A zone is shaky while two of about its last sixteen calls were late.
-const LATENESS_CALLS: f32 = 16.0;
-const SHAKY: f32 = 1.25 / LATENESS_CALLS;
-/// One round in four may be hedged from its start, which covers all that one troubled site in twelve takes part in. The bound
-/// keeps a cluster that is late because it is overloaded from making that much worse.
-const ROUNDS_PER_HEDGE: u32 = 4;
-const MAX_HEDGE_CREDIT: u32 = 32 * ROUNDS_PER_HEDGE;
-/// With this queue a line is full. Transfers aim at less than half of it.
-const FULL_LINE: Duration = Duration::from_millis(60);
-/// How long a call says something about this site's own line.
-const LINE_MEMORY: Duration = Duration::from_secs(3);
 
 /// The calls to one node, or to any node of one zone.
 #[derive(Default)]
@@ -85,21 +77,6 @@ struct ZoneHealth {
     reported_away: BTreeSet<NodeId>,
 }
 
-impl ZoneHealth {
-    fn note_queue(&mut self, queued: Duration, now: Instant) {
-        (self.queues, self.timed_at) = ([queued, self.queues[0]], Some(now));
-    }
-
-    /// Jitter and loss delay single calls, and a queue delays them all.
-    fn recent_queue(&self, now: Instant) -> Option<Duration> {
-        self.timed_at.filter(|&at| now - at < LINE_MEMORY).map(|_| self.queues[0].min(self.queues[1]))
-    }
-
-    fn note_late_call(&mut self) {
-        self.lateness += (1.0 - self.lateness) / LATENESS_CALLS;
-    }
-}
-
 struct Tracks {
     /// This node's own zone comes first.
     zones: Vec<ZoneHealth>,
@@ -133,26 +110,6 @@ impl Peer<'_> {
         self.node.suspect || self.zone.track.suspect || self.is_reported_away()
     }
 
-    /// Whether it answers, but may well be late with the next call.
-    fn is_shaky(&self) -> bool {
-        self.is_remote && (self.zone.lateness > SHAKY || self.pace().is_queued())
-    }
-
-    /// Whether it is a suspect only for a late answer or two, which a lost packet would explain.
-    fn is_barely_suspect(&self) -> bool {
-        let is_silent = |track: &Track| track.is_silent_for(SECOND_CHANCE, self.now);
-        !is_silent(self.node) && !is_silent(&self.zone.track) && !self.is_reported_away()
-    }
-
-    /// A zone that is away gets none: it is being probed.
-    fn take_second_chance(self) -> bool {
-        if self.zone.track.is_away(self.now) {
-            return false;
-        }
-        let is_own_fault = !self.zone.track.suspect && !self.zone.track.pace.is_some_and(Pace::is_queued);
-        (if is_own_fault { self.node } else { &mut self.zone.track }).take_second_chance(self.now)
-    }
-
     fn is_reported_away(&self) -> bool {
         self.zone.reported_away.contains(&self.id) && self.node.heard.is_none_or(|heard| self.now - heard > AWAY_AFTER)
     }
@@ -171,26 +128,6 @@ impl Tracks {
     fn hears_no_zone_for(&self, time: Duration, now: Instant) -> bool {
         let others = &self.zones[OWN_ZONE + 1..];
         !others.is_empty() && others.iter().all(|zone| zone.track.is_silent_for(time, now))
-    }
-
-    /// Then it is CPU that is short, or this site's own line, and one more call would only add to that.
-    fn is_slow_everywhere(&self) -> bool {
-        let is_slow = |zone: &&ZoneHealth| zone.track.pace.is_some_and(|pace| pace.likely() > pace.least + SLACK);
-        self.zones.iter().filter(is_slow).count() > self.zones.len() / 2
-    }
-
-    /// The time that the latest calls to most other zones spent in queues. One site's trouble cannot explain that, so it
-    /// is taken for the queue on this site's own line.
-    fn own_queue(&self, now: Instant) -> Duration {
-        let mut queues: Vec<_> = self.zones[OWN_ZONE + 1..].iter().filter_map(|zone| zone.recent_queue(now)).collect();
-        queues.sort_unstable();
-        if queues.len() < 2 { Duration::ZERO } else { queues[(queues.len() - 1) / 2] }
-    }
-
-    /// Whether this site's own line works but is full, which would explain any one zone's silence.
-    fn is_drowning(&self, now: Instant) -> bool {
-        let answers = |zone: &ZoneHealth| zone.track.heard.is_some_and(|heard| now - heard < SECOND_CHANCE);
-        self.zones[OWN_ZONE + 1..].iter().any(answers) && self.own_queue(now) > FULL_LINE
     }
 
     /// A zone's absence explains the silence of its nodes meanwhile. They stay suspects, but are no longer away, or in a
@@ -251,29 +188,6 @@ impl Health {
         ranked.into_iter().map(|((suspect, _), node)| (node, suspect)).collect()
     }
 
-    /// Whether the way to a node in another site is queued, or often late.
-    pub(crate) fn is_shaky(&self, node: NodeId) -> bool {
-        self.with(node, |peer| peer.is_shaky()).unwrap_or(false)
-    }
-
-    pub(crate) fn own_queue(&self) -> Duration {
-        self.0.lock().own_queue(Instant::now())
-    }
-
-    pub(crate) fn is_line_full(&self) -> bool {
-        self.own_queue() > FULL_LINE
-    }
-
-    /// Whether the way to `other` is clearly more queued than the way to `node`.
-    pub(crate) fn has_freer_link(&self, node: NodeId, other: NodeId) -> bool {
-        let (mut tracks, now) = (self.0.lock(), Instant::now());
-        let mut queue = |node| {
-            tracks.peer(node, now).filter(|peer| peer.is_remote).and_then(|peer| peer.zone.track.pace).map(Pace::queue)
-        };
-        queue(other).is_some_and(|longer| longer > SLACK && queue(node).is_some_and(|shorter| shorter < longer / 2))
-            && !tracks.is_slow_everywhere()
-    }
-
     pub(crate) fn round_trip(&self, node: NodeId) -> Duration {
         self.with(node, |peer| peer.pace().smooth).unwrap_or(UNKNOWN_ROUND_TRIP)
     }
@@ -300,7 +214,7 @@ impl Health {
                 peer.zone.track.pace = Some(pace);
                 peer.zone.note_queue(sample.saturating_sub(pace.least), peer.now);
             }
-            peer.zone.lateness -= peer.zone.lateness / LATENESS_CALLS;
+            peer.zone.note_answered_call();
             peer.node.answered(peer.now);
             peer.zone.track.answered(peer.now);
         }
@@ -346,35 +260,6 @@ impl Health {
         for track in zones.iter_mut().map(|zone| &mut zone.track).chain(nodes.values_mut().map(|(track, _)| track)) {
             track.unanswered_since = None;
         }
-    }
-
-    /// Whether a round that relies on `chosen` should ask `third` as well: because it may well answer before one of
-    /// them, or because it is time to find out whether it has recovered.
-    pub(crate) fn is_worth_asking(&self, third: NodeId, chosen: impl Iterator<Item = NodeId>) -> bool {
-        let (mut tracks, now) = (self.0.lock(), Instant::now());
-        let (mut slowest, mut is_risky) = (Duration::ZERO, false);
-        for node in chosen {
-            if let Some(peer) = tracks.peer(node, now) {
-                (slowest, is_risky) = (slowest.max(peer.pace().smooth), is_risky || peer.is_shaky());
-            }
-        }
-        let credit = MAX_HEDGE_CREDIT.min(tracks.hedge_credit + 1);
-        tracks.hedge_credit = credit;
-        let Some(peer) = tracks.peer(third, now) else { return false };
-        let (pace, is_suspect) = (peer.pace(), peer.is_suspect());
-        // During a move, a quick replica may be left out only because no quorum needs it.
-        if !is_suspect && pace.likely() < slowest {
-            return false;
-        }
-        let may_help = match is_suspect {
-            true => peer.is_barely_suspect() && pace.smooth + SLACK < slowest,
-            false => (is_risky && !peer.is_shaky()) || pace.smooth + SLACK < slowest,
-        };
-        if may_help && credit >= ROUNDS_PER_HEDGE && !tracks.is_slow_everywhere() {
-            tracks.hedge_credit -= ROUNDS_PER_HEDGE;
-            return true;
-        }
-        (is_suspect || pace.least + SLACK < slowest) && tracks.peer(third, now).is_some_and(Peer::take_second_chance)
     }
 
     /// Until when an answer to a call made at `asked` is worth waiting for. A zone that is already away gets only two
@@ -480,5 +365,5 @@ async fn a_zone_that_is_away_gets_two_trips_unless_the_own_line_is_full() {
         health.patience(silent, Instant::now()) - Instant::now()
     };
     assert!(patience_after(trip) < SECOND_CHANCE);
-    assert_eq!(patience_after(trip + FULL_LINE * 2), AWAY_AFTER);
+    assert_eq!(patience_after(trip + line::FULL_LINE * 2), AWAY_AFTER);
 }

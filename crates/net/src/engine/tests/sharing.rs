@@ -1,0 +1,113 @@
+//! Many transfers on one thin line.
+
+use std::num::NonZeroU64;
+
+use super::*;
+use crate::Cap;
+
+/// Keeps blocks going from each of `senders` to the last node for 20 s, over one line of 20 Mbit/s. Returns the share
+/// of the line that each got, and how long node 0's small calls took.
+fn share_a_line(world: &mut World, senders: &[Class]) -> (Vec<f64>, Vec<Duration>) {
+    let (byte_time, block, far) = (Duration::from_nanos(400), request(1, MIB / 4, 0), world.nodes.len() - 1);
+    world.line = Some((byte_time, far));
+    let start = |world: &mut World, sender: usize| world.start(sender, far, senders[sender], block.clone());
+    let mut blocks: Vec<Pending> = (0..senders.len() * 8).map(|slot| start(world, slot / 8)).collect();
+    let (end, mut shares, mut waits) = (world.now + 20 * SECOND, vec![0.0; senders.len()], Vec::new());
+    while world.now < end {
+        waits.push(world.call(0, far).unwrap());
+        for (slot, pending) in blocks.iter_mut().enumerate() {
+            if pending.try_recv().is_ok_and(|outcome| outcome.is_ok()) {
+                shares[slot / 8] += (byte_time * block.len() as u32).div_duration_f64(20 * SECOND);
+                *pending = start(world, slot / 8);
+            }
+        }
+    }
+    waits.sort();
+    (shares, waits)
+}
+
+#[test]
+fn an_upload_fills_a_long_lossy_line() {
+    let mut world = warm(2);
+    world.loss = 0.01;
+    let (shares, _) = share_a_line(&mut world, &[Class::Bulk]);
+    assert!(shares[0] > 0.8, "{shares:?}");
+}
+
+#[test]
+fn uploads_from_many_nodes_leave_small_calls_their_speed() {
+    let (shares, waits) = share_a_line(&mut warm(9), &[Class::Bulk; 8]);
+    assert!(shares.iter().sum::<f64>() > 0.8, "{shares:?}");
+    assert!(waits[waits.len() * 9 / 10] < ROUND_TRIP * 3 / 2, "{waits:?}");
+}
+
+#[test]
+fn repair_that_begins_behind_a_standing_queue_does_not_take_it_for_part_of_the_path() {
+    [true, false].into_iter().for_each(repair_yields_to_a_standing_queue);
+}
+
+fn repair_yields_to_a_standing_queue(began_the_handshake: bool) {
+    const UPLOADS: usize = 30;
+    let (mut world, far) = (World::new(UPLOADS + 2, 0), UPLOADS + 1);
+    let (dialler, other) = if began_the_handshake { (0, world.id(far)) } else { (far, world.id(0)) };
+    world.act(dialler, |engine, now, out| engine.keep_warm(now, other, out));
+    world.run(SECOND);
+    world.warm_all();
+    world.run(30 * SECOND);
+    world.line = Some((Duration::from_nanos(400), far));
+    let upload = |sender| world.start(sender, far, Class::Bulk, request(0, 3 * MIB, 0));
+    let _uploads: Vec<_> = (1..=UPLOADS).map(upload).collect();
+    world.run(5 * SECOND);
+
+    let (before, _repair) = (world.sent.len(), world.start(0, far, Class::Repair, request(0, 3 * MIB, 0)));
+    world.run(15 * SECOND);
+    let packets = |node| world.sent[before..].iter().filter(|(from, _)| *from == node).count();
+    assert!(packets(0) < packets(1) / 2, "repair sent {} packets, and an upload {}", packets(0), packets(1));
+}
+
+#[test]
+fn fifty_uploads_do_not_drown_a_line_whose_queue_does_not_show() {
+    let mut world = warm(51);
+    world.longest_queue = Duration::from_millis(10);
+    let (before, start) = (world.sent.len(), world.now);
+    let (shares, _) = share_a_line(&mut world, &[Class::Bulk; 50]);
+    let bytes: usize = world.sent[before..].iter().filter(|(from, _)| *from < 50).map(|(_, packet)| packet.len()).sum();
+    let offered = (world.line.unwrap().0 * bytes as u32).div_duration_f64(world.now - start);
+    assert!(offered < 1.3 && shares.iter().sum::<f64>() > 0.6, "{offered} of the line, {shares:?}");
+}
+
+#[test]
+fn repair_takes_an_idle_line_and_yields_it_to_an_upload_from_another_node() {
+    let (alone, _) = share_a_line(&mut warm(4), &[Class::Repair; 3]);
+    assert!(alone.iter().sum::<f64>() > 0.75, "{alone:?}");
+    let (shared, _) = share_a_line(&mut warm(5), &[Class::Bulk, Class::Repair, Class::Repair, Class::Repair]);
+    assert!(shared[0] > 0.6, "{shared:?}");
+}
+
+#[test]
+fn a_route_that_has_become_longer_is_not_taken_for_a_queue() {
+    let mut world = warm(2);
+    world.one_way *= 2;
+    let (shares, _) = share_a_line(&mut world, &[Class::Bulk]);
+    assert!(shares[0] > 0.5, "{shares:?}");
+}
+
+#[test]
+fn the_nodes_of_a_site_share_its_cap_and_any_one_may_use_it_all() {
+    // A quarter of the line.
+    let rate = NonZeroU64::new(625_000);
+    for (senders, one_way) in [(1, ONE_WAY), (4, ONE_WAY), (4, Duration::from_millis(2))] {
+        for (site, cap) in [(0..4, Cap { send: rate, receive: None }), (4..5, Cap { send: None, receive: rate })] {
+            let mut world = World::new(5, 0);
+            world.one_way = one_way;
+            world.warm_all();
+            for node in site.clone() {
+                let neighbours = site.clone().filter(|other| *other != node).map(|other| world.id(other)).collect();
+                world.nodes[node].engine.set_cap(cap, neighbours);
+            }
+            let (shares, _) = share_a_line(&mut world, &vec![Class::Bulk; senders]);
+            let total: f64 = shares.iter().sum();
+            assert!((0.18..0.26).contains(&total), "{shares:?} with {cap:?} at {one_way:?}");
+        }
+    }
+}
