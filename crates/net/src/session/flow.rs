@@ -11,15 +11,13 @@ use super::{
     delay::Delay,
     link::Sender,
     message::{Message, MessageId},
+    slack::{GivenUp, Slack},
     window::Window,
 };
 use crate::wire::{CLASSES, Receipt};
 
 /// The longest that a receiver holds back an acknowledgement.
 pub const ACK_DELAY: Duration = Duration::from_millis(10);
-
-/// Allows for a peer that is busy for a moment, before silence alone makes a piece count as lost.
-const SILENCE_SLACK: Duration = Duration::from_millis(50);
 
 /// The most pieces sent in one go, so that one transfer cannot keep the engine from small messages.
 const MAX_BURST: usize = 48;
@@ -32,6 +30,7 @@ pub struct Flow {
     /// By packet counter, and so by time.
     in_flight: BTreeMap<u32, Sent>,
     newest_acknowledged: u32,
+    slack: Slack,
 }
 
 struct Lane {
@@ -51,7 +50,13 @@ impl Flow {
     pub fn new(now: Instant) -> Self {
         let lane = |class| Lane { window: Window::new(now, class), queue: VecDeque::new() };
         let lanes = CLASSES.map(lane);
-        Self { messages: BTreeMap::new(), lanes, in_flight: BTreeMap::new(), newest_acknowledged: 0 }
+        Self {
+            messages: BTreeMap::new(),
+            lanes,
+            in_flight: BTreeMap::new(),
+            newest_acknowledged: 0,
+            slack: Slack::new(now),
+        }
     }
 
     pub fn push(&mut self, message: Message) {
@@ -73,6 +78,7 @@ impl Flow {
     /// Returns the messages that have now arrived whole.
     pub fn acknowledge(&mut self, now: Instant, receipt: Receipt, delay: &Delay, over_cap: Duration) -> Vec<MessageId> {
         self.newest_acknowledged = self.newest_acknowledged.max(receipt.newest);
+        self.slack.on_receipt(now, receipt);
         let (round_trip, queue, mut delivered) = (delay.round_trip(), delay.queue().max(over_cap), Vec::new());
         self.lanes.iter_mut().for_each(|lane| lane.window.pause(now, over_cap));
         let span = receipt.newest.saturating_sub(Receipt::SPAN)..=receipt.newest;
@@ -92,7 +98,14 @@ impl Flow {
     pub fn pump(&mut self, sender: &mut Sender) {
         let (now, round_trip) = (sender.now, sender.link.delay.round_trip());
         while self.next_loss(&sender.link.delay).is_some_and(|at| at <= now) {
-            let Some((_, Sent { at, class, message, index })) = self.in_flight.pop_first() else { break };
+            let Some((counter, Sent { at, class, message, index })) = self.in_flight.pop_first() else { break };
+            if counter > self.newest_acknowledged {
+                self.slack.note_given_up(GivenUp {
+                    counter,
+                    due: at + round_trip,
+                    followed_by: sender.link.cipher.next(),
+                });
+            }
             let lane = &mut self.lanes[class as usize];
             lane.window.lost(now, at);
             if self.messages.contains_key(&message) {
@@ -125,7 +138,7 @@ impl Flow {
     /// When the oldest piece in flight counts as lost: sooner if a later packet is known to have arrived.
     fn next_loss(&self, delay: &Delay) -> Option<Instant> {
         let (counter, sent) = self.in_flight.first_key_value()?;
-        let slack = if *counter < self.newest_acknowledged { ACK_DELAY } else { ACK_DELAY + SILENCE_SLACK };
+        let slack = if *counter < self.newest_acknowledged { ACK_DELAY } else { ACK_DELAY + self.slack.allowed() };
         Some(sent.at + delay.overdue() + delay.round_trip() / 16 + slack)
     }
 }

@@ -9,6 +9,7 @@ mod delay;
 mod flow;
 mod link;
 mod message;
+mod slack;
 mod window;
 
 use std::time::{Duration, Instant};

@@ -179,3 +179,37 @@ fn a_pair_that_was_relayed_does_not_depend_on_its_relay_once_its_own_link_return
         assert!(world.call(0, 1).unwrap() <= limit && world.call(1, 0).unwrap() <= limit, "{cut_for} s, {in_use}");
     }
 }
+
+#[test]
+fn a_peer_that_reads_its_packets_in_fits_is_not_sent_them_twice() {
+    let (mut world, mut random) = (warm(2), StdRng::seed_from_u64(0));
+    world.sent.clear();
+    let (mut uploads, photo) = (Vec::new(), request(1, 50 * PIECE, 0));
+    for _ in 0..100 {
+        uploads.push(world.start(0, 1, Class::Bulk, photo.clone()));
+        world.stalled = Some((1, world.now + Duration::from_millis(random.random_range(0..400))));
+        world.run(SECOND);
+        (0..10).for_each(|_| assert!(world.call(0, 1).is_ok()));
+    }
+    uploads.into_iter().for_each(|upload| assert!(world.finish(upload).is_ok()));
+    let pieces = world.sent.iter().filter(|(_, packet)| packet.len() > PIECE).count();
+    assert!(pieces < 100 * 50 * 11 / 10, "{pieces} pieces");
+}
+
+#[test]
+fn a_lost_receipt_does_not_make_the_next_loss_take_longer_to_notice() {
+    let (mut world, photo) = (warm(2), request(1, 20 * PIECE, 0));
+    let mut upload_despite = |cut| {
+        let (start, upload) = (world.now, world.start(0, 1, Class::Bulk, photo.clone()));
+        world.cuts.insert(cut);
+        world.run(ROUND_TRIP * 3 / 2);
+        world.cuts.clear();
+        world.finish(upload).unwrap();
+        let took = world.now - start;
+        world.run(SECOND);
+        took
+    };
+    upload_despite((1, 0));
+    let took = upload_despite((0, 1));
+    assert!(took < 4 * ROUND_TRIP, "{took:?}");
+}

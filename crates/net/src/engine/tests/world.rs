@@ -37,6 +37,8 @@ pub struct World {
     /// What would wait longer for that line is dropped.
     pub longest_queue: Duration,
     line_free: Instant,
+    /// Until when a node reads no packet.
+    pub stalled: Option<(usize, Instant)>,
     /// Packets from the first to the second are lost.
     pub cuts: HashSet<(usize, usize)>,
     /// Every packet that was sent, with its sender.
@@ -93,6 +95,7 @@ impl World {
             line: None,
             longest_queue: Duration::MAX,
             line_free: now,
+            stalled: None,
             cuts: HashSet::new(),
             sent: Vec::new(),
             on_the_way: BTreeMap::new(),
@@ -177,8 +180,12 @@ impl World {
         let arrival = self.on_the_way.first_entry().filter(|first| alarm.is_none_or(|(at, _)| first.key().0 <= at));
         match (arrival, alarm) {
             (Some(first), _) if first.key().0 <= until => {
-                let ((at, ..), (from, to, packet)) = first.remove_entry();
+                let ((at, number, copy), (from, to, packet)) = first.remove_entry();
                 self.now = at;
+                if let Some((_, until)) = self.stalled.filter(|&(node, until)| address(node) == to && at < until) {
+                    self.on_the_way.insert((until, number, copy), (from, to, packet));
+                    return true;
+                }
                 let to = (0..self.nodes.len()).find(|node| address(*node) == to);
                 if let Some(to) = to.filter(|to| !self.cuts.contains(&(from, *to))) {
                     self.deliver(from, to, &packet);
