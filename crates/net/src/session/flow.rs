@@ -11,7 +11,7 @@ use super::{
     delay::Delay,
     link::Sender,
     message::{Message, MessageId},
-    slack::{GivenUp, Slack},
+    slack::Slack,
     window::Window,
 };
 use crate::wire::{CLASSES, Receipt};
@@ -78,11 +78,13 @@ impl Flow {
     /// Returns the messages that have now arrived whole.
     pub fn acknowledge(&mut self, now: Instant, receipt: Receipt, delay: &Delay, over_cap: Duration) -> Vec<MessageId> {
         self.newest_acknowledged = self.newest_acknowledged.max(receipt.newest);
-        self.slack.on_receipt(now, receipt);
         let (round_trip, queue, mut delivered) = (delay.round_trip(), delay.queue().max(over_cap), Vec::new());
         self.lanes.iter_mut().for_each(|lane| lane.window.pause(now, over_cap));
         let span = receipt.newest.saturating_sub(Receipt::SPAN)..=receipt.newest;
+        // An earlier piece may have waited only because a receipt was lost.
+        let mut last_sent = now;
         for (_, sent) in self.in_flight.extract_if(span, |counter, _| receipt.covers(*counter)) {
+            last_sent = sent.at;
             self.lanes[sent.class as usize].window.arrived(now, sent.at, round_trip, queue);
             let Some((_, lacking)) = self.messages.get_mut(&sent.message) else { continue };
             *lacking -= 1;
@@ -91,6 +93,7 @@ impl Flow {
                 delivered.push(sent.message);
             }
         }
+        self.slack.note_lateness(now, (now - last_sent).saturating_sub(round_trip + ACK_DELAY));
         delivered
     }
 
@@ -98,14 +101,7 @@ impl Flow {
     pub fn pump(&mut self, sender: &mut Sender) {
         let (now, round_trip) = (sender.now, sender.link.delay.round_trip());
         while self.next_loss(&sender.link.delay).is_some_and(|at| at <= now) {
-            let Some((counter, Sent { at, class, message, index })) = self.in_flight.pop_first() else { break };
-            if counter > self.newest_acknowledged {
-                self.slack.note_given_up(GivenUp {
-                    counter,
-                    due: at + round_trip,
-                    followed_by: sender.link.cipher.next(),
-                });
-            }
+            let Some((_, Sent { at, class, message, index })) = self.in_flight.pop_first() else { break };
             let lane = &mut self.lanes[class as usize];
             lane.window.lost(now, at);
             if self.messages.contains_key(&message) {
@@ -138,7 +134,7 @@ impl Flow {
     /// When the oldest piece in flight counts as lost: sooner if a later packet is known to have arrived.
     fn next_loss(&self, delay: &Delay) -> Option<Instant> {
         let (counter, sent) = self.in_flight.first_key_value()?;
-        let slack = if *counter < self.newest_acknowledged { ACK_DELAY } else { ACK_DELAY + self.slack.allowed() };
+        let slack = if *counter < self.newest_acknowledged { ACK_DELAY } else { ACK_DELAY + self.slack.at(sent.at) };
         Some(sent.at + delay.overdue() + delay.round_trip() / 16 + slack)
     }
 }
