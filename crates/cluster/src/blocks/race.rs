@@ -163,6 +163,7 @@ async fn watch(
         probe::reached("transfer_doubted");
         doubt.take().map(|doubt| doubt())
     };
+    let began = Instant::now();
     if cluster.is_up(peer) {
         sleep(CHECK_EVERY + cluster.health.round_trip(peer).min(LONGEST_ROUND_TRIP)).await;
     } else {
@@ -181,7 +182,8 @@ async fn watch(
                 break outcome;
             }
             cast_doubt();
-            let patience = cluster.health.patience(peer, asked);
+            // A check that is older than the transfer may have been lost in a cut that has since ended.
+            let patience = cluster.health.patience(peer, asked.max(began));
             if patience <= Instant::now() {
                 return;
             }
