@@ -23,7 +23,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::{Cluster, Error, Result};
 
-/// A reading older than this is from a zone that has gone away. It is forgotten, unless most clocks have jumped.
+/// A reading older than this is from a zone that has gone away.
 const MAX_AGE: Duration = Duration::from_secs(120);
 
 /// After a start, the zones that can answer have done so this long after the first.
@@ -108,9 +108,17 @@ impl Reading {
     }
 }
 
-pub(crate) struct ClusterClock {
+#[derive(Clone, Copy)]
+struct Verdict {
     /// Its wall clock is the median.
-    cluster: RwLock<Reading>,
+    reading: Reading,
+    /// In microseconds: a jump ahead that has lost its majority only because a zone went away. Dates are still judged
+    /// with it, or what had run out would revive. Nothing else heeds it, since nobody can set an absent clock right.
+    lead: u64,
+}
+
+pub(crate) struct ClusterClock {
+    cluster: RwLock<Verdict>,
     agreed: AtomicBool,
     /// Whether the median has gainsaid the steady time since most clocks last agreed with it.
     has_jumped: AtomicBool,
@@ -123,7 +131,7 @@ pub(crate) struct ClusterClock {
 
 impl ClusterClock {
     pub(crate) fn new(own: u64) -> Self {
-        let cluster = RwLock::new(Reading::new(Clocks { wall: own, steady: None }));
+        let cluster = RwLock::new(Verdict { reading: Reading::new(Clocks { wall: own, steady: None }), lead: 0 });
         let [agreed, has_jumped, heard] = Default::default();
         Self {
             cluster,
@@ -138,7 +146,7 @@ impl ClusterClock {
 
     /// What a node whose wall clock reads `own` tells the others.
     pub(super) fn show(&self, own: u64) -> Clocks {
-        Clocks { wall: own, ..self.cluster.read().now() }
+        Clocks { wall: own, ..self.cluster.read().reading.now() }
     }
 
     pub(super) fn observe(&self, zone: Zone, clocks: Clocks, round_trip: Duration) {
@@ -149,12 +157,11 @@ impl ClusterClock {
     /// `all_zones` counts those not heard too.
     pub(super) fn adjust(&self, own: u64, all_zones: usize) {
         let mut zones = self.zones.lock();
-        // Clocks that were set right would otherwise lose their majority by an absence, and what had run out would revive.
-        if !(self.has_jumped.load(Ordering::Relaxed) && rule("absence_undoes_no_jump")) {
-            zones.retain(|_, reading| reading.at.elapsed() < MAX_AGE);
-        }
-        let others = zones.values().filter(|_| rule("median_clock")).map(|reading| reading.now());
-        let readings: Vec<Clocks> = [self.show(own)].into_iter().chain(others).collect();
+        let has_jumped = self.has_jumped.load(Ordering::Relaxed) && rule("absence_undoes_no_jump");
+        let life = if has_jumped { Duration::from_micros(DOUBT) } else { MAX_AGE };
+        zones.retain(|_, reading| reading.at.elapsed() < life);
+        let fresh = zones.values().filter(|reading| reading.at.elapsed() < MAX_AGE && rule("median_clock"));
+        let readings: Vec<Clocks> = [self.show(own)].into_iter().chain(fresh.map(|reading| reading.now())).collect();
         let mut walls: Vec<u64> = readings.iter().map(|clocks| clocks.wall).collect();
         walls.sort_unstable();
         let median = self.break_tie(readings[0], [walls[(walls.len() - 1) / 2], walls[walls.len() / 2]]);
@@ -170,7 +177,10 @@ impl ClusterClock {
         let is_borne_out = carried.map_or(may_begin, |steady| steady.micros.abs_diff(median) < JUMP);
         let afresh = Steady { micros: median, confirmed: median, is_borrowed: false };
         let steady = if is_borne_out { Some(afresh) } else { carried };
-        let before = replace(&mut *self.cluster.write(), Reading::new(Clocks { wall: median, steady })).now();
+        let with_absent = zones.values().map(|reading| reading.now().wall).chain([own]);
+        let lead = if is_borne_out && has_jumped { lead_of_most(with_absent, median) } else { 0 };
+        let verdict = Verdict { reading: Reading::new(Clocks { wall: median, steady }), lead };
+        let before = replace(&mut *self.cluster.write(), verdict).reading.now();
         // A node that has just started learns from the steady time where the median has been.
         let learned = steady.filter(|_| before.steady.is_none()).map_or(0, |steady| steady.micros);
         if before.wall.max(learned).saturating_sub(median) >= JUMP {
@@ -198,6 +208,12 @@ impl ClusterClock {
         own.steady.filter(has_a_say).and_then(borne_out).unwrap_or(nearer)
     }
 
+    fn times(&self) -> Times {
+        let Verdict { reading, lead } = *self.cluster.read();
+        let Clocks { wall, steady } = reading.now();
+        Times { median: wall.saturating_add(lead), steady: steady.map_or(wall, |steady| steady.micros) }
+    }
+
     pub(super) fn has_heard(&self) -> bool {
         self.heard.load(Ordering::Acquire)
     }
@@ -211,6 +227,13 @@ impl ClusterClock {
     pub(crate) fn is_agreed(&self) -> bool {
         self.agreed.load(Ordering::Relaxed)
     }
+}
+
+/// How far most of `walls` are ahead of `median`, if that is a jump.
+fn lead_of_most(walls: impl Iterator<Item = u64>, median: u64) -> u64 {
+    let mut leads: Vec<u64> = walls.map(|wall| wall.saturating_sub(median)).collect();
+    leads.sort_unstable();
+    leads.get(leads.len().saturating_sub(1) / 2).copied().filter(|&lead| lead >= JUMP).unwrap_or(0)
 }
 
 /// The steady time that most of those who have one carry. A node that has restarted learns it again this way, and one
@@ -231,7 +254,7 @@ fn carried(readings: &[Clocks], median: u64) -> Option<Steady> {
 impl Cluster {
     /// The cluster's time, in microseconds since 1970.
     pub fn now(&self) -> u64 {
-        self.times().median
+        self.clock.cluster.read().reading.now().wall
     }
 
     /// For judging a date. A node that has just started knows only its own clock, and first waits to hear others.
@@ -248,8 +271,7 @@ impl Cluster {
     }
 
     pub fn times(&self) -> Times {
-        let Clocks { wall: median, steady } = self.clock.cluster.read().now();
-        Times { median, steady: steady.map_or(median, |steady| steady.micros) }
+        self.clock.times()
     }
 }
 
@@ -272,6 +294,27 @@ mod tests {
                 assert_eq!(steady, Some(if hour < 2 + 24 { hour * HOUR } else { wall }), "in hour {hour}");
             }
             tokio::time::advance(Duration::from_micros(HOUR)).await;
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn the_wrong_clock_of_a_lost_site_expires_no_object_early_and_is_forgotten_after_a_day() {
+        const MINUTE: u64 = 60_000_000;
+        let nodes = ["right", "wrong", "lost"].map(|zone| (Zone(zone.into()), ClusterClock::new(0)));
+        for minute in 0..30 * 60 {
+            let (truth, jump) = (minute * MINUTE, if minute < 5 { 0 } else { 365 * DOUBT });
+            let wall = |zone: &Zone| if *zone == nodes[0].0 { truth } else { truth + jump };
+            let present = &nodes[..if minute < 10 { 3 } else { 2 }];
+            for (own, clock) in present {
+                for (zone, other) in present.iter().filter(|(zone, _)| zone != own) {
+                    clock.observe(zone.clone(), other.show(wall(zone)), Duration::ZERO);
+                }
+                clock.adjust(wall(own), nodes.len());
+                assert_eq!(clock.times().earlier(), truth, "in minute {minute}");
+            }
+            let later = if minute < 9 + 24 * 60 { truth + jump } else { truth };
+            assert_eq!(nodes[0].1.times().later(), later, "in minute {minute}");
+            tokio::time::advance(Duration::from_micros(MINUTE)).await;
         }
     }
 

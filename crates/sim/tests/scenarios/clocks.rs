@@ -347,3 +347,16 @@ fn a_node_that_restarts_beside_a_clock_that_has_crept_back_revives_nothing() {
         })
     });
 }
+
+#[test]
+fn absent_wrong_clocks_do_not_count_once_those_that_are_left_agree() {
+    Setup { zones: 4, partitions: 1, ..Setup::default() }.run(async |w| {
+        let (began, nodes) = (beginning(w), w.nodes());
+        w.wait(10).await;
+        set_clocks(w, &nodes[1..], YEAR).await;
+        nodes[2..].iter().for_each(|&node| w.crash(node));
+        w.wait(150).await;
+        set_clocks(w, &nodes[1..2], 0).await;
+        assert_eq!([nodes[0], nodes[1]].map(|node| error_of_expiries(w, node, began)), [0, 0]);
+    })
+}
