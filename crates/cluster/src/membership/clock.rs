@@ -112,9 +112,9 @@ impl Reading {
 struct Verdict {
     /// Its wall clock is the median.
     reading: Reading,
-    /// In microseconds: a jump ahead that has lost its majority only because a zone went away. Dates are still judged
-    /// with it, or what had run out would revive. Nothing else heeds it, since nobody can set an absent clock right.
-    lead: u64,
+    /// In microseconds: a jump that has lost its majority only because a zone went away. It may have set the clocks right,
+    /// so [`Times`] still show it. Nothing else heeds it, since nobody can correct an absent clock.
+    orphaned_jump: i64,
 }
 
 pub(crate) struct ClusterClock {
@@ -131,7 +131,8 @@ pub(crate) struct ClusterClock {
 
 impl ClusterClock {
     pub(crate) fn new(own: u64) -> Self {
-        let cluster = RwLock::new(Verdict { reading: Reading::new(Clocks { wall: own, steady: None }), lead: 0 });
+        let cluster =
+            RwLock::new(Verdict { reading: Reading::new(Clocks { wall: own, steady: None }), orphaned_jump: 0 });
         let [agreed, has_jumped, heard] = Default::default();
         Self {
             cluster,
@@ -178,8 +179,8 @@ impl ClusterClock {
         let afresh = Steady { micros: median, confirmed: median, is_borrowed: false };
         let steady = if is_borne_out { Some(afresh) } else { carried };
         let with_absent = zones.values().map(|reading| reading.now().wall).chain([own]);
-        let lead = if is_borne_out && has_jumped { lead_of_most(with_absent, median) } else { 0 };
-        let verdict = Verdict { reading: Reading::new(Clocks { wall: median, steady }), lead };
+        let orphaned_jump = if is_borne_out && has_jumped { jump_of_most(with_absent, median).unwrap_or(0) } else { 0 };
+        let verdict = Verdict { reading: Reading::new(Clocks { wall: median, steady }), orphaned_jump };
         let before = replace(&mut *self.cluster.write(), verdict).reading.now();
         // A node that has just started learns from the steady time where the median has been.
         let learned = steady.filter(|_| before.steady.is_none()).map_or(0, |steady| steady.micros);
@@ -209,9 +210,9 @@ impl ClusterClock {
     }
 
     fn times(&self) -> Times {
-        let Verdict { reading, lead } = *self.cluster.read();
+        let Verdict { reading, orphaned_jump } = *self.cluster.read();
         let Clocks { wall, steady } = reading.now();
-        Times { median: wall.saturating_add(lead), steady: steady.map_or(wall, |steady| steady.micros) }
+        Times { median: wall.saturating_add_signed(orphaned_jump), steady: steady.map_or(wall, |steady| steady.micros) }
     }
 
     pub(super) fn has_heard(&self) -> bool {
@@ -229,11 +230,12 @@ impl ClusterClock {
     }
 }
 
-/// How far most of `walls` are ahead of `median`, if that is a jump.
-fn lead_of_most(walls: impl Iterator<Item = u64>, median: u64) -> u64 {
-    let mut leads: Vec<u64> = walls.map(|wall| wall.saturating_sub(median)).collect();
-    leads.sort_unstable();
-    leads.get(leads.len().saturating_sub(1) / 2).copied().filter(|&lead| lead >= JUMP).unwrap_or(0)
+/// How far most of `walls` are ahead of `median`, or behind it, if that is a jump.
+fn jump_of_most(walls: impl Iterator<Item = u64>, median: u64) -> Option<i64> {
+    let mut walls: Vec<u64> = walls.collect();
+    walls.sort_unstable();
+    let nearest = median.clamp(walls[walls.len().checked_sub(1)? / 2], walls[walls.len() / 2]);
+    nearest.checked_signed_diff(median).filter(|jump| jump.unsigned_abs() >= JUMP)
 }
 
 /// The steady time that most of those who have one carry. A node that has restarted learns it again this way, and one

@@ -316,8 +316,10 @@ fn one_wrong_clock_of_the_two_that_are_left_ends_nothing_early() {
 
 #[test]
 fn clocks_that_were_set_right_do_not_go_back_when_one_of_them_leaves() {
-    for seconds_apart in [0, 5] {
-        needs_rule("absence_undoes_no_jump", || {
+    for (rule, seconds_apart) in
+        ["tie_undoes_no_jump", "absence_undoes_no_jump"].into_iter().flat_map(|it| [(it, 0), (it, 5)])
+    {
+        needs_rule(rule, || {
             Setup { partitions: 1, ..Setup::default() }.run(async |w| {
                 let (began, [a, _, c]) = (beginning(w), w.replicas("k"));
                 w.wait(10).await;
@@ -325,9 +327,23 @@ fn clocks_that_were_set_right_do_not_go_back_when_one_of_them_leaves() {
                 set_clocks(w, &[a], HOUR).await;
                 let two = with_two_clocks_left(w).await;
                 assert_eq!(two.map(|node| error_of_expiries(w, node, began)), [1, 1]);
+                assert_eq!(hours_ahead(w, began, w.cluster(a).now()), 1);
             })
         });
     }
+}
+
+#[test]
+fn nor_does_a_clock_that_was_left_ahead_then_expire_objects_early() {
+    needs_rule("absence_undoes_no_jump", || {
+        Setup { partitions: 1, ..Setup::default() }.run(async |w| {
+            let (began, [a, _, c]) = (beginning(w), w.replicas("k"));
+            w.wait(10).await;
+            set_clocks(w, &[a, c], -48 * HOUR).await;
+            let two = with_two_clocks_left(w).await;
+            assert_eq!(two.map(|node| hours_ahead(w, began, w.cluster(node).times().earlier())), [-48, -48]);
+        })
+    });
 }
 
 #[test]
