@@ -16,7 +16,7 @@ use super::{
     race::{Event, Race},
     steering::Direction,
 };
-use crate::{Cluster, Result, gateway::quorum::Votes, replica::calls::Voted};
+use crate::{Cluster, Result, gateway::votes::Votes, replica::calls::Voted};
 
 /// Blocks that are adopted in one trip: 4 GiB of body.
 const MAX_IN_TRIP: usize = 4096;

@@ -25,7 +25,7 @@ use super::{
 };
 use crate::{
     Cluster, Error, Result,
-    gateway::quorum::Votes,
+    gateway::votes::Votes,
     replica::calls::{At, Voted},
     rpc::{Failure, Refusal},
 };

@@ -14,7 +14,7 @@ use cobble_model::{
 };
 use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
 
-use super::quorum::{Fanout, Votes};
+use super::{quorum::Fanout, votes::Votes};
 use crate::{
     Cluster, Found, Result,
     replica::{

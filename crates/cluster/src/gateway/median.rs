@@ -13,7 +13,7 @@ use cobble_model::{
 };
 use tokio::sync::oneshot;
 
-use super::quorum::Votes;
+use super::votes::Votes;
 use crate::{
     Cluster,
     replica::calls::{At, Held, Read, Seat, Voted},

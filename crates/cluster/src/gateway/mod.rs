@@ -11,6 +11,7 @@ pub(crate) mod quorum;
 mod read;
 mod register;
 pub(crate) mod tally;
+pub(crate) mod votes;
 mod write;
 
 use std::{collections::BTreeMap, sync::Arc};

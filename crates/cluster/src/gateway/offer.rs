@@ -15,7 +15,8 @@ use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 use tokio::time::Instant;
 
 use super::{
-    quorum::{Fanout, Votes},
+    quorum::Fanout,
+    votes::Votes,
     write::{Heard, Written},
 };
 use crate::{

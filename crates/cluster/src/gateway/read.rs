@@ -12,7 +12,7 @@ use cobble_model::{
 };
 use futures::channel::mpsc;
 
-use super::quorum::{Fanout, Votes};
+use super::{quorum::Fanout, votes::Votes};
 use crate::{
     Cluster, Error, Result,
     replica::calls::{Held, Kept, Read, Stored},

@@ -8,7 +8,7 @@ use std::{ops::ControlFlow, sync::Arc};
 use cobble_model::{Content, Entry, Key, NodeId, Stamp, probe::rule};
 use tokio::time::Instant;
 
-use super::quorum::{Fanout, Votes};
+use super::{quorum::Fanout, votes::Votes};
 use crate::{
     Cluster, Error, Result,
     replica::calls::{Ask, Asked, Question, Source, Store, Stored},

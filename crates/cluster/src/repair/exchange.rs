@@ -1,4 +1,4 @@
-//! When to compare with a peer, and what a finished comparison does for the floors.
+//! When to compare with a peer, and what to pull from it.
 //!
 //! There is no timer for its own sake. An exchange is due when the link to the peer returns, or when either side's
 //! digests have changed since the last one. So an idle cluster is silent, but for one round of marks in each
@@ -6,24 +6,20 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use cobble_model::{
-    Epoch, Marks, NodeId, PartitionId, Stamp,
-    id::short_hash,
-    marks::covered,
-    probe::{reached, rule},
-};
+use cobble_model::{Epoch, Marks, NodeId, PartitionId, id::short_hash, probe::rule};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
 use super::{
     calls::{Compare, Compared, Difference, Digest, Summarise, Summary},
+    floors::{marks_wait_for, note_pulls},
     gaps,
-    pull::{Mode, Pull, PullError, Terms},
+    pull::{Mode, PullError},
     round::{MAX_PARTITIONS, Order, pull_all},
 };
 use crate::{
     Cluster,
-    replica::{State, Txn},
+    replica::State,
     rpc::{Refusal, Router},
 };
 
@@ -86,19 +82,9 @@ impl Peer {
     }
 }
 
-/// What the latest finished pull of a partition from one source has shown.
-#[derive(Clone, Copy)]
-struct Pulled {
-    since: Epoch,
-    own_incarnation: u32,
-    covered: Stamp,
-    source_floor: Stamp,
-}
-
 #[derive(Default)]
 pub(super) struct Exchanges {
     peers: Mutex<BTreeMap<NodeId, Peer>>,
-    pulled: Mutex<BTreeMap<(PartitionId, NodeId), Pulled>>,
 }
 
 impl Exchanges {
@@ -125,16 +111,6 @@ impl Exchanges {
         waits
     }
 
-    /// A pull counts only under the placement and the incarnation in which it was made.
-    fn pulled(&self, state: &State, partition: PartitionId, source: NodeId) -> Option<Pulled> {
-        let now = (state.placement(partition)?.since, state.partition(partition).incarnation(state.id));
-        self.pulled
-            .lock()
-            .get(&(partition, source))
-            .copied()
-            .filter(|pulled| (pulled.since, pulled.own_incarnation) == now)
-    }
-
     fn follow_layout(&self, state: &State) {
         let mut peers = self.peers.lock();
         peers.values_mut().for_each(|peer| peer.shared.clear());
@@ -144,7 +120,6 @@ impl Exchanges {
             }
         }
         peers.retain(|_, peer| peer.running || !peer.shared.is_empty());
-        self.pulled.lock().retain(|(_, source), _| peers.contains_key(source));
     }
 }
 
@@ -216,6 +191,7 @@ pub(super) async fn run(cluster: Arc<Cluster>) {
         if state.epoch() != epoch {
             epoch = state.epoch();
             cluster.repair.exchanges.follow_layout(&state);
+            cluster.repair.floors.keep_only(&cluster.repair.exchanges.peers());
         }
         if state.is_sound() && cluster.replica.has_trees() {
             start_due_exchanges(&cluster, batches, changed_at.elapsed() >= CALM);
@@ -347,58 +323,4 @@ async fn pull_differing(
         note_pulls(cluster, &state, pulls).await?;
     }
     Ok(finished)
-}
-
-/// Whether a pull from `source` could raise the floor or the cleared mark.
-fn marks_wait_for(cluster: &Cluster, state: &State, partition: PartitionId, source: NodeId) -> bool {
-    let marks = state.partition(partition).marks;
-    let pulled = cluster.repair.exchanges.pulled(state, partition, source);
-    let (covered, source_floor) = pulled.map(|pulled| (pulled.covered, pulled.source_floor)).unwrap_or_default();
-    let waits = marks.floor.max(covered) < marks.fence || marks.cleared.max(source_floor) < marks.floor;
-    waits && state.other_settled_replicas(partition).is_some()
-}
-
-/// `before` is this replica's state from before the source took its snapshot.
-async fn note_pulls(cluster: &Arc<Cluster>, before: &State, pulls: Vec<Pull>) -> Result<(), Refusal> {
-    let mut finished = Vec::with_capacity(pulls.len());
-    for Pull { terms, standing, .. } in pulls {
-        let Terms { seat, own_incarnation, source, .. } = terms;
-        let covered = covered(before.partition(seat.partition).marks.fence, standing.marks.fence);
-        let pulled = Pulled { since: seat.since, own_incarnation, covered, source_floor: standing.marks.floor };
-        cluster.repair.exchanges.pulled.lock().insert((seat.partition, source), pulled);
-        finished.push((terms, standing.incarnations));
-    }
-    let owner = cluster.clone();
-    let raise = move |txn: &mut Txn| {
-        for (terms, incarnations) in finished {
-            if terms.check(txn.state()).is_ok() && txn.state().whole_seat(terms.seat.partition).is_some() {
-                raise_marks(&owner, txn, terms.seat.partition);
-                hear_incarnations(txn, terms, &incarnations);
-            }
-        }
-    };
-    cluster.replica.update(Vec::new(), raise).await
-}
-
-fn raise_marks(cluster: &Cluster, txn: &mut Txn, partition: PartitionId) {
-    let Some(others) = txn.state().other_settled_replicas(partition) else { return };
-    let pulled = others.map(|source| cluster.repair.exchanges.pulled(txn.state(), partition, source));
-    txn.change_partition(partition, |state| {
-        state.marks.raise_floor(pulled.map(|pulled| pulled.map(|pulled| pulled.covered).unwrap_or_default()));
-        state.marks.raise_cleared(pulled.map(|pulled| pulled.map(|pulled| pulled.source_floor).unwrap_or_default()));
-    });
-}
-
-/// A replica whose peer knows a later incarnation of it has had a life that it does not remember, and casts void votes.
-fn hear_incarnations(txn: &mut Txn, terms: Terms, incarnations: &[u32]) {
-    let (id, partition) = (txn.state().id, terms.seat.partition);
-    let voters: Vec<NodeId> =
-        txn.state().placement(partition).into_iter().flat_map(|placement| placement.voters()).collect();
-    txn.change_partition(partition, |state| {
-        voters.into_iter().zip(incarnations).for_each(|(node, &heard)| state.hear_incarnation(node, heard));
-        if state.incarnation(id) > terms.own_incarnation {
-            reached("peer_knows_later_incarnation");
-            state.begin_joining(id);
-        }
-    });
 }

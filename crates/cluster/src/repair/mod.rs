@@ -6,7 +6,7 @@
 //! - An [`exchange`] with a peer finds the shared partitions that differ. A [`round`] then has that [`source`] take a
 //!   snapshot, and makes one [`pull`] for each partition, as fast as the [`pacer`] and the [`restraint`] allow.
 //! - After an outage, filling the [`gaps`] comes first, and leaves little for that to find.
-//! - Finished pulls raise floors, which lets [`collect`] purge tombstones, and [`bury`] turn graves into them.
+//! - Finished pulls raise [`floors`], which lets [`collect`] purge tombstones, and [`bury`] turn graves into them.
 //! - The [`witness`]es of a node tell it when its disk is empty or old, and the [`scrub`] when it is damaged. It then
 //!   has to [`join`], as the newcomers of a move do.
 
@@ -16,6 +16,7 @@ mod bury;
 mod calls;
 mod collect;
 mod exchange;
+mod floors;
 mod gaps;
 mod join;
 mod pacer;
@@ -62,6 +63,7 @@ pub(crate) struct Repair {
     exchanges: exchange::Exchanges,
     snapshots: source::Snapshots,
     claims: round::Claims,
+    floors: floors::Floors,
     fills: gaps::Fills,
     joins: join::Joins,
     doubts: scrub::Doubts,
@@ -80,6 +82,7 @@ impl Repair {
             exchanges: Default::default(),
             snapshots: Default::default(),
             claims: Default::default(),
+            floors: Default::default(),
             fills: Default::default(),
             joins: Default::default(),
             doubts: Default::default(),
