@@ -203,6 +203,10 @@ pub struct Receipt {
 impl Receipt {
     pub const SPAN: u32 = 256;
 
+    pub fn missing(&self) -> u32 {
+        self.gaps.iter().map(|gaps| gaps.count_ones()).sum()
+    }
+
     pub fn covers(&self, counter: u32) -> bool {
         let back = self.newest.checked_sub(counter).filter(|back| *back < Self::SPAN);
         back.is_some_and(|back| self.gaps[back as usize / 128] >> (back % 128) & 1 == 0)

@@ -93,7 +93,7 @@ impl Flow {
                 delivered.push(sent.message);
             }
         }
-        self.slack.note_lateness(now, (now - last_sent).saturating_sub(round_trip + ACK_DELAY));
+        self.slack.on_receipt(now, receipt, (now - last_sent).saturating_sub(round_trip + ACK_DELAY));
         delivered
     }
 

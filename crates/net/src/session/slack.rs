@@ -2,13 +2,18 @@
 //!
 //! A peer that is short of CPU answers in fits, and the delays of single packets give no warning of the next one. Sending
 //! it whole windows again gives it more to do. So the **slack** is a few times the most that a receipt has lately been late.
+//! On a line that really drops packets, waiting would only idle it, and the slack is at its least.
 
 use std::time::{Duration, Instant};
+
+use crate::wire::Receipt;
 
 const LEAST: Duration = Duration::from_millis(50);
 const MOST: Duration = Duration::from_secs(1);
 const MARGIN: u32 = 4;
 const HALF_LIFE_SECONDS: u64 = 10;
+/// About one in a hundred of the packets that a receipt spans.
+const MANY_MISSING: u32 = 3;
 
 pub struct Slack {
     peak: Duration,
@@ -25,9 +30,11 @@ impl Slack {
         (self.peak / (1 << halvings)).max(LEAST)
     }
 
-    pub fn note_lateness(&mut self, now: Instant, lateness: Duration) {
+    pub fn on_receipt(&mut self, now: Instant, receipt: Receipt, lateness: Duration) {
         let needed = (lateness * MARGIN).min(MOST);
-        if needed >= self.at(now) {
+        if receipt.missing() >= MANY_MISSING {
+            *self = Self::new(now);
+        } else if needed >= self.at(now) {
             *self = Self { peak: needed, since: now };
         }
     }

@@ -196,20 +196,34 @@ fn a_peer_that_reads_its_packets_in_fits_is_not_sent_them_twice() {
     assert!(pieces < 100 * 50 * 11 / 10, "{pieces} pieces");
 }
 
+/// How long a small upload takes if the link is cut one way, for a moment, as it leaves.
+fn upload_despite(world: &mut World, cut: (usize, usize)) -> Duration {
+    let (start, upload) = (world.now, world.start(0, 1, Class::Bulk, request(1, 20 * PIECE, 0)));
+    world.cuts.insert(cut);
+    world.run(ROUND_TRIP * 3 / 2);
+    world.cuts.clear();
+    world.finish(upload).unwrap();
+    world.now - start
+}
+
 #[test]
 fn a_lost_receipt_does_not_make_the_next_loss_take_longer_to_notice() {
-    let (mut world, photo) = (warm(2), request(1, 20 * PIECE, 0));
-    let mut upload_despite = |cut| {
-        let (start, upload) = (world.now, world.start(0, 1, Class::Bulk, photo.clone()));
-        world.cuts.insert(cut);
-        world.run(ROUND_TRIP * 3 / 2);
-        world.cuts.clear();
-        world.finish(upload).unwrap();
-        let took = world.now - start;
-        world.run(SECOND);
-        took
-    };
-    upload_despite((1, 0));
-    let took = upload_despite((0, 1));
+    let mut world = warm(2);
+    upload_despite(&mut world, (1, 0));
+    world.run(SECOND);
+    let took = upload_despite(&mut world, (0, 1));
     assert!(took < 4 * ROUND_TRIP, "{took:?}");
+}
+
+#[test]
+fn nor_do_late_receipts_on_a_line_that_drops_packets() {
+    let mut world = warm(2);
+    for stall in [140, 165, 230, 400] {
+        let upload = world.start(0, 1, Class::Bulk, request(1, 20 * PIECE, 0));
+        world.stalled = Some((1, world.now + Duration::from_millis(stall)));
+        world.finish(upload).unwrap();
+        (0..30).for_each(|_| assert!(world.call(0, 1).is_ok()));
+    }
+    let (first, second) = (upload_despite(&mut world, (0, 1)), upload_despite(&mut world, (0, 1)));
+    assert!(first > SECOND && second < SECOND, "{first:?}, then {second:?}");
 }
