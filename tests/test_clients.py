@@ -30,6 +30,8 @@ def album(tmp_path):
         path = tmp_path / "album" / name
         path.parent.mkdir(parents=True, exist_ok=True)
         path.write_bytes(os.urandom(size))
+        # S3 dates objects in whole seconds, so a file that is uploaded in the second of its writing would look the newer.
+        os.utime(path, (int(path.stat().st_mtime),) * 2)
     return tmp_path / "album"
 
 
