@@ -163,7 +163,7 @@ impl Dev {
         }
         let first = &nodes.0[0].folder;
         let aws = format!("aws --endpoint-url http://{}", first.settings()?.s3_listen);
-        println!("\nPaste this into another terminal:\n");
+        println!("\nPaste this into another terminal. It needs the AWS CLI (apt install awscli):\n");
         println!(
             "  export AWS_ACCESS_KEY_ID={} AWS_SECRET_ACCESS_KEY={} AWS_DEFAULT_REGION=us-east-1",
             key.access_key_id, key.secret_access_key
