@@ -76,7 +76,7 @@ impl Objects {
     }
 
     async fn tidy_now(&self, bucket: &Bucket) -> Result<()> {
-        self.tidy(bucket, self.times().await?.earlier()).await
+        self.tidy(bucket, self.times().await?.earliest()).await
     }
 
     /// Does everything that is due in this bucket at the time `now`.

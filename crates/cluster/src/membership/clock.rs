@@ -44,10 +44,17 @@ const DOUBT: u64 = 24 * 3600 * 1_000_000;
 pub struct Times {
     pub median: u64,
     pub steady: u64,
+    /// What most of the clocks in reach have passed.
+    passed: u64,
 }
 
 impl Times {
-    /// For removing what has grown old.
+    /// For removing what has grown old. That cannot be undone, so of two clocks that differ it waits for both.
+    pub fn earliest(self) -> u64 {
+        self.earlier().min(if rule("removal_waits_for_most_clocks") { self.passed } else { u64::MAX })
+    }
+
+    /// For reckoning when something is to run out.
     pub fn earlier(self) -> u64 {
         self.median.min(self.steady)
     }
@@ -115,6 +122,8 @@ struct Verdict {
     /// In microseconds: a jump that has lost its majority only because a zone went away. It may have set the clocks right,
     /// so [`Times`] still show it. Nothing else heeds it, since nobody can correct an absent clock.
     orphaned_jump: i64,
+    /// In microseconds: how far the median is ahead of the lower one of two middle clocks.
+    disputed: u64,
 }
 
 pub(crate) struct ClusterClock {
@@ -131,8 +140,11 @@ pub(crate) struct ClusterClock {
 
 impl ClusterClock {
     pub(crate) fn new(own: u64) -> Self {
-        let cluster =
-            RwLock::new(Verdict { reading: Reading::new(Clocks { wall: own, steady: None }), orphaned_jump: 0 });
+        let cluster = RwLock::new(Verdict {
+            reading: Reading::new(Clocks { wall: own, steady: None }),
+            orphaned_jump: 0,
+            disputed: 0,
+        });
         let [agreed, has_jumped, heard] = Default::default();
         Self {
             cluster,
@@ -165,7 +177,8 @@ impl ClusterClock {
         let readings: Vec<Clocks> = [self.show(own)].into_iter().chain(fresh.map(|reading| reading.now())).collect();
         let mut walls: Vec<u64> = readings.iter().map(|clocks| clocks.wall).collect();
         walls.sort_unstable();
-        let median = self.break_tie(readings[0], [walls[(walls.len() - 1) / 2], walls[walls.len() / 2]]);
+        let middles @ [low, _] = [walls[(walls.len() - 1) / 2], walls[walls.len() / 2]];
+        let median = self.break_tie(readings[0], middles);
         let agreeing = walls.iter().filter(|wall| wall.abs_diff(median) < AGREEMENT).count();
         let is_most_of = |count: usize| agreeing >= 2 && agreeing * 2 > count;
         self.agreed.store(is_most_of(walls.len()), Ordering::Relaxed);
@@ -180,7 +193,8 @@ impl ClusterClock {
         let steady = if is_borne_out { Some(afresh) } else { carried };
         let with_absent = zones.values().map(|reading| reading.now().wall).chain([own]);
         let orphaned_jump = if is_borne_out && has_jumped { jump_of_most(with_absent, median).unwrap_or(0) } else { 0 };
-        let verdict = Verdict { reading: Reading::new(Clocks { wall: median, steady }), orphaned_jump };
+        let reading = Reading::new(Clocks { wall: median, steady });
+        let verdict = Verdict { reading, orphaned_jump, disputed: median - low };
         let before = replace(&mut *self.cluster.write(), verdict).reading.now();
         // A node that has just started learns from the steady time where the median has been.
         let learned = steady.filter(|_| before.steady.is_none()).map_or(0, |steady| steady.micros);
@@ -210,9 +224,13 @@ impl ClusterClock {
     }
 
     fn times(&self) -> Times {
-        let Verdict { reading, orphaned_jump } = *self.cluster.read();
+        let Verdict { reading, orphaned_jump, disputed } = *self.cluster.read();
         let Clocks { wall, steady } = reading.now();
-        Times { median: wall.saturating_add_signed(orphaned_jump), steady: steady.map_or(wall, |steady| steady.micros) }
+        Times {
+            median: wall.saturating_add_signed(orphaned_jump),
+            steady: steady.map_or(wall, |steady| steady.micros),
+            passed: wall - disputed,
+        }
     }
 
     pub(super) fn has_heard(&self) -> bool {
@@ -312,7 +330,7 @@ mod tests {
                     clock.observe(zone.clone(), other.show(wall(zone)), Duration::ZERO);
                 }
                 clock.adjust(wall(own), nodes.len());
-                assert_eq!(clock.times().earlier(), truth, "in minute {minute}");
+                assert_eq!(clock.times().earliest(), truth, "in minute {minute}");
             }
             let later = if minute < 9 + 24 * 60 { truth + jump } else { truth };
             assert_eq!(nodes[0].1.times().later(), later, "in minute {minute}");

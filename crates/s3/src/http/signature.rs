@@ -71,7 +71,7 @@ pub(super) fn check_match(sent: &str, computed: &str) -> Result<()> {
     Ok(())
 }
 
-fn check_skew(date: u64, Times { median, steady }: Times) -> Result<()> {
+fn check_skew(date: u64, Times { median, steady, .. }: Times) -> Result<()> {
     let is_close = date.abs_diff(median).min(date.abs_diff(steady)) <= MAX_SKEW;
     require!(is_close, RequestTimeTooSkewed, "The cluster's time is {}; check your clock.", dates::http_date(median));
     Ok(())

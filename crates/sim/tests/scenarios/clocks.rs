@@ -225,7 +225,7 @@ fn hours_ahead(w: &World, began: u64, time: u64) -> i64 {
 /// How many hours the median and the steady time of every node are ahead.
 fn assert_errors(w: &World, began: u64, hours: [i64; 2]) {
     for node in w.nodes() {
-        let Times { median, steady } = w.cluster(node).times();
+        let Times { median, steady, .. } = w.cluster(node).times();
         assert_eq!([median, steady].map(|time| hours_ahead(w, began, time)), hours, "at {node:?}");
     }
 }
@@ -342,6 +342,24 @@ fn nor_does_a_clock_that_was_left_ahead_then_expire_objects_early() {
             set_clocks(w, &[a, c], -48 * HOUR).await;
             let two = with_two_clocks_left(w).await;
             assert_eq!(two.map(|node| hours_ahead(w, began, w.cluster(node).times().earlier())), [-48, -48]);
+        })
+    });
+}
+
+#[test]
+fn not_even_when_it_has_restarted_and_forgotten_the_clock_that_left() {
+    needs_rule("removal_waits_for_most_clocks", || {
+        Setup { partitions: 1, ..Setup::default() }.run(async |w| {
+            let (began, [a, b, c]) = (beginning(w), w.replicas("k"));
+            w.wait(10).await;
+            set_clocks(w, &[a, c], -48 * HOUR).await;
+            with_two_clocks_left(w).await;
+            w.restart(b).await;
+            for _ in 0..10 {
+                let times = w.on(b, |cluster| async move { cluster.heard_times().await }).await.unwrap();
+                assert_eq!(hours_ahead(w, began, times.earliest()), -48);
+                w.wait(1).await;
+            }
         })
     });
 }
