@@ -3,6 +3,7 @@
 import io
 import json
 import os
+import time
 
 import pytest
 from boto3.s3.transfer import TransferConfig
@@ -30,8 +31,6 @@ def album(tmp_path):
         path = tmp_path / "album" / name
         path.parent.mkdir(parents=True, exist_ok=True)
         path.write_bytes(os.urandom(size))
-        # S3 dates objects in whole seconds, so a file that is uploaded in the second of its writing would look the newer.
-        os.utime(path, (int(path.stat().st_mtime),) * 2)
     return tmp_path / "album"
 
 
@@ -42,7 +41,12 @@ def contents(folder):
 def test_aws_cli(cluster, sites, album, tmp_path):
     here, there = (lambda *words, node=node: cluster.tool("aws", *words, node=node).stdout for node in sites)
     here("s3", "mb", "s3://album")
+    # S3 dates objects in whole seconds, so a file that is uploaded in the second of its writing would look the newer.
+    time.sleep(1 - time.time() % 1)
+    began = time.time()
     here("s3", "sync", album, "s3://album")
+    ended, listed = time.time(), cluster.s3(sites[1]).list_objects_v2(Bucket="album")["Contents"]
+    assert [int(began) <= it["LastModified"].timestamp() <= ended for it in listed] == [True] * 4, (began, listed)
     there("s3", "sync", "s3://album", tmp_path / "back")
     assert contents(tmp_path / "back") == contents(album)
     assert there("s3", "sync", album, "s3://album") == "", "a second sync found something to send"
