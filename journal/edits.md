@@ -99,8 +99,8 @@ and a story fail without that.
 |---|---|---|
 | Reading the join | A joiner drops what a source lacks below its floor. With one source an edit behind, it dropped the object altogether | It keeps an edit of any write that the source sent |
 | Reading the join | The first rule let an edit past the fence unless absence proved it dead. A move's newcomer has no floor yet, and would take a purged object | Only a replica that holds the write lets its edit pass |
-| A reviewer | **A stamp no longer names one content.** An edit's only copy is lost, its proposal is purged, and the next edit gets its stamp. A stalled reader then returns the lost one, and caches it for ever | A reader returns an edit only while the vote of a replica that showed it still counts |
-| The same reviewer | An old disk with that lost edit looks equal in the hash tree, and keeps it | An edit's head is hashed into its item |
+| A review | **A stamp no longer names one content.** An edit's only copy is lost, its proposal is purged, and the next edit gets its stamp. A stalled reader then returns the lost one, and caches it for ever | A reader returns an edit only while the vote of a replica that showed it still counts |
+| The same review | An old disk with that lost edit looks equal in the hash tree, and keeps it | An edit's head is hashed into its item |
 | The outside check | Attempts were counted, not timed. With 20 clients in 12 sites on one key, some had no answer in 30 s | A change gives up after 10 s. One object still takes only about one change in 2 s over such links |
 | The model | We had made it a rule that bids and proposals below the fence are refused. The history is sound without it | It stays, for the marks' sake, but is not called a rule of edits |
 

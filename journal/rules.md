@@ -20,6 +20,8 @@ to take out, because the wrong way would be code that we do not have. The story 
 | Of two clocks, the steady time picks the right one | `steady_time_breaks_a_tie` | `one_wrong_clock_of_the_two_that_are_left_ends_nothing_early` |
 | But not against what most clocks last said | `tie_undoes_no_jump` | `clocks_that_were_set_right_do_not_go_back_when_one_of_them_leaves` |
 | Nor on one zone's word | `tie_undoes_no_jump` | `a_node_that_restarts_beside_a_clock_that_has_crept_back_revives_nothing` |
+| A jump outlasts the absence of a site that made it | `absence_undoes_no_jump` | `clocks_that_were_set_right_do_not_go_back_when_one_of_them_leaves`, `nor_does_a_clock_that_was_left_ahead_then_expire_objects_early` |
+| Nothing is removed on one clock's word against another's | `removal_waits_for_most_clocks` | `not_even_when_it_has_restarted_and_forgotten_the_clock_that_left` |
 | A few wrong clocks found no steady time | `steady_time_begins_with_most_zones` | `a_few_wrong_clocks_that_are_first_back_from_a_blackout_leave_no_time_behind` |
 | What is not synced is no copy | `sync_before_reply` | `a_write_that_is_not_yet_synced_counts_as_no_copy` |
 | A read gets its answer onto a quorum first | `write_back` | `a_version_that_one_read_returned_is_returned_by_every_later_read` |
@@ -89,6 +91,7 @@ to take out, because the wrong way would be code that we do not have. The story 
 | It does not fetch a block that is still on its way out | `own_site_comes_last` | `a_block_that_is_slow_to_leave_a_full_line_is_not_fetched_over_it_meanwhile` |
 | A slow replica is not the last hope while a failed one may be back | `retry_beside_a_slow_replica` | `a_replica_that_failed_once_is_tried_again_when_the_one_in_its_place_is_slow` |
 | A transfer that has ended leaves no zone looking silent | `ended_transfer_leaves_no_silence` | `an_upload_that_has_ended_does_not_leave_its_zones_looking_silent` |
+| Transfers that wait do not multiply the questions to their peer | `transfers_share_a_check` | `two_hundred_transfers_that_wait_ask_their_peers_no_more_than_one_would` |
 | A site fetches a hot block once | `site_cache` | `a_hot_block_crosses_the_wan_once_for_each_site` |
 | A newer version at one replica frees nothing | `release_needs_quorum` | `an_unacknowledged_delete_that_dies_with_its_replica_frees_nothing` |
 | A reference is released only once floors have passed its deadline | `release_waits_for_floors` | `an_entry_that_is_long_on_its_way_still_finds_its_blocks` |

@@ -99,6 +99,25 @@ that. The mended rule also covers the second way, which had needed one of its ow
 
 **A wrong guess** was that this would replace the wait of `50c6f1e`. A starting node has only a borrowed time, so the wait stays.
 
+### A clock that leaves takes its vote along
+
+All three clocks are wrong alike, and two are set right. The third node goes by those two, until one has been away for two minutes. Then it
+fell back to its own clock, which the steady time bears out. If that was behind it **took URLs that it had refused,** and if ahead it would have **expired
+objects early**. Both were found by reading, and stories then showed them. That node cannot tell this from two clocks that broke, so it must be harmless in both.
+
+| Option | Why not, or why |
+|---|---|
+| Let the absent clock go on voting in the median (`1aaa9f3`) | Review: if the two had broken, the dead site's vote outlasts the day of doubt, founds a wrong steady time, and objects expire a year early |
+| Let it only put off what has run out (`5080613`) | Mends the URLs, and not the objects |
+| **Keep the jump for dates alone, either way, for a day** (`8e2a0ec`) | Chosen. The node judges dates as it did before the site left. Stamps and the steady time know nothing of it |
+| **And remove nothing that only half of the clocks have passed** (`3ddf0ea`) | Chosen too. It needs no memory, so it survives a restart and the end of the day |
+
+If the two clocks did break, the right node now ends keys and URLs early for up to a day, where it had recovered in two minutes. And
+expiries wait while one of two clocks is behind. Both err on the side that can be undone.
+
+**A wrong guess** was that the first option changed nothing but what the node had believed a moment before. The median also feeds the steady time, which
+lasts far longer.
+
 ## The first write after a setback
 
 A gateway whose own marks did not show it learned that a partition's fences were in the future from its first offer there. If that
@@ -125,8 +144,9 @@ A node that restarts with its clock ahead, while one of three sites is away, sti
 the restarted node of the second way above sees, and refusing a URL is the lesser harm. By the code it may do the same in a later absence, if the other two
 clocks have not been within a second of each other since it started.
 
-If all three clocks were behind and two were set right, the third node goes by those two. Once one of them has been away for two minutes, by the code it
-falls back to its own clock, which the steady time bears out, and takes URLs that it had refused.
+A node whose clock was left behind when the others were set right still takes expired URLs while one of those is away, if it restarts, if
+its own clock jumps too, or once that site has been away for a day. One that was left ahead then refuses rightly dated requests. With five sites of which
+two are away, two wrong clocks that agree are believed.
 
 A gateway can still be unaware of fences in the future. Its own marks must not show them, and it must have missed the jump: it was
 started after clocks that had run ahead were set right, or over a day after they went back. If its first offer there goes to a replica
