@@ -45,3 +45,62 @@ Now a node whose tasks lag by 25 ms, with 64 requests or more in progress, works
 
 That is weak evidence: the failure did not repeat without the change, and the two builds differ in other commits too.
 On a faster machine that just carried its load, no request failed with either, and the healed p99 was no better with it.
+
+## A soak on one core
+
+**The problem.** The hour's soak of `4e0d171` failed 802 requests in one minute. It had been given a single core for its eight nodes, the links and the
+load, on a busy machine. Twelve shorter runs did not bring that back, so it was only a guess that the core was the cause.
+
+**How we knew.** We took the soak's load and the phase that had failed, held the lab to one core with `taskset`, and set a process at `nice -20` beside it,
+which spins for part of every 4 ms. Once that left the nodes about a third of the core, the same errors came: `SlowDown`, large requests without
+an answer, and a few closed connections. The whole soak of the same build, on four cores, passed. So the core was the cause.
+
+But a core that is only just full should make requests slow, and not fail them for a minute. Counters showed work that grew with the waiting:
+
+| A second, in all nodes | A free core | A starved one, at its worst |
+|---|---|---|
+| Calls that serve members and repair | about 800 | about 900 |
+| Checks of a peer for which a transfer waits | under 10 | 750 to 990 |
+| Pieces that were given up as lost, on links that lose one in 2,000 | 1 or 2 of 1,900 | 130 of 770 |
+| Nudges | 25 | 500 |
+
+- **Each transfer checked its peer for itself,** several times a second. The slower the transfers, the more there were, and the checks
+  came to outnumber all other calls. Now all transfers to one peer share a check (`blocks/check.rs`).
+- **A peer that was not scheduled for 100 ms looked as if it had lost a whole window.** The pieces were sent again, and the loss cut the
+  window too, so large requests crawled and filled the gateway until it refused small ones.
+
+| Tried, side by side on one core each | Failed requests | |
+|---|---|---|
+| As it was | 18,527 in 18 runs | |
+| Shared checks | 8,266 in 18 | Kept |
+| And 500 ms of silence before a piece is lost, not 50 | 5,799 in 18 | Every lost last piece would cost half a second on any line |
+| And neither windows nor turns heed delay | 7,903 in 6 heavier runs, where the row above failed 350 | No gain. So we did not go on to tell the socket's queue from the line's by the kernel's timestamps |
+
+| How long to allow for silence | Pieces given up in five runs | |
+|---|---|---|
+| 50 ms | 21,047 | |
+| Twice a silence that proved to have lost nothing (`ae01934`) | 4,126, and 3,082 | The proof is mostly ambiguous: the late receipt covers the second sending too |
+| **Four times the most that a receipt was lately late** (`7c5844b`) | 964 | Chosen, and the simpler. It learns before anything is given up |
+| 500 ms | 494, and 402 | |
+
+With that slack, one of three runs of `full-line` had an upload of 28 s, against at most 14 s in three of the old build. Review had said why it might: where packets are really dropped,
+every loss at the end of a window would wait a second. So a receipt with three gaps puts the slack back to 50 ms (`0498dcc`). Six more runs of each then had a longest large request
+of 15 s with it and 24 s before it. No run failed a request.
+
+**The result,** with tuned builds, side by side. The spinning process asks for the share shown, and gets somewhat less.
+
+| | `4e0d171` | `3ddf0ea` |
+|---|---|---|
+| 58%: runs that failed a request | 1 of 20, with 45 | 0 of 20 |
+| Large GET p99 in the median run, s | 3.4 | 1.4 |
+| 66%: runs that failed a request | 0 of 10 | 1 of 10, with 1 |
+| Large GET p99 in the median run, s | 3.6 | 1.5 |
+| 77%: runs that failed a request | **8 of 10, with 2,182** | **1 of 10, with 43** |
+
+The speed of this machine's cores varies by a fifth from one minute to the next, so only runs that were side by side compare. None of 244 gave a wrong answer.
+
+**Wrong guesses.** We suspected the shifted clock, but requests that began before the shift failed too. We expected most from no longer taking lag for a full line, and got nothing.
+After the shared checks alone we could see no gain at all in four runs, and then in six.
+
+**What remains.** A core that is too small is still too small, and large requests are the first to suffer, since a node takes its own lag for a
+full line. Nudges still grow with the calls that wait. Spacing them out would let a callee forget a reply on a lossy line.
