@@ -40,7 +40,7 @@ Figures hold for the commit and the machine that each file names. Current ones a
 - [block-files.md](block-files.md): one file for each block, or packs
 - [cpu.md](cpu.md): where the CPU goes
 - [memory.md](memory.md): a leak that was two allocators
-- [overload.md](overload.md): why an overloaded cluster collapsed, and what cured it
+- [overload.md](overload.md): why an overloaded cluster collapsed, and a soak on one core failed, and what cured them
 
 ## How we know
 

@@ -59,7 +59,7 @@ But a core that is only just full should make requests slow, and not fail them f
 
 | A second, in all nodes | A free core | A starved one, at its worst |
 |---|---|---|
-| Calls that serve members and repair | about 800 | about 900 |
+| Calls that serve members and repair | about 800 | about 850 |
 | Checks of a peer for which a transfer waits | under 10 | 750 to 990 |
 | Pieces that were given up as lost, on links that lose one in 2,000 | 1 or 2 of 1,900 | 130 of 770 |
 | Nudges | 25 | 500 |
@@ -76,16 +76,16 @@ But a core that is only just full should make requests slow, and not fail them f
 | And 500 ms of silence before a piece is lost, not 50 | 5,799 in 18 | Every lost last piece would cost half a second on any line |
 | And neither windows nor turns heed delay | 7,903 in 6 heavier runs, where the row above failed 350 | No gain. So we did not go on to tell the socket's queue from the line's by the kernel's timestamps |
 
-| How long to allow for silence | Pieces given up in five runs | |
-|---|---|---|
-| 50 ms | 21,047 | |
-| Twice a silence that proved to have lost nothing (`ae01934`) | 4,126, and 3,082 | The proof is mostly ambiguous: the late receipt covers the second sending too |
-| **Four times the most that a receipt was lately late** (`7c5844b`) | 964 | Chosen, and the simpler. It learns before anything is given up |
-| 500 ms | 494, and 402 | |
+| How long to allow for silence | Pieces given up in five runs | In five more | |
+|---|---|---|---|
+| 50 ms, and no shared checks | 21,047 | | |
+| Twice a silence that proved to have lost nothing (`ae01934`) | 4,126 | 3,082 | The proof is mostly ambiguous: the late receipt covers the second sending too |
+| **Four times the most that a receipt was lately late** (`7c5844b`) | | 964 | Chosen, and the simpler. It learns before anything is given up |
+| 500 ms | 494 | 402 | |
 
 With that slack, one of three runs of `full-line` had an upload of 28 s, against at most 14 s in three of the old build. Review had said why it might: where packets are really dropped,
 every loss at the end of a window would wait a second. So a receipt with three gaps puts the slack back to 50 ms (`0498dcc`). Six more runs of each then had a longest large request
-of 15 s with it and 24 s before it. No run failed a request.
+of 15 s, and 24 s in the old build. No run failed a request.
 
 **The result,** with tuned builds, side by side. The spinning process asks for the share shown, and gets somewhat less.
 
@@ -97,9 +97,9 @@ of 15 s with it and 24 s before it. No run failed a request.
 | Large GET p99 in the median run, s | 3.6 | 1.5 |
 | 77%: runs that failed a request | **8 of 10, with 2,182** | **1 of 10, with 43** |
 
-The speed of this machine's cores varies by a fifth from one minute to the next, so only runs that were side by side compare. None of 244 gave a wrong answer.
+The speed of this machine's cores varies from one minute to the next, so only runs that were side by side compare. None of 244 gave a wrong answer.
 
-**Wrong guesses.** We suspected the shifted clock, but requests that began before the shift failed too. We expected most from no longer taking lag for a full line, and got nothing.
+**Wrong guesses.** We expected most from no longer taking lag for a full line, and got nothing.
 After the shared checks alone we could see no gain at all in four runs, and then in six.
 
 **What remains.** A core that is too small is still too small, and large requests are the first to suffer, since a node takes its own lag for a
