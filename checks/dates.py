@@ -66,18 +66,21 @@ class Signer(Editor):
         return self.send_xml("PUT", "", "lifecycle", f"<LifecycleConfiguration>{xml}</LifecycleConfiguration>")
 
 
-def verdicts(offsets):
-    """Yields (status, way, times). The cluster's time may be that of any of these clocks, or between them."""
+def verdicts(offsets, before):
+    """Yields (status, way, times). The cluster's time may be that of any of these clocks, or between them.
+
+    `before` is the offset of the time from before, which URLs of version 4 go by.
+    """
     ahead = max(0, *offsets)
     for dated in (0, -10 * MINUTE, 10 * MINUTE):
         yield 200, Signer.header, [dated]
     for dated in (-20 * MINUTE, 20 * MINUTE, min(0, *offsets) - HOUR, ahead + HOUR):
         yield 403, Signer.header, [dated]
-    yield 200, Signer.url_v4, [0, 5 * MINUTE]
-    yield 200, Signer.url_v4, [-DAY, DAY + 5 * MINUTE]
+    yield 200, Signer.url_v4, [0, max(0, before) + 5 * MINUTE]
+    yield 200, Signer.url_v4, [-DAY, max(0, before) + DAY + 5 * MINUTE]
     yield 403, Signer.url_v4, [-10 * MINUTE, 9 * MINUTE]
     yield 403, Signer.url_v4, [ahead + HOUR, 5 * MINUTE]
-    for behind in {offset for offset in offsets if offset < 0}:
+    for behind in {offset for offset in offsets if offset < 0} - {before}:
         yield 403, Signer.url_v4, [behind - MINUTE, 10 * MINUTE]  # It ran out, though not by those clocks.
     for way in (Signer.url_v2, Signer.form):
         yield 200, way, [ahead + 5 * MINUTE]
@@ -90,6 +93,8 @@ class Calendar:
     def __init__(self, rig):
         self.rig, self.offsets, self.objects, self.uploads = rig, [0], {KEY}, set()
         self.starting = []  # Nodes that still count as away. They may give a 503, but no wrong verdict.
+        self.before = 0  # The offset of the time from before.
+        self.skews = {}  # For nodes that are excused from taking right dates: the offset that they do take.
         self.lapsed = json.loads(rig.nodes[0].cli("key", "create", "lapsed", "--json"))
         for key in ("", KEY):
             self.expect(200, rig.nodes[0], f"PUT {key}", lambda client: client.send("PUT", key))
@@ -101,7 +106,10 @@ class Calendar:
         self.rig.breaches.append((kind, f"at {self.rig.load.now():.0f} s, with clocks {self.offsets}: {evidence}"))
 
     def expect(self, status, node, what, action, whose=(BUCKET,)):
-        ask = lambda client: answer(lambda: action(client))
+        def ask(client):
+            client.skew = self.skews.get(node, 0)
+            return answer(lambda: action(client))
+
         got, body = self.rig.load.at(node.endpoint, ask, *whose, client=Signer).result()
         self.rig.tally[f"dates that had to get {status}"] += 1
         if got != status and not (got == 503 and node in self.starting):
@@ -118,10 +126,26 @@ class Calendar:
             node.set_clock(offsets[node.site])
         time.sleep(CALM)
 
+    def start_wrong(self, offset):
+        """Every node starts at once with its clock wrong alike, and so knows no other time."""
+        with self.rig.down(self.rig.nodes):
+            self.jump([offset] * len(self.rig.nodes))
+        time.sleep(2 * CALM)
+        self.before = offset
+        for node in self.rig.nodes:
+            self.expect(200, node, "the date of every clock", lambda client: client.header(offset))
+            self.expect(403, node, "the date of no clock", lambda client: client.header(0))
+
+    def follow(self, node):
+        """From now on, dates requests to this node wrongly if it does not take the true time."""
+        got, _ = self.rig.load.at(node.endpoint, lambda c: answer(lambda: c.header(0)), BUCKET, client=Signer).result()
+        self.skews[node] = self.before if got == 403 else 0
+        self.rig.tally["nodes left with the wrong time"] += got == 403
+
     def try_dates(self, nodes):
         for node in nodes:
             self.try_lapsed(403, node)
-            for status, way, times in verdicts(self.offsets):
+            for status, way, times in verdicts(self.offsets, self.before):
                 self.expect(status, node, f"{way.__name__} {times}", lambda client: way(client, *times))
 
     def names(self, node, query):
@@ -220,3 +244,58 @@ def two_clocks(rig):
                     calendar.expect(200, node, "the key that lasts", lambda c: c.send("GET", ""), ("", lasting))
         wrong.set_clock(0)
         time.sleep(CALM)
+
+
+def set_right(rig, offset):
+    """All three clocks are wrong alike from the start, and then all but the last are set right."""
+    calendar = Calendar(rig)
+    with rig.away(0, 1, 2):
+        calendar.start_wrong(offset)
+        calendar.jump([0, 0, offset])
+    time.sleep(CALM)
+    calendar.try_all(rig.nodes)
+    return calendar
+
+
+def outlast(calendar, nodes):
+    """Tries everything, until well after the two minutes in which an absent site's clock might still be remembered."""
+    end = time.monotonic() + 170
+    while time.monotonic() < end:
+        time.sleep(CALM)
+        calendar.try_all(nodes)
+        nodes = nodes[::-1]
+
+
+@scenario([0, 1, 2], 40, false_clocks=True, crew=editing_crew)
+def left_behind(rig):
+    """One of the two sites that were set right is killed. Their jump stands, so nothing that had run out is revived."""
+    calendar = set_right(rig, -5 * DAY)
+    with rig.down(rig.live(0)):
+        outlast(calendar, rig.live(1, 2))
+    time.sleep(CALM)
+    calendar.try_all(rig.nodes)
+
+
+@scenario([0, 1, 2], 40, false_clocks=True, crew=editing_crew)
+def left_ahead(rig):
+    """One of the two sites that were set right is cut off. Nothing expires early, even after the others restart.
+
+    A node that restarts knows nothing of the absent clock, so from then on only the lives of objects and uploads are judged.
+    """
+    calendar = set_right(rig, 5 * DAY)
+    _, right, wrong = rig.nodes
+    with rig.cut(0):
+        outlast(calendar, [right, wrong])
+        with rig.away(1, 2):
+            for restarted in ([wrong], [right], [wrong, right]):
+                with rig.down(restarted):
+                    pass
+                time.sleep(CALM)
+                for node in restarted:
+                    calendar.follow(node)
+                calendar.try_rules([right, wrong])
+                calendar.try_rules([wrong, right])
+            calendar.jump([0, 0, 0])
+            calendar.skews = {}
+    time.sleep(CALM)
+    calendar.try_rules(rig.nodes)
