@@ -103,7 +103,7 @@ that. The mended rule also covers the second way, which had needed one of its ow
 
 All three clocks are wrong alike, and two are set right. The third node goes by those two, until one has been away for two minutes. Then it
 fell back to its own clock, which the steady time bears out. If that was behind it **took URLs that it had refused,** and if ahead it would have **expired
-objects early**. Both were found by reading, and stories then showed them. That node cannot tell this from two clocks that broke, so it must be harmless in both.
+objects early**. Both were found by reading. Stories then showed them, and so did `left_behind` and `left_ahead` on real processes. That node cannot tell this from two clocks that broke, so it must be harmless in both.
 
 | Option | Why not, or why |
 |---|---|
@@ -145,7 +145,7 @@ the restarted node of the second way above sees, and refusing a URL is the lesse
 clocks have not been within a second of each other since it started.
 
 A node whose clock was left behind when the others were set right still takes expired URLs while one of those is away, if it restarts, if
-its own clock jumps too, or once that site has been away for a day. One that was left ahead then refuses rightly dated requests. With five sites of which
+its own clock jumps too, or once that site has been away for a day. Behind or ahead, it then refuses rightly dated requests. With five sites of which
 two are away, two wrong clocks that agree are believed.
 
 A gateway can still be unaware of fences in the future. Its own marks must not show them, and it must have missed the jump: it was
