@@ -64,3 +64,12 @@ still waits behind the requests that were let in. Sharing the processor itself w
 In one run, 1,000 connections each sent 60 kB of a head and stopped, and 100 asked for a 60 MiB object and read nothing.
 The node peaked at 277 MiB. It closed the first kind after 100 s and the second after 120 s. Those waits are too long for
 the test suite, which covers stalled and trickled bodies.
+
+## A sync that sent one file twice
+
+`test_aws_cli` failed once: the second `aws s3 sync` sent the largest file again. We date objects in whole seconds, as S3 does, so a file that is uploaded in the
+second of its writing looks newer than its object. With the bucket made beforehand, that one file was sent again in 8 tries of 8. In the test's own order of
+steps it did not recur in 64 tries, which took at least 0.07 s too long, so the cause is likely but not shown.
+
+Our first cure dated the files in whole seconds. Review rejected it, since an object that is dated a second early would then have passed. The test now waits for
+the next second, and checks each object's date from both sides.

@@ -187,7 +187,8 @@ later one change of tags, which is owed a prompt answer. None of the failures be
 | `9c4d071` | 460000000 and on, in ranges | 100,000 | 0 |
 | `50c6f1e` | 593000000 and on, in ranges | 100,000 | 0 |
 | `e097973`, broken off for the next change | 7000000000 | 25,000 | 0 |
-| **`4e0d171`**: 4,169 simulated hours, 98 million requests, 1.6 million faults | 7100000000 | 100,000, and 600 `--moves` and 1,500 `--expiries` | **0** |
+| `4e0d171` | 7100000000 | 100,000, and 600 `--moves` and 1,500 `--expiries` | 0 |
+| **`3ddf0ea`**: 4,166 simulated hours, 98 million requests, 1.6 million faults | 7500000000 | 100,000, and 600 `--moves` and 1,500 `--expiries` | **0** |
 
 None gave a wrong answer. The faults share their dice with the network, so any change to the product draws a seed anew. That an old
 seed now passes proves nothing; a story does. Clean sweeps also leave room for a failure in every 100,000 seeds or so, as `a619e0d` shows.
