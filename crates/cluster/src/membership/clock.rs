@@ -176,9 +176,8 @@ impl ClusterClock {
         let fresh = zones.values().filter(|reading| reading.at.elapsed() < MAX_AGE && rule("median_clock"));
         let readings: Vec<Clocks> = [self.show(own)].into_iter().chain(fresh.map(|reading| reading.now())).collect();
         let mut walls: Vec<u64> = readings.iter().map(|clocks| clocks.wall).collect();
-        walls.sort_unstable();
-        let middles @ [low, _] = [walls[(walls.len() - 1) / 2], walls[walls.len() / 2]];
-        let median = self.break_tie(readings[0], middles);
+        let [low, high] = middles(&mut walls).unwrap_or([own; 2]);
+        let median = self.break_tie(readings[0], [low, high]);
         let agreeing = walls.iter().filter(|wall| wall.abs_diff(median) < AGREEMENT).count();
         let is_most_of = |count: usize| agreeing >= 2 && agreeing * 2 > count;
         self.agreed.store(is_most_of(walls.len()), Ordering::Relaxed);
@@ -248,12 +247,16 @@ impl ClusterClock {
     }
 }
 
+/// The lower and the upper middle value, which are the same of an odd number.
+fn middles<T: Copy + Ord>(values: &mut [T]) -> Option<[T; 2]> {
+    values.sort_unstable();
+    Some([values[values.len().checked_sub(1)? / 2], values[values.len() / 2]])
+}
+
 /// How far most of `walls` are ahead of `median`, or behind it, if that is a jump.
 fn jump_of_most(walls: impl Iterator<Item = u64>, median: u64) -> Option<i64> {
-    let mut walls: Vec<u64> = walls.collect();
-    walls.sort_unstable();
-    let nearest = median.clamp(walls[walls.len().checked_sub(1)? / 2], walls[walls.len() / 2]);
-    nearest.checked_signed_diff(median).filter(|jump| jump.unsigned_abs() >= JUMP)
+    let [low, high] = middles(&mut walls.collect::<Vec<_>>())?;
+    median.clamp(low, high).checked_signed_diff(median).filter(|jump| jump.unsigned_abs() >= JUMP)
 }
 
 /// The steady time that most of those who have one carry. A node that has restarted learns it again this way, and one
@@ -262,9 +265,7 @@ fn carried(readings: &[Clocks], median: u64) -> Option<Steady> {
     let in_force = |clocks: &Clocks| clocks.steady.filter(Steady::is_in_force);
     let (firm, borrowed): (Vec<_>, Vec<_>) = readings.iter().filter_map(in_force).partition(|it| !it.is_borrowed);
     let mut all = if firm.is_empty() { borrowed } else { firm };
-    all.sort_unstable();
-    let middles = [all[all.len().checked_sub(1)? / 2], all[all.len() / 2]];
-    let common = middles.into_iter().min_by_key(|steady| steady.micros.abs_diff(median))?;
+    let common = middles(&mut all)?.into_iter().min_by_key(|steady| steady.micros.abs_diff(median))?;
     // Taking over each other's readings at every tick would add up the errors of their round trips.
     let own = in_force(readings.first()?).filter(|own| own.is_near(common));
     let has_two_words = all.iter().filter(|it| !it.is_borrowed && it.is_near(common)).count() >= 2;

@@ -333,14 +333,19 @@ fn clocks_that_were_set_right_do_not_go_back_when_one_of_them_leaves() {
     }
 }
 
+/// Two clocks of three are set back by two days, and one of those leaves. The second node is the one that is ahead.
+async fn with_one_of_two_left_ahead(w: &World) -> [NodeId; 2] {
+    let [a, _, c] = w.replicas("k");
+    w.wait(10).await;
+    set_clocks(w, &[a, c], -48 * HOUR).await;
+    with_two_clocks_left(w).await
+}
+
 #[test]
 fn nor_does_a_clock_that_was_left_ahead_then_expire_objects_early() {
     needs_rule("absence_undoes_no_jump", || {
         Setup { partitions: 1, ..Setup::default() }.run(async |w| {
-            let (began, [a, _, c]) = (beginning(w), w.replicas("k"));
-            w.wait(10).await;
-            set_clocks(w, &[a, c], -48 * HOUR).await;
-            let two = with_two_clocks_left(w).await;
+            let (began, two) = (beginning(w), with_one_of_two_left_ahead(w).await);
             assert_eq!(two.map(|node| hours_ahead(w, began, w.cluster(node).times().earlier())), [-48, -48]);
         })
     });
@@ -350,10 +355,7 @@ fn nor_does_a_clock_that_was_left_ahead_then_expire_objects_early() {
 fn not_even_when_it_has_restarted_and_forgotten_the_clock_that_left() {
     needs_rule("removal_waits_for_most_clocks", || {
         Setup { partitions: 1, ..Setup::default() }.run(async |w| {
-            let (began, [a, b, c]) = (beginning(w), w.replicas("k"));
-            w.wait(10).await;
-            set_clocks(w, &[a, c], -48 * HOUR).await;
-            with_two_clocks_left(w).await;
+            let (began, [_, b]) = (beginning(w), with_one_of_two_left_ahead(w).await);
             w.restart(b).await;
             for _ in 0..10 {
                 let times = w.on(b, |cluster| async move { cluster.heard_times().await }).await.unwrap();
