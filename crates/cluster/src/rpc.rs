@@ -55,6 +55,7 @@ impl From<DiskError> for Refusal {
     fn from(error: DiskError) -> Self {
         match error {
             DiskError::Full => Self::DiskFull,
+            DiskError::Busy => Self::Busy,
             other => Self::DiskFailed(other.to_string()),
         }
     }

@@ -59,6 +59,10 @@ impl Rows for TimedStore {
     fn scan(&self, scan: Scan) -> DiskFuture<Vec<Row>> {
         self.store.scan(scan)
     }
+
+    fn background(&self) -> Arc<dyn Rows> {
+        self.store.background()
+    }
 }
 
 impl Store for TimedStore {
@@ -78,5 +82,17 @@ impl Store for TimedStore {
 
     fn snapshot(&self) -> Arc<dyn Rows> {
         self.store.snapshot()
+    }
+
+    fn get_cached(&self, key: &[u8]) -> Option<Bytes> {
+        self.store.get_cached(key)
+    }
+
+    fn wait(&self) -> Duration {
+        self.store.wait()
+    }
+
+    fn until_next_sync(&self) -> Duration {
+        self.store.until_next_sync()
     }
 }

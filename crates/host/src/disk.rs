@@ -1,6 +1,6 @@
 //! The two stores on a node's disks: ordered rows, and blocks.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use cobble_model::{BlockHash, PartitionId};
@@ -10,6 +10,9 @@ use futures::future::BoxFuture;
 pub enum DiskError {
     #[error("the disk is full")]
     Full,
+    /// A read was turned away, because too many others were waiting. It says nothing about the data.
+    #[error("the disk has more reads waiting than it can serve")]
+    Busy,
     #[error("stored data is damaged: {0}")]
     Corrupt(String),
     #[error("the disk failed: {0}")]
@@ -35,13 +38,17 @@ pub struct Scan {
     pub max_bytes: usize,
 }
 
-/// Reading rows. Only what has been synced is ever visible.
+/// Reading rows. Only what has been synced is ever visible. A read whose future is dropped leaves the disk's queue.
 pub trait Rows: Send + Sync + 'static {
     /// The values of `keys`, in order. On a [`Store`], each may be read at a different moment.
     fn get(&self, keys: Vec<Bytes>) -> DiskFuture<Vec<Option<Bytes>>>;
 
     /// Rows as they were at one moment.
     fn scan(&self, scan: Scan) -> DiskFuture<Vec<Row>>;
+
+    /// The same rows, for work that no member waits for. Such reads yield to members' reads, but always get a small
+    /// share of the disk. They leave the caches alone, and are never turned away as [`DiskError::Busy`].
+    fn background(&self) -> Arc<dyn Rows>;
 }
 
 /// Changes that take effect together: first the ranges are erased, then the rows are applied in order.
@@ -60,6 +67,19 @@ pub trait Store: Rows {
 
     /// A view that later commits do not change.
     fn snapshot(&self) -> Arc<dyn Rows>;
+
+    /// The row's value, if there is one and it can be had from memory.
+    fn get_cached(&self, key: &[u8]) -> Option<Bytes>;
+
+    /// How long a member's read of a large row that is not in memory would now take, with its time in the queue.
+    fn wait(&self) -> Duration {
+        Duration::ZERO
+    }
+
+    /// How long the next commit should be put off, so that syncs leave a slow disk time for reads.
+    fn until_next_sync(&self) -> Duration {
+        Duration::ZERO
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default)]

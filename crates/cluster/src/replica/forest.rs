@@ -5,22 +5,17 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use bytes::Bytes;
-use cobble_host::{DiskError, Row, Rows, Scan, disk::DiskFuture};
+use cobble_host::{DiskError, Rows};
 use cobble_model::{
     PartitionId,
     tree::{Fingerprint, Item, Span, Stretch, Tree},
 };
 use parking_lot::Mutex;
-use tokio::sync::Semaphore;
 
 use super::{
     Replica, State, index,
     rows::{Table, next_partition},
 };
-
-/// Scans that repair may have the disk work on at once. The store runs eight, so a listing never waits for a turn.
-const BACKGROUND_SCANS: usize = 6;
 
 pub(super) enum TreeChange {
     Insert(Item),
@@ -28,37 +23,11 @@ pub(super) enum TreeChange {
     Erase,
 }
 
+#[derive(Default)]
 pub(super) struct Forest {
     /// The writer holds this from before a commit until the trees have followed it.
     pub gate: tokio::sync::Mutex<()>,
     trees: Mutex<Trees>,
-    scan_turns: Arc<Semaphore>,
-}
-
-impl Default for Forest {
-    fn default() -> Self {
-        Self { gate: <_>::default(), trees: <_>::default(), scan_turns: Arc::new(Semaphore::new(BACKGROUND_SCANS)) }
-    }
-}
-
-/// Rows whose scans take turns, and so leave most of the disk to members.
-struct Background {
-    rows: Arc<dyn Rows>,
-    turns: Arc<Semaphore>,
-}
-
-impl Rows for Background {
-    fn get(&self, keys: Vec<Bytes>) -> DiskFuture<Vec<Option<Bytes>>> {
-        self.rows.get(keys)
-    }
-
-    fn scan(&self, scan: Scan) -> DiskFuture<Vec<Row>> {
-        let (rows, turns) = (self.rows.clone(), self.turns.clone());
-        Box::pin(async move {
-            let _turn = turns.acquire().await;
-            rows.scan(scan).await
-        })
-    }
 }
 
 #[derive(Default)]
@@ -168,10 +137,6 @@ async fn build(rows: &dyn Rows, partition: PartitionId, span: Span) -> Result<Tr
 }
 
 impl Replica {
-    fn in_background(&self, rows: Arc<dyn Rows>) -> Arc<dyn Rows> {
-        Arc::new(Background { rows, turns: self.forest.scan_turns.clone() })
-    }
-
     /// `None` until the trees are loaded, and for a partition whose index is damaged.
     pub(crate) fn tree(&self, partition: PartitionId) -> Option<Arc<Tree>> {
         self.forest.trees.lock().get(partition)
@@ -184,14 +149,14 @@ impl Replica {
     /// The state and the partitions at one moment, which later changes leave as it is.
     pub(crate) async fn freeze(&self, partitions: &[PartitionId]) -> (Arc<State>, Vec<Option<View>>) {
         let _between_commits = self.forest.gate.lock().await;
-        let (rows, trees) = (self.in_background(self.store.snapshot()), self.forest.trees.lock());
+        let (rows, trees) = (self.store.snapshot().background(), self.forest.trees.lock());
         let view = |&partition| Some(View { partition, rows: rows.clone(), tree: trees.get(partition)? });
         (self.state(), partitions.iter().map(view).collect())
     }
 
     /// The partition as it changes. A fingerprint taken from it sums only items that were held at some moment.
     pub(crate) fn live_view(&self, partition: PartitionId) -> Option<View> {
-        Some(View { partition, rows: self.in_background(self.store.clone()), tree: self.tree(partition)? })
+        Some(View { partition, rows: self.store.background(), tree: self.tree(partition)? })
     }
 
     /// Takes a snapshot with the trees that go with it, and begins to log the changes after it.
@@ -199,7 +164,7 @@ impl Replica {
         let _between_commits = self.forest.gate.lock().await;
         let mut trees = self.forest.trees.lock();
         trees.log = Some(Vec::new());
-        (self.in_background(self.store.snapshot()), trees.grown.clone())
+        (self.store.snapshot().background(), trees.grown.clone())
     }
 
     /// Reads all trees from the index, and returns the partitions where that failed. Only one task may build trees.

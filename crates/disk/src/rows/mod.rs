@@ -78,6 +78,10 @@ impl Rows for RocksStore {
     fn scan(&self, scan: Scan) -> DiskFuture<Vec<Row>> {
         self.0.scan(scan)
     }
+
+    fn background(&self) -> Arc<dyn Rows> {
+        self.0.background()
+    }
 }
 
 impl Store for RocksStore {
@@ -88,6 +92,12 @@ impl Store for RocksStore {
 
     fn snapshot(&self) -> Arc<dyn Rows> {
         Arc::new(View::new(self.0.engine().clone(), |engine| Some(engine.db.snapshot())))
+    }
+
+    fn get_cached(&self, key: &[u8]) -> Option<Bytes> {
+        let mut values = Vec::new();
+        self.0.fill(&[Bytes::copy_from_slice(key)], &mut values, ReadTier::BlockCache).ok()?;
+        values.pop()?
     }
 }
 
@@ -215,6 +225,10 @@ impl Rows for View {
     fn scan(&self, scan: Scan) -> DiskFuture<Vec<Row>> {
         let view = self.clone();
         in_turn(&self.engine().scanners, move || view.read_range(scan))
+    }
+
+    fn background(&self) -> Arc<dyn Rows> {
+        Arc::new(self.clone())
     }
 }
 

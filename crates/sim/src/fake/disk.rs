@@ -252,6 +252,10 @@ impl Rows for View {
             Ok(found)
         })
     }
+
+    fn background(&self) -> Arc<dyn Rows> {
+        Arc::new(self.clone())
+    }
 }
 
 struct Mount {
@@ -283,6 +287,10 @@ impl Rows for Mount {
     fn scan(&self, scan: Scan) -> DiskFuture<Vec<Row>> {
         self.view.scan(scan)
     }
+
+    fn background(&self) -> Arc<dyn Rows> {
+        self.view.background()
+    }
 }
 
 impl Store for Mount {
@@ -292,6 +300,10 @@ impl Store for Mount {
 
     fn snapshot(&self) -> Arc<dyn Rows> {
         Arc::new(View { disk: self.view.disk.clone(), frozen: Some(self.view.rows()) })
+    }
+
+    fn get_cached(&self, key: &[u8]) -> Option<Bytes> {
+        self.view.rows().get(key).cloned()
     }
 }
 
