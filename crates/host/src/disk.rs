@@ -1,4 +1,15 @@
 //! The two stores on a node's disks: ordered rows, and blocks.
+//!
+//! # Damage to rows
+//!
+//! A failed checksum and an unreadable sector are both damage. A store never hides it: no read returns a wrong value,
+//! or leaves out a row, because of it. It shows in one of three ways.
+//!
+//! 1. The value of one row of [`LARGE_TABLE`] fails, and its key is known: [`DiskError::BadValue`]. Every other row
+//!    stays readable, commits go on, and writing or deleting the row cures it. The store itself never drops the row.
+//! 2. Anything else fails reads, and perhaps commits, until the store has been salvaged and opened again. It then
+//!    holds all that was readable, and lists in [`LOST_TABLE`] the ranges of keys that were not.
+//! 3. The store opens as it was after some earlier commit. Peers notice, as they do with a restored backup.
 
 use std::{sync::Arc, time::Duration};
 
@@ -15,6 +26,9 @@ pub enum DiskError {
     Busy,
     #[error("stored data is damaged: {0}")]
     Corrupt(String),
+    /// With the row's key. A scan fails with the first such row that it would have returned.
+    #[error("the value of a row is damaged")]
+    BadValue(Bytes),
     #[error("the disk failed: {0}")]
     Io(String),
 }
@@ -26,6 +40,11 @@ pub type Row = (Bytes, Bytes);
 
 /// The first byte of the one table whose rows are large (up to tens of KiB) and mostly written in key order.
 pub const LARGE_TABLE: u8 = b'v';
+
+/// The first byte of the table in which a salvage lists what it could not read. Each row is a range within one table:
+/// the rest of its key is the first key, and its value is the end, exclusive. The rows in such a range may be missing,
+/// out of date, or back from deletion. The store reads and writes them as usual, and its user deletes the record.
+pub const LOST_TABLE: u8 = b'!';
 
 /// A range of rows within one table, in key order. A scan returns at least one row unless the range is empty.
 #[derive(Clone, Debug)]

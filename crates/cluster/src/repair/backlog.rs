@@ -96,6 +96,13 @@ impl Cluster {
         state.own_partitions().filter(|&(partition, _)| is_recovering(partition)).count()
     }
 
+    /// The partitions in which this node votes, but has found damage and abstains for the keys that it touched.
+    pub fn damaged_partitions(&self) -> Vec<PartitionId> {
+        let state = self.replica.state();
+        let own = state.own_partitions().map(|(partition, _)| partition);
+        own.filter(|&partition| self.repair.doubts.is_damaged(partition)).collect()
+    }
+
     /// The partitions in which this node may not cast its vote yet. An empty disk does not even know which are its own.
     pub fn not_counting(&self) -> Vec<PartitionId> {
         let state = self.replica.state();
