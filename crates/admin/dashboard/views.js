@@ -55,7 +55,7 @@ function figures({ status, vitals, links }) {
     figure("Sites in reach", count(status.zones.filter((zone) => zone.nodes_up).length), `of ${status.zones.length}`),
     figure("Nodes up", count(status.nodes.filter((node) => node.up).length), `of ${count(status.nodes.length)}`),
     figure(`Entries${copies}`, compact(sum(Object.values(vitals), (node) => node.entries))),
-    figure(`Blocks${copies}`, bytes(sum(Object.values(vitals), (node) => node.used)), `of ${bytes(capacity)}`),
+    figure(`Stored${copies}`, bytes(sum(Object.values(vitals), (node) => node.used)), `of ${bytes(capacity)}`),
     figure("Between sites", traffic(sum(links, (link) => link.bytes_per_second))),
     figure("Layout version", status.layout_version ? count(status.layout_version) : "None", status.moving_partitions ? "moving" : ""));
 }

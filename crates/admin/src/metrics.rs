@@ -104,14 +104,14 @@ impl Collector for NodeMetrics {
         gauges.one("blocks_freed", "Blocks freed since the start", blocks.freed as f64)?;
         let checked = blocks.references_checked as f64;
         gauges.one("references_checked", "References checked against their objects since the start", checked)?;
-        gauges.one("stored_bytes", "What this node's blocks take", vitals.used as f64)?;
+        gauges.one("stored_bytes", "What this node's blocks and entries take", vitals.used as f64)?;
         gauges.one(
             "capacity_bytes",
             "What the layout lets this node store",
             layout.node(cluster.id()).map_or(0.0, |node| node.capacity as f64),
         )?;
         let disks = |value: fn(&Disk) -> u64| vitals.disks.iter().map(move |disk| (&disk.path, value(disk) as f64));
-        gauges.by("path", "disk_used_bytes", "What blocks take on a disk", disks(|disk| disk.used))?;
+        gauges.by("path", "disk_used_bytes", "What this node stores on a disk", disks(|disk| disk.used))?;
         gauges.by("path", "disk_free_bytes", "What a disk still has", disks(|disk| disk.free))?;
         gauges.by(
             "path",

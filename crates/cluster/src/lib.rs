@@ -13,6 +13,7 @@ mod layout;
 mod membership;
 mod repair;
 mod replica;
+mod room;
 mod rpc;
 mod settings;
 mod survey;
@@ -28,6 +29,7 @@ pub use gateway::{Edited, Found, ListQuery, Listed, Listing, Tally, Written};
 pub use layout::Staged;
 pub use membership::{Contact, Link, Member, Times, Token};
 pub use repair::EntryBacklog;
+pub use room::Room;
 pub use rpc::message_name;
 pub use settings::{Origin, Settings, Tuning};
 pub use survey::{Depth, Survey};
@@ -76,6 +78,7 @@ impl Cluster {
         layout::start(&cluster);
         repair::start(&cluster);
         blocks::start(&cluster);
+        cluster.spawn(room::reclaim_while_full(cluster.clone()));
         cluster.host.net.serve(cluster.clone());
         Ok(cluster)
     }

@@ -5,14 +5,18 @@ use std::{iter, sync::Arc, time::Duration};
 use anyhow::{Context, Result};
 use cobble_admin::{Machine, api::Disk};
 use cobble_cluster::Cluster;
-use cobble_disk::{BlockDisks, DiskState, RocksStore};
-use cobble_host::{Host, RealRuntime};
+use cobble_disk::{BlockDisks, DiskState, Reserve, RocksStore};
+use cobble_host::{Host, RealRuntime, Store};
 use cobble_model::NodeId;
 use cobble_net::{Cap, Network, NodeKey};
 
 use crate::{folder::Folder, rot, serve::port_advice, settings::Settings, timed_store::TimedStore};
 
 const NEIGHBOURS_CHECKED_EVERY: Duration = Duration::from_secs(2);
+const RESERVE_TENDED_EVERY: Duration = Duration::from_secs(1);
+/// The rows' ballast is what a start may have to write: all of a young store, and at most its write buffers.
+const MIN_BALLAST: u64 = 4 << 20;
+const MAX_BALLAST: u64 = 64 << 20;
 
 #[derive(Clone)]
 pub struct RealMachine {
@@ -29,6 +33,7 @@ impl RealMachine {
             ..cobble_net::Settings::new(settings.listen)
         };
         let network = Network::bind(key, network).await.with_context(|| port_advice(settings.listen, "listen"))?;
+        let reserve = Arc::new(Reserve::open(&folder.meta()));
         let store = RocksStore::open(&folder.rows()).map_err(rot::diagnose).with_context(|| {
             format!(
                 "cannot open {} (if its disk is sound and has room, delete meta/ and the node refills it)",
@@ -40,7 +45,9 @@ impl RealMachine {
             .collect();
         let blocks = BlockDisks::open(&disks)
             .with_context(|| format!("cannot open {}: check its disk", folder.blocks().display()))?;
-        Ok(Self { folder: folder.clone(), network, store: Arc::new(TimedStore::new(store)), blocks: Arc::new(blocks) })
+        let store = Arc::new(TimedStore::new(store, reserve.clone()));
+        tokio::spawn(tend(reserve, store.clone()));
+        Ok(Self { folder: folder.clone(), network, store, blocks: Arc::new(blocks) })
     }
 
     pub fn rows_are_rotten(&self) -> bool {
@@ -69,6 +76,14 @@ impl RealMachine {
     }
 }
 
+async fn tend(reserve: Arc<Reserve>, store: Arc<TimedStore>) {
+    loop {
+        let (reserve, ballast) = (reserve.clone(), MAX_BALLAST.min(MIN_BALLAST + store.size()));
+        let _ = tokio::task::spawn_blocking(move || reserve.tend(ballast)).await;
+        tokio::time::sleep(RESERVE_TENDED_EVERY).await;
+    }
+}
+
 impl Machine for RealMachine {
     fn disks(&self) -> Vec<Disk> {
         let describe = |DiskState { path, used, free, set_aside }| Disk {
@@ -77,9 +92,8 @@ impl Machine for RealMachine {
             free,
             problem: set_aside,
         };
-        let meta = self.folder.meta();
-        let free = fs4::available_space(&meta).unwrap_or(0);
-        let meta = DiskState { path: meta, used: 0, free, set_aside: self.store.problem() };
+        let (used, free) = (self.store.size(), self.store.free());
+        let meta = DiskState { path: self.folder.meta(), used, free, set_aside: self.store.problem() };
         iter::once(meta).chain(self.blocks.disks()).map(describe).collect()
     }
 

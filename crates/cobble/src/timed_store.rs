@@ -1,9 +1,9 @@
-//! Times the store's commits, which is how a slow, hung or full disk under `meta/` shows.
+//! Times the store's commits, which is how a slow, hung or full disk under `meta/` shows, and keeps room for them.
 
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use cobble_disk::RocksStore;
+use cobble_disk::{Reserve, RocksStore};
 use cobble_host::{Batch, DiskError, Row, Rows, Scan, Store, disk::DiskFuture};
 use parking_lot::Mutex;
 use tokio::time::Instant;
@@ -16,6 +16,7 @@ const HUNG_AFTER: Duration = Duration::from_secs(5);
 
 pub struct TimedStore {
     store: RocksStore,
+    reserve: Arc<Reserve>,
     commits: Arc<Mutex<Commits>>,
 }
 
@@ -29,8 +30,8 @@ struct Commits {
 }
 
 impl TimedStore {
-    pub fn new(store: RocksStore) -> Self {
-        Self { store, commits: Arc::default() }
+    pub fn new(store: RocksStore, reserve: Arc<Reserve>) -> Self {
+        Self { store, reserve, commits: Arc::default() }
     }
 
     /// How long commits have lately taken, or how long the present one has, if it hangs.
@@ -66,11 +67,26 @@ impl Rows for TimedStore {
 }
 
 impl Store for TimedStore {
+    fn size(&self) -> u64 {
+        self.store.size()
+    }
+
+    fn free(&self) -> u64 {
+        self.reserve.free_for_rows()
+    }
+
+    fn reclaim(&self) -> DiskFuture<()> {
+        self.store.reclaim()
+    }
+
     fn commit(&self, batch: Batch) -> DiskFuture<()> {
         let (start, commits) = (Instant::now(), self.commits.clone());
         commits.lock().under_way = Some(start);
-        let commit = self.store.commit(batch);
+        let (commit, reserve) = (self.store.commit(batch), self.reserve.clone());
         Box::pin(async move {
+            if reserve.measure() {
+                let _ = tokio::task::spawn_blocking(move || reserve.release()).await;
+            }
             let outcome = commit.await;
             let mut commits = commits.lock();
             let mean = (commits.mean * (SMOOTHING - 1) + start.elapsed()) / SMOOTHING;

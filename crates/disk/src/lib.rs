@@ -1,7 +1,9 @@
 //! A node's real storage, behind the interfaces of [`cobble_host::disk`].
 
 mod blocks;
+mod reserve;
 mod rows;
 
 pub use blocks::{BlockDisks, DiskState};
+pub use reserve::Reserve;
 pub use rows::RocksStore;

@@ -80,6 +80,19 @@ pub struct Batch {
 }
 
 pub trait Store: Rows {
+    /// About how many bytes of disk the rows take. Answered from memory.
+    fn size(&self) -> u64;
+
+    /// How many more bytes new objects may take on the rows' disk. Deletions may go beyond it.
+    fn free(&self) -> u64 {
+        u64::MAX
+    }
+
+    /// Gives back the space of deleted rows now, if the store would otherwise wait for more writes.
+    fn reclaim(&self) -> DiskFuture<()> {
+        Box::pin(async { Ok(()) })
+    }
+
     /// Applies the batch atomically. It is synced before any reader sees it, and before the future resolves. After an
     /// error no reader sees it, though it may turn out to have been applied after a restart.
     fn commit(&self, batch: Batch) -> DiskFuture<()>;

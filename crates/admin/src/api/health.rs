@@ -133,7 +133,7 @@ pub struct Vitals {
     pub bytes_missing: u64,
     /// Those of them with at most one copy elsewhere.
     pub blocks_endangered: u64,
-    /// Bytes that blocks take.
+    /// Bytes that blocks and entries take.
     pub used: u64,
     /// The folder of the entries, then those of the blocks.
     pub disks: Vec<Disk>,
@@ -142,7 +142,6 @@ pub struct Vitals {
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Disk {
     pub path: String,
-    /// By blocks.
     pub used: u64,
     pub free: u64,
     /// Why the disk is set aside, if it is.

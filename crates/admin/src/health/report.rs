@@ -77,7 +77,7 @@ impl Admin {
             blocks_missing,
             bytes_missing: if blocks_missing > 0 { blocks.missing_bytes } else { 0 },
             blocks_endangered: blocks.endangered,
-            used: self.cluster.stored_bytes(),
+            used: self.cluster.room().used(),
             disks: self.machine.disks(),
         }
     }

@@ -118,12 +118,11 @@ impl Cluster {
     }
 
     pub(super) fn condition(&self) -> Condition {
-        let space = self.host.blocks.space();
-        let room = space.free.min(self.settings.capacity.saturating_sub(space.used));
+        let room = self.room();
         Condition {
             disk_time: self.blocks.holdings.disk_time(),
-            full: room < BLOCK_SIZE as u64,
-            strained: room < space.used / 20 || self.blocks.backlog.is_behind(),
+            full: !room.takes_blocks(),
+            strained: room.for_blocks() < room.blocks.used / 20 || self.blocks.backlog.is_behind(),
         }
     }
 
@@ -135,7 +134,7 @@ impl Cluster {
 
     /// The caller has pinned the block.
     pub(super) async fn keep_block(&self, partition: PartitionId, block: &Verified) -> Result<(), Refusal> {
-        if self.stored_bytes().saturating_add(block.stored.len() as u64) > self.settings.capacity {
+        if self.room().capacity_for_blocks() < block.stored.len() as u64 {
             return Err(Refusal::DiskFull);
         }
         self.host.blocks.put(partition, block.hash, block.stored.clone()).await?;

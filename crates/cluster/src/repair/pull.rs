@@ -280,6 +280,11 @@ impl Cluster {
         mode: Mode,
         mut entries: Vec<(Key, Entry)>,
     ) -> Result<(), PullError> {
+        // A replica that is joining is of no use until it has everything, so only the disk itself stops it.
+        let (room, offered) = (self.room(), entries.len());
+        let room = if matches!(mode, Mode::Merge) { room } else { room.beyond_capacity() };
+        entries.retain(|(key, entry)| room.admit(key, entry).is_ok());
+        let outcome = if entries.len() == offered { Ok(()) } else { Err(Refusal::DiskFull.into()) };
         while !entries.is_empty() {
             let some = entries.split_off(entries.len().saturating_sub(ENTRIES_PER_CHANGE));
             let (keys, count) = (some.iter().map(|(key, _)| key.clone()).collect(), some.len() as u64);
@@ -291,7 +296,7 @@ impl Cluster {
                 self.settle_dispute(&key, stamp).await;
             }
         }
-        Ok(())
+        outcome
     }
 }
 

@@ -138,6 +138,7 @@ pub(super) fn routes(router: &mut Router) {
 async fn offer(cluster: Arc<Cluster>, gateway: NodeId, At(seat, offer): At<Offer>) -> Result<Voted<Offered>, Refusal> {
     let Offer { name, entry, haste } = offer;
     let (key, node) = (seat.key(name), cluster.clone());
+    cluster.room().admit(&key, &entry)?;
     let keys = key.and_seal();
     let change = move |txn: &mut Txn| {
         let asked = node.asked(txn.held(&key), txn.state().partition(key.partition));

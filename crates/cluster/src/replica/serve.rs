@@ -146,6 +146,10 @@ async fn ask(cluster: Arc<Cluster>, gateway: NodeId, At(seat, ask): At<Ask>) -> 
 async fn store(cluster: Arc<Cluster>, gateway: NodeId, At(seat, store): At<Store>) -> Result<Voted<Stored>, Refusal> {
     let Store { name, entry, source } = store;
     let key = seat.key(name);
+    // A read cannot finish without its copy.
+    if !matches!(source, Source::Copy { .. }) {
+        cluster.room().admit(&key, &entry)?;
+    }
     if let Source::Copy { holder: Some(holder) } = source
         && rule("fenced_replica_fetches")
     {

@@ -13,7 +13,7 @@ use std::{
     path::Path,
     sync::{
         Arc,
-        atomic::{AtomicBool, Ordering},
+        atomic::{AtomicBool, AtomicU64, Ordering},
     },
 };
 
@@ -25,8 +25,8 @@ use cobble_host::{
 use cobble_model::probe::rule;
 use futures::{FutureExt, future::ready};
 use rust_rocksdb::{
-    ColumnFamily, ColumnFamilyDescriptor, DB, DEFAULT_COLUMN_FAMILY_NAME, ErrorKind, ReadOptions, ReadTier, Snapshot,
-    WriteBatch, WriteOptions,
+    BottommostLevelCompaction, ColumnFamily, ColumnFamilyDescriptor, CompactOptions, DB, DEFAULT_COLUMN_FAMILY_NAME,
+    ErrorKind, ReadOptions, ReadTier, Snapshot, WriteBatch, WriteOptions,
 };
 use tokio::sync::Semaphore;
 
@@ -58,9 +58,11 @@ impl RocksStore {
             db: DB::open_cf_descriptors(&database, dir, families).map_err(engine_error)?,
             halted: AtomicBool::new(false),
             rotten: AtomicBool::new(false),
+            size: AtomicU64::new(0),
             getters: Arc::new(Semaphore::new(MAX_READERS)),
             scanners: Arc::new(Semaphore::new(MAX_READERS)),
         };
+        engine.measure();
         Ok(Self(View::new(Arc::new(engine), |_| None)))
     }
 
@@ -85,6 +87,15 @@ impl Rows for RocksStore {
 }
 
 impl Store for RocksStore {
+    fn size(&self) -> u64 {
+        self.0.engine().size.load(Ordering::Relaxed)
+    }
+
+    fn reclaim(&self) -> DiskFuture<()> {
+        let engine = self.0.engine().clone();
+        blocking(move || engine.reclaim()).boxed()
+    }
+
     fn commit(&self, batch: Batch) -> DiskFuture<()> {
         let engine = self.0.engine().clone();
         blocking(move || engine.commit(batch)).boxed()
@@ -106,6 +117,7 @@ struct Engine {
     /// A commit has failed, after which RocksDB takes no more until it is told to resume.
     halted: AtomicBool,
     rotten: AtomicBool,
+    size: AtomicU64,
     getters: Arc<Semaphore>,
     scanners: Arc<Semaphore>,
 }
@@ -119,6 +131,25 @@ impl Engine {
     fn family(&self, key: &[u8]) -> &ColumnFamily {
         let name = if key.first() == Some(&LARGE_TABLE) { LARGE_FAMILY } else { DEFAULT_COLUMN_FAMILY_NAME };
         self.db.cf_handle(name).expect("both families were opened")
+    }
+
+    /// The write buffers stand for the log.
+    fn measure(&self) {
+        let parts = ["rocksdb.live-sst-files-size", "rocksdb.live-blob-file-size", "rocksdb.cur-size-all-mem-tables"];
+        let of = |family| parts.map(|part| self.db.property_int_value_cf(family, part).ok().flatten().unwrap_or(0));
+        let sizes = [self.family(&[]), self.family(&[LARGE_TABLE])].map(of);
+        self.size.store(sizes.as_flattened().iter().sum(), Ordering::Relaxed);
+    }
+
+    fn reclaim(&self) -> Result<(), DiskError> {
+        let mut options = CompactOptions::default();
+        options.set_bottommost_level_compaction(BottommostLevelCompaction::Force);
+        for family in [self.family(&[]), self.family(&[LARGE_TABLE])] {
+            self.db.flush_cf(family).map_err(|error| self.error(error))?;
+            self.db.compact_range_cf_opt(family, None::<&[u8]>, None::<&[u8]>, &options);
+        }
+        self.measure();
+        Ok(())
     }
 
     fn commit(&self, batch: Batch) -> Result<(), DiskError> {
@@ -140,6 +171,7 @@ impl Engine {
         synced.set_sync(rule("disk_syncs"));
         let outcome = self.db.write_opt(&changes, &synced);
         self.halted.store(outcome.is_err(), Ordering::Relaxed);
+        self.measure();
         outcome.map_err(|error| self.error(error))
     }
 }

@@ -25,6 +25,8 @@ pub struct Image {
     pub rows: RowMap,
     pub blocks: OrdMap<(PartitionId, BlockHash), Bytes>,
     rotten: OrdSet<(PartitionId, BlockHash)>,
+    /// Of the rows' values, leaving aside any tampering.
+    row_bytes: u64,
 }
 
 enum Change {
@@ -46,11 +48,17 @@ impl Image {
             Change::Rows(batch) => {
                 for (from, until) in batch.erase {
                     let erased: Vec<Bytes> = self.rows.range(from..until).map(|(key, _)| key.clone()).collect();
-                    erased.into_iter().for_each(|key| set(&mut self.rows, key, None));
+                    erased.into_iter().for_each(|key| self.set_row(key, None));
                 }
-                batch.rows.into_iter().for_each(|(key, value)| set(&mut self.rows, key, value));
+                batch.rows.into_iter().for_each(|(key, value)| self.set_row(key, value));
             }
         }
+    }
+
+    fn set_row(&mut self, key: Bytes, value: Option<Bytes>) {
+        let [old, new] = [self.rows.get(&key), value.as_ref()].map(|value| value.map_or(0, Bytes::len) as u64);
+        self.row_bytes = (self.row_bytes + new).saturating_sub(old);
+        set(&mut self.rows, key, value);
     }
 }
 
@@ -294,6 +302,10 @@ impl Rows for Mount {
 }
 
 impl Store for Mount {
+    fn size(&self) -> u64 {
+        self.view.disk.state.lock().image.row_bytes
+    }
+
     fn commit(&self, batch: Batch) -> DiskFuture<()> {
         self.write(Change::Rows(batch))
     }

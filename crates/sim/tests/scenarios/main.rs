@@ -21,4 +21,5 @@ mod offers;
 mod offers_in_moves;
 mod registers;
 mod replacement;
+mod room;
 mod staging;

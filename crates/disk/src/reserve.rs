@@ -1,0 +1,103 @@
+//! The end of a disk, which is kept for starting and deleting.
+//!
+//! New blocks leave the **reserve** free, and new objects three quarters of it. Other programs respect no reserve, so a
+//! **ballast** file holds up to half as much again. It is deleted when the disk is about to run out, and made again
+//! once there is room. What it frees is too little for any new data.
+
+use std::{
+    fs::{self, File},
+    io,
+    path::{Path, PathBuf},
+    sync::atomic::{AtomicU64, Ordering::Relaxed},
+};
+
+use parking_lot::Mutex;
+use rustix::fs::{FallocateFlags, fallocate};
+
+const BALLAST: &str = "ballast";
+/// The reserve is a fiftieth of the disk, within these bounds. Of a tiny disk it is a quarter.
+const MIN_RESERVE: u64 = 128 << 20;
+const MAX_RESERVE: u64 = 1 << 30;
+/// The ballast grows by whole steps, so that it seldom has to.
+const STEP: u64 = 1 << 20;
+
+pub struct Reserve {
+    folder: PathBuf,
+    /// Of the file system, as last measured.
+    size: AtomicU64,
+    available: AtomicU64,
+    ballast: AtomicU64,
+    changing_ballast: Mutex<()>,
+}
+
+impl Reserve {
+    /// Comes before anything else in `folder` is opened, which may need the ballast's room.
+    pub fn open(folder: &Path) -> Self {
+        let ballast = fs::metadata(folder.join(BALLAST)).map_or(0, |file| file.len()).into();
+        let (size, available, changing_ballast) = Default::default();
+        let reserve = Self { folder: folder.into(), size, available, ballast, changing_ballast };
+        if reserve.measure() {
+            reserve.release();
+        }
+        reserve
+    }
+
+    pub fn disk_size(&self) -> u64 {
+        self.size.load(Relaxed)
+    }
+
+    fn reserve(&self) -> u64 {
+        (self.disk_size() / 50).clamp(MIN_RESERVE.min(self.disk_size() / 4), MAX_RESERVE)
+    }
+
+    pub fn free_for_blocks(&self) -> u64 {
+        self.available.load(Relaxed).saturating_sub(self.reserve())
+    }
+
+    pub fn free_for_rows(&self) -> u64 {
+        self.available.load(Relaxed).saturating_sub(self.reserve() / 4 * 3)
+    }
+
+    /// Counts a block against the free space until the next measurement, if it fits.
+    pub fn take_for_block(&self, bytes: u64) -> bool {
+        let take = |available: u64| available.checked_sub(bytes).filter(|&left| left >= self.reserve());
+        self.available.fetch_update(Relaxed, Relaxed, take).is_ok()
+    }
+
+    /// Returns whether it is time to [release](Self::release) the ballast. The kernel answers from memory.
+    pub fn measure(&self) -> bool {
+        if let Ok(stats) = rustix::fs::statvfs(&self.folder) {
+            self.size.store(stats.f_blocks.saturating_mul(stats.f_frsize), Relaxed);
+            self.available.store(stats.f_bavail.saturating_mul(stats.f_frsize), Relaxed);
+        }
+        self.available.load(Relaxed) < self.ballast.load(Relaxed).min(self.reserve() / 4)
+    }
+
+    pub fn release(&self) {
+        let _alone = self.changing_ballast.lock();
+        if self.ballast.swap(0, Relaxed) > 0 && fs::remove_file(self.folder.join(BALLAST)).is_ok() {
+            tracing::warn!("the disk of {} is full: using its ballast to go on deleting", self.folder.display());
+            self.measure();
+        }
+    }
+
+    /// Measures the disk, and releases the ballast or brings it up to `wanted` bytes.
+    pub fn tend(&self, wanted: u64) {
+        if self.measure() {
+            return self.release();
+        }
+        let _alone = self.changing_ballast.lock();
+        let wanted = wanted.min(self.reserve() / 2) / STEP * STEP;
+        if wanted > self.ballast.load(Relaxed) && self.free_for_blocks() > 0 {
+            match self.grow_ballast(wanted) {
+                Ok(()) => self.ballast.store(wanted, Relaxed),
+                Err(error) => tracing::debug!("cannot keep a ballast in {}: {error}", self.folder.display()),
+            }
+        }
+    }
+
+    fn grow_ballast(&self, bytes: u64) -> io::Result<()> {
+        let file = File::options().create(true).append(true).open(self.folder.join(BALLAST))?;
+        Ok(fallocate(file, FallocateFlags::empty(), 0, bytes)?)
+    }
+}
