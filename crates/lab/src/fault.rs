@@ -109,7 +109,7 @@ impl LinkFault {
         match self {
             Self::Cut { site } => wan.change_line(site_named(site)?, |line| line.cut = true),
             Self::Choke { site, mbit, loss_percent } => wan.change_line(site_named(site)?, |line| {
-                (line.mbit, line.loss_percent) = (Some(*mbit), *loss_percent);
+                (line.mbit, line.loss_percent) = (Some(mbit * wan.topology().rate_scale), *loss_percent);
             }),
             Self::Heal { site } => {
                 let site = site_named(site)?;

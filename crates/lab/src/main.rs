@@ -165,7 +165,7 @@ impl Cli {
                 let mut evidence = read_evidence(read_plan(&plan)?, &records, clock_error_ms)?;
                 if !entries.is_empty() {
                     let holdings = read_holdings(&evidence.plan, &entries)?;
-                    evidence.replicas = Some((holdings.convergence(inspected_after), holdings));
+                    evidence.replicas = Some(holdings.convergence(inspected_after));
                 }
                 let report = Report::new(&evidence)?;
                 report.save(&out)?;

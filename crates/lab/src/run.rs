@@ -68,7 +68,7 @@ impl Lab {
         let rig = Rig::start(scenario.topology()?, &self.options.scratch, &self.isolated)?;
         eprintln!("{}: starting {} nodes in {} sites", scenario.name, scenario.nodes, scenario.sites);
         let outcome = Cluster::start(&rig, self.store()?, scenario).and_then(|(cluster, credentials)| {
-            let plan = Plan::new(scenario.clone(), credentials)?;
+            let plan = Plan { owners: cluster.owners(&scenario.load)?, ..Plan::new(scenario.clone(), credentials)? };
             run_stage(&cluster, &plan, "buckets", &Mutex::default(), |_| Ok(()))?;
             work(&cluster, plan)
         });
@@ -110,7 +110,7 @@ impl Lab {
         fs::write(folder.join("metrics.txt"), first.ask_admin(cluster.rig, "/metrics").unwrap_or_default())?;
         // Before the sweep, whose reads would mend what repair has missed.
         eprintln!("{}: waiting for the replicas to converge", plan.scenario.name);
-        let replicas = cluster.converge(Duration::from_secs(self.options.settle))?;
+        let replicas = cluster.converge(Duration::from_secs(self.options.settle))?.map(|(found, _)| found);
         eprintln!("{}: reading every key", plan.scenario.name);
         run_stage(cluster, &plan, "sweep", &records, |_| Ok(()))?;
         cluster.nodes().iter().try_for_each(|node| node.ensure_alive())?;

@@ -10,8 +10,11 @@ use crate::fault::{Fault, LinkFault};
 use crate::load::{Micros, SECOND, Stream, Workload};
 use crate::wan::{Links, Topology};
 
-const BUILT_IN: [(&str, &str); 17] = [
+const BUILT_IN: [(&str, &str); 20] = [
     ("peak", include_str!("../scenarios/peak.toml")),
+    ("lines", include_str!("../scenarios/lines.toml")),
+    ("homes", include_str!("../scenarios/homes.toml")),
+    ("surge", include_str!("../scenarios/surge.toml")),
     ("photos", include_str!("../scenarios/photos.toml")),
     ("overhead", include_str!("../scenarios/overhead.toml")),
     ("idle", include_str!("../scenarios/idle.toml")),
@@ -39,7 +42,7 @@ const RETURN: Micros = 2 * SECOND;
 pub struct Scenario {
     pub name: String,
     pub sites: usize,
-    /// Dealt to the sites in turn.
+    /// Dealt to the sites by their sizes.
     pub nodes: usize,
     /// Instead of the store's default.
     pub partitions: Option<u16>,
@@ -68,6 +71,16 @@ pub struct Phase {
     /// Such as `cut gdansk`, or `+5 kill lyon/0` for five seconds into the phase.
     #[serde(default)]
     pub faults: Vec<String>,
+    pub surge: Option<Surge>,
+}
+
+/// One site's members send more PUTs and GETs than its line may carry. They are reported apart.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Surge {
+    pub site: String,
+    /// Over what they send otherwise.
+    pub times: f64,
 }
 
 /// A fault, and when it strikes.
@@ -90,12 +103,15 @@ pub struct Absence {
 /// Picks a scenario on the command line, and changes its size.
 #[derive(Clone, Debug, Default, clap::Args)]
 pub struct Choice {
-    /// A file, or one of: peak, photos, overhead, idle, short-faults, all-faults, grow, grow-faults, reshape,
+    /// A file, or one of: peak, lines, homes, surge, photos, overhead, idle, short-faults, all-faults, grow, grow-faults, reshape,
     /// operators, relocate, long-cuts, clocks-back, slow-disks, stale-site, full-line, training.
     pub scenario: PathBuf,
     /// Multiplies the rates of small requests, and the number of keys.
     #[arg(long)]
     pub scale: Option<f64>,
+    /// Multiplies those and the rates of all links alike, for a quick try on a small machine.
+    #[arg(long)]
+    pub shrink: Option<f64>,
     #[arg(long)]
     pub sites: Option<usize>,
     /// In all sites together.
@@ -124,7 +140,10 @@ impl Choice {
             overlay(&mut file, change.parse().with_context(|| format!("--set {change} is not TOML"))?);
         }
         let mut scenario: Scenario = file.try_into()?;
-        scenario.load.scale(self.scale.unwrap_or(1.0));
+        scenario.load.scale(self.scale.unwrap_or(1.0) * self.shrink.unwrap_or(1.0));
+        if let Some(shrink) = self.shrink {
+            *scenario.links.rate_scale.get_or_insert(1.0) *= shrink;
+        }
         scenario.sites = self.sites.unwrap_or(scenario.sites);
         scenario.nodes = self.nodes.unwrap_or(scenario.nodes);
         for phase in scenario.phases.iter_mut().filter(|phase| !phase.preparation) {
@@ -136,6 +155,8 @@ impl Choice {
         }
         ensure!(scenario.nodes >= scenario.sites, "every site needs a node");
         ensure!(scenario.load.shared_keys > 0, "the load needs a shared key");
+        let has_buckets = scenario.load.home_share == 0.0 || scenario.load.buckets as usize >= scenario.sites;
+        ensure!(has_buckets, "with a home share, every site needs a bucket");
         ensure!(!scenario.phases.is_empty(), "a scenario needs a phase");
         ensure!(scenario.phases.iter().all(|phase| phase.seconds > 0), "a phase lasts a second or more");
         scenario.outages()?;
@@ -199,7 +220,7 @@ impl Scenario {
         Ok(events)
     }
 
-    /// When each site is cut off or choked. Whatever still is at the end is healed then.
+    /// When each site is cut off, choked or in a surge. Whatever still is at the end is healed then.
     pub fn outages(&self) -> Result<Vec<Absence>> {
         let topology = self.topology()?;
         let mut outages: Vec<Absence> = Vec::new();
@@ -215,6 +236,11 @@ impl Scenario {
                     }
                 }
                 _ => {}
+            }
+        }
+        for (phase, span) in self.spans() {
+            if let Some(Surge { site, .. }) = &phase.surge {
+                outages.push(Absence { site: topology.site(site)?, node: None, time: span.start..span.end + RETURN });
             }
         }
         Ok(outages)

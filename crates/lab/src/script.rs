@@ -38,9 +38,9 @@ pub fn run(rig: &Rig, cluster: Option<(&Cluster, &Plan)>, words: &[String]) -> R
     command.args(&words[1..]).env("FAULTS", pipe).env("SCRATCH", rig.sandbox.scratch());
     command.envs((0..rig.topology.sites()).map(|site| (format!("SITE{site}"), wan.network(site).path())));
     if let Some((cluster, plan)) = cluster {
-        command.env("BUCKET", plan.bucket(0)).env("AWS_ACCESS_KEY_ID", &plan.credentials.access_key_id);
+        command.env("BUCKET", plan.bucket(0)).env("AWS_ACCESS_KEY_ID", &plan.owner_of(0).access_key_id);
         command
-            .env("AWS_SECRET_ACCESS_KEY", &plan.credentials.secret_access_key)
+            .env("AWS_SECRET_ACCESS_KEY", &plan.owner_of(0).secret_access_key)
             .env("AWS_DEFAULT_REGION", "us-east-1");
         for site in 0..rig.topology.sites() {
             let nodes = cluster.named(&site.to_string())?;

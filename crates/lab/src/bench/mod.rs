@@ -8,6 +8,7 @@ mod blocks;
 mod catch_up;
 mod figure;
 mod full_node;
+mod lines;
 mod loads;
 mod moves;
 
@@ -40,6 +41,12 @@ const CORES_PER_LIGHT_GROUP: usize = 8;
 pub enum Group {
     /// Waits, refusals, CPU and memory under the peak.
     Peak,
+    /// The share of the peak that is carried with each site behind its one line, on both maps.
+    Lines,
+    /// The same, where most of a site's requests go to its own buckets.
+    Homes,
+    /// One thin line that is offered too much.
+    Surge,
     /// WAN bytes besides bodies.
     Overhead,
     /// Small requests while nodes are added.
@@ -73,12 +80,15 @@ pub enum Group {
 
 impl Group {
     fn runs_alone(self) -> bool {
-        matches!(self, Self::Peak | Self::Overhead | Self::Grow | Self::Thousand | Self::FullNode | Self::Ceiling)
+        self <= Self::Thousand || matches!(self, Self::FullNode | Self::Ceiling)
     }
 
     fn figures(self, bench: &Bench) -> Result<Vec<Figure>> {
         match self {
             Self::Peak => loads::peak(bench),
+            Self::Lines => lines::carried(bench, "lines", (0.5, 0.75)),
+            Self::Homes => lines::carried(bench, "homes", (0.75, 1.0)),
+            Self::Surge => lines::surge(bench),
             Self::Overhead => loads::overhead(bench),
             Self::Grow => moves::grow(bench),
             Self::Thousand => loads::sizes(bench, &[1_000]),

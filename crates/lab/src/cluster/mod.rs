@@ -20,12 +20,14 @@ use serde::Deserialize;
 pub use self::node::{Node, Usage};
 pub use self::replicas::{Convergence, Holdings};
 use crate::fault::{Fault, NodeFault};
-use crate::load::Credentials;
+use crate::load::{Credentials, Workload};
 use crate::rig::Rig;
 use crate::scenario::Scenario;
+use crate::wan::Limit;
 
 /// Only a hang should run into this, even with 1,000 nodes or on two busy cores.
 const PATIENCE: Duration = Duration::from_secs(300);
+const NODE_GB: f64 = 100.0;
 const POLL: Duration = Duration::from_millis(100);
 
 /// What the nodes run.
@@ -65,15 +67,22 @@ pub struct Cluster<'a> {
     pub rig: &'a Rig,
     store: Store,
     settings: String,
+    /// Of a node in each site, in GB. They give each site its share of the space, however its nodes were rounded.
+    capacities: Vec<f64>,
     nodes: RwLock<Vec<Arc<Node>>>,
 }
 
 impl<'a> Cluster<'a> {
     /// Starts the scenario's nodes, and returns once all of them serve, with an access key.
     pub fn start(rig: &'a Rig, store: Store, scenario: &Scenario) -> Result<(Self, Credentials)> {
-        let cluster = Self { rig, store, settings: scenario.settings.clone(), nodes: RwLock::default() };
-        let nodes =
-            (0..scenario.nodes).map(|node| cluster.new_node(node % scenario.sites)).collect::<Result<Vec<_>>>()?;
+        let sites = rig.topology.deal(scenario.nodes);
+        let capacity = |(site, size): (usize, &f64)| match scenario.links.limit {
+            Limit::Homes => NODE_GB * size * sites.len() as f64 / sites.iter().filter(|&&it| it == site).count() as f64,
+            _ => NODE_GB,
+        };
+        let capacities = rig.topology.sizes.iter().enumerate().map(capacity).collect();
+        let cluster = Self { rig, store, settings: scenario.settings.clone(), capacities, nodes: RwLock::default() };
+        let nodes = sites.iter().map(|&site| cluster.new_node(site)).collect::<Result<Vec<_>>>()?;
         cluster.prepare_for_faults(scenario)?;
         let key = match &cluster.store {
             Store::Cobble(_) => {
@@ -92,6 +101,19 @@ impl<'a> Cluster<'a> {
             }
         };
         Ok((cluster, serde_json::from_str(&key).context("the new access key is not the JSON expected")?))
+    }
+
+    /// A member with a quota for each bucket, if the load asks for quotas. Other stores keep their one key.
+    pub fn owners(&self, load: &Workload) -> Result<Vec<Credentials>> {
+        let (Store::Cobble(_), Some(quota)) = (&self.store, &load.quota) else { return Ok(Vec::new()) };
+        let nodes = self.nodes();
+        let create = |bucket: u32| {
+            let node = &nodes[bucket as usize % nodes.len()];
+            let key = self.cobble(node, &["key", "create", &format!("member-{bucket}"), "--json"])?;
+            let key: Credentials = serde_json::from_str(&key)?;
+            self.cobble(node, &["key", "quota", &key.access_key_id, "--size", quota]).map(|_| key)
+        };
+        (0..load.buckets).into_par_iter().map(create).collect()
     }
 
     pub fn nodes(&self) -> Vec<Arc<Node>> {
@@ -233,7 +255,8 @@ impl<'a> Cluster<'a> {
 
     fn init(&self, node: &Node, more: &[&str]) -> Result<()> {
         let (zone, listen, s3, admin) = (&self.rig.topology.names[node.site], node.listen, node.s3(), node.admin());
-        let init = format!("init --zone {zone} --capacity 100GB --listen {listen} --s3 {s3} --admin {admin}");
+        let size = self.capacities[node.site].round();
+        let init = format!("init --zone {zone} --capacity {size}GB --listen {listen} --s3 {s3} --admin {admin}");
         self.cobble(node, &init.split(' ').chain(more.iter().copied()).collect::<Vec<_>>())?;
         let mut settings = std::fs::File::options().append(true).open(node.dir().join("cobble.toml"))?;
         Ok(writeln!(settings, "\n{}", self.settings)?)

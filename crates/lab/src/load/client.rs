@@ -2,6 +2,7 @@
 //! hide a failure.
 
 use std::net::SocketAddr;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
@@ -59,7 +60,7 @@ pub struct Client {
     /// The scope for which it was derived, and the key that signs.
     signing_key: Mutex<(String, [u8; 32])>,
     /// With the time of last use, the latest last.
-    idle: Mutex<Vec<(Connection, Instant)>>,
+    idle: Arc<Mutex<Vec<(Connection, Instant)>>>,
 }
 
 #[derive(Deserialize)]
@@ -86,13 +87,12 @@ struct Begun {
 /// Paths are `/bucket/key`, of characters that need no escaping.
 impl Client {
     pub fn new(endpoint: SocketAddr, credentials: Credentials) -> Self {
-        Self {
-            endpoint,
-            host: endpoint.to_string(),
-            credentials,
-            signing_key: Mutex::default(),
-            idle: Mutex::default(),
-        }
+        Self { endpoint, host: endpoint.to_string(), credentials, signing_key: Mutex::default(), idle: Arc::default() }
+    }
+
+    /// Another member, on the same connections.
+    pub fn signing_as(&self, credentials: Credentials) -> Self {
+        Self { idle: self.idle.clone(), ..Self::new(self.endpoint, credentials) }
     }
 
     pub async fn put(&self, path: &str, body: Bytes) -> Result<()> {

@@ -50,6 +50,8 @@ pub struct Plan {
     pub scenario: Scenario,
     pub topology: Topology,
     pub credentials: Credentials,
+    /// The owner of each bucket, unless `credentials` own them all.
+    pub owners: Vec<Credentials>,
     /// Decides the schedule, the bodies and the buckets' names.
     pub seed: u64,
     pub start: SystemTime,
@@ -58,7 +60,7 @@ pub struct Plan {
 impl Plan {
     pub fn new(scenario: Scenario, credentials: Credentials) -> Result<Self> {
         let topology = scenario.topology()?;
-        Ok(Self { scenario, topology, credentials, seed: rand::random(), start: SystemTime::now() })
+        Ok(Self { scenario, topology, credentials, owners: Vec::new(), seed: rand::random(), start: SystemTime::now() })
     }
 
     pub fn bucket(&self, number: u32) -> String {
@@ -66,7 +68,15 @@ impl Plan {
     }
 
     pub fn bucket_of(&self, key: Key) -> String {
-        self.bucket(self.scenario.load.bucket_of(key))
+        self.bucket(self.bucket_number(key))
+    }
+
+    fn bucket_number(&self, key: Key) -> u32 {
+        self.scenario.load.bucket_of(key, self.topology.sites())
+    }
+
+    pub fn owner_of(&self, bucket: u32) -> &Credentials {
+        self.owners.get(bucket as usize).unwrap_or(&self.credentials)
     }
 
     /// `/bucket/key`.
@@ -76,9 +86,9 @@ impl Plan {
 
     /// Enough processes for each site to keep up.
     pub fn senders(&self) -> impl Iterator<Item = Sender> {
-        let (load, sites) = (&self.scenario.load, self.topology.sites());
-        (0..sites).flat_map(move |site| {
-            let per_s = (load.puts_per_s + load.gets_per_s) * schedule::share_of(site, sites);
+        let load = &self.scenario.load;
+        self.topology.clients.iter().enumerate().flat_map(move |(site, share)| {
+            let per_s = (load.puts_per_s + load.gets_per_s) * share;
             let parts = (per_s / SENDER_REQUESTS_PER_S) as usize + 1;
             (0..parts).map(move |part| Sender { site, part, parts })
         })
@@ -140,7 +150,11 @@ pub fn run(
     // Members do not share a CPU with the nodes. Where this is not allowed, late starts make the run void.
     let _ = thread_priority::set_current_thread_priority(thread_priority::ThreadPriority::Max);
     let (records, to_write) = mpsc::unbounded_channel();
-    let clients = endpoints.iter().map(|&endpoint| Client::new(endpoint, plan.credentials.clone())).collect();
+    let clients_of = |&endpoint| {
+        let client = Client::new(endpoint, plan.credentials.clone());
+        (0..plan.owners.len().max(1) as u32).map(|bucket| client.signing_as(plan.owner_of(bucket).clone())).collect()
+    };
+    let clients = endpoints.iter().map(clients_of).collect();
     let members = Arc::new(Members { start: plan.start_instant().into(), plan, sender, clients, records });
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     std::thread::scope(|scope| {
@@ -175,7 +189,8 @@ struct Members {
     plan: Plan,
     start: Instant,
     sender: Sender,
-    clients: Vec<Client>,
+    /// By node, then by owner.
+    clients: Vec<Vec<Client>>,
     records: mpsc::UnboundedSender<Record>,
 }
 
@@ -184,12 +199,21 @@ impl Members {
         self.start.elapsed().as_micros() as Micros
     }
 
+    fn owner(&self, node: usize, bucket: u32) -> &Client {
+        self.clients[node].get(bucket as usize).unwrap_or(&self.clients[node][0])
+    }
+
+    fn client(&self, node: usize, key: Key) -> &Client {
+        self.owner(node, self.plan.bucket_number(key))
+    }
+
     async fn make_buckets(self: Arc<Self>) -> Result<()> {
         let ours = (self.sender.site as u32..self.plan.scenario.load.buckets).step_by(self.plan.topology.sites());
         let deadline = Instant::now() + SETUP_PATIENCE;
         let make = async |number| loop {
             let made =
-                timeout(PATIENCE, self.clients[0].put(&format!("/{}", self.plan.bucket(number)), "".into())).await;
+                timeout(PATIENCE, self.owner(0, number).put(&format!("/{}", self.plan.bucket(number)), "".into()))
+                    .await;
             match made.context("no answer").flatten() {
                 Err(error)
                     if error
@@ -224,10 +248,16 @@ impl Members {
             Task::Put(body) | Task::Backup { body, .. } => Some((due.key, body.size)),
             _ => None,
         });
-        let ours = ours
-            .filter(|(key, _)| key.number as usize % plan.topology.sites() == self.sender.site && seen.insert(*key));
+        let reader = |key: &Key| {
+            let point = body::scramble(key.number.into()) as f64 / u64::MAX as f64;
+            schedule::index_at(plan.topology.sizes.iter().copied(), point)
+        };
+        let ours = ours.filter(|(key, _)| reader(key) == self.sender.site && seen.insert(*key));
         // At a third of a second each, about as many GETs a second as the load itself sent.
-        let at_once = (plan.scenario.load.gets_per_s / 3.0 / plan.topology.sites() as f64) as usize / self.sender.parts;
+        let at_once = (plan.scenario.load.gets_per_s / 3.0 * plan.topology.sizes[self.sender.site]) as usize;
+        // No node has any of these bodies cached, so where lines are the limit that would be more than they carry.
+        let most = plan.topology.lines[self.sender.site].mbit.map_or(usize::MAX, |mbit| mbit as usize);
+        let at_once = at_once.min(most) / self.sender.parts;
         let read = async |(key, size)| self.get(self.now(), key, size).await;
         stream::iter(self.sender.turns(ours)).for_each_concurrent(at_once.max(16), read).await;
     }
@@ -239,17 +269,25 @@ impl Members {
                 let (path, bytes) = (self.plan.path_of(key), body.whole());
                 let md5 = key.is_listed().then(|| u128::from_be_bytes(Md5::digest(&bytes).into()));
                 let request = Request::Put { version: body.version, etag: (md5.unwrap_or(0) >> 64) as u64 };
-                let put = |node: usize| self.clients[node].put(&path, bytes.clone());
+                let put = |node: usize| self.client(node, key).put(&path, bytes.clone());
                 self.call(at, key, body.size, request, put, |_| Answer::Done).await;
             }
             Task::Delete => {
                 let path = self.plan.path_of(key);
-                self.call(at, key, 0, Request::Delete, |node| self.clients[node].delete(&path), |_| Answer::Done).await;
+                self.call(at, key, 0, Request::Delete, |node| self.client(node, key).delete(&path), |_| Answer::Done)
+                    .await;
             }
             Task::List => {
                 let (bucket, folder) = (self.plan.bucket_of(key), key.folder());
-                self.call(at, key, 0, Request::List, |node| self.clients[node].list(&bucket, &folder), Answer::clone)
-                    .await;
+                self.call(
+                    at,
+                    key,
+                    0,
+                    Request::List,
+                    |node| self.client(node, key).list(&bucket, &folder),
+                    Answer::clone,
+                )
+                .await;
             }
             Task::Backup { body, gap } => drop(self.back_up(at, key, body, gap).await),
         }
@@ -257,24 +295,24 @@ impl Members {
 
     async fn get(&self, due: Micros, key: Key, size: u64) {
         let path = self.plan.path_of(key);
-        self.call(due, key, size, Request::Get, |node| self.clients[node].get(&path), Answer::clone).await;
+        self.call(due, key, size, Request::Get, |node| self.client(node, key).get(&path), Answer::clone).await;
     }
 
     /// Every part is sent when it is due, whatever became of the others. One failure leaves the backup incomplete.
     async fn back_up(&self, at: Micros, key: Key, body: Body, gap: Micros) -> Option<()> {
         let path = &self.plan.path_of(key);
-        let begin = |node: usize| self.clients[node].begin_upload(path);
+        let begin = |node: usize| self.client(node, key).begin_upload(path);
         let upload = &self.call(at, key, 0, Request::Part, begin, |_| Answer::Done).await?;
         let begun = self.now();
         let parts = (0..body.size / PART_BYTES).map(async |part| {
             let due = begun + part * gap;
             sleep_until(self.start + Duration::from_micros(due)).await;
             let bytes = body.slice(part * PART_BYTES, PART_BYTES as usize);
-            let put = |node: usize| self.clients[node].put_part(path, upload, part + 1, bytes.clone());
+            let put = |node: usize| self.client(node, key).put_part(path, upload, part + 1, bytes.clone());
             self.call(due, key, PART_BYTES, Request::Part, put, |_| Answer::Done).await
         });
         let parts: String = futures::future::join_all(parts).await.into_iter().collect::<Option<_>>()?;
-        let complete = |node: usize| self.clients[node].complete_upload(path, upload, &parts);
+        let complete = |node: usize| self.client(node, key).complete_upload(path, upload, &parts);
         let request = Request::Put { version: body.version, etag: 0 };
         self.call(self.now(), key, 0, request, complete, |_| Answer::Done).await
     }

@@ -65,7 +65,12 @@ impl Record {
 
     /// From the moment it was due to its last byte. A failure is an infinite wait.
     pub fn wait_ms(&self) -> f64 {
-        if self.failed() { f64::INFINITY } else { self.end.saturating_sub(self.due) as f64 / 1e3 }
+        if self.failed() { f64::INFINITY } else { self.to_answer_ms() }
+    }
+
+    /// The same, but an error counts as an answer.
+    pub fn to_answer_ms(&self) -> f64 {
+        self.end.saturating_sub(self.due) as f64 / 1e3
     }
 
     pub fn write(&self, to: &mut impl Write) -> Result<()> {

@@ -17,8 +17,6 @@ use crate::wan::PAYLOAD_SHARE;
 pub const PART_BYTES: u64 = 5 << 20;
 /// A backup is 160 MB on average and gigabytes at times, but it ends with the run.
 const MEAN_BACKUP_PARTS: f64 = 30.0;
-/// Of 12 sites, the busiest sends 22% of the small requests, and the quietest 4%.
-const SITE_SKEW: f64 = 0.7;
 /// How old a new key or a photo can be when it is read.
 const NEW_SECONDS: f64 = 10.0;
 /// How photo uploads, backups and photo downloads share what a line carries.
@@ -65,26 +63,41 @@ struct Source {
     per_s: f64,
     /// When it is next due, in seconds.
     next: f64,
-    /// Backups have a source for each site.
-    site: usize,
+    /// Backups have a source for each site, and a surge has its own.
+    site: Option<usize>,
+    /// The only phase in which it sends.
+    phase: Option<usize>,
+}
+
+/// The keys that belong to one site, or all keys where buckets have no homes.
+struct Pool {
+    /// Of all keys and requests.
+    share: f64,
+    shared_keys: u32,
+    popular_keys: Ranks,
+    /// How many keys of each family have been written.
+    written: [u32; 4],
 }
 
 pub struct Schedule<'a> {
     plan: &'a Plan,
     random: SmallRng,
     sources: Vec<Source>,
-    /// How many keys of each family have been written.
-    written: [u32; 4],
+    pools: Vec<Pool>,
     versions: u64,
     photos_per_s: f64,
-    busy_sites: Ranks,
-    popular_keys: Ranks,
 }
 
-/// The share of the small requests that `site` sends.
-pub fn share_of(site: usize, sites: usize) -> f64 {
-    let weight = |site: usize| (site as f64 + 1.0).powf(-SITE_SKEW);
-    weight(site) / (0..sites).map(weight).sum::<f64>()
+/// The index at which the running sum of `shares` passes `point`.
+pub(super) fn index_at(shares: impl Iterator<Item = f64>, mut point: f64) -> usize {
+    let mut last = 0;
+    for (index, share) in shares.enumerate().filter(|(_, share)| *share > 0.0) {
+        (last, point) = (index, point - share);
+        if point < 0.0 {
+            break;
+        }
+    }
+    last
 }
 
 impl<'a> Schedule<'a> {
@@ -97,8 +110,15 @@ impl<'a> Schedule<'a> {
         let photos_per_s = photos / 2.0 / PHOTO_MEAN_BYTES * sites as f64;
         let downloads_per_s = downloads / (1.0 - 3.0 / sites as f64).max(0.25) / PHOTO_MEAN_BYTES * sites as f64;
         let parts_per_s = backups / 2.0 / PART_BYTES as f64;
+        let pool = |&share: &f64| {
+            let shared_keys = (f64::from(load.shared_keys) * share).ceil() as u32;
+            Pool { share, shared_keys, popular_keys: Ranks::new(shared_keys, load.key_skew), written: [0; 4] }
+        };
+        let pools: Vec<_> =
+            if load.homes(sites) > 1 { &plan.topology.clients[..] } else { &[1.0] }.iter().map(pool).collect();
+        let shared_keys: u32 = pools.iter().map(|pool| pool.shared_keys).sum();
         let rates = [
-            (Stream::Fill, f64::from(load.shared_keys) / plan.scenario.phases[0].seconds as f64),
+            (Stream::Fill, f64::from(shared_keys) / plan.scenario.phases[0].seconds as f64),
             (Stream::Puts, load.puts_per_s),
             (Stream::Gets, load.gets_per_s),
             (Stream::Deletes, load.deletes_per_s),
@@ -110,25 +130,52 @@ impl<'a> Schedule<'a> {
             stream: Stream::Backups,
             per_s: parts_per_s,
             next: site as f64 / sites as f64 / parts_per_s,
-            site,
+            site: Some(site),
+            phase: None,
         });
-        let sources = rates.into_iter().map(|(stream, per_s)| Source { stream, per_s, next: 0.0, site: 0 });
-        let sources = sources.chain(backups).filter(|source| source.per_s > 0.0).collect();
-        Self {
-            plan,
-            random: SmallRng::seed_from_u64(plan.seed),
-            sources,
-            written: [0; 4],
-            versions: 0,
-            photos_per_s,
-            busy_sites: Ranks::new(sites as u32, SITE_SKEW),
-            popular_keys: Ranks::new(load.shared_keys, load.key_skew),
-        }
+        let surges = plan.scenario.phases.iter().enumerate().filter_map(|(index, phase)| {
+            let surge = phase.surge.as_ref()?;
+            let site = plan.topology.site(&surge.site).ok()?;
+            let more = (surge.times - 1.0) * plan.topology.clients[site];
+            Some([(Stream::Puts, load.puts_per_s), (Stream::Gets, load.gets_per_s)].map(|(stream, per_s)| Source {
+                stream,
+                per_s: per_s * more,
+                next: 0.0,
+                site: Some(site),
+                phase: Some(index),
+            }))
+        });
+        let sources =
+            rates.into_iter().map(|(stream, per_s)| Source { stream, per_s, next: 0.0, site: None, phase: None });
+        let sources = sources.chain(backups).chain(surges.flatten()).filter(|source| source.per_s > 0.0).collect();
+        Self { plan, random: SmallRng::seed_from_u64(plan.seed), sources, pools, versions: 0, photos_per_s }
     }
 
-    fn first_version_of(&mut self, family: Family) -> Key {
-        self.written[family as usize] += 1;
-        Key { family, number: self.written[family as usize] - 1 }
+    /// The pool that a request from `site` goes to.
+    fn pool_for(&mut self, site: usize) -> usize {
+        if self.pools.len() == 1 {
+            return 0;
+        }
+        if self.random.random_bool(self.plan.scenario.load.home_share) {
+            return site;
+        }
+        let others = self.pools.iter().enumerate().map(|(home, pool)| if home == site { 0.0 } else { pool.share });
+        index_at(others, self.random.random::<f64>() * (1.0 - self.pools[site].share))
+    }
+
+    /// The pool that is furthest from having all its shared keys.
+    fn pool_to_fill(&self) -> usize {
+        let filled = |pool: &Pool| f64::from(pool.written[Family::Shared as usize]) / f64::from(pool.shared_keys);
+        (0..self.pools.len()).min_by(|&a, &b| filled(&self.pools[a]).total_cmp(&filled(&self.pools[b]))).unwrap_or(0)
+    }
+
+    fn key(&self, pool: usize, family: Family, nth: u32) -> Key {
+        Key::at_home(family, nth, pool, self.pools.len())
+    }
+
+    fn first_version_of(&mut self, pool: usize, family: Family) -> Key {
+        self.pools[pool].written[family as usize] += 1;
+        self.key(pool, family, self.pools[pool].written[family as usize] - 1)
     }
 
     fn body(&mut self, size: u64) -> Body {
@@ -141,68 +188,75 @@ impl<'a> Schedule<'a> {
     }
 
     /// Ranks are scattered over the folders by a prime.
-    fn shared_key(&self, rank: u32) -> Key {
-        let number = u64::from(rank) * 1_000_003 % u64::from(self.plan.scenario.load.shared_keys);
-        Key { family: Family::Shared, number: number as u32 }
+    fn shared_key(&self, pool: usize, rank: u32) -> Key {
+        let nth = u64::from(rank) * 1_000_003 % u64::from(self.pools[pool].shared_keys);
+        self.key(pool, Family::Shared, nth as u32)
     }
 
-    fn popular_key(&mut self) -> Key {
-        let rank = self.popular_keys.draw(&mut self.random);
-        self.shared_key(rank)
+    fn popular_key(&mut self, pool: usize) -> Key {
+        let rank = self.pools[pool].popular_keys.draw(&mut self.random);
+        self.shared_key(pool, rank)
     }
 
-    fn recent_key(&mut self, family: Family, per_s: f64) -> Option<Key> {
-        let last = self.written[family as usize].checked_sub(1)?;
-        Some(Key { family, number: self.random.random_range(last.saturating_sub((per_s * NEW_SECONDS) as u32)..=last) })
+    fn recent_key(&mut self, pool: usize, family: Family, per_s: f64) -> Option<Key> {
+        let last = self.pools[pool].written[family as usize].checked_sub(1)?;
+        let first = last.saturating_sub((per_s * self.pools[pool].share * NEW_SECONDS) as u32);
+        let nth = self.random.random_range(first..=last);
+        Some(self.key(pool, family, nth))
     }
 
-    fn key_to_read(&mut self) -> Key {
+    fn key_to_read(&mut self, pool: usize) -> Key {
         let load = &self.plan.scenario.load;
         if self.random.random_bool(load.top_key_share) {
-            return self.shared_key(0);
+            return self.shared_key(pool, 0);
         }
-        let new = self.random.random_bool(load.new_read_share).then(|| self.recent_key(Family::New, load.puts_per_s));
-        new.flatten().unwrap_or_else(|| self.popular_key())
+        let is_new = self.random.random_bool(load.new_read_share);
+        let new = is_new.then(|| self.recent_key(pool, Family::New, load.puts_per_s));
+        new.flatten().unwrap_or_else(|| self.popular_key(pool))
     }
 
     /// `None` for a write that leaves the shared keys alone.
-    fn shared_key_to_write(&mut self) -> Option<Key> {
+    fn shared_key_to_write(&mut self, pool: usize) -> Option<Key> {
         let load = &self.plan.scenario.load;
         self.random.random_bool(load.shared_write_share).then(|| match self.random.random_bool(load.hot_write_share) {
-            true => self.popular_key(),
-            false => Key { family: Family::Shared, number: self.random.random_range(0..load.shared_keys) },
+            true => self.popular_key(pool),
+            false => {
+                let nth = self.random.random_range(0..self.pools[pool].shared_keys);
+                self.key(pool, Family::Shared, nth)
+            }
         })
     }
 
-    fn task(&mut self, source: usize, at: Micros) -> Option<(Key, Task)> {
+    fn task(&mut self, source: usize, pool: usize, at: Micros) -> Option<(Key, Task)> {
         let load = &self.plan.scenario.load;
         match self.sources[source].stream {
             Stream::Fill => {
-                let key = self.first_version_of(Family::Shared);
-                (key.number < load.shared_keys).then(|| self.put(key))
+                let key = self.first_version_of(pool, Family::Shared);
+                let Pool { written, shared_keys, .. } = self.pools[pool];
+                (written[Family::Shared as usize] <= shared_keys).then(|| self.put(key))
             }
             Stream::Puts => {
-                let key = self.shared_key_to_write().unwrap_or_else(|| self.first_version_of(Family::New));
+                let key = self.shared_key_to_write(pool).unwrap_or_else(|| self.first_version_of(pool, Family::New));
                 Some(self.put(key))
             }
-            Stream::Gets => Some((self.key_to_read(), Task::Get)),
+            Stream::Gets => Some((self.key_to_read(pool), Task::Get)),
             Stream::Deletes => {
-                let key = self.shared_key_to_write().or_else(|| self.recent_key(Family::New, load.puts_per_s))?;
-                Some((key, Task::Delete))
+                let shared = self.shared_key_to_write(pool);
+                Some((shared.or_else(|| self.recent_key(pool, Family::New, load.puts_per_s))?, Task::Delete))
             }
-            Stream::Lists => Some((self.key_to_read(), Task::List)),
+            Stream::Lists => Some((self.key_to_read(pool), Task::List)),
             Stream::Photos => {
-                let key = self.first_version_of(Family::Photo);
+                let key = self.first_version_of(pool, Family::Photo);
                 Some(self.put(key))
             }
-            Stream::Downloads => Some((self.recent_key(Family::Photo, self.photos_per_s * 6.0)?, Task::Get)),
+            Stream::Downloads => Some((self.recent_key(pool, Family::Photo, self.photos_per_s * 6.0)?, Task::Get)),
             Stream::Backups => {
                 let gap = (SECOND as f64 / self.sources[source].per_s) as Micros;
                 let wanted = log_normal(MEAN_BACKUP_PARTS, 1.5, &mut self.random).ceil() as u64;
                 let parts = wanted.min((self.plan.scenario.end() - at).div_ceil(gap));
                 self.sources[source].next += ((parts - 1) * gap) as f64 / 1e6;
                 let body = self.body(parts * PART_BYTES);
-                Some((self.first_version_of(Family::Backup), Task::Backup { body, gap }))
+                Some((self.first_version_of(pool, Family::Backup), Task::Backup { body, gap }))
             }
         }
     }
@@ -218,15 +272,22 @@ impl Iterator for Schedule<'_> {
             let phase = self.plan.scenario.phase_at(at)?;
             let steady = matches!(stream, Stream::Fill | Stream::Backups);
             source.next += if steady { 1.0 } else { self.random.sample::<f64, _>(Exp1) } / source.per_s;
-            let sites = self.plan.topology.sites();
-            let site = match stream {
-                Stream::Backups => source.site,
-                Stream::Fill | Stream::Photos | Stream::Downloads => self.random.random_range(0..sites),
-                _ => self.busy_sites.draw(&mut self.random) as usize,
-            };
+            if source.phase.is_some_and(|only| only != phase) {
+                continue;
+            }
+            let topology = &self.plan.topology;
+            let mut site = source.site.unwrap_or_else(|| match stream {
+                Stream::Photos | Stream::Downloads => self.random.random_range(0..topology.sites()),
+                Stream::Fill => index_at(topology.sizes.iter().copied(), self.random.random()),
+                _ => index_at(topology.clients.iter().copied(), self.random.random()),
+            });
+            let pool = if stream == Stream::Fill { self.pool_to_fill() } else { self.pool_for(site) };
+            if stream == Stream::Fill && self.pools.len() > 1 {
+                site = pool;
+            }
             if (phase == 0) == (stream == Stream::Fill)
                 && !self.plan.scenario.phases[phase].without.contains(&stream)
-                && let Some((key, task)) = self.task(index, at)
+                && let Some((key, task)) = self.task(index, pool, at)
             {
                 return Some(Due { at, site, key, task });
             }
@@ -270,6 +331,20 @@ mod tests {
             assert_near(what, sizes.len() as f64 / 10.0, per_s);
             assert_near(what, sizes.iter().sum::<f64>() / sizes.len() as f64, 5_000.0);
         }
+    }
+
+    #[test]
+    fn in_homes_a_site_sends_its_share_and_mostly_to_the_buckets_that_it_made_and_filled() {
+        let (plan, requests) = healthy("homes", 10);
+        let is_at_home = |due: &Due| plan.scenario.load.bucket_of(due.key, 12) as usize % 12 == due.site;
+        for (site, share) in [("porto", 0.025), ("lyon", 0.117)] {
+            let sent: Vec<_> = requests.iter().filter(|due| plan.topology.names[due.site] == site).collect();
+            assert_near(site, sent.len() as f64 / requests.len() as f64, share);
+            let away = sent.iter().filter(|due| !is_at_home(due)).count();
+            assert_near(site, away as f64 / sent.len() as f64, 0.15);
+        }
+        let fill: Vec<_> = Schedule::new(&plan).take_while(|due| plan.scenario.phase_at(due.at) == Some(0)).collect();
+        assert!(fill.len() >= 40_000 && fill.iter().all(is_at_home));
     }
 
     #[test]

@@ -36,6 +36,11 @@ pub struct Workload {
     pub hot_write_share: f64,
     /// The busiest of 16 takes 30% of the folders.
     pub buckets: u32,
+    /// Above zero, every bucket is filled through the site that made it, and this share of a site's small requests go
+    /// to its own buckets.
+    pub home_share: f64,
+    /// Gives each bucket a member of its own, with a quota such as "1TB".
+    pub quota: Option<String>,
     /// Photos and backups fill each direction of the thinnest line to this share, if an upload crosses the WAN
     /// twice and copies are spread evenly. Every site sends as much as that site. The scale does not change it.
     pub line_share: f64,
@@ -57,6 +62,8 @@ impl Default for Workload {
             shared_write_share: 0.1,
             hot_write_share: 0.05,
             buckets: 16,
+            home_share: 0.0,
+            quota: None,
             line_share: 0.0,
         }
     }
@@ -77,6 +84,11 @@ pub struct Key {
 }
 
 impl Key {
+    /// The `nth` key of one of `homes` sites. They take the folders in turn.
+    pub fn at_home(family: Family, nth: u32, home: usize, homes: usize) -> Self {
+        Self { family, number: (nth / FOLDER * homes as u32 + home as u32) * FOLDER + nth % FOLDER }
+    }
+
     pub fn folder(self) -> String {
         let family = match self.family {
             Family::Shared => "sites",
@@ -111,8 +123,15 @@ impl Workload {
         self.shared_keys = (f64::from(self.shared_keys) * factor).ceil() as u32;
     }
 
-    pub fn bucket_of(&self, key: Key) -> u32 {
-        Ranks::new(self.buckets, 1.0).draw(&mut key.dice(key.number / FOLDER))
+    /// How many of `sites` have keys of their own. Without homes, all keys are in one pool.
+    pub fn homes(&self, sites: usize) -> usize {
+        if self.home_share > 0.0 { sites } else { 1 }
+    }
+
+    /// Bucket `n` is made through site `n % sites`.
+    pub fn bucket_of(&self, key: Key, sites: usize) -> u32 {
+        let (folder, homes) = (key.number / FOLDER, self.homes(sites) as u32);
+        Ranks::new(self.buckets / homes, 1.0).draw(&mut key.dice(folder)) * homes + folder % homes
     }
 
     /// Of every version of a key. A backup's size is set by the time that it has.

@@ -6,6 +6,7 @@
 mod answers;
 mod compare;
 mod page;
+mod sites;
 mod text;
 mod waits;
 
@@ -19,10 +20,11 @@ use rayon::prelude::*;
 use serde::Serialize;
 
 pub use self::compare::Plot;
+pub use self::sites::Site;
 pub use self::text::{millis, table};
 pub use self::waits::{Apart, Class, Waits, percentile};
 use self::waits::{due_in, p99};
-use crate::cluster::{Convergence, Holdings};
+use crate::cluster::Convergence;
 use crate::load::{Answer, Micros, Plan, Record, SECOND};
 use crate::scenario::{Absence, Phase, Scenario};
 use crate::wan::{Counts, Topology};
@@ -52,7 +54,7 @@ pub struct Evidence {
     pub records: Vec<Record>,
     pub absences: Vec<Absence>,
     pub samples: Vec<Sample>,
-    pub replicas: Option<(Convergence, Holdings)>,
+    pub replicas: Option<Convergence>,
     pub has_wan: bool,
     /// How far the clocks of the load's processes may differ.
     pub clock_error: Micros,
@@ -103,6 +105,7 @@ pub struct PhaseReport {
     pub waits: BTreeMap<Class, Waits>,
     pub apart: Option<Apart>,
     pub costs: Option<Costs>,
+    pub sites: Vec<Site>,
 }
 
 /// What a phase used. Its requests are those of all sites, whatever their answer.
@@ -161,6 +164,7 @@ impl Report {
                     .collect(),
                 apart: (!apart.is_empty()).then(|| Apart::new(apart, span.clone())),
                 costs: Costs::new(evidence, due_in(&sorted, span.clone()).len(), span),
+                sites: Site::all(evidence, due_in(&sorted, span.clone()), span),
             }
         };
         let (verdict, phases) = rayon::join(
@@ -181,7 +185,7 @@ impl Report {
             wrong_answers: verdict.violations.len(),
             violations: verdict.violations.iter().take(VIOLATIONS_KEPT).map(ToString::to_string).collect(),
             failures: failures(&plan.scenario, &counted),
-            convergence: evidence.replicas.as_ref().map(|(convergence, _)| convergence.clone()),
+            convergence: evidence.replicas.clone(),
             void: if evidence.has_wan { complaints.collect() } else { vec!["there was no WAN".into()] },
             phases,
             seconds: (0..plan.scenario.end() / SECOND)

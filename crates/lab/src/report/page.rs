@@ -48,6 +48,9 @@ pub fn render(report: &Report) -> Result<String> {
                 section { h2 { "WAN traffic, Mbit/s" } (plot(report, 220, &[("all links", BLUE, |at| at.wan_mbit)])?) }
                 section { h2 { "CPU, cores" } (plot(report, 220, &[("all nodes", BLUE, |at| at.nodes_cores)])?) }
                 section { h2 { "Costs" } (table(&report.cost_rows())) }
+                @if report.site_rows().len() > 1 {
+                    section { h2 { "The fullest lines, and their sites' clients" } (table(&report.site_rows())) }
+                }
                 section { h2 { "MB sent on each link" } p { "From the row's site to the column's." } (links(report)) }
             }
         }

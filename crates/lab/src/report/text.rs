@@ -6,6 +6,8 @@ use comfy_table::{CellAlignment, Table};
 
 use super::Report;
 
+const FULLEST: usize = 4;
+
 /// A header, then rows.
 pub type Rows = Vec<Vec<String>>;
 
@@ -102,6 +104,25 @@ impl Report {
         [header("phase|count|failed|longest to any answer|p99 after 5 s")].into_iter().chain(rows).collect()
     }
 
+    /// The fullest lines, and every site that saw errors.
+    pub(super) fn site_rows(&self) -> Rows {
+        let titles = "phase|site|Mbit/s: up|down|full %|answered/s|failed/s|small p50|p99|refusal p99";
+        let mut rows = vec![header(titles)];
+        for phase in &self.phases {
+            let mut sites: Vec<_> = phase.sites.iter().collect();
+            sites.sort_by(|a, b| b.full_percent.total_cmp(&a.full_percent));
+            let shown = sites.iter().enumerate().filter(|(rank, site)| *rank < FULLEST || site.failed_per_s > 0.0);
+            rows.extend(shown.map(|(_, site)| {
+                let mut row = vec![phase.name.clone(), site.name.clone()];
+                row.extend([site.up_mbit, site.down_mbit].map(|mbit| number(mbit, 1)));
+                row.extend([site.full_percent, site.answered_per_s, site.failed_per_s].map(|value| number(value, 0)));
+                row.extend([site.small_p50_ms, site.small_p99_ms, site.refusal_p99_ms].map(millis));
+                row
+            }));
+        }
+        rows
+    }
+
     /// Each gate: whether it holds, and what was found.
     pub(super) fn gates(&self) -> Vec<(bool, String)> {
         let (wrong, failed) = (self.wrong_answers, self.failures.values().sum::<usize>());
@@ -141,6 +162,7 @@ impl fmt::Display for Report {
         let tables = [
             ("Waits at connected sites, ms", self.wait_rows(), 2),
             ("Clients of a site or node that was away, ms", self.apart_rows(), 1),
+            ("The fullest lines, and their sites' clients", self.site_rows(), 2),
             ("Costs", self.cost_rows(), 1),
         ];
         for (title, rows, labels) in tables.iter().filter(|(_, rows, _)| rows.len() > 1) {

@@ -71,7 +71,7 @@ pub struct Waits {
     pub worst_site: String,
     pub worst_site_p99: f64,
     pub worst_5s_p99: f64,
-    /// The p99, over the same requests, of the round trip to the second-nearest reachable replica.
+    /// The p99, over the same requests, of the round trip to the second-nearest reachable of three random sites.
     pub trip: f64,
 }
 
@@ -100,13 +100,10 @@ impl Waits {
     }
 }
 
-/// `None` for a key whose three replicas were not all found.
+/// `None` where no two of the three can be reached.
 fn trip(evidence: &Evidence, record: &Record) -> Option<Duration> {
     let topology = &evidence.plan.topology;
-    let replicas = match &evidence.replicas {
-        Some((_, holdings)) => holdings.sites_of(&evidence.plan.path_of(record.key))?,
-        None => any_three_sites(u64::from(record.key.number), topology.sites())?,
-    };
+    let replicas = any_three_sites(record.due ^ scramble(record.key.number.into()), &topology.sizes)?;
     let mut trips = replicas.map(|site| match evidence.is_unreachable(site, record.due) {
         true => Duration::MAX,
         false => topology.round_trip(record.site, site),
@@ -115,11 +112,12 @@ fn trip(evidence: &Evidence, record: &Record) -> Option<Duration> {
     Some(trips[1]).filter(|&trip| trip < Duration::MAX)
 }
 
-/// Stands in for the replicas of a store that cannot be asked: three sites drawn evenly.
-fn any_three_sites(seed: u64, sites: usize) -> Option<[usize; 3]> {
-    let mut shuffled: Vec<usize> = (0..sites).collect();
-    shuffled.sort_by_key(|&site| scramble(seed << 8 | site as u64));
-    shuffled.first_chunk().copied()
+/// Three different sites, drawn by their sizes. They are not the real replicas, so better placement gets below a trip.
+fn any_three_sites(seed: u64, sizes: &[f64]) -> Option<[usize; 3]> {
+    let turn = |site: usize| -(scramble(seed << 8 | site as u64) as f64 / u64::MAX as f64).ln() / sizes[site];
+    let mut turns: Vec<_> = (0..sizes.len()).map(|site| (turn(site), site)).collect();
+    turns.sort_by(|a, b| a.0.total_cmp(&b.0));
+    turns.first_chunk().map(|first| first.map(|(_, site)| site))
 }
 
 /// What the clients of a cut-off or choked site, or of a stopped node, met. Times are to any answer, an error too.
@@ -134,7 +132,7 @@ pub struct Apart {
 
 impl Apart {
     pub fn new(records: &[&Record], span: Range<Micros>) -> Self {
-        let to_answer = |record: &&Record| record.end.saturating_sub(record.due) as f64 / 1e3;
+        let to_answer = |record: &&Record| record.to_answer_ms();
         let mut later: Vec<_> = due_in(records, span.start + WINDOW..Micros::MAX).iter().map(to_answer).collect();
         Self {
             requests: records.len(),

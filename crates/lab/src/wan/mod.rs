@@ -20,7 +20,7 @@ use serde::{Deserialize, Serialize};
 use self::forward::{Inbound, Outbound, Port};
 use self::pipe::Pipe;
 pub use self::pipe::Traffic;
-pub use self::topology::{Conditions, Limit, Links, Topology};
+pub use self::topology::{Conditions, Limit, Links, Map, Topology};
 use crate::sandbox::{Network, NotAllowed, output_of};
 
 /// About the share of a full packet that IP, transport and encryption headers leave for a body.

@@ -1,0 +1,57 @@
+//! What each site's line carried in a phase, and what its members got for it.
+
+use std::ops::Range;
+
+use serde::Serialize;
+
+use super::waits::{Class, percentile};
+use super::{Evidence, samples_of};
+use crate::load::{Micros, Record, SECOND};
+
+#[derive(Clone, Debug, Serialize)]
+pub struct Site {
+    pub name: String,
+    /// What was offered to its line, packets that the line then dropped included.
+    pub up_mbit: f64,
+    pub down_mbit: f64,
+    /// The busier direction, over the line's rate without faults.
+    pub full_percent: f64,
+    pub answered_per_s: f64,
+    pub failed_per_s: f64,
+    /// Of its small GETs and PUTs that succeeded.
+    pub small_p50_ms: f64,
+    pub small_p99_ms: f64,
+    /// How long an error took to come.
+    pub refusal_p99_ms: f64,
+}
+
+impl Site {
+    /// None unless lines are the limit. `records` are those of all sites.
+    pub fn all(evidence: &Evidence, records: &[&Record], span: &Range<Micros>) -> Vec<Self> {
+        let Some([first, .., last]) = samples_of(evidence, span) else { return Vec::new() };
+        let (wan, topology) = (last.wan.since(&first.wan), &evidence.plan.topology);
+        let seconds = ((span.end - span.start) / SECOND) as f64;
+        let describe = |site: usize| {
+            let mbit = |bytes: u64| bytes as f64 * 8e-6 / seconds;
+            let up_mbit = mbit(wan.sent.get(site)?.iter().map(|traffic| traffic.bytes).sum());
+            let down_mbit = mbit(wan.received.get(site)?.bytes);
+            let (failed, answered): (Vec<&Record>, Vec<&Record>) =
+                records.iter().filter(|record| record.site == site).partition(|record| record.failed());
+            let small = answered.iter().filter(|record| Class::of(record) <= Class::SmallPut);
+            let mut small: Vec<_> = small.map(|record| record.wait_ms()).collect();
+            let mut refusals: Vec<_> = failed.iter().map(|record| record.to_answer_ms()).collect();
+            Some(Self {
+                name: topology.names[site].clone(),
+                up_mbit,
+                down_mbit,
+                full_percent: up_mbit.max(down_mbit) * 100.0 / topology.lines[site].mbit?,
+                answered_per_s: answered.len() as f64 / seconds,
+                failed_per_s: failed.len() as f64 / seconds,
+                small_p50_ms: percentile(&mut small, 50.0),
+                small_p99_ms: percentile(&mut small, 99.0),
+                refusal_p99_ms: percentile(&mut refusals, 99.0),
+            })
+        };
+        (0..topology.sites()).filter_map(describe).collect()
+    }
+}
