@@ -89,7 +89,7 @@ impl Serve {
 
         let mut registry = Registry::with_prefix("cobble");
         let objects = Objects::new(cluster.clone());
-        let s3 = cobble_s3::Server::new(objects.clone(), settings.s3, &mut registry)
+        let s3 = cobble_s3::Server::new(objects.clone(), settings.s3, memory::limit(), &mut registry)
             .context("correct [s3] in cobble.toml")?;
         let admin = Admin::new(cluster.clone(), objects, machine.clone(), registry);
         if let Some(url) = settings.webhook {

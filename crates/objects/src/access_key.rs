@@ -62,6 +62,11 @@ impl Objects {
         key.map(Arc::new).ok_or(Error::NoSuchAccessKey)
     }
 
+    /// This node's copy. It never takes a trip.
+    pub fn known_key(&self, id: &str) -> Option<Arc<AccessKey>> {
+        self.cached(id).map(Arc::new)
+    }
+
     async fn look_up_key(&self, id: &str) -> Result<Option<AccessKey>> {
         let _turn = self.key_lookups.acquire().await;
         match self.cached(id) {

@@ -118,10 +118,15 @@ impl Objects {
     /// Takes a trip only if this node knows no such bucket. Its settings may be a moment behind, and it may just have
     /// been deleted, which every operation on it then finds out.
     pub async fn bucket(&self, name: &str) -> Result<Arc<Bucket>> {
-        match self.cached(name).filter(Bucket::exists) {
-            Some(bucket) => Ok(Arc::new(bucket)),
+        match self.known_bucket(name) {
+            Some(bucket) => Ok(bucket),
             None => Box::pin(self.current_bucket(name)).await,
         }
+    }
+
+    /// This node's copy. It never takes a trip.
+    pub fn known_bucket(&self, name: &str) -> Option<Arc<Bucket>> {
+        self.cached(name).filter(Bucket::exists).map(Arc::new)
     }
 
     /// The bucket as it is now, by quorum.

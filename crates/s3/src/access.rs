@@ -66,7 +66,7 @@ pub(crate) fn denied() -> Refusal {
 impl Call<'_> {
     /// `key` is absent for an action on the bucket. `object_acl` opens more than the bucket does, for reading only.
     fn judge(&self, bucket: &Bucket, action: Action, key: Option<&str>, object_acl: Acl) -> Result<bool> {
-        let caller = self.caller.as_deref();
+        let caller = self.caller();
         let is_owner = caller == Some(&bucket.owner);
         // An owner can always take back a policy that locks them out.
         if is_owner && action.name.ends_with("BucketPolicy") {
@@ -104,12 +104,12 @@ impl Call<'_> {
     /// The bucket, if `allows` says so.
     pub(crate) async fn bucket_if(&self, name: &str, allows: impl Fn(&Bucket) -> Result<bool>) -> Result<Arc<Bucket>> {
         let allows = |bucket: &Bucket| allows(bucket).map(|is| is && self.expects_owner(bucket, EXPECTED_OWNER));
-        let cached = self.objects().bucket(name).await?;
+        let cached = self.context.bucket(&self.payer, name).await?;
         if allows(&cached)? {
             return Ok(cached);
         }
-        require!(self.caller.is_some(), AccessDenied, "Access Denied");
-        let current = Box::pin(self.objects().current_bucket(name)).await?;
+        require!(self.caller().is_some(), AccessDenied, "Access Denied");
+        let current = Box::pin(self.context.current_bucket(&self.payer, name)).await?;
         if allows(&current)? { Ok(current) } else { Err(denied()) }
     }
 
@@ -120,7 +120,7 @@ impl Call<'_> {
 
     /// The bucket as it is now, by quorum, for an action on the bucket itself.
     pub(crate) async fn current_bucket(&self, name: &str, action: Action) -> Result<Arc<Bucket>> {
-        let bucket = self.objects().current_bucket(name).await?;
+        let bucket = self.context.current_bucket(&self.payer, name).await?;
         let allowed = self.may(&bucket, action, None)? && self.expects_owner(&bucket, EXPECTED_OWNER);
         if allowed { Ok(bucket) } else { Err(denied()) }
     }
@@ -142,7 +142,7 @@ impl Call<'_> {
         key: &str,
         expected: &'static str,
     ) -> Result<(Arc<Bucket>, Object)> {
-        let mut bucket = self.objects().bucket(name).await?;
+        let mut bucket = self.context.bucket(&self.payer, name).await?;
         let mut is_current = false;
         loop {
             match self.objects().get(&bucket, key).await {
@@ -156,10 +156,10 @@ impl Call<'_> {
                 Ok(None) if self.may(&bucket, action, Some(key))? || self.may(&bucket, Action::LIST, None)? => {
                     return Err(refusal!(NoSuchKey, "The specified key does not exist."));
                 }
-                Ok(_) if is_current || self.caller.is_none() => return Err(denied()),
+                Ok(_) if is_current || self.caller().is_none() => return Err(denied()),
                 Ok(_) => {}
             }
-            (bucket, is_current) = (Box::pin(self.objects().current_bucket(name)).await?, true);
+            (bucket, is_current) = (Box::pin(self.context.current_bucket(&self.payer, name)).await?, true);
         }
     }
 }

@@ -18,7 +18,7 @@ use s3s::{
 
 use crate::{
     call::{Call, Context, Sender},
-    error::Result,
+    error::{Refusal, Result},
     http::{Exchange, bucket_in_host},
     intake::{Claims, MAX_BODY},
     ops::{acl, bucket, copy, documents, list, multipart, object, tags},
@@ -65,7 +65,8 @@ impl S3Host for Api {
 #[async_trait]
 impl S3Auth for Api {
     async fn get_secret_key(&self, id: &str) -> S3Result<SecretKey> {
-        Ok(self.0.secret(id).await?)
+        // The signature has been verified by now, so the key is known and works.
+        Ok(self.0.objects.key(id).await.map_err(Refusal::from)?.secret.as_str().into())
     }
 }
 
@@ -85,7 +86,7 @@ impl Api {
         let S3Request { input, method, mut headers, mut extensions, trailing_headers, .. } = request;
         let exchange = Exchange::of(&mut extensions)?;
         exchange.name(operation);
-        let Sender { caller, query, withheld } = extensions.remove().ok_or_else(|| refusal!(InternalError))?;
+        let Sender { payer, query, withheld } = extensions.remove().ok_or_else(|| refusal!(InternalError))?;
         headers.extend(withheld);
         unsupported::check(operation, &method, &headers, &query)?;
         if let Some(body) = exchange.kept_body().filter(|_| trailing_headers.is_none()) {
@@ -93,7 +94,7 @@ impl Api {
             // The checksum of a request that completes an upload is that of the object.
             if operation == "CompleteMultipartUpload" { claims.without_checksum() } else { claims }.check(body)?;
         }
-        Ok((Call { context: &self.0, caller, headers, query, trailers: trailing_headers }, input))
+        Ok((Call { context: &self.0, payer, headers, query, trailers: trailing_headers }, input))
     }
 }
 

@@ -2,44 +2,57 @@
 
 use std::sync::Arc;
 
-use cobble_objects::{Objects, Times};
+use cobble_objects::{AccessKey, Bucket, Objects};
 use hyper::{
     HeaderMap,
     header::{AsHeaderName, HeaderName, HeaderValue},
 };
-use s3s::{TrailingHeaders, auth::SecretKey};
+use s3s::TrailingHeaders;
 
-use crate::{Settings, error::Result, fairness::Fairness, rules::Rules};
+use crate::{
+    Settings,
+    admission::{Admission, COST_OF_LOOKUP, Payer, Turn},
+    error::Result,
+    rules::Rules,
+};
 
 /// What all of a node's requests share.
 pub(crate) struct Context {
     pub objects: Arc<Objects>,
     pub settings: Settings,
     pub rules: Rules,
-    pub fairness: Arc<Fairness>,
+    pub admission: Admission,
 }
 
+/// Anybody can make up the name of a bucket or a key, so whoever makes this node ask others about one pays for that.
 impl Context {
-    pub(crate) async fn secret(&self, id: &str) -> Result<SecretKey> {
-        self.secret_at(id, self.objects.times().await?).await
+    /// This node's copy, if it has one.
+    pub(crate) async fn bucket(&self, payer: &Payer, name: &str) -> Result<Arc<Bucket>> {
+        match self.objects.known_bucket(name) {
+            Some(bucket) => Ok(bucket),
+            None => Box::pin(self.current_bucket(payer, name)).await,
+        }
     }
 
-    pub(crate) async fn secret_at(&self, id: &str, times: Times) -> Result<SecretKey> {
-        let key = self.objects.key(id).await?;
-        require!(key.works_at(times.later()), InvalidAccessKeyId, "This access key has expired or was revoked.");
-        Ok(key.secret.as_str().into())
+    /// The bucket as it is now, by quorum.
+    pub(crate) async fn current_bucket(&self, payer: &Payer, name: &str) -> Result<Arc<Bucket>> {
+        self.admission.charge(payer, COST_OF_LOOKUP).await?;
+        Ok(self.objects.current_bucket(name).await?)
     }
 
-    pub(crate) fn check_v2_is_on(&self) -> Result<()> {
-        require!(self.settings.sigv2, AccessDenied, "Signature version 2 is turned off; use version 4.");
-        Ok(())
+    pub(crate) async fn key(&self, payer: &Payer, id: &str) -> Result<Arc<AccessKey>> {
+        if let Some(key) = self.objects.known_key(id) {
+            return Ok(key);
+        }
+        self.admission.charge(payer, COST_OF_LOOKUP).await?;
+        Ok(Box::pin(self.objects.key(id)).await?)
     }
 }
 
 /// What is known of a request before `s3s` parses it. It travels among the request's extensions.
 #[derive(Clone)]
 pub(crate) struct Sender {
-    pub caller: Option<String>,
+    pub payer: Payer,
     pub query: Query,
     /// Headers that `s3s` is not to parse.
     pub withheld: Vec<(HeaderName, HeaderValue)>,
@@ -47,8 +60,7 @@ pub(crate) struct Sender {
 
 pub(crate) struct Call<'a> {
     pub context: &'a Context,
-    /// The id of the access key that signed the request, if one did.
-    pub caller: Option<String>,
+    pub payer: Payer,
     /// With whatever a presigned URL or a form carried in place of headers.
     pub headers: HeaderMap,
     pub query: Query,
@@ -57,20 +69,30 @@ pub(crate) struct Call<'a> {
 
 impl<'a> Call<'a> {
     /// A request that did not come through `s3s`.
-    pub(crate) fn plain(context: &'a Context, caller: Option<String>, headers: HeaderMap) -> Self {
-        Self { context, caller, headers, query: Query::default(), trailers: None }
+    pub(crate) fn plain(context: &'a Context, payer: Payer, headers: HeaderMap) -> Self {
+        Self { context, payer, headers, query: Query::default(), trailers: None }
     }
 
     pub(crate) fn objects(&self) -> &'a Arc<Objects> {
         &self.context.objects
     }
 
+    /// Charges the request for a transfer or a list of this many bytes, until the turn is dropped.
+    pub(crate) fn hold(&self, bytes: u64) -> Result<Turn> {
+        self.context.admission.admit(&self.payer, Some(bytes))
+    }
+
     pub(crate) fn header(&self, name: impl AsHeaderName) -> Option<&str> {
         text(&self.headers, name)
     }
 
+    /// The id of the access key that signed the request, if one did.
+    pub(crate) fn caller(&self) -> Option<&str> {
+        self.payer.member()
+    }
+
     pub(crate) fn signer(&self) -> Result<&str> {
-        self.caller.as_deref().ok_or_else(|| refusal!(AccessDenied, "This request must be signed."))
+        self.caller().ok_or_else(|| refusal!(AccessDenied, "This request must be signed."))
     }
 }
 

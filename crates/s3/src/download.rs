@@ -1,6 +1,6 @@
 //! Serving an object, for S3 and for websites alike: conditions, ranges, parts, headers and the body.
 
-use std::ops::Range;
+use std::{ops::Range, sync::Arc};
 
 use bytes::Bytes;
 use cobble_objects::{Bucket, Checksum, Object, Segment};
@@ -27,6 +27,9 @@ use crate::{
 
 /// Enough for most responses, so that the map is allocated once.
 const TYPICAL_HEADERS: usize = 12;
+
+/// What is known of one part takes this much memory at most.
+pub(crate) const BYTES_PER_PART: u64 = 512;
 
 pub(crate) struct Download {
     pub status: StatusCode,
@@ -92,7 +95,7 @@ impl Call<'_> {
         let body = match object.inline().filter(|_| customer_key.is_none()) {
             _ if !wanted.body => None,
             Some(bytes) => Some(bytes.slice(range.start as usize..range.end as usize).into()),
-            None => Some(Box::pin(self.stream(bucket, object, range, customer_key)).await?),
+            None => Some(Box::pin(self.stream(object, range, customer_key)).await?),
         };
         Ok(Download { status, headers, body })
     }
@@ -117,7 +120,7 @@ impl Call<'_> {
     /// The bytes of the part at this position, counting from 1. An object that has no parts is its own first part.
     async fn part(&self, object: &Object, number: i32, headers: &mut HeaderMap) -> Result<Option<Range<u64>>> {
         require!(self.header(header::RANGE).is_none(), InvalidRequest, "Ask for a range or for a part, not both.");
-        let segments = self.objects().segments(object).await?;
+        let segments = self.segments(object).await?;
         if segments.is_empty() && number == 1 {
             return self.range(object, headers);
         }
@@ -135,8 +138,26 @@ impl Call<'_> {
         Ok(Some(start..start + segment.size).filter(|range| !range.is_empty()))
     }
 
+    /// The parts of a multipart object in order, and none for any other.
+    pub(crate) async fn segments(&self, object: &Object) -> Result<Vec<Segment>> {
+        let _turn = self.hold(u64::from(object.summary.etag.parts) * BYTES_PER_PART)?;
+        Ok(self.objects().segments(object).await?)
+    }
+
     /// The plain bytes in `range`.
     pub(crate) async fn read(
+        &self,
+        object: &Object,
+        range: Range<u64>,
+        key: Option<CustomerKey>,
+    ) -> Result<BoxStream<'static, Result<Bytes>>> {
+        // However short the range, whole blocks are fetched for it.
+        let turn = Arc::new(self.hold(object.summary.size)?);
+        let pieces = self.decrypt(object, range, key).await?;
+        Ok(pieces.map_ok(move |piece| turn.attach(piece)).boxed())
+    }
+
+    async fn decrypt(
         &self,
         object: &Object,
         range: Range<u64>,
@@ -156,23 +177,11 @@ impl Call<'_> {
     }
 
     /// Waits for the first block, so that a download which cannot start gets an error and not a broken 200.
-    async fn stream(
-        &self,
-        bucket: &Bucket,
-        object: &Object,
-        range: Range<u64>,
-        key: Option<CustomerKey>,
-    ) -> Result<StreamingBlob> {
-        let member = self.caller.as_deref().unwrap_or(&bucket.name);
-        let turn = self.context.fairness.admit(member, Some(range.end - range.start))?;
+    async fn stream(&self, object: &Object, range: Range<u64>, key: Option<CustomerKey>) -> Result<StreamingBlob> {
         let mut rest = self.read(object, range, key).await?;
         let first = rest.next().await.transpose()?;
-        let pieces = stream::iter(first.map(Ok)).chain(rest).inspect(move |piece| {
-            let _held_until_the_end = &turn;
-            if let Err(error) = piece {
-                tracing::warn!(%error, "broke off a download");
-            }
-        });
+        let pieces = stream::iter(first.map(Ok)).chain(rest);
+        let pieces = pieces.inspect_err(|error| tracing::warn!(%error, "broke off a download"));
         Ok(StreamingBlob::wrap(SyncStream::new(pieces)))
     }
 }

@@ -114,7 +114,7 @@ fn signed_hash(headers: &HeaderMap) -> Result<Option<[u8; 32]>> {
 }
 
 /// The length of the body once any chunks are decoded.
-pub(crate) fn declared_length(headers: &HeaderMap) -> Option<u64> {
+fn declared_length(headers: &HeaderMap) -> Option<u64> {
     text(headers, "x-amz-decoded-content-length").or(text(headers, CONTENT_LENGTH))?.parse().ok()
 }
 

@@ -2,8 +2,8 @@
 //!
 //! A request goes down this list:
 //!
-//! 1. `http` accepts connections, bounds what a client can cost and verifies signatures. It serves CORS preflights,
-//!    websites and browser forms itself.
+//! 1. `http` accepts connections and verifies signatures, and `admission` bounds what a client can cost. `http` serves
+//!    CORS preflights, websites and browser forms itself.
 //! 2. The `s3s` library parses the rest, and `api` hands each operation to a function in `ops`.
 //! 3. An operation gets its bucket only from `access`, which decides whether the caller may, and then calls
 //!    `cobble_objects`.
@@ -15,6 +15,7 @@
 mod error;
 
 mod access;
+mod admission;
 mod api;
 mod attributes;
 mod call;
@@ -24,7 +25,6 @@ mod conditions;
 mod dates;
 mod download;
 mod encryption;
-mod fairness;
 mod http;
 mod intake;
 mod ops;

@@ -6,10 +6,9 @@
 
 use std::{sync::Arc, time::Duration};
 
-use cobble_objects::Objects;
 use tokio::time::{Instant, sleep};
 
-use crate::fairness::{CROWDED, Fairness};
+use crate::{admission::CROWDED, call::Context};
 
 const TICK: Duration = Duration::from_millis(100);
 /// A request waits for its turn about six times, so this much adds half a second. Up to that, slow is better than refused.
@@ -54,17 +53,18 @@ impl Strain {
     }
 }
 
-pub(crate) async fn watch(fairness: Arc<Fairness>, objects: Arc<Objects>) {
+pub(crate) async fn watch(context: Arc<Context>) {
+    let Context { admission, objects, .. } = &*context;
     let mut strain = Strain::NONE;
     loop {
         let due = Instant::now() + TICK;
         sleep(TICK).await;
-        let (lag, in_progress) = (due.elapsed(), fairness.in_progress());
+        let (lag, in_progress) = (due.elapsed(), admission.in_progress());
         if lag >= REPAIR_YIELDS_AT && in_progress >= LEAST_CROWDED / 2 {
             objects.note_strain();
         }
         strain = strain.after(lag, in_progress);
-        fairness.set_crowded_turns(strain.crowded);
+        admission.set_crowded_turns(strain.crowded);
     }
 }
 

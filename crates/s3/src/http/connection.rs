@@ -12,10 +12,7 @@ use tokio::{
 };
 
 use super::{Server, Shared};
-use crate::fairness::Fairness;
-
-/// Beyond this many connections, an address that holds more than an equal share gets no more.
-const CROWDED: usize = 8192;
+use crate::admission::{Payer, Slot};
 
 /// How long a connection may wait for a whole request head, idle time included. Clients keep idle connections for up
 /// to 90 seconds, and a request fails if the server closes one just as it is reused.
@@ -26,6 +23,9 @@ const DEAF_TIMEOUT: Duration = Duration::from_secs(120);
 
 /// Also the longest request head. A body is read in pieces of up to this size.
 const MAX_BUFFER: usize = 64 << 10;
+
+/// The kernel would otherwise hold megabytes for each client that reads nothing. Bytes in flight do not count.
+const MAX_UNSENT: u32 = 128 << 10;
 
 /// How long the rest of a refused request is read and thrown away, since closing on it would reset the connection
 /// before the client has read why.
@@ -40,24 +40,36 @@ const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
 /// The first byte of a TLS handshake. No HTTP request starts with it.
 const TLS_HANDSHAKE: u8 = 0x16;
 
+/// The other end of a connection.
+pub(super) struct Client {
+    /// Pays for whatever no member has signed.
+    pub address: Payer,
+    pub slot: Slot,
+}
+
 impl Server {
     /// Serves until `shutdown` resolves, then lets requests in progress finish.
     pub async fn serve(&self, listener: TcpListener, shutdown: impl Future<Output = ()>) {
-        let slots = Fairness::new(CROWDED);
         let mut background = tokio::task::JoinSet::new();
-        background.spawn(crate::strain::watch(self.0.context.fairness.clone(), self.0.context.objects.clone()));
+        background.spawn(crate::strain::watch(self.0.context.clone()));
         let (stop, stopping) = watch::channel(());
         let accept = async {
             loop {
                 match listener.accept().await {
-                    Ok((stream, client)) => {
-                        let Some(slot) = slots.take(client.ip(), 1) else { continue };
+                    Ok((stream, from)) => {
+                        let slot = self.0.context.admission.connect(from.ip());
+                        let client = Client { address: Payer::at(from.ip()), slot };
                         let (shared, stopping) = (self.0.clone(), stopping.clone());
                         tokio::spawn(cobble_host::runtime::expendable(async move {
-                            if let Err(error) = shared.connect(stream, stopping.clone()).await {
+                            let ended = tokio::select! {
+                                biased;
+                                () = client.slot.evicted() => Err(io::Error::other("it was closed to make room")),
+                                ended = shared.connect(stream, &client, stopping.clone()) => ended,
+                            };
+                            if let Err(error) = ended {
                                 tracing::debug!(%error, "a client's connection failed");
                             }
-                            drop((slot, stopping));
+                            drop(stopping);
                         }));
                     }
                     Err(error) => {
@@ -87,9 +99,11 @@ impl Server {
 }
 
 impl Shared {
-    async fn connect(&self, stream: TcpStream, mut stopping: watch::Receiver<()>) -> io::Result<()> {
+    async fn connect(&self, stream: TcpStream, client: &Client, mut stopping: watch::Receiver<()>) -> io::Result<()> {
         stream.set_nodelay(true)?;
-        socket2::SockRef::from(&stream).set_tcp_user_timeout(Some(DEAF_TIMEOUT))?;
+        let socket = socket2::SockRef::from(&stream);
+        socket.set_tcp_user_timeout(Some(DEAF_TIMEOUT))?;
+        socket.set_tcp_notsent_lowat(MAX_UNSENT)?;
         if let Some(certificates) = &self.certificates {
             let mut first = [0];
             tokio::select! {
@@ -98,19 +112,21 @@ impl Shared {
             };
             if first == [TLS_HANDSHAKE] {
                 let stream = timeout(HEAD_TIMEOUT, Box::pin(certificates.acceptor.accept(stream))).await??;
-                return Box::pin(self.converse(stream, true, stopping)).await;
+                return Box::pin(self.converse(stream, client, true, stopping)).await;
             }
         }
-        self.converse(stream, false, stopping).await
+        self.converse(stream, client, false, stopping).await
     }
 
     async fn converse(
         &self,
         mut stream: impl AsyncRead + AsyncWrite + Unpin,
+        client: &Client,
         secure: bool,
         mut stopping: watch::Receiver<()>,
     ) -> io::Result<()> {
-        let service = service_fn(|request| async move { Ok::<_, Infallible>(self.respond(request, secure).await) });
+        let service =
+            service_fn(|request| async move { Ok::<_, Infallible>(self.respond(request, client, secure).await) });
         let mut builder = http1::Builder::new();
         builder.timer(TokioTimer::new()).header_read_timeout(HEAD_TIMEOUT).max_buf_size(MAX_BUFFER).half_close(true);
         {

@@ -17,8 +17,8 @@ use s3s::StdError;
 use tokio::time::{Instant, Sleep, sleep, sleep_until};
 
 use crate::{
+    admission::{REFUSAL_DELAY, Turn},
     error::{Refusal, Result},
-    fairness::Turn,
 };
 
 /// How long a client may keep the server waiting for its body, at a stretch.
@@ -27,16 +27,15 @@ const PATIENCE: Duration = Duration::from_secs(30);
 /// Each byte earns back this much patience, so a body must average 1 kB a second.
 const PATIENCE_PER_BYTE: Duration = Duration::from_millis(1);
 
-/// A flood that is refused at once comes back at once, and the refusals then take the processor from everybody else.
-const REFUSAL_DELAY: Duration = Duration::from_secs(2);
-
 /// Completing 10,000 parts with the longest checksums takes 2.5 MiB of XML.
 const MAX_KEPT: usize = 3 << 20;
+
+const LONG_RESPONSE: usize = 32 << 10;
 
 #[derive(Default)]
 pub(crate) struct Exchange {
     operation: OnceLock<&'static str>,
-    turn: OnceLock<Turn>,
+    turn: Mutex<Option<Turn>>,
     /// The body so far, if it is one that `s3s` reads whole and whose checksums it does not compare.
     kept: OnceLock<Mutex<Vec<u8>>>,
     fault: OnceLock<Fault>,
@@ -66,7 +65,17 @@ impl Exchange {
         if turn.is_err() {
             Box::pin(sleep(REFUSAL_DELAY)).await;
         }
-        turn.map(|turn| drop(self.turn.set(turn)))
+        turn.map(|turn| *self.turn.lock() = Some(turn))
+    }
+
+    /// Ends the request's turn, unless its response is too long to be handed to the kernel at once.
+    pub(super) fn finish(&self, body: &mut s3s::Body) {
+        if let Some(mut turn) = self.turn.lock().take()
+            && let Some(bytes) = body.bytes().filter(|bytes| bytes.len() > LONG_RESPONSE)
+        {
+            turn.grow_to(bytes.len());
+            *body = Arc::new(turn).attach(bytes).into();
+        }
     }
 
     pub(super) fn operation(&self) -> &'static str {

@@ -23,15 +23,16 @@ use s3s_multipart::{Boundary, Multipart, parse_content_disposition};
 use s3s_sigv4::{AmzDate, CredentialV4};
 
 use super::{
-    Exchange, Request, Response, location, names, response,
-    signature::{V4_ALGORITHM, check_match},
+    Client, Exchange, Request, Response, identify, location, names, response,
+    signature::{Keyring, Keys, V4_ALGORITHM, check_match, check_v2_is_on},
 };
 use crate::{
+    admission::Payer,
     attributes::{MAX_OBJECT_TAGS, tags_from_xml},
     call::{Call, Context, Query, header_name, header_value, text},
     dates::from_timestamp,
     error::{Refusal, Result},
-    intake::{Claims, declared_length},
+    intake::Claims,
     ops::object::Destination,
     rules::{from_xml, to_xml},
     unsupported,
@@ -61,7 +62,7 @@ impl Fields {
     }
 
     /// The id of the access key that signed the policy, if there is one.
-    async fn signer(&self, context: &Context) -> Result<Option<String>> {
+    async fn signer(&self, keys: &impl Keys) -> Result<Option<String>> {
         let (id, sent, computed) = if self.get("x-amz-credential").or(self.get("x-amz-signature")).is_some() {
             require!(self.required("x-amz-algorithm")? == V4_ALGORITHM, InvalidArgument, "Unknown algorithm.");
             let credential = CredentialV4::parse(self.required("x-amz-credential")?).ok();
@@ -69,14 +70,14 @@ impl Fields {
             let (credential, date) =
                 credential.zip(date).ok_or_else(|| refusal!(InvalidArgument, "Bad credential or date."))?;
             let (policy, sent) = (self.required("policy")?, self.required("x-amz-signature")?);
-            let secret = context.secret(credential.access_key_id).await?;
+            let secret = keys.secret(credential.access_key_id).await?;
             let computed = s3s_sigv4::calculate_signature(policy, secret.expose(), &date, credential.aws_region, "s3");
             (credential.access_key_id, sent, computed)
         } else if self.get("awsaccesskeyid").or(self.get("signature")).or(self.get("policy")).is_some() {
-            context.check_v2_is_on()?;
+            check_v2_is_on(keys)?;
             let (id, policy, sent) =
                 (self.required("awsaccesskeyid")?, self.required("policy")?, self.required("signature")?);
-            (id, sent, s3s_sigv2::calculate_signature(context.secret(id).await?.expose(), policy))
+            (id, sent, s3s_sigv2::calculate_signature(keys.secret(id).await?.expose(), policy))
         } else {
             return Ok(None);
         };
@@ -220,13 +221,21 @@ fn sized(file: File, (least, most): (u64, u64)) -> impl Stream<Item = Result<Byt
     })
 }
 
-pub(super) async fn upload(context: &Context, request: Request, exchange: &Exchange) -> Result<Response> {
+pub(super) async fn upload(
+    context: &Context,
+    client: &Client,
+    request: Request,
+    exchange: &Exchange,
+) -> Result<Response> {
+    // Until its signature has been read, the form is a stranger's.
+    let stranger = identify(context, client, Ok(None)).await?;
     let Some((bucket, "")) = names::split(context, &request) else {
         return Err(refusal!(MethodNotAllowed, "A form is posted to a bucket."));
     };
     let (request, body) = request.into_parts();
     exchange.name("PostObject");
-    exchange.hold(context.fairness.admit(&bucket, declared_length(&request.headers))).await?;
+    let length = hyper::body::Body::size_hint(&body).exact();
+    exchange.hold(context.admission.admit(&stranger, Some(2 * MAX_PREAMBLE as u64))).await?;
     let (mut fields, file) = open(body, text(&request.headers, CONTENT_TYPE).unwrap_or_default()).await?;
 
     let file_name = file.name.rsplit(['/', '\\']).next().unwrap_or_default();
@@ -234,13 +243,15 @@ pub(super) async fn upload(context: &Context, request: Request, exchange: &Excha
     require!(!key.is_empty(), InvalidArgument, "The form's key is empty.");
     fields.0.insert("key".into(), key.clone());
     fields.0.insert("bucket".into(), bucket.clone());
-    let caller = fields.signer(context).await?;
+    let payer = fields.signer(&Keyring(context, &stranger)).await?.map_or(stranger, Payer::Member);
+    context.admission.note_signer(&client.slot, &payer);
+    exchange.hold(context.admission.admit(&payer, length)).await?;
     let sizes = match fields.get("policy") {
         Some(policy) => fields.obey(&parse_policy(policy)?, context.objects.times().await?.later())?,
         None => (0, u64::MAX),
     };
 
-    let call = Call::plain(context, caller, fields.as_headers()?);
+    let call = Call::plain(context, payer, fields.as_headers()?);
     unsupported::check("PostObject", &Method::POST, &call.headers, &Query::default())?;
     let mut destination = Destination::new(&call, &bucket, &key).await?;
     let summary = destination.store(&call, Claims::read(&call.headers)?, sized(file, sizes)).await?;

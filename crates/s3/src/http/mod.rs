@@ -20,8 +20,9 @@ use hyper::{
     HeaderMap, Method, StatusCode,
     body::{Body as _, Incoming},
     header::{
-        ACCESS_CONTROL_REQUEST_METHOD, CONNECTION, CONTENT_LENGTH, EXPECT, HOST, HeaderName, HeaderValue, IF_MATCH,
-        IF_MODIFIED_SINCE, IF_NONE_MATCH, IF_UNMODIFIED_SINCE, ORIGIN, RANGE, VARY,
+        ACCESS_CONTROL_REQUEST_METHOD, CONNECTION, CONTENT_LENGTH, CONTENT_SECURITY_POLICY, CONTENT_TYPE, EXPECT, HOST,
+        HeaderName, HeaderValue, IF_MATCH, IF_MODIFIED_SINCE, IF_NONE_MATCH, IF_UNMODIFIED_SINCE, ORIGIN, RANGE, VARY,
+        X_CONTENT_TYPE_OPTIONS,
     },
 };
 use prometheus_client::registry::Registry;
@@ -29,17 +30,17 @@ use s3s::{Body, service::S3Service};
 use tokio::time::Instant;
 
 pub use self::tls::TlsError;
+use self::{connection::Client, exchange::RequestBody, metrics::Metrics, signature::Keyring, tls::Certificates};
 pub(crate) use self::{
     exchange::Exchange,
     names::{bucket_in_host, encode_path, location},
 };
-use self::{exchange::RequestBody, metrics::Metrics, tls::Certificates};
 use crate::{
-    Settings, api,
+    Settings,
+    admission::{Admission, COST_OF_UNSIGNED, Payer},
+    api,
     call::{Context, Query, Sender, header_value, text},
     error::{Refusal, Result},
-    fairness::{CROWDED, Fairness},
-    intake::declared_length,
     rules::{Rules, cors},
 };
 
@@ -60,17 +61,23 @@ struct Shared {
 }
 
 impl Server {
-    pub fn new(objects: Arc<Objects>, settings: Settings, registry: &mut Registry) -> Result<Self, TlsError> {
+    /// `memory` is all that the node may use, in bytes. Clients can tie up a quarter of it.
+    pub fn new(
+        objects: Arc<Objects>,
+        settings: Settings,
+        memory: u64,
+        registry: &mut Registry,
+    ) -> Result<Self, TlsError> {
         let certificates = Certificates::load(&settings.certificates)?;
         let next_request_id = u64::from_le_bytes(objects.random()).into();
-        let context = Arc::new(Context { objects, settings, rules: Rules::new(), fairness: Fairness::new(CROWDED) });
+        let context = Arc::new(Context { objects, settings, rules: Rules::new(), admission: Admission::new(memory) });
         let api = api::service(context.clone());
         Ok(Self(Arc::new(Shared { context, api, certificates, metrics: Metrics::new(registry), next_request_id })))
     }
 }
 
 impl Shared {
-    async fn respond(&self, request: hyper::Request<Incoming>, secure: bool) -> Response {
+    async fn respond(&self, request: hyper::Request<Incoming>, client: &Client, secure: bool) -> Response {
         let (started, exchange) = (Instant::now(), Arc::new(Exchange::default()));
         // hyper sends no "100 Continue" for an empty body, and boto3 then misreads the connection's next response.
         let is_last = request.headers().contains_key(EXPECT) && request.body().is_end_stream();
@@ -80,21 +87,22 @@ impl Shared {
             request.headers_mut().entry(FORWARDED_SCHEME).or_insert(HeaderValue::from_static("https"));
         }
 
-        let mut response = self.route(request, &exchange).await;
+        let mut response = self.route(request, client, &exchange).await;
         let id = HEXUPPER.encode(&self.next_request_id.fetch_add(1, Relaxed).to_be_bytes());
         if response.status().is_client_error() || response.status().is_server_error() {
             name_request_in_error(&mut response, &id);
         }
         response.headers_mut().extend(header_value(id).ok().map(|id| (s3s::header::X_AMZ_REQUEST_ID, id)));
         response.headers_mut().extend(is_last.then(|| (CONNECTION, HeaderValue::from_static("close"))));
+        exchange.finish(response.body_mut());
         self.metrics.record(exchange.operation(), response.status(), started.elapsed());
         response
     }
 
-    async fn route(&self, request: Request, exchange: &Exchange) -> Response {
+    async fn route(&self, request: Request, client: &Client, exchange: &Exchange) -> Response {
         let context = &*self.context;
         let site = match names::site_host(text(request.headers(), HOST).unwrap_or_default()) {
-            Some(host) => Box::pin(website::find(context, &host)).await,
+            Some(host) => Box::pin(website::find(context, &client.address, &host)).await,
             None => None,
         };
         let mut consent = HeaderMap::new();
@@ -102,20 +110,21 @@ impl Shared {
         if is_preflight || request.headers().contains_key(ORIGIN) {
             let bucket = match &site {
                 Some(site) => site.as_ref().ok().cloned(),
-                None => Box::pin(self.addressed_bucket(names::bucket_of(context, &request))).await,
+                None => Box::pin(self.addressed_bucket(client, names::bucket_of(context, &request))).await,
             };
             consent = bucket.and_then(|bucket| self.consent(&bucket, &request)).unwrap_or_default();
         }
 
         let result = if is_preflight {
             exchange.name("Preflight");
-            preflight(request.headers(), &consent)
+            let charged = context.admission.charge(&client.address, COST_OF_UNSIGNED).await;
+            charged.and_then(|()| preflight(request.headers(), &consent))
         } else if let Some(site) = site {
-            Ok(Box::pin(website::serve(context, site, request, exchange)).await)
+            Ok(Box::pin(website::serve(context, client, site, request, exchange)).await)
         } else if form::is_form(&request) {
-            Box::pin(form::upload(context, request, exchange)).await
+            Box::pin(form::upload(context, client, request, exchange)).await
         } else {
-            self.call_api(request, exchange).await
+            self.call_api(client, request, exchange).await
         };
         let mut response = exchange.body_fault().map_or(result, Err).unwrap_or_else(error_response);
         if let Some(status) = response.extensions_mut().remove::<StatusCode>() {
@@ -128,27 +137,52 @@ impl Shared {
         response
     }
 
-    async fn call_api(&self, request: Request, exchange: &Exchange) -> Result<Response> {
+    async fn call_api(&self, client: &Client, request: Request, exchange: &Exchange) -> Result<Response> {
         let (mut head, body) = request.into_parts();
         let query = Query::parse(head.uri.query());
-        let caller = signature::authenticate(&self.context, &mut head, &query).await?;
+        let signer = signature::authenticate(&Keyring(&self.context, &client.address), &mut head, &query).await;
+        let payer = identify(&self.context, client, signer).await?;
+        // The length is the one that HTTP enforces, and not one that the request merely claims.
+        exchange.hold(self.context.admission.admit(&payer, body.size_hint().exact())).await?;
         let mut request = Request::from_parts(head, body);
-        let length = if request.body().is_end_stream() { Some(0) } else { declared_length(request.headers()) };
-        let member = caller.clone().or_else(|| names::bucket_of(&self.context, &request)).unwrap_or_default();
-        exchange.hold(self.context.fairness.admit(&member, length)).await?;
         let withhold = |name: &HeaderName| Some((name.clone(), request.headers_mut().remove(name)?));
         let withheld = READ_BY_HTTP_RULES.iter().filter_map(withhold).collect();
-        request.extensions_mut().insert(Sender { caller, query, withheld });
-        self.api.call(request).await.map_err(|error| refusal!(InternalError, "{error}"))
+        request.extensions_mut().insert(Sender { payer, query, withheld });
+        let mut response = self.api.call(request).await.map_err(|error| refusal!(InternalError, "{error}"))?;
+        confine(response.headers_mut());
+        Ok(response)
     }
 
-    async fn addressed_bucket(&self, name: Option<String>) -> Option<Arc<Bucket>> {
-        self.context.objects.bucket(&name?).await.ok()
+    async fn addressed_bucket(&self, client: &Client, name: Option<String>) -> Option<Arc<Bucket>> {
+        self.context.bucket(&client.address, &name?).await.ok()
     }
 
     fn consent(&self, bucket: &Bucket, request: &Request) -> Option<HeaderMap> {
         cors::consent(&*self.context.rules.cors(bucket).ok()??, request.method().as_str(), request.headers())
     }
+}
+
+/// Who pays for a request. One whose signature is wrong costs its address as much as one that has none.
+async fn identify(context: &Context, client: &Client, signer: Result<Option<String>>) -> Result<Payer> {
+    if let Ok(Some(id)) = signer {
+        let member = Payer::Member(id);
+        context.admission.note_signer(&client.slot, &member);
+        return Ok(member);
+    }
+    context.admission.charge(&client.address, COST_OF_UNSIGNED).await?;
+    signer.map(|_| client.address.clone())
+}
+
+/// All members' objects share one origin here, so a browser must not run any of them as a page of that origin. Websites
+/// have an origin each. Browsers cannot show a PDF in a sandbox, and give it no access to the origin anyway.
+fn confine(response: &mut HeaderMap) {
+    let Some(kind) = response.get(CONTENT_TYPE) else {
+        return;
+    };
+    if kind != "application/pdf" || response.get_all(CONTENT_TYPE).iter().count() > 1 {
+        response.insert(CONTENT_SECURITY_POLICY, HeaderValue::from_static("sandbox"));
+    }
+    response.insert(X_CONTENT_TYPE_OPTIONS, HeaderValue::from_static("nosniff"));
 }
 
 /// Set by a proxy that ends TLS, or by this server when it does. It only ever shapes URLs in responses.

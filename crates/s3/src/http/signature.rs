@@ -6,20 +6,24 @@
 
 use std::collections::HashSet;
 
-use cobble_objects::Times;
 use hyper::{
     HeaderMap, Uri,
     header::{AUTHORIZATION, DATE, HOST},
     http::request::Parts,
 };
 use percent_encoding::percent_decode_str;
-use s3s::header::{X_AMZ_CONTENT_SHA256, X_AMZ_DATE};
+use s3s::{
+    auth::SecretKey,
+    header::{X_AMZ_CONTENT_SHA256, X_AMZ_DATE},
+};
 use s3s_sigv2::{AuthorizationV2, Mode, PresignedUrlV2};
 use s3s_sigv4::{AmzDate, AuthorizationV4, CredentialV4, Payload, PresignedUrlV4};
 use subtle::ConstantTimeEq;
 
 use super::bucket_in_host;
 use crate::{
+    Settings,
+    admission::Payer,
     call::{Context, Query, text},
     dates::{self, SECOND},
     error::Result,
@@ -33,21 +37,68 @@ const V4_PARAMETER: &str = "X-Amz-Signature";
 const V2_PARAMETER: &str = "Signature";
 const CHUNKED_PAYLOAD: &str = "STREAMING-";
 
+/// The cluster's time. Its two readings differ only after most clocks have jumped.
+#[derive(Clone, Copy)]
+pub(crate) struct Now {
+    pub median: u64,
+    pub steady: u64,
+    pub later: u64,
+}
+
+/// What judging a signature needs to know.
+pub(crate) trait Keys: Sync {
+    fn settings(&self) -> &Settings;
+
+    fn now(&self) -> impl Future<Output = Result<Now>> + Send;
+
+    /// Fails unless the key exists and still works.
+    fn secret(&self, id: &str) -> impl Future<Output = Result<SecretKey>> + Send;
+}
+
+/// The cluster's keys, and who pays if one must be looked up.
+pub(super) struct Keyring<'a>(pub &'a Context, pub &'a Payer);
+
+impl Keys for Keyring<'_> {
+    fn settings(&self) -> &Settings {
+        &self.0.settings
+    }
+
+    async fn now(&self) -> Result<Now> {
+        let times = self.0.objects.times().await?;
+        Ok(Now { median: times.median, steady: times.steady, later: times.later() })
+    }
+
+    async fn secret(&self, id: &str) -> Result<SecretKey> {
+        let key = self.0.key(self.1, id).await?;
+        require!(
+            key.works_at(self.now().await?.later),
+            InvalidAccessKeyId,
+            "This access key has expired or was revoked."
+        );
+        Ok(key.secret.as_str().into())
+    }
+}
+
+pub(super) fn check_v2_is_on(keys: &impl Keys) -> Result<()> {
+    require!(keys.settings().sigv2, AccessDenied, "Signature version 2 is turned off; use version 4.");
+    Ok(())
+}
+
 /// Returns the id of the key that signed the request, if any did, and leaves the request as `s3s` is to see it.
-pub(super) async fn authenticate(context: &Context, request: &mut Parts, query: &Query) -> Result<Option<String>> {
+pub(super) async fn authenticate(keys: &impl Keys, request: &mut Parts, query: &Query) -> Result<Option<String>> {
     let is_chunked = text(&request.headers, X_AMZ_CONTENT_SHA256).is_some_and(|hash| hash.starts_with(CHUNKED_PAYLOAD));
     let in_url = query.has(V4_PARAMETER) || query.has(V2_PARAMETER);
     let in_header = request.headers.contains_key(AUTHORIZATION);
     require!(!(in_url && in_header), InvalidArgument, "Sign a request in its URL or in a header, not both.");
 
     let id = match text(&request.headers, AUTHORIZATION) {
-        Some(header) if !header.starts_with("AWS ") => Some(v4_header(context, request, query, header).await?),
+        Some(header) if !header.starts_with("AWS ") => Some(v4_header(keys, request, query, header).await?),
         _ if is_chunked => return Err(refusal!(NotImplemented, "A body in chunks needs a version 4 header.")),
-        Some(_) => Some(Box::pin(v2(context, request, query, Mode::HeaderAuth)).await?),
-        None if query.has(V4_PARAMETER) => Some(Box::pin(v4_url(context, request, query)).await?),
+        Some(_) => Some(Box::pin(v2(keys, request, query, Mode::HeaderAuth)).await?),
+        None if query.has(V4_PARAMETER) => Some(Box::pin(v4_url(keys, request, query)).await?),
         None if query.has(V2_PARAMETER) => {
             query.hoist(&mut request.headers, |name| matches!(name, "content-type" | "content-md5"))?;
-            Some(Box::pin(v2(context, request, query, Mode::PresignedUrl)).await?)
+            Some(Box::pin(v2(keys, request, query, Mode::PresignedUrl)).await?)
         }
         None => None,
     };
@@ -71,7 +122,7 @@ pub(super) fn check_match(sent: &str, computed: &str) -> Result<()> {
     Ok(())
 }
 
-fn check_skew(date: u64, Times { median, steady, .. }: Times) -> Result<()> {
+fn check_skew(date: u64, Now { median, steady, .. }: Now) -> Result<()> {
     let is_close = date.abs_diff(median).min(date.abs_diff(steady)) <= MAX_SKEW;
     require!(is_close, RequestTimeTooSkewed, "The cluster's time is {}; check your clock.", dates::http_date(median));
     Ok(())
@@ -101,7 +152,7 @@ struct V4<'a> {
 }
 
 impl V4<'_> {
-    async fn verify(&self, context: &Context, request: &Parts, query: &Query, times: Times) -> Result<String> {
+    async fn verify(&self, keys: &impl Keys, request: &Parts, query: &Query) -> Result<String> {
         let CredentialV4 { access_key_id, date, aws_region, aws_service } = self.credential;
         require!(self.algorithm == V4_ALGORITHM, NotImplemented, "The only algorithm is {V4_ALGORITHM}.");
         let is_ours = aws_service == "s3" && date == self.date.fmt_date().as_str();
@@ -125,7 +176,7 @@ impl V4<'_> {
             }
         }
 
-        let secret = context.secret_at(access_key_id, times).await?;
+        let secret = keys.secret(access_key_id).await?;
         let check = |canonical: String| {
             let signed = s3s_sigv4::create_string_to_sign(&canonical, &self.date, aws_region, aws_service);
             let computed =
@@ -148,9 +199,9 @@ impl V4<'_> {
     }
 }
 
-async fn v4_header(context: &Context, request: &Parts, query: &Query, header: &str) -> Result<String> {
+async fn v4_header(keys: &impl Keys, request: &Parts, query: &Query, header: &str) -> Result<String> {
     let header = AuthorizationV4::parse(header).map_err(|_| refusal!(AuthorizationHeaderMalformed))?;
-    let (sent, times) = (sent_at(&request.headers)?, context.objects.times().await?);
+    let (sent, times) = (sent_at(&request.headers)?, keys.now().await?);
     check_skew(sent, times)?;
     let payload = text(&request.headers, X_AMZ_CONTENT_SHA256);
     require!(payload.is_some(), InvalidRequest, "A signed request needs the header {X_AMZ_CONTENT_SHA256}.");
@@ -159,27 +210,27 @@ async fn v4_header(context: &Context, request: &Parts, query: &Query, header: &s
     let date =
         date.or_else(|| dates::amz_date(sent)).ok_or_else(|| refusal!(AccessDenied, "The date is not valid."))?;
     let parts = V4 { algorithm, credential, date, signed_headers: &signed_headers, signature, payload };
-    parts.verify(context, request, query, times).await
+    parts.verify(keys, request, query).await
 }
 
-async fn v4_url(context: &Context, request: &Parts, query: &Query) -> Result<String> {
+async fn v4_url(keys: &impl Keys, request: &Parts, query: &Query) -> Result<String> {
     let url = PresignedUrlV4::parse(query.as_slice(), MAX_PRESIGNED_SECONDS).map_err(|_| {
         refusal!(
             AuthorizationQueryParametersError,
             "A presigned URL needs all its parameters, and lasts a week at most."
         )
     })?;
-    let (from, times) = (dates::from_amz_date(&url.amz_date).unwrap_or(0), context.objects.times().await?);
+    let (from, times) = (dates::from_amz_date(&url.amz_date).unwrap_or(0), keys.now().await?);
     let until = from + dates::from_seconds(url.expires.as_secs());
     // Clocks that have jumped back must not revive a URL.
-    check_lifetime(from, until, times.steady).or_else(|_| check_lifetime(from, until, times.later()))?;
+    check_lifetime(from, until, times.steady).or_else(|_| check_lifetime(from, until, times.later))?;
     let PresignedUrlV4 { algorithm, credential, amz_date: date, signed_headers, signature, .. } = url;
     let parts = V4 { algorithm, credential, date, signed_headers: &signed_headers, signature, payload: None };
-    parts.verify(context, request, query, times).await
+    parts.verify(keys, request, query).await
 }
 
-async fn v2(context: &Context, request: &Parts, query: &Query, mode: Mode) -> Result<String> {
-    context.check_v2_is_on()?;
+async fn v2(keys: &impl Keys, request: &Parts, query: &Query, mode: Mode) -> Result<String> {
+    check_v2_is_on(keys)?;
     // The signature covers a fixed list of parameters, and of those only the ones that appear once.
     let mut names = HashSet::new();
     require!(query.pairs().all(|(name, _)| names.insert(name)), InvalidArgument, "A parameter appears twice.");
@@ -194,12 +245,12 @@ async fn v2(context: &Context, request: &Parts, query: &Query, mode: Mode) -> Re
     let mut covered = request.headers.clone();
     query.hoist(&mut covered, |_| false)?;
 
-    let times = context.objects.times().await?;
+    let times = keys.now().await?;
     let (id, signature) = if let Mode::PresignedUrl = mode {
         let url =
             PresignedUrlV2::parse(query.as_slice()).map_err(|_| refusal!(AccessDenied, "The URL is incomplete."))?;
         let expires = dates::from_seconds(url.expires_time.as_second());
-        require!(times.later() < expires, AccessDenied, "Request has expired");
+        require!(times.later < expires, AccessDenied, "Request has expired");
         (url.access_key, url.signature)
     } else {
         let header = AuthorizationV2::parse(text(&request.headers, AUTHORIZATION).unwrap_or_default());
@@ -215,8 +266,8 @@ async fn v2(context: &Context, request: &Parts, query: &Query, mode: Mode) -> Re
         headers
             .push((name.as_str(), value.ok_or_else(|| refusal!(InvalidArgument, "{name} is repeated or not UTF-8."))?));
     }
-    let bucket = bucket_in_host(text(&request.headers, HOST).unwrap_or_default(), &context.settings.domains);
-    let secret = context.secret_at(id, times).await?;
+    let bucket = bucket_in_host(text(&request.headers, HOST).unwrap_or_default(), &keys.settings().domains);
+    let secret = keys.secret(id).await?;
     let check = |path: &str| {
         let (method, query) = (request.method.as_str(), Some(query.as_slice()));
         let signed = s3s_sigv2::create_string_to_sign(mode, method, path, query, &headers, bucket.as_deref());

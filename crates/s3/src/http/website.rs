@@ -11,9 +11,10 @@ use hyper::{
 use percent_encoding::percent_decode_str;
 use s3s::{Body, dto::WebsiteConfiguration};
 
-use super::{Exchange, Request, Response, bucket_in_host, response};
+use super::{Client, Exchange, Request, Response, bucket_in_host, identify, response};
 use crate::{
     access::Action,
+    admission::Payer,
     call::{Call, Context, header_value},
     download::{Download, Wanted},
     error::{Refusal, Result},
@@ -22,23 +23,18 @@ use crate::{
 };
 
 /// The bucket whose website has this host name, or `None` if the name is not a website's.
-pub(super) async fn find(context: &Context, host: &str) -> Option<Result<Arc<Bucket>>> {
-    let found = match context.objects.bucket_at(host).await {
-        Some(found) => found,
-        None => {
-            let name = bucket_in_host(host, &context.settings.website_domains)?;
-            if s3s::path::check_bucket_name(&name) {
-                context.objects.bucket(&name).await
-            } else {
-                Err(cobble_objects::Error::NoSuchBucket)
-            }
-        }
-    };
-    Some(found.map_err(Into::into))
+pub(super) async fn find(context: &Context, payer: &Payer, host: &str) -> Option<Result<Arc<Bucket>>> {
+    if let Some(found) = context.objects.bucket_at(host).await {
+        return Some(found.map_err(Into::into));
+    }
+    let name = bucket_in_host(host, &context.settings.website_domains)?;
+    let is_valid = s3s::path::check_bucket_name(&name);
+    Some(if is_valid { context.bucket(payer, &name).await } else { Err(refusal!(NoSuchBucket)) })
 }
 
 pub(super) async fn serve(
     context: &Context,
+    client: &Client,
     site: Result<Arc<Bucket>>,
     request: Request,
     exchange: &Exchange,
@@ -46,14 +42,15 @@ pub(super) async fn serve(
     exchange.name("Website");
     let (request, _) = request.into_parts();
     let serve = async {
+        let payer = identify(context, client, Ok(None)).await?;
         let bucket = site?;
-        exchange.hold(context.fairness.admit(&bucket.name, Some(0))).await?;
+        exchange.hold(context.admission.admit(&payer, Some(0))).await?;
         require!(matches!(request.method, Method::GET | Method::HEAD), MethodNotAllowed);
         let site = context.rules.website(&bucket)?.ok_or_else(|| refusal!(NoSuchWebsiteConfiguration))?;
         let path = request.uri.path().strip_prefix('/').and_then(|path| percent_decode_str(path).decode_utf8().ok());
         require!(path.as_ref().is_none_or(|path| path.len() <= MAX_KEY_BYTES), KeyTooLongError);
         let visit = Visit {
-            call: Call::plain(context, None, request.headers),
+            call: Call::plain(context, payer, request.headers),
             bucket: &bucket,
             site: &site,
             query: request.uri.query(),
@@ -95,7 +92,8 @@ impl Visit<'_> {
         let Some(key) = self.site.error_document.as_ref().map(|document| &document.key) else { return Err(refusal) };
         let Ok(object) = self.object(key).await? else { return Err(refusal) };
         // The visitor's ranges and conditions were meant for another object.
-        let mut page = self.page(&Call::plain(self.call.context, None, HeaderMap::new()), key, &object).await?;
+        let plain = Call::plain(self.call.context, self.call.payer.clone(), HeaderMap::new());
+        let mut page = self.page(&plain, key, &object).await?;
         if page.status().is_success() {
             *page.status_mut() = refusal.status();
         }

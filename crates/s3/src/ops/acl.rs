@@ -3,7 +3,8 @@
 
 use std::collections::BTreeMap;
 
-use cobble_objects::{Acl, Error, Rights};
+use cobble_objects::{Acl, Rights};
+use s3s::S3ErrorCode;
 use s3s::dto::{
     AccessControlPolicy, GetBucketAclInput, GetBucketAclOutput, GetObjectAclInput, GetObjectAclOutput, Grant, Grantee,
     Owner, Permission, PutBucketAclInput, PutBucketAclOutput, PutObjectAclInput, PutObjectAclOutput, Type,
@@ -100,8 +101,9 @@ pub(super) async fn requested(
         _ => return Err(refusal!(InvalidRequest, "Give a canned ACL, grant headers or a list of grants: only one.")),
     };
     for id in grants.keys() {
-        let key = call.objects().key(id).await;
-        require!(!matches!(key, Err(Error::NoSuchAccessKey)), InvalidArgument, "There is no access key {id}.");
+        let key = call.context.key(&call.payer, id).await;
+        let is_unknown = key.as_ref().is_err_and(|refusal| *refusal.0.code() == S3ErrorCode::InvalidAccessKeyId);
+        require!(!is_unknown, InvalidArgument, "There is no access key {id}.");
         key?;
     }
     Ok(Some((acl, grants)))

@@ -4,7 +4,7 @@ use cobble_objects::{BucketSettings, MAX_SHARDS, NewBucket};
 use s3s::dto::*;
 
 use super::{Reply, acl, reply};
-use crate::{access::Action, call::Call, dates::timestamp};
+use crate::{access::Action, admission::COST_OF_LOOKUP, call::Call, dates::timestamp};
 
 const REGION: &str = "us-east-1";
 
@@ -48,7 +48,12 @@ pub(crate) async fn list_buckets(call: &Call<'_>, input: ListBucketsInput) -> Re
     let limit = input.max_buckets.map_or(usize::MAX, |limit| limit.try_into().unwrap_or(0));
     require!(limit > 0, InvalidArgument, "max-buckets must be at least 1.");
     let (prefix, after) = (input.prefix.as_deref().unwrap_or_default(), input.continuation_token.unwrap_or_default());
+    // How many there are is not known beforehand, so the next request waits for what this one has cost.
+    let admission = &call.context.admission;
+    admission.charge(&call.payer, COST_OF_LOOKUP).await?;
+    let _turn = admission.admit(&call.payer, None)?;
     let mut buckets = call.objects().buckets_of(owner).await?;
+    admission.charge(&call.payer, buckets.len() as u64 * COST_OF_LOOKUP).await?;
     buckets.retain(|bucket| bucket.name.starts_with(prefix) && bucket.name > after);
     let continuation_token = buckets.get(limit).map(|_| buckets[limit - 1].name.clone());
     let buckets = buckets.iter().take(limit).map(|bucket| Bucket {
@@ -69,7 +74,7 @@ pub(crate) async fn get_bucket_location(
     let may_ask =
         |bucket: &_| actions.iter().try_fold(false, |any, &action| Ok(any || call.may(bucket, action, None)?));
     let bucket = call.bucket_if(&input.bucket, may_ask).await?;
-    call.objects().current_bucket(&bucket.name).await?;
+    call.context.current_bucket(&call.payer, &bucket.name).await?;
     reply(GetBucketLocationOutput::default())
 }
 

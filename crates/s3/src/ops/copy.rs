@@ -26,6 +26,9 @@ use crate::{
     unsupported,
 };
 
+/// A copy that moves no bytes still holds the list of the object's blocks, of 256 bytes for each MiB.
+const BYTES_PER_LISTED_BYTE: u64 = 4096;
+
 struct Source<'a> {
     bucket: Arc<Bucket>,
     key: &'a str,
@@ -75,6 +78,7 @@ pub(crate) async fn copy_object(call: &Call<'_>, input: CopyObjectInput) -> Repl
     }
 
     let size = object.summary.size;
+    let _turn = call.hold(if new_bytes { size } else { size / BYTES_PER_LISTED_BYTE })?;
     let summary = if new_bytes {
         let body = call.read(&object, 0..size, customer_key).await?;
         destination.store(call, Claims::of_length(size).with_algorithm(algorithm)?, body).await?
@@ -112,7 +116,7 @@ pub(crate) async fn upload_part_copy(call: &Call<'_>, input: UploadPartCopyInput
     let destination = PartDestination::new(call, (&input.bucket, &input.key), &input.upload_id, input.part_number);
     let (destination, source) = futures::try_join!(destination, source(call, &input.copy_source))?;
     let range = source_range(input.copy_source_range.as_deref(), source.object.summary.size)?;
-    let claims = Claims::of_length(range.end - range.start);
+    let (claims, _turn) = (Claims::of_length(range.end - range.start), call.hold(range.end - range.start)?);
     let body = call.read(&source.object, range, source.customer_key).await?;
     let part = destination.store(call, claims, body).await?;
 

@@ -10,10 +10,17 @@ use s3s::dto::{
     MultipartUpload, Object, ObjectStorageClass, ObjectVersion, ObjectVersionStorageClass, Owner, StorageClass,
 };
 
-use super::{Reply, STORAGE_CLASS, etag, multipart, page_size, reply, size};
-use crate::{access::Action, call::Call, dates::timestamp, error::Result, http::encode_path};
+use super::{Reply, STORAGE_CLASS, etag, multipart, object::MAX_KEY_BYTES, page_size, reply, size};
+use crate::{access::Action, admission::Turn, call::Call, dates::timestamp, error::Result, http::encode_path};
 
 const NULL_VERSION: &str = "null";
+
+/// Clients skip past a key by adding a character to it.
+const MAX_PARAMETER: usize = MAX_KEY_BYTES + char::MAX.len_utf8();
+
+/// What a call to a replica takes on the wire besides its parameters, and what a row of its reply can take in memory.
+const BYTES_PER_CALL: usize = 100;
+const BYTES_PER_ROW: usize = 2 * MAX_KEY_BYTES;
 
 /// The parameters that all listings share.
 struct Listing {
@@ -21,6 +28,7 @@ struct Listing {
     request: ListRequest,
     /// XML cannot carry every key, so clients ask for them to be encoded as in a URL.
     encoded: bool,
+    _turn: Turn,
 }
 
 impl Listing {
@@ -40,7 +48,18 @@ impl Listing {
             after: after.unwrap_or_default().to_owned(),
             limit: page_size(limit)?,
         };
-        Ok(Self { bucket: call.bucket(bucket, action, None).await?, request, encoded: encoding.is_some() })
+        let lengths = [&request.prefix, &request.delimiter, &request.after].map(|parameter| parameter.len());
+        let is_short = lengths.iter().all(|&length| length <= MAX_PARAMETER);
+        require!(is_short, InvalidArgument, "A prefix, delimiter or marker cannot be longer than a key.");
+        let bucket = call.bucket(bucket, action, None).await?;
+
+        // Two replicas of each shard are told the prefix, the delimiter and where to start.
+        let [prefix, delimiter, after] = lengths;
+        let traffic = 2 * bucket.shards().len() * (BYTES_PER_CALL + prefix + delimiter + after.max(prefix));
+        call.context.admission.charge(&call.payer, traffic as u64).await?;
+        let rows = request.limit + bucket.shards().len();
+        let _turn = call.hold((rows * BYTES_PER_ROW) as u64)?;
+        Ok(Self { bucket, request, encoded: encoding.is_some(), _turn })
     }
 
     async fn objects(&self, call: &Call<'_>) -> Result<Page> {
@@ -98,7 +117,7 @@ pub(crate) async fn list_objects(call: &Call<'_>, input: ListObjectsInput) -> Re
         encoding_type: input.encoding_type,
         is_truncated: Some(page.next.is_some()),
         next_marker: listing.next(&page),
-        contents: listing.contents(&page, Some(call.member(&listing.bucket.owner).await?)),
+        contents: listing.contents(&page, Some(call.owner(&listing.bucket).await?)),
         common_prefixes: listing.common_prefixes(&page),
         ..Default::default()
     })
@@ -115,7 +134,7 @@ pub(crate) async fn list_objects_v2(call: &Call<'_>, input: ListObjectsV2Input) 
     let after = resumed.as_deref().or(input.start_after.as_deref());
     let listing = Listing::new(call, &input.bucket, Action::LIST, after, input.max_keys).await?;
     let page = listing.objects(call).await?;
-    let owner = if input.fetch_owner == Some(true) { Some(call.member(&listing.bucket.owner).await?) } else { None };
+    let owner = if input.fetch_owner == Some(true) { Some(call.owner(&listing.bucket).await?) } else { None };
     reply(ListObjectsV2Output {
         name: Some(input.bucket),
         prefix: listing.prefix(),
@@ -151,7 +170,7 @@ pub(crate) async fn list_object_versions(
         storage_class: Some(ObjectVersionStorageClass::from_static(STORAGE_CLASS)),
         ..Default::default()
     };
-    let objects = listing.contents(&page, Some(call.member(&listing.bucket.owner).await?));
+    let objects = listing.contents(&page, Some(call.owner(&listing.bucket).await?));
     reply(ListObjectVersionsOutput {
         name: Some(input.bucket),
         prefix: listing.prefix(),
@@ -178,7 +197,7 @@ pub(crate) async fn list_multipart_uploads(
     let after_id = input.upload_id_marker.as_deref().filter(|id| !id.is_empty()).map(str::parse).transpose();
     let after_id = after_id.map_err(|_| refusal!(InvalidArgument, "The upload id marker is not an upload id."))?;
     let page = call.objects().list_multiparts(&listing.bucket, listing.request.clone(), after_id).await?;
-    let owner = call.member(&listing.bucket.owner).await?;
+    let owner = call.owner(&listing.bucket).await?;
     let uploads = page.items.iter().map(|(key, upload)| {
         let (checksum_algorithm, checksum_type) = multipart::checksum_names(upload.checksum);
         MultipartUpload {

@@ -9,7 +9,7 @@ pub(crate) mod multipart;
 pub(crate) mod object;
 pub(crate) mod tags;
 
-use cobble_objects::Etag;
+use cobble_objects::{Bucket, Etag};
 use s3s::{
     S3Response,
     dto::{ETag, Owner},
@@ -43,8 +43,18 @@ fn page_size(wanted: Option<i32>) -> Result<usize> {
 }
 
 impl Call<'_> {
-    /// A member as S3 shows one. Their canonical id is the id of their access key.
+    /// A member as S3 shows one. Their canonical id is the id of their access key. The name is the operator's label
+    /// for them, which strangers do not see.
     async fn member(&self, id: &str) -> Result<Owner> {
-        Ok(Owner { id: Some(id.to_owned()), display_name: Some(self.objects().key(id).await?.name.clone()) })
+        let key = self.context.key(&self.payer, id).await?;
+        Ok(Owner { id: Some(id.to_owned()), display_name: self.caller().map(|_| key.name.clone()) })
+    }
+
+    /// For listings, which may be open to every member. Only the owner sees the name.
+    async fn owner(&self, bucket: &Bucket) -> Result<Owner> {
+        if self.caller() == Some(&bucket.owner) {
+            return self.member(&bucket.owner).await;
+        }
+        Ok(Owner { id: Some(bucket.owner.clone()), display_name: None })
     }
 }

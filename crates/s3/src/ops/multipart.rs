@@ -24,6 +24,7 @@ use crate::{
     call::Call,
     checksum,
     dates::timestamp,
+    download::BYTES_PER_PART,
     encryption::{self, CustomerKey},
     error::Result,
     intake::{self, Claims, Intake},
@@ -55,7 +56,7 @@ pub(crate) async fn create_multipart_upload(
     let plan = checksum::plan(call.header("x-amz-checksum-algorithm"), call.header("x-amz-checksum-type"))?;
     call.objects().check_quota(&bucket, Usage { bytes: 0, objects: 1 }).await?;
     attributes.encryption = customer_key.as_ref().map(|key| key.seal(call.objects().random()));
-    let id = call.objects().begin_multipart(&bucket, key, call.caller.clone(), plan, &attributes).await?;
+    let id = call.objects().begin_multipart(&bucket, key, call.caller().map(Into::into), plan, &attributes).await?;
 
     let (checksum_algorithm, checksum_type) = checksum_names(plan);
     let abandonment = bucket.settings.abandonment(key, id.initiated());
@@ -123,6 +124,7 @@ pub(crate) async fn list_parts(call: &Call<'_>, input: ListPartsInput) -> Reply<
     let upload = find(call, Action::LIST_PARTS, (&input.bucket, &input.key), &input.upload_id).await?;
     let (limit, after) = (page_size(input.max_parts)?, input.part_number_marker.unwrap_or(0));
     let first = after.clamp(0, MAX_PARTS.into()) as u16 + 1;
+    let _turn = call.hold(limit as u64 * BYTES_PER_PART)?;
     let found = call.objects().list_parts(&upload, first, limit + 1).await?;
     let parts = found.iter().take(limit).map(|part| {
         let shown = dto::Part {
@@ -141,7 +143,7 @@ pub(crate) async fn list_parts(call: &Call<'_>, input: ListPartsInput) -> Reply<
         key: Some(input.key),
         upload_id: Some(input.upload_id),
         initiator: initiator(upload.summary.initiator),
-        owner: Some(call.member(&upload.bucket.owner).await?),
+        owner: Some(call.owner(&upload.bucket).await?),
         storage_class: Some(StorageClass::from_static(STORAGE_CLASS)),
         checksum_algorithm,
         checksum_type,

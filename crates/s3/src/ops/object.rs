@@ -97,7 +97,7 @@ async fn read<T>(
     let Download { status, mut headers, body } = call.download(&bucket, key, &object, wanted).await?;
     for (name, value) in call.query.pairs() {
         if let Some(name) = name.strip_prefix("response-").filter(|name| OVERRIDABLE.contains(name)) {
-            require!(call.caller.is_some(), InvalidRequest, "Only a signed request may choose response headers.");
+            require!(call.caller().is_some(), InvalidRequest, "Only a signed request may choose response headers.");
             headers.insert(header_name(name)?, header_value(value)?);
         }
     }
@@ -130,7 +130,7 @@ pub(crate) async fn get_object_attributes(
 
     let mut object_parts = None;
     if wants(ObjectAttributes::OBJECT_PARTS) && object.assembled_from().is_some() {
-        let (segments, limit) = (call.objects().segments(&object).await?, page_size(input.max_parts)?);
+        let (segments, limit) = (call.segments(&object).await?, page_size(input.max_parts)?);
         let mut rest = segments.iter().filter(|part| Some(i32::from(part.number)) > input.part_number_marker);
         let page = rest.by_ref().take(limit).map(|part| {
             let shown =
@@ -181,10 +181,10 @@ pub(crate) async fn delete_objects(call: &Call<'_>, input: DeleteObjectsInput) -
     let may_any = |bucket: &Bucket| objects.iter().try_fold(false, |any, object| Ok(any || may(bucket, object)?));
     let bucket = &call.bucket_if(&input.bucket, may_any).await?;
 
-    let member = call.caller.as_deref().unwrap_or(&bucket.name);
-    let fairness = &call.context.fairness;
-    let at_once = objects.len().min(if fairness.weight() < MAX_BATCH { MAX_BATCH } else { DELETES_WHEN_BUSY });
-    let _turn = fairness.admit_many(member, at_once)?;
+    let admission = &call.context.admission;
+    let is_busy = admission.weight_beside(&call.payer) >= MAX_BATCH;
+    let at_once = objects.len().min(if is_busy { DELETES_WHEN_BUSY } else { MAX_BATCH });
+    let _turn = admission.admit_many(&call.payer, at_once)?;
     let delete = |object: ObjectIdentifier| async move {
         let result = match may(bucket, &object) {
             Ok(true) => call.objects().delete(bucket, &object.key).await.map_err(Into::into),

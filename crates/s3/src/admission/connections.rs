@@ -1,0 +1,143 @@
+//! Bounding open connections without turning anybody away.
+//!
+//! Who is behind a new connection is not known until its first request, so refusing it could refuse a member. When
+//! there are too many, the oldest one of the payer who has most is closed instead.
+
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, HashMap},
+    sync::Arc,
+};
+
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+
+use super::Payer;
+
+/// A client opens this many side by side. Among payers who have no more, only age counts, so a crowd with one idle
+/// connection each cannot have such a client's new ones closed.
+const ORDINARY: usize = 64;
+
+pub(super) struct Connections {
+    most: usize,
+    open: Mutex<Open>,
+}
+
+#[derive(Default)]
+struct Open {
+    /// How to close each connection, by the order in which they came.
+    by_payer: HashMap<Payer, BTreeMap<u64, Arc<Notify>>>,
+    count: usize,
+    next_number: u64,
+}
+
+/// One connection's place among the open ones.
+pub(crate) struct Slot {
+    place: Mutex<Place>,
+    close: Arc<Notify>,
+}
+
+struct Place {
+    connections: Arc<Connections>,
+    payer: Payer,
+    number: u64,
+}
+
+impl Open {
+    fn remove(&mut self, payer: &Payer, number: u64) -> Option<Arc<Notify>> {
+        let own = self.by_payer.get_mut(payer)?;
+        let close = own.remove(&number)?;
+        if own.is_empty() {
+            self.by_payer.remove(payer);
+        }
+        self.count -= 1;
+        Some(close)
+    }
+
+    fn evict(&mut self) -> Option<Arc<Notify>> {
+        let oldest = self.by_payer.iter().filter_map(|(payer, own)| Some((payer, own.len(), *own.keys().next()?)));
+        let (payer, _, number) = oldest.max_by_key(|&(_, count, number)| (count.max(ORDINARY), Reverse(number)))?;
+        self.remove(&payer.clone(), number)
+    }
+}
+
+impl Connections {
+    pub(super) fn new(most: usize) -> Arc<Self> {
+        Arc::new(Self { most, open: Mutex::default() })
+    }
+
+    pub(super) fn add(self: &Arc<Self>, payer: Payer) -> Slot {
+        let close = Arc::default();
+        Slot { place: Mutex::new(self.place(payer, &close)), close }
+    }
+
+    fn place(self: &Arc<Self>, payer: Payer, close: &Arc<Notify>) -> Place {
+        let mut open = self.open.lock();
+        if open.count >= self.most
+            && let Some(evicted) = open.evict()
+        {
+            evicted.notify_one();
+        }
+        let number = open.next_number;
+        (open.count, open.next_number) = (open.count + 1, number + 1);
+        open.by_payer.entry(payer.clone()).or_default().insert(number, close.clone());
+        Place { connections: self.clone(), payer, number }
+    }
+}
+
+impl Slot {
+    /// Resolves when the connection must be closed to make room.
+    pub(crate) async fn evicted(&self) {
+        self.close.notified().await;
+    }
+
+    /// Does nothing if it is among these connections already.
+    pub(super) fn move_to(&self, connections: &Arc<Connections>, payer: &Payer) {
+        let mut place = self.place.lock();
+        if !Arc::ptr_eq(&place.connections, connections) {
+            *place = connections.place(payer.clone(), &self.close);
+        }
+    }
+}
+
+impl Drop for Place {
+    fn drop(&mut self) {
+        self.connections.open.lock().remove(&self.payer, self.number);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+
+    use super::*;
+
+    fn stranger(number: u32) -> Payer {
+        Payer::at(number.to_be_bytes().into())
+    }
+
+    fn evicted(slots: &[Slot]) -> Vec<usize> {
+        (0..slots.len()).filter(|&index| slots[index].evicted().now_or_never().is_some()).collect()
+    }
+
+    #[test]
+    fn a_flood_closes_its_own_oldest_connections() {
+        let connections = Connections::new(100);
+        let payers = std::iter::once(1).chain([2; 102]).chain([3]);
+        let slots: Vec<_> = payers.map(|number| connections.add(stranger(number))).collect();
+        assert_eq!(evicted(&slots), [1, 2, 3, 4]);
+
+        drop(slots);
+        assert!(connections.open.lock().by_payer.is_empty());
+    }
+
+    #[test]
+    fn a_crowd_closes_neither_a_members_connection_nor_a_new_one() {
+        let (strangers, members) = (Connections::new(100), Connections::new(100));
+        let slots = [strangers.add(stranger(0))];
+        slots[0].move_to(&members, &Payer::Member("ada".into()));
+        let crowd: Vec<_> = (1..=200).map(|number| strangers.add(stranger(number))).collect();
+        let new: Vec<_> = (0..10).map(|_| strangers.add(stranger(0))).collect();
+        assert_eq!((evicted(&slots), evicted(&new), evicted(&crowd)), (vec![], vec![], (0..110).collect()));
+    }
+}

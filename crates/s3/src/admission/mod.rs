@@ -1,0 +1,188 @@
+//! Admission: whatever a client can make this node hold or send has a bound, which is checked before the work is done.
+//!
+//! Each cost is charged to a **payer**: the member who signed the request, or else the address that it came from.
+//! Nothing that a client can make up, such as a bucket's name, makes a new payer. Members and strangers have separate
+//! shares of everything, so no number of strangers takes a member's room.
+//!
+//! | What is bounded | By | Members' share of the memory | Strangers' |
+//! |---|---|---|---|
+//! | Open connections | `connections` | 1/2 | 1/8 |
+//! | Requests in progress | `fairness` | 1/4 | 1/8 |
+//! | Calls to other sites that a short request can cause | `rate` | | |
+
+mod connections;
+mod fairness;
+mod rate;
+
+use std::{
+    net::{IpAddr, Ipv6Addr},
+    sync::Arc,
+    time::Duration,
+};
+
+use tokio::time::{Instant, sleep};
+
+use self::{
+    connections::Connections,
+    fairness::{BYTES_PER_WEIGHT, Fairness},
+    rate::RateLimit,
+};
+pub(crate) use self::{
+    connections::Slot,
+    fairness::{CROWDED, Turn},
+};
+use crate::error::{Refusal, Result};
+
+/// Clients may tie up a quarter of the node's memory, within these limits. The greater one allows `CROWDED` requests.
+const LEAST_MEMORY: u64 = 128 << 20;
+const MOST_MEMORY: u64 = 2 << 30;
+
+/// One full buffer for reading and one for writing.
+const BYTES_PER_CONNECTION: u64 = 128 << 10;
+
+/// Bytes a second. One member can list a bucket of 16 shards a hundred times a second, and one address can send a
+/// thousand unsigned requests, which is more than the busiest node gets from everybody.
+const RATE_OF_A_MEMBER: u64 = 512_000;
+const RATE_OF_A_STRANGER: u64 = 256_000;
+
+/// More payers of one kind than this share what so many would get.
+const PAYERS_AT_FULL_RATE: usize = 4;
+
+/// What is charged for a request that nobody signed, and for asking three replicas about a bucket or an access key.
+pub(crate) const COST_OF_UNSIGNED: u64 = 256;
+pub(crate) const COST_OF_LOOKUP: u64 = 1024;
+
+/// A flood that is refused at once comes back at once, and the refusals then take the processor from everybody else.
+pub(crate) const REFUSAL_DELAY: Duration = Duration::from_secs(2);
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub(crate) enum Payer {
+    /// By the id of their access key.
+    Member(String),
+    Stranger(IpAddr),
+}
+
+impl Payer {
+    /// A home gets 256 networks of IPv6, so they count as one address.
+    pub(crate) fn at(address: IpAddr) -> Self {
+        Self::Stranger(match address.to_canonical() {
+            IpAddr::V6(address) => Ipv6Addr::from_bits(address.to_bits() & (u128::MAX << (128 - 56))).into(),
+            address => address,
+        })
+    }
+
+    pub(crate) fn member(&self) -> Option<&str> {
+        match self {
+            Self::Member(id) => Some(id),
+            Self::Stranger(_) => None,
+        }
+    }
+}
+
+/// What all members together may use, or all strangers.
+struct Share {
+    connections: Arc<Connections>,
+    requests: Arc<Fairness>,
+    traffic: RateLimit,
+}
+
+impl Share {
+    fn new(connection_bytes: u64, request_bytes: u64, rate: u64) -> Self {
+        Self {
+            connections: Connections::new((connection_bytes / BYTES_PER_CONNECTION) as usize),
+            requests: Fairness::new((request_bytes / BYTES_PER_WEIGHT / 2) as usize),
+            traffic: RateLimit::new(rate, PAYERS_AT_FULL_RATE),
+        }
+    }
+}
+
+pub(crate) struct Admission {
+    members: Share,
+    strangers: Share,
+}
+
+fn slow_down() -> Refusal {
+    refusal!(SlowDown, "This node is crowded; send fewer requests at once.")
+}
+
+impl Admission {
+    /// `memory` is all that the node may use.
+    pub(crate) fn new(memory: u64) -> Self {
+        let bytes = (memory / 4).clamp(LEAST_MEMORY, MOST_MEMORY);
+        Self {
+            members: Share::new(bytes / 2, bytes / 4, RATE_OF_A_MEMBER),
+            strangers: Share::new(bytes / 8, bytes / 8, RATE_OF_A_STRANGER),
+        }
+    }
+
+    fn share(&self, payer: &Payer) -> &Share {
+        if payer.member().is_some() { &self.members } else { &self.strangers }
+    }
+
+    /// A new connection is always let in. It is a stranger's until it has carried a signed request.
+    pub(crate) fn connect(&self, address: IpAddr) -> Slot {
+        self.strangers.connections.add(Payer::at(address))
+    }
+
+    pub(crate) fn note_signer(&self, connection: &Slot, signer: &Payer) {
+        if signer.member().is_some() {
+            connection.move_to(&self.members.connections, signer);
+        }
+    }
+
+    /// For a request that moves a body. Its length is `None` if it is not known.
+    pub(crate) fn admit(&self, payer: &Payer, bytes: Option<u64>) -> Result<Turn> {
+        self.admit_many(payer, fairness::weight_of_transfer(bytes))
+    }
+
+    /// For a request that holds as much as `count` small ones.
+    pub(crate) fn admit_many(&self, payer: &Payer, count: usize) -> Result<Turn> {
+        self.share(payer).requests.take(payer, count).ok_or_else(slow_down)
+    }
+
+    /// Waits until the payer may cause this many bytes of traffic between sites.
+    pub(crate) async fn charge(&self, payer: &Payer, bytes: u64) -> Result<()> {
+        let wait = self.share(payer).traffic.reserve(payer, bytes, Instant::now());
+        if wait != Some(Duration::ZERO) {
+            Box::pin(sleep(wait.unwrap_or(REFUSAL_DELAY))).await;
+        }
+        wait.map(drop).ok_or_else(slow_down)
+    }
+
+    pub(crate) fn in_progress(&self) -> usize {
+        self.members.requests.in_progress() + self.strangers.requests.in_progress()
+    }
+
+    /// Of the requests in progress that share their room with this payer's.
+    pub(crate) fn weight_beside(&self, payer: &Payer) -> usize {
+        self.share(payer).requests.weight()
+    }
+
+    /// While the node is short of CPU. Strangers are held back sooner than members.
+    pub(crate) fn set_crowded_turns(&self, turns: usize) {
+        self.members.requests.set_crowded_turns(turns);
+        self.strangers.requests.set_crowded_turns(turns / 2);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_number_of_strangers_takes_a_members_room() {
+        let admission = Admission::new(8 << 30);
+        let flood = |payer: Payer| std::iter::from_fn(|| admission.admit(&payer, Some(0)).ok()).collect::<Vec<_>>();
+        let strangers: Vec<_> = (0..9999u32).flat_map(|number| flood(Payer::at(number.to_be_bytes().into()))).collect();
+        assert_eq!((strangers.len(), flood(Payer::Member("ada".into())).len()), (CROWDED, CROWDED));
+    }
+
+    #[test]
+    fn one_home_is_one_payer() {
+        let at = |address: &str| Payer::at(address.parse().unwrap());
+        assert_eq!(at("2001:db8:0:100::1"), at("2001:db8:0:1ff:5::9"));
+        assert_ne!(at("2001:db8:0:100::1"), at("2001:db8:0:200::1"));
+        assert_eq!(at("::ffff:192.0.2.1"), at("192.0.2.1"));
+        assert_ne!(at("::ffff:192.0.2.1"), at("::ffff:192.0.2.2"));
+    }
+}
