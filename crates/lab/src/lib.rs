@@ -7,6 +7,7 @@
 
 pub mod bench;
 pub mod cluster;
+pub mod desktop;
 pub mod fault;
 pub mod load;
 pub mod report;

@@ -10,6 +10,7 @@ use std::time::{Duration, SystemTime};
 use anyhow::{Context, Result};
 use clap::{CommandFactory, Parser};
 use cobble_lab::cluster::Holdings;
+use cobble_lab::desktop::{self, Reading};
 use cobble_lab::fault::Fault;
 use cobble_lab::load::{self, Credentials, Plan, Record, Sender, Stage};
 use cobble_lab::report::{Evidence, Plot, Report};
@@ -90,6 +91,20 @@ enum Cli {
         #[arg(required = true, value_name = "HOST:PORT")]
         endpoints: Vec<String>,
     },
+    /// Makes this machine an old desktop, as a plan describes it, and runs a command of yours within its memory. Prints
+    /// what its disk has done, every second. The disk is slow while the plan's phases run, and you may change their start.
+    Desktop {
+        #[arg(long)]
+        plan: PathBuf,
+        /// Counting from 0.
+        #[arg(long)]
+        site: usize,
+        /// A new folder, on which the disk is mounted. It goes, with all that it holds, when the command ends.
+        #[arg(long)]
+        disk: PathBuf,
+        #[arg(last = true, required = true)]
+        command: Vec<String>,
+    },
     /// Checks the records of all of a plan's sites, and reports.
     Judge {
         #[arg(long)]
@@ -104,6 +119,9 @@ enum Cli {
         /// How long after the traffic that was, for the report.
         #[arg(long, value_name = "SECONDS", default_value_t = 0.0)]
         inspected_after: f64,
+        /// What `cobble-lab desktop` printed, once for each machine.
+        #[arg(long, value_name = "FILE")]
+        disk: Vec<PathBuf>,
         #[arg(long, default_value = "target/lab/judged")]
         out: PathBuf,
         #[arg(required = true)]
@@ -159,10 +177,12 @@ impl Cli {
                         .with_context(|| format!("{name} is no HOST:PORT"))
                 };
                 let endpoints = endpoints.iter().map(resolve).collect::<Result<Vec<_>>>()?;
-                load::run(read_plan(&plan)?, stage, sender, &endpoints, std::io::stdout())?;
+                load::run(Plan::read(&plan)?, stage, sender, &endpoints, std::io::stdout())?;
             }
-            Self::Judge { plan, clock_error_ms, entries, inspected_after, out, records } => {
-                let mut evidence = read_evidence(read_plan(&plan)?, &records, clock_error_ms)?;
+            Self::Desktop { plan, site, disk, command } => return desktop::run(&plan, site, &disk, &command),
+            Self::Judge { plan, clock_error_ms, entries, inspected_after, disk, out, records } => {
+                let mut evidence = read_evidence(Plan::read(&plan)?, &records, clock_error_ms)?;
+                evidence.disks = disk.iter().map(read_disk).collect::<Result<_>>()?;
                 if !entries.is_empty() {
                     let holdings = read_holdings(&evidence.plan, &entries)?;
                     evidence.replicas = Some(holdings.convergence(inspected_after));
@@ -182,8 +202,10 @@ fn show(report: &Report, folder: &Path) -> bool {
     report.passed()
 }
 
-fn read_plan(path: &Path) -> Result<Plan> {
-    Ok(serde_json::from_slice(&fs::read(path).with_context(|| format!("cannot read {}", path.display()))?)?)
+fn read_disk(path: &PathBuf) -> Result<Vec<Reading>> {
+    let lines = fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
+    // The last line may still be being written.
+    Ok(lines.lines().map_while(|line| serde_json::from_str(line).ok()).collect())
 }
 
 fn read_holdings(plan: &Plan, entries: &[String]) -> Result<Holdings> {
@@ -205,5 +227,14 @@ fn read_evidence(plan: Plan, paths: &[PathBuf], clock_error_ms: u64) -> Result<E
         records.extend(read.with_context(|| format!("cannot read {}", path.display()))?);
     }
     let (absences, clock_error) = (plan.scenario.outages()?, clock_error_ms * 1000);
-    Ok(Evidence { plan, records, absences, samples: Vec::new(), replicas: None, has_wan: true, clock_error })
+    Ok(Evidence {
+        plan,
+        records,
+        absences,
+        samples: Vec::new(),
+        disks: Vec::new(),
+        replicas: None,
+        has_wan: true,
+        clock_error,
+    })
 }

@@ -21,6 +21,8 @@ use crate::scenario::{Absence, Event, Scenario};
 
 /// Time for the load's processes to start.
 const LEAD_TIME: Duration = Duration::from_secs(1);
+/// Caches are warm once a round of reads misses them this often, over the round before.
+const STEADY: f64 = 0.95;
 /// Without a terminal, progress is a line this often.
 const PROGRESS_SECONDS: u64 = 10;
 
@@ -98,6 +100,10 @@ impl Lab {
     }
 
     fn gather(&self, cluster: &Cluster, mut plan: Plan, folder: &Path) -> Result<Evidence> {
+        if plan.scenario.load.prefilled {
+            prefill(cluster, &plan)?;
+        }
+        cluster.set_disks_slow(true);
         plan.start = SystemTime::now() + LEAD_TIME;
         let (records, mut samples, mut absences) = (Mutex::default(), Vec::new(), Vec::new());
         run_stage(cluster, &plan, "traffic", &records, |clients| {
@@ -105,6 +111,7 @@ impl Lab {
             (samples, absences) = director.direct(&records, clients)?;
             Ok(())
         })?;
+        cluster.set_disks_slow(false);
         let first = &cluster.nodes()[0];
         fs::create_dir_all(folder)?;
         fs::write(folder.join("metrics.txt"), first.ask_admin(cluster.rig, "/metrics").unwrap_or_default())?;
@@ -116,7 +123,37 @@ impl Lab {
         cluster.nodes().iter().try_for_each(|node| node.ensure_alive())?;
         absences.extend(plan.scenario.outages()?);
         let has_wan = cluster.rig.wan.is_some();
-        Ok(Evidence { plan, records: records.into_inner(), absences, samples, replicas, has_wan, clock_error: 0 })
+        let disks = (0..samples.first().map_or(0, |first| first.disks.len()))
+            .map(|disk| samples.iter().map(|sample| sample.disks[disk]).collect())
+            .collect();
+        Ok(Evidence {
+            plan,
+            records: records.into_inner(),
+            absences,
+            samples,
+            disks,
+            replicas,
+            has_wan,
+            clock_error: 0,
+        })
+    }
+}
+
+/// Writes the shared keys, and reads them until that costs the disks no less than the time before.
+fn prefill(cluster: &Cluster, plan: &Plan) -> Result<()> {
+    let name = &plan.scenario.name;
+    eprintln!("{name}: storing {} objects", plan.scenario.load.shared_keys);
+    run_stage(cluster, plan, "fill", &Mutex::default(), |_| Ok(()))?;
+    let reads = || cluster.read_disks().iter().map(|reading| reading.counts.reads).sum::<u64>() as f64;
+    let mut last = f64::INFINITY;
+    loop {
+        let before = reads();
+        run_stage(cluster, plan, "warm", &Mutex::default(), |_| Ok(()))?;
+        let round = reads() - before;
+        eprintln!("{name}: a round of warming took {round} reads from the disks");
+        if round >= STEADY * std::mem::replace(&mut last, round) {
+            return Ok(());
+        }
     }
 }
 
@@ -307,6 +344,7 @@ impl Director<'_> {
             lab_cpu_s: Usage::of(std::process::id()).cpu.as_secs_f64(),
             resident_bytes: usage.iter().map(|usage| usage.resident_bytes).sum(),
             most_resident_bytes: usage.iter().map(|usage| usage.resident_bytes).max().unwrap_or(0),
+            disks: self.cluster.read_disks(),
         })
     }
 }

@@ -6,11 +6,12 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 
+use crate::desktop::Desktops;
 use crate::fault::{Fault, LinkFault};
 use crate::load::{Micros, SECOND, Stream, Workload};
 use crate::wan::{Links, Topology};
 
-const BUILT_IN: [(&str, &str); 20] = [
+const BUILT_IN: [(&str, &str); 21] = [
     ("peak", include_str!("../scenarios/peak.toml")),
     ("lines", include_str!("../scenarios/lines.toml")),
     ("homes", include_str!("../scenarios/homes.toml")),
@@ -30,6 +31,7 @@ const BUILT_IN: [(&str, &str); 20] = [
     ("stale-site", include_str!("../scenarios/stale-site.toml")),
     ("slow-disks", include_str!("../scenarios/slow-disks.toml")),
     ("full-line", include_str!("../scenarios/full-line.toml")),
+    ("old-desktops", include_str!("../scenarios/old-desktops.toml")),
     ("training", include_str!("../scenarios/training.toml")),
 ];
 
@@ -49,11 +51,12 @@ pub struct Scenario {
     /// TOML to append to each node's `cobble.toml`.
     #[serde(default)]
     pub settings: String,
+    pub desktops: Option<Desktops>,
     #[serde(default)]
     pub links: Links,
     #[serde(default)]
     pub load: Workload,
-    /// The first one only writes the shared keys.
+    /// The first one only writes the shared keys, unless they are prefilled.
     #[serde(rename = "phase")]
     pub phases: Vec<Phase>,
 }
@@ -66,6 +69,8 @@ pub struct Phase {
     /// Its answers are checked, but its waits are not reported.
     #[serde(default)]
     pub preparation: bool,
+    /// Multiplies the rates of small requests.
+    pub load: Option<f64>,
     #[serde(default)]
     pub without: Vec<Stream>,
     /// Such as `cut gdansk`, or `+5 kill lyon/0` for five seconds into the phase.
@@ -104,7 +109,7 @@ pub struct Absence {
 #[derive(Clone, Debug, Default, clap::Args)]
 pub struct Choice {
     /// A file, or one of: peak, lines, homes, surge, photos, overhead, idle, short-faults, all-faults, grow, grow-faults, reshape,
-    /// operators, relocate, long-cuts, clocks-back, slow-disks, stale-site, full-line, training.
+    /// operators, relocate, long-cuts, clocks-back, slow-disks, stale-site, full-line, old-desktops, training.
     pub scenario: PathBuf,
     /// Multiplies the rates of small requests, and the number of keys.
     #[arg(long)]

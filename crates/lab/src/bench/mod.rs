@@ -6,6 +6,7 @@
 mod batch_delete;
 mod blocks;
 mod catch_up;
+mod desktops;
 mod figure;
 mod full_node;
 mod lines;
@@ -72,6 +73,9 @@ pub enum Group {
     /// One node with 10 million entries and 5 million blocks: memory, a restart, and what LIST, repair, scrub and
     /// collection cost it. Runs only when it is named.
     FullNode,
+    /// Six nodes, each at its share of the peak on one spinning disk, and the same on fast disks. Needs root. Runs only
+    /// when it is named.
+    OldDesktops,
     /// How long a move takes, beside what `cobble layout show` said. Runs only when it is named.
     Estimate,
     /// Raises the load until the small p99 passes one second. Runs only when it is named.
@@ -80,7 +84,7 @@ pub enum Group {
 
 impl Group {
     fn runs_alone(self) -> bool {
-        self <= Self::Thousand || matches!(self, Self::FullNode | Self::Ceiling)
+        self <= Self::Thousand || matches!(self, Self::FullNode | Self::OldDesktops | Self::Ceiling)
     }
 
     fn figures(self, bench: &Bench) -> Result<Vec<Figure>> {
@@ -101,6 +105,7 @@ impl Group {
             Self::Transfer => blocks::transfer(bench),
             Self::BatchDelete => batch_delete::batch_delete(bench),
             Self::FullNode => full_node::full_node(bench),
+            Self::OldDesktops => desktops::old_desktops(bench),
             Self::Estimate => moves::estimate(bench),
             Self::Ceiling => loads::ceiling(bench),
         }
@@ -137,7 +142,8 @@ pub struct Request {
     #[arg(long)]
     changes: Option<u64>,
     /// The objects on a full node, each two entries and a block. Each million takes up to 6 GB of disk [default: 5
-    /// million, as far as the disk has room].
+    /// million, as far as the disk has room]. For `old-desktops`, the objects on each: a million take 48 GB in all
+    /// [default: 1.2 million, likewise].
     #[arg(long)]
     objects: Option<u64>,
     /// How many of the light groups run side by side [default: one for every 8 cores].
@@ -154,6 +160,9 @@ pub struct Bench<'a> {
     seconds: Option<u64>,
     changes: u64,
     objects: u64,
+    asked_objects: Option<u64>,
+    /// In the scratch folder.
+    room: u64,
     at_once: usize,
 }
 
@@ -204,6 +213,8 @@ impl<'a> Bench<'a> {
             seconds: request.seconds,
             changes: request.changes.unwrap_or(changes.min(room / DISK_PER_CHANGE)),
             objects: request.objects.unwrap_or(FULL_OBJECTS.min(room / DISK_PER_OBJECT)),
+            asked_objects: request.objects,
+            room,
             at_once: request.at_once.unwrap_or(cores / CORES_PER_LIGHT_GROUP).max(1),
         })
     }
@@ -215,7 +226,8 @@ impl<'a> Bench<'a> {
             true => "That is the full size".to_owned(),
             false => format!("THAT IS SCALED DOWN from the whole peak, {FULL_NODES} nodes and {FULL_CHANGES} changes"),
         };
-        let by_name = "Only by name: `full-node` (a node at its real share, under load), `ceiling` (the highest load).";
+        let by_name =
+            "Only by name: `full-node` (a node at its real share), `old-desktops`, `ceiling` (the highest load).";
         let others = "To compare another store, run again with --store.";
         Ok(format!("On {}: {sizes}; light groups {at_once} at a time.\n{verdict}.\n{by_name}\n{others}", machine()?))
     }

@@ -13,6 +13,7 @@ use nix::sys::stat::{major, minor};
 use rand::seq::IteratorRandom;
 
 use super::Node;
+use crate::desktop::control_group;
 use crate::rig::Rig;
 use crate::sandbox::output_of;
 
@@ -48,10 +49,7 @@ impl Node {
         self.ensure_own_disk()?;
         let device = fs::metadata(&self.disk)?.dev();
         let device = format!("{}:{}", major(device), minor(device));
-        let ours = fs::read_to_string("/proc/self/cgroup")?;
-        let first_version = ours.lines().find_map(|line| Some(line.split_once(":blkio:/")?.1));
-        let parent = first_version.map_or("/sys/fs/cgroup".into(), |ours| Path::new("/sys/fs/cgroup/blkio").join(ours));
-        let group = parent.join(format!("cobble-lab-{}-{}", std::process::id(), self.name.replace('/', "-")));
+        let (group, is_first_version) = control_group("blkio", &self.name.replace('/', "-"))?;
         if !group.exists() {
             if operations == 0 {
                 return Ok(());
@@ -59,7 +57,7 @@ impl Node {
             rig.sandbox.remove_afterwards(&group)?;
             fs::create_dir(&group).context("slowing a disk needs a control group")?;
         }
-        if first_version.is_some() {
+        if is_first_version {
             for file in ["blkio.throttle.read_iops_device", "blkio.throttle.write_iops_device"] {
                 fs::write(group.join(file), format!("{device} {operations}"))?;
             }

@@ -19,6 +19,7 @@ use serde::Deserialize;
 
 pub use self::node::{Node, Usage};
 pub use self::replicas::{Convergence, Holdings};
+use crate::desktop::{Desktop, Reading};
 use crate::fault::{Fault, NodeFault};
 use crate::load::{Credentials, Workload};
 use crate::rig::Rig;
@@ -66,7 +67,7 @@ pub fn wait_for<T>(what: &str, mut check: impl FnMut() -> Result<Option<T>>) -> 
 pub struct Cluster<'a> {
     pub rig: &'a Rig,
     store: Store,
-    settings: String,
+    scenario: Scenario,
     /// Of a node in each site, in GB. They give each site its share of the space, however its nodes were rounded.
     capacities: Vec<f64>,
     nodes: RwLock<Vec<Arc<Node>>>,
@@ -81,7 +82,7 @@ impl<'a> Cluster<'a> {
             _ => NODE_GB,
         };
         let capacities = rig.topology.sizes.iter().enumerate().map(capacity).collect();
-        let cluster = Self { rig, store, settings: scenario.settings.clone(), capacities, nodes: RwLock::default() };
+        let cluster = Self { rig, store, scenario: scenario.clone(), capacities, nodes: RwLock::default() };
         let nodes = sites.iter().map(|&site| cluster.new_node(site)).collect::<Result<Vec<_>>>()?;
         cluster.prepare_for_faults(scenario)?;
         let key = match &cluster.store {
@@ -132,6 +133,15 @@ impl<'a> Cluster<'a> {
 
     pub fn endpoints(&self, site: usize) -> Vec<SocketAddr> {
         self.nodes.read().iter().filter(|node| node.site == site).map(|node| node.s3()).collect()
+    }
+
+    /// Holds the old desktops' disks to their pace, or lets them go.
+    pub fn set_disks_slow(&self, slow: bool) {
+        self.nodes.read().iter().flat_map(|node| &node.desktop).for_each(|desktop| desktop.set_slow(slow));
+    }
+
+    pub fn read_disks(&self) -> Vec<Reading> {
+        self.nodes.read().iter().flat_map(|node| &node.desktop).map(Desktop::read).collect()
     }
 
     /// Runs a `cobble` command on a node, and returns what it printed.
@@ -214,8 +224,13 @@ impl<'a> Cluster<'a> {
     }
 
     fn new_node(&self, site: usize) -> Result<Arc<Node>> {
-        let node = Arc::new(Node::new(self.rig, site, self.endpoints(site).len()));
+        let mut node = Node::new(self.rig, site, self.endpoints(site).len());
         std::fs::create_dir(&node.disk)?;
+        if self.scenario.desktops.is_some() {
+            let site = &self.rig.topology.names[site];
+            node.desktop = Some(Desktop::new(&self.rig.sandbox, &self.scenario, site, &node.disk)?);
+        }
+        let node = Arc::new(node);
         self.nodes.write().push(node.clone());
         Ok(node)
     }
@@ -244,7 +259,10 @@ impl<'a> Cluster<'a> {
 
     fn serve(&self, node: &Node) -> Result<()> {
         let (Store::Cobble(program) | Store::Other(program)) = &self.store;
-        let mut serve: Command = self.rig.sandbox.command(program);
+        let mut serve: Command = match &node.desktop {
+            Some(desktop) => desktop.command(&self.rig.sandbox, program),
+            None => self.rig.sandbox.command(program),
+        };
         match self.store {
             Store::Cobble(_) => serve.args(["serve", "--dir"]).arg(node.dir()),
             Store::Other(_) => serve.arg("serve").args(self.describe(node)),
@@ -259,7 +277,7 @@ impl<'a> Cluster<'a> {
         let init = format!("init --zone {zone} --capacity {size}GB --listen {listen} --s3 {s3} --admin {admin}");
         self.cobble(node, &init.split(' ').chain(more.iter().copied()).collect::<Vec<_>>())?;
         let mut settings = std::fs::File::options().append(true).open(node.dir().join("cobble.toml"))?;
-        Ok(writeln!(settings, "\n{}", self.settings)?)
+        Ok(writeln!(settings, "\n{}", self.scenario.settings)?)
     }
 
     fn found(&self, founder: &Node, partitions: Option<u16>) -> Result<()> {

@@ -12,6 +12,7 @@ use nix::sys::signal::{Signal, kill};
 use parking_lot::Mutex;
 
 use super::wait_for;
+use crate::desktop::Desktop;
 use crate::rig::Rig;
 use crate::sandbox::pid_of;
 
@@ -29,6 +30,7 @@ pub struct Node {
     /// The folder that stands for its disk.
     pub disk: PathBuf,
     pub listen: SocketAddr,
+    pub desktop: Option<Desktop>,
     process: Mutex<Process>,
 }
 
@@ -73,6 +75,7 @@ impl Node {
             name: format!("{zone}/{number}"),
             disk: rig.sandbox.scratch().join(format!("{zone}-{number}")),
             listen: (rig.address(site), FIRST_PORT + PORTS_PER_NODE * number as u16).into(),
+            desktop: None,
             process: Mutex::default(),
         }
     }

@@ -4,6 +4,7 @@
 //! No two writes share a block, and nothing compresses.
 
 use bytes::Bytes;
+use md5::{Digest, Md5};
 
 pub const HEADER: usize = 16;
 
@@ -39,6 +40,11 @@ impl Body {
     pub fn whole(self) -> Bytes {
         self.slice(0, self.size as usize)
     }
+}
+
+/// The first 8 bytes of a body's MD5, by which listings name it.
+pub fn etag(bytes: &[u8]) -> u64 {
+    (u128::from_be_bytes(Md5::digest(bytes).into()) >> 64) as u64
 }
 
 /// Checks a body as it arrives.

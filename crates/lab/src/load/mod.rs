@@ -4,6 +4,7 @@
 
 pub mod body;
 mod client;
+mod prefill;
 mod record;
 mod schedule;
 mod workload;
@@ -11,12 +12,12 @@ mod workload;
 use std::collections::HashSet;
 use std::io::Write;
 use std::net::SocketAddr;
+use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
-use md5::{Digest, Md5};
 use rand::Rng;
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
@@ -61,6 +62,10 @@ impl Plan {
     pub fn new(scenario: Scenario, credentials: Credentials) -> Result<Self> {
         let topology = scenario.topology()?;
         Ok(Self { scenario, topology, credentials, owners: Vec::new(), seed: rand::random(), start: SystemTime::now() })
+    }
+
+    pub fn read(path: &Path) -> Result<Self> {
+        Ok(serde_json::from_slice(&std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))?)?)
     }
 
     pub fn bucket(&self, number: u32) -> String {
@@ -129,6 +134,10 @@ impl Sender {
 pub enum Stage {
     /// Makes this site's share of the buckets, before the start.
     Buckets,
+    /// Writes this site's share of the shared keys, if the plan has them prefilled.
+    Fill,
+    /// After `fill`: reads them as the load will, but as fast as it can. Repeat it until the disks' reads stop falling.
+    Warm,
     /// Sends this site's part of the schedule.
     Traffic,
     /// Reads this site's share of all keys ever written, so that a lost write shows.
@@ -162,6 +171,8 @@ pub fn run(
         runtime.block_on(async {
             match stage {
                 Stage::Buckets => members.make_buckets().await?,
+                Stage::Fill => members.fill().await?,
+                Stage::Warm => members.warm().await?,
                 Stage::Traffic => members.send_traffic().await,
                 Stage::Sweep => members.sweep().await,
             }
@@ -267,8 +278,8 @@ impl Members {
             Task::Get => self.get(at, key, self.plan.scenario.load.size_of(key)).await,
             Task::Put(body) => {
                 let (path, bytes) = (self.plan.path_of(key), body.whole());
-                let md5 = key.is_listed().then(|| u128::from_be_bytes(Md5::digest(&bytes).into()));
-                let request = Request::Put { version: body.version, etag: (md5.unwrap_or(0) >> 64) as u64 };
+                let request =
+                    Request::Put { version: body.version, etag: if key.is_listed() { body::etag(&bytes) } else { 0 } };
                 let put = |node: usize| self.client(node, key).put(&path, bytes.clone());
                 self.call(at, key, body.size, request, put, |_| Answer::Done).await;
             }

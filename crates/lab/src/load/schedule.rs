@@ -118,7 +118,10 @@ impl<'a> Schedule<'a> {
             if load.homes(sites) > 1 { &plan.topology.clients[..] } else { &[1.0] }.iter().map(pool).collect();
         let shared_keys: u32 = pools.iter().map(|pool| pool.shared_keys).sum();
         let rates = [
-            (Stream::Fill, f64::from(shared_keys) / plan.scenario.phases[0].seconds as f64),
+            (
+                Stream::Fill,
+                f64::from(if load.prefilled { 0 } else { shared_keys }) / plan.scenario.phases[0].seconds as f64,
+            ),
             (Stream::Puts, load.puts_per_s),
             (Stream::Gets, load.gets_per_s),
             (Stream::Deletes, load.deletes_per_s),
@@ -149,6 +152,21 @@ impl<'a> Schedule<'a> {
             rates.into_iter().map(|(stream, per_s)| Source { stream, per_s, next: 0.0, site: None, phase: None });
         let sources = sources.chain(backups).chain(surges.flatten()).filter(|source| source.per_s > 0.0).collect();
         Self { plan, random: SmallRng::seed_from_u64(plan.seed), sources, pools, versions: 0, photos_per_s }
+    }
+
+    pub(super) fn shared_keys(&self) -> impl Iterator<Item = Key> {
+        let of_pool =
+            move |pool: usize| (0..self.pools[pool].shared_keys).map(move |nth| self.key(pool, Family::Shared, nth));
+        (0..self.pools.len()).flat_map(of_pool)
+    }
+
+    /// Shared keys as `site` reads them, drawn afresh each time.
+    pub(super) fn popular_keys(mut self, site: usize) -> impl Iterator<Item = Key> {
+        self.random = SmallRng::from_os_rng();
+        std::iter::repeat_with(move || {
+            let pool = self.pool_for(site);
+            self.popular_key(pool)
+        })
     }
 
     /// The pool that a request from `site` goes to.
@@ -271,7 +289,9 @@ impl Iterator for Schedule<'_> {
             let (at, stream) = ((source.next * 1e6) as Micros, source.stream);
             let phase = self.plan.scenario.phase_at(at)?;
             let steady = matches!(stream, Stream::Fill | Stream::Backups);
-            source.next += if steady { 1.0 } else { self.random.sample::<f64, _>(Exp1) } / source.per_s;
+            let small = matches!(stream, Stream::Puts | Stream::Gets | Stream::Deletes | Stream::Lists);
+            let per_s = source.per_s * self.plan.scenario.phases[phase].load.filter(|_| small).unwrap_or(1.0);
+            source.next += if steady { 1.0 } else { self.random.sample::<f64, _>(Exp1) } / per_s;
             if source.phase.is_some_and(|only| only != phase) {
                 continue;
             }
@@ -285,7 +305,7 @@ impl Iterator for Schedule<'_> {
             if stream == Stream::Fill && self.pools.len() > 1 {
                 site = pool;
             }
-            if (phase == 0) == (stream == Stream::Fill)
+            if (phase == 0 && !self.plan.scenario.load.prefilled) == (stream == Stream::Fill)
                 && !self.plan.scenario.phases[phase].without.contains(&stream)
                 && let Some((key, task)) = self.task(index, pool, at)
             {

@@ -21,6 +21,8 @@ pub struct Workload {
     pub lists_per_s: f64,
     /// Keys that are written before the first phase, and take most of the reads.
     pub shared_keys: u32,
+    /// They are written before the timetable starts, as fast as the store takes them, and then read until it is warm.
+    pub prefilled: bool,
     pub mean_bytes: f64,
     /// Sizes are log-normal with this sigma. At 1.2, half are under 2.5 kB, 6% over 16 kB, 1 in 10,000 over 200 kB.
     pub size_spread: f64,
@@ -54,6 +56,7 @@ impl Default for Workload {
             deletes_per_s: 400.0,
             lists_per_s: 30.0,
             shared_keys: 40_000,
+            prefilled: false,
             mean_bytes: 5_000.0,
             size_spread: 1.2,
             key_skew: 0.9,
@@ -97,6 +100,11 @@ impl Key {
             Family::Backup => "backups",
         };
         format!("{family}/{:06}/", self.number / FOLDER)
+    }
+
+    /// The keys that a listing of its folder may show.
+    pub fn neighbours(self) -> impl Iterator<Item = Self> {
+        (self.number / FOLDER * FOLDER..).take(FOLDER as usize).map(move |number| Self { number, ..self })
     }
 
     pub fn name(self) -> String {

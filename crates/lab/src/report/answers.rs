@@ -1,20 +1,21 @@
 //! Puts the load's records to the judge.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use cobble_judge::{Action, History, List, Op, Verdict};
 
-use crate::load::{Answer, Micros, Plan, Record, Request};
+use crate::load::{Answer, Key, Micros, Plan, Record, Request, body};
 
 /// Each request's interval is widened by `clock_error`, so that records from separate machines raise no false alarm.
 pub fn judge(plan: &Plan, records: &[Record], clock_error: Micros) -> Verdict {
-    let puts = records.iter().filter_map(|record| match record.request {
+    let prefilled = prefilled(plan, records);
+    let puts = records.iter().chain(&prefilled).filter_map(|record| match record.request {
         Request::Put { version, etag } => Some((etag, version)),
         _ => None,
     });
     let versions: HashMap<u64, u64> = puts.collect();
     let mut history = History::default();
-    for record in records {
+    for record in prefilled.iter().chain(records) {
         // In explanations, client 302 is node 2 of site 3.
         let client = (record.site * 100 + record.node) as u32;
         let (start, end) = (record.start, record.end + clock_error);
@@ -44,12 +45,29 @@ pub fn judge(plan: &Plan, records: &[Record], clock_error: Micros) -> Verdict {
     history.check()
 }
 
+/// The writes that filled the store before the start, as far as the records touch their keys.
+fn prefilled(plan: &Plan, records: &[Record]) -> Vec<Record> {
+    if !plan.scenario.load.prefilled {
+        return Vec::new();
+    }
+    let lists = records.iter().filter(|record| record.request == Request::List);
+    let listed: HashSet<Key> = lists.flat_map(|record| record.key.neighbours()).collect();
+    let touched: HashSet<Key> = records.iter().map(|record| record.key).chain(listed.iter().copied()).collect();
+    let write = |key: Key| {
+        let first = plan.first_version(key);
+        let etag = if listed.contains(&key) { body::etag(&first.whole()) } else { 0 };
+        let request = Request::Put { version: first.version, etag };
+        Record { site: 0, node: 0, due: 0, start: 0, end: 0, key, size: first.size, request, answer: Answer::Done }
+    };
+    plan.shared_keys().into_iter().filter(|key| touched.contains(key)).map(write).collect()
+}
+
 #[cfg(test)]
 mod tests {
     use cobble_judge::Kind;
 
     use super::*;
-    use crate::load::{Credentials, Family, Key};
+    use crate::load::{Credentials, Family};
     use crate::scenario::Scenario;
 
     const KEY: Key = Key { family: Family::Shared, number: 7 };
@@ -89,6 +107,28 @@ mod tests {
     fn right_answers_pass_and_a_failed_write_may_land_later() {
         let failed = (put(2).0, Answer::Failed("503".into()));
         assert_eq!(faults_in(&[list(&[]), put(1), failed, get(1), list(&[1]), get(2), list(&[2])]), []);
+    }
+
+    #[test]
+    fn a_prefilled_key_is_known_to_have_been_written() {
+        let credentials = Credentials { access_key_id: String::new(), secret_access_key: String::new() };
+        let plan = Plan::new(Scenario::named("old-desktops").unwrap(), credentials).unwrap();
+        let faults = |answer| {
+            let read = Record {
+                site: 0,
+                node: 0,
+                due: 5,
+                start: 5,
+                end: 9,
+                key: KEY,
+                size: 16,
+                request: Request::Get,
+                answer,
+            };
+            judge(&plan, &[read], 0).violations.iter().map(|violation| violation.kind).collect::<Vec<_>>()
+        };
+        assert_eq!(faults(Answer::Found { version: plan.first_version(KEY).version }), []);
+        assert_eq!(faults(Answer::Absent), [Kind::LostWrite]);
     }
 
     #[test]

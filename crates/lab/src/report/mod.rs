@@ -5,6 +5,7 @@
 
 mod answers;
 mod compare;
+mod disks;
 mod page;
 mod sites;
 mod text;
@@ -20,11 +21,13 @@ use rayon::prelude::*;
 use serde::Serialize;
 
 pub use self::compare::Plot;
+pub use self::disks::DiskCosts;
 pub use self::sites::Site;
 pub use self::text::{millis, table};
 pub use self::waits::{Apart, Class, Waits, percentile};
 use self::waits::{due_in, p99};
 use crate::cluster::Convergence;
+use crate::desktop::Reading;
 use crate::load::{Answer, Micros, Plan, Record, SECOND};
 use crate::scenario::{Absence, Phase, Scenario};
 use crate::wan::{Counts, Topology};
@@ -46,6 +49,7 @@ pub struct Sample {
     pub lab_cpu_s: f64,
     pub resident_bytes: u64,
     pub most_resident_bytes: u64,
+    pub disks: Vec<Reading>,
 }
 
 /// All that a run left behind. One on separate machines has no samples.
@@ -54,6 +58,8 @@ pub struct Evidence {
     pub records: Vec<Record>,
     pub absences: Vec<Absence>,
     pub samples: Vec<Sample>,
+    /// For each old desktop.
+    pub disks: Vec<Vec<Reading>>,
     pub replicas: Option<Convergence>,
     pub has_wan: bool,
     /// How far the clocks of the load's processes may differ.
@@ -106,6 +112,7 @@ pub struct PhaseReport {
     pub apart: Option<Apart>,
     pub costs: Option<Costs>,
     pub sites: Vec<Site>,
+    pub disks: Option<DiskCosts>,
 }
 
 /// What a phase used. Its requests are those of all sites, whatever their answer.
@@ -165,6 +172,11 @@ impl Report {
                 apart: (!apart.is_empty()).then(|| Apart::new(apart, span.clone())),
                 costs: Costs::new(evidence, due_in(&sorted, span.clone()).len(), span),
                 sites: Site::all(evidence, due_in(&sorted, span.clone()), span),
+                disks: DiskCosts::new(
+                    evidence,
+                    due_in(&sorted, span.clone()).iter().filter(|record| !record.failed()).count(),
+                    span,
+                ),
             }
         };
         let (verdict, phases) = rayon::join(
@@ -313,8 +325,17 @@ mod tests {
         let mut records: Vec<_> = (0..200).map(get).collect();
         records[..2].iter_mut().for_each(change);
         let (absences, samples) = (plan.scenario.outages().unwrap(), Vec::new());
-        Report::new(&Evidence { plan, records, absences, samples, replicas: None, has_wan: true, clock_error: 0 })
-            .unwrap()
+        Report::new(&Evidence {
+            plan,
+            records,
+            absences,
+            samples,
+            disks: Vec::new(),
+            replicas: None,
+            has_wan: true,
+            clock_error: 0,
+        })
+        .unwrap()
     }
 
     #[test]

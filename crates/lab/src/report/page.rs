@@ -51,6 +51,9 @@ pub fn render(report: &Report) -> Result<String> {
                 @if report.site_rows().len() > 1 {
                     section { h2 { "The fullest lines, and their sites' clients" } (table(&report.site_rows())) }
                 }
+                @if report.disk_rows().len() > 1 {
+                    section { h2 { "Disks" } (table(&report.disk_rows())) }
+                }
                 section { h2 { "MB sent on each link" } p { "From the row's site to the column's." } (links(report)) }
             }
         }

@@ -46,7 +46,8 @@ impl Report {
     }
 
     pub(super) fn wait_rows(&self) -> Rows {
-        let mut rows = vec![header("phase|request|count|failed|p50|p99|p99.9|worst 5 s|worst site|trip|p99 in trips")];
+        let mut rows =
+            vec![header("phase|request|count|failed|after, p99|p50|p99|p99.9|worst 5 s|worst site|trip|p99 in trips")];
         for phase in &self.phases {
             rows.extend(phase.waits.iter().map(|(class, waits)| {
                 let mut row = vec![
@@ -54,6 +55,7 @@ impl Report {
                     class.label().into(),
                     waits.requests.to_string(),
                     waits.failed.to_string(),
+                    millis(waits.failed_after),
                 ];
                 row.extend([waits.p50, waits.p99, waits.p999, waits.worst_5s_p99].map(millis));
                 row.push(format!("{} {}", waits.worst_site, millis(waits.worst_site_p99)));
@@ -91,6 +93,27 @@ impl Report {
                     .chain(figures.map(|(value, decimals)| number(value, decimals)))
                     .collect(),
             )
+        });
+        [header(titles)].into_iter().chain(rows).collect()
+    }
+
+    pub(super) fn disk_rows(&self) -> Rows {
+        let titles = "phase|answered/s|a disk, a second: reads|writes|flushes|busiest %|a request: operations|seeks|\
+                      B read|B written";
+        let rows = self.phases.iter().filter_map(|phase| {
+            let disks = phase.disks.as_ref()?;
+            let rates = [
+                disks.answered_per_s,
+                disks.reads_per_s,
+                disks.writes_per_s,
+                disks.flushes_per_s,
+                disks.busiest_percent,
+            ];
+            let mut row = vec![phase.name.clone()];
+            row.extend(rates.map(|rate| number(rate, 0)));
+            row.extend([disks.operations_per_request, disks.seeks_per_request].map(|count| number(count, 3)));
+            row.extend([disks.read_bytes_per_request, disks.written_bytes_per_request].map(|bytes| number(bytes, 0)));
+            Some(row)
         });
         [header(titles)].into_iter().chain(rows).collect()
     }
@@ -164,6 +187,7 @@ impl fmt::Display for Report {
             ("Clients of a site or node that was away, ms", self.apart_rows(), 1),
             ("The fullest lines, and their sites' clients", self.site_rows(), 2),
             ("Costs", self.cost_rows(), 1),
+            ("Disks", self.disk_rows(), 1),
         ];
         for (title, rows, labels) in tables.iter().filter(|(_, rows, _)| rows.len() > 1) {
             writeln!(f, "\n{title}\n{}", table(rows, *labels).trim_fmt())?;

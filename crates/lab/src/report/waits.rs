@@ -65,6 +65,8 @@ pub fn due_in<'a, 'b>(records: &'a [&'b Record], span: Range<Micros>) -> &'a [&'
 pub struct Waits {
     pub requests: usize,
     pub failed: usize,
+    /// The p99 of the time that the failed ones took to fail.
+    pub failed_after: f64,
     pub p50: f64,
     pub p99: f64,
     pub p999: f64,
@@ -85,10 +87,13 @@ impl Waits {
         let windows = (span.start..=span.end.saturating_sub(WINDOW).max(span.start)).step_by(SECOND as usize);
         let windows = windows.map(|start| p99(due_in(records, start..start + WINDOW).iter().copied()));
         let mut waits: Vec<_> = records.iter().map(|record| record.wait_ms()).collect();
+        let failures = records.iter().filter(|record| record.failed());
+        let mut failures: Vec<_> = failures.map(|record| record.end.saturating_sub(record.due) as f64 / 1e3).collect();
         let trips = records.iter().filter_map(|record| trip(evidence, record));
         Self {
             requests: records.len(),
-            failed: records.iter().filter(|record| record.failed()).count(),
+            failed: failures.len(),
+            failed_after: percentile(&mut failures, 99.0),
             p50: percentile(&mut waits, 50.0),
             p99: percentile(&mut waits, 99.0),
             p999: percentile(&mut waits, 99.9),

@@ -1,0 +1,123 @@
+//! An old desktop: one spinning disk for everything, and little memory, page cache included.
+//!
+//! Its disk is held to its pace only while the load runs, so that filling it and warming its caches take minutes.
+
+mod platter;
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::time::{Duration, SystemTime};
+
+use anyhow::{Context, Result};
+use serde::{Deserialize, Serialize};
+
+pub use self::platter::Counts;
+use self::platter::{Pace, Platter};
+use crate::load::{Plan, SECOND};
+use crate::sandbox::Sandbox;
+use crate::scenario::Scenario;
+
+const COPIES: f64 = 3.0;
+/// A desktop stores this many times its memory.
+const STORED_OVER_MEMORY: f64 = 4.0;
+
+/// A scenario's `[desktops]`: with it, every node runs on one.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Desktops {
+    /// Reads, writes and flushes together, a second. Zero is a disk as fast as the machine's.
+    pub operations: f64,
+    pub mb_per_s: f64,
+    /// Instead of a quarter of what the shared keys take on a node.
+    pub memory_mib: Option<u64>,
+    pub disk_gb: u64,
+    /// If any sites are named, only their disks are slow.
+    pub only: Vec<String>,
+}
+
+impl Default for Desktops {
+    fn default() -> Self {
+        Self { operations: 150.0, mb_per_s: 120.0, memory_mib: None, disk_gb: 20, only: Vec::new() }
+    }
+}
+
+/// A disk's counts at one moment.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Reading {
+    pub at: SystemTime,
+    #[serde(flatten)]
+    pub counts: Counts,
+}
+
+pub struct Desktop {
+    platter: Platter,
+    pace: Option<Pace>,
+    /// The control group that limits its memory.
+    group: PathBuf,
+}
+
+impl Desktop {
+    /// Mounts its disk on `folder`.
+    pub fn new(sandbox: &Sandbox, scenario: &Scenario, site: &str, folder: &Path) -> Result<Self> {
+        let desktops = scenario.desktops.as_ref().context("the scenario has no [desktops]")?;
+        let is_slow = desktops.only.is_empty() || desktops.only.iter().any(|only| only == site);
+        let pace = Pace { operations: desktops.operations, bytes: desktops.mb_per_s * 1e6 };
+        let stored = f64::from(scenario.load.shared_keys) * scenario.load.mean_bytes * COPIES / scenario.nodes as f64;
+        let memory = desktops.memory_mib.map_or((stored / STORED_OVER_MEMORY) as u64, |mib| mib << 20);
+        let platter = Platter::mount(sandbox, folder, desktops.disk_gb * 1_000_000_000)?;
+        let (group, is_first_version) =
+            control_group("memory", &folder.file_name().unwrap_or_default().to_string_lossy())?;
+        sandbox.remove_afterwards(&group)?;
+        fs::create_dir(&group).context("limiting memory needs a control group")?;
+        fs::write(
+            group.join(if is_first_version { "memory.limit_in_bytes" } else { "memory.max" }),
+            memory.to_string(),
+        )?;
+        Ok(Self { platter, pace: (is_slow && pace.operations > 0.0).then_some(pace), group })
+    }
+
+    /// A command that runs within its memory from its first instruction.
+    pub fn command(&self, sandbox: &Sandbox, program: &Path) -> Command {
+        let mut command = sandbox.command("sh");
+        command.args(["-ec", r#"echo 0 > "$0/cgroup.procs"; exec "$@""#]).arg(&self.group).arg(program);
+        command
+    }
+
+    pub fn set_slow(&self, slow: bool) {
+        self.platter.hold_to(self.pace.filter(|_| slow));
+    }
+
+    pub fn read(&self) -> Reading {
+        Reading { at: SystemTime::now(), counts: self.platter.counts() }
+    }
+}
+
+/// The path for a control group of this process's own, and whether it is of the kernel's first version.
+pub fn control_group(controller: &str, name: &str) -> Result<(PathBuf, bool)> {
+    let (ours, root) = (fs::read_to_string("/proc/self/cgroup")?, Path::new("/sys/fs/cgroup"));
+    let first_version = ours.lines().find_map(|line| Some(line.split_once(&format!(":{controller}:/"))?.1));
+    let parent = first_version.map_or(root.into(), |ours| root.join(controller).join(ours));
+    Ok((parent.join(format!("cobble-lab-{}-{name}", std::process::id())), first_version.is_some()))
+}
+
+/// Makes this machine one desktop of a plan until `command` ends, and prints a reading of its disk every second. The
+/// plan is read again each time, so that its start can be set once the cluster is full and warm.
+pub fn run(plan: &Path, site: usize, folder: &Path, command: &[String]) -> Result<bool> {
+    let (sandbox, mut current) = (Sandbox::new(&std::env::temp_dir(), false)?, Plan::read(plan)?);
+    fs::create_dir(folder).with_context(|| format!("cannot make {}", folder.display()))?;
+    let name = current.topology.names.get(site).context("the plan has no such site")?;
+    let desktop = Desktop::new(&sandbox, &current.scenario, name, folder)?;
+    let (program, arguments) = command.split_first().context("name a command")?;
+    let mut command = desktop.command(&sandbox, program.as_ref());
+    let mut child = sandbox.spawn(None, command.args(arguments).stdout(std::io::stderr()))?;
+    loop {
+        if let Some(status) = child.try_wait()? {
+            return Ok(status.success());
+        }
+        current = Plan::read(plan).unwrap_or(current);
+        desktop.set_slow(current.start.elapsed().is_ok_and(|age| age.as_secs() < current.scenario.end() / SECOND));
+        println!("{}", serde_json::to_string(&desktop.read())?);
+        std::thread::sleep(Duration::from_secs(1) - Duration::new(0, SystemTime::UNIX_EPOCH.elapsed()?.subsec_nanos()));
+    }
+}

@@ -1,0 +1,86 @@
+//! A store that is full, and warm, before the timetable starts.
+//!
+//! These stages go as fast as the store lets them, try again what fails, and leave no records. The first version of
+//! each shared key follows from the plan, so the judge can tell what was written.
+
+use std::cell::Cell;
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use futures::{StreamExt, TryStreamExt, stream};
+use tokio::time::{Instant, sleep, timeout};
+
+use super::body::{Body, scramble};
+use super::schedule::Schedule;
+use super::{Answer, Client, Key, Members, PATIENCE, Plan, SETUP_PATIENCE};
+
+/// Large objects go after the small ones, beside a flood of which they would get nowhere.
+const SMALL_BYTES: u64 = 16_000;
+/// For each process: small requests, and large ones.
+const AT_ONCE: [usize; 2] = [1000, 200];
+/// In one round of warming. More reads of one key would change no cache.
+const MOST_READS_OF_A_KEY: u32 = 3;
+
+impl Plan {
+    pub fn shared_keys(&self) -> Vec<Key> {
+        Schedule::new(self).shared_keys().collect()
+    }
+
+    pub fn first_version(&self, key: Key) -> Body {
+        Body { version: scramble(!self.seed ^ u64::from(key.number) << 32), size: self.scenario.load.size_of(key) }
+    }
+}
+
+impl Members {
+    pub(super) async fn fill(self: Arc<Self>) -> Result<()> {
+        let plan = &self.plan;
+        let ours = plan.shared_keys().into_iter().skip(self.sender.site).step_by(plan.topology.sites());
+        let put = async |client: &Client, key| {
+            client.put(&plan.path_of(key), plan.first_version(key).whole()).await.map(|()| None)
+        };
+        self.flood(ours, put).await
+    }
+
+    /// One round: all sites together draw as many keys as there are, as the load would.
+    pub(super) async fn warm(self: Arc<Self>) -> Result<()> {
+        let (plan, site, mut reads) = (&self.plan, self.sender.site, HashMap::<Key, u32>::new());
+        let draws = f64::from(plan.scenario.load.shared_keys) * plan.topology.clients[site];
+        let keys = Schedule::new(plan).popular_keys(site).take(draws as usize);
+        let keys =
+            keys.filter(|&key| *reads.entry(key).and_modify(|reads| *reads += 1).or_insert(1) <= MOST_READS_OF_A_KEY);
+        self.flood(keys, async |client, key| client.get(&plan.path_of(key)).await.map(Some)).await
+    }
+
+    /// Sends a request for each key until it succeeds, and gives up only once none has for a long time. `send` returns
+    /// the answer to a read.
+    async fn flood(
+        &self,
+        keys: impl Iterator<Item = Key>,
+        send: impl AsyncFn(&Client, Key) -> Result<Option<Answer>>,
+    ) -> Result<()> {
+        let succeeded = Cell::new(Instant::now());
+        let insist = async |key| loop {
+            let client = self.client(rand::random_range(0..self.clients.len()), key);
+            match timeout(PATIENCE, send(client, key)).await.context("no answer").flatten() {
+                Err(_) if succeeded.get().elapsed() < SETUP_PATIENCE => sleep(Duration::from_millis(500)).await,
+                outcome => {
+                    let (answer, right) = (outcome?, Answer::Found { version: self.plan.first_version(key).version });
+                    ensure!(
+                        answer.as_ref().is_none_or(|answer| *answer == right),
+                        "{key:?} was answered wrongly: {answer:?}"
+                    );
+                    succeeded.set(Instant::now());
+                    return Ok(());
+                }
+            }
+        };
+        let (small, large): (Vec<_>, _) =
+            self.sender.turns(keys).partition(|&key| self.plan.scenario.load.size_of(key) <= SMALL_BYTES);
+        for (keys, at_once) in [small, large].into_iter().zip(AT_ONCE) {
+            stream::iter(keys).map(Ok).try_for_each_concurrent(at_once, &insist).await?;
+        }
+        Ok(())
+    }
+}
