@@ -6,6 +6,7 @@ use std::process::{Command, Stdio};
 use std::time::Duration;
 
 use cobble_lab::cluster::wait_for;
+use cobble_lab::desktop::{Counts, Reading};
 use cobble_lab::sandbox::pid_of;
 use nix::sys::signal::{Signal, kill};
 
@@ -209,4 +210,27 @@ fn cobble_gives_right_answers_and_converges_under_faults() {
     let page = std::fs::read_to_string(out.path().join("short-faults/report.html")).unwrap();
     assert!(page.contains("<svg") && page.contains("kill lyon/0"), "the page has no plot with the faults on it");
     assert!(page.contains("MB sent on each link") || !has_wan());
+}
+
+#[test]
+fn an_old_desktop_has_one_budget_for_reads_writes_and_flushes() {
+    if !nix::unistd::geteuid().is_root() {
+        return eprintln!("SKIPPED: an old desktop needs root");
+    }
+    let (folder, now) = (tempfile::tempdir().unwrap(), std::time::UNIX_EPOCH.elapsed().unwrap().as_secs());
+    let mut plan =
+        lab("plan old-desktops --access-key-id a --secret-access-key b --set desktops.operations=20 --start");
+    std::fs::write(folder.path().join("plan"), all_that_it_prints(plan.arg(now.to_string()))).unwrap();
+    let work = "sleep 1; dd if=/dev/zero of=disk/file bs=4k count=10 oflag=direct,dsync
+                dd if=disk/file of=/dev/null bs=4k iflag=direct; sleep 2";
+    let printed =
+        all_that_it_prints(lab("desktop --plan plan --site 0 --disk disk -- sh -ec").arg(work).current_dir(&folder));
+    let readings: Vec<Reading> = printed.lines().flat_map(serde_json::from_str).collect();
+    let [first, .., last] = readings[..] else { panic!("{printed}") };
+    let done = |count: fn(Counts) -> u64| count(last.counts) - count(first.counts);
+    let each = [done(|counts| counts.reads), done(|counts| counts.writes), done(|counts| counts.flushes)];
+    assert!(each.iter().all(|&count| count >= 10), "{printed}");
+    let seconds = last.at.duration_since(first.at).unwrap().as_secs_f64();
+    assert!(each.iter().sum::<u64>() as f64 <= 20.0 * seconds, "{printed}");
+    assert!(!folder.path().join("disk.platter").exists());
 }
