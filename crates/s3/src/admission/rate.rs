@@ -25,7 +25,7 @@ struct Debts {
     /// When each payer's rate will have covered all that they have spent.
     paid_at: HashMap<Payer, Instant>,
     swept: Instant,
-    /// How many still owed something then.
+    /// How many still owed something then, and how many have since spent enough to owe at the next sweep.
     debtors: usize,
 }
 
@@ -46,6 +46,7 @@ impl RateLimit {
         let cost = Duration::from_secs_f64(bytes as f64 * crowding / self.bytes_per_second as f64);
         let owed = debts.paid_at.get(payer).map_or(Duration::ZERO, |paid_at| paid_at.saturating_duration_since(now));
         let wait = Some((owed + cost).saturating_sub(BURST)).filter(|wait| *wait <= LONGEST_WAIT)?;
+        debts.debtors += usize::from(owed.is_zero() && cost >= SWEEP_EVERY);
         debts.paid_at.insert(payer.clone(), now + owed + cost);
         Some(wait)
     }
