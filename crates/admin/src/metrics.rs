@@ -101,6 +101,7 @@ impl Collector for NodeMetrics {
         )?;
         let blocks = cluster.block_backlog();
         gauges.one("blocks_scrubbed", "Blocks read and checked since the start", blocks.scrubbed as f64)?;
+        gauges.one("blocks_damaged", "Blocks found damaged or unreadable since the start", blocks.damaged as f64)?;
         gauges.one("blocks_freed", "Blocks freed since the start", blocks.freed as f64)?;
         let checked = blocks.references_checked as f64;
         gauges.one("references_checked", "References checked against their objects since the start", checked)?;
@@ -112,6 +113,7 @@ impl Collector for NodeMetrics {
         )?;
         let disks = |value: fn(&Disk) -> u64| vitals.disks.iter().map(move |disk| (&disk.path, value(disk) as f64));
         gauges.by("path", "disk_used_bytes", "What this node stores on a disk", disks(|disk| disk.used))?;
+        gauges.by("path", "disk_errors", "Errors of the block store since the start", disks(|disk| disk.errors))?;
         gauges.by("path", "disk_free_bytes", "What a disk still has", disks(|disk| disk.free))?;
         gauges.by(
             "path",

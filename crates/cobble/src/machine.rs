@@ -86,15 +86,17 @@ async fn tend(reserve: Arc<Reserve>, store: Arc<TimedStore>) {
 
 impl Machine for RealMachine {
     fn disks(&self) -> Vec<Disk> {
-        let describe = |DiskState { path, used, free, set_aside }| Disk {
+        let describe = |DiskState { path, used, free, set_aside, errors, recent_error }| Disk {
             path: path.display().to_string(),
             used,
             free,
             problem: set_aside,
+            errors,
+            recent_error,
         };
-        let (used, free) = (self.store.size(), self.store.free());
-        let meta = DiskState { path: self.folder.meta(), used, free, set_aside: self.store.problem() };
-        iter::once(meta).chain(self.blocks.disks()).map(describe).collect()
+        let (path, used, free) = (self.folder.meta().display().to_string(), self.store.size(), self.store.free());
+        let meta = Disk { path, used, free, problem: self.store.problem(), ..Disk::default() };
+        iter::once(meta).chain(self.blocks.disks().into_iter().map(describe)).collect()
     }
 
     fn bytes_sent_to(&self, peer: NodeId) -> u64 {

@@ -129,12 +129,16 @@ pub trait BlockStore: Send + Sync + 'static {
 
     fn get(&self, partition: PartitionId, hash: BlockHash) -> DiskFuture<Option<Bytes>>;
 
-    /// Whether the block is there and synced, without reading it.
+    /// Whether the block is there and synced, without reading it. `false` is certain: a store that cannot tell fails.
     fn has(&self, partition: PartitionId, hash: BlockHash) -> DiskFuture<bool>;
 
     fn remove(&self, partition: PartitionId, hash: BlockHash) -> DiskFuture<()>;
 
+    /// Leaves out what lies on a disk that has failed, so that it is fetched again.
     fn list(&self, partition: PartitionId) -> DiskFuture<Vec<BlockHash>>;
 
     fn space(&self) -> Space;
+
+    /// Rises whenever blocks may have left the lists, or entered them, without a call that says so.
+    fn surprises(&self) -> u64;
 }

@@ -133,19 +133,25 @@ pub struct Vitals {
     pub bytes_missing: u64,
     /// Those of them with at most one copy elsewhere.
     pub blocks_endangered: u64,
+    /// Blocks found damaged since the node started, or 0 if none was within a day.
+    pub blocks_damaged: u64,
     /// Bytes that blocks and entries take.
     pub used: u64,
     /// The folder of the entries, then those of the blocks.
     pub disks: Vec<Disk>,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
 pub struct Disk {
     pub path: String,
     pub used: u64,
     pub free: u64,
     /// Why the disk is set aside, if it is.
     pub problem: Option<String>,
+    /// Of the block store, since the node started.
+    pub errors: u64,
+    /// The last of them, if it came within a day.
+    pub recent_error: Option<String>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]

@@ -147,6 +147,21 @@ impl Findings {
                 "Check the disk with `smartctl -a`, and move `meta/` to an SSD if there is one.",
             );
         }
+        let errors = vitals.disks.iter().filter_map(|disk| {
+            let last = disk.recent_error.as_ref()?;
+            Some(format!("{} on {} (the last: {last})", counted(disk.errors, "error"), disk.path))
+        });
+        let damaged = (vitals.blocks_damaged > 0).then(|| counted(vitals.blocks_damaged, "damaged block"));
+        let damage: Vec<_> = damaged.into_iter().chain(errors).collect();
+        if !damage.is_empty() {
+            self.add(
+                Severity::Warning,
+                format!("block_damage:{id}"),
+                format!("Since it started, {who} has met {}.", listed(damage)),
+                "Cobble fetches what was damaged from other sites. Check the disk with `smartctl -a`, and its cable. \
+                 This clears after a day without an error, or at a restart.",
+            );
+        }
         for disk in &vitals.disks {
             let path = &disk.path;
             if let Some(problem) = &disk.problem {
@@ -257,8 +272,10 @@ mod tests {
             zones: zones.clone().map(site).into(),
             nodes: zones.clone().map(node).into(),
         };
-        let well =
-            Vitals { disks: vec![Disk { path: "/a".into(), used: TB, free: TB, problem: None }], ..Vitals::default() };
+        let well = Vitals {
+            disks: vec![Disk { path: "/a".into(), used: TB, free: TB, ..Disk::default() }],
+            ..Vitals::default()
+        };
         let (mut gent, mut link) = (
             well.clone(),
             Link { from: "gent".into(), to: "porto".into(), round_trip_ms: Some(90.0), bytes_per_second: 0 },
@@ -275,6 +292,8 @@ mod tests {
         assert_eq!(found(|gent, _| gent.sync_ms = 900.0), ["slow_disk:gent"]);
         assert_eq!(found(|gent, _| gent.disks[0].free = TB / 20), ["disk_nearly_full:gent:/a"]);
         assert_eq!(found(|gent, _| gent.used = TB), ["capacity_nearly_used"]);
+        assert_eq!(found(|gent, _| gent.blocks_damaged = 1), ["block_damage:gent"]);
+        assert_eq!(found(|gent, _| gent.disks[0].recent_error = Some("EIO".into())), ["block_damage:gent"]);
         assert_eq!(found(|gent, _| gent.blocks_missing = 3), ["blocks_short"]);
         assert_eq!(found(|gent, _| gent.release = "9.0.0".into()), ["mixed_releases"]);
         assert_eq!(found(|_, link| link.round_trip_ms = None), ["link_cut:gent:porto"]);

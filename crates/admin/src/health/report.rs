@@ -77,6 +77,7 @@ impl Admin {
             blocks_missing,
             bytes_missing: if blocks_missing > 0 { blocks.missing_bytes } else { 0 },
             blocks_endangered: blocks.endangered,
+            blocks_damaged: if blocks.is_damage_recent { blocks.damaged } else { 0 },
             used: self.cluster.room().used(),
             disks: self.machine.disks(),
         }

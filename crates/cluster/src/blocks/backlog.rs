@@ -24,6 +24,7 @@ const MAX_OWED: usize = 1024;
 const BEHIND: usize = 32;
 /// The rate of mending is measured over stretches of about this long.
 const RATE_WINDOW: Duration = Duration::from_secs(30);
+const DAY: Duration = Duration::from_secs(24 * 3600);
 
 /// This node's blocks, as status shows them.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -41,6 +42,8 @@ pub struct BlockBacklog {
     pub mended: u64,
     pub freed: u64,
     pub damaged: u64,
+    /// Whether any was found damaged within a day.
+    pub is_damage_recent: bool,
     /// Blocks that the scrub has read since then, and references that were checked against their objects.
     pub scrubbed: u64,
     pub references_checked: u64,
@@ -79,6 +82,7 @@ struct Notes {
     /// Blocks that are owed or being fetched, so that nothing fetches one twice.
     claimed: BTreeSet<BlockRef>,
     totals: BlockBacklog,
+    last_damage: Option<Instant>,
     /// When the present stretch of mending began, the bytes fetched in it, and when the last of them came.
     stretch: Option<(Instant, u64, Instant)>,
 }
@@ -192,6 +196,7 @@ impl Backlog {
 
     pub(super) fn found_damage(&self, partition: PartitionId) {
         self.count(|totals| totals.damaged += 1);
+        self.notes.lock().last_damage = Some(Instant::now());
         self.ledger(partition, |ledger| ledger.complete_since = None);
         self.audit_soon(partition);
     }
@@ -216,6 +221,7 @@ impl Cluster {
     pub fn block_backlog(&self) -> BlockBacklog {
         let notes = self.blocks.backlog.notes.lock();
         let mut backlog = notes.totals.clone();
+        backlog.is_damage_recent = notes.last_damage.is_some_and(|when| when.elapsed() < DAY);
         for ledger in notes.ledgers.values() {
             backlog.missing += ledger.missing;
             backlog.missing_bytes += ledger.missing_bytes;

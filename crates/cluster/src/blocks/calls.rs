@@ -112,13 +112,14 @@ impl Call for RelayBlock {
     type Reply = Option<Bytes>;
 }
 
+/// The answer for a block is `None` if the node's disk cannot tell for now.
 #[derive(Serialize, Deserialize)]
 pub(super) struct HasBlocks(pub Vec<BlockRef>);
 
 impl Call for HasBlocks {
     const ID: u8 = 87;
     const CLASS: Class = Class::Repair;
-    type Reply = Vec<bool>;
+    type Reply = Vec<Option<bool>>;
 }
 
 /// Which of these claims, on objects of any partitions, look ruled out to one replica. That is a hint and no proof.

@@ -3,11 +3,9 @@
 //! Invariant: between finding a block's bytes and syncing a reference to them, nothing frees the block. Whoever adds a
 //! reference pins the block. Whoever frees one holds it alone, from reading its references until it is gone.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    time::Duration,
-};
+use std::{collections::BTreeMap, time::Duration};
 
+use cobble_host::DiskError;
 use cobble_model::{BLOCK_SIZE, BlockHash, BlockRef, PartitionId, probe};
 use parking_lot::Mutex;
 use tokio::{
@@ -20,16 +18,23 @@ use crate::{Cluster, rpc::Refusal};
 
 /// Blocks that may wait for the disks: three seconds of the fastest line. Beyond it they are refused.
 const MAX_WAITING_BYTES: usize = 64 * BLOCK_SIZE;
-/// Damaged blocks that are remembered until they are replaced. The next scrub finds any others again.
-const MAX_DAMAGED: usize = 4096;
+/// Damaged blocks that are remembered until they are replaced, in 4 MB. The next scrub finds any others again.
+const MAX_DAMAGED: usize = 65_536;
 /// A measured disk time is forgotten after this, so that a node which gateways avoid gets another chance.
 const DISK_TIME_LIFE: Duration = Duration::from_secs(10);
 
 pub(super) struct Holdings {
     /// By the first byte of the hash. Freeing never waits for one, so several may be pinned in any order.
     locks: [RwLock<()>; 256],
-    damaged: Mutex<BTreeSet<(PartitionId, BlockHash)>>,
+    damaged: Mutex<BTreeMap<(PartitionId, BlockHash), Damage>>,
     load: Mutex<Load>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Damage {
+    WrongBytes,
+    /// The next attempt may succeed.
+    Unreadable,
 }
 
 #[derive(Default)]
@@ -65,7 +70,7 @@ impl Holdings {
     }
 
     pub(super) fn is_damaged(&self, partition: PartitionId, hash: BlockHash) -> bool {
-        self.damaged.lock().contains(&(partition, hash))
+        self.damaged.lock().contains_key(&(partition, hash))
     }
 
     pub(super) fn take_turn(&self, bytes: usize) -> Result<DiskTurn<'_>, Refusal> {
@@ -128,8 +133,18 @@ impl Cluster {
 
     /// Whether the block is synced here, and not known to be damaged.
     pub(super) async fn holds(&self, block: &BlockRef) -> bool {
-        !self.blocks.holdings.is_damaged(block.partition, block.hash)
-            && self.host.blocks.has(block.partition, block.hash).await.unwrap_or(false)
+        !self.blocks.holdings.is_damaged(block.partition, block.hash) && self.has_block(block).await == Some(true)
+    }
+
+    /// `None` if the disk cannot tell for now. Others must then not conclude that the block is lost.
+    pub(super) async fn has_block(&self, block: &BlockRef) -> Option<bool> {
+        let damage = self.blocks.holdings.damaged.lock().get(&(block.partition, block.hash)).copied();
+        let has = match damage {
+            Some(Damage::WrongBytes) => Some(false),
+            Some(Damage::Unreadable) => self.read_own(block.partition, block.hash).await.map(|_| true),
+            None => self.host.blocks.has(block.partition, block.hash).await.ok(),
+        };
+        has.or((!probe::rule("unreadable_is_not_absent")).then_some(false))
     }
 
     /// The caller has pinned the block.
@@ -152,18 +167,35 @@ impl Cluster {
 
     /// Reads and checks a block. A damaged one counts as missing from then on, and so is fetched again.
     pub(super) async fn read_own(&self, partition: PartitionId, hash: BlockHash) -> Option<Verified> {
-        let verified = match self.host.blocks.get(partition, hash).await {
-            Ok(None) => return None,
-            Ok(Some(stored)) => self.verify_block(hash, stored).await,
-            Err(_) => None,
+        let read = match self.host.blocks.get(partition, hash).await {
+            Ok(Some(stored)) => self.verify_block(hash, stored).await.map(Some).ok_or(Damage::WrongBytes),
+            Ok(None) => Ok(None),
+            Err(DiskError::Busy) => return None,
+            Err(DiskError::Corrupt(_)) => Err(Damage::WrongBytes),
+            // What the store does not claim to have is missing already.
+            Err(_) if !self.lists(partition, hash).await => return None,
+            Err(_) => Err(Damage::Unreadable),
         };
         let mut damaged = self.blocks.holdings.damaged.lock();
-        if verified.is_some() {
-            damaged.remove(&(partition, hash));
-        } else if damaged.len() < MAX_DAMAGED && damaged.insert((partition, hash)) {
-            tracing::warn!("block {hash} is damaged on this node's disk, and will be fetched again");
-            self.blocks.backlog.found_damage(partition);
+        match read {
+            Ok(_) if damaged.remove(&(partition, hash)).is_some() => self.blocks.backlog.audit_soon(partition),
+            Ok(_) => {}
+            Err(damage) => {
+                let has_room = damaged.len() < MAX_DAMAGED;
+                if has_room && damaged.insert((partition, hash), damage).is_none() {
+                    tracing::warn!("block {hash} is damaged on this node's disk, and will be fetched again");
+                    self.blocks.backlog.found_damage(partition);
+                }
+            }
         }
-        verified
+        read.ok().flatten()
+    }
+
+    async fn lists(&self, partition: PartitionId, hash: BlockHash) -> bool {
+        let blocks = &self.host.blocks;
+        match blocks.has(partition, hash).await {
+            Ok(has) => has,
+            Err(_) => blocks.list(partition).await.is_ok_and(|listed| listed.contains(&hash)),
+        }
     }
 }

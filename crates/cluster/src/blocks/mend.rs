@@ -91,6 +91,7 @@ pub(super) async fn missing_blocks(cluster: Arc<Cluster>) {
 struct Lookout {
     state: Option<Arc<State>>,
     duties: BTreeMap<PartitionId, Duty>,
+    surprises: u64,
     /// The nodes that were down when something was missing.
     down: BTreeSet<NodeId>,
 }
@@ -98,6 +99,10 @@ struct Lookout {
 impl Lookout {
     async fn look(&mut self, cluster: &Arc<Cluster>) {
         let (backlog, state) = (&cluster.blocks.backlog, cluster.replica.state());
+        let surprises = cluster.host.blocks.surprises();
+        if std::mem::replace(&mut self.surprises, surprises) != surprises {
+            (self.state, self.duties) = Default::default();
+        }
         let seen = self.state.replace(state.clone());
         if seen.as_ref().is_none_or(|seen| !Arc::ptr_eq(seen, &state)) {
             let has_blocks = cluster.stored_bytes() > 0;
@@ -137,6 +142,10 @@ impl Cluster {
         let (audited, more_unseen) = self.audit_due().await;
         let mut wanted = self.find_sources(audited.values().flat_map(|findings| &findings.named)).await;
         self.look_in_other_candidates(&mut wanted).await;
+        // This node's own copy may have been unreadable only for a while.
+        for Wanted { block, .. } in wanted.iter().filter(|wanted| wanted.sources.is_empty()) {
+            self.has_block(block).await;
+        }
         let mut outcomes = BTreeMap::<PartitionId, Outcome>::new();
         for wanted in &wanted {
             let outcome = outcomes.entry(wanted.block.partition).or_default();
@@ -222,8 +231,8 @@ impl Cluster {
         let replies = join_all(by_node.iter().map(ask)).await;
         for ((&node, indexes), replies) in by_node.iter().zip(replies) {
             for (&index, has) in indexes.iter().zip(replies.into_iter().flatten().flatten()) {
-                wanted[index].unknown -= 1;
-                wanted[index].sources.extend(has.then_some(node));
+                wanted[index].unknown -= usize::from(has.is_some());
+                wanted[index].sources.extend((has == Some(true)).then_some(node));
             }
         }
         wanted

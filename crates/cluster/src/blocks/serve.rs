@@ -145,11 +145,11 @@ async fn adopt(cluster: Arc<Cluster>, gateway: NodeId, call: AdoptBlocks) -> Res
     Ok(votes.into_iter().map(|vote| vote.map(|incarnations| Voted { incarnations, position, answer: () })).collect())
 }
 
-async fn has(cluster: Arc<Cluster>, _: NodeId, HasBlocks(blocks): HasBlocks) -> Result<Vec<bool>, Refusal> {
+async fn has(cluster: Arc<Cluster>, _: NodeId, HasBlocks(blocks): HasBlocks) -> Result<Vec<Option<bool>>, Refusal> {
     require(blocks.len() <= MAX_BATCH)?;
     let mut held = Vec::with_capacity(blocks.len());
     for block in &blocks {
-        held.push(cluster.holds(block).await);
+        held.push(cluster.has_block(block).await);
     }
     Ok(held)
 }

@@ -1,7 +1,11 @@
-//! One data disk: its share of the threads, its free space, and whether it is set aside.
+//! One data disk: its share of the threads, its free space, and its way back from failures.
+//!
+//! Invariant: no failure is final. A disk that failed a write is **set aside** until it takes a trial write, and one
+//! that could not be opened is **closed** until it can be. [`Disk::tend`] keeps trying both.
 
 use std::{
-    fs, io,
+    fs::{self, File},
+    io::{self, Write},
     os::unix::ffi::OsStrExt,
     path::{Path, PathBuf},
     sync::{
@@ -17,19 +21,23 @@ use cobble_model::{BlockHash, PartitionId, id::short_hash};
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::Semaphore;
 
-use super::shelf::{INDEX, Shelf};
+use super::{
+    faults::Faults,
+    index::{self, Index, Trouble},
+    shelf::Shelf,
+};
+use crate::Reserve;
 
 /// Enough for concurrent writes to share their syncs, and few enough that a hung disk leaves threads for the others.
 const MAX_THREADS: usize = 32;
-
-/// After this long a disk that failed a write is given another.
-const SET_ASIDE_FOR: Duration = Duration::from_secs(30);
-
-/// Blocks leave a fiftieth of the disk free, up to this much, so that rows on the same disk can still record deletions.
-const MAX_RESERVE: u64 = 1 << 30;
-
-/// Free space is measured again by the first use of the disk after this long.
-const MEASURE_EVERY: Duration = Duration::from_secs(1);
+/// The pause between attempts to get a disk back doubles from the first to the last.
+const FIRST_RETRY: Duration = Duration::from_secs(1);
+const LAST_RETRY: Duration = Duration::from_secs(30);
+/// The same for packs that could not be read. Reading a bad sector can stall a disk for seconds.
+const LAST_REREAD: Duration = Duration::from_secs(24 * 3600);
+/// The ballast is for the index's write buffers and a compaction, which follow the blocks up to this much.
+const MAX_BALLAST: u64 = 16 << 20;
+const INDEX: &str = "index";
 
 /// What an operator sees of one data disk.
 #[derive(Clone, Debug)]
@@ -41,53 +49,77 @@ pub struct DiskState {
     pub free: u64,
     /// Why the disk takes no new blocks.
     pub set_aside: Option<String>,
+    /// Since the start.
+    pub errors: u64,
+    /// The last of them, if it came within a day.
+    pub recent_error: Option<String>,
 }
 
 pub struct Disk {
     path: PathBuf,
-    /// Replaced only to make a new index. Meanwhile the disk looks hung.
-    shelf: RwLock<Result<Shelf, DiskError>>,
-    /// Why it could not be opened at the start.
-    unopened: Option<DiskError>,
+    /// Locked for writing only while the disk is closed.
+    shelf: RwLock<Option<Shelf>>,
+    closed: Mutex<Option<DiskError>>,
+    set_aside: Mutex<Option<DiskError>>,
+    /// How often the index has failed since it was last made.
+    index_failures: AtomicU64,
     used: Arc<AtomicU64>,
+    pub faults: Arc<Faults>,
+    reserve: Reserve,
     threads: Arc<Semaphore>,
-    size: u64,
-    free: AtomicU64,
-    measured: Mutex<Instant>,
-    failure: Mutex<Option<(Instant, DiskError)>>,
+}
+
+/// When to try something again that keeps failing.
+#[derive(Default)]
+pub struct Retry(Option<(Instant, Duration)>);
+
+impl Retry {
+    fn is_due(&mut self, is_needed: bool, longest: Duration) -> bool {
+        let (since, pause) = *self.0.get_or_insert_with(|| (Instant::now(), FIRST_RETRY));
+        let is_due = is_needed && since.elapsed() >= pause;
+        self.0 = is_needed.then(|| if is_due { (Instant::now(), longest.min(pause * 2)) } else { (since, pause) });
+        is_due
+    }
 }
 
 impl Disk {
     pub fn open(path: &Path) -> Self {
-        let used = Arc::<AtomicU64>::default();
-        let shelf = Shelf::open(path, used.clone()).map_err(|error| describe(path, &error));
-        if let Err(error) = &shelf {
-            tracing::error!("a data disk is set aside until the next start: {error}");
-        }
-        let (size, free) = size_and_free(path).unwrap_or_default();
-        Self {
+        let disk = Self {
             path: path.into(),
-            unopened: shelf.as_ref().err().cloned(),
-            shelf: shelf.into(),
-            used,
+            shelf: None.into(),
+            closed: None.into(),
+            set_aside: None.into(),
+            index_failures: 0.into(),
+            used: Arc::default(),
+            faults: Arc::new(Faults::new(path)),
+            reserve: Reserve::open(path),
             threads: Arc::new(Semaphore::new(MAX_THREADS)),
-            size,
-            free: free.into(),
-            measured: Instant::now().into(),
-            failure: None.into(),
-        }
+        };
+        disk.reopen(|_| true);
+        disk
     }
 
-    pub fn is_open(&self) -> bool {
-        self.unopened.is_none()
+    pub fn why_closed(&self) -> Option<DiskError> {
+        self.closed.lock().clone()
+    }
+
+    fn refusal(&self) -> Option<DiskError> {
+        self.why_closed().or_else(|| self.set_aside.lock().clone())
+    }
+
+    /// Bytes that blocks take, and that they may still take.
+    pub fn space(&self) -> (u64, u64) {
+        (self.used.load(Relaxed), if self.refusal().is_some() { 0 } else { self.reserve.free_for_blocks() })
     }
 
     pub fn state(&self) -> DiskState {
         DiskState {
             path: self.path.clone(),
             used: self.used.load(Relaxed),
-            free: self.free.load(Relaxed),
-            set_aside: self.recent_failure().map(|error| error.to_string()),
+            free: self.reserve.free_for_blocks(),
+            set_aside: self.refusal().map(|error| error.to_string()),
+            errors: self.faults.errors(),
+            recent_error: self.faults.recent(),
         }
     }
 
@@ -95,23 +127,19 @@ impl Disk {
     /// size.
     pub fn affinity(&self, partition: PartitionId) -> f64 {
         let draw = short_hash(&[self.path.as_os_str().as_bytes(), &partition.0.to_be_bytes()]);
-        self.size as f64 / -(draw as f64 / u64::MAX as f64).ln()
+        self.reserve.disk_size() as f64 / -(draw as f64 / u64::MAX as f64).ln()
     }
 
     pub async fn put(self: &Arc<Self>, partition: PartitionId, hash: BlockHash, bytes: Bytes) -> Result<(), DiskError> {
-        if let Some(error) = self.recent_failure() {
+        if let Some(error) = self.refusal() {
             return Err(error);
         }
-        let disk = self.clone();
-        let put = self.run(move |shelf| {
-            let take = |free: u64| free.checked_sub(bytes.len() as u64);
-            disk.free.fetch_update(Relaxed, Relaxed, take).map_err(|_| io::ErrorKind::StorageFull)?;
-            shelf.put(partition, hash, bytes.clone())
-        });
-        put.await.inspect_err(|error| {
+        if !self.reserve.take_for_block(bytes.len() as u64) {
+            return Err(DiskError::Full);
+        }
+        self.run(move |shelf| shelf.put(partition, hash, bytes.clone())).await.inspect_err(|error| {
             if !matches!(error, DiskError::Full) {
-                tracing::error!("a data disk is set aside: {error}");
-                *self.failure.lock() = Some((Instant::now(), error.clone()));
+                *self.set_aside.lock() = Some(error.clone());
             }
         })
     }
@@ -121,66 +149,124 @@ impl Disk {
         self: &Arc<Self>,
         work: impl Fn(&Shelf) -> io::Result<T> + Send + 'static,
     ) -> Result<T, DiskError> {
+        if let Some(error) = self.why_closed() {
+            return Err(error);
+        }
         let thread = self.threads.clone().acquire_owned().await;
         let disk = self.clone();
         let done = tokio::task::spawn_blocking(move || {
             let _thread = thread;
-            disk.measure_if_due();
-            let attempt = || {
-                work(disk.shelf.read().as_ref().map_err(DiskError::clone)?)
-                    .map_err(|error| describe(&disk.path, &error))
-            };
-            attempt().or_else(|error| if disk.reopen_if_ruined() { attempt() } else { Err(error) })
+            // An index that fails is first opened again, and then made again.
+            let again = |error| if disk.reopen_if_troubled() { disk.attempt(&work) } else { Err(error) };
+            disk.attempt(&work).or_else(again).or_else(again)
         });
         done.await.map_err(|error| DiskError::Io(error.to_string()))?
     }
 
+    pub fn attempt<T>(&self, work: impl FnOnce(&Shelf) -> io::Result<T>) -> Result<T, DiskError> {
+        let shelf = self.shelf.read();
+        let shelf = shelf.as_ref().ok_or_else(|| self.why_closed().unwrap_or(DiskError::Full))?;
+        work(shelf).map_err(|error| self.failed(&error))
+    }
+
+    fn failed(&self, error: &io::Error) -> DiskError {
+        if is_full(error) {
+            return DiskError::Full;
+        }
+        self.faults.note(error);
+        let text = format!("{}: {error}", self.path.display());
+        if error.kind() == io::ErrorKind::UnexpectedEof { DiskError::Corrupt(text) } else { DiskError::Io(text) }
+    }
+
+    /// Called every second, from a thread that may block.
+    pub fn tend(&self, [retry, reread]: &mut [Retry; 2]) {
+        self.reserve.tend(MAX_BALLAST.min(self.used.load(Relaxed) / 16));
+        if retry.is_due(self.refusal().is_some(), LAST_RETRY) {
+            let takes_writes = self.trial_write().is_ok();
+            if takes_writes {
+                *self.set_aside.lock() = None;
+            }
+            self.reopen(|shelf| shelf.is_none_or(|shelf| takes_writes && shelf.index().is_read_only()));
+        }
+        let has_unread = self.shelf.read().as_ref().is_some_and(Shelf::has_unread_packs);
+        if reread.is_due(has_unread, LAST_REREAD) && self.attempt(Shelf::read_unread_packs).is_err() {
+            self.reopen_if_troubled();
+        }
+    }
+
+    fn trial_write(&self) -> io::Result<()> {
+        let path = self.path.join("trial");
+        let written = File::create(&path).and_then(|mut file| file.write_all(&[1; 4096]).and(file.sync_all()));
+        written.and(fs::remove_file(path))
+    }
+
     /// Whether there is now a shelf that is worth another try.
-    fn reopen_if_ruined(&self) -> bool {
-        let is_ruined = |shelf: &Result<Shelf, DiskError>| shelf.as_ref().map_or(true, Shelf::is_ruined);
-        if !is_ruined(&self.shelf.read()) {
-            return false;
+    fn reopen_if_troubled(&self) -> bool {
+        // One that is read-only waits until the disk takes writes.
+        let is_troubled = |shelf: Option<&Shelf>| {
+            shelf.map(Shelf::index).is_some_and(|index| !index.is_read_only() && index.trouble().is_some())
+        };
+        let was_troubled = is_troubled(self.shelf.read().as_ref());
+        if was_troubled {
+            self.reopen(is_troubled);
         }
-        let mut shelf = self.shelf.write();
-        if is_ruined(&shelf) {
-            // The old index has to be closed before a new one can take its place.
-            if std::mem::replace(&mut *shelf, Err(DiskError::Full)).is_ok() {
-                tracing::error!(
-                    "the index in {} is damaged, and will be made again by reading the whole disk",
-                    self.path.display()
-                );
-                let _ = fs::remove_dir_all(self.path.join(INDEX));
+        was_troubled && self.why_closed().is_none()
+    }
+
+    fn reopen(&self, is_needed: impl Fn(Option<&Shelf>) -> bool) {
+        let mut shelf = self.shelf.upgradable_read();
+        if !is_needed(shelf.as_ref()) {
+            return;
+        }
+        let was_open = shelf.is_some();
+        self.closed.lock().get_or_insert(DiskError::Io("its index is being opened, or made again".into()));
+        let closed = shelf.with_upgraded(|shelf| {
+            // The old index has to be closed before it can be opened or deleted.
+            let trouble = shelf.take().and_then(|shelf| shelf.index().trouble());
+            let opened = self
+                .open_index(trouble)
+                .and_then(|index| Shelf::open(&self.path, index, self.used.clone(), self.faults.clone()));
+            opened.map(|opened| *shelf = Some(opened)).err().map(|error| self.failed(&error))
+        });
+        self.reserve.measure();
+        let has_changed = was_open || closed.is_none();
+        *self.closed.lock() = closed;
+        if has_changed {
+            self.faults.note_surprise();
+        }
+    }
+
+    /// Making an index again takes hours, so one that is not known to be damaged gets a second chance. It is also kept
+    /// while the disk takes no writes, since it still serves reads.
+    fn open_index(&self, mut trouble: Option<Trouble>) -> io::Result<Index> {
+        let path = self.path.join(INDEX);
+        fs::create_dir_all(&self.path)?;
+        loop {
+            let is_lost = match trouble {
+                Some(Trouble::Damaged) => true,
+                Some(Trouble::Unreadable) => self.index_failures.fetch_add(1, Relaxed) > 0,
+                Some(Trouble::Other) | None => false,
+            };
+            if is_lost && self.trial_write().is_ok() {
+                self.faults.note("its index is damaged, and is made again by reading the whole disk");
+                self.index_failures.store(0, Relaxed);
+                fs::remove_dir_all(&path).or_else(|error| if path.exists() { Err(error) } else { Ok(()) })?;
+                return Index::open(&path);
             }
-            *shelf = Shelf::open(&self.path, self.used.clone()).map_err(|error| describe(&self.path, &error));
-        }
-        shelf.is_ok()
-    }
-
-    fn recent_failure(&self) -> Option<DiskError> {
-        let recent = self.failure.lock().clone().filter(|(when, _)| when.elapsed() < SET_ASIDE_FOR);
-        self.unopened.clone().or(recent.map(|(_, error)| error))
-    }
-
-    fn measure_if_due(&self) {
-        let Some(mut measured) = self.measured.try_lock() else { return };
-        if measured.elapsed() >= MEASURE_EVERY {
-            *measured = Instant::now();
-            if let Ok((_, free)) = size_and_free(&self.path) {
-                self.free.store(free, Relaxed);
+            let error = match Index::open(&path) {
+                Ok(index) => return Ok(index),
+                Err(error) => error,
+            };
+            trouble = Some(index::trouble_of(&error));
+            let why = self.failed(&error);
+            if is_lost || trouble == Some(Trouble::Other) {
+                *self.set_aside.lock() = Some(why);
+                return Index::open_read_only(&path).map_err(|_| error);
             }
         }
     }
 }
 
-fn size_and_free(path: &Path) -> io::Result<(u64, u64)> {
-    let stats = rustix::fs::statvfs(path)?;
-    let size = stats.f_blocks.saturating_mul(stats.f_frsize);
-    Ok((size, stats.f_bavail.saturating_mul(stats.f_frsize).saturating_sub(MAX_RESERVE.min(size / 50))))
-}
-
-fn describe(path: &Path, error: &io::Error) -> DiskError {
-    match error.kind() {
-        io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => DiskError::Full,
-        _ => DiskError::Io(format!("{}: {error}", path.display())),
-    }
+fn is_full(error: &io::Error) -> bool {
+    matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
 }

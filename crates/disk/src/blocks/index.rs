@@ -3,14 +3,17 @@
 //! It holds nothing that the packs do not, so one that is damaged is thrown away and made again.
 
 use std::{
-    collections::BTreeMap,
-    fs, io,
+    collections::{BTreeMap, BTreeSet},
+    fs::{self, File},
+    io,
+    os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
     sync::atomic::{AtomicBool, Ordering::Relaxed},
 };
 
 use cobble_host::DiskError;
 use cobble_model::{BlockHash, PartitionId};
+use parking_lot::Mutex;
 use rust_rocksdb::{DB, ErrorKind, WriteBatch, WriteOptions};
 
 use super::pack::{self, Name, Place};
@@ -22,12 +25,26 @@ const BLOCK: u8 = b'b';
 const LIVE: u8 = b'l';
 /// The place up to which the index covers the packs.
 const END: u8 = b'e';
+/// The packs that may hold records which it does not name.
+const UNREAD: u8 = b'u';
 
 pub struct Index {
     db: DB,
     path: PathBuf,
-    damaged: AtomicBool,
+    /// Open, so that no other folder can get its inode.
+    folder: File,
+    is_read_only: bool,
+    trouble: Mutex<Option<Trouble>>,
     halted: AtomicBool,
+}
+
+/// Why an index has to be opened again, the gravest last.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Trouble {
+    /// Nothing speaks against its files.
+    Other,
+    Unreadable,
+    Damaged,
 }
 
 /// Changes that take effect together.
@@ -37,30 +54,40 @@ pub struct Changes {
     pub places: BTreeMap<Name, Option<Place>>,
     /// 0 forgets the pack.
     pub live: BTreeMap<u32, u32>,
+    pub unread: BTreeMap<u32, bool>,
 }
 
 impl Index {
     pub fn open(path: &Path) -> io::Result<Self> {
-        let open = || DB::open(&options::block_index(), path);
-        let db = match open() {
-            Err(error) if is_damage(&error) => {
-                tracing::error!("{} is damaged, and will be made again by reading the whole disk", path.display());
-                fs::remove_dir_all(path)?;
-                open()
-            }
-            opened => opened,
-        };
-        Ok(Self {
-            db: db.map_err(|error| io_error(&error))?,
-            path: path.into(),
-            damaged: false.into(),
-            halted: false.into(),
-        })
+        Self::new(DB::open(&options::block_index(), path), path, false)
     }
 
-    /// Whether it has turned out to be damaged, or its folder has gone.
-    pub fn is_ruined(&self) -> bool {
-        self.damaged.load(Relaxed) || !self.path.exists()
+    pub fn open_read_only(path: &Path) -> io::Result<Self> {
+        Self::new(DB::open_for_read_only(&options::block_index(), path, false), path, true)
+    }
+
+    fn new(db: Result<DB, rust_rocksdb::Error>, path: &Path, is_read_only: bool) -> io::Result<Self> {
+        let (db, folder) = (db.map_err(io_error)?, File::open(path)?);
+        let index = Self { db, path: path.into(), folder, is_read_only, trouble: None.into(), halted: false.into() };
+        // A shelf cannot be opened without these.
+        index.end().and(index.live()).and(index.unread())?;
+        Ok(index)
+    }
+
+    pub fn is_read_only(&self) -> bool {
+        self.is_read_only
+    }
+
+    pub fn trouble(&self) -> Option<Trouble> {
+        let trouble = *self.trouble.lock();
+        // Whatever lies in its place now is not to blame.
+        if self.check_in_place().is_ok() { trouble } else { Some(Trouble::Other) }
+    }
+
+    /// Fails if its folder has gone, or another has taken its place, as when a disk is mounted over it.
+    pub fn check_in_place(&self) -> io::Result<()> {
+        let [opened, there] = [self.folder.metadata()?, fs::metadata(&self.path)?].map(|it| (it.dev(), it.ino()));
+        if opened == there { Ok(()) } else { Err(io::Error::other("another folder has taken the place of its own")) }
     }
 
     pub fn place(&self, name: &Name) -> io::Result<Option<Place>> {
@@ -72,8 +99,11 @@ impl Index {
     }
 
     pub fn live(&self) -> io::Result<BTreeMap<u32, u32>> {
-        let number = |bytes: &[u8]| bytes.try_into().ok().map(u32::from_be_bytes);
         self.scan(&[LIVE], |pack, live| Some((number(pack)?, number(live)?)))
+    }
+
+    pub fn unread(&self) -> io::Result<BTreeSet<u32>> {
+        self.scan(&[UNREAD], |pack, _| number(pack))
     }
 
     pub fn partition(&self, partition: PartitionId) -> io::Result<Vec<(BlockHash, Place)>> {
@@ -82,19 +112,25 @@ impl Index {
     }
 
     pub fn commit(&self, changes: &Changes, end: Place, sync: bool) -> io::Result<()> {
+        if self.is_read_only {
+            return Err(io::ErrorKind::ReadOnlyFilesystem.into());
+        }
         let mut batch = WriteBatch::default();
         let places = changes.places.iter().map(|(name, place)| ([&[BLOCK], &name[..]].concat(), place.map(encode)));
         let live = changes.live.iter().map(|(pack, &live)| {
             ([&[LIVE], &pack.to_be_bytes()[..]].concat(), (live > 0).then(|| live.to_be_bytes().to_vec()))
         });
-        for (key, value) in places.chain(live).chain([(vec![END], Some(encode(end)))]) {
+        let unread = changes.unread.iter();
+        let unread = unread.map(|(pack, is)| ([&[UNREAD], &pack.to_be_bytes()[..]].concat(), is.then(Vec::new)));
+        for (key, value) in places.chain(live).chain(unread).chain([(vec![END], Some(encode(end)))]) {
             match value {
                 Some(value) => batch.put(key, value),
                 None => batch.delete(key),
             }
         }
         if self.halted.load(Relaxed) {
-            self.checked(self.db.resume())?;
+            // If this fails, so does the write below, and with the cause.
+            let _ = self.db.resume();
         }
         let mut options = WriteOptions::default();
         options.set_sync(sync);
@@ -104,7 +140,7 @@ impl Index {
     }
 
     fn get(&self, key: &[u8]) -> io::Result<Option<Place>> {
-        Ok(self.checked(self.db.get_pinned(key))?.and_then(|value| decode(&value)))
+        self.checked(self.db.get_pinned(key))?.map(|value| self.understood(decode(&value))).transpose()
     }
 
     fn scan<T, C: Default + Extend<T>>(
@@ -115,28 +151,52 @@ impl Index {
         let (mut rows, mut found) = (self.db.raw_iterator(), C::default());
         rows.seek(prefix);
         while let Some((rest, value)) = rows.item().and_then(|(key, value)| Some((key.strip_prefix(prefix)?, value))) {
-            found.extend(read(rest, value));
+            found.extend([self.understood(read(rest, value))?]);
             rows.next();
         }
         self.checked(rows.status()).map(|()| found)
     }
 
+    fn understood<T>(&self, row: Option<T>) -> io::Result<T> {
+        row.ok_or_else(|| self.noted(io::Error::new(io::ErrorKind::InvalidData, "a row of the index makes no sense")))
+    }
+
     fn checked<T>(&self, outcome: Result<T, rust_rocksdb::Error>) -> io::Result<T> {
-        outcome.map_err(|error| {
-            self.damaged.fetch_or(is_damage(&error), Relaxed);
-            io_error(&error)
-        })
+        outcome.map_err(|error| self.noted(io_error(error)))
+    }
+
+    fn noted(&self, error: io::Error) -> io::Error {
+        if error.kind() != io::ErrorKind::StorageFull {
+            let mut trouble = self.trouble.lock();
+            *trouble = trouble.max(Some(trouble_of(&error)));
+        }
+        error
     }
 }
 
-fn is_damage(error: &rust_rocksdb::Error) -> bool {
-    matches!(error.kind(), ErrorKind::Corruption | ErrorKind::InvalidArgument)
-        || error.as_ref().contains("No such file")
+/// RocksDB passes the cause of an error on only as text.
+pub fn trouble_of(error: &io::Error) -> Trouble {
+    let says = |causes: &[&str]| causes.iter().any(|cause| error.to_string().contains(cause));
+    match error.kind() {
+        io::ErrorKind::InvalidData => Trouble::Damaged,
+        _ if says(&["No such file", "Input/output error", "Structure needs cleaning", "Bad message"]) => {
+            Trouble::Unreadable
+        }
+        _ => Trouble::Other,
+    }
 }
 
-fn io_error(error: &rust_rocksdb::Error) -> io::Error {
-    let is_full = matches!(engine_error(error.clone()), DiskError::Full);
-    io::Error::new(if is_full { io::ErrorKind::StorageFull } else { io::ErrorKind::Other }, error.clone())
+fn io_error(error: rust_rocksdb::Error) -> io::Error {
+    let kind = match error.kind() {
+        _ if matches!(engine_error(error.clone()), DiskError::Full) => io::ErrorKind::StorageFull,
+        ErrorKind::Corruption | ErrorKind::InvalidArgument | ErrorKind::NotSupported => io::ErrorKind::InvalidData,
+        _ => io::ErrorKind::Other,
+    };
+    io::Error::new(kind, error)
+}
+
+fn number(bytes: &[u8]) -> Option<u32> {
+    bytes.try_into().ok().map(u32::from_be_bytes)
 }
 
 fn encode(place: Place) -> Vec<u8> {

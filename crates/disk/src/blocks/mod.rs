@@ -2,9 +2,10 @@
 //!
 //! Each partition prefers the disks in an order of its own, so a block is nearly always on the first disk that is
 //! asked. A disk that is full or failing is set aside: it takes no new blocks, and serves what it still can. What it
-//! cannot serve is simply missing, and the node fetches it again onto the others.
+//! cannot serve is not listed, so the node fetches it again onto the others. But it is never said to be absent.
 
 mod disk;
+mod faults;
 mod index;
 mod pack;
 mod shelf;
@@ -14,7 +15,12 @@ mod tests;
 use std::{
     io,
     path::{Path, PathBuf},
-    sync::Arc,
+    sync::{
+        Arc,
+        mpsc::{self, RecvTimeoutError},
+    },
+    thread::{self, JoinHandle},
+    time::Duration,
 };
 
 use bytes::Bytes;
@@ -22,32 +28,54 @@ use cobble_host::{BlockStore, DiskError, Space, disk::DiskFuture};
 use cobble_model::{BlockHash, PartitionId};
 use futures::{FutureExt, future::join_all};
 
+use self::disk::Disk;
 pub use self::disk::DiskState;
-use self::{disk::Disk, shelf::Shelf};
+
+const TEND_EVERY: Duration = Duration::from_secs(1);
 
 pub struct BlockDisks {
     disks: Vec<Arc<Disk>>,
+    /// A thread for each disk, so that one which hangs holds up no other. It ends when its sender is dropped.
+    tenders: Vec<(mpsc::Sender<()>, JoinHandle<()>)>,
+}
+
+impl Drop for BlockDisks {
+    fn drop(&mut self) {
+        for (stop, tender) in self.tenders.drain(..) {
+            drop(stop);
+            let _ = tender.join();
+        }
+    }
 }
 
 impl BlockDisks {
     /// Fills a folder that no node has open with small blocks, for benchmarks that need millions.
     pub fn import(folder: &Path, blocks: impl Iterator<Item = (PartitionId, BlockHash, Bytes)>) -> io::Result<()> {
         const IN_ONE_SYNC: usize = 4096;
-        let (shelf, mut blocks) = (Shelf::open(folder, Arc::default())?, blocks.peekable());
+        let (disk, mut blocks) = (Disk::open(folder), blocks.peekable());
         while blocks.peek().is_some() {
-            shelf.put_all(blocks.by_ref().take(IN_ONE_SYNC))?;
+            disk.attempt(|shelf| shelf.put_all(blocks.by_ref().take(IN_ONE_SYNC))).map_err(io::Error::other)?;
         }
         Ok(())
     }
 
-    /// Opens a store in each folder. One that cannot be opened is set aside, unless that leaves none.
+    /// Opens a store in each folder. It fails only if none can be opened, and not just for want of room.
     pub fn open(folders: &[PathBuf]) -> Result<Self, DiskError> {
         let disks: Vec<_> = folders.iter().map(|folder| Arc::new(Disk::open(folder))).collect();
-        if disks.iter().any(|disk| disk.is_open()) {
-            return Ok(Self { disks });
+        if !disks.iter().any(|disk| matches!(disk.why_closed(), None | Some(DiskError::Full))) {
+            let reason = disks.first().and_then(|disk| disk.why_closed());
+            return Err(reason.unwrap_or_else(|| DiskError::Io("no folder was given for blocks".into())));
         }
-        let reason = disks.first().and_then(|disk| disk.state().set_aside);
-        Err(DiskError::Io(reason.unwrap_or_else(|| "no folder was given for blocks".into())))
+        let start_tender = |disk: &Arc<Disk>| {
+            let (disk, (stop, stopped), mut retries) = (disk.clone(), mpsc::channel(), Default::default());
+            let tend = move || {
+                while stopped.recv_timeout(TEND_EVERY) == Err(RecvTimeoutError::Timeout) {
+                    disk.tend(&mut retries);
+                }
+            };
+            (stop, thread::spawn(tend))
+        };
+        Ok(Self { tenders: disks.iter().map(start_tender).collect(), disks })
     }
 
     pub fn disks(&self) -> Vec<DiskState> {
@@ -55,9 +83,9 @@ impl BlockDisks {
     }
 
     fn preferred(&self, partition: PartitionId) -> Vec<Arc<Disk>> {
-        let mut disks: Vec<_> = self.disks.iter().filter(|disk| disk.is_open()).cloned().collect();
-        disks.sort_by(|a, b| b.affinity(partition).total_cmp(&a.affinity(partition)));
-        disks
+        let mut disks: Vec<_> = self.disks.iter().map(|disk| (disk.affinity(partition), disk.clone())).collect();
+        disks.sort_by(|(a, _), (b, _)| b.total_cmp(a));
+        disks.into_iter().map(|(_, disk)| disk).collect()
     }
 }
 
@@ -101,12 +129,16 @@ impl BlockStore for BlockDisks {
     fn has(&self, partition: PartitionId, hash: BlockHash) -> DiskFuture<bool> {
         let disks = self.preferred(partition);
         async move {
+            let mut outcome = Ok(false);
             for disk in disks {
-                if disk.run(move |shelf| shelf.has(partition, hash)).await.unwrap_or(false) {
-                    return Ok(true);
+                match disk.run(move |shelf| shelf.has(partition, hash)).await {
+                    Ok(Some(true)) => return Ok(true),
+                    Ok(Some(false)) => {}
+                    Ok(None) => outcome = Err(DiskError::Io("the block may lie where the disk cannot be read".into())),
+                    Err(error) => outcome = Err(error),
                 }
             }
-            Ok(false)
+            outcome
         }
         .boxed()
     }
@@ -114,7 +146,9 @@ impl BlockStore for BlockDisks {
     fn remove(&self, partition: PartitionId, hash: BlockHash) -> DiskFuture<()> {
         let disks = self.preferred(partition);
         async move {
-            let removals = disks.iter().map(|disk| disk.run(move |shelf| shelf.remove(partition, hash)));
+            // A copy on a closed disk is listed again when that opens, and can be removed then.
+            let open = disks.iter().filter(|disk| disk.why_closed().is_none());
+            let removals = open.map(|disk| disk.run(move |shelf| shelf.remove(partition, hash)));
             join_all(removals).await.into_iter().collect()
         }
         .boxed()
@@ -133,8 +167,11 @@ impl BlockStore for BlockDisks {
     }
 
     fn space(&self) -> Space {
-        let disks = self.disks();
-        let usable = disks.iter().filter(|disk| disk.set_aside.is_none());
-        Space { used: disks.iter().map(|disk| disk.used).sum(), free: usable.map(|disk| disk.free).sum() }
+        let each = self.disks.iter().map(|disk| disk.space());
+        each.fold(Space::default(), |all, (used, free)| Space { used: all.used + used, free: all.free + free })
+    }
+
+    fn surprises(&self) -> u64 {
+        self.disks.iter().map(|disk| disk.faults.surprises()).sum()
     }
 }

@@ -13,7 +13,10 @@ use std::{
 use bytes::Bytes;
 use cobble_model::{BlockHash, PartitionId};
 use crc_fast::{CrcAlgorithm, Digest};
-use rustix::fs::{FallocateFlags, SeekFrom, fallocate, seek};
+use rustix::{
+    fs::{Advice, FallocateFlags, SeekFrom, fadvise, fallocate, seek},
+    io::Errno,
+};
 
 const PAGE: u32 = 4096;
 /// A record is the block's name, its length, a checksum of all the rest, and its bytes.
@@ -93,33 +96,75 @@ pub fn reaches(file: &File, place: Place) -> io::Result<bool> {
     Ok(file.metadata()?.len() >= place.body() + u64::from(place.len))
 }
 
-/// On a file system that cannot make holes, the space comes back when the whole pack goes.
-pub fn punch(file: &File, place: Place) {
+/// On a file system that cannot make holes, only the header is wiped, and the space comes back with the whole pack.
+pub fn punch(file: &File, place: Place) -> io::Result<()> {
     let hole = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
-    if let Err(error) = fallocate(file, hole, place.offset.into(), place.span().into()) {
-        tracing::debug!("cannot give back the space of a block: {error}");
+    fallocate(file, hole, place.offset.into(), place.span().into())
+        .or_else(|_| file.write_all_at(&[0; HEADER], place.offset.into()))
+}
+
+/// Makes sure that what is read from now on is on the disk. After a sync that failed, Linux keeps the pages that it
+/// could not write, and the next sync succeeds.
+pub fn settle(file: &File) -> io::Result<()> {
+    file.sync_data()?;
+    Ok(fadvise(file, 0, None, Advice::DontNeed)?)
+}
+
+/// The whole records from some place on. It passes over holes, and over whatever is torn, damaged or unreadable.
+pub struct Records<'a> {
+    file: &'a File,
+    at: Place,
+    /// How far the next error makes it jump. It doubles, so that a dead stretch costs few of the disk's slow retries.
+    jump: u32,
+    /// If there was one, records may have been missed.
+    pub error: Option<io::Error>,
+    /// Whether it met bytes that are no record.
+    pub met_garbage: bool,
+}
+
+impl<'a> Records<'a> {
+    pub fn new(file: &'a File, from: Place) -> Self {
+        Self { file, at: from, jump: PAGE, error: None, met_garbage: false }
+    }
+
+    fn record_here(&mut self) -> io::Result<Option<(Name, Place)>> {
+        let (mut name, mut len, mut found) = ([0; size_of::<Name>()], [0; size_of::<u32>()], [0; HEADER]);
+        self.file.read_exact_at(&mut found, self.at.offset.into())?;
+        self.jump = PAGE;
+        name.copy_from_slice(&found[..size_of::<Name>()]);
+        len.copy_from_slice(&found[size_of::<Name>()..][..size_of::<u32>()]);
+        let place = Place { len: u32::from_be_bytes(len), ..self.at };
+        let is_whole = place.len <= MAX_LEN && header(&name, &read(self.file, place)?) == found;
+        self.met_garbage |= !is_whole && found != [0; HEADER];
+        Ok(is_whole.then_some((name, place)))
     }
 }
 
-/// The whole records from `from` on, passing over holes and damage.
-pub fn records(file: &File, mut from: Place) -> impl Iterator<Item = (Name, Place)> {
-    std::iter::from_fn(move || {
-        loop {
-            let data = u32::try_from(seek(file, SeekFrom::Data(from.offset.into())).ok()?).ok()?;
-            from.offset = data - data % PAGE;
-            let found = record_at(file, from);
-            from = found.map_or(from, |(_, place)| place).next();
-            if found.is_some() {
-                return found;
-            }
-        }
-    })
-}
+impl Iterator for Records<'_> {
+    type Item = (Name, Place);
 
-fn record_at(file: &File, at: Place) -> Option<(Name, Place)> {
-    let mut found = [0; HEADER];
-    file.read_exact_at(&mut found, at.offset.into()).ok()?;
-    let (name, rest) = found.split_first_chunk()?;
-    let place = Place { len: Some(u32::from_be_bytes(*rest.first_chunk()?)).filter(|&len| len <= MAX_LEN)?, ..at };
-    (header(name, &read(file, place).ok()?) == found).then_some((*name, place))
+    fn next(&mut self) -> Option<Self::Item> {
+        loop {
+            let data = match seek(self.file, SeekFrom::Data(self.at.offset.into())) {
+                Ok(data) => u32::try_from(data).ok()?,
+                Err(Errno::NXIO) => return None,
+                Err(error) => {
+                    self.error = Some(error.into());
+                    return None;
+                }
+            };
+            self.at.offset = data - data % PAGE;
+            let mut step = PAGE;
+            match self.record_here() {
+                Ok(Some((name, place))) => {
+                    self.at = place.next();
+                    return Some((name, place));
+                }
+                Ok(None) => {}
+                Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => self.met_garbage = true,
+                Err(error) => (self.error, step, self.jump) = (Some(error), self.jump, self.jump.saturating_mul(2)),
+            }
+            self.at.offset = self.at.offset.checked_add(step)?;
+        }
+    }
 }

@@ -1,13 +1,15 @@
 //! The blocks of one disk: appended to packs, and found through an index.
 //!
 //! Invariant: the index names only records that are synced, and a record is punched out only once the index has durably
-//! forgotten it.
+//! forgotten it. A pack is deleted only after all of it has been read without an error, and held no record.
 //!
 //! Concurrent writers share one append and one sync, which on a spinning disk is one seek for all of them. The index is
-//! not synced with them: it remembers how far it has got, and opening the shelf reads the packs on from there.
+//! not synced with them: it remembers how far it has got, and opening the shelf reads the packs on from there. A
+//! pack that may hold more than the index knows is **unread**, and is read again and again until that succeeds.
 
 use std::{
-    collections::BTreeMap,
+    cmp::Ordering,
+    collections::{BTreeMap, BTreeSet},
     fs::{self, File},
     io,
     path::{Path, PathBuf},
@@ -24,13 +26,13 @@ use cobble_model::{BlockHash, PartitionId};
 use parking_lot::Mutex;
 
 use super::{
+    faults::Faults,
     index::{Changes, Index},
-    pack::{self, Name, Place},
+    pack::{self, Name, Place, Records},
 };
 
 /// A disk of 4 TB then has 60,000 files, and a lost one costs seconds to fetch again.
 const PACK_SIZE: u32 = 64 << 20;
-pub const INDEX: &str = "index";
 
 struct Waiting {
     name: Name,
@@ -49,36 +51,46 @@ pub struct Shelf {
     live: Mutex<BTreeMap<u32, u32>>,
     /// Their sum, for those who must not wait for a lock.
     used: Arc<AtomicU64>,
+    /// By number, with the place from which each has yet to be read.
+    unread: Mutex<BTreeMap<u32, Place>>,
+    faults: Arc<Faults>,
 }
 
 impl Shelf {
-    pub fn open(root: &Path, used: Arc<AtomicU64>) -> io::Result<Self> {
-        fs::create_dir_all(root)?;
-        let index = Index::open(&root.join(INDEX))?;
-        let mut packs = Vec::new();
+    pub fn open(root: &Path, index: Index, used: Arc<AtomicU64>, faults: Arc<Faults>) -> io::Result<Self> {
+        let mut packs = BTreeSet::new();
         for file in fs::read_dir(root)? {
             packs.extend(pack::number(&file?.path()));
         }
-        packs.sort_unstable();
-        let (covered, mut live) = (index.end()?, index.live()?);
-        live.retain(|pack, _| packs.binary_search(pack).is_ok());
+        let (covered, mut live, marked) = (index.end()?, index.live()?, index.unread()?);
+        live.retain(|pack, _| packs.contains(pack));
         used.store(live.values().copied().map(u64::from).sum(), Relaxed);
+        let unread_part = |&pack: &u32| match pack.cmp(&covered.pack) {
+            _ if marked.contains(&pack) || !live.contains_key(&pack) => Some((pack, Place::start_of(pack))),
+            Ordering::Less => None,
+            Ordering::Equal => Some((pack, covered)),
+            Ordering::Greater => Some((pack, Place::start_of(pack))),
+        };
+        let unread: BTreeMap<_, _> = packs.iter().filter_map(unread_part).collect();
         // A pack is never appended to after a restart, since it may end in a torn record.
         let end = Place::start_of(packs.last().copied().unwrap_or(0).max(covered.pack) + 1);
-        let shelf =
-            Self { root: root.into(), index, waiting: Mutex::default(), end: end.into(), live: live.into(), used };
-        for pack in packs {
-            if pack >= covered.pack {
-                shelf.recover(if pack == covered.pack { covered } else { Place::start_of(pack) })?;
-            }
-            shelf.delete_if_empty(pack)?;
+        let marks = Changes { unread: unread.keys().map(|&pack| (pack, true)).collect(), ..Changes::default() };
+        let (waiting, live, unread) = (Mutex::default(), live.into(), unread.into());
+        let shelf = Self { root: root.into(), index, waiting, end: end.into(), live, used, unread, faults };
+        if !shelf.index.is_read_only() {
+            shelf.index.commit(&marks, end, false)?;
+            // If the index fails here, the shelf's first use finds that too.
+            let _ = shelf.read_unread_packs().inspect_err(|error| shelf.faults.note(error));
         }
         Ok(shelf)
     }
 
-    /// Whether it has to be opened again, with a new index.
-    pub fn is_ruined(&self) -> bool {
-        self.index.is_ruined()
+    pub fn index(&self) -> &Index {
+        &self.index
+    }
+
+    pub fn has_unread_packs(&self) -> bool {
+        !self.unread.lock().is_empty()
     }
 
     pub fn put(&self, partition: PartitionId, hash: BlockHash, bytes: Bytes) -> io::Result<()> {
@@ -119,15 +131,17 @@ impl Shelf {
         }
     }
 
-    pub fn has(&self, partition: PartitionId, hash: BlockHash) -> io::Result<bool> {
-        let Some(place) = self.index.place(&pack::name(partition, hash))? else { return Ok(false) };
-        self.open_pack(place.pack)?.map_or(Ok(false), |file| pack::reaches(&file, place))
+    /// `None` if the block may lie in an unread pack.
+    pub fn has(&self, partition: PartitionId, hash: BlockHash) -> io::Result<Option<bool>> {
+        let has = match self.index.place(&pack::name(partition, hash))? {
+            Some(place) => self.open_pack(place.pack)?.map_or(Ok(false), |file| pack::reaches(&file, place))?,
+            None => false,
+        };
+        Ok((has || !self.has_unread_packs()).then_some(has))
     }
 
     pub fn list(&self, partition: PartitionId) -> io::Result<Vec<BlockHash>> {
-        if self.is_ruined() {
-            return Err(io::Error::other("the index is ruined"));
-        }
+        self.index.check_in_place()?;
         let (blocks, live) = (self.index.partition(partition)?, self.live.lock());
         Ok(blocks.into_iter().filter(|(_, place)| live.contains_key(&place.pack)).map(|(hash, _)| hash).collect())
     }
@@ -136,7 +150,11 @@ impl Shelf {
     fn open_pack(&self, pack: u32) -> io::Result<Option<File>> {
         match File::open(pack::path(&self.root, pack)) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => {
-                self.set_live(pack, 0);
+                if self.live.lock().contains_key(&pack) {
+                    self.set_live(pack, 0);
+                    self.faults.note(format_args!("pack {pack} has vanished"));
+                    self.faults.note_surprise();
+                }
                 Ok(None)
             }
             opened => opened.map(Some),
@@ -157,6 +175,7 @@ impl Shelf {
     }
 
     fn apply(&self, end: &mut Place, group: &[Waiting]) -> io::Result<()> {
+        self.index.check_in_place()?;
         if end.offset >= PACK_SIZE || (end.offset > 0 && !pack::path(&self.root, end.pack).exists()) {
             *end = Place::start_of(end.pack + 1);
         }
@@ -166,7 +185,8 @@ impl Shelf {
             // After a failed sync nothing is known of the pack's tail.
             *end = Place::start_of(pack + 1);
         }
-        applied.and(self.delete_if_empty(pack))
+        self.delete_if_empty(pack, *end);
+        applied
     }
 
     /// Returns what the group makes of each name.
@@ -178,26 +198,30 @@ impl Shelf {
         }
         let is_new = end.offset == 0;
         let file = File::options().write(true).create_new(is_new).open(pack::path(&self.root, end.pack))?;
-        for (name, bytes) in last_words.into_iter().filter_map(|(name, bytes)| Some((name, bytes?))) {
-            let place = Place { len: bytes.len() as u32, ..*end };
-            pack::write(&file, place, &name, bytes)?;
-            places.insert(name, Some(place));
-            *end = place.next();
-        }
-        if rule("disk_syncs") {
-            file.sync_data()?;
-        }
-        if is_new {
-            File::open(&self.root)?.sync_all()?;
-        }
+        let start = end.offset;
+        let write = || {
+            for (name, bytes) in last_words.into_iter().filter_map(|(name, bytes)| Some((name, bytes?))) {
+                let place = Place { len: bytes.len() as u32, ..*end };
+                pack::write(&file, place, &name, bytes)?;
+                places.insert(name, Some(place));
+                *end = place.next();
+            }
+            if rule("disk_syncs") {
+                file.sync_data()?;
+            }
+            if is_new { File::open(&self.root)?.sync_all() } else { Ok(()) }
+        };
+        // Nobody was told of these records, and on a full disk their room is needed.
+        write().inspect_err(|_| drop(file.set_len(start.into())))?;
         Ok(places)
     }
 
     /// Enters synced records and removals in the index, and gives back the space of the records that they replace.
     fn record(&self, places: BTreeMap<Name, Option<Place>>, end: Place) -> io::Result<()> {
         let mut replaced = Vec::new();
-        for name in places.keys() {
-            replaced.extend(self.index.place(name)?.filter(|old| self.live.lock().contains_key(&old.pack)));
+        for (name, &new) in &places {
+            let old = self.index.place(name)?.filter(|&old| Some(old) != new);
+            replaced.extend(old.filter(|old| self.live.lock().contains_key(&old.pack)));
         }
         let mut live = BTreeMap::new();
         let added = places.values().flatten().map(|place| (place, 1));
@@ -206,17 +230,16 @@ impl Shelf {
                 live.entry(place.pack).or_insert_with(|| self.live.lock().get(&place.pack).copied().unwrap_or(0));
             *bytes = bytes.saturating_add_signed(sign * place.span() as i32);
         }
-        let changes = Changes { places, live };
+        let changes = Changes { places, live, ..Changes::default() };
         self.index.commit(&changes, end, !replaced.is_empty())?;
         changes.live.iter().for_each(|(&pack, &bytes)| self.set_live(pack, bytes));
-        for place in replaced {
-            if let Ok(file) = File::options().write(true).open(pack::path(&self.root, place.pack)) {
-                pack::punch(&file, place);
-            }
-            if place.pack != end.pack {
-                self.delete_if_empty(place.pack)?;
+        for &place in &replaced {
+            let file = File::options().write(true).open(pack::path(&self.root, place.pack));
+            if let Err(error) = file.and_then(|file| pack::punch(&file, place)) {
+                self.faults.note(format_args!("cannot free a block in pack {}: {error}", place.pack));
             }
         }
+        changes.live.keys().filter(|&&pack| pack != end.pack).for_each(|&pack| self.delete_if_empty(pack, end));
         Ok(())
     }
 
@@ -226,22 +249,73 @@ impl Shelf {
         self.used.store(self.used.load(Relaxed) + u64::from(bytes) - u64::from(before.unwrap_or(0)), Relaxed);
     }
 
-    fn delete_if_empty(&self, pack: u32) -> io::Result<()> {
-        let is_empty = !self.live.lock().contains_key(&pack);
-        match is_empty.then(|| fs::remove_file(pack::path(&self.root, pack))) {
-            Some(Err(error)) if error.kind() != io::ErrorKind::NotFound => Err(error),
-            _ => Ok(()),
+    /// If the pack holds a record after all, or cannot be read or deleted, it becomes unread. The caller holds `end`.
+    fn delete_if_empty(&self, pack: u32, end: Place) {
+        if self.live.lock().contains_key(&pack) || self.unread.lock().contains_key(&pack) {
+            return;
+        }
+        let delete = |file: File| {
+            let mut records = Records::new(&file, Place::start_of(pack));
+            match (records.next(), records.error) {
+                (Some(_), _) => Ok(false),
+                (None, Some(error)) => Err(error),
+                (None, None) => fs::remove_file(pack::path(&self.root, pack)).map(|()| true),
+            }
+        };
+        let deleted = self.open_pack(pack).and_then(|file| file.map_or(Ok(true), delete));
+        if !deleted.inspect_err(|error| self.faults.note(format_args!("pack {pack}: {error}"))).unwrap_or(false) {
+            self.unread.lock().insert(pack, Place::start_of(pack));
+            // Without the mark, the next start reads it all the same, since it is not live.
+            let _ = self.mark(pack, true, end);
         }
     }
 
-    /// Indexes the records from `from` to the end of its pack. The process that wrote them may have died before the
-    /// sync.
-    fn recover(&self, from: Place) -> io::Result<()> {
-        let file = File::open(pack::path(&self.root, from.pack))?;
-        file.sync_data()?;
-        for (name, place) in pack::records(&file, from) {
-            self.record([(name, Some(place))].into(), place.next())?;
+    fn mark(&self, pack: u32, is_unread: bool, end: Place) -> io::Result<()> {
+        self.index.commit(&Changes { unread: [(pack, is_unread)].into(), ..Changes::default() }, end, false)
+    }
+
+    /// Indexes what can be read of them. It fails only if the index does.
+    pub fn read_unread_packs(&self) -> io::Result<()> {
+        let unread = self.unread.lock().clone();
+        for (pack, from) in unread.into_iter().filter(|_| !self.index.is_read_only()) {
+            // The process that wrote the records may have died before the sync.
+            let opened =
+                self.open_pack(pack).and_then(|file| file.map(|file| pack::settle(&file).map(|()| file)).transpose());
+            let error = match opened {
+                Ok(Some(file)) => self.index_records(&file, from)?,
+                other => other.err(),
+            };
+            if let Some(error) = error {
+                self.faults.note(format_args!("cannot read all of pack {pack}, which is kept: {error}"));
+                continue;
+            }
+            let end = self.end.lock();
+            self.mark(pack, false, *end)?;
+            self.unread.lock().remove(&pack);
+            self.delete_if_empty(pack, *end);
         }
         Ok(())
+    }
+
+    /// Returns the error, if part of the pack could not be read.
+    fn index_records(&self, file: &File, from: Place) -> io::Result<Option<io::Error>> {
+        let (mut records, was_live) = (Records::new(file, from), self.live.lock().contains_key(&from.pack));
+        let mut found_any = false;
+        loop {
+            // Nothing may punch a record out between its being read and indexed.
+            let end = self.end.lock();
+            let Some((name, place)) = records.next() else { break };
+            if !was_live || self.index.place(&name)? != Some(place) {
+                self.record([(name, Some(place))].into(), *end)?;
+                found_any = true;
+            }
+        }
+        if found_any {
+            self.faults.note_surprise();
+        }
+        if records.met_garbage {
+            tracing::warn!("pack {} in {} has a record that is torn or damaged", from.pack, self.root.display());
+        }
+        Ok(records.error)
     }
 }

@@ -178,3 +178,120 @@ async fn a_node_starts_without_one_of_its_disks_but_not_without_all() {
     assert!(BlockDisks::open(&folders).unwrap().disks()[0].set_aside.is_some());
     assert!(BlockDisks::open(&folders[..1]).is_err());
 }
+
+async fn until(what: &str, is_so: impl AsyncFn() -> bool) {
+    for _ in 0..1200 {
+        if is_so().await {
+            return;
+        }
+        thread::sleep(Duration::from_millis(100));
+    }
+    panic!("gave up waiting until {what}");
+}
+
+#[tokio::test]
+async fn a_pack_that_cannot_be_read_is_kept_and_never_taken_for_empty_and_is_indexed_once_it_can() {
+    let root = TempDir::new().unwrap();
+    let folders = folders(&root, 1);
+    fill(&BlockDisks::open(&folders).unwrap(), 0..5).await;
+    let (pack, aside) = (files(&folders[0], "pack").remove(0), root.path().join("aside"));
+    fs::rename(&pack, &aside).unwrap();
+    fs::remove_dir_all(folders[0].join("index")).unwrap();
+    // A link to itself cannot be opened, but could be deleted.
+    std::os::unix::fs::symlink(&pack, &pack).unwrap();
+    fill(&BlockDisks::open(&folders).unwrap(), 5..10).await;
+
+    let store = BlockDisks::open(&folders).unwrap();
+    assert!(pack.is_symlink() && store.disks()[0].recent_error.is_some());
+    assert!(store.has(PARTITION, block(0).0).await.is_err());
+    let surprises = store.surprises();
+    fs::rename(&aside, &pack).unwrap();
+    until("the pack is read", async || store.has(PARTITION, block(99).0).await.is_ok()).await;
+    assert_holds_exactly(&store, 0..10).await;
+    assert!(store.surprises() > surprises);
+}
+
+#[tokio::test]
+async fn a_flipped_bit_anywhere_in_a_record_costs_a_new_index_that_record_alone() {
+    // In the name, the length, the checksum and the block.
+    for offset in [0, 20, 34, 35, 36, 37, 40, 500] {
+        let root = TempDir::new().unwrap();
+        let folders = folders(&root, 1);
+        let store = BlockDisks::open(&folders).unwrap();
+        for number in 0..5 {
+            fill(&store, number..number + 1).await;
+        }
+        drop(store);
+        let pack = files(&folders[0], "pack").remove(0);
+        let mut bytes = fs::read(&pack).unwrap();
+        bytes[2 * 4096 + offset] ^= 4;
+        fs::write(pack, bytes).unwrap();
+        fs::remove_dir_all(folders[0].join("index")).unwrap();
+        assert_holds_exactly(&BlockDisks::open(&folders).unwrap(), [0, 1, 3, 4].into_iter()).await;
+    }
+}
+
+#[tokio::test]
+async fn a_failed_sync_acknowledges_nothing_and_the_disk_is_used_again_afterwards() {
+    let root = TempDir::new().unwrap();
+    let folders = folders(&root, 1);
+    let store = BlockDisks::open(&folders).unwrap();
+    fill(&store, 0..5).await;
+    let (pack, aside) = (files(&folders[0], "pack").remove(0), root.path().join("aside"));
+    fs::rename(&pack, &aside).unwrap();
+    // It takes every write, and fails every sync.
+    std::os::unix::fs::symlink("/dev/null", &pack).unwrap();
+    let (hash, bytes) = block(5);
+    assert!(store.put(PARTITION, hash, bytes).await.is_err());
+    assert_eq!(store.disks()[0].errors, 1);
+
+    fs::rename(&aside, &pack).unwrap();
+    assert_holds_exactly(&store, 0..5).await;
+    until("the disk is back", async || store.disks()[0].set_aside.is_none()).await;
+    fill(&store, 5..10).await;
+    drop(store);
+    assert_holds_exactly(&BlockDisks::open(&folders).unwrap(), 0..10).await;
+}
+
+#[tokio::test]
+async fn a_disk_that_is_mounted_late_or_comes_back_loses_nothing() {
+    let root = TempDir::new().unwrap();
+    let folders = folders(&root, 2);
+    let (disk, away) = (&folders[0], root.path().join("away"));
+    fill(&BlockDisks::open(&folders[..1]).unwrap(), 0..5).await;
+
+    // The store first finds the bare mount point, and would give its first pack the number of the disk's.
+    fs::rename(disk, &away).unwrap();
+    let store = BlockDisks::open(&folders[..1]).unwrap();
+    fs::rename(disk, root.path().join("hidden")).unwrap();
+    fs::rename(&away, disk).unwrap();
+    fill(&store, 5..10).await;
+    assert_holds_exactly(&store, 0..10).await;
+    drop(store);
+
+    fs::rename(disk, &away).unwrap();
+    break_disk(disk);
+    let store = BlockDisks::open(&folders).unwrap();
+    assert!(store.has(PARTITION, block(0).0).await.is_err());
+    fs::remove_file(disk).unwrap();
+    fs::rename(&away, disk).unwrap();
+    until("the disk is open", async || store.disks()[0].set_aside.is_none()).await;
+    assert_holds_exactly(&store, 0..10).await;
+}
+
+#[tokio::test]
+async fn an_index_that_cannot_be_written_is_kept_and_serves_reads() {
+    let root = TempDir::new().unwrap();
+    let folders = folders(&root, 1);
+    fill(&BlockDisks::open(&folders).unwrap(), 0..5).await;
+    let lock = folders[0].join("index/LOCK");
+    fs::remove_file(&lock).unwrap();
+    fs::create_dir(&lock).unwrap();
+
+    let store = BlockDisks::open(&folders).unwrap();
+    assert_holds_exactly(&store, 0..5).await;
+    assert!(store.put(PARTITION, block(5).0, block(5).1).await.is_err());
+    fs::remove_dir(&lock).unwrap();
+    until("it takes a block", async || store.put(PARTITION, block(5).0, block(5).1).await.is_ok()).await;
+    assert_holds_exactly(&store, 0..6).await;
+}

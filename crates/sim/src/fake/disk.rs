@@ -80,6 +80,8 @@ struct State {
     slowness: u32,
     read_lag: Duration,
     full: bool,
+    blocks_unreadable: bool,
+    surprises: u64,
 }
 
 pub struct Disk {
@@ -125,12 +127,19 @@ impl Disk {
         self.state.lock().full = true;
     }
 
-    /// Ends slowness, a hang, a stall and fullness.
+    /// Fails every read of a block, and lists none, until [`Disk::mend`].
+    pub fn fail_block_reads(&self) {
+        let mut state = self.state.lock();
+        (state.blocks_unreadable, state.surprises) = (true, state.surprises + 1);
+    }
+
+    /// Ends slowness, a hang, a stall, fullness and failing reads.
     pub fn mend(&self) {
         self.hung.send_replace(false);
         self.stalled.send_replace(false);
         let mut state = self.state.lock();
         (state.slowness, state.full) = (1, false);
+        state.surprises += u64::from(std::mem::take(&mut state.blocks_unreadable));
     }
 
     pub fn image(&self) -> Image {
@@ -282,7 +291,8 @@ impl Mount {
         let disk = self.view.disk.clone();
         Box::pin(async move {
             disk.work(READ_MILLIS).await;
-            Ok(read(&disk.state.lock().image))
+            let state = disk.state.lock();
+            if state.blocks_unreadable { Err(DiskError::Io("a bad cable".into())) } else { Ok(read(&state.image)) }
         })
     }
 }
@@ -338,12 +348,17 @@ impl BlockStore for Mount {
 
     fn list(&self, partition: PartitionId) -> DiskFuture<Vec<BlockHash>> {
         let all = (partition, BlockHash([0; 32]))..=(partition, BlockHash([u8::MAX; 32]));
-        self.read(move |image| image.blocks.range(all).map(|(&(_, hash), _)| hash).collect())
+        let listed = self.read(move |image| image.blocks.range(all).map(|(&(_, hash), _)| hash).collect());
+        Box::pin(listed.map(|listed| Ok(listed.unwrap_or_default())))
     }
 
     fn space(&self) -> Space {
         let state = self.view.disk.state.lock();
         let used = state.image.blocks.values().map(|block| block.len() as u64).sum();
         Space { used, free: if state.full { 0 } else { CAPACITY - used } }
+    }
+
+    fn surprises(&self) -> u64 {
+        self.view.disk.state.lock().surprises
     }
 }

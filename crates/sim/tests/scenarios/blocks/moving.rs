@@ -47,6 +47,26 @@ fn a_move_is_not_over_until_the_blocks_have_followed() {
 }
 
 #[test]
+fn former_replicas_that_cannot_read_their_blocks_for_a_while_are_not_dismissed() {
+    needs_rule("unreadable_is_not_absent", || {
+        collecting().run(async |w| {
+            let stored = store(w, w.nodes()[0], "k", noise(w, 10, SMALL)).await;
+            stored.settles(w).await;
+            let (old, new) = add_successors(w).await;
+            old.iter().for_each(|&node| w.disk(node).fail_block_reads());
+            w.remove(old[0], &old).await.unwrap();
+            w.entries_have_moved().await;
+            w.wait(180).await;
+
+            w.heal().await;
+            w.wait(120).await;
+            stored.assert_readable(w, new[0]).await;
+            w.settle().await;
+        })
+    });
+}
+
+#[test]
 fn a_new_node_fetches_its_share_within_its_site() {
     Setup { partitions: 32, ..Setup::default() }.run(async |w| {
         let stored = store(w, w.nodes()[0], "k", noise(w, 60, SMALL)).await;

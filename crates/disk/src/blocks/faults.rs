@@ -1,0 +1,52 @@
+//! What has gone wrong on one disk, for the log and for operators.
+
+use std::{
+    fmt::Display,
+    path::{Path, PathBuf},
+    sync::atomic::{AtomicU64, Ordering::Relaxed},
+    time::{Duration, Instant},
+};
+
+use parking_lot::Mutex;
+
+/// Errors are mended within minutes, so they are shown for long enough that somebody may see them.
+const SHOWN_FOR: Duration = Duration::from_secs(24 * 3600);
+
+pub struct Faults {
+    disk: PathBuf,
+    errors: AtomicU64,
+    last: Mutex<Option<(Instant, String)>>,
+    /// See [`cobble_host::BlockStore::surprises`].
+    surprises: AtomicU64,
+}
+
+impl Faults {
+    pub fn new(disk: &Path) -> Self {
+        Self { disk: disk.into(), errors: 0.into(), last: None.into(), surprises: 0.into() }
+    }
+
+    /// A dead disk fails every call, so ever fewer of the errors are logged.
+    pub fn note(&self, error: impl Display) {
+        let number = self.errors.fetch_add(1, Relaxed) + 1;
+        if number < 16 || number.is_power_of_two() {
+            tracing::error!("error {number} of the disk {}: {error}", self.disk.display());
+        }
+        *self.last.lock() = Some((Instant::now(), error.to_string()));
+    }
+
+    pub fn note_surprise(&self) {
+        self.surprises.fetch_add(1, Relaxed);
+    }
+
+    pub fn errors(&self) -> u64 {
+        self.errors.load(Relaxed)
+    }
+
+    pub fn recent(&self) -> Option<String> {
+        self.last.lock().clone().filter(|(when, _)| when.elapsed() < SHOWN_FOR).map(|(_, error)| error)
+    }
+
+    pub fn surprises(&self) -> u64 {
+        self.surprises.load(Relaxed)
+    }
+}
