@@ -177,6 +177,15 @@ def test_a_bucket_is_shared_limited_and_shown(cluster, s3, bucket):
     assert [lyon.json("bucket", "show", bucket)[field] for field in ("grants", "domains")] == [[], []]
 
 
+def test_a_buckets_home_is_the_site_that_it_names_or_was_made_through(cluster):
+    lyon, gent, _ = cluster.nodes
+    for location, home in {None: "gent", "porto": "porto", "eu-west-1": "gent"}.items():
+        name = f"made-for-{location or 'anywhere'}"
+        wish = {"CreateBucketConfiguration": {"LocationConstraint": location}} if location else {}
+        cluster.s3(gent).create_bucket(Bucket=name, **wish)
+        assert lyon.json("bucket", "show", name)["home"] == home
+
+
 def test_secrets_are_private_and_never_logged(new_cluster, monkeypatch):
     monkeypatch.setenv("COBBLE_LOG", "trace")
     cluster = new_cluster(partitions=8).form()

@@ -31,6 +31,8 @@ pub struct Bucket {
     /// The id of the access key that made it.
     pub owner: String,
     pub created: u64,
+    /// The site where its members are.
+    pub home: String,
     /// Never empty.
     pub(crate) shards: Vec<PartitionId>,
     pub(crate) state: State,
@@ -72,12 +74,14 @@ pub enum Document {
 
 pub struct NewBucket {
     pub shards: u16,
+    /// Its home, if this names a site. Otherwise that is the site of this node.
+    pub location: Option<String>,
     pub settings: BucketSettings,
 }
 
 impl Default for NewBucket {
     fn default() -> Self {
-        Self { shards: DEFAULT_SHARDS, settings: BucketSettings::default() }
+        Self { shards: DEFAULT_SHARDS, location: None, settings: BucketSettings::default() }
     }
 }
 
@@ -107,6 +111,7 @@ impl Bucket {
             id: BucketId(id),
             owner: "CKEXAMPLE".into(),
             created: 0,
+            home: "lyon".into(),
             shards: (0..4).map(PartitionId).collect(),
             state: State::default(),
             settings: BucketSettings::default(),
@@ -169,11 +174,13 @@ impl Objects {
         if holdings.len() >= MAX_BUCKETS_PER_KEY {
             return Err(Error::TooManyBuckets(MAX_BUCKETS_PER_KEY));
         }
+        let is_site = |name: &String| self.cluster.links().iter().any(|link| *link.zone.0 == **name);
         let bucket = Bucket {
             name: name.to_owned(),
             id: BucketId(self.random()),
             owner: owner.to_owned(),
             created: self.now(),
+            home: new.location.filter(is_site).unwrap_or_else(|| self.cluster.zone().to_string()),
             shards: self.draw_shards(new.shards),
             state: State::default(),
             settings: new.settings,

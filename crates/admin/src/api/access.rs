@@ -39,6 +39,8 @@ pub struct Bucket {
     /// The id of the access key that made it.
     pub owner: String,
     pub created: String,
+    /// The site where its members are.
+    pub home: String,
 }
 
 /// Bytes and objects: how many there are, or, in a quota, may be. Absent is no limit.

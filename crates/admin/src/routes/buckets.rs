@@ -91,5 +91,6 @@ async fn set_domain(
 }
 
 fn describe(bucket: &cobble_objects::Bucket) -> Bucket {
-    Bucket { name: bucket.name.clone(), owner: bucket.owner.clone(), created: date(bucket.created) }
+    let (name, owner, home) = (bucket.name.clone(), bucket.owner.clone(), bucket.home.clone());
+    Bucket { name, owner, created: date(bucket.created), home }
 }

@@ -117,6 +117,7 @@ fn describe_grant(grant: &Grant) -> String {
 fn describe(BucketDetails { bucket, usage, quota, grants, domains }: &BucketDetails) -> String {
     let mut lines = vec![
         format!("{} belongs to {}, and was made at {}.", bucket.name, bucket.owner, bucket.created),
+        format!("Its home is {}.", bucket.home),
         format!("It holds {}, and may hold {}.", amounts(*usage), amounts(*quota)),
     ];
     lines.extend(grants.iter().map(|grant| format!("{}.", describe_grant(grant))));

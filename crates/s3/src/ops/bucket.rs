@@ -17,7 +17,8 @@ pub(crate) async fn create_bucket(call: &Call<'_>, input: CreateBucketInput) -> 
     let is_plain = extras.bucket.is_none() && extras.location.is_none() && extras.tags.is_none();
     require!(is_plain, NotImplemented, "Directory buckets and tags at creation are not supported.");
 
-    let mut new = NewBucket::default();
+    let location = extras.location_constraint.map(|site| site.as_str().to_owned());
+    let mut new = NewBucket { location, ..NewBucket::default() };
     if let Some(shards) = call.header(SHARDS_HEADER) {
         new.shards = shards.parse().unwrap_or(0);
         require!((1..=MAX_SHARDS).contains(&new.shards), InvalidArgument, "{SHARDS_HEADER} is from 1 to {MAX_SHARDS}.");
