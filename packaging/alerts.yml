@@ -76,3 +76,21 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} lacks {{ $value }} blocks, and no fewer than six hours ago."
+      - alert: CobbleCertificateRunningOut
+        expr: cobble_certificate_running_out > 0
+        for: 1h
+        labels: { severity: critical }
+        annotations:
+          summary: "A certificate of {{ $labels.instance }} has not been renewed in time. `cobble doctor` says which, and why."
+      - alert: CobbleWrongDelegation
+        expr: max(cobble_delegation_problems) > 0
+        for: 1d
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $value }} name servers are missing, wrong or silent in the parent zone. See `cobble name`."
+      - alert: CobbleSettingsDiffer
+        expr: min(cobble_s3_settings_digest) != max(cobble_s3_settings_digest)
+        for: 1d
+        labels: { severity: warning }
+        annotations:
+          summary: "Nodes have different S3 settings. `cobble doctor` names them."

@@ -81,8 +81,7 @@ pub(crate) async fn run(admin: Arc<Admin>, webhook: Webhook) {
 
 async fn deliver(url: String, message: Value) -> Result<(), String> {
     let send = move || {
-        #[expect(deprecated, reason = "S3's port uses this provider too, and the newer one is a large C build")]
-        let crypto = Arc::new(rustls::crypto::ring::default_provider());
+        let crypto = cobble_certificates::provider();
         let tls = ureq::tls::TlsConfig::builder().unversioned_rustls_crypto_provider(crypto).build();
         let agent =
             ureq::Agent::config_builder().tls_config(tls).timeout_global(Some(DELIVERY_TIME)).build().new_agent();

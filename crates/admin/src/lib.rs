@@ -6,6 +6,7 @@
 mod alerts;
 pub mod api;
 mod client;
+mod front;
 mod health;
 mod metrics;
 mod routes;
@@ -18,6 +19,7 @@ pub use client::{Client, ClientError};
 use cobble_cluster::Cluster;
 use cobble_model::NodeId;
 use cobble_objects::Objects;
+pub use front::Front;
 use parking_lot::Mutex;
 use prometheus_client::registry::Registry;
 use tokio::net::TcpListener;
@@ -41,6 +43,7 @@ pub trait Machine: Send + Sync + 'static {
 pub struct Admin {
     cluster: Arc<Cluster>,
     objects: Arc<Objects>,
+    front: Front,
     machine: Box<dyn Machine>,
     registry: Registry,
     progress: Mutex<Progress>,
@@ -49,11 +52,18 @@ pub struct Admin {
 
 impl Admin {
     /// `registry` holds the metrics of the other crates.
-    pub fn new(cluster: Arc<Cluster>, objects: Arc<Objects>, machine: impl Machine, registry: Registry) -> Arc<Self> {
+    pub fn new(
+        cluster: Arc<Cluster>,
+        objects: Arc<Objects>,
+        front: Front,
+        machine: impl Machine,
+        registry: Registry,
+    ) -> Arc<Self> {
         let machine = Box::new(machine);
         let admin = Arc::new(Self {
             cluster,
             objects,
+            front,
             machine,
             registry,
             progress: Mutex::default(),
@@ -61,6 +71,8 @@ impl Admin {
         });
         let reporter = Arc::downgrade(&admin);
         admin.cluster.report_with(move |depth| reporter.upgrade()?.report(depth));
+        let judge = Arc::downgrade(&admin);
+        admin.front.names.judge_quorum_with(move || judge.upgrade().is_some_and(|admin| admin.can_serve()));
         admin.cluster.spawn(health::keep_sampling(admin.clone()));
         admin
     }

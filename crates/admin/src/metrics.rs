@@ -1,6 +1,6 @@
 //! The node's own gauges for Prometheus. A scrape reads what the node knows already, and sends nothing to any other.
 
-use std::{fmt, sync::Arc};
+use std::{collections::BTreeSet, fmt, sync::Arc};
 
 use prometheus_client::{
     collector::Collector,
@@ -9,7 +9,7 @@ use prometheus_client::{
     registry::Registry,
 };
 
-use crate::{Admin, api::Disk};
+use crate::{Admin, Front, api::Disk, health::front::of_delegation};
 
 impl Admin {
     /// What the other crates have registered, in Prometheus's text format.
@@ -121,6 +121,7 @@ impl Collector for NodeMetrics {
             "Whether a disk has failed or filled",
             disks(|disk| disk.problem.is_some().into()),
         )?;
+        gauges.of_front(&admin.front)?;
         gauges.one("sync_seconds", "How long a synced write of entries has lately taken", vitals.sync_ms / 1000.0)?;
         gauges.one(
             "clock_offset_seconds",
@@ -133,6 +134,27 @@ impl Collector for NodeMetrics {
 struct Gauges<'a>(DescriptorEncoder<'a>);
 
 impl Gauges<'_> {
+    fn of_front(&mut self, front: &Front) -> fmt::Result {
+        let (name, summary) = (front.name(), front.certificates.summary());
+        let (files, digest) = (front.files(), front.settings_digest());
+        self.one("s3_settings_digest", "Equal on nodes that have the same S3 settings", digest.into())?;
+        let offered = name.offered();
+        let sites: BTreeSet<_> = name.addresses.iter().map(|address| &*address.site).collect();
+        let sites = sites.into_iter().map(|site| (site, u8::from(offered.contains(site)).into()));
+        self.by("site", "site_offered", "Whether the cluster's name may lead to a site", sites)?;
+        let problems = of_delegation(&name).len() as f64;
+        self.one("delegation_problems", "Name servers that are missing, wrong or silent in the parent zone", problems)?;
+        self.one("dns_queries", "DNS queries answered since the start", front.names.queries() as f64)?;
+        self.one("certificates_issued", "Certificates that the cluster has from its authority", summary.issued as f64)?;
+        let missing = summary.missing + files.iter().filter(|file| file.seconds_left.is_none()).count();
+        self.one("certificates_missing", "Names and files that should have a certificate and do not", missing as f64)?;
+        let watched = [files, front.notable()].concat();
+        let is_late = u8::from(watched.iter().any(|certificate| certificate.running_out));
+        self.one("certificate_running_out", "Whether a certificate should have been renewed by now", is_late.into())?;
+        let left = watched.iter().filter_map(|it| Some((&it.name, it.seconds_left? as f64)));
+        self.by("name", "certificate_seconds_left", "Of this node's files, and of the first to expire", left)
+    }
+
     fn one(&mut self, name: &str, help: &str, value: f64) -> fmt::Result {
         ConstGauge::new(value).encode(self.0.encode_descriptor(name, help, None, MetricType::Gauge)?)
     }

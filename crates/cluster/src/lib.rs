@@ -15,6 +15,7 @@ mod repair;
 mod replica;
 mod room;
 mod rpc;
+mod service;
 mod settings;
 mod survey;
 
@@ -44,6 +45,7 @@ pub struct Cluster {
     gateway: gateway::Gateway,
     replica: replica::Replica,
     surveys: survey::Surveys,
+    service: service::Handler,
     layouts: layout::Layouts,
     repair: repair::Repair,
     blocks: blocks::Blocks,
@@ -71,6 +73,7 @@ impl Cluster {
             repair: repair::Repair::load(&*host.store).await?,
             blocks: blocks::Blocks::new(backlog),
             surveys: survey::Surveys::default(),
+            service: service::Handler::new(),
             host,
             settings,
         });

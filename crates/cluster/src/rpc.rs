@@ -24,7 +24,7 @@ impl<T: Serialize + DeserializeOwned + Send + Sync + 'static> Wire for T {}
 
 pub(crate) trait Call: Wire {
     /// Part of the wire format. Membership has 1 to 15, entries 16 to 31, layout 32 to 47, repair 48 to 79, blocks 80
-    /// to 111, and surveys 112 to 119.
+    /// to 111, surveys 112 to 118, and the crates above 119.
     const ID: u8;
     const CLASS: Class = Class::Request;
     /// Whether a node that is not a member may make this call.
@@ -164,6 +164,7 @@ static ROUTER: LazyLock<Router> = LazyLock::new(|| {
     membership::routes(&mut router);
     repair::routes(&mut router);
     replica::routes(&mut router);
+    crate::service::routes(&mut router);
     survey::routes(&mut router);
     router
 });

@@ -63,6 +63,11 @@ impl RealMachine {
         }
     }
 
+    pub fn locator(&self) -> cobble_names::Locator {
+        let network = self.network.clone();
+        Arc::new(move |node| Some(network.address_of(node)?.ip()))
+    }
+
     /// Keeps telling the network which nodes share the site's cap.
     pub async fn hold_to(self, cap: Cap, cluster: Arc<Cluster>) {
         loop {

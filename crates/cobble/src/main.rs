@@ -19,7 +19,7 @@ use anyhow::Result;
 use clap::{CommandFactory, Parser, Subcommand, error::ErrorKind};
 
 use crate::{
-    commands::{buckets, health, inspect, keys, layout, members, say},
+    commands::{buckets, health, inspect, keys, layout, members, name, say},
     folder::Folder,
 };
 
@@ -66,6 +66,12 @@ enum Command {
     Key(On<keys::Key>),
     /// See, limit and share members' buckets
     Bucket(On<buckets::Bucket>),
+    /// Show or change what is set for the whole cluster, such as its domain
+    Settings(On<name::Settings>),
+    /// Check where the cluster's name leads, and its delegation
+    Name(On<name::Name>),
+    /// See and renew the certificates for HTTPS
+    Certificate(On<name::Certificate>),
     /// Look at what this node alone holds
     Inspect(On<inspect::Inspect>),
     /// Print this node's id
@@ -89,6 +95,9 @@ impl Command {
             Self::Layout(On { command, folder }) => command.run(&folder.client()?),
             Self::Key(On { command, folder }) => command.run(&folder.client()?),
             Self::Bucket(On { command, folder }) => command.run(&folder.client()?),
+            Self::Settings(On { command, folder }) => command.run(&folder.client()?),
+            Self::Name(On { command, folder }) => command.run(&folder.client()?),
+            Self::Certificate(On { command, folder }) => command.run(&folder.client()?),
             Self::Inspect(On { command, folder }) => command.run(&folder.client()?),
             Self::Id(folder) => say(folder.key()?.id()),
             Self::Completions { shell } => {

@@ -3,8 +3,10 @@
 use std::{io::IsTerminal, net::SocketAddr, num::NonZeroUsize, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result};
-use cobble_admin::{Admin, Webhook};
+use cobble_admin::{Admin, Front, Webhook};
+use cobble_certificates::Certificates;
 use cobble_cluster::Cluster;
+use cobble_names::{Local, Names};
 use cobble_net::Cap;
 use cobble_objects::Objects;
 use futures::FutureExt;
@@ -89,9 +91,18 @@ impl Serve {
 
         let mut registry = Registry::with_prefix("cobble");
         let objects = Objects::new(cluster.clone());
-        let s3 = cobble_s3::Server::new(objects.clone(), settings.s3, memory::limit(), &mut registry)
-            .context("correct [s3] in cobble.toml")?;
-        let admin = Admin::new(cluster.clone(), objects, machine.clone(), registry);
+        let local = Local { settings: settings.s3.alone(), s3: settings.s3_listen, ports: settings.s3.public_ports };
+        let (names, arrivals) = Names::start(cluster.clone(), objects.clone(), local, machine.locator());
+        let certificates =
+            Certificates::start(cluster.clone(), objects.clone(), names.clone(), settings.s3.certificates);
+        let s3 = cobble_s3::Server::new(
+            objects.clone(),
+            names.clone(),
+            certificates.clone(),
+            memory::limit(),
+            &mut registry,
+        );
+        let admin = Admin::new(cluster.clone(), objects, Front { names, certificates }, machine.clone(), registry);
         if let Some(url) = settings.webhook {
             admin.alert_through(Webhook { url, delay: settings.webhook_delay.unwrap_or(DEFAULT_WEBHOOK_DELAY) });
         }
@@ -102,7 +113,7 @@ impl Serve {
         let mut outcome = Ok(());
         tokio::select! {
             error = rot::watch(folder, &machine, &cluster) => outcome = Err(error),
-            () = s3.serve(s3_port, stop.clone()) => {}
+            () = s3.serve(s3_port, arrivals, stop.clone()) => {}
             () = stop.then(|()| tokio::time::sleep(DRAIN_TIME)) => {
                 tracing::warn!("breaking off the requests still in flight");
             }
@@ -130,15 +141,7 @@ pub fn stop_requested(supervised: bool) -> Result<impl Future<Output = ()>> {
 }
 
 fn listen(address: SocketAddr, setting: &str) -> Result<TcpListener> {
-    /// Room for a burst of new clients while the node is busy.
-    const BACKLOG: u32 = 4096;
-    let bind = || {
-        let socket = if address.is_ipv4() { tokio::net::TcpSocket::new_v4() } else { tokio::net::TcpSocket::new_v6() }?;
-        socket.set_reuseaddr(true)?;
-        socket.bind(address)?;
-        socket.listen(BACKLOG)
-    };
-    bind().with_context(|| port_advice(address, setting))
+    cobble_names::listen(address).with_context(|| port_advice(address, setting))
 }
 
 pub fn port_advice(address: SocketAddr, setting: &str) -> String {

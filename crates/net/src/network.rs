@@ -89,6 +89,11 @@ impl Network {
         self.shared.state.lock().engine.traffic(peer)
     }
 
+    /// Where the packets of `peer` come from. Behind a router, that is the router's public address.
+    pub fn address_of(&self, peer: NodeId) -> Option<SocketAddr> {
+        self.shared.state.lock().engine.address_of(Instant::now(), peer)
+    }
+
     /// The node through which calls to `peer` go, unless they go directly.
     pub fn relay_to(&self, peer: NodeId) -> Option<NodeId> {
         self.shared.state.lock().engine.relay_to(Instant::now(), peer)

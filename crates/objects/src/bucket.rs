@@ -31,7 +31,7 @@ pub struct Bucket {
     /// The id of the access key that made it.
     pub owner: String,
     pub created: u64,
-    /// The site where its members are.
+    /// The site where its members are. Its host names lead there.
     pub home: String,
     /// Never empty.
     pub(crate) shards: Vec<PartitionId>,

@@ -36,6 +36,18 @@ impl Objects {
         self.all_cached().filter(points_here).map(|domain| domain.host).collect()
     }
 
+    /// Every host name that points at a bucket.
+    pub fn domains(&self) -> Vec<String> {
+        let is_in_use = |domain: &Domain| self.known_bucket_at(&domain.host).is_some();
+        self.all_cached().filter(is_in_use).map(|domain| domain.host).collect()
+    }
+
+    /// The bucket behind a host name in lower case, if this node has heard of both. It takes no trip.
+    pub fn known_bucket_at(&self, host: &str) -> Option<Bucket> {
+        let (name, id) = self.cached::<Domain>(host)?.bucket?;
+        self.cached(&name).filter(|bucket: &Bucket| bucket.exists() && bucket.id == id)
+    }
+
     /// The bucket behind a host name in lower case, or `None` if no operator has assigned that name.
     pub async fn bucket_at(&self, host: &str) -> Option<Result<Arc<Bucket>>> {
         let (name, id) = self.cached::<Domain>(host)?.bucket?;

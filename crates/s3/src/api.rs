@@ -47,9 +47,7 @@ pub(crate) fn service(context: Arc<Context>) -> S3Service {
     let api = Api(context);
     let mut builder = S3ServiceBuilder::new(api.clone());
     builder.set_config(Arc::new(StaticConfigProvider::new(Arc::new(config))));
-    if !api.0.settings.domains.is_empty() {
-        builder.set_host(api.clone());
-    }
+    builder.set_host(api.clone());
     builder.set_auth(api.clone());
     builder.set_access(api);
     builder.build()
@@ -57,7 +55,7 @@ pub(crate) fn service(context: Arc<Context>) -> S3Service {
 
 impl S3Host for Api {
     fn parse_host_header<'a>(&'a self, host: &'a str) -> S3Result<VirtualHost<'a>> {
-        let bucket = bucket_in_host(host, &self.0.settings.domains);
+        let bucket = bucket_in_host(host, &self.0.names.settings().s3_domains);
         Ok(bucket.into_iter().fold(VirtualHost::new(host), VirtualHost::with_bucket))
     }
 }

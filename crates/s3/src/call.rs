@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use cobble_names::Names;
 use cobble_objects::{AccessKey, Bucket, Objects};
 use hyper::{
     HeaderMap,
@@ -10,7 +11,6 @@ use hyper::{
 use s3s::TrailingHeaders;
 
 use crate::{
-    Settings,
     admission::{Admission, COST_OF_LOOKUP, Payer, Turn},
     error::Result,
     rules::Rules,
@@ -19,7 +19,7 @@ use crate::{
 /// What all of a node's requests share.
 pub(crate) struct Context {
     pub objects: Arc<Objects>,
-    pub settings: Settings,
+    pub names: Arc<Names>,
     pub rules: Rules,
     pub admission: Admission,
 }

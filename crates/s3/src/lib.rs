@@ -33,5 +33,5 @@ mod settings;
 mod strain;
 mod unsupported;
 
-pub use http::{Server, TlsError};
-pub use settings::{Certificate, Settings};
+pub use http::Server;
+pub use settings::Settings;

@@ -1,7 +1,7 @@
-//! What an operator can set, under `[s3]` in a node's settings.
+//! What an operator can set for one node, under `[s3]` in its settings. The cluster's settings add to it.
 
-use std::path::PathBuf;
-
+use cobble_certificates::FilePair;
+use cobble_names::PublicPorts;
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -13,20 +13,27 @@ pub struct Settings {
     pub website_domains: Vec<String>,
     /// Whether the old signature is accepted. boto3 signs presigned URLs with it unless told otherwise.
     pub sigv2: bool,
-    /// With any, the port speaks HTTPS as well as HTTP. A client gets the first that covers the name it asks for.
-    pub certificates: Vec<Certificate>,
+    /// A client gets the first that covers the name it asks for.
+    pub certificates: Vec<FilePair>,
+    pub public_ports: PublicPorts,
 }
 
 impl Default for Settings {
     fn default() -> Self {
-        Self { domains: Vec::new(), website_domains: Vec::new(), sigv2: true, certificates: Vec::new() }
+        Self {
+            domains: Vec::new(),
+            website_domains: Vec::new(),
+            sigv2: true,
+            certificates: Vec::new(),
+            public_ports: PublicPorts::default(),
+        }
     }
 }
 
-/// Two PEM files. When they change, new connections get the new certificate within seconds.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct Certificate {
-    pub chain: PathBuf,
-    pub key: PathBuf,
+impl Settings {
+    /// What is in force while nothing is set for the cluster.
+    pub fn alone(&self) -> cobble_names::Settings {
+        let (s3_domains, website_domains) = (self.domains.clone(), self.website_domains.clone());
+        cobble_names::Settings { s3_domains, website_domains, sigv2: self.sigv2, ..Default::default() }
+    }
 }

@@ -139,6 +139,9 @@ pub struct Vitals {
     pub used: u64,
     /// The folder of the entries, then those of the blocks.
     pub disks: Vec<Disk>,
+    /// Equal on nodes that have the same S3 settings.
+    pub s3_settings: u32,
+    pub certificate_files: Vec<super::Certificate>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]

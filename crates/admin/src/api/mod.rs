@@ -5,10 +5,12 @@
 mod access;
 mod health;
 mod layout;
+mod name;
 
 pub use access::*;
 pub use health::*;
 pub use layout::*;
+pub use name::*;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 

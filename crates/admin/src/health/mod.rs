@@ -1,6 +1,7 @@
 //! How the cluster is, as one node sees it: its own knowledge of who answers, and a survey of those who do.
 
 mod findings;
+pub(crate) mod front;
 mod progress;
 mod report;
 mod requests;
@@ -24,7 +25,7 @@ pub(crate) use self::{
 };
 use crate::{
     Admin,
-    api::{Link, NodeStatus, Overview, Status, Vitals, ZoneStatus},
+    api::{Finding, Link, NodeStatus, Overview, Partitions, Status, Vitals, ZoneStatus},
     words::{counted, size},
 };
 
@@ -46,14 +47,38 @@ impl Admin {
             .into_iter()
             .filter_map(|(node, report)| Some((node.to_string(), report?.details?.vitals)))
             .collect();
+        let mut findings =
+            [findings::diagnose(&status, &vitals, &links), self.front_findings(&status, &vitals)].concat();
+        findings.sort_by_key(|finding| finding.severity);
         Overview {
-            findings: findings::diagnose(&status, &vitals, &links),
+            findings,
             work: self.progress.lock().observe(backlogs(&status, &vitals), Instant::now()),
             history: self.sampled.lock().history(),
             status,
             vitals,
             links,
         }
+    }
+
+    fn front_findings(&self, status: &Status, vitals: &BTreeMap<String, Vitals>) -> Vec<Finding> {
+        let is_up = |site: &str| status.zones.iter().any(|it| cobble_names::label(&it.zone) == site && it.nodes_up > 0);
+        // A node that is cut off would blame every other site.
+        let name = if self.can_serve() { self.front.name() } else { Default::default() };
+        let problem = self.front.certificates.summary().problem;
+        let ordered = front::of_ordered(&self.front.notable(), problem.as_deref());
+        [
+            front::of_addresses(&name, is_up),
+            front::of_delegation(&name),
+            ordered,
+            front::of_nodes(&status.nodes, vitals),
+        ]
+        .concat()
+    }
+
+    /// A node that lacks a quorum for most partitions should be sent no members. Where all lack a few, all still serve.
+    pub(crate) fn can_serve(&self) -> bool {
+        let Partitions { whole, exposed, unavailable } = self.assess_alone().partitions;
+        self.cluster.is_ready() && whole + exposed > unavailable
     }
 
     /// Asks nobody, and so takes every other node that is up to count in all its partitions.

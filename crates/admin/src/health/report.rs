@@ -80,6 +80,8 @@ impl Admin {
             blocks_damaged: if blocks.is_damage_recent { blocks.damaged } else { 0 },
             used: self.cluster.room().used(),
             disks: self.machine.disks(),
+            s3_settings: self.front.settings_digest(),
+            certificate_files: self.front.files(),
         }
     }
 

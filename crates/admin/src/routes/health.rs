@@ -17,7 +17,7 @@ use utoipa_axum::routes;
 use super::{Answer, Refusal, Routes};
 use crate::{
     Admin,
-    api::{Entries, Overview, Partitions, Status},
+    api::{Entries, Overview, Status},
 };
 
 /// Reading an entry loads its body, of up to 16 KiB.
@@ -27,10 +27,8 @@ pub(super) fn routes() -> Routes {
     Routes::new().routes(routes!(status)).routes(routes!(overview)).routes(routes!(entries))
 }
 
-/// A node that lacks a quorum for most partitions should be sent no members. Where all lack a few, all still serve.
 pub(super) async fn can_serve(State(admin): State<Arc<Admin>>) -> (StatusCode, &'static str) {
-    let Partitions { whole, exposed, unavailable } = admin.assess_alone().partitions;
-    if admin.cluster.is_ready() && whole + exposed > unavailable {
+    if admin.can_serve() {
         (StatusCode::OK, "serving\n")
     } else {
         (StatusCode::SERVICE_UNAVAILABLE, "not serving: see `cobble status`\n")

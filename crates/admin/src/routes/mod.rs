@@ -5,6 +5,7 @@ mod health;
 mod keys;
 mod layout;
 mod members;
+mod name;
 
 use std::sync::Arc;
 
@@ -55,6 +56,7 @@ pub(crate) fn router(admin: Arc<Admin>, token: &str) -> Router {
     let v1 = health::routes()
         .merge(members::routes())
         .merge(layout::routes())
+        .merge(name::routes())
         .merge(keys::routes())
         .merge(buckets::routes());
     let (api, mut description) = Routes::with_openapi(Description::openapi()).nest("/v1", v1).split_for_parts();

@@ -126,6 +126,8 @@ impl Doctor {
     pub fn run(self, folder: &Folder) -> Result<()> {
         let client = folder.client()?;
         let progress = spinner("Asking every node");
+        // The overview shows what this check finds.
+        client.get::<api::Name>("name")?;
         let Overview { status, vitals, mut findings, .. } = client.get("overview")?;
         drop(progress);
         findings.extend(exposed_secrets(folder));

@@ -8,6 +8,7 @@ pub mod inspect;
 pub mod keys;
 pub mod layout;
 pub mod members;
+pub mod name;
 
 use std::{
     fmt::Display,

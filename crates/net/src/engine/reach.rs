@@ -165,6 +165,12 @@ impl Engine {
         }
     }
 
+    /// Where the packets of `peer` come from, or last came from. Behind a router, that is the router's public address.
+    pub fn address_of(&self, now: Instant, peer: NodeId) -> Option<SocketAddr> {
+        let reach = &self.peers.get(&peer)?.reach;
+        self.working_route(now, peer).and_then(|route| route.remote()).or(reach.router).or(reach.last_seen)
+    }
+
     /// Seals each packet that goes by way of a relay inside this node's session with that relay.
     pub(super) fn wrap_relayed(&mut self, now: Instant, out: &mut Outbox) {
         let relayed: Vec<_> = out.packets.extract_if(.., |(route, _)| route.remote().is_none()).collect();

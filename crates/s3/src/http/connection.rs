@@ -1,17 +1,18 @@
 //! Connections: accepting them, bounding what an idle, slow or deaf client can hold, and ending them politely.
 
-use std::{convert::Infallible, io, pin::pin, time::Duration};
+use std::{convert::Infallible, io, net::IpAddr, pin::pin, sync::Arc, time::Duration};
 
+use cobble_names::{Arrivals, HANDOVER};
 use hyper::{server::conn::http1, service::service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use tokio::{
     io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt},
     net::{TcpListener, TcpStream},
     sync::watch,
-    time::{sleep, timeout},
+    time::{Instant, sleep, timeout},
 };
 
-use super::{Server, Shared};
+use super::{Server, Shared, tls::HTTP2};
 use crate::admission::{Payer, Slot};
 
 /// How long a connection may wait for a whole request head, idle time included. Clients keep idle connections for up
@@ -19,7 +20,7 @@ use crate::admission::{Payer, Slot};
 const HEAD_TIMEOUT: Duration = Duration::from_secs(100);
 
 /// How long a client may leave a response unread.
-const DEAF_TIMEOUT: Duration = Duration::from_secs(120);
+pub(super) const DEAF_TIMEOUT: Duration = Duration::from_secs(120);
 
 /// Also the longest request head. A body is read in pieces of up to this size.
 const MAX_BUFFER: usize = 64 << 10;
@@ -45,28 +46,50 @@ pub(super) struct Client {
     /// Pays for whatever no member has signed.
     pub address: Payer,
     pub slot: Slot,
+    pub ip: IpAddr,
+    /// Whether it came to port 80 or 443 of this site.
+    pub is_public: bool,
+    pub since: Instant,
+}
+
+impl Client {
+    async fn unless_evicted<T>(&self, work: impl Future<Output = io::Result<T>>) -> io::Result<T> {
+        tokio::select! {
+            biased;
+            () = self.slot.evicted() => Err(io::Error::other("it was closed to make room")),
+            done = work => done,
+        }
+    }
+
+    /// Leaves it to be read again.
+    async fn first_byte(&self, stream: &TcpStream, stopping: &mut watch::Receiver<()>) -> io::Result<Option<u8>> {
+        let mut first = [0];
+        tokio::select! {
+            peeked = self.unless_evicted(async { timeout(HEAD_TIMEOUT, stream.peek(&mut first)).await? }) => {
+                Ok((peeked? > 0).then_some(first[0]))
+            }
+            _ = stopping.changed() => Ok(None),
+        }
+    }
 }
 
 impl Server {
-    /// Serves until `shutdown` resolves, then lets requests in progress finish.
-    pub async fn serve(&self, listener: TcpListener, shutdown: impl Future<Output = ()>) {
+    /// Serves the S3 port and the public ones until `shutdown` resolves, then lets requests in progress finish.
+    pub async fn serve(&self, listener: TcpListener, mut public: Arrivals, shutdown: impl Future<Output = ()>) {
         let mut background = tokio::task::JoinSet::new();
         background.spawn(crate::strain::watch(self.0.context.clone()));
         let (stop, stopping) = watch::channel(());
         let accept = async {
             loop {
-                match listener.accept().await {
+                let (accepted, is_public) = tokio::select! {
+                    accepted = listener.accept() => (accepted, false),
+                    Some(arrival) = public.recv() => (Ok(arrival), true),
+                };
+                match accepted {
                     Ok((stream, from)) => {
-                        let slot = self.0.context.admission.connect(from.ip());
-                        let client = Client { address: Payer::at(from.ip()), slot };
                         let (shared, stopping) = (self.0.clone(), stopping.clone());
                         tokio::spawn(cobble_host::runtime::expendable(async move {
-                            let ended = tokio::select! {
-                                biased;
-                                () = client.slot.evicted() => Err(io::Error::other("it was closed to make room")),
-                                ended = shared.connect(stream, &client, stopping.clone()) => ended,
-                            };
-                            if let Err(error) = ended {
+                            if let Err(error) = shared.connect(stream, from.ip(), is_public, stopping.clone()).await {
                                 tracing::debug!(%error, "a client's connection failed");
                             }
                             drop(stopping);
@@ -79,18 +102,11 @@ impl Server {
                 }
             }
         };
-        let reload = async {
-            match &self.0.certificates {
-                Some(certificates) => certificates.keep_fresh().await,
-                None => std::future::pending().await,
-            }
-        };
         tokio::select! {
             () = accept => {}
-            () = reload => {}
             () = shutdown => {}
         }
-        drop((listener, stopping));
+        drop((listener, public, stopping));
         stop.send_replace(());
         if timeout(DRAIN_TIMEOUT, stop.closed()).await.is_err() {
             tracing::info!("stopping with requests still in progress");
@@ -99,23 +115,57 @@ impl Server {
 }
 
 impl Shared {
-    async fn connect(&self, stream: TcpStream, client: &Client, mut stopping: watch::Receiver<()>) -> io::Result<()> {
+    fn admit(&self, ip: IpAddr, is_public: bool) -> Arc<Client> {
+        let slot = self.context.admission.connect(ip);
+        Arc::new(Client { address: Payer::at(ip), slot, ip, is_public, since: Instant::now() })
+    }
+
+    async fn connect(
+        self: &Arc<Self>,
+        mut stream: TcpStream,
+        from: IpAddr,
+        is_public: bool,
+        mut stopping: watch::Receiver<()>,
+    ) -> io::Result<()> {
         stream.set_nodelay(true)?;
         let socket = socket2::SockRef::from(&stream);
         socket.set_tcp_user_timeout(Some(DEAF_TIMEOUT))?;
         socket.set_tcp_notsent_lowat(MAX_UNSENT)?;
-        if let Some(certificates) = &self.certificates {
-            let mut first = [0];
-            tokio::select! {
-                peeked = timeout(HEAD_TIMEOUT, stream.peek(&mut first)) => peeked??,
-                _ = stopping.changed() => return Ok(()),
-            };
-            if first == [TLS_HANDSHAKE] {
-                let stream = timeout(HEAD_TIMEOUT, Box::pin(certificates.acceptor.accept(stream))).await??;
-                return Box::pin(self.converse(stream, client, true, stopping)).await;
-            }
+        // One that is handed over takes no place here, where it could never show that it is a member's.
+        let names = &self.context.names;
+        let mut share = is_public.then(|| names.balancer().assign(names.is_serving(), self.most_handed_over));
+        if let Some(share) = &mut share
+            && Box::pin(names.balancer().hand_over(share, &mut stream, from)).await
+        {
+            return Ok(());
         }
-        self.converse(stream, client, false, stopping).await
+        let mut client = self.admit(from, is_public);
+        let mut first = client.first_byte(&stream, &mut stopping).await?;
+        if first == Some(HANDOVER) && !is_public && names.is_serving() {
+            client = self.admit(names.balancer().take_over(&mut stream).await?, true);
+            first = client.first_byte(&stream, &mut stopping).await?;
+        }
+        match first {
+            Some(TLS_HANDSHAKE) => {
+                client.unless_evicted(Box::pin(self.converse_securely(stream, &client, stopping))).await
+            }
+            Some(_) => client.unless_evicted(self.converse(stream, &client, false, stopping)).await,
+            None => Ok(()),
+        }
+    }
+
+    async fn converse_securely(
+        self: &Arc<Self>,
+        stream: TcpStream,
+        client: &Arc<Client>,
+        stopping: watch::Receiver<()>,
+    ) -> io::Result<()> {
+        let stream = timeout(HEAD_TIMEOUT, self.shake_hands(stream, client)).await??;
+        if stream.get_ref().1.alpn_protocol() == Some(HTTP2) {
+            self.converse_in_http2(stream, client, stopping).await
+        } else {
+            self.converse(stream, client, true, stopping).await
+        }
     }
 
     async fn converse(

@@ -3,9 +3,11 @@
 mod connection;
 mod exchange;
 mod form;
+mod http2;
 mod metrics;
 mod names;
 mod signature;
+mod steering;
 mod tls;
 mod website;
 
@@ -14,6 +16,8 @@ use std::sync::{
     atomic::{AtomicU64, Ordering::Relaxed},
 };
 
+use cobble_certificates::Certificates;
+use cobble_names::Names;
 use cobble_objects::{Bucket, Objects};
 use data_encoding::HEXUPPER;
 use hyper::{
@@ -29,14 +33,12 @@ use prometheus_client::registry::Registry;
 use s3s::{Body, service::S3Service};
 use tokio::time::Instant;
 
-pub use self::tls::TlsError;
-use self::{connection::Client, exchange::RequestBody, metrics::Metrics, signature::Keyring, tls::Certificates};
+use self::{connection::Client, exchange::RequestBody, metrics::Metrics, signature::Keyring};
 pub(crate) use self::{
     exchange::Exchange,
     names::{bucket_in_host, encode_path, location},
 };
 use crate::{
-    Settings,
     admission::{Admission, COST_OF_UNSIGNED, Payer},
     api,
     call::{Context, Query, Sender, header_value, text},
@@ -47,6 +49,11 @@ use crate::{
 type Request = hyper::Request<Body>;
 type Response = hyper::Response<Body>;
 
+/// A connection that is carried for another node holds a quarter of this at worst, most of it in the kernel.
+const MEMORY_PER_HANDOVER: u64 = 1 << 20;
+/// Each takes two open files.
+const MOST_HANDED_OVER: u64 = 4096;
+
 /// Serves S3 and websites for one node.
 #[derive(Clone)]
 pub struct Server(Arc<Shared>);
@@ -54,7 +61,10 @@ pub struct Server(Arc<Shared>);
 struct Shared {
     context: Arc<Context>,
     api: S3Service,
-    certificates: Option<Arc<Certificates>>,
+    certificates: Arc<Certificates>,
+    tls: rustls::ServerConfig,
+    /// Connections that this node carries for the other nodes of its site.
+    most_handed_over: usize,
     metrics: Metrics,
     /// Starts at random, so that ids differ between nodes and between starts.
     next_request_id: AtomicU64,
@@ -64,28 +74,34 @@ impl Server {
     /// `memory` is all that the node may use, in bytes. Clients can tie up a quarter of it.
     pub fn new(
         objects: Arc<Objects>,
-        settings: Settings,
+        names: Arc<Names>,
+        certificates: Arc<Certificates>,
         memory: u64,
         registry: &mut Registry,
-    ) -> Result<Self, TlsError> {
-        let certificates = Certificates::load(&settings.certificates)?;
+    ) -> Self {
         let next_request_id = u64::from_le_bytes(objects.random()).into();
-        let context = Arc::new(Context { objects, settings, rules: Rules::new(), admission: Admission::new(memory) });
+        let context = Arc::new(Context { objects, names, rules: Rules::new(), admission: Admission::new(memory) });
         let api = api::service(context.clone());
-        Ok(Self(Arc::new(Shared { context, api, certificates, metrics: Metrics::new(registry), next_request_id })))
+        let (tls, metrics) = (tls::common_config(), Metrics::new(registry));
+        let most_handed_over = (memory / MEMORY_PER_HANDOVER).min(MOST_HANDED_OVER) as usize;
+        Self(Arc::new(Shared { context, api, certificates, tls, most_handed_over, metrics, next_request_id }))
     }
 }
 
 impl Shared {
-    async fn respond(&self, request: hyper::Request<Incoming>, client: &Client, secure: bool) -> Response {
+    async fn respond(&self, mut request: hyper::Request<Incoming>, client: &Client, secure: bool) -> Response {
+        if secure {
+            request.headers_mut().entry(FORWARDED_SCHEME).or_insert(HeaderValue::from_static("https"));
+        }
+        if let Some(response) = self.intercept(&request, client) {
+            return response;
+        }
         let (started, exchange) = (Instant::now(), Arc::new(Exchange::default()));
         // hyper sends no "100 Continue" for an empty body, and boto3 then misreads the connection's next response.
         let is_last = request.headers().contains_key(EXPECT) && request.body().is_end_stream();
         let mut request = request.map(|body| RequestBody::wrap(body, &exchange));
         request.extensions_mut().insert(exchange.clone());
-        if secure {
-            request.headers_mut().entry(FORWARDED_SCHEME).or_insert(HeaderValue::from_static("https"));
-        }
+        let came_by_name = names::is_name(text(request.headers(), HOST).unwrap_or_default());
 
         let mut response = self.route(request, client, &exchange).await;
         let id = HEXUPPER.encode(&self.next_request_id.fetch_add(1, Relaxed).to_be_bytes());
@@ -93,9 +109,10 @@ impl Shared {
             name_request_in_error(&mut response, &id);
         }
         response.headers_mut().extend(header_value(id).ok().map(|id| (s3s::header::X_AMZ_REQUEST_ID, id)));
-        response.headers_mut().extend(is_last.then(|| (CONNECTION, HeaderValue::from_static("close"))));
         exchange.finish(response.body_mut());
         self.metrics.record(exchange.operation(), response.status(), started.elapsed());
+        let is_last = (came_by_name && self.should_move_on(client, &response, started).await) || is_last;
+        response.headers_mut().extend(is_last.then(|| (CONNECTION, HeaderValue::from_static("close"))));
         response
     }
 

@@ -28,8 +28,12 @@ fn without_port(host: &str) -> &str {
 
 /// The Host header as a name that a website could have, or `None` if it is an address.
 pub(super) fn site_host(host: &str) -> Option<String> {
+    is_name(host).then(|| without_port(host).to_ascii_lowercase())
+}
+
+pub(super) fn is_name(host: &str) -> bool {
     let name = without_port(host);
-    (name.contains('.') && name.parse::<Ipv4Addr>().is_err()).then(|| name.to_ascii_lowercase())
+    name.contains('.') && name.parse::<Ipv4Addr>().is_err()
 }
 
 /// What stands before the longest of `domains` that the Host header ends in.
@@ -44,7 +48,7 @@ pub(crate) fn bucket_in_host(host: &str, domains: &[String]) -> Option<String> {
 pub(super) fn split<'r>(context: &Context, request: &'r Request) -> Option<(String, &'r str)> {
     let path = request.uri().path().strip_prefix('/')?;
     let (bucket, rest) =
-        match bucket_in_host(text(request.headers(), HOST).unwrap_or_default(), &context.settings.domains) {
+        match bucket_in_host(text(request.headers(), HOST).unwrap_or_default(), &context.names.settings().s3_domains) {
             Some(bucket) => (bucket, path),
             None => path.split_once('/').map_or((path.to_owned(), ""), |(bucket, rest)| (bucket.to_owned(), rest)),
         };

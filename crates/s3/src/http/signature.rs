@@ -4,8 +4,9 @@
 //! judge dates by this machine's clock, so that one dead battery refused everybody. `s3s` then sees an unsigned
 //! request, unless the body comes in chunks: it decodes those itself, starting from the signature.
 
-use std::collections::HashSet;
+use std::{collections::HashSet, sync::Arc};
 
+use cobble_names::Settings;
 use hyper::{
     HeaderMap, Uri,
     header::{AUTHORIZATION, DATE, HOST},
@@ -22,7 +23,6 @@ use subtle::ConstantTimeEq;
 
 use super::bucket_in_host;
 use crate::{
-    Settings,
     admission::Payer,
     call::{Context, Query, text},
     dates::{self, SECOND},
@@ -47,7 +47,7 @@ pub(crate) struct Now {
 
 /// What judging a signature needs to know.
 pub(crate) trait Keys: Sync {
-    fn settings(&self) -> &Settings;
+    fn settings(&self) -> Arc<Settings>;
 
     fn now(&self) -> impl Future<Output = Result<Now>> + Send;
 
@@ -59,8 +59,8 @@ pub(crate) trait Keys: Sync {
 pub(super) struct Keyring<'a>(pub &'a Context, pub &'a Payer);
 
 impl Keys for Keyring<'_> {
-    fn settings(&self) -> &Settings {
-        &self.0.settings
+    fn settings(&self) -> Arc<Settings> {
+        self.0.names.settings()
     }
 
     async fn now(&self) -> Result<Now> {
@@ -266,7 +266,7 @@ async fn v2(keys: &impl Keys, request: &Parts, query: &Query, mode: Mode) -> Res
         headers
             .push((name.as_str(), value.ok_or_else(|| refusal!(InvalidArgument, "{name} is repeated or not UTF-8."))?));
     }
-    let bucket = bucket_in_host(text(&request.headers, HOST).unwrap_or_default(), &keys.settings().domains);
+    let bucket = bucket_in_host(text(&request.headers, HOST).unwrap_or_default(), &keys.settings().s3_domains);
     let secret = keys.secret(id).await?;
     let check = |path: &str| {
         let (method, query) = (request.method.as_str(), Some(query.as_slice()));

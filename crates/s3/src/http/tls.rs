@@ -1,100 +1,39 @@
-//! Certificates for HTTPS. They are read again every few seconds, so a renewal needs no restart and no signal. A pair
-//! of files that cannot be used, as happens halfway through a renewal, leaves the old certificate in place.
+//! The TLS handshake. The certificate is chosen after the client's hello, since it may have to be read from the cluster.
 
-use std::{path::PathBuf, sync::Arc, time::Duration};
+use std::{io, sync::Arc};
 
-use parking_lot::RwLock;
-use rustls::{
-    ServerConfig,
-    client::verify_server_name,
-    crypto::CryptoProvider,
-    pki_types::{CertificateDer, PrivateKeyDer, ServerName, pem::PemObject},
-    server::{ClientHello, ParsedCertificate, ResolvesServerCert},
-    sign::CertifiedKey,
-};
-use tokio_rustls::TlsAcceptor;
+use rustls::{ServerConfig, server::Acceptor, sign::SingleCertAndKey};
+use tokio::net::TcpStream;
+use tokio_rustls::{LazyConfigAcceptor, server::TlsStream};
 
-use crate::Certificate;
+use super::{Client, Shared, website};
+use crate::admission::COST_OF_LOOKUP;
 
-const RELOAD_EVERY: Duration = Duration::from_secs(3);
+pub(super) const HTTP2: &[u8] = b"h2";
 
-#[derive(Debug, thiserror::Error)]
-#[error("cannot use the certificate {}: {reason}; check it and its key, which must both be PEM files", chain.display())]
-pub struct TlsError {
-    chain: PathBuf,
-    reason: String,
+/// What every handshake has in common, the cache of sessions included.
+pub(super) fn common_config() -> ServerConfig {
+    let builder = ServerConfig::builder_with_provider(cobble_certificates::provider());
+    let builder = builder.with_safe_default_protocol_versions().expect("the provider supports them");
+    builder.with_no_client_auth().with_cert_resolver(Arc::new(rustls::server::ResolvesServerCertUsingSni::new()))
 }
 
-#[derive(Debug)]
-struct Loaded(RwLock<Vec<Arc<CertifiedKey>>>);
-
-pub(super) struct Certificates {
-    files: Vec<Certificate>,
-    loaded: Arc<Loaded>,
-    pub(super) acceptor: TlsAcceptor,
-}
-
-#[expect(deprecated, reason = "it lacks post-quantum key exchange, but the provider that has it is a large C build")]
-fn provider() -> CryptoProvider {
-    rustls::crypto::ring::default_provider()
-}
-
-fn failure(files: &Certificate, reason: impl ToString) -> TlsError {
-    TlsError { chain: files.chain.clone(), reason: reason.to_string() }
-}
-
-fn read(files: &Certificate) -> Result<Arc<CertifiedKey>, TlsError> {
-    let chain = CertificateDer::pem_file_iter(&files.chain).and_then(Iterator::collect);
-    let chain = chain.map_err(|error| failure(files, error))?;
-    let key = PrivateKeyDer::from_pem_file(&files.key).map_err(|error| failure(files, error))?;
-    CertifiedKey::from_der(chain, key, &provider()).map(Arc::new).map_err(|error| failure(files, error))
-}
-
-impl Certificates {
-    /// `None` if there are none.
-    pub(super) fn load(files: &[Certificate]) -> Result<Option<Arc<Self>>, TlsError> {
-        let Some(first) = files.first() else { return Ok(None) };
-        let loaded = Arc::new(Loaded(RwLock::new(files.iter().map(read).collect::<Result<_, _>>()?)));
-        let builder = ServerConfig::builder_with_provider(provider().into()).with_safe_default_protocol_versions();
-        let builder = builder.map_err(|error| failure(first, error))?;
-        let acceptor = Arc::new(builder.with_no_client_auth().with_cert_resolver(loaded.clone())).into();
-        Ok(Some(Arc::new(Self { files: files.to_vec(), loaded, acceptor })))
-    }
-
-    pub(super) async fn keep_fresh(self: &Arc<Self>) {
-        let mut reported = None;
-        loop {
-            tokio::time::sleep(RELOAD_EVERY).await;
-            let this = self.clone();
-            let problem = tokio::task::spawn_blocking(move || this.reload()).await.ok().flatten();
-            if let Some(problem) = problem.as_ref().filter(|&problem| Some(problem) != reported.as_ref()) {
-                tracing::warn!("{problem}; the one that was loaded before stays in use");
-            }
-            reported = problem;
+impl Shared {
+    pub(super) async fn shake_hands(&self, stream: TcpStream, client: &Client) -> io::Result<TlsStream<TcpStream>> {
+        let start = LazyConfigAcceptor::new(Acceptor::default(), stream).await?;
+        self.context.admission.charge(&client.address, COST_OF_LOOKUP).await.map_err(io::Error::other)?;
+        let hello = start.client_hello();
+        let host = hello.server_name().unwrap_or_default().to_ascii_lowercase();
+        let mut config = self.tls.clone();
+        // S3 tools would put all their transfers on one connection, and some keep using that long after its site died.
+        if website::is_host(&self.context, &host)
+            && hello.alpn().is_some_and(|mut offered| offered.any(|it| it == HTTP2))
+        {
+            config.alpn_protocols.push(HTTP2.into());
         }
-    }
-
-    /// Returns the last problem, if there was any.
-    fn reload(&self) -> Option<String> {
-        let mut problem = None;
-        for (index, files) in self.files.iter().enumerate() {
-            match read(files) {
-                Ok(fresh) => self.loaded.0.write()[index] = fresh,
-                Err(error) => problem = Some(error.to_string()),
-            }
+        if let Some(key) = self.certificates.choose(&host).await {
+            config.cert_resolver = Arc::new(SingleCertAndKey::from(key));
         }
-        problem
-    }
-}
-
-fn covers(certified: &CertifiedKey, name: &ServerName) -> bool {
-    let parsed = certified.end_entity_cert().and_then(ParsedCertificate::try_from);
-    parsed.and_then(|parsed| verify_server_name(&parsed, name)).is_ok()
-}
-
-impl ResolvesServerCert for Loaded {
-    fn resolve(&self, hello: ClientHello<'_>) -> Option<Arc<CertifiedKey>> {
-        let (loaded, name) = (self.0.read(), hello.server_name().and_then(|name| ServerName::try_from(name).ok()));
-        name.and_then(|name| loaded.iter().find(|certified| covers(certified, &name))).or(loaded.first()).cloned()
+        start.into_stream(config.into()).await
     }
 }

@@ -22,12 +22,18 @@ use crate::{
     rules::website::{Origin, redirect},
 };
 
+/// It takes no trip.
+pub(super) fn is_host(context: &Context, host: &str) -> bool {
+    bucket_in_host(host, &context.names.settings().website_domains).is_some()
+        || context.objects.known_bucket_at(host).is_some()
+}
+
 /// The bucket whose website has this host name, or `None` if the name is not a website's.
 pub(super) async fn find(context: &Context, payer: &Payer, host: &str) -> Option<Result<Arc<Bucket>>> {
     if let Some(found) = context.objects.bucket_at(host).await {
         return Some(found.map_err(Into::into));
     }
-    let name = bucket_in_host(host, &context.settings.website_domains)?;
+    let name = bucket_in_host(host, &context.names.settings().website_domains)?;
     let is_valid = s3s::path::check_bucket_name(&name);
     Some(if is_valid { context.bucket(payer, &name).await } else { Err(refusal!(NoSuchBucket)) })
 }

@@ -1,0 +1,84 @@
+//! HTTPS to the authority, for `instant_acme`. It also keeps the authority's `Retry-After`, which that library drops.
+
+use std::{
+    error::Error,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::{Duration, SystemTime},
+};
+
+use bytes::Bytes;
+use futures::{FutureExt, future::BoxFuture};
+use http::{HeaderMap, Request, Response, header::RETRY_AFTER};
+use http_body_util::{BodyExt, Full};
+use instant_acme::{BodyWrapper, BytesResponse, HttpClient};
+use ureq::{
+    Agent,
+    tls::{Certificate, RootCerts, TlsConfig},
+};
+
+const TIME_LIMIT: Duration = Duration::from_secs(20);
+/// Far more than any chain, and well within what an entry may hold.
+const MAX_REPLY: u64 = 64 << 10;
+/// The longest window of Let's Encrypt's limits, in seconds.
+const LONGEST_WAIT: u64 = 7 * 86_400;
+
+#[derive(Clone)]
+pub(crate) struct Client {
+    agent: Agent,
+    retry_after: Arc<AtomicU64>,
+}
+
+impl Client {
+    /// With a `root` in PEM, it trusts that alone.
+    pub(crate) fn new(root: Option<&str>) -> Result<Self, ureq::Error> {
+        let roots = match root {
+            Some(root) => RootCerts::new_with_certs(&[Certificate::from_pem(root.as_bytes())?]),
+            None => RootCerts::WebPki,
+        };
+        let tls = TlsConfig::builder().unversioned_rustls_crypto_provider(crate::provider()).root_certs(roots).build();
+        let config = Agent::config_builder().tls_config(tls).https_only(true).http_status_as_error(false);
+        Ok(Self { agent: config.timeout_global(Some(TIME_LIMIT)).build().new_agent(), retry_after: Arc::default() })
+    }
+
+    /// The seconds that the authority has asked for in a refusal, since this was last called.
+    pub(crate) fn take_retry_after(&self) -> u64 {
+        self.retry_after.swap(0, Relaxed)
+    }
+
+    async fn send(self, request: Request<BodyWrapper<Bytes>>) -> Result<BytesResponse, Box<dyn Error + Send + Sync>> {
+        let (head, body) = request.into_parts();
+        let body = body.collect().await?.to_bytes();
+        let exchange = move || {
+            let reply = if body.is_empty() {
+                self.agent.run(Request::from_parts(head, ()))
+            } else {
+                self.agent.run(Request::from_parts(head, &body[..]))
+            };
+            let (head, mut body) = reply?.into_parts();
+            if !head.status.is_success() {
+                self.retry_after.fetch_max(retry_after(&head.headers).unwrap_or(0).min(LONGEST_WAIT), Relaxed);
+            }
+            let body = body.with_config().limit(MAX_REPLY).read_to_vec();
+            body.map(|body| Response::from_parts(head, Full::new(Bytes::from(body))))
+        };
+        Ok(tokio::task::spawn_blocking(exchange).await??.into())
+    }
+}
+
+impl HttpClient for Client {
+    fn request(
+        &self,
+        request: Request<BodyWrapper<Bytes>>,
+    ) -> BoxFuture<'static, Result<BytesResponse, instant_acme::Error>> {
+        self.clone().send(request).map(|reply| reply.map_err(instant_acme::Error::Other)).boxed()
+    }
+}
+
+fn retry_after(headers: &HeaderMap) -> Option<u64> {
+    let value = headers.get(RETRY_AFTER)?.to_str().ok()?;
+    let until_date = || Some(httpdate::parse_http_date(value).ok()?.duration_since(SystemTime::now()).ok()?.as_secs());
+    value.parse().ok().or_else(until_date)
+}

@@ -1,0 +1,170 @@
+//! The cluster's settings, its name and its certificates.
+
+use anyhow::{Context, Result};
+use cobble_admin::{
+    Client,
+    api::{self, AddressState, ClusterSettings, NameServer, PublicAddress, Renewal, SettingsChange},
+    words::about,
+};
+use console::style;
+
+use super::{Output, say, spinner, table};
+
+const KEYS: &str = "\
+Keys (a list has commas between its items):
+  domain               The DNS zone that is delegated to the cluster. Members then use s3.DOMAIN
+  name_servers         The hosts that the parent zone delegates it to. SITE.ns.DOMAIN is that site's address
+  site.SITE.line_mbit  What the site's line can send. Members are spread by it, and at 0 not sent there [default: 50]
+  site.SITE.addresses  Where members reach the site, if not where its nodes' packets come from
+  acme_email           With it the cluster gets its own certificates, and you accept the authority's terms of service
+  acme_directory       The authority [default: Let's Encrypt]
+  acme_root            A root certificate in PEM, if the authority's own server has no public one
+  redirect_to_https    Whether plain HTTP on ports 80 and 443 is redirected [default: false]
+  public_ports         Whether nodes listen on ports 80 and 443 even with no domain [default: false]
+  s3_domains           Further domains under which BUCKET.DOMAIN addresses a bucket
+  website_domains      Further domains under which BUCKET.DOMAIN serves its website
+  sigv2                Whether the old signature is accepted [default: true]";
+
+#[derive(clap::Args)]
+#[command(after_help = KEYS)]
+pub struct Settings {
+    #[command(subcommand)]
+    action: SettingsAction,
+}
+
+#[derive(clap::Subcommand)]
+enum SettingsAction {
+    /// Show what is set
+    Show(Output),
+    /// Set keys on every node, with no restart
+    #[command(after_help = KEYS)]
+    Set {
+        #[arg(required = true, value_name = "KEY=VALUE")]
+        pairs: Vec<String>,
+    },
+    /// Put keys back to their defaults
+    Unset {
+        #[arg(required = true)]
+        keys: Vec<String>,
+    },
+}
+
+impl Settings {
+    pub fn run(self, client: &Client) -> Result<()> {
+        let change = match self.action {
+            SettingsAction::Show(output) => return output.print(&client.get("settings")?, describe_settings),
+            SettingsAction::Set { pairs } => {
+                let split = |pair: &String| {
+                    let (key, value) = pair.split_once('=').with_context(|| format!("write {pair} as KEY=VALUE"))?;
+                    Ok((key.to_owned(), Some(value.to_owned())))
+                };
+                pairs.iter().map(split).collect::<Result<_>>()?
+            }
+            SettingsAction::Unset { keys } => {
+                let ClusterSettings(set) = client.get("settings")?;
+                if let Some(key) = keys.iter().find(|key| !set.contains_key(*key)) {
+                    anyhow::bail!("`{key}` is not set: see `cobble settings show`");
+                }
+                keys.into_iter().map(|key| (key, None)).collect()
+            }
+        };
+        say(describe_settings(&client.post("settings", &SettingsChange(change))?))
+    }
+}
+
+fn describe_settings(ClusterSettings(settings): &ClusterSettings) -> String {
+    let row = |(key, value): (&String, &String)| [key.clone(), value.lines().next().unwrap_or_default().to_owned()];
+    table(["KEY", "VALUE"], settings.iter().map(row))
+}
+
+#[derive(clap::Args)]
+pub struct Name {
+    #[command(flatten)]
+    output: Output,
+}
+
+impl Name {
+    pub fn run(self, client: &Client) -> Result<()> {
+        let progress = spinner("Checking every site from outside");
+        let name: api::Name = client.get("name")?;
+        drop(progress);
+        self.output.print(&name, |name| {
+            let Some(domain) = &name.domain else {
+                return "The cluster has no name. `cobble settings set domain=...` gives it one.".into();
+            };
+            let servers = name.name_servers.iter().map(|server| server_row(server, name.delegation_checked));
+            [
+                format!("Members use s3.{domain}, or SITE.site.{domain} to prefer their home."),
+                table(["SITE", "ADDRESS", "LINE", "STATE"], name.addresses.iter().map(address_row)),
+                table(["NAME SERVER", "ADDRESS", "STATE"], servers),
+            ]
+            .join("\n\n")
+        })
+    }
+}
+
+fn address_row(address: &PublicAddress) -> [String; 4] {
+    let state = match address.state {
+        _ if address.line_mbit == 0 => style("kept out"),
+        AddressState::Serving => style("offered"),
+        AddressState::Unchecked => style("not checked yet"),
+        AddressState::Congested => style("its line is full").yellow(),
+        AddressState::Down => style("does not serve on port 443").red(),
+    };
+    [address.site.clone(), address.address.clone(), format!("{} Mbit/s", address.line_mbit), state.to_string()]
+}
+
+fn server_row(server: &NameServer, is_checked: bool) -> [String; 3] {
+    let state = match server {
+        _ if !is_checked => style("the parent zone cannot be asked from here").yellow(),
+        NameServer { in_parent_zone: false, .. } => style("not in the parent zone").red(),
+        NameServer { answers: false, .. } => style("does not answer").red(),
+        NameServer { in_settings: false, .. } => style("not in the settings").yellow(),
+        _ => style("answers"),
+    };
+    [server.host.clone(), server.addresses.join(","), state.to_string()]
+}
+
+#[derive(clap::Args)]
+pub struct Certificate {
+    #[command(subcommand)]
+    action: CertificateAction,
+}
+
+#[derive(clap::Subcommand)]
+enum CertificateAction {
+    /// List this node's certificate files, and all that the cluster has ordered
+    List(Output),
+    /// Order a certificate now, with a new key. The cluster renews by itself, so this is for after a mistake
+    Renew {
+        /// As `list` shows it
+        #[arg(required_unless_present = "all")]
+        name: Option<String>,
+        /// Close the ACME account, and replace it and every certificate, as after a theft
+        #[arg(long, conflicts_with = "name")]
+        all: bool,
+    },
+}
+
+impl Certificate {
+    pub fn run(self, client: &Client) -> Result<()> {
+        match self.action {
+            CertificateAction::List(output) => output.print(&client.get("certificates")?, |all: &Vec<_>| {
+                table(["NAME", "EXPIRES", "PROBLEM"], all.iter().map(certificate_row))
+            }),
+            CertificateAction::Renew { name, .. } => {
+                client.post::<()>("certificates/renew", &Renewal { name })?;
+                say("A node will order it within the authority's limits. Follow it with `cobble certificate list`.")
+            }
+        }
+    }
+}
+
+fn certificate_row(certificate: &api::Certificate) -> [String; 3] {
+    let expires = match certificate.seconds_left {
+        None => "no certificate yet".into(),
+        Some(left) if left < 0 => format!("{} ago", about(left.unsigned_abs())),
+        Some(left) => format!("in {}", about(left.unsigned_abs())),
+    };
+    [certificate.name.clone(), expires, certificate.problem.clone().unwrap_or_default()]
+}

@@ -1,0 +1,164 @@
+//! Spreading members' connections over the nodes of a site.
+//!
+//! A router forwards a port to one machine. The node there hands each connection, still encrypted, to whichever node of
+//! the site has the fewest, and copies bytes both ways. A handover starts with the receiver's secret, which only the
+//! cluster's nodes can ask for, and the client's address, so that limits by address still hold. A node accepts one only
+//! while it has a quorum. Whatever is not accepted promptly is served where it arrived.
+
+use std::{
+    collections::BTreeMap,
+    io,
+    net::{IpAddr, Ipv6Addr, SocketAddr},
+    sync::Arc,
+    time::Duration,
+};
+
+use cobble_cluster::Cluster;
+use cobble_model::NodeId;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt, copy},
+    net::TcpStream,
+    time::{Instant, sleep, timeout},
+};
+
+use crate::{
+    Locator,
+    calls::{self, Question},
+};
+
+/// The first byte of a handover. Neither TLS nor HTTP starts with it.
+pub const HANDOVER: u8 = 0;
+/// A round trip on a LAN, to a node that may be busy.
+const PATIENCE: Duration = Duration::from_millis(250);
+/// How long a node that failed to accept is left alone.
+const REST: Duration = Duration::from_secs(5);
+/// How often a connection looks whether the node that has it is still up. One that lost power does not say so.
+const WATCH_EVERY: Duration = Duration::from_secs(1);
+/// How long the rest of a refused request is thrown away, so that the client gets to read why.
+const LINGER: Duration = Duration::from_secs(2);
+
+/// How a node takes handovers.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Receiver {
+    address: SocketAddr,
+    secret: u128,
+}
+
+#[derive(Default)]
+struct Neighbour {
+    receiver: Option<Receiver>,
+    resting_until: Option<Instant>,
+    /// Each of its connections holds a clone.
+    connections: Arc<()>,
+}
+
+/// Counts as one of a node's connections for as long as it lives.
+pub struct Share {
+    node: NodeId,
+    count: Arc<()>,
+}
+
+pub struct Balancer {
+    cluster: Arc<Cluster>,
+    locate: Locator,
+    pub(crate) own: Receiver,
+    /// This node included.
+    nodes: Mutex<BTreeMap<NodeId, Neighbour>>,
+}
+
+impl Balancer {
+    /// `address` is this node's S3 port.
+    pub(crate) fn new(cluster: Arc<Cluster>, locate: Locator, address: SocketAddr) -> Self {
+        Self { cluster, locate, own: Receiver { address, secret: rand::random() }, nodes: Mutex::default() }
+    }
+
+    /// Picks the node for a new connection. That is this one if others already have `most` from it.
+    pub fn assign(&self, is_serving: bool, most: usize) -> Share {
+        let (mut nodes, now) = (self.nodes.lock(), Instant::now());
+        let others = nodes.iter().filter(|(id, _)| **id != self.cluster.id());
+        let has_room = others.map(|(_, node)| Arc::strong_count(&node.connections) - 1).sum::<usize>() < most;
+        let mates = self.cluster.zone_mates().into_iter().filter(|&mate| has_room && self.cluster.is_up(mate));
+        let loads = mates.chain(is_serving.then(|| self.cluster.id())).filter_map(|id| {
+            let node = nodes.entry(id).or_default();
+            let is_rested = node.resting_until.is_none_or(|until| until <= now);
+            is_rested.then(|| (Arc::strong_count(&node.connections), rand::random::<u16>(), id))
+        });
+        let node = loads.min().map_or(self.cluster.id(), |(.., id)| id);
+        Share { node, count: nodes.entry(node).or_default().connections.clone() }
+    }
+
+    /// Carries the connection to its end and returns true, unless it is for this node to serve. Nothing has then been
+    /// read from it.
+    pub async fn hand_over(&self, share: &mut Share, client: &mut TcpStream, from: IpAddr) -> bool {
+        if share.node == self.cluster.id() {
+            return false;
+        }
+        let Ok(Some(mut neighbour)) = timeout(PATIENCE, self.open(share.node, from)).await else {
+            let mut nodes = self.nodes.lock();
+            let node = nodes.entry(share.node).or_default();
+            (node.receiver, node.resting_until) = (None, Some(Instant::now() + REST));
+            share.node = self.cluster.id();
+            share.count = nodes.entry(share.node).or_default().connections.clone();
+            return false;
+        };
+        let is_gone = async {
+            while self.cluster.is_up(share.node) {
+                sleep(WATCH_EVERY).await;
+            }
+        };
+        tokio::select! {
+            () = relay(client, &mut neighbour) => {}
+            () = is_gone => {}
+        }
+        true
+    }
+
+    async fn open(&self, node: NodeId, client: IpAddr) -> Option<TcpStream> {
+        let known = self.nodes.lock().get(&node)?.receiver;
+        let receiver: Receiver = match known {
+            Some(receiver) => receiver,
+            None => calls::ask(&self.cluster, node, &Question::Handover).await?,
+        };
+        self.nodes.lock().get_mut(&node)?.receiver = Some(receiver);
+        let ip = Some(receiver.address.ip()).filter(|ip| !ip.is_unspecified()).or_else(|| (self.locate)(node))?;
+        let mut stream = TcpStream::connect((ip, receiver.address.port())).await.ok()?;
+        stream.set_nodelay(true).ok()?;
+        let client = match client {
+            IpAddr::V4(client) => client.to_ipv6_mapped(),
+            IpAddr::V6(client) => client,
+        };
+        stream.write_all(&[&[HANDOVER][..], &receiver.secret.to_be_bytes(), &client.octets()].concat()).await.ok()?;
+        (stream.read_u8().await.ok()? == HANDOVER).then_some(stream)
+    }
+
+    /// Accepts a connection that starts with [`HANDOVER`], and returns the address of its client.
+    pub async fn take_over(&self, stream: &mut TcpStream) -> io::Result<IpAddr> {
+        let head =
+            async { io::Result::Ok((stream.read_u8().await?, stream.read_u128().await?, stream.read_u128().await?)) };
+        let (_, secret, client) = timeout(PATIENCE, head).await??;
+        if secret != self.own.secret {
+            return Err(io::ErrorKind::PermissionDenied.into());
+        }
+        stream.write_u8(HANDOVER).await?;
+        Ok(Ipv6Addr::from_bits(client).to_canonical())
+    }
+}
+
+/// Ends when the neighbour has no more to say, so that its limits on idle and slow clients bound this side too.
+async fn relay(client: &mut TcpStream, neighbour: &mut TcpStream) {
+    let ((mut from_client, mut to_client), (mut from_neighbour, mut to_neighbour)) =
+        (client.split(), neighbour.split());
+    let requests = async {
+        let _ = copy(&mut from_client, &mut to_neighbour).await;
+        let _ = to_neighbour.shutdown().await;
+        std::future::pending().await
+    };
+    tokio::select! {
+        () = requests => {}
+        _ = copy(&mut from_neighbour, &mut to_client) => {}
+    }
+    let _ = to_client.shutdown().await;
+    let _ = timeout(LINGER, copy(&mut from_client, &mut tokio::io::sink())).await;
+}

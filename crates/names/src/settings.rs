@@ -1,0 +1,191 @@
+//! The settings that belong to the whole cluster. They are set once, on any node, and take effect with no restart.
+//!
+//! They are stored as the text that the operator gave, so a node keeps, and passes over, a key of a later release.
+
+use std::{collections::BTreeMap, net::Ipv4Addr, str::FromStr};
+
+/// Keys and their values, as `cobble settings` shows them.
+pub type Stored = BTreeMap<String, String>;
+
+const LETS_ENCRYPT: &str = "https://acme-v02.api.letsencrypt.org/directory";
+/// The weight of a site whose line nobody has stated.
+const DEFAULT_LINE_MBIT: u32 = 50;
+/// Leaves room for the name of a bucket, of up to 63 letters, and the label that follows it.
+const MAX_DOMAIN: usize = 180;
+const MAX_LABEL: usize = 63;
+/// Room for a root certificate.
+const MAX_VALUE: usize = 8 << 10;
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Settings {
+    /// The DNS zone that is delegated to the cluster.
+    pub domain: Option<String>,
+    /// The hosts that its parent zone delegates it to.
+    pub name_servers: Vec<String>,
+    /// With `s3.example.org` here, `BUCKET.s3.example.org` addresses a bucket.
+    pub s3_domains: Vec<String>,
+    /// With `web.example.org` here, `BUCKET.web.example.org` serves that bucket's website.
+    pub website_domains: Vec<String>,
+    pub sigv2: bool,
+    /// Whether nodes listen on ports 80 and 443. A domain turns it on.
+    pub public_ports: bool,
+    pub redirect_to_https: bool,
+    /// With one, the cluster gets its own certificates.
+    pub acme_email: Option<String>,
+    pub acme_directory: String,
+    /// In PEM, for an authority whose own server has no public certificate.
+    pub acme_root: Option<String>,
+    /// By [`label`].
+    pub sites: BTreeMap<String, SiteSettings>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct SiteSettings {
+    /// What its line can send. At 0 the site is never offered.
+    pub line_mbit: Option<u32>,
+    /// Where members reach it, if not where its nodes' packets come from.
+    pub addresses: Vec<Ipv4Addr>,
+}
+
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+#[error("cannot set `{key}`: {reason}")]
+pub struct InvalidSetting {
+    key: String,
+    reason: String,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Self {
+            domain: None,
+            name_servers: Vec::new(),
+            s3_domains: Vec::new(),
+            website_domains: Vec::new(),
+            sigv2: true,
+            public_ports: false,
+            redirect_to_https: false,
+            acme_email: None,
+            acme_directory: LETS_ENCRYPT.into(),
+            acme_root: None,
+            sites: BTreeMap::new(),
+        }
+    }
+}
+
+impl Settings {
+    /// What is in force on a node whose own file says `self`. Lists add up, and either side can turn SigV2 off.
+    pub(crate) fn with(mut self, stored: &Stored) -> Self {
+        for (key, value) in stored {
+            let _ = self.set(key, value);
+        }
+        if let Some(domain) = &self.domain {
+            self.s3_domains.push(format!("s3.{domain}"));
+            self.website_domains.push(format!("web.{domain}"));
+            self.public_ports = true;
+        }
+        for list in [&mut self.s3_domains, &mut self.website_domains] {
+            list.sort();
+            list.dedup();
+        }
+        self
+    }
+
+    pub(crate) fn check(key: &str, value: &str) -> Result<(), InvalidSetting> {
+        Self::default().set(key, value).map_err(|reason| InvalidSetting { key: key.into(), reason })
+    }
+
+    fn set(&mut self, key: &str, value: &str) -> Result<(), String> {
+        let value = insist(value, value.len() <= MAX_VALUE, "the value is too long")?;
+        let flag = || parse::<bool>(&value, "true or false");
+        match key {
+            "domain" => self.domain = Some(host(&value)?),
+            "name_servers" => self.name_servers = list(&value, host)?,
+            "s3_domains" => self.s3_domains.extend(list(&value, host)?),
+            "website_domains" => self.website_domains.extend(list(&value, host)?),
+            "sigv2" => self.sigv2 &= flag()?,
+            "public_ports" => self.public_ports = flag()?,
+            "redirect_to_https" => self.redirect_to_https = flag()?,
+            "acme_email" => self.acme_email = Some(insist(&value, value.contains('@'), "give an e-mail address")?),
+            "acme_directory" => {
+                self.acme_directory = insist(&value, value.starts_with("https://"), "give an https:// URL")?;
+            }
+            "acme_root" => {
+                let advice = "give a certificate in PEM, as in acme_root=\"$(cat root.pem)\"";
+                let is_public_pem = value.contains("BEGIN CERTIFICATE") && !value.contains("PRIVATE KEY");
+                self.acme_root = Some(insist(&value, is_public_pem, advice)?);
+            }
+            _ => {
+                let unknown = "there is no such setting; `cobble settings --help` lists them";
+                let (site, what) = key.strip_prefix("site.").and_then(|rest| rest.rsplit_once('.')).ok_or(unknown)?;
+                let site = self.sites.entry(label(site)).or_default();
+                match what {
+                    "line_mbit" => site.line_mbit = Some(parse(&value, "a whole number")?),
+                    "addresses" => site.addresses = list(&value, |word| parse(word, "an IPv4 address"))?,
+                    _ => return Err(unknown.into()),
+                }
+            }
+        }
+        Ok(())
+    }
+
+    pub(crate) fn weight_of(&self, site: &str) -> u32 {
+        self.sites.get(site).and_then(|site| site.line_mbit).unwrap_or(DEFAULT_LINE_MBIT)
+    }
+}
+
+/// A site's name as it stands in host names.
+pub fn label(site: &str) -> String {
+    let plain = |letter: char| if letter.is_ascii_alphanumeric() { letter.to_ascii_lowercase() } else { '-' };
+    site.chars().map(plain).take(MAX_LABEL).collect::<String>().trim_matches('-').to_owned()
+}
+
+fn insist(value: &str, holds: bool, advice: &str) -> Result<String, String> {
+    if holds { Ok(value.to_owned()) } else { Err(advice.to_owned()) }
+}
+
+fn parse<T: FromStr>(word: &str, what: &str) -> Result<T, String> {
+    word.parse().map_err(|_| format!("`{word}` is not {what}"))
+}
+
+fn list<T>(value: &str, item: impl Fn(&str) -> Result<T, String>) -> Result<Vec<T>, String> {
+    value.split(',').map(|word| item(word.trim())).collect()
+}
+
+fn host(word: &str) -> Result<String, String> {
+    let host = word.trim_end_matches('.').to_ascii_lowercase();
+    let is_label = |part: &str| !part.is_empty() && label(part) == part;
+    let is_host = host.len() <= MAX_DOMAIN && host.contains('.') && host.split('.').all(is_label);
+    insist(&host, is_host && host.parse::<Ipv4Addr>().is_err(), &format!("`{word}` is not a host name"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_clusters_settings_add_to_the_nodes_own() {
+        let own = Settings { s3_domains: vec!["old.example".into()], sigv2: false, ..Settings::default() };
+        let stored = [("domain", "Example.org."), ("sigv2", "true"), ("site.St.Gallen.line_mbit", "20"), ("new", "1")];
+        let both = own.with(&stored.map(|(key, value)| (key.into(), value.into())).into());
+        assert_eq!(both.s3_domains, ["old.example", "s3.example.org"]);
+        assert_eq!((both.sigv2, both.public_ports), (false, true));
+        assert_eq!([both.weight_of("st-gallen"), both.weight_of("lyon")], [20, DEFAULT_LINE_MBIT]);
+    }
+
+    #[test]
+    fn slips_are_refused() {
+        let slips = [
+            ("domian", "example.org"),
+            ("domain", "https://example.org"),
+            ("domain", "example..org"),
+            ("name_servers", "a.example.org,192.0.2.1"),
+            ("sigv2", "no"),
+            ("site.lyon.line_mbit", "fast"),
+            ("site.lyon.colour", "1"),
+            ("acme_root", "root.pem"),
+        ];
+        for (key, value) in slips {
+            assert!(Settings::check(key, value).is_err(), "{key}={value}");
+        }
+    }
+}

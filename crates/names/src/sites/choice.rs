@@ -1,0 +1,182 @@
+//! Which addresses go into an answer.
+//!
+//! Resolvers shuffle the addresses of an answer, so their order says nothing, and the only way to prefer a site is to
+//! name no other. The answer is never empty while any address is known.
+
+use std::{collections::BTreeMap, net::Ipv4Addr};
+
+use serde::{Deserialize, Serialize};
+
+/// One site to use, and one for a client that finds the first dead before the name has changed. With more, the thin
+/// lines would be named as often as the thick ones.
+const SITES_PER_ANSWER: usize = 2;
+
+/// The best comes first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Condition {
+    Good,
+    Unchecked,
+    /// It serves, but its line is full.
+    Congested,
+    /// It cannot be reached from outside, or has no quorum.
+    Down,
+}
+
+/// A public address of a site.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Endpoint {
+    pub site: String,
+    pub address: Ipv4Addr,
+    /// The site's. At 0 it is not offered.
+    pub weight: u32,
+    pub condition: Condition,
+}
+
+/// A site, with those of its addresses that are in the best condition.
+pub(crate) struct Site<'a> {
+    pub name: &'a str,
+    pub addresses: Vec<Ipv4Addr>,
+    weight: f64,
+    condition: Condition,
+}
+
+pub(crate) fn by_site<'a>(endpoints: impl IntoIterator<Item = &'a Endpoint>) -> Vec<Site<'a>> {
+    let mut sites = BTreeMap::new();
+    for &Endpoint { ref site, address, weight, condition } in endpoints {
+        let fresh = || Site { name: site, addresses: Vec::new(), weight: weight.into(), condition };
+        let site = sites.entry(site).or_insert_with(fresh);
+        if condition < site.condition {
+            *site = fresh();
+        }
+        if condition == site.condition {
+            site.addresses.push(address);
+        }
+    }
+    sites.into_values().collect()
+}
+
+/// `here` is the site of the name server, and `draw` is uniform from 0 to 1.
+pub(crate) fn choose(endpoints: &[Endpoint], preferred: Option<&str>, here: &str, draw: f64) -> Vec<Ipv4Addr> {
+    let mut sites = by_site(endpoints.iter().filter(|endpoint| endpoint.weight > 0));
+    let count = |condition| sites.iter().filter(|site| site.condition == condition).count();
+    // If most look congested, it is this site's own line, or a peak that the few others could not carry either.
+    if count(Condition::Congested) > count(Condition::Good) {
+        let others = sites.iter_mut().filter(|site| site.condition == Condition::Congested && site.name != here);
+        others.for_each(|site| site.condition = Condition::Good);
+    }
+    if let Some(site) = sites.iter().find(|site| Some(site.name) == preferred && site.condition == Condition::Good) {
+        return site.addresses.clone();
+    }
+    let mut chosen = Vec::new();
+    for condition in [Condition::Good, Condition::Unchecked, Condition::Congested] {
+        let tier = sites.iter().filter(|site| site.condition == condition).collect();
+        chosen.extend(sample(tier, SITES_PER_ANSWER - chosen.len(), draw));
+    }
+    // A name server that reaches no site is most likely the one that is cut off.
+    if chosen.is_empty() {
+        let others = sites.iter().filter(|site| site.name != here || sites.len() == 1).collect();
+        chosen = sample(others, SITES_PER_ANSWER, draw);
+    }
+    chosen.iter().flat_map(|site| &site.addresses).copied().collect()
+}
+
+/// Systematic sampling: `wanted` different sites, each as often as its weight deserves, but at most every time.
+fn sample<'a, 'b>(mut sites: Vec<&'a Site<'b>>, wanted: usize, draw: f64) -> Vec<&'a Site<'b>> {
+    sites.sort_by(|a, b| b.weight.total_cmp(&a.weight));
+    let (mut chosen, mut total) = (Vec::new(), sites.iter().map(|site| site.weight).sum::<f64>());
+    while chosen.len() < wanted
+        && sites.first().is_some_and(|site| site.weight * (wanted - chosen.len()) as f64 >= total)
+    {
+        total -= sites[0].weight;
+        chosen.push(sites.remove(0));
+    }
+    let step = total / (wanted - chosen.len()).max(1) as f64;
+    let (mut point, mut passed) = (draw * step, 0.0);
+    for site in sites {
+        passed += site.weight;
+        if point < passed && chosen.len() < wanted {
+            chosen.push(site);
+            point += step;
+        }
+    }
+    chosen
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::{Condition::*, *};
+
+    /// Site `n` has the address 0.0.0.`n`.
+    fn endpoints(sites: &[(u32, Condition)]) -> Vec<Endpoint> {
+        let endpoint = |(n, &(weight, condition))| Endpoint {
+            site: format!("{n}"),
+            address: Ipv4Addr::from_bits(n),
+            weight,
+            condition,
+        };
+        (0..).zip(sites).map(endpoint).collect()
+    }
+
+    /// How often each site is in a thousand answers of the name server at site 0.
+    fn counts(sites: &[(u32, Condition)], preferred: Option<&str>) -> Vec<usize> {
+        let mut counts = vec![0; sites.len()];
+        for draw in 0..1000 {
+            for address in choose(&endpoints(sites), preferred, "0", (f64::from(draw) + 0.5) / 1000.0) {
+                counts[address.to_bits() as usize] += 1;
+            }
+        }
+        counts
+    }
+
+    #[test]
+    fn sites_are_named_as_their_lines_deserve() {
+        let lines = [200, 100, 100, 80, 20, 0].map(|mbit| (mbit, Good));
+        assert_eq!(counts(&lines, None), [800, 400, 400, 320, 80, 0]);
+        assert_eq!(counts(&[(1000, Good), (30, Good), (10, Good)], None), [1000, 750, 250]);
+    }
+
+    #[test]
+    fn a_preferred_site_stands_alone_until_it_fails() {
+        let with = |condition| counts(&[(50, Good), (20, condition), (50, Good)], Some("1"));
+        assert_eq!(with(Good), [0, 1000, 0]);
+        for condition in [Unchecked, Congested, Down] {
+            assert_eq!(with(condition), [1000, 0, 1000]);
+        }
+    }
+
+    #[test]
+    fn a_name_server_that_is_cut_off_or_choked_offers_the_others() {
+        for condition in [Congested, Down] {
+            assert_eq!(counts(&[(200, condition), (20, condition), (20, condition)], Some("0")), [0, 1000, 1000]);
+        }
+    }
+
+    #[test]
+    fn a_peak_everywhere_is_not_sent_to_the_last_good_site() {
+        assert_eq!(counts(&[(50, Good), (50, Congested), (50, Congested), (50, Congested)], None), [500; 4]);
+    }
+
+    #[test]
+    fn an_old_address_of_a_site_is_left_out() {
+        let mut both = endpoints(&[(50, Down), (50, Good)]);
+        both[1].site = "0".into();
+        assert_eq!(choose(&both, None, "0", 0.5), [both[1].address]);
+    }
+
+    proptest! {
+        #[test]
+        fn an_answer_is_never_empty_and_names_no_dead_site_while_another_lives(
+            sites in prop::collection::vec((1..1000u32, prop::sample::select(vec![Good, Unchecked, Congested, Down])), 1..13),
+            preferred in prop::option::of("[0-9]"),
+            draw in 0.0..1.0,
+        ) {
+            let answer = choose(&endpoints(&sites), preferred.as_deref(), "0", draw);
+            let living = sites.iter().filter(|(_, condition)| *condition != Down).count();
+            prop_assert!(!answer.is_empty());
+            prop_assert!(living == 0 || answer.iter().all(|address| sites[address.to_bits() as usize].1 != Down));
+            prop_assert!(preferred.is_some() || living < 2 || (answer.len() == 2 && answer[0] != answer[1]));
+        }
+    }
+}

@@ -1,0 +1,118 @@
+//! HTTP/2, for the visitors of websites alone. One connection can hold what several of HTTP/1 do, so it counts as that
+//! many.
+
+use std::{
+    convert::Infallible,
+    io,
+    pin::pin,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+};
+
+use cobble_host::runtime::expendable;
+use futures::future::select_all;
+use http_body_util::BodyExt;
+use hyper::{
+    HeaderMap, StatusCode,
+    body::Incoming,
+    header::{CONNECTION, HOST},
+    rt::Executor,
+    server::conn::http2,
+    service::service_fn,
+};
+use hyper_util::rt::{TokioIo, TokioTimer};
+use s3s::Body;
+use tokio::{
+    net::TcpStream,
+    sync::{Notify, watch},
+    time::{sleep, timeout},
+};
+use tokio_rustls::server::TlsStream;
+
+use super::{
+    Client, Response, Shared, connection::DEAF_TIMEOUT, names::site_host, response, steering::MAX_AGE, website,
+};
+use crate::call::header_value;
+
+const MAX_STREAMS: u32 = 16;
+/// Of a request's head, and of what a stream has waiting to be sent.
+const MAX_BUFFER: u32 = 16 << 10;
+/// Each stream may hold a head and a short response, 48 kB, and a connection's place stands for 128 kB.
+const PLACES: usize = 6;
+/// Websites take no bodies, so the protocol's least will do.
+const WINDOW: u32 = 65_535;
+
+#[derive(Clone)]
+struct Streams;
+
+impl<F: Future<Output: Send> + Send + 'static> Executor<F> for Streams {
+    fn execute(&self, stream: F) {
+        tokio::spawn(expendable(stream));
+    }
+}
+
+#[derive(Default)]
+struct Signs {
+    should_close: Notify,
+    has_sent: AtomicBool,
+}
+
+impl Shared {
+    pub(super) async fn converse_in_http2(
+        self: &Arc<Self>,
+        stream: TlsStream<TcpStream>,
+        client: &Arc<Client>,
+        mut stopping: watch::Receiver<()>,
+    ) -> io::Result<()> {
+        let places: Vec<_> = (1..PLACES).map(|_| self.context.admission.connect(client.ip)).collect();
+        let signs = Arc::new(Signs::default());
+        let service = service_fn(|request| {
+            let (shared, client, signs) = (self.clone(), client.clone(), signs.clone());
+            async move {
+                let mut response = shared.respond_in_http2(request, &client).await;
+                response.headers_mut().remove(CONNECTION).inspect(|_| signs.should_close.notify_one());
+                let note = move |frame| (signs.has_sent.store(true, Relaxed), frame).1;
+                Ok::<_, Infallible>(response.map(|body| body.map_frame(note)))
+            }
+        });
+        let mut builder = http2::Builder::new(Streams);
+        builder.timer(TokioTimer::new()).max_concurrent_streams(MAX_STREAMS).max_header_list_size(MAX_BUFFER);
+        builder.max_send_buf_size(MAX_BUFFER as usize);
+        builder.initial_connection_window_size(WINDOW).initial_stream_window_size(WINDOW);
+        let mut connection = pin!(builder.serve_connection(TokioIo::new(stream), service));
+        let converse = async {
+            tokio::select! {
+                ended = &mut connection => return ended.map_err(io::Error::other),
+                () = sleep(MAX_AGE) => {}
+                () = signs.should_close.notified() => {}
+                _ = stopping.changed() => {}
+            }
+            connection.as_mut().graceful_shutdown();
+            // A client can stall a stream while TCP sees nothing wrong.
+            loop {
+                match timeout(DEAF_TIMEOUT, &mut connection).await {
+                    Err(_) if signs.has_sent.swap(false, Relaxed) => {}
+                    ended => return ended?.map_err(io::Error::other),
+                }
+            }
+        };
+        tokio::select! {
+            ended = converse => ended,
+            _ = select_all(places.iter().map(|place| Box::pin(place.evicted()))) => Ok(()),
+        }
+    }
+
+    async fn respond_in_http2(&self, mut request: hyper::Request<Incoming>, client: &Client) -> Response {
+        let authority = request.uri().authority().map_or("", |authority| authority.as_str());
+        // A browser may try this connection for any name in the certificate. It then opens another.
+        match header_value(authority) {
+            Ok(host) if site_host(authority).is_some_and(|host| website::is_host(&self.context, &host)) => {
+                request.headers_mut().insert(HOST, host);
+                self.respond(request, client, true).await
+            }
+            _ => response(StatusCode::MISDIRECTED_REQUEST, HeaderMap::new(), Body::empty()),
+        }
+    }
+}
