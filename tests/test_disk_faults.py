@@ -131,7 +131,7 @@ def test_rotten_files_of_the_row_store_are_replaced(new_cluster, running):
     porto.wait_ready()
     if not running:
         porto.stop()
-    tables = list((porto.dir / "meta/rows").glob("*.sst"))
+    tables = list((porto.dir / "meta/rows/index").glob("*.sst"))
     assert tables
     for table in tables:
         with open(table, "r+b") as file:

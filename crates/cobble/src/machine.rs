@@ -5,14 +5,16 @@ use std::{iter, sync::Arc, time::Duration};
 use anyhow::{Context, Result};
 use cobble_admin::{Machine, api::Disk};
 use cobble_cluster::Cluster;
-use cobble_disk::{BlockDisks, DiskState, Reserve, RocksStore};
+use cobble_disk::{BlockDisks, DiskState, Reserve, RocksStore, StagedBlocks};
 use cobble_host::{Host, RealRuntime, Store};
 use cobble_model::NodeId;
 use cobble_net::{Cap, Network, NodeKey};
 
-use crate::{folder::Folder, rot, serve::port_advice, settings::Settings, timed_store::TimedStore};
+use crate::{folder::Folder, memory, rot, serve::port_advice, settings::Settings, timed_store::TimedStore};
 
 const NEIGHBOURS_CHECKED_EVERY: Duration = Duration::from_secs(2);
+const MEMORY_CHECKED_EVERY: Duration = Duration::from_secs(2);
+const LAST_MOVE_TIME: Duration = Duration::from_secs(1);
 const RESERVE_TENDED_EVERY: Duration = Duration::from_secs(1);
 /// The rows' ballast is what a start may have to write: all of a young store, and at most its write buffers.
 const MIN_BALLAST: u64 = 4 << 20;
@@ -24,6 +26,7 @@ pub struct RealMachine {
     network: Arc<Network>,
     store: Arc<TimedStore>,
     blocks: Arc<BlockDisks>,
+    staged: StagedBlocks,
 }
 
 impl RealMachine {
@@ -45,9 +48,13 @@ impl RealMachine {
             .collect();
         let blocks = BlockDisks::open(&disks)
             .with_context(|| format!("cannot open {}: check its disk", folder.blocks().display()))?;
+        let (store, blocks) = (Arc::new(store), Arc::new(blocks));
+        let staged = StagedBlocks::open(store.clone(), blocks.clone()).await.map_err(rot::diagnose)?;
+        tokio::spawn(staged.clone().keep_moving());
+        tokio::spawn(size_caches(store.clone()));
         let store = Arc::new(TimedStore::new(store, reserve.clone()));
         tokio::spawn(tend(reserve, store.clone()));
-        Ok(Self { folder: folder.clone(), network, store, blocks: Arc::new(blocks) })
+        Ok(Self { folder: folder.clone(), network, store, blocks, staged })
     }
 
     pub fn rows_are_rotten(&self) -> bool {
@@ -59,7 +66,7 @@ impl RealMachine {
             runtime: Arc::new(RealRuntime),
             net: self.network.clone(),
             store: self.store.clone(),
-            blocks: self.blocks.clone(),
+            blocks: Arc::new(self.staged.clone()),
         }
     }
 
@@ -78,6 +85,16 @@ impl RealMachine {
 
     pub async fn close(&self) {
         self.network.close().await;
+        // Nothing depends on this, but blocks/ is then complete for whoever copies or inspects it.
+        let _ = tokio::time::timeout(LAST_MOVE_TIME, self.staged.move_into_packs()).await;
+    }
+}
+
+async fn size_caches(store: Arc<RocksStore>) {
+    loop {
+        let store = store.clone();
+        let _ = tokio::task::spawn_blocking(move || store.set_cache_size(memory::for_caches())).await;
+        tokio::time::sleep(MEMORY_CHECKED_EVERY).await;
     }
 }
 

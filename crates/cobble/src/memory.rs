@@ -20,19 +20,49 @@ pub fn keep_lean() {
     mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, 0);
 }
 
+/// What a node needs besides the caches of its row store: the program, write buffers, other caches and requests.
+const BESIDES_CACHES: u64 = 192 << 20;
+/// Caches shrink before other programs, or other nodes, are left with less than this fraction of the machine.
+const LEFT_TO_OTHERS: u64 = 8;
+
 /// All that this process may use, in bytes: the machine's memory, or the least limit of its control groups.
 pub fn limit() -> u64 {
     limit_under(Path::new("/"))
 }
 
+/// What the row store's caches may take now. The node as a whole keeps within half of [`limit`], and so leaves the
+/// other half to the page cache, which holds the index and the blocks.
+pub fn for_caches() -> u64 {
+    for_caches_under(Path::new("/"))
+}
+
+fn for_caches_under(root: &Path) -> u64 {
+    let [total, available] = ["MemTotal:", "MemAvailable:"].map(|field| bytes_in(root, "proc/meminfo", field));
+    // This sum does not change when the node itself grows or shrinks.
+    let unclaimed = bytes_in(root, "proc/self/status", "RssAnon:") + available;
+    let share = (limit_under(root) / 2).min(unclaimed.saturating_sub(total / LEFT_TO_OTHERS));
+    // The allocator rounds each value up, by an eighth at most.
+    share.saturating_sub(BESIDES_CACHES) / 8 * 7
+}
+
+fn bytes_in(root: &Path, file: &str, field: &str) -> u64 {
+    let text = fs::read_to_string(root.join(file)).unwrap_or_default();
+    let kilobytes = text.lines().find_map(|line| line.strip_prefix(field)?.strip_suffix("kB"));
+    kilobytes.and_then(|kilobytes| kilobytes.trim().parse::<u64>().ok()).unwrap_or(0) << 10
+}
+
 fn limit_under(root: &Path) -> u64 {
     let read = |path: &Path| fs::read_to_string(root.join(path)).unwrap_or_default();
-    let (machine, groups) = (read("proc/meminfo".as_ref()), read("proc/self/cgroup".as_ref()));
-    let kilobytes = machine.lines().find_map(|line| line.strip_prefix("MemTotal:")?.strip_suffix("kB"));
-    let total = kilobytes.and_then(|kilobytes| kilobytes.trim().parse::<u64>().ok()).map(|kilobytes| kilobytes << 10);
-    let own = Path::new(groups.lines().find_map(|line| line.strip_prefix("0::/")).unwrap_or_default());
-    let most = |group| read(&Path::new("sys/fs/cgroup").join(group).join("memory.max")).trim().parse().ok();
-    own.ancestors().filter_map(most).chain(total).min().unwrap_or(0)
+    let groups = read("proc/self/cgroup".as_ref());
+    // How each version of control groups names this process's group, where it is mounted, and its file for the limit.
+    let versions =
+        [("0::/", "sys/fs/cgroup", "memory.max"), (":memory:/", "sys/fs/cgroup/memory", "memory.limit_in_bytes")];
+    let limits = versions.into_iter().filter_map(|(marker, mount, file)| {
+        let own = Path::new(groups.lines().find_map(|line| line.split_once(marker))?.1);
+        own.ancestors().filter_map(|group| read(&Path::new(mount).join(group).join(file)).trim().parse().ok()).min()
+    });
+    let total = Some(bytes_in(root, "proc/meminfo", "MemTotal:")).filter(|&total| total > 0);
+    limits.chain(total).min().unwrap_or(0)
 }
 
 /// The command that started this process.
@@ -55,4 +85,23 @@ fn the_limit_is_the_least_of_the_machine_and_every_group_above_the_process() {
     assert_eq!(limit_under(root.path()), 4096);
     write("sys/fs/cgroup/system.slice/memory.max", "3000\n");
     assert_eq!(limit_under(root.path()), 3000);
+    write("proc/self/cgroup", "4:memory:/node\n0::/\n");
+    write("sys/fs/cgroup/memory/node/memory.limit_in_bytes", "2000\n");
+    assert_eq!(limit_under(root.path()), 2000);
+}
+
+#[test]
+fn caches_keep_within_half_of_the_machine_and_give_way_to_other_programs() {
+    let root = tempfile::tempdir().unwrap();
+    fs::create_dir_all(root.path().join("proc/self")).unwrap();
+    let mebibytes = |own: u64, available: u64| {
+        let machine = format!("MemTotal: {} kB\nMemAvailable: {} kB\n", 4096 << 10, available << 10);
+        fs::write(root.path().join("proc/meminfo"), machine).unwrap();
+        fs::write(root.path().join("proc/self/status"), format!("RssAnon: {} kB\n", own << 10)).unwrap();
+        for_caches_under(root.path()) >> 20
+    };
+    assert!((1500..2048 - 192).contains(&mebibytes(100, 3800)));
+    assert_eq!(mebibytes(100, 1500), mebibytes(900, 700));
+    assert!(mebibytes(100, 1500) < 1000);
+    assert_eq!(mebibytes(100, 300), 0);
 }

@@ -15,7 +15,7 @@ const SMOOTHING: u32 = 16;
 const HUNG_AFTER: Duration = Duration::from_secs(5);
 
 pub struct TimedStore {
-    store: RocksStore,
+    store: Arc<RocksStore>,
     reserve: Arc<Reserve>,
     commits: Arc<Mutex<Commits>>,
 }
@@ -30,7 +30,7 @@ struct Commits {
 }
 
 impl TimedStore {
-    pub fn new(store: RocksStore, reserve: Arc<Reserve>) -> Self {
+    pub fn new(store: Arc<RocksStore>, reserve: Arc<Reserve>) -> Self {
         Self { store, reserve, commits: Arc::default() }
     }
 
@@ -102,6 +102,10 @@ impl Store for TimedStore {
 
     fn get_cached(&self, key: &[u8]) -> Option<Bytes> {
         self.store.get_cached(key)
+    }
+
+    fn preload(&self, keys: Vec<Bytes>) -> DiskFuture<()> {
+        self.store.preload(keys)
     }
 
     fn wait(&self) -> Duration {

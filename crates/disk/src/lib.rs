@@ -3,7 +3,10 @@
 mod blocks;
 mod reserve;
 mod rows;
+mod scheduler;
+mod staged;
 
 pub use blocks::{BlockDisks, DiskState};
 pub use reserve::Reserve;
 pub use rows::RocksStore;
+pub use staged::StagedBlocks;

@@ -78,10 +78,11 @@ async fn a_log_with_a_damaged_tail_opens_at_an_earlier_commit() {
     store.commit(put(&[("a1", "first"), ("v1", "first")])).await.unwrap();
     store.commit(put(&[("a1", "second"), ("v1", "second")])).await.unwrap();
     drop(store);
-    let files = fs::read_dir(dir.path()).unwrap().map(|file| file.unwrap().path());
+    let files = fs::read_dir(dir.path().join("values")).unwrap().map(|file| file.unwrap().path());
     let log = files.filter(|path| path.extension().is_some_and(|ending| ending == "log")).max().unwrap();
     let mut content = fs::read(&log).unwrap();
-    *content.last_mut().unwrap() ^= 1;
+    // A log ends in zeros that mean nothing.
+    *content.iter_mut().rfind(|byte| **byte != 0).unwrap() ^= 1;
     fs::write(log, content).unwrap();
 
     let store = RocksStore::open(dir.path()).unwrap();

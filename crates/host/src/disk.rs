@@ -103,6 +103,11 @@ pub trait Store: Rows {
     /// The row's value, if there is one and it can be had from memory.
     fn get_cached(&self, key: &[u8]) -> Option<Bytes>;
 
+    /// Brings rows into memory, so that a read of them soon after needs no seek. It fails only as [`DiskError::Busy`].
+    fn preload(&self, _keys: Vec<Bytes>) -> DiskFuture<()> {
+        Box::pin(async { Ok(()) })
+    }
+
     /// How long a member's read of a large row that is not in memory would now take, with its time in the queue.
     fn wait(&self) -> Duration {
         Duration::ZERO

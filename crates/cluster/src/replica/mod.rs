@@ -92,7 +92,7 @@ pub(crate) fn routes(router: &mut Router) {
 impl Cluster {
     /// Up to `limit` of this node's own entries, from the name `from` on. It asks nobody and repairs nothing.
     pub async fn local_entries(&self, partition: PartitionId, from: Bytes, limit: usize) -> Result<Vec<(Key, Entry)>> {
-        let snapshot = self.replica.store.snapshot();
+        let snapshot = self.replica.store.snapshot().background();
         let heads = rows::scan_heads(&*snapshot, partition, &from, &[], limit).await?;
         let entry = async |(name, head): (Bytes, rows::Head)| {
             let key = Key { partition, name };

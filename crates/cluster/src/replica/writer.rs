@@ -200,6 +200,8 @@ impl Replica {
         keys: Vec<Key>,
         change: impl FnOnce(&mut Txn) -> R + Send + 'static,
     ) -> Result<R, Refusal> {
+        // The writer must not keep every other change waiting while it reads these.
+        self.store.preload(keys.iter().map(rows::head_key).collect()).await?;
         let (tell, told) = oneshot::channel();
         let change: Change = Box::new(move |txn| {
             let outcome = txn.map(change);
@@ -224,7 +226,7 @@ impl Writer {
     pub(super) async fn run(mut self, mut queue: mpsc::Receiver<Job>) {
         let mut jobs = Vec::new();
         while queue.recv_many(&mut jobs, MAX_BATCH).await > 0 {
-            wait_for_company(&mut queue, &mut jobs).await;
+            wait_for_company(&mut queue, &mut jobs, self.store.until_next_sync()).await;
             let state = self.state.borrow().clone();
             let mut txn = Txn {
                 state,
@@ -275,12 +277,14 @@ impl Writer {
     }
 }
 
-/// Adds to `jobs` until one is in a hurry, or the first has used up its leeway.
-async fn wait_for_company(queue: &mut mpsc::Receiver<Job>, jobs: &mut Vec<Job>) {
-    let due = Instant::now() + Haste::Soon.leeway();
-    while jobs.len() < MAX_BATCH && jobs.iter().all(|job| job.haste == Haste::Soon) {
+/// Adds to `jobs` for as long as the disk asks to rest, and then until one is in a hurry or the first has used up its
+/// leeway.
+async fn wait_for_company(queue: &mut mpsc::Receiver<Job>, jobs: &mut Vec<Job>, rest: Duration) {
+    let began = Instant::now();
+    while jobs.len() < MAX_BATCH {
+        let leeway = jobs.iter().map(|job| job.haste.leeway()).min().unwrap_or_default().max(rest);
         let room = MAX_BATCH - jobs.len();
-        if !matches!(timeout_at(due, queue.recv_many(jobs, room)).await, Ok(1..)) {
+        if leeway.is_zero() || !matches!(timeout_at(began + leeway, queue.recv_many(jobs, room)).await, Ok(1..)) {
             break;
         }
     }

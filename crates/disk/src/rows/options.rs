@@ -1,5 +1,4 @@
-//! How RocksDB is tuned. Memory is bounded by the constants here, whatever the store holds: the cache, plus
-//! [`WRITE_BUFFERS`] buffers for each of the two families, is 112 MiB.
+//! How RocksDB is tuned. Besides its cache, it holds [`WRITE_BUFFERS`] buffers in memory, whatever the store holds.
 
 use rust_rocksdb::{
     BlockBasedIndexType, BlockBasedOptions, Cache, DBCompressionType, DBRecoveryMode, LogLevel, Options,
@@ -7,31 +6,27 @@ use rust_rocksdb::{
 
 const MIB: usize = 1 << 20;
 
-/// Holds indexes and filters too, in pieces. Ten million keys need 12 MiB of filters.
-const CACHE_BYTES: usize = 48 * MIB;
 const WRITE_BUFFER_BYTES: usize = 16 * MIB;
 const WRITE_BUFFERS: i32 = 2;
-
-/// The most log that a start after a crash replays.
-const MAX_LOG_BYTES: usize = 96 * MIB;
 
 /// Leaves room for sockets and blocks under the usual limit of 1,024 descriptors.
 const MAX_OPEN_FILES: i32 = 400;
 
-/// Values from this size up are written once, beside the tree, so that compactions move only their keys.
-const MIN_BLOB_BYTES: u64 = 1024;
+/// RocksDB writes at a twentieth of this, ten operations a second, and speeds up for as long as that leaves it behind.
+const FASTEST_WRITING: i64 = 200 << 20;
+const LIMITER_PERIOD_MICROS: i64 = 10_000;
+/// One request in this many puts a compaction ahead of a flush.
+const LIMITER_FAIRNESS: i32 = 10;
 
-pub(super) struct Tuning {
-    pub database: Options,
-    pub small: Options,
-    pub large: Options,
-}
-
-impl Tuning {
-    pub fn new() -> Self {
-        let cache = Cache::new_lru_cache(CACHE_BYTES);
-        Self { database: database(Options::default()), small: small(&cache), large: large(&cache) }
-    }
+/// For the index of the rows. The cache holds its own indexes and filters too: 25 MiB for ten million entries.
+pub(super) fn rows(cache: &Cache) -> Options {
+    let mut options = database(family(cache));
+    options.set_memtable_whole_key_filtering(true);
+    options.set_memtable_prefix_bloom_ratio(0.02);
+    // Every start then takes the path that a start after a crash does.
+    options.set_avoid_flush_during_shutdown(true);
+    options.set_auto_tuned_ratelimiter(FASTEST_WRITING, LIMITER_PERIOD_MICROS, LIMITER_FAIRNESS);
+    options
 }
 
 /// For the index of one disk's blocks: rows of 50 bytes, at most a few hundred a second.
@@ -43,10 +38,8 @@ pub(crate) fn block_index() -> Options {
 
 fn database(mut options: Options) -> Options {
     options.create_if_missing(true);
-    options.create_missing_column_families(true);
-    // A damaged log opens at the last whole commit before the damage. The node's position then shows it to be old.
+    // A damaged log opens at the last whole commit before the damage.
     options.set_wal_recovery_mode(DBRecoveryMode::PointInTime);
-    options.set_max_total_wal_size(MAX_LOG_BYTES as u64);
     options.set_allow_fallocate(false);
     options.set_max_background_jobs(2);
     options.set_max_file_opening_threads(1);
@@ -81,24 +74,5 @@ fn family(cache: &Cache) -> Options {
     options.set_max_bytes_for_level_base(4 * WRITE_BUFFER_BYTES as u64);
     options.set_target_file_size_base(2 * WRITE_BUFFER_BYTES as u64);
     options.set_compression_type(DBCompressionType::Lz4);
-    options
-}
-
-fn small(cache: &Cache) -> Options {
-    let mut options = family(cache);
-    options.set_memtable_whole_key_filtering(true);
-    options.set_memtable_prefix_bloom_ratio(0.02);
-    options
-}
-
-fn large(cache: &Cache) -> Options {
-    let mut options = family(cache);
-    // A large row is only asked for once a small one has named it, so the last level needs no filter.
-    options.set_optimize_filters_for_hits(true);
-    options.set_enable_blob_files(true);
-    options.set_min_blob_size(MIN_BLOB_BYTES);
-    options.set_enable_blob_gc(true);
-    options.set_blob_gc_force_threshold(0.5);
-    options.set_blob_cache(cache);
     options
 }

@@ -1,0 +1,219 @@
+//! Moving live values out of logs and out of wasteful files, into new files in the order of their keys.
+//!
+//! Invariant: a file is deleted only once the index on disk names no place in it. A value that cannot be read keeps its
+//! row and its file, until the row is written again or deleted.
+
+use std::{
+    collections::BTreeMap,
+    io,
+    sync::{Arc, atomic::Ordering::Relaxed},
+};
+
+use bytes::Bytes;
+use cobble_host::{DiskError, disk::LARGE_TABLE};
+use rust_rocksdb::{ReadOptions, WriteBatch};
+
+use super::{
+    STAGED_TABLE,
+    engine::Engine,
+    file_error,
+    files::{FileSet, Kind, Place, ValueFile, stretches, write_behind},
+};
+use crate::scheduler::CHUNK;
+
+/// The keys that one survey may hold in memory. It leaves other files to the next.
+const MAX_KEYS: u64 = 250_000;
+/// Rows that are looked up or switched at once. A commit waits for at most one such step, about a millisecond.
+const KEYS_PER_STEP: usize = 256;
+/// A file is too small to keep apart if it is under this fraction of a new one.
+const SMALL_FILE: u64 = 8;
+
+/// Files to be emptied into one new file.
+#[derive(Default)]
+pub struct Job {
+    pub files: Vec<Arc<ValueFile>>,
+    /// Every key whose row may name a place in them.
+    pub keys: Vec<Bytes>,
+}
+
+pub struct Survey {
+    pub jobs: Vec<Job>,
+    pub large_rows: u64,
+    /// Whether files were left for another survey.
+    pub is_partial: bool,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Live {
+    rows: u64,
+    bytes: u64,
+}
+
+fn uncached() -> ReadOptions {
+    let mut options = ReadOptions::default();
+    options.fill_cache(false);
+    options
+}
+
+fn visit_places(engine: &Engine, mut visit: impl FnMut(&[u8], Place)) -> Result<(), DiskError> {
+    let mut options = uncached();
+    options.set_readahead_size(CHUNK);
+    let mut rows = engine.db.raw_iterator_opt(options);
+    for table in [LARGE_TABLE, STAGED_TABLE] {
+        rows.seek([table]);
+        while let Some((key, place)) = rows.item().filter(|(key, _)| key.first() == Some(&table)) {
+            visit(key, Place::decode(place)?);
+            rows.next();
+        }
+        rows.status().map_err(|error| engine.error(error))?;
+    }
+    Ok(())
+}
+
+/// Counts what is live in each file, by reading the index. Counting at each deletion would make commits read.
+/// A file is to be emptied if it is a log or suspect, or if more than one part in `tolerance` of it is dead.
+pub fn survey(engine: &Engine, tolerance: u64) -> Result<Survey, DiskError> {
+    // No commit is under way now, so none will ever name a place in any of these files but the active one.
+    let (files, active) = {
+        let log = engine.log.lock();
+        engine.removed.store(0, Relaxed);
+        (engine.files.current(), log.active())
+    };
+    let mut live = BTreeMap::<u32, Live>::new();
+    visit_places(engine, |_, place| {
+        let live = live.entry(place.file).or_default();
+        (live.rows, live.bytes) = (live.rows + 1, live.bytes + u64::from(place.len));
+    })?;
+
+    let (target, large_rows) = (engine.files.target_size(), live.values().map(|live| live.rows).sum());
+    let live = |file: &ValueFile| live.get(&file.number).copied().unwrap_or_default();
+    let is_due = |file: &ValueFile| {
+        let is_wasteful =
+            live(file).rows == 0 || file.size().saturating_sub(live(file).bytes) > file.size() / tolerance;
+        file.kind == Kind::Log || is_wasteful || engine.files.is_suspect(file.number)
+    };
+    let mut candidates: Vec<_> = files.values().filter(|file| Some(file.number) != active).collect();
+    candidates.retain(|file| is_due(file) || file.size() < target / SMALL_FILE);
+
+    let (mut jobs, mut room, mut rows, mut is_partial) = (Vec::<Job>::new(), 0, 0, false);
+    for file in candidates {
+        if rows >= MAX_KEYS {
+            is_partial = true;
+            break;
+        }
+        if jobs.is_empty() || live(file).bytes > room {
+            jobs.push(Job::default());
+            room = target;
+        }
+        (room, rows) = (room.saturating_sub(live(file).bytes), rows + live(file).rows);
+        jobs.last_mut().into_iter().for_each(|job| job.files.push(file.clone()));
+    }
+    // A small file alone would only become another.
+    jobs.retain(|job| job.files.len() > 1 || is_due(&job.files[0]));
+
+    let files_of = |(index, job): (usize, &Job)| job.files.iter().map(|file| (file.number, index)).collect::<Vec<_>>();
+    let job_of: BTreeMap<u32, usize> = jobs.iter().enumerate().flat_map(files_of).collect();
+    if !job_of.is_empty() {
+        visit_places(engine, |key, place| {
+            job_of.get(&place.file).into_iter().for_each(|&index| jobs[index].keys.push(Bytes::copy_from_slice(key)));
+        })?;
+    }
+    Ok(Survey { jobs, large_rows, is_partial })
+}
+
+/// It gives up, and leaves all as it was, as soon as `go_on` says no.
+pub fn compact(engine: &Engine, mut job: Job, go_on: &impl Fn() -> io::Result<()>) -> Result<(), DiskError> {
+    let current = engine.files.current();
+    job.files.retain(|file| current.contains_key(&file.number));
+    job.keys.sort_unstable();
+    job.keys.dedup();
+    let mut rows = Vec::new();
+    for keys in job.keys.chunks(KEYS_PER_STEP) {
+        let places = keys.iter().zip(engine.disk.in_background(|| places(engine, keys))?);
+        let is_moved = |place: &Place| job.files.iter().any(|file| file.number == place.file);
+        rows.extend(places.filter_map(|(key, place)| Some((key.clone(), place.filter(is_moved)?))));
+    }
+    let (values, unreadable) = read(engine, &current, rows, go_on).map_err(file_error)?;
+    job.files.retain(|file| unreadable.iter().all(|place| place.file != file.number));
+
+    if values.is_empty() && job.files.is_empty() {
+        return Ok(());
+    }
+    if !values.is_empty() {
+        let sorted = engine.files.add(Kind::Sorted, None).map_err(file_error)?;
+        write(engine, &sorted, &values, go_on).inspect_err(|_| engine.files.delete(&sorted)).map_err(file_error)?;
+        let mut offset = 0;
+        let mut moved = |(key, from, _): (Bytes, Place, Bytes)| {
+            offset += from.len;
+            (key, from, Place { file: sorted.number, offset: offset - from.len, ..from })
+        };
+        let moves: Vec<_> = values.into_iter().map(&mut moved).collect();
+        moves.chunks(KEYS_PER_STEP).try_for_each(|moves| switch(engine, moves))?;
+    }
+    engine.flush_index()?;
+    job.files.iter().for_each(|file| engine.files.delete(file));
+    Ok(())
+}
+
+fn places<'a>(engine: &Engine, keys: impl IntoIterator<Item = &'a Bytes>) -> Result<Vec<Option<Place>>, DiskError> {
+    let options = uncached();
+    let place = |key| {
+        let found = engine.db.get_pinned_opt(key, &options).map_err(|error| engine.error(error))?;
+        found.map(|place| Place::decode(&place)).transpose()
+    };
+    keys.into_iter().map(place).collect()
+}
+
+type Values = Vec<(Bytes, Place, Bytes)>;
+
+/// The values in the order of their keys, and the places of those that cannot be read.
+fn read(
+    engine: &Engine,
+    files: &FileSet,
+    rows: Vec<(Bytes, Place)>,
+    go_on: &impl Fn() -> io::Result<()>,
+) -> io::Result<(Values, Vec<Place>)> {
+    let (mut values, mut unreadable) = (Vec::with_capacity(rows.len()), Vec::new());
+    for stretch in stretches(rows) {
+        go_on()?;
+        for (key, place, value) in engine.disk.in_background(|| engine.files.read_stretch(files, stretch)) {
+            match value {
+                Ok(value) => values.push((key, place, value)),
+                Err(_) => unreadable.push(place),
+            }
+        }
+    }
+    values.sort_unstable_by(|a, b| a.0.cmp(&b.0));
+    Ok((values, unreadable))
+}
+
+fn write(engine: &Engine, sorted: &ValueFile, values: &Values, go_on: &impl Fn() -> io::Result<()>) -> io::Result<()> {
+    let (mut pending, mut offset) = (Vec::new(), 0);
+    for (_, _, value) in values {
+        pending.extend_from_slice(value);
+        if pending.len() >= CHUNK {
+            go_on()?;
+            engine.disk.in_background(|| write_behind(&sorted.file, &pending[..CHUNK], offset))?;
+            pending.drain(..CHUNK);
+            offset += CHUNK as u64;
+        }
+    }
+    write_behind(&sorted.file, &pending, offset)?;
+    sorted.sync()
+}
+
+/// Points each row at its new place, unless a commit has changed it since.
+fn switch(engine: &Engine, moves: &[(Bytes, Place, Place)]) -> Result<(), DiskError> {
+    let keys = || moves.iter().map(|(key, ..)| key);
+    // Any wait for the disk happens here, and not while commits are locked out.
+    engine.disk.in_background(|| places(engine, keys()))?;
+    engine.resume()?;
+    let (_alone, mut changes) = (engine.changing_index.lock(), WriteBatch::default());
+    for ((key, from, to), now) in moves.iter().zip(places(engine, keys())?) {
+        if now == Some(*from) {
+            changes.put(key, to.encode());
+            engine.values.was_moved(from.address(), to.address());
+        }
+    }
+    engine.write_index(changes)
+}

@@ -1,0 +1,255 @@
+//! Opening the store, and committing.
+//!
+//! Invariant: the index holds the commits up to its checkpoint, and the logs hold every commit after it. Both are
+//! written in one batch, so this is as true of what RocksDB has flushed as of what it has in memory.
+
+use std::{
+    path::{Path, PathBuf},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
+        mpsc::SyncSender,
+    },
+    time::Duration,
+};
+
+use bytes::Bytes;
+use cobble_host::{
+    Batch, DiskError,
+    disk::{DiskFuture, LOST_TABLE},
+};
+use parking_lot::Mutex;
+use rust_rocksdb::{Cache, DB, ErrorKind, WriteBatch, WriteOptions};
+use tokio::{sync::oneshot, time::timeout};
+
+use super::{
+    blocking,
+    cache::ValueCache,
+    engine_error, file_error,
+    files::Files,
+    is_large,
+    log::{Log, Spare},
+    options,
+    record::{self, Checkpoint, Commit},
+    upkeep::Task,
+};
+use crate::scheduler::Scheduler;
+
+/// The checkpoint is kept at both ends of the index, so that one bad sector cannot take both.
+const CHECKPOINT_ROWS: [&[u8]; 2] = [b"\0log", b"\xfflog"];
+
+/// The caches of a node that has no memory to spare.
+const SMALLEST_CACHES: u64 = 48 << 20;
+/// A miss in the index's cache costs only CPU, since the page cache has the block. So values get all but this share.
+const INDEX_SHARE: u64 = 8;
+const SMALLEST_INDEX_CACHE: u64 = 32 << 20;
+
+/// Time for the replica's writer to wake up and commit, when a sync is due.
+const WRITERS_LEAD: Duration = Duration::from_millis(3);
+
+/// Rows that go with the next commit, and who to tell of it.
+type Rider = (Vec<(Bytes, Option<Bytes>)>, oneshot::Sender<Result<(), DiskError>>);
+
+pub struct Engine {
+    pub db: DB,
+    pub index_folder: PathBuf,
+    pub files: Files,
+    pub spare: Spare,
+    pub disk: Arc<Scheduler>,
+    pub values: ValueCache,
+    index_cache: Mutex<Cache>,
+    cache_size: AtomicU64,
+    /// Held for the whole of a commit.
+    pub log: Mutex<Log>,
+    /// Held while the index changes, so that compaction can move a value only if its row has stayed as it was.
+    pub changing_index: Mutex<()>,
+    riders: Mutex<Vec<Rider>>,
+    /// How many large rows have been deleted since compaction last counted. An erased range counts as all.
+    pub removed: AtomicU64,
+    size: AtomicU64,
+    /// A write to the index has failed, after which RocksDB takes no more until it is told to resume.
+    halted: AtomicBool,
+    rotten: AtomicBool,
+}
+
+impl Engine {
+    pub fn open(dir: &Path, upkeep: SyncSender<Task>) -> Result<Self, DiskError> {
+        let (index_folder, index_cache) = (dir.join("index"), Cache::new_lru_cache(SMALLEST_INDEX_CACHE as usize));
+        let db = DB::open(&options::rows(&index_cache), &index_folder).map_err(engine_error)?;
+        let found = read_checkpoint(&db)?;
+        // Under a new salt no record is valid. If there were any, the node's position shows that it has lost them.
+        let mut checkpoint = found.unwrap_or_else(|| Checkpoint { salt: rand::random(), last: (0, 0) });
+        let files = Files::open(&dir.join("values"), checkpoint.last.0).map_err(file_error)?;
+        let commits = found.map(|found| record::replay(&files.current(), found)).unwrap_or_default();
+        checkpoint.last = commits.last().map_or(checkpoint.last, |commit| commit.at);
+
+        let engine = Self {
+            db,
+            index_folder,
+            spare: Spare::new(&files),
+            files,
+            disk: Scheduler::of(dir),
+            values: ValueCache::new(SMALLEST_CACHES - SMALLEST_INDEX_CACHE),
+            index_cache: index_cache.into(),
+            cache_size: SMALLEST_CACHES.into(),
+            log: Log::new(checkpoint, upkeep).into(),
+            changing_index: Mutex::default(),
+            riders: Mutex::default(),
+            removed: 0.into(),
+            size: 0.into(),
+            halted: false.into(),
+            rotten: false.into(),
+        };
+        for commit in &commits {
+            engine.apply(commit, Checkpoint { last: commit.at, ..checkpoint })?;
+        }
+        if found.is_none() {
+            // No commit could be found again without the salt.
+            engine.write_index(with_checkpoint(WriteBatch::default(), checkpoint))?;
+            engine.flush_index()?;
+        } else if let Err(error) = engine.flush_index() {
+            tracing::warn!("cannot write to {}: {error}", engine.index_folder.display());
+        }
+        engine.measure();
+        Ok(engine)
+    }
+
+    pub fn commit(&self, mut batch: Batch) -> Result<(), DiskError> {
+        let mut log = self.log.lock();
+        let (rows, riders): (Vec<_>, Vec<_>) = std::mem::take(&mut *self.riders.lock()).into_iter().unzip();
+        batch.rows.extend(rows.into_iter().flatten());
+        if batch.rows.is_empty() && batch.erase.is_empty() {
+            riders.into_iter().for_each(|rider| drop(rider.send(Ok(()))));
+            return Ok(());
+        }
+        let outcome = self.resume().and_then(|()| {
+            let record = log.append(batch, &self.files, &self.spare, &self.disk).map_err(file_error)?;
+            self.size.fetch_add(log.growth(&record), Relaxed);
+            record.values.iter().for_each(|(_, place, value)| self.values.was_written(place.address(), value.clone()));
+            self.apply(&record.commit, log.checkpoint_at(&record))?;
+            log.confirm(&record);
+            Ok(())
+        });
+        riders.into_iter().for_each(|rider| drop(rider.send(outcome.clone())));
+        outcome
+    }
+
+    pub fn commit_along(self: Arc<Self>, rows: Vec<(Bytes, Option<Bytes>)>) -> DiskFuture<()> {
+        let (tell, mut told) = oneshot::channel();
+        self.riders.lock().push((rows, tell));
+        let broken_off = |_| Err(DiskError::Io("a commit was broken off".into()));
+        Box::pin(async move {
+            while let Some(wait) = Some(self.disk.until_next_sync()).filter(|wait| !wait.is_zero()) {
+                if let Ok(outcome) = timeout(wait + WRITERS_LEAD, &mut told).await {
+                    return outcome.unwrap_or_else(broken_off);
+                }
+            }
+            // Whichever commit takes the rows tells how it went.
+            let _ = blocking(move || self.commit(Batch::default())).await;
+            told.await.unwrap_or_else(broken_off)
+        })
+    }
+
+    fn apply(&self, commit: &Commit, checkpoint: Checkpoint) -> Result<(), DiskError> {
+        let (mut changes, mut removed) = (WriteBatch::default(), 0);
+        for (from, until) in commit.erase.iter().filter(|(from, until)| from < until) {
+            changes.delete_range(from, until);
+            removed += u64::from(is_large(from)) << 32;
+        }
+        for (key, value) in &commit.rows {
+            match value {
+                Some(value) => changes.put(key, value),
+                None => changes.delete(key),
+            }
+            removed += u64::from(is_large(key) && value.is_none());
+        }
+        let _alone = self.changing_index.lock();
+        self.write_index(with_checkpoint(changes, checkpoint))?;
+        self.removed.fetch_add(removed, Relaxed);
+        Ok(())
+    }
+
+    /// The changes are durable only after [`Engine::flush_index`], unless a log holds them too.
+    pub fn write_index(&self, changes: WriteBatch) -> Result<(), DiskError> {
+        let mut unlogged = WriteOptions::default();
+        unlogged.disable_wal(true);
+        self.db.write_opt(&changes, &unlogged).map_err(|error| self.halt(error))
+    }
+
+    pub fn flush_index(&self) -> Result<(), DiskError> {
+        self.resume()?;
+        self.db.flush().map_err(|error| self.halt(error))
+    }
+
+    fn halt(&self, error: rust_rocksdb::Error) -> DiskError {
+        self.halted.store(true, Relaxed);
+        self.error(error)
+    }
+
+    pub fn resume(&self) -> Result<(), DiskError> {
+        if self.halted.swap(false, Relaxed) {
+            // This also fails while RocksDB is resuming by itself. The write that follows tells the cause.
+            let _ = self.db.resume();
+            self.write_index(WriteBatch::default())?;
+        }
+        Ok(())
+    }
+
+    pub fn error(&self, error: rust_rocksdb::Error) -> DiskError {
+        self.rotten.fetch_or(error.kind() == ErrorKind::Corruption, Relaxed);
+        engine_error(error)
+    }
+
+    pub fn is_rotten(&self) -> bool {
+        self.rotten.load(Relaxed)
+    }
+
+    pub fn size(&self) -> u64 {
+        self.size.load(Relaxed)
+    }
+
+    pub fn index_size(&self) -> u64 {
+        self.db.property_int_value("rocksdb.live-sst-files-size").ok().flatten().unwrap_or(0)
+    }
+
+    pub fn measure(&self) {
+        self.size.store(self.files.size() + self.spare.size() + self.index_size(), Relaxed);
+    }
+
+    pub fn cache_size(&self) -> u64 {
+        self.cache_size.load(Relaxed)
+    }
+
+    pub fn set_cache_size(&self, bytes: u64) {
+        let bytes = bytes.max(SMALLEST_CACHES);
+        let for_index = (bytes / INDEX_SHARE).max(SMALLEST_INDEX_CACHE);
+        self.index_cache.lock().set_capacity(for_index as usize);
+        self.values.resize(bytes - for_index);
+        self.cache_size.store(bytes, Relaxed);
+    }
+}
+
+fn with_checkpoint(mut changes: WriteBatch, checkpoint: Checkpoint) -> WriteBatch {
+    let encoded = postcard::to_stdvec(&checkpoint).expect("numbers can be encoded");
+    CHECKPOINT_ROWS.into_iter().for_each(|key| changes.put(key, &encoded));
+    changes
+}
+
+/// Passes over a copy that a salvage could not vouch for: replaying from an old one could bring back old rows.
+fn read_checkpoint(db: &DB) -> Result<Option<Checkpoint>, DiskError> {
+    let mut found = Ok(None);
+    for key in CHECKPOINT_ROWS {
+        let read = || {
+            let mut lost = db.raw_iterator();
+            lost.seek_for_prev([&[LOST_TABLE], key].concat());
+            let is_lost = lost.item().is_some_and(|(from, until)| from.first() == Some(&LOST_TABLE) && key < until);
+            lost.status().and_then(|()| if is_lost { Ok(None) } else { db.get(key) })
+        };
+        match read() {
+            Ok(Some(encoded)) => return Ok(postcard::from_bytes(&encoded).ok()),
+            Ok(None) => {}
+            Err(error) => found = Err(engine_error(error)),
+        }
+    }
+    found
+}

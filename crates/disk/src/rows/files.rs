@@ -1,0 +1,299 @@
+//! The files that hold the values of large rows, and the [`Place`] by which the index names a value.
+//!
+//! Invariant: a value is returned only if it matches the checksum in its place, which covers its key too. So a bad
+//! sector, a lost write or a missing file costs the rows that it touched, and is never taken for a value.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fs::{self, File},
+    io,
+    num::NonZeroU64,
+    os::unix::fs::FileExt,
+    path::{Path, PathBuf},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+};
+
+use bytes::Bytes;
+use cobble_host::DiskError;
+use cobble_model::probe::rule;
+use crc_fast::{CrcAlgorithm, Digest};
+use parking_lot::Mutex;
+use rustix::fs::{Advice, fadvise};
+
+use crate::scheduler::CHUNK;
+
+/// A new file is a sixteenth of the store, within these bounds. A small store then takes little room, and in a large
+/// one each of a node's hundred partitions has a stretch of some 400 kB in every file.
+const SMALLEST_FILE: u64 = 1 << 20;
+pub const LARGEST_FILE: u64 = 64 << 20;
+const FILE_SHARE: u64 = 16;
+/// A disk passes over this much in an eighth of the time of a seek.
+const LONGEST_GAP: u64 = CHUNK as u64 / 8;
+
+/// A file's number and an offset in it. Later writes get greater addresses.
+pub type Address = (u32, u32);
+
+/// Where a value lies. Its bytes are the value of the row in the index.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Place {
+    pub file: u32,
+    pub offset: u32,
+    pub len: u32,
+    pub checksum: u32,
+}
+
+impl Place {
+    pub fn of(key: &[u8], value: &[u8], (file, offset): Address) -> Self {
+        Self { file, offset, len: value.len() as u32, checksum: checksum(&[key, value]) }
+    }
+
+    pub fn holds(self, key: &[u8], value: &[u8]) -> bool {
+        self == Self::of(key, value, self.address())
+    }
+
+    pub fn address(self) -> Address {
+        (self.file, self.offset)
+    }
+
+    pub fn end(self) -> u64 {
+        u64::from(self.offset) + u64::from(self.len)
+    }
+
+    pub fn encode(self) -> Bytes {
+        [self.file, self.offset, self.len, self.checksum].map(u32::to_be_bytes).concat().into()
+    }
+
+    pub fn decode(bytes: &[u8]) -> Result<Self, DiskError> {
+        let ([file, offset, len, checksum], []) = bytes.as_chunks() else {
+            return Err(DiskError::Corrupt("a large row names no place".into()));
+        };
+        let [file, offset, len, checksum] = [*file, *offset, *len, *checksum].map(u32::from_be_bytes);
+        Ok(Self { file, offset, len, checksum })
+    }
+}
+
+pub fn checksum(pieces: &[&[u8]]) -> u32 {
+    let mut digest = Digest::new(CrcAlgorithm::Crc32Iscsi);
+    pieces.iter().for_each(|piece| digest.update(piece));
+    digest.finalize() as u32
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Kind {
+    /// Commits in the order in which they came.
+    Log,
+    /// Values alone, in the order of their keys.
+    Sorted,
+}
+
+impl Kind {
+    fn extension(self) -> &'static str {
+        match self {
+            Self::Log => "log",
+            Self::Sorted => "values",
+        }
+    }
+}
+
+pub struct ValueFile {
+    pub number: u32,
+    pub kind: Kind,
+    pub file: File,
+}
+
+impl ValueFile {
+    pub fn size(&self) -> u64 {
+        self.file.metadata().map_or(0, |found| found.len())
+    }
+
+    pub fn read(&self, offset: u64, len: usize) -> io::Result<Bytes> {
+        let mut bytes = vec![0; len];
+        self.file.read_exact_at(&mut bytes, offset)?;
+        Ok(bytes.into())
+    }
+
+    pub fn sync(&self) -> io::Result<()> {
+        if rule("disk_syncs") { self.file.sync_data() } else { Ok(()) }
+    }
+
+    fn name(&self) -> String {
+        name(self.number, self.kind)
+    }
+}
+
+fn name(number: u32, kind: Kind) -> String {
+    format!("{number:08}.{}", kind.extension())
+}
+
+/// The files at one moment. Whoever holds this can read them even after they are deleted.
+pub type FileSet = Arc<BTreeMap<u32, Arc<ValueFile>>>;
+
+pub struct Files {
+    pub folder: PathBuf,
+    /// With the highest number that a file has had. No number is used twice, so no address ever names two values.
+    set: Mutex<(FileSet, u32)>,
+    /// Those in which a read has failed. They are emptied and deleted.
+    suspects: Mutex<BTreeSet<u32>>,
+    /// Whether there is a log that compaction was not told of.
+    overlooked: AtomicBool,
+}
+
+impl Files {
+    pub fn open(folder: &Path, highest_used: u32) -> io::Result<Self> {
+        if !folder.exists() {
+            fs::create_dir(folder)?;
+            sync_folder(&folder.join(".."))?;
+        }
+        let mut set = BTreeMap::new();
+        for path in fs::read_dir(folder)? {
+            let path = path?.path();
+            let number = path.file_stem().and_then(|stem| stem.to_str()?.parse().ok());
+            let is_its = |kind: &Kind| path.extension().is_some_and(|extension| extension == kind.extension());
+            if let Some((number, kind)) = number.zip([Kind::Log, Kind::Sorted].into_iter().find(is_its)) {
+                set.insert(number, Arc::new(ValueFile { number, kind, file: open(&path)? }));
+            }
+        }
+        let highest = set.keys().copied().fold(highest_used, u32::max);
+        Ok(Self {
+            folder: folder.into(),
+            set: (Arc::new(set), highest).into(),
+            suspects: Mutex::default(),
+            overlooked: false.into(),
+        })
+    }
+
+    pub fn current(&self) -> FileSet {
+        self.set.lock().0.clone()
+    }
+
+    /// Adds a file that survives a power cut: an empty one, or the one that is now at `from`.
+    pub fn add(&self, kind: Kind, from: Option<&Path>) -> io::Result<Arc<ValueFile>> {
+        let number = {
+            let highest = &mut self.set.lock().1;
+            *highest += 1;
+            *highest
+        };
+        let path = self.folder.join(name(number, kind));
+        from.map_or(Ok(()), |from| fs::rename(from, &path))?;
+        let file = open(&path).and_then(|file| sync_folder(&self.folder).map(|()| file));
+        let file = Arc::new(ValueFile { number, kind, file: file.inspect_err(|_| _ = fs::remove_file(&path))? });
+        Arc::make_mut(&mut self.set.lock().0).insert(number, file.clone());
+        Ok(file)
+    }
+
+    /// A file that a power cut brings back holds no live value, and is deleted again.
+    pub fn delete(&self, file: &ValueFile) {
+        Arc::make_mut(&mut self.set.lock().0).remove(&file.number);
+        self.suspects.lock().remove(&file.number);
+        if let Err(error) = fs::remove_file(self.folder.join(file.name())) {
+            tracing::warn!("cannot delete {} in {}: {error}", file.name(), self.folder.display());
+        }
+    }
+
+    /// The bytes that the folder holds.
+    pub fn size(&self) -> u64 {
+        self.current().values().map(|file| file.size()).sum()
+    }
+
+    /// How large a new file should be.
+    pub fn target_size(&self) -> u64 {
+        (self.size() / FILE_SHARE).clamp(SMALLEST_FILE, LARGEST_FILE).next_multiple_of(CHUNK as u64)
+    }
+
+    pub fn is_suspect(&self, number: u32) -> bool {
+        self.suspects.lock().contains(&number)
+    }
+
+    pub fn ask_for_survey(&self) {
+        self.overlooked.store(true, Relaxed);
+    }
+
+    /// Whoever is told so must make one.
+    pub fn need_survey(&self) -> bool {
+        self.overlooked.swap(false, Relaxed) || !self.suspects.lock().is_empty()
+    }
+
+    /// Looks in `earlier` first, for a reader that found the place before the value was moved.
+    fn find(&self, earlier: &FileSet, place: Place) -> Option<Arc<ValueFile>> {
+        earlier.get(&place.file).cloned().or_else(|| self.current().get(&place.file).cloned())
+    }
+
+    /// Reads one value, with one seek.
+    pub fn read(&self, earlier: &FileSet, key: &Bytes, place: Place) -> Result<Bytes, DiskError> {
+        let problem = match self.find(earlier, place).map(|file| file.read(place.offset.into(), place.len as usize)) {
+            Some(Ok(value)) if place.holds(key, &value) => return Ok(value),
+            Some(Ok(_)) => "a value fails its checksum".into(),
+            Some(Err(error)) => error.to_string(),
+            None => "the file is gone".into(),
+        };
+        let set = self.set.lock();
+        if set.0.contains_key(&place.file) && self.suspects.lock().insert(place.file) {
+            let (file, folder) = (place.file, self.folder.display());
+            tracing::error!("file {file} in {folder} is damaged at byte {}: {problem}; check this disk", place.offset);
+        }
+        Err(DiskError::BadValue(key.clone()))
+    }
+
+    /// Reads one of the [`stretches`] with one seek, or value by value if part of it is damaged.
+    pub fn read_stretch(&self, earlier: &FileSet, rows: Stretch) -> Vec<(Bytes, Place, Result<Bytes, DiskError>)> {
+        let (first, end) = (rows[0].1, rows.iter().map(|(_, place)| place.end()).max().unwrap_or(0));
+        let len = (end - u64::from(first.offset)) as usize;
+        let whole = self.find(earlier, first).and_then(|file| file.read(first.offset.into(), len).ok());
+        let read = |(key, place): (Bytes, Place)| {
+            let part =
+                whole.as_ref().map(|whole| &whole[(place.offset - first.offset) as usize..][..place.len as usize]);
+            let value = match part.filter(|value| place.holds(&key, value)) {
+                Some(value) => Ok(Bytes::copy_from_slice(value)),
+                None => self.read(earlier, &key, place),
+            };
+            (key, place, value)
+        };
+        rows.into_iter().map(read).collect()
+    }
+}
+
+/// Large rows that lie close together in one file, in the order of their places. It is never empty.
+pub type Stretch = Vec<(Bytes, Place)>;
+
+pub fn stretches(mut rows: Vec<(Bytes, Place)>) -> Vec<Stretch> {
+    rows.sort_unstable_by_key(|(_, place)| *place);
+    let mut stretches = Vec::<Stretch>::new();
+    for (key, place) in rows {
+        let takes = |stretch: &&mut Stretch| {
+            let (first, last) = (stretch[0].1, stretch[stretch.len() - 1].1);
+            let is_near = u64::from(place.offset) <= last.end() + LONGEST_GAP;
+            place.file == first.file && is_near && place.end() - u64::from(first.offset) <= CHUNK as u64
+        };
+        match stretches.last_mut().filter(takes) {
+            Some(stretch) => stretch.push((key, place)),
+            None => stretches.push(vec![(key, place)]),
+        }
+    }
+    stretches
+}
+
+fn open(path: &Path) -> io::Result<File> {
+    let file = File::options().read(true).write(true).create(true).truncate(false).open(path)?;
+    // Whoever wants more than one value asks for it, so reading ahead would only fill the page cache.
+    let _ = fadvise(&file, 0, None, Advice::Random);
+    Ok(file)
+}
+
+fn sync_folder(folder: &Path) -> io::Result<()> {
+    if rule("disk_syncs") { File::open(folder)?.sync_all() } else { Ok(()) }
+}
+
+/// Writes a chunk and sends it on its way to the disk, so that the file's sync does not come with all of them at once.
+pub fn write_behind(file: &File, chunk: &[u8], offset: u64) -> io::Result<()> {
+    file.write_all_at(chunk, offset)?;
+    // On pages that are dirty, this advice only starts their writing.
+    let _ = fadvise(file, offset, NonZeroU64::new(chunk.len() as u64), Advice::DontNeed);
+    Ok(())
+}
+
+pub fn drop_from_page_cache(file: &File) {
+    let _ = fadvise(file, 0, None, Advice::DontNeed);
+}

@@ -1,0 +1,158 @@
+//! Appending commits to the log.
+//!
+//! A sync of a file that grows has to commit the file system's journal too. So each log is filled with zeros before it
+//! is used, and a commit is then two operations: one write and one flush. Where no such spare is ready, the log grows.
+//!
+//! Invariant: no page of a log is written twice. After a start or a failed write, commits go to a new file.
+
+use std::{
+    fs::{self, File},
+    io,
+    os::unix::fs::FileExt,
+    path::PathBuf,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+        mpsc::SyncSender,
+    },
+};
+
+use bytes::Bytes;
+use cobble_host::Batch;
+
+use super::{
+    compaction::Job,
+    files::{Files, Kind, LARGEST_FILE, ValueFile, drop_from_page_cache, write_behind},
+    record::{Checkpoint, Record},
+    upkeep::Task,
+};
+use crate::scheduler::{CHUNK, Scheduler};
+
+struct Active {
+    file: Arc<ValueFile>,
+    /// Of every large row that was written to it.
+    keys: Vec<Bytes>,
+    end: u64,
+    /// How far it was filled with zeros.
+    prepared: u64,
+}
+
+pub struct Log {
+    active: Option<Active>,
+    last: Checkpoint,
+    /// The last commit, for the next record to repeat.
+    repeated: Bytes,
+    upkeep: SyncSender<Task>,
+}
+
+impl Log {
+    pub fn new(last: Checkpoint, upkeep: SyncSender<Task>) -> Self {
+        Self { active: None, last, repeated: Bytes::new(), upkeep }
+    }
+
+    /// Writes and syncs the batch. It counts as failed unless [`Log::confirm`] follows.
+    pub fn append(&mut self, batch: Batch, files: &Files, spare: &Spare, disk: &Scheduler) -> io::Result<Record> {
+        let is_done = |active: &mut Active| {
+            let is_full = active.end >= if spare.is_ready() { active.prepared } else { LARGEST_FILE };
+            is_full || files.is_suspect(active.file.number)
+        };
+        if self.active.as_mut().is_some_and(is_done) {
+            self.seal(files);
+        }
+        let active = match &mut self.active {
+            Some(active) => active,
+            none => {
+                let file = spare.take(files)?;
+                none.insert(Active { end: 0, prepared: file.size(), file, keys: Vec::new() })
+            }
+        };
+        let (log, offset) = (&active.file, active.end);
+        let record = Record::new(batch, (log.number, offset as u32), self.last, &self.repeated)?;
+        let written = disk.sync(record.bytes.len(), || {
+            log.file.write_all_at(&record.bytes, offset)?;
+            log.sync()
+        });
+        if let Err(error) = written {
+            self.seal(files);
+            return Err(error);
+        }
+        active.end += record.bytes.len() as u64;
+        active.keys.extend(record.values.iter().map(|(key, ..)| key.clone()));
+        Ok(record)
+    }
+
+    /// The checkpoint of an index that holds the record.
+    pub fn checkpoint_at(&self, record: &Record) -> Checkpoint {
+        Checkpoint { last: record.commit.at, ..self.last }
+    }
+
+    pub fn confirm(&mut self, record: &Record) {
+        (self.last, self.repeated) = (self.checkpoint_at(record), record.encoded.clone());
+    }
+
+    /// How many bytes longer the log has become with the record that was just appended.
+    pub fn growth(&self, record: &Record) -> u64 {
+        let beyond = self.active.as_ref().map_or(0, |active| active.end.saturating_sub(active.prepared));
+        beyond.min(record.bytes.len() as u64)
+    }
+
+    /// The number of the file that is being appended to.
+    pub fn active(&self) -> Option<u32> {
+        self.active.as_ref().map(|active| active.file.number)
+    }
+
+    pub fn seal(&mut self, files: &Files) {
+        let Some(Active { file, keys, end, .. }) = self.active.take() else { return };
+        if end == 0 {
+            files.delete(&file);
+        } else if self.upkeep.try_send(Task::Compact(Job { files: vec![file], keys })).is_err() {
+            files.ask_for_survey();
+        }
+    }
+}
+
+/// The next log, filled with zeros in the background.
+pub struct Spare {
+    path: PathBuf,
+    ready: AtomicBool,
+}
+
+impl Spare {
+    pub fn new(files: &Files) -> Self {
+        let path = files.folder.join("spare");
+        Self { ready: path.exists().into(), path }
+    }
+
+    pub fn is_ready(&self) -> bool {
+        self.ready.load(Relaxed)
+    }
+
+    pub fn size(&self) -> u64 {
+        fs::metadata(&self.path).map_or(0, |found| found.len())
+    }
+
+    fn take(&self, files: &Files) -> io::Result<Arc<ValueFile>> {
+        let was_ready = self.is_ready();
+        let taken = files.add(Kind::Log, was_ready.then_some(&self.path));
+        self.ready.fetch_and(!was_ready, Relaxed);
+        taken
+    }
+
+    /// Only one thread may call this. It gives up as soon as `go_on` says no.
+    pub fn prepare(&self, size: u64, disk: &Scheduler, go_on: impl Fn() -> io::Result<()>) -> io::Result<()> {
+        let (draft, zeros) = (self.path.with_extension("new"), vec![0; CHUNK]);
+        let fill = || {
+            let file = File::create(&draft)?;
+            for offset in (0..size).step_by(CHUNK) {
+                go_on()?;
+                disk.in_background(|| write_behind(&file, &zeros, offset))?;
+            }
+            file.sync_data()?;
+            drop_from_page_cache(&file);
+            fs::rename(&draft, &self.path)
+        };
+        fill().inspect_err(|_| _ = fs::remove_file(&draft))?;
+        self.ready.store(true, Relaxed);
+        Ok(())
+    }
+}

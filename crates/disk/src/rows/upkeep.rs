@@ -1,0 +1,174 @@
+//! The store's one background thread: it prepares the next log, compacts, and keeps the index in the page cache.
+
+use std::{
+    fs::{self, File},
+    io::{self, Read},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+        mpsc::{self, Receiver, SyncSender},
+    },
+    thread::{self, JoinHandle},
+    time::{Duration, Instant},
+};
+
+use cobble_host::{DiskError, disk::DiskFuture};
+use futures::FutureExt;
+use tokio::sync::oneshot;
+
+use super::{
+    compaction::{Job, compact, survey},
+    engine::Engine,
+    file_error,
+};
+use crate::scheduler::CHUNK;
+
+const TICK: Duration = Duration::from_secs(1);
+/// Logs whose keys may wait in memory.
+const MAX_TASKS: usize = 4;
+
+/// A file is rewritten once a third of it is dead. On a full node, once a thirty-second is.
+const TOLERANCE: u64 = 3;
+const TOLERANCE_WHEN_FULL: u64 = 32;
+/// The index is surveyed again once one large row in this many has gone.
+const SURVEY_SHARE: u64 = 16;
+/// After a survey, or a failure, the thread leaves the same work alone for this many times as long as it took.
+const REST: u32 = 20;
+
+/// Reading the index this often, in bytes a second, takes a five-hundredth of a core.
+const WARMING_PACE: f64 = 10e6;
+const SHORTEST_WARMING_PAUSE: Duration = Duration::from_secs(20);
+
+pub enum Task {
+    Compact(Job),
+    Reclaim(oneshot::Sender<Result<(), DiskError>>),
+    Stop,
+}
+
+pub fn channel() -> (SyncSender<Task>, Receiver<Task>) {
+    mpsc::sync_channel(MAX_TASKS)
+}
+
+/// Stops the thread when it is dropped.
+pub struct Upkeep {
+    ask: SyncSender<Task>,
+    stop: Arc<AtomicBool>,
+    thread: Option<JoinHandle<()>>,
+}
+
+impl Upkeep {
+    pub fn start(engine: Arc<Engine>, ask: SyncSender<Task>, tasks: Receiver<Task>) -> io::Result<Self> {
+        let (stop, now) = (Arc::<AtomicBool>::default(), Instant::now());
+        let worker =
+            Worker { engine, stop: stop.clone(), large_rows: None, next_survey: now, next_warming: now, trouble: None };
+        let thread = thread::Builder::new().name("rows-upkeep".into()).spawn(move || worker.run(&tasks))?;
+        Ok(Self { ask, stop, thread: Some(thread) })
+    }
+
+    pub fn reclaim(&self) -> DiskFuture<()> {
+        let (tell, told) = oneshot::channel();
+        let _ = self.ask.try_send(Task::Reclaim(tell));
+        told.map(|told| told.unwrap_or(Err(DiskError::Busy))).boxed()
+    }
+}
+
+impl Drop for Upkeep {
+    fn drop(&mut self) {
+        self.stop.store(true, Relaxed);
+        let _ = self.ask.try_send(Task::Stop);
+        let _ = self.thread.take().map(JoinHandle::join);
+    }
+}
+
+struct Worker {
+    engine: Arc<Engine>,
+    stop: Arc<AtomicBool>,
+    /// As the last survey counted them. `None` calls for another.
+    large_rows: Option<u64>,
+    next_survey: Instant,
+    next_warming: Instant,
+    /// The last failure, which is logged only once.
+    trouble: Option<String>,
+}
+
+impl Worker {
+    fn run(mut self, tasks: &Receiver<Task>) {
+        let mut task = None;
+        while self.go_on().is_ok() {
+            self.keep_index_warm();
+            let outcomes = [self.prepare_log(), task.map_or(Ok(()), |task| self.perform(task)), self.survey_if_due()];
+            self.engine.measure();
+            let trouble = outcomes.into_iter().find_map(Result::err).map(|error| error.to_string());
+            if let Some(trouble) = trouble.as_ref().filter(|_| self.trouble.is_none() && self.go_on().is_ok()) {
+                tracing::warn!("cannot tidy {} for now: {trouble}", self.engine.files.folder.display());
+            }
+            self.trouble = trouble;
+            task = tasks.recv_timeout(TICK).ok();
+        }
+    }
+
+    fn go_on(&self) -> io::Result<()> {
+        if self.stop.load(Relaxed) { Err(io::Error::other("the store is closing")) } else { Ok(()) }
+    }
+
+    fn prepare_log(&self) -> Result<(), DiskError> {
+        let Engine { spare, files, disk, .. } = &*self.engine;
+        if spare.is_ready() {
+            return Ok(());
+        }
+        spare.prepare(files.target_size(), disk, || self.go_on()).map_err(file_error)
+    }
+
+    fn perform(&mut self, task: Task) -> Result<(), DiskError> {
+        match task {
+            Task::Compact(job) => compact(&self.engine, job, &|| self.go_on()).inspect_err(|_| self.large_rows = None),
+            Task::Reclaim(tell) => {
+                self.engine.log.lock().seal(&self.engine.files);
+                let outcome = self.survey(TOLERANCE_WHEN_FULL);
+                self.engine.db.compact_range(None::<&[u8]>, None::<&[u8]>);
+                self.engine.measure();
+                let _ = tell.send(outcome.clone());
+                outcome
+            }
+            Task::Stop => Ok(()),
+        }
+    }
+
+    fn survey_if_due(&mut self) -> Result<(), DiskError> {
+        let has_changed = |rows: u64| self.engine.removed.load(Relaxed) > rows / SURVEY_SHARE;
+        let is_wanted = || self.large_rows.is_none_or(has_changed) || self.engine.files.need_survey();
+        if Instant::now() >= self.next_survey && is_wanted() { self.survey(TOLERANCE) } else { Ok(()) }
+    }
+
+    fn survey(&mut self, tolerance: u64) -> Result<(), DiskError> {
+        self.large_rows = None;
+        let began = Instant::now();
+        let found = survey(&self.engine, tolerance);
+        self.next_survey = Instant::now() + (began.elapsed() * REST).max(TICK * 2);
+        let found = found?;
+        for job in found.jobs {
+            // A full disk may have room for a log only once some of these are gone.
+            let _ = self.prepare_log();
+            compact(&self.engine, job, &|| self.go_on())?;
+        }
+        self.large_rows = (!found.is_partial).then_some(found.large_rows);
+        Ok(())
+    }
+
+    /// Reads the index through, if the page cache has room for it. After a start that replaces a seek for each of its
+    /// pages. Later it keeps those that are seldom used from being pushed out by what is used only once.
+    fn keep_index_warm(&mut self) {
+        let size = if Instant::now() < self.next_warming { return } else { self.engine.index_size() };
+        // The caches take about half of the memory, and leave the rest to the page cache.
+        if size > self.engine.cache_size() {
+            return;
+        }
+        let tables = fs::read_dir(&self.engine.index_folder).into_iter().flatten().flatten().map(|file| file.path());
+        let mut chunk = vec![0; CHUNK];
+        for mut table in tables.filter(|path| path.extension().is_some_and(|it| it == "sst")).flat_map(File::open) {
+            while self.go_on().is_ok() && table.read(&mut chunk).is_ok_and(|read| read > 0) {}
+        }
+        self.next_warming =
+            Instant::now() + Duration::from_secs_f64(size as f64 / WARMING_PACE).max(SHORTEST_WARMING_PAUSE);
+    }
+}

@@ -1,0 +1,197 @@
+//! Reading rows.
+//!
+//! A read is first tried on the caller's thread with the disk forbidden, which answers from the write buffers, the
+//! filters and the caches without a hop between threads. Only the rest waits its turn with the [scheduler](crate::scheduler).
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use cobble_host::{DiskError, Row, Rows, Scan, disk::DiskFuture};
+use futures::{FutureExt, future::try_join_all};
+use rust_rocksdb::{ReadOptions, ReadTier, Snapshot};
+
+use super::{
+    engine::Engine,
+    files::{FileSet, Place, stretches},
+    is_large,
+};
+use crate::scheduler::Lane;
+
+/// The most keys tried on the caller's thread, at a microsecond or two each.
+const MAX_INLINE_KEYS: usize = 64;
+
+/// With the files that its places name. `None` follows every commit.
+type Moment<'a> = Option<(Snapshot<'a>, FileSet)>;
+
+self_cell::self_cell! {
+    struct EngineAt {
+        owner: Arc<Engine>,
+        #[covariant]
+        dependent: Moment,
+    }
+}
+
+/// The rows, as they are or as they were at one moment.
+#[derive(Clone)]
+pub struct View {
+    at: Arc<EngineAt>,
+    is_background: bool,
+}
+
+impl View {
+    pub fn live(engine: Arc<Engine>) -> Self {
+        Self { at: Arc::new(EngineAt::new(engine, |_| None)), is_background: false }
+    }
+
+    pub fn frozen(engine: Arc<Engine>) -> Self {
+        let at = EngineAt::new(engine, |engine| {
+            loop {
+                let (files, snapshot) = (engine.files.current(), engine.db.snapshot());
+                if Arc::ptr_eq(&files, &engine.files.current()) {
+                    return Some((snapshot, files));
+                }
+            }
+        });
+        Self { at: Arc::new(at), is_background: false }
+    }
+
+    fn engine(&self) -> &Engine {
+        self.at.borrow_owner()
+    }
+
+    /// Call this before looking up the places that are to be read in them.
+    fn files(&self) -> FileSet {
+        self.at.borrow_dependent().as_ref().map_or_else(|| self.engine().files.current(), |(_, files)| files.clone())
+    }
+
+    fn options(&self, tier: ReadTier) -> ReadOptions {
+        let mut options = ReadOptions::default();
+        options.set_read_tier(tier);
+        options.fill_cache(!self.is_background);
+        if let Some((snapshot, _)) = self.at.borrow_dependent() {
+            options.set_snapshot(snapshot);
+        }
+        options
+    }
+
+    fn schedule<T: Send + 'static>(
+        &self,
+        [for_members, for_background]: [Lane; 2],
+        read: impl FnOnce(&Self) -> Result<T, DiskError> + Send + 'static,
+    ) -> DiskFuture<T> {
+        let view = self.clone();
+        self.engine().disk.run(if self.is_background { for_background } else { for_members }, move || read(&view))
+    }
+
+    pub fn get_cached(&self, key: &[u8]) -> Option<Bytes> {
+        let found = self.engine().db.get_pinned_opt(key, &self.options(ReadTier::BlockCache)).ok()??;
+        if is_large(key) {
+            self.engine().values.get(Place::decode(&found).ok()?.address())
+        } else {
+            Some(Bytes::copy_from_slice(&found))
+        }
+    }
+
+    /// Appends to `found` what the index has for the keys that it does not cover yet, up to the first failure.
+    fn look_up(
+        &self,
+        keys: &[Bytes],
+        found: &mut Vec<Option<Bytes>>,
+        tier: ReadTier,
+    ) -> Result<(), rust_rocksdb::Error> {
+        let options = self.options(tier);
+        for key in &keys[found.len()..] {
+            let value = self.engine().db.get_pinned_opt(key, &options)?;
+            found.push(value.map(|value| Bytes::copy_from_slice(&value)));
+        }
+        Ok(())
+    }
+
+    async fn read_value(&self, files: FileSet, key: Bytes, place: Place) -> Result<Bytes, DiskError> {
+        let cached = move |view: &Self| (!view.is_background).then(|| view.engine().values.get(place.address()))?;
+        if let Some(value) = cached(self) {
+            return Ok(value);
+        }
+        let read = move |view: &Self| {
+            // A read that was ahead in the queue may have brought it.
+            if let Some(value) = cached(view) {
+                return Ok(value);
+            }
+            let value = view.engine().files.read(&files, &key, place)?;
+            if !view.is_background {
+                view.engine().values.was_read(place.address(), value.clone());
+            }
+            Ok(value)
+        };
+        self.schedule(SEEKS, read).await
+    }
+
+    fn scan_index(&self, scan: Scan) -> Result<Vec<Row>, DiskError> {
+        let mut options = self.options(ReadTier::All);
+        options.set_iterate_upper_bound(scan.until.to_vec());
+        let mut cursor = self.engine().db.raw_iterator_opt(options);
+        let (mut rows, mut bytes) = (Vec::new(), 0);
+        cursor.seek(&scan.from);
+        while let Some((key, value)) = cursor.item() {
+            bytes += key.len() + if is_large(key) { Place::decode(value)?.len as usize } else { value.len() };
+            rows.push((Bytes::copy_from_slice(key), Bytes::copy_from_slice(value)));
+            if rows.len() >= scan.max_rows || bytes >= scan.max_bytes {
+                break;
+            }
+            cursor.next();
+        }
+        cursor.status().map_err(|error| self.engine().error(error))?;
+        Ok(rows)
+    }
+
+    /// Replaces the places in `rows` with their values, which it reads in the order of the disk.
+    async fn read_values(&self, files: FileSet, rows: Vec<Row>) -> Result<Vec<Row>, DiskError> {
+        let places = rows.into_iter().map(|(key, place)| Ok((key, Place::decode(&place)?)));
+        let reads = stretches(places.collect::<Result<_, DiskError>>()?).into_iter().map(|stretch| {
+            let files = files.clone();
+            self.schedule(SEEKS, move |view| Ok(view.engine().files.read_stretch(&files, stretch)))
+        });
+        let mut found: Vec<_> = try_join_all(reads).await?.into_iter().flatten().collect();
+        found.sort_unstable_by(|a, b| a.0.cmp(&b.0));
+        found.into_iter().map(|(key, _, value)| Ok((key, value?))).collect()
+    }
+}
+
+const LOOKUPS: [Lane; 2] = [Lane::Lookup, Lane::BackgroundLookup];
+const SEEKS: [Lane; 2] = [Lane::Seek, Lane::BackgroundSeek];
+
+impl Rows for View {
+    fn get(&self, keys: Vec<Bytes>) -> DiskFuture<Vec<Option<Bytes>>> {
+        let files = keys.iter().any(|key| is_large(key)).then(|| self.files());
+        let mut found = Vec::with_capacity(keys.len());
+        let is_found = keys.len() <= MAX_INLINE_KEYS && self.look_up(&keys, &mut found, ReadTier::BlockCache).is_ok();
+        let view = self.clone();
+        Box::pin(async move {
+            let look_up_rest = |view: &Self, keys: Vec<Bytes>, mut found| {
+                view.look_up(&keys, &mut found, ReadTier::All).map_err(|error| view.engine().error(error))?;
+                Ok((keys, found))
+            };
+            let (keys, mut found) = match is_found {
+                true => (keys, found),
+                false => view.schedule(LOOKUPS, move |view| look_up_rest(view, keys, found)).await?,
+            };
+            for (key, found) in keys.into_iter().zip(&mut found).filter(|(key, _)| is_large(key)) {
+                if let Some((found, files)) = found.as_mut().zip(files.clone()) {
+                    *found = view.read_value(files, key, Place::decode(found)?).await?;
+                }
+            }
+            Ok(found)
+        })
+    }
+
+    fn scan(&self, scan: Scan) -> DiskFuture<Vec<Row>> {
+        let large = is_large(&scan.from).then(|| (self.clone(), self.files()));
+        let rows = self.schedule(LOOKUPS, move |view| view.scan_index(scan));
+        let Some((view, files)) = large else { return rows };
+        async move { view.read_values(files, rows.await?).await }.boxed()
+    }
+
+    fn background(&self) -> Arc<dyn Rows> {
+        Arc::new(Self { at: self.at.clone(), is_background: true })
+    }
+}

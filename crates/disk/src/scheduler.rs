@@ -1,0 +1,283 @@
+//! Shares one disk's operations between members' reads, syncs and background work.
+//!
+//! A spinning disk does about 150 operations a second, and whatever is handed to the kernel can be neither reordered
+//! nor taken back. So reads wait here instead, in one queue for each [`Lane`], and only a few reach the disk at once.
+//! A read whose caller has gone is dropped, and one that would wait too long is refused before it waits at all.
+//!
+//! Syncs do not queue. The scheduler sees how long they take, and on a disk that cannot keep up it spaces them out, so
+//! that each carries more changes. That spacing is its one measure of how slow the disk is: background work rests in
+//! proportion to it, and on a fast disk nothing rests at all.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    fs,
+    os::unix::fs::MetadataExt,
+    path::Path,
+    sync::Arc,
+    thread,
+    time::{Duration, Instant},
+};
+
+use cobble_host::{DiskError, disk::DiskFuture};
+use futures::{FutureExt, future::ready};
+use parking_lot::Mutex;
+use tokio::sync::oneshot;
+
+/// What a spinning disk transfers in the time of one seek. Background work reads and writes this much at once.
+pub const CHUNK: usize = 1 << 20;
+const SEEK: Duration = Duration::from_millis(8);
+
+/// At two operations each, syncs this far apart take a third of a spinning disk.
+const LONGEST_SYNC_INTERVAL: Duration = Duration::from_millis(40);
+/// A slow sync adds this fraction of its delay to the interval, and every sync takes this fraction of the interval off.
+/// So the interval stays long while more than one sync in fifty is slow, and a fast disk's rare hiccup hardly shows.
+const INTERVAL_GROWTH: u32 = 8;
+const INTERVAL_DECAY: u32 = 512;
+/// Background work rests for this many sync intervals after each operation: at worst it gets 12 operations a second.
+const BACKGROUND_REST: u32 = 2;
+/// Background work does not rest on a disk that nobody else has used for this long.
+const IDLE_AFTER: Duration = Duration::from_secs(1);
+
+/// A burst, such as a page of thumbnails, may queue this long. A queue that has not been empty for as long is overload,
+/// which waiting does not cure, and it is kept short. The idea is that of CoDel.
+const BURST_WAIT: Duration = Duration::from_millis(1500);
+const OVERLOAD_WAIT: Duration = Duration::from_millis(250);
+/// Each read moves the mean time of its lane by one part in this many.
+const SMOOTHING: u32 = 32;
+
+/// Lookups read an index, which is nearly always in the page cache, and must not wait behind seeks.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Lane {
+    Lookup,
+    Seek,
+    BackgroundLookup,
+    BackgroundSeek,
+}
+
+impl Lane {
+    fn is_background(self) -> bool {
+        matches!(self, Self::BackgroundLookup | Self::BackgroundSeek)
+    }
+
+    /// Four reads let the disk order its seeks, and hold up a sync for no more than one interval.
+    fn threads(self) -> u32 {
+        match self {
+            Self::Lookup | Self::Seek | Self::BackgroundLookup => 4,
+            Self::BackgroundSeek => 1,
+        }
+    }
+}
+
+/// Returns whether it ran, which it does not if its caller has gone.
+type Job = Box<dyn FnOnce() -> bool + Send>;
+
+#[derive(Default)]
+struct Queue {
+    waiting: VecDeque<Job>,
+    running: u32,
+    mean_time: Duration,
+    /// Since when every thread has been taken.
+    saturated: Option<Instant>,
+}
+
+impl Queue {
+    /// How long a new job would take, with its time in the queue.
+    fn wait(&self, lane: Lane) -> Duration {
+        self.mean_time + self.mean_time * self.waiting.len() as u32 / lane.threads()
+    }
+
+    fn is_too_long(&self, lane: Lane) -> bool {
+        let Some(since) = self.saturated else { return false };
+        self.wait(lane) - self.mean_time > if since.elapsed() > BURST_WAIT { OVERLOAD_WAIT } else { BURST_WAIT }
+    }
+}
+
+#[derive(Default)]
+struct Pace {
+    sync_interval: Duration,
+    last_sync: Option<Instant>,
+    last_use: Option<Instant>,
+}
+
+#[derive(Default)]
+pub struct Scheduler {
+    queues: [Mutex<Queue>; 4],
+    pace: Mutex<Pace>,
+}
+
+impl Scheduler {
+    /// The scheduler of the disk on which `folder` lies. Rows and blocks on one disk get the same.
+    pub fn of(folder: &Path) -> Arc<Self> {
+        static BY_DEVICE: Mutex<BTreeMap<u64, Arc<Scheduler>>> = Mutex::new(BTreeMap::new());
+        let device = fs::metadata(folder).map_or(0, |found| found.dev());
+        BY_DEVICE.lock().entry(device).or_default().clone()
+    }
+
+    /// Runs `read` on a blocking thread when its turn comes.
+    pub fn run<T: Send + 'static>(
+        self: &Arc<Self>,
+        lane: Lane,
+        read: impl FnOnce() -> Result<T, DiskError> + Send + 'static,
+    ) -> DiskFuture<T> {
+        let mut queue = self.queues[lane as usize].lock();
+        if !lane.is_background() && queue.is_too_long(lane) {
+            return ready(Err(DiskError::Busy)).boxed();
+        }
+        let (tell, told) = oneshot::channel();
+        queue.waiting.push_back(Box::new(move || !tell.is_closed() && tell.send(read()).is_ok()));
+        if queue.running < lane.threads() {
+            queue.running += 1;
+            let scheduler = self.clone();
+            tokio::task::spawn_blocking(move || scheduler.work_off(lane));
+        } else {
+            queue.saturated.get_or_insert_with(Instant::now);
+        }
+        told.map(|told| told.unwrap_or_else(|_| Err(DiskError::Io("a read was broken off".into())))).boxed()
+    }
+
+    fn work_off(&self, lane: Lane) {
+        let mut took = None;
+        while let Some(job) = self.next_job(lane, took) {
+            let began = Instant::now();
+            let ran = if lane.is_background() { self.in_background(job) } else { job() };
+            took = ran.then(|| began.elapsed());
+            if lane == Lane::Seek {
+                self.pace.lock().last_use = Some(began);
+            }
+        }
+    }
+
+    fn next_job(&self, lane: Lane, last_took: Option<Duration>) -> Option<Job> {
+        let mut queue = self.queues[lane as usize].lock();
+        if let Some(took) = last_took {
+            queue.mean_time = (queue.mean_time * (SMOOTHING - 1) + took) / SMOOTHING;
+        }
+        let job = queue.waiting.pop_front();
+        if job.is_none() {
+            (queue.running, queue.saturated) = (queue.running - 1, None);
+        }
+        job
+    }
+
+    /// Does a step of background work on this thread, and then rests for as much of it as reached the disk.
+    pub fn in_background<T>(&self, step: impl FnOnce() -> T) -> T {
+        let rest = {
+            let pace = self.pace.lock();
+            let is_shared = pace.last_use.is_some_and(|used| used.elapsed() < IDLE_AFTER);
+            pace.interval().filter(|_| is_shared).map(|interval| interval * BACKGROUND_REST)
+        };
+        let Some(rest) = rest else { return step() };
+        let before = bytes_moved_by_this_thread();
+        let outcome = step();
+        let bytes = bytes_moved_by_this_thread().saturating_sub(before);
+        if bytes > 0 {
+            thread::sleep(rest.mul_f64((bytes as f64 / CHUNK as f64).max(1.0)));
+        }
+        outcome
+    }
+
+    /// Runs `write`, which writes and syncs this many bytes, and learns from its time how slow the disk is.
+    pub fn sync<T>(&self, bytes: usize, write: impl FnOnce() -> T) -> T {
+        let began = Instant::now();
+        self.pace.lock().last_sync = Some(began);
+        let outcome = write();
+        self.pace.lock().learn(bytes, began.elapsed());
+        outcome
+    }
+
+    pub fn until_next_sync(&self) -> Duration {
+        let pace = self.pace.lock();
+        let left = |(last, interval): (Instant, Duration)| interval.saturating_sub(last.elapsed());
+        pace.last_sync.zip(pace.interval()).map_or(Duration::ZERO, left)
+    }
+
+    /// How long a member's seek would now take, with its time in the queue.
+    pub fn wait(&self) -> Duration {
+        self.queues[Lane::Seek as usize].lock().wait(Lane::Seek)
+    }
+}
+
+impl Pace {
+    /// `None` on a disk that keeps up.
+    fn interval(&self) -> Option<Duration> {
+        Some(self.sync_interval).filter(|&interval| interval > SEEK)
+    }
+
+    fn learn(&mut self, bytes: usize, took: Duration) {
+        let delay = took.saturating_sub(SEEK * (1 + bytes / CHUNK) as u32).min(LONGEST_SYNC_INTERVAL);
+        let interval = self.sync_interval - self.sync_interval / INTERVAL_DECAY + delay / INTERVAL_GROWTH;
+        self.sync_interval = interval.min(LONGEST_SYNC_INTERVAL);
+        self.last_use = self.last_sync;
+    }
+}
+
+/// What this thread has read from disks and written to them. Reads that the page cache answered do not count.
+fn bytes_moved_by_this_thread() -> u64 {
+    let counts = fs::read_to_string("/proc/thread-self/io").unwrap_or_default();
+    let count = |line: &str| line.strip_prefix("read_bytes: ").or(line.strip_prefix("write_bytes: "))?.parse().ok();
+    counts.lines().filter_map::<u64, _>(count).sum()
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::{
+        Barrier,
+        atomic::{AtomicU32, Ordering::Relaxed},
+    };
+
+    use super::*;
+
+    /// Takes every thread for members' seeks until the barrier is waited on, on a disk whose seeks take 100 ms.
+    fn occupied() -> (Arc<Scheduler>, Arc<Barrier>, Vec<DiskFuture<()>>) {
+        let (scheduler, threads) = (Arc::<Scheduler>::default(), Lane::Seek.threads() as usize);
+        scheduler.queues[Lane::Seek as usize].lock().mean_time = Duration::from_millis(100);
+        let barrier = Arc::new(Barrier::new(threads + 1));
+        let hold = |barrier: Arc<Barrier>| {
+            scheduler.run(Lane::Seek, move || {
+                (0..2).for_each(|_| _ = barrier.wait());
+                Ok(())
+            })
+        };
+        let holders = (0..threads).map(|_| hold(barrier.clone())).collect();
+        barrier.wait();
+        (scheduler, barrier, holders)
+    }
+
+    #[tokio::test]
+    async fn a_read_whose_caller_has_gone_never_reaches_the_disk() {
+        let (scheduler, barrier, _holders) = occupied();
+        let reads = Arc::new(AtomicU32::new(0));
+        let read = |reads: Arc<AtomicU32>| scheduler.run(Lane::Seek, move || Ok(reads.fetch_add(1, Relaxed)));
+        (0..10).for_each(|_| drop(read(reads.clone())));
+        let kept = read(reads.clone());
+        barrier.wait();
+        kept.await.unwrap();
+        assert_eq!(reads.load(Relaxed), 1);
+    }
+
+    #[tokio::test]
+    async fn a_long_queue_turns_seeks_away_but_neither_lookups_nor_background_work() {
+        let (scheduler, barrier, _holders) = occupied();
+        let seeks: Vec<_> = (0..100).map(|_| scheduler.run(Lane::Seek, || Ok(()))).collect();
+        for lane in [Lane::Lookup, Lane::BackgroundLookup, Lane::BackgroundSeek] {
+            scheduler.run(lane, || Ok(())).await.unwrap();
+        }
+        barrier.wait();
+        let outcomes = futures::future::join_all(seeks).await;
+        assert!(outcomes[..10].iter().all(Result::is_ok));
+        assert!(matches!(outcomes[99], Err(DiskError::Busy)));
+        scheduler.run(Lane::Seek, || Ok(())).await.unwrap();
+    }
+
+    #[test]
+    fn syncs_are_spaced_out_only_where_many_are_slow() {
+        let interval_after = |one_slow_in: u32| {
+            let mut pace = Pace::default();
+            (0..10_000).for_each(|n| pace.learn(4096, SEEK * if n % one_slow_in == 0 { 10 } else { 0 }));
+            pace.sync_interval
+        };
+        assert_eq!(interval_after(1), LONGEST_SYNC_INTERVAL);
+        assert!(interval_after(50) > LONGEST_SYNC_INTERVAL * 3 / 4);
+        assert!(interval_after(2000) < Duration::from_millis(1));
+    }
+}
