@@ -256,3 +256,61 @@ def test_what_is_not_supported_for_buckets(s3, bucket, url):
     ]:
         with refused("NotImplemented"):
             operation(Bucket=bucket, **options)
+
+
+@pytest.mark.parametrize(
+    "method, query, headers, body, code",
+    [
+        ("PUT", "?tagging&acl", {}, b"", "NotImplemented"),
+        ("PUT", "?x-id=UploadPart", {}, b"part", "InvalidRequest"),
+        ("PUT", "?X-Amz-Write-Offset-Bytes=9", {}, b"more", "NotImplemented"),
+        ("PUT", "?x-amz-acl=private", {"x-amz-acl": "public-read"}, b"", "InvalidArgument"),
+        ("PUT", "", {"Content-Range": "bytes 2-3/9"}, b"xx", "NotImplemented"),
+        ("PUT", "", {"x-amz-rename-source": "other"}, b"", "NotImplemented"),
+        ("PUT", "", {"x-amz-copy-source-range": "bytes=0-1"}, b"", "NotImplemented"),
+        ("PUT", "", {"x-amz-tagging": "a=%ff"}, b"", "InvalidTag"),
+        ("PUT", "", {"x-amz-tagging": "a=%01"}, b"", "InvalidTag"),
+        ("PUT", "%01", {}, b"", "InvalidArgument"),
+        ("DELETE", "?tagging=no", {}, b"", "NotImplemented"),
+        ("DELETE", "?versionId=null&versionId=null", {}, b"", "InvalidArgument"),
+        ("DELETE", "?%01", {}, b"", "NotImplemented"),
+        ("DELETE", "", {"Range": "bytes=0-1"}, b"", "NotImplemented"),
+        ("DELETE", "", {}, b"<Tagging/>", "UnexpectedContent"),
+    ],
+)
+def test_a_change_that_is_not_wholly_understood(cluster, url, method, query, headers, body, code):
+    assert signed(cluster.key, method, url + query, headers, body).code == code
+
+
+@pytest.mark.parametrize(
+    "rule",
+    [
+        "<Filter>tmp/</Filter><Expiration><Days>1</Days></Expiration>",
+        '<Filter Prefix="tmp/"/><Expiration><Days>1</Days></Expiration>',
+        "<Filter><Prefix><?x tmp/?></Prefix></Filter><Expiration><Days>1</Days></Expiration>",
+        "<Filter/><Expiration><Days>1e3</Days></Expiration>",
+        "<Filter/><Expiration><Days>1</Days></Expiration></Rule><Prefix>tmp/</Prefix><Rule>",
+    ],
+)
+def test_xml_that_is_not_wholly_understood(cluster, url, rule):
+    rules = f"<LifecycleConfiguration><Rule><Status>Enabled</Status>{rule}</Rule></LifecycleConfiguration>"
+    assert signed(cluster.key, "PUT", url.removesuffix("/k") + "?lifecycle", body=rules.encode()).code == "MalformedXML"
+
+
+def test_every_way_to_write_text_in_xml_names_the_same_key(cluster, s3, bucket, url):
+    s3.put_object(Bucket=bucket, Key="k<&\r\U0001f600", Body=b"")
+    key = "k<!-- no part of it --><![CDATA[<]]>&amp;&#13;&#x1F600;"
+    body = f"\ufeff<?xml version='1.0' encoding='utf8'?>\r\n<Delete>\r\n<Object><Key>{key}</Key></Object></Delete>"
+    assert signed(cluster.key, "POST", url.removesuffix("/k") + "?delete", body=body.encode()).status == 200
+
+
+def test_a_policy_with_a_field_twice(s3, bucket):
+    twice = '{"Statement": {"Effect": "Deny", "Effect": "Allow", "Principal": "*", "Action": "*", "Resource": "*"}}'
+    with refused("MalformedPolicy"):
+        s3.put_bucket_policy(Bucket=bucket, Policy=twice)
+
+
+@pytest.mark.parametrize("method, query", [("POST", "?delete"), ("POST", "/k?uploadId=1"), ("PUT", "?policy"), ("PUT", "")])
+def test_rights_are_judged_before_a_body_is_read(cluster, url, method, query):
+    """The body never comes, so waiting for it would end in RequestTimeout."""
+    assert answer(begin(method, url.removesuffix("/k") + query, {"Content-Length": 1000})).code == "AccessDenied"

@@ -220,3 +220,19 @@ def test_a_key_that_may_only_write_cannot_read_by_publishing_or_copying(s3, vict
         )
     with refused("AccessDenied"):
         thief.s3.list_multipart_uploads(Bucket=victim.bucket)
+
+
+def test_a_members_page_cannot_act_as_the_shared_origin(cluster, s3, bucket):
+    s3.put_object(Bucket=bucket, Key="page", Body=b"<script></script>", ContentType="text/html", ACL="public-read")
+    headers = send("GET", f"{cluster.nodes[0].s3_url}/{bucket}/page").headers
+    assert (headers["Content-Security-Policy"], headers["X-Content-Type-Options"]) == ("sandbox", "nosniff")
+
+
+def test_a_public_listing_does_not_show_the_operators_label_for_its_owner(cluster, s3, bucket):
+    s3.put_bucket_acl(Bucket=bucket, ACL="public-read")
+    s3.put_object(Bucket=bucket, Key="k")
+    s3.create_multipart_upload(Bucket=bucket, Key="k")
+    assert s3.list_objects(Bucket=bucket)["Contents"][0]["Owner"]["DisplayName"]
+    for query in ("", "?list-type=2&fetch-owner=true", "?versions", "?uploads"):
+        listing = send("GET", f"{cluster.nodes[0].s3_url}/{bucket}{query}").body
+        assert b"<Owner>" in listing and b"DisplayName" not in listing

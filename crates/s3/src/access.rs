@@ -14,7 +14,7 @@ use crate::{
     call::Call,
     error::{Refusal, Result},
     ops::object::MAX_KEY_BYTES,
-    rules::policy::{Effect, Question},
+    rules::policy::{Effect, Policy, Question},
 };
 
 const EXPECTED_OWNER: &str = "x-amz-expected-bucket-owner";
@@ -81,6 +81,12 @@ impl Call<'_> {
                 return Ok(effect == Effect::Allow);
             }
         }
+        Ok(self.is_granted(bucket, action, object_acl))
+    }
+
+    /// Whatever a policy says.
+    fn is_granted(&self, bucket: &Bucket, action: Action, object_acl: Acl) -> bool {
+        let caller = self.caller();
         let rights = caller.and_then(|caller| bucket.settings.grants.get(caller).copied()).unwrap_or_default();
         let opens = |acl| acl != Acl::Private && (acl != Acl::AuthenticatedRead || caller.is_some());
         let has_need = match action.need {
@@ -90,7 +96,16 @@ impl Call<'_> {
             Need::ReadAndWrite => rights.read && rights.write,
             Need::Own => false,
         };
-        Ok(is_owner || rights.owner || has_need)
+        caller == Some(&bucket.owner) || rights.owner || has_need
+    }
+
+    /// Refuses a caller who may do this to no key of the bucket, before the body that names the keys is read.
+    pub(crate) async fn check_standing(&self, name: &str, action: Action) -> Result<()> {
+        let has_some = |bucket: &Bucket| {
+            let allows = |policy: Arc<Policy>| policy.allows_somewhere(self.caller(), action.name);
+            Ok(self.is_granted(bucket, action, Acl::Private) || self.context.rules.policy(bucket)?.is_some_and(allows))
+        };
+        self.bucket_if(name, has_some).await.map(drop)
     }
 
     pub(crate) fn may(&self, bucket: &Bucket, action: Action, key: Option<&str>) -> Result<bool> {

@@ -20,9 +20,8 @@ use crate::{
     call::{Call, Context, Sender},
     error::{Refusal, Result},
     http::{Exchange, bucket_in_host},
-    intake::{Claims, MAX_BODY},
+    intake::MAX_BODY,
     ops::{acl, bucket, copy, documents, list, multipart, object, tags},
-    unsupported,
 };
 
 /// A signed chunk is held in memory until its signature is verified. SDKs send 64 KiB to 1 MiB.
@@ -70,11 +69,8 @@ impl S3Auth for Api {
 
 #[async_trait]
 impl S3Access for Api {
-    /// Runs before any of the body is read. Rights are judged later, by the operation.
-    async fn check(&self, request: &mut S3AccessContext<'_>) -> S3Result<()> {
-        if !request.method().is_safe() && !matches!(request.s3_op().name(), "PutObject" | "UploadPart") {
-            Exchange::of(request.extensions_mut())?.keep_body();
-        }
+    /// Rights are judged by the operation.
+    async fn check(&self, _: &mut S3AccessContext<'_>) -> S3Result<()> {
         Ok(())
     }
 }
@@ -82,16 +78,10 @@ impl S3Access for Api {
 impl Api {
     fn call<T>(&self, operation: &'static str, request: S3Request<T>) -> Result<(Call<'_>, T)> {
         let S3Request { input, method, mut headers, mut extensions, trailing_headers, .. } = request;
-        let exchange = Exchange::of(&mut extensions)?;
-        exchange.name(operation);
-        let Sender { payer, query, withheld } = extensions.remove().ok_or_else(|| refusal!(InternalError))?;
+        Exchange::of(&mut extensions)?.name(operation);
+        let Sender { payer, query, withheld, change } = extensions.remove().ok_or_else(|| refusal!(InternalError))?;
+        require!(method.is_safe() || change == Some(operation), NotImplemented, "The request can be read in two ways.");
         headers.extend(withheld);
-        unsupported::check(operation, &method, &headers, &query)?;
-        if let Some(body) = exchange.kept_body().filter(|_| trailing_headers.is_none()) {
-            let claims = Claims::read(&headers)?;
-            // The checksum of a request that completes an upload is that of the object.
-            if operation == "CompleteMultipartUpload" { claims.without_checksum() } else { claims }.check(body)?;
-        }
         Ok((Call { context: &self.0, payer, headers, query, trailers: trailing_headers }, input))
     }
 }

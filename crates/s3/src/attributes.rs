@@ -5,12 +5,14 @@ use hyper::{
     HeaderMap,
     header::{self, HeaderName, HeaderValue},
 };
+use percent_encoding::percent_decode;
 use s3s::{dto, header as amz};
 
 use crate::{
     call::{header_name, header_value, text},
     dates::http_date,
     error::Result,
+    strict::xml,
 };
 
 const USER_PREFIX: &str = "x-amz-meta-";
@@ -34,7 +36,9 @@ static WELL_KNOWN: [(HeaderName, Field); 7] = [
 /// Everything but the checksum and the encryption, which depend on the body.
 pub(crate) fn from_headers(headers: &HeaderMap) -> Result<Attributes> {
     let acl = text(headers, amz::X_AMZ_ACL).map(canned_acl).transpose()?.unwrap_or_default();
-    let tags = form_urlencoded::parse(text(headers, amz::X_AMZ_TAGGING).unwrap_or_default().as_bytes());
+    let tags = headers.get(amz::X_AMZ_TAGGING).map(HeaderValue::as_bytes).unwrap_or_default();
+    require!(percent_decode(tags).decode_utf8().is_ok(), InvalidTag, "Tags must be in UTF-8.");
+    let tags = form_urlencoded::parse(tags);
     let tags = checked_tags(tags.into_owned().map(|(key, value)| Tag { key, value }).collect(), MAX_OBJECT_TAGS)?;
     Ok(Attributes { fields: fields(headers)?, tags, acl, ..Attributes::default() })
 }
@@ -90,6 +94,8 @@ fn checked_tags(mut tags: Vec<Tag>, most: usize) -> Result<Vec<Tag>> {
     require!(tags.windows(2).all(|pair| pair[0].key != pair[1].key), InvalidTag, "Two tags have the same key.");
     let fits = |tag: &Tag| (1..=128).contains(&tag.key.chars().count()) && tag.value.chars().count() <= 256;
     require!(tags.iter().all(fits), InvalidTag, "A tag's key has 1 to 128 characters, and its value at most 256.");
+    let is_text = |tag: &Tag| xml::can_carry(&tag.key) && xml::can_carry(&tag.value);
+    require!(tags.iter().all(is_text), InvalidTag, "A tag cannot hold control characters.");
     Ok(tags)
 }
 

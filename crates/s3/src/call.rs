@@ -6,7 +6,7 @@ use cobble_names::Names;
 use cobble_objects::{AccessKey, Bucket, Objects};
 use hyper::{
     HeaderMap,
-    header::{AsHeaderName, HeaderName, HeaderValue},
+    header::{AsHeaderName, CONTENT_TYPE, HeaderName, HeaderValue},
 };
 use s3s::TrailingHeaders;
 
@@ -56,6 +56,8 @@ pub(crate) struct Sender {
     pub query: Query,
     /// Headers that `s3s` is not to parse.
     pub withheld: Vec<(HeaderName, HeaderValue)>,
+    /// The operation that `strict` took it for, if it changes anything.
+    pub change: Option<&'static str>,
 }
 
 pub(crate) struct Call<'a> {
@@ -137,14 +139,37 @@ impl Query {
         self.get(name).is_some()
     }
 
-    /// Adds the parameters that stand for headers to the headers, which is how presigned URLs carry them: those that
-    /// start with `x-amz-`, and any that `also` picks.
-    pub(crate) fn hoist(&self, headers: &mut HeaderMap, also: impl Fn(&str) -> bool) -> Result<()> {
+    /// Adds the parameters that stand for headers to the headers, which is how presigned URLs carry them.
+    pub(crate) fn hoist(&self, headers: &mut HeaderMap) -> Result<()> {
         // The JavaScript SDK adds the CRC of an empty body to every URL that it signs for a PUT, and S3 passes over it.
         let pairs = self.pairs().filter(|&pair| pair != ("x-amz-checksum-crc32", "AAAAAA=="));
-        for (name, value) in pairs.filter(|(name, _)| name.starts_with("x-amz-") || also(name)) {
-            headers.entry(header_name(name)?).or_insert(header_value(value)?);
+        for (name, value) in pairs.filter(|(name, _)| stands_for_header(name)) {
+            let (name, value) = (header_name(name)?, header_value(value)?);
+            // Browsers send a content type whether or not they are asked to.
+            let agrees = *headers.entry(&name).or_insert(value.clone()) == value || name == CONTENT_TYPE;
+            require!(agrees, InvalidArgument, "The request gives {name} two values.");
         }
         Ok(())
     }
+}
+
+/// What a presigned URL of either version consists of.
+pub(crate) const SIGNATURE_PARAMETERS: [&str; 9] = [
+    "X-Amz-Algorithm",
+    "X-Amz-Credential",
+    "X-Amz-Date",
+    "X-Amz-Expires",
+    "X-Amz-SignedHeaders",
+    "X-Amz-Signature",
+    "AWSAccessKeyId",
+    "Expires",
+    "Signature",
+];
+
+pub(crate) fn stands_for_header(parameter: &str) -> bool {
+    const STANDARD: [&str; 6] =
+        ["cache-control", "content-disposition", "content-encoding", "content-language", "content-md5", "content-type"];
+    let is_amazons = parameter.get(.."x-amz-".len()).is_some_and(|start| start.eq_ignore_ascii_case("x-amz-"));
+    (is_amazons && !SIGNATURE_PARAMETERS.contains(&parameter))
+        || STANDARD.iter().any(|name| name.eq_ignore_ascii_case(parameter))
 }

@@ -5,6 +5,8 @@ use cobble_objects::Error;
 use hyper::StatusCode;
 use s3s::{S3Error, S3ErrorCode};
 
+use crate::strict::xml;
+
 pub(crate) type Result<T, E = Refusal> = std::result::Result<T, E>;
 
 #[derive(Debug, thiserror::Error)]
@@ -40,8 +42,12 @@ impl Refusal {
 }
 
 impl From<Refusal> for S3Error {
-    fn from(refusal: Refusal) -> Self {
-        refusal.0
+    /// A message may quote the request, and must still be fit for XML.
+    fn from(Refusal(mut error): Refusal) -> Self {
+        if let Some(message) = error.message().filter(|message| !xml::can_carry(message)) {
+            error.set_message(message.replace(|char| !xml::can_write(char), "\u{fffd}"));
+        }
+        error
     }
 }
 

@@ -28,7 +28,7 @@ use crate::{
 pub(crate) const MAX_BODY: u64 = 64 << 30;
 
 /// MD5 takes about 50 µs for this much. A longer piece is hashed away from the threads that serve requests.
-const LONGEST_PIECE_IN_PLACE: usize = 32 << 10;
+pub(crate) const LONGEST_PIECE_IN_PLACE: usize = 32 << 10;
 
 /// What a request says of its own body.
 #[derive(Default)]

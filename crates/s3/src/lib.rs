@@ -4,12 +4,13 @@
 //!
 //! 1. `http` accepts connections and verifies signatures, and `admission` bounds what a client can cost. `http` serves
 //!    CORS preflights, websites and browser forms itself.
-//! 2. The `s3s` library parses the rest, and `api` hands each operation to a function in `ops`.
-//! 3. An operation gets its bucket only from `access`, which decides whether the caller may, and then calls
+//! 2. If the request changes anything, `strict` refuses it unless every part of it is understood.
+//! 3. The `s3s` library parses the rest, and `api` hands each operation to a function in `ops`.
+//! 4. An operation gets its bucket only from `access`, which decides whether the caller may, and then calls
 //!    `cobble_objects`.
 //!
 //! `rules` holds the small languages that members configure buckets in. Whatever S3 offers and Cobble does not is
-//! refused with 501, by `unsupported` or by `s3s`, and is never ignored.
+//! refused with 501, by `strict`, `unsupported` or `s3s`, and is never ignored.
 
 #[macro_use]
 mod error;
@@ -25,12 +26,15 @@ mod conditions;
 mod dates;
 mod download;
 mod encryption;
+#[cfg(feature = "fuzz")]
+pub mod fuzz;
 mod http;
 mod intake;
 mod ops;
 mod rules;
 mod settings;
 mod strain;
+mod strict;
 mod unsupported;
 
 pub use http::Server;

@@ -6,7 +6,7 @@ use hyper::{HeaderMap, Method};
 use crate::{call::Query, error::Result};
 
 /// The feature that a header asks for, if Cobble lacks it.
-fn missing_feature(operation: &str, method: &Method, name: &str, value: &[u8]) -> Option<&'static str> {
+fn missing_feature(method: &Method, name: &str, value: &[u8]) -> Option<&'static str> {
     let Some(name) = name.strip_prefix("x-amz-") else {
         let is_condition = matches!(name, "if-match" | "if-none-match" | "if-modified-since" | "if-unmodified-since");
         return (is_condition && !method.is_safe()).then_some("Conditional writes");
@@ -20,10 +20,8 @@ fn missing_feature(operation: &str, method: &Method, name: &str, value: &[u8]) -
         "write-offset-bytes" => "Appends",
         "mfa" => "Second factors",
         "security-token" if !value.is_empty() => "Temporary credentials",
-        "copy-source" if !matches!(operation, "CopyObject" | "UploadPartCopy") => "Copy sources in this request",
         _ if starts("if-match-") => "Conditional writes",
         _ if starts("object-lock-") => "Object locks",
-        _ if starts("grant-") && !matches!(operation, "CreateBucket" | "PutBucketAcl") => "Grants of single objects",
         _ if starts("server-side-encryption") && !starts("server-side-encryption-customer-") => {
             "Encryption keys that the server manages"
         }
@@ -31,9 +29,9 @@ fn missing_feature(operation: &str, method: &Method, name: &str, value: &[u8]) -
     })
 }
 
-pub(crate) fn check(operation: &str, method: &Method, headers: &HeaderMap, query: &Query) -> Result<()> {
+pub(crate) fn check(method: &Method, headers: &HeaderMap, query: &Query) -> Result<()> {
     for (name, value) in headers {
-        if let Some(feature) = missing_feature(operation, method, name.as_str(), value.as_bytes()) {
+        if let Some(feature) = missing_feature(method, name.as_str(), value.as_bytes()) {
             return Err(refusal!(NotImplemented, "{feature} are not supported; leave out the header {name}."));
         }
     }

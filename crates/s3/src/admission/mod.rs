@@ -140,6 +140,12 @@ impl Admission {
         self.share(payer).requests.take(payer, count).ok_or_else(slow_down)
     }
 
+    /// For what a request builds in memory besides its body. Its own turn covers a little.
+    pub(crate) fn admit_extra(&self, payer: &Payer, bytes: usize) -> Result<Option<Turn>> {
+        let weight = bytes / BYTES_PER_WEIGHT as usize;
+        (weight > 0).then(|| self.admit_many(payer, weight)).transpose()
+    }
+
     /// Waits until the payer may cause this many bytes of traffic between sites.
     pub(crate) async fn charge(&self, payer: &Payer, bytes: u64) -> Result<()> {
         let wait = self.share(payer).traffic.reserve(payer, bytes, Instant::now());

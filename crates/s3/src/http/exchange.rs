@@ -27,17 +27,12 @@ const PATIENCE: Duration = Duration::from_secs(30);
 /// Each byte earns back this much patience, so a body must average 1 kB a second.
 const PATIENCE_PER_BYTE: Duration = Duration::from_millis(1);
 
-/// Completing 10,000 parts with the longest checksums takes 2.5 MiB of XML.
-const MAX_KEPT: usize = 3 << 20;
-
 const LONG_RESPONSE: usize = 32 << 10;
 
 #[derive(Default)]
 pub(crate) struct Exchange {
     operation: OnceLock<&'static str>,
     turn: Mutex<Option<Turn>>,
-    /// The body so far, if it is one that `s3s` reads whole and whose checksums it does not compare.
-    kept: OnceLock<Mutex<Vec<u8>>>,
     fault: OnceLock<Fault>,
 }
 
@@ -47,8 +42,6 @@ enum Fault {
     TooSlow,
     #[error("The body broke off.")]
     BrokenOff,
-    #[error("The body of this request may have {MAX_KEPT} bytes.")]
-    TooLong,
 }
 
 impl Exchange {
@@ -82,19 +75,10 @@ impl Exchange {
         self.operation.get().unwrap_or(&"Other")
     }
 
-    pub(crate) fn keep_body(&self) {
-        self.kept.get_or_init(Mutex::default);
-    }
-
-    pub(crate) fn kept_body(&self) -> Option<Bytes> {
-        self.kept.get().map(|kept| std::mem::take(&mut *kept.lock()).into())
-    }
-
     /// The true reason for a failure, if it was the client's body, which `s3s` would report as the server's fault.
     pub(super) fn body_fault(&self) -> Option<Refusal> {
         self.fault.get().map(|fault| match fault {
             Fault::TooSlow => refusal!(RequestTimeout, "{fault}"),
-            Fault::TooLong => refusal!(MaxMessageLengthExceeded, "{fault}"),
             Fault::BrokenOff => refusal!(IncompleteBody, "{fault}"),
         })
     }
@@ -143,13 +127,6 @@ impl Body for RequestBody {
         if let Some(bytes) = frame.data_ref() {
             let earned = PATIENCE_PER_BYTE * bytes.len().try_into().unwrap_or(u32::MAX);
             self.patience = (self.patience + earned).min(PATIENCE);
-            if let Some(kept) = self.exchange.kept.get() {
-                let mut kept = kept.lock();
-                if kept.len() + bytes.len() > MAX_KEPT {
-                    return self.fail(Fault::TooLong);
-                }
-                kept.extend_from_slice(bytes);
-            }
         }
         Poll::Ready(Some(Ok(frame)))
     }

@@ -33,8 +33,9 @@ use crate::{
     dates::from_timestamp,
     error::{Refusal, Result},
     intake::Claims,
-    ops::object::Destination,
+    ops::object::{Destination, MAX_KEY_BYTES},
     rules::{from_xml, to_xml},
+    strict::{grammar, json, operations, xml},
     unsupported,
 };
 
@@ -43,6 +44,8 @@ const MAX_PREAMBLE: usize = 64 << 10;
 
 /// What a field counts for besides its value and its headers.
 const FIELD_OVERHEAD: usize = 32;
+
+const FILE_NAME: &str = "${filename}";
 
 pub(super) fn is_form(request: &Request) -> bool {
     let starts_as_form = |kind: &str| kind.trim_start().to_ascii_lowercase().starts_with("multipart/form-data");
@@ -122,7 +125,8 @@ impl Fields {
             match name.as_str() {
                 "acl" => headers.insert("x-amz-acl", header_value(value)?),
                 "tagging" => {
-                    let tags = tags_from_xml(from_xml::<Tagging>(value.as_bytes())?.tag_set, MAX_OBJECT_TAGS)?;
+                    let plain = xml::simplify(value.as_bytes(), &grammar::TAGGING)?;
+                    let tags = tags_from_xml(from_xml::<Tagging>(plain.text.as_bytes())?.tag_set, MAX_OBJECT_TAGS)?;
                     let pairs = tags.into_iter().map(|tag| (tag.key, tag.value));
                     let encoded = form_urlencoded::Serializer::new(String::new()).extend_pairs(pairs).finish();
                     headers.insert("x-amz-tagging", header_value(encoded)?)
@@ -143,6 +147,7 @@ impl Fields {
 fn parse_policy(encoded: &str) -> Result<PostPolicy> {
     let unreadable = |error: &dyn Display| refusal!(InvalidPolicyDocument, "The form's policy cannot be read: {error}");
     let json = utf8(BASE64.decode(encoded.as_bytes()).map_err(|error| unreadable(&error))?)?;
+    json::check_no_repeats(json.as_bytes()).map_err(|error| unreadable(&error))?;
     let fields: serde_json::Value = serde_json::from_str(&json).map_err(|error| unreadable(&error))?;
     if fields["expiration"].as_str().is_some_and(|date| date.contains(' ')) {
         return Err(unreadable(&"its expiration is not an ISO 8601 date"));
@@ -193,6 +198,7 @@ async fn open(
                 file_name = utf8(names.file_name.unwrap_or_default())?;
             }
         }
+        require!(!name.is_empty(), MalformedPOSTRequest, "A field of the form has no name.");
         if name == "file" {
             let pieces = part.take_data_stream().map_err(malformed)?.map_err(malformed).boxed();
             return Ok((Fields(fields), File { name: file_name, pieces }));
@@ -221,6 +227,40 @@ fn sized(file: File, (least, most): (u64, u64)) -> impl Stream<Item = Result<Byt
     })
 }
 
+/// A form that keeps to its policy, read up to the start of its file.
+pub(crate) struct Form {
+    pub signer: Option<String>,
+    pub key: String,
+    pub headers: HeaderMap,
+    pub file: BoxStream<'static, Result<Bytes>>,
+    fields: Fields,
+}
+
+impl Form {
+    pub(crate) async fn read(
+        body: impl Stream<Item = Result<Bytes, s3s::StdError>> + Send + Unpin + 'static,
+        content_type: &str,
+        bucket: &str,
+        keys: &impl Keys,
+    ) -> Result<Self> {
+        let (mut fields, file) = open(body, content_type).await?;
+        let (key, file_name) = (fields.required("key")?, file.name.rsplit(['/', '\\']).next().unwrap_or_default());
+        // The name can be asked for many times over.
+        let names = key.matches(FILE_NAME).count() * file_name.len();
+        require!(names <= MAX_KEY_BYTES, KeyTooLongError, "A key may have {MAX_KEY_BYTES} bytes.");
+        let key = key.replace(FILE_NAME, file_name);
+        require!(!key.is_empty(), InvalidArgument, "The form's key is empty.");
+        fields.0.insert("key".into(), key.clone());
+        fields.0.insert("bucket".into(), bucket.into());
+        let signer = fields.signer(keys).await?;
+        let sizes = match fields.get("policy") {
+            Some(policy) => fields.obey(&parse_policy(policy)?, keys.now().await?.later)?,
+            None => (0, u64::MAX),
+        };
+        Ok(Self { signer, key, headers: fields.as_headers()?, file: sized(file, sizes).boxed(), fields })
+    }
+}
+
 pub(super) async fn upload(
     context: &Context,
     client: &Client,
@@ -236,25 +276,18 @@ pub(super) async fn upload(
     exchange.name("PostObject");
     let length = hyper::body::Body::size_hint(&body).exact();
     exchange.hold(context.admission.admit(&stranger, Some(2 * MAX_PREAMBLE as u64))).await?;
-    let (mut fields, file) = open(body, text(&request.headers, CONTENT_TYPE).unwrap_or_default()).await?;
-
-    let file_name = file.name.rsplit(['/', '\\']).next().unwrap_or_default();
-    let key = fields.required("key")?.replace("${filename}", file_name);
-    require!(!key.is_empty(), InvalidArgument, "The form's key is empty.");
-    fields.0.insert("key".into(), key.clone());
-    fields.0.insert("bucket".into(), bucket.clone());
-    let payer = fields.signer(&Keyring(context, &stranger)).await?.map_or(stranger, Payer::Member);
+    let content_type = text(&request.headers, CONTENT_TYPE).unwrap_or_default();
+    let Form { signer, key, headers, file, fields } =
+        Form::read(body, content_type, &bucket, &Keyring(context, &stranger)).await?;
+    let payer = signer.map_or(stranger, Payer::Member);
     context.admission.note_signer(&client.slot, &payer);
     exchange.hold(context.admission.admit(&payer, length)).await?;
-    let sizes = match fields.get("policy") {
-        Some(policy) => fields.obey(&parse_policy(policy)?, context.objects.times().await?.later())?,
-        None => (0, u64::MAX),
-    };
 
-    let call = Call::plain(context, payer, fields.as_headers()?);
-    unsupported::check("PostObject", &Method::POST, &call.headers, &Query::default())?;
+    let call = Call::plain(context, payer, headers);
+    unsupported::check(&Method::POST, &call.headers, &Query::default())?;
+    operations::check_form(request.uri.query(), &request.headers, &call.headers)?;
     let mut destination = Destination::new(&call, &bucket, &key).await?;
-    let summary = destination.store(&call, Claims::read(&call.headers)?, sized(file, sizes)).await?;
+    let summary = destination.store(&call, Claims::read(&call.headers)?, file).await?;
 
     let (mut headers, etag) = (destination.headers(&summary)?, format!("\"{}\"", summary.etag));
     let location = location(&request.headers, &bucket, &key);

@@ -2,11 +2,11 @@
 
 mod connection;
 mod exchange;
-mod form;
+pub(crate) mod form;
 mod http2;
 mod metrics;
-mod names;
-mod signature;
+pub(crate) mod names;
+pub(crate) mod signature;
 mod steering;
 mod tls;
 mod website;
@@ -30,20 +30,23 @@ use hyper::{
     },
 };
 use prometheus_client::registry::Registry;
-use s3s::{Body, service::S3Service};
+use s3s::{Body, S3Error, service::S3Service};
 use tokio::time::Instant;
 
 use self::{connection::Client, exchange::RequestBody, metrics::Metrics, signature::Keyring};
 pub(crate) use self::{
     exchange::Exchange,
     names::{bucket_in_host, encode_path, location},
+    signature::is_chunked,
 };
 use crate::{
     admission::{Admission, COST_OF_UNSIGNED, Payer},
     api,
-    call::{Context, Query, Sender, header_value, text},
+    call::{Call, Context, Query, Sender, header_value, text},
     error::{Refusal, Result},
     rules::{Rules, cors},
+    strict::{self, operations::Payload},
+    unsupported,
 };
 
 type Request = hyper::Request<Body>;
@@ -155,16 +158,30 @@ impl Shared {
     }
 
     async fn call_api(&self, client: &Client, request: Request, exchange: &Exchange) -> Result<Response> {
-        let (mut head, body) = request.into_parts();
+        let (mut head, mut body) = request.into_parts();
         let query = Query::parse(head.uri.query());
         let signer = signature::authenticate(&Keyring(&self.context, &client.address), &mut head, &query).await;
         let payer = identify(&self.context, client, signer).await?;
         // The length is the one that HTTP enforces, and not one that the request merely claims.
         exchange.hold(self.context.admission.admit(&payer, body.size_hint().exact())).await?;
-        let mut request = Request::from_parts(head, body);
-        let withhold = |name: &HeaderName| Some((name.clone(), request.headers_mut().remove(name)?));
-        let withheld = READ_BY_HTTP_RULES.iter().filter_map(withhold).collect();
-        request.extensions_mut().insert(Sender { payer, query, withheld });
+        unsupported::check(&head.method, &head.headers, &query)?;
+        let mut sender = Sender { payer, query, withheld: Vec::new(), change: None };
+        let mut _parsed = None;
+        if !head.method.is_safe() {
+            let (bucket, target) = names::target(&self.context.names.settings().s3_domains, &head)?;
+            let operation = strict::operations::identify(&head.method, target, &sender.query, &head.headers)?;
+            exchange.name(operation.name);
+            sender.change = Some(operation.name);
+            if !matches!(operation.payload, Payload::Streamed) {
+                let call = Call::plain(&self.context, sender.payer.clone(), HeaderMap::new());
+                _parsed = Box::pin(strict::prepare(&call, operation, &bucket, &mut head, &mut body)).await?;
+            }
+        }
+        sender
+            .withheld
+            .extend(READ_BY_HTTP_RULES.iter().filter_map(|name| Some((name.clone(), head.headers.remove(name)?))));
+        head.extensions.insert(sender);
+        let request = Request::from_parts(head, body);
         let mut response = self.api.call(request).await.map_err(|error| refusal!(InternalError, "{error}"))?;
         confine(response.headers_mut());
         Ok(response)
@@ -229,7 +246,7 @@ fn response(status: StatusCode, headers: HeaderMap, body: Body) -> Response {
 
 fn error_response(refusal: Refusal) -> Response {
     let status = refusal.status();
-    refusal.0.to_http_response().unwrap_or_else(|_| response(status, HeaderMap::new(), Body::empty()))
+    S3Error::from(refusal).to_http_response().unwrap_or_else(|_| response(status, HeaderMap::new(), Body::empty()))
 }
 
 /// Clients read the id from an error's body, and most errors are written by `s3s`, which does not know it.

@@ -2,11 +2,16 @@
 
 use std::net::Ipv4Addr;
 
-use hyper::{HeaderMap, header::HOST};
-use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
+use hyper::{HeaderMap, header::HOST, http::request::Parts};
+use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_decode_str, utf8_percent_encode};
+use s3s::path::{ParseS3PathError, S3Path, parse_virtual_hosted_style};
 
 use super::Request;
-use crate::call::{Context, text};
+use crate::{
+    call::{Context, text},
+    error::Result,
+    strict::operations::Target,
+};
 
 const ESCAPED_IN_PATH: &AsciiSet = &NON_ALPHANUMERIC.remove(b'/').remove(b'-').remove(b'_').remove(b'.').remove(b'~');
 
@@ -53,6 +58,20 @@ pub(super) fn split<'r>(context: &Context, request: &'r Request) -> Option<(Stri
             None => path.split_once('/').map_or((path.to_owned(), ""), |(bucket, rest)| (bucket.to_owned(), rest)),
         };
     s3s::path::check_bucket_name(&bucket).then_some((bucket, rest))
+}
+
+/// The bucket that a change is for, and whether the path goes on to a key. It reads the path as `s3s` will.
+pub(crate) fn target(domains: &[String], request: &Parts) -> Result<(String, Target)> {
+    let in_host = bucket_in_host(text(&request.headers, HOST).unwrap_or_default(), domains);
+    let path = percent_decode_str(request.uri.path()).decode_utf8().map_err(|_| refusal!(InvalidURI))?;
+    match parse_virtual_hosted_style(in_host.as_deref(), &path) {
+        Ok(S3Path::Bucket { bucket }) => Ok((bucket.into(), Target::Bucket)),
+        Ok(S3Path::Object { bucket, .. }) => Ok((bucket.into(), Target::Object)),
+        Ok(S3Path::Root) => Err(refusal!(NotImplemented, "The request names no bucket; put it first in the path.")),
+        Err(ParseS3PathError::InvalidPath) => Err(refusal!(InvalidURI)),
+        Err(ParseS3PathError::InvalidBucketName) => Err(refusal!(InvalidBucketName)),
+        Err(ParseS3PathError::KeyTooLong) => Err(refusal!(KeyTooLongError)),
+    }
 }
 
 pub(super) fn bucket_of(context: &Context, request: &Request) -> Option<String> {

@@ -26,7 +26,7 @@ use crate::{
     admission::Payer,
     call::{Context, Query, text},
     dates::{self, SECOND},
-    error::Result,
+    error::{Refusal, Result},
 };
 
 pub(super) const V4_ALGORITHM: &str = "AWS4-HMAC-SHA256";
@@ -85,30 +85,38 @@ pub(super) fn check_v2_is_on(keys: &impl Keys) -> Result<()> {
 }
 
 /// Returns the id of the key that signed the request, if any did, and leaves the request as `s3s` is to see it.
-pub(super) async fn authenticate(keys: &impl Keys, request: &mut Parts, query: &Query) -> Result<Option<String>> {
-    let is_chunked = text(&request.headers, X_AMZ_CONTENT_SHA256).is_some_and(|hash| hash.starts_with(CHUNKED_PAYLOAD));
+pub(crate) async fn authenticate(keys: &impl Keys, request: &mut Parts, query: &Query) -> Result<Option<String>> {
+    let in_chunks = is_chunked(&request.headers);
     let in_url = query.has(V4_PARAMETER) || query.has(V2_PARAMETER);
     let in_header = request.headers.contains_key(AUTHORIZATION);
     require!(!(in_url && in_header), InvalidArgument, "Sign a request in its URL or in a header, not both.");
 
     let id = match text(&request.headers, AUTHORIZATION) {
         Some(header) if !header.starts_with("AWS ") => Some(v4_header(keys, request, query, header).await?),
-        _ if is_chunked => return Err(refusal!(NotImplemented, "A body in chunks needs a version 4 header.")),
+        _ if in_chunks => return Err(needs_v4_header()),
         Some(_) => Some(Box::pin(v2(keys, request, query, Mode::HeaderAuth)).await?),
         None if query.has(V4_PARAMETER) => Some(Box::pin(v4_url(keys, request, query)).await?),
-        None if query.has(V2_PARAMETER) => {
-            query.hoist(&mut request.headers, |name| matches!(name, "content-type" | "content-md5"))?;
-            Some(Box::pin(v2(keys, request, query, Mode::PresignedUrl)).await?)
-        }
+        None if query.has(V2_PARAMETER) => Some(Box::pin(v2(keys, request, query, Mode::PresignedUrl)).await?),
         None => None,
     };
-    query.hoist(&mut request.headers, |_| false)?;
+    query.hoist(&mut request.headers)?;
+    if !in_chunks && is_chunked(&request.headers) {
+        return Err(needs_v4_header());
+    }
     if in_url {
         request.uri = without_signature(&request.uri).ok_or_else(|| refusal!(InvalidURI))?;
-    } else if !is_chunked {
+    } else if !in_chunks {
         request.headers.remove(AUTHORIZATION);
     }
     Ok(id)
+}
+
+pub(crate) fn is_chunked(headers: &HeaderMap) -> bool {
+    text(headers, X_AMZ_CONTENT_SHA256).is_some_and(|hash| hash.starts_with(CHUNKED_PAYLOAD))
+}
+
+fn needs_v4_header() -> Refusal {
+    refusal!(NotImplemented, "A body in chunks needs a version 4 header.")
 }
 
 fn without_signature(uri: &Uri) -> Option<Uri> {
@@ -243,7 +251,7 @@ async fn v2(keys: &impl Keys, request: &Parts, query: &Query, mode: Mode) -> Res
     );
     // Parameters that stand for headers will be taken as headers, so the signature must cover them as such.
     let mut covered = request.headers.clone();
-    query.hoist(&mut covered, |_| false)?;
+    query.hoist(&mut covered)?;
 
     let times = keys.now().await?;
     let (id, signature) = if let Mode::PresignedUrl = mode {

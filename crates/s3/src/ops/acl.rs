@@ -1,5 +1,5 @@
 //! ACLs. A bucket has a canned ACL and grants to other keys; an object has only a canned ACL. A list of grants that
-//! cannot be put in those terms is refused.
+//! cannot be put in those terms is refused, so every grant that is accepted reads back.
 
 use std::collections::BTreeMap;
 
@@ -59,11 +59,11 @@ fn interpret(list: &[Grant], owner: &str) -> Result<(Acl, Grants)> {
     require!(list.len() <= MAX_GRANTS, MalformedACLError, "An ACL may hold {MAX_GRANTS} grants.");
     let (mut grants, mut public, mut members) = (Grants::new(), Rights::default(), Rights::default());
     for Grant { grantee, permission } in list {
-        let rights = match grantee.as_ref().map(|grantee| (grantee.id.as_deref(), grantee.uri.as_deref())) {
-            Some((Some(id), _)) if id == owner => continue,
-            Some((Some(id), _)) => grants.entry(id.to_owned()).or_default(),
-            Some((None, Some(EVERYBODY))) => &mut public,
-            Some((None, Some(MEMBERS))) => &mut members,
+        let named = grantee.as_ref().map(|one| (one.type_.as_str(), one.id.as_deref(), one.uri.as_deref()));
+        let rights = match named {
+            Some((Type::CANONICAL_USER, Some(id), None)) => grants.entry(id.to_owned()).or_default(),
+            Some((Type::GROUP, None, Some(EVERYBODY))) => &mut public,
+            Some((Type::GROUP, None, Some(MEMBERS))) => &mut members,
             _ => return Err(refusal!(NotImplemented, "Name a grantee by the id of their access key.")),
         };
         match permission.as_ref().map(Permission::as_str) {
@@ -73,7 +73,10 @@ fn interpret(list: &[Grant], owner: &str) -> Result<(Acl, Grants)> {
             _ => return Err(refusal!(NotImplemented, "Only READ, WRITE and FULL_CONTROL can be granted.")),
         }
     }
+    let keeps_control = grants.remove(owner).is_none_or(|rights| rights.owner);
+    require!(keeps_control, NotImplemented, "The owner always has FULL_CONTROL, which cannot be narrowed.");
     let is_canned = (public.read || !public.write) && !public.owner && !members.write && !members.owner;
+    let is_canned = is_canned && !(public.read && members.read);
     require!(is_canned, NotImplemented, "Groups can be granted only what a canned ACL grants them.");
     let acl = match (public.read, public.write, members.read) {
         (true, true, _) => Acl::PublicReadWrite,
@@ -90,6 +93,12 @@ pub(super) async fn requested(
     owner: &str,
     body: Option<AccessControlPolicy>,
 ) -> Result<Option<(Acl, Grants)>> {
+    let named_owner = body.as_ref().and_then(|body| body.owner.as_ref()?.id.as_deref());
+    require!(
+        named_owner.is_none_or(|id| id.is_empty() || id == owner),
+        AccessDenied,
+        "An ACL cannot name another owner."
+    );
     let in_headers = GRANT_HEADERS.iter().flat_map(|&(name, permission)| {
         call.header(name).into_iter().flat_map(parse_grantees).map(move |grantee| grant(grantee, permission))
     });

@@ -4,7 +4,7 @@ use cobble_objects::{BucketSettings, MAX_SHARDS, NewBucket};
 use s3s::dto::*;
 
 use super::{Reply, acl, reply};
-use crate::{access::Action, admission::COST_OF_LOOKUP, call::Call, dates::timestamp};
+use crate::{access::Action, admission::COST_OF_LOOKUP, call::Call, dates::timestamp, strict::xml};
 
 const REGION: &str = "us-east-1";
 
@@ -13,11 +13,11 @@ const SHARDS_HEADER: &str = "x-cobble-shards";
 
 pub(crate) async fn create_bucket(call: &Call<'_>, input: CreateBucketInput) -> Reply<CreateBucketOutput> {
     let owner = call.signer()?;
-    let extras = input.create_bucket_configuration.unwrap_or_default();
-    let is_plain = extras.bucket.is_none() && extras.location.is_none() && extras.tags.is_none();
-    require!(is_plain, NotImplemented, "Directory buckets and tags at creation are not supported.");
+    let is_host_name = !input.bucket.contains("-.") && !input.bucket.contains(".-");
+    require!(is_host_name, InvalidBucketName, "A bucket's name is a host name, so no hyphen stands beside a dot.");
 
-    let location = extras.location_constraint.map(|site| site.as_str().to_owned());
+    let site = input.create_bucket_configuration.and_then(|wishes| wishes.location_constraint);
+    let location = site.map(|site| site.as_str().to_owned());
     let mut new = NewBucket { location, ..NewBucket::default() };
     if let Some(shards) = call.header(SHARDS_HEADER) {
         new.shards = shards.parse().unwrap_or(0);
@@ -49,6 +49,7 @@ pub(crate) async fn list_buckets(call: &Call<'_>, input: ListBucketsInput) -> Re
     let limit = input.max_buckets.map_or(usize::MAX, |limit| limit.try_into().unwrap_or(0));
     require!(limit > 0, InvalidArgument, "max-buckets must be at least 1.");
     let (prefix, after) = (input.prefix.as_deref().unwrap_or_default(), input.continuation_token.unwrap_or_default());
+    require!(xml::can_carry(prefix), InvalidArgument, "The prefix holds a control character, which no name does.");
     // How many there are is not known beforehand, so the next request waits for what this one has cost.
     let admission = &call.context.admission;
     admission.charge(&call.payer, COST_OF_LOOKUP).await?;

@@ -11,7 +11,9 @@ use s3s::dto::{
 };
 
 use super::{Reply, STORAGE_CLASS, etag, multipart, object::MAX_KEY_BYTES, page_size, reply, size};
-use crate::{access::Action, admission::Turn, call::Call, dates::timestamp, error::Result, http::encode_path};
+use crate::{
+    access::Action, admission::Turn, call::Call, dates::timestamp, error::Result, http::encode_path, strict::xml,
+};
 
 const NULL_VERSION: &str = "null";
 
@@ -51,6 +53,10 @@ impl Listing {
         let lengths = [&request.prefix, &request.delimiter, &request.after].map(|parameter| parameter.len());
         let is_short = lengths.iter().all(|&length| length <= MAX_PARAMETER);
         require!(is_short, InvalidArgument, "A prefix, delimiter or marker cannot be longer than a key.");
+        // The answer repeats them, and a marker is always encoded if that is asked for.
+        let is_encoded = |name| encoding.is_some() && matches!(name, "marker" | "key-marker" | "start-after");
+        let can_be_shown = call.query.pairs().all(|(name, value)| xml::can_carry(value) || is_encoded(name));
+        require!(can_be_shown, InvalidArgument, "A parameter holds a control character, which no key does.");
         let bucket = call.bucket(bucket, action, None).await?;
 
         // Two replicas of each shard are told the prefix, the delimiter and where to start.

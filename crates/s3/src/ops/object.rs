@@ -19,11 +19,12 @@ use crate::{
     encryption::{self, CustomerKey},
     error::Result,
     intake::{self, Claims, Intake},
+    strict::xml,
     unsupported,
 };
 
 pub(crate) const MAX_KEY_BYTES: usize = 1024;
-const MAX_BATCH: usize = 1000;
+pub(crate) const MAX_BATCH: usize = 1000;
 /// A batch goes all at once, and takes a trip or two. Beside as much other work it goes this many at a time, which takes
 /// a trip more and lets a client send eight batches side by side before the node is crowded.
 const DELETES_WHEN_BUSY: usize = MAX_BATCH / 2;
@@ -44,6 +45,11 @@ impl<'a> Destination<'a> {
     /// Reads the attributes from the request's headers, and checks that the caller may store such an object here.
     pub(crate) async fn new(call: &Call<'_>, bucket: &str, key: &'a str) -> Result<Self> {
         require!(key.len() <= MAX_KEY_BYTES, KeyTooLongError, "A key may have {MAX_KEY_BYTES} bytes.");
+        require!(
+            xml::can_carry(key),
+            InvalidArgument,
+            "A key cannot hold control characters, which no listing can show."
+        );
         let attributes = attributes::from_headers(&call.headers)?;
         let allows = |bucket: &Bucket| {
             let may = |action| call.may(bucket, action, Some(key));
@@ -170,10 +176,7 @@ pub(crate) async fn delete_object(call: &Call<'_>, input: DeleteObjectInput) -> 
 
 pub(crate) async fn delete_objects(call: &Call<'_>, input: DeleteObjectsInput) -> Reply<DeleteObjectsOutput> {
     let Delete { objects, quiet } = input.delete;
-    require!((1..=MAX_BATCH).contains(&objects.len()), MalformedXML, "A request deletes 1 to {MAX_BATCH} objects.");
     for object in &objects {
-        let is_plain = object.e_tag.is_none() && object.last_modified_time.is_none() && object.size.is_none();
-        require!(is_plain, NotImplemented, "Conditional deletes are not supported.");
         require!(object.key.len() <= MAX_KEY_BYTES, KeyTooLongError, "A key may have {MAX_KEY_BYTES} bytes.");
         unsupported::check_version(object.version_id.as_deref())?;
     }

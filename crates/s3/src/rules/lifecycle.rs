@@ -64,9 +64,6 @@ fn filter(prefix: Option<String>, filter: Option<LifecycleRuleFilter>) -> Result
 }
 
 fn interpret_one(rule: LifecycleRule) -> Result<Rule> {
-    let has_transitions = rule.transitions.is_some() || rule.noncurrent_version_transitions.is_some();
-    require!(!has_transitions, NotImplemented, "There is one storage class, so transitions are not supported.");
-    require!(rule.noncurrent_version_expiration.is_none(), NotImplemented, "Versions are not supported.");
     let filter = filter(rule.prefix, rule.filter)?;
     let size = |size: Option<i64>| {
         size.map(u64::try_from).transpose().map_err(|_| refusal!(InvalidArgument, "A size cannot be negative."))

@@ -8,7 +8,10 @@ use serde::Deserialize;
 use serde_json::Value;
 use wildmatch::WildMatch;
 
-use crate::error::{Refusal, Result};
+use crate::{
+    error::{Refusal, Result},
+    strict::json::check_no_repeats,
+};
 
 const RESOURCE_PREFIX: &str = "arn:aws:s3:::";
 
@@ -173,6 +176,11 @@ impl Statement {
         self.resources.iter().chain(in_conditions).map(tail).sum()
     }
 
+    fn is_about(&self, caller: Option<&str>, action: &str) -> bool {
+        self.principals.as_ref().is_none_or(|ids| ids.iter().any(|id| Some(id.as_str()) == caller))
+            && self.actions.iter().any(|pattern| pattern.matches(action))
+    }
+
     fn applies(&self, question: &Question, action: &str, resource: &str) -> bool {
         let any = |patterns: &[WildMatch], text| patterns.iter().any(|pattern| pattern.matches(text));
         let holds = |condition: &PrefixCondition| match (condition, question.prefix) {
@@ -180,15 +188,13 @@ impl Statement {
             (PrefixCondition::Equals(values), Some(prefix)) => values.iter().any(|value| value == prefix),
             (PrefixCondition::Like(patterns), Some(prefix)) => any(patterns, prefix),
         };
-        self.principals.as_ref().is_none_or(|ids| ids.iter().any(|id| Some(id.as_str()) == question.caller))
-            && any(&self.actions, action)
-            && any(&self.resources, resource)
-            && self.conditions.iter().all(holds)
+        self.is_about(question.caller, action) && any(&self.resources, resource) && self.conditions.iter().all(holds)
     }
 }
 
 impl Policy {
     pub(crate) fn parse(json: &[u8]) -> Result<Self> {
+        check_no_repeats(json).map_err(malformed)?;
         let text: PolicyText = serde_json::from_slice(json).map_err(malformed)?;
         let is_known = matches!(text.version.as_deref(), None | Some("2008-10-17" | "2012-10-17"));
         require!(is_known, MalformedPolicy, "A policy's version is 2012-10-17.");
@@ -196,6 +202,12 @@ impl Policy {
         let tails: usize = statements.iter().map(Statement::tails).sum();
         require!(tails <= MAX_TAILS, MalformedPolicy, "At most {MAX_TAILS} characters in all may follow wildcards.");
         Ok(Self(statements))
+    }
+
+    /// Whether it allows the action on anything at all.
+    pub(crate) fn allows_somewhere(&self, caller: Option<&str>, action: &str) -> bool {
+        let action = action.to_ascii_lowercase();
+        self.0.iter().any(|statement| statement.effect == Effect::Allow && statement.is_about(caller, &action))
     }
 
     /// `None` if no statement applies. Deny beats Allow.

@@ -1,0 +1,59 @@
+//! What must hold for any bytes that a client sends. Each function panics if it does not; `crates/fuzz` feeds them.
+
+mod form;
+mod head;
+mod xml;
+
+use std::sync::Arc;
+
+use cobble_names::Settings;
+use s3s::auth::SecretKey;
+
+pub use self::{
+    form::form,
+    head::{operation, signature},
+    xml::xml,
+};
+use crate::{
+    dates::SECOND,
+    error::Result,
+    http::signature::{Keys, Now},
+    rules::policy::{Policy, Question},
+};
+
+/// The one key that the seeds were signed with, at 2030-01-01T00:00:00Z.
+struct SeedKey(Arc<Settings>);
+
+impl SeedKey {
+    fn new() -> Self {
+        Self(Arc::new(Settings { s3_domains: vec!["s3.test".into()], sigv2: true, ..Settings::default() }))
+    }
+}
+
+impl Keys for SeedKey {
+    fn settings(&self) -> Arc<Settings> {
+        self.0.clone()
+    }
+
+    async fn now(&self) -> Result<Now> {
+        let now = 1_893_456_000 * SECOND;
+        Ok(Now { median: now, steady: now, later: now })
+    }
+
+    async fn secret(&self, id: &str) -> Result<SecretKey> {
+        require!(id == "CKSEED", InvalidAccessKeyId);
+        Ok("secret".into())
+    }
+}
+
+/// A policy opens nothing to strangers unless it has an Allow and a star, and the check before a body is read never
+/// refuses what the policy would then allow.
+pub fn policy(bytes: &[u8]) {
+    let Ok(policy) = Policy::parse(bytes) else { return };
+    let question = Question { caller: None, action: "s3:DeleteObject", bucket: "b", key: Some("k"), prefix: None };
+    if policy.answer(&question) == Some(crate::rules::policy::Effect::Allow) {
+        let text = serde_json::from_slice::<serde_json::Value>(bytes).expect("a policy is JSON").to_string();
+        assert!(text.contains("\"Allow\"") && text.contains("\"*\""), "{text}");
+        assert!(policy.allows_somewhere(None, question.action));
+    }
+}
