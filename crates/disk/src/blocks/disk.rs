@@ -30,6 +30,8 @@ use crate::Reserve;
 
 /// Enough for concurrent writes to share their syncs, and few enough that a hung disk leaves threads for the others.
 const MAX_THREADS: usize = 32;
+/// What the kernel has been given cannot be overtaken, so a small read or a sync waits behind this many blocks at most.
+const MAX_READS: usize = 2;
 /// The pause between attempts to get a disk back doubles from the first to the last.
 const FIRST_RETRY: Duration = Duration::from_secs(1);
 const LAST_RETRY: Duration = Duration::from_secs(30);
@@ -67,6 +69,7 @@ pub struct Disk {
     pub faults: Arc<Faults>,
     reserve: Reserve,
     threads: Arc<Semaphore>,
+    reads: Semaphore,
 }
 
 /// When to try something again that keeps failing.
@@ -94,6 +97,7 @@ impl Disk {
             faults: Arc::new(Faults::new(path)),
             reserve: Reserve::open(path),
             threads: Arc::new(Semaphore::new(MAX_THREADS)),
+            reads: Semaphore::new(MAX_READS),
         };
         disk.reopen(|_| true);
         disk
@@ -142,6 +146,12 @@ impl Disk {
                 *self.set_aside.lock() = Some(error.clone());
             }
         })
+    }
+
+    pub async fn get(self: &Arc<Self>, partition: PartitionId, hash: BlockHash) -> Result<Option<Bytes>, DiskError> {
+        self.why_closed().map_or(Ok(()), Err)?;
+        let _turn = self.reads.acquire().await;
+        self.run(move |shelf| shelf.get(partition, hash)).await
     }
 
     /// Runs blocking work on one of this disk's threads.

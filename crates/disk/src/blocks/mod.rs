@@ -115,7 +115,7 @@ impl BlockStore for BlockDisks {
         async move {
             let mut outcome = Ok(None);
             for disk in disks {
-                match disk.run(move |shelf| shelf.get(partition, hash)).await {
+                match disk.get(partition, hash).await {
                     Ok(Some(bytes)) => return Ok(Some(bytes)),
                     Ok(None) => {}
                     Err(error) => outcome = Err(error),

@@ -4,6 +4,7 @@
 //! written in one batch, so this is as true of what RocksDB has flushed as of what it has in memory.
 
 use std::{
+    fmt::Display,
     path::{Path, PathBuf},
     sync::{
         Arc,
@@ -198,6 +199,12 @@ impl Engine {
     pub fn error(&self, error: rust_rocksdb::Error) -> DiskError {
         self.rotten.fetch_or(error.kind() == ErrorKind::Corruption, Relaxed);
         engine_error(error)
+    }
+
+    pub fn note_damage(&self, what: impl Display) {
+        if !self.rotten.swap(true, Relaxed) {
+            tracing::error!("the index in {} is damaged: {what}; check this disk", self.index_folder.display());
+        }
     }
 
     pub fn is_rotten(&self) -> bool {

@@ -11,6 +11,7 @@ mod engine;
 mod files;
 mod log;
 pub(crate) mod options;
+mod patrol;
 mod record;
 #[cfg(test)]
 mod tests;

@@ -1,8 +1,7 @@
-//! The store's one background thread: it prepares the next log, compacts, and keeps the index in the page cache.
+//! The store's one background thread: it prepares the next log, compacts, and patrols the index.
 
 use std::{
-    fs::{self, File},
-    io::{self, Read},
+    io,
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
@@ -20,8 +19,8 @@ use super::{
     compaction::{Job, compact, survey},
     engine::Engine,
     file_error,
+    patrol::Patrol,
 };
-use crate::scheduler::CHUNK;
 
 const TICK: Duration = Duration::from_secs(1);
 /// Logs whose keys may wait in memory.
@@ -34,10 +33,6 @@ const TOLERANCE_WHEN_FULL: u64 = 32;
 const SURVEY_SHARE: u64 = 16;
 /// After a survey, or a failure, the thread leaves the same work alone for this many times as long as it took.
 const REST: u32 = 20;
-
-/// Reading the index this often, in bytes a second, takes a five-hundredth of a core.
-const WARMING_PACE: f64 = 10e6;
-const SHORTEST_WARMING_PAUSE: Duration = Duration::from_secs(20);
 
 pub enum Task {
     Compact(Job),
@@ -59,8 +54,7 @@ pub struct Upkeep {
 impl Upkeep {
     pub fn start(engine: Arc<Engine>, ask: SyncSender<Task>, tasks: Receiver<Task>) -> io::Result<Self> {
         let (stop, now) = (Arc::<AtomicBool>::default(), Instant::now());
-        let worker =
-            Worker { engine, stop: stop.clone(), large_rows: None, next_survey: now, next_warming: now, trouble: None };
+        let worker = Worker { engine, stop: stop.clone(), large_rows: None, next_survey: now, trouble: None };
         let thread = thread::Builder::new().name("rows-upkeep".into()).spawn(move || worker.run(&tasks))?;
         Ok(Self { ask, stop, thread: Some(thread) })
     }
@@ -86,16 +80,15 @@ struct Worker {
     /// As the last survey counted them. `None` calls for another.
     large_rows: Option<u64>,
     next_survey: Instant,
-    next_warming: Instant,
     /// The last failure, which is logged only once.
     trouble: Option<String>,
 }
 
 impl Worker {
     fn run(mut self, tasks: &Receiver<Task>) {
-        let mut task = None;
+        let (mut task, mut patrol) = (None, Patrol::default());
         while self.go_on().is_ok() {
-            self.keep_index_warm();
+            patrol.go_round_if_due(&self.engine, || self.go_on().is_ok());
             let outcomes = [self.prepare_log(), task.map_or(Ok(()), |task| self.perform(task)), self.survey_if_due()];
             self.engine.measure();
             let trouble = outcomes.into_iter().find_map(Result::err).map(|error| error.to_string());
@@ -153,22 +146,5 @@ impl Worker {
         }
         self.large_rows = (!found.is_partial).then_some(found.large_rows);
         Ok(())
-    }
-
-    /// Reads the index through, if the page cache has room for it. After a start that replaces a seek for each of its
-    /// pages. Later it keeps those that are seldom used from being pushed out by what is used only once.
-    fn keep_index_warm(&mut self) {
-        let size = if Instant::now() < self.next_warming { return } else { self.engine.index_size() };
-        // The caches take about half of the memory, and leave the rest to the page cache.
-        if size > self.engine.cache_size() {
-            return;
-        }
-        let tables = fs::read_dir(&self.engine.index_folder).into_iter().flatten().flatten().map(|file| file.path());
-        let mut chunk = vec![0; CHUNK];
-        for mut table in tables.filter(|path| path.extension().is_some_and(|it| it == "sst")).flat_map(File::open) {
-            while self.go_on().is_ok() && table.read(&mut chunk).is_ok_and(|read| read > 0) {}
-        }
-        self.next_warming =
-            Instant::now() + Duration::from_secs_f64(size as f64 / WARMING_PACE).max(SHORTEST_WARMING_PAUSE);
     }
 }

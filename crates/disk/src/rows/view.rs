@@ -3,7 +3,7 @@
 //! A read is first tried on the caller's thread with the disk forbidden, which answers from the write buffers, the
 //! filters and the caches without a hop between threads. Only the rest waits its turn with the [scheduler](crate::scheduler).
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
 use cobble_host::{DiskError, Row, Rows, Scan, disk::DiskFuture};
@@ -107,8 +107,9 @@ impl View {
         Ok(())
     }
 
+    /// For a member, through the cache.
     async fn read_value(&self, files: FileSet, key: Bytes, place: Place) -> Result<Bytes, DiskError> {
-        let cached = move |view: &Self| (!view.is_background).then(|| view.engine().values.get(place.address()))?;
+        let cached = move |view: &Self| view.engine().values.get(place.address());
         if let Some(value) = cached(self) {
             return Ok(value);
         }
@@ -118,9 +119,7 @@ impl View {
                 return Ok(value);
             }
             let value = view.engine().files.read(&files, &key, place)?;
-            if !view.is_background {
-                view.engine().values.was_read(place.address(), value.clone());
-            }
+            view.engine().values.was_read(place.address(), value.clone());
             Ok(value)
         };
         self.schedule(SEEKS, read).await
@@ -175,9 +174,16 @@ impl Rows for View {
                 true => (keys, found),
                 false => view.schedule(LOOKUPS, move |view| look_up_rest(view, keys, found)).await?,
             };
-            for (key, found) in keys.into_iter().zip(&mut found).filter(|(key, _)| is_large(key)) {
-                if let Some((found, files)) = found.as_mut().zip(files.clone()) {
-                    *found = view.read_value(files, key, Place::decode(found)?).await?;
+            let Some(files) = files else { return Ok(found) };
+            let large = keys.into_iter().zip(&mut found).filter(|(key, _)| is_large(key));
+            let large: Vec<_> = large.filter_map(|(key, found)| Some((key, found.as_mut()?))).collect();
+            if view.is_background {
+                let places = large.iter().map(|(key, place)| (key.clone(), (*place).clone())).collect();
+                let values = BTreeMap::from_iter(view.read_values(files, places).await?);
+                large.into_iter().for_each(|(key, found)| *found = values[&key].clone());
+            } else {
+                for (key, found) in large {
+                    *found = view.read_value(files.clone(), key, Place::decode(found)?).await?;
                 }
             }
             Ok(found)

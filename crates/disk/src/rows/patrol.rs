@@ -1,0 +1,99 @@
+//! Reading the index's files through, again and again, to keep them in the page cache and to notice damage.
+//!
+//! After a start this replaces a seek for each of their pages. Later it keeps the pages that are seldom used from being
+//! pushed out by what is used only once. But a cached file hides the disk under it, so each round takes one file from
+//! the disk again. The files never change, and one whose checksum has is damaged.
+
+use std::{
+    collections::BTreeMap,
+    fs::File,
+    io::{self, Read},
+    time::{Duration, Instant},
+};
+
+use crc_fast::{CrcAlgorithm, Digest};
+
+use super::{engine::Engine, files::drop_from_page_cache};
+use crate::scheduler::CHUNK;
+
+/// Reading the page cache at this pace, in bytes a second, takes a five-hundredth of a core.
+const PACE: f64 = 10e6;
+const SHORTEST_PAUSE: Duration = Duration::from_secs(20);
+
+#[derive(Default)]
+pub struct Patrol {
+    /// `None` until the first round.
+    next: Option<Instant>,
+    rounds: usize,
+    checksums: BTreeMap<String, u64>,
+}
+
+impl Patrol {
+    /// It gives up as soon as `go_on` says no.
+    pub fn go_round_if_due(&mut self, engine: &Engine, go_on: impl Fn() -> bool) {
+        if self.next.is_some_and(|next| Instant::now() < next) {
+            return;
+        }
+        let mut tables = engine.db.live_files().unwrap_or_default();
+        // What members' requests use most comes first: the newest rows, then the heads.
+        tables.sort_by(|a, b| (a.level, &a.start_key).cmp(&(b.level, &b.start_key)));
+        self.checksums.retain(|name, _| tables.iter().any(|table| table.name == *name));
+        let mut total = 0;
+        for (index, table) in tables.iter().enumerate() {
+            // The caches take about half of the memory, and leave as much to the page cache.
+            let fits = total + table.size as u64 <= engine.cache_size();
+            let is_its_turn = self.rounds > 0 && index == self.rounds % tables.len();
+            // Compaction may have deleted it.
+            let Ok(file) = File::open(engine.index_folder.join(table.name.trim_start_matches('/'))) else { continue };
+            if is_its_turn {
+                drop_from_page_cache(&file);
+            }
+            if fits || is_its_turn {
+                match self.read_through(&file, engine, &go_on) {
+                    _ if !go_on() => return,
+                    Ok(sum) if *self.checksums.entry(table.name.clone()).or_insert(sum) == sum => {}
+                    Ok(_) => engine.note_damage(format_args!("{} has changed", table.name)),
+                    Err(error) => engine.note_damage(format_args!("{}: {error}", table.name)),
+                }
+            }
+            if fits {
+                total += table.size as u64;
+            } else if is_its_turn {
+                drop_from_page_cache(&file);
+            }
+        }
+        self.rounds += 1;
+        self.next = Some(Instant::now() + Duration::from_secs_f64(total as f64 / PACE).max(SHORTEST_PAUSE));
+    }
+
+    fn read_through(&self, mut file: &File, engine: &Engine, go_on: impl Fn() -> bool) -> io::Result<u64> {
+        let (mut chunk, mut digest) = (vec![0; CHUNK], Digest::new(CrcAlgorithm::Crc32Iscsi));
+        while go_on() {
+            // The first round does not yield to members: until it ends, each of their reads costs several seeks.
+            let mut read = || file.read(&mut chunk);
+            match if self.rounds == 0 { read() } else { engine.disk.in_background(read) }? {
+                0 => break,
+                len => digest.update(&chunk[..len]),
+            }
+        }
+        Ok(digest.finalize())
+    }
+}
+
+#[test]
+fn damage_to_the_index_is_noticed_although_the_caches_hide_it() {
+    use std::os::unix::fs::FileExt;
+
+    let dir = tempfile::tempdir().unwrap();
+    let engine = Engine::open(dir.path(), super::upkeep::channel().0).unwrap();
+    let mut patrol = Patrol::default();
+    let mut finds_damage = || {
+        patrol.next = None;
+        patrol.go_round_if_due(&engine, || true);
+        engine.is_rotten()
+    };
+    assert!(!finds_damage() && !finds_damage());
+    let table = engine.index_folder.join(engine.db.live_files().unwrap()[0].name.trim_start_matches('/'));
+    File::options().write(true).open(table).unwrap().write_all_at(b"damage", 0).unwrap();
+    assert!(finds_damage());
+}
