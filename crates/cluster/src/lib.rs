@@ -7,6 +7,8 @@
 mod blocks;
 mod bulletin;
 mod error;
+#[cfg(feature = "fuzz")]
+pub mod fuzz;
 mod gateway;
 pub mod import;
 mod layout;

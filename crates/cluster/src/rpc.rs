@@ -134,6 +134,9 @@ struct Route {
     name: &'static str,
     open: bool,
     handler: Handler,
+    /// Of the call, and of its reply.
+    #[cfg(feature = "fuzz")]
+    decoders: [crate::fuzz::Decoder; 2],
 }
 
 #[derive(Default)]
@@ -149,7 +152,14 @@ impl Router {
             Some(handle(cluster, from, call).map(|reply| Some(encode(&reply))).boxed())
         });
         let name = type_name::<C>().trim_end_matches('>').rsplit("::").next().unwrap_or_default();
-        let taken = self.0.insert(C::ID, Route { name, open: C::OPEN, handler });
+        let route = Route {
+            name,
+            open: C::OPEN,
+            handler,
+            #[cfg(feature = "fuzz")]
+            decoders: [crate::fuzz::decode::<C>, crate::fuzz::decode::<Result<C::Reply, Refusal>>],
+        };
+        let taken = self.0.insert(C::ID, route);
         assert!(taken.is_none(), "two calls have the id {}", C::ID);
     }
 }
@@ -172,6 +182,11 @@ static ROUTER: LazyLock<Router> = LazyLock::new(|| {
 /// The name of the call in an encoded request, for traces and scenarios.
 pub fn message_name(request: &[u8]) -> &'static str {
     request.first().and_then(|id| ROUTER.0.get(id)).map_or("unknown", |route| route.name)
+}
+
+#[cfg(feature = "fuzz")]
+pub(crate) fn decoders(id: u8) -> Option<[crate::fuzz::Decoder; 2]> {
+    ROUTER.0.get(&id).map(|route| route.decoders)
 }
 
 impl Service for Cluster {

@@ -10,9 +10,12 @@ use std::sync::LazyLock;
 type Target = fn(&[u8]);
 
 static TARGET: LazyLock<Target> = LazyLock::new(|| match &*std::env::var("FUZZ_TARGET").unwrap_or_default() {
+    "calls" => cobble_cluster::fuzz::calls,
     "form" => cobble_s3::fuzz::form,
+    "handshake" => cobble_net::fuzz::handshake,
     "operation" => cobble_s3::fuzz::operation,
     "policy" => cobble_s3::fuzz::policy,
+    "session" => cobble_net::fuzz::session,
     "signature" => cobble_s3::fuzz::signature,
     "xml" => cobble_s3::fuzz::xml,
     other => panic!("FUZZ_TARGET is {other:?}, which is no target"),

@@ -40,11 +40,15 @@ pub struct Opening {
 impl Opening {
     /// `None` if `peer` is no public key.
     pub fn new(key: &NodeKey, peer: NodeId, greeting: Greeting) -> Option<Self> {
+        Self::saying(key, peer, greeting.session, &postcard::to_stdvec(&(key.id(), greeting)).ok()?)
+    }
+
+    pub fn saying(key: &NodeKey, peer: NodeId, session: SessionId, payload: &[u8]) -> Option<Self> {
         let (secret, public) = (key.0.to_scalar_bytes(), exchange_key(peer)?);
         let mut noise = builder(&secret)?.remote_public_key(&public).ok()?.build_initiator().ok()?;
-        let mut hello = write(&mut noise, &(key.id(), greeting))?;
+        let mut hello = write(&mut noise, payload)?;
         hello.extend(label(peer, &hello));
-        Some(Self { noise: Box::new(noise), hello, session: greeting.session })
+        Some(Self { noise: Box::new(noise), hello, session })
     }
 
     pub fn hello(&self) -> Packet<'_> {
@@ -85,7 +89,7 @@ pub fn welcome(key: &NodeKey, hello: &[u8], mine: Greeting) -> Option<Welcomed> 
     if noise.get_remote_static()? != exchange_key(peer)? {
         return None;
     }
-    let welcome = write(&mut noise, &mine)?;
+    let welcome = write(&mut noise, &postcard::to_stdvec(&mine).ok()?)?;
     Some(Welcomed { peer, greeting, welcome, cipher: Cipher::new(noise)? })
 }
 
@@ -97,14 +101,14 @@ fn exchange_key(id: NodeId) -> Option<[u8; 32]> {
     VerifyingKey::from_bytes(&id.0).ok().filter(|key| !key.is_weak()).map(|key| key.to_montgomery().to_bytes())
 }
 
-fn label(to: NodeId, hello: &[u8]) -> [u8; LABEL_LEN] {
+pub fn label(to: NodeId, hello: &[u8]) -> [u8; LABEL_LEN] {
     let hash = blake3::keyed_hash(&to.0, hello);
     std::array::from_fn(|index| hash.as_bytes()[index])
 }
 
-fn write(noise: &mut HandshakeState, payload: &impl Serialize) -> Option<Vec<u8>> {
+fn write(noise: &mut HandshakeState, payload: &[u8]) -> Option<Vec<u8>> {
     let mut message = [0; MAX_PACKET];
-    let len = noise.write_message(&postcard::to_stdvec(payload).ok()?, &mut message).ok()?;
+    let len = noise.write_message(payload, &mut message).ok()?;
     Some(message[..len].to_vec())
 }
 

@@ -23,6 +23,8 @@ mod wire;
 
 use std::{net::SocketAddr, num::NonZeroU64, ops::Add};
 
+#[cfg(feature = "fuzz")]
+pub use engine::fuzz;
 pub use key::NodeKey;
 pub use network::Network;
 use serde::{Deserialize, Serialize};

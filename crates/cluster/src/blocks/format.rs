@@ -50,7 +50,7 @@ fn compress(plain: &[u8]) -> Option<Vec<u8>> {
     zstd::bulk::compress(plain, ZSTD_LEVEL).ok().filter(|compressed| compressed.len() < plain.len() - plain.len() / 16)
 }
 
-fn decode(hash: BlockHash, stored: Bytes) -> Option<Verified> {
+pub(crate) fn decode(hash: BlockHash, stored: Bytes) -> Option<Verified> {
     let (&encoding, rest) = stored.split_first()?;
     let (salt, payload) = rest.split_first_chunk()?;
     let plain = match encoding {

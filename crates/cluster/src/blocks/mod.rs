@@ -35,6 +35,8 @@ mod width;
 
 use std::sync::Arc;
 
+#[cfg(feature = "fuzz")]
+pub(crate) use self::format::decode as decode_block;
 pub(crate) use self::{backlog::Backlog, format::encode as encode_block, serve::routes};
 pub use self::{backlog::BlockBacklog, upload::Upload};
 use crate::Cluster;

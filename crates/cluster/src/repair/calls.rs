@@ -35,6 +35,14 @@ impl<T: Wire> Packed<T> {
     }
 }
 
+/// Reads a value of each type that travels packed, before and after it is decompressed.
+#[cfg(feature = "fuzz")]
+pub(crate) fn fuzz_packed(bytes: &[u8]) {
+    Packed::<Page>(Bytes::copy_from_slice(bytes), PhantomData).unpack();
+    crate::fuzz::decode::<Vec<Page>>(bytes);
+    crate::fuzz::decode::<Vec<Option<Offer>>>(bytes);
+}
+
 /// Stands for one or several partitions: their entries, placements, fences and floors.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Digest(#[serde(with = "postcard::fixint::le")] pub u64);

@@ -30,6 +30,8 @@ mod witness;
 use std::{sync::Arc, time::Duration};
 
 pub use backlog::EntryBacklog;
+#[cfg(feature = "fuzz")]
+pub(crate) use calls::fuzz_packed;
 use cobble_host::{DiskError, Rows};
 use cobble_model::{Key, NodeId};
 use tokio::{

@@ -4,11 +4,16 @@
 //! After anything has happened to a session, [`Engine::settle`] decides what follows and when to look at it again.
 
 mod dial;
+#[cfg(feature = "fuzz")]
+pub mod fuzz;
 mod line;
 mod ration;
 mod reach;
 #[cfg(test)]
 mod tests;
+#[cfg(any(test, feature = "fuzz"))]
+#[cfg_attr(not(test), allow(dead_code))]
+mod world;
 
 use std::{
     collections::{BTreeSet, VecDeque},

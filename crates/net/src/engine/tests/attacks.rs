@@ -17,19 +17,10 @@ use crate::{
     wire::{Frame, SessionId, Sighting},
 };
 
-/// The others take this node for no member, as they would after it was expelled.
-fn estrange(world: &mut World, stranger: usize) {
-    let id = world.id(stranger);
-    world.nodes[stranger].member = false;
-    for node in (0..world.nodes.len()).filter(|node| *node != stranger) {
-        world.act(node, |engine, now, out| engine.introduce(now, id, &[], out));
-    }
-}
-
 #[test]
 fn a_stranger_cannot_get_itself_dialled_by_coming_through_a_relay() {
     let mut world = World::new(3, 0);
-    estrange(&mut world, 0);
+    world.estrange(0);
     for (from, to) in [(0, 1), (0, 2), (2, 1)] {
         world.call(from, to).unwrap();
     }
@@ -73,7 +64,7 @@ fn a_flood_of_hellos_keeps_no_member_out() {
 #[test]
 fn an_expelled_node_is_no_relay_and_is_not_believed() {
     let mut world = warm(3);
-    estrange(&mut world, 2);
+    world.estrange(2);
     let session = world.nodes[2].engine.best_session(world.now, world.id(0)).unwrap();
     let lie = Frame::Ping(Sighting { you: Some(([192, 0, 2, 1], 1).into()), my_router: None });
     world.act(2, |engine, now, out| engine.with_session(now, session, out, |to, out| to.send(now, lie, &[], out)));
@@ -92,7 +83,7 @@ fn a_flood_of_hellos_from_a_members_forged_address_costs_it_one_round_trip() {
 #[test]
 fn a_relay_passes_on_only_a_trickle_of_a_strangers_packets() {
     let mut world = warm(3);
-    estrange(&mut world, 0);
+    world.estrange(0);
     let (session, to) = (world.nodes[0].engine.best_session(world.now, world.id(1)).unwrap(), world.id(2));
     world.sent.clear();
     for _ in 0..1000 {
@@ -108,7 +99,7 @@ fn a_relay_passes_on_only_a_trickle_of_a_strangers_packets() {
 #[test]
 fn a_stranger_cannot_have_answers_sent_to_somebody_else() {
     let mut world = warm(2);
-    estrange(&mut world, 0);
+    world.estrange(0);
     let route = |world: &World| world.nodes[1].engine.sessions.values().map(|slot| slot.session.link.route).collect();
     let before: Vec<_> = route(&world);
     world.cut(0, 1);

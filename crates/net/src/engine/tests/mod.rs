@@ -3,7 +3,6 @@
 mod absences;
 mod attacks;
 mod sharing;
-mod world;
 
 use std::{collections::HashSet, time::Duration};
 
@@ -14,8 +13,10 @@ use cobble_host::{
 };
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 
-use self::world::{ONE_WAY, Pending, SECOND, World, reply_to, request};
-use super::MAX_STRANGER_SESSIONS;
+use super::{
+    MAX_STRANGER_SESSIONS,
+    world::{self, ONE_WAY, Pending, SECOND, World, reply_to, request},
+};
 use crate::{
     NodeKey,
     crypto::{Greeting, Opening},

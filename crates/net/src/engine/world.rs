@@ -73,7 +73,7 @@ fn pattern(seed: u32) -> impl Iterator<Item = u8> {
     (0u32..).map(move |index| (index.wrapping_add(seed).wrapping_mul(0x9e37_79b1) >> 24) as u8)
 }
 
-fn address(node: usize) -> SocketAddr {
+pub fn address(node: usize) -> SocketAddr {
     ([10, 0, 0, node as u8], 7000).into()
 }
 
@@ -128,6 +128,15 @@ impl World {
         self.run(3 * SECOND);
     }
 
+    /// The others take this node for no member, as they would after it was expelled.
+    pub fn estrange(&mut self, stranger: usize) {
+        let id = self.id(stranger);
+        self.nodes[stranger].member = false;
+        for node in (0..self.nodes.len()).filter(|node| *node != stranger) {
+            self.act(node, |engine, now, out| engine.introduce(now, id, &[], out));
+        }
+    }
+
     pub fn cut(&mut self, a: usize, b: usize) {
         self.cuts.extend([(a, b), (b, a)]);
     }
@@ -167,7 +176,7 @@ impl World {
         self.receive(to, Route::to(address(from)), packet);
     }
 
-    fn receive(&mut self, node: usize, route: Route, packet: &[u8]) {
+    pub fn receive(&mut self, node: usize, route: Route, packet: &[u8]) {
         let sender = self.nodes[node].engine.sender_of(packet);
         let member = self.nodes.iter().any(|other| other.member && Some(other.engine.id) == sender);
         self.act(node, |engine, now, out| engine.receive(now, route, packet, member, out));
