@@ -1,6 +1,9 @@
 //! Tasks, the wall clock and randomness.
 
-use std::time::{SystemTime, UNIX_EPOCH};
+use std::{
+    panic::{AssertUnwindSafe, catch_unwind},
+    time::{SystemTime, UNIX_EPOCH},
+};
 
 use futures::future::BoxFuture;
 
@@ -49,7 +52,12 @@ pub fn expendable<F: Future>(task: F) -> impl Future<Output = F::Output> {
     EXPENDABLE.scope((), task)
 }
 
-/// Whether the code that is running, or panicking, is inside [`expendable`].
+/// As [`expendable`], for work that is no task. `None` if it panicked: the caller must discard what it was changing.
+pub fn survive<T>(work: impl FnOnce() -> T) -> Option<T> {
+    EXPENDABLE.sync_scope((), || catch_unwind(AssertUnwindSafe(work)).ok())
+}
+
+/// Whether the code that is running, or panicking, is inside [`expendable`] or [`survive`].
 pub fn is_expendable() -> bool {
     EXPENDABLE.try_with(|()| ()).is_ok()
 }

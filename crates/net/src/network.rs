@@ -14,14 +14,17 @@ use std::{
 };
 
 use bytes::Bytes;
-use cobble_host::{Class, NetError, Service, Transport, net::MAX_MESSAGE};
+use cobble_host::{Class, NetError, Service, Transport, net::MAX_MESSAGE, runtime::expendable};
 use cobble_model::NodeId;
 use futures::{
     FutureExt,
     future::{BoxFuture, join_all},
 };
 use parking_lot::Mutex;
-use tokio::{sync::oneshot, task::JoinSet};
+use tokio::{
+    sync::{Semaphore, oneshot},
+    task::JoinSet,
+};
 
 use crate::{
     Cap, NodeKey, Settings, Traffic,
@@ -37,6 +40,10 @@ const OWN_ADDRESS_INTERVAL: Duration = Duration::from_secs(30);
 /// About what the socket holds, at eight datagrams each.
 const MAX_RECEIVES_PER_TURN: usize = 512;
 
+/// The most requests of strangers that the service works on at once. They outlast their sessions, so the bound on
+/// those is not enough.
+const MAX_STRANGER_REQUESTS: usize = 64;
+
 /// The [`Transport`] of a real node. Dropping it frees its port.
 pub struct Network {
     shared: Arc<Shared>,
@@ -47,6 +54,7 @@ struct Shared {
     socket: Socket,
     advertise: Vec<String>,
     service: OnceLock<Arc<dyn Service>>,
+    strangers: Arc<Semaphore>,
     state: Mutex<State>,
 }
 
@@ -63,7 +71,8 @@ impl Network {
         let mut engine = Engine::new(key.clone());
         engine.set_own_addresses(socket.addresses());
         let state = Mutex::new(State { engine, sleeper: None, closed: false });
-        let shared = Arc::new(Shared { socket, advertise: settings.advertise, service: OnceLock::new(), state });
+        let (service, strangers) = (OnceLock::new(), Arc::new(Semaphore::new(MAX_STRANGER_REQUESTS)));
+        let shared = Arc::new(Shared { socket, advertise: settings.advertise, service, strangers, state });
         let mut tasks = JoinSet::new();
         tasks.spawn(shared.clone().watch_own_addresses());
         tasks.spawn(shared.clone().run());
@@ -185,13 +194,15 @@ impl Shared {
     }
 
     fn answer(self: &Arc<Self>, from: NodeId, ticket: Ticket, request: Bytes) {
-        let service = self.service.get().cloned();
         let mut answer = Answer { shared: Arc::downgrade(self), ticket, reply: None };
-        tokio::spawn(async move {
-            if let Some(service) = service {
-                answer.set(service.answer(from, request).await);
-            }
-        });
+        let Some(service) = self.service.get().cloned() else { return };
+        let is_member = service.knows(from);
+        let work = async move { answer.set(service.answer(from, request).await) };
+        if is_member {
+            tokio::spawn(work);
+        } else if let Ok(permit) = self.strangers.clone().try_acquire_owned() {
+            tokio::spawn(expendable(work.map(move |()| drop(permit))));
+        }
     }
 
     async fn run(self: Arc<Self>) {

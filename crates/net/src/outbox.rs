@@ -47,6 +47,8 @@ pub struct Outbox {
     pub unwrapped: Vec<(Route, Vec<u8>)>,
     /// Peers' host names to look up.
     pub lookups: Vec<(NodeId, Vec<String>)>,
+    /// Whether the engine has contained a panic. The panic hook has reported it already; tests must not overlook it.
+    pub has_panicked: bool,
 }
 
 impl Outbox {

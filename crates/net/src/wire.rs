@@ -43,6 +43,11 @@ const FIRST_SEALED: u8 = 16;
 pub struct SessionId(pub [u8; 4]);
 
 impl SessionId {
+    /// The session that a packet is for, if it is a sealed one.
+    pub fn at_start_of(packet: &[u8]) -> Option<Self> {
+        packet.first_chunk().filter(|id| id[0] >= FIRST_SEALED).copied().map(Self)
+    }
+
     pub fn random() -> Self {
         Self([rand::random_range(FIRST_SEALED..=u8::MAX), rand::random(), rand::random(), rand::random()])
     }

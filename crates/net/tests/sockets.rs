@@ -1,13 +1,20 @@
 //! The transport on real sockets.
 
-use std::{fs, os::unix::fs::PermissionsExt, sync::Arc};
+use std::{
+    fs,
+    os::unix::fs::PermissionsExt,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::SeqCst},
+    },
+};
 
 use bytes::Bytes;
-use cobble_host::{Class, Service, Transport, net::MAX_MESSAGE};
+use cobble_host::{Class, Service, Transport, net::MAX_MESSAGE, runtime::is_expendable};
 use cobble_model::NodeId;
 use cobble_net::{Network, NodeKey, Settings};
 use futures::{
-    FutureExt,
+    FutureExt, StreamExt,
     future::{BoxFuture, try_join_all},
 };
 
@@ -70,6 +77,47 @@ async fn a_service_that_panics_or_closes_leaves_no_caller_waiting() {
     callee.close().await;
     assert!(caller.call(callee_id, Class::Request, "hello".into()).await.is_err());
     assert!(callee.call(caller_id, Class::Request, "hello".into()).await.is_err());
+}
+
+/// Knows nobody. It says whether the node would survive its panic, or else never answers.
+#[derive(Default)]
+struct Doorman {
+    waiting: AtomicUsize,
+}
+
+impl Service for Doorman {
+    fn knows(&self, _: NodeId) -> bool {
+        false
+    }
+
+    fn answer(self: Arc<Self>, _: NodeId, request: Bytes) -> BoxFuture<'static, Option<Bytes>> {
+        if request == "wait" {
+            self.waiting.fetch_add(1, SeqCst);
+            return std::future::pending().boxed();
+        }
+        let while_decoding = is_expendable();
+        async move { Some(vec![u8::from(while_decoding && is_expendable())].into()) }.boxed()
+    }
+}
+
+#[tokio::test]
+async fn strangers_requests_may_panic_and_few_are_served_at_once() {
+    let (key, doorman) = (NodeKey::generate(), Arc::new(Doorman::default()));
+    let door = Network::bind(&key, Settings::new("127.0.0.1:0".parse().unwrap())).await.unwrap();
+    door.serve(doorman.clone());
+    let (mut strangers, mut calls) = (Vec::new(), Vec::new());
+    for _ in 0..20 {
+        let (_, stranger) = node("127.0.0.1:0").await;
+        stranger.introduce(key.id(), &door.addresses());
+        assert_eq!(stranger.call(key.id(), Class::Request, "hello".into()).await.unwrap(), [1][..]);
+        strangers.push(stranger);
+    }
+    for stranger in &strangers {
+        calls.extend((0..5).map(|_| stranger.call(key.id(), Class::Request, "wait".into())));
+    }
+    let refused = futures::stream::FuturesUnordered::from_iter(calls).take(100 - 64).collect::<Vec<_>>();
+    let refused = tokio::time::timeout(std::time::Duration::from_secs(60), refused).await.unwrap();
+    assert!(refused.iter().all(Result::is_err) && doorman.waiting.load(SeqCst) <= 64);
 }
 
 #[test]

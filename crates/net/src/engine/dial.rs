@@ -145,7 +145,7 @@ impl Engine {
 
     /// Does whatever is due for getting a session with this peer, and forgets a peer that nothing refers to.
     pub(super) fn on_dial_time(&mut self, now: Instant, id: NodeId, out: &mut Outbox) {
-        let (connected, peers) = (self.best_session(now, id).is_some(), self.peers.len() as f64);
+        let (connected, peers) = (self.best_session(now, id).is_some(), self.introduced_peers as f64);
         let Some(peer) = self.peers.get_mut(&id) else { return };
         let dial = &mut peer.dial;
         if dial.warming_at.take_if(|at| *at <= now).is_some() && !connected {
@@ -232,12 +232,17 @@ impl Engine {
         out: &mut Outbox,
     ) {
         if version != VERSION {
-            out.send(route, |buffer| Packet::Incompatible { version: VERSION, to: from }.write(buffer));
+            if self.rations.may_answer(now) {
+                out.send(route, |buffer| Packet::Incompatible { version: VERSION, to: from }.write(buffer));
+            }
             return;
         }
         let Some(hello) = crypto::addressed_to(self.id, hello) else { return };
-        let earlier = self.welcomed.get(&from).and_then(|id| self.sessions.get(id)?.unproven.as_ref());
-        if let Some(Unproven { welcome, .. }) = earlier.map(Box::as_ref).filter(|earlier| earlier.hello == hello) {
+        // A stranger's welcome goes to one address only, or its answer would not prove that it receives there.
+        let may_repeat = |slot: &Slot| slot.session.link.route == route || self.is_introduced(slot.session.peer);
+        let earlier = self.welcomed.get(&from).and_then(|id| self.sessions.get(id)).filter(|slot| may_repeat(slot));
+        let earlier = earlier.and_then(|slot| slot.unproven.as_deref()).filter(|earlier| earlier.hello == hello);
+        if let Some(Unproven { welcome, .. }) = earlier.filter(|_| self.rations.may_answer(now)) {
             out.send(route, |buffer| Packet::Welcome { to: from, noise: welcome }.write(buffer));
             return;
         }

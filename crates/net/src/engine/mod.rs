@@ -3,6 +3,7 @@
 //!
 //! After anything has happened to a session, [`Engine::settle`] decides what follows and when to look at it again.
 
+mod contain;
 mod dial;
 #[cfg(feature = "fuzz")]
 pub mod fuzz;
@@ -51,7 +52,7 @@ const MAX_SESSION_PACKETS: u32 = 1 << 30;
 /// They are forgotten after this long even if no handshake has succeeded, or the peer still uses them.
 const KEY_LIFE: Duration = Duration::from_secs(7 * 3600);
 
-/// The most sessions that are not known to be a member's, at about 2 KiB each. The oldest makes way for a new one.
+/// The most sessions that are not known to be a member's. The oldest makes way for a new one.
 const MAX_STRANGER_SESSIONS: usize = 2048;
 
 /// A longer run of lost packets was a cut, and counts as no more than this.
@@ -108,6 +109,8 @@ pub struct Engine {
     life: u64,
     sessions: HashMap<SessionId, Box<Slot>>,
     peers: HashMap<NodeId, Peer>,
+    /// How many of them are no strangers.
+    introduced_peers: usize,
     /// Whom each hello that waits for its welcome was sent to.
     openings: HashMap<SessionId, NodeId>,
     /// The sessions that others have opened, oldest first.
@@ -128,6 +131,7 @@ impl Engine {
             life: rand::random(),
             sessions: HashMap::new(),
             peers: HashMap::new(),
+            introduced_peers: 0,
             openings: HashMap::new(),
             newcomers: VecDeque::new(),
             rations: Rations::default(),
@@ -147,17 +151,23 @@ impl Engine {
     }
 
     pub fn reply(&mut self, now: Instant, Ticket(id, call): Ticket, reply: Option<Bytes>, out: &mut Outbox) {
-        self.with_session(now, id, out, |session, out| session.reply(now, call, reply, out));
+        self.contain(now, Some(id), out, |engine, out| {
+            engine.with_session(now, id, out, |session, out| session.reply(now, call, reply, out));
+        });
     }
 
     /// Whose session the packet claims to belong to.
     pub fn sender_of(&self, packet: &[u8]) -> Option<NodeId> {
-        let Packet::Sealed { to, .. } = Packet::parse(packet)? else { return None };
-        self.sessions.get(&to).map(|slot| slot.session.peer)
+        self.sessions.get(&SessionId::at_start_of(packet)?).map(|slot| slot.session.peer)
     }
 
     /// `member` is what the service says of [`Engine::sender_of`] the packet.
     pub fn receive(&mut self, now: Instant, route: Route, packet: &[u8], member: bool, out: &mut Outbox) {
+        let suspect = SessionId::at_start_of(packet);
+        self.contain(now, suspect, out, |engine, out| engine.on_packet(now, route, packet, member, out));
+    }
+
+    fn on_packet(&mut self, now: Instant, route: Route, packet: &[u8], member: bool, out: &mut Outbox) {
         self.meter_received(now, route, packet);
         match Packet::parse(packet) {
             Some(Packet::Sealed { to, counter, sealed }) => {
@@ -176,7 +186,7 @@ impl Engine {
 
     /// Makes the packets that have been collected ready for the socket.
     pub fn finish(&mut self, now: Instant, out: &mut Outbox) {
-        self.wrap_relayed(now, out);
+        self.contain(now, None, out, |engine, out| engine.wrap_relayed(now, out));
         self.meter_sent(now, out);
     }
 
@@ -190,7 +200,9 @@ impl Engine {
             match alarm {
                 Alarm::Dial(peer) => self.on_dial_time(now, peer, out),
                 Alarm::Report => self.report_usage(now, out),
-                Alarm::Session(id) => self.on_session_time(now, id, out),
+                Alarm::Session(id) => {
+                    self.contain(now, Some(id), out, |engine, out| engine.on_session_time(now, id, out))
+                }
             }
         }
     }
@@ -218,20 +230,28 @@ impl Engine {
         out: &mut Outbox,
     ) {
         let Some(slot) = self.sessions.get_mut(&id) else {
-            out.send(route, |buffer| Packet::Unknown(id).write(buffer));
+            if self.rations.may_answer(now) {
+                out.send(route, |buffer| Packet::Unknown(id).write(buffer));
+            }
             return;
         };
         let (session, plain) = (&mut slot.session, &mut [0; MAX_PACKET]);
+        let trusted = member || self.peers.get(&session.peer).is_some_and(|peer| peer.reach.is_introduced());
+        if !trusted && !self.rations.may_hear_a_stranger(now) {
+            return;
+        }
         let newest = session.link.cipher.newest();
         let Some((frame, payload)) = session.link.open(now, counter, sealed, plain) else { return };
         // The peer's address may have changed. A stranger stays where its handshake proved it to be, or it could have
         // answers sent to anybody.
-        let may_move = || member || self.peers.get(&session.peer).is_some_and(|peer| peer.reach.is_introduced());
-        if counter == session.link.cipher.newest() && may_move() {
+        if counter == session.link.cipher.newest() && trusted {
             session.link.route = route;
         }
         if matches!(frame, Frame::Knock) {
-            session.ping(now, self.reach.sighting(route), out);
+            // Pings are repeated, so a stranger would get ten packets for one.
+            if trusted {
+                session.ping(now, self.reach.sighting(route), out);
+            }
             return self.settle(now, id, out);
         }
         let missed = if counter < newest { -1.0 } else { (counter - newest).saturating_sub(1).min(MAX_MISSED).into() };

@@ -12,6 +12,11 @@ use crate::{outbox::Route, wire::Cookie};
 const WELCOME_SPACING: Duration = Duration::from_millis(1);
 /// Word that a session is unknown costs a search of them all.
 const SEARCH_SPACING: Duration = Duration::from_micros(200);
+/// A home line sends less than it receives, so answers must not keep pace with a flood. This many take 1.3 Mbit/s as
+/// word of unknown sessions, and are enough for a node that has restarted to tell all its peers at once.
+const ANSWER_SPACING: Duration = Duration::from_micros(200);
+/// A stranger's sealed packet gets about one short one back: 1 Mbit/s for all of them.
+const STRANGER_PACKET_SPACING: Duration = Duration::from_millis(1);
 /// Asking to join takes a dozen packets. At one in each of these, strangers take 1.2 Mbit/s of a relay's line at most.
 const STRANGER_RELAY_SPACING: Duration = Duration::from_millis(10);
 /// A cookie that was overheard is of no use after this.
@@ -44,6 +49,8 @@ pub struct Rations {
     proven_welcomes: Allowance,
     cookie_key: Option<(Instant, [u8; 32])>,
     searches: Allowance,
+    answers: Allowance,
+    stranger_packets: Allowance,
     stranger_relays: Allowance,
 }
 
@@ -74,6 +81,15 @@ impl Rations {
 
     pub fn may_welcome_proven(&mut self, now: Instant) -> bool {
         self.proven_welcomes.take(now, WELCOME_SPACING)
+    }
+
+    /// For an answer to a packet that nothing authenticates.
+    pub fn may_answer(&mut self, now: Instant) -> bool {
+        self.answers.take(now, ANSWER_SPACING)
+    }
+
+    pub fn may_hear_a_stranger(&mut self, now: Instant) -> bool {
+        self.stranger_packets.take(now, STRANGER_PACKET_SPACING)
     }
 
     pub fn may_relay_for_a_stranger(&mut self, now: Instant) -> bool {

@@ -121,7 +121,9 @@ impl Engine {
     pub fn introduce(&mut self, now: Instant, id: NodeId, addresses: &[String], out: &mut Outbox) {
         let peer = self.peers.entry(id).or_default();
         if peer.reach.introduced != addresses {
+            self.introduced_peers -= usize::from(peer.reach.is_introduced());
             peer.reach.introduced = addresses.to_vec();
+            self.introduced_peers += usize::from(peer.reach.is_introduced());
             peer.warm &= !addresses.is_empty();
             if peer.warm {
                 self.dial_unless_connected(now, id, out);
@@ -213,6 +215,7 @@ impl Engine {
                 let introduced = &mut self.peers.entry(relay).or_default().reach.introduced;
                 if introduced.is_empty() {
                     introduced.push(address);
+                    self.introduced_peers += 1;
                 }
                 self.keep_warm(now, relay, out);
                 self.dial_unless_connected(now, relay, out);

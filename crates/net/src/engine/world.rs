@@ -43,6 +43,8 @@ pub struct World {
     pub cuts: HashSet<(usize, usize)>,
     /// Every packet that was sent, with its sender.
     pub sent: Vec<(usize, Bytes)>,
+    /// While this is there, the panics that engines contain are counted, and do not fail the test.
+    pub panics: Option<u32>,
     on_the_way: BTreeMap<(Instant, usize, u8), (usize, SocketAddr, Bytes)>,
     random: StdRng,
 }
@@ -98,6 +100,7 @@ impl World {
             stalled: None,
             cuts: HashSet::new(),
             sent: Vec::new(),
+            panics: None,
             on_the_way: BTreeMap::new(),
             random: StdRng::seed_from_u64(seed),
         };
@@ -218,6 +221,9 @@ impl World {
     }
 
     fn carry_out(&mut self, node: usize, out: Outbox) {
+        if out.has_panicked {
+            *self.panics.as_mut().expect("no engine panics") += 1;
+        }
         for (route, range) in out.packets {
             self.transmit(node, route.remote().unwrap(), Bytes::copy_from_slice(&out.bytes[range]));
         }

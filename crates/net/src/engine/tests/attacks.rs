@@ -3,16 +3,17 @@
 use std::time::Duration;
 
 use cobble_host::Class;
+use cobble_model::NodeId;
 
 use super::{
     warm,
-    world::{SECOND, World, request},
+    world::{SECOND, World, address, request},
 };
 use crate::{
     NodeKey,
     crypto::{Greeting, Opening},
-    engine::KEY_LIFE,
-    outbox::Outbox,
+    engine::{KEY_LIFE, MAX_STRANGER_SESSIONS},
+    outbox::{Outbox, Route},
     session::Session,
     wire::{Frame, SessionId, Sighting},
 };
@@ -124,4 +125,64 @@ fn keys_expire_although_the_peer_goes_on_using_them() {
     }
     assert!(!world.nodes[1].engine.sessions.contains_key(&at_the_peer));
     world.call(0, 1).unwrap();
+}
+
+#[test]
+fn a_stranger_cannot_open_a_session_from_a_forged_address() {
+    let (mut world, somebody_else) = (World::new(2, 0), 9);
+    world.estrange(0);
+    // The hello comes first from the forged address, and then from where the welcome can be read.
+    let _pending = world.start(0, 1, Class::Request, request(1, 8, 8));
+    let (_, hello) = world.sent[0].clone();
+    world.deliver(somebody_else, 1, &hello);
+    world.run(SECOND);
+    assert_eq!(world.nodes[1].served.len(), 1);
+    let mut proven = world.nodes[1].engine.sessions.values().filter(|slot| slot.unproven.is_none());
+    assert!(proven.all(|slot| slot.session.link.route == Route::to(address(0))));
+}
+
+#[test]
+fn strangers_get_only_a_trickle_of_answers_and_members_theirs() {
+    const FLOOD: usize = 20_000;
+    let mut world = warm(3);
+    world.estrange(0);
+    let mut hello = Vec::new();
+    let greeting = Greeting { session: SessionId::random(), life: 0 };
+    Opening::new(&NodeKey::generate(), world.id(1), greeting).unwrap().hello().write(&mut hello);
+    let (no_such_session, other_version) = (vec![0xff; 8], vec![1, 0, 0, 0, 0, 0]);
+    let answers = |world: &mut World| {
+        let pending = world.start(2, 1, Class::Request, request(1, 8, 8));
+        world.finish(pending).unwrap();
+        world.run(5 * SECOND);
+        world.sent.drain(..).filter(|(from, _)| *from == 1).count()
+    };
+    for packet in [no_such_session, other_version, hello] {
+        (0..FLOOD).for_each(|_| world.deliver(9, 1, &packet));
+        assert!((1..FLOOD / 5).contains(&answers(&mut world)));
+    }
+    (0..FLOOD).for_each(|_| send(&mut world, 0, 1, Frame::Ping(Sighting { you: None, my_router: None })));
+    assert!((1..FLOOD / 5).contains(&answers(&mut world)));
+
+    // A member's knock is answered by pings until it replies.
+    send(&mut world, 0, 1, Frame::Knock);
+    world.cuts.insert((1, 0));
+    assert_eq!(answers(&mut world), 1, "only the member's call is answered");
+}
+
+#[test]
+fn a_crowd_of_strangers_does_not_delay_warming() {
+    let mut world = World::new(2, 0);
+    for _ in 0..MAX_STRANGER_SESSIONS {
+        // As a stranger is kept while it has a session.
+        world.nodes[0].engine.peers.entry(NodeId(rand::random())).or_default();
+    }
+    let peer = world.id(1);
+    world.act(0, |engine, now, out| engine.keep_warm(now, peer, out));
+    world.run(SECOND);
+    assert!(world.nodes[0].engine.best_session(world.now, peer).is_some());
+}
+
+fn send(world: &mut World, from: usize, to: usize, frame: Frame) {
+    let session = world.nodes[from].engine.best_session(world.now, world.id(to)).unwrap();
+    world.act(from, |engine, now, out| engine.with_session(now, session, out, |to, out| to.send(now, frame, &[], out)));
 }

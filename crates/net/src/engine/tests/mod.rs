@@ -2,6 +2,7 @@
 
 mod absences;
 mod attacks;
+mod panics;
 mod sharing;
 
 use std::{collections::HashSet, time::Duration};
