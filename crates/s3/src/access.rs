@@ -8,7 +8,7 @@
 
 use std::sync::Arc;
 
-use cobble_objects::{Acl, Bucket, Error, Object};
+use cobble_objects::{Acl, Bucket, Error, INLINE_LIMIT, Object};
 
 use crate::{
     call::Call,
@@ -158,9 +158,15 @@ impl Call<'_> {
         expected: &'static str,
     ) -> Result<(Arc<Bucket>, Object)> {
         let mut bucket = self.context.bucket(&self.payer, name).await?;
-        let mut is_current = false;
+        let (admission, mut is_current) = (&self.context.admission, false);
         loop {
-            match self.objects().get(&bucket, key).await {
+            // Only the object's own ACL can still open it, and its entry must be fetched to see that.
+            if !self.may(&bucket, action, Some(key))? {
+                admission.charge(&self.payer, 0).await?;
+            }
+            let found = self.objects().get(&bucket, key).await;
+            let was_replaced = matches!(found, Err(Error::BucketReplaced));
+            match found {
                 Err(Error::BucketReplaced) if !is_current => {}
                 Err(error) => return Err(error.into()),
                 Ok(_) if !self.expects_owner(&bucket, expected) => return Err(denied()),
@@ -171,9 +177,10 @@ impl Call<'_> {
                 Ok(None) if self.may(&bucket, action, Some(key))? || self.may(&bucket, Action::LIST, None)? => {
                     return Err(refusal!(NoSuchKey, "The specified key does not exist."));
                 }
-                Ok(_) if is_current || self.caller().is_none() => return Err(denied()),
-                Ok(_) => {}
+                // The same whatever was found, or the wait would tell that secret.
+                Ok(_) => admission.owe(&self.payer, INLINE_LIMIT as u64),
             }
+            require!(!is_current && (was_replaced || self.caller().is_some()), AccessDenied, "Access Denied");
             (bucket, is_current) = (Box::pin(self.context.current_bucket(&self.payer, name)).await?, true);
         }
     }

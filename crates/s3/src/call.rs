@@ -37,7 +37,9 @@ impl Context {
     /// The bucket as it is now, by quorum.
     pub(crate) async fn current_bucket(&self, payer: &Payer, name: &str) -> Result<Arc<Bucket>> {
         self.admission.charge(payer, COST_OF_LOOKUP).await?;
-        Ok(self.objects.current_bucket(name).await?)
+        let bucket = self.objects.current_bucket(name).await?;
+        self.admission.owe(payer, cost_of_documents(&bucket));
+        Ok(bucket)
     }
 
     pub(crate) async fn key(&self, payer: &Payer, id: &str) -> Result<Arc<AccessKey>> {
@@ -47,6 +49,11 @@ impl Context {
         self.admission.charge(payer, COST_OF_LOOKUP).await?;
         Ok(Box::pin(self.objects.key(id)).await?)
     }
+}
+
+/// What a lookup of this bucket costs besides that of a bare one. Each of three replicas sends the whole record.
+pub(crate) fn cost_of_documents(bucket: &Bucket) -> u64 {
+    bucket.settings.documents.values().map(|text| 3 * text.len() as u64).sum()
 }
 
 /// What is known of a request before `s3s` parses it. It travels among the request's extensions.

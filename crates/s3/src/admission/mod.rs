@@ -155,6 +155,11 @@ impl Admission {
         wait.map(drop).ok_or_else(slow_down)
     }
 
+    /// For traffic whose size is known only afterwards.
+    pub(crate) fn owe(&self, payer: &Payer, bytes: u64) {
+        self.share(payer).traffic.owe(payer, bytes, Instant::now());
+    }
+
     pub(crate) fn in_progress(&self) -> usize {
         self.members.requests.in_progress() + self.strangers.requests.in_progress()
     }

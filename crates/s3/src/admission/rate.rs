@@ -37,6 +37,15 @@ impl RateLimit {
 
     /// How long the payer must wait before spending `bytes`, or `None`, and no charge, if that is too long.
     pub(super) fn reserve(&self, payer: &Payer, bytes: u64, now: Instant) -> Option<Duration> {
+        self.spend(payer, bytes, now, LONGEST_WAIT)
+    }
+
+    /// For bytes that are spent already. The payer's next requests wait for them.
+    pub(super) fn owe(&self, payer: &Payer, bytes: u64, now: Instant) {
+        self.spend(payer, bytes, now, Duration::MAX);
+    }
+
+    fn spend(&self, payer: &Payer, bytes: u64, now: Instant, longest_wait: Duration) -> Option<Duration> {
         let mut debts = self.debts.lock();
         if now >= debts.swept + SWEEP_EVERY {
             debts.paid_at.retain(|_, paid_at| *paid_at > now);
@@ -45,7 +54,7 @@ impl RateLimit {
         let crowding = (debts.debtors as f64 / self.payers_at_full_rate as f64).max(1.0);
         let cost = Duration::from_secs_f64(bytes as f64 * crowding / self.bytes_per_second as f64);
         let owed = debts.paid_at.get(payer).map_or(Duration::ZERO, |paid_at| paid_at.saturating_duration_since(now));
-        let wait = Some((owed + cost).saturating_sub(BURST)).filter(|wait| *wait <= LONGEST_WAIT)?;
+        let wait = Some((owed + cost).saturating_sub(BURST)).filter(|wait| *wait <= longest_wait)?;
         debts.debtors += usize::from(owed.is_zero() && cost >= SWEEP_EVERY);
         debts.paid_at.insert(payer.clone(), now + owed + cost);
         Some(wait)
@@ -66,6 +75,14 @@ mod tests {
         let waits: Vec<_> = (0..8).map(|_| limit.reserve(&payer(1), 1000, now).map(|wait| wait.as_secs())).collect();
         assert_eq!(waits, [Some(0), Some(0), Some(1), Some(2), Some(3), Some(4), Some(5), None]);
         assert_eq!(limit.reserve(&payer(2), 1000, now), Some(Duration::ZERO));
+    }
+
+    #[test]
+    fn a_debt_of_any_size_is_paid_in_full() {
+        let (limit, now) = (RateLimit::new(1000, 4), Instant::now());
+        limit.owe(&payer(1), 100_000, now);
+        let wait_after = |seconds| limit.reserve(&payer(1), 0, now + Duration::from_secs(seconds));
+        assert_eq!([90, 95, 98].map(wait_after), [None, Some(Duration::from_secs(3)), Some(Duration::ZERO)]);
     }
 
     #[test]

@@ -4,7 +4,13 @@ use cobble_objects::{BucketSettings, MAX_SHARDS, NewBucket};
 use s3s::dto::*;
 
 use super::{Reply, acl, reply};
-use crate::{access::Action, admission::COST_OF_LOOKUP, call::Call, dates::timestamp, strict::xml};
+use crate::{
+    access::Action,
+    admission::COST_OF_LOOKUP,
+    call::{Call, cost_of_documents},
+    dates::timestamp,
+    strict::xml,
+};
 
 const REGION: &str = "us-east-1";
 
@@ -55,7 +61,7 @@ pub(crate) async fn list_buckets(call: &Call<'_>, input: ListBucketsInput) -> Re
     admission.charge(&call.payer, COST_OF_LOOKUP).await?;
     let _turn = admission.admit(&call.payer, None)?;
     let mut buckets = call.objects().buckets_of(owner).await?;
-    admission.charge(&call.payer, buckets.len() as u64 * COST_OF_LOOKUP).await?;
+    admission.owe(&call.payer, buckets.iter().map(|bucket| COST_OF_LOOKUP + cost_of_documents(bucket)).sum());
     buckets.retain(|bucket| bucket.name.starts_with(prefix) && bucket.name > after);
     let continuation_token = buckets.get(limit).map(|_| buckets[limit - 1].name.clone());
     let buckets = buckets.iter().take(limit).map(|bucket| Bucket {

@@ -69,7 +69,7 @@ impl Listing {
     }
 
     async fn objects(&self, call: &Call<'_>) -> Result<Page> {
-        Ok(call.objects().list(&self.bucket, self.request.clone()).await?)
+        Ok(charged(call, call.objects().list(&self.bucket, self.request.clone()).await?))
     }
 
     fn show(&self, text: &str) -> Option<String> {
@@ -108,6 +108,15 @@ impl Listing {
         };
         Some(page.items.iter().map(object).collect())
     }
+}
+
+/// A stranger pays for the rows too, which two replicas have sent. A member's listing counts as a download.
+fn charged<T>(call: &Call<'_>, page: Page<T>) -> Page<T> {
+    if call.caller().is_none() {
+        let names = page.items.iter().map(|(key, _)| key).chain(&page.prefixes);
+        call.context.admission.owe(&call.payer, names.map(|name| 2 * (BYTES_PER_CALL + name.len()) as u64).sum());
+    }
+    page
 }
 
 pub(crate) async fn list_objects(call: &Call<'_>, input: ListObjectsInput) -> Reply<ListObjectsOutput> {
@@ -203,7 +212,7 @@ pub(crate) async fn list_multipart_uploads(
     let after_id = input.upload_id_marker.as_deref().filter(|id| !id.is_empty()).map(str::parse).transpose();
     let after_id = after_id.map_err(|_| refusal!(InvalidArgument, "The upload id marker is not an upload id."))?;
     let page = call.objects().list_multiparts(&listing.bucket, listing.request.clone(), after_id).await?;
-    let owner = call.owner(&listing.bucket).await?;
+    let (page, owner) = (charged(call, page), call.owner(&listing.bucket).await?);
     let uploads = page.items.iter().map(|(key, upload)| {
         let (checksum_algorithm, checksum_type) = multipart::checksum_names(upload.checksum);
         MultipartUpload {
