@@ -5,6 +5,7 @@
 //! [`scenario`], starts a [`cluster`] on a [`rig`], sends it [`load`] while each [`fault`] strikes, and ends in a
 //! [`report`] that says whether every answer was right and how long it took.
 
+pub mod attack;
 pub mod bench;
 pub mod cluster;
 pub mod desktop;

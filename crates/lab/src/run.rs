@@ -11,6 +11,7 @@ use anyhow::{Context, Result, anyhow, ensure};
 use indicatif::ProgressBar;
 use parking_lot::Mutex;
 
+use crate::attack::Attackers;
 use crate::cluster::{Cluster, Node, Store, Usage};
 use crate::fault::{Fault, NodeFault};
 use crate::load::{Micros, Plan, Record, SECOND, Sender};
@@ -103,17 +104,23 @@ impl Lab {
         if plan.scenario.load.prefilled {
             prefill(cluster, &plan)?;
         }
+        let is_attacked = plan.scenario.phases.iter().any(|phase| !phase.attacked.is_empty());
+        let attackers = is_attacked.then(|| Attackers::prepare(cluster)).transpose()?;
         cluster.set_disks_slow(true);
         plan.start = SystemTime::now() + LEAD_TIME;
         let (records, mut samples, mut absences) = (Mutex::default(), Vec::new(), Vec::new());
         run_stage(cluster, &plan, "traffic", &records, |clients| {
             let director = Director { cluster, plan: &plan, start: plan.start_instant(), over: AtomicBool::new(false) };
-            (samples, absences) = director.direct(&records, clients)?;
+            (samples, absences) = director.direct(&records, clients, attackers.as_ref())?;
             Ok(())
         })?;
         cluster.set_disks_slow(false);
         let first = &cluster.nodes()[0];
         fs::create_dir_all(folder)?;
+        if let Some(summary) = attackers.map(|attackers| attackers.summary()) {
+            eprintln!("{summary}");
+            fs::write(folder.join("attack.txt"), summary)?;
+        }
         fs::write(folder.join("metrics.txt"), first.ask_admin(cluster.rig, "/metrics").unwrap_or_default())?;
         // Before the sweep, whose reads would mend what repair has missed.
         eprintln!("{}: waiting for the replicas to converge", plan.scenario.name);
@@ -220,15 +227,22 @@ impl Director<'_> {
     }
 
     /// Faults of nodes take time, so they have a thread to themselves, and delay neither a cut nor a sample.
-    fn direct(&self, records: &Mutex<Vec<Record>>, clients: &[u32]) -> Result<(Vec<Sample>, Vec<Absence>)> {
+    fn direct(
+        &self,
+        records: &Mutex<Vec<Record>>,
+        clients: &[u32],
+        attackers: Option<&Attackers>,
+    ) -> Result<(Vec<Sample>, Vec<Absence>)> {
         let (events, absences) = (self.plan.scenario.events()?, Mutex::new(Vec::new()));
         let give_up = |_: &anyhow::Error| self.over.store(true, Relaxed);
         let samples = std::thread::scope(|scope| {
             let sampler = scope.spawn(|| self.sample_every_second(records, clients).inspect_err(give_up));
             let links = scope.spawn(|| self.strike_links(&events).inspect_err(give_up));
+            let attacks = scope.spawn(|| attackers.map_or(Ok(()), |them| self.attack(them)).inspect_err(give_up));
             let nodes = self.strike_nodes(&events, &absences, scope).inspect_err(give_up);
             let samples = sampler.join().map_err(|_| anyhow!("the sampler panicked"))??;
             links.join().map_err(|_| anyhow!("a fault panicked"))?.and(nodes)?;
+            attacks.join().map_err(|_| anyhow!("an attack panicked"))??;
             self.cluster.mend().inspect_err(give_up)?;
             self.over.store(true, Relaxed);
             anyhow::Ok(samples)
@@ -236,6 +250,21 @@ impl Director<'_> {
         let mut absences = absences.into_inner();
         absences.iter_mut().for_each(|absence| absence.time.end = absence.time.end.min(self.now()));
         Ok((samples, absences))
+    }
+
+    fn attack(&self, attackers: &Attackers) -> Result<()> {
+        for (phase, _) in self.plan.scenario.spans().take_while(|(_, span)| self.sleep_until(span.start)) {
+            let nodes =
+                phase.attacked.iter().map(|name| self.cluster.named(name)).collect::<Result<Vec<_>>>()?.concat();
+            std::thread::scope(|scope| {
+                let attack = |node| {
+                    scope.spawn(move || attackers.attack(self.cluster, node, Duration::from_secs(phase.seconds)))
+                };
+                let attacks: Vec<_> = nodes.iter().map(|node| attack(&**node)).collect();
+                attacks.into_iter().try_for_each(|attack| attack.join().map_err(|_| anyhow!("an attack panicked"))?)
+            })?;
+        }
+        Ok(())
     }
 
     fn strike_links(&self, events: &[Event]) -> Result<()> {

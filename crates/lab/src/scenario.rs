@@ -11,7 +11,7 @@ use crate::fault::{Fault, LinkFault};
 use crate::load::{Micros, SECOND, Stream, Workload};
 use crate::wan::{Links, Topology};
 
-const BUILT_IN: [(&str, &str); 21] = [
+const BUILT_IN: [(&str, &str); 22] = [
     ("peak", include_str!("../scenarios/peak.toml")),
     ("lines", include_str!("../scenarios/lines.toml")),
     ("homes", include_str!("../scenarios/homes.toml")),
@@ -32,6 +32,7 @@ const BUILT_IN: [(&str, &str); 21] = [
     ("slow-disks", include_str!("../scenarios/slow-disks.toml")),
     ("full-line", include_str!("../scenarios/full-line.toml")),
     ("old-desktops", include_str!("../scenarios/old-desktops.toml")),
+    ("hostile", include_str!("../scenarios/hostile.toml")),
     ("training", include_str!("../scenarios/training.toml")),
 ];
 
@@ -77,6 +78,9 @@ pub struct Phase {
     #[serde(default)]
     pub faults: Vec<String>,
     pub surge: Option<Surge>,
+    /// The nodes that a stranger and a hostile member attack, such as `lyon` or `lyon/0`.
+    #[serde(default)]
+    pub attacked: Vec<String>,
 }
 
 /// One site's members send more PUTs and GETs than its line may carry. They are reported apart.
@@ -109,7 +113,7 @@ pub struct Absence {
 #[derive(Clone, Debug, Default, clap::Args)]
 pub struct Choice {
     /// A file, or one of: peak, lines, homes, surge, photos, overhead, idle, short-faults, all-faults, grow, grow-faults, reshape,
-    /// operators, relocate, long-cuts, clocks-back, slow-disks, stale-site, full-line, old-desktops, training.
+    /// operators, relocate, long-cuts, clocks-back, slow-disks, stale-site, full-line, old-desktops, hostile, training.
     pub scenario: PathBuf,
     /// Multiplies the rates of small requests, and the number of keys.
     #[arg(long)]

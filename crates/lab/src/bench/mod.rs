@@ -9,6 +9,7 @@ mod catch_up;
 mod desktops;
 mod figure;
 mod full_node;
+mod hostile;
 mod lines;
 mod loads;
 mod moves;
@@ -76,6 +77,8 @@ pub enum Group {
     /// Six nodes, each at its share of the peak on one spinning disk, and the same on fast disks. Needs root. Runs only
     /// when it is named.
     OldDesktops,
+    /// Small requests and memory beside a stranger and a hostile member. Needs root. Runs only when it is named.
+    Hostile,
     /// How long a move takes, beside what `cobble layout show` said. Runs only when it is named.
     Estimate,
     /// Raises the load until the small p99 passes one second. Runs only when it is named.
@@ -84,7 +87,7 @@ pub enum Group {
 
 impl Group {
     fn runs_alone(self) -> bool {
-        self <= Self::Thousand || matches!(self, Self::FullNode | Self::OldDesktops | Self::Ceiling)
+        self <= Self::Thousand || matches!(self, Self::FullNode | Self::OldDesktops | Self::Hostile | Self::Ceiling)
     }
 
     fn figures(self, bench: &Bench) -> Result<Vec<Figure>> {
@@ -106,6 +109,7 @@ impl Group {
             Self::BatchDelete => batch_delete::batch_delete(bench),
             Self::FullNode => full_node::full_node(bench),
             Self::OldDesktops => desktops::old_desktops(bench),
+            Self::Hostile => hostile::hostile(bench),
             Self::Estimate => moves::estimate(bench),
             Self::Ceiling => loads::ceiling(bench),
         }
@@ -226,8 +230,7 @@ impl<'a> Bench<'a> {
             true => "That is the full size".to_owned(),
             false => format!("THAT IS SCALED DOWN from the whole peak, {FULL_NODES} nodes and {FULL_CHANGES} changes"),
         };
-        let by_name =
-            "Only by name: `full-node` (a node at its real share), `old-desktops`, `ceiling` (the highest load).";
+        let by_name = "Only by name: `full-node` (a node at its real share), `old-desktops`, `hostile`, `ceiling`.";
         let others = "To compare another store, run again with --store.";
         Ok(format!("On {}: {sizes}; light groups {at_once} at a time.\n{verdict}.\n{by_name}\n{others}", machine()?))
     }

@@ -108,13 +108,14 @@ impl<'a> Cluster<'a> {
     pub fn owners(&self, load: &Workload) -> Result<Vec<Credentials>> {
         let (Store::Cobble(_), Some(quota)) = (&self.store, &load.quota) else { return Ok(Vec::new()) };
         let nodes = self.nodes();
-        let create = |bucket: u32| {
-            let node = &nodes[bucket as usize % nodes.len()];
-            let key = self.cobble(node, &["key", "create", &format!("member-{bucket}"), "--json"])?;
-            let key: Credentials = serde_json::from_str(&key)?;
-            self.cobble(node, &["key", "quota", &key.access_key_id, "--size", quota]).map(|_| key)
-        };
+        let create =
+            |bucket: u32| self.member(&nodes[bucket as usize % nodes.len()], &format!("member-{bucket}"), quota);
         (0..load.buckets).into_par_iter().map(create).collect()
+    }
+
+    pub fn member(&self, through: &Node, name: &str, quota: &str) -> Result<Credentials> {
+        let key: Credentials = serde_json::from_str(&self.cobble(through, &["key", "create", name, "--json"])?)?;
+        self.cobble(through, &["key", "quota", &key.access_key_id, "--size", quota]).map(|_| key)
     }
 
     pub fn nodes(&self) -> Vec<Arc<Node>> {

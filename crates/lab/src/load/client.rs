@@ -167,14 +167,10 @@ impl Client {
         body: Bytes,
         mut take: impl FnMut(&[u8]),
     ) -> Result<HeaderMap> {
-        let time = jiff::Timestamp::now().strftime("%Y%m%dT%H%M%SZ").to_string();
-        let request = hyper::Request::builder()
+        let request = (self.signed_headers(&method, path, query).into_iter())
+            .fold(hyper::Request::builder(), |request, (name, value)| request.header(name, value))
             .uri(format!("{path}{}{query}", if query.is_empty() { "" } else { "?" }))
-            .header("host", &self.host)
             .header("content-length", body.len())
-            .header("x-amz-content-sha256", PAYLOAD)
-            .header("x-amz-date", &time)
-            .header("authorization", self.authorization(&method, path, query, &time))
             .method(method)
             .body(Full::new(body))?;
         let mut connection = self.connection().await.context(NotSent)?;
@@ -203,6 +199,16 @@ impl Client {
         let (connection, driver) = handshake(TokioIo::new(stream)).await?;
         tokio::spawn(driver);
         Ok(connection)
+    }
+
+    pub fn signed_headers(&self, method: &Method, path: &str, query: &str) -> [(&'static str, String); 4] {
+        let time = jiff::Timestamp::now().strftime("%Y%m%dT%H%M%SZ").to_string();
+        [
+            ("host", self.host.clone()),
+            ("authorization", self.authorization(method, path, query, &time)),
+            ("x-amz-content-sha256", PAYLOAD.into()),
+            ("x-amz-date", time),
+        ]
     }
 
     fn authorization(&self, method: &Method, path: &str, query: &str, time: &str) -> String {
