@@ -51,3 +51,4 @@ Figures hold for the commit and the machine that each file names. Current ones a
 - [rules.md](rules.md): every rule, and the story that fails without it
 - [planted-bugs.md](planted-bugs.md): ten bugs put in on purpose, and which checks catch or miss each
 - [security-review.md](security-review.md): the transport and the signatures, read as an attacker would
+- [wire-review.md](wire-review.md): the price of our own transport: a specification, fuzzing, contained panics and checked dependencies

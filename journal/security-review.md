@@ -33,6 +33,8 @@ Each test fails with its cure taken out.
 | On the path, or a peer | Keep one session's keys in use for ever, by dropping hellos | Keys are forgotten after seven hours, whatever happens | `keys_expire_although_…` |
 | Stranger | Cause any number of quorum reads at once with made-up access keys | Eight at a time for each node | `a_flood_of_made_up_keys_…` |
 
+[A third pass](wire-review.md) found a way round the third of these cures, and more.
+
 ## Examined, and nothing found
 
 - **Identity.** The id in a hello must match the Noise static key, and weak keys are refused. A key also answers to the id

@@ -54,10 +54,10 @@ two home routers. One run each on an 8-core VM; waits are p99, in trips.
 | `cobble-lab run photos --nodes 36 --seconds 25`: small GET, small PUT | 2.73, 4.68 | **1.14, 2.13** |
 | large PUT, p50 and p99, s | 2.7, 14.8 | **0.6, 4.8** |
 
-QUIC misses every bar for waits, and datagrams meet every one. The QUIC build was a plain one, and tuning would narrow the
-gap. We doubt that it would close it, because the causes are in the protocol:
+QUIC misses every bar for waits, and datagrams meet every one. But the QUIC build was a plain one, so these tables
+overstate the gap. A 5 kB reply took 50 ms longer at the median, and we first blamed the protocol. That was wrong: a tuned
+QUIC showed no such delay on a lossless path. Two causes remain:
 
-- **A connection that is nearly idle has no useful window or pace.** A 5 kB reply took 50 ms longer at the median.
 - **Every reply is acknowledged**, and at seven calls a second the acknowledgement finds no other packet to ride on.
 - **BBR keeps up to a round trip's worth queued**, and ten nodes' connections know nothing of each other. Priorities
   order one connection's streams, and do nothing at the line, where the small call of another node waits.
@@ -66,10 +66,24 @@ We thought of keeping QUIC for blocks and sending only small calls our own way. 
 needs resending of its own anyway, and the shared line needs a controller of our own anyway. That would have been most of
 this code, and QUIC besides.
 
+## A second look
+
+We later tried libraries for only the lower part, without sockets, at seven small calls a second each way:
+
+| | Lines of ours that would go | Cost |
+|---|---|---|
+| As it is | | 2.0 packets and 4.5 µs a call |
+| QUIC datagrams (`noq`, tuned) | about 400 | 2.4 to 3.7 packets and 6 to 11 µs; no one-way delay, no window for each class |
+| WireGuard (`gotatun`) for the handshake and cipher | about 300, less 150 of glue | 8 bytes a packet; it reads its own clock, and refuses a peer whose clock went back |
+
+So the transport stays ours, and [pays for that in other ways](wire-review.md).
+
 ## What it is
 
-Only the scheduling of packets is ours. The handshake and the cipher are Noise IK from `snow` on `ring`, as WireGuard uses
-it, and batched system calls are `noq-udp`.
+The Noise IK handshake and the cipher come from `snow` on `ring`, and batched system calls from `noq-udp`. All else is ours,
+and that includes parts on which security rests: the cookies and allowances against floods, the replay window, the
+counters that serve as nonces, rekeying, roaming, and the mapping of ids to keys. They follow WireGuard's ideas, but share
+neither its code nor its proofs. [docs/wire-protocol.md](../docs/wire-protocol.md) specifies them. The scheduling is ours too:
 
 - **The reply acknowledges the request**, and the caller, who knows when it is due, asks again.
 - **Every packet measures the one-way delay**, with four bytes. Large messages follow the delay in queues and ignore loss
@@ -89,8 +103,8 @@ and no clock, so its tests run days of faults in seconds. Large transfers take f
 UDP cannot host a node. Beside a TCP upload that fills a router's buffer, a window that follows delay gives way more than
 is fair. A killed process is noticed after four seconds of silence and not by ICMP, though a gateway moves on as soon as
 it is late. Small requests have no window: a choked line is still offered more than it can carry, and 22% of all packets
-of that phase of `peak` die there. Somebody who knows a node's id and sends it over a thousand hellos a second can keep
-new sessions from opening, though not disturb those that are open.
+of that phase of `peak` die there. What floods and forged packets can still do is among the
+[known weaknesses](../docs/wire-protocol.md#known-weaknesses).
 
 What a cut and a heal cost among 1,000 nodes has [a page of its own](large-sites.md).
 

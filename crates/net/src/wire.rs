@@ -1,4 +1,4 @@
-//! What travels in a UDP datagram.
+//! What travels in a UDP datagram. `docs/wire-protocol.md` specifies it, and must change with it.
 //!
 //! A [`Packet`] is what anybody on the path can read. All but the handshake's are sealed, and hold one [`Frame`]:
 //!
@@ -225,4 +225,16 @@ pub struct Sighting {
     pub you: Option<SocketAddr>,
     /// Where the sender's come from, if that is a router which hides it.
     pub my_router: Option<SocketAddr>,
+}
+
+#[test]
+fn the_specification_has_every_frame_under_its_number() {
+    let page = include_str!("../../../docs/wire-protocol.md");
+    for number in 0..0x80 {
+        let frame =
+            postcard::from_bytes::<Frame>(&[&[number][..], &[0; 64]].concat()).map(|frame| format!("{frame:?}"));
+        let name = frame.as_ref().ok().and_then(|frame| frame.split(['(', ' ']).next());
+        let row = page.lines().find_map(|line| line.strip_prefix(&format!("| {number} | `"))?.split('`').next());
+        assert_eq!(row, name, "frame {number}");
+    }
 }

@@ -140,6 +140,12 @@ pub fn handshake(bytes: &[u8]) {
                 let (now, source) = (world.now, route(world, from).remote().filter(|_| with_cookie));
                 let cookie = source.map(|source| world.nodes[VICTIM].engine.rations.cookie(now, source));
                 opening.hello_with(cookie).write(&mut packet);
+                let in_that_name = |world: &World| {
+                    world.nodes[VICTIM].engine.sessions.values().filter(|slot| slot.session.peer == claimed).count()
+                };
+                let before = in_that_name(world);
+                world.receive(VICTIM, route(world, from), &packet);
+                assert!(claimed == stranger.id() || in_that_name(world) <= before, "a false name was believed");
                 from
             }
             Outside::Flood => {
