@@ -150,9 +150,12 @@ impl Pass<'_> {
 
 /// The one attribute that says anything. Others may only declare namespaces.
 fn kind_of_grantee(start: &BytesStart) -> Result<Option<&'static str>> {
-    let mut kind = None;
+    let (mut kind, mut rest) = (None, start.attributes_raw());
     for attribute in start.attributes() {
         let attribute = attribute.map_err(malformed)?;
+        require!(rest.starts_with(WHITE_SPACE), MalformedXML, "Attributes must have space between them.");
+        let after_value = rest.split_once(['"', '\'']).and_then(|(_, value)| value.get(attribute.value.len() + 1..));
+        rest = after_value.unwrap_or_default();
         let name = attribute.key.into_inner();
         if name == "xsi:type" && start.name().into_inner() == GRANTEE.name {
             kind =
