@@ -41,7 +41,18 @@ waits and the victim's own calls. Both then check that no request was forged or 
 is served, and that nothing of the attacker's is left. `calls` takes its decoders from the router. It does not run the
 handlers, which the simulator's `nonsense` scenario does, without coverage to guide it.
 
-PLANTED
+To see whether they can fail, we planted seven bugs in the engine, one at a time, and began from the seeds alone:
+
+| Bug | Found |
+|---|---|
+| A piece's length is not checked; `behind` can underflow | after 18 and 9 inputs |
+| A peer is recorded before it is proven; a welcome is never forgotten | after 3 inputs each |
+| The id in a hello is not compared with its key | after 146 inputs, by a check that was added with this bug in mind |
+| Call numbers are not remembered | it hangs on a seed |
+| A stranger may send long requests | **missed** in 11,000 inputs, since it takes four matching pieces. A seed now does that |
+
+For `calls` we took out the bound on the size of a packed value. Nothing failed, not even on an input made by hand for it, so
+that target has not yet been seen to catch anything.
 
 Its limits: every input pays for real handshakes, so the engine's targets try only some hundreds a second. Keys and
 session ids are drawn anew in each run, so a failure may need a few tries to repeat. There is no address sanitizer, so a
@@ -49,7 +60,8 @@ fault inside `ring` or `zstd` shows only if it crashes.
 
 ### The long run
 
-LONGRUN
+All eight targets, those for [S3](s3-front.md) too, share four cores. In its first minutes the run found that XML
+attributes with no space between them were accepted. That changed no meaning, and is refused now.
 
 ## Dependencies
 
