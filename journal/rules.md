@@ -52,6 +52,8 @@ to take out, because the wrong way would be code that we do not have. The story 
 | It shows a common prefix only for a live key | `list_merges_tombstones` | `a_common_prefix_is_not_shown_for_a_deleted_key` |
 | A register keeps its promises | `promises_are_kept` | `a_claim_that_was_overtaken_between_its_two_trips_loses` |
 | Keys and buckets cost no trip, and a miss asks a quorum | - | `finding_a_key_a_bucket_and_room_under_a_quota_waits_for_no_trip`, `a_node_that_has_not_heard_of_a_new_key_asks_a_quorum` |
+| A record older than a dropped tombstone is read from its register | `old_gossip_is_checked` | `a_site_that_was_away_for_longer_than_a_tombstone_lasts_does_not_bring_its_bucket_back` |
+| One member's bucket records stay within a budget | `records_stay_within_a_budget` | `documents_put_through_every_node_at_once_stay_within_their_owners_budget` |
 | No PUT is acknowledged into a deleted bucket | `seal_before_listing` | `a_put_through_a_gateway_that_missed_the_deletion_is_refused` |
 | A gateway that meets a seal finishes the deletion | - | `a_put_that_meets_the_seal_of_a_deletion_that_stalled_keeps_the_bucket` |
 

@@ -28,7 +28,7 @@ pub use bulletin::Bulletin;
 use cobble_host::{DiskError, Host};
 use cobble_model::{NodeId, Zone};
 pub use error::{Error, Result};
-pub use gateway::{Edited, Found, ListQuery, Listed, Listing, Tally, Written};
+pub use gateway::{DELETED, Edited, Found, ListQuery, Listed, Listing, Tally, Written};
 pub use layout::Staged;
 pub use membership::{Contact, Link, Member, Times, Token};
 pub use repair::EntryBacklog;

@@ -8,19 +8,16 @@ use std::{
 };
 
 use bytes::Bytes;
-use cobble_model::{BucketId, Content, PartitionId, probe::rule};
+use cobble_model::{BucketId, PartitionId, probe::rule};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 
-use crate::{Acl, Error, Objects, Quota, Result, Rule, deletion::State, names, record::Registered};
+use crate::{Acl, Error, Objects, Quota, Result, Rule, deletion::State, record::Registered};
 
 const DEFAULT_SHARDS: u16 = 16;
 
 /// A LIST asks every shard, so more would make it dear.
 pub const MAX_SHARDS: u16 = 256;
-
-/// Every node keeps every bucket in memory, so one member may not make them without end.
-const MAX_BUCKETS_PER_KEY: usize = 1000;
 
 const LOOKUPS_AT_ONCE: usize = 64;
 
@@ -36,6 +33,9 @@ pub struct Bucket {
     /// Never empty.
     pub(crate) shards: Vec<PartitionId>,
     pub(crate) state: State,
+    /// How large this record may be: what its owner's [holdings](crate::holdings) cover.
+    #[serde(with = "postcard::fixint::le")]
+    pub(crate) held_bytes: u64,
     pub settings: BucketSettings,
 }
 
@@ -87,6 +87,10 @@ impl Default for NewBucket {
 
 impl Registered for Bucket {
     const PREFIX: &str = "bucket/";
+
+    fn is_tombstone(&self) -> bool {
+        !self.exists()
+    }
 }
 
 impl Bucket {
@@ -114,6 +118,7 @@ impl Bucket {
             home: "lyon".into(),
             shards: (0..4).map(PartitionId).collect(),
             state: State::default(),
+            held_bytes: 0,
             settings: BucketSettings::default(),
         }
     }
@@ -157,25 +162,14 @@ impl Objects {
             .collect())
     }
 
-    /// The names of all buckets that a key owns, and perhaps of some that it once did or tried to.
-    pub(crate) async fn holdings(&self, owner: &str) -> Result<BTreeSet<String>> {
-        let start = names::holdings(owner, self.cluster.partitions());
-        let rows = self.scan(vec![start.partition], start.name).all().await?;
-        rows.iter().map(|row| names::parse_holding(&row.key.name)).collect()
-    }
-
     /// Makes a bucket. If `owner` already has one of this name, returns that one unchanged.
     pub async fn create_bucket(&self, name: &str, owner: &str, new: NewBucket) -> Result<Arc<Bucket>> {
         let owned = |bucket: Bucket| (bucket.owner == owner).then(|| Arc::new(bucket)).ok_or(Error::BucketTaken);
-        let (held, holdings) = futures::try_join!(self.lookup::<Bucket>(name), self.holdings(owner))?;
-        if let Some(bucket) = held.filter(Bucket::exists) {
+        if let Some(bucket) = self.lookup(name).await?.filter(Bucket::exists) {
             return owned(bucket);
         }
-        if holdings.len() >= MAX_BUCKETS_PER_KEY {
-            return Err(Error::TooManyBuckets(MAX_BUCKETS_PER_KEY));
-        }
         let is_site = |name: &String| self.cluster.links().iter().any(|link| *link.zone.0 == **name);
-        let bucket = Bucket {
+        let mut bucket = Bucket {
             name: name.to_owned(),
             id: BucketId(self.random()),
             owner: owner.to_owned(),
@@ -183,11 +177,13 @@ impl Objects {
             home: new.location.filter(is_site).unwrap_or_else(|| self.cluster.zone().to_string()),
             shards: self.draw_shards(new.shards),
             state: State::default(),
+            held_bytes: 0,
             settings: new.settings,
         };
         // The holding comes first, so that no bucket is ever missing from its owner's list.
         let holding = bucket.holding_key(self.cluster.partitions());
-        self.cluster.write(&holding, Some(Content::default())).await?;
+        bucket.held_bytes = bucket.record_bytes();
+        self.hold(owner, &holding, bucket.held_bytes).await?;
         // A round that seemed lost may have made the bucket, and it may have been deleted since. Its id must not live
         // twice, so it only ever takes the place of the record that it first found.
         let first_found = OnceLock::new();
@@ -215,7 +211,7 @@ impl Objects {
         shards.into_iter().collect()
     }
 
-    /// Changes a bucket's settings. `edit` may run several times.
+    /// Changes a bucket's settings, as an operator may. `edit` may run several times.
     pub async fn configure(
         &self,
         bucket: &Bucket,

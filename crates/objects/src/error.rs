@@ -22,6 +22,13 @@ pub enum Error {
     Contended,
     #[error("a key may own {0} buckets; delete one first")]
     TooManyBuckets(usize),
+    #[error(
+        "the buckets of one key, with their documents, may take {0} bytes; delete a bucket, which gives back its \
+         documents' room at once, and its own within hours"
+    )]
+    RecordsTooLarge(u64),
+    #[error("the settings of this key's buckets are being changed too often; try again in a moment")]
+    ChangedTooOften,
     #[error("this would exceed the quota of the {0}; delete something, or ask an operator for more")]
     QuotaExceeded(&'static str),
     #[error("a stored record is unreadable; a newer version of Cobble may have written it")]

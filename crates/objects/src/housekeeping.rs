@@ -12,7 +12,6 @@ use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::{
     Bucket, DAY, MultipartId, Object, Objects, Result, Summary,
-    deletion::State,
     listing::Row,
     names::{self, MULTIPART, PART},
 };
@@ -28,25 +27,21 @@ const EXPIRIES_AT_ONCE: usize = 16;
 /// Passes that members can set off at once on one node, by changing their rules.
 pub(crate) const PROMPT_PASSES: usize = 4;
 
-/// How long a deleted bucket is searched for leftovers.
-const AFTERCARE: u64 = 7 * DAY;
-
 pub(crate) async fn run(objects: Arc<Objects>) {
     let mut done = None;
     loop {
         tokio::time::sleep(WAKE_EVERY).await;
         let hour = objects.now() / HOUR;
         let first = done.map_or(hour, |done: u64| done + 1).max(hour.saturating_sub(23));
-        let is_due = |bucket: &Bucket| (first..=hour).any(|hour| hour % 24 == u64::from_le_bytes(bucket.id.0) % 24);
+        let has_its_hour = |id: u64| (first..=hour).any(|hour| hour % 24 == id % 24);
+        // A deleted bucket is searched for leftovers every time, since its record soon leaves the bulletin.
+        let is_due = |bucket: &Bucket| !bucket.exists() || has_its_hour(u64::from_le_bytes(bucket.id.0));
         let due: Vec<_> = objects.all_cached().filter(|bucket| is_due(bucket) && objects.is_steward(bucket)).collect();
         for bucket in due {
-            let result = match bucket.state {
-                State::Deleted { at } if objects.now().saturating_sub(at) > AFTERCARE => Ok(()),
-                State::Deleted { .. } => objects.clear_deleted(&bucket).await,
-                _ => objects.tidy_now(&bucket).await,
-            };
+            let result =
+                if bucket.exists() { objects.tidy_now(&bucket).await } else { objects.clear_deleted(&bucket).await };
             if let Err(error) = result {
-                tracing::info!(bucket = bucket.name, %error, "housekeeping will try this bucket again tomorrow");
+                tracing::info!(bucket = bucket.name, %error, "housekeeping will try this bucket again");
             }
         }
         done = Some(hour);
@@ -155,7 +150,7 @@ impl Objects {
     /// Removes whatever is left in a deleted bucket: unfinished uploads, and writes that came too late.
     pub(crate) async fn clear_deleted(&self, bucket: &Bucket) -> Result<()> {
         let clear = |kind| self.remove_all(self.scan_bucket(bucket, kind, b""));
-        let holding = self.remove(vec![bucket.holding_key(self.cluster.partitions())]);
+        let holding = self.release_holdings(bucket);
         futures::try_join!(holding, clear(MULTIPART), clear(PART), clear(Kind::OBJECT)).map(drop)
     }
 }

@@ -10,7 +10,7 @@ use cobble_model::{
 use crate::{
     Attributes, Bucket, Etag,
     object::{Data, Head, Manifest},
-    record::{self, Registered},
+    record::Registered,
     table::Table,
 };
 
@@ -24,7 +24,7 @@ pub struct Uploaded {
 
 impl Bucket {
     pub fn on_bulletin(bulletin: &Bulletin, name: &str) -> Option<Self> {
-        record::decode(&bulletin.get(&Self::register(name))?).ok()
+        Self::from_value(&bulletin.get(&Self::register(name))?).ok()
     }
 
     /// In a cluster of this many partitions.

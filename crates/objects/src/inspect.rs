@@ -16,7 +16,7 @@ use crate::{
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct InspectedEntry {
-    /// Its name, or its id after a `#` if that name has gone to another bucket.
+    /// Its name, or its id after a `#` if it was deleted some time ago.
     pub bucket: String,
     pub key: String,
     pub stamp: String,

@@ -15,6 +15,7 @@ mod domain;
 mod draft;
 mod edit;
 mod error;
+mod holdings;
 mod housekeeping;
 mod import;
 mod inspect;
@@ -52,6 +53,7 @@ pub struct Objects {
     cluster: Arc<Cluster>,
     transfers: window::Transfers,
     ledger: usage::Ledger,
+    rate_limits: holdings::RateLimits,
     bucket_names: inspect::BucketNames,
     prompt_passes: Arc<Semaphore>,
     key_lookups: Semaphore,
@@ -64,6 +66,7 @@ impl Objects {
             cluster,
             transfers: Default::default(),
             ledger: Default::default(),
+            rate_limits: Default::default(),
             bucket_names: Default::default(),
             prompt_passes: Arc::new(Semaphore::new(housekeeping::PROMPT_PASSES)),
             key_lookups: Semaphore::new(access_key::MAX_LOOKUPS),

@@ -5,13 +5,14 @@
 //! | object | the key's shard | bucket id, key |
 //! | multipart upload | the key's shard | bucket id, key, 0, upload id |
 //! | part | the key's shard | bucket id, upload id, number |
-//! | holding | by the owner | access key id, 0, bucket name, 0, bucket id |
+//! | holding | by the owner | access key id, 0, bucket name, 0, bucket id, and for all but the first a random number |
 
 use cobble_model::{Key, Kind, PartitionId, id::short_hash};
 
 use crate::{Bucket, Error, MultipartId, Result};
 
 /// A hint that an access key may own a bucket, so that listing one member's buckets does not read everybody's.
+/// It also [charges](crate::holdings) the bucket's record to that key.
 pub(crate) const HOLDING: Kind = Kind(12);
 pub(crate) const MULTIPART: Kind = Kind(17);
 pub(crate) const PART: Kind = Kind(18);

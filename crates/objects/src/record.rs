@@ -1,6 +1,7 @@
 //! How records become bytes, and the registers that hold the records which every node keeps.
 
 use bytes::Bytes;
+use cobble_cluster::DELETED;
 use serde::{Serialize, de::DeserializeOwned};
 
 use crate::{Error, Objects, Result};
@@ -53,22 +54,35 @@ pub(crate) trait Registered: Serialize + DeserializeOwned {
     fn register(name: &str) -> Vec<u8> {
         [Self::PREFIX.as_bytes(), name.as_bytes()].concat()
     }
+
+    /// Whether it says only that its name is free, so that nodes need not keep it for long.
+    fn is_tombstone(&self) -> bool {
+        false
+    }
+
+    fn to_value(&self) -> Bytes {
+        [if self.is_tombstone() { DELETED } else { &[] }, &encode(self)].concat().into()
+    }
+
+    fn from_value(value: &Bytes) -> Result<Self> {
+        decode(&value.slice(if value.starts_with(DELETED) { DELETED.len() } else { 0 }..))
+    }
 }
 
 impl Objects {
     /// This node's copy, which may be behind.
     pub(crate) fn cached<T: Registered>(&self, name: &str) -> Option<T> {
-        decode(&self.cluster.bulletin().get(&T::register(name))?).ok()
+        T::from_value(&self.cluster.bulletin().get(&T::register(name))?).ok()
     }
 
     pub(crate) fn all_cached<T: Registered>(&self) -> impl Iterator<Item = T> + use<T> {
         let records = self.cluster.bulletin().with_prefix(T::PREFIX.as_bytes());
-        records.into_iter().filter_map(|(_, bytes)| decode(&bytes).ok())
+        records.into_iter().filter_map(|(_, bytes)| T::from_value(&bytes).ok())
     }
 
     /// The record in force, by quorum.
     pub(crate) async fn lookup<T: Registered>(&self, name: &str) -> Result<Option<T>> {
-        self.cluster.lookup(&T::register(name)).await?.as_ref().map(decode).transpose()
+        self.cluster.lookup(&T::register(name)).await?.as_ref().map(T::from_value).transpose()
     }
 
     /// Replaces a record with what `edit` makes of it, if anything, and returns the one then in force. `edit` may run
@@ -78,8 +92,8 @@ impl Objects {
         name: &str,
         edit: impl Fn(Option<T>) -> Option<T> + Send + Sync,
     ) -> Result<Option<T>> {
-        let edit_bytes = |bytes: Option<&Bytes>| Some(encode(&edit(bytes.map(decode).transpose().ok()?)?));
-        self.cluster.change(&T::register(name), edit_bytes).await?.as_ref().map(decode).transpose()
+        let edit_bytes = |bytes: Option<&Bytes>| Some(edit(bytes.map(T::from_value).transpose().ok()?)?.to_value());
+        self.cluster.change(&T::register(name), edit_bytes).await?.as_ref().map(T::from_value).transpose()
     }
 }
 

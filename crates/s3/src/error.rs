@@ -61,13 +61,15 @@ impl From<Error> for Refusal {
             Error::NoSuchUpload => S3ErrorCode::NoSuchUpload,
             Error::BucketTaken => S3ErrorCode::BucketAlreadyExists,
             Error::BucketNotEmpty => S3ErrorCode::BucketNotEmpty,
-            Error::TooManyBuckets(_) => S3ErrorCode::TooManyBuckets,
+            Error::TooManyBuckets(_) | Error::RecordsTooLarge(_) => S3ErrorCode::TooManyBuckets,
             Error::QuotaExceeded(_) => return Self::custom(StatusCode::FORBIDDEN, "QuotaExceeded", message),
             Error::Unreadable => S3ErrorCode::InternalError,
             Error::Cluster(ClusterError::DiskFull) => {
                 return Self::custom(StatusCode::INSUFFICIENT_STORAGE, "InsufficientStorage", message);
             }
-            Error::Contended | Error::Cluster(ClusterError::Overloaded) => S3ErrorCode::SlowDown,
+            Error::Contended | Error::ChangedTooOften | Error::Cluster(ClusterError::Overloaded) => {
+                S3ErrorCode::SlowDown
+            }
             Error::BucketReplaced | Error::Cluster(_) => S3ErrorCode::ServiceUnavailable,
         };
         Self(S3Error::with_message(code, message))

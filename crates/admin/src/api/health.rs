@@ -123,6 +123,10 @@ pub struct Vitals {
     pub clock_offset_ms: i64,
     /// How long a synced write of entries has lately taken.
     pub sync_ms: f64,
+    /// For how long it has failed to catch up with the gossip of a site that answers.
+    pub gossip_stuck_seconds: u64,
+    /// Of the records of all nodes, access keys and buckets, which it keeps in memory.
+    pub gossip_bytes: u64,
     pub recovering_partitions: usize,
     /// Entries that it holds, tombstones included.
     pub entries: u64,

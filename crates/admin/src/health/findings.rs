@@ -11,6 +11,8 @@ use crate::{
 const WRONG_CLOCK_MS: u64 = 10_000;
 /// A spinning disk syncs in 10 to 30 ms. At this, the disk costs a write more than the longest link does.
 const SLOW_SYNC_MS: f64 = 300.0;
+/// A node compares its gossip with each of 12 sites five times in this, and one pull takes seconds.
+const STUCK_GOSSIP_SECONDS: u64 = 60;
 /// Of a disk or of a capacity. The last tenth of a 4 TB disk leaves weeks to find another.
 const NEARLY_FULL: f64 = 0.9;
 /// Compactions need room, however little a disk holds.
@@ -162,6 +164,18 @@ impl Findings {
                  This clears after a day without an error, or at a restart.",
             );
         }
+        if vitals.gossip_stuck_seconds >= STUCK_GOSSIP_SECONDS {
+            self.add(
+                Severity::Critical,
+                format!("gossip_stuck:{id}"),
+                format!(
+                    "Gossip has not got through to {who} for {}, so it may accept revoked keys and miss new nodes.",
+                    about(vitals.gossip_stuck_seconds)
+                ),
+                "Look for a choked line there, and for nodes that run another release. \
+                 If it lasts, stop that node until the cause is found.",
+            );
+        }
         for disk in &vitals.disks {
             let path = &disk.path;
             if let Some(problem) = &disk.problem {
@@ -290,6 +304,7 @@ mod tests {
         assert_eq!(found(|_, _| {}), [""; 0]);
         assert_eq!(found(|gent, _| gent.clock_offset_ms = -60_000), ["wrong_clock:gent"]);
         assert_eq!(found(|gent, _| gent.sync_ms = 900.0), ["slow_disk:gent"]);
+        assert_eq!(found(|gent, _| gent.gossip_stuck_seconds = 90), ["gossip_stuck:gent"]);
         assert_eq!(found(|gent, _| gent.disks[0].free = TB / 20), ["disk_nearly_full:gent:/a"]);
         assert_eq!(found(|gent, _| gent.used = TB), ["capacity_nearly_used"]);
         assert_eq!(found(|gent, _| gent.blocks_damaged = 1), ["block_damage:gent"]);

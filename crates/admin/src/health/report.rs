@@ -71,6 +71,8 @@ impl Admin {
             release: RELEASE.into(),
             clock_offset_ms: wall_clock - (self.cluster.now() / 1000) as i64,
             sync_ms: self.machine.sync_time().as_secs_f64() * 1000.0,
+            gossip_stuck_seconds: self.cluster.gossip_stuck_for().as_secs(),
+            gossip_bytes: self.cluster.bulletin().size(),
             recovering_partitions: self.cluster.recovering_partitions(),
             entries: entries.held,
             entries_missing: entries.missing,

@@ -9,7 +9,7 @@ mod median;
 mod offer;
 pub(crate) mod quorum;
 mod read;
-mod register;
+pub(crate) mod register;
 pub(crate) mod tally;
 pub(crate) mod votes;
 mod write;
@@ -26,6 +26,7 @@ pub use self::{
     edit::Edited,
     list::{ListQuery, Listed, Listing},
     read::Found,
+    register::DELETED,
     tally::Tally,
     write::Written,
 };

@@ -12,8 +12,14 @@ use tokio::time::Instant;
 use super::quorum::Fanout;
 use crate::{
     Cluster, Error, Result,
+    bulletin::{Kind, Record},
     replica::calls::{Accept, Prepare},
 };
+
+/// A value that starts with this leaves the bulletin after [`Cluster::tombstone_lifetime`]. Its register keeps it.
+pub const DELETED: &[u8] = b"\0deleted";
+/// Of a register whose name starts with this, the bulletin holds only the version. For values that are large and many.
+const NOT_GOSSIPED: &[u8] = b"stored/";
 
 /// How long a gateway keeps losing to others before it gives up.
 const CONTEST_LIMIT: Duration = Duration::from_secs(30);
@@ -26,8 +32,16 @@ impl Cluster {
     pub async fn change(
         self: &Arc<Self>,
         name: &[u8],
-        mut change: impl FnMut(Option<&Bytes>) -> Option<Bytes> + Send,
+        change: impl FnMut(Option<&Bytes>) -> Option<Bytes> + Send,
     ) -> Result<Option<Bytes>> {
+        Ok(self.agree_on(name, change).await?.map(|record| record.value))
+    }
+
+    async fn agree_on(
+        self: &Arc<Self>,
+        name: &[u8],
+        mut change: impl FnMut(Option<&Bytes>) -> Option<Bytes> + Send,
+    ) -> Result<Option<Record>> {
         let (name, partition) = (Bytes::copy_from_slice(name), PartitionId::of(name, self.partitions()));
         let give_up = Instant::now() + CONTEST_LIMIT;
         let mut highest = Stamp::default();
@@ -46,8 +60,9 @@ impl Cluster {
                 highest =
                     self.gather(partition, Fanout::All, accept).await?.answers().copied().fold(ballot, Stamp::max);
                 if highest == ballot {
-                    self.publish(&name, ballot.time, value.clone()).await?;
-                    return Ok(Some(value));
+                    let record = record(ballot, value);
+                    self.spread(&name, gossiped(&name, &record)).await?;
+                    return Ok(Some(record));
                 }
             }
             losses += 1;
@@ -64,6 +79,16 @@ impl Cluster {
 
     /// A register's value, by quorum.
     pub async fn lookup(self: &Arc<Self>, name: &[u8]) -> Result<Option<Bytes>> {
+        let Some(record) = self.read_register(name).await? else { return Ok(None) };
+        let held = self.bulletin.version(name);
+        // A tombstone that has left the bulletin stays away, however often somebody asks for its name.
+        if held < record.version && (held > 0 || record.kind != Kind::Tombstone) {
+            self.spread(name, gossiped(name, &record)).await?;
+        }
+        Ok(Some(record.value))
+    }
+
+    pub(crate) async fn read_register(self: &Arc<Self>, name: &[u8]) -> Result<Option<Record>> {
         let peek = || Prepare { name: Bytes::copy_from_slice(name), ballot: None };
         let votes = self.gather(PartitionId::of(name, self.partitions()), Fanout::All, peek).await?;
         let Some(latest) = votes.answers().filter_map(|register| register.accepted.as_ref()).max() else {
@@ -74,11 +99,17 @@ impl Cluster {
         let is_chosen =
             votes.answers().all(|register| register.promised == ballot && register.accepted.as_ref() == Some(latest));
         if !is_chosen && rule("lookup_finishes_changes") {
-            return self.change(name, |_| None).await;
+            return self.agree_on(name, |_| None).await;
         }
-        if self.bulletin.version(name) < ballot.time {
-            self.publish(name, ballot.time, value.clone()).await?;
-        }
-        Ok(Some(value))
+        Ok(Some(record(ballot, value)))
     }
+}
+
+fn record(ballot: Stamp, value: Bytes) -> Record {
+    let kind = if value.starts_with(DELETED) { Kind::Tombstone } else { Kind::Register };
+    Record { version: ballot.time, kind, value }
+}
+
+pub(crate) fn gossiped(name: &[u8], record: &Record) -> Record {
+    Record { value: if name.starts_with(NOT_GOSSIPED) { Bytes::new() } else { record.value.clone() }, ..*record }
 }

@@ -9,7 +9,7 @@ use tokio::time::{sleep, timeout};
 
 use super::{Contact, Member};
 use crate::{
-    Cluster, Error, Result,
+    Cluster, Error, Result, bulletin,
     replica::rows::{self, Table},
     rpc::{Call, Failure, Refusal, Router, encode},
 };
@@ -173,7 +173,6 @@ async fn find_the_others(cluster: &Arc<Cluster>, own: &Member, turn: usize) -> R
         }
         (None, None) => return Ok(()),
     };
-    let cluster = cluster.clone();
-    cluster.clone().spawn(async move { drop(cluster.pull_bulletin(peer).await) });
+    bulletin::start_pull(cluster, peer);
     Ok(())
 }

@@ -13,7 +13,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::clock::Clocks;
 use crate::{
-    Cluster,
+    Cluster, bulletin,
     rpc::{Call, Router},
 };
 
@@ -165,9 +165,6 @@ async fn probe(cluster: Arc<Cluster>, peer: NodeId) {
             cluster.adjust_clock();
         }
     }
-    if echo.bulletin != cluster.bulletin.digest() {
-        // A pull that fails is made up for after a later probe.
-        let _ = timeout(PROBE_LIMIT, cluster.pull_bulletin(peer)).await;
-    }
+    bulletin::compare(&cluster, peer, echo.bulletin);
     cluster.reach_epoch(peer, echo.epoch).await;
 }

@@ -155,7 +155,9 @@ pub(crate) async fn get_bucket_acl(call: &Call<'_>, input: GetBucketAclInput) ->
 pub(crate) async fn put_bucket_acl(call: &Call<'_>, input: PutBucketAclInput) -> Reply<PutBucketAclOutput> {
     let bucket = call.current_bucket(&input.bucket, Action::administer("s3:PutBucketAcl")).await?;
     let wanted = requested(call, &bucket.owner, input.access_control_policy).await?.ok_or_else(missing)?;
-    call.objects().configure(&bucket, |settings| (settings.acl, settings.grants) = wanted.clone()).await?;
+    call.objects()
+        .configure_within_limits(&bucket, |settings| (settings.acl, settings.grants) = wanted.clone())
+        .await?;
     reply(PutBucketAclOutput {})
 }
 

@@ -54,7 +54,7 @@ async fn change(
     let bucket = call.current_bucket(bucket, Action::administer(action)).await?;
     let fits = text.as_ref().is_none_or(|text| text.len() <= MAX_DOCUMENT);
     require!(fits, MaxMessageLengthExceeded, "A bucket's document may have {MAX_DOCUMENT} bytes.");
-    let configured = call.objects().configure(&bucket, |settings| {
+    let configured = call.objects().configure_within_limits(&bucket, |settings| {
         settings.documents.remove(&document);
         settings.documents.extend(text.clone().map(|text| (document, text)));
         if document == Document::Lifecycle {

@@ -11,6 +11,7 @@ mod edits;
 mod entries;
 mod expiries;
 mod forgetting;
+mod gossip;
 mod housekeeping;
 mod joins;
 mod listings;
