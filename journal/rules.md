@@ -78,6 +78,7 @@ to take out, because the wrong way would be code that we do not have. The story 
 | An edit revives no purged object | `edit_revives_nothing` | `an_edit_that_stalled_until_a_deletion_was_purged_revives_nothing` |
 | A late gateway overwrites no later version's proposal | `edit_yields_to_later_proposals` | only the model, `proofs/src/edits.rs` |
 | A part is missing only if its upload is not | `missing_parts_need_their_upload` | `a_request_that_an_uploads_end_overtakes_does_not_take_its_parts_for_missing` |
+| The edits of one key through one gateway take turns | `edits_take_turns` | `a_crowd_over_long_links_gets_some_edits_made_whatever_the_seed` |
 | A change in a crowd is answered in time | `edit_gives_up_in_time` | `in_a_crowd_over_long_links_every_edit_is_answered_in_time` |
 | An expiry trusts only the floor of a replica that holds nothing later | `floor_of_a_holder` | only the model |
 

@@ -3,11 +3,12 @@
 //! Invariant: a change takes effect at most once. A rival may finish it without its gateway's knowledge, so each
 //! version names the requests that made its latest edits, and a request looks for its own name before it tries again.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use cobble_cluster::Edited;
-use cobble_model::{Stamp, probe::rule};
+use cobble_model::{Key, Stamp, probe::rule};
 use futures::{FutureExt, future::try_join};
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, timeout};
 
@@ -21,6 +22,18 @@ const MAX_EDITORS: usize = 32;
 /// A random number for each of a version's latest edits, the last one first.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Editors(Vec<u32>);
+
+/// The edits of one key through one gateway take turns. A crowd over long links would outbid each other until all gave up.
+#[derive(Default)]
+pub(crate) struct Queues(Mutex<BTreeMap<Key, Arc<tokio::sync::Mutex<()>>>>);
+
+impl Queues {
+    fn of(&self, key: &Key) -> Arc<tokio::sync::Mutex<()>> {
+        let mut queues = self.0.lock();
+        queues.retain(|_, queue| Arc::strong_count(queue) > 1);
+        if rule("edits_take_turns") { queues.entry(key.clone()).or_default().clone() } else { Arc::default() }
+    }
+}
 
 impl Object {
     /// Who made the edit of the version stamped `edited`, if this later one remembers.
@@ -53,6 +66,15 @@ impl Objects {
         change: impl Fn(&mut Attributes),
     ) -> Result<()> {
         let (entry_key, editor) = (bucket.object_key(key), self.cluster.random() as u32);
+        let queue = self.edit_queues.of(&entry_key);
+        let _turn = match queue.try_lock() {
+            Ok(turn) => turn,
+            Err(_) => {
+                let turn = queue.lock().await;
+                object = self.get(bucket, key).await?.ok_or(Error::NoSuchKey)?;
+                turn
+            }
+        };
         for losses in 0.. {
             let (began, Object { summary, mut attributes, stamp, editors, data }) = (Instant::now(), object);
             change(&mut attributes);

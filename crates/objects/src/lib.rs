@@ -52,6 +52,7 @@ pub use usage::{Quota, Usage};
 pub struct Objects {
     cluster: Arc<Cluster>,
     transfers: window::Transfers,
+    edit_queues: edit::Queues,
     ledger: usage::Ledger,
     rate_limits: holdings::RateLimits,
     bucket_names: inspect::BucketNames,
@@ -65,6 +66,7 @@ impl Objects {
         let objects = Arc::new(Self {
             cluster,
             transfers: Default::default(),
+            edit_queues: Default::default(),
             ledger: Default::default(),
             rate_limits: Default::default(),
             bucket_names: Default::default(),

@@ -142,6 +142,27 @@ fn in_a_crowd_over_long_links_every_edit_is_answered_in_time() {
     });
 }
 
+#[test]
+fn a_crowd_over_long_links_gets_some_edits_made_whatever_the_seed() {
+    needs_rule("edits_take_turns", || {
+        let made = |seed| {
+            let mut made = 0;
+            with_object(Setup { seed, ..Setup::default() }, 3, async |w, bucket, _| {
+                let nodes = w.nodes();
+                for (site, other) in (0..nodes.len()).flat_map(|site| (0..site).map(move |other| (site, other))) {
+                    w.net().set_round_trip(&w.zone(site), &w.zone(other), Duration::from_millis(300));
+                }
+                let edits = (0..20).map(|name| edit(w, nodes[name % nodes.len()], bucket, tag(name)));
+                made = join_all(edits).await.into_iter().flatten().count();
+            });
+            made
+        };
+        let made: Vec<usize> = (0..50).map(made).collect();
+        println!("{} edits were made: {made:?}", made.iter().sum::<usize>());
+        assert!(!made.contains(&0));
+    });
+}
+
 fn edit_amid_faults() {
     let mut total = 0;
     for seed in 0..40 {
