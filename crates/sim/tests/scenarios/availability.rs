@@ -251,21 +251,26 @@ fn a_write_back_does_not_wait_for_a_holder_that_was_cut_off_after_it_was_read() 
 #[test]
 fn only_one_node_of_a_site_pays_for_finding_a_link_silent() {
     needs_rule("neighbours_are_warned", || {
-        Setup { nodes_per_zone: 6, ..Setup::default() }.run(async |w| {
-            let (near, far) = (Duration::from_millis(150), Duration::from_millis(200));
-            w.net().set_round_trip(&w.zone(0), &w.zone(1), near);
-            w.net().set_round_trip(&w.zone(0), &w.zone(2), far);
-            w.wait(30).await;
-            w.isolate(&w.site(1));
+        // At some moments a probe finds the silence first, and no request pays.
+        let slow_reads = |tenths: u64| {
+            Setup { nodes_per_zone: 6, ..Setup::default() }.run(async |w| {
+                let (near, far) = (Duration::from_millis(150), Duration::from_millis(200));
+                w.net().set_round_trip(&w.zone(0), &w.zone(1), near);
+                w.net().set_round_trip(&w.zone(0), &w.zone(2), far);
+                tokio::time::sleep(Duration::from_millis(30_000 + 100 * tenths)).await;
+                w.isolate(&w.site(1));
 
-            let mut slow = 0;
-            for node in w.site(0) {
-                let (read, time) = timed(w, w.get(node, "k")).await;
-                assert_eq!(read.unwrap(), None);
-                slow += usize::from(time > far + near / 2);
-            }
-            assert_eq!(slow, 1);
-        })
+                let mut slow = 0;
+                for node in w.site(0) {
+                    let (read, time) = timed(w, w.get(node, "k")).await;
+                    assert_eq!(read.unwrap(), None);
+                    slow += usize::from(time > far + near / 2);
+                }
+                slow
+            })
+        };
+        let slow: Vec<usize> = (0..20).map(slow_reads).collect();
+        assert_eq!(slow.iter().max(), Some(&1), "{slow:?}");
     });
 }
 
