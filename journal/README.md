@@ -20,6 +20,7 @@ Figures hold for the commit and the machine that each file names. Current ones a
 - [objects.md](objects.md): buckets and objects in terms of entries
 - [edits.md](edits.md): changing tags, and expiring an object, without a wrong answer
 - [gossip.md](gossip.md): bounding what one member's buckets cost every node, and forgetting deleted ones
+- [quotas.md](quotas.md): quotas that hold, and cost a PUT nothing
 - [seals.md](seals.md): deleting a bucket while somebody writes to it
 - [s3-front.md](s3-front.md): what the `s3s` library does, and what we do
 

@@ -63,7 +63,7 @@ last to finish wins. The stamp now has the time of the end.
 | A LIST of the bucket | about 60 bytes an object over the WAN, for every gateway that enforces the quota |
 | **Replicas add up heads when asked** | a few bytes a shard; costs nothing for a bucket without a quota; cannot drift |
 
-Only the last was built; the others fell to this arithmetic. Its price is that quotas are soft.
+Only the last was built; the others fell to this arithmetic. Its quotas did not hold, and were dear: see [quotas.md](quotas.md).
 
 ## Tags, ACLs and expiry
 

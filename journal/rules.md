@@ -51,6 +51,10 @@ to take out, because the wrong way would be code that we do not have. The story 
 | It shows nothing past the lowest cut of any reply | `list_stops_at_lowest_cut` | `a_listing_skips_no_key_behind_tombstones_that_fill_one_replicas_page` |
 | It shows a common prefix only for a live key | `list_merges_tombstones` | `a_common_prefix_is_not_shown_for_a_deleted_key` |
 | A register keeps its promises | `promises_are_kept` | `a_claim_that_was_overtaken_between_its_two_trips_loses` |
+| Uploads that begin together share one quota | `uploads_reserve_their_room` | `through_one_node_a_quota_holds_however_many_uploads_begin_together` |
+| A restart gives no new room | `last_room_needs_a_count` | `a_restart_gives_no_new_room_and_a_deletion_does` |
+| Nodes hear of each other's uploads | `counts_are_published` | `through_many_nodes_in_turn_a_quota_is_passed_by_a_tenth_at_most` |
+| Failed uploads count | `failed_uploads_count` | `failed_uploads_leave_room_for_one_retry_and_then_count_until_their_blocks_are_freed` |
 | Keys and buckets cost no trip, and a miss asks a quorum | - | `finding_a_key_a_bucket_and_room_under_a_quota_waits_for_no_trip`, `a_node_that_has_not_heard_of_a_new_key_asks_a_quorum` |
 | A record older than a dropped tombstone is read from its register | `old_gossip_is_checked` | `a_site_that_was_away_for_longer_than_a_tombstone_lasts_does_not_bring_its_bucket_back` |
 | One member's bucket records stay within a budget | `records_stay_within_a_budget` | `documents_put_through_every_node_at_once_stay_within_their_owners_budget` |

@@ -108,7 +108,7 @@ impl fmt::Debug for Stamp {
 }
 
 /// What an entry stands for: the first byte of its name. The values are part of the disk and wire formats.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Kind(pub u8);
 
 impl Kind {

@@ -90,11 +90,11 @@ impl Objects {
         self.edit_key(id, |key| key.expires = expires).await
     }
 
-    pub async fn set_key_quota(&self, id: &str, quota: Quota) -> Result<Arc<AccessKey>> {
-        self.edit_key(id, |key| key.quota = quota).await
-    }
-
-    async fn edit_key(&self, id: &str, edit: impl Fn(&mut AccessKey) + Send + Sync) -> Result<Arc<AccessKey>> {
+    pub(crate) async fn edit_key(
+        &self,
+        id: &str,
+        edit: impl Fn(&mut AccessKey) + Send + Sync,
+    ) -> Result<Arc<AccessKey>> {
         let edited = self.change(id, |held| {
             let mut key = held?;
             edit(&mut key);

@@ -8,9 +8,10 @@ use cobble_cluster::{Upload, Written};
 use cobble_model::{BLOCK_SIZE, BlockRef, Key};
 
 use crate::{
-    Attributes, Bucket, Error, Etag, Objects, Result, Summary,
+    Attributes, Bucket, Error, Etag, Objects, Result, Summary, Usage,
     deletion::Shows,
     object::{Data, Head, Manifest},
+    quota::Reservation,
     table::{self, Table},
     window::Window,
 };
@@ -23,6 +24,7 @@ pub struct Draft {
     pub(crate) bucket: Arc<Bucket>,
     pub(crate) key: Key,
     pub(crate) size: u64,
+    pub(crate) room: Reservation,
     /// The bytes since the last whole block.
     buffer: Vec<u8>,
     /// Begun as soon as the body is too long for its entry.
@@ -48,7 +50,13 @@ impl Transfer {
 
 impl Draft {
     pub(crate) fn new(objects: &Arc<Objects>, bucket: &Arc<Bucket>, key: Key) -> Self {
-        Self { objects: objects.clone(), bucket: bucket.clone(), key, size: 0, buffer: Vec::new(), transfer: None }
+        let (objects, bucket, room) = (objects.clone(), bucket.clone(), objects.reservation(bucket));
+        Self { objects, bucket, key, size: 0, room, buffer: Vec::new(), transfer: None }
+    }
+
+    /// Takes room under the quotas for a body of this size, so that one which will not fit is refused before it comes.
+    pub async fn reserve(&mut self, size: u64) -> Result<()> {
+        self.room.cover(Usage::of_entry(&self.key, size, 0)).await
     }
 
     fn begin_transfer(&self) -> Transfer {
@@ -59,6 +67,7 @@ impl Draft {
     /// Appends to the body. It waits while too many blocks are in flight.
     pub async fn write(&mut self, mut bytes: &[u8]) -> Result<()> {
         self.size += bytes.len() as u64;
+        self.reserve(self.size).await?;
         if self.transfer.is_none() && self.size > INLINE_LIMIT as u64 {
             self.transfer = Some(self.begin_transfer());
         }
@@ -67,6 +76,7 @@ impl Draft {
         {
             self.buffer.reserve_exact(fits.len());
             self.buffer.extend_from_slice(fits);
+            self.room.in_blocks += BLOCK_SIZE as u64;
             transfer.send(mem::take(&mut self.buffer)).await?;
             self.buffer.reserve_exact(BLOCK_SIZE);
             bytes = rest;
@@ -78,6 +88,7 @@ impl Draft {
     /// Waits until the whole body is in blocks that are synced in two zones.
     pub(crate) async fn flush(&mut self) -> Result<(Arc<Upload>, Table<BlockRef>)> {
         let mut transfer = self.transfer.take().unwrap_or_else(|| self.begin_transfer());
+        self.room.in_blocks = self.size;
         if !self.buffer.is_empty() {
             transfer.send(mem::take(&mut self.buffer)).await?;
         }
@@ -90,10 +101,11 @@ impl Draft {
 
     /// Makes the body the key's newest version.
     pub async fn commit(mut self, etag: Etag, attributes: &Attributes) -> Result<Summary> {
-        let head = Head::new(self.size, etag);
+        let head = Head::new(self.size, etag, attributes);
+        self.room.cover(Usage::of_entry(&self.key, head.size, head.metadata)).await?;
         let written = if self.transfer.is_none() {
             let content = Data::Inline(mem::take(&mut self.buffer).into()).content(&head, attributes);
-            self.objects.cluster.write(&self.key, Some(content)).await?
+            self.room.spend(self.objects.cluster.write(&self.key, Some(content))).await?
         } else {
             Box::pin(self.commit_blocks(&head, attributes)).await?
         };
@@ -103,7 +115,7 @@ impl Draft {
     async fn commit_blocks(&mut self, head: &Head, attributes: &Attributes) -> Result<Written> {
         let (upload, blocks) = self.flush().await?;
         let data = Data::Blocks(Arc::new(Manifest { blocks, assembly: None }));
-        Ok(upload.commit(data.content(head, attributes)).await?)
+        Ok(self.room.spend(upload.commit(data.content(head, attributes))).await?)
     }
 }
 
@@ -124,7 +136,6 @@ impl Objects {
     /// What follows every write of an object, before it may be acknowledged.
     pub(crate) async fn conclude(&self, bucket: &Bucket, key: &Key, head: &Head, written: Written) -> Result<Summary> {
         self.keep(bucket, key, written.seal, Shows::AnObject).await?;
-        self.ledger.note(bucket, head.size, 1);
         Ok(head.summary(written.stamp))
     }
 

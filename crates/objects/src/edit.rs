@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, timeout};
 
-use crate::{Attributes, Bucket, Error, Object, Objects, Result, object::Head};
+use crate::{Attributes, Bucket, Error, Object, Objects, Result, Usage, object::Head, record};
 
 /// How long a request waits for its turn: several rivals' turns over the longest links, and less than clients wait.
 const CONTEST_LIMIT: Duration = Duration::from_secs(10);
@@ -47,7 +47,7 @@ impl Objects {
     /// Changes some attributes of `object`, which this request has read. If it has been replaced since, `change` is
     /// made to whatever has taken its place.
     pub async fn edit(
-        &self,
+        self: &Arc<Self>,
         bucket: &Bucket,
         key: &str,
         object: Object,
@@ -59,7 +59,7 @@ impl Objects {
     }
 
     async fn edit_in_turn(
-        &self,
+        self: &Arc<Self>,
         bucket: &Bucket,
         key: &str,
         mut object: Object,
@@ -75,12 +75,16 @@ impl Objects {
                 turn
             }
         };
+        let mut room = self.reservation(bucket);
         for losses in 0.. {
             let (began, Object { summary, mut attributes, stamp, editors, data }) = (Instant::now(), object);
+            let had = record::encoded_len(&attributes);
             change(&mut attributes);
             let editors = Editors([editor].into_iter().chain(editors.0).take(MAX_EDITORS).collect());
-            let content = data.content(&Head { size: summary.size, etag: summary.etag, editors }, &attributes);
-            let current = match self.cluster.edit(&entry_key, stamp, Some(content)).await? {
+            let head = Head { editors, ..Head::new(summary.size, summary.etag, &attributes) };
+            room.cover(Usage { metadata: head.metadata.saturating_sub(had), ..Usage::default() }).await?;
+            let content = data.content(&head, &attributes);
+            let current = match room.spend(self.cluster.edit(&entry_key, stamp, Some(content))).await? {
                 Edited::Made => return Ok(()),
                 Edited::Unknown if rule("edit_looks_for_itself") => {
                     let current = self.get(bucket, key).await?;

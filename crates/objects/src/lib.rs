@@ -24,6 +24,7 @@ mod listing;
 mod multipart;
 mod names;
 mod object;
+mod quota;
 mod reading;
 mod record;
 mod table;
@@ -53,7 +54,7 @@ pub struct Objects {
     cluster: Arc<Cluster>,
     transfers: window::Transfers,
     edit_queues: edit::Queues,
-    ledger: usage::Ledger,
+    ledger: quota::Ledger,
     rate_limits: holdings::RateLimits,
     bucket_names: inspect::BucketNames,
     prompt_passes: Arc<Semaphore>,

@@ -6,11 +6,11 @@ use std::{fmt, str::FromStr, sync::Arc};
 use cobble_model::{BlockRef, Content, Key, Stamp, probe::rule};
 use data_encoding::HEXLOWER;
 use futures::{StreamExt, TryStreamExt, stream};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::{
     Algorithm, Attributes, Bucket, Checksum, Draft, Error, Etag, ListRequest, Nonce, Objects, Page, Result, Segment,
-    Summary,
+    Summary, Usage,
     deletion::Shows,
     listing::Scan,
     names::{self, AFTER_ALL_TEXT, MULTIPART, PART},
@@ -88,6 +88,18 @@ impl Multipart {
     }
 }
 
+/// The head of an upload or of a part. The first two fields are what the cluster adds up when it tallies heads.
+#[derive(Serialize, Deserialize)]
+struct Counted<T> {
+    size: u64,
+    metadata: u64,
+    head: T,
+}
+
+fn decode_counted<T: DeserializeOwned>(head: &[u8]) -> Result<T> {
+    Ok(record::decode_head::<Counted<T>>(head)?.head)
+}
+
 #[derive(Clone, Debug)]
 pub struct Part {
     pub segment: Segment,
@@ -99,7 +111,7 @@ pub struct Part {
 
 impl Part {
     fn decode_head(head: &[u8], stamp: Stamp) -> Result<Self> {
-        let (segment, etag) = record::decode_head(head)?;
+        let (segment, etag) = decode_counted(head)?;
         Ok(Self { segment, etag, modified: stamp.time, blocks: None })
     }
 }
@@ -113,19 +125,19 @@ pub struct PartDraft {
 impl PartDraft {
     pub async fn commit(self, etag: Etag, checksum: Option<Checksum>, nonce: Option<Nonce>) -> Result<Part> {
         let Self { mut body, number } = self;
+        body.reserve(body.size).await?;
         let (upload, blocks) = body.flush().await?;
         let segment = Segment { size: body.size, number, checksum, nonce };
-        let content = Content { head: record::encode_head(&(&segment, etag)), body: record::encode(&blocks) };
-        let written = upload.commit(content).await?;
+        let head = record::encode_head(&Counted { size: body.size, metadata: 0, head: (&segment, etag) });
+        let written = body.room.spend(upload.commit(Content { head, body: record::encode(&blocks) })).await?;
         body.objects.keep(&body.bucket, &body.key, written.seal, Shows::NoObject).await?;
-        body.objects.ledger.note(&body.bucket, body.size, 0);
         Ok(Part { segment, etag, modified: written.stamp.time, blocks: Some(blocks) })
     }
 }
 
 impl Objects {
     pub async fn begin_multipart(
-        &self,
+        self: &Arc<Self>,
         bucket: &Bucket,
         key: &str,
         initiator: Option<String>,
@@ -133,9 +145,11 @@ impl Objects {
         attributes: &Attributes,
     ) -> Result<MultipartId> {
         let id = MultipartId(Stamp { time: self.times().await?.later(), writer: self.cluster.random() }.into());
-        let head = record::encode_head(&UploadSummary { id, initiator, checksum });
-        let key = bucket.multipart_key(key, id);
-        let written = self.cluster.write(&key, Some(Content { head, body: record::encode(attributes) })).await?;
+        let (key, metadata) = (bucket.multipart_key(key, id), record::encoded_len(attributes));
+        let mut room = self.reserve(bucket, Usage::of_entry(&key, 0, metadata)).await?;
+        let head = record::encode_head(&Counted { size: 0, metadata, head: UploadSummary { id, initiator, checksum } });
+        let content = Content { head, body: record::encode(attributes) };
+        let written = room.spend(self.cluster.write(&key, Some(content))).await?;
         self.keep(bucket, &key, written.seal, Shows::NoObject).await?;
         Ok(id)
     }
@@ -145,7 +159,7 @@ impl Objects {
         let found = self.cluster.read(&bucket.multipart_key(key, id)).await?;
         self.confirm(bucket, found.seal, Shows::NoObject).await?;
         let content = found.entry.and_then(|entry| entry.content).ok_or(Error::NoSuchUpload)?;
-        let (summary, attributes) = (record::decode_head(&content.head)?, record::decode(&content.body)?);
+        let (summary, attributes) = (decode_counted(&content.head)?, record::decode(&content.body)?);
         Ok(Multipart { bucket: bucket.clone(), key: key.to_owned(), summary, attributes })
     }
 
@@ -190,12 +204,13 @@ impl Objects {
         Ok(parts)
     }
 
-    /// Makes an object of `parts`, which came from [`Self::parts`], and ends the upload.
+    /// Makes an object of `parts`, which came from [`Self::parts`], and ends the upload. The object takes the room
+    /// that the upload had, so no quota refuses it.
     pub async fn complete(self: &Arc<Self>, upload: Multipart, parts: Vec<Part>, etag: Etag) -> Result<Summary> {
         let key = upload.bucket.object_key(&upload.key);
         let references = self.cluster.begin_upload(key.clone(), upload.bucket.salt());
         let segments: Vec<_> = parts.iter().map(|part| part.segment.clone()).collect();
-        let head = Head::new(segments.iter().map(|segment| segment.size).sum(), etag);
+        let head = Head::new(segments.iter().map(|segment| segment.size).sum(), etag, &upload.attributes);
 
         let load = |part: Part| async move { self.load(&part.blocks.ok_or(Error::NoSuchUpload)?).await };
         let blocks: Vec<_> = stream::iter(parts).map(load).buffered(PARTS_AT_ONCE).try_concat().await?;
@@ -262,7 +277,7 @@ impl Objects {
                     scan.skip_to(past_prefix(common));
                     page.prefixes.push(common.to_owned());
                 } else {
-                    page.items.push((key, record::decode_head(&row.head)?));
+                    page.items.push((key, decode_counted(&row.head)?));
                 }
             }
         }

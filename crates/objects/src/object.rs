@@ -8,8 +8,8 @@ use cobble_model::{BlockRef, Content, Entry, Stamp};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Attributes, Bucket, Checksum, Error, Etag, MultipartId, Nonce, Objects, Result, deletion::Shows, edit::Editors,
-    record, table::Table,
+    Attributes, Bucket, Checksum, Error, Etag, MultipartId, Nonce, Objects, Result, Usage, deletion::Shows,
+    edit::Editors, record, table::Table,
 };
 
 /// What a listing shows of an object.
@@ -20,17 +20,19 @@ pub struct Summary {
     pub modified: u64,
 }
 
-/// The size comes first, because that is what the cluster adds up when it tallies heads.
+/// The first two fields are what the cluster adds up when it tallies heads.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Head {
     pub size: u64,
+    /// The size of the attributes.
+    pub metadata: u64,
     pub etag: Etag,
     pub editors: Editors,
 }
 
 impl Head {
-    pub(crate) fn new(size: u64, etag: Etag) -> Self {
-        Self { size, etag, editors: Editors::default() }
+    pub(crate) fn new(size: u64, etag: Etag, attributes: &Attributes) -> Self {
+        Self { size, metadata: record::encoded_len(attributes), etag, editors: Editors::default() }
     }
 
     pub(crate) fn summary(&self, stamp: Stamp) -> Summary {
@@ -44,7 +46,7 @@ impl Summary {
     }
 }
 
-/// One part of a multipart object. As the head of a part's entry it too must begin with the size.
+/// One part of a multipart object.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Segment {
     pub size: u64,
@@ -136,15 +138,24 @@ impl Objects {
     }
 
     /// Stores `source` again under `key`, with other attributes. No block moves.
-    pub async fn copy(&self, source: &Object, bucket: &Bucket, key: &str, attributes: &Attributes) -> Result<Summary> {
+    pub async fn copy(
+        self: &Arc<Self>,
+        source: &Object,
+        bucket: &Bucket,
+        key: &str,
+        attributes: &Attributes,
+    ) -> Result<Summary> {
         let Summary { size, etag, .. } = source.summary;
-        let (key, head) = (bucket.object_key(key), Head::new(size, etag));
+        let (key, head) = (bucket.object_key(key), Head::new(size, etag, attributes));
+        let mut room = self.reserve(bucket, Usage::of_entry(&key, size, head.metadata)).await?;
         let written = match &source.data {
-            Data::Inline(_) => self.cluster.write(&key, Some(source.data.content(&head, attributes))).await?,
+            Data::Inline(_) => {
+                room.spend(self.cluster.write(&key, Some(source.data.content(&head, attributes)))).await?
+            }
             Data::Blocks(manifest) => {
                 let upload = self.cluster.begin_upload(key.clone(), bucket.salt());
                 let data = self.adopt(&upload, manifest).await?;
-                upload.commit(data.content(&head, attributes)).await?
+                room.spend(upload.commit(data.content(&head, attributes))).await?
             }
         };
         self.conclude(bucket, &key, &head, written).await
@@ -157,7 +168,7 @@ mod tests {
     use crate::Field;
 
     fn entry(data: &Data, size: u64, attributes: &Attributes) -> Entry {
-        let content = data.content(&Head::new(size, Etag::default()), attributes);
+        let content = data.content(&Head::new(size, Etag::default(), attributes), attributes);
         Entry { stamp: Stamp { time: 99, writer: 1 }, content: Some(content) }
     }
 
@@ -166,7 +177,7 @@ mod tests {
         let attributes = Attributes { fields: vec![(Field::ContentType, b"image/png".into())], ..Default::default() };
         let entry = entry(&Data::Inline(vec![7; 5000].into()), 5000, &attributes);
         let content = entry.content.clone().unwrap();
-        assert_eq!((content.head.len(), content.body.len() - 5000), (20, 18));
+        assert_eq!((content.head.len(), content.body.len() - 5000), (21, 18));
 
         let object = Object::decode(entry).unwrap().unwrap();
         assert_eq!((object.summary.modified, &object.attributes), (99, &attributes));

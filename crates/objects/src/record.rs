@@ -39,6 +39,10 @@ pub(crate) fn decode_with_tail<T: DeserializeOwned>(bytes: &Bytes) -> Result<(T,
     Ok((record, bytes.slice_ref(tail)))
 }
 
+pub(crate) fn encoded_len(record: &impl Serialize) -> u64 {
+    postcard::serialize_with_flavor(record, postcard::ser_flavors::Size::default()).unwrap_or_default() as u64
+}
+
 pub(crate) fn encode_head(head: &impl Serialize) -> Bytes {
     append(head, Vec::with_capacity(TYPICAL_RECORD / 2)).into()
 }

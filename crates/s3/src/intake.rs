@@ -1,10 +1,10 @@
 //! Receiving a body: it is hashed, encrypted if asked, and handed to a draft piece by piece. Its length and its
 //! checksums are judged after the last byte and before the caller commits, so a body that fails them stores nothing.
 
-use std::{pin::pin, sync::Arc};
+use std::pin::pin;
 
 use bytes::Bytes;
-use cobble_objects::{Algorithm, Bucket, Checksum, Draft, Etag, Nonce, Usage};
+use cobble_objects::{Algorithm, Checksum, Draft, Etag, Nonce};
 use data_encoding::BASE64;
 use futures::{Stream, StreamExt, stream};
 use hyper::{HeaderMap, StatusCode, header::CONTENT_LENGTH};
@@ -155,11 +155,8 @@ pub(crate) struct Received {
     pub nonce: Option<Nonce>,
 }
 
-/// Where a body goes, and under what terms.
+/// The terms under which a body comes.
 pub(crate) struct Intake<'a> {
-    pub bucket: &'a Arc<Bucket>,
-    /// 1 for an object and 0 for a part, as quotas count them.
-    pub objects: u64,
     pub claims: Claims,
     pub key: Option<&'a CustomerKey>,
 }
@@ -171,13 +168,13 @@ impl Intake<'_> {
         body: impl Stream<Item = Result<Bytes>>,
         draft: &mut Draft,
     ) -> Result<Received> {
-        let (bucket, objects) = (self.bucket, self.objects);
-        let check_room = async |bytes| {
+        let check_size = |bytes| {
             require!(bytes <= MAX_BODY, EntityTooLarge, "One request may store {MAX_BODY} bytes; upload in parts.");
-            Ok(call.objects().check_quota(bucket, Usage { bytes, objects }).await?)
+            Result::<()>::Ok(())
         };
         let mut room = self.claims.length.unwrap_or(0);
-        check_room(room).await?;
+        check_size(room)?;
+        draft.reserve(room).await?;
 
         let nonce = self.key.map(|_| call.objects().random());
         let cipher = self.key.zip(nonce).map(|(key, nonce)| key.cipher([(nonce, u64::MAX)], 0));
@@ -187,7 +184,7 @@ impl Intake<'_> {
             if size > room {
                 require!(self.claims.length.is_none(), IncompleteBody, "The body is longer than the request says.");
                 room = size;
-                check_room(room).await?;
+                check_size(room)?;
             }
             if piece.len() <= LONGEST_PIECE_IN_PLACE {
                 piece = digests.digest(piece);

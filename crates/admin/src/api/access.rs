@@ -50,6 +50,12 @@ pub struct Amount {
     pub objects: Option<u64>,
 }
 
+impl Amount {
+    pub(crate) fn overhead(usage: Usage) -> Self {
+        Self { bytes: Some(usage.metadata), objects: Some(usage.uploads) }
+    }
+}
+
 impl From<Usage> for Amount {
     fn from(usage: Usage) -> Self {
         Self { bytes: Some(usage.bytes), objects: Some(usage.objects) }
@@ -76,6 +82,8 @@ pub struct KeyDetails {
     pub buckets: Vec<String>,
     /// Of those buckets together.
     pub usage: Amount,
+    /// What counts toward the quota besides: the bytes of metadata, and the number of unfinished uploads.
+    pub overhead: Amount,
     pub quota: Amount,
 }
 
@@ -84,6 +92,8 @@ pub struct BucketDetails {
     #[serde(flatten)]
     pub bucket: Bucket,
     pub usage: Amount,
+    /// What counts toward the quota besides: the bytes of metadata, and the number of unfinished uploads.
+    pub overhead: Amount,
     pub quota: Amount,
     pub grants: Vec<Grant>,
     /// The hosts at which it is served as a website.

@@ -36,9 +36,11 @@ async fn bucket(State(admin): State<Arc<Admin>>, Path(name): Path<String>) -> An
     let bucket = admin.objects.current_bucket(&name).await?;
     let grant =
         |(key, &Rights { read, write, owner }): (&String, _)| Grant { access_key_id: key.clone(), read, write, owner };
+    let usage = admin.objects.bucket_usage(&bucket).await?;
     Ok(Json(BucketDetails {
         bucket: describe(&bucket),
-        usage: admin.objects.bucket_usage(&bucket).await?.into(),
+        usage: usage.into(),
+        overhead: Amount::overhead(usage),
         quota: bucket.settings.quota.into(),
         grants: bucket.settings.grants.iter().map(grant).collect(),
         domains: admin.objects.domains_of(&bucket),
@@ -53,7 +55,7 @@ async fn set_bucket_quota(
     Json(quota): Json<Amount>,
 ) -> Answer<Bucket> {
     let bucket = admin.objects.current_bucket(&name).await?;
-    admin.objects.configure(&bucket, |settings| settings.quota = quota.into()).await?;
+    admin.objects.set_bucket_quota(&bucket, quota.into()).await?;
     Ok(Json(describe(&bucket)))
 }
 

@@ -51,7 +51,13 @@ async fn key(State(admin): State<Arc<Admin>>, Path(id): Path<String>) -> Answer<
     let key = admin.objects.key(&id).await?;
     let (buckets, usage) = futures::try_join!(admin.objects.buckets_of(&id), admin.objects.key_usage(&id))?;
     let buckets = buckets.iter().map(|bucket| bucket.name.clone()).collect();
-    Ok(Json(KeyDetails { key: describe(&admin, &key), buckets, usage: usage.into(), quota: key.quota.into() }))
+    Ok(Json(KeyDetails {
+        key: describe(&admin, &key),
+        buckets,
+        usage: usage.into(),
+        overhead: Amount::overhead(usage),
+        quota: key.quota.into(),
+    }))
 }
 
 /// Limits what all of a key's buckets together may hold

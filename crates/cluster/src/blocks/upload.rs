@@ -63,6 +63,12 @@ impl Cluster {
         Upload { claims, salt, first_trip, queueing: Default::default(), _stops_renewing: stops_renewing }
     }
 
+    /// About how long the blocks of a failed upload stay. Its lease, the fence, the sweep of references and the wait for
+    /// readers each take up to a collection delay.
+    pub fn abandoned_block_lifetime(&self) -> Duration {
+        self.shortest_lease().saturating_mul(4)
+    }
+
     fn shortest_lease(&self) -> Duration {
         self.settings.tuning.collection_delay.max(MIN_LEASE)
     }

@@ -139,6 +139,14 @@ impl Cluster {
         self.spread(name, Record { version, kind: Kind::Plain, value }).await
     }
 
+    /// Like [`Self::publish`], in the background. This node has the record at once.
+    pub fn publish_soon(self: &Arc<Self>, name: &[u8], version: u64, value: Bytes) {
+        let (cluster, name) = (self.clone(), Bytes::copy_from_slice(name));
+        let record = Record { version, kind: Kind::Plain, value };
+        self.remember_certain(&vec![(name.clone(), record.clone())]);
+        self.spawn(async move { drop(cluster.spread(&name, record).await) });
+    }
+
     pub(crate) async fn spread(self: &Arc<Self>, name: &[u8], record: Record) -> Result<()> {
         let post = Post { records: vec![(Bytes::copy_from_slice(name), record)], relay: true };
         self.remember_certain(&post.records);

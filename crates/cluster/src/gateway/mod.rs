@@ -27,7 +27,6 @@ pub use self::{
     list::{ListQuery, Listed, Listing},
     read::Found,
     register::DELETED,
-    tally::Tally,
     write::Written,
 };
 use crate::Cluster;

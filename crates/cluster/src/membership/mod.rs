@@ -123,6 +123,10 @@ impl Cluster {
         self.members.roll.read().members.values().cloned().collect()
     }
 
+    pub fn member_count(&self) -> usize {
+        self.members.roll.read().members.len()
+    }
+
     /// What to remember outside the store, for [`crate::Settings::known`].
     pub fn contacts(&self) -> Vec<Contact> {
         let roll = self.members.roll.read();

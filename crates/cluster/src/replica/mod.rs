@@ -13,6 +13,7 @@ mod registers;
 pub(crate) mod rows;
 mod serve;
 mod state;
+mod tallies;
 mod writer;
 
 use std::sync::Arc;
@@ -23,7 +24,8 @@ use cobble_model::{Entry, Key, NodeId, PartitionId, position::Position};
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, watch};
 
-use self::{forest::Forest, rows::Table, writer::Writer};
+pub use self::tallies::Tally;
+use self::{forest::Forest, rows::Table, tallies::Tallies, writer::Writer};
 pub(crate) use self::{
     forest::View,
     state::State,
@@ -34,6 +36,7 @@ use crate::{Cluster, Result, blocks::Backlog, rpc::Router};
 pub(crate) struct Replica {
     pub store: Arc<dyn Store>,
     forest: Arc<Forest>,
+    tallies: Arc<Tallies>,
     position: Arc<Mutex<Position>>,
     state: watch::Receiver<Arc<State>>,
     jobs: mpsc::Sender<writer::Job>,
@@ -54,16 +57,18 @@ impl Replica {
         let (publish, state) = watch::channel(Arc::new(state));
         let (jobs, queue) = mpsc::channel(writer::MAX_WAITING);
         let (forest, start) = (Arc::<Forest>::default(), Some(runtime.random() as u32));
+        let tallies = Arc::<Tallies>::default();
         let writer = Writer {
             store: store.clone(),
             forest: forest.clone(),
+            tallies: tallies.clone(),
             state: publish,
             position: position.clone(),
             start,
             blocks,
         };
         runtime.spawn(Box::pin(writer.run(queue)));
-        Ok(Self { store, forest, position, state, jobs, standings: offers::Standings::default() })
+        Ok(Self { store, forest, tallies, position, state, jobs, standings: offers::Standings::default() })
     }
 
     /// How far this disk has come. It covers every change that has resolved.

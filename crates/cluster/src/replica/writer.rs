@@ -22,6 +22,7 @@ use super::{
     index,
     rows::{self, Head, Table},
     state::{BATCHES_ROW, DISK_ROW, DiskState, PartitionState, State},
+    tallies::{self, Tallies},
 };
 use crate::blocks::Backlog;
 use crate::rpc::{Refusal, encode};
@@ -66,6 +67,7 @@ pub(crate) struct Txn {
     /// For [`PartitionState::past_unknown`], which is saved once for the whole batch.
     newest_while_joining: BTreeMap<PartitionId, Stamp>,
     tree_changes: Vec<(PartitionId, TreeChange)>,
+    tally_changes: tallies::Changes,
     /// Whether the batch holds anything that this node must not forget, and so advances its position.
     counts: bool,
     blocks: Arc<Backlog>,
@@ -122,7 +124,8 @@ impl Txn {
             },
         });
         self.set_row(rows::head_key(key), head.as_ref().map(encode));
-        self.heads.insert(key.clone(), head);
+        let old = self.heads.insert(key.clone(), head).flatten().and_then(|old| old.head);
+        self.tally_changes.replace(key, old.as_ref(), entry.and_then(Entry::head));
         self.blocks.notice(key, entry);
     }
 
@@ -151,6 +154,7 @@ impl Txn {
         self.batch.erase.extend(starts.map(|start| (start.clone(), rows::prefix_end(&start))));
         self.heads.iter_mut().filter(|(key, _)| key.partition == partition).for_each(|(_, head)| *head = None);
         self.tree_changes.push((partition, TreeChange::Erase));
+        self.tally_changes.erase(partition);
         self.counts = true;
     }
 
@@ -215,6 +219,7 @@ impl Replica {
 pub(super) struct Writer {
     pub store: Arc<dyn Store>,
     pub forest: Arc<Forest>,
+    pub tallies: Arc<Tallies>,
     pub state: watch::Sender<Arc<State>>,
     pub position: Arc<Mutex<Position>>,
     /// The id of this start, until a batch has recorded it.
@@ -233,6 +238,7 @@ impl Writer {
                 heads: BTreeMap::new(),
                 batch: Batch::default(),
                 tree_changes: Vec::new(),
+                tally_changes: tallies::Changes::default(),
                 newest_while_joining: BTreeMap::new(),
                 counts: false,
                 blocks: self.blocks.clone(),
@@ -268,6 +274,7 @@ impl Writer {
         }
         self.start = self.start.filter(|_| !txn.counts);
         self.forest.follow(txn.tree_changes);
+        self.tallies.follow(txn.tally_changes);
         let position = txn.state.disk.history.position(batches);
         if !Arc::ptr_eq(&txn.state, &self.state.borrow()) {
             self.state.send_replace(txn.state);

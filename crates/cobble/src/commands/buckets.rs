@@ -9,7 +9,7 @@ use cobble_admin::{
 
 use super::{
     Output,
-    keys::{Quota, amounts},
+    keys::{Quota, amounts, describe_usage},
     say, spinner, table,
 };
 
@@ -23,7 +23,7 @@ pub struct Bucket {
 enum Action {
     /// List every bucket
     List(Output),
-    /// Show a bucket's usage, quota, grants and domains
+    /// Show a bucket's usage, overhead, quota, grants and domains
     Show {
         bucket: String,
         #[command(flatten)]
@@ -114,11 +114,11 @@ fn describe_grant(grant: &Grant) -> String {
     }
 }
 
-fn describe(BucketDetails { bucket, usage, quota, grants, domains }: &BucketDetails) -> String {
+fn describe(BucketDetails { bucket, usage, overhead, quota, grants, domains }: &BucketDetails) -> String {
     let mut lines = vec![
         format!("{} belongs to {}, and was made at {}.", bucket.name, bucket.owner, bucket.created),
         format!("Its home is {}.", bucket.home),
-        format!("It holds {}, and may hold {}.", amounts(*usage), amounts(*quota)),
+        describe_usage(*usage, *overhead, *quota),
     ];
     lines.extend(grants.iter().map(|grant| format!("{}.", describe_grant(grant))));
     lines.extend(domains.iter().map(|host| format!("Its website is served at {host}.")));

@@ -118,8 +118,14 @@ pub(super) fn amounts(amount: Amount) -> String {
     if limits.is_empty() { "any amount".into() } else { limits }
 }
 
-fn describe(KeyDetails { key, buckets, usage, quota }: &KeyDetails) -> String {
+pub(super) fn describe_usage(usage: Amount, overhead: Amount, quota: Amount) -> String {
+    let (metadata, uploads) = (size(overhead.bytes.unwrap_or(0)), overhead.objects.unwrap_or(0));
+    let besides = format!("{metadata} of metadata and {} count too", counted(uploads, "unfinished upload"));
+    format!("It holds {}, and may hold {}.\n{besides}.", amounts(usage), amounts(quota))
+}
+
+fn describe(KeyDetails { key, buckets, usage, overhead, quota }: &KeyDetails) -> String {
     let owned = if buckets.is_empty() { "no bucket".into() } else { buckets.join(", ") };
-    let (usage, quota) = (amounts(*usage), amounts(*quota));
-    format!("The key of {} is {}, and owns {owned}.\nIt holds {usage}, and may hold {quota}.", key.name, key.state)
+    let usage = describe_usage(*usage, *overhead, *quota);
+    format!("The key of {} is {}, and owns {owned}.\n{usage}", key.name, key.state)
 }

@@ -3,7 +3,7 @@
 
 use std::{ops::Range, sync::Arc};
 
-use cobble_objects::{Bucket, Field, Object, Usage};
+use cobble_objects::{Bucket, Field, Object};
 use hyper::StatusCode;
 use s3s::{
     S3Response,
@@ -83,7 +83,6 @@ pub(crate) async fn copy_object(call: &Call<'_>, input: CopyObjectInput) -> Repl
         let body = call.read(&object, 0..size, customer_key).await?;
         destination.store(call, Claims::of_length(size).with_algorithm(algorithm)?, body).await?
     } else {
-        call.objects().check_quota(&destination.bucket, Usage { bytes: size, objects: 1 }).await?;
         destination.attributes.checksum = object.attributes.checksum.clone();
         call.objects().copy(&object, &destination.bucket, destination.key, &destination.attributes).await?
     };

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use cobble_objects::{
     Attributes, Checksum, ChecksumPlan, Error, Etag, MAX_OBJECT_SIZE, MAX_PARTS, Multipart, MultipartId, Object, Part,
-    Summary, Usage,
+    Summary,
 };
 use futures::Stream;
 use hyper::HeaderMap;
@@ -54,7 +54,6 @@ pub(crate) async fn create_multipart_upload(
     let Destination { bucket, key, mut attributes, customer_key } =
         Destination::new(call, &input.bucket, &input.key).await?;
     let plan = checksum::plan(call.header("x-amz-checksum-algorithm"), call.header("x-amz-checksum-type"))?;
-    call.objects().check_quota(&bucket, Usage { bytes: 0, objects: 1 }).await?;
     attributes.encryption = customer_key.as_ref().map(|key| key.seal(call.objects().random()));
     let id = call.objects().begin_multipart(&bucket, key, call.caller().map(Into::into), plan, &attributes).await?;
 
@@ -101,7 +100,7 @@ impl PartDestination {
         body: impl Stream<Item = Result<Bytes>>,
     ) -> Result<Part> {
         let claims = claims.with_algorithm(self.upload.summary.checksum.map(|plan| plan.algorithm))?;
-        let intake = Intake { bucket: &self.upload.bucket, objects: 0, claims, key: self.customer_key.as_ref() };
+        let intake = Intake { claims, key: self.customer_key.as_ref() };
         let mut draft = call.objects().draft_part(&self.upload, self.number);
         let received = intake.receive(call, body, &mut draft.body).await?;
         Ok(draft.commit(received.etag, received.checksum, received.nonce).await?)

@@ -68,7 +68,7 @@ impl<'a> Destination<'a> {
         body: impl Stream<Item = Result<Bytes>>,
     ) -> Result<Summary> {
         let (key, mut draft) = (self.customer_key.as_ref(), call.objects().draft(&self.bucket, self.key));
-        let received = Intake { bucket: &self.bucket, objects: 1, claims, key }.receive(call, body, &mut draft).await?;
+        let received = Intake { claims, key }.receive(call, body, &mut draft).await?;
         self.attributes.checksum = received.checksum;
         self.attributes.encryption = key.zip(received.nonce).map(|(key, nonce)| key.seal(nonce));
         Ok(draft.commit(received.etag, &self.attributes).await?)

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use cobble_model::NodeId;
 use cobble_objects::{
-    Acl, Attributes, Bucket, DAY, Error, Expiry, INLINE_LIMIT, ListRequest, MultipartId, Quota, Rule, Usage,
+    Acl, Attributes, Bucket, DAY, Error, Expiry, INLINE_LIMIT, ListRequest, MultipartId, Quota, Rule,
 };
 use cobble_sim::{Calls, Failure, Setup, Started, World, needs_rule};
 use futures::TryStreamExt;
@@ -48,10 +48,12 @@ fn tidy_as_in(w: &World, node: NodeId, bucket: &Arc<Bucket>, days: u64) -> impl 
     w.as_member(node, move |objects| async move { objects.tidy(&bucket, objects.now() + days * DAY).await })
 }
 
-async fn usage(w: &World, node: NodeId, bucket: &Arc<Bucket>) -> Usage {
+/// Bytes, objects and unfinished uploads.
+async fn usage(w: &World, node: NodeId, bucket: &Arc<Bucket>) -> (u64, u64, u64) {
     let bucket = bucket.clone();
     w.wait(2).await;
-    w.as_member(node, |objects| async move { objects.bucket_usage(&bucket).await }).await.unwrap()
+    let usage = w.as_member(node, |objects| async move { objects.bucket_usage(&bucket).await }).await.unwrap();
+    (usage.bytes, usage.objects, usage.uploads)
 }
 
 /// An upload with one part of 100 bytes.
@@ -72,10 +74,10 @@ fn objects_and_uploads_go_when_their_days_are_up_and_not_before() {
         put(w, a, bucket, b"old".into()).await.unwrap();
         half_an_upload(w, a, bucket).await;
         tidy_as_in(w, b, bucket, 1).await.unwrap();
-        assert_eq!(usage(w, b, bucket).await, Usage { bytes: 103, objects: 1 });
+        assert_eq!(usage(w, b, bucket).await, (103, 1, 1));
 
         tidy_as_in(w, b, bucket, 3).await.unwrap();
-        assert_eq!(usage(w, b, bucket).await, Usage::default());
+        assert_eq!(usage(w, b, bucket).await, (0, 0, 0));
         let bucket = bucket.clone();
         let request = ListRequest { limit: 10, ..ListRequest::default() };
         let uploads = w.as_member(a, |objects| async move { objects.list_multiparts(&bucket, request, None).await });
@@ -104,7 +106,7 @@ fn clocks_that_all_jump_ahead_expire_nothing_and_abort_no_upload() {
             w.wait(30 * 60).await;
             set_clocks(w, &w.nodes(), YEAR).await;
             w.wait(30 * 60).await;
-            assert_eq!(usage(w, b, bucket).await, Usage { bytes: 103, objects: 1 });
+            assert_eq!(usage(w, b, bucket).await, (103, 1, 1));
         })
     });
 }
@@ -163,9 +165,9 @@ fn a_part_that_arrives_after_its_upload_ended_is_removed_and_other_uploads_are_s
             part.commit(Default::default(), None, None).await
         });
         late.await.unwrap();
-        assert_eq!(usage(w, b, bucket).await.bytes, 105);
+        assert_eq!(usage(w, b, bucket).await.0, 105);
         tidy_as_in(w, b, bucket, 0).await.unwrap();
-        assert_eq!(usage(w, b, bucket).await.bytes, 100);
+        assert_eq!(usage(w, b, bucket).await.0, 100);
     });
 }
 
@@ -190,7 +192,9 @@ fn finding_a_key_a_bucket_and_room_under_a_quota_waits_for_no_trip() {
     with_rule(Rule::default(), async |w, bucket, [a, b, _]| {
         let bucket = bucket.clone();
         let set_up = w.as_member(a, |objects| async move {
-            objects.configure(&bucket, |settings| settings.quota = Quota { bytes: Some(10), objects: None }).await?;
+            objects
+                .configure(&bucket, |settings| settings.quota = Quota { bytes: Some(10_000), objects: None })
+                .await?;
             objects.create_key("member").await
         });
         let id = set_up.await.unwrap().id.clone();
@@ -201,11 +205,13 @@ fn finding_a_key_a_bucket_and_room_under_a_quota_waits_for_no_trip() {
             let id = id.clone();
             w.as_member(b, move |objects| async move {
                 objects.key(&id).await?;
-                objects.check_quota(&objects.bucket("photos").await?, Usage { bytes, objects: 1 }).await
+                objects.draft(&objects.bucket("photos").await?, "k").reserve(bytes).await
             })
         };
-        admit(10).await.unwrap();
-        assert!(matches!(admit(11).await, Err(Failure::Objects(Error::QuotaExceeded(_)))));
+        let began = w.elapsed();
+        admit(8000).await.unwrap();
+        assert_eq!(w.elapsed(), began);
+        assert!(matches!(admit(10_001).await, Err(Failure::Objects(Error::QuotaExceeded(_)))));
     });
 }
 

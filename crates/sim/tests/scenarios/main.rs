@@ -20,6 +20,7 @@ mod moving_blocks;
 mod nonsense;
 mod offers;
 mod offers_in_moves;
+mod quotas;
 mod registers;
 mod replacement;
 mod room;

@@ -1,0 +1,198 @@
+//! What one gateway knows of the usage under one quota. It reads no clock and makes no call.
+//!
+//! Invariant: the estimate includes everything that this gateway has admitted, until a count has seen it.
+
+use std::{collections::VecDeque, time::Duration};
+
+use cobble_model::probe::rule;
+use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
+
+use crate::{Quota, Usage};
+
+/// A quota is cut into this many steps. One step may be uncounted at all gateways together, and one counted but not yet
+/// published, so gateways that know nothing of each other pass a quota by a tenth at most.
+const STEPS: u64 = 20;
+/// For this long a gateway's own count overrules a higher one on the bulletin, and a published count is not lowered. So
+/// storing and deleting in turns causes little gossip.
+pub(super) const LOWERED_AFTER: Duration = Duration::from_secs(60);
+/// The time after a write in which replicas that disagree may each lack another write.
+const WRITES_SETTLE: Duration = Duration::from_secs(5);
+/// Failed uploads are remembered in about this many groups.
+const FAILURE_GROUPS: u32 = 16;
+
+/// Usage as a quota sees it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Charge {
+    pub bytes: u64,
+    pub objects: u64,
+}
+
+impl From<Usage> for Charge {
+    fn from(Usage { bytes, metadata, objects, uploads }: Usage) -> Self {
+        Self { bytes: bytes.saturating_add(metadata), objects: objects.saturating_add(uploads) }
+    }
+}
+
+impl Charge {
+    fn combine(self, other: Self, by: fn(u64, u64) -> u64) -> Self {
+        Self { bytes: by(self.bytes, other.bytes), objects: by(self.objects, other.objects) }
+    }
+
+    pub(super) fn plus(self, other: Self) -> Self {
+        self.combine(other, u64::saturating_add)
+    }
+
+    pub(super) fn minus(self, other: Self) -> Self {
+        self.combine(other, u64::saturating_sub)
+    }
+
+    /// Whether it is more than `share` of either limit.
+    fn exceeds(self, quota: Quota, share: impl Fn(u64) -> u64) -> bool {
+        let exceeds = |amount, limit: Option<u64>| limit.is_some_and(|limit| amount > share(limit));
+        exceeds(self.bytes, quota.bytes) || exceeds(self.objects, quota.objects)
+    }
+
+    pub(super) fn is_a_step_above(self, other: Self, quota: Quota) -> bool {
+        self.minus(other).exceeds(quota, |limit| limit / STEPS)
+    }
+}
+
+/// The count on the bulletin. Where there is none, less than a step has been counted.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(super) struct Published {
+    pub version: u64,
+    pub charge: Charge,
+}
+
+#[derive(Clone, Copy)]
+struct Counted {
+    charge: Charge,
+    at: Instant,
+    /// The version of the published count that it overrules.
+    overrules: u64,
+}
+
+/// An account as it was when a count began.
+pub(super) struct Before {
+    estimate: Charge,
+    added: Charge,
+    is_settled: bool,
+}
+
+#[derive(Default)]
+pub(super) struct Account {
+    counted: Option<Counted>,
+    /// Written since the last count began. It takes overwrites for new objects, so it errs high.
+    added: Charge,
+    last_added: Option<Instant>,
+    /// For requests under way.
+    pub reserved: Charge,
+    /// The bytes that failed uploads have left on the disks, and when they will have been freed.
+    failed: VecDeque<(Instant, u64)>,
+}
+
+impl Account {
+    fn stored(&self, published: Published, now: Instant) -> Charge {
+        let counted = match self.counted {
+            Some(own) if own.overrules == published.version && now < own.at + LOWERED_AFTER => own.charge,
+            Some(own) => own.charge.combine(published.charge, u64::max),
+            None => published.charge,
+        };
+        counted.plus(self.added)
+    }
+
+    /// Failed uploads have as much room again as the quota, so that a member can retry the upload that would fill it.
+    fn wanted(&self, quota: Quota, published: Published, more: Charge, now: Instant) -> Charge {
+        let failed = self.failed.iter().filter(|(freed, _)| *freed > now).map(|(_, bytes)| bytes).sum::<u64>();
+        let bytes = if rule("failed_uploads_count") { failed.saturating_sub(quota.bytes.unwrap_or(0)) } else { 0 };
+        let reserved = if rule("uploads_reserve_their_room") { self.reserved } else { Charge::default() };
+        self.stored(published, now).plus(reserved).plus(more).plus(Charge { bytes, objects: 0 })
+    }
+
+    pub(super) fn has_room(&self, quota: Quota, published: Published, more: Charge, now: Instant) -> bool {
+        !self.wanted(quota, published, more, now).exceeds(quota, |limit| limit)
+    }
+
+    /// A restart forgets what was added, so a gateway hands out the last two steps only after a count of its own.
+    pub(super) fn has_sure_room(&self, quota: Quota, published: Published, more: Charge, now: Instant) -> bool {
+        let margin = if self.counted.is_none() && rule("last_room_needs_a_count") { 2 } else { 0 };
+        !self.wanted(quota, published, more, now).exceeds(quota, |limit| limit - margin * (limit / STEPS))
+    }
+
+    pub(super) fn add(&mut self, written: Charge, now: Instant) {
+        (self.added, self.last_added) = (self.added.plus(written), Some(now));
+    }
+
+    pub(super) fn add_failed(&mut self, bytes: u64, now: Instant, freed_after: Duration) {
+        self.failed.retain(|(freed, _)| *freed > now);
+        match self.failed.back_mut() {
+            Some((freed, sum)) if *freed >= now + freed_after => *sum += bytes,
+            _ => self.failed.push_back((now + freed_after + freed_after / FAILURE_GROUPS, bytes)),
+        }
+    }
+
+    /// Whether this gateway has added more than its part of a step.
+    pub(super) fn is_count_due(&self, quota: Quota, gateways: usize) -> bool {
+        self.added.exceeds(quota, |limit| limit / STEPS / gateways.max(1) as u64)
+    }
+
+    pub(super) fn begin_count(&self, published: Published, now: Instant) -> Before {
+        let is_settled = self.last_added.is_none_or(|at| now >= at + WRITES_SETTLE);
+        Before { estimate: self.stored(published, now), added: self.added, is_settled }
+    }
+
+    pub(super) fn end_count(&mut self, before: Before, charge: Charge, is_agreed: bool, overrules: u64, at: Instant) {
+        let is_whole = is_agreed || before.is_settled;
+        let charge = if is_whole { charge } else { charge.combine(before.estimate, u64::max) };
+        self.counted = Some(Counted { charge, at, overrules });
+        self.added = self.added.minus(before.added);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const QUOTA: Quota = Quota { bytes: Some(1000), objects: None };
+
+    fn bytes(bytes: u64) -> Charge {
+        Charge { bytes, objects: 0 }
+    }
+
+    fn room(account: &Account, published: Published, now: Instant) -> u64 {
+        (1..=1000).take_while(|&more| account.has_room(QUOTA, published, bytes(more), now)).count() as u64
+    }
+
+    #[test]
+    fn a_count_on_which_replicas_disagree_does_not_drop_a_recent_write() {
+        let (mut account, none, now) = (Account::default(), Published::default(), Instant::now());
+        account.add(bytes(600), now);
+        account.end_count(account.begin_count(none, now), bytes(300), false, 0, now);
+        assert_eq!(room(&account, none, now), 400);
+
+        let later = now + WRITES_SETTLE;
+        account.end_count(account.begin_count(none, later), bytes(300), false, 0, later);
+        assert_eq!(room(&account, none, later), 700);
+    }
+
+    #[test]
+    fn a_write_that_ends_during_a_count_stays_in_the_estimate() {
+        let (mut account, none, now) = (Account::default(), Published::default(), Instant::now());
+        account.add(bytes(100), now);
+        let before = account.begin_count(none, now);
+        account.add(bytes(200), now);
+        account.end_count(before, bytes(100), true, 0, now);
+        assert_eq!(room(&account, none, now), 700);
+    }
+
+    #[test]
+    fn an_own_count_overrules_a_higher_published_one_briefly_and_a_newer_one_never() {
+        let (mut account, now) = (Account::default(), Instant::now());
+        let published = Published { version: 7, charge: bytes(900) };
+        account.end_count(account.begin_count(published, now), bytes(100), true, 7, now);
+        assert_eq!(room(&account, published, now), 900);
+        assert_eq!(room(&account, Published { version: 8, ..published }, now), 100);
+        assert_eq!(room(&account, published, now + LOWERED_AFTER), 100);
+    }
+}

@@ -1,0 +1,251 @@
+//! Holding members to their quotas, without a trip.
+//!
+//! A write first **reserves** its room in this gateway's [`account`], which starts from the count on the bulletin. Once
+//! the gateway has added its small part of the quota it reads the replicas' running counts in the background, and
+//! publishes the sum if that has moved by a step. So the work follows the share of the quota that is written, and not
+//! the time or the number of requests. Only a write that seems not to fit waits for a count.
+
+mod account;
+
+use std::{
+    collections::BTreeMap,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use cobble_model::probe::rule;
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep, sleep_until, timeout};
+
+use self::account::{Account, Charge, LOWERED_AFTER, Published};
+use crate::{AccessKey, Bucket, Error, Objects, Quota, Result, Usage, record};
+
+/// One gateway counts 100 shards a second for one quota, which is 400 packets, after a burst of two seconds' worth.
+const TIME_PER_SHARD: Duration = Duration::from_millis(10);
+const BURST: Duration = Duration::from_secs(2);
+/// How long a write waits for a count. After that it is judged by the estimate.
+const COUNT_WAIT: Duration = Duration::from_secs(4);
+const RETRY_PAUSE: Duration = Duration::from_secs(5);
+
+/// A bucket or an access key that has a quota.
+#[derive(Clone)]
+enum Holder {
+    Bucket(Arc<Bucket>),
+    Key(String),
+}
+
+impl Holder {
+    /// Of its count on the bulletin.
+    fn name(&self) -> Vec<u8> {
+        match self {
+            Self::Bucket(bucket) => [&b"usage/bucket/"[..], &bucket.id.0].concat(),
+            Self::Key(id) => [b"usage/key/", id.as_bytes()].concat(),
+        }
+    }
+}
+
+struct Book {
+    name: Vec<u8>,
+    account: Mutex<Account>,
+    /// Held during a count. It says when the counts so far will have been paid for.
+    counting: tokio::sync::Mutex<Instant>,
+    is_count_planned: AtomicBool,
+}
+
+/// A book for each quota that was written under through this gateway. Only operators set quotas, which bounds them.
+#[derive(Default)]
+pub(crate) struct Ledger(Mutex<BTreeMap<Vec<u8>, Arc<Book>>>);
+
+#[derive(Clone)]
+struct Limit {
+    holder: Holder,
+    quota: Quota,
+    book: Arc<Book>,
+}
+
+/// Room for one write, under the quotas of a bucket and of its owner. Dropping it gives back what was not used.
+pub(crate) struct Reservation {
+    objects: Arc<Objects>,
+    limits: Vec<Limit>,
+    charge: Charge,
+    /// Bytes that have gone into blocks, and stay there for a while even if the write fails.
+    pub in_blocks: u64,
+    may_have_landed: bool,
+}
+
+impl Reservation {
+    /// Makes it cover `usage`, if it does not yet.
+    pub(crate) async fn cover(&mut self, usage: Usage) -> Result<()> {
+        let more = Charge::from(usage).minus(self.charge);
+        if self.limits.is_empty() || more == Charge::default() || self.take(more, Account::has_sure_room).is_ok() {
+            return Ok(());
+        }
+        // Boxed, so that this rare path does not enlarge the future of every request.
+        Box::pin(self.count_where_short(more)).await;
+        self.take(more, Account::has_room)
+    }
+
+    async fn count_where_short(&self, more: Charge) {
+        for limit in &self.limits {
+            let (objects, limit) = (self.objects.clone(), limit.clone());
+            let (done, counted) = tokio::sync::oneshot::channel::<()>();
+            // In a task, so that a client who hangs up cannot begin counts that are never paid for.
+            self.objects.cluster.spawn(async move {
+                let Ok(mut paid_at) = timeout(COUNT_WAIT, limit.book.counting.lock()).await else { return };
+                let (published, now) = (objects.published(&limit.book), Instant::now());
+                let has_room = limit.book.account.lock().has_sure_room(limit.quota, published, more, now);
+                if !has_room && *paid_at <= now + BURST {
+                    let _ = objects.recount(&limit, &mut paid_at).await;
+                }
+                drop(done);
+            });
+            let _ = timeout(COUNT_WAIT, counted).await;
+        }
+    }
+
+    fn take(&mut self, more: Charge, fits: fn(&Account, Quota, Published, Charge, Instant) -> bool) -> Result<()> {
+        // The bucket's account is always locked before its owner's.
+        let mut accounts = Vec::new();
+        for Limit { holder, quota, book } in &self.limits {
+            let (published, account) = (self.objects.published(book), book.account.lock());
+            if !fits(&account, *quota, published, more, Instant::now()) {
+                let is_bucket = matches!(holder, Holder::Bucket(_));
+                return Err(Error::QuotaExceeded(if is_bucket { "bucket" } else { "bucket's owner" }));
+            }
+            accounts.push(account);
+        }
+        accounts.iter_mut().for_each(|account| account.reserved = account.reserved.plus(more));
+        self.charge = self.charge.plus(more);
+        Ok(())
+    }
+
+    /// Runs the write of the entry. One that fails or is dropped may have landed, so it counts until the next count.
+    pub(crate) async fn spend<T, E>(&mut self, write: impl Future<Output = Result<T, E>>) -> Result<T, E> {
+        self.may_have_landed = true;
+        write.await.inspect(|_| self.in_blocks = 0)
+    }
+}
+
+impl Drop for Reservation {
+    fn drop(&mut self) {
+        for limit in self.limits.drain(..) {
+            let (cluster, mut account) = (&self.objects.cluster, limit.book.account.lock());
+            account.reserved = account.reserved.minus(self.charge);
+            if self.in_blocks > 0 {
+                account.add_failed(self.in_blocks, Instant::now(), cluster.abandoned_block_lifetime());
+            }
+            if self.may_have_landed {
+                account.add(self.charge, Instant::now());
+            }
+            drop(account);
+            if self.objects.is_count_due(&limit) && !limit.book.is_count_planned.swap(true, Relaxed) {
+                cluster.spawn(count_while_due(self.objects.clone(), limit));
+            }
+        }
+    }
+}
+
+async fn count_while_due(objects: Arc<Objects>, limit: Limit) {
+    loop {
+        let paid_at = *limit.book.counting.lock().await;
+        sleep_until(paid_at.checked_sub(BURST).unwrap_or(paid_at)).await;
+        let mut paid_at = limit.book.counting.lock().await;
+        if objects.is_count_due(&limit)
+            && let Err(error) = objects.recount(&limit, &mut paid_at).await
+        {
+            tracing::debug!(%error, "kept an old count of usage");
+            drop(paid_at);
+            sleep(RETRY_PAUSE).await;
+        }
+        limit.book.is_count_planned.store(false, Relaxed);
+        if !objects.is_count_due(&limit) || limit.book.is_count_planned.swap(true, Relaxed) {
+            return;
+        }
+    }
+}
+
+impl Objects {
+    /// It covers nothing yet.
+    pub(crate) fn reservation(self: &Arc<Self>, bucket: &Bucket) -> Reservation {
+        let of_owner = self.cached::<AccessKey>(&bucket.owner).map(|owner| owner.quota).unwrap_or_default();
+        let mut limits = Vec::new();
+        if bucket.settings.quota != Quota::default() {
+            limits.push(self.limit(Holder::Bucket(Arc::new(bucket.clone())), bucket.settings.quota));
+        }
+        if of_owner != Quota::default() {
+            limits.push(self.limit(Holder::Key(bucket.owner.clone()), of_owner));
+        }
+        Reservation { objects: self.clone(), limits, charge: Charge::default(), in_blocks: 0, may_have_landed: false }
+    }
+
+    pub(crate) async fn reserve(self: &Arc<Self>, bucket: &Bucket, usage: Usage) -> Result<Reservation> {
+        let mut reservation = self.reservation(bucket);
+        reservation.cover(usage).await.map(|()| reservation)
+    }
+
+    pub async fn set_bucket_quota(&self, bucket: &Arc<Bucket>, quota: Quota) -> Result<Arc<Bucket>> {
+        self.count_first(Holder::Bucket(bucket.clone()), quota).await?;
+        self.configure(bucket, |settings| settings.quota = quota).await
+    }
+
+    pub async fn set_key_quota(&self, id: &str, quota: Quota) -> Result<Arc<AccessKey>> {
+        self.count_first(Holder::Key(self.key(id).await?.id.clone()), quota).await?;
+        self.edit_key(id, |key| key.quota = quota).await
+    }
+
+    /// So that every gateway hears of what is already stored when it hears of the quota.
+    async fn count_first(&self, holder: Holder, quota: Quota) -> Result<()> {
+        if quota == Quota::default() {
+            return Ok(());
+        }
+        let limit = self.limit(holder, quota);
+        self.recount(&limit, &mut *limit.book.counting.lock().await).await
+    }
+
+    fn limit(&self, holder: Holder, quota: Quota) -> Limit {
+        let open = |name: &Vec<u8>| {
+            let (account, is_count_planned) = Default::default();
+            Arc::new(Book { name: name.clone(), account, counting: Instant::now().into(), is_count_planned })
+        };
+        let book = self.ledger.0.lock().entry(holder.name()).or_insert_with_key(open).clone();
+        Limit { holder, quota, book }
+    }
+
+    fn published(&self, book: &Book) -> Published {
+        let bulletin = self.cluster.bulletin();
+        let charge = bulletin.get(&book.name).and_then(|value| record::decode(&value).ok());
+        Published { version: bulletin.version(&book.name), charge: charge.unwrap_or_default() }
+    }
+
+    fn is_count_due(&self, limit: &Limit) -> bool {
+        let gateways = self.cluster.member_count();
+        limit.book.account.lock().is_count_due(limit.quota, gateways)
+    }
+
+    /// The caller holds `counting`.
+    async fn recount(&self, Limit { holder, quota, book }: &Limit, paid_at: &mut Instant) -> Result<()> {
+        let (began, published) = (Instant::now(), self.published(book));
+        let before = book.account.lock().begin_count(published, began);
+        let buckets = match holder {
+            Holder::Bucket(bucket) => vec![Bucket::clone(bucket)],
+            Holder::Key(id) => self.known_buckets_of(id).await?,
+        };
+        let shards = buckets.iter().map(|bucket| bucket.shards.len() as u32).sum::<u32>();
+        *paid_at = began.max(*paid_at) + TIME_PER_SHARD * (1 + shards);
+        let (usage, is_agreed) = self.count(&buckets).await?;
+        let charge = Charge::from(usage);
+        book.account.lock().end_count(before, charge, is_agreed, published.version, began);
+
+        let (latest, now) = (self.published(book), self.now());
+        let may_lower = Duration::from_micros(now.abs_diff(latest.version)) >= LOWERED_AFTER && latest == published;
+        let has_moved = charge.is_a_step_above(latest.charge, *quota)
+            || (may_lower && latest.charge.is_a_step_above(charge, *quota));
+        if has_moved && rule("counts_are_published") {
+            self.cluster.publish_soon(&book.name, now.max(latest.version.saturating_add(1)), record::encode(&charge));
+        }
+        Ok(())
+    }
+}
