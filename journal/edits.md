@@ -126,6 +126,12 @@ Taking each of eleven rules out, in the same 1,000 seeds at `85b8416`, shows how
 need a gateway frozen through a purge, or a failed write below a fence, and only [stories or the model](rules.md) catch
 them. One of those seeds, 40003138, failed whichever of several rules was out: a slow LIST, since mended in the join.
 
+## A crowd
+
+Twenty changes of one object's tags through five gateways, 300 ms apart, outbid each other until their 10 seconds were up. In
+5 of 50 seeds not one was made. A story had passed by the luck of its seed. Now the edits of a key take turns within each
+gateway: 231 of the 1,000 are made instead of 63, and at least two in every seed.
+
 ## What is still not one step
 
 A copy is a read and then a write, also onto itself. Aborting an upload does not stop a completion that is under way.
