@@ -316,6 +316,10 @@ fn a_read_loses_no_time_when_a_link_that_was_queued_goes_silent() {
             for (node, millis) in [(a, 50), (b, queued), (c, 200)] {
                 w.net().set_round_trip(&w.zone_of(gateway), &w.zone_of(node), Duration::from_millis(millis));
             }
+            // It must forget the round trips that the seed drew, or the way to c may look queued as well.
+            if queued == 40 {
+                w.restart(gateway).await;
+            }
             w.wait(30).await;
         }
         let _silent = w.net().lose(Calls::named("Read").to(b));
