@@ -32,6 +32,7 @@ Figures hold for the commit and the machine that each file names. Current ones a
 - [wrong-clocks.md](wrong-clocks.md): keeping fences from refusing writes, and collection and signatures going, when clocks jump
 - [planner.md](planner.md): planning a layout that moves the least
 - [moves.md](moves.md): moving a partition, and agreeing that it moves
+- [stolen-node.md](stolen-node.md): taking the cluster back from a thief, and the design that a review sank
 - [operating.md](operating.md): telling a volunteer whether the data is safe
 
 ## Network, disk and CPU

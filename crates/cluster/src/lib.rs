@@ -30,7 +30,7 @@ use cobble_model::{NodeId, Zone};
 pub use error::{Error, Result};
 pub use gateway::{DELETED, Edited, Found, ListQuery, Listed, Listing, Written};
 pub use layout::Staged;
-pub use membership::{Contact, Link, Member, Times, Token};
+pub use membership::{Charter, Contact, Draft, Generation, Link, Member, Times, Token};
 pub use repair::EntryBacklog;
 pub use replica::Tally;
 pub use room::Room;
@@ -41,6 +41,7 @@ pub use survey::{Depth, Survey};
 pub struct Cluster {
     host: Host,
     settings: Settings,
+    generation: Generation,
     bulletin: Bulletin,
     members: membership::Members,
     health: membership::Health,
@@ -57,6 +58,7 @@ pub struct Cluster {
 impl Cluster {
     /// Loads this node's state and starts serving. Joining and catching up go on in the background.
     pub async fn start(host: Host, settings: Settings) -> Result<Arc<Self>, DiskError> {
+        let generation = membership::enter_generation(&*host.store, &settings).await?;
         let backlog = Arc::new(blocks::Backlog::new(settings.tuning.collection_delay));
         let cluster = Arc::new(Self {
             bulletin: Bulletin::load(&*host.store).await?,
@@ -79,6 +81,7 @@ impl Cluster {
             service: service::Handler::new(),
             host,
             settings,
+            generation,
         });
         membership::start(&cluster);
         layout::start(&cluster);

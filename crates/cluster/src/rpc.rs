@@ -1,6 +1,7 @@
 //! Typed calls between nodes.
 //!
-//! A request is one byte that says which call it is, then the call in postcard. Every call may be sent twice, so
+//! A request is one byte that says which call it is, then the call in postcard, then the fingerprint of the charter if
+//! the cluster has one. Every call may be sent twice, so
 //! handlers are idempotent. A node calls itself the same way, without the network.
 
 use std::{
@@ -12,7 +13,7 @@ use std::{
 
 use bytes::Bytes;
 use cobble_host::{Class, DiskError, NetError, Service};
-use cobble_model::{Epoch, NodeId};
+use cobble_model::{Epoch, NodeId, probe::rule};
 use futures::{FutureExt, future::BoxFuture};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
@@ -106,7 +107,9 @@ impl Cluster {
     ) -> impl Future<Output = Result<C::Reply, Failure>> + Send + 'static + use<C> {
         let mut request = Vec::with_capacity(128);
         request.push(C::ID);
-        let request = encode_after(request, call);
+        let mut request = Vec::from(encode_after(request, call));
+        request.extend(self.generation.trailer());
+        let request = Bytes::from(request);
         let cluster = self.clone();
         async move {
             let exchange = async {
@@ -148,7 +151,10 @@ impl Router {
         F: Future<Output = Result<C::Reply, Refusal>> + Send + 'static,
     {
         let handler: Handler = Box::new(move |cluster, from, request| {
-            let call = postcard::from_bytes(request).ok()?;
+            let (call, trailer) = postcard::take_from_bytes(request).ok()?;
+            if !cluster.generation.is_named_by(trailer) && rule("generations_do_not_mix") {
+                return None;
+            }
             Some(handle(cluster, from, call).map(|reply| Some(encode(&reply))).boxed())
         });
         let name = type_name::<C>().trim_end_matches('>').rsplit("::").next().unwrap_or_default();

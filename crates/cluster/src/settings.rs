@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use cobble_model::{NodeId, Zone};
 
-use crate::{Contact, Token};
+use crate::{Charter, Contact, Generation, Token};
 
 #[derive(Clone, Debug)]
 pub struct Settings {
@@ -13,9 +13,17 @@ pub struct Settings {
     /// In bytes.
     pub capacity: u64,
     pub origin: Origin,
+    /// The latest that this node's operator has accepted.
+    pub charter: Option<Charter>,
     /// Members remembered outside the store, through whom a node with an empty disk finds its cluster again.
     pub known: Vec<Contact>,
     pub tuning: Tuning,
+}
+
+impl Settings {
+    pub(crate) fn generation(&self) -> Generation {
+        self.origin.generation(self.charter.as_ref())
+    }
 }
 
 /// The cluster that a node belongs to.
@@ -26,6 +34,13 @@ pub struct Origin {
     pub partitions: u16,
     /// `None` on the founder.
     pub token: Option<Token>,
+}
+
+impl Origin {
+    /// That of the node's charter, or else the one that it was invited into.
+    pub fn generation(&self, charter: Option<&Charter>) -> Generation {
+        charter.map(Charter::generation).or(self.token.as_ref().map(|token| token.generation)).unwrap_or_default()
+    }
 }
 
 const DAY: Duration = Duration::from_secs(24 * 3600);

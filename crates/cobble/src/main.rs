@@ -1,5 +1,6 @@
 //! The one binary. `init` and `serve` make and run a node; every other command is a client of a node's admin API.
 
+mod charter;
 mod commands;
 mod dev;
 mod folder;
@@ -19,7 +20,7 @@ use anyhow::Result;
 use clap::{CommandFactory, Parser, Subcommand, error::ErrorKind};
 
 use crate::{
-    commands::{buckets, health, inspect, keys, layout, members, name, say},
+    commands::{buckets, health, inspect, keys, layout, members, name, reclaim, say},
     folder::Folder,
 };
 
@@ -58,8 +59,10 @@ enum Command {
     Dashboard(Folder),
     /// Print a token that lets new nodes join
     Invite(On<members::Invite>),
-    /// Shut a stolen or lost node out of the cluster, for good
+    /// Shut a stolen or lost node out of the cluster
     Expel(On<members::Expel>),
+    /// Take the cluster back from a stolen node that has expelled, invited or moved
+    Reclaim(On<reclaim::Reclaim>),
     /// Show or change which nodes hold the data
     Layout(On<layout::Layout>),
     /// Make, limit and revoke members' access keys
@@ -92,6 +95,7 @@ impl Command {
             Self::Dashboard(folder) => say(folder.client()?.dashboard_url()),
             Self::Invite(On { command, folder }) => command.run(&folder.client()?),
             Self::Expel(On { command, folder }) => command.run(&folder.client()?),
+            Self::Reclaim(On { command, folder }) => command.run(&folder),
             Self::Layout(On { command, folder }) => command.run(&folder.client()?),
             Self::Key(On { command, folder }) => command.run(&folder.client()?),
             Self::Bucket(On { command, folder }) => command.run(&folder.client()?),

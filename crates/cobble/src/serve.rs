@@ -1,11 +1,13 @@
 //! `cobble serve`: wires the real disk, network and clock to the cluster, and puts S3 and the admin port in front.
 
-use std::{io::IsTerminal, net::SocketAddr, num::NonZeroUsize, sync::Arc, time::Duration};
+use std::{
+    io::IsTerminal, net::SocketAddr, num::NonZeroUsize, os::unix::process::CommandExt, sync::Arc, time::Duration,
+};
 
 use anyhow::{Context, Result};
 use cobble_admin::{Admin, Front, Webhook};
 use cobble_certificates::Certificates;
-use cobble_cluster::Cluster;
+use cobble_cluster::{Charter, Cluster};
 use cobble_names::{Local, Names};
 use cobble_net::Cap;
 use cobble_objects::Objects;
@@ -29,10 +31,16 @@ use crate::{
 const DRAIN_TIME: Duration = Duration::from_secs(5);
 /// The `peers` file is checked after this long for each line in it: at once when new, and seldom when large.
 const PEERS_PAUSE: Duration = Duration::from_millis(25);
+const CHARTER_CHECK_EVERY: Duration = Duration::from_secs(1);
 /// Longer than a reboot.
 const DEFAULT_WEBHOOK_DELAY: Duration = Duration::from_secs(600);
 /// Libraries log every refused request as an error, so only the node itself speaks. `COBBLE_LOG` overrides this.
 const DEFAULT_LOG_FILTER: &str = "off,cobble=info";
+
+/// A charter takes effect at a start, so that nothing of the generation before is under way.
+#[derive(Debug, thiserror::Error)]
+#[error("this node has accepted a charter")]
+struct NewCharter;
 
 #[derive(clap::Args)]
 pub struct Serve {
@@ -60,6 +68,10 @@ impl Serve {
         let runtime = runtime::build(self.threads.or(settings.threads), nap.clone())?;
         let outcome = runtime.block_on(self.serve(folder, settings, nap));
         runtime.shutdown_timeout(Duration::from_secs(1));
+        if outcome.as_ref().is_err_and(|error| error.is::<NewCharter>()) {
+            tracing::warn!("{NewCharter}, and starts again");
+            return Err(memory::this_command()?.exec()).context("cannot start again");
+        }
         outcome.or_else(|error| rot::start_afresh_after(error, folder))
     }
 
@@ -71,12 +83,14 @@ impl Serve {
         let admin_port = listen(settings.admin_listen, "admin_listen")?;
 
         let machine = RealMachine::open(folder, &settings, &key).await?;
+        let charter = folder.charter()?;
         let identity = cobble_cluster::Settings {
             id: key.id(),
             zone: settings.zone.as_str().into(),
             capacity: settings.capacity.0,
             origin: settings.origin()?,
             known: folder.peers(),
+            charter: charter.clone(),
             tuning: settings.tuning.clone(),
         };
         let cluster = Cluster::start(machine.host(), identity)
@@ -84,7 +98,7 @@ impl Serve {
             .map_err(rot::diagnose)
             .with_context(|| format!("cannot start from {}", folder.meta().display()))?;
         tokio::spawn(nap.follow_round_trips(cluster.clone()));
-        tokio::spawn(remember_peers(cluster.clone(), folder.clone()));
+        tokio::spawn(remember_peers(cluster.clone(), folder.clone(), charter.clone()));
         if settings.cap() != Cap::default() {
             tokio::spawn(machine.clone().hold_to(settings.cap(), cluster.clone()));
         }
@@ -112,6 +126,7 @@ impl Serve {
         tracing::info!(release, node = ?key.id(), zone, s3 = %settings.s3_listen, "serving");
         let mut outcome = Ok(());
         tokio::select! {
+            () = until_another_charter(folder, charter) => outcome = Err(NewCharter.into()),
             error = rot::watch(folder, &machine, &cluster) => outcome = Err(error),
             () = s3.serve(s3_port, arrivals, stop.clone()) => {}
             () = stop.then(|()| tokio::time::sleep(DRAIN_TIME)) => {
@@ -148,15 +163,27 @@ pub fn port_advice(address: SocketAddr, setting: &str) -> String {
     format!("cannot listen on {address}: stop what uses it, or change `{setting}` in cobble.toml")
 }
 
+async fn until_another_charter(folder: &Folder, held: Option<Charter>) {
+    loop {
+        tokio::time::sleep(CHARTER_CHECK_EVERY).await;
+        let folder = folder.clone();
+        if let Ok(Ok(Some(found))) = tokio::task::spawn_blocking(move || folder.charter()).await
+            && held.as_ref().is_none_or(|held| found.number > held.number)
+        {
+            return;
+        }
+    }
+}
+
 /// Keeps the `peers` file current, so that the node finds its cluster even after losing `meta/`.
-async fn remember_peers(cluster: Arc<Cluster>, folder: Folder) {
+async fn remember_peers(cluster: Arc<Cluster>, folder: Folder, charter: Option<Charter>) {
     let mut saved = folder.peers();
     loop {
         let peers = cluster.contacts();
         // A node that is starting on an empty disk knows nobody yet, and must not forget whom to ask.
         if peers != saved && !peers.is_empty() {
-            let (folder, copy) = (folder.clone(), peers.clone());
-            if let Ok(Ok(())) = tokio::task::spawn_blocking(move || folder.save_peers(&copy)).await {
+            let (folder, charter, copy) = (folder.clone(), charter.clone(), peers.clone());
+            if let Ok(Ok(())) = tokio::task::spawn_blocking(move || folder.save_peers(charter.as_ref(), &copy)).await {
                 saved = peers;
             }
         }

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use cobble_cluster::{Cluster, Contact, Origin, Settings};
+use cobble_cluster::{Charter, Cluster, Contact, Origin, Settings, Token};
 use cobble_host::{Class, Host};
 use cobble_model::{NodeId, Zone};
 use cobble_objects::Objects;
@@ -25,6 +25,7 @@ struct Machine {
     zone: Zone,
     capacity: u64,
     origin: Origin,
+    charter: Option<Charter>,
     /// What the node keeps beside its data folders, so that an empty disk finds its cluster.
     known: Vec<Contact>,
     disk: Arc<Disk>,
@@ -83,6 +84,7 @@ impl World {
                 zone,
                 capacity: CAPACITY,
                 origin,
+                charter: None,
                 known: Vec::new(),
                 disk,
                 clock,
@@ -98,14 +100,31 @@ impl World {
     /// until a layout says so.
     pub async fn add_node(&self, site: usize) -> NodeId {
         let host = self.nodes().into_iter().find(|&node| self.is_running(node)).expect("a running node");
+        self.add_node_through(host, site).await
+    }
+
+    pub async fn add_node_through(&self, host: NodeId, site: usize) -> NodeId {
         let invitation = self.on(host, |cluster| async move { cluster.invite(1, PATIENCE).await });
-        let token = invitation.await.expect("an invitation");
-        let node =
-            self.install(site, Origin { cluster: token.cluster, partitions: token.partitions, token: Some(token) });
-        self.restart(node).await;
+        let node = self.join(site, invitation.await.expect("an invitation")).await;
         let is_member = async || self.cluster(host).members().iter().any(|member| member.id == node);
         self.until("the new node is a member", is_member).await;
         node
+    }
+
+    /// Starts a new node, whether or not its token lets it in.
+    pub async fn join(&self, site: usize, token: Token) -> NodeId {
+        let node =
+            self.install(site, Origin { cluster: token.cluster, partitions: token.partitions, token: Some(token) });
+        self.restart(node).await;
+        node
+    }
+
+    /// `cobble reclaim accept` on this node.
+    pub async fn accept_charter(&self, node: NodeId, charter: &Charter) {
+        self.crash(node);
+        let known = charter.nodes.iter().map(Contact::from).collect();
+        self.machine(node, |machine| (machine.charter, machine.known) = (Some(charter.clone()), known));
+        self.restart(node).await;
     }
 
     /// Edits the node's settings and restarts it.
@@ -220,6 +239,7 @@ impl World {
                 zone: machine.zone.clone(),
                 capacity: machine.capacity,
                 origin: machine.origin.clone(),
+                charter: machine.charter.clone(),
                 known: machine.known.clone(),
                 tuning: self.setup.tuning.clone(),
             };

@@ -16,6 +16,33 @@ pub struct Invitation {
     pub token: String,
 }
 
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct NewCharter {
+    /// Ids, or enough of their start.
+    pub stolen: Vec<String>,
+    /// For how long those nodes may have been in a thief's hands.
+    pub since_seconds: u64,
+}
+
+/// The nodes to trust after a theft, as far as this node can tell.
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct CharterDraft {
+    pub generation: u8,
+    /// The node that will make the first layout.
+    pub founder: String,
+    pub nodes: Vec<CharterNode>,
+}
+
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct CharterNode {
+    pub id: String,
+    pub zone: String,
+    pub capacity: u64,
+    pub addresses: Vec<String>,
+    /// Why it should not be trusted, if so.
+    pub left_out: Option<String>,
+}
+
 /// The layout in force, and what applying would change.
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
 pub struct LayoutReport {

@@ -1,19 +1,21 @@
 //! Letting nodes in, naming them, and shutting them out.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 use axum::{
     Json,
-    extract::{Path, State},
+    extract::{Path, Query, State},
 };
-use cobble_cluster::Staged;
+use cobble_cluster::{Draft, Member, Staged};
 use cobble_model::NodeId;
+use serde::Deserialize;
+use utoipa::IntoParams;
 use utoipa_axum::routes;
 
 use super::{Answer, Refusal, Routes};
 use crate::{
     Admin,
-    api::{Invitation, NewInvitation, Node},
+    api::{CharterDraft, CharterNode, Invitation, NewCharter, NewInvitation, Node},
 };
 
 /// A slip of the finger must not name a node.
@@ -22,7 +24,7 @@ const MIN_ID_DIGITS: usize = 6;
 pub(super) fn routes() -> Routes {
     let nodes =
         Routes::new().routes(routes!(node)).routes(routes!(remove)).routes(routes!(restore)).routes(routes!(expel));
-    nodes.routes(routes!(invite))
+    nodes.routes(routes!(invite)).routes(routes!(draft_charter))
 }
 
 /// Makes a join token, which works while this node runs
@@ -44,9 +46,22 @@ async fn remove(State(admin): State<Arc<Admin>>, Path(id): Path<String>) -> Answ
     stage(&admin, &id, Staged::Remove).await
 }
 
+#[derive(Deserialize, IntoParams)]
+struct Restoring {
+    /// Also lifts its expulsion.
+    readmit: Option<bool>,
+}
+
 /// Undoes a staged removal, or stages the return of a node that was removed or replaced
-#[utoipa::path(post, path = "/nodes/{id}/restore", responses((status = OK, body = Node)))]
-async fn restore(State(admin): State<Arc<Admin>>, Path(id): Path<String>) -> Answer<Node> {
+#[utoipa::path(post, path = "/nodes/{id}/restore", params(Restoring), responses((status = OK, body = Node)))]
+async fn restore(
+    State(admin): State<Arc<Admin>>,
+    Path(id): Path<String>,
+    Query(how): Query<Restoring>,
+) -> Answer<Node> {
+    if how.readmit == Some(true) {
+        admin.cluster.readmit(find(&admin, &id)?.0).await?;
+    }
     stage(&admin, &id, Staged::Restore).await
 }
 
@@ -56,7 +71,7 @@ async fn stage(admin: &Admin, id: &str, change: Staged) -> Answer<Node> {
     Ok(Json(node))
 }
 
-/// Shuts a node out for good
+/// Shuts a node out
 #[utoipa::path(post, path = "/nodes/{id}/expel", responses((status = OK, body = Node)))]
 async fn expel(State(admin): State<Arc<Admin>>, Path(id): Path<String>) -> Answer<Node> {
     let (id, node) = find(&admin, &id)?;
@@ -67,12 +82,27 @@ async fn expel(State(admin): State<Arc<Admin>>, Path(id): Path<String>) -> Answe
     Ok(Json(node))
 }
 
+/// Proposes the nodes to trust after a theft. Only a node's own operator can make it accept them
+#[utoipa::path(post, path = "/charter/draft", request_body = NewCharter, responses((status = OK, body = CharterDraft)))]
+async fn draft_charter(State(admin): State<Arc<Admin>>, Json(wanted): Json<NewCharter>) -> Answer<CharterDraft> {
+    let stolen = wanted.stolen.iter().map(|id| Ok(find(&admin, id)?.0)).collect::<Result<Vec<_>, Refusal>>()?;
+    let Draft { charter, left_out } =
+        admin.cluster.draft_charter(&stolen, Duration::from_secs(wanted.since_seconds))?;
+    let left_out = left_out.into_iter().map(|(node, why)| (node, Some(why.to_owned())));
+    let describe = |(Member { id, zone, capacity, addresses }, left_out)| CharterNode {
+        id: id.to_string(),
+        zone: zone.to_string(),
+        capacity,
+        addresses,
+        left_out,
+    };
+    let nodes = charter.nodes.into_iter().map(|node| (node, None)).chain(left_out).map(describe).collect();
+    Ok(Json(CharterDraft { generation: charter.number, founder: charter.founder.to_string(), nodes }))
+}
+
 fn find(admin: &Admin, start: &str) -> Result<(NodeId, Node), Refusal> {
-    let layout = admin.cluster.layout();
-    let placed = layout.iter().flat_map(|layout| &layout.nodes).map(|node| (node.id, node.zone.clone()));
-    let known: BTreeMap<_, _> =
-        placed.chain(admin.cluster.members().into_iter().map(|member| (member.id, member.zone))).collect();
-    let mut matching = known.into_iter().filter(|(id, _)| id.to_string().starts_with(start));
+    let known = admin.cluster.known_nodes().into_iter().map(|node| (node.id, node.zone));
+    let mut matching = known.filter(|(id, _)| id.to_string().starts_with(start));
     match (matching.next(), matching.next()) {
         (Some((id, zone)), None) if start.len() >= MIN_ID_DIGITS => {
             Ok((id, Node { id: id.to_string(), zone: zone.to_string() }))

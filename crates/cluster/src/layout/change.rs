@@ -15,13 +15,13 @@ use cobble_model::{
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Cluster, Error, Member, Result,
+    Cluster, Error, Result,
     membership::name_of,
     rpc::{Call, Router, encode},
 };
 
 /// A bulletin name, followed by a node's id.
-const STAGED: &[u8] = b"staged/";
+pub(crate) const STAGED: &[u8] = b"staged/";
 /// Nodes asked how much they store. Ids are random, so the first few dozen tell about as much as all.
 const USAGE_SAMPLE: usize = 64;
 /// How often a change is planned again because an epoch of upkeep came first.
@@ -136,7 +136,7 @@ impl Cluster {
     }
 
     pub(super) fn joined_nodes(&self) -> Vec<LayoutNode> {
-        self.members().into_iter().map(|Member { id, zone, capacity, .. }| LayoutNode { id, zone, capacity }).collect()
+        self.members().iter().map(Into::into).collect()
     }
 
     pub(super) fn is_wanted(&self, base: &Layout, node: NodeId) -> bool {

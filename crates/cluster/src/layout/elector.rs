@@ -6,7 +6,7 @@
 use std::{sync::Arc, time::Duration};
 
 use cobble_model::{
-    Epoch, NodeId,
+    Epoch, LayoutNode, NodeId,
     layout::{Ballot, Elector, Electorate, Layout, Step, Upkeep, Vote},
     probe,
 };
@@ -24,7 +24,7 @@ use crate::{
 const CHECK_EVERY: Duration = Duration::from_secs(2);
 
 /// A bulletin name, followed by a node's id.
-const LIFE: &[u8] = b"life/";
+pub(crate) const LIFE: &[u8] = b"life/";
 
 /// Stands for the life of an elector that could not be asked and has published none. It names its own when it returns.
 const UNKNOWN_LIFE: u64 = 0;
@@ -68,6 +68,10 @@ pub(super) fn routes(router: &mut Router) {
 
 async fn vote(cluster: Arc<Cluster>, proposer: NodeId, canvass: Canvass) -> Result<Ledger, Refusal> {
     let Canvass { base, ballot, step } = canvass;
+    // A node that has accepted a charter has cast its last vote on the layouts from before.
+    if base.generation() != cluster.generation.number {
+        return Err(Refusal::NotCounting);
+    }
     if base > Epoch::default() && !cluster.replica.state().confirmed {
         return Err(Refusal::NotCounting);
     }
@@ -108,6 +112,12 @@ impl Cluster {
         self.save_ledger(&ledger).await.map(|()| ledger)
     }
 
+    pub(super) async fn vote_on_step_after(&self, base: Epoch) -> Result<Vote<Step>, Refusal> {
+        let _alone = self.layouts.voting.lock().await;
+        let ledger = self.ledger().await?;
+        Ok(if ledger.base == base { ledger.vote } else { Vote::default() })
+    }
+
     async fn save_ledger(&self, ledger: &Ledger) -> Result<(), Refusal> {
         let row = encode(ledger);
         self.replica.update(Vec::new(), |txn| txn.set_row(Table::Ledger.key(&[]), Some(row))).await
@@ -145,8 +155,17 @@ impl Cluster {
     }
 
     /// Gives a planned layout its electors: nodes that answer before those that do not, and otherwise as before.
-    pub(super) async fn appoint_electors(self: &Arc<Self>, mut layout: Layout) -> Result<Step> {
-        let electorate = Electorate::choose(&layout.nodes, |node| (self.is_up(node), layout.elector(node).is_some()));
+    pub(super) async fn appoint_electors(self: &Arc<Self>, layout: Layout) -> Result<Step> {
+        let nodes = layout.nodes.clone();
+        self.appoint_electors_among(layout, &nodes).await
+    }
+
+    pub(super) async fn appoint_electors_among(
+        self: &Arc<Self>,
+        mut layout: Layout,
+        nodes: &[LayoutNode],
+    ) -> Result<Step> {
+        let electorate = Electorate::choose(nodes, |node| (self.is_up(node), layout.elector(node).is_some()));
         let lives = self.poll(electorate.nodes(), &AskLife).await;
         let answered =
             |node| lives.iter().find(|(other, _)| *other == node).map(|&(node, life)| Elector { node, life });

@@ -1,4 +1,5 @@
 //! The layout that this node holds. Only agreed layouts travel, so the one with the higher epoch is always right.
+//! One of another generation is never taken.
 
 use std::{sync::Arc, time::Duration};
 
@@ -15,7 +16,7 @@ use crate::{
 const FETCH_TURN: Duration = Duration::from_secs(2);
 
 #[derive(Serialize, Deserialize)]
-struct FetchLayout;
+pub(super) struct FetchLayout;
 
 impl Call for FetchLayout {
     const ID: u8 = 32;
@@ -37,7 +38,7 @@ impl Cluster {
 
     /// Fetches the layout from a peer that showed `epoch`, unless this node has that one already.
     pub(crate) async fn reach_epoch(self: &Arc<Self>, peer: NodeId, epoch: Epoch) {
-        if self.epoch() >= epoch {
+        if self.epoch() >= epoch || epoch.generation() != self.generation.number {
             return;
         }
         let fetch = async {
@@ -56,6 +57,9 @@ impl Cluster {
 
     /// Once this resolves, the replica takes no write that names an older placement.
     pub(crate) async fn adopt_layout(&self, layout: Arc<Layout>) -> Result<(), Refusal> {
+        if layout.epoch.generation() != self.generation.number {
+            return Err(Refusal::Denied("the layout is of another generation".into()));
+        }
         self.replica.update(Vec::new(), |txn| txn.adopt_layout(layout)).await
     }
 }

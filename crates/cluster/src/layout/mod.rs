@@ -5,6 +5,7 @@
 //! An operator makes a [`change`], or the electors [`replace`] the dead. A partition then moves in three stages, which
 //! a [`steward`] notes in further epochs: its newcomers join, the old replicas stop voting, and the former ones
 //! [`leave`] once the blocks have followed. When two replicas are gone for good, an operator accepts the [`loss`].
+//! After a theft, the operators [`reclaim`] the layout.
 
 mod agree;
 mod change;
@@ -12,6 +13,7 @@ mod elector;
 mod held;
 mod leave;
 mod loss;
+mod reclaim;
 mod replace;
 mod steward;
 
@@ -25,6 +27,7 @@ use tokio::{
 };
 
 pub use self::change::Staged;
+pub(crate) use self::{change::STAGED, elector::LIFE};
 use crate::{
     Cluster,
     rpc::{Call, Failure, Router},
@@ -47,6 +50,7 @@ pub(crate) fn routes(router: &mut Router) {
     held::routes(router);
     leave::routes(router);
     loss::routes(router);
+    reclaim::routes(router);
     replace::routes(router);
     steward::routes(router);
 }
@@ -54,6 +58,7 @@ pub(crate) fn routes(router: &mut Router) {
 pub(crate) fn start(cluster: &Arc<Cluster>) {
     cluster.spawn(elector::keep_the_right_to_vote(cluster.clone()));
     cluster.spawn(leave::run(cluster.clone()));
+    cluster.spawn(reclaim::run(cluster.clone()));
     cluster.spawn(replace::run(cluster.clone()));
     cluster.spawn(steward::run(cluster.clone()));
 }
@@ -75,7 +80,9 @@ impl Cluster {
             }
         };
         let ask = |node| timeout(POLL_LIMIT, insist(node));
-        let nodes: Vec<NodeId> = nodes.into_iter().filter(|&node| !self.health.is_away(node)).collect();
+        // A node whose own replica has been refusing its requests has missed itself.
+        let is_there = |&node: &NodeId| node == self.id() || !self.health.is_away(node);
+        let nodes: Vec<NodeId> = nodes.into_iter().filter(is_there).collect();
         let replies = join_all(nodes.iter().copied().map(ask)).await;
         nodes.into_iter().zip(replies).filter_map(|(node, reply)| Some((node, reply.ok()?.ok()?))).collect()
     }

@@ -7,13 +7,15 @@ use data_encoding::BASE32_NOPAD;
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
-use super::{Contact, Member};
+use super::{Contact, Generation, Member, name_of};
 use crate::{
     Cluster, Error, Result, bulletin,
     replica::rows::{self, Table},
     rpc::{Call, Failure, Refusal, Router, encode},
 };
 
+/// A bulletin name, followed by a node's id. The value says who admitted it.
+pub(super) const ADMITTED: &[u8] = b"admitted/";
 const TOKEN_PREFIX: &str = "cobble1";
 /// How often a node tries again to get in, and afterwards checks that its record is true.
 const CHECK_EVERY: Duration = Duration::from_secs(1);
@@ -24,6 +26,7 @@ const TRY_LIMIT: Duration = Duration::from_secs(10);
 pub struct Token {
     pub cluster: u64,
     pub partitions: u16,
+    pub generation: Generation,
     founder: NodeId,
     inviter: Contact,
     secret: [u8; 16],
@@ -97,6 +100,7 @@ impl Cluster {
         Ok(Token {
             cluster: self.settings.origin.cluster,
             partitions: self.partitions(),
+            generation: self.generation,
             founder: self.founder(),
             inviter,
             secret,
@@ -129,7 +133,8 @@ async fn admit(cluster: Arc<Cluster>, from: NodeId, Admit { secret, member }: Ad
     if cluster.published_record(from).is_none() {
         cluster.use_invitation(&secret, from).await?;
         // Zones that cannot be reached now learn of the member when they return.
-        let _ = cluster.publish_record(&member).await;
+        let admitted = name_of(ADMITTED, from);
+        let _ = futures::join!(cluster.publish_record(&member), cluster.publish(&admitted, 1, cluster.deed()));
     }
     Ok(())
 }

@@ -4,7 +4,9 @@
 //! is for the layout to say, and liveness never decides that either.
 
 mod admission;
+mod charter;
 mod clock;
+mod expulsion;
 mod health;
 mod pace;
 mod probe;
@@ -16,21 +18,22 @@ use std::{
 };
 
 use bytes::Bytes;
-use cobble_model::{NodeId, Zone};
+use cobble_model::{LayoutNode, NodeId, Zone};
 use parking_lot::RwLock;
 use serde::{Deserialize, Serialize};
 
 pub use self::admission::Token;
+pub use self::charter::{Charter, Draft, Generation};
 pub use self::clock::Times;
-pub(crate) use self::{clock::ClusterClock, health::Health};
+use self::expulsion::EXPELLED;
+pub(crate) use self::{charter::enter_generation, clock::ClusterClock, health::Health};
 use crate::{
     Cluster, Result,
     rpc::{Router, encode},
 };
 
-/// Bulletin names. Each is followed by a node's id.
+/// A bulletin name, followed by a node's id.
 const MEMBER: &[u8] = b"member/";
-const EXPELLED: &[u8] = b"expelled/";
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Member {
@@ -39,6 +42,18 @@ pub struct Member {
     /// In bytes.
     pub capacity: u64,
     pub addresses: Vec<String>,
+}
+
+impl From<&Member> for LayoutNode {
+    fn from(member: &Member) -> Self {
+        Self { id: member.id, zone: member.zone.clone(), capacity: member.capacity }
+    }
+}
+
+impl From<&Member> for Contact {
+    fn from(member: &Member) -> Self {
+        Self { id: member.id, addresses: member.addresses.clone() }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -131,8 +146,7 @@ impl Cluster {
     pub fn contacts(&self) -> Vec<Contact> {
         let roll = self.members.roll.read();
         let members = roll.members.values().filter(|member| member.id != self.id());
-        let members = members.map(|member| Contact { id: member.id, addresses: member.addresses.clone() });
-        members.chain(roll.contacts.values().cloned()).collect()
+        members.map(Contact::from).chain(roll.contacts.values().cloned()).collect()
     }
 
     pub fn is_up(&self, node: NodeId) -> bool {
@@ -142,11 +156,6 @@ impl Cluster {
     /// Every zone, this node's own included.
     pub fn links(&self) -> Vec<Link> {
         self.members.zones().into_iter().map(|zone| self.health.link(zone)).collect()
-    }
-
-    /// Shuts a node out for good, as soon as the news reaches each member.
-    pub async fn expel(self: &Arc<Self>, node: NodeId) -> Result<()> {
-        self.publish(&name_of(EXPELLED, node), 1, Bytes::new()).await
     }
 
     pub(crate) fn zone_of(&self, node: NodeId) -> Option<Zone> {
@@ -175,7 +184,7 @@ impl Cluster {
     /// Takes in the bulletin records of these names that are about members.
     pub(crate) fn note_members(&self, names: &[Bytes]) {
         let ids = names.iter().filter_map(|name| name.strip_prefix(MEMBER).or(name.strip_prefix(EXPELLED)));
-        for id in ids.filter_map(|id| id.try_into().ok()).map(NodeId).filter(|&id| id != self.id()) {
+        for id in ids.filter_map(<[u8]>::first_chunk).copied().map(NodeId).filter(|&id| id != self.id()) {
             if self.is_expelled(id) {
                 self.members.roll.write().remove(id);
                 self.host.net.introduce(id, &[]);
@@ -185,10 +194,6 @@ impl Cluster {
                 self.enrol(member);
             }
         }
-    }
-
-    pub(crate) fn is_expelled(&self, id: NodeId) -> bool {
-        self.bulletin.get(&name_of(EXPELLED, id)).is_some()
     }
 
     fn published_record(&self, id: NodeId) -> Option<Member> {

@@ -31,7 +31,7 @@ enum Action {
     },
     /// Stage the removal of nodes. They must keep running until `status` says that they are safe to stop
     Remove(Nodes),
-    /// Undo a staged removal, or take back nodes that were removed or replaced
+    /// Undo a staged removal, or take back nodes that were removed or replaced, or expelled if named by id
     Restore(Nodes),
     /// Make one new version, with every joined node, changed capacity and staged removal
     Apply(Consent),
@@ -65,12 +65,14 @@ impl Layout {
 }
 
 fn stage(client: &Client, Nodes { node_id: mut ids, zone }: Nodes, action: &str, effect: &str) -> Result<()> {
+    // Restoring a whole site must not let its stolen node back in.
+    let query = if zone.is_none() && action == "restore" { "?readmit=true" } else { "" };
     if let Some(zone) = zone {
         ids.extend(client.status()?.nodes.into_iter().filter(|node| node.zone == zone).map(|node| node.id));
         ensure!(!ids.is_empty(), "no node is in the zone {zone}: `cobble status` lists them");
     }
     for id in ids {
-        let node: Node = client.post(&format!("nodes/{id}/{action}"), &())?;
+        let node: Node = client.post(&format!("nodes/{id}/{action}{query}"), &())?;
         say(format!("Node {} in {} {effect} the next layout.", short(&node.id), node.zone))?;
     }
     say("Look at it with `cobble layout show`, then run `cobble layout apply`.")

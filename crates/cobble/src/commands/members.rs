@@ -40,7 +40,7 @@ impl Expel {
     pub fn run(self, client: &Client) -> Result<()> {
         let node: Node = client.get(&format!("nodes/{}", self.node_id))?;
         let name = format!("{} in {}", short(&node.id), node.zone);
-        self.consent.ask(&format!("Shut node {name} out for good?"))?;
+        self.consent.ask(&format!("Shut node {name} out?"))?;
         client.post::<Node>(&format!("nodes/{}/expel", node.id), &())?;
         say(format!("Node {name} is shut out. Give its partitions to the others with `cobble layout apply`."))?;
         say("Every node holds all access keys, so if it was stolen, replace them: see `cobble key`.")

@@ -9,6 +9,7 @@ pub mod keys;
 pub mod layout;
 pub mod members;
 pub mod name;
+pub mod reclaim;
 
 use std::{
     fmt::Display,

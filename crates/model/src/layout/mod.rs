@@ -8,6 +8,7 @@ mod agreement;
 mod assign;
 mod encoding;
 mod plan;
+mod reclaim;
 mod shares;
 mod step;
 #[cfg(test)]
@@ -17,16 +18,26 @@ use std::collections::BTreeMap;
 
 pub use agreement::{Ballot, Electorate, Vote};
 pub use plan::{Plan, Refusal, Transfer, plan};
+pub use reclaim::reclaim;
 use serde::{Deserialize, Serialize};
 pub use step::{Step, Upkeep};
 
 use crate::{NodeId, PartitionId, Zone};
 
-/// Counts every agreed change to the layout: each new version, and each time that partitions finish moving.
+/// Counts every agreed change to the layout: each new version, and each time that partitions finish moving. Its
+/// highest byte is the generation, which rises when operators take the cluster back from a stolen node.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Epoch(pub u32);
 
 impl Epoch {
+    pub fn first_of(generation: u8) -> Self {
+        Self(u32::from_be_bytes([generation, 0, 0, 1]))
+    }
+
+    pub fn generation(self) -> u8 {
+        self.0.to_be_bytes()[0]
+    }
+
     pub fn next(self) -> Self {
         Self(self.0.saturating_add(1))
     }

@@ -25,3 +25,4 @@ mod registers;
 mod replacement;
 mod room;
 mod staging;
+mod theft;

@@ -22,10 +22,9 @@ fn bytes(bytes: u64) -> Quota {
 
 fn put(w: &World, node: NodeId, bucket: &Arc<Bucket>, key: usize, size: usize) -> impl Started<()> + use<> {
     let bucket = bucket.clone();
-    w.as_member(
-        node,
-        move |objects| async move { objects.put(&bucket, &key.to_string(), vec![7; size].into()).await.map(drop) },
-    )
+    w.as_member(node, move |objects| async move {
+        objects.put(&bucket, &key.to_string(), vec![7; size].into()).await.map(drop)
+    })
 }
 
 /// Fails on any error but a full quota.

@@ -1,0 +1,70 @@
+//! Shutting a node out, and letting it back in.
+//!
+//! Each expulsion has a name of its own on the bulletin, which ends in a random number, and is lifted under that name. So
+//! no node can lift an expulsion before it is made, and a node that has heard of one no longer talks to its subject.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use cobble_model::NodeId;
+use futures::future::try_join_all;
+use serde::{Deserialize, Serialize};
+
+use super::name_of;
+use crate::{Cluster, Result, rpc::encode};
+
+/// A bulletin name, followed by a node's id and a number. The value is a [`Deed`], and empty once it is lifted.
+pub(super) const EXPELLED: &[u8] = b"expelled/";
+pub(super) const IN_FORCE: u64 = 1;
+const LIFTED: u64 = 2;
+
+/// Which node admitted or expelled another, and when. It is not signed: it guides the draft of a charter, and no more.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) struct Deed {
+    pub by: NodeId,
+    pub at: u64,
+}
+
+/// The expulsion of a node that a charter does not list. It is the same record whichever node makes it.
+pub(super) fn by_charter(node: NodeId, founder: NodeId) -> (Bytes, Bytes) {
+    (name_of(EXPELLED, node).into(), encode(&Deed { by: founder, at: 0 }))
+}
+
+impl Cluster {
+    pub(super) fn deed(&self) -> Bytes {
+        encode(&Deed { by: self.id(), at: self.now() })
+    }
+
+    /// Shuts a node out, as soon as the news reaches each member.
+    pub async fn expel(self: &Arc<Self>, node: NodeId) -> Result<()> {
+        let name = [&name_of(EXPELLED, node)[..], &self.random().to_be_bytes()].concat();
+        self.publish(&name, IN_FORCE, self.deed()).await
+    }
+
+    /// Lifts the expulsions of a node that this one has heard of.
+    pub async fn readmit(self: &Arc<Self>, node: NodeId) -> Result<()> {
+        let lift = async |(name, _): (Bytes, Bytes)| self.publish(&name, LIFTED, Bytes::new()).await;
+        match try_join_all(self.expulsions(node).into_iter().map(lift)).await {
+            // The only other site may be that node's, which does not listen until it has lifted its own.
+            Err(_) if !self.is_expelled(node) => Ok(()),
+            lifted => lifted.map(drop),
+        }
+    }
+
+    pub(crate) fn leave_out(self: &Arc<Self>, node: NodeId) {
+        if !self.is_expelled(node) {
+            let (name, deed) = by_charter(node, self.id());
+            self.publish_soon(&name, IN_FORCE, deed);
+        }
+    }
+
+    pub fn is_expelled(&self, node: NodeId) -> bool {
+        !self.expulsions(node).is_empty()
+    }
+
+    pub(super) fn expulsions(&self, node: NodeId) -> Vec<(Bytes, Bytes)> {
+        let mut records = self.bulletin.with_prefix(&name_of(EXPELLED, node));
+        records.retain(|(_, deed)| !deed.is_empty());
+        records
+    }
+}

@@ -1,0 +1,64 @@
+"""What a thief can do with one node, and how the honest operators get their cluster back."""
+
+import time
+
+from harness import Node, eventually, need, with_control
+
+
+@with_control
+def test_one_node_alone_cannot_shut_the_others_out_for_good(new_cluster, control):
+    """Whoever has stolen porto expels lyon and gent, and switches off. Their operators may answer with `restore`."""
+    lyon, gent, porto = new_cluster().nodes
+    objects = lyon.store("wedding", 10, 100)
+    ids = {node: node.status()["node_id"] for node in (gent, lyon)}
+    for node_id in [] if control else ids.values():
+        porto.cli("expel", node_id, "--yes")
+    time.sleep(10)
+    porto.stop()
+    lyon.cli("layout", "restore", ids[gent])
+    gent.cli("layout", "restore", ids[lyon])
+    assert eventually(lambda: not lyon.wrong_reads(objects), 30), f"lyon serves nothing: {lyon.headline()}"
+
+
+def join(inviter, zone):
+    node = Node(inviter.cluster, zone)
+    token = need(inviter.cli("invite"), "an invitation").strip()
+    need(node.init("--capacity", "100GB", "--join", token), "`init` to work")
+    node.start()
+    need(eventually(lambda: len(node.status().get("nodes", [])) > 1, 60), f"{zone} to join")
+    return node
+
+
+def test_two_sites_take_the_cluster_back_from_a_thief_who_stays(new_cluster):
+    """porto invites a site, gives it a share, expels lyon and gent, and does it again after they have answered."""
+    cluster = new_cluster()
+    lyon, gent, porto = cluster.nodes
+    objects = lyon.store("wedding", 40, 100) | lyon.store("film", 8, 100_000)
+    ids = {node: node.status()["node_id"] for node in cluster.nodes}
+    den = join(porto, "den")
+    need(eventually(lambda: len(lyon.status()["nodes"]) == 4, 60), "lyon to hear of den")
+    den.stop()  # So the move cannot finish.
+    need(eventually(lambda: porto.cli("layout", "apply", "--yes"), 60), "the thief's layout")
+    for node in gent, lyon:
+        porto.cli("expel", ids[node], "--yes")
+    den.start()
+    need(eventually(lambda: lyon.wrong_reads(objects), 60), "the theft to stop lyon")
+
+    charter = cluster.root / "charter.toml"
+    charter.write_text(need(lyon.cli("reclaim", "draft", ids[porto]), "a draft"))
+    assert lyon.cli("reclaim", "accept", charter, "--yes") and gent.cli("reclaim", "accept", charter, "--yes")
+    assert not porto.cli("reclaim", "accept", charter, "--yes")
+    assert eventually(lambda: not gent.wrong_reads(objects) and not lyon.failed_writes(), 60), lyon.headline()
+
+    (porto.dir / "charter.toml").write_text(charter.read_text())
+    time.sleep(5)
+    for node in gent, lyon:
+        porto.cli("expel", ids[node], "--yes")
+    assert porto.s3("PUT", "/photos/wedding0", b"defaced").status != 200
+
+    fresh = join(gent, "porto")
+    assert eventually(lambda: lyon.cli("layout", "apply", "--yes"), 60)
+    honest = lyon, gent, fresh
+    assert eventually(lambda: all(node.status().get("safety") == "safe" for node in honest), 120), lyon.headline()
+    lyon.stop()
+    assert eventually(lambda: not fresh.wrong_reads(objects), 30)
