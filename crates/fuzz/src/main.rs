@@ -11,6 +11,7 @@ type Target = fn(&[u8]);
 
 static TARGET: LazyLock<Target> = LazyLock::new(|| match &*std::env::var("FUZZ_TARGET").unwrap_or_default() {
     "calls" => cobble_cluster::fuzz::calls,
+    "dns" => cobble_names::fuzz::query,
     "form" => cobble_s3::fuzz::form,
     "handshake" => cobble_net::fuzz::handshake,
     "operation" => cobble_s3::fuzz::operation,

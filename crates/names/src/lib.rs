@@ -37,6 +37,8 @@ use futures::FutureExt;
 use parking_lot::{Mutex, RwLock};
 use tokio::time::{Instant, sleep};
 
+#[cfg(any(test, feature = "fuzz"))]
+pub use self::dns::fuzz;
 pub use self::{
     balance::{Balancer, HANDOVER, Share},
     dns::delegation::Delegate,

@@ -1,6 +1,8 @@
 //! The authoritative name server: its sockets, and the bounds on what a stranger can hold.
 
 pub(crate) mod delegation;
+#[cfg(any(test, feature = "fuzz"))]
+pub mod fuzz;
 mod limit;
 #[cfg(test)]
 mod tests;

@@ -5,7 +5,8 @@
 //! |---|---|
 //! | `s3`, and any not below | two sites, drawn by their lines |
 //! | `SITE.site` | that site, or two others while it cannot serve |
-//! | `BUCKET.s3`, `BUCKET.web`, a website's own host | the same for the bucket's home |
+//! | `BUCKET.s3` | the same for the bucket's home |
+//! | `BUCKET.web`, a website's own host | two sites, of which one is the bucket's home while that can serve |
 //! | `SITE.ns` | that site alone, whatever its condition: the name of a name server |
 
 use std::net::Ipv4Addr;
@@ -21,7 +22,7 @@ use hickory_proto::{
 
 use crate::{
     label,
-    sites::{Endpoint, by_site, choose},
+    sites::{Endpoint, Preference, by_site, choose},
 };
 
 /// Of addresses and of challenges, in seconds. It adds to the time that members take to leave a dead site.
@@ -124,16 +125,19 @@ impl Zone<'_> {
     }
 
     fn addresses(&self, host: &str, front: &str) -> Vec<Ipv4Addr> {
-        let preferred = match front.rsplit_once('.') {
+        let only = |site: String| Preference::Only(label(&site));
+        let including = |site: String| Preference::Including(label(&site));
+        let preference = match front.rsplit_once('.') {
             Some((site, "ns")) => {
                 let own = self.endpoints.iter().filter(|endpoint| endpoint.site == site);
                 return by_site(own).into_iter().flat_map(|site| site.addresses).collect();
             }
-            Some((site, "site")) => site.rsplit('.').next().map(str::to_owned),
-            Some((bucket, "s3" | "web")) => (self.home_of)(Host::OfBucket(bucket)),
-            _ => (self.home_of)(Host::Other(host)),
+            Some((site, "site")) => site.rsplit('.').next().map(str::to_owned).map(only),
+            Some((bucket, "s3")) => (self.home_of)(Host::OfBucket(bucket)).map(only),
+            Some((bucket, "web")) => (self.home_of)(Host::OfBucket(bucket)).map(including),
+            _ => (self.home_of)(Host::Other(host)).map(including),
         };
-        choose(self.endpoints, preferred.as_deref().map(label).as_deref(), self.here, self.draw)
+        choose(self.endpoints, &preference.unwrap_or(Preference::None), self.here, self.draw)
     }
 
     fn soa(&self, apex: &Name) -> RData {

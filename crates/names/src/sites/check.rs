@@ -22,8 +22,10 @@ const MAX_REPLY: u64 = 1024;
 const SLOW: Duration = Duration::from_millis(150);
 /// A line is congested when this many of the last four checks were slow. Loss alone slows single ones.
 const SLOW_OF_FOUR: u32 = 3;
-/// A congested site looks well as soon as its members have left, so it stays out for this long.
-const CONGESTED_FOR: Duration = Duration::from_secs(30);
+/// A congested site looks well as soon as its members have left, so it stays out for this long, and for twice as long
+/// each time that it fills up again soon after its return.
+const FIRST_ABSENCE: Duration = Duration::from_secs(30);
+const LONGEST_ABSENCE: Duration = Duration::from_secs(16 * 60);
 /// What each check adds to the least time, so that a route which has become longer is believed after some hours.
 const DRIFT: Duration = Duration::from_micros(50);
 
@@ -61,6 +63,7 @@ pub(super) struct History {
     /// A bit for each of the latest checks.
     slow: u8,
     congested_until: Option<Instant>,
+    absence: Duration,
 }
 
 impl History {
@@ -72,11 +75,17 @@ impl History {
                 time > least + SLOW
             }
             Outcome::Refused => false,
-            Outcome::TimedOut => true,
+            // Before its first answer, a site's ports are just not forwarded yet.
+            Outcome::TimedOut => self.least.is_some(),
         };
         self.slow = (self.slow << 1 | u8::from(is_slow)) & 0b1111;
         if self.slow.count_ones() >= SLOW_OF_FOUR {
-            self.congested_until = Some(now + CONGESTED_FOR);
+            self.absence = match self.congested_until {
+                Some(until) if now < until => self.absence,
+                Some(until) if now < until + self.absence * 2 => LONGEST_ABSENCE.min(self.absence * 2),
+                _ => FIRST_ABSENCE,
+            };
+            self.congested_until = Some(now + self.absence);
         }
         match outcome {
             Outcome::Served(_) if self.congested_until.is_some_and(|until| now < until) => Condition::Congested,
@@ -101,7 +110,7 @@ mod tests {
     #[test]
     fn distance_and_lost_packets_are_no_congestion() {
         assert_eq!(after(&[600, 600, 1600, 600, 600, 1600, 900]), Good);
-        assert_eq!([after(&[600, 0]), after(&[600, 0, 600])], [Down, Good]);
+        assert_eq!([after(&[600, 0]), after(&[600, 0, 600]), after(&[0, 0, 0, 600])], [Down, Good, Good]);
     }
 
     #[test]
@@ -110,5 +119,12 @@ mod tests {
         assert_eq!(after(&queued), Congested);
         assert_eq!(after(&[&queued[..], &[80; 10]].concat()), Congested);
         assert_eq!(after(&[&queued[..], &[80; 20]].concat()), Good);
+    }
+
+    #[test]
+    fn a_line_that_fills_again_at_once_stays_out_for_longer() {
+        let after_a_relapse =
+            |quiet: usize| after(&[&[80, 400, 400, 400][..], &vec![80; quiet], &[400; 3], &[80; 20]].concat());
+        assert_eq!([after_a_relapse(20), after_a_relapse(60)], [Congested, Good]);
     }
 }

@@ -21,7 +21,7 @@ use parking_lot::{Mutex, RwLock};
 use tokio::time::{Instant, timeout};
 
 use self::check::{History, TIME_LIMIT};
-pub(crate) use self::choice::{by_site, choose};
+pub(crate) use self::choice::{Preference, by_site, choose};
 pub use self::{
     check::{HEALTH_PATH, healthy_body},
     choice::{Condition, Endpoint},
