@@ -2,6 +2,7 @@ from contextlib import ExitStack, closing
 
 import pytest
 from harness import Cluster
+from internet import Internet
 
 
 @pytest.fixture(scope="module")
@@ -16,6 +17,13 @@ def new_cluster(tmp_path_factory):
     """Makes clusters, not yet formed, that a test may break as it likes."""
     with ExitStack() as stack:
         yield lambda **options: stack.enter_context(closing(Cluster(tmp_path_factory.mktemp("cluster"), **options)))
+
+
+@pytest.fixture(scope="module")
+def internet(tmp_path_factory):
+    """Not yet started."""
+    with Internet(tmp_path_factory.mktemp("internet")) as made:
+        yield made
 
 
 @pytest.fixture

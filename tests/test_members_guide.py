@@ -31,8 +31,8 @@ def test_every_recipe(cluster, s3, tmp_path):
     (tmp_path / "node_modules").symlink_to(ROOT / "tests/javascript/node_modules")
     guide, script = GUIDE, []
     for shown, real in {
-        "https://s3.example.org": node.s3_url,
-        "s3.example.org": node.s3_url.removeprefix("http://"),
+        "https://lyon.site.example.org": node.s3_url,
+        "lyon.site.example.org": node.s3_url.removeprefix("http://"),
         "use_https = True": "use_https = False",
         "YOUR_KEY_ID": cluster.key["access_key_id"],
         "YOUR_SECRET": cluster.key["secret_access_key"],

@@ -2,6 +2,8 @@
 
 import datetime
 import glob
+import json
+import os
 import random
 import ssl
 from unittest import mock
@@ -11,7 +13,7 @@ from harness import run, s3_client, wait_for
 from wire import MIB, Signer, post_form, read, send
 
 
-def make_certificate(folder, name, subject):
+def make_certificate(folder, name, subject, **options):
     """Returns the TOML that names its two files."""
     chain, key = folder / f"{name}.crt", folder / f"{name}.key"
     key_options = ["-newkey", "ec", "-pkeyopt", "ec_paramgen_curve:prime256v1", "-nodes", "-keyout", key]
@@ -26,6 +28,7 @@ def make_certificate(folder, name, subject):
         f"/CN={name}",
         "-addext",
         f"subjectAltName={subject}",
+        **options,
     )
     return f'[[s3.certificates]]\nchain = "{chain}"\nkey = "{key}"\n'
 
@@ -56,6 +59,41 @@ def test_https_picks_certificates_by_name_and_reloads_them(new_cluster, tmp_path
     assert served() == old
     make_certificate(tmp_path, "node", f"IP:{cluster.host}")
     wait_for("the new certificate", lambda: served() == (tmp_path / "node.crt").read_text() != old)
+
+
+def test_doctor_tells_of_bad_certificate_files_and_of_settings_that_differ(new_cluster, tmp_path):
+    cluster = new_cluster(partitions=64)
+    lyon = cluster.form().nodes[0]
+
+    def findings():
+        found = json.loads(lyon.cli("doctor", "--json", check=False).stdout)
+        return {it["name"]: it["problem"] for it in found if it["name"].startswith(("certificate", "s3_"))}
+
+    assert findings() == {}
+    (library,) = glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1")
+    back_then = os.environ | {"LD_PRELOAD": library, "FAKETIME": "-40d"}
+    expired = make_certificate(tmp_path, "expired", "DNS:old.test", env=back_then)
+    cluster.settings = f'[s3]\nsigv2 = false\n{expired}{expired.replace("expired", "missing")}'
+    graz = cluster.add("graz")
+    found = wait_for("three findings", lambda: len(found := findings()) == 3 and found)
+    assert "expired about 10 days ago" in found[f"certificate_file:{tmp_path}/expired.crt"]
+    assert "is missing" in found[f"certificate_file:{tmp_path}/missing.crt"]
+    assert "in graz differ" in found["s3_settings_differ"]
+    assert [graz.gauge("certificate_running_out"), graz.gauge("certificates_missing")] == [1, 1]
+    assert graz.gauge("s3_settings_digest") != lyon.gauge("s3_settings_digest")
+
+
+def test_a_setting_is_made_once_for_all_nodes(cluster, s3, bucket):
+    s3.put_object(Bucket=bucket, Key="k", Body=b"hello", ACL="public-read")
+
+    def served():
+        return {send("GET", f"{node.s3_url}/k", {"Host": f"{bucket}.more.test"}).body == b"hello" for node in cluster.nodes}
+
+    assert served() == {False}
+    cluster.nodes[0].cli("settings", "set", "s3_domains=more.test")
+    wait_for("every node to follow", lambda: served() == {True})
+    cluster.nodes[1].cli("settings", "unset", "s3_domains")
+    wait_for("every node to follow", lambda: served() == {False})
 
 
 @pytest.fixture(scope="module")
