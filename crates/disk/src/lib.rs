@@ -8,8 +8,5 @@ mod staged;
 
 pub use blocks::{BlockDisks, DiskState};
 pub use reserve::Reserve;
-#[cfg(not(feature = "rocksdb-alone"))]
 pub use rows::RocksStore;
-#[cfg(feature = "rocksdb-alone")]
-pub use rows::alone::RocksStore;
 pub use staged::StagedBlocks;

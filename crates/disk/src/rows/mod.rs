@@ -5,8 +5,6 @@
 //! enough for memory, and a value is one seek. In the background, [compaction] rewrites each log in the order of its
 //! keys, which is how repair reads. `journal/spinning-disks.md` has the reasons.
 
-#[cfg(feature = "rocksdb-alone")]
-pub(crate) mod alone;
 mod cache;
 mod compaction;
 mod engine;
