@@ -34,7 +34,8 @@ from A to C and is read there, while every quorum with B in it says that it is d
 
 Dropping up to the source's *fence* is no cure, since the other source may rightly hold such a version. So a joiner now
 first makes itself an exact copy of one source, by hash-tree comparison, and then merges the second. An old disk thereby
-behaves exactly as an empty one, and is only cheaper. The variant `without::join_mirrors_first_source` keeps the case.
+behaves exactly as an empty one, and is only cheaper. The variant `without::join_keeps_no_strays` keeps the case.
+(The copy has since given way to [holes](damaged-rows.md), which reach the same end and discard nothing on one source's word.)
 
 **A wrong guess.** It seemed that an empty disk could never need to drop anything. It can: the first source still holds
 a version, the second has already purged its tombstone on the word of the joiner's lost floor, and the joiner is left

@@ -155,7 +155,5 @@ would be asked for 16 MiB, and pages would outlive their time limit.
 
 ## A rotten file
 
-The scrub mends lost rows by erasing their partition and joining again. That is no cure for a file that fails RocksDB's
-checksums, which stays where it is and stops all writes once a compaction meets it. So a node with such a file moves its
-whole store aside, as soon as the other sites can refill it, and starts again as an empty disk does. Refilling ten million
-entries for one bad block is wasteful, but it is the path that every other test already walks.
+A node with a bad checksum used to move its whole store aside, because that was the path which every other test already
+walked. It lost data. [damaged-rows.md](damaged-rows.md) tells how, and what took its place.

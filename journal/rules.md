@@ -76,7 +76,7 @@ to take out, because the wrong way would be code that we do not have. The story 
 | A change finishes an expiry in one ballot | `rivals_expiry_is_a_grave` | `a_change_of_tags_that_finishes_an_expiry_is_not_sent_back_by_a_rising_fence` |
 | A replica that can take nothing does not end a write-back | `fence_lets_the_third_answer` | `an_edit_is_read_although_the_nearest_replica_missed_it_and_has_a_full_disk` |
 | A change that an expiry overtook says so | `edit_sees_that_it_lost` | `a_change_of_tags_that_an_expiry_overtakes_learns_that_the_object_is_gone` |
-| A joiner keeps an edit that one source lacks | `join_keeps_edits` | `a_replica_that_joins_from_two_which_differ_by_an_edit_keeps_it` |
+| A joiner keeps an edit that one source lacks | `join_misses_nothing_behind_a_stray` | `a_replica_that_joins_from_two_which_differ_by_an_edit_keeps_it` |
 | A lost edit is not read under its successor's stamp | `edit_is_read_from_a_holder` | `a_slow_reader_does_not_take_a_lost_edit_for_the_one_that_got_its_stamp` |
 | Nor kept on an old disk | `tree_tells_edits_apart` | `an_old_disk_does_not_keep_a_lost_edit_for_the_one_that_got_its_stamp` |
 | An edit revives no purged object | `edit_revives_nothing` | `an_edit_that_stalled_until_a_deletion_was_purged_revives_nothing` |
@@ -157,7 +157,7 @@ That repair yields on the line is the transport's work, and is tested in `crates
 | An intact one counts although a site is away | - | `an_intact_disk_counts_at_once_although_another_site_is_away` |
 | A join pulls from both others | `join_from_both` | `a_join_pulls_from_the_far_replica_too` |
 | † It takes their marks | `join_inherits_marks` | `nor_can_it_through_a_replica_that_has_lost_its_disk_since` |
-| † An old disk keeps nothing of its own | `join_mirrors_first_source` | `an_old_disk_keeps_nothing_that_its_peers_do_not_have` |
+| † An old disk keeps nothing of its own | `join_keeps_no_strays` | `an_old_disk_keeps_nothing_that_its_peers_do_not_have` |
 | A disk behind a peer's memory is old | `old_disk_is_detected` | `an_old_disk_is_exposed_by_what_its_peers_remember` |
 | An intact one is never taken for old | `nothing_synced_proves_nothing` | `an_elector_whose_empty_disk_was_also_full_does_not_lose_its_vote_a_second_time` |
 | A node counts only once others have confirmed its position | `confirm_before_counting` | `no_disk_counts_before_its_peers_have_been_asked` |
@@ -165,6 +165,27 @@ That repair yields on the line is the transport's work, and is tested in `crates
 | † A lost disk's vote is void | `incarnations` | `a_vote_from_before_a_disk_was_lost_completes_no_quorum` |
 | † A source syncs the new incarnation before it serves a join | `source_notes_incarnation` | the same |
 | Two lost replicas stop their partition | - | `with_two_disks_lost_a_partition_refuses_requests` |
+
+## Damage
+
+| Must hold | Rule | Story |
+|---|---|---|
+| A replica abstains where it may have forgotten, until two sound peers have spoken | `hole_abstains`, `lost_rows_leave_a_hole`, `hole_needs_two_sound_peers` | `a_hole_is_not_taken_for_absence` |
+| Its earlier votes are void | `hole_takes_a_new_incarnation` | `a_vote_from_before_a_hole_completes_no_quorum` |
+| Different damage on two replicas needs no command | `items_name_what_is_missing` | `two_replicas_that_have_lost_the_same_heads_and_different_versions_mend_themselves` |
+| A lost body fails no read that others can serve | `read_goes_around_a_lost_body` | `a_body_that_nobody_else_has_is_read_around_and_given_up` |
+| No floor passes what a replica could not send | `damage_holds_floors` | `no_floor_passes_an_entry_that_its_only_holders_cannot_send` |
+| Leftovers do not spread | `leftovers_are_not_pulled` | `a_leftover_goes_nowhere` |
+| A joiner abstains where its source does | `join_inherits_holes` | `a_join_goes_on_from_a_damaged_source_and_abstains_where_that_does` |
+| It drops nothing that a source has merely lost | `lost_is_not_purged` | `an_old_disk_drops_nothing_that_a_source_has_merely_lost` |
+| It misses nothing behind a stray | `join_misses_nothing_behind_a_stray` | `a_stray_on_an_old_disk_does_not_keep_out_the_version_below_it` |
+| A move waits for mending | `move_waits_for_mending` | `a_move_keeps_its_old_replicas_until_the_newcomers_are_mended` |
+| One copy of the bookkeeping is enough | `bookkeeping_has_a_copy` | `the_second_copy_of_the_bookkeeping_spares_a_join` |
+| None makes an old disk | `lost_bookkeeping_means_an_old_disk` | `a_replica_that_has_lost_both_copies_does_not_count_with_its_old_records` |
+| A hole stops no repair of other blocks | `audit_steps_over_holes` | `an_unproven_reference_stops_no_other_block_from_being_mended` |
+| An accepted loss keeps what is readable | `accepted_loss_keeps_leftovers`, `forced_mending_hears_everybody` | `only_unproven_keys_fail_and_accepting_their_loss_keeps_what_is_readable`, `an_accepted_loss_waits_for_a_replica_that_is_only_away` |
+| It frees no live block | `accepted_loss_keeps_blocks`, `leaver_hands_on_what_it_keeps` | `an_accepted_loss_frees_no_block_whose_reference_it_took`, `a_replica_that_is_leaving_hands_on_the_blocks_whose_references_were_lost` |
+| What it brings back has its blocks | `release_waits_for_the_third` | `the_version_that_an_accepted_loss_brings_back_still_has_its_blocks` |
 
 ## Changing the layout
 

@@ -136,11 +136,13 @@ def test_rotten_files_of_the_row_store_are_replaced(new_cluster, running):
     for table in tables:
         with open(table, "r+b") as file:
             file.write(bytes(byte ^ 0xFF for byte in table.read_bytes()[:64]))
+    rotten = {table: table.read_bytes() for table in tables}
+    is_rotten = lambda table: table.exists() and table.read_bytes() == rotten[table]
     if not running:
         porto.start()
 
-    wait_for("the rot to be found", lambda: "moving them aside" in porto.log.read_text())
-    wait_for("the refill to end", lambda: not (porto.dir / "meta/rows.rotten").exists() and porto.health() == 200)
+    wait_for("the rot to be found", lambda: "salvaged" in porto.log.read_text())
+    wait_for("the refill to end", lambda: not any(map(is_rotten, tables)) and porto.health() == 200)
     porto.wait_ready()
     members.wait_converged(cluster.nodes)
     lyon.kill()

@@ -57,23 +57,21 @@ pub struct Cluster {
 
 impl Cluster {
     /// Loads this node's state and starts serving. Joining and catching up go on in the background.
-    pub async fn start(host: Host, settings: Settings) -> Result<Arc<Self>, DiskError> {
+    pub async fn start(mut host: Host, settings: Settings) -> Result<Arc<Self>, DiskError> {
+        replica::take_in_losses(&*host.store, settings.origin.partitions).await?;
         let generation = membership::enter_generation(&*host.store, &settings).await?;
         let backlog = Arc::new(blocks::Backlog::new(settings.tuning.collection_delay));
+        let bulletin = Bulletin::load(&*host.store).await?;
+        let (store, has_served) = (host.store.clone(), !settings.known.is_empty());
+        let replica = replica::Replica::open(&*host.runtime, store, settings.id, has_served, backlog.clone()).await?;
+        host.store = replica.store.clone();
         let cluster = Arc::new(Self {
-            bulletin: Bulletin::load(&*host.store).await?,
+            bulletin,
             members: membership::Members::default(),
             health: membership::Health::new(settings.zone.clone()),
             clock: membership::ClusterClock::new(host.runtime.wall_clock()),
             gateway: gateway::Gateway::new(),
-            replica: replica::Replica::open(
-                &*host.runtime,
-                host.store.clone(),
-                settings.id,
-                !settings.known.is_empty(),
-                backlog.clone(),
-            )
-            .await?,
+            replica,
             layouts: layout::Layouts::default(),
             repair: repair::Repair::load(&*host.store).await?,
             blocks: blocks::Blocks::new(backlog),

@@ -46,6 +46,8 @@ pub(crate) enum Refusal {
     Busy,
     #[error("its disk is full")]
     DiskFull,
+    #[error("its copy is damaged, and has yet to be mended")]
+    Damaged,
     #[error("its disk failed: {0}")]
     DiskFailed(String),
     #[error("{0}")]
@@ -56,6 +58,7 @@ impl From<DiskError> for Refusal {
     fn from(error: DiskError) -> Self {
         match error {
             DiskError::Full => Self::DiskFull,
+            DiskError::Unproven => Self::Damaged,
             DiskError::Busy => Self::Busy,
             other => Self::DiskFailed(other.to_string()),
         }
@@ -68,6 +71,7 @@ impl From<Refusal> for Error {
             Refusal::Fenced => Self::Expired,
             Refusal::Busy => Self::Overloaded,
             Refusal::DiskFull => Self::DiskFull,
+            Refusal::Damaged => Self::Disk(DiskError::Unproven),
             Refusal::DiskFailed(why) => Self::Disk(DiskError::Io(why)),
             other => Self::Refused(other.to_string()),
         }

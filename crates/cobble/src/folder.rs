@@ -155,14 +155,16 @@ impl Folder {
             create_private(&folder)?;
         }
         let (file, node) = (self.meta().join("label.toml"), key.id().to_string());
-        if !file.exists() {
+        let label = match fs::read_to_string(&file) {
+            Err(error) if error.kind() == io::ErrorKind::PermissionDenied => bail!("cannot read {}", file.display()),
+            text => text.ok().and_then(|text| toml::from_str::<Label>(&text).ok()),
+        };
+        // A damaged label is no reason to give up the data beside it.
+        let Some(label) = label else {
             write_private(&file, &toml::to_string(&Label { format: DISK_FORMAT, node })?)?;
             return Ok(lock);
-        }
-        let start_empty = "delete meta/ and blocks/, and the node refills from the cluster";
-        let Ok(label) = toml::from_str::<Label>(&fs::read_to_string(&file)?) else {
-            bail!("{} is damaged: {start_empty}", file.display())
         };
+        let start_empty = "delete meta/ and blocks/, and the node refills from the cluster";
         ensure!(
             label.format == DISK_FORMAT,
             "the data in {} has disk format {}, and this release reads only format {DISK_FORMAT}: \

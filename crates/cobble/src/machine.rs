@@ -37,11 +37,8 @@ impl RealMachine {
         };
         let network = Network::bind(key, network).await.with_context(|| port_advice(settings.listen, "listen"))?;
         let reserve = Arc::new(Reserve::open(&folder.meta()));
-        let store = RocksStore::open(&folder.rows()).map_err(rot::diagnose).with_context(|| {
-            format!(
-                "cannot open {} (if its disk is sound and has room, delete meta/ and the node refills it)",
-                folder.meta().display()
-            )
+        let store = RocksStore::open(&folder.rows()).with_context(|| {
+            format!("cannot open {}: check its disk, and that it has room", folder.rows().display())
         })?;
         let disks: Vec<_> = iter::once(folder.blocks())
             .chain(settings.data_disks.iter().map(|disk| folder.path().join(disk)))
@@ -49,7 +46,8 @@ impl RealMachine {
         let blocks = BlockDisks::open(&disks)
             .with_context(|| format!("cannot open {}: check its disk", folder.blocks().display()))?;
         let (store, blocks) = (Arc::new(store), Arc::new(blocks));
-        let staged = StagedBlocks::open(store.clone(), blocks.clone()).await.map_err(rot::diagnose)?;
+        let staged = StagedBlocks::open(store.clone(), blocks.clone()).await;
+        let staged = staged.map_err(|error| rot::diagnose(error, store.has_asked_for_salvage()))?;
         tokio::spawn(staged.clone().keep_moving());
         tokio::spawn(size_caches(store.clone()));
         let store = Arc::new(TimedStore::new(store, reserve.clone()));
@@ -57,8 +55,8 @@ impl RealMachine {
         Ok(Self { folder: folder.clone(), network, store, blocks, staged })
     }
 
-    pub fn rows_are_rotten(&self) -> bool {
-        self.store.is_rotten()
+    pub fn rows(&self) -> &RocksStore {
+        self.store.inner()
     }
 
     pub fn host(&self) -> Host {

@@ -72,7 +72,7 @@ impl Serve {
             tracing::warn!("{NewCharter}, and starts again");
             return Err(memory::this_command()?.exec()).context("cannot start again");
         }
-        outcome.or_else(|error| rot::start_afresh_after(error, folder))
+        outcome.or_else(rot::start_again_after)
     }
 
     async fn serve(&self, folder: &Folder, settings: Settings, nap: Nap) -> Result<()> {
@@ -95,7 +95,7 @@ impl Serve {
         };
         let cluster = Cluster::start(machine.host(), identity)
             .await
-            .map_err(rot::diagnose)
+            .map_err(|error| rot::diagnose(error, machine.rows().has_asked_for_salvage()))
             .with_context(|| format!("cannot start from {}", folder.meta().display()))?;
         tokio::spawn(nap.follow_round_trips(cluster.clone()));
         tokio::spawn(remember_peers(cluster.clone(), folder.clone(), charter.clone()));
@@ -127,7 +127,7 @@ impl Serve {
         let mut outcome = Ok(());
         tokio::select! {
             () = until_another_charter(folder, charter) => outcome = Err(NewCharter.into()),
-            error = rot::watch(folder, &machine, &cluster) => outcome = Err(error),
+            error = rot::watch(&machine) => outcome = Err(error),
             () = s3.serve(s3_port, arrivals, stop.clone()) => {}
             () = stop.then(|()| tokio::time::sleep(DRAIN_TIME)) => {
                 tracing::warn!("breaking off the requests still in flight");

@@ -42,8 +42,8 @@ impl TimedStore {
         hung.or(mean).unwrap_or_default()
     }
 
-    pub fn is_rotten(&self) -> bool {
-        self.store.is_rotten()
+    pub fn inner(&self) -> &RocksStore {
+        &self.store
     }
 
     /// Why the last commit failed, if it did.

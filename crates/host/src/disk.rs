@@ -29,6 +29,9 @@ pub enum DiskError {
     /// With the row's key. A scan fails with the first such row that it would have returned.
     #[error("the value of a row is damaged")]
     BadValue(Bytes),
+    /// No store says this, but a replica that is mending earlier damage to these rows.
+    #[error("stored data was damaged, and has yet to be mended")]
+    Unproven,
     #[error("the disk failed: {0}")]
     Io(String),
 }
@@ -86,6 +89,11 @@ pub trait Store: Rows {
     /// How many more bytes new objects may take on the rows' disk. Deletions may go beyond it.
     fn free(&self) -> u64 {
         u64::MAX
+    }
+
+    /// Whether [`LOST_TABLE`] may have rows. Answered from memory.
+    fn may_have_losses(&self) -> bool {
+        true
     }
 
     /// Gives back the space of deleted rows now, if the store would otherwise wait for more writes.

@@ -1,6 +1,7 @@
 //! Cobble's pure types and rules. Nothing here touches a clock, a socket or a disk.
 
 pub mod block;
+pub mod damage;
 pub mod edit;
 pub mod entry;
 pub mod id;
@@ -10,6 +11,7 @@ pub mod offer;
 pub mod position;
 pub mod probe;
 pub mod quorum;
+pub mod ranges;
 pub mod reference;
 pub mod tree;
 pub mod verdict;

@@ -1,10 +1,10 @@
 //! This node's own object entries, for comparing replicas. It repairs nothing, and asks other nodes only for the
 //! pages of a long block list.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, ops::Range};
 
 use bytes::Bytes;
-use cobble_model::{BucketId, Kind, PartitionId};
+use cobble_model::{BucketId, Key, Kind, PartitionId};
 use data_encoding::HEXLOWER;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -54,6 +54,33 @@ impl Objects {
             entries.push(InspectedEntry { bucket, key, stamp, deleted: object.is_none(), blocks_missing });
         }
         Ok(Inspected { entries, next })
+    }
+
+    /// What this node cannot prove the newest version of, in words. Each line stands for a key or a range of keys.
+    pub fn unproven(&self, limit: usize) -> Vec<String> {
+        let unproven = self.cluster.unproven();
+        let ranges = unproven.iter().flat_map(|(&partition, names)| names.iter().map(move |range| (partition, range)));
+        let describe = |(partition, Range { start, end }): (PartitionId, Range<Bytes>)| {
+            let is_one = end.strip_suffix(&[0]) == Some(&start);
+            let [first, end] = [start, end].map(|name| self.describe(&Key { partition, name }));
+            if is_one { first } else { format!("{first} to {end} in partition {}", partition.0) }
+        };
+        ranges.take(limit).map(describe).collect()
+    }
+
+    fn describe(&self, key: &Key) -> String {
+        let Some((&kind, rest)) = key.name.split_first() else { return "the first key".into() };
+        let bucket = rest.split_first_chunk().map(|(id, rest)| (self.bucket_name(BucketId(*id)), rest));
+        let text = |bytes: &[u8]| String::from_utf8_lossy(bytes).trim_end_matches('\0').escape_debug().to_string();
+        match (Kind(kind), bucket) {
+            (Kind::OBJECT, Some((bucket, key))) => format!("{bucket}/{}", text(key)),
+            (Kind::SEAL, Some((bucket, _))) => format!("one shard of {bucket}"),
+            (names::MULTIPART | names::PART, Some((bucket, _))) => format!("an unfinished upload to {bucket}"),
+            (Kind::REGISTER | Kind::PROMISE, _) => format!("the record {}", text(rest)),
+            (Kind::REFERENCE, _) => "a reference to a block".into(),
+            (Kind(u8::MAX), _) => "the last key".into(),
+            _ => "an internal record".into(),
+        }
     }
 
     fn bucket_name(&self, id: BucketId) -> String {

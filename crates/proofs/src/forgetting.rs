@@ -170,7 +170,8 @@ impl State {
     fn join_from(&mut self, source: usize, mut pulled: [bool; 3]) {
         let from = self.replicas[source];
         let joiner = &mut self.replicas[UNLUCKY];
-        if pulled == [false; 3] && rule("join_mirrors_first_source") {
+        // The product hides what neither source holds, and drops it later. It counts with the same entries.
+        if pulled == [false; 3] && rule("join_keeps_no_strays") {
             joiner.held = from.held;
         }
         if joiner.held != from.held && marks::join_drops(stamp(from.floor), stamp(joiner.held)) {
@@ -400,6 +401,6 @@ mod without {
         join_inherits_marks: PUT_THEN_DELETE => RIGHT_ANSWERS,
         join_drops_the_dead: PUT_THEN_DELETE => NO_LEFTOVERS,
         incarnations: FENCE_ABOVE_PUTS => RIGHT_ANSWERS,
-        join_mirrors_first_source: FENCE_BETWEEN_PUTS => RIGHT_ANSWERS,
+        join_keeps_no_strays: FENCE_BETWEEN_PUTS => RIGHT_ANSWERS,
     }
 }

@@ -31,7 +31,9 @@ impl World {
     pub async fn entries(&self, node: NodeId, partition: PartitionId) -> Vec<(Key, Entry)> {
         let (mut entries, mut from) = (Vec::new(), Bytes::new());
         loop {
-            let page = self.cluster(node).local_entries(partition, from, PAGE).await.expect("a readable disk");
+            // Damage may be on its way to being mended.
+            let read = async || self.cluster(node).local_entries(partition, from.clone(), PAGE).await;
+            let page = self.until_ok(async || read().await.map_err(|error| format!("{node:?}: {error}"))).await;
             let Some((last, _)) = page.last() else { return entries };
             from = [&last.name[..], &[0]].concat().into();
             entries.extend(page);
@@ -42,7 +44,9 @@ impl World {
     /// intact copies or is no longer needed. All nodes must be running.
     pub async fn recover(&self) {
         for node in self.nodes() {
-            let has_recovered = async || self.is_ready(node) && self.cluster(node).recovering_partitions() == 0;
+            let is_undamaged = || self.disk(node).image().damage.is_empty();
+            let has_recovered =
+                async || self.is_ready(node) && self.cluster(node).recovering_partitions() == 0 && is_undamaged();
             self.until(&format!("{node:?} has recovered"), has_recovered).await;
         }
         for partition in (0..self.setup().partitions).map(PartitionId) {

@@ -31,6 +31,9 @@ struct Options {
     /// Dwells on changes of tags that meet a half-made expiry
     #[arg(long, global = true, conflicts_with = "moves")]
     expiries: bool,
+    /// Dwells on damaged rows, in one site or in all
+    #[arg(long, global = true, conflicts_with_all = ["moves", "expiries"])]
+    damage: bool,
 }
 
 #[derive(Subcommand)]
@@ -58,10 +61,11 @@ enum Command {
 }
 
 fn main() -> anyhow::Result<ExitCode> {
-    let Options { command, without, moves, expiries } = Options::parse();
+    let Options { command, without, moves, expiries, damage } = Options::parse();
     let mix = match (moves, expiries) {
         (true, _) => &Mix::MOVES,
         (_, true) => &Mix::EXPIRIES,
+        _ if damage => &Mix::DAMAGE,
         _ => &Mix::BROAD,
     };
     match command {

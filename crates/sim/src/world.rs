@@ -267,6 +267,13 @@ impl World {
         self.disk(node).tamper(|current| *current = image);
     }
 
+    /// Restarts the node with what its store can still read. The rest is as it was in an `earlier` image.
+    pub async fn salvage(&self, node: NodeId, earlier: &Image) {
+        self.crash(node);
+        self.disk(node).tamper(|image| image.salvage(earlier));
+        self.restart(node).await;
+    }
+
     pub fn pause(&self, node: NodeId) {
         info!("{node:?} freezes");
         self.machine(node, |machine| machine.process.clone()).inspect(|process| process.pause());

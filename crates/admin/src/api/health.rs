@@ -139,6 +139,10 @@ pub struct Vitals {
     pub blocks_endangered: u64,
     /// Blocks found damaged since the node started, or 0 if none was within a day.
     pub blocks_damaged: u64,
+    /// Partitions in which rows are damaged, or `None` if the node has met no damaged row within a day.
+    pub partitions_damaged: Option<usize>,
+    /// The first of the keys, or ranges of keys, that are damaged here and on another replica, and so get 503.
+    pub unproven: Vec<String>,
     /// Bytes that blocks and entries take.
     pub used: u64,
     /// The folder of the entries, then those of the blocks.

@@ -176,6 +176,16 @@ impl Findings {
                  If it lasts, stop that node until the cause is found.",
             );
         }
+        if let Some(partitions) = vitals.partitions_damaged {
+            let left = if partitions > 0 { counted(partitions, "partition") } else { "no partition".into() };
+            self.add(
+                Severity::Warning,
+                format!("row_damage:{id}"),
+                format!("Rows were damaged on {who}, with {left} left to mend."),
+                "Cobble mends them, which may need both other sites. Check the disk with `smartctl -a`, and its \
+                 cable. Once all is mended, this clears after a day or at a restart.",
+            );
+        }
         for disk in &vitals.disks {
             let path = &disk.path;
             if let Some(problem) = &disk.problem {
@@ -204,6 +214,16 @@ impl Findings {
             listed(nodes.iter().map(|(node, _)| format!("{} in {}", short(&node.id), node.zone)))
         };
 
+        let unproven: BTreeSet<_> = vitals.values().flat_map(|vitals| &vitals.unproven).collect();
+        if !unproven.is_empty() {
+            self.add(
+                Severity::Critical,
+                "unproven_keys",
+                format!("These get 503, since two replicas have lost their newest version: {}.", listed(unproven)),
+                "If a disk only has a loose cable, mend that and restart its node. Otherwise run \
+                 `cobble layout accept-loss`, which keeps the newest version that can still be read.",
+            );
+        }
         let full: Vec<_> =
             answered().filter(|(node, vitals)| node.in_layout && is_nearly_full(vitals.used, node.capacity)).collect();
         if !full.is_empty() {
@@ -309,6 +329,8 @@ mod tests {
         assert_eq!(found(|gent, _| gent.used = TB), ["capacity_nearly_used"]);
         assert_eq!(found(|gent, _| gent.blocks_damaged = 1), ["block_damage:gent"]);
         assert_eq!(found(|gent, _| gent.disks[0].recent_error = Some("EIO".into())), ["block_damage:gent"]);
+        assert_eq!(found(|gent, _| gent.partitions_damaged = Some(0)), ["row_damage:gent"]);
+        assert_eq!(found(|gent, _| gent.unproven = vec!["photos/cat".into()]), ["unproven_keys"]);
         assert_eq!(found(|gent, _| gent.blocks_missing = 3), ["blocks_short"]);
         assert_eq!(found(|gent, _| gent.release = "9.0.0".into()), ["mixed_releases"]);
         assert_eq!(found(|_, link| link.round_trip_ms = None), ["link_cut:gent:porto"]);

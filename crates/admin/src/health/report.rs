@@ -1,6 +1,6 @@
 //! What a node says about itself when it is surveyed.
 
-use std::time::{SystemTime, UNIX_EPOCH};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use bytes::Bytes;
 use cobble_cluster::{Depth, Survey};
@@ -12,6 +12,10 @@ use crate::{
     Admin,
     api::{Behind, Link, Vitals},
 };
+
+const DAMAGE_SHOWN_FOR: Duration = Duration::from_secs(24 * 3600);
+/// With keys of 1 KiB, the answers of a site's ten nodes fit in a message.
+const UNPROVEN_SHOWN: usize = 100;
 
 /// Part of the wire format, like the API types in it.
 #[derive(Serialize, Deserialize)]
@@ -67,7 +71,11 @@ impl Admin {
         let wall_clock = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as i64;
         let (entries, blocks) = (self.cluster.entry_backlog(), self.cluster.block_backlog());
         let blocks_missing = blocks.overdue();
+        let damaged = self.cluster.damaged_partitions().len();
+        let has_met_damage = self.cluster.since_damaged_rows().is_some_and(|since| since < DAMAGE_SHOWN_FOR);
         Vitals {
+            partitions_damaged: (damaged > 0 || has_met_damage).then_some(damaged),
+            unproven: self.objects.unproven(UNPROVEN_SHOWN),
             release: RELEASE.into(),
             clock_offset_ms: wall_clock - (self.cluster.now() / 1000) as i64,
             sync_ms: self.machine.sync_time().as_secs_f64() * 1000.0,

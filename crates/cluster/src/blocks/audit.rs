@@ -34,6 +34,8 @@ pub(super) struct Duty {
     /// It is not even a former replica.
     pub erases: bool,
     pub incarnation: u32,
+    /// It has to [keep](super::keep) whatever it holds, and is able to.
+    pub keeps_all: bool,
 }
 
 #[derive(Default)]
@@ -70,28 +72,35 @@ impl Cluster {
         let Some(placement) = state.placement(partition) else {
             return Duty::default();
         };
-        let counts = state.whole_seat(partition).is_some() && placement.old.is_none();
+        let must_keep = !state.partition(partition).lost_references.is_empty();
+        let counts = state.whole_seat(partition).is_some() && placement.old.is_none() && !must_keep;
         let mends = placement.replicas.contains(&self.id());
         let is_former = placement.former.contains(&self.id()) && probe::rule("former_keeps_blocks");
         Duty {
             mends,
             knows_all_references: (counts || mends && !probe::rule("joiner_frees_nothing")).then_some(placement.since),
             has_former_replicas: mends && !placement.former.is_empty(),
-            erases: !is_former && !placement.voters().any(|node| node == self.id()),
+            erases: !must_keep && !is_former && !placement.voters().any(|node| node == self.id()),
             incarnation: state.partition(partition).incarnation(self.id()),
+            keeps_all: must_keep && (!mends || state.whole_seat(partition).is_some()),
         }
     }
 
     pub(super) async fn audit(self: &Arc<Self>, partition: PartitionId) -> Result<Findings, DiskError> {
         let duty = self.duty(partition);
         let mut findings = Findings { duty, ..Findings::default() };
-        if !duty.mends && !duty.erases {
+        if !duty.mends && !duty.erases && !duty.keeps_all {
             return Ok(findings);
         }
         let mut held = self.host.blocks.list(partition).await?;
+        if duty.keeps_all {
+            let _ = self.refer_to_all(partition, &held, duty.mends).await;
+            findings.look_again_in(RETRY_PAUSE);
+            return Ok(findings);
+        }
         held.sort_unstable();
         let mut needed = vec![false; held.len()];
-        let mut scan = Needs::new(partition, &[]);
+        let mut scan = Needs { skips_holes: probe::rule("audit_steps_over_holes"), ..Needs::new(partition, &[]) };
         while duty.mends
             && let Some((hash, need)) = scan.next(self).await?
         {
@@ -109,7 +118,7 @@ impl Cluster {
         }
         let unneeded: Vec<_> =
             held.into_iter().zip(needed).filter(|(_, needed)| !needed).map(|(hash, _)| hash).collect();
-        if !unneeded.is_empty() && !self.free_all(partition, duty, unneeded).await {
+        if scan.has_skipped || !unneeded.is_empty() && !self.free_all(partition, duty, unneeded).await {
             findings.look_again_in(RETRY_PAUSE);
         }
         Ok(findings)
@@ -170,23 +179,37 @@ struct Needs {
     page: std::iter::Peekable<std::vec::IntoIter<(Bytes, rows::Head)>>,
     /// Where the next page starts, unless the last one has been read.
     from: Option<Bytes>,
+    /// Otherwise it fails at a hole.
+    skips_holes: bool,
+    has_skipped: bool,
 }
 
 impl Needs {
     /// Covers the hashes that start with these bytes.
     fn new(partition: PartitionId, hash: &[u8]) -> Self {
         let prefix = Key::new(partition, Kind::REFERENCE, &[hash]).name;
-        Self { partition, prefix, page: Vec::new().into_iter().peekable(), from: Some(Bytes::new()) }
+        let page = Vec::new().into_iter().peekable();
+        Self { partition, prefix, page, from: Some(Bytes::new()), skips_holes: false, has_skipped: false }
+    }
+
+    async fn turn_page(&mut self, cluster: &Cluster, from: &[u8]) -> Result<(), DiskError> {
+        let mut names = rows::names_with(&self.prefix, from);
+        let hole = cluster.replica.state().partition(self.partition).damage.holes.within(names.clone()).next();
+        let hole = hole.filter(|_| self.skips_holes);
+        names.end = hole.as_ref().map_or(names.end, |hole| hole.start.clone());
+        let page = rows::scan_heads_in(&*cluster.host.store, self.partition, names, PAGE).await?;
+        self.has_skipped |= hole.is_some();
+        self.from = page.get(PAGE - 1).map(|(name, _)| rows::successor(name)).or(hole.map(|hole| hole.end));
+        self.page = page.into_iter().peekable();
+        Ok(())
     }
 
     async fn next(&mut self, cluster: &Cluster) -> Result<Option<(BlockHash, Need)>, DiskError> {
         let mut found: Option<(BlockHash, Need)> = None;
         loop {
-            if self.page.peek().is_none() {
+            while self.page.peek().is_none() {
                 let Some(from) = self.from.take() else { return Ok(found) };
-                let page = rows::scan_heads(&*cluster.host.store, self.partition, &from, &self.prefix, PAGE).await?;
-                self.from = page.last().filter(|_| page.len() == PAGE).map(|(name, _)| rows::successor(name));
-                self.page = page.into_iter().peekable();
+                self.turn_page(cluster, &from).await?;
             }
             let Some((name, row)) = self.page.peek() else { return Ok(found) };
             let (key, time) = (Key { partition: self.partition, name: name.clone() }, row.stamp.time);

@@ -22,6 +22,7 @@ mod check;
 mod crowd;
 mod format;
 mod holdings;
+mod keep;
 mod mend;
 mod place;
 mod race;

@@ -125,9 +125,17 @@ impl Cluster {
         references.into_iter().zip(look_dead).filter(|(_, dead)| *dead).map(|(reference, _)| reference).collect()
     }
 
-    async fn prove_dead(self: &Arc<Self>, partition: PartitionId, references: Vec<Reference>) -> Vec<Reference> {
+    async fn prove_dead(self: &Arc<Self>, partition: PartitionId, mut references: Vec<Reference>) -> Vec<Reference> {
         if !probe::rule("release_needs_quorum") {
             return references;
+        }
+        // Should two replicas be lost, whatever the third holds is live again. So it too must be done with the version.
+        let keepers = self.layout().and_then(|layout| Some(layout.placement(partition)?.keepers()));
+        for node in keepers.into_iter().flatten().filter(|_| probe::rule("release_waits_for_the_third")) {
+            references = if self.is_up(node) { self.screen(node, references).await } else { Vec::new() };
+            if references.is_empty() {
+                return references;
+            }
         }
         let question = || RuleOutClaims(references.iter().map(|it| it.claim.clone()).collect());
         let Ok(votes) = self.gather(partition, Fanout::Nearest, question).await else { return Vec::new() };

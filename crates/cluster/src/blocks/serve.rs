@@ -54,7 +54,7 @@ fn require(well_formed: bool) -> Result<(), Refusal> {
 
 /// A reference means the same under any stamp, and so does its tombstone. So one that comes too late for the fence
 /// need not be refused: it is stamped again.
-fn record(txn: &mut Txn, reference: &Reference, time: u64) {
+pub(super) fn record(txn: &mut Txn, reference: &Reference, time: u64) {
     let key = reference.key();
     let marks = txn.state().partition(key.partition).marks;
     let writer = short_hash(&[&key.name]);
@@ -164,7 +164,10 @@ async fn ruled_out(rows: &dyn Rows, claims: &[Claim], floor: impl Fn(&Key) -> St
 async fn screen(cluster: Arc<Cluster>, _: NodeId, ScreenClaims(claims): ScreenClaims) -> Result<Vec<bool>, Refusal> {
     require(claims.len() <= MAX_BATCH)?;
     let state = cluster.replica.state();
-    Ok(ruled_out(&*cluster.host.store, &claims, |key| state.partition(key.partition).floor_for(key)).await?)
+    let known: Vec<Claim> = claims.iter().filter(|claim| !state.hides(&claim.object)).cloned().collect();
+    let floor = |key: &Key| state.partition(key.partition).floor_for(key);
+    let mut verdicts = ruled_out(&*cluster.host.store, &known, floor).await?.into_iter();
+    Ok(claims.iter().map(|claim| !state.hides(&claim.object) && verdicts.next() == Some(true)).collect())
 }
 
 async fn rule_out(cluster: Arc<Cluster>, asker: NodeId, at: At<RuleOutClaims>) -> Result<Voted<Vec<bool>>, Refusal> {

@@ -281,7 +281,9 @@ impl<'a, Q: Question> Round<'a, Q> {
             match reply {
                 Ok(_) => cluster.health.answered(node, (Q::QUICK && leeway.is_zero()).then(|| now.elapsed())),
                 Err(Failure::Refused(Refusal::NewerLayout(epoch))) => Box::pin(cluster.reach_epoch(node, epoch)).await,
-                Err(Failure::Refused(Refusal::Fenced | Refusal::DiskFull)) => cluster.health.answered(node, None),
+                Err(Failure::Refused(Refusal::Fenced | Refusal::DiskFull | Refusal::Damaged)) => {
+                    cluster.health.answered(node, None)
+                }
                 Err(_) => cluster.missed(node),
             }
             (node, reply)

@@ -80,7 +80,11 @@ impl Cluster {
                 return Ok(Found { entry: Some(entry), seal });
             }
             let is_winner = |held: &Held| held.holding == Holding::Version(winner);
-            let Some(entry) = votes.answers().filter(|held| is_winner(held)).find_map(Held::entry) else { continue };
+            let Some(entry) = votes.answers().filter(|held| is_winner(held)).find_map(Held::entry) else {
+                let useless = votes.votes.iter().filter(|vote| vote.answer.has_lost_body).map(|vote| vote.node);
+                shunned.extend(useless.filter(|_| rule("read_goes_around_a_lost_body")));
+                continue;
+            };
             let mut holders =
                 votes.carry(|held| is_winner(held).then(|| Stored { seal, kept: Kept::held(held.vouches) }));
             let is_acknowledged = votes.answers().any(|held| is_winner(held) && held.acknowledged);

@@ -139,7 +139,7 @@ impl Cluster {
         self.members().iter().map(Into::into).collect()
     }
 
-    pub(super) fn is_wanted(&self, base: &Layout, node: NodeId) -> bool {
+    pub(crate) fn is_wanted(&self, base: &Layout, node: NodeId) -> bool {
         let retired_in = base.retired.iter().find(|retired| retired.node.id == node).map(|retired| retired.version);
         let wish = self.bulletin.get(&name_of(STAGED, node)).and_then(|wish| postcard::from_bytes(&wish).ok());
         !self.is_expelled(node)

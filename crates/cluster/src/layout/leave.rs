@@ -24,7 +24,7 @@ impl Call for AskEmptied {
 
 pub(super) fn routes(router: &mut Router) {
     router.on(|cluster, _, AskEmptied| async move {
-        let has_entries = |partition| cluster.replica.tree(partition).is_none_or(|tree| tree.root().count > 0);
+        let has_entries = |partition| cluster.replica.holds_any(partition);
         Ok(cluster.stored_bytes() == 0 && !(0..cluster.partitions()).map(PartitionId).any(has_entries))
     });
 }
@@ -42,10 +42,8 @@ pub(super) async fn run(cluster: Arc<Cluster>) {
         if tidy_at == Some(state.epoch()) || !cluster.replica.has_trees() {
             continue;
         }
-        let holds_something = |partition| {
-            state.partition(partition).marks != Marks::default()
-                || cluster.replica.tree(partition).is_none_or(|tree| tree.root().count > 0)
-        };
+        let holds_something =
+            |partition| state.partition(partition).marks != Marks::default() || cluster.replica.holds_any(partition);
         let partitions = (0..cluster.partitions()).map(PartitionId);
         let left: Vec<_> =
             partitions.filter(|&partition| has_left(&state, partition) && holds_something(partition)).collect();

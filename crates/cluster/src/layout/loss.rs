@@ -3,6 +3,7 @@
 //! No node can tell "gone for good" from "cut off", so this is the one place where safety rests on an operator's word.
 //! A node counts as gone only if it has been staged for removal and does not answer, or says itself that its disk has
 //! forgotten. The others then join from the replica that is left, and what only the lost two had acknowledged is lost.
+//! The same goes for the names at which two replicas are damaged. Whatever any disk can still read is kept.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -10,8 +11,11 @@ use std::{
 };
 
 use cobble_model::{
-    Epoch, Layout, NodeId, PartitionId,
+    Epoch, Kind, Layout, NodeId, PartitionId, Placement,
+    damage::ALL_NAMES,
     layout::{Elector, Step, Upkeep},
+    probe::rule,
+    ranges::{Ranges, in_two},
 };
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
@@ -20,11 +24,14 @@ use tokio::time::timeout;
 use super::POLL_LIMIT;
 use crate::{
     Cluster, Error, Result,
+    replica::{Txn, rows},
     rpc::{Call, Refusal, Router},
 };
 
 /// A node that has just started on an empty disk may need several polls' time to find its cluster, past dead contacts.
 const MAX_TELLINGS: usize = 6;
+/// What a reply spends on naming damage.
+const MAX_DAMAGE_BYTES: usize = 512 << 10;
 
 #[derive(Serialize, Deserialize)]
 struct AskDamage;
@@ -34,6 +41,7 @@ struct Damage {
     life: u64,
     /// `None` if it has forgotten everything.
     joining: Option<BTreeSet<PartitionId>>,
+    names: BTreeMap<PartitionId, Ranges>,
 }
 
 impl Call for AskDamage {
@@ -44,8 +52,16 @@ impl Call for AskDamage {
 #[derive(Serialize, Deserialize)]
 struct AcceptLoss {
     epoch: Epoch,
-    /// With the number of replicas that are left to join from: one or none.
-    lost: BTreeMap<PartitionId, usize>,
+    lost: BTreeMap<PartitionId, Lost>,
+    /// Nobody goes on before all know of the loss, or one could discard a leftover on the word of another's guess.
+    all_know: bool,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Lost {
+    /// The replicas that are left to join from.
+    left: usize,
+    names: Ranges,
 }
 
 impl Call for AcceptLoss {
@@ -59,17 +75,39 @@ pub(super) fn routes(router: &mut Router) {
         let own = state.own_partitions().map(|(partition, _)| partition);
         let joining =
             (!state.disk.forgot).then(|| own.filter(|&partition| state.partition(partition).joining).collect());
-        Ok(Damage { life: cluster.life().await?, joining })
+        let damaged = cluster.damaged_partitions();
+        let names = |&it: &PartitionId| state.partition(it).damage.names().shortened(MAX_DAMAGE_BYTES / damaged.len());
+        let names = damaged.iter().map(|partition| (*partition, names(partition))).collect();
+        Ok(Damage { life: cluster.life().await?, joining, names })
     });
-    router.on(|cluster, operator, AcceptLoss { epoch, lost }| async move {
+    router.on(|cluster, operator, AcceptLoss { epoch, mut lost, all_know }| async move {
         cluster.reach_epoch(operator, epoch).await;
         let mut changes = cluster.replica.changes();
         let is_ready = async { changes.wait_for(|state| state.is_sound() && state.epoch() >= epoch).await.is_ok() };
         if timeout(POLL_LIMIT, is_ready).await != Ok(true) {
             return Err(Refusal::NotCounting);
         }
-        lost.into_iter().for_each(|(partition, left)| cluster.force_join(partition, left));
-        Ok(())
+        let own: BTreeSet<PartitionId> = cluster.replica.state().own_partitions().map(|(it, _)| it).collect();
+        if all_know {
+            lost.retain(|partition, _| own.contains(partition));
+            for (partition, Lost { left, .. }) in lost {
+                cluster.force_join(partition, left.min(2));
+                cluster.force_mending(partition);
+            }
+            return Ok(());
+        }
+        let note = move |txn: &mut Txn| {
+            for (partition, Lost { names, .. }) in lost {
+                let references = names.within(rows::all_with(vec![Kind::REFERENCE.0].into()));
+                let id = txn.state().id;
+                let holds = txn.state().placement(partition).is_some_and(|at| at.holders().any(|node| node == id));
+                txn.change_partition(partition, |state| {
+                    state.lost_references.extend(references.filter(|_| holds && rule("accepted_loss_keeps_blocks")));
+                    state.accepted_loss.extend(names.iter().filter(|_| own.contains(&partition)));
+                });
+            }
+        };
+        cluster.replica.update(Vec::new(), note).await
     });
 }
 
@@ -90,15 +128,27 @@ impl Survey {
         Ok(Self { gone: nodes.into_iter().filter(is_gone).collect(), layout, answers })
     }
 
-    fn lost(&self) -> BTreeMap<PartitionId, usize> {
-        let left = self.layout.partitions().map(|(partition, placement)| {
-            let remembers = |node: &&NodeId| match self.answers.get(node) {
-                Some(damage) => damage.joining.as_ref().is_some_and(|joining| !joining.contains(&partition)),
-                None => !self.gone.contains(node),
-            };
-            (partition, placement.keepers().iter().filter(remembers).count())
-        });
-        left.filter(|&(_, left)| left < 2).collect()
+    /// The names of a partition that this node no longer knows about, unless it has forgotten them all.
+    fn damaged_names(&self, node: NodeId, partition: PartitionId) -> Option<Ranges> {
+        match self.answers.get(&node) {
+            Some(Damage { joining: Some(joining), names, .. }) if !joining.contains(&partition) => {
+                Some(names.get(&partition).cloned().unwrap_or_default())
+            }
+            None if !self.gone.contains(&node) => Some(Ranges::default()),
+            _ => None,
+        }
+    }
+
+    fn loss_in(&self, partition: PartitionId, placement: &Placement) -> Option<Lost> {
+        let damaged = placement.keepers().map(|node| self.damaged_names(node, partition));
+        let left = damaged.iter().flatten().count();
+        let names = in_two(damaged.map(|names| names.unwrap_or_else(|| ALL_NAMES.into())));
+        (!names.is_empty()).then_some(Lost { left, names })
+    }
+
+    fn lost(&self) -> BTreeMap<PartitionId, Lost> {
+        let lost = |(partition, placement)| Some((partition, self.loss_in(partition, placement)?));
+        self.layout.partitions().filter_map(lost).collect()
     }
 
     /// The electors that answered in a life which the layout does not name.
@@ -141,16 +191,24 @@ impl Cluster {
         }
 
         let layout = self.layout().ok_or(Error::NoLayout)?;
-        let voters = partitions.iter().filter_map(|&partition| layout.placement(partition)).flat_map(|at| at.voters());
-        let mut untold: BTreeSet<NodeId> = voters.filter(|node| !survey.gone.contains(node)).collect();
-        let accept = AcceptLoss { epoch: layout.epoch, lost };
+        let placements = partitions.iter().filter_map(|&partition| layout.placement(partition));
+        let former = placements.clone().flat_map(|at| at.holders()).filter(|node| survey.answers.contains_key(node));
+        let voters = placements.flat_map(|at| at.voters()).filter(|node| !survey.gone.contains(node));
+        let holders: BTreeSet<NodeId> = voters.chain(former).collect();
+        let mut accept = AcceptLoss { epoch: layout.epoch, lost, all_know: false };
+        self.tell_all(holders.clone(), &accept).await?;
+        accept.all_know = true;
+        self.tell_all(holders, &accept).await.map(|()| partitions)
+    }
+
+    async fn tell_all(self: &Arc<Self>, mut untold: BTreeSet<NodeId>, accept: &AcceptLoss) -> Result<()> {
         for _ in 0..MAX_TELLINGS {
-            let told = self.poll(untold.clone(), &accept).await;
+            let told = self.poll(untold.clone(), accept).await;
             untold.retain(|node| !told.contains(&(*node, ())));
         }
         match untold.first() {
             Some(node) => Err(Error::Refused(format!("node {node} could not be told; run this again once it answers"))),
-            None => Ok(partitions),
+            None => Ok(()),
         }
     }
 }

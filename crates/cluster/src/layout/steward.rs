@@ -58,6 +58,8 @@ async fn progress(
     let (state, mut progress) = (cluster.replica.state(), Progress::default());
     for (partition, placement) in state.own_partitions().filter(|(_, placement)| placement.is_moving()) {
         match (state.whole_seat(partition), placement.old) {
+            // Only the old replicas may be able to mend it.
+            _ if cluster.is_damaged(partition) && probe::rule("move_waits_for_mending") => {}
             (Some(_), Some(_)) if !cluster.has_just_joined(partition) => progress.joined.extend([partition]),
             (Some(_), None) if cluster.blocks_complete(partition) => progress.filled.extend([partition]),
             _ => {}

@@ -125,7 +125,9 @@ pub(crate) async fn enter_generation(store: &dyn Store, settings: &Settings) -> 
             changes.insert(Table::Bulletin.key(&[&name]), Some(encode(&record)));
         }
     }
-    store.commit(Batch { rows: changes.into_iter().collect(), ..Batch::default() }).await?;
+    let mut batch = Batch { rows: changes.into_iter().collect(), ..Batch::default() };
+    crate::replica::add_copies(&mut batch);
+    store.commit(batch).await?;
     Ok(wanted)
 }
 

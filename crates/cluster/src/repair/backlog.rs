@@ -89,7 +89,7 @@ impl Cluster {
         figures.refilled.retain(|&partition| !self.blocks_complete(partition));
         let is_recovering = |partition: PartitionId| {
             state.whole_seat(partition).is_none()
-                || self.repair.doubts.is_damaged(partition)
+                || self.is_damaged(partition)
                 || figures.missing.contains_key(&partition)
                 || figures.refilled.contains(&partition)
         };
@@ -100,7 +100,7 @@ impl Cluster {
     pub fn damaged_partitions(&self) -> Vec<PartitionId> {
         let state = self.replica.state();
         let own = state.own_partitions().map(|(partition, _)| partition);
-        own.filter(|&partition| self.repair.doubts.is_damaged(partition)).collect()
+        own.filter(|&partition| self.is_damaged(partition)).collect()
     }
 
     /// The partitions in which this node may not cast its vote yet. An empty disk does not even know which are its own.

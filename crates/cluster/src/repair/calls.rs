@@ -6,7 +6,9 @@ use bytes::Bytes;
 use cobble_host::{Class, net::MAX_MESSAGE};
 use cobble_model::{
     Entry, Epoch, Marks, PartitionId,
+    damage::Damage,
     position::{Memory, Position},
+    ranges::Ranges,
     tree::{Fingerprint, ItemId, Span},
 };
 use serde::{Deserialize, Serialize};
@@ -156,8 +158,26 @@ pub(super) struct Opened {
 #[derive(Serialize, Deserialize)]
 pub(super) struct Offer {
     pub standing: Standing,
+    pub damage: SourceDamage,
     /// `None` if the roots are equal.
     pub outline: Option<Outline>,
+}
+
+/// Where a source's snapshot proves nothing. The ranges may cover more than they need to.
+#[derive(Serialize, Deserialize)]
+pub(super) struct SourceDamage {
+    /// What it lacks here, it may have lost.
+    pub names: Ranges,
+    /// What it holds here is only leftovers.
+    pub holes: Ranges,
+}
+
+impl SourceDamage {
+    /// Outside a join, which comes seldom, it matters only whether there are any names.
+    pub(super) fn new(damage: &Damage, is_for_join: bool) -> Self {
+        let (for_names, for_holes) = if is_for_join { (256 << 10, 256 << 10) } else { (0, 16 << 10) };
+        Self { names: damage.names().shortened(for_names), holes: damage.holes.clone().shortened(for_holes) }
+    }
 }
 
 /// What a replica knows of a partition besides its entries.

@@ -5,6 +5,7 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
+use cobble_host::DiskError;
 use cobble_model::{
     Entry, Key, Marks, NodeId, PartitionId, Stamp,
     probe::{reached, rule},
@@ -152,8 +153,11 @@ impl Cluster {
         let mut removed = 0;
         while entries.bookmark().is_some() {
             let page = entries.page(&*self.replica.store, REMOVAL_BYTES).await?.into_iter();
-            let found: Vec<_> =
-                page.filter(|(key, entry)| doomed(key, entry)).map(|(key, entry)| (key, entry.stamp)).collect();
+            if let Some((key, _)) = entries.unreadable.drain(..).find(|(key, _)| !self.has_lost_body(key)) {
+                return Ok(self.doubt_if_damaged(key.partition, Err(DiskError::BadValue(key.name)))?);
+            }
+            let is_doomed = |(key, entry): &(Key, Entry)| doomed(key, entry) && !self.replica.state().hides(key);
+            let found: Vec<_> = page.filter(is_doomed).map(|(key, entry)| (key, entry.stamp)).collect();
             if found.is_empty() {
                 continue;
             }

@@ -4,7 +4,11 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use cobble_model::{Epoch, NodeId, PartitionId, Stamp, marks::covered, probe::reached};
+use cobble_model::{
+    Epoch, NodeId, PartitionId, Stamp,
+    marks::covered,
+    probe::{reached, rule},
+};
 use parking_lot::Mutex;
 
 use super::pull::{Pull, Terms};
@@ -57,11 +61,15 @@ pub(super) fn marks_wait_for(cluster: &Cluster, state: &State, partition: Partit
 /// `before` is this replica's state from before the source took its snapshot.
 pub(super) async fn note_pulls(cluster: &Arc<Cluster>, before: &State, pulls: Vec<Pull>) -> Result<(), Refusal> {
     let mut finished = Vec::with_capacity(pulls.len());
-    for Pull { terms, standing, .. } in pulls {
+    for Pull { terms, standing, damage, .. } in pulls {
         let Terms { seat, own_incarnation, source, .. } = terms;
         let covered = covered(before.partition(seat.partition).marks.fence, standing.marks.fence);
         let pulled = Pulled { since: seat.since, own_incarnation, covered, source_floor: standing.marks.floor };
-        cluster.repair.floors.pulled.lock().insert((seat.partition, source), pulled);
+        // The source may have been unable to send an entry, or this replica to take one.
+        let is_whole = damage.names.is_empty() && before.partition(seat.partition).damage.is_empty();
+        if is_whole || !rule("damage_holds_floors") {
+            cluster.repair.floors.pulled.lock().insert((seat.partition, source), pulled);
+        }
         finished.push((terms, standing.incarnations));
     }
     let owner = cluster.clone();

@@ -13,7 +13,7 @@ use cobble_host::DiskError;
 use cobble_model::{
     NodeId, PartitionId,
     id::short_hash,
-    probe::reached,
+    probe::{reached, rule},
     tree::{Span, likeliest_gaps},
 };
 use futures::{
@@ -153,6 +153,9 @@ async fn serve(cluster: Arc<Cluster>, puller: NodeId, call: Fill) -> Result<Pack
     let gaps = call.gaps.into_iter().filter(|gap| gap.first <= gap.last).take(MAX_GAPS).collect::<Vec<_>>();
     let read = async |view: Option<View>| {
         let view = view.ok_or(Refusal::NotCounting)?;
+        if !state.partition(view.partition).damage.holes.is_empty() && rule("leftovers_are_not_pulled") {
+            return Ok(Default::default());
+        }
         let cleared = state.partition(view.partition).marks.cleared.time;
         Ok::<_, Refusal>(cluster.doubt_if_damaged(view.partition, read_gaps(&view, &gaps, cleared).await)?)
     };

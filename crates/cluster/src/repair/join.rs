@@ -1,7 +1,8 @@
-//! Joining a partition: with an empty, old or damaged disk, or as the newcomer of a move.
+//! Joining a partition: with an empty or old disk, or as the newcomer of a move.
 //!
 //! Invariant: a replica that may have forgotten something counts in no quorum and serves no pull. It takes a new
-//! incarnation, makes itself a copy of one source, merges a second, and takes over their marks. Then it counts.
+//! incarnation, merges two sources, and takes over their marks. Then it counts, except in the holes that it opens where a
+//! source was damaged, and at whatever it holds that neither source does.
 //!
 //! A newcomer has forgotten nothing, so it counts as soon as it has the old replicas' fence, and pulls afterwards.
 
@@ -11,19 +12,33 @@ use std::{
     time::Duration,
 };
 
-use cobble_model::{Epoch, Marks, NodeId, PartitionId, probe::rule};
+use cobble_host::DiskError;
+use cobble_model::{
+    Epoch, Key, Marks, NodeId, PartitionId, Stamp,
+    damage::ALL_NAMES,
+    probe::rule,
+    ranges::{Ranges, only},
+    tree::{Item, Span},
+};
 use futures::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::{
+    ENTRIES_PER_CHANGE,
     calls::{Enquire, Standing},
-    pull::{Mode, Pull, PullError},
+    pacer::MAX_PAGE,
+    pull::{Mode, Pull, PullError, Surplus},
     round::{Order, pull_all},
 };
 use crate::{
     Cluster, Result,
-    replica::{State, Txn, calls::Seat},
+    replica::{
+        State, Txn,
+        calls::Seat,
+        index::{self, Entries},
+        rows,
+    },
     rpc::Refusal,
 };
 
@@ -55,6 +70,53 @@ struct Join {
     /// The peers that can be sources, with what each said.
     sources: Vec<(NodeId, Standing)>,
     forgot: bool,
+    /// Of the sources that have been pulled so far: their marks, their damage, and what none of them held.
+    marks: Marks,
+    holes: Ranges,
+    strays: Option<BTreeSet<Item>>,
+    outranked: Vec<(Key, Stamp)>,
+}
+
+impl Join {
+    fn note(&mut self, Pull { standing, damage, surplus, .. }: Pull) {
+        self.marks.inherit(&standing.marks);
+        self.holes.extend(damage.names.iter().filter(|_| rule("join_inherits_holes")));
+        let Surplus { extras, outranked } = surplus.into_inner();
+        self.outranked.extend(outranked);
+        self.strays = Some(self.strays.as_ref().map_or_else(|| extras.clone(), |earlier| earlier & &extras));
+    }
+
+    /// A source's version must not be missing because a stray or an edit stood in its way, and was then dropped.
+    async fn hide_missed(&mut self, cluster: &Cluster) -> Result<(), DiskError> {
+        let (_, rows) = cluster.replica.unguarded_snapshot().await;
+        for some in self.outranked.chunks(ENTRIES_PER_CHANGE) {
+            let held = rows::heads(&*rows, some.iter().map(|(key, _)| key)).await?;
+            let missed =
+                some.iter().zip(held).filter(|((_, stamp), held)| held.as_ref().is_none_or(|it| it.stamp < *stamp));
+            self.holes.extend(
+                missed.map(|((key, _), _)| only(&key.name)).filter(|_| rule("join_misses_nothing_behind_a_stray")),
+            );
+        }
+        Ok(())
+    }
+
+    /// An old disk may hold a version that was never acknowledged, and that a floor is about to pass.
+    async fn hide_strays(&mut self, cluster: &Cluster) -> Result<(), DiskError> {
+        let (partition, strays) = (self.seat.partition, self.strays.take().unwrap_or_default());
+        let (state, rows) = cluster.replica.unguarded_snapshot().await;
+        for time in BTreeSet::from_iter(strays.iter().map(|item| item.time)) {
+            let mut entries = Entries::new(partition, Span::at(time));
+            while entries.bookmark().is_some() {
+                let page = entries.page(&*rows, MAX_PAGE).await?.into_iter();
+                let found = page.filter(|(key, entry)| strays.contains(&index::item(key, entry.stamp, entry.head())));
+                self.holes.extend(found.map(|(key, _)| only(&key.name)));
+            }
+            self.holes.extend(entries.unreadable.iter().map(|(key, _)| only(&key.name)));
+        }
+        // They were not compared.
+        self.holes.extend(state.partition(partition).damage.lost_bodies.iter().map(|name| only(name)));
+        Ok(())
+    }
 }
 
 impl Cluster {
@@ -165,7 +227,15 @@ pub(super) async fn find_sources(
 
 async fn enquire(cluster: &Arc<Cluster>, candidates: Vec<NodeId>, seats: &[Seat]) -> Vec<Join> {
     let sources = find_sources(cluster, candidates, seats).await;
-    let join = |(&seat, sources): (&Seat, _)| Join { seat, sources, forgot: false };
+    let join = |(&seat, sources): (&Seat, _)| Join {
+        seat,
+        sources,
+        forgot: false,
+        marks: Marks::default(),
+        holes: Ranges::default(),
+        strays: None,
+        outranked: Vec::new(),
+    };
     seats.iter().zip(sources).map(join).collect()
 }
 
@@ -185,7 +255,7 @@ async fn prepare(cluster: &Arc<Cluster>, mut joins: Vec<Join>) -> Result<Vec<Joi
             let enters =
                 placement.newcomers().any(|node| node == id) && txn.state().partition(partition).entered != since;
             // What a newcomer holds from an earlier time as a replica may have been deleted and purged since.
-            if enters && owner.replica.tree(partition).is_none_or(|tree| tree.root().count > 0) {
+            if enters && owner.replica.holds_any(partition) {
                 txn.erase_entries(partition);
             }
             txn.change_partition(partition, |state| {
@@ -216,15 +286,13 @@ async fn prepare(cluster: &Arc<Cluster>, mut joins: Vec<Join>) -> Result<Vec<Joi
 
 async fn pull_and_finish(cluster: &Arc<Cluster>, sources: &[NodeId], joins: Vec<Join>) -> Result<(), PullError> {
     let before = cluster.replica.state();
-    let mut pulled: BTreeMap<PartitionId, (Join, Marks)> =
-        joins.into_iter().map(|join| (join.seat.partition, (join, Marks::default()))).collect();
+    let mut pulled: BTreeMap<PartitionId, Join> = joins.into_iter().map(|join| (join.seat.partition, join)).collect();
     let sources = if rule("join_from_both") { sources } else { &sources[..sources.len().min(1)] };
-    for (turn, &source) in sources.iter().enumerate() {
-        let order = |(join, marks): &(Join, Marks)| {
-            // An old disk may hold a version that was never acknowledged, and that a floor is about to pass.
-            let mirrors = turn == 0 && join.forgot && sources.len() > 1 && rule("join_mirrors_first_source");
-            let mode = if mirrors { Mode::Mirror } else { Mode::Join { earlier_floor: marks.floor } };
-            Order { seat: join.seat, mode, announces: join.forgot }
+    for &source in sources {
+        let order = |join: &Join| Order {
+            seat: join.seat,
+            mode: Mode::Join { earlier_floor: join.marks.floor },
+            announces: join.forgot,
         };
         let orders: Vec<Order> = pulled.values().map(order).collect();
         let pulls = tokio::select! {
@@ -232,31 +300,37 @@ async fn pull_and_finish(cluster: &Arc<Cluster>, sources: &[NodeId], joins: Vec<
             pulls = pull_all(cluster, source, &orders) => pulls?,
             () = cluster.until_away(source) => return Ok(()),
         };
-        let advance = |Pull { terms, standing, .. }| {
-            let (join, mut marks) = pulled.remove(&terms.seat.partition)?;
-            marks.inherit(&standing.marks);
-            Some((terms.seat.partition, (join, marks)))
+        let advance = |pull: Pull| {
+            let mut join = pulled.remove(&pull.terms.seat.partition)?;
+            join.note(pull);
+            Some((join.seat.partition, join))
         };
         pulled = pulls.into_iter().filter_map(advance).collect();
     }
+    for join in pulled.values_mut() {
+        join.hide_missed(cluster).await?;
+        // After an accepted loss, strays may be all that is left.
+        let is_forced = sources.len() < 2 || before.partition(join.seat.partition).accepted_loss == ALL_NAMES.into();
+        if join.forgot && !is_forced && rule("join_keeps_no_strays") {
+            join.hide_strays(cluster).await?;
+        }
+    }
 
-    cluster
-        .repair
-        .backlog
-        .refilled(pulled.values().filter(|(join, _)| join.forgot).map(|(join, _)| join.seat.partition));
+    cluster.repair.backlog.refilled(pulled.values().filter(|join| join.forgot).map(|join| join.seat.partition));
     cluster.repair.joins.finished.lock().extend(pulled.keys().map(|&partition| (partition, Instant::now())));
     let finish = move |txn: &mut Txn| {
         let id = txn.state().id;
-        pulled.retain(|&partition, (join, marks)| {
+        pulled.retain(|&partition, join| {
             let unchanged =
                 txn.state().placement(partition).is_some_and(|placement| placement.since == join.seat.since)
                     && txn.state().partition(partition).incarnation(id) == before.partition(partition).incarnation(id)
                     && txn.state().partition(partition).joining == join.forgot;
             if unchanged {
                 txn.change_partition(partition, |state| {
-                    state.marks.inherit(marks);
+                    state.marks.inherit(&join.marks);
                     (state.joining, state.joined) = (false, join.seat.since);
                 });
+                txn.open_holes(partition, &join.holes);
             }
             unchanged
         });
@@ -264,5 +338,6 @@ async fn pull_and_finish(cluster: &Arc<Cluster>, sources: &[NodeId], joins: Vec<
     };
     let joined = cluster.replica.update(Vec::new(), finish).await?;
     cluster.repair.joins.forced.lock().retain(|partition, _| !joined.contains_key(partition));
+    cluster.repair.mending.news.notify_one();
     Ok(())
 }

@@ -7,18 +7,21 @@
 //!   snapshot, and makes one [`pull`] for each partition, as fast as the [`pacer`] and the [`restraint`] allow.
 //! - After an outage, filling the [`gaps`] comes first, and leaves little for that to find.
 //! - Finished pulls raise [`floors`], which lets [`collect`] purge tombstones, and [`bury`] turn graves into them.
-//! - The [`witness`]es of a node tell it when its disk is empty or old, and the [`scrub`] when it is damaged. It then
-//!   has to [`join`], as the newcomers of a move do.
+//! - The [`witness`]es of a node tell it when its disk is empty or old. It then has to [`join`], as the newcomers of a
+//!   move do.
+//! - A read or the [`scrub`] finds damage. What the replica cannot rebuild alone it [`mend`]s from peers' [`excerpt`]s.
 
 mod agenda;
 mod backlog;
 mod bury;
 mod calls;
 mod collect;
+mod excerpt;
 mod exchange;
 mod floors;
 mod gaps;
 mod join;
+mod mend;
 mod pacer;
 mod pull;
 mod restraint;
@@ -69,6 +72,7 @@ pub(crate) struct Repair {
     fills: gaps::Fills,
     joins: join::Joins,
     doubts: scrub::Doubts,
+    mending: mend::Mending,
     pacer: pacer::Pacer,
     backlog: backlog::Backlog,
     writer_turns: Semaphore,
@@ -88,6 +92,7 @@ impl Repair {
             fills: Default::default(),
             joins: Default::default(),
             doubts: Default::default(),
+            mending: Default::default(),
             pacer: Default::default(),
             backlog: Default::default(),
             writer_turns: Semaphore::new(WAITING_ENTRIES),
@@ -98,6 +103,7 @@ impl Repair {
 }
 
 pub(crate) fn routes(router: &mut Router) {
+    excerpt::routes(router);
     exchange::routes(router);
     gaps::routes(router);
     scrub::routes(router);
@@ -111,6 +117,7 @@ pub(crate) fn start(cluster: &Arc<Cluster>) {
     cluster.spawn(exchange::run(cluster.clone()));
     cluster.spawn(collect::raise_fences(cluster.clone()));
     cluster.spawn(scrub::run(cluster.clone()));
+    cluster.spawn(mend::run(cluster.clone()));
     cluster.spawn(keep_house(cluster.clone()));
     let cluster = cluster.clone();
     cluster.clone().spawn(async move {
@@ -125,7 +132,7 @@ pub(crate) fn start(cluster: &Arc<Cluster>) {
 /// Builds the trees, and then keeps them and the rows in trim whenever something has changed.
 async fn keep_house(cluster: Arc<Cluster>) {
     for unreadable in cluster.replica.load_trees(cluster.partitions()).await {
-        cluster.repair.doubts.raise(unreadable);
+        cluster.repair.mending.rebuild(unreadable);
     }
     let (mut purged, mut seen) = (collect::Purged::default(), None);
     loop {

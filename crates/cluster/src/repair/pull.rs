@@ -12,11 +12,12 @@ use cobble_model::{
     tree::{Fingerprint, Item, Span},
 };
 use futures::{StreamExt, stream::FuturesUnordered};
+use parking_lot::Mutex;
 
 use super::{
     ENTRIES_PER_CHANGE,
     agenda::{Agenda, Compared},
-    calls::{Descend, Doubt, Fetch, Outline, Packed, Page, Place, Standing},
+    calls::{Descend, Doubt, Fetch, Offer, Outline, Packed, Page, Place, SourceDamage, Standing},
     pacer::MAX_PAGE,
 };
 use crate::{
@@ -63,8 +64,6 @@ pub(super) enum Mode {
     Merge,
     /// Also drops what the source's floor proves dead, and takes nothing that the floor of an earlier source does.
     Join { earlier_floor: Stamp },
-    /// Ends with exactly the source's entries.
-    Mirror,
 }
 
 /// What must still hold whenever a pull changes something.
@@ -92,12 +91,23 @@ pub(super) struct Pull {
     cluster: Arc<Cluster>,
     pub terms: Terms,
     pub standing: Standing,
+    pub damage: SourceDamage,
+    pub surplus: Mutex<Surplus>,
     mode: Mode,
     snapshot: u64,
     cleared: u64,
     /// The source's weight, and the first level of its tree. Empty if nothing differs.
     weight: u128,
     outline: Vec<(Span, Fingerprint)>,
+}
+
+/// What a joiner turned out to have beyond its source.
+#[derive(Default)]
+pub(super) struct Surplus {
+    /// What it held, and the source did not.
+    pub extras: BTreeSet<Item>,
+    /// The source's versions that it did not take, since it held a later one, or another edit under the same stamp.
+    pub outranked: Vec<(Key, Stamp)>,
 }
 
 /// What the first level of the source's tree shows.
@@ -114,10 +124,21 @@ impl Pull {
         terms: Terms,
         mode: Mode,
         snapshot: u64,
-        standing: Standing,
-        outline: Option<Outline>,
+        Offer { standing, damage, outline }: Offer,
     ) -> Option<Self> {
-        let mut pull = Self { cluster, terms, standing, mode, snapshot, cleared: 0, weight: 0, outline: Vec::new() };
+        let surplus = Mutex::default();
+        let mut pull = Self {
+            cluster,
+            terms,
+            standing,
+            damage,
+            surplus,
+            mode,
+            snapshot,
+            cleared: 0,
+            weight: 0,
+            outline: Vec::new(),
+        };
         if let Some(Outline { cleared, weight, parts }) = outline {
             (pull.cleared, pull.weight, pull.outline) = (cleared, weight, parts.within(Span::ALL)?);
         }
@@ -191,6 +212,9 @@ impl Pull {
     async fn step(&self, span: Span, theirs: Fingerprint) -> Result<Vec<Compared>, PullError> {
         let Some(Compared { mine, .. }) = self.compare(&[(span, theirs)]).await?.pop() else { return Ok(Vec::new()) };
         if theirs.count == 0 {
+            if matches!(self.mode, Mode::Join { .. }) {
+                self.view()?.visit(span, self.cleared, |item| _ = self.surplus.lock().extras.insert(item)).await?;
+            }
             self.drop_extras(span, |_, _| true).await?;
             return Ok(Vec::new());
         }
@@ -210,7 +234,7 @@ impl Pull {
         let (cluster, Terms { source, seat, .. }) = (&self.cluster, self.terms);
         let mut unmatched: Vec<Item> = Vec::new();
         self.view()?.visit(span, self.cleared, |item| unmatched.push(item)).await?;
-        let (mut seen, mut bookmark, mut writes_sent) = (Fingerprint::default(), None, BTreeSet::new());
+        let (mut seen, mut bookmark) = (Fingerprint::default(), None);
         let mut wanted_bytes = usize::try_from(theirs.count).unwrap_or(usize::MAX).saturating_mul(ENTRY_BYTES);
         loop {
             let mut turn = cluster.repair.pacer.turn(source, wanted_bytes).await;
@@ -221,15 +245,14 @@ impl Pull {
 
             let _unpacked = cluster.repair.unpacked_bytes.acquire_many(turn.bytes as u32).await;
             let page = cluster.work_on_page(move || unpack(seat, &fetched.page)).await.flatten();
-            let (entries, sent) = page.ok_or(PullError::Inconsistent)?;
+            let (mut entries, sent) = page.ok_or(PullError::Inconsistent)?;
+            entries.retain(|(key, _)| !self.damage.holes.contains(&key.name) || !rule("leftovers_are_not_pulled"));
             let shared: BTreeSet<usize> = fetched.shared.into_iter().map(|position| position as usize).collect();
             let (matched, rest): (Vec<_>, Vec<_>) = (0..).zip(unmatched).partition(|(at, _)| shared.contains(at));
             seen = seen + sent + matched.iter().map(|(_, item)| item.fingerprint()).sum();
             unmatched = rest.into_iter().map(|(_, item)| item).collect();
-            if matches!(self.mode, Mode::Join { .. }) && !unmatched.is_empty() && rule("join_keeps_edits") {
-                writes_sent.extend(entries.iter().map(|(key, entry)| write_of(key, entry)));
-            }
-            cluster.take_pulled(self.terms, self.mode, entries).await?;
+            let outranked = cluster.take_pulled(self.terms, self.mode, entries).await?;
+            self.surplus.lock().outranked.extend(outranked);
 
             (bookmark, wanted_bytes) = (fetched.bookmark, MAX_PAGE);
             if bookmark.is_none() {
@@ -242,44 +265,39 @@ impl Pull {
             return Err(PullError::Inconsistent);
         }
         let extras: BTreeSet<Item> = unmatched.into_iter().take(MAX_NAMED).collect();
-        // A floor knows of every write below it, but not of every edit. An edit has its write's time, and so its span.
-        let is_extra = |key: &Key, entry: &Entry| {
-            extras.contains(&index::item(key, entry.stamp, entry.head()))
-                && !writes_sent.contains(&write_of(key, entry))
-        };
+        if matches!(self.mode, Mode::Join { .. }) {
+            self.surplus.lock().extras.extend(&extras);
+        }
+        let is_extra = |key: &Key, entry: &Entry| extras.contains(&index::item(key, entry.stamp, entry.head()));
         if extras.is_empty() { Ok(()) } else { self.drop_extras(span, is_extra).await }
     }
 
     /// Removes the entries of a span that the source lacks, where the mode says so.
     async fn drop_extras(&self, span: Span, is_extra: impl Fn(&Key, &Entry) -> bool) -> Result<(), PullError> {
         let (terms, floor) = (self.terms, self.standing.marks.floor);
-        let (span, drops): (_, fn(Stamp, &Key, Stamp) -> bool) = match self.mode {
-            Mode::Merge if rule("only_a_joiner_drops") => return Ok(()),
-            Mode::Mirror => (span, |_, _, _| true),
-            Mode::Merge | Mode::Join { .. } => {
-                (Span { last: span.last.min(floor.time), ..span }, |floor, key, stamp| {
-                    key.kind().is_collected() && join_drops(floor, stamp)
-                })
-            }
+        if matches!(self.mode, Mode::Merge) && rule("only_a_joiner_drops") {
+            return Ok(());
+        }
+        let may_be_lost = |key: &Key| self.damage.names.contains(&key.name) && rule("lost_is_not_purged");
+        let doomed = |key: &Key, entry: &Entry| {
+            key.kind().is_collected() && join_drops(floor, entry.stamp) && is_extra(key, entry) && !may_be_lost(key)
         };
-        let doomed = |key: &Key, entry: &Entry| drops(floor, key, entry.stamp) && is_extra(key, entry);
-        let entries = Entries::new(terms.seat.partition, span);
+        let entries = Entries::new(terms.seat.partition, Span { last: span.last.min(floor.time), ..span });
         self.cluster.remove_entries(entries, doomed, move |state| terms.check(state)).await.map(drop)
     }
 }
 
-/// The same for a write and all its edits.
-fn write_of(key: &Key, entry: &Entry) -> Item {
-    index::item(key, entry.stamp.unedited(), None)
-}
-
 impl Cluster {
+    /// In a join, it returns the versions that were [outranked](Surplus::outranked).
     pub(super) async fn take_pulled(
         self: &Arc<Self>,
         terms: Terms,
         mode: Mode,
         mut entries: Vec<(Key, Entry)>,
-    ) -> Result<(), PullError> {
+    ) -> Result<Vec<(Key, Stamp)>, PullError> {
+        let (mut outranked, state) = (Vec::new(), self.replica.state());
+        entries.retain(|(key, _)| !state.hides(key));
+        drop(state);
         // A replica that is joining is of no use until it has everything, so only the disk itself stops it.
         let (room, offered) = (self.room(), entries.len());
         let room = if matches!(mode, Mode::Merge) { room } else { room.beyond_capacity() };
@@ -290,13 +308,15 @@ impl Cluster {
             let (keys, count) = (some.iter().map(|(key, _)| key.clone()).collect(), some.len() as u64);
             let cluster = self.clone();
             let change = move |txn: &mut Txn| terms.check(txn.state()).map(|()| take(&cluster, txn, mode, some));
-            let disputed = self.update_in_background(keys, change).await??;
+            let mut refused = self.update_in_background(keys, change).await??;
             self.repair.backlog.pulled(terms.seat.partition, count);
-            if let Some((key, stamp)) = disputed {
+            if matches!(mode, Mode::Join { .. }) {
+                outranked.append(&mut refused);
+            } else if let Some((key, stamp)) = refused.pop() {
                 self.settle_dispute(&key, stamp).await;
             }
         }
-        outcome
+        outcome.map(|()| outranked)
     }
 }
 
@@ -308,9 +328,9 @@ fn unpack(seat: Seat, packed: &Packed<Page>) -> Option<(Vec<(Key, Entry)>, Finge
     Some((entries, sum))
 }
 
-/// Returns a live version that this replica's own floor calls dead, if there was one.
-fn take(cluster: &Cluster, txn: &mut Txn, mode: Mode, entries: Vec<(Key, Entry)>) -> Option<(Key, Stamp)> {
-    let mut disputed = None;
+/// Returns the live versions that this replica's own floor calls dead, or in a join those that were outranked.
+fn take(cluster: &Cluster, txn: &mut Txn, mode: Mode, entries: Vec<(Key, Entry)>) -> Vec<(Key, Stamp)> {
+    let mut refused = Vec::new();
     for (key, entry) in entries {
         if !rule("pull_everything") && entry.stamp > txn.state().partition(key.partition).marks.fence {
             continue;
@@ -320,13 +340,15 @@ fn take(cluster: &Cluster, txn: &mut Txn, mode: Mode, entries: Vec<(Key, Entry)>
             Mode::Join { earlier_floor } if key.kind().is_collected() => earlier_floor,
             _ => txn.state().partition(key.partition).floor_for(&key),
         };
-        if matches!(mode, Mode::Mirror) || takes_pulled(floor, held, entry.stamp) {
+        if takes_pulled(floor, held, entry.stamp) || txn.is_restored_by(&key, &entry) {
             cluster.expect_copy(txn, &key, entry.stamp);
             txn.replace(&key, Some(&entry));
         } else if held.is_none() && !key.kind().is_mortal(entry.version()) && matches!(mode, Mode::Merge) {
             reached("pulled_entry_is_dead");
-            disputed = Some((key, entry.stamp));
+            refused.push((key, entry.stamp));
+        } else if held >= Some(entry.stamp) && matches!(mode, Mode::Join { .. }) {
+            refused.push((key, entry.stamp));
         }
     }
-    disputed
+    refused
 }

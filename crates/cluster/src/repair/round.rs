@@ -114,7 +114,7 @@ async fn open(cluster: &Arc<Cluster>, source: NodeId, orders: &[Order]) -> Resul
         let source_incarnation = *offer.standing.incarnations.get(index)?;
         let own_incarnation = state.partition(seat.partition).incarnation(state.id);
         let terms = Terms { seat, own_incarnation, source, source_incarnation };
-        Some((order, Pull::new(cluster.clone(), terms, order.mode, opened.snapshot, offer.standing, offer.outline)?))
+        Some((order, Pull::new(cluster.clone(), terms, order.mode, opened.snapshot, offer)?))
     });
     Ok(pulls.collect())
 }

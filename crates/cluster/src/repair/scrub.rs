@@ -1,36 +1,30 @@
 //! Finding lost and rotten rows.
 //!
 //! An entry is three rows and a share of a leaf, so each of them checks the others: all four must sum to the same
-//! fingerprint. A replica that fails has forgotten something. It erases the partition and joins again, but only while
-//! both other replicas can serve it, since until then its good rows are worth more than its bad ones cost.
+//! fingerprint. A partition that fails is rebuilt and [mended](super::mend).
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::Arc,
-    time::Duration,
-};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use cobble_host::DiskError;
 use cobble_model::{
-    Key, NodeId, PartitionId, Stamp,
+    Key, PartitionId, Stamp,
+    damage::{ALL_NAMES, Damage},
     id::short_hash,
-    probe::{reached, rule},
+    probe::rule,
     tree::{Fingerprint, Span},
 };
-use futures::future::join_all;
 use parking_lot::Mutex;
 use tokio::{
     sync::Notify,
     time::{Instant, sleep, timeout},
 };
 
-use super::{calls::Doubt, join::find_sources};
+use super::calls::Doubt;
 use crate::{
     Cluster,
     replica::{
-        Txn, View,
-        calls::Seat,
+        View,
         index::{self, Entries},
         rows,
     },
@@ -41,15 +35,13 @@ const PAGE_BYTES: usize = 256 << 10;
 const PAGE_ROWS: usize = 1024;
 /// A routine scrub rests this many times as long as it reads, and so takes a tenth of a disk that is slow or busy.
 const REST: u32 = 9;
-/// The pause after each look at a partition in doubt, which may have to wait long for both its sources.
+/// The pause after each look at the partitions in doubt.
 const DOUBT_PAUSE: Duration = Duration::from_secs(2);
 
 /// The partitions to look at before their turn.
 #[derive(Default)]
 pub(super) struct Doubts {
     raised: Mutex<BTreeSet<PartitionId>>,
-    /// Those that are known to be damaged.
-    proven: Mutex<BTreeSet<PartitionId>>,
     news: Notify,
 }
 
@@ -57,21 +49,6 @@ impl Doubts {
     pub(super) fn raise(&self, partition: PartitionId) {
         self.raised.lock().insert(partition);
         self.news.notify_one();
-    }
-
-    fn prove(&self, partition: PartitionId) {
-        if self.proven.lock().insert(partition) {
-            reached("damaged_rows");
-            tracing::warn!(
-                partition = partition.0,
-                "rows are lost or rotten; refilling the partition from other nodes"
-            );
-        }
-        self.news.notify_one();
-    }
-
-    pub(super) fn is_damaged(&self, partition: PartitionId) -> bool {
-        self.proven.lock().contains(&partition)
     }
 }
 
@@ -83,30 +60,26 @@ pub(super) fn routes(router: &mut Router) {
 }
 
 impl Cluster {
-    /// Whether this node could lose all its rows right now, and join all its partitions again.
-    pub async fn can_be_refilled(self: &Arc<Self>) -> bool {
-        self.layout().is_some() && self.have_two_sources(|_| true).await
-    }
-
-    async fn have_two_sources(self: &Arc<Self>, is_meant: impl Fn(PartitionId) -> bool) -> bool {
-        let (state, mut by_candidates) = (self.replica.state(), BTreeMap::<Vec<NodeId>, Vec<Seat>>::new());
-        for (partition, placement) in state.own_partitions().filter(|&(partition, _)| is_meant(partition)) {
-            let candidates = placement.keepers().into_iter().filter(|&node| node != state.id).collect();
-            by_candidates.entry(candidates).or_default().push(Seat { partition, since: placement.since });
-        }
-        let found = by_candidates.iter().map(|(candidates, seats)| find_sources(self, candidates.clone(), seats));
-        join_all(found).await.iter().flatten().all(|sources| sources.len() >= 2)
-    }
-
     pub(crate) fn doubt_if_damaged<T>(
         &self,
         partition: PartitionId,
         read: Result<T, DiskError>,
     ) -> Result<T, DiskError> {
-        if matches!(read, Err(DiskError::Corrupt(_))) {
+        if matches!(read, Err(DiskError::Corrupt(_) | DiskError::BadValue(_))) {
             self.repair.doubts.raise(partition);
         }
         read
+    }
+
+    /// The same for reading one entry, whose body may be known to be lost.
+    pub(crate) fn doubt_if_news<T>(&self, key: &Key, read: Result<T, DiskError>) -> Result<T, DiskError> {
+        if read.is_ok() || self.has_lost_body(key) { read } else { self.doubt_if_damaged(key.partition, read) }
+    }
+
+    /// Whether it is on record that the body may be lost.
+    pub(super) fn has_lost_body(&self, key: &Key) -> bool {
+        let state = self.replica.state();
+        state.partition(key.partition).damage.lost_bodies.contains(&key.name) || state.hides(key)
     }
 
     /// A peer sent a live version that this replica's floor calls dead. Usually a purge overtook it. But if a read that
@@ -114,7 +87,10 @@ impl Cluster {
     pub(super) async fn settle_dispute(self: &Arc<Self>, key: &Key, stamp: Stamp) {
         let found = Box::pin(self.read(key)).await;
         if found.is_ok_and(|found| found.entry.is_some_and(|entry| entry.stamp == stamp)) {
-            self.repair.doubts.prove(key.partition);
+            // It has left no trace, so nothing says what else is gone.
+            let partition = key.partition;
+            let _ = self.replica.update(Vec::new(), move |txn| txn.open_holes(partition, &ALL_NAMES.into())).await;
+            self.repair.mending.rebuild(partition);
         }
     }
 }
@@ -125,7 +101,7 @@ pub(super) async fn run(cluster: Arc<Cluster>) {
         let own: Vec<PartitionId> = cluster.replica.state().own_partitions().map(|(partition, _)| partition).collect();
         let interval = cluster.settings.tuning.row_scrub_interval;
         let slot = (interval / own.len().max(1) as u32).max(Duration::from_millis(1));
-        let wait = if own.is_empty() || !doubts.proven.lock().is_empty() { DOUBT_PAUSE } else { slot };
+        let wait = if own.is_empty() { DOUBT_PAUSE } else { slot };
         if timeout(wait, doubts.news.notified()).await.is_err() && wait == slot && rule("row_scrub") {
             // The clock names the partition, so that a node that restarts often still gets round.
             let turn = u128::from(cluster.now()) / slot.as_micros();
@@ -134,14 +110,8 @@ pub(super) async fn run(cluster: Arc<Cluster>) {
             }
         }
         let raised = std::mem::take(&mut *doubts.raised.lock());
-        for &partition in raised.iter().filter(|&&partition| !doubts.is_damaged(partition)) {
+        for &partition in raised.iter().filter(|&&partition| !cluster.repair.mending.will_rebuild(partition)) {
             scrub(&cluster, partition, 0).await;
-        }
-        let proven = doubts.proven.lock().clone();
-        for partition in proven {
-            if !own.contains(&partition) || refill(&cluster, partition).await {
-                doubts.proven.lock().remove(&partition);
-            }
         }
         if !raised.is_empty() {
             sleep(DOUBT_PAUSE).await;
@@ -150,19 +120,21 @@ pub(super) async fn run(cluster: Arc<Cluster>) {
 }
 
 async fn scrub(cluster: &Cluster, partition: PartitionId, rest: u32) {
-    if !cluster.replica.has_trees() {
-        return;
-    }
-    let sound = match cluster.replica.freeze(&[partition]).await.1.pop().flatten() {
-        Some(view) => adds_up(&view, rest).await.inspect(|_| cluster.repair.backlog.scrubbed(view.tree.root().count)),
-        None => Ok(false),
-    };
-    if matches!(sound, Ok(false) | Err(DiskError::Corrupt(_))) {
-        cluster.repair.doubts.prove(partition);
+    if cluster.replica.has_trees() && !is_sound(cluster, partition, rest).await {
+        cluster.repair.mending.rebuild(partition);
     }
 }
 
-async fn adds_up(view: &View, rest: u32) -> Result<bool, DiskError> {
+/// Whether the partition has no damage but what its state records.
+pub(super) async fn is_sound(cluster: &Cluster, partition: PartitionId, rest: u32) -> bool {
+    let (state, mut views) = cluster.replica.freeze(&[partition]).await;
+    let Some(view) = views.pop().flatten() else { return false };
+    let sound = adds_up(&view, &state.partition(partition).damage, rest).await;
+    cluster.repair.backlog.scrubbed(view.tree.root().count);
+    sound.unwrap_or(false)
+}
+
+async fn adds_up(view: &View, damage: &Damage, rest: u32) -> Result<bool, DiskError> {
     let (rows, partition) = (&*view.rows, view.partition);
     let mut indexed = Fingerprint::default();
     index::visit_items(rows, partition, Span::ALL, |item| indexed = indexed + item.fingerprint()).await?;
@@ -172,15 +144,19 @@ async fn adds_up(view: &View, rest: u32) -> Result<bool, DiskError> {
         let hash = head.map_or(0, |head| short_hash(&[&key.name, head]));
         (items + index::item(key, stamp, head).fingerprint(), heads.wrapping_add(hash))
     };
-    let (mut small, mut large) = (Default::default(), Default::default());
+    let (mut small, mut large, mut lost_bodies) = (Default::default(), Default::default(), damage.lost_bodies.clone());
     let (mut from, mut entries) = (Some(Bytes::new()), Entries::new(partition, Span::ALL));
     while from.is_some() || entries.bookmark().is_some() {
         let began = Instant::now();
         if let Some(name) = from {
             let heads = rows::scan_heads(rows, partition, &name, &[], PAGE_ROWS).await?;
             from = heads.get(PAGE_ROWS - 1).map(|(last, _)| rows::successor(last));
-            for (name, head) in heads {
-                small = add(small, &Key { partition, name }, head.stamp, head.head.as_ref());
+            for (key, head) in heads.into_iter().map(|(name, head)| (Key { partition, name }, head)) {
+                if damage.holes.contains(&key.name) && !index::has_item(rows, &key, &head).await? {
+                    lost_bodies.insert(key.name);
+                } else if !lost_bodies.contains(&key.name) {
+                    small = add(small, &key, head.stamp, head.head.as_ref());
+                }
             }
         }
         for (key, entry) in entries.page(rows, PAGE_BYTES).await? {
@@ -188,27 +164,6 @@ async fn adds_up(view: &View, rest: u32) -> Result<bool, DiskError> {
         }
         sleep(began.elapsed() * rest).await;
     }
-    Ok(small == large && small.0 == indexed && indexed == view.tree.root())
-}
-
-/// Returns whether the partition is now erased and joining.
-async fn refill(cluster: &Arc<Cluster>, partition: PartitionId) -> bool {
-    if !cluster.have_two_sources(|own| own == partition).await {
-        return false;
-    }
-    // Readers must learn that the replica no longer counts before its rows go.
-    let stop = move |txn: &mut Txn| {
-        let id = txn.state().id;
-        txn.change_partition(partition, |state| state.begin_joining(id));
-    };
-    let erase = move |txn: &mut Txn| {
-        let still_stopped = txn.state().partition(partition).joining;
-        if still_stopped {
-            stop(txn);
-            txn.erase_entries(partition);
-        }
-        still_stopped
-    };
-    cluster.replica.update(Vec::new(), stop).await.is_ok()
-        && cluster.replica.update(Vec::new(), erase).await == Ok(true)
+    let is_known = entries.unreadable.iter().all(|(key, _)| lost_bodies.contains(&key.name));
+    Ok(is_known && small == large && small.0 == indexed && indexed == view.tree.root())
 }

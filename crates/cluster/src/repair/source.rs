@@ -16,7 +16,8 @@ use tokio::time::Instant;
 
 use super::{
     calls::{
-        Descend, Enquire, Fetch, Fetched, Offer, Open, Opened, Outline, Packed, Page, Parts, Place, Standing, Wish,
+        Descend, Enquire, Fetch, Fetched, Offer, Open, Opened, Outline, Packed, Page, Parts, Place, SourceDamage,
+        Standing, Wish,
     },
     pacer::MAX_PAGE,
     round::MAX_PARTITIONS,
@@ -37,6 +38,9 @@ const SNAPSHOT_IDLE: Duration = Duration::from_secs(120);
 const SNAPSHOTS_PER_PULLER: usize = 64;
 /// A span of at most this many leaves is split between items, and a longer one between leaves.
 const FEW_LEAVES: usize = 2;
+
+/// What one reply spends on naming damage. Further damaged partitions are left for the next time.
+const MAX_DAMAGE_BYTES: usize = 1 << 20;
 
 struct Snapshot {
     used: Instant,
@@ -113,14 +117,18 @@ async fn open(
     let (state, views) = cluster.replica.freeze(&partitions).await;
 
     let mut snapshot = Snapshot { used: Instant::now(), is_for_join, views: BTreeMap::new() };
-    let mut offers = Vec::with_capacity(wishes.len());
+    let (mut offers, mut damage_bytes) = (Vec::with_capacity(wishes.len()), 0);
     for (wish, view) in wishes.iter().zip(views) {
         let knows_incarnation = wish.incarnation <= Some(state.partition(wish.seat.partition).incarnation(puller));
         let served = standing(&state, wish.seat, puller).filter(|_| knows_incarnation || !listens).zip(view);
         offers.push(match served {
             Some((standing, view)) => {
                 let partition = view.partition;
-                cluster.doubt_if_damaged(partition, offer(wish, standing, view, &mut snapshot).await).ok()
+                let damage = SourceDamage::new(&state.partition(partition).damage, is_for_join);
+                damage_bytes += damage.holes.bytes() + damage.names.bytes();
+                let outline = cluster.doubt_if_damaged(partition, outline(wish, &standing, view, &mut snapshot).await);
+                let fits = damage.names.is_empty() || damage_bytes <= MAX_DAMAGE_BYTES;
+                outline.ok().filter(|_| fits).map(|outline| Offer { standing, damage, outline })
             }
             None => None,
         });
@@ -131,7 +139,11 @@ async fn open(
 }
 
 /// From here on, this replica's votes void those that the puller cast before it forgot.
-async fn note_incarnations(cluster: &Cluster, puller: NodeId, joins: Vec<(Seat, u32)>) -> Result<(), Refusal> {
+pub(super) async fn note_incarnations(
+    cluster: &Cluster,
+    puller: NodeId,
+    joins: Vec<(Seat, u32)>,
+) -> Result<(), Refusal> {
     let note = move |txn: &mut Txn| {
         for (seat, incarnation) in joins {
             if standing(txn.state(), seat, puller).is_some() {
@@ -142,15 +154,20 @@ async fn note_incarnations(cluster: &Cluster, puller: NodeId, joins: Vec<(Seat, 
     cluster.replica.update(Vec::new(), note).await
 }
 
-async fn offer(wish: &Wish, standing: Standing, view: View, snapshot: &mut Snapshot) -> Result<Offer, DiskError> {
+async fn outline(
+    wish: &Wish,
+    standing: &Standing,
+    view: View,
+    snapshot: &mut Snapshot,
+) -> Result<Option<Outline>, DiskError> {
     if view.tree.root() == wish.root {
-        return Ok(Offer { standing, outline: None });
+        return Ok(None);
     }
     let cleared = if rule("compare_without_cleared") { wish.cleared.max(standing.marks.cleared.time) } else { 0 };
     let parts = split(&view, Span::ALL, cleared, Split::FinestNewest).await?;
     let outline = Outline { cleared, weight: view.tree.weight(), parts };
     snapshot.views.insert(view.partition, (view, cleared));
-    Ok(Offer { standing, outline: Some(outline) })
+    Ok(Some(outline))
 }
 
 async fn split(view: &View, span: Span, cleared: u64, how: Split) -> Result<Parts, DiskError> {

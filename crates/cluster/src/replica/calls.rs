@@ -84,6 +84,7 @@ pub(crate) struct Read {
 pub(crate) struct Held {
     pub holding: Holding,
     pub content: Option<Content>,
+    pub has_lost_body: bool,
     /// False while the entry is an offer whose fate the replica has yet to hear.
     pub vouches: bool,
     /// Whether the entry is an offer that its writer has acknowledged. Then `seal` covers the writer's too.
@@ -104,6 +105,11 @@ impl Question for Read {
     const QUICK: bool = true;
     const FIRST_SENDS_CONTENT: bool = true;
     type Answer = Held;
+
+    /// The replica has lost the body, and one that is still to answer may have it.
+    fn calls_for_every_answer(&self, held: &Held) -> bool {
+        held.has_lost_body
+    }
 }
 
 /// A write's first trip.

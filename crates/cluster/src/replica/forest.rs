@@ -27,6 +27,8 @@ pub(super) enum TreeChange {
 pub(super) struct Forest {
     /// The writer holds this from before a commit until the trees have followed it.
     pub gate: tokio::sync::Mutex<()>,
+    /// Held while trees are built, since there is one log.
+    building: tokio::sync::Mutex<()>,
     trees: Mutex<Trees>,
 }
 
@@ -34,7 +36,7 @@ pub(super) struct Forest {
 struct Trees {
     /// Whether the trees have been read since the start. From then on, a partition that is not listed is empty.
     loaded: bool,
-    /// `None` if the partition's index could not be read.
+    /// `None` if the partition's index could not be read, or is being rebuilt.
     grown: BTreeMap<PartitionId, Option<Arc<Tree>>>,
     /// While trees are built from a snapshot: the changes since.
     log: Option<Vec<(PartitionId, TreeChange)>>,
@@ -65,6 +67,11 @@ impl Forest {
         if let Some(log) = &mut trees.log {
             log.extend(changes);
         }
+    }
+
+    pub(super) async fn withhold(&self, partition: PartitionId) {
+        let _alone = self.building.lock().await;
+        self.trees.lock().grown.insert(partition, None);
     }
 
     /// Brings trees that were built from the snapshot up to date, and puts them in place.
@@ -142,6 +149,12 @@ impl Replica {
         self.forest.trees.lock().get(partition)
     }
 
+    /// Whether anything of the partition may be on this disk.
+    pub(crate) fn holds_any(&self, partition: PartitionId) -> bool {
+        self.tree(partition).is_none_or(|tree| tree.root().count > 0)
+            || !self.state().partition(partition).damage.is_empty()
+    }
+
     pub(crate) fn has_trees(&self) -> bool {
         self.forest.trees.lock().loaded
     }
@@ -149,14 +162,20 @@ impl Replica {
     /// The state and the partitions at one moment, which later changes leave as it is.
     pub(crate) async fn freeze(&self, partitions: &[PartitionId]) -> (Arc<State>, Vec<Option<View>>) {
         let _between_commits = self.forest.gate.lock().await;
-        let (rows, trees) = (self.store.snapshot().background(), self.forest.trees.lock());
+        let (rows, trees) = (self.unguarded.snapshot().background(), self.forest.trees.lock());
         let view = |&partition| Some(View { partition, rows: rows.clone(), tree: trees.get(partition)? });
         (self.state(), partitions.iter().map(view).collect())
     }
 
+    /// The state and all rows at one moment, leftovers included.
+    pub(crate) async fn unguarded_snapshot(&self) -> (Arc<State>, Arc<dyn Rows>) {
+        let _between_commits = self.forest.gate.lock().await;
+        (self.state(), self.unguarded.snapshot().background())
+    }
+
     /// The partition as it changes. A fingerprint taken from it sums only items that were held at some moment.
     pub(crate) fn live_view(&self, partition: PartitionId) -> Option<View> {
-        Some(View { partition, rows: self.store.background(), tree: self.tree(partition)? })
+        Some(View { partition, rows: self.unguarded.background(), tree: self.tree(partition)? })
     }
 
     /// Takes a snapshot with the trees that go with it, and begins to log the changes after it.
@@ -164,11 +183,12 @@ impl Replica {
         let _between_commits = self.forest.gate.lock().await;
         let mut trees = self.forest.trees.lock();
         trees.log = Some(Vec::new());
-        (self.store.snapshot().background(), trees.grown.clone())
+        (self.unguarded.snapshot().background(), trees.grown.clone())
     }
 
-    /// Reads all trees from the index, and returns the partitions where that failed. Only one task may build trees.
+    /// Reads all trees from the index, and returns the partitions where it is damaged.
     pub(crate) async fn load_trees(&self, partitions: u16) -> Vec<PartitionId> {
+        let _alone = self.forest.building.lock().await;
         let (rows, mut built) = self.begin_building().await;
         let mut next = 0;
         while next < partitions {
@@ -177,9 +197,21 @@ impl Replica {
             built.insert(partition, build(&*rows, partition, Span::ALL).await.ok().map(Arc::new));
             next = partition.0.saturating_add(1);
         }
+        let state = self.state();
+        let salvaged = state.partitions.iter().filter(|(_, state)| state.damage.salvaged.is_some());
+        built.extend(salvaged.map(|(&partition, _)| (partition, None)));
         let unreadable = built.iter().filter(|(_, tree)| tree.is_none()).map(|(&partition, _)| partition).collect();
         self.forest.plant(built);
         unreadable
+    }
+
+    /// Reads one tree from the index again.
+    pub(super) async fn regrow(&self, partition: PartitionId) -> Result<(), DiskError> {
+        let _alone = self.forest.building.lock().await;
+        let (rows, _) = self.begin_building().await;
+        let tree = build(&*rows, partition, Span::ALL).await.map(Arc::new);
+        self.forest.plant([(partition, tree.clone().ok())].into());
+        tree.map(drop)
     }
 
     /// Splits the leaves that a catch-up has filled too far.
@@ -189,6 +221,7 @@ impl Replica {
         if !self.forest.trees.lock().grown.values().any(is_overgrown) {
             return;
         }
+        let _alone = self.forest.building.lock().await;
         let (rows, mut built) = self.begin_building().await;
         built.retain(|_, tree| is_overgrown(tree));
         for (&partition, tree) in built.iter_mut().filter_map(|(partition, tree)| Some((partition, tree.as_mut()?))) {

@@ -11,10 +11,8 @@ use cobble_model::{
     verdict::Version,
 };
 
-use super::rows::{self, Table};
+use super::rows::{self, PREFIX, Table};
 
-/// A table's byte and a partition's number.
-const PREFIX: usize = 3;
 const ITEMS_PER_SCAN: usize = 4096;
 
 /// An entry as the hash tree sees it, given its head if it is live.
@@ -30,6 +28,12 @@ pub(crate) fn item(key: &Key, stamp: Stamp, head: Option<&Bytes>) -> Item {
 pub(super) fn item_row(partition: PartitionId, item: Item) -> Row {
     let key = Table::Items.key(&[&partition.0.to_be_bytes(), &item.time.to_be_bytes(), &item.id.0.to_be_bytes()]);
     (key, Bytes::from_static(if item.mortal { b"-" } else { b"" }))
+}
+
+/// Whether this head is in the hash tree. One whose body is lost is not.
+pub(crate) async fn has_item(rows: &dyn Rows, key: &Key, head: &rows::Head) -> Result<bool, DiskError> {
+    let (row, _) = item_row(key.partition, item(key, head.stamp, head.head.as_ref()));
+    Ok(rows.get(vec![row]).await?.pop().flatten().is_some())
 }
 
 fn malformed() -> DiskError {
@@ -86,11 +90,13 @@ pub(crate) async fn visit_items(
 pub(crate) struct Entries {
     partition: PartitionId,
     cursor: Cursor,
+    /// The versions that were passed over so far, since their bodies cannot be read.
+    pub unreadable: Vec<(Key, Stamp)>,
 }
 
 impl Entries {
     pub(crate) fn new(partition: PartitionId, span: Span) -> Self {
-        Self { partition, cursor: Cursor::new(Table::Versions, partition, span) }
+        Self { partition, cursor: Cursor::new(Table::Versions, partition, span), unreadable: Vec::new() }
     }
 
     /// Where the next page begins, unless the last one has been read.
@@ -103,13 +109,31 @@ impl Entries {
         self.cursor.from = from.max(self.cursor.from.clone());
     }
 
-    /// The next entries, up to the one that reaches `max_bytes`. It is empty at the end.
+    /// The next entries, up to the one that reaches `max_bytes`, or up to one that cannot be read.
     pub(crate) async fn page(&mut self, rows: &dyn Rows, max_bytes: usize) -> Result<Vec<(Key, Entry)>, DiskError> {
-        let decode = |(key, value): Row| {
-            let stamp: [u8; 16] = *key.get(PREFIX..).and_then(|rest| rest.first_chunk()).ok_or_else(malformed)?;
-            let key = Key { partition: self.partition, name: key.slice(PREFIX + stamp.len()..) };
-            Ok((key, Entry { stamp: stamp.into(), content: rows::decode(&value)? }))
+        let found = match self.cursor.advance(rows, usize::MAX, max_bytes).await {
+            Err(DiskError::BadValue(bad)) if (&self.cursor.from..&self.cursor.until).contains(&&bad) => {
+                let mut before = Cursor { from: self.cursor.from.clone(), until: bad.clone() };
+                let found = before.advance(rows, usize::MAX, max_bytes).await?;
+                self.cursor.from = if before.is_done() { rows::successor(&bad) } else { before.from.clone() };
+                self.unreadable.extend(before.is_done().then(|| self.parse(&bad)).transpose()?);
+                found
+            }
+            found => found?,
         };
-        self.cursor.advance(rows, usize::MAX, max_bytes).await?.into_iter().map(decode).collect()
+        let mut page = Vec::with_capacity(found.len());
+        for (row, value) in found {
+            let (key, stamp) = self.parse(&row)?;
+            match rows::decode(&value) {
+                Ok(content) => page.push((key, Entry { stamp, content })),
+                Err(_) => self.unreadable.push((key, stamp)),
+            }
+        }
+        Ok(page)
+    }
+
+    fn parse(&self, row: &Bytes) -> Result<(Key, Stamp), DiskError> {
+        let stamp: [u8; 16] = *row.get(PREFIX..).and_then(|rest| rest.first_chunk()).ok_or_else(malformed)?;
+        Ok((Key { partition: self.partition, name: row.slice(PREFIX + stamp.len()..) }, stamp.into()))
     }
 }

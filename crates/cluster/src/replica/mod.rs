@@ -6,9 +6,12 @@
 pub(crate) mod calls;
 mod edits;
 mod forest;
+mod guard;
 pub(crate) mod index;
+mod losses;
 mod offers;
 mod range;
+mod rebuild;
 mod registers;
 pub(crate) mod rows;
 mod serve;
@@ -25,16 +28,19 @@ use parking_lot::Mutex;
 use tokio::sync::{mpsc, watch};
 
 pub use self::tallies::Tally;
-use self::{forest::Forest, rows::Table, tallies::Tallies, writer::Writer};
+use self::{forest::Forest, guard::Guarded, rows::Table, tallies::Tallies, writer::Writer};
 pub(crate) use self::{
     forest::View,
-    state::State,
+    losses::{add_copies, take_in_losses},
+    state::{PartitionState, State},
     writer::{Haste, Txn},
 };
 use crate::{Cluster, Result, blocks::Backlog, rpc::Router};
 
 pub(crate) struct Replica {
+    /// It [guards](guard) the holes. Only the hash trees and the mending of damage look behind it.
     pub store: Arc<dyn Store>,
+    unguarded: Arc<dyn Store>,
     forest: Arc<Forest>,
     tallies: Arc<Tallies>,
     position: Arc<Mutex<Position>>,
@@ -68,7 +74,8 @@ impl Replica {
             blocks,
         };
         runtime.spawn(Box::pin(writer.run(queue)));
-        Ok(Self { store, forest, tallies, position, state, jobs, standings: offers::Standings::default() })
+        let (unguarded, store) = (store.clone(), Arc::new(Guarded { state: state.clone(), rows: store }));
+        Ok(Self { store, unguarded, forest, tallies, position, state, jobs, standings: offers::Standings::default() })
     }
 
     /// How far this disk has come. It covers every change that has resolved.

@@ -47,8 +47,15 @@ async fn page(replica: &Replica, prefix: &Key, range: &Range, floor: Stamp) -> R
     let step = if range.delimiter.is_some() { GROUPED_SCAN_ROWS } else { limit + 1 };
     let mut page = Page { rows: Vec::new(), cut: None, floor, seal: 0 };
     let mut from = range.from.clone();
+    // The page ends where a hole begins, and the gateway asks other replicas for what follows.
+    let names = rows::names_with(&range.prefix, &from);
+    let hole = replica.state().first_hidden(&Key { name: names.start.clone(), ..*prefix }, names.end.clone());
+    let hole = hole.filter(|hole| *hole > names.start);
+    let end = hole.clone().unwrap_or(names.end);
+    page.cut = hole;
     'scanning: loop {
-        let scanned = rows::scan_heads(store, prefix.partition, &from, &range.prefix, step).await?;
+        let rest = (&from).max(&names.start).clone()..end.clone();
+        let scanned = rows::scan_heads_in(store, prefix.partition, rest, step).await?;
         let exhausted = scanned.len() < step;
         for (name, head) in scanned {
             if name < from {

@@ -4,9 +4,11 @@
 //! and is all that a listing, a write or a comparison of stamps reads. The large one lies in stamp order, so new
 //! entries append and a catch-up reads in sequence.
 
+use std::ops::Range;
+
 use bytes::Bytes;
 use cobble_host::{DiskError, Row, Rows, Scan, disk::LARGE_TABLE};
-use cobble_model::{Content, Key, PartitionId, Stamp, offer::Past, verdict::Version};
+use cobble_model::{Content, Key, PartitionId, Stamp, damage::ALL_NAMES, offer::Past, verdict::Version};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 /// The first byte of a row's key. The values are part of the disk format.
@@ -31,7 +33,13 @@ pub(crate) enum Table {
     Ledger = b'V',
     Bulletin = b'b',
     Invitations = b'i',
+    /// The key of a row that is [written twice](super::losses), to its value.
+    Copies = b'z',
 }
+
+pub(super) const ENTRY_TABLES: [Table; 4] = [Table::Heads, Table::Versions, Table::Items, Table::Graves];
+/// The length of a table's byte and a partition's number.
+pub(super) const PREFIX: usize = 3;
 
 impl Table {
     pub(crate) fn key(self, pieces: &[&[u8]]) -> Bytes {
@@ -59,6 +67,13 @@ impl Head {
 
 pub(crate) fn head_key(key: &Key) -> Bytes {
     Table::Heads.key(&[&key.partition.0.to_be_bytes(), &key.name])
+}
+
+/// The entry whose head this row is, if it is one.
+pub(super) fn key_of_head(row: &Bytes) -> Option<Key> {
+    let &[table, high, low] = row.first_chunk()?;
+    let partition = PartitionId(u16::from_be_bytes([high, low]));
+    (table == Table::Heads as u8).then(|| Key { partition, name: row.slice(PREFIX..) })
 }
 
 pub(crate) fn version_key(key: &Key, stamp: Stamp) -> Bytes {
@@ -107,9 +122,9 @@ pub(crate) async fn content(rows: &dyn Rows, key: &Key, head: &Head) -> Result<O
     if head.head.is_none() {
         return Ok(None);
     }
-    get(rows, version_key(key, head.stamp))
-        .await?
-        .ok_or_else(|| DiskError::Corrupt("an entry has lost its body".into()))
+    let content: Option<Content> = get(rows, version_key(key, head.stamp)).await?.flatten();
+    let content = content.filter(|content| Some(&content.head) == head.head.as_ref());
+    content.map(Some).ok_or_else(|| DiskError::Corrupt("an entry has lost its body".into()))
 }
 
 /// Up to `limit` names that start with `prefix` and are not below `from`.
@@ -120,14 +135,27 @@ pub(crate) async fn scan_heads(
     prefix: &[u8],
     limit: usize,
 ) -> Result<Vec<(Bytes, Head)>, DiskError> {
-    let partition = partition.0.to_be_bytes();
-    let from = Table::Heads.key(&[&partition, from.max(prefix)]);
-    let until = prefix_end(&Table::Heads.key(&[&partition, prefix]));
-    if from >= until {
+    scan_heads_in(rows, partition, names_with(prefix, from), limit).await
+}
+
+/// The names that start with `prefix` and are not below `from`.
+pub(crate) fn names_with(prefix: &[u8], from: &[u8]) -> Range<Bytes> {
+    let end = Some(prefix_end(prefix)).filter(|end| !end.is_empty());
+    Bytes::copy_from_slice(from.max(prefix))..end.unwrap_or(ALL_NAMES.end)
+}
+
+pub(crate) async fn scan_heads_in(
+    rows: &dyn Rows,
+    partition: PartitionId,
+    names: Range<Bytes>,
+    limit: usize,
+) -> Result<Vec<(Bytes, Head)>, DiskError> {
+    if names.is_empty() {
         return Ok(Vec::new());
     }
+    let [from, until] = [names.start, names.end].map(|name| head_key(&Key { partition, name }));
     let found = rows.scan(Scan { from, until, max_rows: limit, max_bytes: usize::MAX }).await?;
-    found.into_iter().map(|(key, value)| Ok((key.slice(1 + partition.len()..), decode(&value)?))).collect()
+    found.into_iter().map(|(key, value)| Ok((key.slice(PREFIX..), decode(&value)?))).collect()
 }
 
 /// The first partition from `from` on that has a row in `table`.
@@ -145,6 +173,19 @@ pub(super) async fn next_partition(
 
 /// For the tables that a node keeps in memory.
 pub(crate) async fn whole_table(rows: &dyn Rows, table: Table) -> Result<Vec<Row>, DiskError> {
-    let from = table.key(&[]);
-    rows.scan(Scan { until: prefix_end(&from), from, max_rows: usize::MAX, max_bytes: usize::MAX }).await
+    all_in(rows, all_with(table.key(&[]))).await
+}
+
+pub(crate) fn all_with(prefix: Bytes) -> Range<Bytes> {
+    prefix.clone()..prefix_end(&prefix)
+}
+
+pub(super) async fn all_in(rows: &dyn Rows, keys: Range<Bytes>) -> Result<Vec<Row>, DiskError> {
+    rows.scan(Scan { from: keys.start, until: keys.end, max_rows: usize::MAX, max_bytes: usize::MAX }).await
+}
+
+/// Each key without its [`PREFIX`].
+pub(super) async fn all_of_partition(rows: &dyn Rows, table: Table, of: PartitionId) -> Result<Vec<Row>, DiskError> {
+    let found = all_in(rows, all_with(table.key(&[&of.0.to_be_bytes()]))).await?;
+    Ok(found.into_iter().map(|(key, value)| (key.slice(PREFIX..), value)).collect())
 }

@@ -100,12 +100,20 @@ pub(super) async fn read(
     if let Some(offer) = read.confirm {
         standings.settle(offer, Standing::Confirmed);
     }
+    let node = &cluster;
     let look = |state: &PartitionState| {
         let (floor, vouches) = (state.floor_for(key), standings.voucher());
         async move {
-            let held = match held(&**store, key, floor, wanted).await {
+            let whole = match held(&**store, key, floor, wanted).await {
                 // An overwrite between the two rows looks like damage, except in a snapshot.
-                Err(DiskError::Corrupt(_)) => held(&*store.snapshot(), key, floor, wanted).await?,
+                Err(DiskError::Corrupt(_)) => held(&*store.snapshot(), key, floor, wanted).await,
+                other => other,
+            };
+            let held = match node.doubt_if_news(key, whole) {
+                // The stamp is still a vote, and another replica may have the body.
+                Err(DiskError::Corrupt(_) | DiskError::BadValue(_)) => {
+                    Held { has_lost_body: true, ..held(&**store, key, floor, |_| false).await? }
+                }
                 other => other?,
             };
             let Holding::Version(Version { stamp, .. }) = held.holding else { return Ok(held) };
@@ -125,13 +133,21 @@ async fn held(rows: &dyn Rows, key: &Key, floor: Stamp, wanted: impl Fn(Stamp) -
         return Ok(Held {
             holding: Holding::Nothing { floor },
             content: None,
+            has_lost_body: false,
             vouches: false,
             acknowledged: false,
             seal,
         });
     };
     let content = if wanted(head.stamp) { rows::content(rows, key, &head).await? } else { None };
-    Ok(Held { holding: Holding::Version(head.version()), content, vouches: false, acknowledged: false, seal })
+    Ok(Held {
+        holding: Holding::Version(head.version()),
+        content,
+        has_lost_body: false,
+        vouches: false,
+        acknowledged: false,
+        seal,
+    })
 }
 
 async fn ask(cluster: Arc<Cluster>, gateway: NodeId, At(seat, ask): At<Ask>) -> Result<Voted<Asked>, Refusal> {

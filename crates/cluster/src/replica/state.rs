@@ -6,9 +6,11 @@ use bytes::Bytes;
 use cobble_host::{DiskError, Rows};
 use cobble_model::{
     Epoch, Key, Layout, Marks, NodeId, PartitionId, Placement, Stamp,
+    damage::Damage,
     offer::Past,
     position::{History, Position},
     probe::rule,
+    ranges::Ranges,
 };
 use serde::{Deserialize, Serialize};
 
@@ -30,6 +32,11 @@ pub(crate) struct PartitionState {
     pub joined: Epoch,
     /// The greatest stamp taken during a join. The replica cannot say which offers up to it its seat has held.
     pub past_unknown: Stamp,
+    pub damage: Damage,
+    /// The names whose loss an operator has accepted. Until they are mended, leftovers count as copies there.
+    pub accepted_loss: Ranges,
+    /// The names of references that may have been lost. No block may be freed before theirs have new ones.
+    pub lost_references: Ranges,
 }
 
 impl PartitionState {

@@ -19,7 +19,7 @@ use tokio::{
 use super::{
     Replica,
     forest::{Forest, TreeChange},
-    index,
+    index, losses,
     rows::{self, Head, Table},
     state::{BATCHES_ROW, DISK_ROW, DiskState, PartitionState, State},
     tallies::{self, Tallies},
@@ -84,17 +84,26 @@ impl Txn {
 
     /// Keeps `entry` if it wins over what is held. The caller has checked the marks.
     pub(crate) fn merge(&mut self, key: &Key, entry: &Entry) {
-        if entry.replaces(self.held(key).map(|held| held.stamp)) {
+        if entry.replaces(self.held(key).map(|held| held.stamp)) || self.is_restored_by(key, entry) {
             self.replace(key, Some(entry));
         }
     }
 
-    /// Every change to an entry passes here.
     pub(crate) fn replace(&mut self, key: &Key, entry: Option<&Entry>) {
+        self.replace_held(key, entry, !self.has_lost_body(key));
+    }
+
+    /// Every change to an entry passes here.
+    pub(crate) fn replace_held(&mut self, key: &Key, entry: Option<&Entry>, is_in_tree: bool) {
         if let Some((old, item)) = self.held(key).map(|old| (old.stamp, index::item(key, old.stamp, old.head.as_ref())))
         {
             self.set_row(index::item_row(key.partition, item).0, None);
-            self.tree_changes.push((key.partition, TreeChange::Remove(item)));
+            if self.has_lost_body(key) {
+                self.change_partition(key.partition, |state| _ = state.damage.lost_bodies.remove(&key.name));
+            }
+            if is_in_tree {
+                self.tree_changes.push((key.partition, TreeChange::Remove(item)));
+            }
             self.set_row(rows::version_key(key, old), None);
         }
         if let Some(entry) = entry {
@@ -108,25 +117,31 @@ impl Txn {
         if is_grave != self.held(key).is_some_and(|old| key.kind().is_grave(old.version())) {
             self.set_row(rows::grave_key(key.partition, &key.name), is_grave.then(Bytes::new));
         }
-        let has_joined = self.state.has_joined(key.partition);
-        if let Some(entry) = entry.filter(|_| !has_joined) {
-            let newest = self.newest_while_joining.entry(key.partition).or_default();
-            *newest = entry.stamp.max(*newest);
-        }
+        let has_joined = self.state.has_joined(key.partition) && !self.state.hides(key);
         let is_in_doubt = self.state.partition(key.partition).past_unknown != Stamp::default();
         let head = entry.map(|entry| Head {
             stamp: entry.stamp,
             head: entry.head().cloned(),
             past: match self.held(key) {
+                Some(old) if has_joined && old.stamp == entry.stamp => old.past.clone(),
                 Some(old) if has_joined => old.past.after(old.stamp, entry.stamp),
                 None if has_joined && is_in_doubt => Past::of_absent_key(),
                 _ => Past::default(),
             },
         });
-        self.set_row(rows::head_key(key), head.as_ref().map(encode));
-        let old = self.heads.insert(key.clone(), head).flatten().and_then(|old| old.head);
-        self.tally_changes.replace(key, old.as_ref(), entry.and_then(Entry::head));
+        self.set_head(key, head, has_joined);
         self.blocks.notice(key, entry);
+    }
+
+    pub(super) fn set_head(&mut self, key: &Key, head: Option<Head>, knows_past: bool) {
+        if let Some(head) = head.as_ref().filter(|_| !knows_past) {
+            let newest = self.newest_while_joining.entry(key.partition).or_default();
+            *newest = head.stamp.max(*newest);
+        }
+        self.set_row(rows::head_key(key), head.as_ref().map(encode));
+        let new = head.as_ref().and_then(|head| head.head.clone());
+        let old = self.heads.insert(key.clone(), head).flatten().and_then(|old| old.head);
+        self.tally_changes.replace(key, old.as_ref(), new.as_ref());
     }
 
     pub(crate) fn adopt_layout(&mut self, layout: Arc<Layout>) {
@@ -148,13 +163,13 @@ impl Txn {
 
     /// Removes all entries of a partition in which this replica does not count.
     pub(crate) fn erase_entries(&mut self, partition: PartitionId) {
-        let starts = [Table::Heads, Table::Versions, Table::Items, Table::Graves]
-            .map(|table| table.key(&[&partition.0.to_be_bytes()]));
+        let starts = rows::ENTRY_TABLES.map(|table| table.key(&[&partition.0.to_be_bytes()]));
         self.batch.rows.retain(|(key, _)| !starts.iter().any(|start| key.starts_with(start)));
         self.batch.erase.extend(starts.map(|start| (start.clone(), rows::prefix_end(&start))));
         self.heads.iter_mut().filter(|(key, _)| key.partition == partition).for_each(|(_, head)| *head = None);
         self.tree_changes.push((partition, TreeChange::Erase));
         self.tally_changes.erase(partition);
+        self.change_partition(partition, |state| state.damage = Default::default());
         self.counts = true;
     }
 
@@ -198,14 +213,27 @@ impl Replica {
         self.update_with(Haste::Now, keys, change).await
     }
 
+    /// Refuses a change that names a key in a hole.
     pub(crate) async fn update_with<R: Send + 'static>(
         &self,
         haste: Haste,
         keys: Vec<Key>,
         change: impl FnOnce(&mut Txn) -> R + Send + 'static,
     ) -> Result<R, Refusal> {
+        let used = keys.clone();
+        let guarded = move |txn: &mut Txn| (!used.iter().any(|key| txn.state.hides(key))).then(|| change(txn));
+        self.update_unguarded(haste, keys, guarded).await?.ok_or(Refusal::Damaged)
+    }
+
+    /// Only for mending damage.
+    pub(crate) async fn update_unguarded<R: Send + 'static>(
+        &self,
+        haste: Haste,
+        keys: Vec<Key>,
+        change: impl FnOnce(&mut Txn) -> R + Send + 'static,
+    ) -> Result<R, Refusal> {
         // The writer must not keep every other change waiting while it reads these.
-        self.store.preload(keys.iter().map(rows::head_key).collect()).await?;
+        self.unguarded.preload(keys.iter().map(rows::head_key).collect()).await?;
         let (tell, told) = oneshot::channel();
         let change: Change = Box::new(move |txn| {
             let outcome = txn.map(change);
@@ -268,6 +296,7 @@ impl Writer {
                 txn.change_disk(|disk| disk.history.start(id, batches));
             }
         }
+        losses::add_copies(&mut txn.batch);
         let _gate = self.forest.gate.lock().await;
         if !txn.batch.rows.is_empty() {
             self.store.commit(txn.batch).await?;

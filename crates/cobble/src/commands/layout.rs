@@ -104,7 +104,8 @@ fn accept_loss(client: &Client, consent: &Consent) -> Result<()> {
         return say("No partition has lost two replicas, so there is no loss to accept.");
     }
     say(format!(
-        "Two replicas are gone from {}. Going on with the third may undo their latest writes and deletions.",
+        "Two replicas are gone, or damaged at the same keys, in {}. Going on with what can still be read may undo \
+         their latest writes and deletions.",
         counted(loss.partitions.len(), "partition")
     ))?;
     say(format!(

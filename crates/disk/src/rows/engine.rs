@@ -5,6 +5,7 @@
 
 use std::{
     fmt::Display,
+    fs::{self, File},
     path::{Path, PathBuf},
     sync::{
         Arc,
@@ -19,8 +20,10 @@ use cobble_host::{
     Batch, DiskError,
     disk::{DiskFuture, LOST_TABLE},
 };
+use cobble_model::ranges::Ranges;
 use parking_lot::Mutex;
-use rust_rocksdb::{Cache, DB, ErrorKind, WriteBatch, WriteOptions};
+use rust_rocksdb::{Cache, DB, WriteBatch, WriteOptions};
+use serde::de::DeserializeOwned;
 use tokio::{sync::oneshot, time::timeout};
 
 use super::{
@@ -31,13 +34,16 @@ use super::{
     is_large,
     log::{Log, Spare},
     options,
-    record::{self, Checkpoint, Commit},
+    record::{self, Checkpoint, Commit, Replay},
+    salvage::{self, ALL_KEYS},
     upkeep::Task,
 };
 use crate::scheduler::Scheduler;
 
 /// The checkpoint is kept at both ends of the index, so that one bad sector cannot take both.
-const CHECKPOINT_ROWS: [&[u8]; 2] = [b"\0log", b"\xfflog"];
+pub const CHECKPOINT_ROWS: [&[u8]; 2] = [b"\0log", b"\xfflog"];
+/// The ranges that go into [`LOST_TABLE`] once the log has been replayed, which may erase that table.
+pub const LOSSES_ROW: &[u8] = b"\0lost";
 
 /// The caches of a node that has no memory to spare.
 const SMALLEST_CACHES: u64 = 48 << 20;
@@ -47,6 +53,9 @@ const SMALLEST_INDEX_CACHE: u64 = 32 << 20;
 
 /// Time for the replica's writer to wake up and commit, when a sync is due.
 const WRITERS_LEAD: Duration = Duration::from_millis(3);
+
+/// A node that has any work at all commits more often than this.
+const REPEAT_AFTER: Duration = Duration::from_secs(2);
 
 /// Rows that go with the next commit, and who to tell of it.
 type Rider = (Vec<(Bytes, Option<Bytes>)>, oneshot::Sender<Result<(), DiskError>>);
@@ -71,17 +80,20 @@ pub struct Engine {
     /// A write to the index has failed, after which RocksDB takes no more until it is told to resume.
     halted: AtomicBool,
     rotten: AtomicBool,
+    pub salvage_has_failed: bool,
 }
 
 impl Engine {
     pub fn open(dir: &Path, upkeep: SyncSender<Task>) -> Result<Self, DiskError> {
         let (index_folder, index_cache) = (dir.join("index"), Cache::new_lru_cache(SMALLEST_INDEX_CACHE as usize));
-        let db = DB::open(&options::rows(&index_cache), &index_folder).map_err(engine_error)?;
-        let found = read_checkpoint(&db)?;
-        // Under a new salt no record is valid. If there were any, the node's position shows that it has lost them.
+        let (Index { db, checkpoint: found, mut losses }, salvage_has_failed) =
+            Index::open(&index_folder, &index_cache)?;
+        // Under a new salt no record is valid.
         let mut checkpoint = found.unwrap_or_else(|| Checkpoint { salt: rand::random(), last: (0, 0) });
         let files = Files::open(&dir.join("values"), checkpoint.last.0).map_err(file_error)?;
-        let commits = found.map(|found| record::replay(&files.current(), found)).unwrap_or_default();
+        let has_lost_all = found.is_none() && !files.current().is_empty();
+        let Replay { commits, has_gap } =
+            found.map(|found| record::replay(&files.current(), found)).unwrap_or_default();
         checkpoint.last = commits.last().map_or(checkpoint.last, |commit| commit.at);
 
         let engine = Self {
@@ -99,13 +111,22 @@ impl Engine {
             removed: 0.into(),
             size: 0.into(),
             halted: false.into(),
-            rotten: false.into(),
+            rotten: salvage_has_failed.into(),
+            salvage_has_failed,
         };
+        if has_gap || has_lost_all {
+            tracing::error!("the log in {} is damaged, and some commits are lost; check this disk", dir.display());
+            losses = ALL_KEYS.into();
+            let mut note = WriteBatch::default();
+            note.put(LOSSES_ROW, postcard::to_stdvec(&losses).expect("ranges can be encoded"));
+            engine.write_index(note)?;
+        }
         for commit in &commits {
             engine.apply(commit, Checkpoint { last: commit.at, ..checkpoint })?;
         }
-        if found.is_none() {
-            // No commit could be found again without the salt.
+        engine.list_losses(&losses)?;
+        if found.is_none() || !losses.is_empty() {
+            // No commit could be found again without the salt, and the losses must be listed only once.
             engine.write_index(with_checkpoint(WriteBatch::default(), checkpoint))?;
             engine.flush_index()?;
         } else if let Err(error) = engine.flush_index() {
@@ -113,6 +134,19 @@ impl Engine {
         }
         engine.measure();
         Ok(engine)
+    }
+
+    fn list_losses(&self, losses: &Ranges) -> Result<(), DiskError> {
+        let mut list = WriteBatch::default();
+        for lost in (1..u8::MAX).flat_map(|table| losses.within(vec![table].into()..vec![table + 1].into())) {
+            let key = [&[LOST_TABLE], &lost.start[..]].concat();
+            let listed = self.db.get(&key).map_err(|error| self.error(error))?;
+            list.put(key, listed.unwrap_or_default().max(lost.end.to_vec()));
+        }
+        if !losses.is_empty() {
+            list.delete(LOSSES_ROW);
+        }
+        self.write_index(list)
     }
 
     pub fn commit(&self, mut batch: Batch) -> Result<(), DiskError> {
@@ -123,16 +157,25 @@ impl Engine {
             riders.into_iter().for_each(|rider| drop(rider.send(Ok(()))));
             return Ok(());
         }
-        let outcome = self.resume().and_then(|()| {
-            let record = log.append(batch, &self.files, &self.spare, &self.disk).map_err(file_error)?;
-            self.size.fetch_add(log.growth(&record), Relaxed);
-            record.values.iter().for_each(|(_, place, value)| self.values.was_written(place.address(), value.clone()));
-            self.apply(&record.commit, log.checkpoint_at(&record))?;
-            log.confirm(&record);
-            Ok(())
-        });
+        let outcome = self.append(&mut log, batch);
         riders.into_iter().for_each(|rider| drop(rider.send(outcome.clone())));
         outcome
+    }
+
+    fn append(&self, log: &mut Log, batch: Batch) -> Result<(), DiskError> {
+        self.resume()?;
+        let record = log.append(batch, &self.files, &self.spare, &self.disk).map_err(file_error)?;
+        self.size.fetch_add(log.growth(&record), Relaxed);
+        record.values.iter().for_each(|(_, place, value)| self.values.was_written(place.address(), value.clone()));
+        self.apply(&record.commit, log.checkpoint_at(&record))?;
+        log.confirm(&record);
+        Ok(())
+    }
+
+    /// Follows the last commit with an empty one, so that damage to it is not taken for a torn write.
+    pub fn repeat_last_commit(&self) -> Result<(), DiskError> {
+        let log = self.log.try_lock().filter(|log| log.idle_for().is_some_and(|idle| idle > REPEAT_AFTER));
+        log.map_or(Ok(()), |mut log| self.append(&mut log, Batch::default()))
     }
 
     pub fn commit_along(self: Arc<Self>, rows: Vec<(Bytes, Option<Bytes>)>) -> DiskFuture<()> {
@@ -172,9 +215,7 @@ impl Engine {
 
     /// The changes are durable only after [`Engine::flush_index`], unless a log holds them too.
     pub fn write_index(&self, changes: WriteBatch) -> Result<(), DiskError> {
-        let mut unlogged = WriteOptions::default();
-        unlogged.disable_wal(true);
-        self.db.write_opt(&changes, &unlogged).map_err(|error| self.halt(error))
+        self.db.write_opt(&changes, &unlogged()).map_err(|error| self.halt(error))
     }
 
     pub fn flush_index(&self) -> Result<(), DiskError> {
@@ -197,13 +238,18 @@ impl Engine {
     }
 
     pub fn error(&self, error: rust_rocksdb::Error) -> DiskError {
-        self.rotten.fetch_or(error.kind() == ErrorKind::Corruption, Relaxed);
-        engine_error(error)
+        let error = engine_error(error);
+        if matches!(error, DiskError::Corrupt(_)) {
+            self.note_damage(&error);
+        }
+        error
     }
 
     pub fn note_damage(&self, what: impl Display) {
         if !self.rotten.swap(true, Relaxed) {
             tracing::error!("the index in {} is damaged: {what}; check this disk", self.index_folder.display());
+            // If this fails, the next start meets the damage again.
+            let _ = File::create(salvage::request(&self.index_folder));
         }
     }
 
@@ -242,21 +288,48 @@ fn with_checkpoint(mut changes: WriteBatch, checkpoint: Checkpoint) -> WriteBatc
     changes
 }
 
-/// Passes over a copy that a salvage could not vouch for: replaying from an old one could bring back old rows.
-fn read_checkpoint(db: &DB) -> Result<Option<Checkpoint>, DiskError> {
-    let mut found = Ok(None);
-    for key in CHECKPOINT_ROWS {
-        let read = || {
-            let mut lost = db.raw_iterator();
-            lost.seek_for_prev([&[LOST_TABLE], key].concat());
-            let is_lost = lost.item().is_some_and(|(from, until)| from.first() == Some(&LOST_TABLE) && key < until);
-            lost.status().and_then(|()| if is_lost { Ok(None) } else { db.get(key) })
-        };
-        match read() {
-            Ok(Some(encoded)) => return Ok(postcard::from_bytes(&encoded).ok()),
-            Ok(None) => {}
-            Err(error) => found = Err(engine_error(error)),
+pub fn unlogged() -> WriteOptions {
+    let mut options = WriteOptions::default();
+    options.disable_wal(true);
+    options
+}
+
+pub fn decode<T: DeserializeOwned>(encoded: &[u8]) -> Result<T, DiskError> {
+    postcard::from_bytes(encoded).map_err(|error| DiskError::Corrupt(format!("a row does not decode: {error}")))
+}
+
+/// The index as a start finds it.
+struct Index {
+    db: DB,
+    checkpoint: Option<Checkpoint>,
+    losses: Ranges,
+}
+
+impl Index {
+    /// Salvages it first if it is damaged. Also returns whether that has failed.
+    fn open(folder: &Path, cache: &Cache) -> Result<(Self, bool), DiskError> {
+        salvage::tidy(folder).and_then(|()| fs::create_dir_all(folder)).map_err(file_error)?;
+        if !salvage::request(folder).exists() {
+            match Self::read(folder, cache) {
+                Err(error @ DiskError::Corrupt(_)) => tracing::error!("{}: {error}", folder.display()),
+                other => return other.map(|index| (index, false)),
+            }
         }
+        let failure = salvage::salvage(folder).err();
+        failure.iter().for_each(|error| tracing::error!("cannot salvage {} for now: {error}", folder.display()));
+        Ok((Self::read(folder, cache)?, failure.is_some()))
     }
-    found
+
+    fn read(folder: &Path, cache: &Cache) -> Result<Self, DiskError> {
+        let is_new = salvage::tables(folder).map_err(file_error)?.is_empty();
+        let db = DB::open(&options::rows(cache, is_new), folder).map_err(engine_error)?;
+        let get = |key| db.get(key).map_err(engine_error);
+        let checkpoint = match get(CHECKPOINT_ROWS[0])? {
+            None => get(CHECKPOINT_ROWS[1])?,
+            first => first,
+        };
+        let checkpoint = checkpoint.map(|encoded| decode(&encoded)).transpose()?;
+        let losses = get(LOSSES_ROW)?.map(|encoded| decode(&encoded)).transpose()?.unwrap_or_default();
+        Ok(Self { db, checkpoint, losses })
+    }
 }

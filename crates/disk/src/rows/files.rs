@@ -282,7 +282,7 @@ fn open(path: &Path) -> io::Result<File> {
     Ok(file)
 }
 
-fn sync_folder(folder: &Path) -> io::Result<()> {
+pub fn sync_folder(folder: &Path) -> io::Result<()> {
     if rule("disk_syncs") { File::open(folder)?.sync_all() } else { Ok(()) }
 }
 

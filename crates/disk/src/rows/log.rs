@@ -15,6 +15,7 @@ use std::{
         atomic::{AtomicBool, Ordering::Relaxed},
         mpsc::SyncSender,
     },
+    time::{Duration, Instant},
 };
 
 use bytes::Bytes;
@@ -42,12 +43,14 @@ pub struct Log {
     last: Checkpoint,
     /// The last commit, for the next record to repeat.
     repeated: Bytes,
+    /// When that was made, unless it was empty.
+    unrepeated_since: Option<Instant>,
     upkeep: SyncSender<Task>,
 }
 
 impl Log {
     pub fn new(last: Checkpoint, upkeep: SyncSender<Task>) -> Self {
-        Self { active: None, last, repeated: Bytes::new(), upkeep }
+        Self { active: None, last, repeated: Bytes::new(), unrepeated_since: None, upkeep }
     }
 
     /// Writes and syncs the batch. It counts as failed unless [`Log::confirm`] follows.
@@ -88,6 +91,12 @@ impl Log {
 
     pub fn confirm(&mut self, record: &Record) {
         (self.last, self.repeated) = (self.checkpoint_at(record), record.encoded.clone());
+        self.unrepeated_since = (!record.commit.rows.is_empty()).then(Instant::now);
+    }
+
+    /// For how long the last commit has been the last.
+    pub fn idle_for(&self) -> Option<Duration> {
+        self.unrepeated_since.map(|since| since.elapsed())
     }
 
     /// How many bytes longer the log has become with the record that was just appended.

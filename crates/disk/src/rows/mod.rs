@@ -13,6 +13,7 @@ mod log;
 pub(crate) mod options;
 mod patrol;
 mod record;
+mod salvage;
 #[cfg(test)]
 mod tests;
 mod upkeep;
@@ -58,14 +59,28 @@ impl RocksStore {
     pub fn open(dir: &Path) -> Result<Self, DiskError> {
         check_format(dir)?;
         let (ask, tasks) = upkeep::channel();
-        let engine = Arc::new(Engine::open(dir, ask.clone())?);
+        let engine = Arc::new(match Engine::open(dir, ask.clone()) {
+            // The replay has met damage, and asked for a salvage.
+            Err(DiskError::Corrupt(_)) => Engine::open(dir, ask.clone())?,
+            opened => opened?,
+        });
         let upkeep = Upkeep::start(engine.clone(), ask, tasks).map_err(file_error)?;
         Ok(Self { upkeep, view: View::live(engine.clone()), engine })
     }
 
-    /// Whether a file of the index is damaged. It stays bad, and in time stops all commits.
+    /// Whether the index is damaged. That in time stops all commits, until the store is opened again and salvages it.
     pub fn is_rotten(&self) -> bool {
         self.engine.is_rotten()
+    }
+
+    /// Whether it was opened with a damaged index, for lack of room or on a disk that fails.
+    pub fn salvage_has_failed(&self) -> bool {
+        self.engine.salvage_has_failed
+    }
+
+    /// Whether the next opening will try a salvage that this one did not.
+    pub fn has_asked_for_salvage(&self) -> bool {
+        !self.salvage_has_failed() && salvage::request(&self.engine.index_folder).exists()
     }
 
     /// Lets the caches take this many bytes together.
@@ -135,18 +150,20 @@ async fn blocking<T: Send + 'static>(
     tokio::task::spawn_blocking(work).await.map_err(|error| DiskError::Io(error.to_string()))?
 }
 
-/// Marks a new store with this version's format, and refuses one of another before RocksDB can change it.
+/// Marks a new store with this version's format, and refuses one of another before RocksDB can change it. The mark is
+/// written twice, so that a flipped bit does not pass for another format.
 fn check_format(dir: &Path) -> Result<(), DiskError> {
-    match fs::read(dir.join(FORMAT_FILE)) {
-        Ok(found) if found == FORMAT.as_bytes() => Ok(()),
-        Ok(found) => Err(DiskError::Io(format!(
+    let found = fs::read(dir.join(FORMAT_FILE)).map(|found| String::from_utf8_lossy(&found).into_owned());
+    match found {
+        Ok(found) if found.contains(FORMAT) => Ok(()),
+        Ok(found) if found.starts_with("cobble rows") => Err(DiskError::Io(format!(
             "{} is in the format {:?}, and this version reads only {:?}: run the version that wrote it, or a later one",
             dir.display(),
-            String::from_utf8_lossy(&found).trim(),
+            found.lines().next().unwrap_or_default(),
             FORMAT.trim(),
         ))),
-        Err(error) if error.kind() == io::ErrorKind::NotFound => write_format(dir).map_err(file_error),
-        Err(error) => Err(file_error(error)),
+        Err(error) if error.kind() == io::ErrorKind::PermissionDenied => Err(file_error(error)),
+        _ => write_format(dir).map_err(file_error),
     }
 }
 
@@ -154,7 +171,7 @@ fn write_format(dir: &Path) -> io::Result<()> {
     DirBuilder::new().recursive(true).mode(0o700).create(dir)?;
     let draft = dir.join(FORMAT_FILE).with_extension("new");
     let mut file = File::create(&draft)?;
-    file.write_all(FORMAT.as_bytes())?;
+    file.write_all(FORMAT.repeat(2).as_bytes())?;
     file.sync_all()?;
     fs::rename(draft, dir.join(FORMAT_FILE))?;
     // The folder itself and its parent may both be new.
@@ -172,12 +189,18 @@ fn file_error(error: io::Error) -> DiskError {
 }
 
 pub(crate) fn engine_error(error: rust_rocksdb::Error) -> DiskError {
-    let kind = error.kind();
-    let text = error.into_string();
+    /// These say nothing about what is on the disk. Every other error in reading or writing it is damage.
+    const OF_THE_PROCESS: [&str; 6] =
+        ["Permission denied", "not permitted", "Too many open files", "allocate memory", "Read-only file", "LOCK: "];
+    let (kind, text) = (error.kind(), error.into_string());
+    // RocksDB's C interface passes the cause on only as text.
+    let says = |causes: &[&str]| causes.iter().any(|cause| text.contains(cause));
     match kind {
-        // RocksDB's C interface passes the cause on only as text.
-        _ if text.contains("No space left on device") || text.contains("Disk quota exceeded") => DiskError::Full,
-        ErrorKind::Corruption => DiskError::Corrupt(text),
+        _ if says(&["No space left on device", "Disk quota exceeded"]) => DiskError::Full,
+        _ if says(&OF_THE_PROCESS) => DiskError::Io(text),
+        ErrorKind::Corruption | ErrorKind::IOError | ErrorKind::NotFound => DiskError::Corrupt(text),
+        // A bad byte in a file's footer or in a file name looks like these.
+        ErrorKind::NotSupported | ErrorKind::InvalidArgument => DiskError::Corrupt(text),
         _ => DiskError::Io(text),
     }
 }

@@ -19,13 +19,23 @@ const LIMITER_PERIOD_MICROS: i64 = 10_000;
 const LIMITER_FAIRNESS: i32 = 10;
 
 /// For the index of the rows. The cache holds its own indexes and filters too: 25 MiB for ten million entries.
-pub(super) fn rows(cache: &Cache) -> Options {
+pub(super) fn rows(cache: &Cache, is_new: bool) -> Options {
     let mut options = database(family(cache));
+    // A manifest that is gone must not pass for a new store.
+    options.create_if_missing(is_new);
     options.set_memtable_whole_key_filtering(true);
     options.set_memtable_prefix_bloom_ratio(0.02);
     // Every start then takes the path that a start after a crash does.
     options.set_avoid_flush_during_shutdown(true);
     options.set_auto_tuned_ratelimiter(FASTEST_WRITING, LIMITER_PERIOD_MICROS, LIMITER_FAIRNESS);
+    options
+}
+
+/// For the indexes that a salvage writes and reads. Reading needs no filter, and must get past files that do not open.
+pub(super) fn salvage(writes: bool) -> Options {
+    let mut options = database(if writes { family(&Cache::new_lru_cache(MIB)) } else { Options::default() });
+    options.create_if_missing(writes);
+    options.set_paranoid_checks(writes);
     options
 }
 

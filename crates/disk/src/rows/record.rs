@@ -4,11 +4,11 @@
 //! before it once more. It is padded to whole pages, so that a torn write cannot touch an earlier record. Damage to a
 //! value costs that row, and damage to the rest is made good by the next record.
 //!
-//! Invariant: replay gives the commits that succeeded, in order and without a gap. It may add one that failed or was
-//! under way, but only as the last. It stops short only at damage to the last record, or to two in a row; the node's
-//! position then shows its disk to be old.
+//! Invariant: replay gives the commits that succeeded, in order, and says so if it has found a gap. It may add one that
+//! failed or was under way, but only as the last. Only a last record that fails its checksum goes unnoticed, since a torn
+//! write looks the same; the node's position then shows its disk to be old.
 
-use std::io;
+use std::{collections::BTreeSet, io};
 
 use bytes::Bytes;
 use cobble_host::Batch;
@@ -99,14 +99,30 @@ fn parse(bytes: &[u8], salt: u64, at: Address) -> Option<(Vec<Commit>, usize)> {
     Some((commits, (HEADER + values + changes).next_multiple_of(PAGE)))
 }
 
-/// The commits after the checkpoint, oldest first.
-pub fn replay(files: &FileSet, checkpoint: Checkpoint) -> Vec<Commit> {
-    let (mut chain, mut stranded) = (Vec::<Commit>::new(), 0);
+#[derive(Default)]
+pub struct Replay {
+    /// Oldest first.
+    pub commits: Vec<Commit>,
+    /// Whether others may be missing among or after them.
+    pub has_gap: bool,
+}
+
+/// The commits after the checkpoint.
+pub fn replay(files: &FileSet, checkpoint: Checkpoint) -> Replay {
+    let (mut chain, mut has_gap, mut end_is_unreadable) = (Vec::<Commit>::new(), false, false);
     for log in files.range(checkpoint.last.0..).map(|(_, file)| file).filter(|file| file.kind == Kind::Log) {
         let start = if log.number == checkpoint.last.0 { checkpoint.last.1 as usize } else { 0 };
-        let (bytes, mut offset) = (read_what_is_readable(log, start), 0);
+        let ((bytes, unreadable), mut offset, mut is_past_end) = (read_what_is_readable(log, start), 0, false);
         while offset < bytes.len() {
-            let found = parse(&bytes[offset..], checkpoint.salt, (log.number, (start + offset) as u32));
+            let at = (log.number, (start + offset) as u32);
+            let found = parse(&bytes[offset..], checkpoint.salt, at);
+            if unreadable.contains(&(start + offset)) {
+                end_is_unreadable |= !is_past_end && at != checkpoint.last;
+            } else if found.is_some() {
+                (is_past_end, end_is_unreadable) = (false, false);
+            } else {
+                is_past_end |= bytes[offset..].iter().take(PAGE).all(|&byte| byte == 0);
+            }
             let (commits, len) = found.unwrap_or((Vec::new(), PAGE));
             offset += len;
             for commit in commits {
@@ -117,29 +133,23 @@ pub fn replay(files: &FileSet, checkpoint: Checkpoint) -> Vec<Commit> {
                 match position_of(commit.previous) {
                     Some(position) => chain.truncate(position + 1),
                     None if commit.previous == checkpoint.last => chain.clear(),
-                    None => {
-                        stranded += 1;
-                        continue;
-                    }
+                    None => has_gap = true,
                 }
                 chain.push(commit);
             }
         }
     }
-    if stranded > 0 {
-        tracing::error!("the log of the rows is damaged, and its last commits are lost; check this disk");
-    }
     // Only the last commit can have been torn, since each is synced before the next is written.
-    let is_whole = |(key, place): (&Bytes, Place)| {
+    let is_torn = |(key, place): (&Bytes, Place)| {
         let value = files.get(&place.file).map(|log| log.read(place.offset.into(), place.len as usize));
-        matches!(value, Some(Ok(value)) if place.holds(key, &value))
+        matches!(value, Some(Ok(value)) if !place.holds(key, &value))
     };
-    chain.pop_if(|last| !last.places().all(is_whole));
-    chain
+    chain.pop_if(|last| last.places().any(is_torn));
+    Replay { commits: chain, has_gap: has_gap || end_is_unreadable }
 }
 
-/// The log from `start` on, as the disk holds it, with zeros for the pages that cannot be read.
-fn read_what_is_readable(log: &ValueFile, start: usize) -> Vec<u8> {
+/// The log from `start` on, as the disk holds it, and the offsets of the pages that cannot be read. Those are zeros.
+fn read_what_is_readable(log: &ValueFile, start: usize) -> (Vec<u8>, BTreeSet<usize>) {
     // The process may have died before a sync, or after one that failed and left its pages in the cache.
     let _ = log.file.sync_data();
     drop_from_page_cache(&log.file);
@@ -147,10 +157,12 @@ fn read_what_is_readable(log: &ValueFile, start: usize) -> Vec<u8> {
     let read = |into: &mut [u8], offset: usize| {
         std::os::unix::fs::FileExt::read_exact_at(&log.file, into, offset as u64).inspect_err(|_| into.fill(0)).is_ok()
     };
+    let mut unreadable = BTreeSet::new();
     for (chunk, offset) in bytes.chunks_mut(CHUNK).zip((start..).step_by(CHUNK)) {
         if !read(chunk, offset) {
-            chunk.chunks_mut(PAGE).zip((offset..).step_by(PAGE)).for_each(|(page, offset)| _ = read(page, offset));
+            let pages = chunk.chunks_mut(PAGE).zip((offset..).step_by(PAGE));
+            unreadable.extend(pages.filter_map(|(page, offset)| (!read(page, offset)).then_some(offset)));
         }
     }
-    bytes
+    (bytes, unreadable)
 }

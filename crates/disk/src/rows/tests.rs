@@ -184,14 +184,15 @@ async fn any_one_page_of_a_log_costs_at_most_its_values_or_the_last_commit() {
 }
 
 #[tokio::test]
-async fn no_commit_is_replayed_after_a_gap_and_later_ones_are_kept() {
+async fn a_gap_in_the_log_is_listed_as_a_loss_and_the_commits_after_it_are_kept() {
     let rig = Rig::new();
     let places: Vec<_> = (0..5).map(|number| rig.put([number])).collect();
     let spoil = |(log, place): &(PathBuf, Place)| overwrite(log, place.end(), b"damage");
     let rig = rig.crash_and(|| places[1..3].iter().for_each(spoil));
-    assert_eq!(rig.held().await, (vec![0], vec![]));
+    assert_eq!(rig.held().await, (vec![0, 2, 3, 4], vec![]));
+    assert!(rig.engine.db.get(b"!a").unwrap().is_some_and(|until| until == b"b"));
     rig.put([7]);
-    assert_eq!(rig.crash_and(|| ()).held().await, (vec![0, 7], vec![]));
+    assert_eq!(rig.crash_and(|| ()).held().await, (vec![0, 2, 3, 4, 7], vec![]));
 }
 
 #[tokio::test]

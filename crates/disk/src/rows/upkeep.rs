@@ -89,7 +89,9 @@ impl Worker {
         let (mut task, mut patrol) = (None, Patrol::default());
         while self.go_on().is_ok() {
             patrol.go_round_if_due(&self.engine, || self.go_on().is_ok());
-            let outcomes = [self.prepare_log(), task.map_or(Ok(()), |task| self.perform(task)), self.survey_if_due()];
+            let repeated = self.engine.repeat_last_commit();
+            let outcomes =
+                [repeated, self.prepare_log(), task.map_or(Ok(()), |task| self.perform(task)), self.survey_if_due()];
             self.engine.measure();
             let trouble = outcomes.into_iter().find_map(Result::err).map(|error| error.to_string());
             if let Some(trouble) = trouble.as_ref().filter(|_| self.trouble.is_none() && self.go_on().is_ok()) {

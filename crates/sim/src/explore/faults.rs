@@ -15,7 +15,7 @@ use futures::future::join_all;
 use tokio::time::sleep;
 use tracing::info;
 
-use super::Mix;
+use super::{Mix, damage::Reach};
 use crate::{Calls, World, fake::Image};
 
 const YEAR: i64 = 365 * 24 * 3600;
@@ -47,6 +47,9 @@ pub enum Fault {
     EmptyDisk,
     OldDisk,
     RottenBlocks,
+    BadValues,
+    /// Reads fail for a while, and then the store is salvaged.
+    LostRows,
     /// One kind of call, to or from one node, is lost or held up while all else goes through.
     OneKindOfCall,
     /// This and those below concern more than one site.
@@ -91,10 +94,18 @@ pub const SUDDEN: &[Fault] = &[
 const EVERYWHERE: &[Fault] =
     &[Fault::BrokenConnections, Fault::Blackout, Fault::AllClocksJump, Fault::Stragglers, Fault::NoRepair];
 
+impl Fault {
+    fn loses_data(self) -> bool {
+        matches!(self, Self::EmptyDisk | Self::OldDisk | Self::RottenBlocks | Self::BadValues | Self::LostRows)
+    }
+}
+
 pub struct Weather<'a> {
     world: &'a World,
     pub mix: &'a Mix,
     is_storm: bool,
+    /// Whether all sites have damaged rows at once. No site then loses anything else.
+    damages_all: bool,
     /// The faults of this run. Leaving many out lets the rest meet more often.
     kinds: Vec<Fault>,
     /// When each site's trouble ended, or `MAX` while it lasts.
@@ -109,11 +120,17 @@ pub struct Weather<'a> {
 impl<'a> Weather<'a> {
     pub fn new(world: &'a World, mix: &'a Mix, is_storm: bool) -> Self {
         let possible = [mix.faults, if is_storm { EVERYWHERE } else { &[] }].concat();
-        let kinds = (0..world.dice().within(2..=12)).map(|_| world.dice().pick(&possible)).collect();
+        let mut kinds: Vec<Fault> = (0..world.dice().within(2..=12)).map(|_| world.dice().pick(&possible)).collect();
+        let damages_all = mix.damages_rows && is_storm && world.dice().chance(0.6);
+        kinds.retain(|fault| !(damages_all && fault.loses_data()));
+        if mix.damages_rows {
+            kinds.extend([Fault::BadValues, Fault::LostRows].repeat(kinds.len() / 2 + 1));
+        }
         Self {
             world,
             mix,
             is_storm,
+            damages_all,
             kinds,
             troubled_until: <_>::default(),
             backups: <_>::default(),
@@ -194,8 +211,8 @@ impl<'a> Weather<'a> {
                 self.lurk().await;
             }
             let fault = dice.pick(&self.kinds);
-            let loses_data = matches!(fault, Fault::EmptyDisk | Fault::OldDisk | Fault::RottenBlocks);
-            let site = if self.is_storm && !loses_data { self.any_site() } else { victim };
+            let site =
+                if self.damages_all || (self.is_storm && !fault.loses_data()) { self.any_site() } else { victim };
             *self.counts.borrow_mut().entry(format!("{fault:?}")).or_default() += 1;
             self.episode(fault, site).await;
         }
@@ -225,6 +242,8 @@ impl<'a> Weather<'a> {
         let node = dice.pick(&inside);
         let longest = dice.pick(self.mix.longest_fault);
         let a_while = async || sleep(dice.millis(1..=longest)).await;
+        let reach =
+            if self.damages_all { Reach::OwnNames { site, sites: world.setup().zones } } else { Reach::Anything };
         info!("{fault:?} strikes site{site}, at {node:?}");
         match fault {
             Fault::CutSite | Fault::CutPair | Fault::CutOneWay => {
@@ -273,6 +292,14 @@ impl<'a> Weather<'a> {
                 let disk = world.disk(node);
                 let blocks = disk.image().blocks.into_iter().filter(|_| dice.chance(0.5));
                 blocks.for_each(|((partition, hash), _)| disk.rot(partition, hash));
+            }
+            Fault::BadValues => world.disk(node).tamper(|image| reach.spoil_values(dice, image)),
+            Fault::LostRows => {
+                let earlier =
+                    if dice.chance(0.7) { dice.pick(&self.backups.borrow()[&node]) } else { Image::default() };
+                world.disk(node).tamper(|image| reach.spoil_ranges(dice, image, &earlier));
+                a_while().await;
+                world.salvage(node, &earlier).await;
             }
             Fault::Pause => {
                 world.pause(node);

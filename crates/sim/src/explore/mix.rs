@@ -25,6 +25,8 @@ pub struct Mix {
     pub(super) has_ambush: bool,
     /// Objects that are each edited once, behind a half-made expiry. If there are any, every seed has edits.
     pub(super) doomed_keys: usize,
+    /// Whether half of all faults damage rows.
+    pub(super) damages_rows: bool,
 }
 
 impl Mix {
@@ -45,7 +47,10 @@ impl Mix {
         is_aimed: false,
         has_ambush: true,
         doomed_keys: 0,
+        damages_rows: false,
     };
+
+    pub const DAMAGE: Self = Self { damages_rows: true, ..Self::BROAD };
 
     pub const EXPIRIES: Self = Self { doomed_keys: 24, ..Self::BROAD };
 
@@ -65,6 +70,7 @@ impl Mix {
         longest_pause_of_clients: &[100, 300],
         is_aimed: true,
         has_ambush: false,
+        damages_rows: false,
         doomed_keys: 0,
     };
 }

@@ -5,10 +5,11 @@
 //! Either way the record must be linearizable, the replicas must converge, and everything must be readable afterwards.
 //! In every third pair of seeds the layout keeps changing meanwhile, by operators' commands and by itself. In every
 //! fifth pair, those that end in 8 and 9, objects also have their tags changed and expire.
-//! Each run ends with an [`ambush`]. That is the broad [`Mix`]; others dwell on moves or expiries.
+//! Each run ends with an [`ambush`]. That is the broad [`Mix`]; others dwell on moves, expiries or damage.
 
 mod ambush;
 mod changes;
+mod damage;
 mod editors;
 mod faults;
 mod load;

@@ -5,13 +5,13 @@ use std::{collections::BTreeMap, ops::RangeInclusive, sync::Arc, time::Duration}
 
 use bytes::Bytes;
 use cobble_host::{Batch, BlockStore, DiskError, Row, Rows, Scan, Space, Store, disk::DiskFuture};
-use cobble_model::{BlockHash, PartitionId};
+use cobble_model::{BlockHash, PartitionId, ranges::only};
 use futures::FutureExt;
 use imbl::{OrdMap, OrdSet};
 use parking_lot::Mutex;
 use tokio::{sync::watch, time::sleep};
 
-use super::{Dice, Process};
+use super::{Dice, Process, damage::Damage};
 
 const READ_MILLIS: RangeInclusive<u64> = 0..=1;
 const SYNC_MILLIS: RangeInclusive<u64> = 1..=8;
@@ -24,6 +24,7 @@ type RowMap = OrdMap<Bytes, Bytes>;
 pub struct Image {
     pub rows: RowMap,
     pub blocks: OrdMap<(PartitionId, BlockHash), Bytes>,
+    pub damage: Damage,
     rotten: OrdSet<(PartitionId, BlockHash)>,
     /// Of the rows' values, leaving aside any tampering.
     row_bytes: u64,
@@ -55,7 +56,8 @@ impl Image {
         }
     }
 
-    fn set_row(&mut self, key: Bytes, value: Option<Bytes>) {
+    pub(super) fn set_row(&mut self, key: Bytes, value: Option<Bytes>) {
+        self.damage.bad_values.remove(&key);
         let [old, new] = [self.rows.get(&key), value.as_ref()].map(|value| value.map_or(0, Bytes::len) as u64);
         self.row_bytes = (self.row_bytes + new).saturating_sub(old);
         set(&mut self.rows, key, value);
@@ -237,6 +239,12 @@ impl Rows for View {
     /// Each row is read either before the wait or after it, which exposes a reader that needed a snapshot.
     fn get(&self, keys: Vec<Bytes>) -> DiskFuture<Vec<Option<Bytes>>> {
         let (view, lag) = (self.clone(), self.disk.state.lock().read_lag);
+        if let Err(error) = keys.iter().try_for_each(|key| self.disk.state.lock().image.damage.check(only(key))) {
+            return Box::pin(async move {
+                view.disk.work(READ_MILLIS).await;
+                Err(error)
+            });
+        }
         if !lag.is_zero() && !keys.is_empty() {
             return Box::pin(async move {
                 sleep(lag).await;
@@ -258,15 +266,16 @@ impl Rows for View {
         let (disk, rows) = (self.disk.clone(), self.rows());
         Box::pin(async move {
             disk.work(READ_MILLIS).await;
-            let (mut found, mut bytes) = (Vec::new(), 0);
-            for (key, value) in rows.range(scan.from..).take_while(|(key, _)| **key < scan.until) {
+            let (mut found, mut bytes, mut end) = (Vec::new(), 0, scan.until.clone());
+            for (key, value) in rows.range(scan.from.clone()..).take_while(|(key, _)| **key < scan.until) {
                 found.push((key.clone(), value.clone()));
                 bytes += key.len() + value.len();
                 if found.len() >= scan.max_rows || bytes >= scan.max_bytes {
+                    end = only(key).end;
                     break;
                 }
             }
-            Ok(found)
+            disk.state.lock().image.damage.check(scan.from..end).map(|()| found)
         })
     }
 
@@ -316,6 +325,10 @@ impl Store for Mount {
         self.view.disk.state.lock().image.row_bytes
     }
 
+    fn may_have_losses(&self) -> bool {
+        self.view.rows().get_min().is_some_and(|(key, _)| key[0] == cobble_host::disk::LOST_TABLE)
+    }
+
     fn commit(&self, batch: Batch) -> DiskFuture<()> {
         self.write(Change::Rows(batch))
     }
@@ -325,6 +338,7 @@ impl Store for Mount {
     }
 
     fn get_cached(&self, key: &[u8]) -> Option<Bytes> {
+        self.view.disk.state.lock().image.damage.check(only(key)).ok()?;
         self.view.rows().get(key).cloned()
     }
 }

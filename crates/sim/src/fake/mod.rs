@@ -2,6 +2,7 @@
 //! liberty that the interfaces allow.
 
 mod calls;
+mod damage;
 mod disk;
 mod net;
 mod process;

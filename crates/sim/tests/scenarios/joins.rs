@@ -205,7 +205,7 @@ fn an_old_disk_drops_what_was_deleted_and_purged_since() {
 
 #[test]
 fn an_old_disk_keeps_nothing_that_its_peers_do_not_have() {
-    needs_rule("join_mirrors_first_source", || {
+    needs_rule("join_keeps_no_strays", || {
         one_partition().run(async |w| {
             let [a, ..] = w.replicas("k");
             let _repair = stop_exchanges(w);

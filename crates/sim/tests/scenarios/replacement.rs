@@ -4,8 +4,10 @@ use std::time::Duration;
 
 use cobble_cluster::{Staged, Tuning};
 use cobble_model::{NodeId, PartitionId};
-use cobble_sim::{Calls, Failure, Setup, World, needs_rule};
+use cobble_sim::{Calls, Setup, World, needs_rule};
 use futures::future::{join_all, try_join_all};
+
+use crate::staging::accept_loss;
 
 pub const NODE_DELAY: u64 = 60;
 const ZONE_DELAY: u64 = 200;
@@ -97,10 +99,6 @@ fn a_third_zone_is_never_replaced() {
         w.wait(2 * ZONE_DELAY).await;
         assert_eq!(w.layout().version, 1);
     })
-}
-
-fn accept_loss(w: &World, through: NodeId, confirm: bool) -> impl Future<Output = Result<Vec<PartitionId>, Failure>> {
-    w.on(through, move |cluster| async move { cluster.accept_loss(confirm).await })
 }
 
 #[test]

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use cobble_cluster::Tuning;
 use cobble_judge::Value;
 use cobble_model::{Content, Key, Kind, NodeId, PartitionId, probe};
-use cobble_sim::{Calls, Setup, World, fake::Trap, needs_rule};
+use cobble_sim::{Calls, Setup, Started, World, fake::Trap, needs_rule};
 use futures::{StreamExt, TryStreamExt};
 
 /// These replicas miss every write and write-back until the trap is released.
@@ -175,4 +175,8 @@ pub fn needs_rule_if_unaware(rule: &str, story: impl Fn()) {
     story();
     let _offering = unaware_of_setbacks();
     needs_rule(rule, story);
+}
+
+pub fn accept_loss(w: &World, through: NodeId, confirm: bool) -> impl Started<Vec<PartitionId>> + use<> {
+    w.on(through, move |cluster| async move { cluster.accept_loss(confirm).await })
 }

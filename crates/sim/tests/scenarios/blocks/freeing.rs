@@ -1,9 +1,10 @@
 //! Blocks that must be freed, and blocks that look as if they could be.
 
-use cobble_sim::{Calls, needs_rule};
+use cobble_model::{probe, ranges::only};
+use cobble_sim::{Calls, fake::Image, needs_rule};
 
 use super::*;
-use crate::staging::{YEAR, missing_writes, set_clocks};
+use crate::staging::{YEAR, accept_loss, missing_writes, set_clocks};
 
 /// Long enough for leases to end, floors to pass them, and anything released to be freed, several times over.
 const MANY_COLLECTIONS: u64 = 150;
@@ -75,6 +76,8 @@ fn an_unacknowledged_delete_that_dies_with_its_replica_frees_nothing() {
 
 #[test]
 fn an_entry_that_is_long_on_its_way_still_finds_its_blocks() {
+    // Waiting for the absent replica would keep the blocks too.
+    let _quorum_alone = probe::without("release_waits_for_the_third");
     needs_rule("release_waits_for_floors", || {
         // With one of its replicas away, the fences of the object's partition stand still, and the entry is let in
         // however late.
@@ -254,6 +257,98 @@ fn an_upload_that_a_gateway_began_before_it_had_compared_clocks_leaves_nothing_b
             let abandoned = Stored { blocks: Draft::begin(w, gateway, "k").put(&body).await.unwrap(), body };
             unread.release();
             abandoned.is_freed(w).await;
+        })
+    });
+}
+
+#[test]
+fn an_accepted_loss_frees_no_block_whose_reference_it_took() {
+    needs_rule("accepted_loss_keeps_blocks", || {
+        Setup { zones: 3, ..collecting() }.run(async |w| {
+            let [a, b, c] = w.replicas("k");
+            w.crash(c);
+            let stored = store(w, a, "k", noise(w, 4, SMALL)).await;
+            for node in [a, b] {
+                let mut image = w.disk(node).image();
+                image.rows.clear();
+                w.restore(node, image);
+            }
+            w.heal().await;
+            w.wait(30).await;
+            accept_loss(w, c, true).await.unwrap();
+            w.wait(120).await;
+            stored.assert_copies(w, 3);
+        })
+    });
+}
+
+#[test]
+fn the_version_that_an_accepted_loss_brings_back_still_has_its_blocks() {
+    needs_rule("release_waits_for_the_third", || {
+        Setup { zones: 3, ..collecting() }.run(async |w| {
+            let [a, b, c] = w.replicas("k");
+            let stored = store(w, a, "k", noise(w, 20, SMALL)).await;
+            w.wait(MANY_COLLECTIONS).await;
+            w.crash(c);
+            delete(w, a, "k").await.unwrap();
+            w.wait(MANY_COLLECTIONS).await;
+            stored.assert_copies(w, 3);
+            [a, b].into_iter().for_each(|node| w.wipe(node));
+            w.heal().await;
+            w.wait(30).await;
+            accept_loss(w, c, true).await.unwrap();
+            w.wait(MANY_COLLECTIONS).await;
+            assert!(w.held(a, "k").await.is_some_and(|entry| entry.content.is_some()));
+            stored.assert_readable(w, a).await;
+        })
+    });
+}
+
+/// The node starts again without anything of its references to this block.
+async fn lose_references(w: &World, node: NodeId, block: &BlockRef) {
+    let mut rows: Vec<Bytes> = w.disk(node).image().rows.keys().cloned().collect();
+    rows.retain(|row| row[0] == b'x' || row.windows(32).any(|part| part == block.hash.0));
+    w.disk(node).tamper(|image| image.damage.unreadable.extend(rows.iter().map(|row| only(row))));
+    w.salvage(node, &Image::default()).await;
+}
+
+#[test]
+fn an_unproven_reference_stops_no_other_block_from_being_mended() {
+    needs_rule("audit_steps_over_holes", || {
+        Setup { zones: 3, partitions: 1, ..Setup::default() }.run(async |w| {
+            let [a, b, _] = w.replicas("k");
+            let stored = store(w, a, "k", noise(w, 8, SMALL)).await;
+            stored.settles(w).await;
+            let mending = w.net().lose(Calls::named("ReadExcerpt"));
+            let mut blocks = stored.blocks.clone();
+            blocks.sort_by_key(|block| block.hash);
+            lose_references(w, b, &blocks[0]).await;
+            w.disk(a).tamper(|image| _ = image.blocks.remove(&(blocks[7].partition, blocks[7].hash)));
+            lose_references(w, a, &blocks[0]).await;
+            drop(mending);
+            w.wait(MANY_COLLECTIONS).await;
+            stored.assert_copies(w, 3);
+        })
+    });
+}
+
+#[test]
+fn a_replica_that_is_leaving_hands_on_the_blocks_whose_references_were_lost() {
+    needs_rule("leaver_hands_on_what_it_keeps", || {
+        Setup { zones: 3, partitions: 1, ..collecting() }.run(async |w| {
+            let [a, b, c] = w.replicas("k");
+            w.crash(c);
+            let stored = store(w, a, "k", noise(w, 1, SMALL)).await;
+            w.wipe(b);
+            lose_references(w, a, &stored.blocks[0]).await;
+            w.heal().await;
+            w.wait(30).await;
+            w.add_node((0..3).find(|&site| w.site(site).contains(&a)).unwrap()).await;
+            w.remove(c, &[a]).await.unwrap();
+            accept_loss(w, c, true).await.unwrap();
+            w.settle().await;
+            w.wait(MANY_COLLECTIONS).await;
+            stored.assert_copies(w, 3);
         })
     });
 }

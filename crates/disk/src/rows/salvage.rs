@@ -1,0 +1,185 @@
+//! Making a new index from all that can be read of a damaged one.
+//!
+//! RocksDB can neither drop a bad block nor compact past it. So the rows are copied out, from both sides of each bad
+//! spot up to the last row that can be read. What lies between is a lost range, and is filled from the index's sound files.
+//!
+//! Invariant: outside the lost ranges the new index equals the old one. The old one stays until the new one has been
+//! read back and the lost ranges have failed once more, so that a loose cable is not taken for damage.
+
+use std::{
+    fs, io,
+    ops::Range,
+    path::{Path, PathBuf},
+};
+
+use bytes::Bytes;
+use cobble_host::DiskError;
+use cobble_model::ranges::{Ranges, only};
+use rust_rocksdb::{DB, ReadOptions};
+
+use super::{
+    engine::{CHECKPOINT_ROWS, LOSSES_ROW, decode, unlogged},
+    engine_error, file_error,
+    files::sync_folder,
+    options,
+};
+
+pub const ALL_KEYS: Range<Bytes> = Bytes::new()..Bytes::from_static(&[u8::MAX; 2]);
+
+/// A range that fails at both ends is halved this many times in search of sound rows. On a real disk, each read of a bad
+/// sector takes seconds.
+const HALVINGS: u32 = 2;
+
+/// An empty file in the index's folder, which asks the next start for a salvage.
+pub fn request(index: &Path) -> PathBuf {
+    index.join("DAMAGED")
+}
+
+pub fn tables(folder: &Path) -> io::Result<Vec<PathBuf>> {
+    let mut files = fs::read_dir(folder)?.map(|file| Ok(file?.path())).collect::<io::Result<Vec<_>>>()?;
+    files.retain(|path| path.extension().is_some_and(|extension| extension == "sst"));
+    Ok(files)
+}
+
+/// The new index, the old one on its way out, and the old one's sound files.
+fn work_folders(index: &Path) -> [PathBuf; 3] {
+    ["new", "old", "sound"].map(|extension| index.with_extension(extension))
+}
+
+/// Finishes or undoes a salvage, however far it came.
+pub fn tidy(index: &Path) -> io::Result<()> {
+    let [new, old, sound] = work_folders(index);
+    if old.try_exists()? && !index.try_exists()? {
+        fs::rename(&new, index)?;
+    }
+    if old.exists() {
+        sync_folder(&index.join(".."))?;
+    }
+    [new, old, sound].iter().filter(|folder| folder.exists()).try_for_each(fs::remove_dir_all)
+}
+
+/// After an error the index is as it was.
+pub fn salvage(index: &Path) -> Result<(), DiskError> {
+    let [new, old, sound] = work_folders(index);
+    let replaced = copy_index(index, &new, &sound).and_then(|lost| {
+        fs::rename(index, old).map_err(file_error)?;
+        let outcome = match lost.iter().count() {
+            0 => "with all its rows".into(),
+            ranges => format!("but {ranges} ranges of rows could not be read, and are being mended"),
+        };
+        tracing::warn!("salvaged {}, {outcome}; check this disk", index.display());
+        Ok(())
+    });
+    tidy(index).map_err(file_error).and(replaced)
+}
+
+fn copy_index(index: &Path, to: &Path, scratch: &Path) -> Result<Ranges, DiskError> {
+    let new = DB::open(&options::salvage(true), to).map_err(engine_error)?;
+    let put = |key: &[u8], value: &[u8]| new.put_opt(key, value, &unlogged()).map_err(engine_error);
+    let mut lost = Ranges::default();
+    match open_to_read(index)? {
+        Some(old) => rescue(&old, ALL_KEYS, HALVINGS, &put, &mut lost)?,
+        None => lost = ALL_KEYS.into(),
+    }
+    if let Some(sound) = if lost.is_empty() { None } else { open_sound_files(index, scratch)? } {
+        lost.iter().try_for_each(|range| rescue(&sound, range, HALVINGS, &put, &mut Ranges::default()))?;
+    }
+
+    let get = |key| new.get(key).map_err(engine_error);
+    let earlier = get(LOSSES_ROW)?.map(|encoded| decode(&encoded)).transpose()?.unwrap_or_default();
+    let mut losses = lost.clone().union(&earlier);
+    let [first, second] = CHECKPOINT_ROWS;
+    match CHECKPOINT_ROWS.into_iter().find(|key| !lost.overlaps(only(key))) {
+        Some(key) => get(key)?.into_iter().try_for_each(|found| put(first, &found).and(put(second, &found)))?,
+        // Replaying from an old checkpoint may bring back any old row.
+        None => losses = ALL_KEYS.into(),
+    }
+    put(LOSSES_ROW, &postcard::to_stdvec(&losses).expect("ranges can be encoded"))?;
+    new.flush().and_then(|()| new.verify_checksum()).map_err(engine_error)?;
+    drop(new);
+    DB::open_for_read_only(&options::salvage(false), to, false).map_err(engine_error)?;
+
+    if let Some(old) = open_to_read(index)? {
+        for range in lost.iter() {
+            if copy_ends(&old, range.clone(), &|_, _| Ok(()))? != Some(range) {
+                return Err(DiskError::Io("its read errors come and go".into()));
+            }
+        }
+    }
+    Ok(lost)
+}
+
+fn unless_damaged<T>(outcome: Result<T, rust_rocksdb::Error>) -> Result<Option<T>, DiskError> {
+    match outcome.map_err(engine_error) {
+        Err(DiskError::Corrupt(_)) => Ok(None),
+        other => other.map(Some),
+    }
+}
+
+fn open_to_read(index: &Path) -> Result<Option<DB>, DiskError> {
+    unless_damaged(DB::open_for_read_only(&options::salvage(false), index, false))
+}
+
+/// RocksDB's own repair sets aside every file with a flaw, and needs no manifest. It gets links, and so changes nothing.
+fn open_sound_files(index: &Path, scratch: &Path) -> Result<Option<DB>, DiskError> {
+    fs::create_dir(scratch).map_err(file_error)?;
+    let tables = tables(index).map_err(file_error)?;
+    for (table, name) in tables.iter().filter_map(|table| Some((table, table.file_name()?))) {
+        fs::hard_link(table, scratch.join(name)).map_err(file_error)?;
+    }
+    if tables.is_empty() {
+        return Ok(None);
+    }
+    DB::repair(&options::salvage(false), scratch).map_err(engine_error)?;
+    DB::open_for_read_only(&options::salvage(false), scratch, false).map(Some).map_err(engine_error)
+}
+
+type Put<'a> = &'a dyn Fn(&[u8], &[u8]) -> Result<(), DiskError>;
+
+/// Copies what can be read of `range`, and adds the rest to `lost`.
+fn rescue(from: &DB, range: Range<Bytes>, halvings: u32, put: Put, lost: &mut Ranges) -> Result<(), DiskError> {
+    let Some(rest) = copy_ends(from, range.clone(), put)? else { return Ok(()) };
+    let halvings = if rest == range { halvings } else { HALVINGS };
+    let Some(middle) = middle(&rest).filter(|_| halvings > 0) else {
+        lost.extend([rest]);
+        return Ok(());
+    };
+    let halves = [rest.start..middle.clone(), middle..rest.end];
+    halves.into_iter().try_for_each(|half| rescue(from, half, halvings - 1, put, lost))
+}
+
+/// Copies forward from the start and backward from the end, each up to a failure. Returns what is left between.
+fn copy_ends(from: &DB, mut range: Range<Bytes>, put: Put) -> Result<Option<Range<Bytes>>, DiskError> {
+    for is_forward in [true, false] {
+        let mut options = ReadOptions::default();
+        options.set_iterate_lower_bound(range.start.to_vec());
+        options.set_iterate_upper_bound(range.end.to_vec());
+        let mut rows = from.raw_iterator_opt(options);
+        if is_forward {
+            rows.seek_to_first()
+        } else {
+            rows.seek_to_last()
+        };
+        while let Some((key, value)) = rows.item() {
+            put(key, value)?;
+            if is_forward {
+                range.start = only(key).end;
+                rows.next();
+            } else {
+                range.end = only(key).start;
+                rows.prev();
+            }
+        }
+        if unless_damaged(rows.status())?.is_some() || range.is_empty() {
+            return Ok(None);
+        }
+    }
+    Ok(Some(range))
+}
+
+fn middle(Range { start, end }: &Range<Bytes>) -> Option<Bytes> {
+    let shared = start.iter().zip(end).take_while(|(a, b)| a == b).count();
+    let number = |key: &Bytes| u64::from_be_bytes(std::array::from_fn(|at| key.get(shared + at).copied().unwrap_or(0)));
+    let middle = Bytes::from([&start[..shared], &number(start).midpoint(number(end)).to_be_bytes()].concat());
+    (*start < middle && middle < *end).then_some(middle)
+}

@@ -1,0 +1,120 @@
+//! Whatever happens to a file of the index, every row is right afterwards or lies in a range that is listed as lost.
+
+use std::{collections::BTreeMap, fs, path::Path};
+
+use bytes::Bytes;
+use cobble_disk::RocksStore;
+use cobble_host::{Batch, DiskError, Row, Rows, Scan, Store, disk::LOST_TABLE};
+use cobble_model::ranges::Ranges;
+use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
+
+const TABLES: [u8; 3] = *b"aem";
+const ROWS: u32 = 2000;
+
+type Model = BTreeMap<Bytes, Bytes>;
+
+async fn table(store: &RocksStore, table: u8) -> Result<Vec<Row>, DiskError> {
+    let (from, until) = (vec![table].into(), vec![table + 1].into());
+    store.scan(Scan { from, until, max_rows: usize::MAX, max_bytes: usize::MAX }).await
+}
+
+async fn rows(store: &RocksStore) -> Result<Model, DiskError> {
+    let mut rows = Model::new();
+    for name in TABLES {
+        rows.extend(table(store, name).await?);
+    }
+    // Only a lookup reads the filters.
+    store.get(rows.keys().cloned().collect()).await.map(|_| rows)
+}
+
+/// Each start makes a file of what the one before it wrote. The last commit is only in the log.
+async fn fill(dir: &Path, dice: &mut StdRng) -> Model {
+    let mut model = Model::new();
+    for share in [1.0, 0.3, 0.01] {
+        let mut batch = Batch::default();
+        for (table, number) in TABLES.into_iter().flat_map(|table| (0..ROWS).map(move |number| (table, number))) {
+            if dice.random_bool(share) {
+                let key = Bytes::from([&[table][..], &number.to_be_bytes()].concat());
+                let value = dice.random_bool(0.9).then(|| Bytes::copy_from_slice(&dice.random::<[u8; 32]>()));
+                model.remove(&key);
+                model.extend(value.clone().map(|value| (key.clone(), value)));
+                batch.rows.push((key, value));
+            }
+        }
+        RocksStore::open(dir).unwrap().commit(batch).await.unwrap();
+    }
+    model
+}
+
+/// Opens the store again for as long as it meets damage, as a node does. Returns its rows and its lost ranges.
+async fn recover(dir: &Path) -> (Model, Ranges) {
+    let mut store = RocksStore::open(dir).unwrap();
+    if rows(&store).await.is_err() {
+        assert!(store.is_rotten());
+        drop(store);
+        store = RocksStore::open(dir).unwrap();
+    }
+    assert!(!store.is_rotten());
+    let lost = table(&store, LOST_TABLE).await.unwrap().into_iter().map(|(key, until)| key.slice(1..)..until);
+    (rows(&store).await.unwrap(), lost.collect())
+}
+
+fn files(dir: &Path, is_wanted: impl Fn(&str) -> bool) -> Vec<std::path::PathBuf> {
+    let mut files: Vec<_> = fs::read_dir(dir.join("index")).unwrap().map(|file| file.unwrap().path()).collect();
+    files.retain(|path| is_wanted(path.file_name().unwrap().to_str().unwrap()));
+    files.sort_by_key(|path| path.metadata().unwrap().len());
+    files
+}
+
+fn flip(path: &Path, at: impl FnOnce(usize) -> usize) {
+    let mut bytes = fs::read(path).unwrap();
+    let at = at(bytes.len());
+    bytes[at] ^= 4;
+    fs::write(path, bytes).unwrap();
+}
+
+#[tokio::test]
+async fn no_damage_to_the_index_goes_unlisted() {
+    let mut with_losses = 0;
+    for seed in 0..60 {
+        let (dir, mut dice) = (tempfile::tempdir().unwrap(), StdRng::seed_from_u64(seed));
+        let model = fill(dir.path(), &mut dice).await;
+        let mut files = files(dir.path(), |name| name.ends_with("sst") || name.starts_with("MAN") || name == "CURRENT");
+        for _ in 0..dice.random_range(1..=3) {
+            let file = files.choose(&mut dice).unwrap().clone();
+            match dice.random_range(0..8) {
+                0 => fs::remove_file(&file).unwrap(),
+                1 => flip(&file, |len| len - 1 - dice.random_range(0..len.min(2000))),
+                _ => flip(&file, |len| dice.random_range(0..len)),
+            }
+            files.retain(|file| file.exists());
+        }
+        let (rows, lost) = recover(dir.path()).await;
+        let is_wrong = |key: &&Bytes| !lost.contains(key) && rows.get(*key) != model.get(*key);
+        assert_eq!(rows.keys().chain(model.keys()).find(is_wrong), None, "seed {seed}");
+        with_losses += usize::from(!lost.is_empty());
+    }
+    assert!(with_losses > 30, "{with_losses}");
+}
+
+#[tokio::test]
+async fn two_bad_blocks_cost_their_own_rows_and_the_other_files_fill_the_gaps() {
+    let dir = tempfile::tempdir().unwrap();
+    let model = fill(dir.path(), &mut StdRng::seed_from_u64(0)).await;
+    let largest = files(dir.path(), |name| name.ends_with("sst")).pop().unwrap();
+    flip(&largest, |len| len / 5);
+    flip(&largest, |len| len / 5 * 4);
+    let (rows, lost) = recover(dir.path()).await;
+    assert_eq!(lost.iter().count(), 2);
+    assert!(model.keys().filter(|key| lost.contains(key)).count() < 300);
+    assert!(rows.keys().any(|key| lost.contains(key)) && rows.iter().all(|(key, value)| model[key] == value));
+}
+
+#[tokio::test]
+async fn a_bad_manifest_discards_no_row() {
+    let dir = tempfile::tempdir().unwrap();
+    let model = fill(dir.path(), &mut StdRng::seed_from_u64(0)).await;
+    flip(&files(dir.path(), |name| name.starts_with("MANIFEST"))[0], |len| len / 2);
+    let (rows, lost) = recover(dir.path()).await;
+    assert!(rows == model && model.keys().all(|key| lost.contains(key)));
+}
