@@ -16,11 +16,18 @@ and mend just that from the replicas that have it.
 Any other damage fails reads until the store has been salvaged, and is then a durable **lost range** of row keys, in
 which rows may be missing, out of date, or back from deletion. What is left there is kept.
 
+**Salvage** (`disk/src/rows/salvage.rs`). RocksDB cannot drop a bad block, so the node starts again and copies its index:
+forward up to each failure and backward from the other side. The other files' rows fill the gap as leftovers. If the index
+does not open, or the log has a gap, every key is in a lost range and all that can be read is still kept. The old index is
+replaced only after the new one has been read back and the lost ranges have failed a second time, so that a loose cable
+discards nothing.
+
 **Rebuilding, with no peer.** An entry is a head (by name), a version (by stamp, with name and body) and an item (a hash
 of name and stamp). A row is trusted if it is readable and outside every lost range. For each name the trusted head
 decides; failing that a trusted version; failing that, whichever leftover matches a trusted item. If the versions have
 no lost range, or every item is trusted and accounted for, a name with none of these is absent. Reads in a lost range
-fail until its partition has been rebuilt, and the partition serves no pull and makes none. Two things may remain.
+fail until its partition has been rebuilt, and the partition serves no pull and makes none. An item that is left over names
+the entry that is missing, so any one peer is asked for it first. Two things may remain.
 
 1. A **lost body**: the head is sound. The replica goes on voting with the stamp and without the content, takes
    overwrites, and leaves the entry out of its hash tree. Any peer with that version or a later one mends it.
@@ -44,9 +51,45 @@ drops nothing on that source's word in them, and ends with holes there, which cl
 A joiner no longer makes itself a copy of its first source, which discarded entries before the second had been heard.
 It merges both, drops what their floors prove dead, and opens a hole at each entry that neither source holds.
 
-**Bookkeeping** (the disk's history, the layout, marks and ballots) is written twice, far apart. If both copies of a table
-are damaged, or the store loses its tail, the replica has an old disk: it keeps its entries and joins again.
+**Bookkeeping** (the disk's history, the layout, marks and ballots) is written twice, far apart. If both copies of a row
+are damaged, or the store loses its tail, the replica has an old disk: it keeps its entries and joins again. The copies are
+far apart only in key order, so one sector of a tiny file can take both. That costs this one replica a join, and no hole.
 
 **`accept-loss`** closes unproven names with the newest version that any replica can read, leftovers included, unless a
 sound replica's floor proves it dead. References may be among what was lost, so every replica of such a partition first
 takes a permanent reference to each block that it holds, and frees nothing until it has.
+
+## Options
+
+| Question | Options | Chosen, and why |
+|---|---|---|
+| What damage costs | The store; the partition; the rows | The rows. With either of the others, two flipped bits on two nodes stop requests for keys that all three can read |
+| Getting rows out of a damaged index | `RepairDB`; parsing its files ourselves; iterating from both sides | Iterating. `RepairDB` drops a whole file for one block and does not say which keys went, so it only supplies leftovers. In `tests/salvage.rs`, two bad blocks put under 300 of some 5,400 rows in doubt |
+| A last log record that fails its checksum | Damage; a torn write | A torn write, or one power cut in two sites would need an operator. An empty commit follows two seconds of rest, so the doubt is that short. A last record that gives EIO is damage |
+| When a reference is released | A quorum of the object's replicas is done with the version; all three are | All three. Otherwise `accept-loss` brings back a version whose blocks are gone. The price: deleted objects keep their blocks while one of their replicas is away, as their tombstones do |
+| Where faults are injected | In the stores' code; at the system calls | At the system calls (`tests/faults/injector.c`). The engine was replaced while this was written, and the injector never knew |
+
+## What we got wrong
+
+A review of the first version found no wrong answer in ordinary mending, and nine other faults.
+
+- A hole covered every lost head as soon as one entry was missing. Replicas share one key order, so two such holes overlap
+  as a rule, and waited for each other. Asking for the missing entries by their items avoids the hole.
+- Lost bodies beyond the 4,096 that a partition's state lists were recorded nowhere, and could stop a join for good. They are holes now.
+- `accept-loss` could revive a version without blocks, prefer a leftover that a floor proved dead, and miss a replica that was leaving.
+- One hole among the references stopped all repair of blocks in its partition.
+- Sixteen ranges to describe damage turned a hundred names into most of a partition. The limits are now in bytes.
+- Bookkeeping was given up by table, and not by row.
+
+We also expected a bad manifest to be an error. RocksDB takes a bad length in its last block for a torn write, and opens an
+earlier state without a word. The log then shows a gap, or there are values and no checkpoint, and both count as a loss.
+
+## What is still open
+
+- A file of the index whose footer is bad is lost whole, and so are the values that only it named, though their bytes are sound.
+  Two replicas that lose their bookkeeping at once need `accept-loss`, even if nothing else is missing.
+- A hole closes only on the word of both other replicas. If the items are lost too, or the missing entry has been overwritten
+  meanwhile, the hole covers the whole lost range of heads, and two such holes that overlap need `accept-loss`.
+- A newcomer whose move is redirected still erases what it holds. With one old replica gone and another damaged at the same
+  key, that may be the last copy of a write.
+- A leftover that `accept-loss` keeps may have been overwritten on all three replicas before, and then lacks its blocks.

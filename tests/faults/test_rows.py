@@ -88,6 +88,10 @@ def test_a_new_disk_refills_although_its_nearest_source_has_rot(new_cluster, con
     assert not porto.wrong_reads(objects), "some objects are unreadable after the refill"
 
 
+def largest_table(node):
+    return max((node.dir / "meta").rglob("*.sst"), key=lambda path: path.stat().st_size)
+
+
 def spoil_a_sector(node, control):
     """One small object gets a sector that fails with EIO, or in the control a flipped bit. Returns that file."""
     body = node.store("small", 300, 5000)["/photos/small150"]
@@ -116,10 +120,19 @@ def test_the_scrub_mends_or_reports_an_unreadable_sector(new_cluster, control):
 
 
 @with_control
-def test_status_offers_to_lose_a_site_only_if_writes_would_go_on(new_cluster, control):
+@pytest.mark.parametrize("where", ["body", "index"])
+def test_status_offers_to_lose_a_site_only_if_writes_would_go_on(new_cluster, where, control):
     """Uploads go on until a compaction has met a bad sector on gent. Status may then warn, or gent may heal."""
     lyon, gent, porto = new_cluster().nodes
-    spoil_a_sector(gent, control)
+    if where == "body":
+        spoil_a_sector(gent, control)
+        # A file of bodies is compacted only once much of it is dead.
+        each(lambda number: lyon.s3("DELETE", f"/photos/small{number}"), set(range(300)) - {150})
+    else:
+        gent.store("small", 300, 5000)
+        gent.restart()
+        table = largest_table(gent)
+        spoil(gent, table, table.stat().st_size // 2, "flipped_bit" if control else "bad_sector")
     for batch in range(8):
         lyon.store(f"more{batch}-", 1000, 16_000)
     need(control or eventually(gent.sector_met.exists, 30), "a compaction to read the sector")
@@ -164,7 +177,7 @@ def test_a_bad_block_in_the_index_of_all_three_nodes_needs_no_command(new_cluste
         node.restart()
     for node, share in zip(cluster.nodes, (0.2, 0.45, 0.7)):
         node.stop()
-        table = max((node.dir / "meta").rglob("*.sst"), key=lambda path: path.stat().st_size)
+        table = largest_table(node)
         spoil(node, table, int(table.stat().st_size * share), fault)
     for node in cluster.nodes:
         node.start()
