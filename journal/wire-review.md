@@ -61,7 +61,9 @@ fault inside `ring` or `zstd` shows only if it crashes.
 ### The long run
 
 All eight targets, those for [S3](s3-front.md) too, share four cores. In its first minutes the run found that XML
-attributes with no space between them were accepted. That changed no meaning, and is refused now.
+attributes with no space between them were accepted. That changed no meaning, and is refused now. After 60,000 inputs `session`
+made a node send a packet longer than any node accepts: the limit was applied to the plaintext, and not to the sealed packet.
+Both inputs are among the seeds.
 
 ## Dependencies
 

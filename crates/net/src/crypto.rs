@@ -16,7 +16,8 @@ use crate::{
 /// ChaCha20 is fast on old processors that have no instructions for AES.
 const NOISE: &str = "Noise_IK_25519_ChaChaPoly_SHA256";
 const PROLOGUE: &[u8] = &[b'c', b'o', b'b', b'b', b'l', b'e', VERSION];
-const TAG_LEN: usize = 16;
+/// A session id and a counter.
+const SEALED_HEAD_LEN: usize = 8;
 const LABEL_LEN: usize = 8;
 
 /// How far a packet may be overtaken and still be taken.
@@ -141,9 +142,10 @@ impl Cipher {
         self.newest
     }
 
-    /// Appends the packet to `buffer`. Once the counters have run out it appends nothing, and the session falls silent.
+    /// Appends the packet to `buffer`, unless it would be too long. Once the counters have run out it appends nothing, and
+    /// the session falls silent.
     pub fn seal(&mut self, to: SessionId, plain: &[u8], buffer: &mut Vec<u8>) {
-        let (counter, mut sealed) = (self.next, [0; MAX_PACKET + TAG_LEN]);
+        let (counter, mut sealed) = (self.next, [0; MAX_PACKET - SEALED_HEAD_LEN]);
         let Some(next) = counter.checked_add(1) else { return };
         self.next = next;
         if let Ok(len) = self.keys.write_message(counter.into(), plain, &mut sealed) {
