@@ -37,6 +37,8 @@ const FIRST_RETRY: Duration = Duration::from_secs(1);
 const LAST_RETRY: Duration = Duration::from_secs(30);
 /// The same for packs that could not be read. Reading a bad sector can stall a disk for seconds.
 const LAST_REREAD: Duration = Duration::from_secs(24 * 3600);
+/// Work waits this long for an index that is being opened again. Making one again takes far longer, and work then fails.
+const BRIEF_REOPENING: Duration = Duration::from_secs(3);
 /// The ballast is for the index's write buffers and a compaction, which follow the blocks up to this much.
 const MAX_BALLAST: u64 = 16 << 20;
 const INDEX: &str = "index";
@@ -65,6 +67,9 @@ pub struct Disk {
     set_aside: Mutex<Option<DiskError>>,
     /// How often the index has failed since it was last made.
     index_failures: AtomicU64,
+    /// How often the shelf has been opened.
+    openings: AtomicU64,
+    reopening_since: Mutex<Option<Instant>>,
     used: Arc<AtomicU64>,
     pub faults: Arc<Faults>,
     reserve: Reserve,
@@ -93,6 +98,8 @@ impl Disk {
             closed: None.into(),
             set_aside: None.into(),
             index_failures: 0.into(),
+            openings: 0.into(),
+            reopening_since: None.into(),
             used: Arc::default(),
             faults: Arc::new(Faults::new(path)),
             reserve: Reserve::open(path),
@@ -135,6 +142,7 @@ impl Disk {
     }
 
     pub async fn put(self: &Arc<Self>, partition: PartitionId, hash: BlockHash, bytes: Bytes) -> Result<(), DiskError> {
+        self.wait_out_reopening().await;
         if let Some(error) = self.refusal() {
             return Err(error);
         }
@@ -149,9 +157,16 @@ impl Disk {
     }
 
     pub async fn get(self: &Arc<Self>, partition: PartitionId, hash: BlockHash) -> Result<Option<Bytes>, DiskError> {
+        self.wait_out_reopening().await;
         self.why_closed().map_or(Ok(()), Err)?;
         let _turn = self.reads.acquire().await;
         self.run(move |shelf| shelf.get(partition, hash)).await
+    }
+
+    async fn wait_out_reopening(&self) {
+        while self.reopening_since.lock().is_some_and(|since| since.elapsed() < BRIEF_REOPENING) {
+            tokio::time::sleep(BRIEF_REOPENING / 100).await;
+        }
     }
 
     /// Runs blocking work on one of this disk's threads.
@@ -159,6 +174,7 @@ impl Disk {
         self: &Arc<Self>,
         work: impl Fn(&Shelf) -> io::Result<T> + Send + 'static,
     ) -> Result<T, DiskError> {
+        self.wait_out_reopening().await;
         if let Some(error) = self.why_closed() {
             return Err(error);
         }
@@ -167,8 +183,16 @@ impl Disk {
         let done = tokio::task::spawn_blocking(move || {
             let _thread = thread;
             // An index that fails is first opened again, and then made again.
-            let again = |error| if disk.reopen_if_troubled() { disk.attempt(&work) } else { Err(error) };
-            disk.attempt(&work).or_else(again).or_else(again)
+            let attempt = || {
+                let openings = disk.openings.load(Relaxed);
+                disk.attempt(&work).map_err(|error| (error, openings))
+            };
+            let again = |(error, openings)| {
+                // Another thread may have been first to reopen it.
+                disk.reopen_if_troubled();
+                if disk.openings.load(Relaxed) > openings { attempt() } else { Err((error, openings)) }
+            };
+            attempt().or_else(again).or_else(again).map_err(|(error, _)| error)
         });
         done.await.map_err(|error| DiskError::Io(error.to_string()))?
     }
@@ -210,8 +234,7 @@ impl Disk {
         written.and(fs::remove_file(path))
     }
 
-    /// Whether there is now a shelf that is worth another try.
-    fn reopen_if_troubled(&self) -> bool {
+    fn reopen_if_troubled(&self) {
         // One that is read-only waits until the disk takes writes.
         let is_troubled = |shelf: Option<&Shelf>| {
             shelf.map(Shelf::index).is_some_and(|index| !index.is_read_only() && index.trouble().is_some())
@@ -220,7 +243,6 @@ impl Disk {
         if was_troubled {
             self.reopen(is_troubled);
         }
-        was_troubled && self.why_closed().is_none()
     }
 
     fn reopen(&self, is_needed: impl Fn(Option<&Shelf>) -> bool) {
@@ -229,6 +251,7 @@ impl Disk {
             return;
         }
         let was_open = shelf.is_some();
+        *self.reopening_since.lock() = was_open.then(Instant::now);
         self.closed.lock().get_or_insert(DiskError::Io("its index is being opened, or made again".into()));
         let closed = shelf.with_upgraded(|shelf| {
             // The old index has to be closed before it can be opened or deleted.
@@ -236,11 +259,13 @@ impl Disk {
             let opened = self
                 .open_index(trouble)
                 .and_then(|index| Shelf::open(&self.path, index, self.used.clone(), self.faults.clone()));
+            self.openings.fetch_add(opened.is_ok().into(), Relaxed);
             opened.map(|opened| *shelf = Some(opened)).err().map(|error| self.failed(&error))
         });
         self.reserve.measure();
         let has_changed = was_open || closed.is_none();
         *self.closed.lock() = closed;
+        *self.reopening_since.lock() = None;
         if has_changed {
             self.faults.note_surprise();
         }
