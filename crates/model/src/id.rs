@@ -52,6 +52,15 @@ digest_id! {
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Zone(pub Arc<str>);
 
+impl Zone {
+    /// Whether the two differ only in case, accents or punctuation, and so most likely mean one place.
+    pub fn is_respelling_of(&self, other: &Self) -> bool {
+        let bare =
+            |zone: &Self| deunicode::deunicode(&zone.0).to_lowercase().replace(|c: char| !c.is_alphanumeric(), "");
+        self != other && bare(self) == bare(other)
+    }
+}
+
 impl From<&str> for Zone {
     fn from(name: &str) -> Self {
         Self(name.into())

@@ -131,6 +131,14 @@ async fn admit(cluster: Arc<Cluster>, from: NodeId, Admit { secret, member }: Ad
         return Err(Refusal::Denied("this node has been shut out of the cluster".into()));
     }
     if cluster.published_record(from).is_none() {
+        let sites = cluster.members.zones();
+        if let Some(site) = sites.iter().find(|site| site.is_respelling_of(&member.zone))
+            && !sites.contains(&member.zone)
+        {
+            return Err(Refusal::Denied(format!(
+                "there is a site {site}: write that as `zone` in cobble.toml, or a name that differs more, and restart"
+            )));
+        }
         cluster.use_invitation(&secret, from).await?;
         // Zones that cannot be reached now learn of the member when they return.
         let admitted = name_of(ADMITTED, from);

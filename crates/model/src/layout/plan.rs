@@ -26,6 +26,8 @@ const FORMALITIES: Duration = Duration::from_secs(10);
 pub enum Refusal {
     #[error("a layout needs nodes in three zones, and this one would have {0}: add a node in another zone first")]
     TooFewZones(usize),
+    #[error("the sites {0} and {1} look like one: give them the same `zone` in cobble.toml, or names that differ more")]
+    TwoSpellings(Zone, Zone),
     #[error("the nodes would have room for {}, and {} are stored: add capacity first", size(*usable), size(*stored))]
     TooLittleRoom { usable: u64, stored: u64 },
 }
@@ -59,9 +61,13 @@ pub fn plan(current: Option<&Layout>, nodes: &[LayoutNode], partitions: u16, sto
     let current = current.unwrap_or(&nothing);
     let by_id: BTreeMap<NodeId, &LayoutNode> = nodes.iter().map(|node| (node.id, node)).collect();
     let nodes: Vec<LayoutNode> = by_id.values().copied().cloned().collect();
-    let zones = nodes.iter().map(|node| &node.zone).collect::<BTreeSet<_>>().len();
-    if zones < 3 {
-        return Err(Refusal::TooFewZones(zones));
+    let zones: BTreeSet<&Zone> = nodes.iter().map(|node| &node.zone).collect();
+    let mut pairs = zones.iter().flat_map(|&a| zones.range::<&Zone, _>(a..).map(move |&b| (a, b)));
+    if let Some((a, b)) = pairs.find(|(a, b)| a.is_respelling_of(b)) {
+        return Err(Refusal::TwoSpellings(a.clone(), b.clone()));
+    }
+    if zones.len() < 3 {
+        return Err(Refusal::TooFewZones(zones.len()));
     }
     if nodes == current.nodes {
         return Ok(Plan { layout: current.clone(), ..Plan::default() });

@@ -88,6 +88,21 @@ fn every_three_sites_have_partitions_in_common() {
 }
 
 #[test]
+fn two_spellings_of_one_site_are_refused() {
+    let with = |names: [&str; 2]| {
+        let mut nodes = desktops(4, 4);
+        nodes.iter_mut().zip(names).for_each(|(node, name)| node.zone = name.into());
+        plan(None, &nodes, PARTITIONS, 0)
+    };
+    for names in [["Lyon", "lyon"], ["st-malo", "st_malo"], ["gdansk", "gdańsk"], ["lyon", "lyon."]] {
+        assert_eq!(with(names), Err(Refusal::TwoSpellings(names[0].into(), names[1].into())));
+    }
+    for names in [["lyon", "lyon"], ["lyon", "lyon2"], ["bonn", "born"], ["京都", "東京"]] {
+        assert!(with(names).is_ok(), "{names:?}");
+    }
+}
+
+#[test]
 fn refusals_give_their_reason() {
     assert_eq!(plan(None, &desktops(10, 2), PARTITIONS, 0), Err(Refusal::TooFewZones(2)));
     let four = desktops(4, 4);
