@@ -17,6 +17,8 @@ pub struct Settings {
     pub charter: Option<Charter>,
     /// Members remembered outside the store, through whom a node with an empty disk finds its cluster again.
     pub known: Vec<Contact>,
+    /// Stays the same from start to start, unless the node's folder has been copied or restored.
+    pub lineage: u64,
     pub tuning: Tuning,
 }
 

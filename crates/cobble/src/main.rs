@@ -5,6 +5,7 @@ mod commands;
 mod dev;
 mod folder;
 mod init;
+mod lineage;
 mod machine;
 mod memory;
 mod panics;

@@ -21,6 +21,7 @@ use tracing_subscriber::EnvFilter;
 
 use crate::{
     folder::Folder,
+    lineage,
     machine::RealMachine,
     memory, panics, rot,
     runtime::{self, Nap},
@@ -91,6 +92,7 @@ impl Serve {
             origin: settings.origin()?,
             known: folder.peers(),
             charter: charter.clone(),
+            lineage: lineage::renew(&folder.meta()),
             tuning: settings.tuning.clone(),
         };
         let cluster = Cluster::start(machine.host(), identity)
@@ -134,6 +136,7 @@ impl Serve {
             }
         }
         machine.close().await;
+        lineage::renew(&folder.meta());
         tracing::info!("stopped");
         outcome
     }

@@ -28,6 +28,7 @@ struct Machine {
     charter: Option<Charter>,
     /// What the node keeps beside its data folders, so that an empty disk finds its cluster.
     known: Vec<Contact>,
+    lineage: u64,
     disk: Arc<Disk>,
     clock: Arc<Clock>,
     process: Option<Arc<Process>>,
@@ -86,6 +87,7 @@ impl World {
                 origin,
                 charter: None,
                 known: Vec::new(),
+                lineage: 0,
                 disk,
                 clock,
                 process: None,
@@ -241,6 +243,7 @@ impl World {
                 origin: machine.origin.clone(),
                 charter: machine.charter.clone(),
                 known: machine.known.clone(),
+                lineage: machine.lineage,
                 tuning: self.setup.tuning.clone(),
             };
             (process, host, settings)
@@ -272,6 +275,18 @@ impl World {
         self.crash(node);
         self.disk(node).tamper(|image| image.salvage(earlier));
         self.restart(node).await;
+    }
+
+    /// As [`World::restore`], but file by file, so that the node can tell that it runs from a copy.
+    pub fn restore_files(&self, node: NodeId, image: Image) {
+        self.restore(node, image);
+        self.machine(node, |machine| machine.lineage += 1);
+    }
+
+    /// Crashes the node and copies its folder as it is.
+    pub fn move_folder(&self, node: NodeId) {
+        self.crash(node);
+        self.restore_files(node, self.disk(node).image());
     }
 
     pub fn pause(&self, node: NodeId) {

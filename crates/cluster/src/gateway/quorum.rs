@@ -22,6 +22,8 @@ use crate::{
 
 /// The pause before a replica that failed is asked again, when no other can take its place.
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
+/// A replica that has only restarted counts again well within this. One that has to join may take hours.
+const RECOVERY_PATIENCE: Duration = Duration::from_secs(8);
 /// How long a round that has its quorum waits for the other answers, where they matter.
 const LAST_ANSWERS: Duration = Duration::from_secs(2);
 /// A round that wakes this much later than it meant to has not been running.
@@ -200,6 +202,10 @@ impl<'a, Q: Question> Round<'a, Q> {
             failure,
             Failure::Refused(Refusal::Fenced | Refusal::DiskFull | Refusal::Busy | Refusal::Denied(_))
         );
+        let first_asked = self.voters.iter().find(|voter| voter.node == node).and_then(|voter| voter.first_asked);
+        let is_still_recovering = failure == Failure::Refused(Refusal::NotCounting)
+            && first_asked.is_some_and(|asked| asked.elapsed() > RECOVERY_PATIENCE);
+        let lasting = lasting || is_still_recovering;
         self.set(node, Standing::Failed { retry_at: (!lasting).then(|| Instant::now() + RETRY_PAUSE), failure });
     }
 

@@ -16,6 +16,7 @@ mod backlog;
 mod bury;
 mod calls;
 mod collect;
+mod copied;
 mod excerpt;
 mod exchange;
 mod floors;
@@ -104,6 +105,7 @@ impl Repair {
 
 pub(crate) fn routes(router: &mut Router) {
     excerpt::routes(router);
+    copied::routes(router);
     exchange::routes(router);
     gaps::routes(router);
     scrub::routes(router);

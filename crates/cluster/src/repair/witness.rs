@@ -19,7 +19,7 @@ use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
-use super::calls::Recall;
+use super::{calls::Recall, copied};
 use crate::{
     Cluster,
     replica::{
@@ -128,10 +128,13 @@ impl Cluster {
 
 pub(super) async fn run(cluster: Arc<Cluster>) {
     // A full or hung disk can still serve reads. The writer then records the start with the first batch that it syncs.
-    let _ = timeout(ASKING_LIMIT, cluster.replica.update(Vec::new(), |txn| txn.change_disk(|_| {}))).await;
+    let lineage = cluster.settings.lineage;
+    let begin = move |txn: &mut Txn| txn.change_disk(|disk| _ = disk.lineage.get_or_insert(lineage));
+    let _ = timeout(ASKING_LIMIT, cluster.replica.update(Vec::new(), begin)).await;
     while !matches!(confirm(&cluster).await, Ok(true)) {
         sleep(RETRY_PAUSE).await;
     }
+    cluster.spawn(copied::break_ties(cluster.clone()));
     let mut changes = cluster.replica.changes();
     while changes.wait_for(|state| state.disk.forgot).await.is_ok() {
         if let Err(error) = start_over(&cluster).await {
@@ -158,7 +161,12 @@ async fn confirm(cluster: &Arc<Cluster>) -> Result<bool, Refusal> {
         }
     }
     if vouched {
-        cluster.replica.update(Vec::new(), Txn::confirm).await?;
+        let lineage = cluster.settings.lineage;
+        let confirm = move |txn: &mut Txn| {
+            copied::notice(txn, lineage);
+            txn.confirm();
+        };
+        cluster.replica.update(Vec::new(), confirm).await?;
         cluster.spawn(hear_the_rest(cluster.clone(), unheard));
     }
     Ok(vouched)

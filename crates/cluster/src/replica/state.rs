@@ -27,6 +27,8 @@ pub(crate) struct PartitionState {
     pub incarnations: BTreeMap<NodeId, u32>,
     /// Whether this replica may have forgotten something that it acknowledged.
     pub joining: bool,
+    /// It is joining only because its folder was copied, and the join has not begun.
+    pub may_be_whole: bool,
     /// For a move's newcomer: the placements under which it has taken the fence, and has finished pulling.
     pub entered: Epoch,
     pub joined: Epoch,
@@ -53,6 +55,7 @@ impl PartitionState {
     /// Stops counting and takes a new incarnation, which ends every pull under way. The floor's promise is void too.
     pub(crate) fn begin_joining(&mut self, own_id: NodeId) {
         self.hear_incarnation(own_id, self.incarnation(own_id).saturating_add(1));
+        self.may_be_whole = false;
         (self.joining, self.marks.floor, self.marks.cleared) = (true, Stamp::default(), Stamp::default());
     }
 
@@ -74,6 +77,10 @@ pub(crate) struct DiskState {
     pub history: History,
     /// The disk is empty or old, and its partitions have yet to be marked as joining.
     pub forgot: bool,
+    /// Of the folder in which these rows were last used.
+    pub lineage: Option<u64>,
+    /// The life in which the folder was last found to be a copy.
+    pub copied_in_life: Option<u32>,
 }
 
 impl DiskState {

@@ -7,6 +7,7 @@ mod blocks;
 mod buckets;
 mod catch_up;
 mod clocks;
+mod copies;
 mod damage;
 mod edits;
 mod entries;

@@ -1,0 +1,106 @@
+//! Folders that are copies, whether restored from a backup or only moved.
+
+use cobble_model::NodeId;
+use cobble_sim::{Setup, World, needs_rule};
+use futures::future::join_all;
+
+use crate::staging::recover;
+
+fn three_sites() -> Setup {
+    Setup { zones: 3, partitions: 1, ..Setup::default() }
+}
+
+/// Only a and b learn that "k" is deleted, and a is then restored from before that. Returns with b and c switched off.
+async fn restore_with_one_witness(w: &World) -> [NodeId; 3] {
+    let [a, b, c] = w.replicas("k");
+    w.put(a, "k").await.unwrap();
+    w.converge().await;
+    w.crash(c);
+    let backup = w.disk(a).image();
+    w.delete(b, "k").await.unwrap();
+    w.wait(10).await;
+    w.crash(b);
+    w.restore_files(a, backup);
+    w.restart(a).await;
+    [a, b, c]
+}
+
+#[test]
+fn a_restored_folder_waits_for_its_only_witness() {
+    needs_rule("copied_folder_is_noticed", || {
+        three_sites().run(async |w| {
+            let [a, b, c] = restore_with_one_witness(w).await;
+            for node in [c, a] {
+                w.restart(node).await;
+                w.wait(30).await;
+                w.get(c, "k").await.unwrap_err();
+            }
+            w.restart(b).await;
+            recover(w, a).await;
+            w.crash(b);
+            assert_eq!(w.get(c, "k").await.unwrap(), None);
+        })
+    });
+}
+
+#[test]
+fn a_restored_folder_does_not_take_the_word_of_an_emptied_witness() {
+    needs_rule("emptied_disk_is_no_witness", || {
+        three_sites().run(async |w| {
+            let [_, b, c] = restore_with_one_witness(w).await;
+            w.wipe(b);
+            w.heal().await;
+            w.wait(120).await;
+            w.get(c, "k").await.unwrap_err();
+        })
+    });
+}
+
+#[test]
+fn a_restored_folder_is_exposed_although_its_witness_was_moved() {
+    three_sites().run(async |w| {
+        let [a, b, c] = restore_with_one_witness(w).await;
+        w.move_folder(b);
+        w.heal().await;
+        w.wait(120).await;
+        for node in [a, b, c] {
+            assert!(!matches!(w.get(node, "k").await, Ok(Some(_))));
+        }
+    });
+}
+
+#[test]
+fn folders_that_are_moved_at_any_moments_under_load_lose_nothing_and_need_no_command() {
+    needs_rule("copies_do_not_wait_for_each_other", || {
+        for seed in 0..40 {
+            Setup { seed, zones: 4, partitions: 4, ..Setup::default() }.run(async |w| {
+                let pause = async || tokio::time::sleep(w.dice().millis(0..=1500)).await;
+                let keys = ["a", "b", "c", "d", "e"];
+                let mover = async |node| {
+                    for _ in 0..w.dice().within(0..=3) {
+                        pause().await;
+                        w.move_folder(node);
+                        w.restart(node).await;
+                    }
+                };
+                let member = async |key| {
+                    for _ in 0..12 {
+                        pause().await;
+                        let node = w.dice().pick(&w.nodes());
+                        match w.dice().within(0..=2) {
+                            0 => drop(w.put(node, key).await),
+                            1 => drop(w.delete(node, key).await),
+                            _ => drop(w.get(node, key).await),
+                        }
+                    }
+                };
+                tokio::join!(join_all(w.nodes().into_iter().map(mover)), join_all(keys.map(member)));
+                w.recover().await;
+                w.crash(w.nodes()[0]);
+                for key in keys {
+                    w.get(w.nodes()[1], key).await.unwrap();
+                }
+            });
+        }
+    });
+}
