@@ -7,6 +7,7 @@ const ANSWERS = {
   no_layout: [["idle", "No data yet"], ["idle", "Not yet"]],
   safe: [["good", "Yes"], ["good", "Yes"]],
   exposed: [["good", "Yes"], ["warn", "No"]],
+  degraded: [["warn", "Some requests fail"], ["bad", "No"]],
   endangered: [["bad", "At risk"], ["bad", "No"]],
   unavailable: [["bad", "Not all in reach"], ["bad", "No"]],
   cut_off: [["bad", "Cannot tell"], ["bad", "Cannot tell"]],
@@ -37,7 +38,7 @@ function verdict({ status: { safety, summary, partitions } }) {
   fill("summary", prose(summary));
   const parts = [
     ["good", partitions.whole, "with all three replicas"],
-    ["warn", partitions.exposed, "with two"],
+    ["warn", partitions.exposed, "that need a site"],
     ["bad", partitions.unavailable, "without a quorum"],
   ].filter(([, number]) => number > 0);
   const total = sum(parts, ([, number]) => number);

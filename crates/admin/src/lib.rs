@@ -24,7 +24,7 @@ use parking_lot::Mutex;
 use prometheus_client::registry::Registry;
 use tokio::net::TcpListener;
 
-use crate::health::{Progress, Sampled};
+use crate::health::{Progress, Sampled, Verdict};
 
 /// What only the real node can tell: the cluster knows its disks and network through narrower interfaces.
 pub trait Machine: Send + Sync + 'static {
@@ -35,6 +35,9 @@ pub trait Machine: Send + Sync + 'static {
 
     /// Whether calls to this peer go by way of another node.
     fn is_relayed_to(&self, peer: NodeId) -> bool;
+
+    /// Those of the peers that answer at an address on one of this machine's own networks, loopback aside.
+    fn on_link(&self, peers: Vec<NodeId>) -> Vec<NodeId>;
 
     /// How long a synced write of entries has lately taken.
     fn sync_time(&self) -> Duration;
@@ -48,6 +51,7 @@ pub struct Admin {
     registry: Registry,
     progress: Mutex<Progress>,
     sampled: Mutex<Sampled>,
+    shared_verdict: tokio::sync::Mutex<Option<(tokio::time::Instant, Verdict)>>,
 }
 
 impl Admin {
@@ -68,6 +72,7 @@ impl Admin {
             registry,
             progress: Mutex::default(),
             sampled: Mutex::default(),
+            shared_verdict: Default::default(),
         });
         let reporter = Arc::downgrade(&admin);
         admin.cluster.report_with(move |depth| reporter.upgrade()?.report(depth));

@@ -1,4 +1,4 @@
-//! The node's own gauges for Prometheus. A scrape reads what the node knows already, and sends nothing to any other.
+//! The node's own gauges for Prometheus. Those about safety rest on a brief survey, as `status` does.
 
 use std::{collections::BTreeSet, fmt, sync::Arc};
 
@@ -9,7 +9,11 @@ use prometheus_client::{
     registry::Registry,
 };
 
-use crate::{Admin, Front, api::Disk, health::front::of_delegation};
+use crate::{
+    Admin, Front,
+    api::{Disk, Safety},
+    health::{Verdict, front::of_delegation},
+};
 
 impl Admin {
     /// What the other crates have registered, in Prometheus's text format.
@@ -19,15 +23,16 @@ impl Admin {
         metrics
     }
 
-    pub(crate) fn all_metrics(self: Arc<Self>) -> String {
+    pub(crate) async fn all_metrics(self: Arc<Self>) -> String {
+        let verdict = self.recent_verdict().await;
         let (mut metrics, mut own) = (self.registered_metrics(), Registry::with_prefix("cobble"));
-        own.register_collector(Box::new(NodeMetrics(self)));
+        own.register_collector(Box::new(NodeMetrics(self, verdict)));
         text::encode(&mut metrics, &own).expect("a string takes any text");
         metrics
     }
 }
 
-struct NodeMetrics(Arc<Admin>);
+struct NodeMetrics(Arc<Admin>, Verdict);
 
 impl fmt::Debug for NodeMetrics {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -38,8 +43,12 @@ impl fmt::Debug for NodeMetrics {
 impl Collector for NodeMetrics {
     fn encode(&self, encoder: DescriptorEncoder) -> fmt::Result {
         let (admin, cluster, mut gauges) = (&self.0, &self.0.cluster, Gauges(encoder));
-        let (vitals, layout, partitions) =
-            (admin.vitals(), cluster.layout().unwrap_or_default(), admin.assess_alone().partitions);
+        let (vitals, layout) = (admin.vitals(), cluster.layout().unwrap_or_default());
+        let Verdict { safety, partitions, sites, .. } = &self.1;
+        let is_safe = u8::from(*safety == Safety::Safe);
+        gauges.one("safe", "Whether the data is safe, and any one site can be lost", is_safe.into())?;
+        let sites = sites.iter().map(|(site, &can_be_lost)| (site, u8::from(can_be_lost).into()));
+        gauges.by("site", "site_can_be_lost", "Whether losing a site would lose nothing and fail nothing", sites)?;
         gauges.by("release", "release_info", "The release that this node runs", [(&vitals.release, 1.0)])?;
         gauges.by("zone", "zone_info", "The site that this node is in", [(cluster.zone(), 1.0)])?;
         gauges.one("layout_version", "The layout in force here, or 0", layout.version.into())?;
@@ -48,7 +57,7 @@ impl Collector for NodeMetrics {
         gauges.by(
             "state",
             "partitions",
-            "Partitions with three, two and fewer replicas in reach",
+            "Partitions that can lose any site, that cannot, and that have no quorum",
             states.map(|(state, number)| (state, number as f64)),
         )?;
         gauges.one(

@@ -4,6 +4,7 @@
 //! the layout gives it. Each module owns its messages, registers their handlers in `rpc`, and starts its own tasks.
 //! All of it reaches the world only through a [`Host`].
 
+mod ailments;
 mod blocks;
 mod bulletin;
 mod error;

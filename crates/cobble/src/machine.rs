@@ -127,6 +127,10 @@ impl Machine for RealMachine {
         self.network.relay_to(peer).is_some()
     }
 
+    fn on_link(&self, peers: Vec<NodeId>) -> Vec<NodeId> {
+        self.network.on_link(peers)
+    }
+
     fn sync_time(&self) -> Duration {
         self.store.sync_time()
     }

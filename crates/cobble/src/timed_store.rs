@@ -75,6 +75,10 @@ impl Store for TimedStore {
         self.reserve.free_for_rows()
     }
 
+    fn is_failing(&self) -> bool {
+        self.problem().is_some() || self.sync_time() > HUNG_AFTER
+    }
+
     fn reclaim(&self) -> DiskFuture<()> {
         self.store.reclaim()
     }

@@ -96,6 +96,11 @@ pub trait Store: Rows {
         true
     }
 
+    /// Whether the last commit failed, or the present one hangs.
+    fn is_failing(&self) -> bool {
+        false
+    }
+
     /// Gives back the space of deleted rows now, if the store would otherwise wait for more writes.
     fn reclaim(&self) -> DiskFuture<()> {
         Box::pin(async { Ok(()) })

@@ -13,6 +13,7 @@ pub mod probe;
 pub mod quorum;
 pub mod ranges;
 pub mod reference;
+pub mod safety;
 pub mod tree;
 pub mod verdict;
 

@@ -6,7 +6,7 @@
 use std::{
     future::poll_fn,
     io,
-    net::SocketAddr,
+    net::{IpAddr, SocketAddr},
     pin::pin,
     sync::{Arc, OnceLock, Weak},
     task::{Context, Poll, Waker},
@@ -20,6 +20,7 @@ use futures::{
     FutureExt,
     future::{BoxFuture, join_all},
 };
+use if_addrs::IfAddr;
 use parking_lot::Mutex;
 use tokio::{
     sync::{Semaphore, oneshot},
@@ -107,6 +108,29 @@ impl Network {
     pub fn relay_to(&self, peer: NodeId) -> Option<NodeId> {
         self.shared.state.lock().engine.relay_to(Instant::now(), peer)
     }
+
+    /// Those of the peers whose sessions run to an address on one of this machine's own networks, loopback aside. What a
+    /// peer announces does not count, since most homes use the same private addresses.
+    pub fn on_link(&self, mut peers: Vec<NodeId>) -> Vec<NodeId> {
+        let interfaces = if_addrs::get_if_addrs().unwrap_or_default();
+        let is_on_link = |address: SocketAddr| interfaces.iter().any(|it| is_lan_of(&it.addr, address.ip()));
+        let (state, now) = (self.shared.state.lock(), Instant::now());
+        let direct = |peer| state.engine.address_of(now, peer).filter(|_| state.engine.relay_to(now, peer).is_none());
+        peers.retain(|&peer| direct(peer).is_some_and(is_on_link));
+        peers
+    }
+}
+
+/// A tunnel has no broadcast address, and is no LAN.
+fn is_lan_of(interface: &IfAddr, peer: IpAddr) -> bool {
+    !interface.is_loopback()
+        && match (interface, peer.to_canonical()) {
+            (IfAddr::V4(own), IpAddr::V4(peer)) => {
+                own.broadcast.is_some() && own.ip & own.netmask == peer & own.netmask
+            }
+            (IfAddr::V6(own), IpAddr::V6(peer)) => own.ip & own.netmask == peer & own.netmask,
+            _ => false,
+        }
 }
 
 impl Transport for Network {

@@ -16,6 +16,8 @@ pub enum Safety {
     Safe,
     /// Everything can be read and written, but some of it only while no further site is lost.
     Exposed,
+    /// Every partition has a quorum, but full or damaged replicas may refuse some requests.
+    Degraded,
     /// Some blocks have one copy or none in reach.
     Endangered,
     /// Some partitions have no quorum.
@@ -56,7 +58,7 @@ impl Status {
     }
 }
 
-/// How many partitions have three, two and fewer replicas that are in reach and count in quorums.
+/// How many partitions can do without any one site, how many cannot, and how many have no quorum as it is.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Partitions {
     pub whole: usize,
@@ -69,7 +71,7 @@ pub struct ZoneStatus {
     pub zone: String,
     pub nodes: usize,
     pub nodes_up: usize,
-    /// Whether every partition would have a quorum without this site.
+    /// Whether losing this site now would lose no data and fail no request.
     pub can_be_lost: bool,
     /// From this node.
     pub round_trip_ms: Option<f64>,
@@ -172,6 +174,8 @@ pub struct Link {
     /// Absent when the link is cut.
     pub round_trip_ms: Option<f64>,
     pub bytes_per_second: u64,
+    /// Whether a node of the first site has one of the second on its own network.
+    pub is_on_link: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]

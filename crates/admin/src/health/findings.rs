@@ -17,6 +17,8 @@ const STUCK_GOSSIP_SECONDS: u64 = 60;
 const NEARLY_FULL: f64 = 0.9;
 /// Compactions need room, however little a disk holds.
 const MIN_FREE: u64 = 1_000_000_000;
+/// Between two homes, a round trip takes at least twice this.
+const LAN_ROUND_TRIP_MS: f64 = 5.0;
 
 /// The gravest come first.
 pub fn diagnose(status: &Status, vitals: &BTreeMap<String, Vitals>, links: &[Link]) -> Vec<Finding> {
@@ -81,6 +83,13 @@ impl Findings {
                 "Some blocks have at most one copy in reach.",
                 "They are being copied first. Stop no node until this clears, and bring back any that is away.",
             ),
+            Safety::Degraded => self.add(
+                Severity::Critical,
+                "requests_refused",
+                "Too few replicas have room and sound disks, so some requests may be refused.",
+                "Bring back any node that is away. On full ones, free some space or raise `capacity`. \
+                 Full nodes still take deletions.",
+            ),
             Safety::Safe | Safety::Exposed => {}
         }
     }
@@ -112,6 +121,16 @@ impl Findings {
                     ),
                 );
             }
+        }
+        let is_local = |link: &&Link| link.is_on_link && link.round_trip_ms.is_some_and(|ms| ms < LAN_ROUND_TRIP_MS);
+        let local: BTreeSet<_> = links.iter().filter(is_local).map(|link| (&link.from, &link.to)).collect();
+        for (a, b) in local.iter().filter(|&&(a, b)| a < b && local.contains(&(b, a))) {
+            self.add(
+                Severity::Warning,
+                format!("sites_share_a_lan:{a}:{b}"),
+                format!("{a} and {b} are on one LAN, so one power cut may take two replicas."),
+                "Give all the nodes there the same `zone` in cobble.toml, restart them and apply the layout.",
+            );
         }
         let cut = links.iter().filter(|link| link.round_trip_ms.is_none() && is_up(&link.to));
         for (a, b) in cut.map(|link| ((&link.from).min(&link.to), (&link.from).max(&link.to))).collect::<BTreeSet<_>>()
@@ -277,7 +296,7 @@ mod tests {
 
     const TB: u64 = 1_000_000_000_000;
 
-    /// The names of the findings in three healthy sites, after `change` to the vitals of gent and its link to porto.
+    /// The names of the findings in three healthy sites, after `change` to the vitals of gent and its link with porto.
     fn found(change: impl FnOnce(&mut Vitals, &mut Link)) -> Vec<String> {
         let zones = ["lyon", "gent", "porto"].map(String::from);
         let site = |zone| ZoneStatus { zone, nodes: 1, nodes_up: 1, can_be_lost: true, round_trip_ms: None };
@@ -312,11 +331,18 @@ mod tests {
         };
         let (mut gent, mut link) = (
             well.clone(),
-            Link { from: "gent".into(), to: "porto".into(), round_trip_ms: Some(90.0), bytes_per_second: 0 },
+            Link {
+                from: "gent".into(),
+                to: "porto".into(),
+                round_trip_ms: Some(90.0),
+                bytes_per_second: 0,
+                is_on_link: false,
+            },
         );
         change(&mut gent, &mut link);
         let vitals = zones.into_iter().zip([well.clone(), gent, well]).collect();
-        diagnose(&status, &vitals, &[link]).into_iter().map(|finding| finding.name).collect()
+        let back = Link { from: link.to.clone(), to: link.from.clone(), ..link.clone() };
+        diagnose(&status, &vitals, &[link, back]).into_iter().map(|finding| finding.name).collect()
     }
 
     #[test]
@@ -334,6 +360,9 @@ mod tests {
         assert_eq!(found(|gent, _| gent.blocks_missing = 3), ["blocks_short"]);
         assert_eq!(found(|gent, _| gent.release = "9.0.0".into()), ["mixed_releases"]);
         assert_eq!(found(|_, link| link.round_trip_ms = None), ["link_cut:gent:porto"]);
+        let near = |is_on_link, ms| found(|_, link| (link.is_on_link, link.round_trip_ms) = (is_on_link, Some(ms)));
+        assert_eq!(near(true, 0.4), ["sites_share_a_lan:gent:porto"]);
+        assert!(near(true, 40.0).is_empty() && near(false, 0.4).is_empty());
     }
 
     #[test]

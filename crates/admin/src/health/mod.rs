@@ -8,19 +8,19 @@ mod requests;
 mod safety;
 mod sampling;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use cobble_cluster::Depth;
-use cobble_model::{Layout, NodeId};
+use cobble_model::{Layout, NodeId, safety::Seen};
 use tokio::time::Instant;
 
-use self::{
-    progress::Backlog,
-    report::Report,
-    safety::{Assessment, Seen},
-};
+use self::{progress::Backlog, report::Report};
 pub(crate) use self::{
     progress::Progress,
+    safety::Verdict,
     sampling::{Sampled, keep_sampling},
 };
 use crate::{
@@ -30,6 +30,8 @@ use crate::{
 };
 
 const RELEASE: &str = env!("CARGO_PKG_VERSION");
+/// Anybody may scrape the metrics, so scrapes share a survey for this long.
+const VERDICT_SHARED_FOR: Duration = Duration::from_secs(5);
 
 /// `None` for a node that did not answer. One that is absent had nothing to report.
 type Reports = BTreeMap<NodeId, Option<Report>>;
@@ -77,34 +79,45 @@ impl Admin {
 
     /// A node that lacks a quorum for most partitions should be sent no members. Where all lack a few, all still serve.
     pub(crate) fn can_serve(&self) -> bool {
-        let Partitions { whole, exposed, unavailable } = self.assess_alone().partitions;
+        let Partitions { whole, exposed, unavailable } = self.verdict_alone().partitions;
         self.cluster.is_ready() && whole + exposed > unavailable
     }
 
-    /// Asks nobody, and so takes every other node that is up to count in all its partitions.
-    pub(crate) fn assess_alone(&self) -> Assessment {
-        self.assess(
+    /// Asks nobody, and so takes every other node that is up to be well. It is no ground for saying that data is safe.
+    pub(crate) fn verdict_alone(&self) -> Verdict {
+        self.verdict(
             self.cluster.layout().as_deref(),
             &[(self.cluster.id(), Some(self.own_report(Depth::Brief)))].into(),
         )
     }
 
-    fn assess(&self, layout: Option<&Layout>, reports: &Reports) -> Assessment {
-        let seen = self.cluster.members().into_iter().map(|member| {
+    pub(crate) async fn recent_verdict(&self) -> Verdict {
+        let mut shared = self.shared_verdict.lock().await;
+        if let Some((_, verdict)) = shared.as_ref().filter(|(at, _)| at.elapsed() < VERDICT_SHARED_FOR) {
+            return verdict.clone();
+        }
+        let reports = self.survey(Depth::Brief).await;
+        shared.insert((Instant::now(), self.verdict(self.cluster.layout().as_deref(), &reports))).1.clone()
+    }
+
+    fn verdict(&self, layout: Option<&Layout>, reports: &Reports) -> Verdict {
+        let (members, here) = (self.cluster.members(), self.cluster.zone());
+        let is_cut_off = !members.iter().any(|member| member.zone != *here && self.cluster.is_up(member.id));
+        let seen = members.into_iter().map(|member| {
             // A node that has just died still seems up for a few seconds, and must not be counted on meanwhile.
-            let away = !self.cluster.is_up(member.id);
-            let up = !away && reports.get(&member.id).is_none_or(Option::is_some);
+            let up = self.cluster.is_up(member.id) && reports.get(&member.id).is_none_or(Option::is_some);
             let report = reports.get(&member.id).and_then(Option::as_ref);
-            let not_counting = report.iter().flat_map(|report| &report.not_counting).copied().collect();
-            let blocks_endangered = report.map_or(0, |report| report.blocks_endangered);
-            (member.id, Seen { zone: member.zone, up, away, not_counting, blocks_endangered })
+            (
+                member.id,
+                Seen { zone: member.zone, up, ailments: report.map(|it| it.ailments.clone()).unwrap_or_default() },
+            )
         });
-        safety::assess(layout, &seen.collect(), self.cluster.zone())
+        safety::verdict(layout, &seen.collect(), is_cut_off.then_some(here))
     }
 
     async fn status_given(&self, reports: &Reports) -> Status {
         let layout = self.cluster.layout();
-        let Assessment { safety, summary, partitions, needed } = self.assess(layout.as_deref(), reports);
+        let Verdict { safety, summary, partitions, sites } = self.verdict(layout.as_deref(), reports);
         let nodes = self.nodes(layout.as_deref().unwrap_or(&Layout::default()), reports).await;
         let zone = |link: cobble_cluster::Link| {
             let here: Vec<_> = nodes.iter().filter(|node| node.zone == *link.zone.0).collect();
@@ -112,7 +125,7 @@ impl Admin {
                 zone: link.zone.to_string(),
                 nodes: here.len(),
                 nodes_up: here.iter().filter(|node| node.up).count(),
-                can_be_lost: layout.is_some() && partitions.unavailable == 0 && !needed.contains(&link.zone),
+                can_be_lost: sites.get(&link.zone) == Some(&true),
                 round_trip_ms: report::round_trip_ms(&link),
             })
         };
@@ -163,6 +176,7 @@ impl Admin {
                 let total = links.entry((&link.from, &link.to)).or_insert(Link { bytes_per_second: 0, ..link.clone() });
                 total.round_trip_ms = total.round_trip_ms.into_iter().chain(link.round_trip_ms).reduce(f64::min);
                 total.bytes_per_second += link.bytes_per_second;
+                total.is_on_link |= link.is_on_link;
             }
         }
         links.into_values().collect()

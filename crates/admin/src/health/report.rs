@@ -4,7 +4,7 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use bytes::Bytes;
 use cobble_cluster::{Depth, Survey};
-use cobble_model::PartitionId;
+use cobble_model::safety::Ailments;
 use serde::{Deserialize, Serialize};
 
 use super::{RELEASE, Reports};
@@ -20,8 +20,7 @@ const UNPROVEN_SHOWN: usize = 100;
 /// Part of the wire format, like the API types in it.
 #[derive(Serialize, Deserialize)]
 pub(super) struct Report {
-    pub not_counting: Vec<PartitionId>,
-    pub blocks_endangered: u64,
+    pub ailments: Ailments,
     pub behind: Option<Behind>,
     /// Only at [`Depth::Full`].
     pub details: Option<Details>,
@@ -37,10 +36,7 @@ pub(super) struct Details {
 impl Admin {
     pub(crate) fn report(&self, depth: Depth) -> Option<Bytes> {
         let report = self.own_report(depth);
-        let has_news = !report.not_counting.is_empty()
-            || report.blocks_endangered > 0
-            || report.behind.is_some()
-            || report.details.is_some();
+        let has_news = report.ailments != Ailments::default() || report.behind.is_some() || report.details.is_some();
         has_news.then(|| postcard::to_stdvec(&report).ok().map(Bytes::from))?
     }
 
@@ -53,8 +49,7 @@ impl Admin {
 
     pub(super) fn own_report(&self, depth: Depth) -> Report {
         Report {
-            not_counting: self.cluster.not_counting(),
-            blocks_endangered: self.cluster.block_backlog().endangered,
+            ailments: self.cluster.ailments(),
             behind: self.behind(),
             details: (depth == Depth::Full).then(|| Details { vitals: self.vitals(), links: self.own_links() }),
         }
@@ -96,12 +91,15 @@ impl Admin {
     }
 
     pub(crate) fn own_links(&self) -> Vec<Link> {
+        let members = self.cluster.members();
+        let on_link = self.machine.on_link(members.iter().map(|member| member.id).collect());
         let (here, sampled) = (self.cluster.zone(), self.sampled.lock());
         let link = |link: cobble_cluster::Link| Link {
             from: here.to_string(),
             to: link.zone.to_string(),
             round_trip_ms: round_trip_ms(&link),
             bytes_per_second: sampled.sending_to(&link.zone),
+            is_on_link: members.iter().any(|member| member.zone == link.zone && on_link.contains(&member.id)),
         };
         self.cluster.links().into_iter().filter(|link| link.zone != *here).map(link).collect()
     }

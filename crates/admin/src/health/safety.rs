@@ -1,41 +1,33 @@
-//! The first question: is the data safe, and could another site be lost right now?
+//! The first question, in words: is the data safe, and could another site be lost right now?
 //!
-//! It is answered partition by partition, from the layout and from which replicas count. Counting the sites that are up
-//! would be wrong both ways: two dead nodes in two sites can stop a partition, and a dead site may hold nothing.
+//! [`cobble_model::safety`] answers it. Nothing here may add to that answer, or differ from it.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use cobble_model::{Layout, NodeId, PartitionId, Zone};
+use cobble_model::{
+    Layout, NodeId, Zone,
+    safety::{Ailments, Seen, assess},
+};
 
 use crate::{
     api::{Partitions, Safety},
     words::{counted, listed},
 };
 
-/// What one node knows of a member.
-#[derive(Clone, Debug)]
-pub struct Seen {
-    pub zone: Zone,
-    /// It has answered lately, and has not just failed to answer a survey.
-    pub up: bool,
-    /// It has been silent for long enough that requests are no longer sent to it.
-    pub away: bool,
-    /// Partitions in whose quorums it does not count yet.
-    pub not_counting: BTreeSet<PartitionId>,
-    pub blocks_endangered: u64,
-}
-
-pub struct Assessment {
+#[derive(Clone)]
+pub struct Verdict {
     pub safety: Safety,
     pub summary: String,
     pub partitions: Partitions,
-    /// The sites without which some partition would have no quorum.
-    pub needed: BTreeSet<Zone>,
+    /// Every site, and whether it could be lost.
+    pub sites: BTreeMap<Zone, bool>,
 }
 
-pub fn assess(layout: Option<&Layout>, members: &BTreeMap<NodeId, Seen>, here: &Zone) -> Assessment {
+/// `cut_off` is this node's own site, if it has heard from no other for a while.
+pub fn verdict(layout: Option<&Layout>, nodes: &BTreeMap<NodeId, Seen>, cut_off: Option<&Zone>) -> Verdict {
+    let sites = || nodes.values().map(|node| node.zone.clone());
     let Some(layout) = layout else {
-        let (safety, summary) = if members.values().any(|member| !member.not_counting.is_empty()) {
+        let (safety, summary) = if nodes.values().any(|node| !node.ailments.not_counting.is_empty()) {
             (
                 Safety::CutOff,
                 "Cannot tell whether data is safe: this node has an empty disk, and is looking for its cluster.",
@@ -43,22 +35,17 @@ pub fn assess(layout: Option<&Layout>, members: &BTreeMap<NodeId, Seen>, here: &
         } else {
             (Safety::NoLayout, "No data is stored yet: this node has no layout.")
         };
-        return Assessment {
-            safety,
-            summary: summary.into(),
-            partitions: Partitions::default(),
-            needed: BTreeSet::new(),
-        };
+        let sites = sites().map(|site| (site, false)).collect();
+        return Verdict { safety, summary: summary.into(), partitions: Partitions::default(), sites };
     };
-    let (partitions, needed) = count_quorums(layout, members);
-    let endangered: u64 = members.values().map(|member| member.blocks_endangered).sum();
-    let why = || cause(layout, members);
-    let (safety, summary) = if !members.values().any(|member| !member.away && member.zone != *here) {
+    let found = assess(layout, nodes);
+    let why = || cause(layout, nodes);
+    let (safety, summary) = if let Some(here) = cut_off {
         let summary =
             format!("Cannot tell whether data is safe: {here} is cut off from every other site, and refuses requests.");
         (Safety::CutOff, summary)
-    } else if partitions.unavailable > 0 {
-        let (stopped, all) = (partitions.unavailable, layout.placements.len());
+    } else if found.unavailable > 0 {
+        let (stopped, all) = (found.unavailable, layout.placements.len());
         (
             Safety::Unavailable,
             format!(
@@ -67,73 +54,78 @@ pub fn assess(layout: Option<&Layout>, members: &BTreeMap<NodeId, Seen>, here: &
                 why()
             ),
         )
-    } else if endangered > 0 {
-        let blocks = counted(endangered, "block");
+    } else if found.blocks_endangered > 0 {
+        let (blocks, have) =
+            (counted(found.blocks_endangered, "block"), agreeing(found.blocks_endangered, "has", "have"));
         (
             Safety::Endangered,
-            format!("Some data is at risk, and no other site can be lost: at most one copy is in reach of {blocks}."),
+            format!("Some data is at risk, and no other site can be lost: {blocks} {have} at most one reachable copy."),
         )
-    } else if partitions.exposed > 0 {
+    } else if found.is_degraded {
+        (Safety::Degraded, format!("Some requests may be refused, and no other site can be lost: {}.", why()))
+    } else if !found.needed.is_empty() {
         (Safety::Exposed, format!("Data is safe, but losing another site would stop some requests: {}.", why()))
     } else {
         (Safety::Safe, "Data is safe, and any one site can be lost right now.".into())
     };
-    Assessment { safety, summary, partitions, needed }
+    let partitions = Partitions { whole: found.whole, exposed: found.exposed, unavailable: found.unavailable };
+    let sites = sites().map(|site| (site.clone(), !found.needed.contains(&site))).collect();
+    Verdict { safety, summary, partitions, sites }
 }
 
-fn count_quorums(layout: &Layout, members: &BTreeMap<NodeId, Seen>) -> (Partitions, BTreeSet<Zone>) {
-    let (mut partitions, mut needed) = (Partitions::default(), BTreeSet::new());
-    for (partition, placement) in layout.partitions() {
-        // A moving partition needs a quorum of its old replicas as well as of its new ones.
-        let mut fewest = placement.replicas.len();
-        for trio in placement.old.iter().chain([&placement.replicas]) {
-            let known = trio.iter().filter_map(|node| members.get(node));
-            let counting: Vec<_> =
-                known.filter(|member| member.up && !member.not_counting.contains(&partition)).collect();
-            fewest = fewest.min(counting.len());
-            if counting.len() < trio.len() {
-                needed.extend(counting.iter().map(|member| member.zone.clone()));
-            }
-        }
-        match fewest {
-            3 => partitions.whole += 1,
-            2 => partitions.exposed += 1,
-            _ => partitions.unavailable += 1,
+fn agreeing<'a>(number: u64, one: &'a str, many: &'a str) -> &'a str {
+    if number == 1 { one } else { many }
+}
+
+/// The gravest thing that is wrong with a node that is up.
+fn ailment(ailments: &Ailments) -> Option<&'static str> {
+    let worst_first = [
+        (ailments.store_fails, "unable to write"),
+        (!ailments.not_counting.is_empty(), "recovering"),
+        (!ailments.damaged.is_empty(), "damaged"),
+        (ailments.refuses_objects, "full"),
+        (ailments.refuses_blocks, "unable to take blocks"),
+        (!ailments.lacking.is_empty() || !ailments.lacking_many.is_empty(), "checking or fetching blocks"),
+    ];
+    worst_first.into_iter().find_map(|(is_so, words)| is_so.then_some(words))
+}
+
+/// What is wrong with the replicas, such as "porto is away and 2 nodes in lyon are out of reach".
+fn cause(layout: &Layout, nodes: &BTreeMap<NodeId, Seen>) -> String {
+    let voters: BTreeSet<NodeId> = layout.placements.iter().flat_map(|placement| placement.voters()).collect();
+    let sites_up: BTreeSet<&Zone> = nodes.values().filter(|node| node.up).map(|node| &node.zone).collect();
+    let known = || voters.iter().filter_map(|id| Some((id, nodes.get(id)?)));
+    let verb = |number: usize| agreeing(number as u64, "is", "are");
+    let (mut away, mut ailing) = (BTreeSet::new(), BTreeMap::<&str, Vec<&Zone>>::new());
+    for (&id, node) in known() {
+        let has_moved = layout.node(id).is_some_and(|planned| planned.zone != node.zone);
+        let state = if node.up { ailment(&node.ailments) } else { Some("out of reach") };
+        if !sites_up.contains(&node.zone) {
+            away.insert(&node.zone);
+        } else if let Some(state) = state.or(has_moved.then_some("in another site than the layout says")) {
+            ailing.entry(state).or_default().push(&node.zone);
         }
     }
-    (partitions, needed)
-}
-
-/// Why some replicas do not count, such as "porto is away and 2 nodes in lyon are out of reach".
-fn cause(layout: &Layout, members: &BTreeMap<NodeId, Seen>) -> String {
-    let voters: BTreeSet<NodeId> = layout.placements.iter().flat_map(|placement| placement.voters()).collect();
-    let sites_up: BTreeSet<&Zone> = members.values().filter(|member| member.up).map(|member| &member.zone).collect();
-    let known = || voters.iter().filter_map(|node| members.get(node));
-    let verb = |number: usize| if number == 1 { "is" } else { "are" };
-    let nodes = |state: &str, nodes: Vec<&Seen>| {
-        let zones: BTreeSet<_> = nodes.iter().map(|member| &member.zone).collect();
-        (!nodes.is_empty())
-            .then(|| format!("{} in {} {} {state}", counted(nodes.len(), "node"), listed(zones), verb(nodes.len())))
+    let describe = |(state, sites): (&str, Vec<&Zone>)| {
+        let (number, sites) = (sites.len(), BTreeSet::from_iter(sites));
+        format!("{} in {} {} {state}", counted(number, "node"), listed(sites), verb(number))
     };
-    let away: BTreeSet<&Zone> = known().map(|member| &member.zone).filter(|zone| !sites_up.contains(zone)).collect();
     let gone = voters.len() - known().count();
-    let causes = [
-        (!away.is_empty()).then(|| format!("{} {} away", listed(&away), verb(away.len()))),
-        nodes("out of reach", known().filter(|member| !member.up && !away.contains(&member.zone)).collect()),
-        nodes("recovering", known().filter(|member| member.up && !member.not_counting.is_empty()).collect()),
-        (gone > 0).then(|| format!("{} of the layout {} not in the cluster", counted(gone, "node"), verb(gone))),
-    ];
-    listed(causes.into_iter().flatten())
+    let away = (!away.is_empty()).then(|| format!("{} {} away", listed(&away), verb(away.len())));
+    let gone = (gone > 0).then(|| format!("{} of the layout {} not in the cluster", counted(gone, "node"), verb(gone)));
+    let causes: Vec<_> = away.into_iter().chain(ailing.into_iter().map(describe)).chain(gone).collect();
+    if causes.is_empty() { "some replicas share a site until their move ends".into() } else { listed(causes) }
 }
 
 #[cfg(test)]
 mod tests {
-    use cobble_model::{Epoch, Placement};
+    use cobble_model::{Epoch, PartitionId, Placement};
+    use proptest::prelude::*;
 
     use super::*;
 
     /// Node `n` is in the zone named by its first digit.
-    fn assess_with(trios: &[([u8; 3], Option<[u8; 3]>)], change: impl Fn(u8, &mut Seen)) -> Assessment {
+    fn assess_with(trios: &[([u8; 3], Option<[u8; 3]>)], change: impl Fn(u8, &mut Seen)) -> Verdict {
         let ids = |trio: [u8; 3]| trio.map(|node| NodeId([node; 32]));
         let placement = |&(replicas, old): &(_, Option<_>)| Placement {
             old: old.map(ids),
@@ -142,15 +134,20 @@ mod tests {
         let layout = Layout { placements: trios.iter().map(placement).collect(), ..Layout::default() };
         let member = |node: u8| {
             let zone = ["lyon", "gent", "porto", "graz"][usize::from(node / 10)].into();
-            let mut seen = Seen { zone, up: true, away: false, not_counting: BTreeSet::new(), blocks_endangered: 0 };
+            let mut seen = Seen { zone, up: true, ailments: Ailments::default() };
             change(node, &mut seen);
-            seen.away = !seen.up;
             (NodeId([node; 32]), seen)
         };
-        assess(Some(&layout), &[0, 10, 11, 20, 21, 30].map(member).into(), &"lyon".into())
+        let (nodes, here) = (BTreeMap::from([0, 10, 11, 20, 21, 30].map(member)), Zone::from("lyon"));
+        let is_cut_off = nodes.values().all(|node| !node.up || node.zone == here);
+        verdict(Some(&layout), &nodes, is_cut_off.then_some(&here))
     }
 
-    fn without(down: &[u8]) -> Assessment {
+    fn needed(found: &Verdict) -> Vec<&str> {
+        found.sites.iter().filter(|(_, can_be_lost)| !**can_be_lost).map(|(site, _)| &*site.0).collect()
+    }
+
+    fn without(down: &[u8]) -> Verdict {
         assess_with(&[([0, 10, 20], None), ([0, 11, 21], None)], |node, seen| seen.up = !down.contains(&node))
     }
 
@@ -163,7 +160,7 @@ mod tests {
     fn with_a_site_away_the_sites_that_share_its_partitions_are_needed() {
         let found = without(&[20, 21]);
         assert_eq!(found.summary, "Data is safe, but losing another site would stop some requests: porto is away.");
-        assert_eq!(found.needed, ["lyon".into(), "gent".into()].into());
+        assert_eq!(needed(&found), ["gent", "lyon"]);
     }
 
     #[test]
@@ -185,7 +182,7 @@ mod tests {
     #[test]
     fn a_replica_that_is_up_but_recovering_does_not_count() {
         let found = assess_with(&[([0, 10, 20], None), ([0, 10, 21], None)], |node, seen| {
-            seen.not_counting.extend((node == 10).then_some(PartitionId(1)));
+            seen.ailments.not_counting.extend((node == 10).then_some(PartitionId(1)));
         });
         assert_eq!(
             (found.safety, found.partitions),
@@ -201,7 +198,81 @@ mod tests {
 
     #[test]
     fn a_block_with_one_copy_is_not_safe() {
-        let found = assess_with(&[([0, 10, 20], None)], |node, seen| seen.blocks_endangered = u64::from(node == 20));
+        let found =
+            assess_with(&[([0, 10, 20], None)], |node, seen| seen.ailments.blocks_endangered = u64::from(node == 20));
         assert_eq!(found.safety, Safety::Endangered);
+        assert_eq!(needed(&found), ["gent", "graz", "lyon", "porto"]);
+    }
+
+    fn with_porto(change: impl Fn(&mut Ailments)) -> Verdict {
+        assess_with(&[([0, 10, 20], None)], |node, seen| {
+            if node == 20 {
+                change(&mut seen.ailments)
+            }
+        })
+    }
+
+    #[test]
+    fn the_partners_of_a_failed_full_or_damaged_replica_are_needed() {
+        let changes: [fn(&mut Ailments); 4] = [
+            |porto| porto.store_fails = true,
+            |porto| porto.refuses_objects = true,
+            |porto| porto.refuses_blocks = true,
+            |porto| porto.damaged = [PartitionId(0)].into(),
+        ];
+        for found in changes.map(with_porto) {
+            assert_eq!((found.safety, needed(&found)), (Safety::Exposed, vec!["gent", "lyon"]));
+        }
+    }
+
+    #[test]
+    fn missing_blocks_need_a_site_only_if_no_other_is_known_to_have_them() {
+        let held_by = |nodes: &[u8]| {
+            let holders: Vec<_> = nodes.iter().map(|&node| NodeId([node; 32])).collect();
+            with_porto(|porto| porto.lacking = [(PartitionId(0), holders.clone())].into())
+        };
+        assert_eq!(held_by(&[0, 10]).safety, Safety::Safe);
+        assert_eq!(needed(&held_by(&[10])), ["gent"]);
+        assert_eq!(needed(&held_by(&[])), ["gent", "lyon"]);
+    }
+
+    #[test]
+    fn two_replicas_that_each_lack_many_blocks_need_the_third() {
+        let lacking_many = |nodes: &[u8]| {
+            assess_with(&[([0, 10, 20], None)], |node, seen| {
+                seen.ailments.lacking_many.extend(nodes.contains(&node).then_some(PartitionId(0)));
+            })
+        };
+        assert_eq!(lacking_many(&[10]).safety, Safety::Safe);
+        assert_eq!(needed(&lacking_many(&[10, 20])), ["lyon"]);
+    }
+
+    fn ailing() -> impl Strategy<Value = (bool, Ailments)> {
+        prop::array::uniform9(prop::bool::weighted(0.04)).prop_map(|is| {
+            let first = |is_so: bool| is_so.then_some(PartitionId(0)).into_iter();
+            let ailments = Ailments {
+                not_counting: first(is[1]).collect(),
+                damaged: first(is[2]).collect(),
+                lacking: first(is[3]).map(|partition| (partition, vec![NodeId([10; 32])])).collect(),
+                lacking_many: first(is[8]).collect(),
+                blocks_endangered: is[4].into(),
+                store_fails: is[5],
+                refuses_objects: is[6],
+                refuses_blocks: is[7],
+            };
+            (!is[0], ailments)
+        })
+    }
+
+    proptest! {
+        #[test]
+        fn the_first_line_and_the_table_never_disagree(states in prop::collection::vec(ailing(), 31)) {
+            let trios = [([0, 10, 20], None), ([30, 11, 21], Some([0, 11, 21]))];
+            let found = assess_with(&trios, |node, seen| (seen.up, seen.ailments) = states[usize::from(node)].clone());
+            let can_be_lost = found.sites.values().filter(|&&can| can).count();
+            prop_assert_eq!(found.summary.contains("any one site can be lost"), can_be_lost == found.sites.len());
+            prop_assert!(found.summary.starts_with("Data is safe") || can_be_lost == 0);
+            prop_assert!(!found.summary.contains("share a site"));
+        }
     }
 }

@@ -60,7 +60,7 @@ pub(crate) async fn keep_sampling(admin: Arc<Admin>) {
     let mut safety = Safety::Safe;
     loop {
         sleep(SAMPLE_EVERY).await;
-        safety = log_change(&admin, safety);
+        safety = log_change(&admin, safety).await;
         let now = Reading::take(&admin);
         let seconds = (now.at - before.at).as_secs_f64();
         let rate = |(zone, sent): (&Zone, &u64)| {
@@ -76,13 +76,16 @@ pub(crate) async fn keep_sampling(admin: Arc<Admin>) {
     }
 }
 
-fn log_change(admin: &Admin, before: Safety) -> Safety {
-    let now = admin.assess_alone();
+async fn log_change(admin: &Admin, before: Safety) -> Safety {
+    let now = admin.verdict_alone();
     match now.safety {
         Safety::NoLayout => return before,
         same if same == before => {}
         Safety::Safe => tracing::info!("every replica answers again"),
-        _ => tracing::warn!("{}", now.summary),
+        _ => {
+            let summary = admin.status().await.summary;
+            tracing::warn!("{summary}");
+        }
     }
     now.safety
 }

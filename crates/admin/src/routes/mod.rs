@@ -92,7 +92,7 @@ async fn check_token(State(expected): State<blake3::Hash>, request: Request, nex
 }
 
 async fn metrics(State(admin): State<Arc<Admin>>) -> impl IntoResponse {
-    ([(header::CONTENT_TYPE, "application/openmetrics-text; version=1.0.0; charset=utf-8")], admin.all_metrics())
+    ([(header::CONTENT_TYPE, "application/openmetrics-text; version=1.0.0; charset=utf-8")], admin.all_metrics().await)
 }
 
 #[derive(Deserialize, IntoParams)]

@@ -28,6 +28,8 @@ pub(super) const RETRY_PAUSE: Duration = Duration::from_secs(2);
 pub(super) struct Duty {
     /// It is a replica, and fetches what it lacks.
     pub mends: bool,
+    /// It is a replica, and has no join to finish.
+    pub has_joined: bool,
     /// It is a replica that counts, under this settled placement.
     pub knows_all_references: Option<Epoch>,
     pub has_former_replicas: bool,
@@ -78,6 +80,7 @@ impl Cluster {
         let is_former = placement.former.contains(&self.id()) && probe::rule("former_keeps_blocks");
         Duty {
             mends,
+            has_joined: mends && state.has_joined(partition),
             knows_all_references: (counts || mends && !probe::rule("joiner_frees_nothing")).then_some(placement.since),
             has_former_replicas: mends && !placement.former.is_empty(),
             erases: !must_keep && !is_former && !placement.voters().any(|node| node == self.id()),
@@ -113,7 +116,7 @@ impl Cluster {
             if let Some((block, time)) = need.live
                 && (index.is_none() || self.blocks.holdings.is_damaged(partition, hash))
             {
-                self.note_missing(&mut findings, block, time);
+                self.note_missing(&mut findings, block, index.is_none().then_some(time));
             }
         }
         let unneeded: Vec<_> =
@@ -124,9 +127,11 @@ impl Cluster {
         Ok(findings)
     }
 
-    fn note_missing(&self, findings: &mut Findings, block: BlockRef, time: u64) {
+    /// `awaited_since` is the time of its reference, unless the block has arrived before and is damaged.
+    fn note_missing(&self, findings: &mut Findings, block: BlockRef, awaited_since: Option<u64>) {
+        let may_be_on_its_way = awaited_since.is_some_and(|time| self.now().abs_diff(time) < ON_ITS_WAY);
         // While former replicas wait to be dismissed, even the newest block may be one that they hold.
-        if self.now().abs_diff(time) < ON_ITS_WAY && !findings.duty.has_former_replicas {
+        if may_be_on_its_way && !findings.duty.has_former_replicas {
             findings.awaits_more = true;
             return findings.look_again_in(Duration::from_micros(ON_ITS_WAY));
         }

@@ -63,11 +63,22 @@ pub(super) struct Ledger {
     pub missing: u64,
     pub missing_bytes: u64,
     pub endangered: u64,
+    /// The nodes that had all the missing blocks that the last audit named.
+    pub holders: Vec<NodeId>,
+    /// More are missing than it named.
+    pub has_unnamed: bool,
+    /// Blocks may have gone missing since the last audit.
+    pub is_unchecked: bool,
     /// The placement under which this replica was found to lack nothing that any holder could give it.
     pub complete_since: Option<Epoch>,
 }
 
 impl Ledger {
+    /// An audit has ended. Whatever happened while it ran has made another one due.
+    pub(super) fn note_checked(&mut self) {
+        self.is_unchecked &= self.due.is_some_and(|due| due <= Instant::now());
+    }
+
     pub(super) fn audit_by(&mut self, when: Instant) {
         self.due = Some(self.due.map_or(when, |due| due.min(when)));
     }
@@ -197,7 +208,7 @@ impl Backlog {
     pub(super) fn found_damage(&self, partition: PartitionId) {
         self.count(|totals| totals.damaged += 1);
         self.notes.lock().last_damage = Some(Instant::now());
-        self.ledger(partition, |ledger| ledger.complete_since = None);
+        self.ledger(partition, |ledger| (ledger.complete_since, ledger.is_unchecked) = (None, true));
         self.audit_soon(partition);
     }
 
@@ -239,6 +250,23 @@ impl Cluster {
                 .ok()
         });
         backlog
+    }
+
+    /// See [`cobble_model::safety::Ailments::lacking`].
+    pub(crate) fn lacking_blocks(&self) -> BTreeMap<PartitionId, Vec<NodeId>> {
+        let notes = self.blocks.backlog.notes.lock();
+        let lacking = notes.ledgers.iter().filter(|(_, ledger)| ledger.is_unchecked || ledger.missing > 0);
+        let holders = |ledger: &Ledger| if ledger.is_unchecked { Vec::new() } else { ledger.holders.clone() };
+        lacking.map(|(&partition, ledger)| (partition, holders(ledger))).collect()
+    }
+
+    pub(crate) fn lacking_many_blocks(&self) -> BTreeSet<PartitionId> {
+        let notes = self.blocks.backlog.notes.lock();
+        notes.ledgers.iter().filter(|(_, ledger)| ledger.has_unnamed).map(|(&partition, _)| partition).collect()
+    }
+
+    pub(crate) fn block_disk_time(&self) -> Duration {
+        self.blocks.holdings.disk_time()
     }
 
     /// Whether this replica, since the partition's entries last moved, has come to hold every block that it has a

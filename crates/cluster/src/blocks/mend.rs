@@ -113,7 +113,12 @@ impl Lookout {
                 let is_news =
                     if duty.erases { has_blocks && (before.is_some() || seen.is_none()) } else { before != Some(duty) };
                 if is_news {
-                    backlog.ledger(partition, |ledger| ledger.complete_since = None);
+                    // A replica that only stays on through a move is given no references that it did not have.
+                    let stays = before.is_some_and(|before| before.has_joined);
+                    backlog.ledger(partition, |ledger| {
+                        ledger.complete_since = None;
+                        ledger.is_unchecked |= duty.mends && !stays;
+                    });
                     backlog.audit_soon(partition);
                 }
             }
@@ -150,13 +155,18 @@ impl Cluster {
         for wanted in &wanted {
             let outcome = outcomes.entry(wanted.block.partition).or_default();
             outcome.endangered += u64::from(wanted.sources.len() <= 1);
+            let holders = outcome.holders.get_or_insert_with(|| wanted.sources.clone());
+            holders.retain(|node| wanted.sources.contains(node));
             outcome.lost += u64::from(wanted.is_lost());
             outcome.available += u64::from(!wanted.sources.is_empty());
         }
         for (&partition, outcome) in &outcomes {
             let findings = &audited[&partition];
             let endangered = findings.missing * outcome.endangered / findings.named.len() as u64;
-            self.blocks.backlog.ledger(partition, |ledger| ledger.endangered = endangered);
+            self.blocks.backlog.ledger(partition, |ledger| {
+                (ledger.endangered, ledger.holders) = (endangered, outcome.holders.clone().unwrap_or_default());
+                ledger.note_checked();
+            });
         }
         // Partitions that this round had no room for may lack blocks that are worse off than those with two copies.
         wanted.retain(|wanted| wanted.sources.len() == 1 || (wanted.sources.len() > 1 && !more_unseen));
@@ -194,6 +204,11 @@ impl Cluster {
                     Ok(findings) => {
                         backlog.ledger(partition, |ledger| {
                             (ledger.missing, ledger.missing_bytes) = (findings.missing, findings.missing_bytes);
+                            ledger.has_unnamed = findings.missing > findings.named.len() as u64;
+                            if findings.missing == 0 {
+                                ledger.holders.clear();
+                                ledger.note_checked();
+                            }
                             findings.again_in.inspect(|&pause| ledger.audit_by(Instant::now() + pause));
                         });
                         named += findings.named.len();
@@ -336,6 +351,8 @@ impl Cluster {
 /// What became of the blocks that an audit named.
 #[derive(Default)]
 struct Outcome {
+    /// The nodes that have them all.
+    holders: Option<Vec<NodeId>>,
     endangered: u64,
     /// Every holder has said that it lacks them, so waiting will not bring them.
     lost: u64,

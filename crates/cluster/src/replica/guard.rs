@@ -110,6 +110,10 @@ impl Store for Guarded<dyn Store> {
         self.rows.free()
     }
 
+    fn is_failing(&self) -> bool {
+        self.rows.is_failing()
+    }
+
     fn reclaim(&self) -> DiskFuture<()> {
         self.rows.reclaim()
     }

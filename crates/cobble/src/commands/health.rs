@@ -42,7 +42,7 @@ impl Status {
         let summary = style(&status.summary).bold();
         let summary = match status.safety {
             Safety::Safe => summary.green(),
-            Safety::NoLayout | Safety::Exposed => summary.yellow(),
+            Safety::NoLayout | Safety::Exposed | Safety::Degraded => summary.yellow(),
             Safety::Endangered | Safety::Unavailable | Safety::CutOff => summary.red(),
         };
         let mut here = format!("This is node {} in {}.", short(&status.node_id), status.zone);

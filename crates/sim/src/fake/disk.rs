@@ -329,6 +329,11 @@ impl Store for Mount {
         self.view.rows().get_min().is_some_and(|(key, _)| key[0] == cobble_host::disk::LOST_TABLE)
     }
 
+    fn is_failing(&self) -> bool {
+        let (disk, state) = (&self.view.disk, self.view.disk.state.lock());
+        state.refused.is_some() || (!state.unsynced.is_empty() && (*disk.hung.borrow() || *disk.stalled.borrow()))
+    }
+
     fn commit(&self, batch: Batch) -> DiskFuture<()> {
         self.write(Change::Rows(batch))
     }

@@ -108,6 +108,20 @@ fn a_read_that_meets_rot_is_served_from_another_copy_and_the_rot_is_mended() {
 }
 
 #[test]
+fn a_block_that_rots_just_after_its_upload_is_not_taken_to_be_on_its_way() {
+    Setup { zones: 3, ..Setup::default() }.run(async |w| {
+        let reader = w.nodes()[0];
+        let stored = store(w, reader, "k", noise(w, 1, SMALL)).await;
+        w.wait(2).await;
+        let sound = w.disk(reader).image().blocks;
+        w.disk(reader).rot(stored.blocks[0].partition, stored.blocks[0].hash);
+        stored.assert_readable(w, reader).await;
+        w.wait(3).await;
+        assert!(w.cluster(reader).block_backlog().damaged == 1 && w.disk(reader).image().blocks == sound);
+    });
+}
+
+#[test]
 fn a_block_that_is_rotten_everywhere_gives_an_error_and_no_bytes() {
     Setup::default().run(async |w| {
         let stored = store(w, w.nodes()[0], "k", noise(w, 1, SMALL)).await;

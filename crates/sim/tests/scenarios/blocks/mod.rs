@@ -5,6 +5,7 @@ mod freeing;
 mod mending;
 mod moving;
 mod placing;
+mod safety;
 
 use std::{sync::Arc, time::Duration};
 

@@ -1,0 +1,148 @@
+//! Which sites could be lost right now. Everything that Cobble says about safety comes from [`assess`].
+//!
+//! Invariant: if a site is not needed, then without it every partition still has two replicas that take any request,
+//! and every block still has a copy. What no node knows yet, such as rot that nothing has read, is not counted.
+//!
+//! It goes partition by partition. Counting the sites that are up would be wrong both ways: two dead nodes in two sites
+//! can stop a partition, and a dead site may hold nothing.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Layout, NodeId, PartitionId, Placement, Zone, probe::rule};
+
+/// What a node knows to be wrong with itself. The default is that nothing is.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Ailments {
+    /// Partitions in whose quorums it does not count yet.
+    pub not_counting: BTreeSet<PartitionId>,
+    /// Partitions in which it cannot vote on some keys.
+    pub damaged: BTreeSet<PartitionId>,
+    /// Partitions of which it may lack blocks, each with the nodes that were found to have those. To keep surveys small,
+    /// one is left out if those include both other replicas: any quorum has one of them.
+    pub lacking: BTreeMap<PartitionId, Vec<NodeId>>,
+    /// Partitions of which it lacks so many blocks that it has looked for only some.
+    pub lacking_many: BTreeSet<PartitionId>,
+    /// Missing blocks of which at most one copy was in reach.
+    pub blocks_endangered: u64,
+    /// Its commits fail or hang.
+    pub store_fails: bool,
+    pub refuses_objects: bool,
+    pub refuses_blocks: bool,
+}
+
+/// What one node knows of another.
+#[derive(Clone, Debug)]
+pub struct Seen {
+    pub zone: Zone,
+    pub up: bool,
+    pub ailments: Ailments,
+}
+
+impl Seen {
+    fn votes(&self, partition: PartitionId) -> bool {
+        let store_fails = self.ailments.store_fails && rule("safety_counts_failed_stores");
+        self.up && !store_fails && !self.ailments.not_counting.contains(&partition)
+    }
+
+    fn takes_any_entry(&self, partition: PartitionId) -> bool {
+        let is_full = self.ailments.refuses_objects && rule("safety_counts_full_nodes");
+        self.votes(partition) && !is_full && !self.ailments.damaged.contains(&partition)
+    }
+
+    fn takes_blocks(&self, partition: PartitionId) -> bool {
+        self.votes(partition) && !(self.ailments.refuses_blocks && rule("safety_counts_full_nodes"))
+    }
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct Assessment {
+    /// Partitions that can do without any one site, that cannot, and that have no quorum as it is.
+    pub whole: usize,
+    pub exposed: usize,
+    pub unavailable: usize,
+    pub blocks_endangered: u64,
+    /// Even with no further loss, some requests may be refused by replicas that are full or damaged.
+    pub is_degraded: bool,
+    /// The sites that must not be lost. If anything fails or is at risk already, that is all of them.
+    pub needed: BTreeSet<Zone>,
+}
+
+pub fn assess(layout: &Layout, nodes: &BTreeMap<NodeId, Seen>) -> Assessment {
+    let blocks_endangered = nodes.values().map(|node| node.ailments.blocks_endangered).sum();
+    let mut found = Assessment { blocks_endangered, ..Assessment::default() };
+    // The partitions that take no new blocks now, and those that would take none without each site.
+    let (mut blockless, mut blockless_without) = (0, BTreeMap::<&Zone, usize>::new());
+    for (id, placement) in layout.partitions() {
+        let partition = Partition { id, placement, nodes };
+        if partition.is_flawless() {
+            found.whole += 1;
+            continue;
+        }
+        let sites: BTreeSet<&Zone> = placement.holders().filter_map(|node| Some(&nodes.get(&node)?.zone)).collect();
+        let can_spare = |site| partition.has_quorum(Some(site), Seen::takes_any_entry) && partition.keeps_blocks(site);
+        let needed: Vec<&Zone> = sites.iter().copied().filter(|&site| !can_spare(site)).collect();
+        match (partition.has_quorum(None, Seen::votes), needed.is_empty()) {
+            (false, _) => found.unavailable += 1,
+            (true, false) => found.exposed += 1,
+            (true, true) => found.whole += 1,
+        }
+        found.needed.extend(needed.into_iter().cloned());
+        found.is_degraded |= !partition.has_quorum(None, Seen::takes_any_entry);
+        if partition.has_quorum(None, Seen::takes_blocks) {
+            let vital = sites.into_iter().filter(|&site| !partition.has_quorum(Some(site), Seen::takes_blocks));
+            vital.for_each(|site| *blockless_without.entry(site).or_default() += 1);
+        } else {
+            blockless += 1;
+        }
+    }
+    // A block may go to any of 16 partitions. If a quarter take none, one block in four billion finds no place.
+    let is_too_many = |blockless: usize| blockless * 4 > layout.placements.len();
+    found.is_degraded |= is_too_many(blockless);
+    let vital = blockless_without.into_iter().filter(|&(_, more)| is_too_many(blockless + more));
+    found.needed.extend(vital.map(|(site, _)| site.clone()));
+    if found.is_degraded || (blocks_endangered > 0 && rule("safety_counts_missing_blocks")) {
+        found.needed.extend(nodes.values().map(|node| node.zone.clone()));
+    }
+    found
+}
+
+struct Partition<'a> {
+    id: PartitionId,
+    placement: &'a Placement,
+    nodes: &'a BTreeMap<NodeId, Seen>,
+}
+
+impl Partition<'_> {
+    /// The node, if it would be up after the loss of that site.
+    fn survivor(&self, node: &NodeId, lost: Option<&Zone>) -> Option<&Seen> {
+        self.nodes.get(node).filter(|node| node.up && Some(&node.zone) != lost)
+    }
+
+    /// A moving partition needs a quorum of its old replicas as well as of its new ones.
+    fn trios(&self) -> impl Iterator<Item = &[NodeId; 3]> {
+        self.placement.old.iter().chain([&self.placement.replicas])
+    }
+
+    /// Spares the usual partition the rest. A node may have been carried to another replica's site.
+    fn is_flawless(&self) -> bool {
+        let site = |node| self.survivor(&node, None).filter(|it| it.ailments == Ailments::default()).map(|it| &it.zone);
+        self.trios().all(|trio| matches!(trio.map(site), [Some(a), Some(b), Some(c)] if a != b && b != c && c != a))
+    }
+
+    fn has_quorum(&self, lost: Option<&Zone>, serves: fn(&Seen, PartitionId) -> bool) -> bool {
+        let serves = |node: &&NodeId| self.survivor(node, lost).is_some_and(|node| serves(node, self.id));
+        self.trios().all(|trio| trio.iter().filter(serves).count() >= 2)
+    }
+
+    /// Each block was saved on two replicas, so one of them survives. That one has it, or knows that it lacks it.
+    fn keeps_blocks(&self, lost: &Zone) -> bool {
+        let survivor = |node: &NodeId| self.survivor(node, Some(lost));
+        let left = || self.placement.replicas.iter().filter_map(survivor).map(|node| &node.ailments);
+        let mut lacks = left().filter_map(|ailments| ailments.lacking.get(&self.id));
+        let are_elsewhere = lacks.all(|holders| holders.iter().any(|holder| survivor(holder).is_some()));
+        let may_lack_the_same = left().filter(|ailments| ailments.lacking_many.contains(&self.id)).count() > 1;
+        (are_elsewhere && !may_lack_the_same) || !rule("safety_counts_missing_blocks")
+    }
+}
