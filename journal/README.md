@@ -31,6 +31,8 @@ Figures hold for the commit and the machine that each file names. Current ones a
 - [repair.md](repair.md): a hash tree ordered by time, and who pulls first
 - [forgetting.md](forgetting.md): purging tombstones without a grace period, and what a joining replica may keep
 - [damaged-rows.md](damaged-rows.md): mending only what a bad sector touched, on all three replicas at once
+- [restored-folders.md](restored-folders.md): noticing, with no witness, that a folder came from a backup
+- [full-disks.md](full-disks.md): a full node that still starts, reads and deletes
 - [wrong-clocks.md](wrong-clocks.md): keeping fences from refusing writes, and collection and signatures going, when clocks jump
 - [planner.md](planner.md): planning a layout that moves the least
 - [moves.md](moves.md): moving a partition, and agreeing that it moves

@@ -12,10 +12,18 @@ lose another site right now? A wrong "yes" is worse than no answer, because the 
 |---|---|
 | Count the sites that answer | Two dead nodes in two living sites stop the partitions that they share, and it says "12 of 12". A dead site that holds nothing raises an alarm. |
 | For each partition, count the replicas that answer | A node that came back with an empty disk answers at once and counts in no quorum. It says "yes" in the very minutes when it matters. |
-| **For each partition, count the replicas that answer and may vote, in the old and the new trio** | Nowhere that we know of, once silence counts as a no (see below). |
+| For each partition, count the replicas that answer and may vote, in the old and the new trio | A node whose store has failed, or is full, answers and may vote. And the table of sites, which was worked out beside the first line, said `yes` for every site under "no other site can be lost". |
+| **For each partition and each site, ask whether the replicas that would be left take any request and hold every block** | Where no node knows yet, as with rot that nothing has read. |
 
-We took the third (`admin/src/health/safety.rs`, with a test for each case above). It needs something that a node does
-not know by itself: in which partitions the *other* nodes count.
+We shipped the third, and wrote here that it was wrong nowhere. Now the fourth is one pure function
+(`model/src/safety.rs`), whose result is the set of sites that are needed. The first line, the table, the dashboard and the
+metrics only put that set into words. It needs something that a node does not know by itself: what is wrong with the
+*other* nodes.
+
+It is tested as a property (`sim/tests/scenarios/blocks/safety.rs`). In each of 120 clusters of three to six sites, up to three
+nodes crash, fill up, hang, are wiped, or lose or cannot read their blocks, and block repair is held back. Then a site that
+the function calls spare is wiped, and every old object must be read and every new one taken. The test fails if the function
+ignores failed stores, or full nodes, or missing blocks.
 
 ## How a node learns that
 
@@ -32,8 +40,9 @@ The probes were tempting, since they are free. But scripts run `status` right af
 would be told for a quarter of a minute that a healthy cluster has no quorum. With the survey, a healthy node's answer
 to `status` is empty, so polling it during a catch-up takes little from the line. Only the dashboard, `doctor` and the
 webhook ask for everything, which costs 51 kB each time: an open dashboard takes about 130 kbit/s. (The lab's idle
-cluster on a quiet 8-core VM: WAN bytes during 20 commands, less those of an idle spell as long.) `/metrics` and
-`/health` ask nobody: they need no token, so anyone could turn them into WAN traffic.
+cluster on a quiet 8-core VM: WAN bytes during 20 commands, less those of an idle spell as long.) `/health` asks
+nobody. `/metrics` did not either, and so counted a replica as sound that `status` knew to be recovering. It needs no token, so
+its scrapes now share one brief survey for five seconds, which bounds what a stranger can put on the WAN.
 
 ## What we got wrong
 
@@ -50,6 +59,19 @@ cluster on a quiet 8-core VM: WAN bytes during 20 commands, less those of an idl
 - **boto3 hung after uploading an empty file.** It sends `Expect: 100-continue`, hyper sends no "100" for an empty body,
   and boto3 then misreads that connection's next response. The AWS CLI's and rclone's tests passed; only a mixed
   workload on reused connections met it. Such a request now closes its connection.
+
+## Two zones in one house
+
+`--zone Lyon` beside `lyon` made a fourth site without a word, and one house then held two replicas.
+
+| Option | Verdict |
+|---|---|
+| Fold every name to lower case | Misses `gdańsk` and `st-malo`, and changes what the operator wrote |
+| Refuse names within a small edit distance | Refuses `lyon1` beside `lyon2`, and `bonn` beside `born`, which may be real |
+| **Refuse names that are equal but for case, accents and punctuation** | Taken: at admission, and in the planner for a name that is edited later |
+| Warn when two zones announce addresses in one subnet | Most homes use 192.168.1.0/24 |
+| Warn when they share a public address | Homes behind one carrier's NAT do too |
+| **Warn when a session runs to an address on the machine's own network, both ways, in under 5 ms** | Taken, for the typing errors that no rule about names can see. The time limit keeps a VPN between homes out. Two LANs in one house go unnoticed |
 
 ## Smaller choices
 

@@ -162,6 +162,9 @@ That repair yields on the line is the transport's work, and is tested in `crates
 | An intact one is never taken for old | `nothing_synced_proves_nothing` | `an_elector_whose_empty_disk_was_also_full_does_not_lose_its_vote_a_second_time` |
 | A node counts only once others have confirmed its position | `confirm_before_counting` | `no_disk_counts_before_its_peers_have_been_asked` |
 | Also those that were away at its start | `every_witness_is_heard` | `an_old_disk_is_exposed_by_a_gateway_that_was_away_when_it_started` |
+| A copied folder waits for both other replicas | `copied_folder_is_noticed` | `a_restored_folder_waits_for_its_only_witness` |
+| An emptied disk cannot vouch for it | `emptied_disk_is_no_witness` | `a_restored_folder_does_not_take_the_word_of_an_emptied_witness` |
+| Two copies do not wait for each other | `copies_do_not_wait_for_each_other` | `folders_that_are_moved_at_any_moments_under_load_lose_nothing_and_need_no_command` |
 | † A lost disk's vote is void | `incarnations` | `a_vote_from_before_a_disk_was_lost_completes_no_quorum` |
 | † A source syncs the new incarnation before it serves a join | `source_notes_incarnation` | the same |
 | Two lost replicas stop their partition | - | `with_two_disks_lost_a_partition_refuses_requests` |
