@@ -22,6 +22,8 @@ Figures hold for the commit and the machine that each file names. Current ones a
 - [gossip.md](gossip.md): bounding what one member's buckets cost every node, and forgetting deleted ones
 - [quotas.md](quotas.md): quotas that hold, and cost a PUT nothing
 - [seals.md](seals.md): deleting a bucket while somebody writes to it
+- [strict-requests.md](strict-requests.md): refusing what is not understood completely, and fuzzing for it
+- [admission.md](admission.md): what a stranger or one member can cost a node, and who pays
 - [s3-front.md](s3-front.md): what the `s3s` library does, and what we do
 - [one-name.md](one-name.md): leading members to a live site by DNS, and what their tools make of it
 - [certificates.md](certificates.md): who orders certificates, and where thousands of them lie

@@ -66,3 +66,24 @@ def test_a_strangers_listing_cannot_fill_the_lines(new_cluster, parameter):
         lyon.s3("GET", f"/wide?{query}", key=STRANGER)
     cost = (cluster.traffic()[0] - before) / 5
     assert cost < 3 * MB, f"each request made {cost / MB:.1f} MB of traffic"
+
+
+@pytest.mark.parametrize("trick", ["private_object", "long_keys", "fat_bucket", "control"])
+def test_a_stranger_pays_for_what_a_short_request_fetches(lyon, trick):
+    """An address may make a node fetch 256 kB a second, and two seconds' worth at once. The control fetches little."""
+    need(lyon.s3("PUT", "/open", headers={"x-amz-acl": "public-read"}).status == 200, "a public bucket")
+    if trick == "private_object":
+        stored, path, fetched = [lyon.s3("PUT", "/photos/k", os.urandom(16_000))], "/photos/k", 16_000
+    elif trick == "fat_bucket":
+        policy = f'{{"Id": "{os.urandom(9000).hex()}", "Statement": []}}'
+        stored, path, fetched = [lyon.s3("PUT", "/open?policy", policy.encode())], "/open?policy", 36_000
+    else:
+        count = 1 if trick == "control" else 40
+        stored = [lyon.s3("PUT", f"/open/{os.urandom(500).hex()}") for _ in range(count)]
+        path, fetched = "/open", 2000 * count
+    need(all(reply.status < 300 for reply in stored), "something to fetch")
+    start, served = time.monotonic(), 0
+    while time.monotonic() < start + 4:
+        served += lyon.s3("GET", path, key=STRANGER).status in (200, 403)
+    allowed = 256_000 * (2 + time.monotonic() - start) + fetched
+    assert 0 < served * fetched <= allowed, f"{served} requests fetched {fetched} bytes each"
