@@ -48,8 +48,6 @@ A target that only looks for panics would have found none of those faults. Each 
   that comparison.
 - After some minutes more, that we accepted two attributes with no space between them, which is not XML. Mended in 7968a61.
 
-LONGRUN
-
 ## What is left
 
 A form's file ends at the first line that starts with its boundary, even if more follows on that line. The client has then
