@@ -179,7 +179,7 @@ def test_a_bucket_is_shared_limited_and_shown(cluster, s3, bucket):
 
 def test_a_buckets_home_is_the_site_that_it_names_or_was_made_through(cluster):
     lyon, gent, _ = cluster.nodes
-    for location, home in {None: "gent", "porto": "porto", "eu-west-1": "gent"}.items():
+    for location, home in {None: "gent", "porto": "porto", "eu-west-1": "gent", "none": None}.items():
         name = f"made-for-{location or 'anywhere'}"
         wish = {"CreateBucketConfiguration": {"LocationConstraint": location}} if location else {}
         cluster.s3(gent).create_bucket(Bucket=name, **wish)

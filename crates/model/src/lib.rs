@@ -14,6 +14,7 @@ pub mod quorum;
 pub mod ranges;
 pub mod reference;
 pub mod safety;
+pub mod shards;
 pub mod tree;
 pub mod verdict;
 

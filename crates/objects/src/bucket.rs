@@ -3,12 +3,16 @@
 //! Entries are named by the bucket's random id, so a later bucket of the same name starts empty whatever is left over.
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::BTreeMap,
     sync::{Arc, OnceLock},
 };
 
 use bytes::Bytes;
-use cobble_model::{BucketId, PartitionId, probe::rule};
+use cobble_model::{
+    BucketId, PartitionId, Zone,
+    probe::rule,
+    shards::{self, Home},
+};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 
@@ -19,6 +23,11 @@ const DEFAULT_SHARDS: u16 = 16;
 /// A LIST asks every shard, so more would make it dear.
 pub const MAX_SHARDS: u16 = 256;
 
+const NO_HOME: &str = "none";
+
+/// Enough to tell each site's share of the shards within a tenth, in about a millisecond.
+const SAMPLED_BUCKETS: usize = 512;
+
 const LOOKUPS_AT_ONCE: usize = 64;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -28,8 +37,8 @@ pub struct Bucket {
     /// The id of the access key that made it.
     pub owner: String,
     pub created: u64,
-    /// The site where its members are. Its host names lead there.
-    pub home: String,
+    /// The site where its members are, unless they are everywhere. Its host names lead there, and its shards lie near.
+    pub home: Option<String>,
     /// Never empty.
     pub(crate) shards: Vec<PartitionId>,
     pub(crate) state: State,
@@ -74,7 +83,7 @@ pub enum Document {
 
 pub struct NewBucket {
     pub shards: u16,
-    /// Its home, if this names a site. Otherwise that is the site of this node.
+    /// Its home, or `none`. Otherwise, as for any name of an Amazon region, its home is the site of this node.
     pub location: Option<String>,
     pub settings: BucketSettings,
 }
@@ -115,7 +124,7 @@ impl Bucket {
             id: BucketId(id),
             owner: "CKEXAMPLE".into(),
             created: 0,
-            home: "lyon".into(),
+            home: None,
             shards: (0..4).map(PartitionId).collect(),
             state: State::default(),
             held_bytes: 0,
@@ -168,14 +177,14 @@ impl Objects {
         if let Some(bucket) = self.lookup(name).await?.filter(Bucket::exists) {
             return owned(bucket);
         }
-        let is_site = |name: &String| self.cluster.links().iter().any(|link| *link.zone.0 == **name);
+        let home = self.home_named(new.location);
         let mut bucket = Bucket {
             name: name.to_owned(),
             id: BucketId(self.random()),
             owner: owner.to_owned(),
             created: self.now(),
-            home: new.location.filter(is_site).unwrap_or_else(|| self.cluster.zone().to_string()),
-            shards: self.draw_shards(new.shards),
+            home: home.as_ref().map(Zone::to_string),
+            shards: self.choose_shards(home, new.shards).await?,
             state: State::default(),
             held_bytes: 0,
             settings: new.settings,
@@ -202,13 +211,21 @@ impl Objects {
         owned(made)
     }
 
-    fn draw_shards(&self, wanted: u16) -> Vec<PartitionId> {
-        let partitions = self.cluster.partitions();
-        let mut shards = BTreeSet::new();
-        while shards.len() < usize::from(wanted.clamp(1, MAX_SHARDS).min(partitions)) {
-            shards.insert(PartitionId((self.cluster.random() % u64::from(partitions)) as u16));
-        }
-        shards.into_iter().collect()
+    fn home_named(&self, location: Option<String>) -> Option<Zone> {
+        let named =
+            self.cluster.links().into_iter().map(|link| link.zone).find(|site| location.as_deref() == Some(&site.0));
+        named.or_else(|| (location.as_deref() != Some(NO_HOME)).then(|| self.cluster.zone().clone()))
+    }
+
+    async fn choose_shards(&self, home: Option<Zone>, wanted: u16) -> Result<Vec<PartitionId>> {
+        let home = match home {
+            Some(site) => Some(Home { round_trips: self.cluster.round_trips_from(&site).await, site }),
+            None => None,
+        };
+        let layout = self.cluster.layout().ok_or(cobble_cluster::Error::NoLayout)?;
+        let existing = self.sample_cached(SAMPLED_BUCKETS).filter(Bucket::exists).flat_map(|bucket| bucket.shards);
+        let wanted = wanted.clamp(1, MAX_SHARDS).into();
+        Ok(shards::choose(&layout, home.as_ref(), existing, wanted, self.cluster.random()))
     }
 
     /// Changes a bucket's settings, as an operator may. `edit` may run several times.

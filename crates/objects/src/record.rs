@@ -80,8 +80,14 @@ impl Objects {
     }
 
     pub(crate) fn all_cached<T: Registered>(&self) -> impl Iterator<Item = T> + use<T> {
+        self.sample_cached(usize::MAX)
+    }
+
+    /// At most this many of them, at even steps.
+    pub(crate) fn sample_cached<T: Registered>(&self, most: usize) -> impl Iterator<Item = T> + use<T> {
         let records = self.cluster.bulletin().with_prefix(T::PREFIX.as_bytes());
-        records.into_iter().filter_map(|(_, bytes)| T::from_value(&bytes).ok())
+        let step = records.len().div_ceil(most).max(1);
+        records.into_iter().step_by(step).filter_map(|(_, bytes)| T::from_value(&bytes).ok())
     }
 
     /// The record in force, by quorum.

@@ -40,7 +40,7 @@ pub struct Bucket {
     pub owner: String,
     pub created: String,
     /// The site where its members are.
-    pub home: String,
+    pub home: Option<String>,
 }
 
 /// Bytes and objects: how many there are, or, in a quota, may be. Absent is no limit.

@@ -6,6 +6,7 @@
 mod admission;
 mod charter;
 mod clock;
+mod distances;
 mod expulsion;
 mod health;
 mod pace;
@@ -114,6 +115,7 @@ impl Members {
 
 pub(crate) fn routes(router: &mut Router) {
     admission::routes(router);
+    distances::routes(router);
     probe::routes(router);
 }
 

@@ -117,7 +117,7 @@ fn describe_grant(grant: &Grant) -> String {
 fn describe(BucketDetails { bucket, usage, overhead, quota, grants, domains }: &BucketDetails) -> String {
     let mut lines = vec![
         format!("{} belongs to {}, and was made at {}.", bucket.name, bucket.owner, bucket.created),
-        format!("Its home is {}.", bucket.home),
+        bucket.home.as_ref().map_or("It has no home.".into(), |home| format!("Its home is {home}.")),
         describe_usage(*usage, *overhead, *quota),
     ];
     lines.extend(grants.iter().map(|grant| format!("{}.", describe_grant(grant))));

@@ -81,8 +81,8 @@ fn reply(names: &Names, packet: &[u8]) -> Option<(Message, usize)> {
         endpoints: &names.sites.endpoints(),
         here: &names.sites.here(),
         home_of: &|host| match host {
-            Host::OfBucket(name) => names.objects.known_bucket(name).map(|bucket| bucket.home.clone()),
-            Host::Other(host) => names.objects.known_bucket_at(host).map(|bucket| bucket.home),
+            Host::OfBucket(name) => names.objects.known_bucket(name).and_then(|bucket| bucket.home.clone()),
+            Host::Other(host) => names.objects.known_bucket_at(host).and_then(|bucket| bucket.home),
         },
         texts: &|host| {
             names.texts.cached().into_iter().filter(|(name, _)| name == host).map(|(_, text)| text).collect()

@@ -1,0 +1,226 @@
+//! Choosing the partitions that become a new bucket's shards.
+//!
+//! Every partition lies in three sites, so the choice changes no promise. It decides how far a member's requests
+//! travel, and how evenly the sites share the work. Each shard in turn goes to the partition that costs least, where the
+//! cost is its distance from the bucket's home plus a price for each of its sites and nodes. A price rises with the
+//! shards that are there already. `journal/homes.md` shows how the weights were found.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use rand::{SeedableRng, seq::SliceRandom};
+use rand_pcg::Pcg64Mcg;
+
+use crate::{Layout, NodeId, PartitionId, Zone};
+
+/// Of the round trips to the nearest replica, which sends bodies; to the second, which completes a quorum; and to the
+/// third, which does while one of the others is away.
+const WEIGHTS: [f64; 3] = [0.3, 0.5, 0.2];
+/// Costs are in units of the home's mean round trip, but differences within a building must count for nothing.
+const SHORTEST_UNIT: Duration = Duration::from_millis(20);
+/// What a site costs when it has its share of all shards. The price goes with the square of that.
+const SITE_PRICE: f64 = 0.1;
+/// What a node costs when it has its share of all shards, and again for each shard that it has of this bucket.
+const NODE_PRICE: f64 = 0.05;
+/// Shards that are taken to be spread evenly already. Otherwise a young cluster's first bucket would overfill any home.
+const IMAGINED_SHARDS: f64 = 64.0;
+/// Bounds the work in a cluster of very many partitions.
+const MAX_CANDIDATES: usize = 4096;
+
+/// The site where a bucket's members are.
+pub struct Home {
+    pub site: Zone,
+    /// From there to other sites. One that is missing is taken to be at the mean distance.
+    pub round_trips: BTreeMap<Zone, Duration>,
+}
+
+impl Home {
+    /// For each of `sites`, in units of the mean round trip.
+    fn distances(&self, sites: &[&Zone]) -> Vec<f64> {
+        let known = sites.iter().filter(|&&site| *site != self.site).filter_map(|&site| self.round_trips.get(site));
+        let mean = known
+            .clone()
+            .fold(Duration::ZERO, |sum, &next| sum.saturating_add(next))
+            .checked_div(known.count() as u32)
+            .unwrap_or(SHORTEST_UNIT);
+        let distance = |&site: &&Zone| match self.round_trips.get(site) {
+            _ if *site == self.site => 0.0,
+            known => known.unwrap_or(&mean).div_duration_f64(mean.max(SHORTEST_UNIT)),
+        };
+        sites.iter().map(distance).collect()
+    }
+}
+
+/// A site or a node.
+#[derive(Clone, Copy, Default)]
+struct Holder {
+    /// Of all replicas in the layout.
+    share: f64,
+    /// The replicas that it has of all buckets' shards, and of the new bucket's.
+    held: f64,
+    chosen: f64,
+}
+
+/// Chooses up to `wanted` different partitions, in ascending order. `existing` are the shards of the other buckets, or of
+/// a fair sample of them.
+pub fn choose(
+    layout: &Layout,
+    home: Option<&Home>,
+    existing: impl IntoIterator<Item = PartitionId>,
+    wanted: usize,
+    seed: u64,
+) -> Vec<PartitionId> {
+    let mut site_names: Vec<&Zone> = layout.nodes.iter().map(|node| &node.zone).collect();
+    site_names.sort_unstable();
+    site_names.dedup();
+    let site_of: Vec<usize> =
+        layout.nodes.iter().map(|node| site_names.partition_point(|&it| *it < node.zone)).collect();
+    let number_of: BTreeMap<NodeId, usize> = layout.nodes.iter().map(|node| node.id).zip(0..).collect();
+    let replicas_of = |partition| {
+        let [a, b, c] = layout.placement(partition)?.replicas.map(|id| number_of.get(&id).copied());
+        Some([a?, b?, c?])
+    };
+    let mut candidates: Vec<_> = layout.partitions().filter_map(|(id, _)| Some((id, replicas_of(id)?))).collect();
+
+    let (mut nodes, mut sites) = (vec![Holder::default(); site_of.len()], vec![Holder::default(); site_names.len()]);
+    let one_replica = 1.0 / (3 * candidates.len()) as f64;
+    for node in candidates.iter().flat_map(|(_, replicas)| *replicas) {
+        nodes[node].share += one_replica;
+        sites[site_of[node]].share += one_replica;
+    }
+    let mut total = 3.0 * (IMAGINED_SHARDS + wanted as f64);
+    for node in existing.into_iter().filter_map(replicas_of).flatten() {
+        nodes[node].held += 1.0;
+        sites[site_of[node]].held += 1.0;
+        total += 1.0;
+    }
+
+    candidates.shuffle(&mut Pcg64Mcg::seed_from_u64(seed));
+    candidates.truncate(MAX_CANDIDATES);
+    let distances = home.map_or_else(|| vec![0.0; sites.len()], |home| home.distances(&site_names));
+    let with_distance = |(id, replicas): (PartitionId, [usize; 3])| {
+        let mut nearest_first = replicas.map(|node| distances[site_of[node]]);
+        nearest_first.sort_by(f64::total_cmp);
+        (id, replicas, nearest_first.iter().zip(WEIGHTS).map(|(distance, weight)| distance * weight).sum::<f64>())
+    };
+    let mut candidates: Vec<_> = candidates.into_iter().map(with_distance).collect();
+
+    let mut shards = Vec::new();
+    while shards.len() < wanted {
+        let price = |(node, &site): (&Holder, &usize)| {
+            let Holder { share, held, .. } = sites[site];
+            let fullness = (held / share + 3.0 * IMAGINED_SHARDS) / total;
+            // A small site is on a thin line, which it needs for its own members' buckets.
+            let is_home = home.is_some_and(|home| home.site == *site_names[site]);
+            let size = if is_home { 1.0 } else { share * sites.len() as f64 };
+            SITE_PRICE * fullness.powi(2) / size + NODE_PRICE * (node.held / node.share / total + node.chosen)
+        };
+        let prices: Vec<f64> = nodes.iter().zip(&site_of).map(price).collect();
+        let costs = candidates
+            .iter()
+            .map(|(_, replicas, distance)| distance + replicas.iter().map(|&node| prices[node]).sum::<f64>());
+        let Some((cheapest, _)) = costs.enumerate().min_by(|a, b| a.1.total_cmp(&b.1)) else { break };
+        let (partition, replicas, _) = candidates.swap_remove(cheapest);
+        for node in replicas {
+            nodes[node].held += 1.0;
+            nodes[node].chosen += 1.0;
+            sites[site_of[node]].held += 1.0;
+        }
+        shards.push(partition);
+    }
+    shards.sort_unstable();
+    shards
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+    use crate::{LayoutNode, layout::plan};
+
+    fn site(number: usize) -> Zone {
+        Zone(format!("site-{number:02}").into())
+    }
+
+    fn layout(sizes: &[u8], partitions: u16) -> Layout {
+        let node = |site_number: usize, number| {
+            let mut id = [0; 32];
+            id[..2].copy_from_slice(&[site_number as u8, number]);
+            LayoutNode { id: NodeId(id), zone: site(site_number), capacity: 1 << 40 }
+        };
+        let nodes = sizes.iter().enumerate().flat_map(|(site, &size)| (0..size).map(move |number| node(site, number)));
+        plan(None, &nodes.collect::<Vec<_>>(), partitions, 0).unwrap().layout
+    }
+
+    /// Twelve sites in a ring, 40 ms apart.
+    fn steps(a: usize, b: usize) -> usize {
+        a.abs_diff(b).min(12 - a.abs_diff(b))
+    }
+
+    fn home(number: usize) -> Home {
+        let round_trips = (0..12).map(|other| (site(other), Duration::from_millis(40 * steps(number, other) as u64)));
+        Home { site: site(number), round_trips: round_trips.collect() }
+    }
+
+    /// Makes a bucket in each of `homes`, and returns the sites of each one's shards.
+    fn make(layout: &Layout, homes: impl Iterator<Item = Option<usize>>) -> Vec<Vec<[usize; 3]>> {
+        let mut all = Vec::new();
+        let sites = |shard: &PartitionId| layout.placement(*shard).unwrap().replicas.map(|id| usize::from(id.0[0]));
+        let make = |number: Option<usize>| {
+            let shards = choose(layout, number.map(home).as_ref(), all.iter().copied(), 16, all.len() as u64);
+            all.extend(&shards);
+            shards.iter().map(sites).collect()
+        };
+        homes.map(make).collect()
+    }
+
+    /// The part of all shards of which the site has a replica.
+    fn held(buckets: &[Vec<[usize; 3]>], site: usize) -> f64 {
+        buckets.iter().flatten().filter(|sites| sites.contains(&site)).count() as f64 / (16 * buckets.len()) as f64
+    }
+
+    #[test]
+    fn a_bucket_lies_in_its_home_and_near_it_and_on_many_nodes() {
+        let layout = layout(&[10; 12], 4096);
+        for (number, shards) in make(&layout, (0..48).map(|number| Some(number % 12))).iter().enumerate().skip(12) {
+            let is_near = |sites: &&[usize; 3]| {
+                sites.contains(&(number % 12)) && sites.iter().all(|&site| steps(site, number % 12) <= 3)
+            };
+            // Drawn at random, one in fifteen would be.
+            assert!(shards.iter().filter(is_near).count() >= 13, "{number}: {shards:?}");
+        }
+        let shards = choose(&layout, Some(&home(0)), [], 16, 0);
+        let mut nodes: Vec<_> = shards.iter().flat_map(|&shard| layout.placement(shard).unwrap().replicas).collect();
+        nodes.sort_unstable();
+        assert!(nodes.chunk_by(|a, b| a == b).all(|same| same.len() <= 3));
+    }
+
+    #[test]
+    fn a_site_through_which_every_bucket_is_made_does_not_get_them_all() {
+        let buckets = make(&layout(&[3, 10, 10, 10, 10, 10, 10, 10, 10, 10, 10, 10], 4096), [Some(0); 60].into_iter());
+        // Its share is 8%.
+        assert!((0.08..0.3).contains(&held(&buckets, 0)), "{}", held(&buckets, 0));
+    }
+
+    #[test]
+    fn buckets_without_a_home_are_spread_evenly() {
+        let buckets = make(&layout(&[10; 12], 4096), [None; 3].into_iter());
+        assert!((0..12).all(|site| (0.2..0.3).contains(&held(&buckets, site))));
+    }
+
+    proptest! {
+        #[test]
+        fn shards_are_as_many_different_partitions_as_there_can_be(
+            sizes in prop::collection::vec(1..4u8, 3..6),
+            partitions in 1..40u16,
+            number in prop::option::of(0..12usize),
+            existing: Vec<u16>,
+            wanted in 1..50usize,
+        ) {
+            let (layout, existing) = (layout(&sizes, partitions), existing.into_iter().map(|id| PartitionId(id % 50)));
+            let shards = choose(&layout, number.map(home).as_ref(), existing, wanted, 0);
+            prop_assert_eq!(shards.len(), wanted.min(partitions.into()));
+            prop_assert!(shards.is_sorted_by(|a, b| a < b) && shards.iter().all(|shard| shard.0 < partitions));
+        }
+    }
+}
