@@ -146,7 +146,12 @@ impl Worker {
             let _ = self.prepare_log();
             compact(&self.engine, job, &|| self.go_on())?;
         }
-        self.large_rows = (!found.is_partial).then_some(found.large_rows);
+        if found.is_partial {
+            // Until its log is sorted, each value costs repair a seek.
+            self.next_survey = Instant::now();
+        } else {
+            self.large_rows = Some(found.large_rows);
+        }
         Ok(())
     }
 }
