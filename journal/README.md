@@ -17,6 +17,7 @@ Figures hold for the commit and the machine that each file names. Current ones a
 - [slowest-requests.md](slowest-requests.md): what the slowest 1% of small requests were waiting for
 - [inline-size.md](inline-size.md): how large a body lives in its entry
 - [blocks.md](blocks.md): where blocks go, and when they may be freed
+- [homes.md](homes.md): putting a bucket near its members, before anybody knows who will use it
 - [objects.md](objects.md): buckets and objects in terms of entries
 - [edits.md](edits.md): changing tags, and expiring an object, without a wrong answer
 - [gossip.md](gossip.md): bounding what one member's buckets cost every node, and forgetting deleted ones
@@ -47,6 +48,7 @@ Figures hold for the commit and the machine that each file names. Current ones a
 - [large-sites.md](large-sites.md): the storms of dials, handshakes and warnings among 1,000 nodes
 - [full-line.md](full-line.md): a thin line that fell behind once, and stayed full
 - [rows.md](rows.md): entries in RocksDB
+- [spinning-disks.md](spinning-disks.md): a log of our own for small bodies, against RocksDB used well
 - [block-files.md](block-files.md): one file for each block, or packs
 - [cpu.md](cpu.md): where the CPU goes
 - [memory.md](memory.md): a leak that was two allocators
