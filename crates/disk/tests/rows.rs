@@ -74,6 +74,12 @@ async fn a_scan_stops_at_each_of_its_bounds() {
 #[tokio::test]
 async fn a_log_with_a_damaged_tail_opens_at_an_earlier_commit() {
     let dir = tempfile::tempdir().unwrap();
+    // Without a prepared log the store soon changes to another, and then saves both commits in its index.
+    let young = RocksStore::open(dir.path()).unwrap();
+    while !dir.path().join("values/spare").exists() {
+        std::thread::yield_now();
+    }
+    drop(young);
     let store = RocksStore::open(dir.path()).unwrap();
     store.commit(put(&[("a1", "first"), ("v1", "first")])).await.unwrap();
     store.commit(put(&[("a1", "second"), ("v1", "second")])).await.unwrap();
