@@ -27,7 +27,7 @@ it is also a fuzz target.
 Heartbeats between nodes say nothing of port 443, the router's forwarding or the member's side of a full line. So each name
 server opens a connection to each site's public address every 2 s, as a member would, and asks a node of another site about
 its own. Nothing is agreed or gossiped, so nothing needs a quorum at the moment when one is lost. A node that nobody has
-queried for a minute makes one check in 30 s.
+queried for a minute makes one check in 30 s. By arithmetic, one that is being queried spends about 5 kB/s on 12 sites.
 
 By arithmetic a dead site leaves within 9 s: 2 between checks, 2 for the check, and 5 for the answer's lifetime.
 
@@ -56,8 +56,8 @@ up on the connection. A browser that was on the site when it went away got its p
 
 So websites have two, and half of their visitors go to a site that is not the home. S3 tools look the name up for each
 connection, and keep the one address. The last column is a miss: the site accepts the connection and answers 503, so the
-browser never tries the other address. Closing port 443 would mend that, but then a member whose resolver is behind gets no
-word of what is wrong.
+browser never tries the other address. Resetting the connection in its TLS handshake was no better, at 62 s. Closing port 443
+should mend it, but then a member who arrives gets no word of what is wrong.
 
 ## How fast a cut-off site refuses
 
