@@ -183,6 +183,7 @@ That repair yields on the line is the transport's work, and is tested in `crates
 | It drops nothing that a source has merely lost | `lost_is_not_purged` | `an_old_disk_drops_nothing_that_a_source_has_merely_lost` |
 | It misses nothing behind a stray | `join_misses_nothing_behind_a_stray` | `a_stray_on_an_old_disk_does_not_keep_out_the_version_below_it` |
 | A move waits for mending | `move_waits_for_mending` | `a_move_keeps_its_old_replicas_until_the_newcomers_are_mended` |
+| A node keeps no hole where it is no replica | `stray_damage_is_erased` | `a_node_keeps_no_hole_in_a_partition_that_it_does_not_hold` |
 | One copy of the bookkeeping is enough | `bookkeeping_has_a_copy` | `the_second_copy_of_the_bookkeeping_spares_a_join` |
 | None makes an old disk | `lost_bookkeeping_means_an_old_disk` | `a_replica_that_has_lost_both_copies_does_not_count_with_its_old_records` |
 | A hole stops no repair of other blocks | `audit_steps_over_holes` | `an_unproven_reference_stops_no_other_block_from_being_mended` |

@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use cobble_model::{Marks, NodeId, PartitionId};
+use cobble_model::{Marks, NodeId, PartitionId, probe::rule};
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 
@@ -39,7 +39,10 @@ pub(super) async fn run(cluster: Arc<Cluster>) {
     loop {
         sleep(TICK).await;
         let state = cluster.replica.state();
-        if tidy_at == Some(state.epoch()) || !cluster.replica.has_trees() {
+        // A lost range of rows may reach into partitions that this node does not hold.
+        let has_stray_damage =
+            state.damaged_partitions().any(|partition| has_left(&state, partition)) && rule("stray_damage_is_erased");
+        if (tidy_at == Some(state.epoch()) && !has_stray_damage) || !cluster.replica.has_trees() {
             continue;
         }
         let holds_something =

@@ -151,6 +151,11 @@ impl State {
         self.own.iter().filter_map(|&partition| Some((partition, self.placement(partition)?)))
     }
 
+    /// Those with damage on record, whether this node holds them or not.
+    pub(crate) fn damaged_partitions(&self) -> impl Iterator<Item = PartitionId> {
+        self.partitions.iter().filter(|(_, state)| !state.damage.is_empty()).map(|(&partition, _)| partition)
+    }
+
     /// Whether the disk as a whole can be trusted.
     pub(crate) fn is_sound(&self) -> bool {
         (self.confirmed || !rule("confirm_before_counting")) && !self.disk.forgot

@@ -489,3 +489,19 @@ fn thousands_of_lost_bodies_are_all_on_record_and_hold_up_no_join() {
         w.converge().await;
     });
 }
+
+#[test]
+fn a_node_keeps_no_hole_in_a_partition_that_it_does_not_hold() {
+    needs_rule("stray_damage_is_erased", || {
+        // Its rebuild must still be under way when the node first looks for partitions that it has left.
+        for slowness in [30, 100, 200, 300, 500, 1000] {
+            scrubbing().run(async |w| {
+                let node = outsider(w, "k");
+                w.disk(node).slow_down(slowness);
+                lose_tables(w, node, b"evx", &Image::default()).await;
+                w.wait(60).await;
+                w.settle().await;
+            })
+        }
+    });
+}
