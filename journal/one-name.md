@@ -4,8 +4,9 @@ A member was given one node's address, and it died with its site: the cluster se
 guide's answer was a load balancer, which is the central coordinator that we may not have.
 
 The times here are from `tests/site_loss.py`: three sites 40 ms apart on 40 Mbit/s links, one of them three nodes behind NAT,
-with unbound, restic 0.14, rclone 1.60, the AWS CLI 1.45 and Chromium 156. The machine was shared and very busy, but nearly
-all of each time is somebody's timeout. [The members' guide](../docs/members.md#when-a-site-goes-away) has the tools' waits.
+with unbound, restic 0.14, rclone 1.60, the AWS CLI 1.45 and Chromium 156. The machine was so busy that the lab called most
+runs void, with up to 2.4% of packets over 5 ms late, but nearly all of each time is somebody's timeout.
+[The members' guide](../docs/members.md#when-a-site-goes-away) has the tools' waits.
 
 ## Who steers
 
@@ -20,7 +21,7 @@ all of each time is somebody's timeout. [The members' guide](../docs/members.md#
 
 We use `hickory-proto` for the packets and not `hickory-server`. The zone is a function of a dozen sites' health, with no
 records to store, and the limit on amplification needs the sizes of both query and reply. As a pure function of one packet
-it is also a fuzz target.
+it is also a fuzz target, which found nothing in 12 million inputs.
 
 ## How a name server knows
 
@@ -41,7 +42,7 @@ Measured at the member's resolver, with ten transfers under way, in seconds afte
 | Choked to 2 Mbit/s | 2 | 6.0, 7.0 | 6.5, 7.1 |
 
 A tool that is started within those seconds waits for its own timeout to connect: 31 s for restic, 61 s for rclone and up to 64 s
-for the AWS CLI. Every transfer finished, and every byte was right.
+for the AWS CLI. Every transfer finished. Every byte was right, but for the first choked run, whose check ran out of time (see below).
 
 ## One address or two
 
@@ -99,10 +100,16 @@ From `tests/first_request.py`, with the member and all three sites 150 ms apart,
 
 | | First | Later | Round trips |
 |---|---|---|---|
-| S3 | 989 ms (942 to 1,253) | 314 ms (306 to 382) | 6 and 2 |
-| A website | 1,118 ms (949 to 1,154) | 334 ms (313 to 369) | 6 and 2 |
-| A member's domain | 1,108 ms (979 to 1,380) | 339 ms (314 to 355) | 6 or 7, and 2 |
-| The same, redirected from HTTP | 1,465 ms (1,378 to 1,941) | 521 ms (497 to 645) | 8 or 9, and 3 |
-| A page of 30 pictures, HTTP/2 | 3,196 ms (2,303 to 3,832) | 1,886 ms (1,223 to 2,519) | |
-| The same, HTTP/1.1 | 3,977 ms (3,605 to 5,040) | 2,989 ms (2,658 to 3,878) | |
+| S3 | 942 ms (938 to 946) | 307 ms (305 to 308) | 6 and 2 |
+| A website | 937 ms (929 to 951) | 314 ms (312 to 315) | 6 and 2 |
+| A member's domain | 1,099 ms (927 to 1,120) | 314 ms (307 to 317) | 6 or 7, and 2 |
+| The same, redirected from HTTP | 1,263 ms (1,247 to 1,405) | 463 ms (462 to 467) | 8 or 9, and 3 |
+| A page of 30 pictures in Chromium, HTTP/2 | 2,158 ms (2,070 to 2,335) | 1,299 ms (1,178 to 1,486) | |
+| The same, HTTP/1.1 | 3,429 ms (3,270 to 3,914) | 2,631 ms (2,513 to 3,506) | |
 
+A later request is one trip to the site and one to a quorum. A first one adds one for TCP, one for TLS and two for the
+name. We had expected one there; probably unbound first asks for `site.example.org`, to hide the full name. A member's domain may
+add a read of its certificate. HTTP/2 halves the time of a later page.
+
+The lab called this run void, since 2.2% of its packets were over 5 ms late, so take the times as upper bounds. In an earlier run on
+a still busier machine, the medians of single requests were up to 19% higher, and those of pages up to 48%.
