@@ -37,6 +37,19 @@ connections, and most tricks never got through. Each trick now has an address of
 `cobble-lab run hostile`: twelve sites on home lines with one node of 1 GiB each, and 3,850 requests a second. Three nodes are
 attacked for 30 s with eighteen tricks at once. The attackers sit in the site, so they need no line of their own.
 
+Three runs of 776cd82 on an otherwise idle machine of 32 cores, healthy and then attacked:
+
+| Small GET p99, ms | Small PUT p99, ms | Failed | Small p99 at Pune, attacked | WAN, Mbit/s | Largest node |
+|---|---|---|---|---|---|
+| 276, 300: 1.09 times | 279, 337: **1.21 times** | 0 | 542 ms | 145, 211 | 223 MiB |
+| 267, 283: 1.06 times | 272, 315: 1.16 times | 0 | 534 ms | 140, 204 | 207 MiB |
+| 275, 311: 1.13 times | 281, 326: 1.16 times | 0 | 474 ms | 144, 218 | 212 MiB |
+
+No answer was wrong, and memory stayed far below the 768 MiB that such a node plans for. The bar of 1.2 times was **missed once**,
+narrowly, and it holds only over all sites: at Pune, the attacked site with the thinnest line (50 Mbit/s), the p99 was 1.7 to
+1.9 times the healthy one of all sites. Its line was half full, but 1% of all packets met a full queue. We suspect bursts, such as
+the answers of 256 shards at once, and have not shown it. 6bdc213 was not run in this scenario.
+
 Before quotas held, we ran it once with each of three sets of tricks, to see who did the harm:
 
 | Attackers | Small GET p99, healthy and attacked | Small PUT | Failed | WAN, Mbit/s | Largest node |
@@ -45,7 +58,7 @@ Before quotas held, we ran it once with each of three sets of tricks, to see who
 | Both, without the uploads of 9 MB | 277, 311 ms | 282, 324 ms | 0 | 144, 254 | 223 MiB |
 | Both | 266, 304 ms | 279, 324 ms | 3 large PUTs | 142, 279 | 270 MiB |
 
-So what remained was the member's writes: 7,600 unfinished uploads in the second run, and fifteen uploads of 9 MB in the third,
+So most of the traffic was the member's, whose writes were not yet bounded: 7,600 unfinished uploads in the second run, and fifteen uploads of 9 MB in the third,
 under a quota of 10 MB.
 
 ## What is left

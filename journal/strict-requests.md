@@ -48,6 +48,10 @@ A target that only looks for panics would have found none of those faults. Each 
   that comparison.
 - After some minutes more, that we accepted two attributes with no space between them, which is not XML. Mended in 7968a61.
 
+Our one longer run lasted 58 minutes on four shared cores, which gave each of four targets 22 to 25 minutes of CPU. `form` took
+15 million inputs, `operation` 32, `policy` 48 and `signature` 23, and none failed. `xml` ended at each of its two findings, after
+4 million inputs in all. [A run of all targets](wire-review.md#the-long-run) went on from there.
+
 ## What is left
 
 A form's file ends at the first line that starts with its boundary, even if more follows on that line. The client has then
