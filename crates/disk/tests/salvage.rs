@@ -118,3 +118,20 @@ async fn a_bad_manifest_discards_no_row() {
     let (rows, lost) = recover(dir.path()).await;
     assert!(rows == model && model.keys().all(|key| lost.contains(key)));
 }
+
+#[tokio::test]
+async fn a_bad_type_of_record_in_a_manifest_hangs_no_start() {
+    let second_type = |manifest: &Path| {
+        let bytes = fs::read(manifest).unwrap();
+        7 + usize::from(u16::from_le_bytes([bytes[4], bytes[5]])) + 6
+    };
+    let (dir, blocks) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+    let model = fill(dir.path(), &mut StdRng::seed_from_u64(0)).await;
+    drop(cobble_disk::BlockDisks::open(&[blocks.path().into()]).unwrap());
+    for store in [&dir, &blocks] {
+        let manifest = &files(store.path(), |name| name.starts_with("MANIFEST"))[0];
+        flip(manifest, |_| second_type(manifest));
+    }
+    assert!(recover(dir.path()).await.0 == model);
+    assert_eq!(cobble_disk::BlockDisks::open(&[blocks.path().into()]).unwrap().disks()[0].set_aside, None);
+}

@@ -17,7 +17,7 @@ use parking_lot::Mutex;
 use rust_rocksdb::{DB, ErrorKind, WriteBatch, WriteOptions};
 
 use super::pack::{self, Name, Place};
-use crate::rows::{engine_error, options};
+use crate::rows::{engine_error, options, precheck::precheck};
 
 /// The first byte of a row's key. The values are part of the disk format.
 const BLOCK: u8 = b'b';
@@ -59,10 +59,12 @@ pub struct Changes {
 
 impl Index {
     pub fn open(path: &Path) -> io::Result<Self> {
+        precheck(path)?;
         Self::new(DB::open(&options::block_index(), path), path, false)
     }
 
     pub fn open_read_only(path: &Path) -> io::Result<Self> {
+        precheck(path)?;
         Self::new(DB::open_for_read_only(&options::block_index(), path, false), path, true)
     }
 

@@ -321,6 +321,7 @@ impl Index {
     }
 
     fn read(folder: &Path, cache: &Cache) -> Result<Self, DiskError> {
+        salvage::check_manifest(folder)?;
         let is_new = salvage::tables(folder).map_err(file_error)?.is_empty();
         let db = DB::open(&options::rows(cache, is_new), folder).map_err(engine_error)?;
         let get = |key| db.get(key).map_err(engine_error);

@@ -12,6 +12,7 @@ mod files;
 mod log;
 pub(crate) mod options;
 mod patrol;
+pub(crate) mod precheck;
 mod record;
 mod salvage;
 #[cfg(test)]

@@ -22,6 +22,7 @@ use super::{
     engine_error, file_error,
     files::sync_folder,
     options,
+    precheck::precheck,
 };
 
 pub const ALL_KEYS: Range<Bytes> = Bytes::new()..Bytes::from_static(&[u8::MAX; 2]);
@@ -117,7 +118,19 @@ fn unless_damaged<T>(outcome: Result<T, rust_rocksdb::Error>) -> Result<Option<T
 }
 
 fn open_to_read(index: &Path) -> Result<Option<DB>, DiskError> {
-    unless_damaged(DB::open_for_read_only(&options::salvage(false), index, false))
+    match check_manifest(index) {
+        Err(DiskError::Corrupt(_)) => Ok(None),
+        checked => {
+            checked.and_then(|()| unless_damaged(DB::open_for_read_only(&options::salvage(false), index, false)))
+        }
+    }
+}
+
+pub fn check_manifest(index: &Path) -> Result<(), DiskError> {
+    precheck(index).map_err(|error| match error.kind() {
+        io::ErrorKind::PermissionDenied => file_error(error),
+        _ => DiskError::Corrupt(error.to_string()),
+    })
 }
 
 /// RocksDB's own repair sets aside every file with a flaw, and needs no manifest. It gets links, and so changes nothing.
