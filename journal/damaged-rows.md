@@ -84,6 +84,27 @@ A review of the first version found no wrong answer in ordinary mending, and nin
 We also expected a bad manifest to be an error. RocksDB takes a bad length in its last block for a torn write, and opens an
 earlier state without a word. The log then shows a gap, or there are values and no checkpoint, and both count as a loss.
 
+## The sweep
+
+Each trial is three real nodes, four clients that check every answer, and 24 bursts of faults in 12 s
+(`tests/faults/test_injector.py`). 480 trials ran on eca658a, 120 of each plan, on a machine that was overloaded throughout.
+
+| What struck | Times |
+|---|---|
+| EIO on a read, a write, a sync | 127,952, 23,069, 9,241 |
+| No space | 20,714 |
+| Torn writes with a power cut; lost writes | 2,749; 17,713 |
+| Bits flipped in a write, or at rest; reads of a bad sector | 593, 481; 2,226 |
+
+Of 692,708 requests, 69,452 failed and none got a wrong answer. There were 1,461 salvages. 473 clusters mended themselves.
+Five, of the 120 with lasting damage on all three nodes, had lost ranges on two or more and needed `accept-loss`, after
+which no key had gone back. **Two never came back**: one node hung in its start. RocksDB's reader loops for ever on a record
+whose type a flipped bit has made "recycled". Flipping that bit by hand gave the same hang, and `precheck.rs` now looks for it.
+We did not keep those two disks, so that this was their cause is an inference. The code from before this work failed 5 of 8 trials.
+
+In the simulator (`cobble-sim --damage`), about one seed in 80 found that a lost range can leave a hole in a partition which
+the node does not hold, where nothing closed it. It is now erased.
+
 ## What is still open
 
 - A file of the index whose footer is bad is lost whole, and so are the values that only it named, though their bytes are sound.

@@ -28,9 +28,9 @@ async fn rows(store: &RocksStore) -> Result<Model, DiskError> {
 }
 
 /// Each start makes a file of what the one before it wrote. The last commit is only in the log.
-async fn fill(dir: &Path, dice: &mut StdRng) -> Model {
+async fn fill(dir: &Path, shares: &[f64], dice: &mut StdRng) -> Model {
     let mut model = Model::new();
-    for share in [1.0, 0.3, 0.01] {
+    for &share in shares {
         let mut batch = Batch::default();
         for (table, number) in TABLES.into_iter().flat_map(|table| (0..ROWS).map(move |number| (table, number))) {
             if dice.random_bool(share) {
@@ -78,7 +78,7 @@ async fn no_damage_to_the_index_goes_unlisted() {
     let mut with_losses = 0;
     for seed in 0..60 {
         let (dir, mut dice) = (tempfile::tempdir().unwrap(), StdRng::seed_from_u64(seed));
-        let model = fill(dir.path(), &mut dice).await;
+        let model = fill(dir.path(), &[1.0, 0.3, 0.01], &mut dice).await;
         let mut files = files(dir.path(), |name| name.ends_with("sst") || name.starts_with("MAN") || name == "CURRENT");
         for _ in 0..dice.random_range(1..=3) {
             let file = files.choose(&mut dice).unwrap().clone();
@@ -100,7 +100,8 @@ async fn no_damage_to_the_index_goes_unlisted() {
 #[tokio::test]
 async fn two_bad_blocks_cost_their_own_rows_and_the_other_files_fill_the_gaps() {
     let dir = tempfile::tempdir().unwrap();
-    let model = fill(dir.path(), &mut StdRng::seed_from_u64(0)).await;
+    // With a third commit, RocksDB might merge the files.
+    let model = fill(dir.path(), &[1.0, 0.3], &mut StdRng::seed_from_u64(0)).await;
     let largest = files(dir.path(), |name| name.ends_with("sst")).pop().unwrap();
     flip(&largest, |len| len / 5);
     flip(&largest, |len| len / 5 * 4);
@@ -113,7 +114,7 @@ async fn two_bad_blocks_cost_their_own_rows_and_the_other_files_fill_the_gaps() 
 #[tokio::test]
 async fn a_bad_manifest_discards_no_row() {
     let dir = tempfile::tempdir().unwrap();
-    let model = fill(dir.path(), &mut StdRng::seed_from_u64(0)).await;
+    let model = fill(dir.path(), &[1.0, 0.3, 0.01], &mut StdRng::seed_from_u64(0)).await;
     flip(&files(dir.path(), |name| name.starts_with("MANIFEST"))[0], |len| len / 2);
     let (rows, lost) = recover(dir.path()).await;
     assert!(rows == model && model.keys().all(|key| lost.contains(key)));
@@ -126,7 +127,7 @@ async fn a_bad_type_of_record_in_a_manifest_hangs_no_start() {
         7 + usize::from(u16::from_le_bytes([bytes[4], bytes[5]])) + 6
     };
     let (dir, blocks) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
-    let model = fill(dir.path(), &mut StdRng::seed_from_u64(0)).await;
+    let model = fill(dir.path(), &[1.0, 0.3, 0.01], &mut StdRng::seed_from_u64(0)).await;
     drop(cobble_disk::BlockDisks::open(&[blocks.path().into()]).unwrap());
     for store in [&dir, &blocks] {
         let manifest = &files(store.path(), |name| name.starts_with("MANIFEST"))[0];
