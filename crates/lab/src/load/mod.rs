@@ -138,6 +138,9 @@ pub enum Stage {
     Fill,
     /// After `fill`: reads them as the load will, but as fast as it can. Repeat it until the disks' reads stop falling.
     Warm,
+    /// After `fill`: changes for a site to miss, as fast as it can. It deletes half of the idle keys, overwrites the
+    /// others, and adds as many new ones.
+    Churn,
     /// Sends this site's part of the schedule.
     Traffic,
     /// Reads this site's share of all keys ever written, so that a lost write shows.
@@ -173,6 +176,7 @@ pub fn run(
                 Stage::Buckets => members.make_buckets().await?,
                 Stage::Fill => members.fill().await?,
                 Stage::Warm => members.warm().await?,
+                Stage::Churn => members.churn().await?,
                 Stage::Traffic => members.send_traffic().await,
                 Stage::Sweep => members.sweep().await,
             }

@@ -14,7 +14,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::body::{Body, scramble};
 use super::schedule::Schedule;
-use super::{Answer, Client, Key, Members, PATIENCE, Plan, SETUP_PATIENCE};
+use super::{Answer, Client, Family, Key, Members, PATIENCE, Plan, SETUP_PATIENCE};
 
 /// Large objects go after the small ones, beside a flood of which they would get nowhere.
 const SMALL_BYTES: u64 = 16_000;
@@ -22,6 +22,10 @@ const SMALL_BYTES: u64 = 16_000;
 const AT_ONCE: [usize; 2] = [1000, 200];
 /// In one round of warming. More reads of one key would change no cache.
 const MOST_READS_OF_A_KEY: u32 = 3;
+
+fn idle_keys(count: u32) -> impl Iterator<Item = Key> {
+    (0..count).map(|number| Key { family: Family::Idle, number })
+}
 
 impl Plan {
     pub fn shared_keys(&self) -> Vec<Key> {
@@ -36,11 +40,24 @@ impl Plan {
 impl Members {
     pub(super) async fn fill(self: Arc<Self>) -> Result<()> {
         let plan = &self.plan;
-        let ours = plan.shared_keys().into_iter().skip(self.sender.site).step_by(plan.topology.sites());
+        let all = plan.shared_keys().into_iter().chain(idle_keys(plan.scenario.load.idle_keys));
+        let ours = all.skip(self.sender.site).step_by(plan.topology.sites());
         let put = async |client: &Client, key| {
             client.put(&plan.path_of(key), plan.first_version(key).whole()).await.map(|()| None)
         };
         self.flood(ours, put).await
+    }
+
+    pub(super) async fn churn(self: Arc<Self>) -> Result<()> {
+        let (plan, stored) = (&self.plan, self.plan.scenario.load.idle_keys);
+        let mut ours: Vec<_> = idle_keys(2 * stored).skip(self.sender.site).step_by(plan.topology.sites()).collect();
+        ours.sort_by_key(|key| scramble(key.number.into()));
+        let change = async |client: &Client, key: Key| {
+            let (path, body) = (plan.path_of(key), Body { version: rand::random(), ..plan.first_version(key) });
+            let deletes = key.number < stored && key.number.is_multiple_of(2);
+            if deletes { client.delete(&path).await } else { client.put(&path, body.whole()).await }.map(|()| None)
+        };
+        self.flood(ours.into_iter(), change).await
     }
 
     /// One round: all sites together draw as many keys as there are, as the load would.

@@ -23,6 +23,8 @@ pub struct Workload {
     pub shared_keys: u32,
     /// They are written before the timetable starts, as fast as the store takes them, and then read until it is warm.
     pub prefilled: bool,
+    /// Further keys that are prefilled, and that no request of the timetable touches.
+    pub idle_keys: u32,
     pub mean_bytes: f64,
     /// Sizes are log-normal with this sigma. At 1.2, half are under 2.5 kB, 6% over 16 kB, 1 in 10,000 over 200 kB.
     pub size_spread: f64,
@@ -57,6 +59,7 @@ impl Default for Workload {
             lists_per_s: 30.0,
             shared_keys: 40_000,
             prefilled: false,
+            idle_keys: 0,
             mean_bytes: 5_000.0,
             size_spread: 1.2,
             key_skew: 0.9,
@@ -78,6 +81,7 @@ pub enum Family {
     New,
     Photo,
     Backup,
+    Idle,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -98,6 +102,7 @@ impl Key {
             Family::New => "inbox",
             Family::Photo => "photos",
             Family::Backup => "backups",
+            Family::Idle => "archive",
         };
         format!("{family}/{:06}/", self.number / FOLDER)
     }
@@ -145,7 +150,7 @@ impl Workload {
     /// Of every version of a key. A backup's size is set by the time that it has.
     pub fn size_of(&self, key: Key) -> u64 {
         let (mean, spread) = match key.family {
-            Family::Shared | Family::New => (self.mean_bytes, self.size_spread),
+            Family::Shared | Family::New | Family::Idle => (self.mean_bytes, self.size_spread),
             Family::Photo | Family::Backup => (PHOTO_MEAN_BYTES, 1.0),
         };
         (log_normal(mean, spread, &mut key.dice(key.number)) as u64).max(HEADER as u64)
