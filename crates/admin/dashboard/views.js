@@ -132,6 +132,7 @@ function condition(node, vitals) {
   if (!node.in_layout) return ["idle", "not in the layout"];
   if (!vitals) return ["warn", "did not answer in time"];
   if (vitals.disks.some((disk) => disk.problem)) return ["warn", "a disk is set aside"];
+  if (vitals.disk_is_the_limit) return ["warn", "its disk is the limit"];
   if (vitals.recovering_partitions || vitals.blocks_missing) return ["blue", "catching up"];
   return ["good", "well"];
 }
@@ -164,6 +165,7 @@ function details(node, vitals) {
   ];
   if (vitals) {
     facts.push(["Entries", count(vitals.entries)], ["Release", vitals.release], ["A synced write takes", milliseconds(vitals.sync_ms)]);
+    facts.push(["A read from the disk takes", milliseconds(vitals.read_ms)]);
     for (const { path, used, free, problem } of vitals.disks) {
       facts.push(["Disk", [make("code", path), ` has ${bytes(free)} free`, used > 0 && ` and ${bytes(used)} of blocks`, problem && `; set aside: ${problem}`]]);
     }

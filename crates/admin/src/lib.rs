@@ -41,6 +41,9 @@ pub trait Machine: Send + Sync + 'static {
 
     /// How long a synced write of entries has lately taken.
     fn sync_time(&self) -> Duration;
+
+    /// How long a read of a small object that is not in memory has lately taken, with its time in the disk's queue.
+    fn read_time(&self) -> Duration;
 }
 
 pub struct Admin {

@@ -133,6 +133,11 @@ impl Collector for NodeMetrics {
         gauges.of_front(&admin.front)?;
         gauges.one("sync_seconds", "How long a synced write of entries has lately taken", vitals.sync_ms / 1000.0)?;
         gauges.one(
+            "read_seconds",
+            "How long a read from the disk of entries has lately taken",
+            vitals.read_ms / 1000.0,
+        )?;
+        gauges.one(
             "clock_offset_seconds",
             "How far this machine's clock is ahead of the cluster's",
             vitals.clock_offset_ms as f64 / 1000.0,

@@ -98,6 +98,7 @@ async fn size_caches(store: Arc<RocksStore>) {
 
 async fn tend(reserve: Arc<Reserve>, store: Arc<TimedStore>) {
     loop {
+        store.sample_read_time();
         let (reserve, ballast) = (reserve.clone(), MAX_BALLAST.min(MIN_BALLAST + store.size()));
         let _ = tokio::task::spawn_blocking(move || reserve.tend(ballast)).await;
         tokio::time::sleep(RESERVE_TENDED_EVERY).await;
@@ -133,5 +134,9 @@ impl Machine for RealMachine {
 
     fn sync_time(&self) -> Duration {
         self.store.sync_time()
+    }
+
+    fn read_time(&self) -> Duration {
+        self.store.read_time()
     }
 }

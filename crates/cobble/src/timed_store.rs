@@ -10,7 +10,7 @@ use tokio::time::Instant;
 
 /// What a disk did longer ago than this says nothing about it now.
 const MEMORY: Duration = Duration::from_secs(600);
-/// Each commit moves the mean by one part in this many, so that one hiccup names no disk.
+/// Each commit, or each look at the reads' queue, moves the mean by one part in this many, so that one hiccup names no disk.
 const SMOOTHING: u32 = 16;
 const HUNG_AFTER: Duration = Duration::from_secs(5);
 
@@ -18,6 +18,7 @@ pub struct TimedStore {
     store: Arc<RocksStore>,
     reserve: Arc<Reserve>,
     commits: Arc<Mutex<Commits>>,
+    read_time: Mutex<Duration>,
 }
 
 #[derive(Default)]
@@ -31,7 +32,7 @@ struct Commits {
 
 impl TimedStore {
     pub fn new(store: Arc<RocksStore>, reserve: Arc<Reserve>) -> Self {
-        Self { store, reserve, commits: Arc::default() }
+        Self { store, reserve, commits: Arc::default(), read_time: Mutex::default() }
     }
 
     /// How long commits have lately taken, or how long the present one has, if it hangs.
@@ -44,6 +45,16 @@ impl TimedStore {
 
     pub fn inner(&self) -> &RocksStore {
         &self.store
+    }
+
+    /// Call this every second.
+    pub fn sample_read_time(&self) {
+        let mut mean = self.read_time.lock();
+        *mean = (*mean * (SMOOTHING - 1) + self.store.wait()) / SMOOTHING;
+    }
+
+    pub fn read_time(&self) -> Duration {
+        *self.read_time.lock()
     }
 
     /// Why the last commit failed, if it did.

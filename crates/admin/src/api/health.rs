@@ -129,6 +129,10 @@ pub struct Vitals {
     pub gossip_stuck_seconds: u64,
     /// Of the records of all nodes, access keys and buckets, which it keeps in memory.
     pub gossip_bytes: u64,
+    /// How long a read of a small object that is not in memory has lately taken, with its time in the disk's queue.
+    pub read_ms: f64,
+    /// Whether reads queue for so long that the disk is what limits the node.
+    pub disk_is_the_limit: bool,
     pub recovering_partitions: usize,
     /// Entries that it holds, tombstones included.
     pub entries: u64,

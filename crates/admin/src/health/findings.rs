@@ -168,6 +168,15 @@ impl Findings {
                 "Check the disk with `smartctl -a`, and move `meta/` to an SSD if there is one.",
             );
         }
+        if vitals.disk_is_the_limit {
+            self.add(
+                Severity::Warning,
+                format!("disk_overloaded:{id}"),
+                format!("The disk of {who} is the limit: a read waits {:.0} ms for it.", vitals.read_ms),
+                "Other replicas take what reads they can, and the rest are refused with SlowDown. After a start this \
+                 passes as the caches fill. If it lasts, move `meta/` to an SSD, add memory, or add nodes.",
+            );
+        }
         let errors = vitals.disks.iter().filter_map(|disk| {
             let last = disk.recent_error.as_ref()?;
             Some(format!("{} on {} (the last: {last})", counted(disk.errors, "error"), disk.path))
@@ -351,6 +360,7 @@ mod tests {
         assert_eq!(found(|gent, _| gent.clock_offset_ms = -60_000), ["wrong_clock:gent"]);
         assert_eq!(found(|gent, _| gent.sync_ms = 900.0), ["slow_disk:gent"]);
         assert_eq!(found(|gent, _| gent.gossip_stuck_seconds = 90), ["gossip_stuck:gent"]);
+        assert_eq!(found(|gent, _| gent.disk_is_the_limit = true), ["disk_overloaded:gent"]);
         assert_eq!(found(|gent, _| gent.disks[0].free = TB / 20), ["disk_nearly_full:gent:/a"]);
         assert_eq!(found(|gent, _| gent.used = TB), ["capacity_nearly_used"]);
         assert_eq!(found(|gent, _| gent.blocks_damaged = 1), ["block_damage:gent"]);

@@ -16,6 +16,8 @@ use crate::{
 const DAMAGE_SHOWN_FOR: Duration = Duration::from_secs(24 * 3600);
 /// With keys of 1 KiB, the answers of a site's ten nodes fit in a message.
 const UNPROVEN_SHOWN: usize = 100;
+/// Over twenty seeks of a spinning disk. At its share of the peak a read takes a quarter of this.
+const QUEUED_READ: Duration = Duration::from_millis(150);
 
 /// Part of the wire format, like the API types in it.
 #[derive(Serialize, Deserialize)]
@@ -65,9 +67,9 @@ impl Admin {
     pub(crate) fn vitals(&self) -> Vitals {
         let wall_clock = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as i64;
         let (entries, blocks) = (self.cluster.entry_backlog(), self.cluster.block_backlog());
-        let blocks_missing = blocks.overdue();
         let damaged = self.cluster.damaged_partitions().len();
         let has_met_damage = self.cluster.since_damaged_rows().is_some_and(|since| since < DAMAGE_SHOWN_FOR);
+        let (blocks_missing, read_time) = (blocks.overdue(), self.machine.read_time());
         Vitals {
             partitions_damaged: (damaged > 0 || has_met_damage).then_some(damaged),
             unproven: self.objects.unproven(UNPROVEN_SHOWN),
@@ -76,6 +78,8 @@ impl Admin {
             sync_ms: self.machine.sync_time().as_secs_f64() * 1000.0,
             gossip_stuck_seconds: self.cluster.gossip_stuck_for().as_secs(),
             gossip_bytes: self.cluster.bulletin().size(),
+            read_ms: read_time.as_secs_f64() * 1000.0,
+            disk_is_the_limit: read_time >= QUEUED_READ,
             recovering_partitions: self.cluster.recovering_partitions(),
             entries: entries.held,
             entries_missing: entries.missing,
