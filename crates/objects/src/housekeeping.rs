@@ -119,6 +119,9 @@ impl Objects {
     async fn tidy_uploads(&self, bucket: &Bucket, now: u64) -> Result<()> {
         // Parts are listed first. Each had its upload by then, so an upload that is missing afterwards has ended.
         let mut orphans = self.uploads_with_parts(bucket).await?;
+        if orphans.is_empty() && bucket.settings.lifecycle.is_empty() {
+            return Ok(());
+        }
         let mut scan = self.scan_bucket(bucket, MULTIPART, b"");
         while let Some(rows) = scan.page().await? {
             for row in rows {

@@ -202,7 +202,7 @@ impl Needs {
         let hole = cluster.replica.state().partition(self.partition).damage.holes.within(names.clone()).next();
         let hole = hole.filter(|_| self.skips_holes);
         names.end = hole.as_ref().map_or(names.end, |hole| hole.start.clone());
-        let page = rows::scan_heads_in(&*cluster.host.store, self.partition, names, PAGE).await?;
+        let page = rows::scan_heads_in(&*cluster.host.store.background(), self.partition, names, PAGE).await?;
         self.has_skipped |= hole.is_some();
         self.from = page.get(PAGE - 1).map(|(name, _)| rows::successor(name)).or(hole.map(|hole| hole.end));
         self.page = page.into_iter().peekable();

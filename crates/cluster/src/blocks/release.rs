@@ -10,7 +10,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use bytes::Bytes;
 use cobble_host::DiskError;
 use cobble_model::{Entry, Key, Kind, NodeId, PartitionId, Stamp, probe, reference::Reference};
-use futures::{StreamExt, stream};
+use futures::{FutureExt, StreamExt, future::join_all, stream};
 use tokio::time::sleep;
 
 use super::calls::{MAX_BATCH, RuleOutClaims, ScreenClaims};
@@ -20,8 +20,9 @@ use crate::{
     replica::{Txn, rows},
 };
 
-/// References that are read at a time, and that are asked about together. With 120 nodes, that is dozens for each.
-const PAGE: usize = 1024;
+/// References that are read at a time: a third of a full partition's. The more, the closer they lie on the disk.
+const PAGE: usize = 16_384;
+/// References that are asked about together. With 120 nodes, that is dozens for each.
 const MAX_IN_SWEEP: usize = 4096;
 const MAX_CALLS: usize = 32;
 /// A reference that turns out to be needed costs about 80 bytes of WAN, for nothing. This many in a collection delay of
@@ -81,19 +82,23 @@ impl Cluster {
         let Some(share) = placement.and_then(|it| it.replicas.iter().position(|&node| node == self.id())) else {
             return Ok(None);
         };
-        let (store, running) = (&*self.host.store, self.running_deadlines());
+        let (store, running) = (&*self.host.store.background(), self.running_deadlines());
         let page = rows::scan_heads(store, partition, from, &[Kind::REFERENCE.0], PAGE).await?;
         let next = page.last().filter(|_| page.len() == PAGE).map(|(name, _)| rows::successor(name));
-        for (name, head) in page {
-            let key = Key { partition, name };
-            let is_due = |(upload, deadline)| upload % 3 == share as u64 && !running.contains(&deadline);
-            // A body that has gone since the scan was replaced by a tombstone, or is for the scrub of rows to mend.
-            if Reference::upload_and_deadline(&key).is_some_and(is_due)
-                && let Ok(Some(content)) = rows::content(store, &key, &head).await
-            {
-                overdue.extend(Reference::parse(&key, &content));
+        let is_due = |(upload, deadline)| upload % 3 == share as u64 && !running.contains(&deadline);
+        let live = page.into_iter().filter(|(_, head)| head.head.is_some());
+        let mut due: Vec<_> = live.map(|(name, head)| (Key { partition, name }, head.stamp)).collect();
+        due.retain(|(key, _)| Reference::upload_and_deadline(key).is_some_and(is_due));
+        due.sort_unstable_by_key(|(_, stamp)| *stamp);
+        let contents = match rows::contents(store, &due).await {
+            Ok(contents) => contents,
+            // A damaged body is for the scrub of rows to mend, and must not hold up the others.
+            Err(_) => {
+                let one = |index: usize| rows::contents(store, &due[index..=index]).map(|found| found.ok()?.pop()?);
+                join_all((0..due.len()).map(one)).await
             }
-        }
+        };
+        overdue.extend(due.iter().zip(contents).filter_map(|((key, _), content)| Reference::parse(key, &content?)));
         Ok(next)
     }
 
@@ -159,7 +164,7 @@ impl Cluster {
                 }
             }
         };
-        if let Err(refusal) = self.replica.update(keys, change).await {
+        if let Err(refusal) = self.update_in_background(keys, change).await {
             tracing::debug!("cannot release references: {refusal}");
         }
     }

@@ -19,7 +19,7 @@ pub(super) async fn bury_graves(cluster: &Arc<Cluster>, partition: PartitionId) 
     let (mut from, until) = (start.clone(), rows::prefix_end(&start));
     loop {
         let scan = Scan { from, until: until.clone(), max_rows: ENTRIES_PER_CHANGE, max_bytes: usize::MAX };
-        let found = cluster.replica.store.scan(scan).await?;
+        let found = cluster.replica.store.background().scan(scan).await?;
         let Some((last, _)) = found.last() else { return Ok(()) };
         from = rows::successor(last);
         let keys: Vec<Key> = found.iter().map(|(row, _)| Key { partition, name: row.slice(start.len()..) }).collect();

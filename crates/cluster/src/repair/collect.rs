@@ -9,19 +9,20 @@ use cobble_host::DiskError;
 use cobble_model::{
     Entry, Key, Marks, NodeId, PartitionId, Stamp,
     probe::{reached, rule},
-    tree::Span,
 };
 use futures::{StreamExt, stream};
 use tokio::time::sleep;
 
-use super::{bury::bury_graves, join::find_sources, pull::PullError};
+use super::{ENTRIES_PER_CHANGE, bury::bury_graves, join::find_sources, pacer::MAX_PAGE, pull::PullError};
 use crate::{
     Cluster,
-    replica::{State, Txn, calls::Seat, index::Entries},
+    replica::{
+        State, Txn,
+        calls::Seat,
+        index::{self, Entries},
+    },
 };
 
-/// Rows read for one removal.
-const REMOVAL_BYTES: usize = 64 << 10;
 /// Pairs of replicas that are asked for their announcements at once.
 const MAX_ENQUIRIES: usize = 32;
 
@@ -124,22 +125,34 @@ fn delay_in_micros(cluster: &Cluster) -> u64 {
 
 async fn purge(cluster: &Arc<Cluster>, partition: PartitionId, cleared: Stamp) -> Result<(), PullError> {
     bury_graves(cluster, partition).await?;
-    let is_dead = |key: &Key, entry: &Entry| key.kind().is_mortal(entry.version()) && entry.stamp <= cleared;
-    let still_cleared = move |state: &State| {
-        let is_cleared = state.partition(partition).marks.cleared >= cleared || !rule("purge_on_proof_alone");
-        if is_cleared { Ok(()) } else { Err(PullError::Overtaken) }
-    };
     let next = |from: u64| cluster.replica.tree(partition)?.next_to_purge(from, cleared.time);
-    let mut span: Option<Span> = next(0);
+    let (rows, mut span, mut keys) = (cluster.replica.store.background(), next(0), Vec::new());
     while let Some(leaf) = span {
-        let purged = cluster.remove_entries(Entries::new(partition, leaf), is_dead, still_cleared).await?;
-        if purged > 0 {
-            reached("purged");
-            cluster.repair.backlog.purged(purged);
-        }
+        keys.extend(index::mortal_keys(&*rows, partition, leaf).await?);
         span = leaf.last.checked_add(1).and_then(next);
+        while keys.len() >= ENTRIES_PER_CHANGE || span.is_none() && !keys.is_empty() {
+            let some = keys.split_off(keys.len().saturating_sub(ENTRIES_PER_CHANGE));
+            let named = some.clone();
+            let remove = move |txn: &mut Txn| remove_cleared(txn, partition, cleared, some);
+            let purged = cluster.update_in_background(named, remove).await??;
+            if purged > 0 {
+                reached("purged");
+                cluster.repair.backlog.purged(purged);
+            }
+        }
     }
     Ok(())
+}
+
+/// Returns how many of the keys held a tombstone at or below `cleared`.
+fn remove_cleared(txn: &mut Txn, partition: PartitionId, cleared: Stamp, mut keys: Vec<Key>) -> Result<u64, PullError> {
+    if txn.state().partition(partition).marks.cleared < cleared && rule("purge_on_proof_alone") {
+        return Err(PullError::Overtaken);
+    }
+    keys.retain(|key| !txn.state().hides(key));
+    keys.retain(|key| txn.held(key).is_some_and(|held| key.kind().is_mortal(held.version()) && held.stamp <= cleared));
+    keys.iter().for_each(|key| txn.replace(key, None));
+    Ok(keys.len() as u64)
 }
 
 impl Cluster {
@@ -152,7 +165,7 @@ impl Cluster {
     ) -> Result<u64, PullError> {
         let mut removed = 0;
         while entries.bookmark().is_some() {
-            let page = entries.page(&*self.replica.store, REMOVAL_BYTES).await?.into_iter();
+            let page = entries.page(&*self.replica.store.background(), MAX_PAGE).await?.into_iter();
             if let Some((key, _)) = entries.unreadable.drain(..).find(|(key, _)| !self.has_lost_body(key)) {
                 return Ok(self.doubt_if_damaged(key.partition, Err(DiskError::BadValue(key.name)))?);
             }

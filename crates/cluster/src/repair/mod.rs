@@ -45,7 +45,7 @@ use tokio::{
 
 use crate::{
     Cluster,
-    replica::Txn,
+    replica::{Txn, rows},
     rpc::{Refusal, Router},
 };
 
@@ -149,11 +149,13 @@ async fn keep_house(cluster: Arc<Cluster>) {
 
 impl Cluster {
     /// Changes the replica without crowding members' writes out of the writer's queue.
-    async fn update_in_background<R: Send + 'static>(
+    pub(crate) async fn update_in_background<R: Send + 'static>(
         &self,
         keys: Vec<Key>,
         change: impl FnOnce(&mut Txn) -> R + Send + 'static,
     ) -> Result<R, Refusal> {
+        // The heads are then in memory, and neither the writer nor members' lookups wait behind their seeks.
+        let _ = rows::heads(&*self.replica.store.background(), &keys).await;
         let _turn =
             self.repair.writer_turns.acquire_many(keys.len().clamp(SMALLEST_CHANGE, ENTRIES_PER_CHANGE) as u32).await;
         self.replica.update(keys, change).await

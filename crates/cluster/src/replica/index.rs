@@ -1,6 +1,6 @@
 //! Reading a partition in stamp order: whole entries from their large rows, and items from a narrow index beside them.
 //!
-//! The index lets a comparison, and the rebuilding of the hash trees after a start, go without reading any body.
+//! The index lets a comparison, a purge, and the rebuilding of the hash trees after a start go without reading any body.
 
 use bytes::Bytes;
 use cobble_host::{DiskError, Row, Rows, Scan};
@@ -25,14 +25,17 @@ pub(crate) fn item(key: &Key, stamp: Stamp, head: Option<&Bytes>) -> Item {
     }
 }
 
-pub(super) fn item_row(partition: PartitionId, item: Item) -> Row {
-    let key = Table::Items.key(&[&partition.0.to_be_bytes(), &item.time.to_be_bytes(), &item.id.0.to_be_bytes()]);
-    (key, Bytes::from_static(if item.mortal { b"-" } else { b"" }))
+pub(super) fn item_key(partition: PartitionId, item: Item) -> Bytes {
+    Table::Items.key(&[&partition.0.to_be_bytes(), &item.time.to_be_bytes(), &item.id.0.to_be_bytes()])
+}
+
+pub(super) fn item_row(key: &Key, item: Item) -> Row {
+    (item_key(key.partition, item), if item.mortal { key.name.clone() } else { Bytes::new() })
 }
 
 /// Whether this head is in the hash tree. One whose body is lost is not.
 pub(crate) async fn has_item(rows: &dyn Rows, key: &Key, head: &rows::Head) -> Result<bool, DiskError> {
-    let (row, _) = item_row(key.partition, item(key, head.stamp, head.head.as_ref()));
+    let (row, _) = item_row(key, item(key, head.stamp, head.head.as_ref()));
     Ok(rows.get(vec![row]).await?.pop().flatten().is_some())
 }
 
@@ -84,6 +87,16 @@ pub(crate) async fn visit_items(
         }
     }
     Ok(())
+}
+
+/// The keys of the entries in a span that are to be purged some day.
+pub(crate) async fn mortal_keys(rows: &dyn Rows, partition: PartitionId, span: Span) -> Result<Vec<Key>, DiskError> {
+    let (mut cursor, mut keys) = (Cursor::new(Table::Items, partition, span), Vec::new());
+    while !cursor.is_done() {
+        let names = cursor.advance(rows, ITEMS_PER_SCAN, usize::MAX).await?.into_iter().map(|(_, name)| name);
+        keys.extend(names.filter(|name| !name.is_empty()).map(|name| Key { partition, name }));
+    }
+    Ok(keys)
 }
 
 /// Goes through the entries of a span, oldest first.

@@ -233,7 +233,7 @@ impl Fix {
         } else if is_lost && !txn.state().partition(key.partition).damage.holes.contains(&key.name) {
             holes.extend([only(&key.name)]);
         }
-        let (row, value) = index::item_row(key.partition, item(&key, &current));
+        let (row, value) = index::item_row(&key, item(&key, &current));
         txn.set_row(row, (!is_lost).then_some(value));
     }
 }
@@ -258,7 +258,7 @@ impl Replica {
 
         let begin = move |txn: &mut Txn| {
             txn.open_holes(partition, &holes);
-            spare_items.into_iter().for_each(|item| txn.set_row(index::item_row(partition, item).0, None));
+            spare_items.into_iter().for_each(|item| txn.set_row(index::item_key(partition, item), None));
         };
         self.update(Vec::new(), begin).await?;
         while !fixes.is_empty() {

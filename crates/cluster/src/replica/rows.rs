@@ -19,7 +19,7 @@ pub(crate) enum Table {
     Heads = b'e',
     /// Partition, stamp and name, to `Option<Content>`.
     Versions = LARGE_TABLE,
-    /// Partition, time and id of each entry's item in the hash tree, to whether it is a tombstone.
+    /// Partition, time and id of each entry's item in the hash tree, to its name if it is a tombstone.
     Items = b'x',
     /// Partition and name of each entry that is a grave, to nothing.
     Graves = b'g',
@@ -125,6 +125,13 @@ pub(crate) async fn content(rows: &dyn Rows, key: &Key, head: &Head) -> Result<O
     let content: Option<Content> = get(rows, version_key(key, head.stamp)).await?.flatten();
     let content = content.filter(|content| Some(&content.head) == head.head.as_ref());
     content.map(Some).ok_or_else(|| DiskError::Corrupt("an entry has lost its body".into()))
+}
+
+/// The content of each live version, read together so that the store can go in the order of its disk. `None` for one that
+/// has been replaced.
+pub(crate) async fn contents(rows: &dyn Rows, versions: &[(Key, Stamp)]) -> Result<Vec<Option<Content>>, DiskError> {
+    let values = rows.get(versions.iter().map(|(key, stamp)| version_key(key, *stamp)).collect()).await?;
+    values.into_iter().map(|value| value.map_or(Ok(None), |value| decode(&value))).collect()
 }
 
 /// Up to `limit` names that start with `prefix` and are not below `from`.

@@ -97,7 +97,7 @@ impl Txn {
     pub(crate) fn replace_held(&mut self, key: &Key, entry: Option<&Entry>, is_in_tree: bool) {
         if let Some((old, item)) = self.held(key).map(|old| (old.stamp, index::item(key, old.stamp, old.head.as_ref())))
         {
-            self.set_row(index::item_row(key.partition, item).0, None);
+            self.set_row(index::item_key(key.partition, item), None);
             if self.has_lost_body(key) {
                 self.change_partition(key.partition, |state| _ = state.damage.lost_bodies.remove(&key.name));
             }
@@ -108,7 +108,7 @@ impl Txn {
         }
         if let Some(entry) = entry {
             let item = index::item(key, entry.stamp, entry.head());
-            let (item_key, item_value) = index::item_row(key.partition, item);
+            let (item_key, item_value) = index::item_row(key, item);
             self.set_row(item_key, Some(item_value));
             self.tree_changes.push((key.partition, TreeChange::Insert(item)));
             self.set_row(rows::version_key(key, entry.stamp), Some(encode(&entry.content)));
