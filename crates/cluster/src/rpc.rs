@@ -44,6 +44,9 @@ pub(crate) enum Refusal {
     Fenced,
     #[error("it is too busy")]
     Busy,
+    /// Unlike `Busy`, it says nothing against asking for what needs no seek.
+    #[error("its disk has too many reads waiting")]
+    DiskBusy,
     #[error("its disk is full")]
     DiskFull,
     #[error("its copy is damaged, and has yet to be mended")]
@@ -59,7 +62,7 @@ impl From<DiskError> for Refusal {
         match error {
             DiskError::Full => Self::DiskFull,
             DiskError::Unproven => Self::Damaged,
-            DiskError::Busy => Self::Busy,
+            DiskError::Busy => Self::DiskBusy,
             other => Self::DiskFailed(other.to_string()),
         }
     }
@@ -69,7 +72,7 @@ impl From<Refusal> for Error {
     fn from(refusal: Refusal) -> Self {
         match refusal {
             Refusal::Fenced => Self::Expired,
-            Refusal::Busy => Self::Overloaded,
+            Refusal::Busy | Refusal::DiskBusy => Self::Overloaded,
             Refusal::DiskFull => Self::DiskFull,
             Refusal::Damaged => Self::Disk(DiskError::Unproven),
             Refusal::DiskFailed(why) => Self::Disk(DiskError::Io(why)),

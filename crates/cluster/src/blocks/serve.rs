@@ -2,7 +2,7 @@
 //!
 //! Invariant: a replica votes for a reference only with the block's bytes synced.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use cobble_host::{DiskError, Rows};
@@ -142,7 +142,11 @@ async fn adopt(cluster: Arc<Cluster>, gateway: NodeId, call: AdoptBlocks) -> Res
         references.iter().zip(held).map(vote).collect::<Vec<_>>()
     };
     let (votes, position) = (cluster.replica.update(keys, change).await?, Some(cluster.replica.position()));
-    Ok(votes.into_iter().map(|vote| vote.map(|incarnations| Voted { incarnations, position, answer: () })).collect())
+    let disk = cluster.disk_report(Duration::ZERO);
+    Ok(votes
+        .into_iter()
+        .map(|vote| vote.map(|incarnations| Voted { incarnations, position, disk, answer: () }))
+        .collect())
 }
 
 async fn has(cluster: Arc<Cluster>, _: NodeId, HasBlocks(blocks): HasBlocks) -> Result<Vec<Option<bool>>, Refusal> {
@@ -166,14 +170,14 @@ async fn screen(cluster: Arc<Cluster>, _: NodeId, ScreenClaims(claims): ScreenCl
     let state = cluster.replica.state();
     let known: Vec<Claim> = claims.iter().filter(|claim| !state.hides(&claim.object)).cloned().collect();
     let floor = |key: &Key| state.partition(key.partition).floor_for(key);
-    let mut verdicts = ruled_out(&*cluster.host.store, &known, floor).await?.into_iter();
+    let mut verdicts = ruled_out(&*cluster.host.store.background(), &known, floor).await?.into_iter();
     Ok(claims.iter().map(|claim| !state.hides(&claim.object) && verdicts.next() == Some(true)).collect())
 }
 
 async fn rule_out(cluster: Arc<Cluster>, asker: NodeId, at: At<RuleOutClaims>) -> Result<Voted<Vec<bool>>, Refusal> {
     let At(seat, RuleOutClaims(claims)) = at;
     require(claims.len() <= MAX_BATCH && claims.iter().all(|claim| claim.object.partition == seat.partition))?;
-    let (store, claims) = (&*cluster.host.store, &claims);
+    let (store, claims) = (&*cluster.host.store.background(), &claims);
     let vote = cluster.vote_reading(asker, seat, |state| {
         let floor = state.marks.floor;
         ruled_out(store, claims, move |_| floor)

@@ -10,6 +10,7 @@ mod offer;
 pub(crate) mod quorum;
 mod read;
 pub(crate) mod register;
+mod source;
 pub(crate) mod tally;
 pub(crate) mod votes;
 mod write;

@@ -21,6 +21,7 @@ use super::{
 };
 use crate::{
     Cluster, Error, Result,
+    membership::DiskWork,
     replica::Haste,
     replica::calls::{
         Asked, At, Confirm, FAR_AHEAD, Held, Offer, Offered, PassOn, Read, Source, Store, Stored, Withdraw,
@@ -117,9 +118,10 @@ impl Cluster {
 
     /// The nearest replica need not hurry if its vote would then wait for the next one's.
     fn haste_of_nearest(&self, placement: &Placement) -> Haste {
-        let ranked = self.health.rank(placement.voters());
+        let ranked = self.health.rank_for(placement.voters(), Some(DiskWork::Sync));
         let [(first, false), (second, _), ..] = ranked[..] else { return Haste::Now };
-        let lead = self.health.round_trip(second).saturating_sub(self.health.round_trip(first));
+        let time = |node| self.health.round_trip(node) + self.health.disk_time(node, DiskWork::Sync);
+        let lead = time(second).saturating_sub(time(first));
         if lead > 2 * Haste::Soon.leeway() { Haste::Soon } else { Haste::Now }
     }
 

@@ -13,9 +13,13 @@ use cobble_model::{
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
 use tokio::time::{Instant, timeout_at};
 
-use super::votes::Votes;
+use super::{
+    source::{CHEAP_SEEK, Candidate, sender_of_content},
+    votes::Votes,
+};
 use crate::{
     Cluster, Error, Result,
+    membership::DiskWork,
     replica::calls::{At, Question, Voted},
     rpc::{Failure, Refusal},
 };
@@ -67,6 +71,8 @@ struct Round<'a, Q: Question> {
     pending: FuturesUnordered<BoxFuture<'static, Reply<Q::Answer>>>,
     last_question: Option<Q>,
     pauses: u8,
+    /// The replica that was chosen to send the content, once a hedge has left that to it.
+    sole_sender: Option<NodeId>,
 }
 
 impl Cluster {
@@ -108,7 +114,19 @@ impl Cluster {
 impl<'a, Q: Question> Round<'a, Q> {
     fn new(cluster: &'a Arc<Cluster>, fanout: Fanout, votes: &Votes<Q::Answer>, excluded: &[NodeId]) -> Self {
         let nodes = votes.placement().voters().filter(|node| !excluded.contains(node));
-        let voters = cluster.health.rank(nodes).into_iter().map(|(node, suspect)| {
+        // Only one of them will seek.
+        let mut ranked = cluster.health.rank_for(nodes, Q::DISK.filter(|&work| work == DiskWork::Sync));
+        if let Some(key) = votes.content_of.filter(|_| votes.placement().old.is_none()) {
+            let candidate = |&(node, _): &(NodeId, bool)| Candidate {
+                node,
+                round_trip: cluster.health.round_trip(node),
+                seek: cluster.health.disk_time(node, DiskWork::Seek),
+                is_shaky: cluster.health.is_shaky(node),
+            };
+            let candidates: Vec<_> = ranked.iter().filter(|(_, suspect)| !suspect).map(candidate).collect();
+            ranked[..=sender_of_content(key, &candidates)].rotate_right(1);
+        }
+        let voters = ranked.into_iter().map(|(node, suspect)| {
             let shunned = votes.shunned.contains(&node);
             let voted = votes.votes.iter().any(|vote| vote.node == node);
             Voter {
@@ -126,6 +144,7 @@ impl<'a, Q: Question> Round<'a, Q> {
             pending: FuturesUnordered::new(),
             last_question: None,
             pauses: 0,
+            sole_sender: None,
         }
     }
 
@@ -135,8 +154,11 @@ impl<'a, Q: Question> Round<'a, Q> {
         if self.cluster.health.refuses_at_once() {
             return Err(self.shortfall(votes.placement()));
         }
-        while !votes.decide::<Q>() {
+        loop {
             let now = Instant::now();
+            if votes.decide::<Q>() && !self.sole_sender.is_some_and(|node| self.is_due(node, now)) {
+                break;
+            }
             self.note_lateness(now);
             // Going another way is quicker than waiting for a third replica that is late, and may be dead.
             if self.has_met_a_fence()
@@ -149,8 +171,16 @@ impl<'a, Q: Question> Round<'a, Q> {
             }
             for index in self.whom_to_ask(votes.placement(), now) {
                 let asked_before = self.voters.iter().filter(|voter| voter.first_asked.is_some()).count();
-                votes.asked.push(self.voters[index].node);
-                self.ask(index, At(seat, question(asked_before)), now);
+                let (node, mut question) = (self.voters[index].node, question(asked_before));
+                if asked_before >= 2
+                    && votes.content_of.is_some()
+                    && votes.placement().old.is_none()
+                    && self.leave_content_to_the_first(node, votes, now)
+                {
+                    question.spare_the_disk();
+                }
+                votes.asked.push(node);
+                self.ask(index, At(seat, question), now);
             }
             let wake = self.next_wake(votes.placement(), now)?;
             let reply = async {
@@ -182,6 +212,22 @@ impl<'a, Q: Question> Round<'a, Q> {
         Ok(())
     }
 
+    fn is_due(&self, node: NodeId, now: Instant) -> bool {
+        let is_due = |voter: &Voter| matches!(voter.standing, Standing::Awaited { late_at } if late_at > now);
+        self.voters.iter().any(|voter| voter.node == node && is_due(voter))
+    }
+
+    /// A hedge costs a slow disk no seek, unless it is the content that is in doubt.
+    fn leave_content_to_the_first(&mut self, hedge: NodeId, votes: &Votes<Q::Answer>, now: Instant) -> bool {
+        let health = &self.cluster.health;
+        let is_sure = |&first: &NodeId| {
+            votes.votes.iter().any(|vote| vote.node == first) || self.is_due(first, now) && !health.is_shaky(first)
+        };
+        let is_slow = health.disk_time(hedge, DiskWork::Seek) > CHEAP_SEEK;
+        self.sole_sender = votes.asked.first().copied().filter(is_sure).filter(|_| is_slow);
+        self.sole_sender.is_some()
+    }
+
     /// While this node was paused its questions may not have left, and it read no answer. So its patience begins anew.
     fn allow_for_own_pause(&mut self, wake: Instant) {
         let now = Instant::now();
@@ -200,7 +246,9 @@ impl<'a, Q: Question> Round<'a, Q> {
     fn fail(&mut self, node: NodeId, failure: Failure) {
         let lasting = matches!(
             failure,
-            Failure::Refused(Refusal::Fenced | Refusal::DiskFull | Refusal::Busy | Refusal::Denied(_))
+            Failure::Refused(
+                Refusal::Fenced | Refusal::DiskFull | Refusal::Busy | Refusal::DiskBusy | Refusal::Denied(_)
+            )
         );
         let first_asked = self.voters.iter().find(|voter| voter.node == node).and_then(|voter| voter.first_asked);
         let is_still_recovering = failure == Failure::Refused(Refusal::NotCounting)
@@ -277,7 +325,7 @@ impl<'a, Q: Question> Round<'a, Q> {
         let (node, cluster) = (voter.node, self.cluster.clone());
         voter.first_asked.get_or_insert(now);
         let leeway = question.1.haste().leeway();
-        voter.standing = Standing::Awaited { late_at: now + cluster.health.asking(node, now) + leeway };
+        voter.standing = Standing::Awaited { late_at: now + cluster.health.asking_for(node, Q::DISK, now) + leeway };
         let call = cluster.call(node, &question);
         let reply = async move {
             let reply = call.await;
@@ -285,9 +333,16 @@ impl<'a, Q: Question> Round<'a, Q> {
                 cluster.repair.witness.hear(node, position);
             }
             match reply {
-                Ok(_) => cluster.health.answered(node, (Q::QUICK && leeway.is_zero()).then(|| now.elapsed())),
+                Ok(Voted { disk, position, .. }) => {
+                    cluster.health.answered(node, Q::QUICK.then(|| now.elapsed().saturating_sub(disk.spent())));
+                    let sought = if position.is_none() { disk.spent() } else { Duration::ZERO };
+                    cluster.health.note_disk(node, DiskWork::Seek, disk.wait().max(sought));
+                    if position.is_some() && leeway.is_zero() {
+                        cluster.health.note_disk(node, DiskWork::Sync, disk.spent());
+                    }
+                }
                 Err(Failure::Refused(Refusal::NewerLayout(epoch))) => Box::pin(cluster.reach_epoch(node, epoch)).await,
-                Err(Failure::Refused(Refusal::Fenced | Refusal::DiskFull | Refusal::Damaged)) => {
+                Err(Failure::Refused(Refusal::Fenced | Refusal::DiskFull | Refusal::DiskBusy | Refusal::Damaged)) => {
                     cluster.health.answered(node, None)
                 }
                 Err(_) => cluster.missed(node),
@@ -330,7 +385,7 @@ impl<'a, Q: Question> Round<'a, Q> {
             _ => true,
         };
         let missing = || self.voters.iter().filter(is_missing);
-        for telling in [Refusal::Fenced, Refusal::DiskFull, Refusal::Busy] {
+        for telling in [Refusal::Fenced, Refusal::DiskFull, Refusal::Busy, Refusal::DiskBusy] {
             let refused = Failure::Refused(telling.clone());
             let refused =
                 |voter: &Voter| matches!(&voter.standing, Standing::Failed { failure, .. } if *failure == refused);

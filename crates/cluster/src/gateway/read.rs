@@ -7,6 +7,7 @@ use std::sync::Arc;
 use cobble_model::{
     Entry, Key, NodeId,
     edit::may_return,
+    id::short_hash,
     probe::{reached, rule},
     verdict::{Holding, Verdict, verdict},
 };
@@ -49,6 +50,7 @@ impl Cluster {
             let cached = self.gateway.settled.get(key);
             let mut votes = self.no_votes(key.partition)?;
             votes.shunned.clone_from(&shunned);
+            votes.content_of = (attempt == 0 && cached.is_none()).then(|| short_hash(&[&key.name]));
             let nearest = votes.placement().old.map_or(2, |_| 3);
             let question = |asked_before| Read {
                 name: key.name.clone(),

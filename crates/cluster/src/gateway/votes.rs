@@ -31,6 +31,8 @@ pub(crate) struct Votes<A> {
     pub asked: Vec<NodeId>,
     /// Nodes to treat as suspects, however well they answer.
     pub shunned: Vec<NodeId>,
+    /// The hash of the key, if one replica is to be [chosen](super::source) to send its content.
+    pub content_of: Option<u64>,
 }
 
 impl<A> Votes<A> {
@@ -71,6 +73,7 @@ impl<A> Votes<A> {
             votes: votes.collect(),
             asked: Vec::new(),
             shunned: Vec::new(),
+            content_of: None,
         }
     }
 
@@ -91,6 +94,13 @@ impl Cluster {
     /// No votes yet, under the placement that this node holds.
     pub(crate) fn no_votes<A>(&self, partition: PartitionId) -> Result<Votes<A>> {
         let layout = self.layout().filter(|layout| layout.placement(partition).is_some()).ok_or(Error::NoLayout)?;
-        Ok(Votes { layout, partition, votes: Vec::with_capacity(3), asked: Vec::new(), shunned: Vec::new() })
+        Ok(Votes {
+            layout,
+            partition,
+            votes: Vec::with_capacity(3),
+            asked: Vec::new(),
+            shunned: Vec::new(),
+            content_of: None,
+        })
     }
 }

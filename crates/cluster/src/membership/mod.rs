@@ -27,7 +27,11 @@ pub use self::admission::Token;
 pub use self::charter::{Charter, Draft, Generation};
 pub use self::clock::Times;
 use self::expulsion::EXPELLED;
-pub(crate) use self::{charter::enter_generation, clock::ClusterClock, health::Health};
+pub(crate) use self::{
+    charter::enter_generation,
+    clock::ClusterClock,
+    health::{DiskReport, DiskWork, Health},
+};
 use crate::{
     Cluster, Result,
     rpc::{Router, encode},

@@ -52,7 +52,12 @@ impl Pace {
     }
 
     pub(super) fn late(self) -> Duration {
-        (self.smooth + self.spread * 4 + SLACK).min(ALWAYS_LATE)
+        self.late_with(Self::assumed(Duration::ZERO, self.at))
+    }
+
+    /// For a call that also waits for `disk`, whose times have a far longer tail than a link's.
+    pub(super) fn late_with(self, disk: Self) -> Duration {
+        (self.smooth + disk.smooth * 2 + (self.spread + disk.spread) * 4 + SLACK).min(ALWAYS_LATE)
     }
 
     pub(super) fn queue(self) -> Duration {

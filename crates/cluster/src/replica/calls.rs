@@ -13,7 +13,10 @@ use cobble_model::{
 use serde::{Deserialize, Serialize};
 
 use super::Haste;
-use crate::rpc::{Call, Wire};
+use crate::{
+    membership::{DiskReport, DiskWork},
+    rpc::{Call, Wire},
+};
 
 /// In microseconds: more than a concurrent write's stamp can be ahead, between clocks that agree.
 pub(crate) const FAR_AHEAD: u64 = 2_000_000;
@@ -22,8 +25,10 @@ pub(crate) const FAR_AHEAD: u64 = 2_000_000;
 pub(crate) trait Question: Wire {
     const ID: u8;
     const CLASS: Class = Class::Request;
-    /// Whether the answer takes a replica next to no time, so that the wait for it measures the link.
+    /// Whether the answer takes a replica next to no time besides its disk's, so that the wait for it measures the link.
     const QUICK: bool = false;
+    /// What an answer may wait for on the replica's disk.
+    const DISK: Option<DiskWork> = Some(DiskWork::Sync);
     /// Whether the replica that is asked first answers with an entry's content, and the next with only its stamp.
     const FIRST_SENDS_CONTENT: bool = false;
     type Answer: Wire;
@@ -42,6 +47,9 @@ pub(crate) trait Question: Wire {
     fn haste(&self) -> Haste {
         Haste::Now
     }
+
+    /// Leaves the content to the replica that was asked first.
+    fn spare_the_disk(&mut self) {}
 }
 
 /// The partition that a question is about, and the placement under which the gateway counts the votes.
@@ -60,6 +68,7 @@ pub(crate) struct Voted<A> {
     pub incarnations: Vec<u32>,
     /// After a change: the position that covers it.
     pub position: Option<Position>,
+    pub disk: DiskReport,
     pub answer: A,
 }
 
@@ -72,7 +81,7 @@ impl<Q: Question> Call for At<Q> {
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Read {
     pub name: Bytes,
-    /// Without it the content comes only if it is so new that the other replica may lack it.
+    /// Without it the content comes only if it is in memory, and so new that the other replica may lack it.
     pub want_content: bool,
     /// A version whose content the gateway has already.
     pub cached: Option<Stamp>,
@@ -103,12 +112,17 @@ impl Held {
 impl Question for Read {
     const ID: u8 = 16;
     const QUICK: bool = true;
+    const DISK: Option<DiskWork> = Some(DiskWork::Seek);
     const FIRST_SENDS_CONTENT: bool = true;
     type Answer = Held;
 
     /// The replica has lost the body, and one that is still to answer may have it.
     fn calls_for_every_answer(&self, held: &Held) -> bool {
         held.has_lost_body
+    }
+
+    fn spare_the_disk(&mut self) {
+        self.want_content = false;
     }
 }
 
@@ -131,6 +145,7 @@ pub(crate) struct Asked {
 impl Question for Ask {
     const ID: u8 = 17;
     const QUICK: bool = true;
+    const DISK: Option<DiskWork> = None;
     type Answer = Asked;
 }
 
@@ -212,7 +227,6 @@ impl Offered {
 
 impl Question for Offer {
     const ID: u8 = 22;
-    /// A sync is short beside a trip, and a node whose syncs are not had better be asked last.
     const QUICK: bool = true;
     type Answer = Offered;
 
@@ -372,6 +386,7 @@ pub(crate) struct Page {
 
 impl Question for Range {
     const ID: u8 = 19;
+    const DISK: Option<DiskWork> = None;
     type Answer = Page;
 }
 

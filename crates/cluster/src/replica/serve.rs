@@ -10,7 +10,10 @@ use cobble_model::{
     probe::rule,
     verdict::{Holding, Version},
 };
-use tokio::{sync::oneshot, time::timeout};
+use tokio::{
+    sync::oneshot,
+    time::{Instant, timeout},
+};
 
 use super::{
     Haste, Replica, Txn,
@@ -20,6 +23,7 @@ use super::{
 };
 use crate::{
     Cluster,
+    membership::DiskReport,
     rpc::{Refusal, Router},
 };
 
@@ -53,7 +57,7 @@ impl Cluster {
             let after = after.partition(seat.partition);
             let is_one_moment = after.marks.floor == before.marks.floor || !rule("entry_and_marks_from_one_snapshot");
             if is_one_moment && after.incarnations == before.incarnations {
-                return Ok(Voted { incarnations, position: None, answer });
+                return Ok(Voted { incarnations, position: None, disk: self.disk_report(Duration::ZERO), answer });
             }
         }
     }
@@ -77,8 +81,18 @@ impl Cluster {
     ) -> Result<Voted<A>, Refusal> {
         self.reach_epoch(gateway, seat.since).await;
         let vote = move |txn: &mut Txn| Ok::<_, Refusal>((txn.state().admit(seat)?, change(txn)?));
+        let began = Instant::now();
         let (incarnations, answer) = self.replica.update_with(haste, keys, vote).await??;
-        Ok(Voted { incarnations, position: Some(self.replica.position()), answer })
+        Ok(Voted {
+            incarnations,
+            position: Some(self.replica.position()),
+            disk: self.disk_report(began.elapsed()),
+            answer,
+        })
+    }
+
+    pub(crate) fn disk_report(&self, spent: Duration) -> DiskReport {
+        DiskReport::new(spent, self.replica.store.wait())
     }
 }
 
@@ -93,9 +107,7 @@ pub(super) async fn read(
     At(seat, read): At<Read>,
 ) -> Result<Voted<Held>, Refusal> {
     let key = &seat.key(read.name);
-    let wanted = &|stamp: Stamp| {
-        Some(stamp) > read.cached && (read.want_content || cluster.now().abs_diff(stamp.time) < IN_FLIGHT)
-    };
+    let wanted = &|stamp: Stamp| Some(stamp) > read.cached && read.want_content;
     let Replica { store, standings, .. } = &cluster.replica;
     if let Some(offer) = read.confirm {
         standings.settle(offer, Standing::Confirmed);
@@ -117,12 +129,21 @@ pub(super) async fn read(
                 other => other?,
             };
             let Holding::Version(Version { stamp, .. }) = held.holding else { return Ok(held) };
+            let is_in_flight = Some(stamp) > read.cached && node.now().abs_diff(stamp.time) < IN_FLIGHT;
+            let unasked = || rows::decode(&store.get_cached(&rows::version_key(key, stamp))?).ok()?;
+            let content = held.content.or_else(|| is_in_flight.then(unasked)?);
             let writers_seal = stamp.is_offered().then(|| standings.acknowledged(stamp, gateway)).flatten();
             let seal = held.seal.max(writers_seal.unwrap_or(0));
-            Ok(Held { vouches: vouches(stamp), acknowledged: writers_seal.is_some(), seal, ..held })
+            Ok(Held { vouches: vouches(stamp), acknowledged: writers_seal.is_some(), seal, content, ..held })
         }
     };
-    cluster.vote_reading(gateway, seat, look).await
+    let began = Instant::now();
+    let voted = cluster.vote_reading(gateway, seat, look).await?;
+    Ok(if voted.answer.content.is_some() {
+        Voted { disk: cluster.disk_report(began.elapsed()), ..voted }
+    } else {
+        voted
+    })
 }
 
 async fn held(rows: &dyn Rows, key: &Key, floor: Stamp, wanted: impl Fn(Stamp) -> bool) -> Result<Held, DiskError> {

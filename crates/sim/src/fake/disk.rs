@@ -4,17 +4,25 @@
 use std::{collections::BTreeMap, ops::RangeInclusive, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use cobble_host::{Batch, BlockStore, DiskError, Row, Rows, Scan, Space, Store, disk::DiskFuture};
+use cobble_host::{
+    Batch, BlockStore, DiskError, Row, Rows, Scan, Space, Store,
+    disk::{DiskFuture, LARGE_TABLE},
+};
 use cobble_model::{BlockHash, PartitionId, ranges::only};
 use futures::FutureExt;
 use imbl::{OrdMap, OrdSet};
 use parking_lot::Mutex;
-use tokio::{sync::watch, time::sleep};
+use tokio::{
+    sync::watch,
+    time::{Instant, sleep, sleep_until},
+};
 
 use super::{Dice, Process, damage::Damage};
 
 const READ_MILLIS: RangeInclusive<u64> = 0..=1;
 const SYNC_MILLIS: RangeInclusive<u64> = 1..=8;
+/// A spinning disk turns members' reads away once they would queue this long.
+const LONGEST_QUEUE: Duration = Duration::from_millis(250);
 const CAPACITY: u64 = 1 << 40;
 
 type RowMap = OrdMap<Bytes, Bytes>;
@@ -84,6 +92,29 @@ struct State {
     full: bool,
     blocks_unreadable: bool,
     surprises: u64,
+    arm: Option<Arm>,
+}
+
+/// Of a spinning disk with no cache: each large row that a member asks for is a seek.
+struct Arm {
+    seek: Duration,
+    free_at: Instant,
+    seeks: u64,
+}
+
+impl Arm {
+    fn queue(&self) -> Duration {
+        self.free_at.saturating_duration_since(Instant::now())
+    }
+
+    /// Returns when the seek ends.
+    fn seek(&mut self) -> Result<Instant, DiskError> {
+        if self.queue() > LONGEST_QUEUE {
+            return Err(DiskError::Busy);
+        }
+        (self.free_at, self.seeks) = (self.free_at.max(Instant::now()) + self.seek, self.seeks + 1);
+        Ok(self.free_at)
+    }
 }
 
 pub struct Disk {
@@ -107,6 +138,16 @@ impl Disk {
     /// Makes everything take this many times longer.
     pub fn slow_down(&self, times: u32) {
         self.state.lock().slowness = times;
+    }
+
+    /// From now on, members' reads of large rows take turns, and each takes this long.
+    pub fn spin(&self, seek: Duration) {
+        self.state.lock().arm = Some(Arm { seek, free_at: Instant::now(), seeks: 0 });
+    }
+
+    /// Since it began to [spin](Disk::spin).
+    pub fn seeks(&self) -> u64 {
+        self.state.lock().arm.as_ref().map_or(0, |arm| arm.seeks)
     }
 
     /// Lookups of rows that begin from now on find the rows as they are this much later. Others overtake them.
@@ -308,7 +349,14 @@ impl Mount {
 
 impl Rows for Mount {
     fn get(&self, keys: Vec<Bytes>) -> DiskFuture<Vec<Option<Bytes>>> {
-        self.view.get(keys)
+        let is_large = keys.iter().any(|key| key[0] == LARGE_TABLE);
+        let seek = self.view.disk.state.lock().arm.as_mut().filter(|_| is_large).map(Arm::seek);
+        let found = self.view.get(keys);
+        let Some(ends) = seek else { return found };
+        Box::pin(async move {
+            sleep_until(ends?).await;
+            found.await
+        })
     }
 
     fn scan(&self, scan: Scan) -> DiskFuture<Vec<Row>> {
@@ -344,7 +392,11 @@ impl Store for Mount {
 
     fn get_cached(&self, key: &[u8]) -> Option<Bytes> {
         self.view.disk.state.lock().image.damage.check(only(key)).ok()?;
-        self.view.rows().get(key).cloned()
+        self.view.rows().get(key).cloned().filter(|_| self.wait().is_zero())
+    }
+
+    fn wait(&self) -> Duration {
+        self.view.disk.state.lock().arm.as_ref().map_or(Duration::ZERO, |arm| arm.queue() + arm.seek)
     }
 }
 

@@ -26,5 +26,6 @@ mod quotas;
 mod registers;
 mod replacement;
 mod room;
+mod spinning;
 mod staging;
 mod theft;

@@ -4,6 +4,7 @@
 //! not relied on until it answers again; a zone from which nothing has come since makes all its nodes suspects, here and
 //! on this node's neighbours. The same answers show which [`line`](mod@line) is queued, and when to [`hedge`].
 
+mod disks;
 mod hedge;
 mod line;
 
@@ -14,6 +15,7 @@ use foldhash::HashMap;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
+pub(crate) use self::disks::{DiskReport, DiskWork};
 use self::hedge::MAX_HEDGE_CREDIT;
 use super::{
     Link,
@@ -36,6 +38,8 @@ const SECOND_CHANCE: Duration = Duration::from_secs(1);
 #[derive(Default)]
 struct Track {
     pace: Option<Pace>,
+    /// For each kind of [`DiskWork`].
+    disk: [Option<Pace>; 2],
     heard: Option<Instant>,
     /// When the first call since the last answer left.
     unanswered_since: Option<Instant>,
@@ -179,8 +183,13 @@ impl Health {
 
     /// The nodes, those likely to answer first coming first, and whether each is a suspect.
     pub(crate) fn rank(&self, nodes: impl Iterator<Item = NodeId>) -> Vec<(NodeId, bool)> {
+        self.rank_for(nodes, None)
+    }
+
+    /// The same for a call that waits for their disks.
+    pub(crate) fn rank_for(&self, nodes: impl Iterator<Item = NodeId>, work: Option<DiskWork>) -> Vec<(NodeId, bool)> {
         let (mut tracks, now) = (self.0.lock(), Instant::now());
-        let standing = |peer: Peer<'_>| (peer.is_suspect(), peer.pace().likely());
+        let standing = |peer: Peer<'_>| (peer.is_suspect(), peer.pace().likely() + peer.disk(work).likely());
         let mut ranked: Vec<_> =
             nodes.map(|node| (tracks.peer(node, now).map_or((true, Duration::MAX), standing), node)).collect();
         drop(tracks);
@@ -194,12 +203,7 @@ impl Health {
 
     /// Notes that a call is leaving, and returns the wait after which its answer is late.
     pub(crate) fn asking(&self, node: NodeId, now: Instant) -> Duration {
-        let note = |peer: Peer<'_>| {
-            peer.node.unanswered_since.get_or_insert(now);
-            peer.zone.track.unanswered_since.get_or_insert(now);
-            peer.pace().late()
-        };
-        self.0.lock().peer(node, now).map_or(UNKNOWN_ROUND_TRIP, note)
+        self.asking_for(node, None, now)
     }
 
     /// `round_trip` is given if the call's time measures the link.

@@ -1,0 +1,64 @@
+//! Which replica sends a read's content.
+//!
+//! A read waits for its two nearest replicas anyway, so either can send the content at no cost in time. The choice goes
+//! to the one with the least expected extra wait. Every gateway ranks a key's replicas alike, and counts a seek on the
+//! second and third for more than one on the first. So replicas cache different bodies, and the longer the disks'
+//! queues are, the further a read goes for the replica that is likely to have it. On fast disks it is the nearest.
+
+use std::time::Duration;
+
+use cobble_model::{NodeId, id::short_hash};
+
+/// A seek that is quicker than this is not worth avoiding.
+pub(super) const CHEAP_SEEK: Duration = Duration::from_millis(3);
+
+#[derive(Clone, Copy)]
+pub(super) struct Candidate {
+    pub node: NodeId,
+    pub round_trip: Duration,
+    /// What a seek takes there, with its time in the queue.
+    pub seek: Duration,
+    /// Relying on it for the content would take a hedge, and so a second seek.
+    pub is_shaky: bool,
+}
+
+/// The index of the candidate to ask for the content of the key with this hash. They come nearest first.
+pub(super) fn sender_of_content(key: u64, candidates: &[Candidate]) -> usize {
+    let [first, second, ..] = candidates else { return 0 };
+    let waited_anyway = first.round_trip.max(second.round_trip);
+    let draw = |candidate: &Candidate| short_hash(&[&key.to_be_bytes(), &candidate.node.0]);
+    let cost = |candidate: &Candidate| {
+        let warmer = candidates.iter().filter(|other| draw(other) > draw(candidate)).count() as u32;
+        candidate.round_trip.saturating_sub(waited_anyway) + candidate.seek.saturating_sub(CHEAP_SEEK) * (1 + warmer)
+    };
+    (0..candidates.len()).min_by_key(|&index| (candidates[index].is_shaky, cost(&candidates[index]))).unwrap_or(0)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Of 300 keys, how many each replica sends, given its round trip and its seek in milliseconds.
+    fn shares(replicas: [(u64, u64); 3]) -> [usize; 3] {
+        let candidate = |n: usize| Candidate {
+            node: NodeId([n as u8; 32]),
+            round_trip: Duration::from_millis(replicas[n].0),
+            seek: Duration::from_millis(replicas[n].1),
+            is_shaky: false,
+        };
+        [0, 1, 2].map(|n| (0..300).filter(|&key| sender_of_content(key, &[0, 1, 2].map(candidate)) == n).count())
+    }
+
+    #[test]
+    fn content_comes_from_the_nearest_disk_that_is_fast() {
+        assert_eq!(shares([(0, 1), (80, 0), (200, 0)]), [300, 0, 0]);
+        assert_eq!(shares([(0, 20), (80, 0), (200, 0)]), [0, 300, 0]);
+    }
+
+    #[test]
+    fn slow_disks_divide_the_keys_and_only_long_queues_are_worth_a_longer_trip() {
+        let [near, next, far] = shares([(0, 20), (80, 20), (200, 20)]);
+        assert!(near > 100 && next > 100 && far == 0);
+        assert!(shares([(0, 250), (80, 250), (200, 250)]).iter().all(|&share| share > 70));
+    }
+}

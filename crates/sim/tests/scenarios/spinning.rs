@@ -1,0 +1,74 @@
+//! Reads from disks that seek. Each key is read once through each gateway, so that no cache helps.
+
+use std::time::Duration;
+
+use cobble_cluster::Error;
+use cobble_sim::{Failure, Setup, World};
+use futures::future::join_all;
+use tokio::time::sleep;
+
+const SEEK: Duration = Duration::from_millis(20);
+/// What three disks can do in a second.
+const CAPACITY: u32 = 150;
+
+/// Writes that many keys, and waits until the gateways have forgotten them.
+async fn fill(w: &World, keys: u32) {
+    for some in (0..keys).collect::<Vec<_>>().chunks(100) {
+        let puts = some.iter().map(|key| w.put(w.nodes()[0], &key.to_string()));
+        assert!(join_all(puts).await.iter().all(Result::is_ok));
+    }
+    for node in w.nodes() {
+        w.crash(node);
+        w.restart(node).await;
+    }
+    w.wait(30).await;
+}
+
+/// Reads the keys at this rate, through each node in turn. Returns the waits of the reads that were refused.
+async fn read(w: &World, keys: std::ops::Range<u32>, per_s: u32) -> Vec<Duration> {
+    let read = async |(turn, key): (u32, u32)| {
+        sleep(Duration::from_secs(1) * turn / per_s).await;
+        let start = w.elapsed();
+        match w.get(w.nodes()[key as usize % 3], &key.to_string()).await {
+            Ok(Some(_)) => None,
+            Err(Failure::Cluster(Error::Overloaded)) => Some(w.elapsed() - start),
+            other => panic!("{other:?}"),
+        }
+    };
+    join_all((0..).zip(keys).map(read)).await.into_iter().flatten().collect()
+}
+
+fn seeks(w: &World) -> u64 {
+    w.nodes().into_iter().map(|node| w.disk(node).seeks()).sum()
+}
+
+#[test]
+fn one_slow_disk_of_three_is_not_asked_for_bodies() {
+    for slow in 0..3 {
+        Setup::default().run(async |w| {
+            fill(w, 600).await;
+            w.disk(w.nodes()[slow]).spin(SEEK);
+            assert_eq!(read(w, 0..600, CAPACITY).await, []);
+            assert!(seeks(w) < 30, "{}", seeks(w));
+        });
+    }
+}
+
+#[test]
+fn a_read_is_one_seek_and_overloaded_disks_keep_working_and_refuse_the_rest_at_once() {
+    Setup::default().run(async |w| {
+        fill(w, 4000).await;
+        w.nodes().into_iter().for_each(|node| w.disk(node).spin(SEEK));
+        assert_eq!(read(w, 0..500, CAPACITY / 2).await, []);
+        let before = seeks(w);
+        assert!(before < 525, "{before}");
+
+        let refused = read(w, 500..3500, CAPACITY * 2).await;
+        let answered = 3000 - refused.len() as u64;
+        assert!(answered > u64::from(CAPACITY) * 10 * 95 / 100, "{answered}");
+        assert!(seeks(w) - before < answered * 105 / 100, "{} for {answered}", seeks(w) - before);
+        assert!(refused.iter().max() < Some(&Duration::from_secs(1)), "{:?}", refused.iter().max());
+
+        assert_eq!(read(w, 3500..4000, CAPACITY / 2).await, []);
+    });
+}
