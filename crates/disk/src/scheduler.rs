@@ -20,7 +20,7 @@ use std::{
 
 use cobble_host::{DiskError, disk::DiskFuture};
 use futures::{FutureExt, future::ready};
-use parking_lot::Mutex;
+use parking_lot::{Condvar, Mutex, MutexGuard};
 use tokio::sync::oneshot;
 
 /// What a spinning disk transfers in the time of one seek. Background work reads and writes this much at once.
@@ -97,12 +97,14 @@ struct Pace {
     sync_interval: Duration,
     last_sync: Option<Instant>,
     last_use: Option<Instant>,
+    syncs_under_way: u32,
 }
 
 #[derive(Default)]
 pub struct Scheduler {
     queues: [Mutex<Queue>; 4],
     pace: Mutex<Pace>,
+    synced: Condvar,
 }
 
 impl Scheduler {
@@ -139,11 +141,22 @@ impl Scheduler {
         let mut took = None;
         while let Some(job) = self.next_job(lane, took) {
             let began = Instant::now();
+            if lane == Lane::Seek {
+                self.let_syncs_pass();
+            }
             let ran = if lane.is_background() { self.in_background(job) } else { job() };
             took = ran.then(|| began.elapsed());
             if lane == Lane::Seek {
                 self.pace.lock().last_use = Some(began);
             }
+        }
+    }
+
+    /// A sync is a write and then a flush. Reads that slipped in between would make it queue twice.
+    fn let_syncs_pass(&self) {
+        let mut pace = self.pace.lock();
+        if let Some(interval) = pace.interval() {
+            self.synced.wait_while_for(&mut pace, |pace| pace.syncs_under_way > 0, interval);
         }
     }
 
@@ -179,9 +192,12 @@ impl Scheduler {
     /// Runs `write`, which writes and syncs this many bytes, and learns from its time how slow the disk is.
     pub fn sync<T>(&self, bytes: usize, write: impl FnOnce() -> T) -> T {
         let began = Instant::now();
-        self.pace.lock().last_sync = Some(began);
-        let outcome = write();
-        self.pace.lock().learn(bytes, began.elapsed());
+        let mut pace = self.pace.lock();
+        (pace.last_sync, pace.syncs_under_way) = (Some(began), pace.syncs_under_way + 1);
+        let outcome = MutexGuard::unlocked(&mut pace, write);
+        pace.syncs_under_way -= 1;
+        pace.learn(bytes, began.elapsed());
+        self.synced.notify_all();
         outcome
     }
 

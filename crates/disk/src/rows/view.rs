@@ -118,11 +118,14 @@ impl View {
             if let Some(value) = cached(view) {
                 return Ok(value);
             }
-            let value = view.engine().files.read(&files, &key, place)?;
-            view.engine().values.was_read(place.address(), value.clone());
-            Ok(value)
+            view.engine().files.read(&files, &key, place)
         };
-        self.schedule(SEEKS, read).await
+        let value = self.schedule(SEEKS, read).await?;
+        if !self.is_background {
+            // A copy made here lies in this thread's heap. In those of a hundred blocking threads, most gaps stay unused.
+            self.engine().values.was_read(place.address(), Bytes::copy_from_slice(&value));
+        }
+        Ok(value)
     }
 
     fn scan_index(&self, scan: Scan) -> Result<Vec<Row>, DiskError> {
