@@ -64,6 +64,9 @@ pub struct Tuning {
     pub row_scrub_interval: Duration,
     /// The same for its blocks.
     pub block_scrub_interval: Duration,
+    /// Others are told that a read from this node's disk takes at least this long. They then divide the keys between the
+    /// replicas' caches as for a spinning disk, which the lab needs while it warms them on a disk that it has sped up.
+    pub least_read_time: Duration,
 }
 
 impl Default for Tuning {
@@ -75,6 +78,7 @@ impl Default for Tuning {
             replace_zone_after: 14 * DAY,
             row_scrub_interval: 7 * DAY,
             block_scrub_interval: 30 * DAY,
+            least_read_time: Duration::ZERO,
         }
     }
 }

@@ -12,6 +12,10 @@ use cobble_model::{NodeId, id::short_hash};
 /// A seek that is quicker than this is not worth avoiding.
 pub(super) const CHEAP_SEEK: Duration = Duration::from_millis(3);
 
+/// How many more seeks a read counts for, with each step down a key's ranking. It is less likely to find the key in the
+/// cache there, and what it brings into that cache pushes out a key that only this replica would have kept.
+const MISS_WEIGHT: u32 = 3;
+
 #[derive(Clone, Copy)]
 pub(super) struct Candidate {
     pub node: NodeId,
@@ -29,7 +33,8 @@ pub(super) fn sender_of_content(key: u64, candidates: &[Candidate]) -> usize {
     let draw = |candidate: &Candidate| short_hash(&[&key.to_be_bytes(), &candidate.node.0]);
     let cost = |candidate: &Candidate| {
         let warmer = candidates.iter().filter(|other| draw(other) > draw(candidate)).count() as u32;
-        candidate.round_trip.saturating_sub(waited_anyway) + candidate.seek.saturating_sub(CHEAP_SEEK) * (1 + warmer)
+        candidate.round_trip.saturating_sub(waited_anyway)
+            + candidate.seek.saturating_sub(CHEAP_SEEK) * (1 + MISS_WEIGHT * warmer)
     };
     (0..candidates.len()).min_by_key(|&index| (candidates[index].is_shaky, cost(&candidates[index]))).unwrap_or(0)
 }

@@ -92,7 +92,7 @@ impl Cluster {
     }
 
     pub(crate) fn disk_report(&self, spent: Duration) -> DiskReport {
-        DiskReport::new(spent, self.replica.store.wait())
+        DiskReport::new(spent, self.replica.store.wait().max(self.settings.tuning.least_read_time))
     }
 }
 
