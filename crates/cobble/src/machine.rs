@@ -89,9 +89,15 @@ impl RealMachine {
 }
 
 async fn size_caches(store: Arc<RocksStore>) {
+    let mut size = memory::limit();
     loop {
         let store = store.clone();
-        let _ = tokio::task::spawn_blocking(move || store.set_cache_size(memory::for_caches())).await;
+        let resize = move || {
+            let size = memory::for_caches(size);
+            store.set_cache_size(size);
+            size
+        };
+        size = tokio::task::spawn_blocking(resize).await.unwrap_or(size);
         tokio::time::sleep(MEMORY_CHECKED_EVERY).await;
     }
 }

@@ -25,6 +25,10 @@ const BESIDES_CACHES: u64 = 192 << 20;
 /// Caches shrink before other programs, or other nodes, are left with less than this fraction of the machine.
 const LEFT_TO_OTHERS: u64 = 8;
 
+/// Caches also shrink once the node holds this many eighths of its limit, whatever for. Beyond it the index would leave
+/// the page cache, every request would seek, and ever more of them would wait in memory.
+const CEILING_EIGHTHS: u64 = 5;
+
 /// All that this process may use, in bytes: the machine's memory, or the least limit of its control groups.
 pub fn limit() -> u64 {
     limit_under(Path::new("/"))
@@ -32,8 +36,15 @@ pub fn limit() -> u64 {
 
 /// What the row store's caches may take now. The node as a whole keeps within half of [`limit`], and so leaves the
 /// other half to the page cache, which holds the index and the blocks.
-pub fn for_caches() -> u64 {
-    for_caches_under(Path::new("/"))
+pub fn for_caches(until_now: u64) -> u64 {
+    let root = Path::new("/");
+    below_ceiling(for_caches_under(root), until_now, bytes_in(root, "proc/self/status", "RssAnon:"), limit())
+}
+
+/// Freed memory is not returned at once, so the caches move by a part of the difference, and keep a quarter.
+fn below_ceiling(wanted: u64, until_now: u64, held: u64, limit: u64) -> u64 {
+    let ceiling = limit / 8 * CEILING_EIGHTHS;
+    (until_now + ceiling / 8).saturating_sub(held / 8).clamp(wanted / 4, wanted)
 }
 
 fn for_caches_under(root: &Path) -> u64 {
@@ -104,4 +115,13 @@ fn caches_keep_within_half_of_the_machine_and_give_way_to_other_programs() {
     assert_eq!(mebibytes(100, 1500), mebibytes(900, 700));
     assert!(mebibytes(100, 1500) < 1000);
     assert_eq!(mebibytes(100, 300), 0);
+}
+
+#[test]
+fn caches_give_way_while_the_node_holds_too_much_and_then_come_back() {
+    let after = |caches, besides| (0..100).fold(caches, |caches, _| below_ceiling(600, caches, caches + besides, 1600));
+    assert_eq!(after(600, 200), 600);
+    assert!((290..310).contains(&after(600, 700)));
+    assert_eq!(after(600, 1500), 150);
+    assert_eq!(after(150, 200), 600);
 }
