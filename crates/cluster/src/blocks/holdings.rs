@@ -18,6 +18,8 @@ use crate::{Cluster, rpc::Refusal};
 
 /// Blocks that may wait for the disks: three seconds of the fastest line. Beyond it they are refused.
 const MAX_WAITING_BYTES: usize = 64 * BLOCK_SIZE;
+/// Small blocks are as many seeks as large ones. With this many under way, and the oldest for this long, more are refused.
+const LONG_QUEUE: (usize, Duration) = (32, Duration::from_millis(700));
 /// Damaged blocks that are remembered until they are replaced, in 4 MB. The next scrub finds any others again.
 const MAX_DAMAGED: usize = 65_536;
 /// A measured disk time is forgotten after this, so that a node which gateways avoid gets another chance.
@@ -82,6 +84,11 @@ impl Holdings {
         (load.next_number, load.bytes) = (number + 1, load.bytes + bytes);
         load.under_way.insert(number, Instant::now());
         Ok(DiskTurn { load: &self.load, number, bytes })
+    }
+
+    pub(super) fn has_long_queue(&self) -> bool {
+        let under_way = &self.load.lock().under_way;
+        under_way.len() >= LONG_QUEUE.0 && under_way.values().next().is_some_and(|began| began.elapsed() > LONG_QUEUE.1)
     }
 
     pub(super) fn disk_time(&self) -> Duration {

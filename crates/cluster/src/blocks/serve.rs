@@ -65,6 +65,9 @@ pub(super) fn record(txn: &mut Txn, reference: &Reference, time: u64) {
 
 impl Cluster {
     pub(super) async fn serve_block(&self, block: BlockRef) -> Result<Option<Verified>, Refusal> {
+        if self.blocks.holdings.has_long_queue() {
+            return Err(Refusal::Busy);
+        }
         let _turn = self.blocks.holdings.take_turn(block.len as usize)?;
         let found = self.read_own(block.partition, block.hash).await;
         if found.is_none() {

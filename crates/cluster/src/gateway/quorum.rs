@@ -124,7 +124,8 @@ impl<'a, Q: Question> Round<'a, Q> {
                 is_shaky: cluster.health.is_shaky(node),
             };
             let candidates: Vec<_> = ranked.iter().filter(|(_, suspect)| !suspect).map(candidate).collect();
-            ranked[..=sender_of_content(key, &candidates)].rotate_right(1);
+            let named = ranked.iter().position(|&(node, _)| Some(node) == votes.last_resort);
+            ranked[..=named.unwrap_or_else(|| sender_of_content(key, &candidates))].rotate_right(1);
         }
         let voters = ranked.into_iter().map(|(node, suspect)| {
             let shunned = votes.shunned.contains(&node);
@@ -204,6 +205,7 @@ impl<'a, Q: Question> Round<'a, Q> {
                         votes.asked = std::mem::replace(votes, fresh).asked;
                         break;
                     }
+                    votes.were_disks_busy |= failure == Refusal::DiskBusy.into();
                     self.fail(node, failure);
                 }
                 Err(_) => {}

@@ -45,22 +45,31 @@ impl Cluster {
     async fn read_unaided(self: &Arc<Self>, key: &Key, met: mpsc::UnboundedSender<Found>) -> Result<Found> {
         let mut contradictions = 0;
         let mut doubted: Vec<NodeId> = Vec::new();
-        let (mut confirm, mut shunned) = (None, Vec::new());
+        let (mut confirm, mut shunned, mut last_resort) = (None, Vec::new(), None);
         for attempt in 0..MAX_ATTEMPTS {
             let cached = self.gateway.settled.get(key);
             let mut votes = self.no_votes(key.partition)?;
             votes.shunned.clone_from(&shunned);
-            votes.content_of = (attempt == 0 && cached.is_none()).then(|| short_hash(&[&key.name]));
+            let spares_disks = attempt == usize::from(last_resort.is_some());
+            votes.content_of = (spares_disks && cached.is_none()).then(|| short_hash(&[&key.name]));
+            votes.last_resort = last_resort;
             let nearest = votes.placement().old.map_or(2, |_| 3);
             let question = |asked_before| Read {
                 name: key.name.clone(),
                 // One copy is enough, unless the replica that was to send it may be the one that is late or behind.
-                want_content: asked_before == 0 || asked_before >= nearest || attempt > 0,
+                want_content: asked_before == 0 || asked_before >= nearest || !spares_disks,
                 cached: cached.as_ref().filter(|_| attempt == 0).map(|entry| entry.stamp),
                 confirm,
             };
             let third = cached.as_ref().and_then(|cached| self.ask_third(&votes, cached, || question(1)));
-            self.complete_quorum(&mut votes, Fanout::Nearest, &doubted, question).await?;
+            match self.complete_quorum(&mut votes, Fanout::Nearest, &doubted, question).await {
+                // Those that have no time for the content still give a stamp, and the one that gave a stamp may have time.
+                Err(Error::Overloaded) if attempt == 0 && votes.content_of.is_some() && votes.were_disks_busy => {
+                    last_resort = Some(votes.votes.first().ok_or(Error::Overloaded)?.node);
+                    continue;
+                }
+                gathered => gathered?,
+            }
             let seal = votes.answers().map(|held| held.seal).max().unwrap_or(0);
 
             let winner = match verdict(votes.answers().map(|held| held.holding)) {

@@ -33,6 +33,10 @@ pub(crate) struct Votes<A> {
     pub shunned: Vec<NodeId>,
     /// The hash of the key, if one replica is to be [chosen](super::source) to send its content.
     pub content_of: Option<u64>,
+    /// Whether a replica's disk has turned the question away.
+    pub were_disks_busy: bool,
+    /// The replica to ask for the content instead, once the disks of others have turned the read away.
+    pub last_resort: Option<NodeId>,
 }
 
 impl<A> Votes<A> {
@@ -74,6 +78,8 @@ impl<A> Votes<A> {
             asked: Vec::new(),
             shunned: Vec::new(),
             content_of: None,
+            were_disks_busy: false,
+            last_resort: None,
         }
     }
 
@@ -101,6 +107,8 @@ impl Cluster {
             asked: Vec::new(),
             shunned: Vec::new(),
             content_of: None,
+            were_disks_busy: false,
+            last_resort: None,
         })
     }
 }

@@ -17,8 +17,9 @@ use super::{
 };
 use crate::scheduler::Lane;
 
-/// The most keys tried on the caller's thread, at a microsecond or two each.
-const MAX_INLINE_KEYS: usize = 64;
+/// The most keys tried on the caller's thread, at a microsecond or two each. It covers members' changes in one commit, so
+/// that the writer, whose keys were preloaded, does not queue behind lookups that seek.
+const MAX_INLINE_KEYS: usize = 1024;
 
 /// With the files that its places name. `None` follows every commit.
 type Moment<'a> = Option<(Snapshot<'a>, FileSet)>;
