@@ -27,13 +27,13 @@ use tokio::sync::oneshot;
 pub const CHUNK: usize = 1 << 20;
 const SEEK: Duration = Duration::from_millis(8);
 
-/// At two operations each, syncs this far apart take a third of a spinning disk.
-const LONGEST_SYNC_INTERVAL: Duration = Duration::from_millis(40);
+/// At two operations each, syncs this far apart take under a quarter of a spinning disk.
+const LONGEST_SYNC_INTERVAL: Duration = Duration::from_millis(60);
 /// A slow sync adds this fraction of its delay to the interval, and every sync takes this fraction of the interval off.
 /// So the interval stays long while more than one sync in fifty is slow, and a fast disk's rare hiccup hardly shows.
 const INTERVAL_GROWTH: u32 = 8;
 const INTERVAL_DECAY: u32 = 512;
-/// Background work rests for this many sync intervals after each operation: at worst it gets 12 operations a second.
+/// Background work rests for this many sync intervals after each operation: at worst it gets 8 operations a second.
 const BACKGROUND_REST: u32 = 2;
 /// Background work does not rest on a disk that nobody else has used for this long.
 const IDLE_AFTER: Duration = Duration::from_secs(1);
@@ -59,10 +59,11 @@ impl Lane {
         matches!(self, Self::BackgroundLookup | Self::BackgroundSeek)
     }
 
-    /// Four reads let the disk order its seeks, and hold up a sync for no more than one interval.
+    /// Two seeks keep a disk busy. With more, a sync and every index lookup would wait behind them all.
     fn threads(self) -> u32 {
         match self {
-            Self::Lookup | Self::Seek | Self::BackgroundLookup => 4,
+            Self::Lookup | Self::BackgroundLookup => 4,
+            Self::Seek => 2,
             Self::BackgroundSeek => 1,
         }
     }

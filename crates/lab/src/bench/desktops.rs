@@ -25,7 +25,7 @@ pub fn old_desktops(bench: &Bench) -> Result<Vec<Figure>> {
         let choice = Choice { nodes: None, set: set.map(String::from).into(), ..bench.choose("old-desktops") };
         bench.run(&Scenario { name: name.into(), ..choice.scenario()? })
     };
-    let (slow, fast) = (run("old-desktops", "")?, run("fast-disks", "desktops.operations=0")?);
+    let (slow, fast) = (run("old-desktops", "")?, run("fast-disks", "desktops.operations=0\nsettings='threads = 3'")?);
     let mut figures =
         vec![Figure::new("old desktops: objects on each", objects as f64, "").at_least(FULL_OBJECTS as f64)];
     figures.extend(taken_from(&slow, compare(&slow, &fast)?));
