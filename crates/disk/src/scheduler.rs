@@ -173,14 +173,21 @@ impl Scheduler {
         job
     }
 
+    fn background_rest(&self) -> Option<Duration> {
+        let pace = self.pace.lock();
+        let is_shared = pace.last_use.is_some_and(|used| used.elapsed() < IDLE_AFTER);
+        pace.interval().filter(|_| is_shared).map(|interval| interval * BACKGROUND_REST)
+    }
+
+    /// Whether the disk is slow, and members are using it.
+    pub fn is_contended(&self) -> bool {
+        self.background_rest().is_some()
+    }
+
     /// Does a step of background work on this thread, and then rests for as much of it as reached the disk.
     pub fn in_background<T>(&self, step: impl FnOnce() -> T) -> T {
-        let rest = {
-            let pace = self.pace.lock();
-            let is_shared = pace.last_use.is_some_and(|used| used.elapsed() < IDLE_AFTER);
-            pace.interval().filter(|_| is_shared).map(|interval| interval * BACKGROUND_REST)
-        };
-        let Some(rest) = rest else { return step() };
+        let Some(rest) = self.background_rest() else { return step() };
+        self.let_syncs_pass();
         let before = bytes_moved_by_this_thread();
         let outcome = step();
         let bytes = bytes_moved_by_this_thread().saturating_sub(before);

@@ -11,6 +11,8 @@ pub(super) const SLACK: Duration = Duration::from_millis(15);
 /// An answer is late after this whatever the pace. When a cut ends, everything that it held up arrives at once and
 /// looks like a pace of many seconds, which must not be waited out if the link goes silent again.
 const ALWAYS_LATE: Duration = Duration::from_secs(1);
+/// A disk that takes this many times its mean is merely in a burst. A hedge would add a seek where all disks are busy.
+const DISK_TAIL: u32 = 6;
 /// Samples further apart than this say little about each other.
 const SPARSE: Duration = Duration::from_millis(750);
 /// The number of samples over which the least round trip follows a route that has become longer.
@@ -57,7 +59,7 @@ impl Pace {
 
     /// For a call that also waits for `disk`, whose times have a far longer tail than a link's.
     pub(super) fn late_with(self, disk: Self) -> Duration {
-        (self.smooth + disk.smooth * 2 + (self.spread + disk.spread) * 4 + SLACK).min(ALWAYS_LATE)
+        (self.smooth + disk.smooth * DISK_TAIL + (self.spread + disk.spread) * 4 + SLACK).min(ALWAYS_LATE)
     }
 
     pub(super) fn queue(self) -> Duration {

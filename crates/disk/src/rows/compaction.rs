@@ -155,10 +155,10 @@ pub fn compact(engine: &Engine, mut job: Job, go_on: &impl Fn() -> io::Result<()
     Ok(())
 }
 
+/// It fills the cache, so that a second look at the same keys needs no disk, however short the page cache is.
 fn places<'a>(engine: &Engine, keys: impl IntoIterator<Item = &'a Bytes>) -> Result<Vec<Option<Place>>, DiskError> {
-    let options = uncached();
     let place = |key| {
-        let found = engine.db.get_pinned_opt(key, &options).map_err(|error| engine.error(error))?;
+        let found = engine.db.get_pinned(key).map_err(|error| engine.error(error))?;
         found.map(|place| Place::decode(&place)).transpose()
     };
     keys.into_iter().map(place).collect()
@@ -176,7 +176,8 @@ fn read(
     let (mut values, mut unreadable) = (Vec::with_capacity(rows.len()), Vec::new());
     for stretch in stretches(rows) {
         go_on()?;
-        for (key, place, value) in engine.disk.in_background(|| engine.files.read_stretch(files, stretch)) {
+        for (key, place, value) in engine.disk.in_background(|| engine.files.read_stretch(files, stretch, &engine.disk))
+        {
             match value {
                 Ok(value) => values.push((key, place, value)),
                 Err(_) => unreadable.push(place),

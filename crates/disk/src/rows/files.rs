@@ -23,7 +23,7 @@ use crc_fast::{CrcAlgorithm, Digest};
 use parking_lot::Mutex;
 use rustix::fs::{Advice, fadvise};
 
-use crate::scheduler::CHUNK;
+use crate::scheduler::{CHUNK, Scheduler};
 
 /// A new file is a sixteenth of the store, within these bounds. A small store then takes little room, and in a large
 /// one each of a node's hundred partitions has a stretch of some 400 kB in every file.
@@ -238,10 +238,21 @@ impl Files {
     }
 
     /// Reads one of the [`stretches`] with one seek, or value by value if part of it is damaged.
-    pub fn read_stretch(&self, earlier: &FileSet, rows: Stretch) -> Vec<(Bytes, Place, Result<Bytes, DiskError>)> {
+    pub fn read_stretch(
+        &self,
+        earlier: &FileSet,
+        rows: Stretch,
+        disk: &Scheduler,
+    ) -> Vec<(Bytes, Place, Result<Bytes, DiskError>)> {
         let (first, end) = (rows[0].1, rows.iter().map(|(_, place)| place.end()).max().unwrap_or(0));
         let len = (end - u64::from(first.offset)) as usize;
-        let whole = self.find(earlier, first).and_then(|file| file.read(first.offset.into(), len).ok());
+        let whole = self.find(earlier, first).and_then(|file| {
+            // Pages that members have read lie scattered in the page cache, and each gap between them would be a request.
+            if len as u64 > LONGEST_GAP && disk.is_contended() {
+                let _ = fadvise(&file.file, first.offset.into(), NonZeroU64::new(len as u64), Advice::DontNeed);
+            }
+            file.read(first.offset.into(), len).ok()
+        });
         let read = |(key, place): (Bytes, Place)| {
             let part =
                 whole.as_ref().map(|whole| &whole[(place.offset - first.offset) as usize..][..place.len as usize]);

@@ -12,6 +12,7 @@ use std::{
 };
 
 use crc_fast::{CrcAlgorithm, Digest};
+use rustix::fs::{Advice, fadvise};
 
 use super::{engine::Engine, files::drop_from_page_cache};
 use crate::scheduler::CHUNK;
@@ -19,12 +20,16 @@ use crate::scheduler::CHUNK;
 /// Reading the page cache at this pace, in bytes a second, takes a five-hundredth of a core.
 const PACE: f64 = 10e6;
 const SHORTEST_PAUSE: Duration = Duration::from_secs(20);
+/// Lookups in a file seek until it is back in the page cache. So a slow disk that members use reads one only this seldom.
+const ROUNDS_PER_TURN: usize = 90;
 
 #[derive(Default)]
 pub struct Patrol {
     /// `None` until the first round.
     next: Option<Instant>,
     rounds: usize,
+    /// How many files have been taken from the disk again.
+    turns: usize,
     checksums: BTreeMap<String, u64>,
 }
 
@@ -38,11 +43,13 @@ impl Patrol {
         // What members' requests use most comes first: the newest rows, then the heads.
         tables.sort_by(|a, b| (a.level, &a.start_key).cmp(&(b.level, &b.start_key)));
         self.checksums.retain(|name, _| tables.iter().any(|table| table.name == *name));
+        let has_turn = self.rounds > 0 && (!engine.disk.is_contended() || self.rounds.is_multiple_of(ROUNDS_PER_TURN));
+        self.turns += usize::from(has_turn);
         let mut total = 0;
         for (index, table) in tables.iter().enumerate() {
             // The caches take about half of the memory, and leave as much to the page cache.
             let fits = total + table.size as u64 <= engine.cache_size();
-            let is_its_turn = self.rounds > 0 && index == self.rounds % tables.len();
+            let is_its_turn = has_turn && index == self.turns % tables.len();
             // Compaction may have deleted it.
             let Ok(file) = File::open(engine.index_folder.join(table.name.trim_start_matches('/'))) else { continue };
             if is_its_turn {
@@ -68,6 +75,8 @@ impl Patrol {
 
     fn read_through(&self, mut file: &File, engine: &Engine, go_on: impl Fn() -> bool) -> io::Result<u64> {
         let (mut chunk, mut digest) = (vec![0; CHUNK], Digest::new(CrcAlgorithm::Crc32Iscsi));
+        // Reading ahead would hand the disk several requests at once.
+        let _ = fadvise(file, 0, None, Advice::Random);
         while go_on() {
             // The first round does not yield to members: until it ends, each of their reads costs several seeks.
             let mut read = || file.read(&mut chunk);

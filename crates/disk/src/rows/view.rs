@@ -152,7 +152,7 @@ impl View {
         let places = rows.into_iter().map(|(key, place)| Ok((key, Place::decode(&place)?)));
         let reads = stretches(places.collect::<Result<_, DiskError>>()?).into_iter().map(|stretch| {
             let files = files.clone();
-            self.schedule(SEEKS, move |view| Ok(view.engine().files.read_stretch(&files, stretch)))
+            self.schedule(SEEKS, move |view| Ok(view.engine().files.read_stretch(&files, stretch, &view.engine().disk)))
         });
         let mut found: Vec<_> = try_join_all(reads).await?.into_iter().flatten().collect();
         found.sort_unstable_by(|a, b| a.0.cmp(&b.0));
