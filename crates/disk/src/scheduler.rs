@@ -62,9 +62,9 @@ impl Lane {
     /// Two seeks keep a disk busy. With more, a sync and every index lookup would wait behind them all.
     fn threads(self) -> u32 {
         match self {
-            Self::Lookup | Self::BackgroundLookup => 4,
+            Self::Lookup => 4,
             Self::Seek => 2,
-            Self::BackgroundSeek => 1,
+            Self::BackgroundLookup | Self::BackgroundSeek => 1,
         }
     }
 }

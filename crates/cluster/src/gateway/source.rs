@@ -14,7 +14,7 @@ pub(super) const CHEAP_SEEK: Duration = Duration::from_millis(3);
 
 /// How many more seeks a read counts for, with each step down a key's ranking. It is less likely to find the key in the
 /// cache there, and what it brings into that cache pushes out a key that only this replica would have kept.
-const MISS_WEIGHT: u32 = 10;
+const MISS_WEIGHT: u32 = 30;
 
 #[derive(Clone, Copy)]
 pub(super) struct Candidate {
@@ -61,8 +61,8 @@ mod tests {
     }
 
     #[test]
-    fn slow_disks_divide_the_keys_and_only_queues_are_worth_a_longer_trip() {
-        let [near, next, far] = shares([(0, 10), (80, 10), (200, 10)]);
+    fn slow_disks_divide_the_keys_and_the_slower_they_are_the_further_a_read_goes() {
+        let [near, next, far] = shares([(0, 6), (80, 6), (200, 6)]);
         assert!(near > 100 && next > 100 && far == 0);
         assert!(shares([(0, 20), (80, 20), (200, 20)]).iter().all(|&share| share > 70));
     }
