@@ -1,5 +1,7 @@
 """What a thief can do with one node, and how the honest operators get their cluster back."""
 
+import os
+import subprocess
 import time
 
 from harness import Node, eventually, need, with_control
@@ -18,6 +20,10 @@ def test_one_node_alone_cannot_shut_the_others_out_for_good(new_cluster, control
     lyon.cli("layout", "restore", ids[gent])
     gent.cli("layout", "restore", ids[lyon])
     assert eventually(lambda: not lyon.wrong_reads(objects), 30), f"lyon serves nothing: {lyon.headline()}"
+
+
+def doctor(node):
+    return subprocess.run([os.environ["COBBLE"], "doctor", "--dir", node.dir], capture_output=True, text=True).stdout
 
 
 def join(inviter, zone):
@@ -46,7 +52,9 @@ def test_two_sites_take_the_cluster_back_from_a_thief_who_stays(new_cluster):
 
     charter = cluster.root / "charter.toml"
     charter.write_text(need(lyon.cli("reclaim", "draft", ids[porto]), "a draft"))
-    assert lyon.cli("reclaim", "accept", charter, "--yes") and gent.cli("reclaim", "accept", charter, "--yes")
+    assert lyon.cli("reclaim", "accept", charter, "--yes")
+    assert eventually(lambda: "is not in force yet" in doctor(lyon), 60), doctor(lyon)
+    assert gent.cli("reclaim", "accept", charter, "--yes")
     assert not porto.cli("reclaim", "accept", charter, "--yes")
     assert eventually(lambda: not gent.wrong_reads(objects) and not lyon.failed_writes(), 60), lyon.headline()
 

@@ -133,6 +133,8 @@ pub struct Vitals {
     pub read_ms: f64,
     /// Whether reads queue for so long that the disk is what limits the node.
     pub disk_is_the_limit: bool,
+    /// Whether it has accepted a charter that is not in force yet.
+    pub awaits_charter: bool,
     pub recovering_partitions: usize,
     /// Entries that it holds, tombstones included.
     pub entries: u64,

@@ -192,6 +192,15 @@ impl Findings {
                  This clears after a day without an error, or at a restart.",
             );
         }
+        if vitals.awaits_charter {
+            self.add(
+                Severity::Critical,
+                format!("charter_awaited:{id}"),
+                format!("The charter that {who} has accepted is not in force yet."),
+                "Run `cobble reclaim accept` with the same file on the node that drafted it, \
+                 and on the nodes of a majority of its sites.",
+            );
+        }
         if vitals.gossip_stuck_seconds >= STUCK_GOSSIP_SECONDS {
             self.add(
                 Severity::Critical,

@@ -77,6 +77,7 @@ impl Admin {
             clock_offset_ms: wall_clock - (self.cluster.now() / 1000) as i64,
             sync_ms: self.machine.sync_time().as_secs_f64() * 1000.0,
             gossip_stuck_seconds: self.cluster.gossip_stuck_for().as_secs(),
+            awaits_charter: self.cluster.awaited_generation().is_some(),
             gossip_bytes: self.cluster.bulletin().size(),
             read_ms: read_time.as_secs_f64() * 1000.0,
             disk_is_the_limit: read_time >= QUEUED_READ,
