@@ -220,6 +220,7 @@ taken out: `edit_yields_to_later_proposals`, `floor_of_a_holder` and `only_the_w
 | Nodes under different charters do not hear each other | `generations_do_not_mix` | `a_charter_needs_a_majority_of_its_sites_and_the_others_follow_later_with_every_answer_right` |
 | A charter keeps a step that was chosen and not spread | `charter_takes_the_pending_step` | `a_step_that_was_chosen_and_that_only_an_absent_site_has_adopted_is_kept` |
 | It calls off moves to untrusted nodes | `moves_to_thieves_end` | `two_sites_of_three_undo_a_thiefs_invitations_layout_and_expulsions_and_lose_nothing` |
+| Entering a charter again expels nobody | `charter_expels_only_once` | `a_node_that_has_lost_the_row_of_its_generation_expels_nobody_who_joined_since` |
 | It voids every join token | `charter_voids_invitations` | `a_token_from_before_a_charter_admits_nobody` |
 
 ## The ones that were hard to stage

@@ -119,7 +119,10 @@ pub(crate) async fn enter_generation(store: &dyn Store, settings: &Settings) -> 
         changes.extend(invitations.filter(|_| rule("charter_voids_invitations")).map(|(key, _)| (key, None)));
 
         let members = charter.nodes.iter().map(|node| (Bytes::from(name_of(MEMBER, node.id)), encode(node)));
-        let others = known.into_iter().filter(|&id| !charter.trusts(id));
+        // If damage has only taken the row of the generation, those that the charter lacks have joined since.
+        let is_from_before = layout.is_some_and(|layout| layout.epoch.generation() < wanted.number);
+        let may_expel = is_from_before || !rule("charter_expels_only_once");
+        let others = known.into_iter().filter(|&id| may_expel && !charter.trusts(id));
         for (name, value) in members.chain(others.map(|id| expulsion::by_charter(id, charter.founder))) {
             let record = Record { version: IN_FORCE, kind: Kind::Plain, value };
             changes.insert(Table::Bulletin.key(&[&name]), Some(encode(&record)));

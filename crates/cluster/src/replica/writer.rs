@@ -176,6 +176,10 @@ impl Txn {
     pub(crate) fn change_partition(&mut self, partition: PartitionId, change: impl FnOnce(&mut PartitionState)) {
         let mut state = self.state.partition(partition).clone();
         change(&mut state);
+        // A head that is mended was counted before it was lost.
+        if state.damage.holes != self.state.partition(partition).damage.holes {
+            self.tally_changes.erase(partition);
+        }
         if state != *self.state.partition(partition) {
             self.set_row(Table::Partitions.key(&[&partition.0.to_be_bytes()]), Some(encode(&(partition, &state))));
             Arc::make_mut(&mut self.state).partitions.insert(partition, Arc::new(state));

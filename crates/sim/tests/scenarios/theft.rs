@@ -251,6 +251,23 @@ fn an_emptied_disk_stays_under_its_charter_and_a_second_charter_mends_the_first(
 }
 
 #[test]
+fn a_node_that_has_lost_the_row_of_its_generation_expels_nobody_who_joined_since() {
+    needs_rule("charter_expels_only_once", || {
+        Setup::default().run(async |w| {
+            let [a, b, stolen] = [0, 1, 2].map(|site| w.site(site)[0]);
+            reclaim(w, &[a, b], &draft(w, a, stolen)).await;
+            let later = w.add_node_through(a, 2).await;
+            w.wait(10).await;
+            w.crash(b);
+            w.disk(b).tamper(|image| _ = image.rows.remove(&b"dgeneration"[..]).unwrap());
+            w.restart(b).await;
+            w.wait(30).await;
+            assert_eq!([members(w, a), members(w, b)], [[a, b, later]; 2]);
+        })
+    });
+}
+
+#[test]
 fn an_expulsion_can_be_lifted_by_others_and_not_by_its_subject() {
     Setup { zones: 4, ..Setup::default() }.run(async |w| {
         let [a, b, c, _] = [0, 1, 2, 3].map(|site| w.site(site)[0]);
