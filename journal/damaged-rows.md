@@ -102,8 +102,12 @@ which no key had gone back. **Two never came back**: one node hung in its start.
 whose type a flipped bit has made "recycled". Flipping that bit by hand gave the same hang, and `precheck.rs` now looks for it.
 We did not keep those two disks, so that this was their cause is an inference. The code from before this work failed 5 of 8 trials.
 
+88 more trials ran after that fix, and after nodes had learnt to notice a copied folder. None hung or gave a wrong answer, 82
+mended themselves and three needed `accept-loss`. **Three failed**: one node had lost its bookkeeping, and another took a
+damaged `meta/lineage` for a copy, so neither counted. That file now has a checksum and a spare. No sweep has run since.
+
 In the simulator (`cobble-sim --damage`), about one seed in 80 found that a lost range can leave a hole in a partition which
-the node does not hold, where nothing closed it. It is now erased.
+the node does not hold, where nothing closed it. It is now erased, and 3,200 seeds then passed.
 
 ## What is still open
 

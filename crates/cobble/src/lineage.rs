@@ -13,12 +13,15 @@ use std::{
 };
 
 use anyhow::Result;
+use cobble_model::id::short_hash;
 use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
 use serde::{Deserialize, Serialize};
 
 use crate::folder::write_private;
 
 const RECORD: &str = "lineage";
+/// For when the record is damaged. One that has been deleted means a copy.
+const SPARE: &str = "lineage-spare";
 
 #[derive(Serialize, Deserialize)]
 struct Record {
@@ -40,9 +43,16 @@ fn fingerprint(file: &Path) -> Result<Fingerprint> {
     Ok((stat.stx_ino, stat.stx_ctime.tv_sec, stat.stx_ctime.tv_nsec))
 }
 
+/// A file is the record, and then its checksum on a line of its own.
+fn read(file: &Path) -> Option<Record> {
+    let text = fs::read_to_string(file).ok()?;
+    let (record, checksum) = text.split_once('\n')?;
+    serde_json::from_str(record).ok().filter(|_| checksum.parse() == Ok(short_hash(&[record.as_bytes()])))
+}
+
 /// The folder's lineage, which is new unless the folder is known to be the one that was used last.
 pub fn renew(meta: &Path) -> u64 {
-    let record = fs::read(meta.join(RECORD)).ok().and_then(|bytes| serde_json::from_slice::<Record>(&bytes).ok());
+    let record = read(&meta.join(RECORD)).or_else(|| read(&meta.join(SPARE)).filter(|_| meta.join(RECORD).exists()));
     let record = record.filter(|it| fingerprint(&anchor(meta, it.side)).is_ok_and(|found| found == it.anchor));
     let (lineage, side) = record.map_or_else(|| (rand::random(), false), |record| (record.lineage, !record.side));
     if let Err(error) = record_anew(meta, lineage, side) {
@@ -55,6 +65,23 @@ fn record_anew(meta: &Path, lineage: u64, side: bool) -> Result<()> {
     let _ = fs::remove_file(anchor(meta, side));
     File::create_new(anchor(meta, side))?.sync_all()?;
     let record = Record { lineage, side, anchor: fingerprint(&anchor(meta, side))? };
-    write_private(&meta.join(RECORD), &serde_json::to_string(&record)?)?;
+    let record = serde_json::to_string(&record)?;
+    for name in [RECORD, SPARE] {
+        write_private(&meta.join(name), &format!("{record}\n{}", short_hash(&[record.as_bytes()])))?;
+    }
     Ok(fs::remove_file(anchor(meta, !side))?)
+}
+
+#[test]
+fn a_damaged_record_keeps_the_lineage_and_a_deleted_one_does_not() {
+    let meta = tempfile::tempdir().unwrap();
+    let (lineage, record) = (renew(meta.path()), meta.path().join(RECORD));
+    for at in 0..40 {
+        let mut bytes = fs::read(&record).unwrap();
+        bytes[at] ^= 1;
+        fs::write(&record, bytes).unwrap();
+        assert_eq!(renew(meta.path()), lineage);
+    }
+    fs::remove_file(record).unwrap();
+    assert_ne!(renew(meta.path()), lineage);
 }
