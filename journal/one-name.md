@@ -100,16 +100,15 @@ From `tests/first_request.py`, with the member and all three sites 150 ms apart,
 
 | | First | Later | Round trips |
 |---|---|---|---|
-| S3 | 942 ms (938 to 946) | 307 ms (305 to 308) | 6 and 2 |
-| A website | 937 ms (929 to 951) | 314 ms (312 to 315) | 6 and 2 |
-| A member's domain | 1,099 ms (927 to 1,120) | 314 ms (307 to 317) | 6 or 7, and 2 |
-| The same, redirected from HTTP | 1,263 ms (1,247 to 1,405) | 463 ms (462 to 467) | 8 or 9, and 3 |
-| A page of 30 pictures in Chromium, HTTP/2 | 2,158 ms (2,070 to 2,335) | 1,299 ms (1,178 to 1,486) | |
-| The same, HTTP/1.1 | 3,429 ms (3,270 to 3,914) | 2,631 ms (2,513 to 3,506) | |
+| S3 | 927 ms (923 to 930) | 306 ms (305 to 307) | 6 and 2 |
+| A website | 923 ms (921 to 926) | 311 ms (311 to 312) | 6 and 2 |
+| A member's domain | 927 ms (923 to 1,083) | 311 ms (306 to 312) | 6 or 7, and 2 |
+| The same, redirected from HTTP | 1,231 ms (1,228 to 1,388) | 464 ms (462 to 466) | 8 or 9, and 3 |
+| A page of 30 pictures in Chromium, HTTP/2 | 2,020 ms (1,998 to 2,166) | 1,000 ms (993 to 1,024) | |
+| The same, HTTP/1.1 | 3,128 ms (3,120 to 3,203) | 2,378 ms (2,347 to 2,404) | |
 
 A later request is one trip to the site and one to a quorum. A first one adds one for TCP, one for TLS and two for the
 name. We had expected one there; probably unbound first asks for `site.example.org`, to hide the full name. A member's domain may
-add a read of its certificate. HTTP/2 halves the time of a later page.
+add a read of its certificate. HTTP/2 more than halves the time of a later page.
 
-The lab called this run void, since 2.2% of its packets were over 5 ms late, so take the times as upper bounds. In an earlier run on
-a still busier machine, the medians of single requests were up to 19% higher, and those of pages up to 48%.
+The lab called two earlier runs void, on a busier machine. Their medians were up to 21% higher for single requests, and 89% for pages.
