@@ -19,7 +19,7 @@ use serde::{Deserialize, Serialize};
 use crate::{charter, settings::Settings};
 
 /// The version of everything under `meta/` and `blocks/`. Raise it when an older release could misread them.
-const DISK_FORMAT: u32 = 2;
+const DISK_FORMAT: u32 = 3;
 /// The folder that the package makes and its service runs from.
 pub const SERVICE_FOLDER: &str = "/var/lib/cobble";
 /// What `init` makes. Each holds secrets or members' data.

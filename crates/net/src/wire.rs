@@ -17,7 +17,7 @@ use crate::Traffic;
 
 /// Raised whenever an older node could not read what this one sends. The first six bytes of a hello and the form of
 /// [`Packet::Incompatible`] never change, so that any two versions can tell that they differ.
-pub const VERSION: u8 = 3;
+pub const VERSION: u8 = 4;
 
 /// The bytes of a message that one packet carries. The packet then fits a tunnel's 1,420 bytes, and fits PPPoE's 1,492
 /// even when it is relayed over IPv6.
