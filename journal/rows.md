@@ -1,5 +1,8 @@
 # Rows in RocksDB
 
+This is the first store. Bodies have since moved to [a log of our own](spinning-disks.md), and the caches follow the
+machine's memory. RocksDB still holds the index.
+
 **The problem.** A node holds ten million entries, must stay under 256 MiB, and must serve within ten seconds of a crash.
 It makes about 200 synced commits and 1,000 reads a second, and a hop to another thread costs more than a cached read.
 
