@@ -184,24 +184,35 @@ impl Admin {
 }
 
 fn backlogs(status: &Status, vitals: &BTreeMap<String, Vitals>) -> Vec<Backlog> {
-    let partitions =
-        |title, number: usize| Backlog { title, amount: number as u64, in_words: counted(number, "partition") };
+    let seconds_left = |node: &NodeStatus| node.behind?.seconds_left;
+    let partitions = |title, number: usize, slowest_node| Backlog {
+        title,
+        amount: number as u64,
+        in_words: counted(number, "partition"),
+        slowest_node,
+    };
+    let moving = format!("Moving to layout version {}", status.layout_version);
     let mut backlogs =
-        vec![partitions(format!("Moving to layout version {}", status.layout_version), status.moving_partitions)];
+        vec![partitions(moving, status.moving_partitions, status.nodes.iter().filter_map(seconds_left).max())];
     for ZoneStatus { zone, .. } in &status.zones {
         let nodes = || status.nodes.iter().filter(|node| node.zone == *zone).filter_map(|node| vitals.get(&node.id));
-        backlogs
-            .push(partitions(format!("Recovering in {zone}"), nodes().map(|node| node.recovering_partitions).sum()));
+        let slowest_node = status.nodes.iter().filter(|node| node.zone == *zone).filter_map(seconds_left).max();
+        backlogs.push(partitions(
+            format!("Recovering in {zone}"),
+            nodes().map(|node| node.recovering_partitions).sum(),
+            slowest_node,
+        ));
         let entries = nodes().map(|node| node.entries_missing).sum();
         backlogs.push(Backlog {
             title: format!("Catching up in {zone}"),
             amount: entries,
             in_words: counted(entries, "change"),
+            slowest_node: None,
         });
         let (blocks, bytes) =
             nodes().fold((0, 0), |(blocks, bytes), node| (blocks + node.blocks_missing, bytes + node.bytes_missing));
         let in_words = format!("{} ({})", size(bytes), counted(blocks, "block"));
-        backlogs.push(Backlog { title: format!("Fetching blocks in {zone}"), amount: bytes, in_words });
+        backlogs.push(Backlog { title: format!("Fetching blocks in {zone}"), amount: bytes, in_words, slowest_node });
     }
     backlogs
 }

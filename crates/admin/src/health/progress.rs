@@ -15,6 +15,8 @@ pub struct Backlog {
     pub amount: u64,
     /// The amount with its unit.
     pub in_words: String,
+    /// What the slowest of the nodes that it waits for says, in seconds. The others' pace would hide that one's.
+    pub slowest_node: Option<u64>,
 }
 
 /// For each backlog, the most that was seen left, and when.
@@ -25,14 +27,15 @@ impl Progress {
     pub fn observe(&mut self, mut backlogs: Vec<Backlog>, now: Instant) -> Vec<Work> {
         backlogs.retain(|backlog| backlog.amount > 0);
         self.0.retain(|title, _| backlogs.iter().any(|backlog| backlog.title == *title));
-        let work = |Backlog { title, amount, in_words }| {
+        let work = |Backlog { title, amount, in_words, slowest_node }| {
             let peak = self.0.entry(title.clone()).or_insert((amount, now));
             if amount > peak.0 {
                 *peak = (amount, now);
             }
             let (finished, elapsed) = ((peak.0 - amount) as f64, now - peak.1);
             let seconds_left = (finished > 0.0 && elapsed >= MIN_OBSERVATION)
-                .then(|| (elapsed.as_secs_f64() * amount as f64 / finished) as u64);
+                .then(|| (elapsed.as_secs_f64() * amount as f64 / finished) as u64)
+                .max(slowest_node);
             Work { title, left: in_words, done: finished / peak.0 as f64, seconds_left }
         };
         backlogs.into_iter().map(work).collect()
@@ -43,7 +46,7 @@ impl Progress {
 fn the_pace_so_far_gives_the_time_left_and_a_new_backlog_starts_afresh() {
     let (mut progress, start) = (Progress::default(), Instant::now());
     let mut at = |seconds, amount| {
-        let backlog = Backlog { title: "move".into(), amount, in_words: String::new() };
+        let backlog = Backlog { title: "move".into(), amount, in_words: String::new(), slowest_node: None };
         progress
             .observe(vec![backlog], start + Duration::from_secs(seconds))
             .pop()
@@ -53,4 +56,12 @@ fn the_pace_so_far_gives_the_time_left_and_a_new_backlog_starts_afresh() {
     assert_eq!(at(60, 300), Some((0.25, Some(180))));
     assert_eq!(at(240, 0), None);
     assert_eq!(at(900, 10), Some((0.0, None)));
+}
+
+#[test]
+fn a_quick_start_does_not_hide_the_slowest_node() {
+    let (mut progress, start) = (Progress::default(), Instant::now());
+    let backlog = |amount| Backlog { title: "move".into(), amount, in_words: String::new(), slowest_node: Some(171) };
+    progress.observe(vec![backlog(400)], start);
+    assert_eq!(progress.observe(vec![backlog(200)], start + Duration::from_secs(12))[0].seconds_left, Some(171));
 }

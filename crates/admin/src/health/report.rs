@@ -59,7 +59,9 @@ impl Admin {
 
     pub(crate) fn behind(&self) -> Option<Behind> {
         let (entries, blocks) = (self.cluster.entry_backlog(), self.cluster.block_backlog());
-        let seconds_left = entries.time_left.max(blocks.time_left).map(|left| left.as_secs());
+        // A node that is still joining does not know yet how many blocks its entries will call for.
+        let time_left = entries.time_left.max(blocks.time_left).filter(|_| self.cluster.not_counting().is_empty());
+        let seconds_left = time_left.map(|left| left.as_secs());
         let behind = Behind { entries: entries.missing, blocks: blocks.overdue(), seconds_left };
         (behind.entries > 0 || behind.blocks > 0).then_some(behind)
     }

@@ -24,6 +24,8 @@ const MAX_OWED: usize = 1024;
 const BEHIND: usize = 32;
 /// The rate of mending is measured over stretches of about this long.
 const RATE_WINDOW: Duration = Duration::from_secs(30);
+/// A shorter one shows only the burst with which repair begins.
+const SHORTEST_STRETCH: Duration = Duration::from_secs(5);
 const DAY: Duration = Duration::from_secs(24 * 3600);
 
 /// This node's blocks, as status shows them.
@@ -36,7 +38,7 @@ pub struct BlockBacklog {
     pub arriving: u64,
     /// About how many of those have at most one copy that can be reached.
     pub endangered: u64,
-    /// At the recent rate, if anything is missing and something was fetched lately.
+    /// At the recent rate, once it is known what is missing, and something was fetched lately.
     pub time_left: Option<Duration>,
     /// Blocks since the node started: fetched from other replicas, deleted as unneeded, and found damaged.
     pub mended: u64,
@@ -190,6 +192,11 @@ impl Backlog {
         result
     }
 
+    /// For when a partition has been joined, which had a share of the line until now.
+    pub(super) fn forget_rate(&self) {
+        self.notes.lock().stretch = None;
+    }
+
     pub(super) fn audit_soon(&self, partition: PartitionId) {
         self.ledger(partition, |ledger| ledger.audit_by(Instant::now()));
     }
@@ -230,6 +237,7 @@ impl Backlog {
 
 impl Cluster {
     pub fn block_backlog(&self) -> BlockBacklog {
+        let has_joined = self.not_counting().is_empty();
         let notes = self.blocks.backlog.notes.lock();
         let mut backlog = notes.totals.clone();
         backlog.is_damage_recent = notes.last_damage.is_some_and(|when| when.elapsed() < DAY);
@@ -245,6 +253,8 @@ impl Cluster {
             backlog.missing_bytes += u64::from(block.len);
         }
         let stretch = notes.stretch.filter(|(_, _, last)| backlog.missing > 0 && last.elapsed() < RATE_WINDOW);
+        let knows_all = has_joined && notes.ledgers.values().all(|ledger| !ledger.is_unchecked);
+        let stretch = stretch.filter(|(since, ..)| knows_all && since.elapsed() >= SHORTEST_STRETCH);
         backlog.time_left = stretch.and_then(|(since, bytes, _)| {
             Duration::try_from_secs_f64(since.elapsed().as_secs_f64() * backlog.missing_bytes as f64 / bytes as f64)
                 .ok()

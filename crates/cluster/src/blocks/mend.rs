@@ -120,6 +120,7 @@ impl Lookout {
                         ledger.is_unchecked |= duty.mends && !stays;
                     });
                     backlog.audit_soon(partition);
+                    backlog.forget_rate();
                 }
             }
         }

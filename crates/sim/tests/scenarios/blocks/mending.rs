@@ -29,6 +29,26 @@ fn a_site_that_was_away_fetches_each_block_that_it_missed_once_and_says_how_far_
 }
 
 #[test]
+fn every_estimate_of_a_refill_is_within_a_factor_of_two() {
+    Setup { partitions: 256, ..Setup::default() }.run(async |w| {
+        let emptied = w.site(2)[0];
+        store(w, w.site(0)[0], "k", noise(w, 400, LARGE / 4)).await.settles(w).await;
+        w.wipe(emptied);
+        w.net().choke(&w.zone(2), Some(200_000));
+        w.restart(emptied).await;
+        let mut estimates = Vec::new();
+        while blocks_on(w, emptied) < 400 {
+            estimates.extend(w.cluster(emptied).block_backlog().time_left.map(|left| (left, w.elapsed())));
+            tokio::time::sleep(Duration::from_millis(500)).await;
+        }
+        assert!(estimates.len() > 100);
+        for (said, took) in estimates.into_iter().map(|(said, at)| (said, w.elapsed() - at)) {
+            assert!(took.as_secs() < 5 || (said > took / 2 && said < took * 2), "it said {said:?} and took {took:?}");
+        }
+    });
+}
+
+#[test]
 fn a_backlog_larger_than_any_list_in_memory_is_fetched_across_a_restart() {
     Setup { partitions: 4, ..Setup::default() }.run(async |w| {
         let away = w.site(2)[0];
