@@ -10,6 +10,7 @@
 mod access_key;
 mod attributes;
 mod bucket;
+mod compression;
 mod deletion;
 mod domain;
 mod draft;

@@ -8,7 +8,7 @@ use cobble_model::{BlockRef, Content, Entry, Stamp};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Attributes, Bucket, Checksum, Error, Etag, MultipartId, Nonce, Objects, Result, Usage, deletion::Shows,
+    Attributes, Bucket, Checksum, Etag, MultipartId, Nonce, Objects, Result, Usage, compression, deletion::Shows,
     edit::Editors, record, table::Table,
 };
 
@@ -71,10 +71,10 @@ pub(crate) enum Data {
 impl Data {
     pub(crate) fn content(&self, head: &Head, attributes: &Attributes) -> Content {
         let (manifest, tail) = match self {
-            Self::Inline(bytes) => (None, &bytes[..]),
-            Self::Blocks(manifest) => (Some(manifest), &[][..]),
+            Self::Inline(bytes) => (None, compression::compress(bytes)),
+            Self::Blocks(manifest) => (Some(manifest), Default::default()),
         };
-        Content { head: record::encode_head(head), body: record::encode_with_tail(&(attributes, manifest), tail) }
+        Content { head: record::encode_head(head), body: record::encode_with_tail(&(attributes, manifest), &tail) }
     }
 }
 
@@ -97,8 +97,7 @@ impl Object {
         let ((attributes, manifest), tail): ((_, Option<_>), _) = record::decode_with_tail(&content.body)?;
         let data = match manifest {
             Some(manifest) => Data::Blocks(manifest),
-            None if tail.len() as u64 == summary.size => Data::Inline(tail),
-            None => return Err(Error::Unreadable),
+            None => Data::Inline(compression::decompress(tail, summary.size)?),
         };
         Ok(Some(Self { summary, attributes, stamp: entry.stamp, editors: head.editors, data }))
     }
@@ -165,7 +164,7 @@ impl Objects {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::Field;
+    use crate::{Error, Field};
 
     fn entry(data: &Data, size: u64, attributes: &Attributes) -> Entry {
         let content = data.content(&Head::new(size, Etag::default(), attributes), attributes);
@@ -175,13 +174,23 @@ mod tests {
     #[test]
     fn a_small_object_costs_few_bytes_besides_its_body() {
         let attributes = Attributes { fields: vec![(Field::ContentType, b"image/png".into())], ..Default::default() };
-        let entry = entry(&Data::Inline(vec![7; 5000].into()), 5000, &attributes);
+        let mut photo = [0; 5000];
+        blake3::Hasher::new().finalize_xof().fill(&mut photo);
+        let entry = entry(&Data::Inline(photo.to_vec().into()), 5000, &attributes);
         let content = entry.content.clone().unwrap();
         assert_eq!((content.head.len(), content.body.len() - 5000), (21, 18));
 
         let object = Object::decode(entry).unwrap().unwrap();
         assert_eq!((object.summary.modified, &object.attributes), (99, &attributes));
-        assert_eq!(object.inline().unwrap()[..], [7; 5000]);
+        assert_eq!(object.inline().unwrap()[..], photo);
+    }
+
+    #[test]
+    fn a_small_text_is_compressed_in_its_entry() {
+        let page = Bytes::from(b"<li>one more line</li>".repeat(200));
+        let entry = entry(&Data::Inline(page.clone()), page.len() as u64, &Attributes::default());
+        assert!(entry.content.as_ref().unwrap().body.len() < 100);
+        assert_eq!(Object::decode(entry).unwrap().unwrap().inline(), Some(&page));
     }
 
     #[test]
