@@ -107,6 +107,23 @@ to take out, because the wrong way would be code that we do not have. The story 
 | A reference is acknowledged only with the bytes | `reference_needs_bytes` | `a_copy_moves_the_bytes_where_only_one_reachable_replica_has_them` |
 | A reader of a replaced version gets a delay | `readers_get_a_delay` | `a_reader_of_a_deleted_version_has_the_collection_delay_to_finish` |
 
+## Thin lines
+
+None of these guards an answer, only a wait or a line's bytes.
+
+| Must hold | Rule | Story |
+|---|---|---|
+| An overflowing line refuses the excess | `full_line_refuses` | `a_line_that_is_offered_twice_too_much_stays_at_work_refuses_the_rest_soon_and_recovers` |
+| Also what it has let in already | `excess_requests_are_given_up` | `requests_that_were_let_in_just_before_a_line_was_choked_do_not_hold_their_clients` |
+| And transfers, behind a backlog | `backlog_refuses_transfers` | `a_line_that_is_far_behind_with_its_blocks_refuses_new_transfers_at_once` |
+| A thin uplink is spared reads | `body_comes_from_the_freer_line` | `a_thin_site_is_not_asked_for_a_body_that_another_has` |
+| And the third copy | `freer_line_passes_on` | `a_body_leaves_a_thin_site_once_and_a_holder_passes_it_on` |
+| A thin downlink is spared blocks | `blocks_spare_a_thin_line` | `new_blocks_go_where_downlinks_have_room` |
+| And bodies that its site has | `site_shares_small_bodies` | `a_thin_site_fetches_a_small_body_once_for_all_its_nodes_and_never_serves_it_stale` |
+| A full one is spared third copies | `third_copy_yields` | `a_full_line_is_sent_no_third_copies_and_repair_brings_them` |
+| And is made the third | `write_goes_around_a_full_line` | `a_write_takes_a_slightly_longer_trip_to_spare_a_full_line` |
+| That costs a reader no trip | `holder_stands_in_for_the_left_out` | `a_reader_whose_own_replica_was_left_out_gets_the_body_in_its_first_trip` |
+
 ## Repair
 
 | Must hold | Rule | Story |

@@ -13,6 +13,7 @@ pub mod fuzz;
 mod gateway;
 pub mod import;
 mod layout;
+mod lines;
 mod membership;
 mod repair;
 mod replica;
@@ -31,6 +32,7 @@ use cobble_model::{NodeId, Zone};
 pub use error::{Error, Result};
 pub use gateway::{DELETED, Edited, Found, ListQuery, Listed, Listing, Written};
 pub use layout::Staged;
+pub use lines::Direction;
 pub use membership::{Charter, Contact, Draft, Generation, Link, Member, Times, Token};
 pub use repair::EntryBacklog;
 pub use replica::Tally;
@@ -46,6 +48,7 @@ pub struct Cluster {
     bulletin: Bulletin,
     members: membership::Members,
     health: membership::Health,
+    lines: lines::Lines,
     clock: membership::ClusterClock,
     gateway: gateway::Gateway,
     replica: replica::Replica,
@@ -70,6 +73,7 @@ impl Cluster {
             bulletin,
             members: membership::Members::default(),
             health: membership::Health::new(settings.zone.clone()),
+            lines: lines::Lines::new(settings.zone.clone()),
             clock: membership::ClusterClock::new(host.runtime.wall_clock()),
             gateway: gateway::Gateway::new(),
             replica,
@@ -83,6 +87,7 @@ impl Cluster {
             generation,
         });
         membership::start(&cluster);
+        cluster.spawn(lines::run(cluster.clone()));
         layout::start(&cluster);
         repair::start(&cluster);
         blocks::start(&cluster);

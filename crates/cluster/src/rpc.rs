@@ -25,7 +25,7 @@ impl<T: Serialize + DeserializeOwned + Send + Sync + 'static> Wire for T {}
 
 pub(crate) trait Call: Wire {
     /// Part of the wire format. Membership has 1 to 15, entries 16 to 31, layout 32 to 47, repair 48 to 79, blocks 80
-    /// to 111, surveys 112 to 118, and the crates above 119.
+    /// to 111, surveys 112 to 118, the crates above 119, and the site's cache of small bodies 120 and 121.
     const ID: u8;
     const CLASS: Class = Class::Request;
     /// Whether a node that is not a member may make this call.
@@ -182,6 +182,7 @@ static ROUTER: LazyLock<Router> = LazyLock::new(|| {
     blocks::routes(&mut router);
     bulletin::routes(&mut router);
     crate::gateway::acknowledged::routes(&mut router);
+    crate::gateway::site_cache::routes(&mut router);
     crate::gateway::tally::routes(&mut router);
     layout::routes(&mut router);
     membership::routes(&mut router);

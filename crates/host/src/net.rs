@@ -1,6 +1,6 @@
 //! Calls between nodes: one request, one reply, encrypted, and authenticated by public key.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use cobble_model::NodeId;
@@ -33,6 +33,44 @@ pub enum NetError {
     Congested,
 }
 
+/// How hard a site's line is pressed in each direction, from 0 to [`Pressure::MOST`]. Every packet carries its sender's.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Pressure {
+    pub up: u8,
+    pub down: u8,
+}
+
+impl Pressure {
+    pub const MOST: u8 = 15;
+    /// Above this, the line has lately had a long queue.
+    pub const BUSY: u8 = 5;
+}
+
+/// What packets have met in one direction between two nodes.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Leg {
+    /// The least time that one of them spent in queues, if any was timed. Waiting for a processor does not count.
+    pub queue: Option<Duration>,
+    /// The lost ones included.
+    pub packets: u32,
+    pub lost: u32,
+}
+
+impl Leg {
+    pub fn note_queue(&mut self, queue: Duration) {
+        self.queue = Some(self.queue.map_or(queue, |least| least.min(queue)));
+    }
+}
+
+/// What the transport has measured between this node and one peer.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Path {
+    pub outward: Leg,
+    pub inward: Leg,
+    /// As the peer last announced it.
+    pub pressure: Pressure,
+}
+
 pub trait Transport: Send + Sync + 'static {
     /// Delivers the request at most once, in no order relative to other calls. On a silent link the future may stay
     /// pending for long: callers set their own deadlines, and drop it to give up.
@@ -47,6 +85,9 @@ pub trait Transport: Send + Sync + 'static {
 
     /// Keeps a connection to this peer ready from now on, so that no request pays for a handshake.
     fn keep_warm(&self, peer: NodeId);
+
+    /// Announces `own` from now on. Returns what was measured since the last call, for each member that was heard.
+    fn measure(&self, own: Pressure) -> Vec<(NodeId, Path)>;
 
     /// Where others may find this node, each as `HOST:PORT` or another form that the transport understands.
     fn addresses(&self) -> Vec<String>;

@@ -11,7 +11,7 @@ use crate::fault::{Fault, LinkFault};
 use crate::load::{Micros, SECOND, Stream, Workload};
 use crate::wan::{Links, Topology};
 
-const BUILT_IN: [(&str, &str); 22] = [
+const BUILT_IN: [(&str, &str); 23] = [
     ("peak", include_str!("../scenarios/peak.toml")),
     ("lines", include_str!("../scenarios/lines.toml")),
     ("homes", include_str!("../scenarios/homes.toml")),
@@ -31,6 +31,7 @@ const BUILT_IN: [(&str, &str); 22] = [
     ("stale-site", include_str!("../scenarios/stale-site.toml")),
     ("slow-disks", include_str!("../scenarios/slow-disks.toml")),
     ("full-line", include_str!("../scenarios/full-line.toml")),
+    ("refill", include_str!("../scenarios/refill.toml")),
     ("old-desktops", include_str!("../scenarios/old-desktops.toml")),
     ("hostile", include_str!("../scenarios/hostile.toml")),
     ("training", include_str!("../scenarios/training.toml")),
@@ -113,7 +114,7 @@ pub struct Absence {
 #[derive(Clone, Debug, Default, clap::Args)]
 pub struct Choice {
     /// A file, or one of: peak, lines, homes, surge, photos, overhead, idle, short-faults, all-faults, grow, grow-faults, reshape,
-    /// operators, relocate, long-cuts, clocks-back, slow-disks, stale-site, full-line, old-desktops, hostile, training.
+    /// operators, relocate, long-cuts, clocks-back, slow-disks, stale-site, full-line, refill, old-desktops, hostile, training.
     pub scenario: PathBuf,
     /// Multiplies the rates of small requests, and the number of keys.
     #[arg(long)]

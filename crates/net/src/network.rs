@@ -14,7 +14,11 @@ use std::{
 };
 
 use bytes::Bytes;
-use cobble_host::{Class, NetError, Service, Transport, net::MAX_MESSAGE, runtime::expendable};
+use cobble_host::{
+    Class, NetError, Service, Transport,
+    net::{MAX_MESSAGE, Path, Pressure},
+    runtime::expendable,
+};
 use cobble_model::NodeId;
 use futures::{
     FutureExt,
@@ -159,6 +163,10 @@ impl Transport for Network {
         self.shared.act(|engine, now, out| engine.keep_warm(now, peer, out));
     }
 
+    fn measure(&self, own: Pressure) -> Vec<(NodeId, Path)> {
+        self.shared.state.lock().engine.measure(own)
+    }
+
     fn addresses(&self) -> Vec<String> {
         let mut addresses = self.shared.advertise.clone();
         // The local ones let the nodes of one site talk over their LAN. Loopback serves only where there is no other.
@@ -200,7 +208,7 @@ impl Shared {
             self.answer(from, ticket, request);
         }
         for (route, packet) in out.unwrapped {
-            self.receive(route, &packet);
+            self.receive(route, Duration::ZERO, &packet);
         }
         for (peer, names) in out.lookups {
             let shared = self.clone();
@@ -211,10 +219,10 @@ impl Shared {
         }
     }
 
-    fn receive(self: &Arc<Self>, route: Route, packet: &[u8]) {
+    fn receive(self: &Arc<Self>, route: Route, waited: Duration, packet: &[u8]) {
         let sender = self.state.lock().engine.sender_of(packet);
         let member = sender.zip(self.service.get()).is_some_and(|(sender, service)| service.knows(sender));
-        self.act(|engine, now, out| engine.receive(now, route, packet, member, out));
+        self.act(|engine, now, out| engine.receive(now, (route, waited), packet, member, out));
     }
 
     fn answer(self: &Arc<Self>, from: NodeId, ticket: Ticket, request: Bytes) {
@@ -238,7 +246,7 @@ impl Shared {
             // that only wait in the socket would count as lost, and soon be.
             let drained = (0..MAX_RECEIVES_PER_TURN).any(|_| {
                 let empty = self.socket.poll_receive(context, &mut inbox).is_pending();
-                inbox.packets().for_each(|(route, packet)| self.receive(route, packet));
+                inbox.packets().for_each(|(route, waited, packet)| self.receive(route, waited, packet));
                 empty
             });
             if self.state.lock().engine.deadline().is_some_and(|at| at <= Instant::now()) {

@@ -4,8 +4,10 @@ use std::{
     io::{self, IoSliceMut},
     net::{IpAddr, SocketAddr},
     task::{Context, Poll, ready},
+    time::{Duration, SystemTime},
 };
 
+use nix::sys::socket::{setsockopt, sockopt::ReceiveTimestampns};
 use noq_udp::{RecvMeta, Transmit, UdpSocketState};
 use rustix::net::sockopt::{self, Ipv4PathMtuDiscovery};
 use tokio::{io::Interest, net::UdpSocket};
@@ -20,6 +22,9 @@ const DATAGRAM_BYTES: usize = 64 << 10;
 const DATAGRAMS_PER_CALL: usize = 8;
 const MAX_PACKETS_PER_SEND: usize = 40;
 
+/// If the newest packet seems to have waited for longer than this, it is the clock that has jumped.
+const LONGEST_LAG: Duration = Duration::from_secs(1);
+
 pub struct Socket {
     io: UdpSocket,
     state: UdpSocketState,
@@ -31,20 +36,46 @@ pub struct Inbox {
     bytes: Vec<u8>,
     datagrams: [RecvMeta; DATAGRAMS_PER_CALL],
     count: usize,
+    /// By the wall clock, since the kernel stamps packets by that.
+    read_at: Duration,
+    /// The least by which a packet has lately seemed to be read after it came. It is far from zero only if the wall
+    /// clock has jumped, or if this process is shown another one than the kernel's.
+    least_lag: Option<i128>,
 }
 
 impl Inbox {
     pub fn new() -> Self {
-        Self { bytes: vec![0; DATAGRAMS_PER_CALL * DATAGRAM_BYTES], datagrams: Default::default(), count: 0 }
+        Self {
+            bytes: vec![0; DATAGRAMS_PER_CALL * DATAGRAM_BYTES],
+            datagrams: Default::default(),
+            count: 0,
+            read_at: Duration::ZERO,
+            least_lag: None,
+        }
     }
 
-    pub fn packets(&self) -> impl Iterator<Item = (Route, &[u8])> {
+    fn lag(&self, datagram: &RecvMeta) -> Option<i128> {
+        Some(self.read_at.as_micros() as i128 - datagram.timestamp?.as_micros() as i128)
+    }
+
+    fn note_read(&mut self) {
+        self.read_at = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+        if let Some(newest) = self.datagrams[..self.count].last().and_then(|datagram| self.lag(datagram)) {
+            let is_plausible = |least: &i128| newest - least < LONGEST_LAG.as_micros() as i128;
+            self.least_lag = Some(self.least_lag.filter(is_plausible).map_or(newest, |least| newest.min(least + 1)));
+        }
+    }
+
+    /// Each with the time for which it has lain in the socket.
+    pub fn packets(&self) -> impl Iterator<Item = (Route, Duration, &[u8])> {
         let datagrams = self.datagrams[..self.count].iter().zip(self.bytes.chunks(DATAGRAM_BYTES));
         // Port 0 is forged. The kernel would refuse an answer, which the socket takes to mean that it can send no runs.
         datagrams.filter(|(datagram, _)| datagram.addr.port() != 0).flat_map(|(datagram, bytes)| {
             let remote = SocketAddr::new(datagram.addr.ip().to_canonical(), datagram.addr.port());
             let route = Route::Direct { remote, local: datagram.dst_ip };
-            bytes[..datagram.len].chunks(datagram.stride.max(1)).map(move |packet| (route, packet))
+            let waited = self.lag(datagram).zip(self.least_lag).map_or(0, |(lag, least)| (lag - least).max(0));
+            let waited = Duration::from_micros(waited as u64).min(LONGEST_LAG);
+            bytes[..datagram.len].chunks(datagram.stride.max(1)).map(move |packet| (route, waited, packet))
         })
     }
 }
@@ -57,6 +88,10 @@ impl Socket {
         state.set_send_buffer_size((&io).into(), BUFFER_BYTES)?;
         // Our packets fit nearly every path. On a narrower one, fragments are better than silence.
         sockopt::set_ip_mtu_discover(&io, Ipv4PathMtuDiscovery::DONT)?;
+        // Without the time of arrival, waiting for the processor looks like a queue on the line. Among what comes with a
+        // packet, it takes the place of the type of service, for which there is then no room.
+        let _ = (sockopt::set_ip_recvtos(&io, false), sockopt::set_ipv6_recvtclass(&io, false));
+        let _ = setsockopt(&io, ReceiveTimestampns, &true);
         Ok(Self { local: io.local_addr()?, io, state })
     }
 
@@ -80,6 +115,7 @@ impl Socket {
             let mut chunks = inbox.bytes.chunks_mut(DATAGRAM_BYTES);
             let mut buffers = [(); DATAGRAMS_PER_CALL].map(|()| IoSliceMut::new(chunks.next().unwrap_or_default()));
             inbox.count = self.state.recv((&self.io).into(), &mut buffers, &mut inbox.datagrams)?;
+            inbox.note_read();
             // With room left over the socket is empty. Saying so saves the system call that would find that out.
             if inbox.count < DATAGRAMS_PER_CALL { Err(io::ErrorKind::WouldBlock.into()) } else { Ok(()) }
         });
@@ -124,6 +160,21 @@ fn a_packet_from_port_zero_is_dropped() {
     for (datagram, port) in inbox.datagrams.iter_mut().zip([0, 7000]) {
         (datagram.addr, datagram.len, datagram.stride) = (([10, 0, 0, 1], port).into(), 8, 8);
     }
-    let ports: Vec<_> = inbox.packets().map(|(route, _)| route.remote().unwrap().port()).collect();
+    let ports: Vec<_> = inbox.packets().map(|(route, ..)| route.remote().unwrap().port()).collect();
     assert_eq!(ports, [7000]);
+}
+
+#[tokio::test]
+async fn a_packet_says_how_long_it_has_lain_in_the_socket() {
+    let socket = Socket::bind(([127, 0, 0, 1], 0).into()).await.unwrap();
+    let (sender, mut inbox) = (std::net::UdpSocket::bind("127.0.0.1:0").unwrap(), Inbox::new());
+    // The kernel turns its stamps on in the background.
+    let pause = Duration::from_millis(200);
+    for _ in 0..2 {
+        std::thread::sleep(pause);
+        sender.send_to(b"packet", socket.local).unwrap();
+    }
+    std::future::poll_fn(|context| socket.poll_receive(context, &mut inbox)).await;
+    let waits: Vec<_> = inbox.packets().map(|(_, waited, _)| waited).collect();
+    assert!(matches!(waits[..], [first, Duration::ZERO] if first >= pause), "{waits:?}");
 }

@@ -3,13 +3,13 @@
 //! A [`Packet`] is what anybody on the path can read. All but the handshake's are sealed, and hold one [`Frame`]:
 //!
 //! ```text
-//! | session 4 | counter 4 | time 2 | echo 2 | lossy 1 | frame | payload | tag 16 |
-//!                         '------------------ encrypted ----------------'
+//! | session 4 | counter 4 | time 2 | echo 2 | notice 2 | frame | payload | tag 16 |
+//!                         '------------------ encrypted -----------------'
 //! ```
 
 use std::{net::SocketAddr, ops::Range};
 
-use cobble_host::Class;
+use cobble_host::{Class, net::Pressure};
 use cobble_model::NodeId;
 use serde::{Deserialize, Serialize};
 
@@ -21,7 +21,7 @@ pub const VERSION: u8 = 4;
 
 /// The bytes of a message that one packet carries. The packet then fits a tunnel's 1,420 bytes, and fits PPPoE's 1,492
 /// even when it is relayed over IPv6.
-pub const PIECE: usize = 1344;
+pub const PIECE: usize = 1342;
 
 /// Nothing longer is ever sent, or opened.
 pub const MAX_PACKET: usize = 1452;
@@ -128,6 +128,27 @@ impl<'a> Packet<'a> {
             Self::Incompatible { version, to } => put([&[INCOMPATIBLE, version], &to.0, &[]]),
             Self::Sealed { to, counter, sealed } => put([&to.0, &counter.to_le_bytes(), sealed]),
         }
+    }
+}
+
+/// What every sealed packet says about its sender's line.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Notice {
+    pub lossy: bool,
+    /// How many of the receiver's packets have gone missing since the sender's last packet.
+    pub lost: u8,
+    pub pressure: Pressure,
+}
+
+impl Notice {
+    pub fn to_bytes(self) -> [u8; 2] {
+        let [up, down] = [self.pressure.up, self.pressure.down].map(|level| level.min(Pressure::MOST));
+        [self.lost.min(u8::MAX >> 1) << 1 | u8::from(self.lossy), up << 4 | down]
+    }
+
+    pub fn from_bytes([losses, levels]: [u8; 2]) -> Self {
+        let pressure = Pressure { up: levels >> 4, down: levels & Pressure::MOST };
+        Self { lossy: losses & 1 == 1, lost: losses >> 1, pressure }
     }
 }
 

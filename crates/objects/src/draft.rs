@@ -4,7 +4,7 @@
 use std::{mem, sync::Arc};
 
 use bytes::Bytes;
-use cobble_cluster::{Upload, Written};
+use cobble_cluster::{Direction, Upload, Written};
 use cobble_model::{BLOCK_SIZE, BlockRef, Key};
 
 use crate::{
@@ -35,10 +35,15 @@ struct Transfer {
     upload: Arc<Upload>,
     window: Window<BlockRef>,
     stored: Vec<BlockRef>,
+    /// Until the first block.
+    unadmitted: Option<Arc<Objects>>,
 }
 
 impl Transfer {
     async fn send(&mut self, block: Vec<u8>) -> Result<()> {
+        if let Some(objects) = self.unadmitted.take() {
+            objects.cluster.admit_transfer(Direction::Out, block.len()).await?;
+        }
         while self.window.is_full() {
             self.stored.extend(self.window.next().await?);
         }
@@ -61,7 +66,12 @@ impl Draft {
 
     fn begin_transfer(&self) -> Transfer {
         let upload = Arc::new(self.objects.cluster.begin_upload(self.key.clone(), self.bucket.salt()));
-        Transfer { upload, window: Window::new(self.objects.clone()), stored: Vec::new() }
+        Transfer {
+            upload,
+            window: Window::new(self.objects.clone()),
+            stored: Vec::new(),
+            unadmitted: Some(self.objects.clone()),
+        }
     }
 
     /// Appends to the body. It waits while too many blocks are in flight.
@@ -105,7 +115,8 @@ impl Draft {
         self.room.cover(Usage::of_entry(&self.key, head.size, head.metadata)).await?;
         let written = if self.transfer.is_none() {
             let content = Data::Inline(mem::take(&mut self.buffer).into()).content(&head, attributes);
-            self.room.spend(self.objects.cluster.write(&self.key, Some(content))).await?
+            let cluster = &self.objects.cluster;
+            cluster.admit(self.room.spend(cluster.write(&self.key, Some(content)))).await?
         } else {
             Box::pin(self.commit_blocks(&head, attributes)).await?
         };

@@ -96,7 +96,8 @@ impl Scan<'_> {
     pub(crate) async fn take(&mut self, count: usize) -> Result<Vec<Listed>> {
         let mut items = Vec::new();
         while !self.ended && items.len() < count {
-            let listing = self.cluster.list(ListQuery { limit: count - items.len(), ..self.query.clone() }).await?;
+            let query = ListQuery { limit: count - items.len(), ..self.query.clone() };
+            let listing = self.cluster.admit(self.cluster.list(query)).await?;
             items.extend(listing.items);
             self.seal = self.seal.max(listing.seal);
             match listing.next {

@@ -125,14 +125,14 @@ impl Object {
 
 impl Objects {
     pub async fn get(&self, bucket: &Bucket, key: &str) -> Result<Option<Object>> {
-        let found = self.cluster.read(&bucket.object_key(key)).await?;
+        let found = self.cluster.admit(self.cluster.read(&bucket.object_key(key))).await?;
         let object = found.entry.map(Object::decode).transpose()?.flatten();
         self.confirm(bucket, found.seal, Shows::an_object_if(object.is_some())).await?;
         Ok(object)
     }
 
     pub async fn delete(&self, bucket: &Bucket, key: &str) -> Result<()> {
-        let written = self.cluster.write(&bucket.object_key(key), None).await?;
+        let written = self.cluster.admit(self.cluster.write(&bucket.object_key(key), None)).await?;
         self.confirm(bucket, written.seal, Shows::NoObject).await
     }
 
@@ -149,7 +149,8 @@ impl Objects {
         let mut room = self.reserve(bucket, Usage::of_entry(&key, size, head.metadata)).await?;
         let written = match &source.data {
             Data::Inline(_) => {
-                room.spend(self.cluster.write(&key, Some(source.data.content(&head, attributes)))).await?
+                let content = source.data.content(&head, attributes);
+                self.cluster.admit(room.spend(self.cluster.write(&key, Some(content)))).await?
             }
             Data::Blocks(manifest) => {
                 let upload = self.cluster.begin_upload(key.clone(), bucket.salt());

@@ -4,6 +4,7 @@
 use std::{collections::VecDeque, ops::Range, sync::Arc};
 
 use bytes::Bytes;
+use cobble_cluster::Direction;
 use cobble_model::BlockRef;
 use futures::{
     StreamExt,
@@ -25,6 +26,7 @@ struct Reader {
     blocks: VecDeque<(BlockRef, Range<u64>)>,
     window: Window<Bytes>,
     owed: u64,
+    has_begun: bool,
 }
 
 impl Reader {
@@ -32,6 +34,9 @@ impl Reader {
         while !self.window.is_full() {
             if let Some((block, piece)) = self.blocks.pop_front() {
                 let cluster = self.objects.cluster.clone();
+                if !std::mem::replace(&mut self.has_begun, true) && !cluster.has_block_in_site(&block) {
+                    cluster.admit_transfer(Direction::In, block.len as usize).await?;
+                }
                 self.window.start(async move { slice(&cluster.read_block(&block).await?, piece) });
             } else if let Some((page, piece)) = self.pages.pop_front() {
                 self.blocks = overlapping(&self.objects.load_page(page).await?, piece).into();
@@ -65,7 +70,8 @@ impl Objects {
                 Table::Pages(pages) => (overlapping(pages, range).into(), VecDeque::new()),
             },
         };
-        let reader = Reader { objects: self.clone(), pages, blocks, window: Window::new(self.clone()), owed };
+        let reader =
+            Reader { objects: self.clone(), pages, blocks, window: Window::new(self.clone()), owed, has_begun: false };
         stream::try_unfold(reader, |mut reader| async { Ok(reader.next().await?.map(|bytes| (bytes, reader))) }).boxed()
     }
 

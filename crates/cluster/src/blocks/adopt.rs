@@ -14,9 +14,8 @@ use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use super::{
     calls::{AdoptBlocks, MAX_BATCH},
     race::{Event, Race},
-    steering::Direction,
 };
-use crate::{Cluster, Result, gateway::votes::Votes, replica::calls::Voted};
+use crate::{Cluster, Direction, Result, gateway::votes::Votes, replica::calls::Voted};
 
 /// Blocks that are adopted in one trip: 4 GiB of body.
 const MAX_IN_TRIP: usize = 4096;

@@ -2,23 +2,26 @@
 //!
 //! The transport slows each transfer down, but cannot make them fewer. Hundreds at their slowest still drown a thin
 //! line, and then none arrives in time. So for each second in which the line is full, a node lets half as many of its
-//! members' blocks cross it at once, the oldest first, and half as many of repair's begin. Each free second adds half
-//! again, so a line that only looks full now and then holds nothing back for long.
+//! members' blocks cross it at once, the oldest first. Each free second adds half again, so a line that only looks full
+//! now and then holds nothing back for long. Once most blocks have waited for many seconds, new transfers are refused.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicU32, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
-use cobble_model::{BLOCK_SIZE, NodeId, probe::rule};
+use cobble_model::{BLOCK_SIZE, probe::rule};
 use parking_lot::Mutex;
 use tokio::{
     sync::Notify,
     time::{Instant, sleep, timeout},
 };
 
-use super::steering::Direction;
-use crate::{Cluster, Error, Result};
+use crate::{Cluster, Direction, Error, Result};
 
-/// With this queue a line is busy, and repair is at its slowest.
-const BUSY_LINE: Duration = Duration::from_millis(20);
 /// Long enough for the last change to show.
 const ADJUST_EVERY: Duration = Duration::from_secs(1);
 const GROWTH: f64 = 1.5;
@@ -29,16 +32,18 @@ const MOST_ROOM: usize = 256 * BLOCK_SIZE;
 /// By then most clients have given up.
 const LONGEST_WAIT: Duration = Duration::from_secs(60);
 
-/// The time between whole blocks of repair. The shortest is over twice the fastest line. At the longest, ten nodes take a
-/// quarter of the thinnest.
-const SHORTEST_GAP: Duration = Duration::from_millis(16);
-const LONGEST_GAP: Duration = Duration::from_secs(15);
-const LOOK_EVERY: Duration = Duration::from_millis(250);
+/// A line has a backlog once this many blocks in one queue have been under way for this long, or twice as long
+/// for whole blocks. A client with forty photos under way keeps the thinnest line busy for 8 s ahead, and is no overload.
+const BACKLOG_BLOCKS: usize = 3;
+const BACKLOG_TIME: Duration = Duration::from_secs(20);
+/// Free seconds after which a line that was full has recovered: two for each full one, up to this.
+const LONGEST_RECOVERY: u32 = 16;
 
 #[derive(Default)]
 pub(super) struct Crowd {
-    outward: Way,
-    inward: Way,
+    /// By [`Direction`].
+    ways: [Way; 2],
+    recovering_for: AtomicU32,
 }
 
 /// One direction of the line.
@@ -47,7 +52,6 @@ struct Way {
     /// Whole blocks are parts of something long, and the others mostly photos, which should not wait for them.
     whole: Queue,
     short: Queue,
-    trickle: Mutex<Trickle>,
 }
 
 #[derive(Default)]
@@ -60,23 +64,29 @@ struct Queue {
 struct Room {
     bytes: usize,
     taken: usize,
+    /// When each block that waits or moves asked for its turn, the oldest first.
+    asked: Vec<Instant>,
 }
 
 impl Default for Room {
     fn default() -> Self {
-        Self { bytes: MOST_ROOM, taken: 0 }
+        Self { bytes: MOST_ROOM, taken: 0, asked: Vec::new() }
     }
 }
 
 /// Leave for one block to cross the line, until it is dropped.
 pub(super) struct Turn<'a> {
     queue: &'a Queue,
+    asked: Instant,
+    /// Zero while it waits.
     len: usize,
 }
 
 impl Drop for Turn<'_> {
     fn drop(&mut self) {
-        self.queue.room.lock().taken -= self.len;
+        let room = &mut *self.queue.room.lock();
+        room.taken -= self.len;
+        room.asked.remove(room.asked.partition_point(|&asked| asked < self.asked));
         self.queue.freed.notify_one();
     }
 }
@@ -90,52 +100,28 @@ impl Queue {
     }
 
     async fn turn(&self, len: usize) -> Turn<'_> {
+        let mut turn = {
+            let (mut room, asked) = (self.room.lock(), Instant::now());
+            room.asked.push(asked);
+            Turn { queue: self, asked, len: 0 }
+        };
         let _first = self.waiting.lock().await;
-        loop {
-            if let Some(turn) = self.try_turn(len) {
-                return turn;
-            }
+        while !self.try_take(len) {
             self.freed.notified().await;
         }
+        turn.len = len;
+        turn
     }
 
-    fn try_turn(&self, len: usize) -> Option<Turn<'_>> {
+    fn try_take(&self, len: usize) -> bool {
         let mut room = self.room.lock();
-        (room.taken < room.bytes || !rule("blocks_take_turns")).then(|| {
-            room.taken += len;
-            Turn { queue: self, len }
-        })
-    }
-}
-
-/// The pace of repair's blocks.
-struct Trickle {
-    gap: Duration,
-    /// Until when the gaps of the blocks so far last.
-    spent_to: Instant,
-}
-
-impl Default for Trickle {
-    fn default() -> Self {
-        Self { gap: SHORTEST_GAP, spent_to: Instant::now() }
-    }
-}
-
-impl Trickle {
-    fn adjust(&mut self, is_line_full: bool) {
-        let gap = if is_line_full { self.gap * 2 } else { self.gap.div_f64(GROWTH) };
-        self.gap = gap.clamp(SHORTEST_GAP, LONGEST_GAP);
-        self.spent_to = self.spent_to.min(Instant::now() + ADJUST_EVERY + self.gap);
+        let fits = room.taken < room.bytes || !rule("blocks_take_turns");
+        room.taken += if fits { len } else { 0 };
+        fits
     }
 
-    /// A second's worth may begin at once. A block pays afterwards, so that small ones cannot keep a large one out.
-    fn admits(&mut self, len: u32) -> bool {
-        let now = Instant::now();
-        let is_due = self.spent_to <= now + ADJUST_EVERY;
-        if is_due {
-            self.spent_to = self.spent_to.max(now) + self.gap.mul_f64(f64::from(len) / BLOCK_SIZE as f64);
-        }
-        is_due
+    fn has_waited(&self, time: Duration) -> bool {
+        self.room.lock().asked.get(BACKLOG_BLOCKS - 1).is_some_and(|asked| asked.elapsed() > time)
     }
 }
 
@@ -143,52 +129,42 @@ impl Way {
     fn adjust(&self, is_line_full: bool) {
         self.whole.adjust(is_line_full);
         self.short.adjust(is_line_full);
-        self.trickle.lock().adjust(is_line_full);
+    }
+
+    fn queue_for(&self, len: usize) -> &Queue {
+        if len >= BLOCK_SIZE { &self.whole } else { &self.short }
     }
 }
 
 pub(super) async fn run(cluster: Arc<Cluster>) {
     loop {
         sleep(ADJUST_EVERY).await;
-        let (Crowd { outward, inward }, is_full) = (&cluster.blocks.crowd, cluster.health.is_line_full());
-        outward.adjust(is_full);
-        inward.adjust(is_full);
+        let (Crowd { ways, recovering_for }, is_full) = (&cluster.blocks.crowd, cluster.lines.is_full());
+        ways.iter().for_each(|way| way.adjust(is_full));
+        let left = recovering_for.load(Relaxed);
+        recovering_for.store(if is_full { LONGEST_RECOVERY.min(left + 2) } else { left.saturating_sub(1) }, Relaxed);
     }
 }
 
 impl Cluster {
     /// Whether this site's line has been full since it last had time to recover.
     pub fn was_line_full(&self) -> bool {
-        self.blocks.crowd.outward.trickle.lock().gap > SHORTEST_GAP
+        self.blocks.crowd.recovering_for.load(Relaxed) > 0
     }
 
     /// Waits until a member's block may cross this site's line.
     pub(super) async fn turn_on_line(&self, direction: Direction, len: usize) -> Result<Turn<'_>> {
-        let way = match direction {
-            Direction::Out => &self.blocks.crowd.outward,
-            Direction::In => &self.blocks.crowd.inward,
-        };
-        let queue = if len >= BLOCK_SIZE { &way.whole } else { &way.short };
+        let queue = self.blocks.crowd.ways[direction as usize].queue_for(len);
         timeout(LONGEST_WAIT, queue.turn(len)).await.map_err(|_| Error::Overloaded)
     }
 
-    /// Whether to send `peer` a block for repair. One that has a choice of holders is spared even a busy line.
-    pub(super) fn has_room_to_serve(&self, peer: NodeId, len: u32, has_choice: bool) -> bool {
-        if self.is_in_site(peer) || !rule("repair_keeps_off_a_full_line") {
-            return true;
-        }
-        (!has_choice || self.health.own_queue() <= BUSY_LINE) && self.blocks.crowd.outward.trickle.lock().admits(len)
-    }
-
-    /// Whether a block may be fetched from another site for repair. The wait is bounded, since the round of mending that
-    /// wants it has other work too.
-    pub(super) async fn has_room_to_fetch(&self, len: u32) -> bool {
-        let room = async {
-            while !self.blocks.crowd.inward.trickle.lock().admits(len) {
-                sleep(LOOK_EVERY).await;
-            }
-        };
-        timeout(LONGEST_GAP, room).await.is_ok()
+    /// Fails if the line is busy, and a new block of this size would wait for long. Blocks that wait beside a free line
+    /// are held up by their peers, and a new one may go elsewhere.
+    pub(crate) fn check_backlog_of_blocks(&self, direction: Direction, len: usize) -> Result<()> {
+        let queue = self.blocks.crowd.ways[direction as usize].queue_for(len);
+        let is_behind = queue.has_waited(BACKLOG_TIME * if len >= BLOCK_SIZE { 2 } else { 1 });
+        let refuses = is_behind && self.lines.reading(direction).is_busy() && rule("backlog_refuses_transfers");
+        if refuses { Err(Error::Overloaded) } else { Ok(()) }
     }
 }
 
@@ -196,33 +172,19 @@ impl Cluster {
 mod tests {
     use super::*;
 
-    /// The members' blocks that may be under way at once, and the blocks that repair got in the last `seconds`.
-    async fn after(way: &Way, seconds: usize, is_full: impl Fn(usize) -> bool) -> (usize, usize) {
-        let mut repaired = 0;
-        for second in 0..seconds {
-            repaired += std::iter::from_fn(|| way.trickle.lock().admits(BLOCK_SIZE as u32).then_some(())).count();
-            sleep(ADJUST_EVERY).await;
-            way.adjust(is_full(second));
-        }
+    /// The members' blocks that may be under way at once.
+    fn after(way: &Way, seconds: usize, is_full: bool) -> usize {
+        (0..seconds).for_each(|_| way.adjust(is_full));
         let turn = || futures::FutureExt::now_or_never(tokio::task::unconstrained(way.whole.turn(BLOCK_SIZE)));
-        (std::iter::from_fn(turn).collect::<Vec<_>>().len(), repaired)
+        std::iter::from_fn(turn).collect::<Vec<_>>().len()
     }
 
     #[tokio::test(start_paused = true)]
-    async fn a_full_line_leaves_one_turn_and_a_trickle_and_everything_comes_back_afterwards() {
+    async fn a_full_line_leaves_one_turn_and_all_come_back_afterwards() {
         let way = Way::default();
-        assert_eq!(after(&way, 1, |_| true).await.0, 1);
-        after(&way, 19, |_| true).await;
-        assert_eq!(after(&way, 60, |_| true).await, (1, 4));
-        assert_eq!(after(&way, 4, |_| false).await.0, 6);
-        after(&way, 20, |_| false).await;
-        let (turns, repaired) = after(&way, 1, |_| false).await;
-        assert!(turns == MOST_ROOM / BLOCK_SIZE && repaired > 50, "{turns} turns, {repaired} blocks");
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn a_line_that_looks_full_every_third_second_leaves_repair_more_than_it_can_carry() {
-        let (_, repaired) = after(&Way::default(), 60, |second| second % 3 == 0).await;
-        assert!(repaired > 60 * 25, "{repaired} blocks");
+        assert_eq!(after(&way, 1, true), 1);
+        assert_eq!(after(&way, 79, true), 1);
+        assert_eq!(after(&way, 4, false), 6);
+        assert_eq!(after(&way, 21, false), MOST_ROOM / BLOCK_SIZE);
     }
 }

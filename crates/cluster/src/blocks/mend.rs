@@ -23,10 +23,9 @@ use super::{
     audit::{Duty, Findings, RETRY_PAUSE},
     backlog::{Fetching, Ledger},
     calls::{FetchBlock, HasBlocks, MAX_BATCH},
-    steering::Direction,
 };
 use crate::{
-    Cluster,
+    Cluster, Direction,
     replica::State,
     rpc::{Failure, Refusal},
 };

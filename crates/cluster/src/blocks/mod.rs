@@ -10,7 +10,7 @@
 //!
 //! As a replica, it [`serve`]s those calls from its [`holdings`], and keeps one rule true: it holds a block exactly
 //! when it holds a live reference to it. An [`audit`] finds where that fails and frees what nothing needs, [`mend`]
-//! fetches what is missing, the third copy of each new block included, at a [`width`] that suits the line, and [`scrub`]
+//! fetches what is missing, the third copy of each new block included, at a [`width`] and under a [`throttle`] that suit the line, and [`scrub`]
 //! finds what has rotted. [`backlog`] says where to look. [`release`] turns the references of dead versions into
 //! tombstones.
 
@@ -31,6 +31,7 @@ mod release;
 mod scrub;
 mod serve;
 mod steering;
+mod throttle;
 mod upload;
 mod width;
 
@@ -49,6 +50,8 @@ pub(crate) struct Blocks {
     crowd: crowd::Crowd,
     holdings: holdings::Holdings,
     steering: steering::Steering,
+    /// Of repair, by [`crate::Direction`].
+    throttles: [throttle::Throttle; 2],
     width: width::Width,
 }
 
@@ -61,6 +64,7 @@ impl Blocks {
             crowd: Default::default(),
             holdings: Default::default(),
             steering: Default::default(),
+            throttles: Default::default(),
             width: Default::default(),
         }
     }

@@ -21,10 +21,9 @@ use super::{
     calls::{Condition, HoldBlock, OweBlock},
     format::Verified,
     race::{Event, Race},
-    steering::Direction,
 };
 use crate::{
-    Cluster, Error, Result,
+    Cluster, Direction, Error, Result,
     gateway::votes::Votes,
     replica::calls::{At, Voted},
     rpc::{Failure, Refusal},
@@ -247,7 +246,7 @@ impl Attempt<'_> {
         let cluster = self.cluster;
         tracing::debug!(block = ?self.block, standings = ?self.standings, took = ?self.began.elapsed(), "placed");
         let budget = cluster.blocks.steering.stragglers.clone().try_acquire_owned().ok();
-        let budget = budget.filter(|_| !cluster.health.is_line_full());
+        let budget = budget.filter(|_| !cluster.lines.is_full());
         let mut owing: Vec<_> = self.unasked().collect();
         if budget.is_none() {
             owing.extend(self.nodes(|standing| matches!(standing, Standing::Awaited | Standing::Slow)));

@@ -17,9 +17,9 @@ use tokio::{
 
 use super::{
     check::{CHECK_EVERY, Check, Outcome},
-    steering::{Direction, STALLED_DISK},
+    steering::STALLED_DISK,
 };
-use crate::{Cluster, Error, rpc::Failure};
+use crate::{Cluster, Direction, Error, rpc::Failure};
 
 /// Whatever a bad spell has made of a link's estimates, it is taken to be no longer than this.
 const LONGEST_ROUND_TRIP: Duration = Duration::from_millis(300);
@@ -148,7 +148,7 @@ impl<T: Send + 'static> Race<T> {
 }
 
 fn is_on_full_line(cluster: &Cluster, peer: NodeId) -> bool {
-    cluster.health.is_line_full() && !cluster.is_in_site(peer)
+    cluster.lines.is_full() && !cluster.is_in_site(peer)
 }
 
 /// Calls `doubt` at the first sign of trouble, and returns once the peer is not worth waiting for.

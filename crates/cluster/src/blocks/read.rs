@@ -7,7 +7,7 @@
 use std::{collections::VecDeque, pin::pin, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use cobble_model::{BLOCK_SIZE, BlockHash, BlockRef, NodeId, id::short_hash, probe};
+use cobble_model::{BLOCK_SIZE, BlockHash, BlockRef, Layout, NodeId, id::short_hash, probe};
 use futures::FutureExt;
 use quick_cache::{OptionsBuilder, Weighter, sync::Cache};
 use tokio::time::sleep;
@@ -16,10 +16,9 @@ use super::{
     calls::{ReadBlock, RelayBlock},
     format::Verified,
     race::{Event, Race},
-    steering::Direction,
 };
 use crate::{
-    Cluster, Error, Result,
+    Cluster, Direction, Error, Result,
     rpc::{Call, Failure, Refusal},
 };
 
@@ -59,6 +58,14 @@ impl Cluster {
     /// The block's bytes, checked against its hash.
     pub async fn read_block(self: &Arc<Self>, block: &BlockRef) -> Result<Bytes> {
         Ok(self.read_verified(*block).await?.plain)
+    }
+
+    /// Whether the block can probably be read without this site's line.
+    pub fn has_block_in_site(&self, block: &BlockRef) -> bool {
+        let is_held = |layout: Arc<Layout>| {
+            layout.placement(block.partition).is_some_and(|it| it.holders().any(|node| self.is_in_site(node)))
+        };
+        self.layout().is_some_and(is_held) || self.blocks.cache.0.peek(&block.hash).is_some()
     }
 
     pub(super) async fn read_verified(self: &Arc<Self>, block: BlockRef) -> Result<Verified> {

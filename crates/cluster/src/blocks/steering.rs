@@ -14,7 +14,7 @@ use tokio::{sync::Semaphore, time::Instant};
 
 use super::calls::{CheckCondition, Condition};
 use crate::{
-    Cluster,
+    Cluster, Direction,
     rpc::{Failure, Refusal},
 };
 
@@ -38,12 +38,6 @@ const RECHECK_AFTER: Duration = Duration::from_secs(2);
 const MAX_SLOW_HEDGES: usize = 4;
 /// Blocks still being sent to a third replica after two have answered. Beyond it, the third fetches its copy later.
 const MAX_STRAGGLERS: usize = 16;
-
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Direction {
-    Out,
-    In,
-}
 
 /// One direction between this node and another site.
 #[derive(Default)]
@@ -192,7 +186,10 @@ impl Cluster {
             });
             let condition = self.condition_of(node);
             let refuses = direction == Direction::Out && condition.full;
-            let time = self.health.round_trip(node) + Duration::from_secs_f64(on_line) + condition.disk_time;
+            let mut time = self.health.round_trip(node) + Duration::from_secs_f64(on_line) + condition.disk_time;
+            if direction == Direction::In {
+                time += self.lines.cost_of_sending(node, self.id());
+            }
             (refuses || !self.is_up(node), suspect && node != self.id(), time)
         });
         ranked.into_iter().map(|(node, _)| node).collect()
@@ -204,13 +201,14 @@ impl Cluster {
         if let Some(layout) = self.layout().filter(|_| probe::rule("steer_blocks")) {
             let choked = CHOKED_PACE.max(CHOKED_FACTOR * self.blocks.steering.median_pace(Direction::Out));
             candidates.sort_by_cached_key(|&partition| {
-                let voters = layout.placement(partition).into_iter().flat_map(|placement| placement.voters());
-                let voters = self.health.rank(voters).into_iter();
-                Rank::of(voters.map(|(node, suspect)| {
+                let voters = || layout.placement(partition).into_iter().flat_map(|placement| placement.voters());
+                let rank = Rank::of(self.health.rank(voters()).into_iter().map(|(node, suspect)| {
                     let is_strained = suspect || self.health.is_shaky(node) || self.pace_to(node) > choked;
                     let of_link = if is_strained { Fitness::Strained } else { Fitness::Fit };
                     (self.fitness(node).max(of_link), self.is_in_site(node))
-                }))
+                }));
+                let reluctance: u32 = voters().map(|node| self.lines.reluctance(self.id(), node)).sum();
+                (rank, if reluctance > 0 && probe::rule("blocks_spare_a_thin_line") { reluctance } else { 0 })
             });
         }
         candidates

@@ -17,8 +17,8 @@ use tokio::{
     time::{Instant, sleep},
 };
 
-use super::{adopt::Home, format::Verified, steering::Direction};
-use crate::{Cluster, Error, Result, Written, gateway::Heard};
+use super::{adopt::Home, format::Verified};
+use crate::{Cluster, Direction, Error, Result, Written, gateway::Heard};
 
 /// References run for a collection delay, but no less than this, which is many times what one block should take.
 const MIN_LEASE: Duration = Duration::from_secs(20);

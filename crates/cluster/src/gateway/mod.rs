@@ -10,6 +10,7 @@ mod offer;
 pub(crate) mod quorum;
 mod read;
 pub(crate) mod register;
+pub(crate) mod site_cache;
 mod source;
 pub(crate) mod tally;
 pub(crate) mod votes;
@@ -32,7 +33,8 @@ pub use self::{
 };
 use crate::Cluster;
 
-const CACHE_BYTES: u64 = 16 << 20;
+const CACHE_BYTES: u64 = 32 << 20;
+const SHORT_BODY: usize = 256;
 /// Rounds that have their quorum and still wait for a third replica: over ten seconds of a node's share of the peak.
 const MAX_STRAGGLERS: usize = 1024;
 
@@ -67,6 +69,11 @@ impl Cluster {
             });
         }
     }
+}
+
+/// Whether sending the entry costs about as little as talking about it.
+fn is_short(entry: &Entry) -> bool {
+    entry.content.as_ref().is_none_or(|content| content.body.len() < SHORT_BODY)
 }
 
 #[derive(Clone)]

@@ -15,6 +15,7 @@ use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 use tokio::time::Instant;
 
 use super::{
+    is_short,
     quorum::Fanout,
     votes::Votes,
     write::{Heard, Written},
@@ -125,25 +126,38 @@ impl Cluster {
         if lead > 2 * Haste::Soon.leeway() { Haste::Soon } else { Haste::Now }
     }
 
-    /// Confirms the offer where it went, and sends the entry where it did not, around a link that is queued.
+    /// Confirms the offer where it went, and has the entry sent where it did not, if the lines have room for it.
     fn follow_up(self: &Arc<Self>, key: &Key, entry: Entry, offered: &Votes<Offered>, holders: &Votes<Stored>) {
-        let confirm =
-            Confirm { offer: entry.stamp, seal: if rule("confirmation_reports_seal") { holders.seal() } else { 0 } };
-        let store = At(holders.seat(), Store { name: key.name.clone(), entry, source: Source::Spare });
-        let calls = FuturesUnordered::new();
-        for node in holders.placement().voters() {
-            if offered.asked.contains(&node) {
-                calls.push(self.call(node, &confirm).map(drop).boxed());
-            } else if !holders.asked.contains(&node) && !self.health.is_away(node) {
-                let pass_on =
-                    || PassOn { seat: holders.seat(), name: key.name.clone(), offer: confirm.offer, to: node };
-                calls.push(match holders.votes.iter().find(|vote| self.health.has_freer_link(vote.node, node)) {
-                    Some(holder) => self.call(holder.node, &pass_on()).map(drop).boxed(),
-                    None => self.call(node, &store).map(drop).boxed(),
-                });
+        let (offer, seat, is_short) = (entry.stamp, holders.seat(), is_short(&entry));
+        let store = At(seat, Store { name: key.name.clone(), entry, source: Source::Spare });
+        let (calls, mut left_out) = (FuturesUnordered::new(), None);
+        let lacks = |node: &NodeId| !offered.asked.contains(node) && !holders.asked.contains(node);
+        for to in holders.placement().voters().filter(|node| lacks(node) && !self.health.is_away(*node)) {
+            let from = if is_short { self.id() } else { self.cheapest_sender(holders, to) };
+            let room = if is_short || !rule("third_copy_yields") { 1.0 } else { self.lines.room(from, to) };
+            if room < 1.0 && self.random() as f64 >= room * u64::MAX as f64 {
+                reached("third_copy_left_to_repair");
+                left_out = Some(to.into());
+            } else if from == self.id() {
+                calls.push(self.call(to, &store).map(drop).boxed());
+            } else {
+                calls.push(self.call(from, &PassOn { seat, name: key.name.clone(), offer, to }).map(drop).boxed());
             }
         }
+        let seal = if rule("confirmation_reports_seal") { holders.seal() } else { 0 };
+        for node in holders.placement().voters().filter(|node| offered.asked.contains(node)) {
+            calls.push(self.call(node, &Confirm { offer, seal, left_out }).map(drop).boxed());
+        }
         self.straggle(calls.collect());
+    }
+
+    /// This node, unless a holder has a freer line, or a freer link from here than `to` has.
+    fn cheapest_sender(&self, holders: &Votes<Stored>, to: NodeId) -> NodeId {
+        let holders = || holders.votes.iter().map(|vote| vote.node);
+        let cost = |&from: &NodeId| self.lines.cost_of_sending(from, to);
+        let cheaper = holders().min_by_key(cost).filter(|from| cost(from) < cost(&self.id()));
+        let cheaper = cheaper.filter(|_| rule("freer_line_passes_on"));
+        cheaper.or_else(|| holders().find(|&holder| self.health.has_freer_link(holder, to))).unwrap_or(self.id())
     }
 
     async fn withdraw(
@@ -194,7 +208,8 @@ impl Cluster {
 
     /// An entry above the offer. If this quorum has none, the one that was heard of is not complete, and the offer stands.
     async fn greater_entry(self: &Arc<Self>, key: &Key, offer: Stamp) -> Result<Option<Entry>> {
-        let question = || Read { name: key.name.clone(), want_content: true, cached: Some(offer), confirm: None };
+        let question =
+            || Read { name: key.name.clone(), want_content: true, cached: Some(offer), confirm: None, first: None };
         let votes = self.gather(key.partition, Fanout::Nearest, question).await?;
         Ok(votes.answers().filter_map(Held::entry).filter(|entry| entry.stamp > offer).max_by_key(|entry| entry.stamp))
     }

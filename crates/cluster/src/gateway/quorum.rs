@@ -109,6 +109,14 @@ impl Cluster {
         }
         Ok(())
     }
+
+    /// Puts a replica whose downlink is full behind those that are not much further away.
+    fn spare_full_downlinks(&self, ranked: &mut [(NodeId, bool)]) {
+        let cost = |node| self.lines.cost_of_receiving(self.id(), node);
+        if ranked.iter().any(|&(node, _)| !cost(node).is_zero()) && rule("write_goes_around_a_full_line") {
+            ranked.sort_by_cached_key(|&(node, suspect)| (suspect, self.health.round_trip(node) + cost(node)));
+        }
+    }
 }
 
 impl<'a, Q: Question> Round<'a, Q> {
@@ -121,11 +129,15 @@ impl<'a, Q: Question> Round<'a, Q> {
                 node,
                 round_trip: cluster.health.round_trip(node),
                 seek: cluster.health.disk_time(node, DiskWork::Seek),
+                line: cluster.lines.cost_of_sending(node, cluster.id()),
                 is_shaky: cluster.health.is_shaky(node),
             };
             let candidates: Vec<_> = ranked.iter().filter(|(_, suspect)| !suspect).map(candidate).collect();
             let named = ranked.iter().position(|&(node, _)| Some(node) == votes.last_resort);
             ranked[..=named.unwrap_or_else(|| sender_of_content(key, &candidates))].rotate_right(1);
+        }
+        if Q::CARRIES_CONTENT {
+            cluster.spare_full_downlinks(&mut ranked);
         }
         let voters = ranked.into_iter().map(|(node, suspect)| {
             let shunned = votes.shunned.contains(&node);
@@ -171,8 +183,9 @@ impl<'a, Q: Question> Round<'a, Q> {
                 return Err(Error::Expired);
             }
             for index in self.whom_to_ask(votes.placement(), now) {
+                let first = votes.asked.first().copied();
                 let asked_before = self.voters.iter().filter(|voter| voter.first_asked.is_some()).count();
-                let (node, mut question) = (self.voters[index].node, question(asked_before));
+                let (node, mut question) = (self.voters[index].node, question(asked_before).after(first));
                 if asked_before >= 2
                     && votes.content_of.is_some()
                     && votes.placement().old.is_none()
@@ -296,6 +309,7 @@ impl<'a, Q: Question> Round<'a, Q> {
         let chosen = complete(placement, &relied_on, &fresh);
         let health = &self.cluster.health;
         let is_first = self.voters.iter().all(|voter| voter.first_asked.is_none());
+        let has_room = |node| !Q::CARRIES_CONTENT || self.cluster.lines.room(self.cluster.id(), node) == 1.0;
         let wanted = |voter: &Voter| match (&voter.standing, &chosen) {
             (Standing::Unasked, None) => true,
             (Standing::Failed { retry_at, .. }, None) => {
@@ -305,7 +319,10 @@ impl<'a, Q: Question> Round<'a, Q> {
             (Standing::Unasked, Some(chosen)) => {
                 chosen.contains(&voter.node)
                     || (self.fanout == Fanout::All && !health.is_away(voter.node))
-                    || (is_first && !voter.shunned && health.is_worth_asking(voter.node, chosen.iter().copied()))
+                    || (is_first
+                        && !voter.shunned
+                        && has_room(voter.node)
+                        && health.is_worth_asking(voter.node, chosen.iter().copied()))
             }
             _ => false,
         };
@@ -327,7 +344,9 @@ impl<'a, Q: Question> Round<'a, Q> {
         let (node, cluster) = (voter.node, self.cluster.clone());
         voter.first_asked.get_or_insert(now);
         let leeway = question.1.haste().leeway();
-        voter.standing = Standing::Awaited { late_at: now + cluster.health.asking_for(node, Q::DISK, now) + leeway };
+        let late_at =
+            now + cluster.health.asking_for(node, Q::DISK, now) + leeway + cluster.lines.allowance(cluster.id(), node);
+        voter.standing = Standing::Awaited { late_at };
         let call = cluster.call(node, &question);
         let reply = async move {
             let reply = call.await;

@@ -33,12 +33,22 @@ pub struct Found {
 
 impl Cluster {
     pub async fn read(self: &Arc<Self>, key: &Key) -> Result<Found> {
+        let keeper = self.keeper_of(key);
+        let known = match keeper {
+            Some(keeper) => Box::pin(self.borrow(keeper, key)).await,
+            None => None,
+        };
         let (tell, met) = mpsc::unbounded();
-        tokio::select! {
+        let found = tokio::select! {
             biased;
-            found = self.read_unaided(key, tell) => found,
-            Some(found) = self.first_acknowledged(met) => Ok(found),
+            found = self.read_unaided(key, tell) => found?,
+            Some(found) = self.first_acknowledged(met) => found,
+        };
+        if let Some((keeper, entry)) = keeper.zip(found.entry.as_ref()).filter(|(_, entry)| Some(entry.stamp) != known)
+        {
+            self.lend(keeper, key, entry.clone(), found.seal);
         }
+        Ok(found)
     }
 
     /// `met` is told of each offer that wins an attempt and cannot be returned yet.
@@ -60,6 +70,7 @@ impl Cluster {
                 want_content: asked_before == 0 || asked_before >= nearest || !spares_disks,
                 cached: cached.as_ref().filter(|_| attempt == 0).map(|entry| entry.stamp),
                 confirm,
+                first: None,
             };
             let third = cached.as_ref().and_then(|cached| self.ask_third(&votes, cached, || question(1)));
             match self.complete_quorum(&mut votes, Fanout::Nearest, &doubted, question).await {

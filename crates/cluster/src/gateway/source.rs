@@ -3,11 +3,12 @@
 //! A read waits for its two nearest replicas anyway, so either can send the content at no cost in time. The choice goes
 //! to the one with the least expected extra wait. Every gateway ranks a key's replicas alike, and counts a seek on the
 //! second and third for more than one on the first. So replicas cache different bodies, and the longer the disks'
-//! queues are, the further a read goes for the replica that is likely to have it. On fast disks it is the nearest.
+//! queues are, the further a read goes for the replica that is likely to have it. On fast disks it is the nearest,
+//! unless that one's uplink is under pressure.
 
 use std::time::Duration;
 
-use cobble_model::{NodeId, id::short_hash};
+use cobble_model::{NodeId, id::short_hash, probe::rule};
 
 /// A seek that is quicker than this is not worth avoiding.
 pub(super) const CHEAP_SEEK: Duration = Duration::from_millis(3);
@@ -22,6 +23,8 @@ pub(super) struct Candidate {
     pub round_trip: Duration,
     /// What a seek takes there, with its time in the queue.
     pub seek: Duration,
+    /// The wait that it is worth to spare its uplink the content.
+    pub line: Duration,
     /// Relying on it for the content would take a hedge, and so a second seek.
     pub is_shaky: bool,
 }
@@ -33,7 +36,9 @@ pub(super) fn sender_of_content(key: u64, candidates: &[Candidate]) -> usize {
     let draw = |candidate: &Candidate| short_hash(&[&key.to_be_bytes(), &candidate.node.0]);
     let cost = |candidate: &Candidate| {
         let warmer = candidates.iter().filter(|other| draw(other) > draw(candidate)).count() as u32;
+        let line = Some(candidate.line).filter(|line| !line.is_zero() && rule("body_comes_from_the_freer_line"));
         candidate.round_trip.saturating_sub(waited_anyway)
+            + line.unwrap_or_default()
             + candidate.seek.saturating_sub(CHEAP_SEEK) * (1 + MISS_WEIGHT * warmer)
     };
     (0..candidates.len()).min_by_key(|&index| (candidates[index].is_shaky, cost(&candidates[index]))).unwrap_or(0)
@@ -49,6 +54,7 @@ mod tests {
             node: NodeId([n as u8; 32]),
             round_trip: Duration::from_millis(replicas[n].0),
             seek: Duration::from_millis(replicas[n].1),
+            line: Duration::ZERO,
             is_shaky: false,
         };
         [0, 1, 2].map(|n| (0..300).filter(|&key| sender_of_content(key, &[0, 1, 2].map(candidate)) == n).count())

@@ -42,6 +42,14 @@ impl Heard {
 impl Cluster {
     /// `None` deletes. Resolves once the entry is synced in two zones.
     pub async fn write(self: &Arc<Self>, key: &Key, content: Option<Content>) -> Result<Written> {
+        let written = self.write_once(key, content.clone()).await?;
+        if let Some(keeper) = self.keeper_of(key) {
+            self.lend(keeper, key, Entry { stamp: written.stamp, content }, written.seal);
+        }
+        Ok(written)
+    }
+
+    async fn write_once(self: &Arc<Self>, key: &Key, content: Option<Content>) -> Result<Written> {
         let mut heard = if self.should_offer(key) {
             match self.offer(key, content.clone()).await? {
                 ControlFlow::Break(written) => return Ok(written),

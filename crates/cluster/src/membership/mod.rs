@@ -108,7 +108,7 @@ impl Members {
         roll.members.contains_key(&peer) || roll.contacts.contains_key(&peer)
     }
 
-    fn in_zone(&self, zone: &Zone) -> Vec<NodeId> {
+    pub(crate) fn in_zone(&self, zone: &Zone) -> Vec<NodeId> {
         self.roll.read().zones.get(zone).into_iter().flatten().copied().collect()
     }
 
@@ -219,6 +219,7 @@ impl Cluster {
 
     fn enrol(&self, member: Member) {
         self.health.place(member.id, &member.zone);
+        self.lines.place(member.id, &member.zone);
         let mut roll = self.members.roll.write();
         roll.remove(member.id);
         roll.zones.entry(member.zone.clone()).or_default().insert(member.id);

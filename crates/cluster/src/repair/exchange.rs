@@ -203,7 +203,16 @@ pub(super) async fn run(cluster: Arc<Cluster>) {
 
 fn start_due_exchanges(cluster: &Arc<Cluster>, batches: u64, is_calm: bool) {
     let now = Instant::now();
-    for (&id, peer) in cluster.repair.exchanges.peers.lock().iter_mut() {
+    let mut peers = cluster.repair.exchanges.peers.lock();
+    // A line that turns third copies away has no room to fetch them either, so it pulls from one peer at a time: the one
+    // that has waited longest.
+    let running = peers.values().any(|peer| peer.running);
+    let mut room = if cluster.lines.is_shedding(cluster.id()) { usize::from(!running) } else { usize::MAX };
+    let mut peers: Vec<_> = peers.iter_mut().collect();
+    if room == 1 {
+        peers.sort_by_key(|(_, peer)| peer.not_before);
+    }
+    for (&id, peer) in peers {
         let is_up = cluster.is_up(id);
         peer.may_have_gaps |= !is_up;
         if peer.was_up && !is_up && rule("follow_up_an_outage") {
@@ -214,13 +223,13 @@ fn start_due_exchanges(cluster: &Arc<Cluster>, batches: u64, is_calm: bool) {
         }
         let may_go =
             now >= peer.not_before || (is_calm && peer.differs && peer.finished_at.is_some_and(|at| now - at >= CALM));
-        if !is_up || peer.running || !may_go || (!peer.owed && peer.looked_at == batches) {
+        if !is_up || peer.running || room == 0 || !may_go || (!peer.owed && peer.looked_at == batches) {
             continue;
         }
         let summaries = summaries(cluster, &peer.shared);
         peer.looked_at = batches;
         if peer.owed || digest(&summaries) != peer.sent {
-            (peer.running, peer.owed) = (true, false);
+            (peer.running, peer.owed, room) = (true, false, room - 1);
             cluster.spawn(exchange(cluster.clone(), id, summaries));
         }
     }

@@ -31,6 +31,8 @@ pub(crate) trait Question: Wire {
     const DISK: Option<DiskWork> = Some(DiskWork::Sync);
     /// Whether the replica that is asked first answers with an entry's content, and the next with only its stamp.
     const FIRST_SENDS_CONTENT: bool = false;
+    /// Whether it brings a body to the replicas that are asked first, and perhaps to no other.
+    const CARRIES_CONTENT: bool = false;
     type Answer: Wire;
 
     /// Whether, after this answer, a quorum may not be enough to go on with.
@@ -50,6 +52,11 @@ pub(crate) trait Question: Wire {
 
     /// Leaves the content to the replica that was asked first.
     fn spare_the_disk(&mut self) {}
+
+    /// The question as it is put to a replica after `first` was asked.
+    fn after(self, _first: Option<NodeId>) -> Self {
+        self
+    }
 }
 
 /// The partition that a question is about, and the placement under which the gateway counts the votes.
@@ -87,6 +94,18 @@ pub(crate) struct Read {
     pub cached: Option<Stamp>,
     /// An offer that the gateway has seen a quorum hold, to be confirmed first.
     pub confirm: Option<Stamp>,
+    /// The replica that was asked for the content. If that one got no copy of the entry, this one sends it too.
+    pub first: Option<Hint>,
+}
+
+/// Tells the replicas of a partition apart, all but always. A mistake costs one body, or one trip.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Hint(u8);
+
+impl From<NodeId> for Hint {
+    fn from(node: NodeId) -> Self {
+        Self(node.0[0])
+    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -123,6 +142,10 @@ impl Question for Read {
 
     fn spare_the_disk(&mut self) {
         self.want_content = false;
+    }
+
+    fn after(self, first: Option<NodeId>) -> Self {
+        Self { first: first.map(Hint::from), ..self }
     }
 }
 
@@ -226,6 +249,7 @@ impl Offered {
 }
 
 impl Question for Offer {
+    const CARRIES_CONTENT: bool = true;
     const ID: u8 = 22;
     const QUICK: bool = true;
     type Answer = Offered;
@@ -249,6 +273,8 @@ pub(crate) struct Confirm {
     pub offer: Stamp,
     /// The latest that the writer's quorum had seen.
     pub seal: u64,
+    /// The replica whose copy was left to repair, for lack of room on a line.
+    pub left_out: Option<Hint>,
 }
 
 impl Call for Confirm {
@@ -265,7 +291,7 @@ impl Call for Acknowledged {
     type Reply = ();
 }
 
-/// Has a holder of an acknowledged offer send the third copy, because the writer's own link to that replica is queued.
+/// Has a holder of an acknowledged offer send the third copy, because its line or its link to that replica is freer.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct PassOn {
     pub seat: Seat,

@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 
 use super::{
     Haste, Txn,
-    calls::{Acknowledged, At, Confirm, Offer, Offered, PassOn, Read, Source, Store, Voted, Withdraw, Withdrawn},
+    calls::{Acknowledged, At, Confirm, Hint, Offer, Offered, PassOn, Read, Source, Store, Voted, Withdraw, Withdrawn},
     serve::{is_fenced, read, seal_of, take},
 };
 use crate::{
@@ -44,6 +44,7 @@ struct Accepted {
     joined: Option<Epoch>,
     /// The seal in the writer's confirmation, once that has come.
     acknowledged: Option<u64>,
+    left_out: Option<Hint>,
     /// The gateways that have read the offer before then.
     readers: Vec<NodeId>,
 }
@@ -51,9 +52,10 @@ struct Accepted {
 impl Standings {
     fn open(&self, offer: Stamp, joined: Option<Epoch>) {
         let mut recent = self.0.lock();
-        recent
-            .standings
-            .insert(offer, Accepted { standing: Standing::Pending, joined, acknowledged: None, readers: Vec::new() });
+        recent.standings.insert(
+            offer,
+            Accepted { standing: Standing::Pending, joined, acknowledged: None, left_out: None, readers: Vec::new() },
+        );
         recent.oldest_first.push_back(offer);
         if recent.oldest_first.len() > MAX_STANDINGS
             && let Some(oldest) = recent.oldest_first.pop_front()
@@ -76,12 +78,17 @@ impl Standings {
     }
 
     /// Takes the writer's confirmation, and returns the readers that wait for it.
-    fn acknowledge(&self, Confirm { offer, seal }: Confirm) -> Option<Vec<NodeId>> {
+    fn acknowledge(&self, Confirm { offer, seal, left_out }: Confirm) -> Option<Vec<NodeId>> {
         let mut recent = self.0.lock();
         let accepted = recent.standings.get_mut(&offer)?;
         accepted.standing.settle(Standing::Confirmed);
-        accepted.acknowledged = Some(seal);
+        (accepted.acknowledged, accepted.left_out) = (Some(seal), left_out);
         Some(std::mem::take(&mut accepted.readers))
+    }
+
+    /// The replica that the writer sent no copy of its offer.
+    pub(super) fn left_out(&self, offer: Stamp) -> Option<Hint> {
+        self.0.lock().standings.get(&offer)?.left_out
     }
 
     /// The seal with which the writer has acknowledged an offer. If it has yet to, `reader` will be told.
@@ -160,7 +167,7 @@ async fn offer(cluster: Arc<Cluster>, gateway: NodeId, At(seat, offer): At<Offer
 
 /// Whatever has replaced the offer here has a third copy of its own on the way.
 async fn pass_on(cluster: Arc<Cluster>, _: NodeId, PassOn { seat, name, offer, to }: PassOn) -> Result<(), Refusal> {
-    let whole = Read { name: name.clone(), want_content: true, cached: None, confirm: None };
+    let whole = Read { name: name.clone(), want_content: true, cached: None, confirm: None, first: None };
     let held = read(cluster.clone(), cluster.id(), At(seat, whole)).await.ok().and_then(|voted| voted.answer.entry());
     if let Some(entry) = held.filter(|entry| entry.stamp == offer) {
         cluster.straggle(cluster.call(to, &At(seat, Store { name, entry, source: Source::Spare })).map(drop));

@@ -107,7 +107,11 @@ pub(super) async fn read(
     At(seat, read): At<Read>,
 ) -> Result<Voted<Held>, Refusal> {
     let key = &seat.key(read.name);
-    let wanted = &|stamp: Stamp| Some(stamp) > read.cached && read.want_content;
+    let wanted = &|stamp: Stamp| {
+        let was_left_out = |first| cluster.replica.standings.left_out(stamp) == Some(first);
+        let stands_in = || read.first.is_some_and(was_left_out) && rule("holder_stands_in_for_the_left_out");
+        Some(stamp) > read.cached && (read.want_content || stands_in())
+    };
     let Replica { store, standings, .. } = &cluster.replica;
     if let Some(offer) = read.confirm {
         standings.settle(offer, Standing::Confirmed);
@@ -243,7 +247,7 @@ pub(super) async fn fetch(cluster: &Arc<Cluster>, holder: NodeId, seat: Seat, ke
 
 /// Only an entry from a replica in its current incarnation passes, and not one that was purged here meanwhile.
 async fn pull(cluster: Arc<Cluster>, holder: NodeId, seat: Seat, key: Key) -> Option<()> {
-    let read = Read { name: key.name.clone(), want_content: true, cached: None, confirm: None };
+    let read = Read { name: key.name.clone(), want_content: true, cached: None, confirm: None, first: None };
     let Voted { incarnations, answer, .. } = cluster.call(holder, &At(seat, read)).await.ok()?;
     let index = cluster.layout()?.placement(seat.partition)?.voters().position(|node| node == holder)?;
     let (entry, incarnation) = (answer.entry()?, *incarnations.get(index)?);

@@ -12,6 +12,7 @@ use std::{
     time::{Duration, Instant},
 };
 
+use cobble_host::net::{Path, Pressure};
 use cobble_model::NodeId;
 
 use super::{Alarm, Engine};
@@ -19,7 +20,7 @@ use crate::{
     Cap, Traffic,
     outbox::{Outbox, Route},
     session::LineState,
-    wire::{Frame, HEADERS},
+    wire::{Frame, HEADERS, SessionId},
 };
 
 /// At this loss, one call in fifty would lose one of its four packets. Loss is averaged over about so many packets,
@@ -38,6 +39,9 @@ const MAX_BACKLOG: Duration = Duration::from_secs(2);
 pub struct Line {
     loss: f64,
     packets: f64,
+    pub pressure: Pressure,
+    /// The sessions that have measured something since [`Engine::measure`].
+    pub heard: foldhash::HashSet<SessionId>,
     sending: Meter,
     receiving: Meter,
     /// The other nodes of this site, and where their packets come from. Traffic with them is not on the line.
@@ -83,7 +87,12 @@ impl Line {
         let excess = |meter: &Meter| {
             if self.is_capped(route) { meter.backlog(now).saturating_sub(ALLOWANCE) } else { Duration::ZERO }
         };
-        LineState { lossy: self.loss > LOSSY, sending: excess(&self.sending), receiving: excess(&self.receiving) }
+        LineState {
+            lossy: self.loss > LOSSY,
+            pressure: self.pressure,
+            sending: excess(&self.sending),
+            receiving: excess(&self.receiving),
+        }
     }
 
     pub fn on_report(&mut self, now: Instant, from: NodeId, used: Traffic) {
@@ -100,6 +109,15 @@ impl Line {
 }
 
 impl Engine {
+    pub fn measure(&mut self, own: Pressure) -> Vec<(NodeId, Path)> {
+        self.line.pressure = own;
+        let take = |id| {
+            let session = &mut self.sessions.get_mut(&id)?.session;
+            Some((session.peer, std::mem::take(&mut session.link.path)))
+        };
+        self.line.heard.drain().filter_map(take).collect()
+    }
+
     pub fn set_cap(&mut self, cap: Cap, neighbours: Vec<NodeId>) {
         (self.line.sending.bytes_per_second, self.line.receiving.bytes_per_second) = (cap.send, cap.receive);
         let slots = neighbours.iter().filter_map(|id| self.peers.get(id)).flat_map(|peer| self.slots_of(peer));

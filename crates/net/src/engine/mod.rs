@@ -161,17 +161,25 @@ impl Engine {
         self.sessions.get(&SessionId::at_start_of(packet)?).map(|slot| slot.session.peer)
     }
 
-    /// `member` is what the service says of [`Engine::sender_of`] the packet.
-    pub fn receive(&mut self, now: Instant, route: Route, packet: &[u8], member: bool, out: &mut Outbox) {
+    /// The packet came by a route, and then waited in the socket. `member` is what the service says of
+    /// [`Engine::sender_of`] it.
+    pub fn receive(&mut self, now: Instant, came: (Route, Duration), packet: &[u8], member: bool, out: &mut Outbox) {
         let suspect = SessionId::at_start_of(packet);
-        self.contain(now, suspect, out, |engine, out| engine.on_packet(now, route, packet, member, out));
+        self.contain(now, suspect, out, |engine, out| engine.on_packet(now, came, packet, member, out));
     }
 
-    fn on_packet(&mut self, now: Instant, route: Route, packet: &[u8], member: bool, out: &mut Outbox) {
+    fn on_packet(
+        &mut self,
+        now: Instant,
+        (route, waited): (Route, Duration),
+        packet: &[u8],
+        member: bool,
+        out: &mut Outbox,
+    ) {
         self.meter_received(now, route, packet);
         match Packet::parse(packet) {
             Some(Packet::Sealed { to, counter, sealed }) => {
-                self.on_sealed(now, route, (to, counter, sealed), member, out)
+                self.on_sealed(now, (route, waited), (to, counter, sealed), member, out)
             }
             Some(Packet::Hello { version, from, cookie, noise }) => {
                 self.on_hello(now, route, (version, from, cookie, noise), out)
@@ -224,7 +232,7 @@ impl Engine {
     fn on_sealed(
         &mut self,
         now: Instant,
-        route: Route,
+        (route, waited): (Route, Duration),
         (id, counter, sealed): (SessionId, u32, &[u8]),
         member: bool,
         out: &mut Outbox,
@@ -241,7 +249,7 @@ impl Engine {
             return;
         }
         let newest = session.link.cipher.newest();
-        let Some((frame, payload)) = session.link.open(now, counter, sealed, plain) else { return };
+        let Some((frame, payload)) = session.link.open(now, waited, counter, sealed, plain) else { return };
         // The peer's address may have changed. A stranger stays where its handshake proved it to be, or it could have
         // answers sent to anybody.
         if counter == session.link.cipher.newest() && trusted {
@@ -255,8 +263,11 @@ impl Engine {
             return self.settle(now, id, out);
         }
         let missed = if counter < newest { -1.0 } else { (counter - newest).saturating_sub(1).min(MAX_MISSED).into() };
-        if session.link.note_loss(missed) && member {
+        if session.link.note_loss(missed, now - session.heard) && member {
             self.line.note_loss(missed);
+        }
+        if member {
+            self.line.heard.insert(id);
         }
         (session.member, session.link.line) = (member, self.line.state(now, route));
         let was_in_doubt = session.health() != Health::Answering;
@@ -331,6 +342,7 @@ impl Engine {
         act: impl FnOnce(&mut Session, &mut Outbox),
     ) {
         if let Some(slot) = self.sessions.get_mut(&id) {
+            slot.session.link.line.pressure = self.line.pressure;
             act(&mut slot.session, out);
             self.settle(now, id, out);
         }
@@ -420,6 +432,7 @@ impl Engine {
     fn end_session(&mut self, now: Instant, id: SessionId, cause: &str, out: &mut Outbox) {
         let Some(mut slot) = self.sessions.remove(&id) else { return };
         self.alarms.set(Alarm::Session(id), &mut slot.alarm, None);
+        self.line.heard.remove(&id);
         slot.session.fail_calls(now, cause, out);
         if slot.unproven.is_some() {
             self.welcomed.remove(&slot.session.link.remote);

@@ -182,7 +182,7 @@ impl World {
     pub fn receive(&mut self, node: usize, route: Route, packet: &[u8]) {
         let sender = self.nodes[node].engine.sender_of(packet);
         let member = self.nodes.iter().any(|other| other.member && Some(other.engine.id) == sender);
-        self.act(node, |engine, now, out| engine.receive(now, route, packet, member, out));
+        self.act(node, |engine, now, out| engine.receive(now, (route, Duration::ZERO), packet, member, out));
     }
 
     /// Handles the next packet or alarm, unless it comes after `until`.

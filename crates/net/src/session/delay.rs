@@ -4,6 +4,7 @@
 //! difference on its next packet. A difference is the one-way delay plus the offset between the clocks. So the two
 //! directions' differences add up to the round trip, free of any time spent serving, and one direction's difference
 //! less its minimum, the **base**, is the time spent in queues on the way there, whatever is queued on the way back.
+//! A packet is timed when it reaches the machine, so a node that is short of CPU is not taken for a full line.
 
 use std::{
     collections::VecDeque,
@@ -26,7 +27,8 @@ const DRIFT_PER_TICK: Duration = Duration::from_millis(1250);
 const BASE_PERIOD: Duration = Duration::from_secs(1);
 
 /// When this many periods in a row have the same minimum, within [`STEADY_TICKS`], that is the path's own delay. A
-/// route that has become longer is thus not mistaken for a queue for minutes.
+/// route that has become longer is thus not mistaken for a queue for minutes. A queue that is full is as steady, but
+/// loses packets.
 const STEADY_PERIODS: usize = 4;
 const STEADY_TICKS: i64 = 8;
 
@@ -43,7 +45,13 @@ pub struct Delay {
     echoed: bool,
     smooth: Option<Duration>,
     variation: Duration,
-    /// The peer's first echo, to which the others are relative so that they do not wrap.
+    outward: OneWay,
+    inward: OneWay,
+}
+
+/// The differences of one direction.
+struct OneWay {
+    /// The first, to which the others are relative so that they do not wrap.
     origin: Option<u16>,
     /// Of the latest periods.
     minima: VecDeque<(Instant, i64)>,
@@ -61,11 +69,8 @@ impl Delay {
             echoed: false,
             smooth: None,
             variation: Duration::ZERO,
-            origin: None,
-            minima: VecDeque::new(),
-            base: 0,
-            base_at: now,
-            latest: VecDeque::new(),
+            outward: OneWay::new(now),
+            inward: OneWay::new(now),
         }
     }
 
@@ -80,7 +85,11 @@ impl Delay {
 
     /// The time that packets now spend in queues on their way to the peer.
     pub fn queue(&self) -> Duration {
-        TICK * self.latest.iter().min().map_or(0, |least| (least - self.base).max(0) as u32)
+        self.outward.queue()
+    }
+
+    pub fn inward_queue(&self) -> Duration {
+        self.inward.queue()
     }
 
     pub fn stamp(&mut self, now: Instant) -> Stamps {
@@ -89,8 +98,16 @@ impl Delay {
         (u32::from(self.ticks(now)) << 16 | u32::from(echo)).to_be_bytes()
     }
 
-    pub fn observe(&mut self, now: Instant, [time @ .., echo_high, echo_low]: Stamps) {
-        let difference = self.ticks(now).wrapping_sub(u16::from_be_bytes(time));
+    /// Takes a packet that has `waited` in the socket. Returns the time in queues of the one that it echoes, and its own.
+    pub fn observe(
+        &mut self,
+        now: Instant,
+        waited: Duration,
+        [time @ .., echo_high, echo_low]: Stamps,
+        is_losing: bool,
+    ) -> (Option<Duration>, Duration) {
+        let arrived = self.ticks(now).wrapping_sub((waited.as_micros() / TICK.as_micros()) as u16);
+        let difference = arrived.wrapping_sub(u16::from_be_bytes(time));
         let least = match self.echo {
             Some((least, at)) if !self.echoed && now - at < ECHO_LIFE && between(least, difference) > 0 => least,
             _ => difference,
@@ -98,10 +115,11 @@ impl Delay {
         (self.echo, self.echoed) = (Some((least, now)), false);
 
         let echo = u16::from_be_bytes([echo_high, echo_low]);
-        if echo != 0 {
+        let outward = (echo != 0).then(|| {
             self.sample_round_trip(TICK * (difference.wrapping_add(echo) as i16).max(1) as u32);
-            self.sample_one_way(now, echo);
-        }
+            self.outward.sample(now, echo, is_losing)
+        });
+        (outward, self.inward.sample(now, difference, is_losing))
     }
 
     pub fn sample_round_trip(&mut self, sample: Duration) {
@@ -110,14 +128,33 @@ impl Delay {
         self.smooth = Some((smooth * 7 + sample) / 8);
     }
 
-    fn sample_one_way(&mut self, now: Instant, echo: u16) {
+    fn ticks(&self, now: Instant) -> u16 {
+        ((now - self.epoch).as_micros() as u64 / TICK.as_micros() as u64) as u16
+    }
+}
+
+impl OneWay {
+    fn new(now: Instant) -> Self {
+        Self { origin: None, minima: VecDeque::new(), base: 0, base_at: now, latest: VecDeque::new() }
+    }
+
+    fn above_base(&self, sample: i64) -> Duration {
+        TICK * (sample - self.base).max(0) as u32
+    }
+
+    fn queue(&self) -> Duration {
+        self.latest.iter().min().map_or(Duration::ZERO, |&least| self.above_base(least))
+    }
+
+    /// Returns this packet's time in queues.
+    fn sample(&mut self, now: Instant, difference: u16, is_losing: bool) -> Duration {
         // Following the base keeps the samples near zero however far the clocks drift apart.
-        let origin = self.origin.get_or_insert(echo).wrapping_add(self.base as u16);
-        let sample = self.base + between(origin, echo);
+        let origin = self.origin.get_or_insert(difference).wrapping_add(self.base as u16);
+        let sample = self.base + between(origin, difference);
         match self.minima.back_mut() {
             Some((since, least)) if now - *since < BASE_PERIOD => *least = sample.min(*least),
             _ => {
-                self.let_the_base_rise(now);
+                self.let_the_base_rise(now, is_losing);
                 self.latest.clear();
                 self.minima.push_back((now, sample));
             }
@@ -125,23 +162,20 @@ impl Delay {
         self.base = sample.min(self.base);
         self.latest.truncate(QUEUE_SAMPLES - 1);
         self.latest.push_front(sample);
+        self.above_base(sample)
     }
 
-    fn let_the_base_rise(&mut self, now: Instant) {
+    fn let_the_base_rise(&mut self, now: Instant, is_losing: bool) {
         let drift = (now - self.base_at).div_duration_f64(DRIFT_PER_TICK) as u32;
         (self.base, self.base_at) = (self.base + i64::from(drift), self.base_at + DRIFT_PER_TICK * drift);
         if self.minima.len() == STEADY_PERIODS {
             let minima = || self.minima.iter().map(|(_, least)| *least);
             let lowest = minima().min().unwrap_or(self.base);
-            if minima().all(|least| least - lowest <= STEADY_TICKS) {
+            if !is_losing && minima().all(|least| least - lowest <= STEADY_TICKS) {
                 self.base = lowest;
             }
             self.minima.pop_front();
         }
-    }
-
-    fn ticks(&self, now: Instant) -> u16 {
-        ((now - self.epoch).as_micros() as u64 / TICK.as_micros() as u64) as u16
     }
 }
 
@@ -159,7 +193,7 @@ mod tests {
         let (mut delay, mut echo) = (Delay::new(now), 1u16);
         for _ in 0..200_000 {
             echo = echo.wrapping_sub(32_000);
-            delay.observe(now, u32::from(echo).to_be_bytes());
+            delay.observe(now, Duration::ZERO, u32::from(echo).to_be_bytes(), false);
         }
         assert_eq!(delay.queue(), Duration::ZERO);
     }

@@ -2,24 +2,32 @@
 
 use std::time::{Duration, Instant};
 
-use cobble_host::Class;
+use cobble_host::{
+    Class,
+    net::{Path, Pressure},
+};
 
 use super::{delay::Delay, message::Message};
 use crate::{
     Traffic,
     crypto::Cipher,
     outbox::{Outbox, Route},
-    wire::{CLASSES, CallId, Frame, HEADERS, MAX_PACKET, SessionId, calls_of},
+    wire::{CLASSES, CallId, Frame, HEADERS, MAX_PACKET, Notice, SessionId, calls_of},
 };
 
 /// A link that loses more than this, over about so many packets, is overloaded. Parity would only add to that.
 const CHOKED: f64 = 0.08;
 const LOSS_PACKETS: f64 = 64.0;
+/// Behind a longer queue than this, loss is taken for overflow too.
+const OVERFLOWING: Duration = Duration::from_millis(40);
+/// Packets that went missing in a longer silence were probably lost in a cut, which says nothing about the line's load.
+const CUT: Duration = Duration::from_secs(2);
 
 /// What a session needs to know about its own site's line.
 #[derive(Clone, Copy, Default)]
 pub struct LineState {
     pub lossy: bool,
+    pub pressure: Pressure,
     /// By how much the site is over its caps.
     pub sending: Duration,
     pub receiving: Duration,
@@ -37,8 +45,12 @@ pub struct Link {
     /// Since when the peer has owed a packet.
     pub awaited: Option<Instant>,
     pub line: LineState,
+    /// Since it was last taken.
+    pub path: Path,
     peer_is_lossy: bool,
     loss: f64,
+    /// The peer's packets that went missing since the last one to it.
+    untold_losses: u8,
 }
 
 impl Link {
@@ -54,27 +66,44 @@ impl Link {
             line: LineState::default(),
             peer_is_lossy: false,
             loss: 0.0,
+            path: Path::default(),
+            untold_losses: 0,
         }
     }
 
-    /// Counts packets that were lost, and returns whether they are few enough to be noise on a line.
-    pub fn note_loss(&mut self, missed: f64) -> bool {
+    /// Counts the packets that were lost in the `silence` before this one, and returns whether that is noise on a line.
+    pub fn note_loss(&mut self, missed: f64, silence: Duration) -> bool {
         self.loss += (missed - self.loss) / LOSS_PACKETS;
-        self.loss < CHOKED
+        let lost = if silence < CUT { missed as u8 } else { 0 };
+        self.untold_losses = self.untold_losses.saturating_add(lost);
+        let inward = &mut self.path.inward;
+        inward.lost = inward.lost.saturating_add(lost.into());
+        inward.packets = inward.packets.saturating_add(1 + u32::from(lost));
+        silence < CUT && !self.is_overloaded() && self.line.pressure.down <= Pressure::BUSY
+    }
+
+    fn is_overloaded(&self) -> bool {
+        self.loss >= CHOKED || self.delay.queue().max(self.delay.inward_queue()) > OVERFLOWING
     }
 
     pub fn open<'a>(
         &mut self,
         now: Instant,
+        waited: Duration,
         counter: u32,
         sealed: &[u8],
         plain: &'a mut [u8; MAX_PACKET],
     ) -> Option<(Frame, &'a [u8])> {
         let (stamps, rest) = self.cipher.open(counter, sealed, plain)?.split_first_chunk()?;
-        self.delay.observe(now, *stamps);
+        let is_losing = self.line.lossy || self.peer_is_lossy || self.loss > 1.0 / LOSS_PACKETS / 2.0;
+        let (outward, inward) = self.delay.observe(now, waited, *stamps, is_losing);
+        self.path.inward.note_queue(inward);
+        outward.inspect(|&queue| self.path.outward.note_queue(queue));
         self.traffic.received += HEADERS + (size_of::<SessionId>() + size_of_val(&counter) + sealed.len()) as u64;
-        let ((lossy, frame), payload) = postcard::take_from_bytes(rest).ok()?;
-        self.peer_is_lossy = lossy;
+        let ((notice, frame), payload) = postcard::take_from_bytes(rest).ok()?;
+        let Notice { lossy, lost, pressure } = Notice::from_bytes(notice);
+        (self.peer_is_lossy, self.path.pressure) = (lossy, pressure);
+        self.path.outward.lost = self.path.outward.lost.saturating_add(lost.into());
         Some((frame, payload))
     }
 }
@@ -94,13 +123,16 @@ impl Sender<'_> {
     pub fn send_with(&mut self, frame: Frame, payload: &[u8]) {
         let link = &mut *self.link;
         let (stamps, mut plain) = (link.delay.stamp(self.now), [0; MAX_PACKET]);
-        let Ok(head) = postcard::to_slice(&(stamps, link.line.lossy, frame), &mut plain).map(|head| head.len()) else {
+        let lost = std::mem::take(&mut link.untold_losses);
+        let notice = Notice { lossy: link.line.lossy, lost, pressure: link.line.pressure }.to_bytes();
+        let Ok(head) = postcard::to_slice(&(stamps, notice, frame), &mut plain).map(|head| head.len()) else {
             return;
         };
         let Some(place) = plain.get_mut(head..head + payload.len()) else { return };
         place.copy_from_slice(payload);
         let plain = &plain[..head + payload.len()];
         let len = self.out.send(link.route, |buffer| link.cipher.seal(link.remote, plain, buffer));
+        link.path.outward.packets = link.path.outward.packets.saturating_add(1);
         link.traffic.sent += HEADERS + len as u64;
     }
 
@@ -111,7 +143,7 @@ impl Sender<'_> {
     /// Where either end's line loses packets, a parity saves the round trip that a loss would cost a member.
     pub fn send_short(&mut self, message: &Message) {
         self.send_pieces(message, u16::MAX);
-        let lossy = (self.link.line.lossy || self.link.peer_is_lossy) && self.link.loss < CHOKED;
+        let lossy = (self.link.line.lossy || self.link.peer_is_lossy) && !self.link.is_overloaded();
         if lossy && message.class == Class::Request {
             self.send_with(
                 message.frame(message.pieces(), self.link.floors[message.class as usize]),

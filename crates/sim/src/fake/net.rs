@@ -15,7 +15,7 @@ use std::{
 use bytes::Bytes;
 use cobble_host::{
     Class, NetError, Service, Transport,
-    net::{MAX_MESSAGE, MAX_STRANGER_MESSAGE},
+    net::{Leg, MAX_MESSAGE, MAX_STRANGER_MESSAGE, Path, Pressure},
 };
 use cobble_model::{NodeId, Zone};
 use futures::future::BoxFuture;
@@ -39,6 +39,8 @@ const STRAGGLER_MILLIS: RangeInclusive<u64> = 0..=3_000;
 const GIVE_UP_MILLIS: RangeInclusive<u64> = 5_000..=30_000;
 /// A choked line refuses a call when its class already has this much waiting.
 const MAX_QUEUE: Duration = Duration::from_secs(10);
+/// For this long, a route that has become longer is measured as a queue.
+const NEW_ROUTE: Duration = Duration::from_secs(20);
 
 /// Requests and replies, without any headers.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -51,6 +53,9 @@ struct Endpoint {
     zone: Zone,
     process: Arc<Process>,
     service: Option<Arc<dyn Service>>,
+    pressure: Pressure,
+    /// Since they were last taken.
+    paths: BTreeMap<NodeId, Path>,
 }
 
 /// One direction of a choked site's line, for one class.
@@ -60,6 +65,8 @@ type Queue = (Zone, bool, Class);
 struct State {
     endpoints: BTreeMap<NodeId, Endpoint>,
     round_trips: BTreeMap<(Zone, Zone), Duration>,
+    /// What a round trip was before it was last set, and when that was.
+    former_round_trips: BTreeMap<(Zone, Zone), (Duration, Instant)>,
     /// Each from a sender to a receiver.
     cuts: BTreeSet<(NodeId, NodeId)>,
     bytes_per_second: BTreeMap<Zone, u64>,
@@ -92,7 +99,10 @@ impl Network {
 
     /// Plugs a process in, in place of any earlier one with this id.
     pub fn attach(self: &Arc<Self>, id: NodeId, zone: Zone, process: Arc<Process>) -> Arc<dyn Transport> {
-        self.state.lock().endpoints.insert(id, Endpoint { zone, process, service: None });
+        self.state.lock().endpoints.insert(
+            id,
+            Endpoint { zone, process, service: None, pressure: Pressure::default(), paths: BTreeMap::new() },
+        );
         self.mended.notify_waiters();
         Arc::new(Socket { network: self.clone(), id })
     }
@@ -156,7 +166,11 @@ impl Network {
 
     /// Replaces the round trip that would be drawn for these two sites.
     pub fn set_round_trip(&self, a: &Zone, b: &Zone, round_trip: Duration) {
-        self.state.lock().round_trips.insert(ordered(a.clone(), b.clone()), round_trip);
+        let (mut state, pair) = (self.state.lock(), ordered(a.clone(), b.clone()));
+        if let Some(former) = state.round_trips.insert(pair.clone(), round_trip).filter(|&former| former != round_trip)
+        {
+            state.former_round_trips.insert(pair, (former, Instant::now()));
+        }
     }
 
     /// Stops these messages at the receiver's door, until the trap is released.
@@ -197,25 +211,32 @@ impl Network {
         self.state.lock().digest.finish()
     }
 
-    /// Accounts for a message, and says how long it will take.
-    fn send(&self, message: Message, bytes: &[u8]) -> Result<Duration, NetError> {
+    /// Accounts for a message, and says how long it will take, and what it meets on its way.
+    fn send(&self, message: Message, bytes: &[u8]) -> Result<(Duration, Leg), NetError> {
         assert!(bytes.len() <= MAX_MESSAGE, "a {} of {} bytes is too large to send", message.name, bytes.len());
         let state = &mut *self.state.lock();
         let (sender, receiver) = message.ends();
         let zone_of = |node| state.endpoints.get(&node).map(|endpoint| endpoint.zone.clone());
         let (from, to) = zone_of(sender).zip(zone_of(receiver)).ok_or_else(|| unreachable("no such node"))?;
 
-        let mut time = LAN_ROUND_TRIP / 2;
+        let (mut time, mut queued, mut lost) = (LAN_ROUND_TRIP / 2, Duration::ZERO, 0);
         if from != to {
             let drawn = || self.dice.millis(WAN_ROUND_TRIP_MILLIS);
             let round_trip = *state.round_trips.entry(ordered(from.clone(), to.clone())).or_insert_with(drawn);
             time = round_trip.mul_f64(self.dice.within(0.5..=0.55));
             while self.dice.chance(state.packet_loss) {
-                time += round_trip;
+                (time, lost) = (time + round_trip, lost + 1);
+            }
+            let former = state.former_round_trips.get(&ordered(from.clone(), to.clone()));
+            if let Some((former, _)) = former.filter(|(_, changed)| changed.elapsed() < NEW_ROUTE) {
+                queued = round_trip.saturating_sub(*former) / 2;
             }
             for queue in [(from.clone(), true, message.class), (to.clone(), false, message.class)] {
                 let Some(&rate) = state.bytes_per_second.get(&queue.0) else { continue };
                 let now = Instant::now();
+                // The real transport keeps long messages out of the line's queue.
+                let of_requests = state.busy_until.get(&(queue.0.clone(), queue.1, Class::Request));
+                queued += of_requests.map_or(Duration::ZERO, |&until| until - now);
                 let busy_until = state.busy_until.entry(queue).or_insert(now);
                 if *busy_until > now + MAX_QUEUE && !message.is_reply {
                     return Err(NetError::Congested);
@@ -231,7 +252,20 @@ impl Network {
         let traffic = state.traffic.entry((from, to, message.name)).or_default();
         traffic.messages += 1;
         traffic.bytes += bytes.len() as u64;
-        Ok(time)
+        Ok((time, Leg { queue: Some(queued), packets: 1 + lost, lost }))
+    }
+
+    /// Notes what a message that has arrived shows: its own way, and for a reply that of its request.
+    fn note_arrival(&self, message: Message, inward: Leg, outward: Leg) {
+        let ((sender, receiver), mut state) = (message.ends(), self.state.lock());
+        let pressure = state.endpoints[&sender].pressure;
+        let Some(endpoint) = state.endpoints.get_mut(&receiver) else { return };
+        let path = endpoint.paths.entry(sender).or_default();
+        path.pressure = pressure;
+        for (sum, leg) in [(&mut path.inward, inward), (&mut path.outward, outward)] {
+            leg.queue.inspect(|&queue| sum.note_queue(queue));
+            (sum.packets, sum.lost) = (sum.packets + leg.packets, sum.lost + leg.lost);
+        }
     }
 
     /// Resolves when the message is at its receiver's door.
@@ -262,13 +296,17 @@ impl Network {
     }
 
     async fn exchange(&self, message: Message, request: Bytes) -> Result<Bytes, NetError> {
-        self.travel(message, self.send(message, &request)?).await?;
+        let (time, there) = self.send(message, &request)?;
+        self.travel(message, time).await?;
+        self.note_arrival(message, there, Leg::default());
         let Some(reply) = self.answer(message, request).await else {
             self.miss(message.callee).await;
             return Err(unreachable("the node is down"));
         };
         let message = Message { is_reply: true, ..message };
-        self.travel(message, self.send(message, reply.as_deref().unwrap_or_default())?).await?;
+        let (time, back) = self.send(message, reply.as_deref().unwrap_or_default())?;
+        self.travel(message, time).await?;
+        self.note_arrival(message, back, there);
         reply.ok_or_else(|| unreachable("the request was dropped"))
     }
 
@@ -330,6 +368,13 @@ impl Transport for Socket {
     fn introduce(&self, _: NodeId, _: &[String]) {}
 
     fn keep_warm(&self, _: NodeId) {}
+
+    fn measure(&self, own: Pressure) -> Vec<(NodeId, Path)> {
+        let mut state = self.network.state.lock();
+        let Some(endpoint) = state.endpoints.get_mut(&self.id) else { return Vec::new() };
+        endpoint.pressure = own;
+        std::mem::take(&mut endpoint.paths).into_iter().collect()
+    }
 
     fn addresses(&self) -> Vec<String> {
         vec![format!("{:?}:1", self.id)]

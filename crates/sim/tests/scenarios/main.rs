@@ -16,6 +16,7 @@ mod forgetting;
 mod gossip;
 mod housekeeping;
 mod joins;
+mod lines;
 mod listings;
 mod moves;
 mod moving_blocks;

@@ -74,9 +74,6 @@ struct ZoneHealth {
     track: Track,
     /// The share of its latest calls that were late.
     lateness: f32,
-    /// What its last two calls spent in queues, without end for one that was late.
-    queues: [Duration; 2],
-    timed_at: Option<Instant>,
     /// The nodes that a node of that zone last said were away.
     reported_away: BTreeSet<NodeId>,
 }
@@ -90,6 +87,7 @@ struct Tracks {
     last_refusal: Option<Instant>,
     /// In rounds.
     hedge_credit: u32,
+    is_line_full: bool,
 }
 
 const OWN_ZONE: usize = 0;
@@ -152,8 +150,6 @@ impl Tracks {
                 name: name.clone(),
                 track: Track::default(),
                 lateness: 0.0,
-                queues: Default::default(),
-                timed_at: None,
                 reported_away: BTreeSet::new(),
             });
             self.zones.len() - 1
@@ -165,8 +161,13 @@ pub(crate) struct Health(Mutex<Tracks>);
 
 impl Health {
     pub(crate) fn new(own_zone: Zone) -> Self {
-        let mut tracks =
-            Tracks { zones: Vec::new(), nodes: HashMap::default(), last_refusal: None, hedge_credit: MAX_HEDGE_CREDIT };
+        let mut tracks = Tracks {
+            zones: Vec::new(),
+            nodes: HashMap::default(),
+            last_refusal: None,
+            hedge_credit: MAX_HEDGE_CREDIT,
+            is_line_full: false,
+        };
         tracks.zone_index(&own_zone);
         Self(Mutex::new(tracks))
     }
@@ -214,9 +215,7 @@ impl Health {
             if let Some(sample) = round_trip {
                 let known = peer.zone.track.pace.map(|_| peer.pace());
                 peer.node.pace = Some(Pace::after(known, sample, peer.now));
-                let pace = Pace::after(peer.zone.track.pace, sample, peer.now);
-                peer.zone.track.pace = Some(pace);
-                peer.zone.note_queue(sample.saturating_sub(pace.least), peer.now);
+                peer.zone.track.pace = Some(Pace::after(peer.zone.track.pace, sample, peer.now));
             }
             peer.zone.note_answered_call();
             peer.node.answered(peer.now);
@@ -230,7 +229,6 @@ impl Health {
             // A node that stays down says nothing about its zone's line.
             if !std::mem::replace(&mut peer.node.suspect, true) {
                 peer.zone.note_late_call();
-                peer.zone.note_queue(Duration::MAX, peer.now);
             }
             let silence = peer.zone.track.unanswered_since.map(|since| peer.now - since);
             let zone_is_late = silence.is_some_and(|silence| silence >= peer.pace().smooth);
@@ -364,10 +362,11 @@ async fn a_zone_that_is_away_gets_two_trips_unless_the_own_line_is_full() {
     }
     health.asking(silent, Instant::now());
     tokio::time::advance(AWAY_AFTER * 2).await;
-    let patience_after = |round_trip| {
-        nodes[1..].iter().cycle().take(4).for_each(|&node| health.answered(node, Some(round_trip)));
+    let patience_after = |is_line_full| {
+        nodes[1..].iter().cycle().take(4).for_each(|&node| health.answered(node, Some(trip)));
+        health.note_own_line(is_line_full);
         health.patience(silent, Instant::now()) - Instant::now()
     };
-    assert!(patience_after(trip) < SECOND_CHANCE);
-    assert_eq!(patience_after(trip + line::FULL_LINE * 2), AWAY_AFTER);
+    assert!(patience_after(false) < SECOND_CHANCE);
+    assert_eq!(patience_after(true), AWAY_AFTER);
 }

@@ -63,7 +63,7 @@ fn a_small_call_is_two_packets_and_one_round_trip() {
     world.sent.clear();
     assert_eq!(world.call(0, 1).unwrap(), ROUND_TRIP);
     world.run(60 * SECOND);
-    assert_eq!(world.sent.iter().map(|(_, packet)| packet.len() - 100).collect::<Vec<_>>(), [34, 33]);
+    assert_eq!(world.sent.iter().map(|(_, packet)| packet.len() - 100).collect::<Vec<_>>(), [35, 34]);
 }
 
 #[test]

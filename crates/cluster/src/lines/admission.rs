@@ -1,0 +1,177 @@
+//! Refusing what this site's line cannot carry, early, so that the rest gets through.
+//!
+//! A small request leaves at once and has no window, so a line that is offered too many drops packets of all of them.
+//! While the line overflows, each node therefore lowers a limit on its members' requests in progress. A request over
+//! the limit waits briefly for a permit, and is then refused. The limit grows back ever faster once the queue has gone.
+
+use std::time::Duration;
+
+use cobble_model::probe::{reached, rule};
+use parking_lot::Mutex;
+use tokio::{
+    sync::Notify,
+    time::{Instant, sleep, sleep_until, timeout},
+};
+
+use super::Reading;
+use crate::{Error, Result};
+
+/// So many about fill 2 Mbit/s. If the line overflows with fewer, small requests are not what fills it.
+const LEAST_IN_SITE: f64 = 48.0;
+const LEAST_ON_NODE: f64 = 4.0;
+/// From here up it is no limit at all.
+const MOST: f64 = 4096.0;
+/// A line that has just begun to overflow gets this many ticks, in which third copies and repair give way first.
+const GRACE_TICKS: u32 = 10;
+const CUT: f64 = 0.85;
+const DEEP_CUT: f64 = 0.5;
+/// The longest round trip, behind a full queue: by then the last cut shows.
+const BETWEEN_CUTS: Duration = Duration::from_millis(400);
+/// In a tick, times the number of ticks in a row with a short queue.
+const GROWTH: f64 = 0.01;
+/// A burst is waited out. While requests are being refused, waiting for long would only delay the refusal.
+const PATIENCE: Duration = Duration::from_millis(1200);
+const SHORT_PATIENCE: Duration = Duration::from_millis(200);
+/// A request that was let in before the limit fell is given up at this age, while far too many are still in progress.
+const LONGEST_IN_EXCESS: Duration = Duration::from_millis(1500);
+const LOOK_EVERY: Duration = Duration::from_millis(50);
+
+#[derive(Default)]
+pub(super) struct Admission {
+    state: Mutex<State>,
+    /// Requests wait here in order of arrival, and the first of them for `freed`.
+    queue: tokio::sync::Mutex<()>,
+    freed: Notify,
+}
+
+#[derive(Default)]
+struct State {
+    limit: Option<f64>,
+    in_progress: usize,
+    last_cut: Option<Instant>,
+    calm_ticks: u32,
+    /// Ticks of overflow since the last calm one.
+    full_ticks: u32,
+    /// Of a small request.
+    last_refusal: Option<Instant>,
+}
+
+impl State {
+    fn has_room(&self) -> bool {
+        self.limit.is_none_or(|limit| (self.in_progress as f64) < limit.round())
+    }
+
+    /// A line that is only lossy overflows too, so requests are given up only where others are being turned away.
+    fn is_in_excess(&self) -> bool {
+        self.calm_ticks == 0
+            && self.limit.is_some_and(|limit| self.in_progress as f64 > limit * 2.0)
+            && self.is_refusing()
+    }
+
+    fn is_refusing(&self) -> bool {
+        self.last_refusal.is_some_and(|at| at.elapsed() < PATIENCE)
+    }
+}
+
+/// Leave for one request to use the line, until it is dropped.
+struct Permit<'a>(&'a Admission);
+
+impl Drop for Permit<'_> {
+    fn drop(&mut self) {
+        self.0.state.lock().in_progress -= 1;
+        self.0.freed.notify_one();
+    }
+}
+
+impl Admission {
+    /// Takes both directions' readings, once in each tick.
+    pub(super) fn follow(&self, readings: [Reading; 2], nodes_in_site: usize) {
+        let state = &mut *self.state.lock();
+        let any = |test: fn(Reading) -> bool| readings.into_iter().any(test);
+        state.calm_ticks = if any(Reading::is_long) || any(Reading::overflows) { 0 } else { state.calm_ticks + 1 };
+        state.full_ticks = if state.calm_ticks > 0 { 0 } else { state.full_ticks + u32::from(any(Reading::overflows)) };
+        let is_past_grace = state.limit.is_some() || state.full_ticks > GRACE_TICKS || any(Reading::is_ruinous);
+        if !(any(Reading::overflows) && is_past_grace && rule("full_line_refuses")) {
+            let growth = 1.0 + GROWTH * f64::from(state.calm_ticks + 1);
+            state.limit = state.limit.map(|limit| limit * growth).filter(|&limit| limit < MOST);
+            self.freed.notify_one();
+        } else if state.last_cut.is_none_or(|at| at.elapsed() >= BETWEEN_CUTS) {
+            let used = state.limit.unwrap_or(MOST).min(state.in_progress as f64);
+            let least = LEAST_ON_NODE.max(LEAST_IN_SITE / nodes_in_site.max(1) as f64);
+            state.limit = Some((used * if any(Reading::is_ruinous) { DEEP_CUT } else { CUT }).max(least));
+            state.last_cut = Some(Instant::now());
+        }
+    }
+
+    pub(super) fn is_limiting(&self) -> bool {
+        self.state.lock().limit.is_some()
+    }
+
+    fn try_permit(&self) -> Option<Permit<'_>> {
+        let mut state = self.state.lock();
+        state.has_room().then(|| {
+            state.in_progress += 1;
+            Permit(self)
+        })
+    }
+
+    /// A permit, if there is one that nobody waits for.
+    fn spare_permit(&self) -> Option<Permit<'_>> {
+        let is_first = !self.is_limiting() || self.queue.try_lock().is_ok();
+        is_first.then(|| self.try_permit())?
+    }
+
+    pub(super) async fn small<T>(&self, request: impl Future<Output = Result<T>>) -> Result<T> {
+        let old_at = Instant::now() + LONGEST_IN_EXCESS;
+        let _permit = self.permit().await?;
+        let excess = async {
+            sleep_until(old_at).await;
+            while !(self.state.lock().is_in_excess() && rule("excess_requests_are_given_up")) {
+                sleep(LOOK_EVERY).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            outcome = request => outcome,
+            () = excess => Err(Error::Overloaded),
+        }
+    }
+
+    async fn permit(&self) -> Result<Permit<'_>> {
+        if let Some(permit) = self.spare_permit() {
+            return Ok(permit);
+        }
+        let in_turn = async {
+            let _first = self.queue.lock().await;
+            loop {
+                match self.try_permit() {
+                    Some(permit) => return permit,
+                    None => self.freed.notified().await,
+                }
+            }
+        };
+        let permit = Box::pin(self.within_patience(in_turn)).await;
+        permit.inspect_err(|_| self.state.lock().last_refusal = Some(Instant::now()))
+    }
+
+    /// Waits until no small request does. It holds no permit, since a transfer follows the queue by itself.
+    pub(super) async fn large(&self) -> Result<()> {
+        if self.spare_permit().is_some() {
+            return Ok(());
+        }
+        let last = async {
+            while self.spare_permit().is_none() {
+                sleep(LOOK_EVERY).await;
+            }
+        };
+        Box::pin(self.within_patience(last)).await
+    }
+
+    async fn within_patience<T>(&self, wait: impl Future<Output = T>) -> Result<T> {
+        let patience = if self.state.lock().is_refusing() { SHORT_PATIENCE } else { PATIENCE };
+        timeout(patience, wait).await.map_err(|_| {
+            reached("refused_for_a_full_line");
+            Error::Overloaded
+        })
+    }
+}

@@ -1,0 +1,60 @@
+//! The pressure on one direction of a line: it rises fast while the line's queue is long, and falls slowly.
+//!
+//! The lower levels only send bodies other ways, which is free, so a short queue is enough to raise them. Each of the
+//! upper levels leaves a tenth of the third copies to repair. The nodes of a site see the same queue, and so agree.
+
+use std::time::Duration;
+
+use cobble_host::net::Pressure;
+
+use super::gauge::LONG_QUEUE;
+
+/// The highest level at which every third copy is sent.
+const STEERING: f64 = Pressure::BUSY as f64;
+const MOST: f64 = Pressure::MOST as f64;
+/// More than jitter. A thin line has it when it is about two thirds full.
+const SHORT_QUEUE: Duration = Duration::from_millis(4);
+
+/// In levels a second. Third copies are about a quarter of a line's load, so they come back at a fiftieth of it a second.
+const FAST_RISE: f64 = 10.0;
+const SLOW_RISE: f64 = 2.0;
+const FALL: f64 = 0.8;
+const SLOW_FALL: f64 = 0.3;
+
+#[derive(Clone, Copy, Default)]
+pub(super) struct Level(f64);
+
+impl Level {
+    pub(super) fn follow(&mut self, queue: Duration, elapsed: Duration) {
+        let by = |rate: f64| self.0 + rate * elapsed.as_secs_f64();
+        self.0 = match queue {
+            _ if queue > LONG_QUEUE => by(FAST_RISE * queue.div_duration_f64(LONG_QUEUE).min(2.0)).min(MOST),
+            _ if self.0 > STEERING => by(if queue > SHORT_QUEUE { -SLOW_FALL } else { -FALL }),
+            _ if queue > SHORT_QUEUE => by(SLOW_RISE).min(STEERING),
+            _ => by(-SLOW_FALL).max(0.0),
+        };
+    }
+
+    pub(super) fn announced(self) -> u8 {
+        self.0.round() as u8
+    }
+}
+
+/// The share of third copies that a line at this level takes.
+pub(super) fn room(level: u8) -> f64 {
+    ((MOST - f64::from(level)) / (MOST - STEERING)).clamp(0.0, 1.0)
+}
+
+#[test]
+fn only_a_long_queue_turns_third_copies_away_and_they_come_back_when_it_has_gone() {
+    let mut level = Level::default();
+    let mut after = |seconds, millis| {
+        (0..seconds * 10).for_each(|_| level.follow(Duration::from_millis(millis), Duration::from_millis(100)));
+        (level.announced(), room(level.announced()))
+    };
+    assert_eq!(after(60, 2), (0, 1.0));
+    assert_eq!(after(60, 25), (5, 1.0));
+    assert_eq!(after(1, 100), (15, 0.0));
+    assert_eq!(after(13, 0).1, 1.0);
+    assert_eq!(after(20, 0), (0, 1.0));
+}

@@ -1,0 +1,278 @@
+//! A site whose line is thin, or is offered more than it carries.
+
+use std::{sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use cobble_cluster::Error;
+use cobble_model::{Content, NodeId, probe};
+use cobble_objects::Bucket;
+use cobble_sim::{Calls, Failure, Setup, World, needs_rule};
+use futures::future::{join_all, try_join_all};
+use tokio::time::{Instant, sleep};
+
+const BODY: usize = 8000;
+/// Between the first site and any other, besides the queue.
+const ROUND_TRIP: Duration = Duration::from_millis(10);
+/// In a round trip. The short one only sends bodies other ways, and the long one turns third copies away too.
+const SHORT_QUEUE: Duration = Duration::from_millis(20);
+const LONG_QUEUE: Duration = Duration::from_millis(100);
+
+fn sites(zones: usize) -> Setup {
+    Setup { zones, partitions: 64, offers: true, ..Setup::default() }
+}
+
+fn noise(w: &World, size: usize) -> Bytes {
+    (0..size / 8).flat_map(|_| w.dice().within(0..=u64::MAX).to_le_bytes()).collect()
+}
+
+/// Uploads through the first site at a steady rate. Returns, for each, its wait and whether it was refused.
+async fn offer(w: &World, bucket: &Arc<Bucket>, size: usize, per_second: u32, seconds: u32) -> Vec<(Duration, bool)> {
+    let mut uploads = Vec::new();
+    for _ in 0..per_second * seconds {
+        let (bucket, key, body) = (bucket.clone(), w.dice().within(0..=u64::MAX).to_string(), noise(w, size));
+        uploads.push(w.as_member(w.site(0)[0], |objects| async move {
+            let began = Instant::now();
+            match objects.put(&bucket, &key, body).await {
+                Ok(_) => Ok((began.elapsed(), false)),
+                Err(cobble_objects::Error::Cluster(Error::Overloaded)) => Ok((began.elapsed(), true)),
+                Err(other) => Err(other),
+            }
+        }));
+        sleep(Duration::from_secs(1) / per_second).await;
+    }
+    join_all(uploads).await.into_iter().collect::<Result<_, Failure>>().unwrap()
+}
+
+fn refusals(outcomes: &[(Duration, bool)]) -> impl Iterator<Item = Duration> {
+    outcomes.iter().filter(|(_, was_refused)| *was_refused).map(|(wait, _)| *wait)
+}
+
+/// Puts `queue` on the first site's line, for long enough that everybody knows. Up to a long one, that site stays the
+/// nearest to every other.
+async fn press_first_site(w: &World, queue: Duration) {
+    let (zones, far) = (w.setup().zones, queue.clamp(SHORT_QUEUE, LONG_QUEUE) * 2);
+    for (a, b) in (0..zones).flat_map(|a| (0..a).map(move |b| (a, b))) {
+        w.net().set_round_trip(&w.zone(a), &w.zone(b), if b == 0 { ROUND_TRIP } else { far });
+    }
+    w.wait(30).await;
+    for other in 1..zones {
+        w.net().set_round_trip(&w.zone(0), &w.zone(other), ROUND_TRIP + queue);
+    }
+    for number in 0..60 {
+        let reads = try_join_all(w.nodes().into_iter().map(|node| w.get(node, &format!("absent{number}"))));
+        tokio::join!(reads, sleep(Duration::from_millis(120))).0.unwrap();
+    }
+}
+
+/// Names of keys that have a replica in the first site, or that have none.
+fn keys(w: &World, in_first_site: bool) -> impl Iterator<Item = String> {
+    let is_there = |key: &String| w.replicas(key).iter().any(|node| w.site(0).contains(node));
+    (0..).map(|number| format!("k{number}")).filter(move |key| is_there(key) == in_first_site).take(10)
+}
+
+async fn write(w: &World, node: NodeId, key: &str) -> Bytes {
+    let (key, body) = (w.key(key), noise(w, BODY));
+    let content = Content { head: Bytes::new(), body: body.clone() };
+    w.on(node, |cluster| async move { cluster.write(&key, Some(content)).await }).await.unwrap();
+    body
+}
+
+async fn read(w: &World, node: NodeId, key: &str) -> Bytes {
+    let key = w.key(key);
+    let found = w.on(node, |cluster| async move { cluster.read(&key).await }).await.unwrap();
+    found.entry.unwrap().content.unwrap().body
+}
+
+/// Counts the bodies that cross the first site's line in calls of these names from now on, outward or inward.
+fn count_bodies(w: &World, outward: bool, names: &[&str]) -> impl Fn() -> u64 {
+    let bytes = move || {
+        let on_line = |from: &_, to: &_| from != to && *(if outward { from } else { to }) == w.zone(0);
+        w.net().traffic(|from, to, name| on_line(from, to) && names.contains(&name)).bytes
+    };
+    let before = bytes();
+    move || (bytes() - before) / BODY as u64
+}
+
+#[test]
+fn a_line_that_is_offered_twice_too_much_stays_at_work_refuses_the_rest_soon_and_recovers() {
+    needs_rule("full_line_refuses", || {
+        sites(4).run(async |w| {
+            let bucket = w.create_bucket(w.site(0)[0], "photos").await.unwrap();
+            // An upload leaves once if its key has a replica here, and otherwise twice.
+            w.net().choke(&w.zone(0), Some(100 * BODY as u64 * 5 / 4));
+            let outcomes = offer(w, &bucket, BODY, 200, 20).await;
+            let done = outcomes.len() - refusals(&outcomes).count();
+            assert!(done >= 80 * 20, "only {done} were done");
+            let longest = outcomes.iter().map(|(wait, _)| *wait).max().unwrap();
+            assert!(longest < Duration::from_secs(4) && refusals(&outcomes).max() < Some(Duration::from_secs(2)));
+
+            assert_eq!(refusals(&offer(w, &bucket, BODY, 30, 10).await[30..]).count(), 0);
+        })
+    });
+}
+
+#[test]
+fn requests_that_were_let_in_just_before_a_line_was_choked_do_not_hold_their_clients() {
+    needs_rule("excess_requests_are_given_up", || {
+        sites(4).run(async |w| {
+            let bucket = w.create_bucket(w.site(0)[0], "photos").await.unwrap();
+            offer(w, &bucket, BODY, 200, 2).await;
+            w.net().choke(&w.zone(0), Some(50 * BODY as u64));
+            let outcomes = offer(w, &bucket, BODY, 200, 4).await;
+            let held = outcomes.iter().filter(|(wait, _)| *wait > Duration::from_secs(3)).count();
+            assert!(held < outcomes.len() / 8, "{held} clients were held");
+        })
+    });
+}
+
+#[test]
+fn a_line_that_is_far_behind_with_its_blocks_refuses_new_transfers_at_once() {
+    needs_rule("backlog_refuses_transfers", || {
+        sites(4).run(async |w| {
+            let (node, bucket) = (w.site(0)[0], w.create_bucket(w.site(0)[0], "photos").await.unwrap());
+            let door = w.net().hold(Calls::named("HoldBlock"));
+            let upload = |key: &'static str| {
+                let (bucket, body) = (bucket.clone(), noise(w, BODY * 4));
+                w.as_member(node, move |objects| async move { objects.put(&bucket, key, body).await })
+            };
+            let waiting = ["a", "b", "c"].map(upload);
+            press_first_site(w, LONG_QUEUE).await;
+            let last = upload("d");
+            w.wait(1).await;
+            door.release();
+            assert!(matches!(last.await, Err(Failure::Objects(cobble_objects::Error::Cluster(Error::Overloaded)))));
+            try_join_all(waiting).await.unwrap();
+            upload("d").await.unwrap();
+        })
+    });
+}
+
+#[test]
+fn a_thin_site_is_not_asked_for_a_body_that_another_has() {
+    needs_rule("body_comes_from_the_freer_line", || {
+        sites(5).run(async |w| {
+            let mut stored = Vec::new();
+            for key in keys(w, true) {
+                stored.push((write(w, w.replicas(&key)[0], &key).await, key));
+            }
+            press_first_site(w, SHORT_QUEUE / 2).await;
+            let sent = count_bodies(w, true, &["Read"]);
+            for (body, key) in stored {
+                assert_eq!(read(w, w.nodes_except(&w.replicas(&key))[0], &key).await, body);
+            }
+            assert_eq!(sent(), 0);
+        })
+    });
+}
+
+#[test]
+fn a_body_leaves_a_thin_site_once_and_a_holder_passes_it_on() {
+    needs_rule("freer_line_passes_on", || {
+        sites(4).run(async |w| {
+            press_first_site(w, SHORT_QUEUE).await;
+            let (sent, all) =
+                (count_bodies(w, true, &["Offer", "Store"]), || w.net().traffic(|_, _, it| it == "Store"));
+            let before = all().bytes;
+            for key in keys(w, true) {
+                write(w, w.site(0)[0], &key).await;
+            }
+            w.wait(1).await;
+            // A write may be hedged now and then.
+            let passed_on = (all().bytes - before) / BODY as u64;
+            assert!(sent() <= 12 && sent() + passed_on == 20, "{} sent, {passed_on} passed on", sent());
+        })
+    });
+}
+
+/// Writes keys whose third replica is in the first site, while that site's line has a long queue.
+async fn write_past_first_site(w: &World) -> Vec<(String, Bytes)> {
+    press_first_site(w, LONG_QUEUE * 2).await;
+    let mut stored = Vec::new();
+    for key in keys(w, true) {
+        let gateway = *w.replicas(&key).iter().find(|node| !w.site(0).contains(node)).unwrap();
+        stored.push((key.clone(), write(w, gateway, &key).await));
+    }
+    stored
+}
+
+#[test]
+fn a_full_line_is_sent_no_third_copies_and_repair_brings_them() {
+    needs_rule("third_copy_yields", || {
+        sites(4).run(async |w| {
+            let received = count_bodies(w, false, &["Store"]);
+            let stored = write_past_first_site(w).await;
+            assert!(received() == 0 && probe::times("third_copy_left_to_repair") > 0);
+            w.converge().await;
+            for (key, body) in stored {
+                assert_eq!(read(w, w.site(0)[0], &key).await, body);
+            }
+        })
+    });
+}
+
+#[test]
+fn a_write_takes_a_slightly_longer_trip_to_spare_a_full_line() {
+    needs_rule("write_goes_around_a_full_line", || {
+        sites(4).run(async |w| {
+            press_first_site(w, LONG_QUEUE).await;
+            let received = count_bodies(w, false, &["Offer"]);
+            for key in keys(w, true) {
+                write(w, *w.replicas(&key).iter().find(|node| !w.site(0).contains(node)).unwrap(), &key).await;
+            }
+            assert_eq!(received(), 0);
+        })
+    });
+}
+
+#[test]
+fn new_blocks_go_where_downlinks_have_room() {
+    needs_rule("blocks_spare_a_thin_line", || {
+        sites(5).run(async |w| {
+            let bucket = w.create_bucket(w.site(1)[0], "photos").await.unwrap();
+            press_first_site(w, SHORT_QUEUE).await;
+            let uploads = (0..20).map(|number| {
+                let (bucket, body) = (bucket.clone(), noise(w, BODY * 4));
+                w.as_member(w.site(1)[0], move |it| async move { it.put(&bucket, &format!("k{number}"), body).await })
+            });
+            try_join_all(uploads).await.unwrap();
+            w.converge().await;
+            assert!(w.disk(w.site(0)[0]).image().blocks.len() <= 2);
+        })
+    });
+}
+
+#[test]
+fn a_reader_whose_own_replica_was_left_out_gets_the_body_in_its_first_trip() {
+    needs_rule("holder_stands_in_for_the_left_out", || {
+        sites(4).run(async |w| {
+            let _no_repair = w.net().lose(Calls::named("Compare"));
+            let stored = write_past_first_site(w).await;
+            w.wait(1).await;
+            for (key, body) in stored {
+                let began = w.elapsed();
+                assert_eq!(read(w, w.site(0)[0], &key).await, body);
+                assert!(w.elapsed() - began < (ROUND_TRIP + LONG_QUEUE * 2) * 3 / 2);
+            }
+        })
+    });
+}
+
+#[test]
+fn a_thin_site_fetches_a_small_body_once_for_all_its_nodes_and_never_serves_it_stale() {
+    needs_rule("site_shares_small_bodies", || {
+        Setup { nodes_per_zone: 3, ..sites(5) }.run(async |w| {
+            press_first_site(w, SHORT_QUEUE / 2).await;
+            let received = count_bodies(w, false, &["Read"]);
+            for key in keys(w, false).take(4).flat_map(|key| [key.clone(), key]) {
+                let body = write(w, w.site(1)[0], &key).await;
+                w.wait(1).await;
+                for node in w.site(0) {
+                    assert_eq!(read(w, node, &key).await, body);
+                    sleep(ROUND_TRIP).await;
+                }
+            }
+            // Eight versions, of which a hedged read may bring a second copy. Without sharing there are 24.
+            assert!(received() <= 12, "{} bodies", received());
+        })
+    });
+}
