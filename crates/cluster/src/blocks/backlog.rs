@@ -98,6 +98,8 @@ struct Notes {
     last_damage: Option<Instant>,
     /// When the present stretch of mending began, the bytes fetched in it, and when the last of them came.
     stretch: Option<(Instant, u64, Instant)>,
+    /// Whether a partition had yet to be joined when the ledgers were last brought up to date.
+    was_joining: bool,
 }
 
 pub(crate) struct Backlog {
@@ -192,6 +194,10 @@ impl Backlog {
         result
     }
 
+    pub(super) fn note_joining(&self, is_joining: bool) {
+        self.notes.lock().was_joining = is_joining;
+    }
+
     /// For when a partition has been joined, which had a share of the line until now.
     pub(super) fn forget_rate(&self) {
         self.notes.lock().stretch = None;
@@ -237,7 +243,6 @@ impl Backlog {
 
 impl Cluster {
     pub fn block_backlog(&self) -> BlockBacklog {
-        let has_joined = self.not_counting().is_empty();
         let notes = self.blocks.backlog.notes.lock();
         let mut backlog = notes.totals.clone();
         backlog.is_damage_recent = notes.last_damage.is_some_and(|when| when.elapsed() < DAY);
@@ -253,7 +258,7 @@ impl Cluster {
             backlog.missing_bytes += u64::from(block.len);
         }
         let stretch = notes.stretch.filter(|(_, _, last)| backlog.missing > 0 && last.elapsed() < RATE_WINDOW);
-        let knows_all = has_joined && notes.ledgers.values().all(|ledger| !ledger.is_unchecked);
+        let knows_all = !notes.was_joining && notes.ledgers.values().all(|ledger| !ledger.is_unchecked);
         let stretch = stretch.filter(|(since, ..)| knows_all && since.elapsed() >= SHORTEST_STRETCH);
         backlog.time_left = stretch.and_then(|(since, bytes, _)| {
             Duration::try_from_secs_f64(since.elapsed().as_secs_f64() * backlog.missing_bytes as f64 / bytes as f64)

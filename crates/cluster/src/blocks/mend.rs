@@ -104,6 +104,7 @@ impl Lookout {
         }
         let seen = self.state.replace(state.clone());
         if seen.as_ref().is_none_or(|seen| !Arc::ptr_eq(seen, &state)) {
+            backlog.note_joining(state.own_partitions().any(|(partition, _)| !state.counts(partition)));
             let has_blocks = cluster.stored_bytes() > 0;
             for partition in (0..cluster.partitions()).map(PartitionId) {
                 let duty = cluster.duty(partition);
