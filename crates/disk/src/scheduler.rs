@@ -10,8 +10,8 @@
 
 use std::{
     collections::{BTreeMap, VecDeque},
-    fs,
-    os::unix::fs::MetadataExt,
+    fs::{self, File},
+    os::unix::fs::{FileExt, MetadataExt},
     path::Path,
     sync::Arc,
     thread,
@@ -188,9 +188,7 @@ impl Scheduler {
     pub fn in_background<T>(&self, step: impl FnOnce() -> T) -> T {
         let Some(rest) = self.background_rest() else { return step() };
         self.let_syncs_pass();
-        let before = bytes_moved_by_this_thread();
-        let outcome = step();
-        let bytes = bytes_moved_by_this_thread().saturating_sub(before);
+        let (outcome, bytes) = with_bytes_moved(step);
         if bytes > 0 {
             thread::sleep(rest.mul_f64((bytes as f64 / CHUNK as f64).max(1.0)));
         }
@@ -235,11 +233,19 @@ impl Pace {
     }
 }
 
-/// What this thread has read from disks and written to them. Reads that the page cache answered do not count.
-fn bytes_moved_by_this_thread() -> u64 {
-    let counts = fs::read_to_string("/proc/thread-self/io").unwrap_or_default();
+/// Also returns what `step` has read from disks and written to them. Reads that the page cache answered do not count.
+fn with_bytes_moved<T>(step: impl FnOnce() -> T) -> (T, u64) {
+    let Ok(counters) = File::open("/proc/thread-self/io") else { return (step(), 0) };
+    let before = bytes_moved(&counters);
+    (step(), bytes_moved(&counters).saturating_sub(before))
+}
+
+fn bytes_moved(counters: &File) -> u64 {
+    // The kernel writes the seven short lines anew for each read from the start.
+    let mut text = [0; 512];
+    let len = counters.read_at(&mut text, 0).unwrap_or(0);
     let count = |line: &str| line.strip_prefix("read_bytes: ").or(line.strip_prefix("write_bytes: "))?.parse().ok();
-    counts.lines().filter_map::<u64, _>(count).sum()
+    String::from_utf8_lossy(&text[..len]).lines().filter_map::<u64, _>(count).sum()
 }
 
 #[cfg(test)]
