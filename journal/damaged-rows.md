@@ -109,6 +109,9 @@ damaged `meta/lineage` for a copy, so neither counted. That file now has a check
 In the simulator (`cobble-sim --damage`), about one seed in 80 found that a lost range can leave a hole in a partition which
 the node does not hold, where nothing closed it. It is now erased, and 3,200 seeds then passed.
 
+One seed in a thousand later found a newcomer that joined from a damaged old replica although two sound ones answered. It
+inherited the hole, the damaged site was cut off, and the new replicas had no quorum. A join now prefers sound sources.
+
 ## What is still open
 
 - A file of the index whose footer is bad is lost whole, and so are the values that only it named, though their bytes are sound.

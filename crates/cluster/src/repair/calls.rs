@@ -186,6 +186,8 @@ pub(super) struct Standing {
     pub marks: Marks,
     /// In the order of the placement's voters.
     pub incarnations: Vec<u32>,
+    /// Whoever joins from it would inherit a hole.
+    pub is_damaged: bool,
 }
 
 #[derive(Serialize, Deserialize)]

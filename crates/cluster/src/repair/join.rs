@@ -202,7 +202,8 @@ async fn join_group(cluster: &Arc<Cluster>, candidates: Vec<NodeId>, seats: &[Se
     Ok(())
 }
 
-/// Finds two sources for each partition where it can. One in this node's own zone comes first, to spare the WAN.
+/// Finds two sources for each partition where it can: sound ones if there are, or one site's damage would spread to a
+/// second. One in this node's own zone comes first, to spare the WAN.
 pub(super) async fn find_sources(
     cluster: &Arc<Cluster>,
     candidates: Vec<NodeId>,
@@ -212,16 +213,22 @@ pub(super) async fn find_sources(
     let ask = |node| async move { (node, timeout(ENQUIRY_LIMIT, cluster.call(node, call)).await) };
     let mut replies: FuturesUnordered<_> = candidates.into_iter().map(ask).collect();
     let mut sources = vec![Vec::new(); seats.len()];
-    while sources.iter().any(|found| found.len() < 2)
+    let wants_more =
+        |found: &[(NodeId, Standing)]| found.iter().filter(|(_, standing)| !standing.is_damaged).count() < 2;
+    while sources.iter().any(|found: &Vec<_>| wants_more(found))
         && let Some((node, reply)) = replies.next().await
     {
         let Ok(Ok(standings)) = reply else { continue };
-        for (found, standing) in sources.iter_mut().zip(standings).filter(|(found, _)| found.len() < 2) {
+        for (found, standing) in sources.iter_mut().zip(standings).filter(|(found, _)| wants_more(found)) {
             found.extend(standing.map(|standing| (node, standing)));
         }
     }
     let is_remote = |&(node, _): &(NodeId, Standing)| cluster.zone_of(node).as_ref() != Some(cluster.zone());
-    sources.iter_mut().for_each(|found| found.sort_by_key(is_remote));
+    for found in &mut sources {
+        found.sort_by_key(|(_, standing)| standing.is_damaged);
+        found.truncate(2);
+        found.sort_by_key(is_remote);
+    }
     sources
 }
 
@@ -262,7 +269,7 @@ async fn prepare(cluster: &Arc<Cluster>, mut joins: Vec<Join>) -> Result<Vec<Joi
                 if enters {
                     (state.marks, state.entered) = (Marks::default(), since);
                 }
-                for (_, Standing { marks, incarnations }) in &join.sources {
+                for (_, Standing { marks, incarnations, .. }) in &join.sources {
                     if rule("newcomer_takes_fence") || !enters {
                         state.marks.inherit(&Marks {
                             announced: marks.announced,
@@ -307,6 +314,8 @@ async fn pull_and_finish(cluster: &Arc<Cluster>, sources: &[NodeId], joins: Vec<
         };
         pulled = pulls.into_iter().filter_map(advance).collect();
     }
+    // A newcomer whose source was found damaged only after it was chosen chooses again.
+    pulled.retain(|_, join| join.forgot || join.holes.is_empty() || join.sources.iter().any(|(_, it)| it.is_damaged));
     for join in pulled.values_mut() {
         join.hide_missed(cluster).await?;
         // After an accepted loss, strays may be all that is left.

@@ -86,7 +86,8 @@ pub(super) fn standing(state: &State, seat: Seat, puller: NodeId) -> Option<Stan
     let incarnations = state.admit(seat).ok()?;
     let may_pull = state.placement(seat.partition)?.voters().any(|node| node == puller);
     let marks = state.partition(seat.partition).marks;
-    (may_pull && state.has_joined(seat.partition)).then_some(Standing { marks, incarnations })
+    let is_damaged = !state.partition(seat.partition).damage.names().is_empty();
+    (may_pull && state.has_joined(seat.partition)).then_some(Standing { marks, incarnations, is_damaged })
 }
 
 async fn reach_seats(cluster: &Arc<Cluster>, puller: NodeId, seats: impl Iterator<Item = Seat>) {
