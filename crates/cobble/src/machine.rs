@@ -40,6 +40,8 @@ impl RealMachine {
         let store = RocksStore::open(&folder.rows()).with_context(|| {
             format!("cannot open {}: check its disk, and that it has room", folder.rows().display())
         })?;
+        // The store is about to read as much of its index as the caches' size allows.
+        store.set_cache_size(memory::for_caches(memory::limit()));
         let disks: Vec<_> = iter::once(folder.blocks())
             .chain(settings.data_disks.iter().map(|disk| folder.path().join(disk)))
             .collect();
