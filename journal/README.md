@@ -49,6 +49,7 @@ Figures hold for the commit and the machine that each file names. Current ones a
 - [full-line.md](full-line.md): a thin line that fell behind once, and stayed full
 - [rows.md](rows.md): entries in RocksDB
 - [spinning-disks.md](spinning-disks.md): a log of our own for small bodies, against RocksDB used well
+- [old-desktops.md](old-desktops.md): dividing the keys between the replicas' caches, and what old desktops then carry
 - [block-files.md](block-files.md): one file for each block, or packs
 - [cpu.md](cpu.md): where the CPU goes
 - [memory.md](memory.md): a leak that was two allocators
