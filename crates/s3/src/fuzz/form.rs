@@ -24,9 +24,9 @@ pub fn form(body: &[u8]) {
     let whole = read(body, body.len().max(1)).ok();
     assert_eq!(whole, read(body, 1 + body.len() % 23).ok());
     let Some((signer, key, headers, file)) = whole else { return };
-    // As in HTTP, a line of a part's head may end in a bare line feed.
-    let part = [b"\n", &file[..], b"\r\n--edge"].concat();
-    assert!(body.windows(part.len()).any(|window| window == part), "{file:?} is no part");
+    // An empty line ends a part's head. As in HTTP, a line there may end in a bare line feed.
+    let parts = [&b"\n\r\n"[..], b"\n\n"].map(|empty_line| [empty_line, &file, b"\r\n--edge"].concat());
+    assert!(parts.iter().any(|part| body.windows(part.len()).any(|window| window == part)), "{file:?} is no part");
     if signer.is_some() {
         assert!(key.starts_with("up/") && (1..=20).contains(&file.len()), "{key}");
         assert_eq!(headers.get("x-amz-acl").map(|acl| acl.as_bytes()), Some(&b"private"[..]));

@@ -60,14 +60,27 @@ fn oracle(text: &str) -> Option<Meaning> {
 
 /// Returns what the operation would be given.
 fn check<T: for<'a> Deserialize<'a> + Serialize>(sent: &[u8], root: &'static Element) -> Option<T> {
+    check_with(sent, root, |_| {})
+}
+
+/// `s3s` writes an ETag without escaping it. That harms no client, since Cobble writes only its own ETags.
+fn escape_etags(completion: &mut dto::CompletedMultipartUpload) {
+    for etag in completion.parts.iter_mut().flatten().filter_map(|part| part.e_tag.as_mut()) {
+        let (dto::ETag::Strong(text) | dto::ETag::Weak(text)) = etag;
+        *text = text.replace('&', "&amp;").replace('<', "&lt;").replace('>', "&gt;");
+    }
+}
+
+fn check_with<T: for<'a> Deserialize<'a> + Serialize>(
+    sent: &[u8],
+    root: &'static Element,
+    before_writing: fn(&mut T),
+) -> Option<T> {
     let plain = simplify(sent, root).ok()?;
     let sent = str::from_utf8(sent).expect("only UTF-8 is accepted");
     let meant = oracle(sent).unwrap_or_else(|| panic!("accepted, but not XML: {sent:?}"));
-    let parsed: T = from_xml(plain.text.as_bytes()).ok()?;
-    // `s3s` writes an ETag without escaping it, which leaves nothing to compare. Cobble writes only its own ETags.
-    if root.name == grammar::COMPLETION.name && ["&amp;", "&lt;", "&gt;"].iter().any(|it| plain.text.contains(it)) {
-        return Some(parsed);
-    }
+    let mut parsed: T = from_xml(plain.text.as_bytes()).ok()?;
+    before_writing(&mut parsed);
     let kept = to_xml(&parsed).expect("what was read can be written");
     assert_eq!(oracle(&String::from_utf8_lossy(&kept)), Some(meant), "{sent:?}");
     Some(parsed)
@@ -75,7 +88,7 @@ fn check<T: for<'a> Deserialize<'a> + Serialize>(sent: &[u8], root: &'static Ele
 
 pub fn xml(sent: &[u8]) {
     check::<dto::Delete>(sent, &grammar::DELETE);
-    check::<dto::CompletedMultipartUpload>(sent, &grammar::COMPLETION);
+    check_with(sent, &grammar::COMPLETION, escape_etags);
     check::<dto::CreateBucketConfiguration>(sent, &grammar::NEW_BUCKET);
     check::<dto::AccessControlPolicy>(sent, &grammar::ACL);
     check::<dto::Tagging>(sent, &grammar::TAGGING);
