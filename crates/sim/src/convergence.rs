@@ -31,9 +31,15 @@ impl World {
     pub async fn entries(&self, node: NodeId, partition: PartitionId) -> Vec<(Key, Entry)> {
         let (mut entries, mut from) = (Vec::new(), Bytes::new());
         loop {
-            // Damage may be on its way to being mended.
-            let read = async || self.cluster(node).local_entries(partition, from.clone(), PAGE).await;
-            let page = self.until_ok(async || read().await.map_err(|error| format!("{node:?}: {error}"))).await;
+            let read = async || {
+                self.cluster(node).local_entries(partition, from.clone(), PAGE).await.map_err(|error| {
+                    // Damage may be on its way to being mended. Nothing else excuses a failed read.
+                    let was_damaged = self.nodes().into_iter().any(|node| self.disk(node).has_had_damage());
+                    assert!(was_damaged, "{node:?} cannot read a sound disk: {error}");
+                    format!("{node:?}: {error}")
+                })
+            };
+            let page = self.until_ok(read).await;
             let Some((last, _)) = page.last() else { return entries };
             from = [&last.name[..], &[0]].concat().into();
             entries.extend(page);

@@ -91,6 +91,7 @@ struct State {
     read_lag: Duration,
     full: bool,
     blocks_unreadable: bool,
+    has_had_damage: bool,
     surprises: u64,
     arm: Option<Arm>,
 }
@@ -191,7 +192,15 @@ impl Disk {
 
     /// Changes what is stored behind the node's back.
     pub fn tamper<T>(&self, change: impl FnOnce(&mut Image) -> T) -> T {
-        change(&mut self.state.lock().image)
+        let state = &mut *self.state.lock();
+        let outcome = change(&mut state.image);
+        state.has_had_damage |= !state.image.damage.is_empty();
+        outcome
+    }
+
+    /// Whether any of its rows has ever been made unreadable.
+    pub(crate) fn has_had_damage(&self) -> bool {
+        self.state.lock().has_had_damage
     }
 
     /// Garbles the end of a block, if it is here and intact. One bit would not do: a zstd frame has some to spare.

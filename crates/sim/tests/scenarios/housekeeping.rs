@@ -208,10 +208,13 @@ fn finding_a_key_a_bucket_and_room_under_a_quota_waits_for_no_trip() {
                 objects.draft(&objects.bucket("photos").await?, "k").reserve(bytes).await
             })
         };
-        let began = w.elapsed();
-        admit(8000).await.unwrap();
+        // An entry counts for 128 bytes and its name: a kind, the bucket's id and "k".
+        let (began, metadata) = (w.elapsed(), 128 + 1 + 8 + 1);
+        admit(9000 - metadata).await.unwrap();
         assert_eq!(w.elapsed(), began);
-        assert!(matches!(admit(10_001).await, Err(Failure::Objects(Error::QuotaExceeded(_)))));
+        // For the last tenth it tries to count first. Without an answer it still gives out all the room, and no more.
+        admit(10_000 - metadata).await.unwrap();
+        assert!(matches!(admit(10_001 - metadata).await, Err(Failure::Objects(Error::QuotaExceeded(_)))));
     });
 }
 

@@ -76,9 +76,7 @@ fn an_unacknowledged_delete_that_dies_with_its_replica_frees_nothing() {
 
 #[test]
 fn an_entry_that_is_long_on_its_way_still_finds_its_blocks() {
-    // Waiting for the absent replica would keep the blocks too.
-    let _quorum_alone = probe::without("release_waits_for_the_third");
-    needs_rule("release_waits_for_floors", || {
+    let story = || {
         // With one of its replicas away, the fences of the object's partition stand still, and the entry is let in
         // however late.
         Setup { zones: 5, partitions: 64, ..collecting() }.run(async |w| {
@@ -102,7 +100,11 @@ fn an_entry_that_is_long_on_its_way_still_finds_its_blocks() {
             w.wait(MANY_COLLECTIONS).await;
             stored.assert_readable(w, first).await;
         })
-    });
+    };
+    story();
+    // Waiting for the absent replica would keep the blocks too.
+    let _quorum_alone = probe::without("release_waits_for_the_third");
+    needs_rule("release_waits_for_floors", story);
 }
 
 #[test]
