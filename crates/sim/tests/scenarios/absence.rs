@@ -126,7 +126,8 @@ fn a_floor_waits_for_the_replicas_own_fence() {
 fn a_floor_waits_for_the_entries_above_the_fence_too() {
     needs_rule("pull_everything", || {
         // Whether c's floor can rise at all depends on where in a round of collection the story begins.
-        for (seed, delay) in (0..4).flat_map(|seed| (0..4).map(move |delay| (seed, delay))) {
+        // About one seed in three has such a moment.
+        for (seed, delay) in (0..16).flat_map(|seed| (0..4).map(move |delay| (seed, delay))) {
             Setup { seed, ..collecting() }.run(async |w| {
                 w.wait(delay).await;
                 let [a, b, c] = w.replicas("k");

@@ -16,6 +16,12 @@ async fn timed<T>(w: &World, request: impl Future<Output = T>) -> (T, Duration) 
     (request.await, w.elapsed() - start)
 }
 
+/// A node remembers the least round trip of each link for minutes. After those that the seed drew, a link that a story
+/// has made longer would look queued, and reads would be hedged otherwise than the story means them to be.
+async fn forget_round_trips(w: &World, node: NodeId) {
+    w.restart(node).await;
+}
+
 /// Tries each site as the victim, with a request at the very moment of the fault and more for a minute.
 fn requests_elsewhere_go_on(strike: fn(&World, NodeId)) {
     for victim in 0..3 {
@@ -251,13 +257,15 @@ fn a_write_back_does_not_wait_for_a_holder_that_was_cut_off_after_it_was_read() 
 #[test]
 fn only_one_node_of_a_site_pays_for_finding_a_link_silent() {
     needs_rule("neighbours_are_warned", || {
-        // At some moments a probe finds the silence first, and no request pays.
-        let slow_reads = |tenths: u64| {
-            Setup { nodes_per_zone: 6, ..Setup::default() }.run(async |w| {
+        for seed in 0..8 {
+            Setup { seed, nodes_per_zone: 6, ..Setup::default() }.run(async |w| {
                 let (near, far) = (Duration::from_millis(150), Duration::from_millis(200));
                 w.net().set_round_trip(&w.zone(0), &w.zone(1), near);
                 w.net().set_round_trip(&w.zone(0), &w.zone(2), far);
-                tokio::time::sleep(Duration::from_millis(30_000 + 100 * tenths)).await;
+                for node in w.site(0) {
+                    forget_round_trips(w, node).await;
+                }
+                w.wait(30).await;
                 w.isolate(&w.site(1));
 
                 let mut slow = 0;
@@ -266,11 +274,9 @@ fn only_one_node_of_a_site_pays_for_finding_a_link_silent() {
                     assert_eq!(read.unwrap(), None);
                     slow += usize::from(time > far + near / 2);
                 }
-                slow
+                assert_eq!(slow, 1, "seed {seed}");
             })
-        };
-        let slow: Vec<usize> = (0..20).map(slow_reads).collect();
-        assert_eq!(slow.iter().max(), Some(&1), "{slow:?}");
+        }
     });
 }
 
@@ -310,23 +316,24 @@ fn a_near_site_is_preferred_again_soon_after_its_queue_has_gone() {
 
 #[test]
 fn a_read_loses_no_time_when_a_link_that_was_queued_goes_silent() {
-    Setup { zones: 4, partitions: 1, ..Setup::default() }.run(async |w| {
-        let ([a, b, c], gateway) = (w.replicas("k"), outsider(w, "k"));
-        for queued in [40, 100] {
-            for (node, millis) in [(a, 50), (b, queued), (c, 200)] {
-                w.net().set_round_trip(&w.zone_of(gateway), &w.zone_of(node), Duration::from_millis(millis));
+    for seed in 0..20 {
+        Setup { seed, zones: 4, partitions: 1, ..Setup::default() }.run(async |w| {
+            let ([a, b, c], gateway) = (w.replicas("k"), outsider(w, "k"));
+            for queued in [40, 100] {
+                for (node, millis) in [(a, 50), (b, queued), (c, 200)] {
+                    w.net().set_round_trip(&w.zone_of(gateway), &w.zone_of(node), Duration::from_millis(millis));
+                }
+                if queued == 40 {
+                    forget_round_trips(w, gateway).await;
+                }
+                w.wait(30).await;
             }
-            // It must forget the round trips that the seed drew, or the way to c may look queued as well.
-            if queued == 40 {
-                w.restart(gateway).await;
-            }
-            w.wait(30).await;
-        }
-        let _silent = w.net().lose(Calls::named("Read").to(b));
-        let (read, time) = timed(w, w.get(gateway, "k")).await;
-        assert_eq!(read.unwrap(), None);
-        assert!(time < Duration::from_millis(250), "{time:?}");
-    });
+            let _silent = w.net().lose(Calls::named("Read").to(b));
+            let (read, time) = timed(w, w.get(gateway, "k")).await;
+            assert_eq!(read.unwrap(), None);
+            assert!(time < Duration::from_millis(250), "seed {seed}: {time:?}");
+        });
+    }
 }
 
 #[test]
