@@ -189,7 +189,7 @@ fn read(
 }
 
 fn write(engine: &Engine, sorted: &ValueFile, values: &Values, go_on: &impl Fn() -> io::Result<()>) -> io::Result<()> {
-    let (mut pending, mut offset) = (Vec::new(), 0);
+    let (mut pending, mut offset) = (Vec::with_capacity(2 * CHUNK), 0);
     for (_, _, value) in values {
         pending.extend_from_slice(value);
         if pending.len() >= CHUNK {

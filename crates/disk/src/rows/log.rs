@@ -11,7 +11,7 @@ use std::{
     os::unix::fs::FileExt,
     path::PathBuf,
     sync::{
-        Arc,
+        Arc, LazyLock,
         atomic::{AtomicBool, Ordering::Relaxed},
         mpsc::SyncSender,
     },
@@ -149,12 +149,14 @@ impl Spare {
 
     /// Only one thread may call this. It gives up as soon as `go_on` says no.
     pub fn prepare(&self, size: u64, disk: &Scheduler, go_on: impl Fn() -> io::Result<()>) -> io::Result<()> {
-        let (draft, zeros) = (self.path.with_extension("new"), vec![0; CHUNK]);
+        // A new buffer would cost a page fault for each of its pages.
+        static ZEROS: LazyLock<Vec<u8>> = LazyLock::new(|| vec![0; CHUNK]);
+        let draft = self.path.with_extension("new");
         let fill = || {
             let file = File::create(&draft)?;
             for offset in (0..size).step_by(CHUNK) {
                 go_on()?;
-                disk.in_background(|| write_behind(&file, &zeros, offset))?;
+                disk.in_background(|| write_behind(&file, &ZEROS, offset))?;
             }
             file.sync_data()?;
             drop_from_page_cache(&file);
