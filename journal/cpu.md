@@ -132,6 +132,33 @@ to 1.08 trips before and 1.03 to 1.09 after. It does not meet the bar: 13% off 5
 What is left is work that each request really asks for: eight packets, 2.7 calls, an HTTP exchange and a share of three syncs.
 We counted one more idea and left it. A confirmation needs no reply, but those replies are only 0.4 of the eight packets.
 
+## A fourth round: what the new row store and the defences added
+
+The machine was so short of CPU that the lab called the runs void, so this round has counts and shares, and no times.
+The versions ran side by side, twice: `run peak --sites 6 --nodes 6 --scale 0.03 --until healthy`, under `perf`.
+
+| For each request offered | `6bdc213` | With the new row store | With the two changes below, and the line gauge |
+|---|---|---|---|
+| System calls | 12.8, 13.2 | 16.4, 19.6 | 13.1, 16.7 |
+| Context switches | 3.7, 3.5 | 3.8, 3.2 | 3.3, 3.2 |
+| Page faults | 1.8, 2.8 | 6.4, 7.4 | 5.4, 6.1 |
+| Of those, in the store's upkeep | | 2.8, 3.0 | 1.3, 1.9 |
+| Small GETs that failed, % | 3, 10 | 21, 10 | 32, 13 |
+
+A refused request is cheap, so the last row flatters the last column. Why more were refused is not known.
+
+**The defences cost little, and the row store's background work does not.** By their own functions' share of the samples,
+admission and the strict parser have 0.4%, the guard over damaged rows 0.2%, the line gauge 0.2% and zstd 0.7%. The upkeep
+thread has 5%. It copies every value once more, and a young store's logs are so small that it flushes the index every two
+seconds. The next reads then miss the caches and go to another thread. Two things were plain waste:
+
+- On a slow disk, each step of background work opened and read `/proc/thread-self/io` twice. That is now 4 system calls and
+  not 14, and 13 µs and not 27 in a tight loop. During repair those calls had been three quarters of all.
+- Each log was filled from a new buffer of zeros, and compaction grew its own by doubling.
+
+**Not tried:** RocksDB's `prepopulate_block_cache`, larger first logs, and reading a value on the serving thread if the page
+cache has it. The three aim at some 0.3 hops between threads a request. The bar is still missed, and probably by more.
+
 ## Deleting a batch
 
 A batch of 1,000 keys was meant to take two trips: two halves of one trip each. It had never been timed. Of some 4,000 packets
