@@ -1,7 +1,8 @@
 //! What a node does when the index of its rows is damaged.
 //!
 //! RocksDB takes no more writes once a compaction has met a bad block. So the node starts again, which salvages the
-//! index. It need not wait for any peer, since a salvage keeps all that can be read.
+//! index. It need not wait for any peer, since a salvage keeps all that can be read. A new start is also the only
+//! way to make RocksDB forget an error that has passed.
 
 use std::{os::unix::process::CommandExt, time::Duration};
 
@@ -17,7 +18,7 @@ const PAUSE_AFTER_FAILURE: Duration = Duration::from_secs(15);
 
 /// Marks the error with which a node stops for a salvage.
 #[derive(Debug, thiserror::Error)]
-#[error("the index in meta/rows is damaged")]
+#[error("the index in meta/rows is damaged, or takes no more writes")]
 pub struct Rotten;
 
 /// For an error at the start. A new start helps only if this one has just asked for a salvage.
@@ -25,10 +26,10 @@ pub fn diagnose(error: DiskError, has_asked: bool) -> Error {
     if has_asked { Error::new(error).context(Rotten) } else { error.into() }
 }
 
-/// Resolves when it is time for a salvage.
+/// Resolves when it is time to start again.
 pub async fn watch(machine: &RealMachine) -> Error {
     sleep(if machine.rows().salvage_has_failed() { PAUSE_AFTER_FAILURE } else { CHECK_EVERY }).await;
-    while !machine.rows().is_rotten() {
+    while !machine.rows().is_rotten() && !machine.rows().is_stuck() {
         sleep(CHECK_EVERY).await;
     }
     Rotten.into()

@@ -50,6 +50,11 @@ impl Reserve {
         (self.disk_size() / 50).clamp(MIN_RESERVE.min(self.disk_size() / 4), MAX_RESERVE)
     }
 
+    /// With the reserve.
+    pub fn available(&self) -> u64 {
+        self.available.load(Relaxed)
+    }
+
     pub fn free_for_blocks(&self) -> u64 {
         self.available.load(Relaxed).saturating_sub(self.reserve())
     }

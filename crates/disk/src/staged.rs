@@ -99,9 +99,13 @@ impl StagedBlocks {
         blocks.retain(|(name, bytes)| self.held(*name).as_ref() == Some(bytes));
         blocks.iter().for_each(|(name, _)| self.set(*name, None));
         // Commits keep the order of these calls, so later puts need not wait for this one.
-        let deleted = self.rows.commit_along(blocks.into_iter().map(|(name, _)| (row_key(name), None)).collect());
+        let deleted = self.rows.commit_along(blocks.iter().map(|(name, _)| (row_key(*name), None)).collect());
         drop(alone);
-        deleted.await
+        // Rows that stay must be known, or nothing would ever delete them.
+        deleted.await.inspect_err(|_| {
+            let stayed = blocks.into_iter().filter(|(name, _)| self.held(*name).is_none());
+            stayed.for_each(|(name, bytes)| self.set(name, Some(bytes)));
+        })
     }
 
     fn held(&self, name: Name) -> Option<Bytes> {
@@ -123,9 +127,14 @@ impl StagedBlocks {
         if bytes.len() > LARGEST || total > MAX_BYTES || total as u64 > self.packs.space().free {
             return false;
         }
-        let _shared = self.deleting_rows.read().await;
-        let committed = self.rows.commit_along(vec![(row_key(name), Some(bytes.clone()))]).await;
-        committed.inspect(|()| self.set(name, Some(bytes.clone()))).is_ok()
+        let (this, bytes) = (self.clone(), bytes.clone());
+        // In a task, so that the row is noted even if the caller goes away.
+        let staging = tokio::spawn(async move {
+            let _shared = this.deleting_rows.read().await;
+            let committed = this.rows.commit_along(vec![(row_key(name), Some(bytes.clone()))]).await;
+            committed.inspect(|()| this.set(name, Some(bytes))).is_ok()
+        });
+        staging.await.unwrap_or(false)
     }
 
     /// For a change to the packs that a staged copy would hide.

@@ -136,3 +136,17 @@ async fn a_bad_type_of_record_in_a_manifest_hangs_no_start() {
     assert!(recover(dir.path()).await.0 == model);
     assert_eq!(cobble_disk::BlockDisks::open(&[blocks.path().into()]).unwrap().disks()[0].set_aside, None);
 }
+
+#[tokio::test]
+async fn damage_to_the_list_of_losses_is_not_taken_for_an_empty_list() {
+    let dir = tempfile::tempdir().unwrap();
+    fill(dir.path(), &[1.0, 0.3], &mut StdRng::seed_from_u64(0)).await;
+    let largest = || files(dir.path(), |name| name.ends_with("sst")).pop().unwrap();
+    flip(&largest(), |len| len / 2);
+    let (_, first) = recover(dir.path()).await;
+    // That puts all rows in one file, which begins with the list.
+    RocksStore::open(dir.path()).unwrap().reclaim().await.unwrap();
+    flip(&largest(), |_| 10);
+    let (_, second) = recover(dir.path()).await;
+    assert!(!first.is_empty() && first.iter().all(|range| second.contains(&range.start)));
+}

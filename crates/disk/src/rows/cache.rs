@@ -9,7 +9,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use quick_cache::{DefaultHashBuilder, OptionsBuilder, Weighter, sync::DefaultLifecycle};
 
-use super::files::Address;
+use super::files::Place;
 
 /// Some seconds of a node's share of the peak, which is when reads ask replicas that may not agree yet.
 const RECENT_BYTES: u64 = 4 << 20;
@@ -20,8 +20,8 @@ const TYPICAL_VALUE: u64 = 2048;
 #[derive(Clone)]
 struct Size;
 
-impl Weighter<Address, Bytes> for Size {
-    fn weight(&self, _: &Address, value: &Bytes) -> u64 {
+impl Weighter<Place, Bytes> for Size {
+    fn weight(&self, _: &Place, value: &Bytes) -> u64 {
         weight(value)
     }
 }
@@ -30,10 +30,11 @@ fn weight(value: &Bytes) -> u64 {
     value.len() as u64 + OVERHEAD
 }
 
+/// A place holds a checksum of the key and the value, so a hit needs no check.
 pub struct ValueCache {
-    popular: quick_cache::sync::Cache<Address, Bytes, Size>,
-    /// In the order of their addresses, with their weight.
-    recent: Mutex<(VecDeque<(Address, Bytes)>, u64)>,
+    popular: quick_cache::sync::Cache<Place, Bytes, Size>,
+    /// In the order of their places, with their weight.
+    recent: Mutex<(VecDeque<(Place, Bytes)>, u64)>,
 }
 
 impl ValueCache {
@@ -55,27 +56,27 @@ impl ValueCache {
         }
     }
 
-    pub fn get(&self, address: Address) -> Option<Bytes> {
-        self.popular.get(&address).or_else(|| {
+    pub fn get(&self, place: Place) -> Option<Bytes> {
+        self.popular.get(&place).or_else(|| {
             let recent = &self.recent.lock().0;
-            recent.binary_search_by_key(&address, |(at, _)| *at).ok().map(|index| recent[index].1.clone())
+            recent.binary_search_by_key(&place, |(at, _)| *at).ok().map(|index| recent[index].1.clone())
         })
     }
 
-    pub fn was_read(&self, address: Address, value: Bytes) {
-        self.popular.insert(address, value);
+    pub fn was_read(&self, place: Place, value: Bytes) {
+        self.popular.insert(place, value);
     }
 
-    pub fn was_written(&self, address: Address, value: Bytes) {
+    pub fn was_written(&self, place: Place, value: Bytes) {
         let (recent, total) = &mut *self.recent.lock();
         *total += weight(&value);
-        recent.push_back((address, value));
+        recent.push_back((place, value));
         while let Some((_, oldest)) = recent.pop_front_if(|_| *total > RECENT_BYTES) {
             *total -= weight(&oldest);
         }
     }
 
-    pub fn was_moved(&self, from: Address, to: Address) {
+    pub fn was_moved(&self, from: Place, to: Place) {
         if let Some((_, value)) = self.popular.remove(&from) {
             self.popular.insert(to, value);
         }

@@ -95,13 +95,16 @@ pub fn survey(engine: &Engine, tolerance: u64) -> Result<Survey, DiskError> {
     let mut candidates: Vec<_> = files.values().filter(|file| Some(file.number) != active).collect();
     candidates.retain(|file| is_due(file) || file.size() < target / SMALL_FILE);
 
-    let (mut jobs, mut room, mut rows, mut is_partial) = (Vec::<Job>::new(), 0, 0, false);
+    // Files without a live value go first and alone, since a full disk may have room for the others only afterwards.
+    let dead: Vec<_> = candidates.extract_if(.., |file| live(file).rows == 0).cloned().collect();
+    let mut jobs = Vec::from_iter((!dead.is_empty()).then(|| Job { files: dead, keys: Vec::new() }));
+    let (mut room, mut rows, mut is_partial) = (0, 0, false);
     for file in candidates {
         if rows >= MAX_KEYS {
             is_partial = true;
             break;
         }
-        if jobs.is_empty() || live(file).bytes > room {
+        if rows == 0 || live(file).bytes > room {
             jobs.push(Job::default());
             room = target;
         }
@@ -213,7 +216,7 @@ fn switch(engine: &Engine, moves: &[(Bytes, Place, Place)]) -> Result<(), DiskEr
     for ((key, from, to), now) in moves.iter().zip(places(engine, keys())?) {
         if now == Some(*from) {
             changes.put(key, to.encode());
-            engine.values.was_moved(from.address(), to.address());
+            engine.values.was_moved(*from, *to);
         }
     }
     engine.write_index(changes)

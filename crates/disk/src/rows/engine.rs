@@ -38,12 +38,14 @@ use super::{
     salvage::{self, ALL_KEYS},
     upkeep::Task,
 };
-use crate::scheduler::Scheduler;
+use crate::{Reserve, scheduler::Scheduler};
 
 /// The checkpoint is kept at both ends of the index, so that one bad sector cannot take both.
 pub const CHECKPOINT_ROWS: [&[u8]; 2] = [b"\0log", b"\xfflog"];
 /// The ranges that go into [`LOST_TABLE`] once the log has been replayed, which may erase that table.
 pub const LOSSES_ROW: &[u8] = b"\0lost";
+/// There until the list of losses is erased, and far from it, so that damage to the list does not go unnoticed.
+pub const HAS_LOSSES_ROW: &[u8] = b"\xfflost";
 
 /// The caches of a node that has no memory to spare.
 const SMALLEST_CACHES: u64 = 48 << 20;
@@ -65,6 +67,8 @@ pub struct Engine {
     pub index_folder: PathBuf,
     pub files: Files,
     pub spare: Spare,
+    /// Only to be measured. The ballast belongs to whoever owns the folder above.
+    pub room: Reserve,
     pub disk: Arc<Scheduler>,
     pub values: ValueCache,
     index_cache: Mutex<Cache>,
@@ -79,6 +83,8 @@ pub struct Engine {
     size: AtomicU64,
     /// A write to the index has failed, after which RocksDB takes no more until it is told to resume.
     halted: AtomicBool,
+    /// It has refused to resume, although the disk takes writes.
+    pub is_stuck: AtomicBool,
     rotten: AtomicBool,
     pub salvage_has_failed: bool,
 }
@@ -94,6 +100,7 @@ impl Engine {
         let has_lost_all = found.is_none() && !files.current().is_empty();
         let Replay { commits, has_gap } =
             found.map(|found| record::replay(&files.current(), found)).unwrap_or_default();
+        let has_gap = has_gap || files.lost_log.is_some_and(|log| log >= checkpoint.last.0);
         checkpoint.last = commits.last().map_or(checkpoint.last, |commit| commit.at);
 
         let engine = Self {
@@ -101,6 +108,7 @@ impl Engine {
             index_folder,
             spare: Spare::new(&files),
             files,
+            room: Reserve::open(dir),
             disk: Scheduler::of(dir),
             values: ValueCache::new(SMALLEST_CACHES - SMALLEST_INDEX_CACHE),
             index_cache: index_cache.into(),
@@ -111,6 +119,7 @@ impl Engine {
             removed: 0.into(),
             size: 0.into(),
             halted: false.into(),
+            is_stuck: false.into(),
             rotten: salvage_has_failed.into(),
             salvage_has_failed,
         };
@@ -145,6 +154,7 @@ impl Engine {
         }
         if !losses.is_empty() {
             list.delete(LOSSES_ROW);
+            list.put(HAS_LOSSES_ROW, []);
         }
         self.write_index(list)
     }
@@ -166,7 +176,7 @@ impl Engine {
         self.resume()?;
         let record = log.append(batch, &self.files, &self.spare, &self.disk).map_err(file_error)?;
         self.size.fetch_add(log.growth(&record), Relaxed);
-        record.values.iter().for_each(|(_, place, value)| self.values.was_written(place.address(), value.clone()));
+        record.values.iter().for_each(|(_, place, value)| self.values.was_written(*place, value.clone()));
         self.apply(&record.commit, log.checkpoint_at(&record))?;
         log.confirm(&record);
         Ok(())
@@ -199,6 +209,9 @@ impl Engine {
         for (from, until) in commit.erase.iter().filter(|(from, until)| from < until) {
             changes.delete_range(from, until);
             removed += u64::from(is_large(from)) << 32;
+            if **from == [LOST_TABLE] {
+                changes.delete(HAS_LOSSES_ROW);
+            }
         }
         for (key, value) in &commit.rows {
             match value {

@@ -21,7 +21,10 @@ use cobble_host::DiskError;
 use cobble_model::probe::rule;
 use crc_fast::{CrcAlgorithm, Digest};
 use parking_lot::Mutex;
-use rustix::fs::{Advice, fadvise};
+use rustix::{
+    fs::{Advice, fadvise},
+    io::Errno,
+};
 
 use crate::scheduler::{CHUNK, Scheduler};
 
@@ -37,7 +40,7 @@ const LONGEST_GAP: u64 = CHUNK as u64 / 8;
 pub type Address = (u32, u32);
 
 /// Where a value lies. Its bytes are the value of the row in the index.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Place {
     pub file: u32,
     pub offset: u32,
@@ -139,6 +142,8 @@ pub struct Files {
     suspects: Mutex<BTreeSet<u32>>,
     /// Whether there is a log that compaction was not told of.
     overlooked: AtomicBool,
+    /// The last log that was too damaged to be opened.
+    pub lost_log: Option<u32>,
 }
 
 impl Files {
@@ -147,21 +152,32 @@ impl Files {
             fs::create_dir(folder)?;
             sync_folder(&folder.join(".."))?;
         }
-        let mut set = BTreeMap::new();
+        let (mut set, mut highest, mut lost_log) = (BTreeMap::new(), highest_used, None);
         for path in fs::read_dir(folder)? {
             let path = path?.path();
             let number = path.file_stem().and_then(|stem| stem.to_str()?.parse().ok());
             let is_its = |kind: &Kind| path.extension().is_some_and(|extension| extension == kind.extension());
             if let Some((number, kind)) = number.zip([Kind::Log, Kind::Sorted].into_iter().find(is_its)) {
-                set.insert(number, Arc::new(ValueFile { number, kind, file: open(&path)? }));
+                highest = highest.max(number);
+                match open(&path).or_else(|_| open(&path)) {
+                    Ok(file) => _ = set.insert(number, Arc::new(ValueFile { number, kind, file })),
+                    Err(error) if is_about_the_process(&error) => return Err(error),
+                    Err(error) => {
+                        tracing::error!(
+                            "cannot open {}, whose rows are lost: {error}; check this disk",
+                            path.display()
+                        );
+                        lost_log = lost_log.max((kind == Kind::Log).then_some(number));
+                    }
+                }
             }
         }
-        let highest = set.keys().copied().fold(highest_used, u32::max);
         Ok(Self {
             folder: folder.into(),
             set: (Arc::new(set), highest).into(),
             suspects: Mutex::default(),
             overlooked: false.into(),
+            lost_log,
         })
     }
 
@@ -216,14 +232,9 @@ impl Files {
         self.overlooked.swap(false, Relaxed) || !self.suspects.lock().is_empty()
     }
 
-    /// Looks in `earlier` first, for a reader that found the place before the value was moved.
-    fn find(&self, earlier: &FileSet, place: Place) -> Option<Arc<ValueFile>> {
-        earlier.get(&place.file).cloned().or_else(|| self.current().get(&place.file).cloned())
-    }
-
     /// Reads one value, with one seek.
-    pub fn read(&self, earlier: &FileSet, key: &Bytes, place: Place) -> Result<Bytes, DiskError> {
-        let problem = match self.find(earlier, place).map(|file| file.read(place.offset.into(), place.len as usize)) {
+    pub fn read(&self, files: &FileSet, key: &Bytes, place: Place) -> Result<Bytes, DiskError> {
+        let problem = match files.get(&place.file).map(|file| file.read(place.offset.into(), place.len as usize)) {
             Some(Ok(value)) if place.holds(key, &value) => return Ok(value),
             Some(Ok(_)) => "a value fails its checksum".into(),
             Some(Err(error)) => error.to_string(),
@@ -240,13 +251,13 @@ impl Files {
     /// Reads one of the [`stretches`] with one seek, or value by value if part of it is damaged.
     pub fn read_stretch(
         &self,
-        earlier: &FileSet,
+        files: &FileSet,
         rows: Stretch,
         disk: &Scheduler,
     ) -> Vec<(Bytes, Place, Result<Bytes, DiskError>)> {
         let (first, end) = (rows[0].1, rows.iter().map(|(_, place)| place.end()).max().unwrap_or(0));
         let len = (end - u64::from(first.offset)) as usize;
-        let whole = self.find(earlier, first).and_then(|file| {
+        let whole = files.get(&first.file).and_then(|file| {
             // Pages that members have read lie scattered in the page cache, and each gap between them would be a request.
             if len as u64 > LONGEST_GAP && disk.is_contended() {
                 let _ = fadvise(&file.file, first.offset.into(), NonZeroU64::new(len as u64), Advice::DontNeed);
@@ -258,7 +269,7 @@ impl Files {
                 whole.as_ref().map(|whole| &whole[(place.offset - first.offset) as usize..][..place.len as usize]);
             let value = match part.filter(|value| place.holds(&key, value)) {
                 Some(value) => Ok(Bytes::copy_from_slice(value)),
-                None => self.read(earlier, &key, place),
+                None => self.read(files, &key, place),
             };
             (key, place, value)
         };
@@ -284,6 +295,13 @@ pub fn stretches(mut rows: Vec<(Bytes, Place)>) -> Vec<Stretch> {
         }
     }
     stretches
+}
+
+/// Such an error says nothing about the file.
+fn is_about_the_process(error: &io::Error) -> bool {
+    use Errno as E;
+    let errno = Errno::from_io_error(error);
+    matches!(errno, Some(E::ACCESS | E::PERM | E::MFILE | E::NFILE | E::NOMEM | E::ROFS | E::NOSPC | E::DQUOT))
 }
 
 fn open(path: &Path) -> io::Result<File> {

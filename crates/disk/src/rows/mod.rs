@@ -25,7 +25,7 @@ use std::{
     io::{self, Write},
     os::unix::fs::DirBuilderExt,
     path::Path,
-    sync::Arc,
+    sync::{Arc, atomic::Ordering::Relaxed},
     time::Duration,
 };
 
@@ -72,6 +72,11 @@ impl RocksStore {
     /// Whether the index is damaged. That in time stops all commits, until the store is opened again and salvages it.
     pub fn is_rotten(&self) -> bool {
         self.engine.is_rotten()
+    }
+
+    /// Whether an error that has passed still stops all commits, until the store is opened again.
+    pub fn is_stuck(&self) -> bool {
+        self.engine.is_stuck.load(Relaxed)
     }
 
     /// Whether it was opened with a damaged index, for lack of room or on a disk that fails.

@@ -13,12 +13,12 @@ use std::{
 };
 
 use bytes::Bytes;
-use cobble_host::DiskError;
+use cobble_host::{DiskError, disk::LOST_TABLE};
 use cobble_model::ranges::{Ranges, only};
 use rust_rocksdb::{DB, ReadOptions};
 
 use super::{
-    engine::{CHECKPOINT_ROWS, LOSSES_ROW, decode, unlogged},
+    engine::{CHECKPOINT_ROWS, HAS_LOSSES_ROW, LOSSES_ROW, decode, unlogged},
     engine_error, file_error,
     files::sync_folder,
     options,
@@ -94,6 +94,12 @@ fn copy_index(index: &Path, to: &Path, scratch: &Path) -> Result<Ranges, DiskErr
         Some(key) => get(key)?.into_iter().try_for_each(|found| put(first, &found).and(put(second, &found)))?,
         // Replaying from an old checkpoint may bring back any old row.
         None => losses = ALL_KEYS.into(),
+    }
+    if lost.overlaps(Bytes::from_static(LOSSES_ROW)..vec![LOST_TABLE + 1].into()) && get(HAS_LOSSES_ROW)?.is_some() {
+        losses = ALL_KEYS.into();
+    }
+    if !losses.is_empty() {
+        put(HAS_LOSSES_ROW, &[])?;
     }
     put(LOSSES_ROW, &postcard::to_stdvec(&losses).expect("ranges can be encoded"))?;
     new.flush().and_then(|()| new.verify_checksum()).map_err(engine_error)?;

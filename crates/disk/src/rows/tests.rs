@@ -235,3 +235,35 @@ async fn compaction_lays_values_side_by_side_in_the_order_of_their_keys() {
     let offsets = [0, 1, 2, 3].map(|number| rig.place_of(&rows_of(number)[1].0).1.offset);
     assert_eq!(offsets, [0, 10_000, 20_000, 30_000]);
 }
+
+#[tokio::test]
+async fn a_file_that_cannot_be_opened_costs_its_own_rows() {
+    let rig = Rig::new();
+    rig.put(0..2);
+    rig.seal();
+    rig.tidy(3);
+    let ((sorted, _), (log, _)) = (rig.place_of(&rows_of(0)[1].0), rig.put([2]));
+    let spoil = |file: &Path| fs::remove_file(file).and_then(|()| fs::create_dir(file)).unwrap();
+    let rig = rig.crash_and(|| spoil(&sorted));
+    assert_eq!(rig.held().await, (vec![0, 1, 2], vec![0, 1]));
+    assert!(rig.engine.db.get(b"!a").unwrap().is_none());
+
+    let (later_log, _) = rig.put([3]);
+    assert_ne!(later_log, log);
+    let rig = rig.crash_and(|| spoil(&later_log));
+    assert!(rig.engine.db.get(b"!a").unwrap().is_some());
+}
+
+#[tokio::test]
+async fn files_without_a_live_value_are_deleted_before_any_is_written() {
+    let rig = Rig::new();
+    rig.put([0]);
+    rig.seal();
+    let (dead, _) = rig.put([1]);
+    rig.seal();
+    rig.put([1]);
+    rig.seal();
+    let (first, files) = (survey(&rig.engine, 3).unwrap().jobs.remove(0), rig.engine.files.current().len());
+    compact(&rig.engine, first, &|| Err(io::Error::other("no room"))).unwrap();
+    assert!(!dead.exists() && rig.engine.files.current().len() == files - 1);
+}

@@ -1,7 +1,8 @@
 //! The store's one background thread: it prepares the next log, compacts, and patrols the index.
 
 use std::{
-    io,
+    fs::{self, File},
+    io::{self, Write},
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
@@ -34,6 +35,9 @@ const SURVEY_SHARE: u64 = 16;
 /// After a survey, or a failure, the thread leaves the same work alone for this many times as long as it took.
 const REST: u32 = 20;
 
+/// Time for RocksDB to notice by itself that there is room again.
+const STUCK_AFTER: Duration = Duration::from_secs(10);
+
 pub enum Task {
     Compact(Job),
     Reclaim(oneshot::Sender<Result<(), DiskError>>),
@@ -54,7 +58,14 @@ pub struct Upkeep {
 impl Upkeep {
     pub fn start(engine: Arc<Engine>, ask: SyncSender<Task>, tasks: Receiver<Task>) -> io::Result<Self> {
         let (stop, now) = (Arc::<AtomicBool>::default(), Instant::now());
-        let worker = Worker { engine, stop: stop.clone(), large_rows: None, next_survey: now, trouble: None };
+        let worker = Worker {
+            engine,
+            stop: stop.clone(),
+            large_rows: None,
+            next_survey: now,
+            halted_since: None,
+            trouble: None,
+        };
         let thread = thread::Builder::new().name("rows-upkeep".into()).spawn(move || worker.run(&tasks))?;
         Ok(Self { ask, stop, thread: Some(thread) })
     }
@@ -80,6 +91,8 @@ struct Worker {
     /// As the last survey counted them. `None` calls for another.
     large_rows: Option<u64>,
     next_survey: Instant,
+    /// Since when the index has taken no writes, although the disk does.
+    halted_since: Option<Instant>,
     /// The last failure, which is logged only once.
     trouble: Option<String>,
 }
@@ -89,6 +102,8 @@ impl Worker {
         let (mut task, mut patrol) = (None, Patrol::default());
         while self.go_on().is_ok() {
             patrol.go_round_if_due(&self.engine, || self.go_on().is_ok());
+            self.engine.room.measure();
+            self.notice_if_stuck();
             let repeated = self.engine.repeat_last_commit();
             let outcomes =
                 [repeated, self.prepare_log(), task.map_or(Ok(()), |task| self.perform(task)), self.survey_if_due()];
@@ -106,9 +121,23 @@ impl Worker {
         if self.stop.load(Relaxed) { Err(io::Error::other("the store is closing")) } else { Ok(()) }
     }
 
+    /// RocksDB recovers from a full disk. Any other error it takes as final, even a quota or a lack of descriptors.
+    fn notice_if_stuck(&mut self) {
+        let trial = self.engine.files.folder.join("trial");
+        let takes_writes = || {
+            let written = File::create(&trial).and_then(|mut file| file.write_all(&[1; 4096]).and(file.sync_all()));
+            written.and(fs::remove_file(&trial)).is_ok() && self.engine.room.free_for_rows() > 0
+        };
+        let is_halted = self.engine.resume().is_err() && takes_writes();
+        self.halted_since = is_halted.then(|| self.halted_since.unwrap_or_else(Instant::now));
+        self.engine.is_stuck.store(self.halted_since.is_some_and(|since| since.elapsed() > STUCK_AFTER), Relaxed);
+    }
+
     fn prepare_log(&self) -> Result<(), DiskError> {
-        let Engine { spare, files, disk, .. } = &*self.engine;
-        if spare.is_ready() {
+        let Engine { spare, files, disk, room, .. } = &*self.engine;
+        room.measure();
+        // On a full disk the log grows instead, and leaves the reserve to deletions and compaction.
+        if spare.is_ready() || room.free_for_rows() < files.target_size() {
             return Ok(());
         }
         spare.prepare(files.target_size(), disk, || self.go_on()).map_err(file_error)
@@ -120,7 +149,11 @@ impl Worker {
             Task::Reclaim(tell) => {
                 self.engine.log.lock().seal(&self.engine.files);
                 let outcome = self.survey(TOLERANCE_WHEN_FULL);
-                self.engine.db.compact_range(None::<&[u8]>, None::<&[u8]>);
+                self.engine.room.measure();
+                // RocksDB may write all of the index again before it frees any of it.
+                if self.engine.room.available() > 2 * self.engine.index_size() {
+                    self.engine.db.compact_range(None::<&[u8]>, None::<&[u8]>);
+                }
                 self.engine.measure();
                 let _ = tell.send(outcome.clone());
                 outcome
@@ -142,7 +175,7 @@ impl Worker {
         self.next_survey = Instant::now() + (began.elapsed() * REST).max(TICK * 2);
         let found = found?;
         for job in found.jobs {
-            // A full disk may have room for a log only once some of these are gone.
+            // A long survey must not leave commits without a prepared log.
             let _ = self.prepare_log();
             compact(&self.engine, job, &|| self.go_on())?;
         }

@@ -60,9 +60,13 @@ impl View {
         self.at.borrow_owner()
     }
 
-    /// Call this before looking up the places that are to be read in them.
-    fn files(&self) -> FileSet {
-        self.at.borrow_dependent().as_ref().map_or_else(|| self.engine().files.current(), |(_, files)| files.clone())
+    /// Large rows are read at one moment, so that no file can go between finding a place and reading it.
+    fn for_large_rows(&self) -> (Self, FileSet) {
+        match self.at.borrow_dependent() {
+            Some((_, files)) => (self.clone(), files.clone()),
+            None => Self { is_background: self.is_background, ..Self::frozen(self.at.borrow_owner().clone()) }
+                .for_large_rows(),
+        }
     }
 
     fn options(&self, tier: ReadTier) -> ReadOptions {
@@ -87,7 +91,7 @@ impl View {
     pub fn get_cached(&self, key: &[u8]) -> Option<Bytes> {
         let found = self.engine().db.get_pinned_opt(key, &self.options(ReadTier::BlockCache)).ok()??;
         if is_large(key) {
-            self.engine().values.get(Place::decode(&found).ok()?.address())
+            self.engine().values.get(Place::decode(&found).ok()?)
         } else {
             Some(Bytes::copy_from_slice(&found))
         }
@@ -110,7 +114,7 @@ impl View {
 
     /// For a member, through the cache.
     async fn read_value(&self, files: FileSet, key: Bytes, place: Place) -> Result<Bytes, DiskError> {
-        let cached = move |view: &Self| view.engine().values.get(place.address());
+        let cached = move |view: &Self| view.engine().values.get(place);
         if let Some(value) = cached(self) {
             return Ok(value);
         }
@@ -124,7 +128,7 @@ impl View {
         let value = self.schedule(SEEKS, read).await?;
         if !self.is_background {
             // A copy made here lies in this thread's heap. In those of a hundred blocking threads, most gaps stay unused.
-            self.engine().values.was_read(place.address(), Bytes::copy_from_slice(&value));
+            self.engine().values.was_read(place, Bytes::copy_from_slice(&value));
         }
         Ok(value)
     }
@@ -165,10 +169,10 @@ const SEEKS: [Lane; 2] = [Lane::Seek, Lane::BackgroundSeek];
 
 impl Rows for View {
     fn get(&self, keys: Vec<Bytes>) -> DiskFuture<Vec<Option<Bytes>>> {
-        let files = keys.iter().any(|key| is_large(key)).then(|| self.files());
+        let (view, files) = keys.iter().any(|key| is_large(key)).then(|| self.for_large_rows()).unzip();
+        let view = view.unwrap_or_else(|| self.clone());
         let mut found = Vec::with_capacity(keys.len());
-        let is_found = keys.len() <= MAX_INLINE_KEYS && self.look_up(&keys, &mut found, ReadTier::BlockCache).is_ok();
-        let view = self.clone();
+        let is_found = keys.len() <= MAX_INLINE_KEYS && view.look_up(&keys, &mut found, ReadTier::BlockCache).is_ok();
         Box::pin(async move {
             let look_up_rest = |view: &Self, keys: Vec<Bytes>, mut found| {
                 view.look_up(&keys, &mut found, ReadTier::All).map_err(|error| view.engine().error(error))?;
@@ -195,9 +199,11 @@ impl Rows for View {
     }
 
     fn scan(&self, scan: Scan) -> DiskFuture<Vec<Row>> {
-        let large = is_large(&scan.from).then(|| (self.clone(), self.files()));
-        let rows = self.schedule(LOOKUPS, move |view| view.scan_index(scan));
-        let Some((view, files)) = large else { return rows };
+        if !is_large(&scan.from) {
+            return self.schedule(LOOKUPS, move |view| view.scan_index(scan));
+        }
+        let (view, files) = self.for_large_rows();
+        let rows = view.schedule(LOOKUPS, move |view| view.scan_index(scan));
         async move { view.read_values(files, rows.await?).await }.boxed()
     }
 
