@@ -62,8 +62,8 @@ class Disk:
                 kinds.setdefault(re.sub(r"\d+", "", str(path)), []).append(path)
         path = dice.choice(sorted(kinds[dice.choice(sorted(kinds))]))
         with suppress(FileNotFoundError), path.open("r+b") as file:
-            # Zeros at the end are room for later writes. A label that names another node rightly stops this one.
-            if not (used := len(file.read().rstrip(b"\0"))) or (path.name, fault) == ("label.toml", "flipped_bit"):
+            # Zeros at the end are room for later writes.
+            if not (used := len(file.read().rstrip(b"\0"))):
                 return None
             at = dice.randrange(used)
             if fault == "flipped_bit":

@@ -185,3 +185,33 @@ def test_a_bad_block_in_the_index_of_all_three_nodes_needs_no_command(new_cluste
     assert eventually(lambda: all("salvaged" in node.log.read_text() for node in cluster.nodes), 60)
     assert eventually(lambda: cluster.is_whole() and hold_the_same(cluster.nodes), 120), findings(cluster.nodes[0])
     assert not cluster.nodes[0].wrong_reads(objects)
+
+
+def test_a_cluster_whose_every_index_is_ruined_still_knows_its_layout_and_can_accept_the_loss(new_cluster):
+    cluster = new_cluster()
+    lyon = cluster.nodes[0]
+    lyon.store("small", 10, 5000)
+    time.sleep(5)
+    for node in cluster.nodes:
+        node.restart()
+    for node in cluster.nodes:
+        node.stop()
+        for table in need(list((node.dir / "meta/rows/index").glob("*.sst")), "tables in the index"):
+            spoil(node, table, table.stat().st_size - 1, "bad_sector")
+    for node in cluster.nodes:
+        node.start()
+
+    assert eventually(lambda: lyon.cli("layout", "accept-loss", "--yes") and cluster.is_whole(), 90), findings(lyon)
+    assert eventually(lambda: lyon.cli("key", "create", "afterwards"), 30)
+
+
+@pytest.mark.parametrize("field", [b"format = ", b'node = "'])
+def test_a_flipped_bit_in_the_label_does_not_stop_a_node(new_cluster, field):
+    cluster = new_cluster()
+    gent = cluster.nodes[1]
+    objects = gent.store("small", 10, 5000)
+    gent.stop()
+    label = gent.dir / "meta/label.toml"
+    spoil(gent, label, label.read_bytes().index(field) + len(field), "flipped_bit")
+    gent.start()
+    assert eventually(cluster.is_whole, 60) and not gent.wrong_reads(objects)

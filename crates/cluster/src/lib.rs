@@ -35,7 +35,7 @@ pub use layout::Staged;
 pub use lines::Direction;
 pub use membership::{Charter, Contact, Draft, Generation, Link, Member, Times, Token};
 pub use repair::EntryBacklog;
-pub use replica::Tally;
+pub use replica::{Tally, rows::LAYOUT_ROW};
 pub use room::Room;
 pub use rpc::message_name;
 pub use settings::{Origin, Settings, Tuning};

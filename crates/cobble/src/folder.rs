@@ -34,10 +34,12 @@ pub struct Folder {
 }
 
 /// What `meta/label.toml` says about the data beside it. Later formats may add fields, but keep these.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 struct Label {
     format: u32,
     node: String,
+    /// The same again, so that a flipped bit does not pass for another format or another node.
+    copy: Option<Box<Label>>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -160,8 +162,11 @@ impl Folder {
             text => text.ok().and_then(|text| toml::from_str::<Label>(&text).ok()),
         };
         // A damaged label is no reason to give up the data beside it.
-        let Some(label) = label else {
-            write_private(&file, &toml::to_string(&Label { format: DISK_FORMAT, node })?)?;
+        let own = Label { format: DISK_FORMAT, node: node.clone(), copy: None };
+        let is_own = |label: &Label| (label.format, &label.node) == (DISK_FORMAT, &node);
+        let is_damaged = |label: &Label| label.copy.as_ref().is_some_and(|copy| is_own(copy) != is_own(label));
+        let Some(label) = label.filter(|label| !is_damaged(label)) else {
+            write_private(&file, &toml::to_string(&Label { copy: Some(own.clone().into()), ..own })?)?;
             return Ok(lock);
         };
         let start_empty = "delete meta/ and blocks/, and the node refills from the cluster";

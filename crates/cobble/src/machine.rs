@@ -10,7 +10,9 @@ use cobble_host::{Host, RealRuntime, Store};
 use cobble_model::NodeId;
 use cobble_net::{Cap, Network, NodeKey};
 
-use crate::{folder::Folder, memory, rot, serve::port_advice, settings::Settings, timed_store::TimedStore};
+use crate::{
+    folder::Folder, memory, rot, serve::port_advice, settings::Settings, spare_layout, timed_store::TimedStore,
+};
 
 const NEIGHBOURS_CHECKED_EVERY: Duration = Duration::from_secs(2);
 const MEMORY_CHECKED_EVERY: Duration = Duration::from_secs(2);
@@ -50,6 +52,8 @@ impl RealMachine {
         let (store, blocks) = (Arc::new(store), Arc::new(blocks));
         let staged = StagedBlocks::open(store.clone(), blocks.clone()).await;
         let staged = staged.map_err(|error| rot::diagnose(error, store.has_asked_for_salvage()))?;
+        let restored = spare_layout::restore_if_lost(folder, &*store).await;
+        restored.map_err(|error| rot::diagnose(error, store.has_asked_for_salvage()))?;
         tokio::spawn(staged.clone().keep_moving());
         tokio::spawn(size_caches(store.clone()));
         let store = Arc::new(TimedStore::new(store, reserve.clone()));

@@ -13,6 +13,7 @@ mod rot;
 mod runtime;
 mod serve;
 mod settings;
+mod spare_layout;
 mod timed_store;
 
 use std::{io, process::ExitCode};

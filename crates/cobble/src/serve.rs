@@ -99,6 +99,7 @@ impl Serve {
             .await
             .map_err(|error| rot::diagnose(error, machine.rows().has_asked_for_salvage()))
             .with_context(|| format!("cannot start from {}", folder.meta().display()))?;
+        tokio::spawn(crate::spare_layout::keep_saved(folder.clone(), machine.host().store, cluster.clone()));
         tokio::spawn(nap.follow_round_trips(cluster.clone()));
         tokio::spawn(remember_peers(cluster.clone(), folder.clone(), charter.clone()));
         if settings.cap() != Cap::default() {

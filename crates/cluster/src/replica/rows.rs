@@ -41,6 +41,9 @@ pub(super) const ENTRY_TABLES: [Table; 4] = [Table::Heads, Table::Versions, Tabl
 /// The length of a table's byte and a partition's number.
 pub(super) const PREFIX: usize = 3;
 
+/// For whoever keeps a copy of the layout outside the store.
+pub const LAYOUT_ROW: &[u8] = &[Table::Layout as u8];
+
 impl Table {
     pub(crate) fn key(self, pieces: &[&[u8]]) -> Bytes {
         let mut key = Vec::with_capacity(1 + pieces.iter().map(|piece| piece.len()).sum::<usize>());
