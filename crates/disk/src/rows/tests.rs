@@ -174,7 +174,11 @@ async fn any_one_page_of_a_log_costs_at_most_its_values_or_the_last_commit() {
     for page in 0..4 * PAGES_PER_RECORD {
         let rig = Rig::new();
         let [.., (log, _)] = [0, 1, 2, 3].map(|number| rig.put([number]));
-        let rig = rig.crash_and(|| overwrite(&log, u64::from(page) * 4096, &[0xee; 4096]));
+        let rig = rig.crash_and(|| {
+            overwrite(&log, u64::from(page) * 4096, &[0xee; 4096]);
+            // A power cut takes the receipt.
+            overwrite(&log, u64::from(4 * PAGES_PER_RECORD) * 4096, &[0; 4096]);
+        });
         let expected = match page / PAGES_PER_RECORD {
             3 => (vec![0, 1, 2], vec![]),
             hit => (vec![0, 1, 2, 3], vec![hit]),
@@ -266,4 +270,15 @@ async fn files_without_a_live_value_are_deleted_before_any_is_written() {
     let (first, files) = (survey(&rig.engine, 3).unwrap().jobs.remove(0), rig.engine.files.current().len());
     compact(&rig.engine, first, &|| Err(io::Error::other("no room"))).unwrap();
     assert!(!dead.exists() && rig.engine.files.current().len() == files - 1);
+}
+
+#[tokio::test]
+async fn damage_to_the_last_commit_is_not_taken_for_a_torn_write_once_it_was_synced() {
+    for hits_value in [true, false] {
+        let rig = Rig::new();
+        let [_, (log, place)] = [0, 1].map(|number| rig.put([number]));
+        let rig = rig.crash_and(|| overwrite(&log, place.end() - u64::from(hits_value), b"x"));
+        assert_eq!(rig.held().await, if hits_value { (vec![0, 1], vec![1]) } else { (vec![0], vec![]) });
+        assert_eq!(rig.engine.db.get(b"!a").unwrap().is_none(), hits_value);
+    }
 }
