@@ -180,7 +180,12 @@ impl Election<'_> {
         Error::NoQuorum { unreachable: self.electorate.absent_zones(|node| voted.contains(&node)) }
     }
 
-    async fn announce(&self, step: Step) -> Result<()> {
+    /// Whether no elector is left who remembers a vote.
+    pub(super) fn has_no_electors(&self) -> bool {
+        self.electorate.nodes().next().is_none()
+    }
+
+    pub(super) async fn announce(&self, step: Step) -> Result<()> {
         let cluster = self.cluster;
         cluster.adopt_layout(step.take_from(&self.base)).await?;
         let announce = Announce { base: self.base.epoch, step, relay: true };

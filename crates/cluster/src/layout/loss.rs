@@ -184,7 +184,13 @@ impl Cluster {
         let reborn = survey.reborn();
         if !reborn.is_empty() {
             let step = Step::Upkeep(Upkeep { reborn, ..Upkeep::default() });
-            self.election(survey.layout.clone(), &survey.struck()).decide(Some(step)).await?;
+            let election = self.election(survey.layout.clone(), &survey.struck());
+            // With nobody left to ask, the operator's word decides. The step only gives the same electors their votes back.
+            if election.has_no_electors() {
+                election.announce(step).await?
+            } else {
+                election.decide(Some(step)).await?
+            }
         }
         if !survey.gone.is_empty() {
             self.apply_without(&Survey::take(self).await?.struck()).await?;
