@@ -27,11 +27,27 @@ FEWEST_SITES = 5  # Some scenarios add sites.
 WITH_EDITS = "+edits"
 
 
-def play(name, cobble, out):
-    faults, sites, _, false_clocks, crew = SCENARIOS[name.removesuffix(WITH_EDITS)]
+def judge_the_end(rig):
+    """Compares the replicas, and then reads every key. Returns the zones that hold each."""
+    breaches, homes = rig.breaches, defaultdict(set)
+    entries = rig.converge()
+    breaches += [("replicas differ", evidence) for evidence in differences(entries)]
+    for zone, _, entry in entries:
+        homes[entry["key"]].add(zone)
+    swept = len(rig.load.requests)
+    breaches += rig.load.sweep([node.endpoint for node in rig.live()])
+    read = {r.key for r in rig.load.requests[swept:] if r.verb == "GET" and r.ok and r.etag != ABSENT}
+    held = {entry["key"] for _, _, entry in entries if not entry["deleted"]}
+    may_expire = {request.key for request in rig.load.requests if doomed(request)}
+    breaches += [("replicas and reads disagree", key) for key in (read - held) | (held - read - may_expire)]
+    return homes
+
+
+def play(name, cobble, out, rig_class=Rig, scenarios=SCENARIOS):
+    faults, sites, _, false_clocks, crew = scenarios[name.removesuffix(WITH_EDITS)]
     shutil.rmtree(out, ignore_errors=True)
     out.mkdir(parents=True)
-    rig, homes = Rig(cobble, out, false_clocks), defaultdict(set)
+    rig, homes = rig_class(cobble, out, false_clocks), None
     breaches = rig.breaches
     rig.form(sites, editing_crew if name.endswith(WITH_EDITS) else crew)
     try:
@@ -39,16 +55,7 @@ def play(name, cobble, out):
         faults(rig)
         time.sleep(CALM)
         rig.load.stop()
-        entries = rig.converge()
-        breaches += [("replicas differ", evidence) for evidence in differences(entries)]
-        for zone, _, entry in entries:
-            homes[entry["key"]].add(zone)
-        swept = len(rig.load.requests)
-        breaches += rig.load.sweep([node.endpoint for node in rig.live()])
-        read = {r.key for r in rig.load.requests[swept:] if r.verb == "GET" and r.ok and r.etag != ABSENT}
-        held = {entry["key"] for _, _, entry in entries if not entry["deleted"]}
-        may_expire = {request.key for request in rig.load.requests if doomed(request)}
-        breaches += [("replicas and reads disagree", key) for key in (read - held) | (held - read - may_expire)]
+        homes = None if rig.past_repair else judge_the_end(rig)
     except (Stuck, subprocess.TimeoutExpired) as error:
         breaches.append(("stuck", f"at {rig.load.now():.0f} s: {error}"))
     finally:

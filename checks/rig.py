@@ -36,6 +36,8 @@ def wait_for(what, check):
 
 
 class Node:
+    capacity, founding = "100GB", ()
+
     def __init__(self, rig, site):
         self.rig, self.site, self.process = rig, site, None
         name, self.port = f"{ZONES[site]}{len(rig.nodes)}", 9000 + 10 * len(rig.nodes)
@@ -58,7 +60,7 @@ class Node:
     def status(self):
         return json.loads(self.cli("status", "--json"))
 
-    def start(self):
+    def environment(self):
         clock = {
             "LD_PRELOAD": glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1")[0],
             "FAKETIME_TIMESTAMP_FILE": str(self.dir.with_suffix(".clock")),
@@ -66,9 +68,11 @@ class Node:
             "FAKETIME_DONT_FAKE_MONOTONIC": "1",
             "FAKETIME_DISABLE_SHM": "1",
         }
+        return os.environ | (clock if self.rig.false_clocks else {})
+
+    def start(self):
         with open(self.rig.out / f"{self.endpoint.name}.log", "a") as log:
-            environment = os.environ | (clock if self.rig.false_clocks else {})
-            self.process = subprocess.Popen(self.command("serve"), stdout=log, stderr=log, env=environment)
+            self.process = subprocess.Popen(self.command("serve"), stdout=log, stderr=log, env=self.environment())
         wait_for(f"{self.endpoint.name} to start", lambda: self.run("status").returncode == 0)
 
     def kill(self, how=signal.SIGKILL):
@@ -98,6 +102,9 @@ class Node:
 
 
 class Rig:
+    node_class, settings = Node, SETTINGS
+    past_repair = False  # Set by a scenario that damages more than can be mended, and judges its own end.
+
     def __init__(self, cobble, out, false_clocks):
         self.cobble, self.out, self.false_clocks = cobble, out, false_clocks
         self.breaches = []  # (kind, evidence), as a scenario finds them
@@ -126,13 +133,13 @@ class Rig:
         return added
 
     def _launch(self, site):
-        sponsor, node = next(iter(self.live()), None), Node(self, site)
-        flags = ["--join", sponsor.cli("invite")] if sponsor else []
+        sponsor, node = next(iter(self.live()), None), self.node_class(self, site)
+        flags = ["--join", sponsor.cli("invite")] if sponsor else list(node.founding)
         for offset, flag in enumerate(["--s3", "--admin", "--listen"]):
             flags += [flag, f"{node.host}:{node.port + offset}"]
-        node.cli("init", "--zone", ZONES[site], "--capacity", "100GB", *flags)
+        node.cli("init", "--zone", ZONES[site], "--capacity", node.capacity, *flags)
         with open(node.dir / "cobble.toml", "a") as file:
-            file.write(SETTINGS)
+            file.write(self.settings)
         self.nodes.append(node)
         node.start()
         return node
