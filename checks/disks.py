@@ -101,6 +101,37 @@ def rot_at_the_tail(rig):
         beside_a_stale_site(rig, lambda node: node.damage(how, LOG, count, last))
 
 
+@scenario()
+def rot_in_the_last_write(rig):
+    """One bit flips in the very last upload that a node acknowledged before it died. No other client is at work."""
+    rig.load.stop()
+    for turn, linger in enumerate([0, 0, 0.3, 2]):
+        stale, harmed, sound = rig.dice.sample(rig.nodes, 3)
+        key, body = f"last/{turn}", os.urandom(5000)
+        rig.load.at(harmed.endpoint, lambda client: client.put(key, os.urandom(900))).result()
+        sleep(1)
+        with rig.away(0, 1, 2):
+            with rig.cut(stale.site):
+                sleep(2)
+                rig.load.at(harmed.endpoint, lambda client: client.put(key, body)).result()
+                sleep(linger)
+                harmed.kill()
+                rig.wan(f"cut {sound.site}")
+                for path in harmed.dir.glob(VALUES):
+                    if (at := (content := path.read_bytes()).find(body[2000:2032])) >= 0:
+                        with open(path, "r+b") as file:
+                            os.pwrite(file.fileno(), bytes([content[at] ^ 1]), at)
+                        rig.note(f"flip in {key} at {harmed.endpoint.name}: {path.name} byte {at}")
+                        rig.tally["damage by flip"] += 1
+            harmed.start()
+            sleep(3)
+            for work in [rig.load.at(node.endpoint, lambda client: client.get(key)) for node in (stale, harmed)]:
+                work.result()
+            rig.wan(f"heal {sound.site}")
+            sleep(3)
+            rig.recover()
+
+
 def rot_together(rig, nodes):
     """Any request may fail, but none may be wrong. `status` must own up, and every key must be writable in the end."""
     rig.past_repair, operator = True, rig.nodes[0]
@@ -261,7 +292,7 @@ def bad_month(rig):
         for _ in range(4):
             one, other = rig.dice.sample(rig.nodes, 2)
             with rig.cut(one.site), rig.dice.choice([rig.paused, rig.crashed])([other]):
-                rot(rotten, rig.dice.choice(["flip", "sector"]))
+                rot(rotten, "flip")  # On ext4, a new file would inherit the bad sectors of an old one's inode.
                 sleep(rig.dice.uniform(1, 4))
             sleep(2)
         full.make_room()

@@ -13,7 +13,7 @@ from clients import Client
 from rig import SETTINGS, Node, Rig, Stuck, wait_for
 
 # The `struct control` of tests/faults/injector.c, in words of 8 bytes.
-FAULTS = ("read error", "write error", "sync error", "no space", "flipped write", "lost write", "torn write", "bad sector")
+FAULTS = ("read error", "write error", "sync error", "no space", "flipped write", "lost write", "torn write")
 CHANCE, STRUCK, BAD, MAX_BAD = 1, 9, 19, 64
 DISK, SECTOR, PAGE = 8 << 30, 512, 4096
 ON_EXT4 = ("full_", "bad_month")  # These need a disk of a real size, which a sparse image fills at no cost.
@@ -76,7 +76,8 @@ class DiskNode(Node):
     def environment(self):
         base = super().environment()
         preload = f"{os.environ['INJECTOR']} {base.get('LD_PRELOAD', '')}".strip()
-        return base | {"LD_PRELOAD": preload, "INJECTOR_ROOT": str(self.dir), "INJECTOR_CONTROL": str(self.control_file)}
+        injector = {"INJECTOR_ROOT": str(self.dir), "INJECTOR_CONTROL": str(self.control_file)}
+        return base | injector | {"LD_PRELOAD": preload}
 
     def start(self):
         self.rig.note(f"start {self.endpoint.name}")
@@ -86,6 +87,11 @@ class DiskNode(Node):
         wait_for(f"{log.stem} to start", lambda: self.process.poll() is not None or not self.run("status").returncode)
         if self.process.poll() is not None:
             raise Stuck(f"{log.stem} does not start: {log.read_text().splitlines()[-1]}")
+
+    def kill(self, *how):
+        if self.process.poll() is not None:
+            self.rig.note(f"{self.endpoint.name} had already exited, with {self.process.returncode}")
+        super().kill(*how)
 
     def written(self, pattern):
         """The files that match, each with the offsets of its pages that are not all zeros, and its last such byte."""

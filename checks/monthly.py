@@ -26,7 +26,8 @@ ALL = DISK_SCENARIOS | {name: (*SCENARIOS[name][:4], light_crew) for name in EAR
 
 def run(name, options, deadline):
     _, sites, round_trip, *_ = ALL[name.removesuffix(WITH_EDITS)]
-    wan = ["wan", "--mbit", "200", "--jitter-ms", str(options.jitter_ms), "--sites", str(max(FEWEST_SITES, len(set(sites))))]
+    wan = ["wan", "--mbit", "200", "--jitter-ms", str(options.jitter_ms)]
+    wan += ["--sites", str(max(FEWEST_SITES, len(set(sites))))]
     wan += ["--round-trip-ms", str(round_trip)] if round_trip else []
     inside = [sys.executable, __file__, options.cobble, name, "--out", options.out]
     environment = os.environ | {"SEED": str(options.seed), "INJECTOR": str(options.out / "injector.so")}

@@ -71,7 +71,7 @@ def quotas(rig):
 
 
 def odd_requests():
-    """Each would change or delete the canary if it were read loosely. Yields the arguments of `send`, and the status."""
+    """Each would change or delete the canary if it were read loosely. Yields what to send, and the status."""
     for query in ("acl", "retention", "legal-hold", "nonsense", "torrent", "attributes"):
         yield ("DELETE", CANARY, {query: ""}), 501
     for query in ("append", "nonsense", "retention", "legal-hold"):
