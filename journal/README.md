@@ -47,6 +47,7 @@ Figures hold for the commit and the machine that each file names. Current ones a
 - [transport.md](transport.md): QUIC, TCP or datagrams of our own
 - [large-sites.md](large-sites.md): the storms of dials, handshakes and warnings among 1,000 nodes
 - [full-line.md](full-line.md): a thin line that fell behind once, and stayed full
+- [thin-lines.md](thin-lines.md): what gives way on a line that is offered too much, and in which order
 - [rows.md](rows.md): entries in RocksDB
 - [spinning-disks.md](spinning-disks.md): a log of our own for small bodies, against RocksDB used well
 - [old-desktops.md](old-desktops.md): dividing the keys between the replicas' caches, and what old desktops then carry

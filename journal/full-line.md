@@ -94,7 +94,7 @@ parts took 4 to 11 s instead of 6 to 17. The small p99 was the same or a little 
 - Nothing that we could measure on free lines, one run each: 2,000 missed photos took 54 s against 55, and one transfer at
   1% loss got 84 and 77% of the line against 85 and 80. With 40 ms of jitter, `photos` held its gates and its waits.
 
-**Not done.** While the line is choked to a tenth of its need, the site's own clients still lose 19 to 37% of their requests.
+**Not done then;** see [thin-lines.md](thin-lines.md). While the line is choked to a tenth of its need, the site's own clients still lose 19 to 37% of their requests.
 Small messages have no window, and they drown it. And it takes two other zones to tell whose line is full, so three sites of
 which one is away have only the transport's manners.
 
