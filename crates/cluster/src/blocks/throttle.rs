@@ -6,17 +6,17 @@
 
 use std::time::Duration;
 
-use cobble_model::{NodeId, probe::rule};
+use cobble_model::{BLOCK_SIZE, NodeId, probe::rule};
 use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 
 use crate::{Cluster, Direction};
 
 /// In bytes a second. At the least, ten nodes take a quarter of the thinnest line. The most is over twice the fastest.
-const LEAST: f64 = 70e3;
+const LEAST: f64 = BLOCK_SIZE as f64 / 15.0;
 const MOST: f64 = 64e6;
-/// In a second. So repair keeps its rate unless the queue is long for over a third of the time.
-const CUT: f64 = 0.25;
+/// In a second. So repair keeps its rate unless the queue is long for over half of the time.
+const CUT: f64 = 0.5;
 const GROWTH: f64 = 2.0;
 /// This much of the rate may begin at once, and what repair uses is averaged over about this long.
 const BURST: Duration = Duration::from_millis(250);
@@ -96,8 +96,6 @@ impl Cluster {
 
 #[cfg(test)]
 mod tests {
-    use cobble_model::BLOCK_SIZE;
-
     use super::*;
 
     /// The blocks that repair gets in so many seconds.
@@ -113,14 +111,24 @@ mod tests {
     fn a_full_line_leaves_a_trickle_and_everything_comes_back_afterwards() {
         let throttle = Throttle::default();
         blocks(&throttle, 20, |_| true);
-        assert_eq!(blocks(&throttle, 600, |_| true) / 10, 4);
+        assert_eq!(blocks(&throttle, 60, |_| true), 4);
         blocks(&throttle, 24, |_| false);
         assert!(blocks(&throttle, 1, |_| false) > 50);
     }
 
     #[test]
     fn a_line_that_looks_full_every_third_second_leaves_repair_more_than_it_can_carry() {
-        let repaired = blocks(&Throttle::default(), 60, |second| second % 3 == 2);
-        assert!(repaired > 60 * 25, "{repaired} blocks");
+        for phase in 0..3 {
+            let repaired = blocks(&Throttle::default(), 60, |second| second % 3 == phase);
+            assert!(repaired > 60 * 25, "{repaired} blocks in phase {phase}");
+        }
+    }
+
+    #[test]
+    fn a_rate_that_has_fallen_comes_back_on_such_a_line_too() {
+        let throttle = Throttle::default();
+        blocks(&throttle, 30, |_| true);
+        blocks(&throttle, 120, |second| second % 3 == 0);
+        assert!(blocks(&throttle, 60, |second| second % 3 == 0) > 60 * 25);
     }
 }
