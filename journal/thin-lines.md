@@ -77,7 +77,8 @@ still send it several times its line in those first 10 s.
 Repair's blocks get a rate that falls while the line's queue is long and otherwise doubles each second. In `refill`, members use 6.1
 and 7.4 Mbit/s of a downlink of 20 in two runs. In the 15 s after the wipe it carried 15.7 and 15.1, and in the next 30 s 15.2 and
 12.6. That is 67% and 48% of what members leave, against a bar of 60%. The line's mean takes in the node's restart and its
-joining. We did not measure a drain.
+joining. We did not measure a drain. In those runs a long second cut the rate to a quarter, which on a line that looks full every third
+second never let it recover. It is now cut to a half, and we have not measured that on real lines.
 
 The estimate of time left was wrong because it knew only the partitions that had been joined and audited: it said 2 s with 37 to go.
 A node now gives none until it has looked at them all, and the bars of `cobble wait` follow the slowest node. After that point
@@ -89,6 +90,8 @@ the second run's estimates were 0.9 to 1.4 times the truth, and more in the last
   fewer with a site choked. The replicas agreed 15 s after the choke, and not 3.
 - A site whose downlink is often queued gets fewer blocks, so its disks fill more slowly. We did not measure by how much.
 - A household that keeps its router's queue long looks like a full line, so third copies reach that site late, by repair.
+- Heavy jitter looks like a queue too, to this and to the transport's windows. On a starved machine uploads of 20 kB timed out beside one
+  of 6 MB. We take it that they stood behind whole blocks in the least window, so a small block now overtakes. We have not repeated that run.
 - It takes two other sites to tell whose line is full.
 
 ## Not built

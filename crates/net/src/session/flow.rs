@@ -1,4 +1,4 @@
-//! Sending long messages: each class in order and within its window, and each piece again until it is acknowledged.
+//! Sending long messages: each class within its window, and each piece again until it is acknowledged.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -21,6 +21,10 @@ pub const ACK_DELAY: Duration = Duration::from_millis(10);
 
 /// The most pieces sent in one go, so that one transfer cannot keep the engine from small messages.
 const MAX_BURST: usize = 48;
+
+/// A member's block of up to this many pieces does not wait for longer ones. Where the window is at its least, a whole block
+/// takes a quarter of a minute.
+const MOST_OVERTAKING: u32 = 64;
 
 pub struct Flow {
     /// Each with the number of its pieces that are not yet acknowledged.
@@ -61,7 +65,18 @@ impl Flow {
 
     pub fn push(&mut self, message: Message) {
         let pieces = message.pieces();
-        self.lanes[message.class as usize].queue.push_back((message.id, 0..pieces));
+        let queue = &mut self.lanes[message.class as usize].queue;
+        let overtakes = message.class == Class::Bulk && pieces <= MOST_OVERTAKING;
+        match queue.iter().position(|(_, run)| overtakes && run.len() > MOST_OVERTAKING as usize) {
+            // As many of the long one's pieces go first, so that it keeps at least half of the window.
+            Some(at) => {
+                let (long, run) = queue[at].clone();
+                queue[at].1.start += pieces;
+                queue.insert(at, (message.id, 0..pieces));
+                queue.insert(at, (long, run.start..run.start + pieces));
+            }
+            None => queue.push_back((message.id, 0..pieces)),
+        }
         self.messages.insert(message.id, (message, pieces));
     }
 

@@ -217,3 +217,15 @@ fn a_call_that_takes_minutes_ends_well_and_keeps_no_other_from_being_served() {
         assert_eq!(world.finish(pending).unwrap(), "late");
     }
 }
+
+#[test]
+fn a_small_block_does_not_wait_for_whole_ones_to_the_same_peer() {
+    let mut world = warm(2);
+    let whole = [1, 2, 3, 4].map(|number| world.start(0, 1, Class::Bulk, request(number, 1 << 20, 100)));
+    let (start, small) = (world.now, world.start(0, 1, Class::Bulk, request(5, 20_000, 100)));
+    world.finish(small).unwrap();
+    assert!(world.now - start < ROUND_TRIP * 3);
+    for call in whole {
+        world.finish(call).unwrap();
+    }
+}
