@@ -59,7 +59,7 @@ now goes up to 300 ms further, nothing is hedged onto or from a full line, and o
 ## A line that is offered too much
 
 `surge --nodes 48 --seconds 10`: the members of a site at 20 Mbit/s ask for 1,900 requests a second, of which the line carries about
-1,000 before it refuses any. The first two rows ran side by side.
+950 before it refuses any. The first two rows ran side by side.
 
 | | Answered a second | Their p99 | The rest fail after, p99 | Offered to the uplink | Others' GET p99 in the 10 s after |
 |---|---|---|---|---|---|
@@ -82,7 +82,7 @@ second never let it recover. It is now cut to a half, and we have not measured t
 
 The estimate of time left was wrong because it knew only the partitions that had been joined and audited: it said 2 s with 37 to go.
 A node now gives none until it has looked at them all, and the bars of `cobble wait` follow the slowest node. After that point
-the second run's estimates were 0.9 to 1.4 times the truth, and more in the last 10 s. So a short refill has none for half its time.
+the second run's estimates were 1.1 to 1.5 times the truth, and 2 to 3 times in its last 12 s. A short refill has none for half its time.
 
 ## What it costs
 
