@@ -72,6 +72,21 @@ died the same way at lower load, so a larger cache is not the way to fewer seeks
 - A read leaves the queue when its caller on the same node has gone. The transport does not tell a replica that a
   remote caller has, so there only the queue's bound holds.
 
+One cluster was then taken through rising loads, for 40 s each. It carries about 1.25 times the peak.
+
+| Offered | Answered a second | GET | PUT | Failed |
+|---|---|---|---|---|
+| 1 | 1,921 | 292 | 309 | none |
+| 1.25 | 2,397 | 467 | 349 | 1 GET |
+| 1.5 | 2,822 | | 427 | 2.7% of GETs, 99% of them within 0.8 s |
+| 3 | 4,637 | | | 23% of GETs within 2.0 s, 4.5% of PUTs within 3.0 s |
+| 1 again, from 10 to 40 s after | 1,781 | | 787 | 9% of GETs |
+
+No node died, and work did not collapse. Two bars are missed. Refusals at three times take 2 s or more, since the
+gateway delays them on purpose once it is crowded, and 1 failure in 25 was a closed connection instead of a 503. **And the
+cluster is not well 10 s later.** A node had reached 1,047 MiB, so its cache had probably given way, and a cache takes
+minutes to learn again. Of two earlier runs, one refused 3 GETs in that time and one 355.
+
 ## The result
 
 Three clusters each, at `d1e9314` without the choice of shards by home. `6bdc213` ran an hour earlier, on other machines
@@ -88,8 +103,11 @@ of the same kind, warmed by flood alone and still repairing gaps from its fill. 
 
 **The bar is 120 ms over fast disks, and is met at half the load but missed at all of it:** GETs take 110 to 123 ms more,
 and PUTs 145 to 152. A disk then does 80 reads, 23 writes and 18 flushes a second, which is 81% of its time, and the
-busiest is at 85 to 90%. A queue that full has this tail. The site had not caught up two minutes after its return: it
-pulled 60 to 230 entries a second from disks that give background work 8 operations a second.
+busiest is at 85 to 90%. A queue that full has this tail. The run of rising loads above, warmed more calmly, did meet
+the bar, at 84 and 100 ms.
+
+The site that was cut had not caught up two minutes after its return: it pulled 60 to 230 entries a second
+from disks that give background work 8 operations a second.
 
 | For each request, all disks together | Operations | Seeks | Read | Written |
 |---|---|---|---|---|
@@ -99,9 +117,22 @@ pulled 60 to 230 entries a second from disks that give background work 8 operati
 
 With one slow disk among the six sites, an earlier build took 210 and 232 ms at the whole load, and failed nothing.
 
-**Three answers looked stale to the judge,** which had been told that the machines' clocks agree within 50 ms. Each was a
-GET that began 61 to 89 ms after a write elsewhere was acknowledged, through a machine whose clock was then measured to
-be 126 or 160 ms ahead. Allowing for that, each overlapped its write, and the judge passes the same records.
+**Over an hour it gets worse, and the bars are missed.** These ran with a collection delay of 10 minutes, so that purges and
+sweeps were at work. The earlier builds lack the cures for the patrol and for compaction. GET and PUT, by ten minutes:
+
+| | First | Last | Failed | Reads a second |
+|---|---|---|---|---|
+| As above, the whole load, 39 minutes | 381, 335 | 506, 394 | 383 of 4.5 million | 86 to 92 |
+| An earlier build, the whole load, an hour | 334, 372 | 888, 529 | 11,045 of 6.9 million | 79 to 98 |
+| An earlier build, three quarters, an hour | 243, 399 | 342, 634 | 37 of 5.2 million | 61 to 75 |
+
+Every node crept up to 880 to 920 MiB, where its caches give way. An hour's uploads also add half again to what a node
+stores, and to its index. Which of the two matters more was not measured.
+
+**In three runs the judge found 24 answers wrong,** having been told that the machines' clocks agree within 50 ms. In
+those clusters they were then measured to be 162, 184 and 251 ms apart. Each of the 13 cases that we read lay within that
+error, and involved a machine whose clock was ahead. Told the measured error, the judge passes the same records. So these
+runs could not show an answer that was stale by less than that.
 
 ## One node at its real size
 
@@ -118,6 +149,8 @@ run, under the node's share of the peak, with no limit on the line. The builds w
 | A refill of 15 GB | 25.5 minutes, with members' p99 at 125 ms; about 8 on a fast disk with no load |
 | Catch-up of 4 million changes, half of them deletes and overwrites, with bodies of 100 B | 6.2 minutes after it was ready to repair |
 | The same with bodies of 1.5 kB, 4.5 GB in all | 13.9 minutes |
+| Purging the million tombstones | 5 minutes |
+| Scrubbing | one partition of 45,000 entries in 7.6 minutes, at which pace all would take 28 hours |
 | Memory during all of these, page cache aside | under 500 MiB; few bodies were read from this node |
 
 A site has ten minutes to catch up. That holds for a node that kept running, and not from a cold start. Its tenth of a
@@ -130,4 +163,5 @@ their size, and then stopped at 48 MiB. They now get their size first. What that
 
 - Gaps that are scattered through a partition, such as dropped third copies leave, are repaired at 1,000 to 2,500 entries
   a second on fast disks, against 20,000 for one stretch. The source reads every body in a span to send a few.
+- What a node holds besides its caches, 300 to 400 MiB, is as much as the cache of bodies. Less of it would mean fewer seeks.
 - Blocks are read from the nearest holder, and their caches are not divided. They cost 7 reads a second.
