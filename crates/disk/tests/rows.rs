@@ -87,10 +87,11 @@ async fn a_log_with_a_damaged_tail_opens_at_an_earlier_commit() {
     let files = fs::read_dir(dir.path().join("values")).unwrap().map(|file| file.unwrap().path());
     let log = files.filter(|path| path.extension().is_some_and(|ending| ending == "log")).max().unwrap();
     let mut content = fs::read(&log).unwrap();
-    // A log ends in zeros that mean nothing. Before them is a page with a receipt, which a power cut takes.
-    content.truncate(content.iter().rposition(|&byte| byte != 0).unwrap() / 4096 * 4096);
+    // A log ends in zeros that mean nothing.
     *content.iter_mut().rfind(|byte| **byte != 0).unwrap() ^= 1;
     fs::write(log, content).unwrap();
+    // A power cut takes the receipt.
+    fs::remove_file(dir.path().join("receipt")).unwrap();
 
     let store = RocksStore::open(dir.path()).unwrap();
     assert_eq!(value(&store, "a1").await.unwrap(), "first");

@@ -34,6 +34,7 @@ use super::{
     is_large,
     log::{Log, Spare},
     options,
+    receipt::Receipt,
     record::{self, Checkpoint, Commit, Replay},
     salvage::{self, ALL_KEYS},
     upkeep::Task,
@@ -78,6 +79,7 @@ pub struct Engine {
     /// Held while the index changes, so that compaction can move a value only if its row has stayed as it was.
     pub changing_index: Mutex<()>,
     riders: Mutex<Vec<Rider>>,
+    receipt: Receipt,
     /// How many large rows have been deleted since compaction last counted. An erased range counts as all.
     pub removed: AtomicU64,
     size: AtomicU64,
@@ -98,8 +100,10 @@ impl Engine {
         let mut checkpoint = found.unwrap_or_else(|| Checkpoint { salt: rand::random(), last: (0, 0) });
         let files = Files::open(&dir.join("values"), checkpoint.last.0).map_err(file_error)?;
         let has_lost_all = found.is_none() && !files.current().is_empty();
+        let receipt = Receipt::open(dir);
+        let synced = receipt.read(checkpoint.salt).unwrap_or_default();
         let Replay { commits, has_gap } =
-            found.map(|found| record::replay(&files.current(), found)).unwrap_or_default();
+            found.map(|found| record::replay(&files.current(), found, synced)).unwrap_or_default();
         let has_gap = has_gap || files.lost_log.is_some_and(|log| log >= checkpoint.last.0);
         checkpoint.last = commits.last().map_or(checkpoint.last, |commit| commit.at);
 
@@ -116,6 +120,7 @@ impl Engine {
             log: Log::new(checkpoint, upkeep).into(),
             changing_index: Mutex::default(),
             riders: Mutex::default(),
+            receipt,
             removed: 0.into(),
             size: 0.into(),
             halted: false.into(),
@@ -179,6 +184,7 @@ impl Engine {
         record.values.iter().for_each(|(_, place, value)| self.values.was_written(*place, value.clone()));
         self.apply(&record.commit, log.checkpoint_at(&record))?;
         log.confirm(&record);
+        self.receipt.write(log.checkpoint_at(&record));
         Ok(())
     }
 

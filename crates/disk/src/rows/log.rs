@@ -3,7 +3,7 @@
 //! A sync of a file that grows has to commit the file system's journal too. So each log is filled with zeros before it
 //! is used, and a commit is then two operations: one write and one flush. Where no such spare is ready, the log grows.
 //!
-//! Invariant: no page of a record is written twice. After a start or a failed write, commits go to a new file.
+//! Invariant: no page of a log is written twice. After a start or a failed write, commits go to a new file.
 
 use std::{
     fs::{self, File},
@@ -24,7 +24,7 @@ use cobble_host::Batch;
 use super::{
     compaction::Job,
     files::{Files, Kind, LARGEST_FILE, ValueFile, drop_from_page_cache, write_behind},
-    record::{Checkpoint, Record, receipt},
+    record::{Checkpoint, Record},
     upkeep::Task,
 };
 use crate::scheduler::{CHUNK, Scheduler};
@@ -80,9 +80,6 @@ impl Log {
             return Err(error);
         }
         active.end += record.bytes.len() as u64;
-        // Without it, damage to the last record would pass for a write that a crash has torn.
-        let receipt = receipt(self.last.salt, (active.file.number, active.end as u32), record.commit.at);
-        let _ = active.file.file.write_all_at(&receipt, active.end);
         active.keys.extend(record.values.iter().map(|(key, ..)| key.clone()));
         Ok(record)
     }

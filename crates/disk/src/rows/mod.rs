@@ -13,6 +13,7 @@ mod log;
 pub(crate) mod options;
 mod patrol;
 pub(crate) mod precheck;
+mod receipt;
 mod record;
 mod salvage;
 #[cfg(test)]

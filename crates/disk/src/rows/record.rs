@@ -5,8 +5,8 @@
 //! value costs that row, and damage to the rest is made good by the next record.
 //!
 //! Invariant: replay gives the commits that succeeded, in order, and says so if it has found a gap. It may add one that
-//! failed or was under way, but only as the last. Damage goes unnoticed only in a last record whose [`receipt`] is gone
-//! too, since a torn write looks the same; the node's position then shows its disk to be old.
+//! failed or was under way, but only as the last. Damage goes unnoticed only at the end, beyond what the
+//! [receipt](super::receipt) names, since a torn write looks the same; the node's position then shows its disk to be old.
 
 use std::{collections::BTreeSet, io};
 
@@ -85,17 +85,6 @@ fn header(salt: u64, (file, offset): Address, fields: [u32; 3]) -> Vec<u8> {
     header
 }
 
-/// Written behind a record once it is synced, where the next record will replace it. It is not synced itself.
-pub fn receipt(salt: u64, at: Address, record: Address) -> Vec<u8> {
-    header(salt, at, [u32::MAX, u32::MAX, record.1])
-}
-
-/// The record whose [`receipt`] `bytes` begin with.
-fn parse_receipt(bytes: &[u8], salt: u64, at: Address) -> Option<Address> {
-    let found = bytes.first_chunk::<HEADER>()?;
-    Some((at.0, u32::from_be_bytes(found.as_chunks().0[2]))).filter(|&record| receipt(salt, at, record) == found)
-}
-
 /// The commits of the record that `bytes` begin with, the repeated one first, and its length.
 fn parse(bytes: &[u8], salt: u64, at: Address) -> Option<(Vec<Commit>, usize)> {
     let (found, rest) = bytes.split_first_chunk::<HEADER>()?;
@@ -118,10 +107,9 @@ pub struct Replay {
     pub has_gap: bool,
 }
 
-/// The commits after the checkpoint.
-pub fn replay(files: &FileSet, checkpoint: Checkpoint) -> Replay {
+/// The commits after the checkpoint. Those up to `synced` are known to have been written whole.
+pub fn replay(files: &FileSet, checkpoint: Checkpoint, synced: Address) -> Replay {
     let (mut chain, mut has_gap, mut end_is_unreadable) = (Vec::<Commit>::new(), false, false);
-    let mut synced = checkpoint.last;
     for log in files.range(checkpoint.last.0..).map(|(_, file)| file).filter(|file| file.kind == Kind::Log) {
         let start = if log.number == checkpoint.last.0 { checkpoint.last.1 as usize } else { 0 };
         let ((bytes, unreadable), mut offset, mut is_past_end) = (read_what_is_readable(log, start), 0, false);
@@ -132,8 +120,6 @@ pub fn replay(files: &FileSet, checkpoint: Checkpoint) -> Replay {
                 end_is_unreadable |= !is_past_end && at != checkpoint.last;
             } else if found.is_some() {
                 (is_past_end, end_is_unreadable) = (false, false);
-            } else if let Some(record) = parse_receipt(&bytes[offset..], checkpoint.salt, at) {
-                (synced, is_past_end) = (synced.max(record), true);
             } else {
                 is_past_end |= bytes[offset..].iter().take(PAGE).all(|&byte| byte == 0);
             }
@@ -159,8 +145,8 @@ pub fn replay(files: &FileSet, checkpoint: Checkpoint) -> Replay {
         matches!(value, Some(Ok(value)) if !place.holds(key, &value))
     };
     chain.pop_if(|last| last.at > synced && last.places().any(is_torn));
-    let misses_last = synced > chain.last().map_or(checkpoint.last, |last| last.at);
-    Replay { commits: chain, has_gap: has_gap || end_is_unreadable || misses_last }
+    let ends_early = chain.last().map_or(checkpoint.last, |last| last.at) < synced;
+    Replay { commits: chain, has_gap: has_gap || end_is_unreadable || ends_early }
 }
 
 /// The log from `start` on, as the disk holds it, and the offsets of the pages that cannot be read. Those are zeros.

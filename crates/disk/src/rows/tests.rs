@@ -174,11 +174,9 @@ async fn any_one_page_of_a_log_costs_at_most_its_values_or_the_last_commit() {
     for page in 0..4 * PAGES_PER_RECORD {
         let rig = Rig::new();
         let [.., (log, _)] = [0, 1, 2, 3].map(|number| rig.put([number]));
-        let rig = rig.crash_and(|| {
-            overwrite(&log, u64::from(page) * 4096, &[0xee; 4096]);
-            // A power cut takes the receipt.
-            overwrite(&log, u64::from(4 * PAGES_PER_RECORD) * 4096, &[0; 4096]);
-        });
+        // A power cut takes the receipt.
+        fs::remove_file(rig.dir.path().join("receipt")).unwrap();
+        let rig = rig.crash_and(|| overwrite(&log, u64::from(page) * 4096, &[0xee; 4096]));
         let expected = match page / PAGES_PER_RECORD {
             3 => (vec![0, 1, 2], vec![]),
             hit => (vec![0, 1, 2, 3], vec![hit]),
@@ -273,12 +271,12 @@ async fn files_without_a_live_value_are_deleted_before_any_is_written() {
 }
 
 #[tokio::test]
-async fn damage_to_the_last_commit_is_not_taken_for_a_torn_write_once_it_was_synced() {
-    for hits_value in [true, false] {
+async fn damage_to_the_end_of_the_log_is_not_taken_for_a_torn_write_once_it_was_synced() {
+    for zeros in [1, 10, 30_000] {
         let rig = Rig::new();
         let [_, (log, place)] = [0, 1].map(|number| rig.put([number]));
-        let rig = rig.crash_and(|| overwrite(&log, place.end() - u64::from(hits_value), b"x"));
-        assert_eq!(rig.held().await, if hits_value { (vec![0, 1], vec![1]) } else { (vec![0], vec![]) });
-        assert_eq!(rig.engine.db.get(b"!a").unwrap().is_none(), hits_value);
+        let rig = rig.crash_and(|| overwrite(&log, place.end() - 1, &vec![0; zeros]));
+        assert_eq!(rig.held().await, if zeros == 1 { (vec![0, 1], vec![1]) } else { (vec![0], vec![]) });
+        assert_eq!(rig.engine.db.get(b"!a").unwrap().is_none(), zeros == 1);
     }
 }
