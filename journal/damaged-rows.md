@@ -65,7 +65,7 @@ takes a permanent reference to each block that it holds, and frees nothing until
 |---|---|---|
 | What damage costs | The store; the partition; the rows | The rows. With either of the others, two flipped bits on two nodes stop requests for keys that all three can read |
 | Getting rows out of a damaged index | `RepairDB`; parsing its files ourselves; iterating from both sides | Iterating. `RepairDB` drops a whole file for one block and does not say which keys went, so it only supplies leftovers. In `tests/salvage.rs`, two bad blocks put under 300 of some 5,400 rows in doubt |
-| A last log record that fails its checksum | Damage; a torn write | A torn write, or one power cut in two sites would need an operator. An empty commit follows two seconds of rest, so the doubt is that short. A last record that gives EIO is damage |
+| A last log record that fails its checksum | Damage; a torn write | Damage if the receipt (`rows/receipt.rs`) says that it was synced, and otherwise a torn write, or one power cut in two sites would need an operator. The receipt survives a killed process, and perhaps not a power cut. An empty commit follows two seconds of rest, so the doubt is that short |
 | When a reference is released | A quorum of the object's replicas is done with the version; all three are | All three. Otherwise `accept-loss` brings back a version whose blocks are gone. The price: deleted objects keep their blocks while one of their replicas is away, as their tombstones do |
 | Where faults are injected | In the stores' code; at the system calls | At the system calls (`tests/faults/injector.c`). The engine was replaced while this was written, and the injector never knew |
 
@@ -112,8 +112,28 @@ the node does not hold, where nothing closed it. It is now erased, and 3,200 see
 One seed in a thousand later found a newcomer that joined from a damaged old replica although two sound ones answered. It
 inherited the hole, the damaged site was cut off, and the new replicas had no quorum. A join now prefers sound sources.
 
+## What others found afterwards
+
+The [outside check](../docs/promises.md#the-monthly-faults) went for what the sweep's random timing seldom meets.
+
+- **One flipped bit gave a stale answer,** in a write that was acknowledged just before a kill. The store took it for a torn
+  write. Our first cure was a receipt in the log, behind the last record. It shares a stretch of the disk with what it vouches
+  for, so a zeroed tail took both. It is now a file of its own.
+- **Three damaged indexes forgot the layout.** The two copies of a node's records are far apart in key order, but every flush
+  makes one small file that spans all keys, and one bad footer loses them both. The layout now has a copy outside the index.
+  That showed the next fault: with every elector's votes lost, `accept-loss` had nobody to ask. It now goes on the operator's word.
+- **A flipped bit in `meta/label.toml` passed for another node's label.** The injector had been told to leave that file alone.
+
+A reading of the store found no single fault that lost a row unnoticed, and eight others. The likeliest: RocksDB takes a
+quota or a lack of descriptors as final, so the node never wrote again, and on a full disk the store spent the reserve on
+zeros for its next log and on compacting its index. All eight are mended. The changes without a test of their own are
+those that spare the reserve, the key of the value cache, a race that called a sound value damaged, and staged blocks that were
+never deleted.
+
 ## What is still open
 
+- After a **power cut**, damage to the very last commit still passes for a torn write, until a peer that remembers more answers.
+- Blocks that can be read in a damaged file of the index are given up if another file's footer, or the manifest, is bad too.
 - A file of the index whose footer is bad is lost whole, and so are the values that only it named, though their bytes are sound.
   Two replicas that lose their bookkeeping at once need `accept-loss`, even if nothing else is missing.
 - A hole closes only on the word of both other replicas. If the items are lost too, or the missing entry has been overwritten
