@@ -23,6 +23,7 @@ use cobble_host::{
 use cobble_model::ranges::Ranges;
 use parking_lot::Mutex;
 use rust_rocksdb::{Cache, DB, WriteBatch, WriteOptions};
+use rustix::fs::{FallocateFlags, fallocate};
 use serde::de::DeserializeOwned;
 use tokio::{sync::oneshot, time::timeout};
 
@@ -53,6 +54,10 @@ const SMALLEST_CACHES: u64 = 48 << 20;
 /// A miss in the index's cache costs only CPU, since the page cache has the block. So values get all but this share.
 const INDEX_SHARE: u64 = 8;
 const SMALLEST_INDEX_CACHE: u64 = 32 << 20;
+
+/// RocksDB cannot open without writing a new manifest and its options, and deletions may have used up the ballast.
+const ROOM_TO_START: u64 = 512 << 10;
+const ROOM_STEP: u64 = 32 << 10;
 
 /// Time for the replica's writer to wake up and commit, when a sync is due.
 const WRITERS_LEAD: Duration = Duration::from_millis(3);
@@ -94,8 +99,17 @@ pub struct Engine {
 impl Engine {
     pub fn open(dir: &Path, upkeep: SyncSender<Task>) -> Result<Self, DiskError> {
         let (index_folder, index_cache) = (dir.join("index"), Cache::new_lru_cache(SMALLEST_INDEX_CACHE as usize));
-        let (Index { db, checkpoint: found, mut losses }, salvage_has_failed) =
-            Index::open(&index_folder, &index_cache)?;
+        let room_to_start = dir.join("room-to-start");
+        let opened = match Index::open(&index_folder, &index_cache) {
+            Err(DiskError::Full) if fs::remove_file(&room_to_start).is_ok() => Index::open(&index_folder, &index_cache),
+            opened => opened,
+        };
+        let (Index { db, checkpoint: found, mut losses }, salvage_has_failed) = opened?;
+        // On a full disk this takes as much as there is.
+        let _ = File::options().create(true).append(true).open(room_to_start).map(|file| {
+            (1..=ROOM_TO_START / ROOM_STEP)
+                .try_for_each(|step| fallocate(&file, FallocateFlags::empty(), 0, step * ROOM_STEP))
+        });
         // Under a new salt no record is valid.
         let mut checkpoint = found.unwrap_or_else(|| Checkpoint { salt: rand::random(), last: (0, 0) });
         let files = Files::open(&dir.join("values"), checkpoint.last.0).map_err(file_error)?;
