@@ -129,7 +129,11 @@ impl Cluster {
 
     /// `awaited_since` is the time of its reference, unless the block has arrived before and is damaged.
     fn note_missing(&self, findings: &mut Findings, block: BlockRef, awaited_since: Option<u64>) {
-        let may_be_on_its_way = awaited_since.is_some_and(|time| self.now().abs_diff(time) < ON_ITS_WAY);
+        // A block that was lost with the disk is not on its way, however new it is.
+        let refilled = self.blocks.backlog.ledger(block.partition, |ledger| ledger.refilled);
+        let may_be_lost = refilled.is_some_and(|at| at.elapsed() < Duration::from_micros(ON_ITS_WAY));
+        let may_be_on_its_way =
+            awaited_since.is_some_and(|time| self.now().abs_diff(time) < ON_ITS_WAY) && !may_be_lost;
         // While former replicas wait to be dismissed, even the newest block may be one that they hold.
         if may_be_on_its_way && !findings.duty.has_former_replicas {
             findings.awaits_more = true;

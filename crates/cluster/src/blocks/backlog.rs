@@ -71,6 +71,8 @@ pub(super) struct Ledger {
     pub has_unnamed: bool,
     /// Blocks may have gone missing since the last audit.
     pub is_unchecked: bool,
+    /// When this replica last pulled back references that it had forgotten.
+    pub refilled: Option<Instant>,
     /// The placement under which this replica was found to lack nothing that any holder could give it.
     pub complete_since: Option<Epoch>,
 }
@@ -201,6 +203,12 @@ impl Backlog {
     /// For when a partition has been joined, which had a share of the line until now.
     pub(super) fn forget_rate(&self) {
         self.notes.lock().stretch = None;
+    }
+
+    /// Comes before the replica counts again, so that there is no moment in which it seems to have every block.
+    pub(crate) fn note_refilled(&self, partition: PartitionId) {
+        self.ledger(partition, |ledger| (ledger.is_unchecked, ledger.refilled) = (true, Some(Instant::now())));
+        self.audit_soon(partition);
     }
 
     pub(super) fn audit_soon(&self, partition: PartitionId) {

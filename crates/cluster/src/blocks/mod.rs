@@ -44,7 +44,7 @@ pub use self::{backlog::BlockBacklog, upload::Upload};
 use crate::Cluster;
 
 pub(crate) struct Blocks {
-    backlog: Arc<Backlog>,
+    pub backlog: Arc<Backlog>,
     cache: read::SiteCache,
     checks: check::Checks,
     crowd: crowd::Crowd,

@@ -326,6 +326,10 @@ async fn pull_and_finish(cluster: &Arc<Cluster>, sources: &[NodeId], joins: Vec<
     }
 
     cluster.repair.backlog.refilled(pulled.values().filter(|join| join.forgot).map(|join| join.seat.partition));
+    pulled
+        .values()
+        .filter(|join| join.forgot)
+        .for_each(|join| cluster.blocks.backlog.note_refilled(join.seat.partition));
     cluster.repair.joins.finished.lock().extend(pulled.keys().map(|&partition| (partition, Instant::now())));
     let finish = move |txn: &mut Txn| {
         let id = txn.state().id;
