@@ -192,3 +192,5 @@ listings are under 1% of the profile.
 - That the 1.3% of samples in growing buffers, or the 4.6% in RocksDB's reads, would go with the code that held them. Hardly any did.
   Most likely they are the first touch of cold memory, which then falls to whatever touches it next.
 - That a nap on a nearly idle node is only one more wake-up. Without naps it cost 2% more.
+
+Measured afterwards on a quiet machine, a request of `peak` at 0.4 on 120 nodes costs [a fifth more](homes.md#measured) than at `6bdc213`.

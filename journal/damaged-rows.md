@@ -104,7 +104,11 @@ We did not keep those two disks, so that this was their cause is an inference. T
 
 88 more trials ran after that fix, and after nodes had learnt to notice a copied folder. None hung or gave a wrong answer, 82
 mended themselves and three needed `accept-loss`. **Three failed**: one node had lost its bookkeeping, and another took a
-damaged `meta/lineage` for a copy, so neither counted. That file now has a checksum and a spare. No sweep has run since.
+damaged `meta/lineage` for a copy, so neither counted. That file now has a checksum and a spare.
+
+80 trials then ran on `5fec35e`, with 177,766 requests and no wrong answer. 78 mended themselves and one needed `accept-loss`.
+**One failed** (seed 1006, lasting damage on all three): no partition had a quorum, although only one node had lost its bookkeeping.
+Another had taken its folder for a copy while its disk gave read errors. That is not mended.
 
 In the simulator (`cobble-sim --damage`), about one seed in 80 found that a lost range can leave a hole in a partition which
 the node does not hold, where nothing closed it. It is now erased, and 3,200 seeds then passed.
@@ -123,6 +127,10 @@ The [outside check](../docs/promises.md#the-monthly-faults) went for what the sw
   makes one small file that spans all keys, and one bad footer loses them both. The layout now has a copy outside the index.
   That showed the next fault: with every elector's votes lost, `accept-loss` had nobody to ask. It now goes on the operator's word.
 - **A flipped bit in `meta/label.toml` passed for another node's label.** The injector had been told to leave that file alone.
+- **`status` said that any site could be lost while a refilled node lacked its newest blocks,** and three disks that were replaced on its
+  word, seconds apart, lost acknowledged objects. A block under ten seconds old was taken to be still on its way, and a partition
+  looked whole between its join and its first audit. The property test had no load, and so no new blocks.
+- **A node that had spent its ballast could not start,** since RocksDB writes a new manifest to open. Half a megabyte is now kept for that alone.
 
 A reading of the store found no single fault that lost a row unnoticed, and eight others. The likeliest: RocksDB takes a
 quota or a lack of descriptors as final, so the node never wrote again, and on a full disk the store spent the reserve on
@@ -132,6 +140,8 @@ never deleted.
 
 ## What is still open
 
+- When every index of all three nodes is ruined, `accept-loss` goes on without their buckets and access keys, and does not say so.
+  Blocks with no copy left then keep a partition "recovering".
 - After a **power cut**, damage to the very last commit still passes for a torn write, until a peer that remembers more answers.
 - Blocks that can be read in a damaged file of the index are given up if another file's footer, or the manifest, is bad too.
 - A file of the index whose footer is bad is lost whole, and so are the values that only it named, though their bytes are sound.

@@ -37,12 +37,36 @@ speed of its line, which nothing in the layout records.
 second for a large part of the central sites' requests. And we expected compact triples to hurt members who come through a
 far site. Their p99 is no worse than with random triples, since the sites that are far from everything set it in both.
 
+## Measured
+
+`6bdc213` and `579c44e` in turn, three times each, untuned, on one machine of 32 cores, on the world map. The newer build also has
+the [row store](spinning-disks.md) and the care for [thin lines](thin-lines.md), so not all of the difference is owed to homes. No run was
+void, failed a request at a connected site or gave a wrong answer. In one `peak` run of `6bdc213` five keys still differed 20 s after the load.
+
+| With a site cut | `6bdc213` | `579c44e` |
+|---|---|---|
+| `homes --scale 0.25 --nodes 48 --seconds 12`: small GET p50, ms | 159, 163, 165 | 103, 95, 99 |
+| small PUT p50 | 164, 167, 168 | 111, 112, 104 |
+| small GET p99, trips | 1.03 in all | 0.92 in all |
+| small PUT p99, trips | 1.04 in all | 0.94 in all |
+| larger GET p50, ms | 174, 169, 178 | 121, 127, 126 |
+| larger PUT p50, ms | 357, 358, 355 | 285, 286, 275 |
+| WAN bytes for a request | 3,702, 3,825, 3,773 | 2,757, 2,763, 2,745 |
+| `peak --scale 0.4 --seconds 12`: small GET p99, trips | 1.08, 1.09, 1.10 | 1.00, 1.00, 1.03 |
+| small PUT p99, trips | 1.12, 1.12, 1.10 | 1.01, 1.01, 1.10 |
+| CPU for a request, µs | 993, 1,012, 945 | **1,198, 1,235, 1,131** |
+| a node's memory, mean, MiB | 64, 63, 63 | **83, 83, 84** |
+
+The small median meets its bar of 0.8 times the old. The p99 misses 0.9 trips, and larger objects miss 0.7 times: their blocks
+are not steered to near sites. With every site up, the fullest link of `peak` went from 50% to 67%. The continent map was not run this way.
+
 ## What it costs
 
 - **Balance.** With 480 buckets the busiest node gets 1.4 to 1.5 times the mean of the requests, and central sites get the
   most. That is entries and small bodies only. Blocks, which fill the disks, are placed as before.
 - **A bucket that is busy from everywhere** loads its home's links more than random shards would: by half in the last
   column. `LocationConstraint` `none` spreads such a bucket evenly, but only when it is made.
+- **Not every shard is at home.** In a young cluster of few sites, 83 to 89% of a bucket's keys had a replica there, although all had room.
 - **Near sites fail together more often than far ones.** Nothing lets an operator say which.
 - A member who makes hundreds of empty buckets raises the price of their site, and so pushes others' new buckets away.
 

@@ -60,10 +60,23 @@ fault inside `ring` or `zstd` shows only if it crashes.
 
 ### The long run
 
-All eight targets, those for [S3](s3-front.md) too, share four cores. In its first minutes the run found that XML
+All nine targets, those for [S3](s3-front.md) too, share four cores. In its first minutes the run found that XML
 attributes with no space between them were accepted. That changed no meaning, and is refused now. After 60,000 inputs `session`
 made a node send a packet longer than any node accepts: the limit was applied to the plaintext, and not to the sealed packet.
-Both inputs are among the seeds.
+Both inputs are among the seeds. The run lasted two hours, the last 79 minutes on `776cd82`, before packets carried the
+pressure of a line. It found nothing else.
+
+| Target | Inputs tried | CPU minutes | Edges reached | Failures |
+|---|---|---|---|---|
+| `calls` | 27427733 | 26 | 10147 | 0 |
+| `dns` | 15911259 | 15 | 2797 | 0 |
+| `form` | 16895525 | 37 | 3570 | 0 |
+| `handshake` | 388423 | 76 | 4268 | 0 |
+| `operation` | 23869819 | 28 | 2901 | 0 |
+| `policy` | 33711674 | 32 | 2394 | 0 |
+| `session` | 353985 | 67 | 5491 | 1 |
+| `signature` | 22247881 | 28 | 4238 | 0 |
+| `xml` | 11842532 | 21 | 4705 | 1 |
 
 ## Dependencies
 
