@@ -75,7 +75,7 @@ Its price is the asking about references that turn out to be alive. That is rati
 a full node through its share in 17 hours (arithmetic, not measured). So space comes back within a day at full size, and
 within a few collection delays in a small cluster.
 
-Reviewing the first design, and then modelling it (`crates/proofs/src/blocks`), changed three things:
+Reviewing the first design, and then modelling it (`testing/proofs/src/blocks`), changed three things:
 
 - **A renewal is a new reference, not a later deadline on the old one.** With one name for both, a tombstone for the old
   deadline has to lose to the renewal, and yet pass a fence that may be above the renewal's stamp. With the deadline in the

@@ -15,7 +15,7 @@ sites drop off most weeks, nobody is on call, and somebody will one day copy las
 | **Marks: a fence, a floor, and absence as proof** | Chosen. Four stamps for each partition stand in for every tombstone ever purged. |
 
 The price is a rule in every read, and a protocol with many ways to be subtly wrong. So it was modelled before it was
-written: `crates/proofs/src/forgetting.rs`, on the rule functions that the product calls.
+written: `testing/proofs/src/forgetting.rs`, on the rule functions that the product calls.
 
 ## What the model covers
 

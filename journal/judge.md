@@ -16,7 +16,7 @@ Only the last was built, with a plain search as its test. The others were reject
 **Why it is enough.** Unique values pin every version either to a stretch of time or to one instant in a window. What
 remains is scheduling: versions make the key present, deletes make it absent, and each 404 needs an absent instant. Doing
 everything as late as possible, and spending the delete whose window closes first, loses nothing
-(`crates/judge/src/register.rs`). We expected to settle for a check that is sound but incomplete, because with repeated
+(`testing/judge/src/register.rs`). We expected to settle for a check that is sound but incomplete, because with repeated
 values the problem is NP-complete in general. One repeated value turned out to be easy.
 
 **How we know.** The argument is by exchanges and not machine-checked, so `tests/exactness.rs` compares the judge with

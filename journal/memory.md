@@ -14,7 +14,7 @@ Sorting each process's mappings by owner showed two keepers, and both follow the
 Work that waits for a disk runs on tokio's blocking threads. That pool wakes its threads in turn, so one that a burst has
 started never idles long enough to end, and each has a heap of its own in both allocators.
 
-**The options.** The largest of three nodes after about five minutes of `checks/steady.toml`, which fills every cache, on
+**The options.** The largest of three nodes after about five minutes of `testing/checks/steady.toml`, which fills every cache, on
 8-core VMs. The variants of one table ran side by side, once each.
 
 | Rust, and RocksDB | MiB | |

@@ -13,7 +13,7 @@ newcomers join again. Calling a move off is the same step. The price is that a n
 
 ## What the model found
 
-`crates/proofs/src/moves` checks one partition on five nodes, with marks, a lost disk, a put that arrives arbitrarily
+`testing/proofs/src/moves` checks one partition on five nodes, with marks, a lost disk, a put that arrives arbitrarily
 late, and gateways that use any layout that ever was. The design had been reviewed by hand only, and lacked three rules.
 Each is now a broken variant that the checker must catch.
 
@@ -46,7 +46,7 @@ finish in 98 seconds, and are covered by the simulator only.
 
 The first idea for a voter with a lost disk was to let it copy its vote from the others. That fails: it may have
 promised a high ballot that nobody else has seen yet. So the right to vote belongs to one life of a disk. A node that has forgotten
-has no vote, until the others agree on an epoch that names its new life (`crates/proofs/src/agreement.rs`).
+has no vote, until the others agree on an epoch that names its new life (`testing/proofs/src/agreement.rs`).
 
 Before the first layout there are no electors, and two groups of members may not have heard of each other. The one node that
 both must know is the founder, so the first layout needs its vote besides a majority of zones. After that it is not special.

@@ -52,7 +52,7 @@ Three things keep the price down.
 
 ## How we know
 
-`crates/proofs/src/offers.rs` checks 2.1 million states, and each of nine rules taken out gives a wrong history. It has two
+`testing/proofs/src/offers.rs` checks 2.1 million states, and each of nine rules taken out gives a wrong history. It has two
 writers and leaves out marks, joins and moves. [One move](#a-model-of-an-offer-across-a-move) has a model of its own, and
 the simulator covers the rest, with offers on in every random run and the
 quiet time drawn as low as 200 ms. One run with both rival offers and forgetful replicas passed 8 GB of memory unfinished,
@@ -111,7 +111,7 @@ meanwhile. Instead the newcomer remembers that the offer came early, and answers
 ## A model of an offer across a move
 
 That bug lay exactly in what the first model leaves out, and the rules of withdrawal changed twice more after it. So
-`crates/proofs/src/offers_in_a_move` has one offer, one rival with a greater stamp, and readers, while D replaces C. It
+`testing/proofs/src/offers_in_a_move` has one offer, one rival with a greater stamp, and readers, while D replaces C. It
 calls the product's rules for traces, pasts, withdrawals and quorums, and copies the gateway's and the replica's steps
 around them by hand. It checks 5.1 million states, in 16 s on four cores of a busy machine, and finds nothing wrong.
 

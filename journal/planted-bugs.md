@@ -4,7 +4,7 @@
 this kind are known for, one at a time, and noted which checks catch each and which miss it. Each bug is a named
 `probe::rule` taken out; [simulator.md](simulator.md) says why it is a switch and not a patch.
 
-Four kinds of check can use the switch: a **story** in `crates/sim/tests/scenarios`, a **model** in `crates/proofs`,
+Four kinds of check can use the switch: a **story** in `testing/sim/tests/scenarios`, a **model** in `testing/proofs`,
 **random runs** of the simulator, and the checks of **real processes**. The stories and models below are part of
 `./run test`, which fails if one of them passes without its rule. [rules.md](rules.md) lists all the other rules.
 
@@ -88,10 +88,10 @@ COBBLE_WITHOUT=old_quorum target/release/cobble-lab run reshape
 ```
 
 The feature `plant` is in no other build, and a node says in its log when it first skips its rule. We ran each bug, and no
-bug, once through three of the lab's scenarios and eight of `checks/faults.py`, on 8-core VMs, four runs at a time. The
+bug, once through three of the lab's scenarios and eight of `testing/checks/faults.py`, on 8-core VMs, four runs at a time. The
 code is that of c925ef4. Counts are of wrong answers, unless they say otherwise.
 
-| Bug | The lab's scenarios | `checks/faults.py` | Added for it |
+| Bug | The lab's scenarios | `testing/checks/faults.py` | Added for it |
 |---|---|---|---|
 | Acknowledge on one copy | `all-faults` 23, `reshape` 7 | all eight, 22 to 173 | |
 | Skip the sync (`disk_syncs`) | cannot | cannot | `machines.py` through a real power cut: 956, and 1,247 keys unreadable |

@@ -22,7 +22,7 @@ small rows, large rows, index and leaves must all sum to the same fingerprint.
 
 ## Three ways to waste the line
 
-Each is a rule with a story in `crates/sim/tests/scenarios/catch_up.rs`. A site misses 1,000 overwrites among 8,000
+Each is a rule with a story in `testing/sim/tests/scenarios/catch_up.rs`. A site misses 1,000 overwrites among 8,000
 entries, and the figure is all repair traffic over the bytes of the entries missed (under 1, since pages are compressed).
 
 | | Cost |

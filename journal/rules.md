@@ -3,7 +3,7 @@
 **The problem.** Most of what keeps Cobble right is a condition of one line, which looks redundant and breaks nothing
 obvious when it goes. So each is a named `probe::rule`, and `needs_rule` runs its story twice: it must pass, and then fail
 without the rule. This page goes through the invariants and traps of [the architecture](../docs/ARCHITECTURE.md), to
-show which have such a story. The stories are in `crates/sim/tests/scenarios`; `grep -r '"RULE"'` there finds one.
+show which have such a story. The stories are in `testing/sim/tests/scenarios`; `grep -r '"RULE"'` there finds one.
 
 A rule marked † mends a counterexample that a model produced before the code existed. A dash means that there is no line
 to take out, because the wrong way would be code that we do not have. The story then only shows the promise kept.
@@ -43,7 +43,7 @@ to take out, because the wrong way would be code that we do not have. The story 
 | A join casts no doubt on keys that it did not bring | `absent_key_has_no_past` | `a_join_that_brought_a_stamp_from_the_future_casts_no_doubt_on_new_keys` |
 | Also after a replica has restarted | `remember_replaced_offers` | `a_replica_that_has_restarted_still_knows_of_the_offer_that_a_deletion_replaced` |
 | Also when a newcomer has taken the offer as new | `early_offer_has_no_past` | `an_offer_that_was_read_and_deleted_before_a_move_does_not_come_back_after_it` |
-| One replica's word ends a read only if it is the writer's | `only_the_writers_word_is_final` | the model in `crates/proofs/src/offers.rs` |
+| One replica's word ends a read only if it is the writer's | `only_the_writers_word_is_final` | the model in `testing/proofs/src/offers.rs` |
 | That word carries the seal that the writer met | `confirmation_reports_seal` | `a_read_that_straddles_the_deletion_shows_no_offer_that_came_after_it` |
 | † The entry and the floor in a reply are of one moment | `entry_and_marks_from_one_snapshot` | `a_replica_that_purges_while_it_reads_does_not_answer_with_its_earlier_floor` |
 | A read never joins a query that left before it | - | `a_read_does_not_share_the_answers_of_one_that_left_before_it_began` |

@@ -27,7 +27,7 @@ half found most of the bugs below, which we did not expect: we had built the rig
 
 ## What it found
 
-Each is kept as a story in `crates/sim/tests/scenarios`, which fails without its fix.
+Each is kept as a story in `testing/sim/tests/scenarios`, which fails without its fix.
 
 | What happened | Found by | Cause, and wrong guesses | Fix |
 |---|---|---|---|

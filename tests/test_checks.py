@@ -1,4 +1,4 @@
-"""The outside check in `checks/` has teeth: it passes honest histories, and catches each kind of lie."""
+"""The outside check in `testing/checks/` has teeth: it passes honest histories, and catches each kind of lie."""
 
 import random
 import sys
@@ -8,7 +8,7 @@ from pathlib import Path
 
 import pytest
 
-sys.path.append(str(Path(__file__).resolve().parent.parent / "checks"))
+sys.path.append(str(Path(__file__).resolve().parent.parent / "testing/checks"))
 from edits import wrong_edits
 from history import ABSENT, Request, Trouble, differences, wrong_answers, wrong_outcomes
 

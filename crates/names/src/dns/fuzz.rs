@@ -1,4 +1,4 @@
-//! The name server's target for `crates/fuzz`, and the zone that it and the tests ask.
+//! The name server's target for `testing/fuzz`, and the zone that it and the tests ask.
 
 use std::{net::Ipv4Addr, time::Duration};
 

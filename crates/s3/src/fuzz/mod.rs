@@ -1,4 +1,4 @@
-//! What must hold for any bytes that a client sends. Each function panics if it does not; `crates/fuzz` feeds them.
+//! What must hold for any bytes that a client sends. Each function panics if it does not; `testing/fuzz` feeds them.
 
 mod form;
 mod head;

@@ -18,7 +18,7 @@ from drives import DiskRig, light_crew
 from faults import FEWEST_SITES, WITH_EDITS, play
 from scenarios import SCENARIOS
 
-ROOT = Path(__file__).resolve().parent.parent
+ROOT = Path(__file__).resolve().parents[2]
 CORES, SECONDS = 8, 470
 EARLIER = ("two_away", "crashes", "rolling_cuts", "clocks", "moves")
 ALL = DISK_SCENARIOS | {name: (*SCENARIOS[name][:4], light_crew) for name in EARLIER}

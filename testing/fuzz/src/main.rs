@@ -1,4 +1,4 @@
-//! The fuzz targets, in one program that libFuzzer drives. `crates/fuzz/run` builds and runs it.
+//! The fuzz targets, in one program that libFuzzer drives. `testing/fuzz/run` builds and runs it.
 //!
 //! A target is a function that takes any bytes and panics if a promise is broken. It lives in the crate that it tests,
 //! behind that crate's feature `fuzz`. To add one, list it here and give it a folder of inputs in `seeds/`.
