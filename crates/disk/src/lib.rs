@@ -5,6 +5,7 @@ mod reserve;
 mod rows;
 mod scheduler;
 mod staged;
+mod stopwatch;
 
 pub use blocks::{BlockDisks, DiskState};
 pub use reserve::Reserve;

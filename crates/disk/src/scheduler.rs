@@ -23,6 +23,8 @@ use futures::{FutureExt, future::ready};
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use tokio::sync::oneshot;
 
+use crate::stopwatch::timed;
+
 /// What a spinning disk transfers in the time of one seek. Background work reads and writes this much at once.
 pub const CHUNK: usize = 1 << 20;
 const SEEK: Duration = Duration::from_millis(8);
@@ -141,15 +143,16 @@ impl Scheduler {
     fn work_off(&self, lane: Lane) {
         let mut took = None;
         while let Some(job) = self.next_job(lane, took) {
-            let began = Instant::now();
-            if lane == Lane::Seek {
-                self.let_syncs_pass();
-            }
-            let ran = if lane.is_background() { self.in_background(job) } else { job() };
-            took = ran.then(|| began.elapsed());
-            if lane == Lane::Seek {
-                self.pace.lock().last_use = Some(began);
-            }
+            let (ran, time) = timed(|| match lane {
+                Lane::Lookup => job(),
+                Lane::Seek => {
+                    self.pace.lock().last_use = Some(Instant::now());
+                    self.let_syncs_pass();
+                    job()
+                }
+                Lane::BackgroundLookup | Lane::BackgroundSeek => self.in_background(job),
+            });
+            took = ran.then_some(time);
         }
     }
 
@@ -197,12 +200,11 @@ impl Scheduler {
 
     /// Runs `write`, which writes and syncs this many bytes, and learns from its time how slow the disk is.
     pub fn sync<T>(&self, bytes: usize, write: impl FnOnce() -> T) -> T {
-        let began = Instant::now();
         let mut pace = self.pace.lock();
-        (pace.last_sync, pace.syncs_under_way) = (Some(began), pace.syncs_under_way + 1);
-        let outcome = MutexGuard::unlocked(&mut pace, write);
+        (pace.last_sync, pace.syncs_under_way) = (Some(Instant::now()), pace.syncs_under_way + 1);
+        let (outcome, took) = MutexGuard::unlocked(&mut pace, || timed(write));
         pace.syncs_under_way -= 1;
-        pace.learn(bytes, began.elapsed());
+        pace.learn(bytes, took);
         self.synced.notify_all();
         outcome
     }
