@@ -59,6 +59,8 @@ Figures hold for the commit and the machine that each file names. Current ones a
 ## How we know
 
 - [simulator.md](simulator.md): the simulator, and what it found
+- [outside-checks.md](outside-checks.md): the checks of the promises, and every defect that they found
+- [benchmark-history.md](benchmark-history.md): every published run, beside the first version and Garage
 - [judge.md](judge.md): deciding whether a history is linearizable
 - [lab.md](lab.md): an emulated WAN on one machine
 - [rules.md](rules.md): every rule, and the story that fails without it

@@ -183,7 +183,7 @@ listings are under 1% of the profile.
 
 - That syncs would dominate, at three for each PUT. The whole commit path is under a tenth.
 - That two calls and s3s would cost what they cost in a tight loop, some 150 µs. Cold, the same code costs three times that.
-  The bar is missed; [docs/benchmarks.md](../docs/benchmarks.md) says by how much.
+  The bar is missed; [benchmark-history.md](benchmark-history.md) says by how much.
 - That the allocator's 4% was cache misses which a last-in, first-out allocator would avoid, and that huge pages would
   spare a virtual machine its page walks. Neither changed anything.
 - That smaller code would be faster cold. It first seemed to save 13%, against a build that was incremental and so

@@ -118,7 +118,7 @@ inherited the hole, the damaged site was cut off, and the new replicas had no qu
 
 ## What others found afterwards
 
-The [outside check](../docs/promises.md#the-monthly-faults) went for what the sweep's random timing seldom meets.
+The [outside check](outside-checks.md#the-monthly-faults) went for what the sweep's random timing seldom meets.
 
 - **One flipped bit gave a stale answer,** in a write that was acknowledged just before a kill. The store took it for a torn
   write. Our first cure was a receipt in the log, behind the last record. It shares a stretch of the disk with what it vouches

@@ -70,7 +70,7 @@ Each neighbour then probes that zone twice a second, the machine gets fuller, an
 Nine is every neighbour in a site of ten, so nothing changes there. In a real cut many nodes of a large site notice within a moment, and each warns nine others. We
 left out the second condition, which was a throwaway: most zones also look slow from behind a busy thin line, where the warning is still wanted.
 
-[The benchmarks](../docs/benchmarks.md#a-thousand-nodes) have the runs of the final build.
+[The benchmarks](benchmark-history.md#a-thousand-nodes) have the runs of the final build.
 
 ## What review found
 

@@ -45,5 +45,5 @@ The C library's setting is read when a program starts, and setting it later take
 So `cobble serve` starts itself again with `MALLOC_ARENA_MAX=1`, unless that is set already.
 
 **What bounds a node now**, in MiB: the program 30, RocksDB 124, the site's block cache 64, the gateway's entries 16, and
-what is in flight. [promises.md](../docs/promises.md#long-runs-and-slow-disks) shows it levelling off. The full node now
+what is in flight. [outside-checks.md](outside-checks.md#long-runs-and-slow-disks) shows it levelling off. The full node now
 peaks at 171 MiB, and a node that catches up on ten million changes at 168, where it took 258 to 320.

@@ -84,7 +84,7 @@ so the model checks those two troubles apart.
 ## What it gained
 
 `cobble-lab run peak --nodes 24 --scale 0.2`: the small PUT's p99 fell from 2.05 trips to 1.02 with a site cut, and the
-GET's stayed at 1.01. [docs/benchmarks.md](../docs/benchmarks.md) has the alternated runs against the baseline, on both
+GET's stayed at 1.01. [benchmark-history.md](benchmark-history.md) has the alternated runs against the baseline, on both
 loads. In `photos` the small PUT's p99 with a site cut was 409, 343 and 368 ms against 607, 568 and 608.
 
 ## What it costs
@@ -179,7 +179,7 @@ four steps. Safety holds with the new step, also if one replica loses its disk a
 - **Five seconds were too few.** With the default settings, the same story failed when the copy came after 6, 10 or 15 s. An offer is
   now fresh for 30 s, and a round waits 20 s at most. The models allow either. By the code a GET pays nothing for it where the
   other replica has the writer's word, and a LIST may take a second trip. In `peak` the healed phase's GET p99
-  [did not move](../docs/benchmarks.md#a-thousand-nodes); we did not measure the LIST.
+  [did not move](benchmark-history.md#a-thousand-nodes); we did not measure the LIST.
 - **Wrong guess: that this was why stalled writes failed.** We paused a gateway in mid-write with a site away and no rival, and 9
   of 30 timings failed for every pause from 6 s up. The round woke before the answers were read, and its patience was over. Now
   a round that has overslept begins its patience anew, at most twice (`own_pause_is_no_silence`): none of 792 failed, with pauses of 3 to 60 s.
