@@ -1,0 +1,32 @@
+# Forgejo and Gitea read this folder too.
+name: test
+
+on:
+  push:
+    branches: [main]
+  pull_request:
+
+permissions:
+  contents: read
+
+jobs:
+  test:
+    runs-on: ubuntu-latest
+    timeout-minutes: 180
+    container:
+      image: debian:bookworm
+      # The tests make network namespaces, and mount disks that fail.
+      options: --privileged
+    steps:
+      - run: apt-get update && apt-get install -y --no-install-recommends ca-certificates git nodejs zstd
+      - uses: actions/checkout@v4
+      # Above all this keeps RocksDB, which takes 40 minutes of one core to compile.
+      - uses: actions/cache@v4
+        with:
+          path: |
+            ~/.cargo
+            ~/.rustup
+            target/release
+          key: build-${{ hashFiles('Cargo.lock', 'run') }}
+          restore-keys: build-
+      - run: ./run test
