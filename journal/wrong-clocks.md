@@ -61,7 +61,7 @@ clocks had not jumped. Looking again showed worse than a 403: all clocks a year 
 | **A second median, of times carried by monotonic clocks, for a day** | Chosen. It adds about 17 bytes to a probe's reply |
 
 Stamps and marks still go by the plain median, for which they were already safe. Each other use takes the time that errs
-on the harmless side; [docs/s3.md](../docs/s3.md#when-most-clocks-jump) has the table, and what stays impossible. Dead nodes
+on the harmless side; [see the table below](#which-time-decides-what). Dead nodes
 were already timed by the monotonic clock. The day is a guess at a balance: longer protects objects from clocks that nobody
 sets, and shorter ends sooner the doubt after clocks were set right.
 
@@ -71,6 +71,20 @@ clocks that came back first from a blackout would hand theirs to everybody for a
 The failing runs' draws were not recorded, so we ran `amnesia+edits` and `mayhem+edits` with the worst: every draw an hour
 or a day ahead, which left all clocks wrong. The code before failed both, with thousands of keys unreadable at the end.
 `cc3b6d5` passed both, and again with every draw behind. With their own draws they passed at `a6a16bb`, and so did `clocks`.
+
+### Which time decides what
+
+| For a day after most clocks jump | Goes by |
+|---|---|
+| A request signed in its header | either time: it must be dated within 15 minutes of one |
+| A presigned URL of version 4 | the steady time, or the median if that is later |
+| The end of an access key, an invitation, a form or a URL of version 2 | the later time, so that nothing expired works again |
+| Expiring objects and aborting uploads | the earlier time, and never one that only half of the reachable clocks have passed |
+
+No cluster without an outside clock can do better than this in the following cases. Wrong clocks are believed once the day is over, or if
+all reachable sites are stopped at once, since the steady time is kept only in memory. So are clocks that drifted away slowly, or that most
+sites had wrong alike from the start. There is a steady time only once most sites' clocks have agreed within a second. An invitation that is
+made in the day after the clocks were set back lasts longer by the jump. [What is left](#what-is-left) has the cases with a site away.
 
 ### Restarts undid it five times
 

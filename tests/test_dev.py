@@ -9,7 +9,7 @@ import sys
 from pathlib import Path
 
 import pytest
-from harness import COBBLE, PATIENCE, run, wait_for
+from harness import COBBLE, PATIENCE, ROOT, run, wait_for
 
 
 class Dev:
@@ -70,6 +70,13 @@ def test_the_printed_lines_work_ctrl_c_stops_everything_and_data_survives(dev):
     aws = again.commands[0].partition(" s3 ")[0]
     assert again.export == first.export
     assert again.paste(f"{aws} s3 cp s3://photos/hello.txt -") == Path("/etc/os-release").read_text()
+
+
+def test_the_first_upload_and_download_of_the_readme(dev, tmp_path):
+    cluster, readme = dev(), (ROOT / "README.md").read_text()
+    address = re.search(r"--endpoint-url (\S+)", cluster.welcome)[1]
+    recipe = re.search(r"```sh\n(echo .*?)```", readme, re.DOTALL)[1].replace("http://127.0.0.1:9000", address)
+    assert cluster.paste(f"cd {tmp_path}", recipe).splitlines()[-1] == "Hello from Cobble"
 
 
 def test_no_node_outlives_it_even_when_it_is_killed(dev):
