@@ -55,6 +55,7 @@ Figures hold for the commit and the machine that each file names. Current ones a
 - [cpu.md](cpu.md): where the CPU goes
 - [memory.md](memory.md): a leak that was two allocators
 - [overload.md](overload.md): why an overloaded cluster collapsed, and a soak on one core failed, and what cured them
+- [upgrades.md](upgrades.md): one format in force, which spreads on every call, and fixtures that pin its bytes
 
 ## How we know
 
