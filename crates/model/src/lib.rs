@@ -4,6 +4,7 @@ pub mod block;
 pub mod damage;
 pub mod edit;
 pub mod entry;
+pub mod format;
 pub mod id;
 pub mod layout;
 pub mod marks;
@@ -20,6 +21,7 @@ pub mod verdict;
 
 pub use block::{BLOCK_SIZE, BlockRef, Salt};
 pub use entry::{Content, Entry, Key, Kind, Stamp};
+pub use format::Format;
 pub use id::{BlockHash, BucketId, NodeId, PartitionId, Zone};
 pub use layout::{Epoch, Layout, LayoutNode, Placement};
 pub use marks::Marks;

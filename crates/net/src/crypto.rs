@@ -3,19 +3,18 @@
 //! The handshake is Noise IK, as in WireGuard: one round trip, with both nodes' identity keys and fresh ones. A hello
 //! can be replayed, so the node that welcomes it believes nothing until a sealed packet arrives.
 
-use cobble_model::NodeId;
+use cobble_model::{NodeId, fixture};
 use ed25519_dalek::VerifyingKey;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use snow::{Builder, HandshakeState, StatelessTransportState};
 
 use crate::{
     NodeKey,
-    wire::{Cookie, MAX_PACKET, Packet, Receipt, SessionId, VERSION},
+    wire::{Cookie, Formats, MAX_PACKET, Packet, Receipt, SessionId},
 };
 
 /// ChaCha20 is fast on old processors that have no instructions for AES.
 const NOISE: &str = "Noise_IK_25519_ChaChaPoly_SHA256";
-const PROLOGUE: &[u8] = &[b'c', b'o', b'b', b'b', b'l', b'e', VERSION];
 /// A session id and a counter.
 const SEALED_HEAD_LEN: usize = 8;
 const LABEL_LEN: usize = 8;
@@ -31,25 +30,29 @@ pub struct Greeting {
     pub life: u64,
 }
 
+fixture!("transport greeting", type Greeting);
+
 /// A handshake that waits for its welcome.
 pub struct Opening {
     noise: Box<HandshakeState>,
     hello: Vec<u8>,
+    formats: Formats,
     pub session: SessionId,
 }
 
 impl Opening {
     /// `None` if `peer` is no public key.
     pub fn new(key: &NodeKey, peer: NodeId, greeting: Greeting) -> Option<Self> {
-        Self::saying(key, peer, greeting.session, &postcard::to_stdvec(&(key.id(), greeting)).ok()?)
+        Self::saying(key, peer, greeting.session, Formats::OWN, &postcard::to_stdvec(&(key.id(), greeting)).ok()?)
     }
 
-    pub fn saying(key: &NodeKey, peer: NodeId, session: SessionId, payload: &[u8]) -> Option<Self> {
+    pub fn saying(key: &NodeKey, peer: NodeId, session: SessionId, formats: Formats, payload: &[u8]) -> Option<Self> {
         let (secret, public) = (key.0.to_scalar_bytes(), exchange_key(peer)?);
-        let mut noise = builder(&secret)?.remote_public_key(&public).ok()?.build_initiator().ok()?;
+        let prologue = prologue(formats);
+        let mut noise = builder(&secret, &prologue)?.remote_public_key(&public).ok()?.build_initiator().ok()?;
         let mut hello = write(&mut noise, payload)?;
         hello.extend(label(peer, &hello));
-        Some(Self { noise: Box::new(noise), hello, session })
+        Some(Self { noise: Box::new(noise), hello, formats, session })
     }
 
     pub fn hello(&self) -> Packet<'_> {
@@ -57,7 +60,7 @@ impl Opening {
     }
 
     pub fn hello_with(&self, cookie: Option<Cookie>) -> Packet<'_> {
-        Packet::Hello { version: VERSION, from: self.session, cookie, noise: &self.hello }
+        Packet::Hello { formats: self.formats, from: self.session, cookie, noise: &self.hello }
     }
 
     /// A forged welcome leaves the handshake as it was.
@@ -83,9 +86,9 @@ pub fn addressed_to(me: NodeId, hello: &[u8]) -> Option<&[u8]> {
     (*found == label(me, hello)).then_some(hello)
 }
 
-pub fn welcome(key: &NodeKey, hello: &[u8], mine: Greeting) -> Option<Welcomed> {
-    let secret = key.0.to_scalar_bytes();
-    let mut noise = builder(&secret)?.build_responder().ok()?;
+pub fn welcome(key: &NodeKey, hello: &[u8], theirs: Formats, mine: Greeting) -> Option<Welcomed> {
+    let (secret, prologue) = (key.0.to_scalar_bytes(), prologue(theirs));
+    let mut noise = builder(&secret, &prologue)?.build_responder().ok()?;
     let (peer, greeting) = read(&mut noise, hello)?;
     if noise.get_remote_static()? != exchange_key(peer)? {
         return None;
@@ -94,8 +97,13 @@ pub fn welcome(key: &NodeKey, hello: &[u8], mine: Greeting) -> Option<Welcomed> 
     Some(Welcomed { peer, greeting, welcome, cipher: Cipher::new(noise)? })
 }
 
-fn builder(secret: &[u8]) -> Option<Builder<'_>> {
-    Builder::new(NOISE.parse().ok()?).prologue(PROLOGUE).ok()?.local_private_key(secret).ok()
+/// With the initiator's formats in it, a handshake fails if they were changed on the way.
+fn prologue(Formats { oldest, newest }: Formats) -> Vec<u8> {
+    [&b"cobble"[..], &[oldest, newest]].concat()
+}
+
+fn builder<'a>(secret: &'a [u8], prologue: &'a [u8]) -> Option<Builder<'a>> {
+    Builder::new(NOISE.parse().ok()?).prologue(prologue).ok()?.local_private_key(secret).ok()
 }
 
 fn exchange_key(id: NodeId) -> Option<[u8; 32]> {

@@ -10,14 +10,26 @@
 use std::{net::SocketAddr, ops::Range};
 
 use cobble_host::{Class, net::Pressure};
-use cobble_model::NodeId;
+use cobble_model::{Format, NodeId, fixture};
 use serde::{Deserialize, Serialize};
 
 use crate::Traffic;
 
-/// Raised whenever an older node could not read what this one sends. The first six bytes of a hello and the form of
-/// [`Packet::Incompatible`] never change, so that any two versions can tell that they differ.
-pub const VERSION: u8 = 4;
+/// The formats that a release reads. A hello carries them, and nodes with none in common do not connect. The forms of a
+/// hello and of [`Packet::Incompatible`] never change, so that any two releases can tell.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Formats {
+    pub oldest: u8,
+    pub newest: u8,
+}
+
+impl Formats {
+    pub const OWN: Self = Self { oldest: Format::OLDEST.0, newest: Format::NEWEST.0 };
+
+    pub fn overlaps(self, other: Self) -> bool {
+        self.oldest.max(other.oldest) <= self.newest.min(other.newest)
+    }
+}
 
 /// The bytes of a message that one packet carries. The packet then fits a tunnel's 1,420 bytes, and fits PPPoE's 1,492
 /// even when it is relayed over IPv6.
@@ -59,7 +71,7 @@ pub type Cookie = [u8; 8];
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Packet<'a> {
     Hello {
-        version: u8,
+        formats: Formats,
         from: SessionId,
         cookie: Option<Cookie>,
         noise: &'a [u8],
@@ -75,9 +87,9 @@ pub enum Packet<'a> {
     },
     /// The sender has no session by this id: it has restarted.
     Unknown(SessionId),
-    /// The answer to a hello of another version.
+    /// The answer to a hello with no format in common, and the newest that the sender reads.
     Incompatible {
-        version: u8,
+        newest: u8,
         to: SessionId,
     },
     Sealed {
@@ -92,20 +104,21 @@ impl<'a> Packet<'a> {
         let id = |bytes: &'a [u8]| bytes.split_first_chunk().map(|(id, rest)| (SessionId(*id), rest));
         match *bytes {
             _ if bytes.len() > MAX_PACKET => None,
-            [HELLO, version, ref rest @ ..] => {
-                id(rest).map(|(from, noise)| Self::Hello { version, from, cookie: None, noise })
-            }
-            [HELLO_WITH_COOKIE, version, ref rest @ ..] => {
+            [kind @ (HELLO | HELLO_WITH_COOKIE), oldest, ref rest @ ..] => {
                 let (from, rest) = id(rest)?;
-                let (cookie, noise) = rest.split_first_chunk()?;
-                Some(Self::Hello { version, from, cookie: Some(*cookie), noise })
+                let (&newest, rest) = rest.split_first().unwrap_or((&oldest, rest));
+                let (cookie, noise) = match kind {
+                    HELLO => (None, rest),
+                    _ => rest.split_first_chunk().map(|(cookie, noise)| (Some(*cookie), noise))?,
+                };
+                Some(Self::Hello { formats: Formats { oldest, newest }, from, cookie, noise })
             }
             [CHALLENGE, ref rest @ ..] => {
                 id(rest).and_then(|(to, rest)| Some(Self::Challenge { to, cookie: *rest.first_chunk()? }))
             }
             [WELCOME, ref rest @ ..] => id(rest).map(|(to, noise)| Self::Welcome { to, noise }),
             [UNKNOWN, ref rest @ ..] => id(rest).map(|(session, _)| Self::Unknown(session)),
-            [INCOMPATIBLE, version, ref rest @ ..] => id(rest).map(|(to, _)| Self::Incompatible { version, to }),
+            [INCOMPATIBLE, newest, ref rest @ ..] => id(rest).map(|(to, _)| Self::Incompatible { newest, to }),
             [FIRST_SEALED..=u8::MAX, ..] => {
                 let (to, rest) = id(bytes)?;
                 let (counter, sealed) = rest.split_first_chunk()?;
@@ -118,18 +131,35 @@ impl<'a> Packet<'a> {
     pub fn write(self, to_buffer: &mut Vec<u8>) {
         let mut put = |parts: [&[u8]; 3]| parts.iter().for_each(|part| to_buffer.extend_from_slice(part));
         match self {
-            Self::Hello { version, from, cookie: None, noise } => put([&[HELLO, version], &from.0, noise]),
-            Self::Hello { version, from, cookie: Some(cookie), noise } => {
-                put([&[HELLO_WITH_COOKIE, version], &from.0, &[&cookie, noise].concat()]);
+            Self::Hello { formats: Formats { oldest, newest }, from, cookie, noise } => {
+                let (kind, cookie) = cookie.as_ref().map_or((HELLO, &[][..]), |cookie| (HELLO_WITH_COOKIE, cookie));
+                put([&[kind, oldest], &from.0, &[&[newest], cookie, noise].concat()]);
             }
             Self::Challenge { to, cookie } => put([&[CHALLENGE], &to.0, &cookie]),
             Self::Welcome { to, noise } => put([&[WELCOME], &to.0, noise]),
             Self::Unknown(session) => put([&[UNKNOWN], &session.0, &[]]),
-            Self::Incompatible { version, to } => put([&[INCOMPATIBLE, version], &to.0, &[]]),
+            Self::Incompatible { newest, to } => put([&[INCOMPATIBLE, newest], &to.0, &[]]),
             Self::Sealed { to, counter, sealed } => put([&to.0, &counter.to_le_bytes(), sealed]),
         }
     }
 }
+
+fixture!("transport packets", bytes {
+    let (id, formats, mut bytes) = (SessionId([16, 17, 18, 19]), Formats { oldest: 7, newest: 8 }, Vec::new());
+    for packet in [
+        Packet::Hello { formats, from: id, cookie: None, noise: b"noise" },
+        Packet::Hello { formats, from: id, cookie: Some(*b"a cookie"), noise: b"noise" },
+        Packet::Challenge { to: id, cookie: *b"a cookie" },
+        Packet::Welcome { to: id, noise: b"noise" },
+        Packet::Unknown(id),
+        Packet::Incompatible { newest: 8, to: id },
+        Packet::Sealed { to: id, counter: 9, sealed: b"sealed" },
+    ] {
+        packet.write(&mut bytes);
+    }
+    bytes
+});
+fixture!("transport frame", type Frame);
 
 /// What every sealed packet says about its sender's line.
 #[derive(Clone, Copy, Debug, PartialEq)]

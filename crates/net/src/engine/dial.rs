@@ -20,7 +20,7 @@ use crate::{
     crypto::{self, Greeting, Opening},
     outbox::{Outbox, Route},
     session::{Health, Link, MAX_CALL_BYTES, MAX_CALLS, Order, Session},
-    wire::{Cookie, Frame, Packet, SessionId, VERSION},
+    wire::{Cookie, Formats, Frame, Packet, SessionId},
 };
 
 const HELLO_INTERVAL: Duration = Duration::from_millis(500);
@@ -64,8 +64,8 @@ pub struct Dial {
     order_bytes: usize,
     warming_at: Option<Instant>,
     warming_pause: Duration,
-    /// The peer's version, if it has said that it cannot read ours.
-    other_version: Option<u8>,
+    /// The peer's newest format, if it has said that it reads none of ours.
+    other_format: Option<u8>,
     alarm: Option<Instant>,
 }
 
@@ -83,12 +83,17 @@ impl Dial {
     fn fail_overdue_orders(&mut self) {
         while let Some((_, order)) = self.orders.pop_front_if(|(fails_at, _)| *fails_at <= self.hellos) {
             self.order_bytes -= order.request.len();
-            order.fail(NetError::Unreachable(match self.other_version {
-                Some(theirs) => format!("it speaks version {theirs} of the protocol, and this node version {VERSION}"),
+            order.fail(NetError::Unreachable(match self.other_format {
+                Some(theirs) => too_far_apart(theirs),
                 None => "it does not answer".into(),
             }));
         }
     }
+}
+
+fn too_far_apart(theirs: u8) -> String {
+    let Formats { oldest, newest } = Formats::OWN;
+    format!("its newest format is version {theirs}, and it reads none of this node's {oldest} to {newest}")
 }
 
 impl Engine {
@@ -228,12 +233,12 @@ impl Engine {
         &mut self,
         now: Instant,
         route: Route,
-        (version, from, cookie, hello): (u8, SessionId, Option<Cookie>, &[u8]),
+        (formats, from, cookie, hello): (Formats, SessionId, Option<Cookie>, &[u8]),
         out: &mut Outbox,
     ) {
-        if version != VERSION {
+        if !formats.overlaps(Formats::OWN) {
             if self.rations.may_answer(now) {
-                out.send(route, |buffer| Packet::Incompatible { version: VERSION, to: from }.write(buffer));
+                out.send(route, |buffer| Packet::Incompatible { newest: Formats::OWN.newest, to: from }.write(buffer));
             }
             return;
         }
@@ -261,7 +266,7 @@ impl Engine {
             }
         }
         let mine = self.greeting();
-        let Some(crypto::Welcomed { peer, greeting, welcome, cipher }) = crypto::welcome(&self.key, hello, mine) else {
+        let Some(crypto::Welcomed { peer, greeting, welcome, cipher }) = crypto::welcome(&self.key, hello, formats, mine) else {
             return;
         };
         out.send(route, |buffer| Packet::Welcome { to: greeting.session, noise: &welcome }.write(buffer));
@@ -297,8 +302,8 @@ impl Engine {
 
     pub(super) fn on_incompatible(&mut self, id: SessionId, theirs: u8) {
         let Some(&peer) = self.openings.get(&id) else { return };
-        if self.peers.get_mut(&peer).is_some_and(|peer| peer.dial.other_version.replace(theirs).is_none()) {
-            tracing::warn!(%peer, "it speaks version {theirs} of the protocol, and this node {VERSION}: upgrade the older");
+        if self.peers.get_mut(&peer).is_some_and(|peer| peer.dial.other_format.replace(theirs).is_none()) {
+            tracing::warn!(%peer, "{}: upgrade the older, one release at a time", too_far_apart(theirs));
         }
     }
 

@@ -181,12 +181,12 @@ impl Engine {
             Some(Packet::Sealed { to, counter, sealed }) => {
                 self.on_sealed(now, (route, waited), (to, counter, sealed), member, out)
             }
-            Some(Packet::Hello { version, from, cookie, noise }) => {
-                self.on_hello(now, route, (version, from, cookie, noise), out)
+            Some(Packet::Hello { formats, from, cookie, noise }) => {
+                self.on_hello(now, route, (formats, from, cookie, noise), out)
             }
             Some(Packet::Challenge { to, cookie }) => self.on_challenge(route, to, cookie, out),
             Some(Packet::Welcome { to, noise }) => self.on_welcome(now, route, to, noise, out),
-            Some(Packet::Incompatible { version, to }) => self.on_incompatible(to, version),
+            Some(Packet::Incompatible { newest, to }) => self.on_incompatible(to, newest),
             Some(Packet::Unknown(remote)) => self.on_unknown(now, route, remote, out),
             None => {}
         }

@@ -189,6 +189,31 @@ fn a_node_of_another_version_is_refused_by_name() {
 }
 
 #[test]
+fn a_neighbouring_release_is_welcomed_unless_its_formats_were_changed_on_the_way() {
+    let answer = |oldest, newest, claimed_newest| {
+        let (mut world, key, mut hello) = (World::new(2, 0), NodeKey::generate(), Vec::new());
+        let greeting = Greeting { session: SessionId::random(), life: 0 };
+        let payload = postcard::to_stdvec(&(key.id(), greeting)).unwrap();
+        let formats = Formats { oldest, newest };
+        let mut opening = Opening::saying(&key, world.id(1), greeting.session, formats, &payload).unwrap();
+        opening.hello().write(&mut hello);
+        hello[6] = claimed_newest;
+        world.deliver(9, 1, &hello);
+        match world.sent.pop().as_ref().and_then(|(_, packet)| Packet::parse(packet)) {
+            Some(Packet::Welcome { noise, .. }) if opening.read_welcome(noise).is_some() => "welcome",
+            Some(Packet::Incompatible { .. }) => "incompatible",
+            _ => "nothing",
+        }
+    };
+    let Formats { oldest, newest } = Formats::OWN;
+    assert_eq!(answer(oldest - 1, oldest, oldest), "welcome");
+    assert_eq!(answer(newest, newest + 1, newest + 1), "welcome");
+    assert_eq!(answer(oldest - 2, oldest - 1, oldest - 1), "incompatible");
+    assert_eq!(answer(newest + 1, newest + 2, newest + 2), "incompatible");
+    assert_eq!(answer(oldest, newest, oldest), "nothing");
+}
+
+#[test]
 fn a_full_queue_refuses_its_own_class_alone() {
     let mut world = warm(2);
     let block = request(1, MIB, 0);

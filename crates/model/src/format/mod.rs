@@ -1,0 +1,72 @@
+//! Formats: how the bytes that nodes send and store change from one release to the next.
+//!
+//! A release reads a range of formats. A cluster has one **format in force**, which only rises, and no node writes
+//! anything newer. `journal/upgrades.md` has the reasons, and `testing/formats/README.md` says how to change a format.
+
+#[cfg(feature = "fixtures")]
+pub mod fixtures;
+mod record;
+#[cfg(feature = "fixtures")]
+mod sampler;
+
+use std::fmt;
+
+pub use record::{Record, Undecodable, Versions};
+use serde::{Deserialize, Serialize};
+
+/// A version of all calls between nodes and all stored records together.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Format(pub u8);
+
+impl Format {
+    /// The oldest that this release can work in. It is at most the newest of the release before.
+    pub const OLDEST: Self = Self(5);
+    /// An object's common media type takes one byte.
+    pub const SHORT_MEDIA_TYPES: Self = Self(6);
+    /// The newest that this release reads.
+    pub const NEWEST: Self = Self::SHORT_MEDIA_TYPES;
+
+    /// Whether this release can work in it.
+    pub fn is_supported(self) -> bool {
+        (Self::OLDEST..=Self::NEWEST).contains(&self)
+    }
+}
+
+impl fmt::Display for Format {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(f)
+    }
+}
+
+/// Declares a constant that encodes and decodes one kind of record, and gives that record a fixture under its name.
+///
+/// ```
+/// cobble_model::record!(const VISITS: (String, u32) = "visits");
+/// let bytes = VISITS.encode(&("lyon".into(), 3));
+/// assert_eq!(VISITS.decode(&bytes).unwrap().1, 3);
+/// ```
+///
+/// The type is stored as the one variant of [`Versions`]. To change a released record, write an enum of its own whose
+/// first variant is `V1` with the old type, and declare it as `const NAME: enum TheEnum`.
+#[macro_export]
+macro_rules! record {
+    ($(#[$doc:meta])* $visibility:vis const $constant:ident: enum $type:ty = $name:literal) => {
+        $(#[$doc])*
+        $visibility const $constant: $crate::format::Record<$type> = $crate::format::Record::declare($name, true);
+        $crate::fixture!(concat!("record ", $name), type $type);
+    };
+    ($(#[$doc:meta])* $visibility:vis const $constant:ident: $type:ty = $name:literal) => {
+        $(#[$doc])*
+        $visibility const $constant: $crate::format::Record<$type> = $crate::format::Record::declare($name, false);
+        $crate::fixture!(concat!("record ", $name), type $crate::format::Versions<$type>);
+    };
+}
+
+/// Pins bytes that are neither a call nor a [`record!`]: those of a `type`, or the `bytes` of an expression. It adds
+/// nothing to the product.
+#[cfg(not(feature = "fixtures"))]
+#[macro_export]
+macro_rules! fixture {
+    ($name:expr, type $type:ty) => {};
+    ($name:expr, bytes $bytes:expr) => {};
+}
