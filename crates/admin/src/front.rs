@@ -3,8 +3,8 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use cobble_certificates::{Certificates, Status, Validity};
-use cobble_model::id::short_hash;
-use cobble_names::{Condition, Endpoint, Names, encode};
+use cobble_model::format::digest_of;
+use cobble_names::{Condition, Endpoint, Names};
 
 use crate::api::{AddressState, Certificate, Name, NameServer, PublicAddress};
 
@@ -77,6 +77,6 @@ impl Front {
     pub(crate) fn settings_digest(&self) -> u32 {
         let settings = self.names.settings();
         let has_files = !self.certificates.files().is_empty();
-        short_hash(&[&encode(&(&settings.s3_domains, &settings.website_domains, settings.sigv2, has_files))]) as u32
+        digest_of(&(&settings.s3_domains, &settings.website_domains, settings.sigv2, has_files)) as u32
     }
 }

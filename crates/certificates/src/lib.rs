@@ -23,6 +23,7 @@ use std::sync::{
 };
 
 use cobble_cluster::{Cluster, Result};
+use cobble_model::record;
 use cobble_names::{Names, Register};
 use cobble_objects::Objects;
 use parking_lot::Mutex;
@@ -47,6 +48,11 @@ pub use self::{
 pub const CHALLENGE_PATH: &str = "/.well-known/acme-challenge/";
 /// Members' certificates that a node keeps in memory, at about 4 kB each.
 const CACHED: usize = 4096;
+
+record!(const PROGRESS: Progress = "progress of certificate orders");
+record!(const ACCOUNT: Option<SavedAccount> = "ACME account");
+record!(const STATUS: Status = "certificate status");
+record!(const PEM: Option<Pem> = "certificate");
 
 /// What the store held for a member's domain.
 struct Fetched {
@@ -74,9 +80,9 @@ impl Certificates {
         let certificates = Arc::new(Self {
             files: Files::watch(files),
             store: Store(cluster.clone()),
-            progress: Register::new(&cluster, "acme/progress"),
-            account: Register::new(&cluster, "acme/account"),
-            wildcard: Register::new(&cluster, "acme/wildcard"),
+            progress: Register::new(&cluster, "acme/progress", PROGRESS),
+            account: Register::new(&cluster, "acme/account", ACCOUNT),
+            wildcard: Register::new(&cluster, "acme/wildcard", PEM),
             loaded_wildcard: Mutex::default(),
             fetched: Cache::new(CACHED),
             cluster,

@@ -6,8 +6,8 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use cobble_cluster::Result;
-use cobble_model::id::short_hash;
-use cobble_names::{Settings, encode};
+use cobble_model::format::digest_of;
+use cobble_names::Settings;
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 
@@ -95,9 +95,9 @@ struct Pass<'a> {
 impl<'a> Pass<'a> {
     fn new(certificates: &'a Certificates, settings: Arc<Settings>) -> Self {
         let (Progress { requests, generation, .. }, wanted) = (certificates.progress.cached(), certificates.wanted());
-        let issuer = short_hash(&[&encode(&(&settings.acme_directory, generation))]);
-        let pause_for = short_hash(&[&encode(&(issuer, requests, &settings.acme_email, &settings.acme_root))]);
-        let idle_for = short_hash(&[&encode(&(pause_for, &wanted))]);
+        let issuer = digest_of(&(&settings.acme_directory, generation));
+        let pause_for = digest_of(&(issuer, requests, &settings.acme_email, &settings.acme_root));
+        let idle_for = digest_of(&(pause_for, &wanted));
         Self { certificates, settings, holder: rand::random(), wanted, issuer, idle_for, pause_for }
     }
 
@@ -272,5 +272,5 @@ fn what_is_gossiped_does_not_grow_with_the_number_of_certificates() {
     };
     let summary = Summary::of(&(0..40_000).map(status).collect::<Vec<_>>(), None);
     assert_eq!(summary.notable[0].name, "www.member-39998.example");
-    assert!(encode(&Progress { summary, ..Progress::default() }).len() < 2500);
+    assert!(crate::PROGRESS.encode(&Progress { summary, ..Progress::default() }).len() < 2500);
 }

@@ -5,10 +5,10 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use cobble_cluster::{Cluster, ListQuery, Listed, Result};
+use cobble_host::DiskError;
 use cobble_model::{Content, Key, Kind, PartitionId};
-use cobble_names::encode;
 
-use crate::{Status, pem::Pem};
+use crate::{PEM, STATUS, Status, pem::Pem};
 
 const CERTIFICATE: Kind = Kind(13);
 /// A listing asks this many partitions.
@@ -27,13 +27,14 @@ impl Store {
     }
 
     pub(crate) async fn get(&self, name: &str) -> Result<(Status, Option<Pem>)> {
-        let content = self.0.read(&self.key(name)).await?.entry.and_then(|entry| entry.content).unwrap_or_default();
-        let status = postcard::from_bytes(&content.head).unwrap_or_else(|_| Status::new(name));
-        Ok((status, postcard::from_bytes(&content.body).unwrap_or_default()))
+        let Some(Content { head, body }) = self.0.read(&self.key(name)).await?.entry.and_then(|entry| entry.content) else {
+            return Ok((Status::new(name), None));
+        };
+        Ok((STATUS.decode(&head).map_err(DiskError::from)?, PEM.decode(&body).map_err(DiskError::from)?))
     }
 
     pub(crate) async fn put(&self, status: &Status, pem: &Option<Pem>) -> Result<()> {
-        self.0.write(&self.key(&status.name), Some(Content { head: encode(status), body: encode(pem) })).await.map(drop)
+        self.0.write(&self.key(&status.name), Some(Content { head: STATUS.encode(status), body: PEM.encode(pem) })).await.map(drop)
     }
 
     pub(crate) async fn delete(&self, name: &str) -> Result<()> {
@@ -49,7 +50,7 @@ impl Store {
                 ListQuery { partitions, prefix: prefix.clone(), from, delimiter: None, limit: PAGE, seal: None };
             let page = self.0.list(query).await?;
             statuses.extend(page.items.into_iter().filter_map(|item| match item {
-                Listed::Entry { head, .. } => postcard::from_bytes::<Status>(&head).ok(),
+                Listed::Entry { head, .. } => STATUS.decode(&head).ok(),
                 Listed::Prefix(_) => None,
             }));
             next = page.next;

@@ -119,7 +119,7 @@ impl Balancer {
         let known = self.nodes.lock().get(&node)?.receiver;
         let receiver: Receiver = match known {
             Some(receiver) => receiver,
-            None => calls::ask(&self.cluster, node, &Question::Handover).await?,
+            None => calls::ask(&self.cluster, node, &Question::Handover, calls::RECEIVER).await?,
         };
         self.nodes.lock().get_mut(&node)?.receiver = Some(receiver);
         let ip = Some(receiver.address.ip()).filter(|ip| !ip.is_unspecified()).or_else(|| (self.locate)(node))?;

@@ -3,12 +3,15 @@
 use std::sync::Arc;
 
 use cobble_cluster::Cluster;
-use cobble_model::NodeId;
+use cobble_model::{NodeId, format::Record, record};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-use crate::encode;
+use crate::{balance::Receiver, sites::Verdicts};
 
-/// Part of the wire format.
+record!(pub(crate) const QUESTION: Question = "question about the name");
+record!(pub(crate) const VERDICTS: Verdicts = "check of a site's addresses");
+record!(pub(crate) const RECEIVER: Receiver = "receiver of connections");
+
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Question {
     /// How does this site look from where you are?
@@ -17,6 +20,6 @@ pub(crate) enum Question {
     Handover,
 }
 
-pub(crate) async fn ask<T: DeserializeOwned>(cluster: &Arc<Cluster>, peer: NodeId, question: &Question) -> Option<T> {
-    postcard::from_bytes(&cluster.call_service(peer, encode(question)).await?).ok()
+pub(crate) async fn ask<T: DeserializeOwned>(cluster: &Arc<Cluster>, peer: NodeId, question: &Question, reply: Record<T>) -> Option<T> {
+    reply.decode(&cluster.call_service(peer, QUESTION.encode(question)).await?).ok()
 }

@@ -31,7 +31,7 @@ use std::{
 
 use bytes::Bytes;
 use cobble_cluster::Cluster;
-use cobble_model::NodeId;
+use cobble_model::{NodeId, record};
 use cobble_objects::Objects;
 use futures::FutureExt;
 use parking_lot::{Mutex, RwLock};
@@ -43,11 +43,14 @@ pub use self::{
     balance::{Balancer, HANDOVER, Share},
     dns::delegation::Delegate,
     ports::{Arrivals, PublicPorts, listen},
-    register::{Register, encode},
+    register::Register,
     settings::{InvalidSetting, Settings, SiteSettings, Stored, label},
     sites::{Condition, Endpoint, HEALTH_PATH, healthy_body},
 };
 use self::{calls::Question, ports::Listeners, sites::Sites};
+
+record!(const SETTINGS: Stored = "cluster settings");
+record!(const TEXTS: Vec<(String, String)> = "TXT records");
 
 /// How often the node looks at its copy of the settings, and at what its checks have shown.
 const TICK: Duration = Duration::from_millis(500);
@@ -95,9 +98,9 @@ impl Names {
         let names = Arc::new(Self {
             objects,
             local: local.settings,
-            stored: Register::new(&cluster, "settings/cluster"),
+            stored: Register::new(&cluster, "settings/cluster", SETTINGS),
             settings: RwLock::default(),
-            texts: Register::new(&cluster, "acme/challenges"),
+            texts: Register::new(&cluster, "acme/challenges", TEXTS),
             sites: Sites::new(cluster.clone(), locate.clone()),
             balancer: Balancer::new(cluster.clone(), locate, local.s3),
             has_quorum: OnceLock::new(),
@@ -212,10 +215,10 @@ impl Names {
     }
 
     async fn answer(self: Arc<Self>, question: Bytes) -> Option<Bytes> {
-        match postcard::from_bytes(&question).ok()? {
+        match calls::QUESTION.decode(&question).ok()? {
             Question::Check(site) if site == self.site() => None,
-            Question::Check(site) => Some(encode(&self.sites.check(&site, &self.settings()).await)),
-            Question::Handover => Some(encode(&self.balancer.own)),
+            Question::Check(site) => Some(calls::VERDICTS.encode(&self.sites.check(&site, &self.settings()).await)),
+            Question::Handover => Some(calls::RECEIVER.encode(&self.balancer.own)),
         }
     }
 

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use cobble_model::format::Record;
 use data_encoding::{BASE32_NOPAD, HEXLOWER};
 use serde::{Deserialize, Serialize};
 
@@ -26,8 +27,11 @@ pub struct AccessKey {
     pub quota: Quota,
 }
 
+cobble_model::record!(const ACCESS_KEY: AccessKey = "access key");
+
 impl Registered for AccessKey {
     const PREFIX: &str = "key/";
+    const RECORD: Record<Self> = ACCESS_KEY;
 }
 
 impl AccessKey {

@@ -10,6 +10,7 @@ use std::{
 use bytes::Bytes;
 use cobble_model::{
     BucketId, PartitionId, Zone,
+    format::Record,
     probe::rule,
     shards::{self, Home},
 };
@@ -94,8 +95,11 @@ impl Default for NewBucket {
     }
 }
 
+cobble_model::record!(const BUCKET: Bucket = "bucket");
+
 impl Registered for Bucket {
     const PREFIX: &str = "bucket/";
+    const RECORD: Record<Self> = BUCKET;
 
     fn is_tombstone(&self) -> bool {
         !self.exists()

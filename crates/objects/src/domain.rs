@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use cobble_model::BucketId;
+use cobble_model::{BucketId, format::Record};
 use serde::{Deserialize, Serialize};
 
 use crate::{Bucket, Error, Objects, Result, record::Registered};
@@ -17,8 +17,11 @@ struct Domain {
     bucket: Option<(String, BucketId)>,
 }
 
+cobble_model::record!(const DOMAIN: Domain = "domain");
+
 impl Registered for Domain {
     const PREFIX: &str = "domain/";
+    const RECORD: Record<Self> = DOMAIN;
 }
 
 impl Objects {

@@ -6,13 +6,13 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use cobble_cluster::Edited;
-use cobble_model::{Key, Stamp, probe::rule};
+use cobble_model::{Key, Stamp, format::encoded_len, probe::rule};
 use futures::{FutureExt, future::try_join};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, timeout};
 
-use crate::{Attributes, Bucket, Error, Object, Objects, Result, Usage, object::Head, record};
+use crate::{Attributes, Bucket, Error, Object, Objects, Result, Usage, object::Head};
 
 /// How long a request waits for its turn: several rivals' turns over the longest links, and less than clients wait.
 const CONTEST_LIMIT: Duration = Duration::from_secs(10);
@@ -78,7 +78,7 @@ impl Objects {
         let mut room = self.reservation(bucket);
         for losses in 0.. {
             let (began, Object { summary, mut attributes, stamp, editors, data }) = (Instant::now(), object);
-            let had = record::encoded_len(&attributes);
+            let had = encoded_len(&attributes);
             change(&mut attributes);
             let editors = Editors([editor].into_iter().chain(editors.0).take(MAX_EDITORS).collect());
             let head = Head { editors, ..Head::new(summary.size, summary.etag, &attributes) };

@@ -36,3 +36,9 @@ pub enum Error {
     #[error(transparent)]
     Cluster(#[from] cobble_cluster::Error),
 }
+
+impl From<cobble_model::format::Undecodable> for Error {
+    fn from(_: cobble_model::format::Undecodable) -> Self {
+        Self::Unreadable
+    }
+}

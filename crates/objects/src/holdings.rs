@@ -17,7 +17,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
-use crate::{Bucket, BucketSettings, Error, Objects, Result, names, record};
+use crate::{Bucket, BucketSettings, Error, Objects, Result, names, record::{self, Registered}};
 
 /// A thousand buckets with a policy of 700 bytes each, or eight whose documents all have the largest size.
 const BUDGET: u64 = 1 << 20;
@@ -43,7 +43,7 @@ impl Holding {
 
 impl Bucket {
     pub(crate) fn record_bytes(&self) -> u64 {
-        (record::encode(self).len() as u64).next_multiple_of(STEP)
+        (Self::RECORD.encode(self).len() as u64).next_multiple_of(STEP)
     }
 }
 

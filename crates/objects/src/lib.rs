@@ -9,6 +9,7 @@
 
 mod access_key;
 mod attributes;
+mod body;
 mod bucket;
 mod compression;
 mod deletion;

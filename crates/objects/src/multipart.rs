@@ -3,7 +3,7 @@
 
 use std::{fmt, str::FromStr, sync::Arc};
 
-use cobble_model::{BlockRef, Content, Key, Stamp, probe::rule};
+use cobble_model::{BlockRef, Content, Key, Stamp, format::encoded_len, probe::rule};
 use data_encoding::HEXLOWER;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
@@ -26,6 +26,9 @@ pub const MAX_OBJECT_SIZE: u64 = 1 << 40;
 
 /// An upload of up to this many parts is read, and later removed, in one round of trips.
 const PARTS_AT_ONCE: usize = 128;
+
+cobble_model::record!(pub(crate) const ATTRIBUTES: Attributes = "body of a multipart upload");
+cobble_model::record!(const BLOCKS: Table<BlockRef> = "body of a part");
 
 /// The time at which the upload began, then 64 random bits. So a key's uploads list in order of age.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -129,7 +132,7 @@ impl PartDraft {
         let (upload, blocks) = body.flush().await?;
         let segment = Segment { size: body.size, number, checksum, nonce };
         let head = record::encode_head(&Counted { size: body.size, metadata: 0, head: (&segment, etag) });
-        let written = body.room.spend(upload.commit(Content { head, body: record::encode(&blocks) })).await?;
+        let written = body.room.spend(upload.commit(Content { head, body: BLOCKS.encode(&blocks) })).await?;
         body.objects.keep(&body.bucket, &body.key, written.seal, Shows::NoObject).await?;
         Ok(Part { segment, etag, modified: written.stamp.time, blocks: Some(blocks) })
     }
@@ -145,10 +148,10 @@ impl Objects {
         attributes: &Attributes,
     ) -> Result<MultipartId> {
         let id = MultipartId(Stamp { time: self.times().await?.later(), writer: self.cluster.random() }.into());
-        let (key, metadata) = (bucket.multipart_key(key, id), record::encoded_len(attributes));
+        let (key, metadata) = (bucket.multipart_key(key, id), encoded_len(attributes));
         let mut room = self.reserve(bucket, Usage::of_entry(&key, 0, metadata)).await?;
         let head = record::encode_head(&Counted { size: 0, metadata, head: UploadSummary { id, initiator, checksum } });
-        let content = Content { head, body: record::encode(attributes) };
+        let content = Content { head, body: ATTRIBUTES.encode(attributes) };
         let written = room.spend(self.cluster.write(&key, Some(content))).await?;
         self.keep(bucket, &key, written.seal, Shows::NoObject).await?;
         Ok(id)
@@ -159,7 +162,7 @@ impl Objects {
         let found = self.cluster.read(&bucket.multipart_key(key, id)).await?;
         self.confirm(bucket, found.seal, Shows::NoObject).await?;
         let content = found.entry.and_then(|entry| entry.content).ok_or(Error::NoSuchUpload)?;
-        let (summary, attributes) = (decode_counted(&content.head)?, record::decode(&content.body)?);
+        let (summary, attributes) = (decode_counted(&content.head)?, ATTRIBUTES.decode(&content.body)?);
         Ok(Multipart { bucket: bucket.clone(), key: key.to_owned(), summary, attributes })
     }
 
@@ -195,7 +198,7 @@ impl Objects {
             let Some((stamp, Some(content))) = found.entry.map(|entry| (entry.stamp, entry.content)) else {
                 return Result::<_>::Ok(None);
             };
-            Ok(Some(Part { blocks: Some(record::decode(&content.body)?), ..Part::decode_head(&content.head, stamp)? }))
+            Ok(Some(Part { blocks: Some(BLOCKS.decode(&content.body)?), ..Part::decode_head(&content.head, stamp)? }))
         };
         let parts: Vec<_> = stream::iter(numbers).map(read).buffered(PARTS_AT_ONCE).try_collect().await?;
         if parts.iter().any(Option::is_none) {

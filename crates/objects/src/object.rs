@@ -4,11 +4,11 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use cobble_model::{BlockRef, Content, Entry, Stamp};
+use cobble_model::{BlockRef, Content, Entry, Stamp, format::encoded_len};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Attributes, Bucket, Checksum, Etag, MultipartId, Nonce, Objects, Result, Usage, compression, deletion::Shows,
+    Attributes, Bucket, Checksum, Etag, MultipartId, Nonce, Objects, Result, Usage, body, compression, deletion::Shows,
     edit::Editors, record, table::Table,
 };
 
@@ -32,7 +32,7 @@ pub(crate) struct Head {
 
 impl Head {
     pub(crate) fn new(size: u64, etag: Etag, attributes: &Attributes) -> Self {
-        Self { size, metadata: record::encoded_len(attributes), etag, editors: Editors::default() }
+        Self { size, metadata: encoded_len(attributes), etag, editors: Editors::default() }
     }
 
     pub(crate) fn summary(&self, stamp: Stamp) -> Summary {
@@ -72,9 +72,9 @@ impl Data {
     pub(crate) fn content(&self, head: &Head, attributes: &Attributes) -> Content {
         let (manifest, tail) = match self {
             Self::Inline(bytes) => (None, compression::compress(bytes)),
-            Self::Blocks(manifest) => (Some(manifest), Default::default()),
+            Self::Blocks(manifest) => (Some(manifest.clone()), Default::default()),
         };
-        Content { head: record::encode_head(head), body: record::encode_with_tail(&(attributes, manifest), &tail) }
+        Content { head: record::encode_head(head), body: body::encode(attributes, manifest, &tail) }
     }
 }
 
@@ -94,7 +94,7 @@ impl Object {
         let Some(content) = entry.content else { return Ok(None) };
         let head: Head = record::decode_head(&content.head)?;
         let summary = head.summary(entry.stamp);
-        let ((attributes, manifest), tail): ((_, Option<_>), _) = record::decode_with_tail(&content.body)?;
+        let (attributes, manifest, tail) = body::decode(&content.body)?;
         let data = match manifest {
             Some(manifest) => Data::Blocks(manifest),
             None => Data::Inline(compression::decompress(tail, summary.size)?),

@@ -1,50 +1,14 @@
-//! How records become bytes, and the registers that hold the records which every node keeps.
+//! The registers that hold the records which every node keeps.
 
 use bytes::Bytes;
 use cobble_cluster::DELETED;
+use cobble_model::format::Record;
 use serde::{Serialize, de::DeserializeOwned};
 
 use crate::{Error, Objects, Result};
 
-/// The first byte of every record. A head has none: it is short, and grows only at its end.
-const FORMAT: u8 = 1;
-
-/// Room for a typical record, so that encoding seldom reallocates.
-const TYPICAL_RECORD: usize = 96;
-
-fn append(record: &impl Serialize, bytes: Vec<u8>) -> Vec<u8> {
-    postcard::to_extend(record, bytes).expect("records hold only types that postcard can write")
-}
-
-pub(crate) fn encode(record: &impl Serialize) -> Bytes {
-    encode_with_tail(record, &[])
-}
-
-/// The tail follows the record as it is, so that a reader can slice it out without copying.
-pub(crate) fn encode_with_tail(record: &impl Serialize, tail: &[u8]) -> Bytes {
-    let mut bytes = Vec::with_capacity(TYPICAL_RECORD + tail.len());
-    bytes.push(FORMAT);
-    let mut bytes = append(record, bytes);
-    bytes.extend_from_slice(tail);
-    bytes.into()
-}
-
-pub(crate) fn decode<T: DeserializeOwned>(bytes: &Bytes) -> Result<T> {
-    Ok(decode_with_tail(bytes)?.0)
-}
-
-pub(crate) fn decode_with_tail<T: DeserializeOwned>(bytes: &Bytes) -> Result<(T, Bytes)> {
-    let Some((&FORMAT, rest)) = bytes.split_first() else { return Err(Error::Unreadable) };
-    let (record, tail) = postcard::take_from_bytes(rest).map_err(|_| Error::Unreadable)?;
-    Ok((record, bytes.slice_ref(tail)))
-}
-
-pub(crate) fn encoded_len(record: &impl Serialize) -> u64 {
-    postcard::serialize_with_flavor(record, postcard::ser_flavors::Size::default()).unwrap_or_default() as u64
-}
-
 pub(crate) fn encode_head(head: &impl Serialize) -> Bytes {
-    append(head, Vec::with_capacity(TYPICAL_RECORD / 2)).into()
+    postcard::to_stdvec(head).expect("heads hold only types that postcard can write").into()
 }
 
 pub(crate) fn decode_head<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
@@ -54,6 +18,7 @@ pub(crate) fn decode_head<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
 /// A record that lives in a compare-and-set register, and therefore on every node's bulletin.
 pub(crate) trait Registered: Serialize + DeserializeOwned {
     const PREFIX: &str;
+    const RECORD: Record<Self>;
 
     fn register(name: &str) -> Vec<u8> {
         [Self::PREFIX.as_bytes(), name.as_bytes()].concat()
@@ -65,11 +30,11 @@ pub(crate) trait Registered: Serialize + DeserializeOwned {
     }
 
     fn to_value(&self) -> Bytes {
-        [if self.is_tombstone() { DELETED } else { &[] }, &encode(self)].concat().into()
+        [if self.is_tombstone() { DELETED } else { &[] }, &Self::RECORD.encode(self)].concat().into()
     }
 
     fn from_value(value: &Bytes) -> Result<Self> {
-        decode(&value.slice(if value.starts_with(DELETED) { DELETED.len() } else { 0 }..))
+        Ok(Self::RECORD.decode(value.strip_prefix(DELETED).unwrap_or(value))?)
     }
 }
 
@@ -112,24 +77,18 @@ mod tests {
     use proptest::prelude::*;
 
     use super::*;
-    use crate::{AccessKey, Attributes, Bucket};
+    use crate::{AccessKey, Bucket, multipart::ATTRIBUTES};
 
     proptest! {
         #[test]
-        fn a_tail_comes_back_untouched(record: (String, Option<u64>), tail: Vec<u8>) {
-            let (decoded, rest) = decode_with_tail::<(String, Option<u64>)>(&encode_with_tail(&record, &tail)).unwrap();
-            prop_assert_eq!((decoded, rest.to_vec()), (record, tail));
-        }
-
-        #[test]
         fn arbitrary_bytes_never_panic_a_decoder(rest: Vec<u8>) {
-            let bytes = Bytes::from([&[FORMAT], &rest[..]].concat());
-            let _ = (decode::<Bucket>(&bytes), decode::<AccessKey>(&bytes), decode::<Attributes>(&bytes));
+            let bytes = Bytes::from([&[0], &rest[..]].concat());
+            let _ = (Bucket::from_value(&bytes), AccessKey::from_value(&bytes), ATTRIBUTES.decode(&bytes));
         }
     }
 
     #[test]
     fn a_later_format_is_refused() {
-        assert!(matches!(decode::<u8>(&Bytes::from_static(&[FORMAT + 1, 0])), Err(Error::Unreadable)));
+        assert!(matches!(Bucket::from_value(&Bytes::from_static(&[1, 0])), Err(Error::Unreadable)));
     }
 }

@@ -7,14 +7,13 @@
 use std::{ops::Range, sync::Arc};
 
 use cobble_cluster::Upload;
-use cobble_model::BlockRef;
+use cobble_model::{BlockRef, format::Record, record};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::{
     Objects, Result, Segment,
     object::{Data, Manifest},
-    record,
 };
 
 /// About 2.5 KiB of block references, for objects of up to 64 MiB.
@@ -24,6 +23,22 @@ const ROWS_IN_ENTRY: usize = 64;
 const ROWS_IN_PAGE: usize = 8192;
 
 const PAGES_AT_ONCE: usize = 4;
+
+record!(const PAGE_OF_BLOCKS: Vec<BlockRef> = "page of blocks");
+record!(const PAGE_OF_SEGMENTS: Vec<Segment> = "page of parts");
+
+/// A row of a table that may be cut into pages.
+pub(crate) trait Paged: Row {
+    const PAGE: Record<Vec<Self>>;
+}
+
+impl Paged for BlockRef {
+    const PAGE: Record<Vec<Self>> = PAGE_OF_BLOCKS;
+}
+
+impl Paged for Segment {
+    const PAGE: Record<Vec<Self>> = PAGE_OF_SEGMENTS;
+}
 
 pub(crate) trait Row: Clone + Send + Sync + Serialize + DeserializeOwned {
     /// How many of the object's bytes it covers.
@@ -83,23 +98,23 @@ pub(crate) fn overlapping<T: Row>(rows: &[T], range: Range<u64>) -> Vec<(T, Rang
     pieces
 }
 
-pub(crate) async fn store<T: Row>(upload: &Upload, rows: Vec<T>) -> Result<Table<T>> {
+pub(crate) async fn store<T: Paged>(upload: &Upload, rows: Vec<T>) -> Result<Table<T>> {
     if rows.len() <= ROWS_IN_ENTRY {
         return Ok(Table::Rows(rows));
     }
     let mut pages = Vec::new();
     for rows in rows.chunks(ROWS_IN_PAGE) {
-        pages.push(Page { block: upload.put(record::encode(&rows)).await?, span: rows.iter().map(Row::span).sum() });
+        pages.push(Page { block: upload.put(T::PAGE.encode(&rows.to_vec())).await?, span: rows.iter().map(Row::span).sum() });
     }
     Ok(Table::Pages(pages))
 }
 
 impl Objects {
-    pub(crate) async fn load_page<T: Row>(&self, page: Page) -> Result<Vec<T>> {
-        record::decode(&self.cluster.read_block(&page.block).await?)
+    pub(crate) async fn load_page<T: Paged>(&self, page: Page) -> Result<Vec<T>> {
+        Ok(T::PAGE.decode(&self.cluster.read_block(&page.block).await?)?)
     }
 
-    pub(crate) async fn load<T: Row>(&self, table: &Table<T>) -> Result<Vec<T>> {
+    pub(crate) async fn load<T: Paged>(&self, table: &Table<T>) -> Result<Vec<T>> {
         match table {
             Table::Rows(rows) => Ok(rows.clone()),
             Table::Pages(pages) => {
@@ -135,7 +150,7 @@ mod tests {
     fn a_page_of_the_largest_rows_fits_a_block() {
         let checksum = Checksum { algorithm: Algorithm::Sha512, digest: vec![0; 64], composite: false };
         let row = Segment { number: u16::MAX, checksum: Some(checksum), nonce: Some([0; 16]), ..segment(u64::MAX) };
-        assert!(record::encode(&vec![row; ROWS_IN_PAGE]).len() <= BLOCK_SIZE);
+        assert!(PAGE_OF_SEGMENTS.encode(&vec![row; ROWS_IN_PAGE]).len() <= BLOCK_SIZE);
     }
 
     proptest! {

@@ -4,7 +4,7 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use bytes::Bytes;
 use cobble_cluster::{Depth, Survey};
-use cobble_model::safety::Ailments;
+use cobble_model::{record, safety::Ailments};
 use serde::{Deserialize, Serialize};
 
 use super::{RELEASE, Reports};
@@ -19,7 +19,9 @@ const UNPROVEN_SHOWN: usize = 100;
 /// Over twenty seeks of a spinning disk. At its share of the peak a read takes a quarter of this.
 const QUEUED_READ: Duration = Duration::from_millis(150);
 
-/// Part of the wire format, like the API types in it.
+record!(const REPORT: Report = "survey report");
+
+/// The API types in it are part of the format too.
 #[derive(Serialize, Deserialize)]
 pub(super) struct Report {
     pub ailments: Ailments,
@@ -39,13 +41,13 @@ impl Admin {
     pub(crate) fn report(&self, depth: Depth) -> Option<Bytes> {
         let report = self.own_report(depth);
         let has_news = report.ailments != Ailments::default() || report.behind.is_some() || report.details.is_some();
-        has_news.then(|| postcard::to_stdvec(&report).ok().map(Bytes::from))?
+        has_news.then(|| REPORT.encode(&report))
     }
 
     /// A report that this release cannot read counts as no answer.
     pub(super) async fn survey(&self, depth: Depth) -> Reports {
         let Survey { reports, silent } = self.cluster.survey(depth).await;
-        let read = reports.into_iter().map(|(node, report)| (node, postcard::from_bytes(&report).ok()));
+        let read = reports.into_iter().map(|(node, report)| (node, REPORT.decode(&report).ok()));
         read.chain(silent.into_iter().map(|node| (node, None))).collect()
     }
 

@@ -11,7 +11,7 @@ mod sampler;
 
 use std::fmt;
 
-pub use record::{Record, Undecodable, Versions};
+pub use record::{Record, Undecodable, Versions, digest_of, encoded_len};
 use serde::{Deserialize, Serialize};
 
 /// A version of all calls between nodes and all stored records together.

@@ -81,6 +81,16 @@ impl<T: DeserializeOwned> Record<T> {
     }
 }
 
+/// How many bytes a value takes within a record.
+pub fn encoded_len(value: &impl Serialize) -> u64 {
+    postcard::serialize_with_flavor(value, postcard::ser_flavors::Size::default()).unwrap_or_default() as u64
+}
+
+/// A short hash, by which nodes can tell whether they hold the same value.
+pub fn digest_of(value: &impl Serialize) -> u64 {
+    crate::id::short_hash(&[&postcard::to_stdvec(value).expect("our own types always encode")])
+}
+
 #[cfg(test)]
 mod tests {
     use proptest::prelude::*;

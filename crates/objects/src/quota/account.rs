@@ -28,6 +28,8 @@ pub(super) struct Charge {
     pub objects: u64,
 }
 
+cobble_model::record!(pub(super) const CHARGE: Charge = "usage under a quota");
+
 impl From<Usage> for Charge {
     fn from(Usage { bytes, metadata, objects, uploads }: Usage) -> Self {
         Self { bytes: bytes.saturating_add(metadata), objects: objects.saturating_add(uploads) }

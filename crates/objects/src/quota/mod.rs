@@ -20,8 +20,8 @@ use cobble_model::probe::rule;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use self::account::{Account, Charge, LOWERED_AFTER, Published};
-use crate::{AccessKey, Bucket, Error, Objects, Quota, Result, Usage, record};
+use self::account::{CHARGE, Account, Charge, LOWERED_AFTER, Published};
+use crate::{AccessKey, Bucket, Error, Objects, Quota, Result, Usage};
 
 /// One gateway counts 100 shards a second for one quota, which is 400 packets, after a burst of two seconds' worth.
 const TIME_PER_SHARD: Duration = Duration::from_millis(10);
@@ -216,7 +216,7 @@ impl Objects {
 
     fn published(&self, book: &Book) -> Published {
         let bulletin = self.cluster.bulletin();
-        let charge = bulletin.get(&book.name).and_then(|value| record::decode(&value).ok());
+        let charge = bulletin.get(&book.name).and_then(|value| CHARGE.decode(&value).ok());
         Published { version: bulletin.version(&book.name), charge: charge.unwrap_or_default() }
     }
 
@@ -244,7 +244,7 @@ impl Objects {
         let has_moved = charge.is_a_step_above(latest.charge, *quota)
             || (may_lower && latest.charge.is_a_step_above(charge, *quota));
         if has_moved && rule("counts_are_published") {
-            self.cluster.publish_soon(&book.name, now.max(latest.version.saturating_add(1)), record::encode(&charge));
+            self.cluster.publish_soon(&book.name, now.max(latest.version.saturating_add(1)), CHARGE.encode(&charge));
         }
         Ok(())
     }

@@ -21,7 +21,7 @@ use super::{
 use crate::{
     NodeKey,
     crypto::{Greeting, Opening},
-    wire::{Frame, PIECE, Piece, SessionId},
+    wire::{Formats, Frame, PIECE, Packet, Piece, SessionId},
 };
 
 const ROUND_TRIP: Duration = ONE_WAY.saturating_mul(2);
