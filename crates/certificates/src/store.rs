@@ -27,14 +27,18 @@ impl Store {
     }
 
     pub(crate) async fn get(&self, name: &str) -> Result<(Status, Option<Pem>)> {
-        let Some(Content { head, body }) = self.0.read(&self.key(name)).await?.entry.and_then(|entry| entry.content) else {
+        let Some(Content { head, body }) = self.0.read(&self.key(name)).await?.entry.and_then(|entry| entry.content)
+        else {
             return Ok((Status::new(name), None));
         };
         Ok((STATUS.decode(&head).map_err(DiskError::from)?, PEM.decode(&body).map_err(DiskError::from)?))
     }
 
     pub(crate) async fn put(&self, status: &Status, pem: &Option<Pem>) -> Result<()> {
-        self.0.write(&self.key(&status.name), Some(Content { head: STATUS.encode(status), body: PEM.encode(pem) })).await.map(drop)
+        self.0
+            .write(&self.key(&status.name), Some(Content { head: STATUS.encode(status), body: PEM.encode(pem) }))
+            .await
+            .map(drop)
     }
 
     pub(crate) async fn delete(&self, name: &str) -> Result<()> {

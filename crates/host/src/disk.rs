@@ -14,7 +14,7 @@
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use cobble_model::{BlockHash, PartitionId};
+use cobble_model::{BlockHash, PartitionId, format::Undecodable};
 use futures::future::BoxFuture;
 
 #[derive(Clone, Debug, thiserror::Error)]
@@ -34,6 +34,12 @@ pub enum DiskError {
     Unproven,
     #[error("the disk failed: {0}")]
     Io(String),
+}
+
+impl From<Undecodable> for DiskError {
+    fn from(error: Undecodable) -> Self {
+        Self::Corrupt(error.to_string())
+    }
 }
 
 pub type DiskFuture<T> = BoxFuture<'static, Result<T, DiskError>>;

@@ -67,6 +67,8 @@ pub struct Assessment {
     pub is_degraded: bool,
     /// The sites that must not be lost. If anything fails or is at risk already, that is all of them.
     pub needed: BTreeSet<Zone>,
+    /// For each node, the partitions that have a quorum now and would have none while it restarts. Absent if none would.
+    pub quorums_needing: BTreeMap<NodeId, usize>,
 }
 
 pub fn assess(layout: &Layout, nodes: &BTreeMap<NodeId, Seen>) -> Assessment {
@@ -88,6 +90,7 @@ pub fn assess(layout: &Layout, nodes: &BTreeMap<NodeId, Seen>) -> Assessment {
             (true, false) => found.exposed += 1,
             (true, true) => found.whole += 1,
         }
+        partition.vital_nodes().into_iter().for_each(|node| *found.quorums_needing.entry(node).or_default() += 1);
         found.needed.extend(needed.into_iter().cloned());
         found.is_degraded |= !partition.has_quorum(None, Seen::takes_any_entry);
         if partition.has_quorum(None, Seen::takes_blocks) {
@@ -134,6 +137,13 @@ impl Partition<'_> {
     fn has_quorum(&self, lost: Option<&Zone>, serves: fn(&Seen, PartitionId) -> bool) -> bool {
         let serves = |node: &&NodeId| self.survivor(node, lost).is_some_and(|node| serves(node, self.id));
         self.trios().all(|trio| trio.iter().filter(serves).count() >= 2)
+    }
+
+    /// The nodes without which it would lose the quorum that it has.
+    fn vital_nodes(&self) -> BTreeSet<NodeId> {
+        let votes = |node: &NodeId| self.nodes.get(node).is_some_and(|node| node.votes(self.id));
+        let voting = self.trios().map(|trio| trio.iter().copied().filter(votes).collect::<Vec<_>>());
+        voting.filter(|nodes| nodes.len() == 2 && self.has_quorum(None, Seen::votes)).flatten().collect()
     }
 
     /// Each block was saved on two replicas, so one of them survives. That one has it, or knows that it lacks it.

@@ -20,6 +20,11 @@ pub(crate) enum Question {
     Handover,
 }
 
-pub(crate) async fn ask<T: DeserializeOwned>(cluster: &Arc<Cluster>, peer: NodeId, question: &Question, reply: Record<T>) -> Option<T> {
+pub(crate) async fn ask<T: DeserializeOwned>(
+    cluster: &Arc<Cluster>,
+    peer: NodeId,
+    question: &Question,
+    reply: Record<T>,
+) -> Option<T> {
     reply.decode(&cluster.call_service(peer, QUESTION.encode(question)).await?).ok()
 }

@@ -17,7 +17,10 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
-use crate::{Bucket, BucketSettings, Error, Objects, Result, names, record::{self, Registered}};
+use crate::{
+    Bucket, BucketSettings, Error, Objects, Result, names,
+    record::{self, Registered},
+};
 
 /// A thousand buckets with a policy of 700 bytes each, or eight whose documents all have the largest size.
 const BUDGET: u64 = 1 << 20;

@@ -96,6 +96,10 @@ impl Objects {
     }
 
     /// Bytes that are unpredictable enough for secrets.
+    pub fn node(&self) -> cobble_model::NodeId {
+        self.cluster.id()
+    }
+
     pub fn random<const N: usize>(&self) -> [u8; N] {
         let mut bytes = [0; N];
         for chunk in bytes.chunks_mut(8) {

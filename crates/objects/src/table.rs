@@ -104,7 +104,10 @@ pub(crate) async fn store<T: Paged>(upload: &Upload, rows: Vec<T>) -> Result<Tab
     }
     let mut pages = Vec::new();
     for rows in rows.chunks(ROWS_IN_PAGE) {
-        pages.push(Page { block: upload.put(T::PAGE.encode(&rows.to_vec())).await?, span: rows.iter().map(Row::span).sum() });
+        pages.push(Page {
+            block: upload.put(T::PAGE.encode(&rows.to_vec())).await?,
+            span: rows.iter().map(Row::span).sum(),
+        });
     }
     Ok(Table::Pages(pages))
 }

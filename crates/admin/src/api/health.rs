@@ -88,6 +88,8 @@ pub struct NodeStatus {
     pub capacity: u64,
     /// Of how many partitions it is a replica.
     pub partitions: u32,
+    /// Partitions that would have no quorum while it restarts, because another of their replicas is away.
+    pub quorums_needing_it: usize,
     pub addresses: Vec<String>,
     /// Absent unless the node answered, and knows that it lacks something.
     pub behind: Option<Behind>,

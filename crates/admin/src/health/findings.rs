@@ -319,6 +319,7 @@ mod tests {
         let zones = ["lyon", "gent", "porto"].map(String::from);
         let site = |zone| ZoneStatus { zone, nodes: 1, nodes_up: 1, can_be_lost: true, round_trip_ms: None };
         let node = |zone: String| NodeStatus {
+            quorums_needing_it: 0,
             id: zone.clone(),
             zone,
             up: true,

@@ -117,8 +117,8 @@ impl Admin {
 
     async fn status_given(&self, reports: &Reports) -> Status {
         let layout = self.cluster.layout();
-        let Verdict { safety, summary, partitions, sites } = self.verdict(layout.as_deref(), reports);
-        let nodes = self.nodes(layout.as_deref().unwrap_or(&Layout::default()), reports).await;
+        let Verdict { safety, summary, partitions, sites, quorums_needing } = self.verdict(layout.as_deref(), reports);
+        let nodes = self.nodes(layout.as_deref().unwrap_or(&Layout::default()), reports, &quorums_needing).await;
         let zone = |link: cobble_cluster::Link| {
             let here: Vec<_> = nodes.iter().filter(|node| node.zone == *link.zone.0).collect();
             (!here.is_empty()).then(|| ZoneStatus {
@@ -146,7 +146,7 @@ impl Admin {
         }
     }
 
-    async fn nodes(&self, layout: &Layout, reports: &Reports) -> Vec<NodeStatus> {
+    async fn nodes(&self, layout: &Layout, reports: &Reports, needed: &BTreeMap<NodeId, usize>) -> Vec<NodeStatus> {
         let (held, retired) =
             (layout.replicas_held(), BTreeSet::from_iter(layout.retired.iter().map(|retired| retired.node.id)));
         let mut members = self.cluster.members();
@@ -160,6 +160,7 @@ impl Admin {
             safe_to_stop: retired.contains(&member.id) && self.cluster.safe_to_stop(member.id).await,
             capacity: member.capacity,
             partitions: held.get(&member.id).copied().unwrap_or(0),
+            quorums_needing_it: needed.get(&member.id).copied().unwrap_or(0),
             behind: reports.get(&member.id).and_then(|report| report.as_ref()?.behind),
             addresses: member.addresses,
         };

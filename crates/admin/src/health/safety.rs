@@ -21,6 +21,7 @@ pub struct Verdict {
     pub partitions: Partitions,
     /// Every site, and whether it could be lost.
     pub sites: BTreeMap<Zone, bool>,
+    pub quorums_needing: BTreeMap<NodeId, usize>,
 }
 
 /// `cut_off` is this node's own site, if it has heard from no other for a while.
@@ -36,7 +37,13 @@ pub fn verdict(layout: Option<&Layout>, nodes: &BTreeMap<NodeId, Seen>, cut_off:
             (Safety::NoLayout, "No data is stored yet: this node has no layout.")
         };
         let sites = sites().map(|site| (site, false)).collect();
-        return Verdict { safety, summary: summary.into(), partitions: Partitions::default(), sites };
+        return Verdict {
+            safety,
+            summary: summary.into(),
+            partitions: Partitions::default(),
+            sites,
+            quorums_needing: BTreeMap::new(),
+        };
     };
     let found = assess(layout, nodes);
     let why = || cause(layout, nodes);
@@ -70,7 +77,7 @@ pub fn verdict(layout: Option<&Layout>, nodes: &BTreeMap<NodeId, Seen>, cut_off:
     };
     let partitions = Partitions { whole: found.whole, exposed: found.exposed, unavailable: found.unavailable };
     let sites = sites().map(|site| (site.clone(), !found.needed.contains(&site))).collect();
-    Verdict { safety, summary, partitions, sites }
+    Verdict { safety, summary, partitions, sites, quorums_needing: found.quorums_needing }
 }
 
 fn agreeing<'a>(number: u64, one: &'a str, many: &'a str) -> &'a str {
@@ -161,6 +168,16 @@ mod tests {
         let found = without(&[20, 21]);
         assert_eq!(found.summary, "Data is safe, but losing another site would stop some requests: porto is away.");
         assert_eq!(needed(&found), ["gent", "lyon"]);
+    }
+
+    #[test]
+    fn a_restart_takes_the_quorums_that_have_no_third_replica() {
+        let needing = |down: &[u8]| -> Vec<_> {
+            without(down).quorums_needing.into_iter().map(|(node, count)| (node.0[0], count)).collect()
+        };
+        assert_eq!(needing(&[]), []);
+        assert_eq!(needing(&[20, 21]), [(0, 2), (10, 1), (11, 1)]);
+        assert_eq!(needing(&[10, 20, 21]), [(0, 1), (11, 1)]);
     }
 
     #[test]

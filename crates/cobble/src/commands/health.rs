@@ -11,7 +11,7 @@ use std::{
 use anyhow::{Result, ensure};
 use cobble_admin::{
     Client,
-    api::{self, Behind, Finding, NodeStatus, Overview, Safety, Severity, Work, ZoneStatus},
+    api::{self, Behind, Finding, NodeStatus, Overview, Partitions, Safety, Severity, Work, ZoneStatus},
     words::{about, counted, listed, short, size},
 };
 use console::style;
@@ -23,6 +23,8 @@ use crate::folder::{Folder, PRIVATE};
 /// In a larger cluster, `status` lists only the nodes that are not simply up, in the layout and up to date.
 const NODES_SHOWN: usize = 24;
 const WAIT_POLL: Duration = Duration::from_secs(1);
+/// `wait` gives nodes that are out of reach this long, in case they are only restarting.
+const ABSENCE_AWAITED: Duration = Duration::from_secs(20);
 
 #[derive(clap::Args)]
 pub struct Status {
@@ -169,6 +171,9 @@ pub struct Wait {
     /// Give up after this long, such as 10m
     #[arg(long, value_parser = humantime::parse_duration)]
     timeout: Option<Duration>,
+    /// Succeed although nodes are out of reach, once all the others have caught up
+    #[arg(long)]
+    allow_absent: bool,
 }
 
 impl Wait {
@@ -178,8 +183,20 @@ impl Wait {
         let waiting = screen.add(spinner("Waiting for the node"));
         let look = ProgressStyle::with_template("{prefix}\n{bar:40.blue} {percent}%  {msg}")?;
         let mut bars = BTreeMap::<String, ProgressBar>::new();
+        let mut last_other_reason = start;
         loop {
-            let (state, work) = match client.get::<Overview>("overview") {
+            let overview = client.get::<Overview>("overview");
+            match overview.as_ref().ok().and_then(only_absences_are_left) {
+                Some(news) if self.allow_absent => {
+                    drop((bars, waiting));
+                    return say(news);
+                }
+                Some(news) => {
+                    ensure!(last_other_reason.elapsed() < ABSENCE_AWAITED, "{news} --allow-absent accepts that.")
+                }
+                None => last_other_reason = Instant::now(),
+            }
+            let (state, work) = match overview {
                 Ok(Overview { status, work, .. }) if status.safety == Safety::Safe && work.is_empty() => {
                     drop((bars, waiting));
                     return say(status.summary);
@@ -213,4 +230,20 @@ impl Wait {
             thread::sleep(WAIT_POLL);
         }
     }
+}
+
+/// What a restart would cost, if more waiting cannot help unless absent nodes return.
+fn only_absences_are_left(Overview { status, vitals, work, .. }: &Overview) -> Option<String> {
+    let is_any_absent = status.nodes.iter().any(|node| node.in_layout && !node.up);
+    let have_all_answered = status.nodes.iter().all(|node| !node.up || vitals.contains_key(&node.id));
+    let most = status.nodes.iter().map(|node| node.quorums_needing_it).max()?;
+    let Partitions { whole, exposed, .. } = status.partitions;
+    (status.safety == Safety::Exposed && is_any_absent && have_all_answered && work.is_empty()).then(|| {
+        format!(
+            "{} All nodes in reach have caught up. {exposed} of {} partitions have no replica to spare, \
+             so a restart takes the quorum of up to {most} until the node is back.",
+            status.summary,
+            whole + exposed
+        )
+    })
 }

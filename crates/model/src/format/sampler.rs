@@ -306,7 +306,8 @@ impl<'de> de::Deserializer<'de> for &mut Sampler {
     ) -> Result<V::Value, Error> {
         let (index, start) = (self.variants.get(&self.path).copied().unwrap_or(0), self.shape.len());
         self.shape += names[index];
-        let value = self.within(&format!("::{}", names[index]), |sampler| visitor.visit_enum(Variant(sampler, index)))?;
+        let value =
+            self.within(&format!("::{}", names[index]), |sampler| visitor.visit_enum(Variant(sampler, index)))?;
         self.enums.insert(self.path.clone(), (names.len(), self.shape[start..].into()));
         Ok(value)
     }

@@ -124,7 +124,9 @@ impl Sites {
         let nearest = links.min_by_key(|link| (!is_good(label(&link.zone.0)), link.round_trip))?;
         let peer =
             self.cluster.members().into_iter().find(|it| it.zone == nearest.zone && self.cluster.is_up(it.id))?;
-        timeout(TIME_LIMIT * 2, calls::ask(&self.cluster, peer.id, &Question::Check(site.into()), calls::VERDICTS)).await.ok()?
+        timeout(TIME_LIMIT * 2, calls::ask(&self.cluster, peer.id, &Question::Check(site.into()), calls::VERDICTS))
+            .await
+            .ok()?
     }
 
     /// Those that most of the site's live nodes send from.

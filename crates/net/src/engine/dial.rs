@@ -266,7 +266,9 @@ impl Engine {
             }
         }
         let mine = self.greeting();
-        let Some(crypto::Welcomed { peer, greeting, welcome, cipher }) = crypto::welcome(&self.key, hello, formats, mine) else {
+        let Some(crypto::Welcomed { peer, greeting, welcome, cipher }) =
+            crypto::welcome(&self.key, hello, formats, mine)
+        else {
             return;
         };
         out.send(route, |buffer| Packet::Welcome { to: greeting.session, noise: &welcome }.write(buffer));

@@ -130,13 +130,17 @@ pub fn handshake(bytes: &[u8]) {
             }
             Outside::Labelled { from, noise } => {
                 let noise = &[noise, &crypto::label(victim, noise)].concat();
-                Packet::Hello { formats: Formats::OWN, from: SessionId::random(), cookie: None, noise }.write(&mut packet);
+                Packet::Hello { formats: Formats::OWN, from: SessionId::random(), cookie: None, noise }
+                    .write(&mut packet);
                 from
             }
             Outside::Hello { from, with_cookie, claims, says } => {
                 let claimed = [stranger.id(), victim, world.id(HONEST)][usize::from(claims) % 3];
                 let payload = [&claimed.0, says].concat();
-                let Some(opening) = Opening::saying(&stranger, victim, SessionId::random(), Formats::OWN, &payload) else { continue };
+                let Some(opening) = Opening::saying(&stranger, victim, SessionId::random(), Formats::OWN, &payload)
+                else {
+                    continue;
+                };
                 let (now, source) = (world.now, route(world, from).remote().filter(|_| with_cookie));
                 let cookie = source.map(|source| world.nodes[VICTIM].engine.rations.cookie(now, source));
                 opening.hello_with(cookie).write(&mut packet);

@@ -20,7 +20,7 @@ use cobble_model::probe::rule;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use self::account::{CHARGE, Account, Charge, LOWERED_AFTER, Published};
+use self::account::{Account, CHARGE, Charge, LOWERED_AFTER, Published};
 use crate::{AccessKey, Bucket, Error, Objects, Quota, Result, Usage};
 
 /// One gateway counts 100 shards a second for one quota, which is 400 packets, after a burst of two seconds' worth.

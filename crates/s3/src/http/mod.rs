@@ -6,34 +6,32 @@ pub(crate) mod form;
 mod http2;
 mod metrics;
 pub(crate) mod names;
+mod request_id;
 pub(crate) mod signature;
 mod steering;
 mod tls;
 mod website;
 
-use std::sync::{
-    Arc,
-    atomic::{AtomicU64, Ordering::Relaxed},
-};
+use std::sync::Arc;
 
 use cobble_certificates::Certificates;
 use cobble_names::Names;
 use cobble_objects::{Bucket, Objects};
-use data_encoding::HEXUPPER;
 use hyper::{
     HeaderMap, Method, StatusCode,
     body::{Body as _, Incoming},
     header::{
-        ACCESS_CONTROL_REQUEST_METHOD, CONNECTION, CONTENT_LENGTH, CONTENT_SECURITY_POLICY, CONTENT_TYPE, EXPECT, HOST,
-        HeaderName, HeaderValue, IF_MATCH, IF_MODIFIED_SINCE, IF_NONE_MATCH, IF_UNMODIFIED_SINCE, ORIGIN, RANGE, VARY,
+        ACCESS_CONTROL_REQUEST_METHOD, CONNECTION, CONTENT_SECURITY_POLICY, CONTENT_TYPE, EXPECT, HOST, HeaderName,
+        HeaderValue, IF_MATCH, IF_MODIFIED_SINCE, IF_NONE_MATCH, IF_UNMODIFIED_SINCE, ORIGIN, RANGE, VARY,
         X_CONTENT_TYPE_OPTIONS,
     },
 };
 use prometheus_client::registry::Registry;
 use s3s::{Body, S3Error, service::S3Service};
 use tokio::time::Instant;
+use tracing::Instrument;
 
-use self::{connection::Client, exchange::RequestBody, metrics::Metrics, signature::Keyring};
+use self::{connection::Client, exchange::RequestBody, metrics::Metrics, request_id::RequestIds, signature::Keyring};
 pub(crate) use self::{
     exchange::Exchange,
     names::{bucket_in_host, encode_path, location},
@@ -42,7 +40,7 @@ pub(crate) use self::{
 use crate::{
     admission::{Admission, COST_OF_UNSIGNED, Payer},
     api,
-    call::{Call, Context, Query, Sender, header_value, text},
+    call::{Call, Context, Query, Sender, text},
     error::{Refusal, Result},
     rules::{Rules, cors},
     strict::{self, operations::Payload},
@@ -69,8 +67,7 @@ struct Shared {
     /// Connections that this node carries for the other nodes of its site.
     most_handed_over: usize,
     metrics: Metrics,
-    /// Starts at random, so that ids differ between nodes and between starts.
-    next_request_id: AtomicU64,
+    request_ids: RequestIds,
 }
 
 impl Server {
@@ -82,12 +79,12 @@ impl Server {
         memory: u64,
         registry: &mut Registry,
     ) -> Self {
-        let next_request_id = u64::from_le_bytes(objects.random()).into();
+        let request_ids = RequestIds::new(objects.node().0, u64::from_le_bytes(objects.random()));
         let context = Arc::new(Context { objects, names, rules: Rules::new(), admission: Admission::new(memory) });
         let api = api::service(context.clone());
         let (tls, metrics) = (tls::common_config(), Metrics::new(registry));
         let most_handed_over = (memory / MEMORY_PER_HANDOVER).min(MOST_HANDED_OVER) as usize;
-        Self(Arc::new(Shared { context, api, certificates, tls, most_handed_over, metrics, next_request_id }))
+        Self(Arc::new(Shared { context, api, certificates, tls, most_handed_over, metrics, request_ids }))
     }
 }
 
@@ -106,12 +103,10 @@ impl Shared {
         request.extensions_mut().insert(exchange.clone());
         let came_by_name = names::is_name(text(request.headers(), HOST).unwrap_or_default());
 
-        let mut response = self.route(request, client, &exchange).await;
-        let id = HEXUPPER.encode(&self.next_request_id.fetch_add(1, Relaxed).to_be_bytes());
-        if response.status().is_client_error() || response.status().is_server_error() {
-            name_request_in_error(&mut response, &id);
-        }
-        response.headers_mut().extend(header_value(id).ok().map(|id| (s3s::header::X_AMZ_REQUEST_ID, id)));
+        let id = self.request_ids.next();
+        let span = tracing::debug_span!("request", %id);
+        let mut response = self.route(request, client, &exchange).instrument(span).await;
+        self.request_ids.conclude(id, exchange.operation(), started, &mut response);
         exchange.finish(response.body_mut());
         self.metrics.record(exchange.operation(), response.status(), started.elapsed());
         let is_last = (came_by_name && self.should_move_on(client, &response, started).await) || is_last;
@@ -247,13 +242,4 @@ fn response(status: StatusCode, headers: HeaderMap, body: Body) -> Response {
 fn error_response(refusal: Refusal) -> Response {
     let status = refusal.status();
     S3Error::from(refusal).to_http_response().unwrap_or_else(|_| response(status, HeaderMap::new(), Body::empty()))
-}
-
-/// Clients read the id from an error's body, and most errors are written by `s3s`, which does not know it.
-fn name_request_in_error(response: &mut Response, id: &str) {
-    const END: &[u8] = b"</Error>";
-    if let Some(start) = response.body().bytes().as_ref().and_then(|body| body.strip_suffix(END)) {
-        *response.body_mut() = [start, b"<RequestId>", id.as_bytes(), b"</RequestId>", END].concat().into();
-        response.headers_mut().remove(CONTENT_LENGTH);
-    }
 }
