@@ -8,6 +8,7 @@ import threading
 from http.server import BaseHTTPRequestHandler, HTTPServer
 
 import pytest
+from botocore.exceptions import ClientError
 from harness import PATIENCE, ROOT, http, wait_for
 from members import Members
 
@@ -135,3 +136,23 @@ def test_the_webhook_hears_when_a_person_is_needed_and_when_it_is_over(new_clust
     porto.start()
     wait_for("the all-clear", lambda: messages.get(timeout=PATIENCE)["findings"] == [])
     assert "cannot call the webhook" in lyon.log.read_text() and "secret-path" not in lyon.log.read_text()
+
+
+def test_a_failed_request_is_in_the_log_of_the_node_that_its_id_names(new_cluster):
+    cluster = new_cluster(partitions=64).form()
+    (lyon, *others), bucket = cluster.nodes, cluster.new_bucket()
+    for node in others:
+        node.kill()
+    with pytest.raises(ClientError) as caught:
+        cluster.s3().get_object(Bucket=bucket, Key="private-name")
+    request_id = caught.value.response["ResponseMetadata"]["RequestId"]
+    assert request_id.startswith(lyon.id[:8])
+    [line] = [line for line in lyon.log.read_text().splitlines() if request_id in line]
+    assert "GetObject" in line and "status=503" in line and "no quorum" in line and "private-name" not in line
+
+
+def test_the_list_of_metrics_is_what_a_node_serves(cluster):
+    Members(cluster).work(cluster.nodes, steps=2)
+    served = re.findall(r"^# HELP (\w+) (.*?)\.?$", http(f"{cluster.nodes[0].admin_url}/metrics")[1], re.MULTILINE)
+    listed = re.findall(r"^\| `(\w+?)(?:_total)?(?:\{.*\})?` \| (.*) \|$", (ROOT / "docs/metrics.md").read_text(), re.MULTILINE)
+    assert sorted(listed) == sorted(served)
