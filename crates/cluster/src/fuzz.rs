@@ -3,38 +3,26 @@
 
 use bytes::Bytes;
 use cobble_model::{BlockHash, Layout};
+use cobble_peers::fuzz::{Decoder, decode};
 
-use crate::{
-    Member, blocks, repair,
-    rpc::{self, Wire, encode},
-};
-
-pub(crate) type Decoder = fn(&[u8]);
+use crate::{Member, ROUTER};
 
 /// What travels as plain bytes inside a call, and is decoded later.
-const NESTED: [Decoder; 4] = [repair::fuzz_packed, block, decode::<Member>, decode::<Layout>];
+const NESTED: [Decoder; 4] = [cobble_table::fuzz_packed, block, decode::<Member>, decode::<Layout>];
 
 /// The first byte is a call's id, and the second chooses its request or its reply. Id 0, which no call has, stands for
 /// the nested values.
 pub fn calls(bytes: &[u8]) {
     let [id, choice, message @ ..] = bytes else { return };
-    match rpc::decoders(*id) {
+    match ROUTER.decoders(*id) {
         Some(decoders) => decoders[usize::from(*choice) % decoders.len()](message),
         None if *id == 0 => NESTED[usize::from(*choice) % NESTED.len()](message),
         None => {}
     }
 }
 
-/// Whatever a node accepts, it can pass on to another, and that changes it no further.
-pub(crate) fn decode<T: Wire>(bytes: &[u8]) {
-    let Ok(value) = postcard::from_bytes::<T>(bytes) else { return };
-    let passed_on = encode(&value);
-    let again: T = postcard::from_bytes(&passed_on).expect("what was encoded decodes");
-    assert_eq!(encode(&again), passed_on, "{}", std::any::type_name::<T>());
-}
-
 fn block(bytes: &[u8]) {
     let hash = BlockHash::of(&Default::default(), b"another block");
-    let verified = blocks::decode_block(hash, Bytes::copy_from_slice(bytes));
+    let verified = cobble_blocks::decode_block(hash, Bytes::copy_from_slice(bytes));
     assert!(verified.is_none_or(|block| block.plain == "another block"));
 }

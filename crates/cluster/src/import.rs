@@ -3,14 +3,12 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use cobble_blocks::{Backlog, encode_block};
 use cobble_host::{RealRuntime, Store};
 use cobble_model::{BlockHash, Entry, Key, NodeId, PartitionId, Salt};
+use cobble_table::replica::Replica;
 
-use crate::{
-    Bulletin, Result, Tuning,
-    blocks::{Backlog, encode_block},
-    replica::Replica,
-};
+use crate::{Bulletin, Result, Tuning};
 
 const ENTRIES_PER_CHANGE: usize = 4096;
 

@@ -1,62 +1,61 @@
-//! One node of a Cobble cluster, in its two roles.
+//! One node of a Cobble cluster: its three lower parts wired together, and the control above them.
 //!
-//! As a **gateway** it runs the quorum protocols for its own callers. As a **replica** it stores the partitions that
-//! the layout gives it. Each module owns its messages, registers their handlers in `rpc`, and starts its own tasks.
-//! All of it reaches the world only through a [`Host`].
+//! [`cobble_peers`] knows the other nodes, [`cobble_table`] replicates entries, and [`cobble_blocks`] stores large
+//! bodies. This crate adds what steers them: gossip, heartbeats, membership, the layout, and surveys for operators.
+//! The crates above see only [`Cluster`]. All of it reaches the world only through a [`Host`].
 
-mod ailments;
-mod blocks;
-mod bulletin;
-mod error;
+mod facade;
 #[cfg(feature = "fuzz")]
 pub mod fuzz;
-mod gateway;
+mod gossip;
+mod heartbeat;
 pub mod import;
 mod layout;
-mod lines;
 mod membership;
-mod repair;
-mod replica;
-mod room;
-mod rpc;
+mod problems;
 mod service;
 mod settings;
 mod survey;
 
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
-pub use blocks::{BlockBacklog, Upload};
-pub use bulletin::Bulletin;
-use cobble_host::{DiskError, Host};
-use cobble_model::{NodeId, Zone};
-pub use error::{Error, Result};
-pub use gateway::{DELETED, Edited, Found, ListQuery, Listed, Listing, Written};
-pub use layout::Staged;
-pub use lines::Direction;
-pub use membership::{Charter, Contact, Draft, Generation, Link, Member, Times, Token};
-pub use repair::EntryBacklog;
-pub use replica::{Tally, rows::LAYOUT_ROW};
-pub use room::Room;
-pub use rpc::message_name;
-pub use settings::{Origin, Settings, Tuning};
-pub use survey::{Depth, Survey};
+use bytes::Bytes;
+use cobble_blocks::{Backlog, Blocks};
+pub use cobble_blocks::{BlockBacklog, Upload};
+pub use cobble_host::Room;
+use cobble_host::{DiskError, Host, Service};
+use cobble_model::NodeId;
+pub use cobble_peers::{Contact, Direction, Error, Generation, Link, Member, Result, Times};
+use cobble_peers::{Node, Peers, lines, rpc::Router};
+pub use cobble_table::{
+    EntryBacklog,
+    coordinator::{Edited, Found, ListQuery, Listed, Listing, Written},
+    replica::{Tally, rows::LAYOUT_ROW},
+};
+use cobble_table::{Table, replica};
+use futures::future::BoxFuture;
+use tokio::sync::Mutex;
+
+pub use self::{
+    gossip::{Bulletin, DELETED},
+    layout::Staged,
+    membership::{Charter, Draft, Token},
+    settings::{Origin, Settings, Tuning},
+    survey::{Depth, Survey},
+};
 
 pub struct Cluster {
+    peers: Arc<Peers>,
+    table: Arc<Table>,
+    blocks: Arc<Blocks>,
     host: Host,
     settings: Settings,
-    generation: Generation,
     bulletin: Bulletin,
-    members: membership::Members,
-    health: membership::Health,
-    lines: lines::Lines,
-    clock: membership::ClusterClock,
-    gateway: gateway::Gateway,
-    replica: replica::Replica,
+    /// Held while an invitation is being used.
+    admitting: Mutex<()>,
+    layouts: layout::Layouts,
     surveys: survey::Surveys,
     service: service::Handler,
-    layouts: layout::Layouts,
-    repair: repair::Repair,
-    blocks: blocks::Blocks,
 }
 
 impl Cluster {
@@ -64,62 +63,79 @@ impl Cluster {
     pub async fn start(mut host: Host, settings: Settings) -> Result<Arc<Self>, DiskError> {
         replica::take_in_losses(&*host.store, settings.origin.partitions).await?;
         let generation = membership::enter_generation(&*host.store, &settings).await?;
-        let backlog = Arc::new(blocks::Backlog::new(settings.tuning.collection_delay));
         let bulletin = Bulletin::load(&*host.store).await?;
-        let (store, has_served) = (host.store.clone(), !settings.known.is_empty());
-        let replica = replica::Replica::open(&*host.runtime, store, settings.id, has_served, backlog.clone()).await?;
-        host.store = replica.store.clone();
+
+        let peers = Peers::new(host.runtime.clone(), host.net.clone(), settings.id, settings.zone.clone(), generation);
+        let backlog = Arc::new(Backlog::new(settings.tuning.collection_delay));
+        let (disks, capacity) = (host.clone(), settings.capacity);
+        let room = move || disks.room(capacity);
+        let table = Table::open(peers.clone(), host.store.clone(), settings.of_table(), room, backlog.clone()).await?;
+        let blocks = Blocks::new(table.clone(), host.blocks.clone(), backlog, settings.of_blocks());
+        host.store = table.replica.store.clone();
         let cluster = Arc::new(Self {
-            bulletin,
-            members: membership::Members::default(),
-            health: membership::Health::new(settings.zone.clone()),
-            lines: lines::Lines::new(settings.zone.clone()),
-            clock: membership::ClusterClock::new(host.runtime.wall_clock()),
-            gateway: gateway::Gateway::new(),
-            replica,
-            layouts: layout::Layouts::default(),
-            repair: repair::Repair::load(&*host.store).await?,
-            blocks: blocks::Blocks::new(backlog),
-            surveys: survey::Surveys::default(),
-            service: service::Handler::new(),
+            peers: peers.clone(),
+            table: table.clone(),
+            blocks: blocks.clone(),
             host,
             settings,
-            generation,
+            bulletin,
+            admitting: Mutex::default(),
+            layouts: layout::Layouts::default(),
+            surveys: survey::Surveys::default(),
+            service: service::Handler::new(),
         });
+        peers.belong_to(&cluster);
+
         membership::start(&cluster);
-        cluster.spawn(lines::run(cluster.clone()));
+        peers.spawn(heartbeat::run(cluster.clone()));
+        peers.spawn(lines::run(peers.clone(), move |elapsed| blocks.pace_repair(elapsed)));
         layout::start(&cluster);
-        repair::start(&cluster);
-        blocks::start(&cluster);
-        cluster.spawn(room::reclaim_while_full(cluster.clone()));
+        table.start(cluster.clone());
+        cluster.blocks.start();
+        peers.spawn(replica::reclaim_while_full(table));
         cluster.host.net.serve(cluster.clone());
         Ok(cluster)
     }
 
-    pub fn id(&self) -> NodeId {
-        self.settings.id
-    }
-
-    pub fn zone(&self) -> &Zone {
-        &self.settings.zone
-    }
-
-    pub fn partitions(&self) -> u16 {
-        self.settings.origin.partitions
-    }
-
     /// Whether this node can take members' requests.
     pub fn is_ready(&self) -> bool {
-        let state = self.replica.state();
+        let state = self.table.replica.state();
         state.layout.is_some() && state.confirmed
     }
+}
 
-    pub fn random(&self) -> u64 {
-        self.host.runtime.random()
+/// Every call that a node answers.
+static ROUTER: LazyLock<Router<Cluster>> = LazyLock::new(|| {
+    Router::<Cluster>::new(|router| {
+        router.include(cobble_peers::routes, |cluster| &cluster.peers);
+        router.include(cobble_table::routes, |cluster| &cluster.table);
+        router.include(cobble_blocks::routes, |cluster| &cluster.blocks);
+        gossip::routes(router);
+        heartbeat::routes(router);
+        layout::routes(router);
+        membership::routes(router);
+        service::routes(router);
+        survey::routes(router);
+    })
+});
+
+/// The name of the call in an encoded request, for traces and scenarios.
+pub fn message_name(request: &[u8]) -> &'static str {
+    ROUTER.name(request).unwrap_or("unknown")
+}
+
+impl Service for Cluster {
+    fn knows(&self, peer: NodeId) -> bool {
+        self.peers.knows(peer)
     }
 
-    /// Runs a task until it ends or the node stops.
-    pub fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
-        self.host.runtime.spawn(Box::pin(task));
+    fn answer(self: Arc<Self>, from: NodeId, request: Bytes) -> BoxFuture<'static, Option<Bytes>> {
+        ROUTER.answer(&self, &self.peers, from, &request)
+    }
+}
+
+impl Node for Cluster {
+    fn send_heartbeat(self: Arc<Self>, peer: NodeId) {
+        self.peers.spawn(heartbeat::probe(self.clone(), peer));
     }
 }

@@ -4,13 +4,11 @@ use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use cobble_model::NodeId;
+use cobble_peers::rpc::{Call, Router};
 use futures::future::BoxFuture;
 use serde::{Deserialize, Serialize};
 
-use crate::{
-    Cluster,
-    rpc::{Call, Router},
-};
+use crate::Cluster;
 
 pub(crate) type Handler = OnceLock<Box<dyn Fn(Bytes) -> BoxFuture<'static, Option<Bytes>> + Send + Sync>>;
 
@@ -22,7 +20,7 @@ impl Call for ServiceCall {
     type Reply = Option<Bytes>;
 }
 
-pub(crate) fn routes(router: &mut Router) {
+pub(crate) fn routes(router: &mut Router<Cluster>) {
     router.on(|cluster, _, ServiceCall(request)| async move {
         let Some(handler) = cluster.service.get() else { return Ok(None) };
         Ok(handler(request).await)
@@ -37,6 +35,6 @@ impl Cluster {
 
     /// `None` if the peer gives no answer.
     pub async fn call_service(self: &Arc<Self>, peer: NodeId, request: Bytes) -> Option<Bytes> {
-        self.call(peer, &ServiceCall(request)).await.ok()?
+        self.peers.call(peer, &ServiceCall(request)).await.ok()?
     }
 }

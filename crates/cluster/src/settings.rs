@@ -26,6 +26,24 @@ impl Settings {
     pub(crate) fn generation(&self) -> Generation {
         self.origin.generation(self.charter.as_ref())
     }
+
+    pub(crate) fn of_table(&self) -> cobble_table::Settings {
+        let Tuning { collection_delay, quiet_after, row_scrub_interval, least_read_time, .. } = self.tuning;
+        cobble_table::Settings {
+            partitions: self.origin.partitions,
+            has_served: !self.known.is_empty(),
+            lineage: self.lineage,
+            collection_delay,
+            quiet_after,
+            row_scrub_interval,
+            least_read_time,
+        }
+    }
+
+    pub(crate) fn of_blocks(&self) -> cobble_blocks::Settings {
+        let Tuning { collection_delay, block_scrub_interval, .. } = self.tuning;
+        cobble_blocks::Settings { collection_delay, block_scrub_interval }
+    }
 }
 
 /// The cluster that a node belongs to.

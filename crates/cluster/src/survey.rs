@@ -12,6 +12,7 @@ use std::{
 
 use bytes::Bytes;
 use cobble_model::{NodeId, Zone};
+use cobble_peers::rpc::{Call, Refusal, Router};
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use tokio::{
@@ -19,10 +20,7 @@ use tokio::{
     time::{Instant, timeout},
 };
 
-use crate::{
-    Cluster,
-    rpc::{Call, Refusal, Router},
-};
+use crate::Cluster;
 
 /// How long a zone's answers are shared.
 const FRESH_FOR: Duration = Duration::from_millis(500);
@@ -79,7 +77,7 @@ impl Call for SurveyZone {
     type Reply = Survey;
 }
 
-pub(crate) fn routes(router: &mut Router) {
+pub(crate) fn routes(router: &mut Router<Cluster>) {
     router.on(|cluster, _, SurveyNode(depth)| async move { cluster.own_report(depth).ok_or(Refusal::Busy) });
     router.on(|cluster, _, SurveyZone(depth)| async move { Ok(cluster.survey_own_zone(depth).await) });
 }
@@ -96,7 +94,7 @@ impl Cluster {
         let ask = async |zone: &Zone, nodes: &[NodeId]| {
             // Everybody picks the same node of a zone, so that they share its answers.
             let relay = if zone == self.zone() { self.id() } else { *nodes.iter().find(|&&node| self.is_up(node))? };
-            timeout(WAN_PATIENCE, self.call(relay, &SurveyZone(depth))).await.ok()?.ok()
+            timeout(WAN_PATIENCE, self.peers.call(relay, &SurveyZone(depth))).await.ok()?.ok()
         };
         let answers = join_all(zones.iter().map(|(zone, nodes)| ask(zone, nodes))).await;
         let mut survey = Survey::default();
@@ -129,7 +127,7 @@ impl Cluster {
 
     async fn survey_mates(self: &Arc<Self>, depth: Depth) -> Survey {
         let (up, silent): (Vec<NodeId>, _) = self.zone_mates().into_iter().partition(|&mate| self.is_up(mate));
-        let ask = async |mate| timeout(LAN_PATIENCE, self.call(mate, &SurveyNode(depth))).await.ok()?.ok();
+        let ask = async |mate| timeout(LAN_PATIENCE, self.peers.call(mate, &SurveyNode(depth))).await.ok()?.ok();
         let answers = join_all(up.iter().copied().map(ask)).await;
         let mut survey = Survey { reports: Vec::new(), silent };
         up.into_iter().zip(answers).for_each(|(mate, answer)| survey.note(mate, answer));

@@ -7,12 +7,14 @@
 
 pub mod disk;
 pub mod net;
+mod room;
 pub mod runtime;
 
 use std::sync::Arc;
 
 pub use disk::{Batch, BlockStore, DiskError, Row, Rows, Scan, Space, Store};
 pub use net::{Class, NetError, Service, Transport};
+pub use room::Room;
 pub use runtime::{RealRuntime, Runtime};
 
 /// One node's view of the world.

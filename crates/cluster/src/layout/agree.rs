@@ -7,15 +7,13 @@ use cobble_model::{
     layout::{Ballot, Electorate, Step, Vote},
     probe,
 };
+use cobble_peers::rpc::{Call, Failure, Refusal, Router};
 use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
-use super::elector::{Canvass, Ledger};
-use crate::{
-    Cluster, Error, Result,
-    rpc::{Call, Failure, Refusal, Router},
-};
+use super::voter::{Canvass, Ledger};
+use crate::{Cluster, Error, Result};
 
 /// How long one round waits for its quorum: a layout of 1,000 nodes for each of 36 electors, over 5 Mbit/s.
 const ROUND_LIMIT: Duration = Duration::from_secs(8);
@@ -53,11 +51,11 @@ impl Call for Announce {
     type Reply = ();
 }
 
-pub(super) fn routes(router: &mut Router) {
+pub(super) fn routes(router: &mut Router<Cluster>) {
     router.on(|cluster, from, Announce { base, step, relay }| async move {
         match cluster.layout().unwrap_or_default() {
-            held if held.epoch == base => cluster.adopt_layout(step.take_from(&held)).await?,
-            _ => cluster.reach_epoch(from, base.next()).await,
+            held if held.epoch == base => cluster.table.adopt_layout(step.take_from(&held)).await?,
+            _ => cluster.table.reach_epoch(from, base.next()).await,
         }
         if relay {
             cluster.poll(cluster.zone_mates(), &Announce { base, step, relay: false }).await;
@@ -86,7 +84,7 @@ impl Cluster {
             if rebirth.is_some() || Vote::pending(votes).is_some() {
                 election.decide(rebirth).await?;
             }
-            if self.epoch() == election.base.epoch {
+            if self.table.epoch() == election.base.epoch {
                 return Ok(());
             }
         }
@@ -147,11 +145,11 @@ impl Election<'_> {
 
     async fn gather(&self, canvass: Canvass, enough: impl Fn(&[NodeId]) -> bool) -> Result<Outcome> {
         let cluster = self.cluster;
-        let ask = |node| futures::FutureExt::map(cluster.call(node, &canvass), move |reply| (node, reply));
+        let ask = |node| futures::FutureExt::map(cluster.peers.call(node, &canvass), move |reply| (node, reply));
         let mut replies: FuturesUnordered<_> = self.electorate.nodes().map(ask).collect();
         let (mut voted, mut votes) = (Vec::new(), Vec::new());
         let deadline = Instant::now() + ROUND_LIMIT;
-        while cluster.epoch() == self.base.epoch
+        while cluster.table.epoch() == self.base.epoch
             && let Ok(Some((node, reply))) = timeout_at(deadline, replies.next()).await
         {
             match reply {
@@ -166,11 +164,11 @@ impl Election<'_> {
                         return Ok(Outcome::Quorum(votes));
                     }
                 }
-                Err(Failure::Refused(Refusal::NewerLayout(epoch))) => cluster.reach_epoch(node, epoch).await,
+                Err(Failure::Refused(Refusal::NewerLayout(epoch))) => cluster.table.reach_epoch(node, epoch).await,
                 Err(_) => {}
             }
         }
-        if cluster.epoch() > self.base.epoch { Ok(Outcome::Decided) } else { Err(self.shortfall(&voted)) }
+        if cluster.table.epoch() > self.base.epoch { Ok(Outcome::Decided) } else { Err(self.shortfall(&voted)) }
     }
 
     fn shortfall(&self, voted: &[NodeId]) -> Error {
@@ -187,11 +185,11 @@ impl Election<'_> {
 
     pub(super) async fn announce(&self, step: Step) -> Result<()> {
         let cluster = self.cluster;
-        cluster.adopt_layout(step.take_from(&self.base)).await?;
+        cluster.table.adopt_layout(step.take_from(&self.base)).await?;
         let announce = Announce { base: self.base.epoch, step, relay: true };
         let zones = cluster.links().into_iter().filter(|link| link.up);
-        let relays = zones.filter_map(|link| cluster.relays(&link.zone).first().copied());
-        let calls: Vec<_> = relays.map(|relay| cluster.call(relay, &announce)).collect();
+        let relays = zones.filter_map(|link| cluster.peers.relays(&link.zone).first().copied());
+        let calls: Vec<_> = relays.map(|relay| cluster.peers.call(relay, &announce)).collect();
         let _ = timeout(SPREAD_WAIT, join_all(calls)).await;
         Ok(())
     }

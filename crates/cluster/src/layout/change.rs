@@ -12,16 +12,14 @@ use cobble_model::{
     Layout, LayoutNode, NodeId,
     layout::{self, Plan},
 };
+use cobble_peers::rpc::{Call, Router, encode};
 use serde::{Deserialize, Serialize};
 
 use crate::{
     Cluster, Error, Result,
-    membership::name_of,
-    rpc::{Call, Router, encode},
+    gossip::names::{STAGED, name_of},
 };
 
-/// A bulletin name, followed by a node's id.
-pub(crate) const STAGED: &[u8] = b"staged/";
 /// Nodes asked how much they store. Ids are random, so the first few dozen tell about as much as all.
 const USAGE_SAMPLE: usize = 64;
 /// How often a change is planned again because an epoch of upkeep came first.
@@ -49,21 +47,15 @@ impl Call for AskUsage {
     type Reply = u64;
 }
 
-pub(super) fn routes(router: &mut Router) {
+pub(super) fn routes(router: &mut Router<Cluster>) {
     router.on(|cluster, _, AskUsage| async move { Ok(cluster.stored_bytes()) });
-}
-
-impl From<layout::Refusal> for Error {
-    fn from(refusal: layout::Refusal) -> Self {
-        Self::Refused(refusal.to_string())
-    }
 }
 
 impl Cluster {
     /// Notes what the next [`Self::apply_layout`], on any node, should do with `node`.
     pub async fn stage(self: &Arc<Self>, node: NodeId, staged: Staged) -> Result<()> {
         let layout = self.layout().unwrap_or_default();
-        if layout.node(node).is_none() && self.zone_of(node).is_none() {
+        if layout.node(node).is_none() && self.peers.zone_of(node).is_none() {
             return Err(Error::Refused(format!("there is no node {node}; `cobble status` lists the nodes")));
         }
         let name = name_of(STAGED, node);

@@ -3,14 +3,12 @@
 use std::{sync::Arc, time::Duration};
 
 use cobble_model::{Marks, NodeId, PartitionId, probe::rule};
+use cobble_peers::rpc::{Call, Router};
+use cobble_table::replica::{State, Txn};
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 
-use crate::{
-    Cluster,
-    replica::{State, Txn},
-    rpc::{Call, Router},
-};
+use crate::Cluster;
 
 const TICK: Duration = Duration::from_millis(500);
 
@@ -22,9 +20,9 @@ impl Call for AskEmptied {
     type Reply = bool;
 }
 
-pub(super) fn routes(router: &mut Router) {
+pub(super) fn routes(router: &mut Router<Cluster>) {
     router.on(|cluster, _, AskEmptied| async move {
-        let has_entries = |partition| cluster.replica.holds_any(partition);
+        let has_entries = |partition| cluster.table.replica.holds_any(partition);
         Ok(cluster.stored_bytes() == 0 && !(0..cluster.partitions()).map(PartitionId).any(has_entries))
     });
 }
@@ -38,15 +36,16 @@ pub(super) async fn run(cluster: Arc<Cluster>) {
     let mut tidy_at = None;
     loop {
         sleep(TICK).await;
-        let state = cluster.replica.state();
+        let state = cluster.table.replica.state();
         // A lost range of rows may reach into partitions that this node does not hold.
         let has_stray_damage =
             state.damaged_partitions().any(|partition| has_left(&state, partition)) && rule("stray_damage_is_erased");
-        if (tidy_at == Some(state.epoch()) && !has_stray_damage) || !cluster.replica.has_trees() {
+        if (tidy_at == Some(state.epoch()) && !has_stray_damage) || !cluster.table.replica.has_trees() {
             continue;
         }
-        let holds_something =
-            |partition| state.partition(partition).marks != Marks::default() || cluster.replica.holds_any(partition);
+        let holds_something = |partition| {
+            state.partition(partition).marks != Marks::default() || cluster.table.replica.holds_any(partition)
+        };
         let partitions = (0..cluster.partitions()).map(PartitionId);
         let left: Vec<_> =
             partitions.filter(|&partition| has_left(&state, partition) && holds_something(partition)).collect();
@@ -59,7 +58,7 @@ pub(super) async fn run(cluster: Arc<Cluster>) {
                 }
             }
         };
-        if cluster.replica.update(Vec::new(), erase).await.is_ok() {
+        if cluster.table.replica.update(Vec::new(), erase).await.is_ok() {
             tidy_at = Some(state.epoch());
         }
     }

@@ -17,16 +17,14 @@ use cobble_model::{
     probe::rule,
     ranges::{Ranges, in_two},
 };
+use cobble_peers::rpc::{Call, Refusal, Router};
+use cobble_table::replica::{Txn, rows};
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
 use super::POLL_LIMIT;
-use crate::{
-    Cluster, Error, Result,
-    replica::{Txn, rows},
-    rpc::{Call, Refusal, Router},
-};
+use crate::{Cluster, Error, Result};
 
 /// A node that has just started on an empty disk may need several polls' time to find its cluster, past dead contacts.
 const MAX_TELLINGS: usize = 6;
@@ -69,9 +67,9 @@ impl Call for AcceptLoss {
     type Reply = ();
 }
 
-pub(super) fn routes(router: &mut Router) {
+pub(super) fn routes(router: &mut Router<Cluster>) {
     router.on(|cluster, _, AskDamage| async move {
-        let state = cluster.replica.state();
+        let state = cluster.table.replica.state();
         let own = state.own_partitions().map(|(partition, _)| partition);
         let joining =
             (!state.disk.forgot).then(|| own.filter(|&partition| state.partition(partition).joining).collect());
@@ -81,18 +79,18 @@ pub(super) fn routes(router: &mut Router) {
         Ok(Damage { life: cluster.life().await?, joining, names })
     });
     router.on(|cluster, operator, AcceptLoss { epoch, mut lost, all_know }| async move {
-        cluster.reach_epoch(operator, epoch).await;
-        let mut changes = cluster.replica.changes();
+        cluster.table.reach_epoch(operator, epoch).await;
+        let mut changes = cluster.table.replica.changes();
         let is_ready = async { changes.wait_for(|state| state.is_sound() && state.epoch() >= epoch).await.is_ok() };
         if timeout(POLL_LIMIT, is_ready).await != Ok(true) {
             return Err(Refusal::NotCounting);
         }
-        let own: BTreeSet<PartitionId> = cluster.replica.state().own_partitions().map(|(it, _)| it).collect();
+        let own: BTreeSet<PartitionId> = cluster.table.replica.state().own_partitions().map(|(it, _)| it).collect();
         if all_know {
             lost.retain(|partition, _| own.contains(partition));
             for (partition, Lost { left, .. }) in lost {
-                cluster.force_join(partition, left.min(2));
-                cluster.force_mending(partition);
+                cluster.table.force_join(partition, left.min(2));
+                cluster.table.force_mending(partition);
             }
             return Ok(());
         }
@@ -107,7 +105,7 @@ pub(super) fn routes(router: &mut Router) {
                 });
             }
         };
-        cluster.replica.update(Vec::new(), note).await
+        cluster.table.replica.update(Vec::new(), note).await
     });
 }
 

@@ -3,35 +3,32 @@
 //! Invariant: there is one layout for each epoch. Any node may propose the next, and a majority of zones decides.
 //!
 //! An operator makes a [`change`], or the electors [`replace`] the dead. A partition then moves in three stages, which
-//! a [`steward`] notes in further epochs: its newcomers join, the old replicas stop voting, and the former ones
+//! a [`rebalancer`] notes in further epochs: its newcomers join, the old replicas stop voting, and the former ones
 //! [`leave`] once the blocks have followed. When two replicas are gone for good, an operator accepts the [`loss`].
 //! After a theft, the operators [`reclaim`] the layout.
 
 mod agree;
 mod change;
-mod elector;
-mod held;
 mod leave;
 mod loss;
+mod rebalancer;
 mod reclaim;
 mod replace;
-mod steward;
+mod voter;
 
 use std::{sync::Arc, time::Duration};
 
-use cobble_model::NodeId;
+use cobble_model::{Layout, NodeId};
+use cobble_peers::rpc::{Call, Failure, Router};
 use futures::future::join_all;
 use tokio::{
     sync::Mutex,
     time::{sleep, timeout},
 };
 
+use crate::{Cluster, Result};
+
 pub use self::change::Staged;
-pub(crate) use self::{change::STAGED, elector::LIFE};
-use crate::{
-    Cluster,
-    rpc::{Call, Failure, Router},
-};
 
 /// How long a question to many nodes waits for the last of them.
 const POLL_LIMIT: Duration = Duration::from_secs(5);
@@ -39,28 +36,27 @@ const POLL_PAUSE: Duration = Duration::from_millis(250);
 
 #[derive(Default)]
 pub(crate) struct Layouts {
-    fetching: Mutex<()>,
     voting: Mutex<()>,
 }
 
-pub(crate) fn routes(router: &mut Router) {
+pub(crate) fn routes(router: &mut Router<Cluster>) {
     agree::routes(router);
     change::routes(router);
-    elector::routes(router);
-    held::routes(router);
+    voter::routes(router);
+
     leave::routes(router);
     loss::routes(router);
     reclaim::routes(router);
     replace::routes(router);
-    steward::routes(router);
+    rebalancer::routes(router);
 }
 
 pub(crate) fn start(cluster: &Arc<Cluster>) {
-    cluster.spawn(elector::keep_the_right_to_vote(cluster.clone()));
+    cluster.spawn(voter::keep_the_right_to_vote(cluster.clone()));
     cluster.spawn(leave::run(cluster.clone()));
     cluster.spawn(reclaim::run(cluster.clone()));
     cluster.spawn(replace::run(cluster.clone()));
-    cluster.spawn(steward::run(cluster.clone()));
+    cluster.spawn(rebalancer::run(cluster.clone()));
 }
 
 impl Cluster {
@@ -73,7 +69,7 @@ impl Cluster {
         // A node that has only just been admitted drops calls until the news reaches it.
         let insist = move |node| async move {
             loop {
-                match self.call(node, call).await {
+                match self.peers.call(node, call).await {
                     Err(Failure::Unreachable) => sleep(POLL_PAUSE).await,
                     reply => return reply,
                 }
@@ -81,9 +77,19 @@ impl Cluster {
         };
         let ask = |node| timeout(POLL_LIMIT, insist(node));
         // A node whose own replica has been refusing its requests has missed itself.
-        let is_there = |&node: &NodeId| node == self.id() || !self.health.is_away(node);
+        let is_there = |&node: &NodeId| node == self.id() || !self.peers.health.is_away(node);
         let nodes: Vec<NodeId> = nodes.into_iter().filter(is_there).collect();
         let replies = join_all(nodes.iter().copied().map(ask)).await;
         nodes.into_iter().zip(replies).filter_map(|(node, reply)| Some((node, reply.ok()?.ok()?))).collect()
+    }
+}
+
+impl cobble_table::Layouts for Cluster {
+    async fn fetch_latest(self: &Arc<Self>) -> Result<()> {
+        self.latest_layout().await
+    }
+
+    fn is_wanted(&self, base: &Layout, node: NodeId) -> bool {
+        self.is_wanted(base, node)
     }
 }

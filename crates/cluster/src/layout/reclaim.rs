@@ -13,14 +13,12 @@ use cobble_model::{
     layout::{self, Electorate, Step, Vote},
     probe::rule,
 };
+use cobble_peers::rpc::{Call, Router};
+use cobble_table::replica::FetchLayout;
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 
-use super::held::FetchLayout;
-use crate::{
-    Charter, Cluster, Error, Result,
-    rpc::{Call, Router},
-};
+use crate::{Charter, Cluster, Error, Result};
 
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
 
@@ -33,20 +31,21 @@ impl Call for AskLastVote {
     type Reply = (Epoch, Vote<Step>);
 }
 
-pub(super) fn routes(router: &mut Router) {
+pub(super) fn routes(router: &mut Router<Cluster>) {
     router.on(|cluster, _, AskLastVote| async move {
-        let epoch = cluster.epoch();
+        let epoch = cluster.table.epoch();
         Ok((epoch, cluster.vote_on_step_after(epoch).await?))
     });
 }
 
 pub(super) async fn run(cluster: Arc<Cluster>) {
     let charter = cluster.settings.charter.as_ref();
-    let Some(charter) = charter.filter(|it| it.founder == cluster.id() && it.generation() == cluster.generation) else {
+    let Some(charter) = charter.filter(|it| it.founder == cluster.id() && it.generation() == cluster.peers.generation)
+    else {
         return;
     };
     let mut last_complaint = None;
-    while cluster.epoch().generation() != charter.number {
+    while cluster.table.epoch().generation() != charter.number {
         if let Err(error) = make_first_layout(&cluster, charter).await
             && last_complaint.replace(error.to_string()) != Some(error.to_string())
         {
@@ -61,10 +60,10 @@ async fn make_first_layout(cluster: &Arc<Cluster>, charter: &Charter) -> Result<
     let answers = BTreeMap::from_iter(cluster.poll(trusted.iter().map(|node| node.id), &AskLastVote).await);
     let Some((&holder, &(latest, _))) = answers.iter().max_by_key(|(_, (epoch, _))| *epoch) else { return Ok(()) };
     if latest.generation() == charter.number {
-        cluster.reach_epoch(holder, latest).await;
+        cluster.table.reach_epoch(holder, latest).await;
         return Ok(());
     }
-    let last = cluster.call(holder, &FetchLayout).await.ok().flatten().ok_or(Error::NoLayout)?;
+    let last = cluster.peers.call(holder, &FetchLayout).await.ok().flatten().ok_or(Error::NoLayout)?;
 
     // A site speaks through the electors that it had, since they alone know of a step that nobody has adopted yet.
     let has_elector = |zone| trusted.iter().any(|node| node.zone == zone && last.elector(node.id).is_some());
@@ -73,7 +72,7 @@ async fn make_first_layout(cluster: &Arc<Cluster>, charter: &Charter) -> Result<
     if !sites.is_quorum(has_answered) {
         return Err(Error::NoQuorum { unreachable: sites.absent_zones(has_answered) });
     }
-    if !cluster.replica.state().is_sound() {
+    if !cluster.table.replica.state().is_sound() {
         let why = "this node's disk is empty, old or not confirmed yet; if that lasts, draft a charter on another node";
         return Err(Error::Refused(why.into()));
     }
@@ -86,5 +85,5 @@ async fn make_first_layout(cluster: &Arc<Cluster>, charter: &Charter) -> Result<
     others.filter(|&node| !charter.trusts(node)).for_each(|node| cluster.leave_out(node));
     // Probes carry it to the others.
     let step = cluster.appoint_electors_among(first, &trusted).await?;
-    Ok(cluster.adopt_layout(step.take_from(&last)).await?)
+    Ok(cluster.table.adopt_layout(step.take_from(&last)).await?)
 }

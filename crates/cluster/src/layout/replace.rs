@@ -15,15 +15,13 @@ use cobble_model::{
     layout::{self, Refusal},
     probe,
 };
+use cobble_peers::rpc::{Call, Router};
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
-use super::{POLL_LIMIT, elector::AskLife};
-use crate::{
-    Cluster, Result,
-    rpc::{Call, Router},
-};
+use super::{POLL_LIMIT, voter::AskLife};
+use crate::{Cluster, Result};
 
 /// The watch looks this often in the time that a node may stay dead, within these bounds.
 const LOOKS_PER_DELAY: u32 = 20;
@@ -42,9 +40,10 @@ impl Call for AskMissing {
     type Reply = Vec<NodeId>;
 }
 
-pub(super) fn routes(router: &mut Router) {
+pub(super) fn routes(router: &mut Router<Cluster>) {
     router.on(|cluster, _, AskMissing(nodes)| async move {
-        let answers = join_all(nodes.iter().map(|&node| timeout(POLL_LIMIT / 2, cluster.call(node, &AskLife)))).await;
+        let answers =
+            join_all(nodes.iter().map(|&node| timeout(POLL_LIMIT / 2, cluster.peers.call(node, &AskLife)))).await;
         let is_silent = |answer| !matches!(answer, Ok(Ok(_)));
         Ok(nodes.into_iter().zip(answers).filter_map(|(node, answer)| is_silent(answer).then_some(node)).collect())
     });

@@ -3,19 +3,20 @@
 use std::{collections::BTreeSet, fmt, str::FromStr, sync::Arc, time::Duration};
 
 use cobble_model::NodeId;
+use cobble_peers::rpc::{Call, Failure, Refusal, Router, encode};
+use cobble_table::replica::rows::{self, Keyspace};
 use data_encoding::BASE32_NOPAD;
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
-use super::{Contact, Generation, Member, name_of};
 use crate::{
-    Cluster, Error, Result, bulletin,
-    replica::rows::{self, Table},
-    rpc::{Call, Failure, Refusal, Router, encode},
+    Cluster, Contact, Error, Generation, Member, Result,
+    gossip::{
+        self,
+        names::{ADMITTED, name_of},
+    },
 };
 
-/// A bulletin name, followed by a node's id. The value says who admitted it.
-pub(super) const ADMITTED: &[u8] = b"admitted/";
 const TOKEN_PREFIX: &str = "cobble1";
 /// How often a node tries again to get in, and afterwards checks that its record is true.
 const CHECK_EVERY: Duration = Duration::from_secs(1);
@@ -65,7 +66,7 @@ struct Invitation {
 }
 
 fn invitation_key(secret: &[u8; 16]) -> bytes::Bytes {
-    Table::Invitations.key(&[blake3::hash(secret).as_bytes()])
+    Keyspace::Invitations.key(&[blake3::hash(secret).as_bytes()])
 }
 
 #[derive(Serialize, Deserialize)]
@@ -80,7 +81,7 @@ impl Call for Admit {
     type Reply = ();
 }
 
-pub(super) fn routes(router: &mut Router) {
+pub(crate) fn routes(router: &mut Router<Cluster>) {
     router.on(admit);
 }
 
@@ -95,12 +96,15 @@ impl Cluster {
         let secret = (u128::from(self.random()) << 64 | u128::from(self.random())).to_le_bytes();
         let expires = self.times().later().saturating_add(valid_for.as_micros().try_into().unwrap_or(u64::MAX));
         let invitation = encode(&Invitation { uses, expires, admitted: BTreeSet::new() });
-        self.replica.update(Vec::new(), move |txn| txn.set_row(invitation_key(&secret), Some(invitation))).await?;
+        self.table
+            .replica
+            .update(Vec::new(), move |txn| txn.set_row(invitation_key(&secret), Some(invitation)))
+            .await?;
         let inviter = Contact { id: self.id(), addresses: self.host.net.addresses() };
         Ok(Token {
             cluster: self.settings.origin.cluster,
             partitions: self.partitions(),
-            generation: self.generation,
+            generation: self.peers.generation,
             founder: self.founder(),
             inviter,
             secret,
@@ -109,7 +113,7 @@ impl Cluster {
 
     async fn use_invitation(&self, secret: &[u8; 16], node: NodeId) -> Result<(), Refusal> {
         let denied = |why: &str| Refusal::Denied(format!("{why}; get a new token from `cobble invite`"));
-        let _alone = self.members.admitting.lock().await;
+        let _alone = self.admitting.lock().await;
         let key = invitation_key(secret);
         let invitation: Option<Invitation> = rows::get(&*self.host.store, key.clone()).await?;
         let mut invitation = invitation.ok_or_else(|| denied("the inviting node does not know this token"))?;
@@ -122,7 +126,7 @@ impl Cluster {
         if invitation.admitted.len() > invitation.uses as usize {
             return Err(denied("the token is used up"));
         }
-        self.replica.update(Vec::new(), move |txn| txn.set_row(key, Some(encode(&invitation)))).await
+        self.table.replica.update(Vec::new(), move |txn| txn.set_row(key, Some(encode(&invitation)))).await
     }
 }
 
@@ -131,7 +135,7 @@ async fn admit(cluster: Arc<Cluster>, from: NodeId, Admit { secret, member }: Ad
         return Err(Refusal::Denied("this node has been shut out of the cluster".into()));
     }
     if cluster.published_record(from).is_none() {
-        let sites = cluster.members.zones();
+        let sites = cluster.peers.members.zones();
         if let Some(site) = sites.iter().find(|site| site.is_respelling_of(&member.zone))
             && !sites.contains(&member.zone)
         {
@@ -157,9 +161,9 @@ pub(super) async fn stay_a_member(cluster: Arc<Cluster>) {
         {
             tracing::error!("cannot join the cluster: {why}");
         }
-        let is_in = cluster.settings.origin.token.is_none() || cluster.members.roll.read().members.len() > 1;
+        let is_in = cluster.settings.origin.token.is_none() || cluster.member_count() > 1;
         if is_in && cluster.published_record(own.id).as_ref() != Some(&own) {
-            cluster.enrol(own.clone());
+            cluster.peers.enrol(own.clone());
             let _ = cluster.publish_record(&own).await;
         }
         cluster.save_bulletin();
@@ -170,22 +174,19 @@ pub(super) async fn stay_a_member(cluster: Arc<Cluster>) {
 /// A new node shows its token. One with an empty disk asks its contacts until it has the records of them all, since the
 /// first that it meets may have an empty disk too.
 async fn find_the_others(cluster: &Arc<Cluster>, own: &Member, turn: usize) -> Result<(), Failure> {
-    let (contacts, is_alone) = {
-        let roll = cluster.members.roll.read();
-        (roll.contacts.keys().copied().collect::<Vec<_>>(), roll.members.len() <= 1)
-    };
+    let (contacts, is_alone) = (cluster.peers.unmet_contacts(), cluster.member_count() <= 1);
     let token = cluster.settings.origin.token.as_ref().filter(|_| is_alone);
     let peer = match (turn.checked_rem(contacts.len()), token) {
         (Some(index), _) => contacts[index],
         (None, Some(Token { inviter, secret, .. })) => {
             cluster.host.net.introduce(inviter.id, &inviter.addresses);
-            let admit = cluster.call(inviter.id, &Admit { secret: *secret, member: own.clone() });
+            let admit = cluster.peers.call(inviter.id, &Admit { secret: *secret, member: own.clone() });
             timeout(TRY_LIMIT, admit).await.map_err(|_| Failure::Unreachable)??;
-            cluster.trust(inviter);
+            cluster.peers.trust(inviter);
             inviter.id
         }
         (None, None) => return Ok(()),
     };
-    bulletin::start_pull(cluster, peer);
+    gossip::start_pull(cluster, peer);
     Ok(())
 }

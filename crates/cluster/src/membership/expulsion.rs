@@ -7,14 +7,15 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use cobble_model::NodeId;
+use cobble_peers::rpc::encode;
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 
-use super::name_of;
-use crate::{Cluster, Result, rpc::encode};
+use crate::{
+    Cluster, Result,
+    gossip::names::{EXPELLED, name_of},
+};
 
-/// A bulletin name, followed by a node's id and a number. The value is a [`Deed`], and empty once it is lifted.
-pub(super) const EXPELLED: &[u8] = b"expelled/";
 pub(super) const IN_FORCE: u64 = 1;
 const LIFTED: u64 = 2;
 
@@ -56,15 +57,5 @@ impl Cluster {
             let (name, deed) = by_charter(node, self.id());
             self.publish_soon(&name, IN_FORCE, deed);
         }
-    }
-
-    pub fn is_expelled(&self, node: NodeId) -> bool {
-        !self.expulsions(node).is_empty()
-    }
-
-    pub(super) fn expulsions(&self, node: NodeId) -> Vec<(Bytes, Bytes)> {
-        let mut records = self.bulletin.with_prefix(&name_of(EXPELLED, node));
-        records.retain(|(_, deed)| !deed.is_empty());
-        records
     }
 }

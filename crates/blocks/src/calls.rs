@@ -1,0 +1,139 @@
+//! What nodes ask each other about blocks.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use cobble_host::Class;
+use cobble_model::{BlockRef, NodeId, reference::Claim};
+use cobble_peers::rpc::Call;
+use cobble_table::replica::calls::{Question, Seat, Voted};
+use serde::{Deserialize, Serialize};
+
+/// The most blocks or claims that one call names: 12 to 20 kB.
+pub(super) const MAX_BATCH: usize = 256;
+
+/// How well a node could take a block now, by its own account.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(super) struct Condition {
+    /// What its disks take for a block of late, or have taken so far for the oldest that is waiting.
+    pub disk_time: Duration,
+    pub full: bool,
+    /// It is nearly full, or is falling behind with the third copies that it has to fetch.
+    pub strained: bool,
+}
+
+/// Answered from memory, so it tells a busy link from a silent one, and a hung disk from both.
+#[derive(Serialize, Deserialize)]
+pub(super) struct CheckCondition;
+
+impl Call for CheckCondition {
+    const ID: u8 = 80;
+    type Reply = Condition;
+}
+
+/// A block and a reference to it. The vote says that both are synced.
+#[derive(Serialize, Deserialize)]
+pub(super) struct HoldBlock {
+    pub block: BlockRef,
+    pub claim: Claim,
+    /// The time of the reference's stamp.
+    pub time: u64,
+    pub stored: Bytes,
+}
+
+impl Question for HoldBlock {
+    const ID: u8 = 81;
+    const CLASS: Class = Class::Bulk;
+    type Answer = Condition;
+}
+
+/// A reference to a block that two others hold already, for the third replica, which fetches the block itself.
+#[derive(Serialize, Deserialize)]
+pub(super) struct OweBlock {
+    pub block: BlockRef,
+    pub claim: Claim,
+    pub time: u64,
+    /// The holders, the one to try first coming first.
+    pub sources: Vec<NodeId>,
+}
+
+impl Question for OweBlock {
+    const ID: u8 = 82;
+    type Answer = Condition;
+}
+
+/// References to blocks of any partitions. There is a vote for each block whose bytes the replica has.
+#[derive(Serialize, Deserialize)]
+pub(super) struct AdoptBlocks {
+    pub blocks: Vec<(Seat, BlockRef)>,
+    pub claim: Claim,
+    pub time: u64,
+}
+
+impl Call for AdoptBlocks {
+    const ID: u8 = 83;
+    type Reply = Vec<Option<Voted<()>>>;
+}
+
+/// A block from the node's own disks, for a member.
+#[derive(Serialize, Deserialize)]
+pub(super) struct ReadBlock(pub BlockRef);
+
+impl Call for ReadBlock {
+    const ID: u8 = 84;
+    const CLASS: Class = Class::Bulk;
+    type Reply = Option<Bytes>;
+}
+
+/// The same for a replica that lacks it.
+#[derive(Serialize, Deserialize)]
+pub(super) struct FetchBlock {
+    pub block: BlockRef,
+    /// Whether another holder could be asked, if this one's line is busy.
+    pub has_choice: bool,
+}
+
+impl Call for FetchBlock {
+    const ID: u8 = 85;
+    const CLASS: Class = Class::Repair;
+    type Reply = Option<Bytes>;
+}
+
+/// A block from other sites, through the node that caches it for this one.
+#[derive(Serialize, Deserialize)]
+pub(super) struct RelayBlock(pub BlockRef);
+
+impl Call for RelayBlock {
+    const ID: u8 = 86;
+    const CLASS: Class = Class::Bulk;
+    type Reply = Option<Bytes>;
+}
+
+/// The answer for a block is `None` if the node's disk cannot tell for now.
+#[derive(Serialize, Deserialize)]
+pub(super) struct HasBlocks(pub Vec<BlockRef>);
+
+impl Call for HasBlocks {
+    const ID: u8 = 87;
+    const CLASS: Class = Class::Repair;
+    type Reply = Vec<Option<bool>>;
+}
+
+/// Which of these claims, on objects of any partitions, look ruled out to one replica. That is a hint and no proof.
+#[derive(Serialize, Deserialize)]
+pub(super) struct ScreenClaims(pub Vec<Claim>);
+
+impl Call for ScreenClaims {
+    const ID: u8 = 88;
+    const CLASS: Class = Class::Repair;
+    type Reply = Vec<bool>;
+}
+
+/// Which of these claims, on objects of one partition, the replica rules out.
+#[derive(Serialize, Deserialize)]
+pub(super) struct RuleOutClaims(pub Vec<Claim>);
+
+impl Question for RuleOutClaims {
+    const ID: u8 = 89;
+    type Answer = Vec<bool>;
+}

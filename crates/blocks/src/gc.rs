@@ -1,0 +1,173 @@
+//! Releasing the references of versions that are dead: deleted, overwritten, or never committed.
+//!
+//! Nothing tells a block's replicas that an object has gone, so nothing can be lost on the way. Each of the three
+//! walks a third of the references that are past their deadlines, and asks one replica of each object about them, many
+//! at a time. Only for those that look dead does it gather the proof, from a quorum. It then writes the tombstone to
+//! its own disk, and repair spreads it.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use cobble_host::DiskError;
+use cobble_model::{Entry, Key, Kind, NodeId, PartitionId, Stamp, probe, reference::Reference};
+use cobble_table::{
+    coordinator::Fanout,
+    replica::{Txn, rows},
+};
+use futures::{FutureExt, StreamExt, future::join_all, stream};
+use tokio::time::sleep;
+
+use crate::{
+    Blocks,
+    calls::{MAX_BATCH, RuleOutClaims, ScreenClaims},
+};
+
+/// References that are read at a time: a third of a full partition's. The more, the closer they lie on the disk.
+const PAGE: usize = 16_384;
+/// References that are asked about together. With 120 nodes, that is dozens for each.
+const MAX_IN_SWEEP: usize = 4096;
+const MAX_CALLS: usize = 32;
+/// A reference that turns out to be needed costs about 80 bytes of WAN, for nothing. This many in a collection delay of
+/// an hour are 2 kB/s, and take a node through its third of 5 million in 17 hours. Dead ones are not rationed.
+const LIVE_PER_DELAY: u32 = 100_000;
+/// Bounds on the pace, for a very short collection delay.
+const MIN_TIME_PER_LIVE: Duration = Duration::from_millis(1);
+const MIN_PAUSE: Duration = Duration::from_secs(1);
+
+pub(super) async fn run(blocks: Arc<Blocks>) {
+    let delay = blocks.settings.collection_delay;
+    let time_per_live = MIN_TIME_PER_LIVE.max(delay / LIVE_PER_DELAY);
+    loop {
+        sleep(MIN_PAUSE.max(delay / 2)).await;
+        // A node that restarts every day must not walk the same first partitions every day.
+        let mut partitions: Vec<_> = (0..blocks.table.partitions()).map(PartitionId).collect();
+        partitions.rotate_left((blocks.peers.random() % u64::from(blocks.table.partitions())) as usize);
+        let mut overdue = Vec::new();
+        for partition in partitions {
+            let mut from = Some(Bytes::new());
+            while let Some(start) = from.take() {
+                match blocks.overdue_references(partition, &start, &mut overdue).await {
+                    Ok(next) => from = next,
+                    Err(error) => tracing::warn!("cannot read the references of partition {}: {error}", partition.0),
+                }
+                if overdue.len() >= MAX_IN_SWEEP {
+                    sleep(time_per_live * blocks.release_dead(std::mem::take(&mut overdue)).await).await;
+                }
+            }
+        }
+        sleep(time_per_live * blocks.release_dead(overdue).await).await;
+    }
+}
+
+/// Groups references by `group`, into batches that fit in a call.
+fn batches<G: Ord + Copy>(
+    references: Vec<Reference>,
+    group: impl Fn(&Reference) -> Option<G>,
+) -> Vec<(G, Vec<Reference>)> {
+    let mut groups = BTreeMap::<G, Vec<Reference>>::new();
+    for reference in references {
+        group(&reference).inspect(|&group| groups.entry(group).or_default().push(reference));
+    }
+    groups.iter().flat_map(|(&group, all)| all.chunks(MAX_BATCH).map(move |batch| (group, batch.to_vec()))).collect()
+}
+
+impl Blocks {
+    /// Adds this replica's share of one page of references to `overdue`, and returns where the next page starts.
+    async fn overdue_references(
+        &self,
+        partition: PartitionId,
+        from: &[u8],
+        overdue: &mut Vec<Reference>,
+    ) -> Result<Option<Bytes>, DiskError> {
+        let layout = self.table.layout();
+        let placement = layout.as_ref().and_then(|layout| layout.placement(partition));
+        let Some(share) = placement.and_then(|it| it.replicas.iter().position(|&node| node == self.peers.id())) else {
+            return Ok(None);
+        };
+        let (store, running) = (&*self.table.replica.store.background(), self.running_deadlines());
+        let page = rows::scan_heads(store, partition, from, &[Kind::REFERENCE.0], PAGE).await?;
+        let next = page.last().filter(|_| page.len() == PAGE).map(|(name, _)| rows::successor(name));
+        let is_due = |(upload, deadline)| upload % 3 == share as u64 && !running.contains(&deadline);
+        let live = page.into_iter().filter(|(_, head)| head.head.is_some());
+        let mut due: Vec<_> = live.map(|(name, head)| (Key { partition, name }, head.stamp)).collect();
+        due.retain(|(key, _)| Reference::upload_and_deadline(key).is_some_and(is_due));
+        due.sort_unstable_by_key(|(_, stamp)| *stamp);
+        let contents = match rows::contents(store, &due).await {
+            Ok(contents) => contents,
+            // A damaged body is for the scrub of rows to mend, and must not hold up the others.
+            Err(_) => {
+                let one = |index: usize| rows::contents(store, &due[index..=index]).map(|found| found.ok()?.pop()?);
+                join_all((0..due.len()).map(one)).await
+            }
+        };
+        overdue.extend(due.iter().zip(contents).filter_map(|((key, _), content)| Reference::parse(key, &content?)));
+        Ok(next)
+    }
+
+    /// Returns how many of them stay.
+    async fn release_dead(self: &Arc<Self>, references: Vec<Reference>) -> u32 {
+        let count = references.len();
+        let by_node = batches(references, |reference| self.nearest_replica(reference.claim.object.partition));
+        let screened = stream::iter(by_node).map(|(node, batch)| self.screen(node, batch)).buffer_unordered(MAX_CALLS);
+        let by_partition = batches(screened.concat().await, |reference| Some(reference.claim.object.partition));
+        let proving = stream::iter(by_partition).map(|(partition, batch)| self.prove_dead(partition, batch));
+        let dead = proving.buffer_unordered(MAX_CALLS).concat().await;
+        for batch in dead.chunks(MAX_BATCH) {
+            self.release(batch.iter().map(Reference::key).collect()).await;
+        }
+        self.backlog.count(|totals| totals.references_checked += count as u64);
+        (count - dead.len()) as u32
+    }
+
+    fn nearest_replica(&self, partition: PartitionId) -> Option<NodeId> {
+        let layout = self.table.layout()?;
+        let placement = layout.placement(partition)?;
+        let ranked = self.peers.health.rank(placement.old.unwrap_or(placement.replicas).into_iter());
+        ranked.into_iter().map(|(node, _)| node).find(|&node| self.peers.is_up(node))
+    }
+
+    async fn screen(self: &Arc<Self>, node: NodeId, references: Vec<Reference>) -> Vec<Reference> {
+        let call = self.peers.call(node, &ScreenClaims(references.iter().map(|it| it.claim.clone()).collect()));
+        let look_dead = self.while_answering(node, call).await.unwrap_or_default();
+        references.into_iter().zip(look_dead).filter(|(_, dead)| *dead).map(|(reference, _)| reference).collect()
+    }
+
+    async fn prove_dead(self: &Arc<Self>, partition: PartitionId, mut references: Vec<Reference>) -> Vec<Reference> {
+        if !probe::rule("release_needs_quorum") {
+            return references;
+        }
+        // Should two replicas be lost, whatever the third holds is live again. So it too must be done with the version.
+        let keepers = self.table.layout().and_then(|layout| Some(layout.placement(partition)?.keepers()));
+        for node in keepers.into_iter().flatten().filter(|_| probe::rule("release_waits_for_the_third")) {
+            references = if self.peers.is_up(node) { self.screen(node, references).await } else { Vec::new() };
+            if references.is_empty() {
+                return references;
+            }
+        }
+        let question = || RuleOutClaims(references.iter().map(|it| it.claim.clone()).collect());
+        let Ok(votes) = self.table.gather(partition, Fanout::Nearest, question).await else { return Vec::new() };
+        let is_dead = |index: &usize| votes.is_quorum_of(|vote| vote.answer.get(*index) == Some(&true));
+        (0..references.len()).filter(is_dead).map(|index| references[index].clone()).collect()
+    }
+
+    /// What fails here is proved again by the next sweep.
+    async fn release(&self, keys: Vec<Key>) {
+        let (now, writer) = (self.peers.now(), self.peers.random());
+        let change = {
+            let keys = keys.clone();
+            move |txn: &mut Txn| {
+                for (key, offset) in keys.iter().zip(0..) {
+                    let Some(held) = txn.held(key).filter(|held| held.head.is_some()) else { continue };
+                    if txn.state().whole_seat(key.partition).is_some() {
+                        let marks = txn.state().partition(key.partition).marks;
+                        let above = held.stamp.max(marks.announced).max(marks.fence);
+                        txn.merge(key, &Entry { stamp: Stamp::after(above, now, writer ^ offset), content: None });
+                    }
+                }
+            }
+        };
+        if let Err(refusal) = self.table.update_in_background(keys, change).await {
+            tracing::debug!("cannot release references: {refusal}");
+        }
+    }
+}

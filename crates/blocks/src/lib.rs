@@ -1,0 +1,97 @@
+//! Blocks: the bytes of large bodies, named by their hashes and kept alive by references in the table.
+//!
+//! Invariant: no entry is visible anywhere before all its blocks are synced in two zones, and a block is freed only on
+//! proof that no version which can still win needs it.
+//!
+//! Each part uses only those before it:
+//!
+//! 1. `calls` are the messages, and `store` has this node's own blocks.
+//! 2. `transfer` moves one block between two nodes.
+//! 3. `read` gets a block from the nearest holder, through a cache that its site shares.
+//! 4. `write` runs an [`Upload`].
+//! 5. `resync` fetches what a replica lacks and frees what it does not need, and `gc` releases dead references.
+//! 6. `serve` answers other nodes.
+
+mod calls;
+mod gc;
+mod read;
+mod resync;
+mod serve;
+mod store;
+mod transfer;
+mod write;
+
+use std::{sync::Arc, time::Duration};
+
+use cobble_host::BlockStore;
+use cobble_peers::Peers;
+use cobble_table::Table;
+
+#[cfg(feature = "fuzz")]
+pub use self::store::format::decode as decode_block;
+use self::{
+    resync::concurrency::Width,
+    store::holdings::Holdings,
+    transfer::{admission::Crowd, check::Checks, steering::Steering, throttle::Throttle},
+};
+pub use self::{
+    serve::routes,
+    store::{
+        backlog::{Backlog, BlockBacklog},
+        format::{Verified, encode as encode_block},
+    },
+    write::upload::Upload,
+};
+
+#[derive(Clone, Debug)]
+pub struct Settings {
+    /// As the table's. It also sets how long an upload's references run.
+    pub collection_delay: Duration,
+    /// How often all blocks are read and checked.
+    pub block_scrub_interval: Duration,
+}
+
+pub struct Blocks {
+    peers: Arc<Peers>,
+    table: Arc<Table>,
+    disk: Arc<dyn BlockStore>,
+    settings: Settings,
+    backlog: Arc<Backlog>,
+    cache: read::SiteCache,
+    checks: Checks,
+    crowd: Crowd,
+    holdings: Holdings,
+    steering: Steering,
+    /// Of repair, by [`cobble_peers::Direction`].
+    throttles: [Throttle; 2],
+    width: Width,
+}
+
+impl Blocks {
+    /// `backlog` is the observer with which `table` was opened.
+    pub fn new(table: Arc<Table>, disk: Arc<dyn BlockStore>, backlog: Arc<Backlog>, settings: Settings) -> Arc<Self> {
+        Arc::new(Self {
+            peers: table.peers.clone(),
+            table,
+            disk,
+            settings,
+            backlog,
+            cache: Default::default(),
+            checks: Default::default(),
+            crowd: Default::default(),
+            holdings: Default::default(),
+            steering: Default::default(),
+            throttles: Default::default(),
+            width: Default::default(),
+        })
+    }
+
+    /// Starts the background tasks.
+    pub fn start(self: &Arc<Self>) {
+        self.peers.spawn(transfer::admission::run(self.clone()));
+        self.peers.spawn(resync::fetch::third_copies(self.clone()));
+        self.peers.spawn(resync::fetch::missing_blocks(self.clone()));
+        self.peers.spawn(gc::run(self.clone()));
+        self.peers.spawn(resync::scrub::run(self.clone()));
+    }
+}

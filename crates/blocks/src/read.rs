@@ -1,0 +1,196 @@
+//! Reading a block from the nearest node that has it.
+//!
+//! A block never changes, so any copy that matches its hash will do, and no cache needs invalidating. One that the
+//! site does not hold comes through the one node of the site that its hash picks, which remembers it for the others.
+//! So a hot block crosses the WAN once for each site, and the site's cache is the sum of its nodes'.
+
+use std::{collections::VecDeque, pin::pin, sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use cobble_model::{BLOCK_SIZE, BlockHash, BlockRef, Layout, NodeId, id::short_hash, probe};
+use cobble_peers::{
+    Direction, Error, Result,
+    rpc::{Call, Failure, Refusal},
+};
+use futures::FutureExt;
+use quick_cache::{OptionsBuilder, Weighter, sync::Cache};
+use tokio::time::sleep;
+
+use crate::{
+    Blocks,
+    calls::{ReadBlock, RelayBlock},
+    store::format::Verified,
+    transfer::hedged::{Event, Race},
+};
+
+const CACHE_BYTES: u64 = 64 * BLOCK_SIZE as u64;
+/// The mean block is about half the largest, and the cache should also remember the names of those that it dropped.
+const CACHE_ITEMS: usize = 1024;
+/// How long a site that has just been cut off tries all sources together. It keeps a refusal within five seconds.
+const CUT_OFF_PATIENCE: Duration = Duration::from_secs(4);
+
+pub(super) struct SiteCache(Cache<BlockHash, Verified, BlockBytes>);
+
+#[derive(Clone)]
+struct BlockBytes;
+
+impl Weighter<BlockHash, Verified> for BlockBytes {
+    fn weight(&self, _: &BlockHash, block: &Verified) -> u64 {
+        block.memory() as u64
+    }
+}
+
+impl Default for SiteCache {
+    fn default() -> Self {
+        // One shard, since blocks are few and large, and so that what is evicted does not depend on a random hasher.
+        let mut options = OptionsBuilder::new();
+        let options = options.shards(1).weight_capacity(CACHE_BYTES).estimated_items_capacity(CACHE_ITEMS).build();
+        Self(Cache::with_options(options.expect("constants"), BlockBytes, Default::default(), Default::default()))
+    }
+}
+
+#[derive(Clone, Copy)]
+enum Source {
+    Holder(NodeId),
+    Relay(NodeId),
+}
+
+impl Blocks {
+    /// The block's bytes, checked against its hash.
+    pub async fn read_block(self: &Arc<Self>, block: &BlockRef) -> Result<Bytes> {
+        Ok(self.read_verified(*block).await?.plain)
+    }
+
+    /// Whether the block can probably be read without this site's line.
+    pub fn has_block_in_site(&self, block: &BlockRef) -> bool {
+        let is_held = |layout: Arc<Layout>| {
+            layout.placement(block.partition).is_some_and(|it| it.holders().any(|node| self.is_in_site(node)))
+        };
+        self.table.layout().is_some_and(is_held) || self.cache.0.peek(&block.hash).is_some()
+    }
+
+    pub(super) async fn read_verified(self: &Arc<Self>, block: BlockRef) -> Result<Verified> {
+        if let Some(cached) = self.cache.0.get(&block.hash) {
+            return Ok(cached);
+        }
+        let (near, far): (Vec<_>, Vec<_>) = self.holders(block)?.into_iter().partition(|&node| self.is_in_site(node));
+        let (near, near_but_down): (Vec<_>, Vec<_>) = near.into_iter().partition(|&node| self.peers.is_up(node));
+        let relay = self.relay_for(block.hash).filter(|_| probe::rule("site_cache"));
+        let sources = near.into_iter().map(Source::Holder).chain(relay.map(Source::Relay));
+        let sources = sources.chain(far.into_iter().chain(near_but_down).map(Source::Holder));
+        let (epoch, found) = (self.table.epoch(), self.read_from(block, sources.collect()).await);
+        if found.is_err() && self.table.epoch() != epoch {
+            // The block may have moved on while it was being looked for.
+            return Box::pin(self.read_verified(block)).await;
+        }
+        found
+    }
+
+    /// Fetches the block from other sites, once for all who ask at the same time or soon after.
+    pub(super) async fn read_through_cache(self: &Arc<Self>, block: BlockRef) -> Result<Verified> {
+        let fetch = async {
+            let _turn = self.turn_on_line(Direction::In, block.len as usize).await?;
+            let far = self.holders(block)?.into_iter().filter(|&node| !self.is_in_site(node) && self.peers.is_up(node));
+            self.read_from(block, far.map(Source::Holder).collect()).await
+        };
+        self.cache.0.get_or_insert_async(&block.hash, fetch).await
+    }
+
+    fn holders(self: &Arc<Self>, block: BlockRef) -> Result<Vec<NodeId>> {
+        let layout = self.table.layout().ok_or(Error::NoLayout)?;
+        let placement = layout.placement(block.partition).ok_or(Error::MissingBlock)?;
+        Ok(self.soonest_first(placement.holders(), Direction::In, block.len as usize))
+    }
+
+    fn relay_for(&self, hash: BlockHash) -> Option<NodeId> {
+        let site = self.peers.zone_mates().into_iter().filter(|&node| self.peers.is_up(node)).chain([self.peers.id()]);
+        site.max_by_key(|node| short_hash(&[&node.0, &hash.0]))
+    }
+
+    /// Asks one source at a time, and the next as soon as one fails or lags.
+    async fn read_from(self: &Arc<Self>, block: BlockRef, mut sources: VecDeque<Source>) -> Result<Verified> {
+        let (mut race, mut failures, mut newest) = (Race::new(self), Vec::new(), None);
+        let mut cut_off = pin!(sleep(CUT_OFF_PATIENCE).then(|()| self.until_cut_off(false)));
+        loop {
+            if newest.is_none() {
+                newest = sources.pop_front().map(|source| self.ask_for_block(&mut race, source, block));
+            }
+            let event = tokio::select! {
+                biased;
+                event = race.next() => event,
+                error = &mut cut_off, if probe::rule("cut_off_download_gives_up") => return Err(error),
+            };
+            let node = match event {
+                Some(Event::Done(_, Ok(Some(found)))) => return Ok(found),
+                Some(Event::Done(node, Err(failure))) => {
+                    failures.push((node, failure));
+                    node
+                }
+                Some(Event::Done(node, Ok(None))) => node,
+                Some(Event::Slow(node) | Event::Doubt(node)) => {
+                    self.put_off_its_site(node, &mut sources);
+                    node
+                }
+                None if failures.is_empty() => return Err(Error::MissingBlock),
+                None if failures.iter().any(|(_, failure)| *failure == Refusal::Busy.into()) => {
+                    return Err(Error::Overloaded);
+                }
+                None => return Err(self.unreachable(failures.into_iter().map(|(node, _)| node))),
+            };
+            tracing::debug!(?block, ?node, "a source of a block is not relied on");
+            newest = newest.filter(|&newest| newest != node);
+        }
+    }
+
+    /// After moves, one site may have several holders. When one of them lags, so may its whole site.
+    fn put_off_its_site(&self, lagging: NodeId, sources: &mut VecDeque<Source>) {
+        if !self.is_in_site(lagging) && probe::rule("next_holder_in_another_site") {
+            let site = self.peers.zone_of(lagging);
+            let is_there = |&(Source::Holder(node) | Source::Relay(node)): &Source| self.peers.zone_of(node) == site;
+            sources.make_contiguous().sort_by_key(is_there);
+        }
+    }
+
+    fn ask_for_block(self: &Arc<Self>, race: &mut Race<Option<Verified>>, source: Source, block: BlockRef) -> NodeId {
+        let (blocks, size) = (self.clone(), (Direction::In, block.len as usize));
+        let (Source::Holder(node) | Source::Relay(node)) = source;
+        match (source, node == self.peers.id()) {
+            (Source::Holder(_), true) => race.start(node, async move { Ok(blocks.serve_block(block).await?) }),
+            (Source::Holder(_), false) => {
+                race.start_transfer(
+                    node,
+                    size,
+                    Option::is_some,
+                    self.receive_block(node, block.hash, ReadBlock(block)),
+                );
+            }
+            (Source::Relay(_), true) => race.start_relay(node, blocks.relay_to_self(block)),
+            (Source::Relay(_), false) => {
+                race.start_relay(node, self.receive_block(node, block.hash, RelayBlock(block)))
+            }
+        }
+        node
+    }
+
+    fn relay_to_self(self: Arc<Self>, block: BlockRef) -> futures::future::BoxFuture<'static, Received> {
+        Box::pin(async move { Ok(self.read_through_cache(block).await.ok()) })
+    }
+
+    /// Bytes that do not match the hash count as none.
+    pub(super) fn receive_block<C: Call<Reply = Option<Bytes>>>(
+        self: &Arc<Self>,
+        node: NodeId,
+        hash: BlockHash,
+        call: C,
+    ) -> impl Future<Output = Received> + Send + use<C> {
+        let blocks = self.clone();
+        async move {
+            match blocks.peers.call(node, &call).await? {
+                Some(stored) => Ok(blocks.verify_block(hash, stored).await),
+                None => Ok(None),
+            }
+        }
+    }
+}
+
+type Received = std::result::Result<Option<Verified>, Failure>;

@@ -1,0 +1,204 @@
+//! Comparing a partition's blocks with its references, and freeing the blocks that nothing needs.
+//!
+//! Invariant: a replica frees a block only if it has every reference that was ever acknowledged to it, and none of
+//! them is live. One that it has not heard of yet was acknowledged by two others, who hold the bytes. A node that has
+//! left a partition frees nothing until the layout no longer lists it as a holder.
+
+use std::{sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use cobble_host::DiskError;
+use cobble_model::{BlockHash, BlockRef, Key, Kind, PartitionId, probe, reference::Reference};
+use cobble_table::replica::rows;
+use futures::{StreamExt, stream};
+
+use crate::{
+    Blocks,
+    store::{backlog::ON_ITS_WAY, duty::Duty},
+};
+
+/// References that are read at a time.
+const PAGE: usize = 1024;
+/// The missing blocks that one audit names. Fetching them takes far longer than the next audit.
+const MAX_NAMED: usize = 256;
+/// Blocks that are freed at once, so that they share syncs.
+const MAX_FREEING: usize = 16;
+/// The pause before something that failed or had to wait is looked at again.
+pub(super) const RETRY_PAUSE: Duration = Duration::from_secs(2);
+
+#[derive(Default)]
+pub(super) struct Findings {
+    pub duty: Duty,
+    pub missing: u64,
+    pub missing_bytes: u64,
+    /// A fair sample of the missing blocks, or all if they are few.
+    pub named: Vec<BlockRef>,
+    /// Whether a missing block was left out since it may still be on its way.
+    pub awaits_more: bool,
+    /// When there will be more to do even if nothing else happens.
+    pub again_in: Option<Duration>,
+}
+
+impl Findings {
+    fn look_again_in(&mut self, pause: Duration) {
+        self.again_in = Some(self.again_in.map_or(pause, |sooner| sooner.min(pause)));
+    }
+}
+
+/// What all the references to one block say together.
+#[derive(Clone, Copy, Default)]
+struct Need {
+    /// The block, and the time of its oldest live reference.
+    live: Option<(BlockRef, u64)>,
+    /// The time of the latest release.
+    released: Option<u64>,
+}
+
+impl Blocks {
+    pub(super) async fn audit(self: &Arc<Self>, partition: PartitionId) -> Result<Findings, DiskError> {
+        let duty = self.duty(partition);
+        let mut findings = Findings { duty, ..Findings::default() };
+        if !duty.mends && !duty.erases && !duty.keeps_all {
+            return Ok(findings);
+        }
+        let mut held = self.disk.list(partition).await?;
+        if duty.keeps_all {
+            let _ = self.refer_to_all(partition, &held, duty.mends).await;
+            findings.look_again_in(RETRY_PAUSE);
+            return Ok(findings);
+        }
+        held.sort_unstable();
+        let mut needed = vec![false; held.len()];
+        let mut scan = Needs { skips_holes: probe::rule("audit_steps_over_holes"), ..Needs::new(partition, &[]) };
+        while duty.mends
+            && let Some((hash, need)) = scan.next(self).await?
+        {
+            let index = held.binary_search(&hash).ok();
+            let wait = self.wait_for_readers(need);
+            if let Some(index) = index {
+                needed[index] = need.live.is_some() || wait.is_some();
+                wait.filter(|_| need.live.is_none()).inspect(|&wait| findings.look_again_in(wait));
+            }
+            if let Some((block, time)) = need.live
+                && (index.is_none() || self.holdings.is_damaged(partition, hash))
+            {
+                self.note_missing(&mut findings, block, index.is_none().then_some(time));
+            }
+        }
+        let unneeded: Vec<_> =
+            held.into_iter().zip(needed).filter(|(_, needed)| !needed).map(|(hash, _)| hash).collect();
+        if scan.has_skipped || !unneeded.is_empty() && !self.free_all(partition, duty, unneeded).await {
+            findings.look_again_in(RETRY_PAUSE);
+        }
+        Ok(findings)
+    }
+
+    /// `awaited_since` is the time of its reference, unless the block has arrived before and is damaged.
+    fn note_missing(&self, findings: &mut Findings, block: BlockRef, awaited_since: Option<u64>) {
+        // A block that was lost with the disk is not on its way, however new it is.
+        let refilled = self.backlog.ledger(block.partition, |ledger| ledger.refilled);
+        let may_be_lost = refilled.is_some_and(|at| at.elapsed() < Duration::from_micros(ON_ITS_WAY));
+        let may_be_on_its_way =
+            awaited_since.is_some_and(|time| self.peers.now().abs_diff(time) < ON_ITS_WAY) && !may_be_lost;
+        // While former replicas wait to be dismissed, even the newest block may be one that they hold.
+        if may_be_on_its_way && !findings.duty.has_former_replicas {
+            findings.awaits_more = true;
+            return findings.look_again_in(Duration::from_micros(ON_ITS_WAY));
+        }
+        findings.missing += 1;
+        findings.missing_bytes += u64::from(block.len);
+        if findings.named.len() < MAX_NAMED {
+            findings.named.push(block);
+        } else if let Some(named) = findings.named.get_mut((self.peers.random() % findings.missing) as usize) {
+            *named = block;
+        }
+    }
+
+    /// How much longer a released block is kept for those who may still be reading the version that it belonged to.
+    fn wait_for_readers(&self, need: Need) -> Option<Duration> {
+        let age = Duration::from_micros(self.peers.now().abs_diff(need.released?));
+        self.backlog.keep_released.checked_sub(age).filter(|_| probe::rule("readers_get_a_delay"))
+    }
+
+    /// Whether nothing is left to try again.
+    async fn free_all(self: &Arc<Self>, partition: PartitionId, duty: Duty, hashes: Vec<BlockHash>) -> bool {
+        if duty.erases {
+            // A node whose rows were lost or rolled back may have picked up a layout from before it became a holder.
+            // It is sound again only once it has the latest.
+            if !self.table.replica.state().is_sound() {
+                return false;
+            }
+        } else if duty.knows_all_references.is_none() {
+            return true;
+        }
+        let freeing = stream::iter(hashes).map(|hash| self.free(partition, duty, hash)).buffer_unordered(MAX_FREEING);
+        freeing.fold(true, |all, freed| async move { all && freed }).await
+    }
+
+    async fn free(&self, partition: PartitionId, duty: Duty, hash: BlockHash) -> bool {
+        let Some(_alone) = self.holdings.try_hold_alone(hash) else { return false };
+        if duty.mends {
+            let Ok(need) = Needs::new(partition, &hash.0).next(self).await else { return false };
+            if need.is_some_and(|(_, need)| need.live.is_some() || self.wait_for_readers(need).is_some()) {
+                return true;
+            }
+        }
+        self.duty(partition) == duty && self.discard_block(partition, hash).await.is_ok()
+    }
+}
+
+/// Walks a partition's references in the order of their blocks' hashes.
+struct Needs {
+    partition: PartitionId,
+    prefix: Bytes,
+    page: std::iter::Peekable<std::vec::IntoIter<(Bytes, rows::Head)>>,
+    /// Where the next page starts, unless the last one has been read.
+    from: Option<Bytes>,
+    /// Otherwise it fails at a hole.
+    skips_holes: bool,
+    has_skipped: bool,
+}
+
+impl Needs {
+    /// Covers the hashes that start with these bytes.
+    fn new(partition: PartitionId, hash: &[u8]) -> Self {
+        let prefix = Key::new(partition, Kind::REFERENCE, &[hash]).name;
+        let page = Vec::new().into_iter().peekable();
+        Self { partition, prefix, page, from: Some(Bytes::new()), skips_holes: false, has_skipped: false }
+    }
+
+    async fn turn_page(&mut self, blocks: &Blocks, from: &[u8]) -> Result<(), DiskError> {
+        let mut names = rows::names_with(&self.prefix, from);
+        let hole = blocks.table.replica.state().partition(self.partition).damage.holes.within(names.clone()).next();
+        let hole = hole.filter(|_| self.skips_holes);
+        names.end = hole.as_ref().map_or(names.end, |hole| hole.start.clone());
+        let page = rows::scan_heads_in(&*blocks.table.replica.store.background(), self.partition, names, PAGE).await?;
+        self.has_skipped |= hole.is_some();
+        self.from = page.get(PAGE - 1).map(|(name, _)| rows::successor(name)).or(hole.map(|hole| hole.end));
+        self.page = page.into_iter().peekable();
+        Ok(())
+    }
+
+    async fn next(&mut self, blocks: &Blocks) -> Result<Option<(BlockHash, Need)>, DiskError> {
+        let mut found: Option<(BlockHash, Need)> = None;
+        loop {
+            while self.page.peek().is_none() {
+                let Some(from) = self.from.take() else { return Ok(found) };
+                self.turn_page(blocks, &from).await?;
+            }
+            let Some((name, row)) = self.page.peek() else { return Ok(found) };
+            let (key, time) = (Key { partition: self.partition, name: name.clone() }, row.stamp.time);
+            if let Some(hash) = Reference::hash_of(&key) {
+                let (of, need) = found.get_or_insert((hash, Need::default()));
+                if *of != hash {
+                    return Ok(found);
+                }
+                match row.head.as_ref().and_then(|head| Reference::block_of(&key, head)) {
+                    Some(block) => need.live = Some((block, need.live.map_or(time, |(_, oldest)| oldest.min(time)))),
+                    None => need.released = need.released.max(Some(time)),
+                }
+            }
+            self.page.next();
+        }
+    }
+}

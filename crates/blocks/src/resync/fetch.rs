@@ -1,0 +1,373 @@
+//! Fetching the blocks that this replica lacks, at its own pace.
+//!
+//! The third copy of a new block is fetched as soon as its gateway says who has it. Everything else goes in rounds:
+//! audit the partitions that are due, ask who holds what they lack, and fetch the blocks with the fewest copies first,
+//! from within the site where possible. The transport holds all of it back behind members' requests.
+
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    sync::Arc,
+    time::Duration,
+};
+
+use cobble_model::{BlockRef, NodeId, PartitionId, probe};
+use cobble_peers::{
+    Direction,
+    rpc::{Failure, Refusal},
+};
+use cobble_table::replica::State;
+use futures::{
+    FutureExt, StreamExt,
+    future::{join_all, try_join_all},
+    stream,
+};
+use tokio::time::{Instant, sleep};
+
+use super::audit::{Findings, RETRY_PAUSE};
+use crate::{
+    Blocks,
+    calls::{FetchBlock, HasBlocks, MAX_BATCH},
+    store::{
+        backlog::{Fetching, Ledger},
+        duty::Duty,
+    },
+};
+
+const TICK: Duration = Duration::from_millis(250);
+/// Third copies that are fetched at once. Eight mean blocks fill half the fastest line at the longest round trip.
+const MAX_FETCHING: usize = 8;
+/// Partitions that are audited at once. Nothing is fetched meanwhile.
+const MAX_AUDITING: usize = 4;
+/// The missing blocks that one round names, and the time after which it starts no more fetches.
+const MAX_IN_ROUND: usize = 2048;
+const ROUND_TIME: Duration = Duration::from_secs(15);
+/// The pause before blocks that no reachable holder has, or that do not fit here, are asked for again.
+/// A node's return ends it.
+const UNAVAILABLE_PAUSE: Duration = Duration::from_secs(60);
+/// Lost blocks that one round looks for in their other candidate partitions.
+const MAX_SOUGHT: usize = 32;
+/// Fetching pauses while the disks take this long for a block, which means that members are waiting for them too.
+const BUSY_DISK: Duration = Duration::from_millis(250);
+
+/// A missing block, and who has it.
+struct Wanted {
+    block: BlockRef,
+    /// The partition in which the sources have it.
+    found_in: PartitionId,
+    sources: Vec<NodeId>,
+    /// Holders that have not said whether they have it.
+    unknown: usize,
+}
+
+impl Wanted {
+    fn is_lost(&self) -> bool {
+        self.sources.is_empty() && self.unknown == 0
+    }
+}
+
+pub(crate) async fn third_copies(blocks: Arc<Blocks>) {
+    let owed = stream::repeat(()).then(|()| blocks.backlog.next_owed());
+    let fetches = owed.for_each_concurrent(MAX_FETCHING, |(fetching, sources)| {
+        let blocks = &blocks;
+        async move {
+            if !blocks.fetch(&fetching, fetching.block.partition, sources).await {
+                blocks.backlog.audit_soon(fetching.block.partition);
+            }
+        }
+    });
+    fetches.await;
+}
+
+pub(crate) async fn missing_blocks(blocks: Arc<Blocks>) {
+    let mut lookout = Lookout::default();
+    loop {
+        lookout.look(&blocks).await;
+        if !blocks.mend_round().await {
+            sleep(TICK).await;
+        }
+    }
+}
+
+/// Notices the changes that call for an audit.
+#[derive(Default)]
+struct Lookout {
+    state: Option<Arc<State>>,
+    duties: BTreeMap<PartitionId, Duty>,
+    surprises: u64,
+    /// The nodes that were down when something was missing.
+    down: BTreeSet<NodeId>,
+}
+
+impl Lookout {
+    async fn look(&mut self, blocks: &Arc<Blocks>) {
+        let (backlog, state) = (&blocks.backlog, blocks.table.replica.state());
+        let surprises = blocks.disk.surprises();
+        if std::mem::replace(&mut self.surprises, surprises) != surprises {
+            (self.state, self.duties) = Default::default();
+        }
+        let seen = self.state.replace(state.clone());
+        if seen.as_ref().is_none_or(|seen| !Arc::ptr_eq(seen, &state)) {
+            backlog.note_joining(state.own_partitions().any(|(partition, _)| !state.counts(partition)));
+            let has_blocks = blocks.stored_bytes() > 0;
+            for partition in (0..blocks.table.partitions()).map(PartitionId) {
+                let duty = blocks.duty(partition);
+                let before =
+                    if duty.erases { self.duties.remove(&partition) } else { self.duties.insert(partition, duty) };
+                let is_news =
+                    if duty.erases { has_blocks && (before.is_some() || seen.is_none()) } else { before != Some(duty) };
+                if is_news {
+                    // A replica that only stays on through a move is given no references that it did not have.
+                    let stays = before.is_some_and(|before| before.has_joined);
+                    backlog.ledger(partition, |ledger| {
+                        ledger.complete_since = None;
+                        ledger.is_unchecked |= duty.mends && !stays;
+                    });
+                    backlog.audit_soon(partition);
+                    backlog.forget_rate();
+                }
+            }
+        }
+        for block in backlog.take_overdue(blocks.peers.now()) {
+            if blocks.duty(block.partition).mends && !blocks.holds(&block).await {
+                backlog.audit_soon(block.partition);
+            }
+        }
+        if backlog.has_found_any_missing() {
+            let nodes = blocks.peers.members().into_iter().map(|member| member.id);
+            let down: BTreeSet<NodeId> = nodes.filter(|&node| !blocks.peers.is_up(node)).collect();
+            if !down.is_superset(&self.down) {
+                for &partition in self.duties.keys() {
+                    backlog.ledger(partition, |it| (it.missing > 0).then(|| it.audit_by(Instant::now())));
+                }
+            }
+            self.down = down;
+        }
+    }
+}
+
+impl Blocks {
+    /// Whether it fetched anything.
+    async fn mend_round(self: &Arc<Self>) -> bool {
+        let (audited, more_unseen) = self.audit_due().await;
+        let mut wanted = self.find_sources(audited.values().flat_map(|findings| &findings.named)).await;
+        self.look_in_other_candidates(&mut wanted).await;
+        // This node's own copy may have been unreadable only for a while.
+        for Wanted { block, .. } in wanted.iter().filter(|wanted| wanted.sources.is_empty()) {
+            self.has_block(block).await;
+        }
+        let mut outcomes = BTreeMap::<PartitionId, Outcome>::new();
+        for wanted in &wanted {
+            let outcome = outcomes.entry(wanted.block.partition).or_default();
+            outcome.endangered += u64::from(wanted.sources.len() <= 1);
+            let holders = outcome.holders.get_or_insert_with(|| wanted.sources.clone());
+            holders.retain(|node| wanted.sources.contains(node));
+            outcome.lost += u64::from(wanted.is_lost());
+            outcome.available += u64::from(!wanted.sources.is_empty());
+        }
+        for (&partition, outcome) in &outcomes {
+            let findings = &audited[&partition];
+            let endangered = findings.missing * outcome.endangered / findings.named.len() as u64;
+            self.backlog.ledger(partition, |ledger| {
+                (ledger.endangered, ledger.holders) = (endangered, outcome.holders.clone().unwrap_or_default());
+                ledger.note_checked();
+            });
+        }
+        // Partitions that this round had no room for may lack blocks that are worse off than those with two copies.
+        wanted.retain(|wanted| wanted.sources.len() == 1 || (wanted.sources.len() > 1 && !more_unseen));
+        if probe::rule("fewest_copies_first") {
+            wanted.sort_by_key(|wanted| wanted.sources.len());
+        }
+        let fetches = stream::iter(wanted).take_until(sleep(ROUND_TIME)).map(|wanted| self.fetch_wanted(wanted));
+        let count = |(partition, fetched)| {
+            let outcome = outcomes.entry(partition).or_default();
+            *(if fetched { &mut outcome.fetched } else { &mut outcome.failed }) += 1;
+        };
+        self.width.run(fetches, count).await;
+        for (&partition, findings) in &audited {
+            self.conclude(partition, findings, &outcomes[&partition]);
+        }
+        more_unseen || outcomes.values().any(|outcome| outcome.fetched > 0)
+    }
+
+    /// The audits that found something missing, and whether partitions are still due of which nothing is known.
+    async fn audit_due(self: &Arc<Self>) -> (BTreeMap<PartitionId, Findings>, bool) {
+        let backlog = &self.backlog;
+        let mut due = backlog.due();
+        due.sort_by_key(|(_, ledger)| (ledger.missing > 0, Reverse(ledger.endangered > 0), ledger.due));
+        let (mut audited, mut named) = (BTreeMap::new(), 0);
+        let audit = |&(partition, _): &(PartitionId, Ledger)| {
+            backlog.ledger(partition, |ledger| ledger.due = None);
+            self.audit(partition).map(move |outcome| (partition, outcome))
+        };
+        for some in due.chunks(MAX_AUDITING) {
+            if named >= MAX_IN_ROUND {
+                return (audited, some[0].1.missing == 0);
+            }
+            for (partition, outcome) in join_all(some.iter().map(audit)).await {
+                match outcome {
+                    Ok(findings) => {
+                        backlog.ledger(partition, |ledger| {
+                            (ledger.missing, ledger.missing_bytes) = (findings.missing, findings.missing_bytes);
+                            ledger.has_unnamed = findings.missing > findings.named.len() as u64;
+                            if findings.missing == 0 {
+                                ledger.holders.clear();
+                                ledger.note_checked();
+                            }
+                            findings.again_in.inspect(|&pause| ledger.audit_by(Instant::now() + pause));
+                        });
+                        named += findings.named.len();
+                        if findings.missing == 0 {
+                            self.conclude(partition, &findings, &Outcome::default());
+                        } else {
+                            audited.insert(partition, findings);
+                        }
+                    }
+                    Err(error) => {
+                        tracing::warn!("cannot check the blocks of partition {}: {error}", partition.0);
+                        backlog.ledger(partition, |ledger| ledger.audit_by(Instant::now() + UNAVAILABLE_PAUSE));
+                    }
+                }
+            }
+        }
+        (audited, false)
+    }
+
+    async fn find_sources(self: &Arc<Self>, blocks: impl Iterator<Item = &BlockRef>) -> Vec<Wanted> {
+        let Some(layout) = self.table.layout() else { return Vec::new() };
+        let (mut wanted, mut by_node) = (Vec::new(), BTreeMap::<NodeId, Vec<usize>>::new());
+        for &block in blocks {
+            let holders = layout.placement(block.partition).into_iter().flat_map(|placement| placement.holders());
+            let others: Vec<NodeId> =
+                holders.filter(|&node| node != self.peers.id() && !self.peers.is_expelled(node)).collect();
+            others.iter().for_each(|&node| by_node.entry(node).or_default().push(wanted.len()));
+            wanted.push(Wanted { block, found_in: block.partition, sources: Vec::new(), unknown: others.len() });
+        }
+        by_node.retain(|&node, _| self.peers.is_up(node));
+        let ask = |(&node, indexes): (&NodeId, &Vec<usize>)| {
+            let call = |indexes: &[usize]| {
+                self.peers.call(node, &HasBlocks(indexes.iter().map(|&at| wanted[at].block).collect()))
+            };
+            self.while_answering(node, try_join_all(indexes.chunks(MAX_BATCH).map(call)))
+        };
+        let replies = join_all(by_node.iter().map(ask)).await;
+        for ((&node, indexes), replies) in by_node.iter().zip(replies) {
+            for (&index, has) in indexes.iter().zip(replies.into_iter().flatten().flatten()) {
+                wanted[index].unknown -= usize::from(has.is_some());
+                wanted[index].sources.extend((has == Some(true)).then_some(node));
+            }
+        }
+        wanted
+    }
+
+    /// A gateway that gave up on one candidate may have left a reference there, with one copy that has since been lost.
+    /// The block is then in the candidate where the gateway succeeded.
+    async fn look_in_other_candidates(self: &Arc<Self>, wanted: &mut [Wanted]) {
+        let mut lost: Vec<_> = wanted.iter_mut().filter(|wanted| wanted.is_lost()).take(MAX_SOUGHT).collect();
+        let mut aliases = Vec::new();
+        for &Wanted { block, .. } in lost.iter().map(|lost| &**lost).filter(|_| probe::rule("seek_in_other_candidates"))
+        {
+            aliases.extend(
+                block
+                    .hash
+                    .candidates(self.table.partitions())
+                    .into_iter()
+                    .map(|partition| BlockRef { partition, ..block }),
+            );
+        }
+        for found in self.find_sources(aliases.iter()).await.into_iter().filter(|found| !found.sources.is_empty()) {
+            for lost in lost.iter_mut().filter(|lost| lost.block.hash == found.block.hash) {
+                (lost.found_in, lost.sources) = (found.found_in, found.sources.clone());
+            }
+        }
+    }
+
+    async fn fetch_wanted(self: &Arc<Self>, Wanted { block, found_in, sources, .. }: Wanted) -> (PartitionId, bool) {
+        self.peers.restraint.turn().await;
+        let Some(fetching) = self.backlog.begin_fetch(block) else { return (block.partition, false) };
+        let _room = self.width.room_for(block.len).await;
+        let is_endangered = sources.len() == 1;
+        let mut sources = self.soonest_first(sources.into_iter(), Direction::In, block.len as usize);
+        sources.sort_by_key(|&node| !self.is_in_site(node));
+        let fetched = self.fetch(&fetching, found_in, sources).await;
+        if fetched {
+            self.backlog.ledger(block.partition, |ledger| {
+                ledger.missing = ledger.missing.saturating_sub(1);
+                ledger.missing_bytes = ledger.missing_bytes.saturating_sub(block.len.into());
+                ledger.endangered = ledger.endangered.saturating_sub(is_endangered.into());
+            });
+        }
+        (block.partition, fetched)
+    }
+
+    /// Whether the block is here now.
+    async fn fetch(self: &Arc<Self>, fetching: &Fetching<'_>, found_in: PartitionId, sources: Vec<NodeId>) -> bool {
+        let block = fetching.block;
+        let (holdings, began) = (&self.holdings, Instant::now());
+        // It gives way for a while and not for ever, or a disk that is simply slow would never be filled.
+        sleep(Some(holdings.disk_time()).filter(|&time| time > BUSY_DISK).unwrap_or_default().min(RETRY_PAUSE)).await;
+        if self.holds(&block).await {
+            return true;
+        }
+        let (has_choice, mut has_room) = (sources.len() > 1, false);
+        let mut sources: VecDeque<_> = sources.into_iter().map(|source| (source, has_choice)).collect();
+        while let Some((source, has_choice)) = sources.pop_front() {
+            if self.condition().full || !self.peers.is_up(source) {
+                continue;
+            }
+            if !self.is_in_site(source) && !has_room {
+                has_room = self.has_room_to_fetch(block.len).await;
+                if !has_room {
+                    return false;
+                }
+            }
+            let call = FetchBlock { block: BlockRef { partition: found_in, ..block }, has_choice };
+            let reply = self.while_answering(source, self.receive_block(source, block.hash, call)).await;
+            if has_choice && matches!(reply, Err(Failure::Refused(Refusal::Busy))) {
+                sources.push_back((source, false));
+            }
+            let Ok(Some(found)) = reply else { continue };
+            let _turn = self.width.writing.acquire().await;
+            let _pin = holdings.pin(block.hash).await;
+            let kept = self.keep_block(block.partition, &found).await.is_ok();
+            if kept {
+                self.backlog.fetched(block, began);
+            }
+            if !self.duty(block.partition).mends {
+                self.backlog.audit_soon(block.partition);
+            }
+            return kept;
+        }
+        false
+    }
+
+    fn conclude(&self, partition: PartitionId, findings: &Findings, outcome: &Outcome) {
+        let is_full = self.condition().full;
+        self.backlog.ledger(partition, |ledger| {
+            if findings.missing == outcome.fetched + outcome.lost && !findings.awaits_more {
+                ledger.complete_since = findings.duty.knows_all_references;
+            }
+            let pause = match outcome {
+                _ if findings.missing == outcome.fetched => return,
+                _ if is_full => UNAVAILABLE_PAUSE,
+                Outcome { available: 0, .. } => UNAVAILABLE_PAUSE,
+                Outcome { fetched: 0, failed: 1.., .. } => RETRY_PAUSE,
+                _ => Duration::ZERO,
+            };
+            ledger.audit_by(Instant::now() + pause);
+        });
+    }
+}
+
+/// What became of the blocks that an audit named.
+#[derive(Default)]
+struct Outcome {
+    /// The nodes that have them all.
+    holders: Option<Vec<NodeId>>,
+    endangered: u64,
+    /// Every holder has said that it lacks them, so waiting will not bring them.
+    lost: u64,
+    available: u64,
+    fetched: u64,
+    failed: u64,
+}

@@ -1,0 +1,65 @@
+//! Keeping blocks after an accepted loss.
+//!
+//! Invariant: a replica frees no block on the strength of references that may be incomplete.
+//!
+//! An object's entry and the references to its blocks lie in different partitions, so a live object may have lost its
+//! references. Nothing says which blocks those are. So each replica takes a reference that never runs out to every
+//! block that it holds whose references lay among the lost names.
+//! Repair spreads these as any others, which also gives each such block its three copies back.
+
+use std::sync::Arc;
+
+use cobble_model::{
+    BLOCK_SIZE, BlockHash, BlockRef, Key, Kind, PartitionId, probe,
+    reference::{Claim, Reference},
+};
+use cobble_peers::{Result, rpc::Refusal};
+use cobble_table::replica::{Txn, rows};
+
+use crate::{Blocks, calls::MAX_BATCH, store::references::record};
+
+fn lasting_reference(partition: PartitionId, hash: BlockHash) -> Reference {
+    // The length only sizes transfers.
+    let block = BlockRef { hash, partition, len: BLOCK_SIZE as u32 };
+    let claim = Claim { object: Key { partition, name: Default::default() }, upload: 0, deadline: u64::MAX };
+    Reference { block, claim }
+}
+
+impl Blocks {
+    /// Nothing is freed in the partition until this has succeeded. A node that is leaving it may be gone before anybody
+    /// pulls from it, so it places each block as an upload does.
+    pub(super) async fn refer_to_all(
+        self: &Arc<Self>,
+        partition: PartitionId,
+        held: &[BlockHash],
+        stays: bool,
+    ) -> Result<()> {
+        let lost = self.table.replica.state().partition(partition).lost_references.clone();
+        let names = |hash: &BlockHash| rows::all_with(Key::new(partition, Kind::REFERENCE, &[&hash.0]).name);
+        let held: Vec<BlockHash> = held.iter().copied().filter(|hash| lost.overlaps(names(hash))).collect();
+        if stays || !probe::rule("leaver_hands_on_what_it_keeps") {
+            for hashes in held.chunks(MAX_BATCH).filter(|_| stays) {
+                let references: Vec<_> = hashes.iter().map(|&hash| lasting_reference(partition, hash)).collect();
+                let (keys, now) = (references.iter().map(Reference::key).collect(), self.peers.now());
+                let refer = move |txn: &mut Txn| {
+                    txn.state().whole_seat(partition).ok_or(Refusal::NotCounting)?;
+                    references.iter().for_each(|reference| record(txn, reference, now));
+                    Ok::<_, Refusal>(())
+                };
+                self.table.replica.update(keys, refer).await??;
+            }
+        } else {
+            for hash in held {
+                if let Some(block) = self.read_own(partition, hash).await {
+                    self.place(&block, &lasting_reference(partition, hash).claim, &[partition]).await?;
+                }
+            }
+        }
+        let done = move |txn: &mut Txn| {
+            txn.change_partition(partition, |state| {
+                state.lost_references = state.lost_references.clone().without(&lost)
+            });
+        };
+        Ok(self.table.replica.update(Vec::new(), done).await?)
+    }
+}

@@ -1,0 +1,162 @@
+//! Answering calls about blocks.
+//!
+//! Invariant: a replica votes for a reference only with the block's bytes synced.
+
+use std::{sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use cobble_host::{DiskError, Rows};
+use cobble_model::{
+    Key, NodeId, Stamp, probe,
+    reference::{Claim, Reference},
+};
+use cobble_peers::rpc::{Refusal, Router};
+use cobble_table::replica::{
+    Haste, Txn,
+    calls::{At, Seat, Voted},
+    rows,
+};
+use futures::future::join_all;
+
+use crate::{
+    Blocks,
+    calls::{
+        AdoptBlocks, CheckCondition, Condition, FetchBlock, HasBlocks, HoldBlock, MAX_BATCH, OweBlock, ReadBlock,
+        RelayBlock, RuleOutClaims, ScreenClaims,
+    },
+    store::{format::Verified, references::record},
+};
+
+pub fn routes(router: &mut Router<Blocks>) {
+    router.on(|blocks, _, CheckCondition| async move { Ok(blocks.condition()) });
+    router.on(hold);
+    router.on(owe);
+    router.on(adopt);
+    router.on(|blocks, _, ReadBlock(block)| async move { Ok(stored(blocks.serve_block(block).await?)) });
+    router.on(fetch);
+    router.on(|blocks, _, RelayBlock(block)| async move { Ok(stored(blocks.read_through_cache(block).await.ok())) });
+    router.on(has);
+    router.on(screen);
+    router.on(rule_out);
+}
+
+fn stored(block: Option<Verified>) -> Option<Bytes> {
+    block.map(|block| block.stored)
+}
+
+fn require(well_formed: bool) -> Result<(), Refusal> {
+    well_formed.then_some(()).ok_or_else(|| Refusal::Denied("the call is malformed".into()))
+}
+
+impl Blocks {
+    async fn vote_for_reference(
+        self: &Arc<Self>,
+        gateway: NodeId,
+        (seat, haste): (Seat, Haste),
+        reference: Reference,
+        time: u64,
+    ) -> Result<Voted<Condition>, Refusal> {
+        let (keys, condition) = (vec![reference.key()], self.condition());
+        let change = move |txn: &mut Txn| {
+            record(txn, &reference, time);
+            Ok(condition)
+        };
+        self.table.vote_writing(gateway, (seat, haste), keys, change).await
+    }
+}
+
+async fn hold(blocks: Arc<Blocks>, gateway: NodeId, at: At<HoldBlock>) -> Result<Voted<Condition>, Refusal> {
+    let At(seat, HoldBlock { block, claim, time, stored }) = at;
+    require(block.partition == seat.partition)?;
+    // Saving a newer layout waits for a disk too.
+    let _turn = blocks.holdings.take_turn(stored.len())?;
+    blocks.table.reach_epoch(gateway, seat.since).await;
+    blocks.table.replica.state().admit(seat)?;
+    let verified = blocks.verify_block(block.hash, stored).await;
+    let verified = verified.ok_or_else(|| Refusal::Denied("the block does not match its hash".into()))?;
+    let _pin = blocks.holdings.pin(block.hash).await;
+    blocks.keep_block(block.partition, &verified).await?;
+    blocks.vote_for_reference(gateway, (seat, Haste::Now), Reference { block, claim }, time).await
+}
+
+async fn fetch(blocks: Arc<Blocks>, peer: NodeId, call: FetchBlock) -> Result<Option<Bytes>, Refusal> {
+    if !blocks.has_room_to_serve(peer, call.block.len, call.has_choice) {
+        return Err(Refusal::Busy);
+    }
+    Ok(stored(blocks.serve_block(call.block).await?))
+}
+
+/// Nobody counts this vote.
+async fn owe(blocks: Arc<Blocks>, gateway: NodeId, at: At<OweBlock>) -> Result<Voted<Condition>, Refusal> {
+    let At(seat, OweBlock { block, claim, time, sources }) = at;
+    require(block.partition == seat.partition && sources.len() <= MAX_BATCH)?;
+    let vote = blocks.vote_for_reference(gateway, (seat, Haste::Soon), Reference { block, claim }, time).await?;
+    blocks.backlog.owe(block, sources);
+    Ok(vote)
+}
+
+async fn adopt(blocks: Arc<Blocks>, gateway: NodeId, call: AdoptBlocks) -> Result<Vec<Option<Voted<()>>>, Refusal> {
+    let AdoptBlocks { blocks: refs, claim, time } = call;
+    require(refs.len() <= MAX_BATCH && refs.iter().all(|(seat, block)| seat.partition == block.partition))?;
+    let _turn = blocks.holdings.take_turn(size_of_val(&refs[..]))?;
+    blocks.table.reach_epoch(gateway, refs.iter().map(|(seat, _)| seat.since).max().unwrap_or_default()).await;
+    let mut pins = Vec::with_capacity(refs.len());
+    for (_, block) in &refs {
+        pins.push(blocks.holdings.pin(block.hash).await);
+    }
+    let held = join_all(refs.iter().map(|(_, block)| blocks.holds(block))).await;
+    let reference = |block| Reference { block, claim: claim.clone() };
+    let references: Vec<_> = refs.into_iter().map(|(seat, block)| (seat, reference(block))).collect();
+    let keys = references.iter().map(|(_, reference)| reference.key()).collect();
+    let change = move |txn: &mut Txn| {
+        let vote = |((seat, reference), held): (&(Seat, Reference), bool)| {
+            let incarnations =
+                txn.state().admit(*seat).ok().filter(|_| held || !probe::rule("reference_needs_bytes"))?;
+            record(txn, reference, time);
+            Some(incarnations)
+        };
+        references.iter().zip(held).map(vote).collect::<Vec<_>>()
+    };
+    let (votes, position) = (blocks.table.replica.update(keys, change).await?, Some(blocks.table.replica.position()));
+    let disk = blocks.table.disk_report(Duration::ZERO);
+    Ok(votes
+        .into_iter()
+        .map(|vote| vote.map(|incarnations| Voted { incarnations, position, disk, answer: () }))
+        .collect())
+}
+
+async fn has(blocks: Arc<Blocks>, _: NodeId, HasBlocks(refs): HasBlocks) -> Result<Vec<Option<bool>>, Refusal> {
+    require(refs.len() <= MAX_BATCH)?;
+    let mut held = Vec::with_capacity(refs.len());
+    for block in &refs {
+        held.push(blocks.has_block(block).await);
+    }
+    Ok(held)
+}
+
+async fn ruled_out(rows: &dyn Rows, claims: &[Claim], floor: impl Fn(&Key) -> Stamp) -> Result<Vec<bool>, DiskError> {
+    let objects: Vec<Key> = claims.iter().map(|claim| claim.object.clone()).collect();
+    let heads = rows::heads(rows, &objects).await?;
+    let held = heads.into_iter().map(|head| head.map(|head| head.stamp));
+    Ok(claims.iter().zip(held).map(|(claim, held)| claim.is_ruled_out(held, floor(&claim.object))).collect())
+}
+
+async fn screen(blocks: Arc<Blocks>, _: NodeId, ScreenClaims(claims): ScreenClaims) -> Result<Vec<bool>, Refusal> {
+    require(claims.len() <= MAX_BATCH)?;
+    let state = blocks.table.replica.state();
+    let known: Vec<Claim> = claims.iter().filter(|claim| !state.hides(&claim.object)).cloned().collect();
+    let floor = |key: &Key| state.partition(key.partition).floor_for(key);
+    let mut verdicts = ruled_out(&*blocks.table.replica.store.background(), &known, floor).await?.into_iter();
+    Ok(claims.iter().map(|claim| !state.hides(&claim.object) && verdicts.next() == Some(true)).collect())
+}
+
+async fn rule_out(blocks: Arc<Blocks>, asker: NodeId, at: At<RuleOutClaims>) -> Result<Voted<Vec<bool>>, Refusal> {
+    let At(seat, RuleOutClaims(claims)) = at;
+    require(claims.len() <= MAX_BATCH && claims.iter().all(|claim| claim.object.partition == seat.partition))?;
+    let (store, claims) = (&*blocks.table.replica.store.background(), &claims);
+    let vote = blocks.table.vote_reading(asker, seat, |state| {
+        let floor = state.marks.floor;
+        ruled_out(store, claims, move |_| floor)
+    });
+    vote.await
+}

@@ -1,0 +1,303 @@
+//! Where this node's blocks may differ from its references.
+//!
+//! Invariant: the backlog itself is that difference, on disk. This is only a note for each partition of when to look
+//! at it, and two short lists that spare most of the looking. What does not fit in them is found by an audit.
+
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    time::Duration,
+};
+
+use cobble_model::{BlockRef, Entry, Epoch, Key, Kind, NodeId, PartitionId, reference::Reference};
+use cobble_table::replica::Observer;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::{sync::Notify, time::Instant};
+
+use crate::Blocks;
+
+/// In microseconds. A reference may arrive by repair this long before its block arrives from the gateway.
+pub(crate) const ON_ITS_WAY: u64 = 10_000_000;
+/// References whose blocks are yet to be looked for, and third copies yet to be fetched: 400 and 100 kB.
+const MAX_EXPECTED: usize = 8192;
+const MAX_OWED: usize = 1024;
+/// With more third copies than this to fetch, a node asks gateways to choose others.
+const BEHIND: usize = 32;
+/// The rate of mending is measured over stretches of about this long.
+const RATE_WINDOW: Duration = Duration::from_secs(30);
+/// A shorter one shows only the burst with which repair begins.
+const SHORTEST_STRETCH: Duration = Duration::from_secs(5);
+const DAY: Duration = Duration::from_secs(24 * 3600);
+
+/// This node's blocks, as status shows them.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct BlockBacklog {
+    /// Blocks that this node should hold and does not.
+    pub missing: u64,
+    pub missing_bytes: u64,
+    /// Those of them that are only the third copies of uploads just made, and that this node keeps up with.
+    pub arriving: u64,
+    /// About how many of those have at most one copy that can be reached.
+    pub endangered: u64,
+    /// At the recent rate, once it is known what is missing, and something was fetched lately.
+    pub time_left: Option<Duration>,
+    /// Blocks since the node started: fetched from other replicas, deleted as unneeded, and found damaged.
+    pub mended: u64,
+    pub freed: u64,
+    pub damaged: u64,
+    /// Whether any was found damaged within a day.
+    pub is_damage_recent: bool,
+    /// Blocks that the scrub has read since then, and references that were checked against their objects.
+    pub scrubbed: u64,
+    pub references_checked: u64,
+}
+
+impl BlockBacklog {
+    /// Leaves out the third copies that are always on their way under any load.
+    pub fn overdue(&self) -> u64 {
+        self.missing - self.arriving
+    }
+}
+
+/// What the last audit of a partition found, and when the next is due.
+#[derive(Clone, Default, PartialEq)]
+pub(crate) struct Ledger {
+    pub due: Option<Instant>,
+    pub missing: u64,
+    pub missing_bytes: u64,
+    pub endangered: u64,
+    /// The nodes that had all the missing blocks that the last audit named.
+    pub holders: Vec<NodeId>,
+    /// More are missing than it named.
+    pub has_unnamed: bool,
+    /// Blocks may have gone missing since the last audit.
+    pub is_unchecked: bool,
+    /// When this replica last pulled back references that it had forgotten.
+    pub refilled: Option<Instant>,
+    /// The placement under which this replica was found to lack nothing that any holder could give it.
+    pub complete_since: Option<Epoch>,
+}
+
+impl Ledger {
+    /// An audit has ended. Whatever happened while it ran has made another one due.
+    pub(crate) fn note_checked(&mut self) {
+        self.is_unchecked &= self.due.is_some_and(|due| due <= Instant::now());
+    }
+
+    pub(crate) fn audit_by(&mut self, when: Instant) {
+        self.due = Some(self.due.map_or(when, |due| due.min(when)));
+    }
+}
+
+#[derive(Default)]
+struct Notes {
+    ledgers: BTreeMap<PartitionId, Ledger>,
+    /// By the time of the reference's stamp.
+    expected: BTreeSet<(u64, BlockRef)>,
+    owed: VecDeque<(BlockRef, Vec<NodeId>)>,
+    /// Blocks that are owed or being fetched, so that nothing fetches one twice.
+    claimed: BTreeSet<BlockRef>,
+    totals: BlockBacklog,
+    last_damage: Option<Instant>,
+    /// When the present stretch of mending began, the bytes fetched in it, and when the last of them came.
+    stretch: Option<(Instant, u64, Instant)>,
+    /// Whether a partition had yet to be joined when the ledgers were last brought up to date.
+    was_joining: bool,
+}
+
+pub struct Backlog {
+    notes: Mutex<Notes>,
+    owing: Notify,
+    /// How long a released block is kept for those who are still reading it.
+    pub(crate) keep_released: Duration,
+}
+
+/// The sole right to fetch a block.
+pub(crate) struct Fetching<'a> {
+    backlog: &'a Backlog,
+    pub block: BlockRef,
+}
+
+impl Drop for Fetching<'_> {
+    fn drop(&mut self) {
+        self.backlog.notes.lock().claimed.remove(&self.block);
+    }
+}
+
+impl Observer for Backlog {
+    fn entry_changed(&self, key: &Key, entry: Option<&Entry>) {
+        if key.kind() != Kind::REFERENCE {
+            return;
+        }
+        let live =
+            entry.and_then(|entry| Some((Reference::block_of(key, &entry.content.as_ref()?.head)?, entry.stamp)));
+        match live {
+            Some((block, stamp)) => self.expect(block, stamp.time),
+            None => self.ledger(key.partition, |ledger| ledger.audit_by(Instant::now() + self.keep_released)),
+        }
+    }
+
+    /// Comes before the replica counts again, so that there is no moment in which it seems to have every block.
+    fn partition_refilled(&self, partition: PartitionId) {
+        self.ledger(partition, |ledger| (ledger.is_unchecked, ledger.refilled) = (true, Some(Instant::now())));
+        self.audit_soon(partition);
+    }
+}
+
+impl Backlog {
+    pub fn new(keep_released: Duration) -> Self {
+        Self { notes: Mutex::default(), owing: Notify::new(), keep_released }
+    }
+
+    /// Notes that this node may have been meant to hold the block since `time`.
+    pub(super) fn expect(&self, block: BlockRef, time: u64) {
+        let mut notes = self.notes.lock();
+        if notes.expected.len() < MAX_EXPECTED {
+            notes.expected.insert((time, block));
+        } else {
+            notes.ledgers.entry(block.partition).or_default().audit_by(Instant::now());
+        }
+    }
+
+    /// The expected blocks that should have arrived by `now`, or whose time is too wrong to wait for.
+    pub(crate) fn take_overdue(&self, now: u64) -> Vec<BlockRef> {
+        let mut notes = self.notes.lock();
+        let overdue = notes.expected.extract_if(.., |(time, _)| time.abs_diff(now) >= ON_ITS_WAY);
+        overdue.map(|(_, block)| block).collect()
+    }
+
+    pub(crate) fn owe(&self, block: BlockRef, sources: Vec<NodeId>) {
+        let mut notes = self.notes.lock();
+        if notes.owed.len() < MAX_OWED && notes.claimed.insert(block) {
+            notes.owed.push_back((block, sources));
+            self.owing.notify_one();
+        }
+    }
+
+    /// The oldest third copy that is owed, and the nodes that hold the block.
+    pub(crate) async fn next_owed(&self) -> (Fetching<'_>, Vec<NodeId>) {
+        loop {
+            let next = self.notes.lock().owed.pop_front();
+            match next {
+                Some((block, sources)) => return (Fetching { backlog: self, block }, sources),
+                None => self.owing.notified().await,
+            }
+        }
+    }
+
+    pub(crate) fn begin_fetch(&self, block: BlockRef) -> Option<Fetching<'_>> {
+        let is_first = self.notes.lock().claimed.insert(block);
+        is_first.then(|| Fetching { backlog: self, block })
+    }
+
+    pub(super) fn is_behind(&self) -> bool {
+        self.notes.lock().owed.len() > BEHIND
+    }
+
+    pub(crate) fn ledger<R>(&self, partition: PartitionId, change: impl FnOnce(&mut Ledger) -> R) -> R {
+        let ledgers = &mut self.notes.lock().ledgers;
+        let ledger = ledgers.entry(partition).or_default();
+        let result = change(ledger);
+        if *ledger == Ledger::default() {
+            ledgers.remove(&partition);
+        }
+        result
+    }
+
+    pub(crate) fn note_joining(&self, is_joining: bool) {
+        self.notes.lock().was_joining = is_joining;
+    }
+
+    /// For when a partition has been joined, which had a share of the line until now.
+    pub(crate) fn forget_rate(&self) {
+        self.notes.lock().stretch = None;
+    }
+
+    pub(crate) fn audit_soon(&self, partition: PartitionId) {
+        self.ledger(partition, |ledger| ledger.audit_by(Instant::now()));
+    }
+
+    /// The partitions whose audit is due.
+    pub(crate) fn due(&self) -> Vec<(PartitionId, Ledger)> {
+        let (notes, now) = (self.notes.lock(), Instant::now());
+        let due = notes.ledgers.iter().filter(|(_, ledger)| ledger.due.is_some_and(|due| due <= now));
+        due.map(|(&partition, ledger)| (partition, ledger.clone())).collect()
+    }
+
+    pub(crate) fn has_found_any_missing(&self) -> bool {
+        self.notes.lock().ledgers.values().any(|ledger| ledger.missing > 0)
+    }
+
+    pub(super) fn found_damage(&self, partition: PartitionId) {
+        self.count(|totals| totals.damaged += 1);
+        self.notes.lock().last_damage = Some(Instant::now());
+        self.ledger(partition, |ledger| (ledger.complete_since, ledger.is_unchecked) = (None, true));
+        self.audit_soon(partition);
+    }
+
+    pub(crate) fn count(&self, change: impl FnOnce(&mut BlockBacklog)) {
+        change(&mut self.notes.lock().totals);
+    }
+
+    pub(crate) fn fetched(&self, block: BlockRef, began: Instant) {
+        let (mut notes, now) = (self.notes.lock(), Instant::now());
+        let (since, bytes) = match notes.stretch.filter(|(_, _, last)| now - *last < RATE_WINDOW) {
+            Some((since, bytes, _)) if now - since > RATE_WINDOW => (since + (now - since) / 2, bytes / 2),
+            Some((since, bytes, _)) => (since, bytes),
+            None => (began, 0),
+        };
+        notes.stretch = Some((since, bytes + u64::from(block.len), now));
+        notes.totals.mended += 1;
+    }
+}
+
+impl Blocks {
+    pub fn block_backlog(&self) -> BlockBacklog {
+        let notes = self.backlog.notes.lock();
+        let mut backlog = notes.totals.clone();
+        backlog.is_damage_recent = notes.last_damage.is_some_and(|when| when.elapsed() < DAY);
+        for ledger in notes.ledgers.values() {
+            backlog.missing += ledger.missing;
+            backlog.missing_bytes += ledger.missing_bytes;
+            backlog.endangered += ledger.endangered.min(ledger.missing);
+        }
+        for block in notes.claimed.iter().filter(|it| notes.ledgers.get(&it.partition).is_none_or(|it| it.missing == 0))
+        {
+            backlog.missing += 1;
+            backlog.arriving += u64::from(notes.owed.len() <= BEHIND);
+            backlog.missing_bytes += u64::from(block.len);
+        }
+        let stretch = notes.stretch.filter(|(_, _, last)| backlog.missing > 0 && last.elapsed() < RATE_WINDOW);
+        let knows_all = !notes.was_joining && notes.ledgers.values().all(|ledger| !ledger.is_unchecked);
+        let stretch = stretch.filter(|(since, ..)| knows_all && since.elapsed() >= SHORTEST_STRETCH);
+        backlog.time_left = stretch.and_then(|(since, bytes, _)| {
+            Duration::try_from_secs_f64(since.elapsed().as_secs_f64() * backlog.missing_bytes as f64 / bytes as f64)
+                .ok()
+        });
+        backlog
+    }
+
+    /// See [`cobble_model::safety::Ailments::lacking`].
+    pub fn lacking_blocks(&self) -> BTreeMap<PartitionId, Vec<NodeId>> {
+        let notes = self.backlog.notes.lock();
+        let lacking = notes.ledgers.iter().filter(|(_, ledger)| ledger.is_unchecked || ledger.missing > 0);
+        let holders = |ledger: &Ledger| if ledger.is_unchecked { Vec::new() } else { ledger.holders.clone() };
+        lacking.map(|(&partition, ledger)| (partition, holders(ledger))).collect()
+    }
+
+    pub fn lacking_many_blocks(&self) -> BTreeSet<PartitionId> {
+        let notes = self.backlog.notes.lock();
+        notes.ledgers.iter().filter(|(_, ledger)| ledger.has_unnamed).map(|(&partition, _)| partition).collect()
+    }
+
+    pub fn block_disk_time(&self) -> Duration {
+        self.holdings.disk_time()
+    }
+
+    /// Whether this replica, since the partition's entries last moved, has come to hold every block that it has a
+    /// reference to and that any holder could give it. Once all three have, former replicas are no longer needed.
+    pub fn blocks_complete(&self, partition: PartitionId) -> bool {
+        let since = self.backlog.ledger(partition, |ledger| ledger.complete_since);
+        since.is_some() && since == self.duty(partition).knows_all_references
+    }
+}

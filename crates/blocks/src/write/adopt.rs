@@ -1,0 +1,116 @@
+//! Taking references to blocks that are stored already: for a copy, a completed multipart upload, or a renewal.
+//!
+//! Each node gets one call for all the blocks that it should hold. A block for which that makes no quorum, because a
+//! holder is away and the third has no copy yet, or because its partition has just moved, is read and placed again.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
+
+use cobble_model::{BlockRef, NodeId, probe, quorum::is_quorum, reference::Claim};
+use cobble_peers::{Direction, Result};
+use cobble_table::{coordinator::Votes, replica::calls::Voted};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+
+use crate::{
+    Blocks,
+    calls::{AdoptBlocks, MAX_BATCH},
+    transfer::hedged::{Event, Race},
+};
+
+/// Blocks that are adopted in one trip: 4 GiB of body.
+const MAX_IN_TRIP: usize = 4096;
+/// Blocks that are read and placed again at once.
+const MAX_MOVING: usize = 8;
+
+/// Where a block that has to be placed again may go.
+#[derive(Clone, Copy)]
+pub(super) enum Home {
+    /// The upload's entry will name the partition that it has now.
+    Same,
+    AnyCandidate,
+}
+
+/// The votes of one node, with the positions of the blocks that they are for.
+type Ballots = Vec<(usize, Option<Voted<()>>)>;
+
+/// A block waits for a lagging node only if placing it again would need such a node too. So when every disk is merely
+/// slow, a long body is not sent all over again.
+fn is_worth_waiting(votes: &Votes<()>, awaited: &BTreeSet<NodeId>, lagging: &BTreeSet<NodeId>) -> bool {
+    let has_voted = |node| votes.votes.iter().any(|vote| vote.node == node);
+    let needs_laggards = !is_quorum(votes.placement(), |node| !lagging.contains(&node));
+    let may_vote = |node| has_voted(node) || (awaited.contains(&node) && (needs_laggards || !lagging.contains(&node)));
+    !votes.is_quorum() && is_quorum(votes.placement(), may_vote)
+}
+
+impl Blocks {
+    /// Returns the blocks as the claim now keeps them, in the same order.
+    pub(super) async fn adopt(
+        self: &Arc<Self>,
+        blocks: &[BlockRef],
+        claim: &Claim,
+        home: Home,
+    ) -> Result<Vec<BlockRef>> {
+        let mut adopted = Vec::with_capacity(blocks.len());
+        for blocks in blocks.chunks(MAX_IN_TRIP) {
+            let kept = self.refer_to(blocks, claim).await?;
+            let settle = |(block, kept): (BlockRef, bool)| async move {
+                if kept { Ok(block) } else { self.place_again(block, claim, home).boxed().await }
+            };
+            let settled = stream::iter(blocks.iter().copied().zip(kept).collect::<Vec<_>>()).map(settle);
+            adopted.extend(settled.buffered(MAX_MOVING).try_collect::<Vec<_>>().await?);
+        }
+        Ok(adopted)
+    }
+
+    async fn place_again(self: &Arc<Self>, block: BlockRef, claim: &Claim, home: Home) -> Result<BlockRef> {
+        probe::reached("adoption_moved_bytes");
+        let candidates = match home {
+            Home::Same => vec![block.partition],
+            Home::AnyCandidate => self.rank_candidates(block.hash),
+        };
+        self.place(&self.read_verified(block).await?, claim, &candidates).await
+    }
+
+    /// For each block, whether a quorum holds both it and the new reference.
+    async fn refer_to(self: &Arc<Self>, blocks: &[BlockRef], claim: &Claim) -> Result<Vec<bool>> {
+        let mut votes: Vec<Votes<()>> =
+            blocks.iter().map(|block| self.table.no_votes(block.partition)).collect::<Result<_>>()?;
+        let mut by_node = BTreeMap::<NodeId, Vec<usize>>::new();
+        for (index, votes) in votes.iter().enumerate() {
+            votes.placement().voters().for_each(|node| by_node.entry(node).or_default().push(index));
+        }
+        by_node.retain(|&node, _| self.peers.is_up(node));
+
+        let (mut race, time) = (Race::<Ballots>::new(self), self.peers.now());
+        for (&node, indexes) in &by_node {
+            let call = |indexes: &[usize]| {
+                let blocks = indexes.iter().map(|&index| (votes[index].seat(), blocks[index])).collect();
+                self.peers.call(node, &AdoptBlocks { blocks, claim: claim.clone(), time })
+            };
+            let (calls, indexes): (Vec<_>, _) = (indexes.chunks(MAX_BATCH).map(call).collect(), indexes.clone());
+            race.start_transfer(node, (Direction::Out, indexes.len() * size_of::<BlockRef>()), |_| false, async move {
+                let replies = futures::future::try_join_all(calls).await?;
+                Ok(indexes.into_iter().zip(replies.into_iter().flatten()).collect())
+            });
+        }
+        let (mut awaited, mut lagging): (BTreeSet<_>, _) = (by_node.into_keys().collect(), BTreeSet::new());
+        while votes.iter().any(|votes| is_worth_waiting(votes, &awaited, &lagging))
+            && let Some(event) = race.next().await
+        {
+            match event {
+                Event::Slow(node) | Event::Doubt(node) => lagging.extend(awaited.get(&node)),
+                Event::Done(node, _) => drop((awaited.remove(&node), lagging.remove(&node))),
+            }
+            if let Event::Done(node, Ok(ballots)) = event {
+                for (index, voted) in ballots.into_iter().filter_map(|(index, voted)| Some((index, voted?))) {
+                    voted.position.inspect(|&position| self.table.witness.hear(node, position));
+                    votes[index].add(node, voted);
+                }
+            }
+        }
+        race.leave_running(());
+        Ok(votes.iter().map(Votes::is_quorum).collect())
+    }
+}

@@ -1,0 +1,275 @@
+//! Getting one block onto a quorum of one partition.
+//!
+//! The gateway sends the bytes to just enough replicas: the one in its own site, and the remote one that should take
+//! them soonest. The third is told afterwards and fetches its copy from that remote one, so an upload takes the
+//! gateway's line once, and nothing is held in memory for a slow third. It gets the bytes from the gateway only in
+//! place of a replica that fails or lags.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use cobble_model::{
+    BlockRef, NodeId, PartitionId,
+    block::Fitness,
+    probe,
+    quorum::{complete, is_quorum},
+    reference::Claim,
+};
+use cobble_peers::{
+    Direction, Error, Result,
+    rpc::{Failure, Refusal},
+};
+use cobble_table::{
+    coordinator::Votes,
+    replica::calls::{At, Voted},
+};
+use tokio::time::{Instant, sleep};
+
+use crate::{
+    Blocks,
+    calls::{Condition, HoldBlock, OweBlock},
+    store::format::Verified,
+    transfer::hedged::{Event, Race},
+};
+
+/// The pause before a block is sent again to a replica that failed, when no other can take its place.
+const RETRY_PAUSE: Duration = Duration::from_millis(400);
+/// How long that goes on: long enough for a restart's first moments, and longer for a replica that is only busy.
+const RETRY_FOR: Duration = Duration::from_secs(4);
+const RETRY_BUSY_FOR: Duration = Duration::from_secs(20);
+
+#[derive(Debug, PartialEq, Eq)]
+enum Standing {
+    Awaited,
+    Slow,
+    InDoubt,
+    Failed(Failure),
+    Voted,
+}
+
+/// One attempt, on one partition under one placement.
+struct Attempt<'a> {
+    blocks: &'a Arc<Blocks>,
+    block: BlockRef,
+    stored: &'a Bytes,
+    claim: &'a Claim,
+    time: u64,
+    began: Instant,
+    votes: Votes<Condition>,
+    standings: BTreeMap<NodeId, Standing>,
+    /// Nodes that were slow or in doubt in an earlier attempt. They are not relied on a second time.
+    lagged_before: Vec<NodeId>,
+    race: Race<Voted<Condition>>,
+}
+
+impl Blocks {
+    /// Stores the block and a reference to it in the first of `candidates` that has a quorum for them.
+    pub(crate) async fn place(
+        self: &Arc<Self>,
+        block: &Verified,
+        claim: &Claim,
+        candidates: &[PartitionId],
+    ) -> Result<BlockRef> {
+        let (mut troubled, mut lagging) = (Vec::new(), Vec::new());
+        let mut partition = *candidates.first().ok_or(Error::NoLayout)?;
+        loop {
+            let mut attempt = Attempt {
+                blocks: self,
+                block: BlockRef { hash: block.hash, partition, len: block.plain.len() as u32 },
+                stored: &block.stored,
+                claim,
+                time: self.peers.now(),
+                began: Instant::now(),
+                votes: self.table.no_votes(partition)?,
+                standings: BTreeMap::new(),
+                lagged_before: lagging.clone(),
+                race: Race::new(self),
+            };
+            match attempt.run(candidates, &mut troubled).await? {
+                Some(instead) => partition = instead,
+                None => return Ok(attempt.finish()),
+            }
+            lagging.extend(attempt.nodes(|standing| matches!(standing, Standing::Slow | Standing::InDoubt)));
+        }
+    }
+}
+
+impl Attempt<'_> {
+    /// Returns with a quorum, or with the partition in which to start again.
+    async fn run(&mut self, candidates: &[PartitionId], troubled: &mut Vec<NodeId>) -> Result<Option<PartitionId>> {
+        while !self.has_enough() {
+            if self.blocks.table.no_votes::<()>(self.block.partition)?.seat().since != self.votes.seat().since {
+                return Ok(Some(self.block.partition));
+            }
+            self.send_to_enough();
+            if !is_quorum(self.votes.placement(), |node| !troubled.contains(&node))
+                && let Some(instead) = self.alternative(candidates, troubled)
+            {
+                probe::reached("block_changed_partition");
+                return Ok(Some(instead));
+            }
+            self.retry_if_needed()?;
+            let (node, standing) = match self.race.next().await.ok_or_else(|| self.shortfall())? {
+                Event::Slow(node) if self.standings[&node] == Standing::Awaited => (node, Standing::Slow),
+                Event::Doubt(node) if matches!(self.standings[&node], Standing::Awaited | Standing::Slow) => {
+                    (node, Standing::InDoubt)
+                }
+                Event::Slow(_) | Event::Doubt(_) => continue,
+                Event::Done(node, Err(failure)) => (node, Standing::Failed(failure)),
+                Event::Done(node, Ok(voted)) => {
+                    self.standings.insert(node, Standing::Voted);
+                    voted.position.inspect(|&position| self.blocks.table.witness.hear(node, position));
+                    for void in self.votes.add(node, voted) {
+                        self.standings.insert(void, Standing::Failed(Refusal::NotCounting.into()));
+                    }
+                    continue;
+                }
+            };
+            tracing::debug!(?node, ?standing, after = ?self.began.elapsed(), "a block's replica is not relied on");
+            if standing != Standing::Slow && !troubled.contains(&node) {
+                troubled.push(node);
+            }
+            self.standings.insert(node, standing);
+        }
+        Ok(None)
+    }
+
+    fn has_enough(&self) -> bool {
+        if probe::rule("block_in_two_zones") { self.votes.is_quorum() } else { !self.votes.votes.is_empty() }
+    }
+
+    fn nodes(&self, test: impl Fn(&Standing) -> bool) -> Vec<NodeId> {
+        self.standings.iter().filter(|(_, standing)| test(standing)).map(|(&node, _)| node).collect()
+    }
+
+    fn unasked(&self) -> impl Iterator<Item = NodeId> {
+        self.votes.placement().voters().filter(|node| !self.standings.contains_key(node))
+    }
+
+    fn send_to_enough(&mut self) {
+        let blocks = self.blocks;
+        let costs_nothing = |&node: &NodeId| blocks.is_in_site(node) && blocks.fitness(node) != Fitness::Unfit;
+        let mut near: Vec<_> = self.unasked().filter(costs_nothing).collect();
+        if !self.puts_off_own_site() {
+            near.drain(..).for_each(|node| self.send(node, Duration::ZERO));
+        }
+        let is_reliable = |node: &NodeId| !self.lagged_before.contains(node) && blocks.fitness(*node) != Fitness::Unfit;
+        let awaited = self.nodes(|standing| *standing == Standing::Awaited).into_iter().filter(is_reliable);
+        let voted = self.nodes(|standing| *standing == Standing::Voted);
+        let relied_on: Vec<_> = awaited.chain(voted).chain(near.iter().copied()).collect();
+        let far = self.unasked().filter(|node| !near.contains(node));
+        let unasked = blocks.soonest_first(far, Direction::Out, self.stored.len());
+        let reliable: Vec<_> = unasked.iter().copied().filter(is_reliable).collect();
+        for node in complete(self.votes.placement(), &relied_on, &reliable).unwrap_or(unasked) {
+            self.send(node, Duration::ZERO);
+        }
+    }
+
+    /// On a full line the own site's copy comes last. Or the other replicas would soon hear of it by repair, and each fetch
+    /// it over that line while it is still on its way.
+    fn puts_off_own_site(&self) -> bool {
+        self.votes.votes.is_empty() && self.blocks.was_line_full() && probe::rule("own_site_comes_last")
+    }
+
+    fn send(&mut self, node: NodeId, after: Duration) {
+        let hold =
+            HoldBlock { block: self.block, claim: self.claim.clone(), time: self.time, stored: self.stored.clone() };
+        let (blocks, hold) = (self.blocks.clone(), At(self.votes.seat(), hold));
+        self.standings.insert(node, Standing::Awaited);
+        self.race.start_transfer(node, (Direction::Out, self.stored.len()), |_| true, async move {
+            if !after.is_zero() {
+                sleep(after).await;
+            }
+            let reply = blocks.peers.call(node, &hold).await;
+            match &reply {
+                Ok(voted) => blocks.steering.heard(node, voted.answer),
+                Err(Failure::Refused(Refusal::NewerLayout(epoch))) => blocks.table.reach_epoch(node, *epoch).await,
+                Err(Failure::Unreachable) => blocks.peers.missed(node),
+                Err(failure) => blocks.steering.refused(node, failure),
+            }
+            reply
+        });
+    }
+
+    /// The best candidate that needs no node which has given trouble. Trouble only grows, so this cannot go in circles.
+    fn alternative(&self, candidates: &[PartitionId], troubled: &[NodeId]) -> Option<PartitionId> {
+        let layout = self.blocks.table.layout()?;
+        let is_sound = |node| !troubled.contains(&node) && self.blocks.fitness(node) != Fitness::Unfit;
+        let has_quorum =
+            |&partition: &PartitionId| layout.placement(partition).is_some_and(|it| is_quorum(it, is_sound));
+        candidates.iter().copied().find(has_quorum)
+    }
+
+    fn retry_if_needed(&mut self) -> Result<()> {
+        let placement = self.votes.placement();
+        let is_promising = |node| !matches!(self.standings.get(&node), Some(Standing::Failed(_) | Standing::InDoubt));
+        let lags = |node| match self.standings.get(&node) {
+            Some(Standing::Awaited) => self.lagged_before.contains(&node),
+            standing => standing == Some(&Standing::Slow),
+        };
+        if is_quorum(placement, |node| {
+            is_promising(node) && !(lags(node) && probe::rule("retry_beside_a_slow_replica"))
+        }) {
+            return Ok(());
+        }
+        // A busy replica is left alone for as long as a slow one may do.
+        let has_no_other_hope = !is_quorum(placement, is_promising);
+        let may_retry = |node: &NodeId| match &self.standings[node] {
+            Standing::Failed(Failure::Refused(Refusal::Busy)) => {
+                has_no_other_hope && self.began.elapsed() < RETRY_BUSY_FOR
+            }
+            Standing::Failed(Failure::Refused(Refusal::NotCounting) | Failure::Unreachable) => {
+                self.began.elapsed() < RETRY_FOR && self.blocks.peers.is_up(*node)
+            }
+            _ => false,
+        };
+        let (again, hopeless): (Vec<_>, Vec<_>) =
+            self.nodes(|standing| matches!(standing, Standing::Failed(_))).into_iter().partition(may_retry);
+        if !is_quorum(placement, |node| !hopeless.contains(&node)) {
+            return Err(self.shortfall());
+        }
+        again.into_iter().for_each(|node| self.send(node, RETRY_PAUSE));
+        Ok(())
+    }
+
+    fn shortfall(&self) -> Error {
+        let refused = |refusal: &Refusal| {
+            let refused = Standing::Failed(refusal.clone().into());
+            self.standings.values().any(|standing| *standing == refused)
+        };
+        match [Refusal::DiskFull, Refusal::Busy].into_iter().find(refused) {
+            Some(refusal) => refusal.into(),
+            None => self.blocks.unreachable(self.nodes(|standing| *standing != Standing::Voted).into_iter()),
+        }
+    }
+
+    /// Sees to the third copy without waiting for it. Whatever fails here, repair makes up for.
+    fn finish(self) -> BlockRef {
+        let blocks = self.blocks;
+        tracing::debug!(block = ?self.block, standings = ?self.standings, took = ?self.began.elapsed(), "placed");
+        let budget = blocks.steering.stragglers.clone().try_acquire_owned().ok();
+        let budget = budget.filter(|_| !blocks.peers.lines.is_full());
+        let mut owing: Vec<_> = self.unasked().collect();
+        if budget.is_none() {
+            owing.extend(self.nodes(|standing| matches!(standing, Standing::Awaited | Standing::Slow)));
+        }
+        let mut sources = self.nodes(|standing| *standing == Standing::Voted);
+        sources.sort_by_key(|&node| blocks.is_in_site(node));
+        let owe =
+            At(self.votes.seat(), OweBlock { block: self.block, claim: self.claim.clone(), time: self.time, sources });
+        for node in owing.into_iter().filter(|&node| blocks.peers.is_up(node)) {
+            let (owner, call) = (blocks.clone(), blocks.peers.call(node, &owe));
+            blocks.peers.spawn(async move {
+                if let Ok(voted) = call.await {
+                    owner.steering.heard(node, voted.answer);
+                }
+            });
+        }
+        if let Some(budget) = budget
+            && !self.race.is_empty()
+        {
+            self.race.leave_running(budget);
+        }
+        self.block
+    }
+}

@@ -1,0 +1,206 @@
+//! An upload: the blocks of one version of one key, and then its entry.
+//!
+//! Invariant: the entry is sent only when, for each block, a quorum holds the bytes and a reference whose deadline is
+//! at or after the entry's stamp.
+
+use std::{collections::BTreeMap, ops::RangeInclusive, sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use cobble_model::{BLOCK_SIZE, BlockRef, Content, Entry, Key, Salt, Stamp, probe, reference::Claim};
+use cobble_peers::{Direction, Error, Result};
+use cobble_table::coordinator::{Heard, Written};
+use futures::{
+    FutureExt,
+    future::{BoxFuture, Shared},
+};
+use parking_lot::Mutex;
+use tokio::{
+    sync::oneshot,
+    time::{Instant, sleep},
+};
+
+use super::adopt::Home;
+use crate::{Blocks, store::format::Verified};
+
+/// References run for a collection delay, but no less than this, which is many times what one block should take.
+const MIN_LEASE: Duration = Duration::from_secs(20);
+
+/// Dropping an upload abandons it. Its blocks are freed once its references have run out.
+pub struct Upload {
+    claims: Arc<Claims>,
+    salt: Salt,
+    first_trip: Shared<BoxFuture<'static, Result<Heard>>>,
+    /// Held by the one block that waits for a turn on the line, so that uploads share the turns equally.
+    queueing: tokio::sync::Mutex<()>,
+    _stops_renewing: oneshot::Sender<()>,
+}
+
+struct Claims {
+    blocks: Arc<Blocks>,
+    key: Key,
+    id: u64,
+    began: Instant,
+    /// The deadline that new references get.
+    deadline: Mutex<u64>,
+    /// With the latest deadline that a quorum holds for each.
+    placed: Mutex<BTreeMap<BlockRef, u64>>,
+}
+
+impl Blocks {
+    /// The write's first trip runs beside the blocks. `salt` is that of the bucket's owner.
+    pub fn begin_upload(self: &Arc<Self>, key: Key, salt: Salt) -> Upload {
+        let (asker, asked) = (self.clone(), key.clone());
+        let first_trip = async move { asker.table.ask(&asked).await }.boxed().shared();
+        let claims = Arc::new(Claims {
+            blocks: self.clone(),
+            key,
+            id: Stamp::writer(self.peers.random()),
+            began: Instant::now(),
+            deadline: Mutex::new(0),
+            placed: Mutex::default(),
+        });
+        let (stops_renewing, stopped) = oneshot::channel();
+        let background = futures::future::join(first_trip.clone(), keep_renewing(claims.clone()));
+        self.peers.spawn(futures::future::select(stopped, background.boxed()).map(drop));
+        Upload { claims, salt, first_trip, queueing: Default::default(), _stops_renewing: stops_renewing }
+    }
+
+    /// About how long the blocks of a failed upload stay. Its lease, the fence, the sweep of references and the wait for
+    /// readers each take up to a collection delay.
+    pub fn abandoned_block_lifetime(&self) -> Duration {
+        self.shortest_lease().saturating_mul(4)
+    }
+
+    fn shortest_lease(&self) -> Duration {
+        self.settings.collection_delay.max(MIN_LEASE)
+    }
+
+    /// The deadlines that are not worth asking about yet. A later one is a very long upload's or a wrong clock's, and
+    /// the floors may pass it long before the time does.
+    pub(crate) fn running_deadlines(&self) -> RangeInclusive<u64> {
+        let ahead = if probe::rule("far_deadlines_are_checked") { self.shortest_lease() * 2 } else { Duration::MAX };
+        self.peers.now()..=self.peers.now().saturating_add(ahead.as_micros().try_into().unwrap_or(u64::MAX))
+    }
+}
+
+impl Upload {
+    /// A clock that no others bear out may be years ahead, and the references of a failed upload would stay that long.
+    /// The deadline is then reckoned from the object's announced fence, which the floors are sure to pass.
+    async fn claim(&self) -> Result<Claim> {
+        let blocks = &self.claims.blocks;
+        let is_trusted = blocks.peers.clock.is_agreed() || !probe::rule("deadline_from_agreed_clock");
+        Ok(self.claims.claim(if is_trusted {
+            blocks.peers.now()
+        } else {
+            self.first_trip.clone().await?.announced.time
+        }))
+    }
+
+    /// Stores up to [`BLOCK_SIZE`] bytes. Resolves when they are synced in two zones. Many may run at once.
+    pub async fn put(&self, bytes: Bytes) -> Result<BlockRef> {
+        assert!(bytes.len() <= BLOCK_SIZE, "a block of {} bytes is too large", bytes.len());
+        let blocks = &self.claims.blocks;
+        let block = blocks.encode_block(self.salt, bytes).await.ok_or(Error::Overloaded)?;
+        tokio::select! {
+            biased;
+            placed = self.place_in_turn(&block) => placed,
+            error = self.until_cut_off(), if probe::rule("cut_off_upload_gives_up") => Err(error),
+        }
+    }
+
+    async fn place_in_turn(&self, block: &Verified) -> Result<BlockRef> {
+        let blocks = &self.claims.blocks;
+        let _turn = {
+            let _only_one = self.queueing.lock().await;
+            blocks.turn_on_line(Direction::Out, block.plain.len()).await?
+        };
+        let claim = self.claim().await?;
+        let placed = blocks.place(block, &claim, &blocks.rank_candidates(block.hash)).await?;
+        self.claims.note(&[placed], &claim);
+        Ok(placed)
+    }
+
+    /// Inside a site that is cut off, a block would otherwise try one candidate partition after another.
+    async fn until_cut_off(&self) -> Error {
+        self.claims.blocks.until_cut_off(self.first_trip.clone().await.is_ok()).await
+    }
+
+    /// Keeps blocks that are stored already. The entry must name them as they are returned, since one may have moved.
+    pub async fn adopt(&self, blocks: &[BlockRef]) -> Result<Vec<BlockRef>> {
+        let claim = self.claim().await?;
+        let adopted = self.claims.blocks.adopt(blocks, &claim, Home::AnyCandidate).await?;
+        self.claims.note(&adopted, &claim);
+        Ok(adopted)
+    }
+
+    /// Writes the entry, which may name any block that [`Self::put`] or [`Self::adopt`] has returned.
+    pub async fn commit(&self, content: Content) -> Result<Written> {
+        let Claims { blocks, key, id, .. } = &*self.claims;
+        let mut heard = match self.first_trip.clone().await {
+            Ok(heard) if !blocks.table.has_grown_old(&heard) => heard,
+            _ => blocks.table.ask(key).await?,
+        };
+        // As in S3, of two uploads that overlap the one that ends last wins, so the stamp has the time of the end.
+        let stamp = |heard: Heard| {
+            let latest = heard.time.saturating_add(heard.asked_at.elapsed().as_micros() as u64);
+            Heard { time: blocks.peers.now().clamp(heard.time, latest), ..heard }.next_stamp(*id)
+        };
+        self.claims.renew_through(stamp(heard).time).await?;
+        if blocks.table.has_grown_old(&heard) {
+            heard = blocks.table.ask(key).await?;
+        }
+        let stamp = stamp(heard);
+        self.claims.renew_through(stamp.time).await?;
+        blocks.table.store(key, Entry { stamp, content: Some(content) }).await
+    }
+}
+
+impl Claims {
+    /// It grows with the upload's age, so that even a very long upload renews only a few times.
+    fn lease(&self) -> Duration {
+        self.blocks.shortest_lease().max(self.began.elapsed())
+    }
+
+    /// A claim that runs for at least half a lease after `time`.
+    fn claim(&self, time: u64) -> Claim {
+        let (lease, mut deadline) = (self.lease().as_micros() as u64, self.deadline.lock());
+        if *deadline < time.saturating_add(lease / 2) {
+            *deadline = time.saturating_add(lease);
+        }
+        Claim { object: self.key.clone(), upload: self.id, deadline: *deadline }
+    }
+
+    fn note(&self, kept: &[BlockRef], claim: &Claim) {
+        let mut placed = self.placed.lock();
+        for &block in kept {
+            let deadline = placed.entry(block).or_default();
+            *deadline = claim.deadline.max(*deadline);
+        }
+    }
+
+    /// Takes a new reference to each block whose last one ends before `time`.
+    async fn renew_through(&self, time: u64) -> Result<()> {
+        let ending: Vec<BlockRef> =
+            self.placed.lock().iter().filter(|(_, deadline)| **deadline < time).map(|(block, _)| *block).collect();
+        if ending.is_empty() || !probe::rule("commit_within_deadline") {
+            return Ok(());
+        }
+        probe::reached("references_renewed");
+        let claim = self.claim(time.max(self.blocks.peers.now()));
+        match self.blocks.adopt(&ending, &claim, Home::Same).await {
+            Err(Error::MissingBlock) => Err(Error::Expired),
+            renewed => renewed.map(|renewed| self.note(&renewed, &claim)),
+        }
+    }
+}
+
+/// A renewal that fails is tried again here, and last of all by the commit.
+async fn keep_renewing(claims: Arc<Claims>) {
+    loop {
+        sleep(claims.lease() / 8).await;
+        let soon = claims.blocks.peers.now().saturating_add(claims.lease().as_micros() as u64 / 4);
+        if let Err(error) = claims.renew_through(soon).await {
+            tracing::debug!("an upload could not renew its references: {error}");
+        }
+    }
+}

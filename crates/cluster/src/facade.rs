@@ -1,0 +1,205 @@
+//! What the crates above use of the three parts below. Each method is documented where it is defined.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use cobble_model::{
+    BlockRef, BucketId, Content, Entry, Key, Kind, Layout, NodeId, PartitionId, Salt, Stamp, Zone, ranges::Ranges,
+};
+use tokio::time::Instant;
+
+use crate::{
+    BlockBacklog, Cluster, Contact, Direction, Edited, EntryBacklog, Found, Link, ListQuery, Listing, Member, Result,
+    Room, Tally, Times, Upload, Written,
+};
+
+impl Cluster {
+    // From `cobble_peers`.
+
+    pub fn id(&self) -> NodeId {
+        self.peers.id()
+    }
+
+    pub fn zone(&self) -> &Zone {
+        self.peers.zone()
+    }
+
+    pub fn random(&self) -> u64 {
+        self.peers.random()
+    }
+
+    pub fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
+        self.peers.spawn(task)
+    }
+
+    pub async fn admit<T>(&self, request: impl Future<Output = Result<T>>) -> Result<T> {
+        self.peers.admit(request).await
+    }
+
+    pub fn now(&self) -> u64 {
+        self.peers.now()
+    }
+
+    pub async fn heard_times(&self) -> Result<Times> {
+        self.peers.heard_times().await
+    }
+
+    pub fn times(&self) -> Times {
+        self.peers.times()
+    }
+
+    pub async fn round_trips_from(&self, site: &Zone) -> BTreeMap<Zone, Duration> {
+        self.peers.round_trips_from(site).await
+    }
+
+    pub fn members(&self) -> Vec<Member> {
+        self.peers.members()
+    }
+
+    pub fn member_count(&self) -> usize {
+        self.peers.member_count()
+    }
+
+    pub fn contacts(&self) -> Vec<Contact> {
+        self.peers.contacts()
+    }
+
+    pub fn is_up(&self, node: NodeId) -> bool {
+        self.peers.is_up(node)
+    }
+
+    pub fn links(&self) -> Vec<Link> {
+        self.peers.links()
+    }
+
+    pub fn zone_mates(&self) -> Vec<NodeId> {
+        self.peers.zone_mates()
+    }
+
+    pub fn is_expelled(&self, node: NodeId) -> bool {
+        self.peers.is_expelled(node)
+    }
+
+    // From `cobble_table`.
+
+    pub fn partitions(&self) -> u16 {
+        self.table.partitions()
+    }
+
+    pub fn room(&self) -> Room {
+        self.table.room()
+    }
+
+    pub async fn edit(&self, key: &Key, seen: Stamp, content: Option<Content>) -> Result<Edited> {
+        self.table.edit(key, seen, content).await
+    }
+
+    pub async fn read(&self, key: &Key) -> Result<Found> {
+        self.table.read(key).await
+    }
+
+    pub async fn tally(&self, shard: PartitionId, bucket: BucketId, kinds: [Kind; 3]) -> Result<([Tally; 3], bool)> {
+        self.table.tally(shard, bucket, kinds).await
+    }
+
+    pub async fn write(&self, key: &Key, content: Option<Content>) -> Result<Written> {
+        self.table.write(key, content).await
+    }
+
+    pub async fn back_off(&self, began: Instant, losses: u32) {
+        self.table.back_off(began, losses).await
+    }
+
+    pub async fn list(&self, query: ListQuery) -> Result<Listing> {
+        self.table.list(query).await
+    }
+
+    pub fn damaged_partitions(&self) -> Vec<PartitionId> {
+        self.table.damaged_partitions()
+    }
+
+    pub fn not_counting(&self) -> Vec<PartitionId> {
+        self.table.not_counting()
+    }
+
+    pub fn entry_backlog(&self) -> EntryBacklog {
+        self.table.entry_backlog()
+    }
+
+    pub fn since_damaged_rows(&self) -> Option<Duration> {
+        self.table.since_damaged_rows()
+    }
+
+    pub fn unproven(&self) -> BTreeMap<PartitionId, Ranges> {
+        self.table.unproven()
+    }
+
+    pub fn layout(&self) -> Option<Arc<Layout>> {
+        self.table.layout()
+    }
+
+    pub async fn local_entries(&self, partition: PartitionId, from: Bytes, limit: usize) -> Result<Vec<(Key, Entry)>> {
+        self.table.local_entries(partition, from, limit).await
+    }
+
+    pub async fn next_local_partition(&self, from: PartitionId) -> Result<Option<PartitionId>> {
+        self.table.next_local_partition(from).await
+    }
+
+    // From `cobble_blocks`.
+
+    pub fn block_backlog(&self) -> BlockBacklog {
+        self.blocks.block_backlog()
+    }
+
+    pub fn blocks_complete(&self, partition: PartitionId) -> bool {
+        self.blocks.blocks_complete(partition)
+    }
+
+    pub fn stored_bytes(&self) -> u64 {
+        self.blocks.stored_bytes()
+    }
+
+    pub async fn blocks_missing(&self, blocks: &[BlockRef]) -> usize {
+        self.blocks.blocks_missing(blocks).await
+    }
+
+    pub async fn read_block(&self, block: &BlockRef) -> Result<Bytes> {
+        self.blocks.read_block(block).await
+    }
+
+    pub fn has_block_in_site(&self, block: &BlockRef) -> bool {
+        self.blocks.has_block_in_site(block)
+    }
+
+    pub fn begin_upload(&self, key: Key, salt: Salt) -> Upload {
+        self.blocks.begin_upload(key, salt)
+    }
+
+    pub fn abandoned_block_lifetime(&self) -> Duration {
+        self.blocks.abandoned_block_lifetime()
+    }
+
+    pub fn was_line_full(&self) -> bool {
+        self.blocks.was_line_full()
+    }
+
+    // From several.
+
+    /// Waits until a body in blocks, of which the first has `len` bytes, may cross this site's line. Once begun, it is
+    /// not refused.
+    pub async fn admit_transfer(&self, direction: Direction, len: usize) -> Result<()> {
+        self.peers.admit_transfer().await?;
+        self.blocks.check_backlog_of_blocks(direction, len)
+    }
+
+    /// This node's partitions that do not count yet, are damaged, are known to be behind, or wait for lost blocks.
+    pub fn recovering_partitions(&self) -> usize {
+        self.table.recovering_partitions(|partition| self.blocks.blocks_complete(partition))
+    }
+
+    /// Members' requests are waiting for the processor, so repair goes slowly for a moment.
+    pub fn note_strain(&self) {
+        self.peers.restraint.note_strain();
+    }
+}

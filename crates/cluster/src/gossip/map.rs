@@ -1,0 +1,295 @@
+//! The records of the bulletin, with the two-level hash tree by which nodes compare them.
+//!
+//! Invariant: whatever is read from it for a peer has a bound that no choice of names or values can raise, and a node
+//! that has dropped a tombstone never again takes an older value of that name on a peer's word.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Bound,
+};
+
+use bytes::Bytes;
+use cobble_model::{id::short_hash, probe::rule};
+use serde::{Deserialize, Serialize};
+
+/// Branches of the tree, and leaves of each branch. 40,000 members with 100,000 buckets put 35 records in each leaf.
+pub(super) const FANOUT: u16 = 64;
+const LEAVES: u16 = FANOUT * FANOUT;
+/// A page ends with the record that reaches this size.
+const PAGE_BYTES: usize = 256 << 10;
+/// A request for a page names at most this many records that its sender has, in 8 bytes each.
+const MAX_FINGERPRINTS: usize = 4096;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Kind {
+    /// The bulletin is its only home.
+    Plain,
+    /// A copy of a register's value. Its version is the time of the ballot.
+    Register,
+    /// The same, of a value that says that the name is deleted.
+    Tombstone,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Record {
+    pub version: u64,
+    pub kind: Kind,
+    pub value: Bytes,
+}
+
+pub(super) type Records = Vec<(Bytes, Record)>;
+
+/// A record's leaf and name. Pages follow this order, and may end anywhere within a leaf.
+type Place = (u16, Bytes);
+
+fn place(name: &Bytes) -> Place {
+    (short_hash(&[name]) as u16 % LEAVES, name.clone())
+}
+
+fn fingerprint(name: &[u8], record: &Record) -> u64 {
+    short_hash(&[name, &record.version.to_le_bytes(), &[record.kind as u8], &record.value])
+}
+
+/// Asks for the records of some leaves that lie in a range, except those that the sender has.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Missing {
+    leaves: BTreeSet<u16>,
+    from: Place,
+    /// Exclusive.
+    until: Option<Place>,
+    held: Vec<[u8; 8]>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct Page {
+    pub records: Records,
+    /// Where to go on, if there is more.
+    pub next: Option<Place>,
+}
+
+#[derive(Debug, PartialEq, Eq)]
+pub(super) enum Merged {
+    Taken,
+    Ignored,
+    /// It may be older than a tombstone that was dropped here. Only its register can tell.
+    Doubtful,
+}
+
+pub(super) struct Map {
+    records: BTreeMap<Bytes, Record>,
+    fingerprints: BTreeMap<Place, u64>,
+    /// By version.
+    tombstones: BTreeSet<(u64, Bytes)>,
+    leaf_sums: Vec<u64>,
+    pub digest: u64,
+    /// Of all names and values.
+    pub bytes: u64,
+    /// No tombstone with a later version has been dropped.
+    pub dropped_through: u64,
+}
+
+impl Map {
+    pub(super) fn new(dropped_through: u64) -> Self {
+        let (records, fingerprints, tombstones) = Default::default();
+        Self {
+            records,
+            fingerprints,
+            tombstones,
+            leaf_sums: vec![0; LEAVES.into()],
+            digest: 0,
+            bytes: 0,
+            dropped_through,
+        }
+    }
+
+    pub(super) fn get(&self, name: &[u8]) -> Option<&Record> {
+        self.records.get(name)
+    }
+
+    pub(super) fn with_prefix<'a>(&'a self, prefix: &'a [u8]) -> impl Iterator<Item = (&'a Bytes, &'a Record)> {
+        let records = self.records.range::<[u8], _>((Bound::Included(prefix), Bound::Unbounded));
+        records.take_while(move |(name, _)| name.starts_with(prefix))
+    }
+
+    /// Takes a record from a peer.
+    pub(super) fn merge(&mut self, name: &Bytes, record: &Record) -> Merged {
+        let is_old_news = record.version <= self.dropped_through && !self.records.contains_key(name);
+        if is_old_news && record.kind == Kind::Register && rule("old_gossip_is_checked") {
+            return Merged::Doubtful;
+        }
+        self.merge_certain(name, record)
+    }
+
+    /// Takes a record that this node has made, or has just read from its register.
+    pub(super) fn merge_certain(&mut self, name: &Bytes, record: &Record) -> Merged {
+        let is_news = match self.records.get(name) {
+            Some(held) => held < record,
+            None => record.kind != Kind::Tombstone || record.version > self.dropped_through,
+        };
+        if !is_news {
+            return Merged::Ignored;
+        }
+        self.insert(name, record);
+        Merged::Taken
+    }
+
+    pub(super) fn insert(&mut self, name: &[u8], record: &Record) {
+        self.remove(name);
+        // Copies, so that a record does not keep the whole message or page of rows that it came in.
+        let (name, value) = (Bytes::copy_from_slice(name), Bytes::copy_from_slice(&record.value));
+        let (place, fingerprint) = (place(&name), fingerprint(&name, record));
+        self.add_to_sums(place.0, fingerprint);
+        self.bytes += (name.len() + value.len()) as u64;
+        self.fingerprints.insert(place, fingerprint);
+        if record.kind == Kind::Tombstone {
+            self.tombstones.insert((record.version, name.clone()));
+        }
+        self.records.insert(name, Record { value, ..*record });
+    }
+
+    pub(super) fn remove(&mut self, name: &[u8]) {
+        let Some((name, record)) = self.records.remove_entry(name) else { return };
+        let place = place(&name);
+        let fingerprint = self.fingerprints.remove(&place).unwrap_or_default();
+        self.add_to_sums(place.0, fingerprint.wrapping_neg());
+        self.bytes -= (name.len() + record.value.len()) as u64;
+        self.tombstones.remove(&(record.version, name));
+    }
+
+    fn add_to_sums(&mut self, leaf: u16, change: u64) {
+        let sum = &mut self.leaf_sums[usize::from(leaf)];
+        (*sum, self.digest) = (sum.wrapping_add(change), self.digest.wrapping_add(change));
+    }
+
+    /// Drops the tombstones that are older than `version`, or no newer than one that was dropped before. Returns their
+    /// names.
+    pub(super) fn drop_tombstones(&mut self, version: u64) -> Vec<Bytes> {
+        let mut names = Vec::new();
+        while let Some((oldest, name)) = self.tombstones.first().cloned()
+            && (oldest < version || oldest <= self.dropped_through)
+        {
+            self.dropped_through = self.dropped_through.max(oldest);
+            self.remove(&name);
+            names.push(name);
+        }
+        names
+    }
+
+    pub(super) fn has_more_records_than_leaves(&self) -> bool {
+        self.records.len() > LEAVES.into()
+    }
+
+    pub(super) fn branch_sums(&self) -> Vec<u64> {
+        let sum = |leaves: &[u64]| leaves.iter().copied().fold(0, u64::wrapping_add);
+        self.leaf_sums.chunks(FANOUT.into()).map(sum).collect()
+    }
+
+    /// The leaves of these branches, in order, with their sums.
+    pub(super) fn leaf_sums<'a>(&'a self, branches: &'a BTreeSet<u16>) -> impl Iterator<Item = (u16, u64)> + 'a {
+        (0..LEAVES).zip(self.leaf_sums.iter().copied()).filter(|(leaf, _)| branches.contains(&(leaf / FANOUT)))
+    }
+
+    fn walk<'a>(&'a self, leaves: &'a BTreeSet<u16>, from: &'a Place) -> impl Iterator<Item = (&'a Place, &'a u64)> {
+        leaves.range(from.0..).flat_map(move |&leaf| {
+            let start = (leaf, Bytes::new()).max(from.clone());
+            self.fingerprints.range(start..).take_while(move |(place, _)| place.0 == leaf)
+        })
+    }
+
+    /// The request for the next page of these leaves.
+    pub(super) fn missing(&self, leaves: &BTreeSet<u16>, from: Place) -> Missing {
+        let mut walk = self.walk(leaves, &from);
+        let held = walk.by_ref().take(MAX_FINGERPRINTS).map(|(_, fingerprint)| fingerprint.to_le_bytes()).collect();
+        let until = walk.next().map(|(place, _)| place.clone());
+        let leaves = leaves.range(from.0..=until.as_ref().map_or(u16::MAX, |until| until.0)).copied().collect();
+        Missing { leaves, from: from.clone(), until, held }
+    }
+
+    pub(super) fn page(&self, Missing { leaves, from, until, held }: Missing) -> Page {
+        let held: BTreeSet<u64> = held.into_iter().map(u64::from_le_bytes).collect();
+        let in_range = self.walk(&leaves, &from).take_while(|(place, _)| until.as_ref().is_none_or(|end| *place < end));
+        let (mut records, mut bytes) = (Records::new(), 0);
+        for (place, _) in in_range.filter(|(_, fingerprint)| !held.contains(fingerprint)) {
+            if bytes >= PAGE_BYTES {
+                return Page { records, next: Some(place.clone()) };
+            }
+            let (name, record) = (&place.1, &self.records[&place.1]);
+            bytes += size_of::<u128>() + name.len() + record.value.len();
+            records.push((name.clone(), record.clone()));
+        }
+        Page { records, next: until }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use cobble_peers::rpc::encode;
+
+    fn record(version: u64, kind: Kind, size: usize) -> Record {
+        Record { version, kind, value: vec![7; size].into() }
+    }
+
+    fn filled(names: impl Iterator<Item = Bytes>, size: usize) -> Map {
+        let mut map = Map::new(0);
+        names.for_each(|name| map.insert(&name, &record(1, Kind::Register, size)));
+        map
+    }
+
+    fn names() -> impl Iterator<Item = Bytes> {
+        (0..).map(|number| format!("bucket/{number}").into())
+    }
+
+    /// Returns the size of each message.
+    fn pull(ours: &mut Map, theirs: &Map) -> Vec<usize> {
+        let leaves = (0..LEAVES).filter(|&leaf| ours.leaf_sums[leaf as usize] != theirs.leaf_sums[leaf as usize]);
+        let (leaves, mut sizes, mut next) = (leaves.collect(), Vec::new(), Some(Place::default()));
+        while let Some(from) = next {
+            let request = ours.missing(&leaves, from);
+            sizes.push(encode(&request).len());
+            let page = theirs.page(request);
+            sizes.push(encode(&page).len());
+            page.records.iter().for_each(|(name, record)| _ = ours.merge(name, record));
+            next = page.next;
+        }
+        assert_eq!((ours.digest, ours.bytes, ours.branch_sums()), (theirs.digest, theirs.bytes, theirs.branch_sums()));
+        sizes
+    }
+
+    #[test]
+    fn a_leaf_of_any_size_comes_in_pages_and_one_change_in_it_costs_one_record() {
+        const SIZE: usize = 100_000;
+        let crowded: Vec<Bytes> = names().filter(|name| place(name).0 == 0).take(100).collect();
+        let (mut ours, mut theirs) = (Map::new(0), filled(crowded.iter().cloned(), SIZE));
+        assert!(pull(&mut ours, &theirs).into_iter().all(|size| size < PAGE_BYTES + SIZE + 100));
+
+        theirs.insert(&crowded[50], &record(2, Kind::Register, SIZE));
+        assert!(pull(&mut ours, &theirs).into_iter().sum::<usize>() < SIZE + 1000);
+    }
+
+    #[test]
+    fn the_keys_and_buckets_of_40_000_members_come_in_pages_and_a_missed_hundredth_costs_little() {
+        let mut theirs = filled(names().take(140_000), 120);
+        let mut ours = Map::new(0);
+        let whole = pull(&mut ours, &theirs);
+        assert!(whole.iter().all(|&size| size < PAGE_BYTES + 200));
+
+        names().take(140_000).step_by(100).for_each(|name| theirs.insert(&name, &record(2, Kind::Register, 120)));
+        let (whole, hundredth): (usize, usize) = (whole.iter().sum(), pull(&mut ours, &theirs).iter().sum());
+        println!("all: {whole} bytes, a hundredth: {hundredth}");
+        assert!(hundredth < whole / 30);
+    }
+
+    #[test]
+    fn a_dropped_tombstone_leaves_nothing_and_what_it_deleted_is_not_taken_back() {
+        let (mut map, name) = (Map::new(0), Bytes::from("bucket/photos"));
+        let (live, deleted) = (record(10, Kind::Register, 9), record(20, Kind::Tombstone, 9));
+        assert_eq!([&live, &deleted].map(|record| map.merge(&name, record)), [Merged::Taken, Merged::Taken]);
+        assert!(map.drop_tombstones(20).is_empty());
+        assert_eq!(map.drop_tombstones(21), std::slice::from_ref(&name));
+        assert_eq!((map.digest, map.bytes, map.fingerprints.len()), (0, 0, 0));
+
+        assert_eq!([&live, &deleted].map(|record| map.merge(&name, record)), [Merged::Doubtful, Merged::Ignored]);
+        assert_eq!(map.merge(&name, &record(30, Kind::Register, 9)), Merged::Taken);
+    }
+}

@@ -1,0 +1,238 @@
+//! The bulletin: a small map that every node keeps whole, by gossip, so that nodes, buckets and access keys cost no trip.
+//!
+//! The higher version of a name wins. A change is pushed at once to one node of each zone, which passes it on over its
+//! LAN. Whoever missed it sees a different digest in a later probe, and [pulls](pull) what it lacks. The bulletin is a
+//! cache and decides nothing: what must be agreed is agreed in a register first.
+//!
+//! So a tombstone can be dropped after a while, however long some node has been away. A record that is older than a
+//! dropped tombstone is not taken from a peer, but read from its register, which never forgets.
+
+mod map;
+mod members;
+pub(crate) mod names;
+mod pull;
+mod registers;
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
+
+use bytes::Bytes;
+use cobble_host::{DiskError, Rows};
+use cobble_model::{Zone, probe::rule};
+use cobble_peers::rpc::{Call, Refusal, Router, encode};
+use cobble_table::replica::{
+    Txn,
+    rows::{self, Keyspace},
+};
+use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
+use parking_lot::{Mutex, RwLock};
+use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, timeout, timeout_at};
+
+use self::map::{Map, Merged, Records};
+use crate::{Cluster, Error, Result};
+
+pub use self::registers::DELETED;
+pub(crate) use self::{
+    map::{Kind, Record},
+    pull::{compare, start_pull},
+};
+
+/// How long a relay waits for the rest of its zone, and a publisher beyond a zone's round trip.
+const LAN_WAIT: Duration = Duration::from_millis(250);
+/// How long a publisher tries to reach at least one other zone.
+const SPREAD_WAIT: Duration = Duration::from_secs(4);
+/// The row of [`Map::dropped_through`], in [`Keyspace::Disk`].
+const DROPPED_ROW: &[u8] = b"dropped gossip";
+
+pub struct Bulletin {
+    map: RwLock<Map>,
+    pulling: tokio::sync::Mutex<()>,
+    /// Records that the disk has refused. No peer would send them again, since the digests agree.
+    unsaved: Mutex<BTreeSet<Bytes>>,
+    /// The zones that have shown another digest, and since when no pull has got any further.
+    behind: Mutex<BTreeMap<Zone, Instant>>,
+}
+
+impl Bulletin {
+    pub(crate) async fn load(store: &dyn Rows) -> Result<Self, DiskError> {
+        let mut map = Map::new(rows::get(store, Keyspace::Disk.key(&[DROPPED_ROW])).await?.unwrap_or(0));
+        for (key, value) in rows::whole_table(store, Keyspace::Bulletin).await? {
+            map.insert(&key[1..], &rows::decode(&value)?);
+        }
+        let (pulling, unsaved, behind) = Default::default();
+        Ok(Self { map: RwLock::new(map), pulling, unsaved, behind })
+    }
+
+    pub fn get(&self, name: &[u8]) -> Option<Bytes> {
+        self.map.read().get(name).map(|record| record.value.clone())
+    }
+
+    /// 0 if there is no such name.
+    pub fn version(&self, name: &[u8]) -> u64 {
+        self.map.read().get(name).map_or(0, |record| record.version)
+    }
+
+    pub fn with_prefix(&self, prefix: &[u8]) -> Vec<(Bytes, Bytes)> {
+        self.map.read().with_prefix(prefix).map(|(name, record)| (name.clone(), record.value.clone())).collect()
+    }
+
+    /// Changes whenever any record does, and is equal on nodes that hold the same.
+    pub fn digest(&self) -> u64 {
+        self.map.read().digest
+    }
+
+    /// The bytes of all names and values.
+    pub fn size(&self) -> u64 {
+        self.map.read().bytes
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+struct Post {
+    records: Records,
+    /// Whether the receiver passes it on to the rest of its zone.
+    relay: bool,
+}
+
+impl Call for Post {
+    const ID: u8 = 8;
+    type Reply = ();
+}
+
+pub(crate) fn routes(router: &mut Router<Cluster>) {
+    pull::routes(router);
+    router.on(|cluster, _, Post { records, relay }| async move {
+        let passed_on = async {
+            if relay {
+                let post = Post { records: records.clone(), relay: false };
+                let mates = cluster.zone_mates().into_iter().filter(|&mate| cluster.is_up(mate));
+                let _ = timeout(LAN_WAIT, join_all(mates.map(|mate| cluster.peers.call(mate, &post)))).await;
+            }
+        };
+        // What is in doubt is left to the next pull.
+        cluster.remember(&records);
+        futures::join!(cluster.save(records.iter().map(|(name, _)| name.clone()).collect()), passed_on).0
+    });
+}
+
+impl Cluster {
+    pub fn bulletin(&self) -> &Bulletin {
+        &self.bulletin
+    }
+
+    /// The longest that a deleted register's last value stays on the bulletin. It stays at least half as long.
+    pub fn tombstone_lifetime(&self) -> Duration {
+        self.settings.tuning.collection_delay.saturating_mul(2)
+    }
+
+    /// For how long this node has failed to catch up with the gossip of some site that answers.
+    pub fn gossip_stuck_for(&self) -> Duration {
+        let (links, mut behind) = (self.links(), self.bulletin.behind.lock());
+        behind.retain(|zone, _| links.iter().any(|link| link.zone == *zone && link.up));
+        behind.values().map(Instant::elapsed).max().unwrap_or_default()
+    }
+
+    /// Resolves once every zone that answers in good time has the record. It fails if there are other zones and none
+    /// has saved it, though it still spreads when links return.
+    pub async fn publish(self: &Arc<Self>, name: &[u8], version: u64, value: Bytes) -> Result<()> {
+        self.spread(name, Record { version, kind: Kind::Plain, value }).await
+    }
+
+    /// Like [`Self::publish`], in the background. This node has the record at once.
+    pub fn publish_soon(self: &Arc<Self>, name: &[u8], version: u64, value: Bytes) {
+        let (cluster, name) = (self.clone(), Bytes::copy_from_slice(name));
+        let record = Record { version, kind: Kind::Plain, value };
+        self.remember_certain(&vec![(name.clone(), record.clone())]);
+        self.spawn(async move { drop(cluster.spread(&name, record).await) });
+    }
+
+    pub(crate) async fn spread(self: &Arc<Self>, name: &[u8], record: Record) -> Result<()> {
+        let post = Post { records: vec![(Bytes::copy_from_slice(name), record)], relay: true };
+        self.remember_certain(&post.records);
+        let (start, links) = (Instant::now(), self.links());
+        let slowest = links.iter().filter(|link| link.up).filter_map(|link| link.round_trip).max();
+        let late = start + slowest.unwrap_or_default() + 2 * LAN_WAIT;
+
+        let post = Arc::new(post);
+        let mut posts = FuturesUnordered::new();
+        for link in &links {
+            let (cluster, post, link) = (self.clone(), post.clone(), link.clone());
+            posts.push(async move {
+                for relay in cluster.peers.relays(&link.zone) {
+                    if let Ok(Ok(())) = timeout(SPREAD_WAIT / 2, cluster.peers.call(relay, &*post)).await {
+                        return (link, true);
+                    }
+                }
+                (link, false)
+            });
+        }
+        let mut spread = links.len() <= 1;
+        let mut awaited = links.iter().filter(|link| link.up).count();
+        while !spread || awaited > 0 {
+            let until = if spread { late } else { start + SPREAD_WAIT };
+            let Ok(Some((link, saved))) = timeout_at(until, posts.next()).await else { break };
+            spread |= saved && link.zone != *self.zone();
+            awaited -= usize::from(link.up);
+        }
+        self.spawn(posts.for_each(|_| async {}));
+        let others = links.into_iter().map(|link| link.zone).filter(|zone| zone != self.zone());
+        if spread { Ok(()) } else { Err(Error::NoQuorum { unreachable: others.collect() }) }
+    }
+
+    /// Takes records from a peer. Returns the names of those that are new, and of those that are in doubt.
+    ///
+    /// Memory comes before the disk, so that a node with a hung disk still learns of a revoked key.
+    fn remember(&self, records: &Records) -> (Vec<Bytes>, Vec<Bytes>) {
+        self.merge_with(Map::merge, records)
+    }
+
+    fn remember_certain(&self, records: &Records) -> Vec<Bytes> {
+        self.merge_with(Map::merge_certain, records).0
+    }
+
+    fn merge_with(
+        &self,
+        merge: fn(&mut Map, &Bytes, &Record) -> Merged,
+        records: &Records,
+    ) -> (Vec<Bytes>, Vec<Bytes>) {
+        let (mut map, mut news, mut doubtful) = (self.bulletin.map.write(), Vec::new(), Vec::new());
+        for (name, record) in records {
+            match merge(&mut map, name, record) {
+                Merged::Taken => news.push(name.clone()),
+                Merged::Doubtful => doubtful.push(name.clone()),
+                Merged::Ignored => {}
+            }
+        }
+        drop(map);
+        self.note_members(&news);
+        (news, doubtful)
+    }
+
+    /// Makes the disk say of these names what the memory does.
+    async fn save(self: &Arc<Self>, names: Vec<Bytes>) -> Result<(), Refusal> {
+        let (cluster, wanted) = (self.clone(), names.clone());
+        let write = move |txn: &mut Txn| {
+            let map = cluster.bulletin.map.read();
+            txn.set_row(Keyspace::Disk.key(&[DROPPED_ROW]), Some(encode(&map.dropped_through)));
+            wanted.iter().for_each(|name| txn.set_row(Keyspace::Bulletin.key(&[name]), map.get(name).map(encode)));
+        };
+        self.table.replica.update(Vec::new(), write).await.inspect_err(|_| self.bulletin.unsaved.lock().extend(names))
+    }
+
+    fn save_soon(self: &Arc<Self>, names: Vec<Bytes>) {
+        if !names.is_empty() {
+            let cluster = self.clone();
+            self.spawn(async move { drop(cluster.save(names).await) });
+        }
+    }
+
+    /// Tries again to save what the disk has refused.
+    pub(crate) fn save_bulletin(self: &Arc<Self>) {
+        let unsaved = std::mem::take(&mut *self.bulletin.unsaved.lock());
+        self.save_soon(unsaved.into_iter().filter(|_| rule("bulletin_is_saved_later")).collect());
+    }
+}

@@ -1,0 +1,19 @@
+//! The names under which this crate gossips. Each is followed by a node's id.
+
+use cobble_model::NodeId;
+
+pub(crate) const MEMBER: &[u8] = b"member/";
+
+pub(crate) fn name_of(prefix: &[u8], id: NodeId) -> Vec<u8> {
+    [prefix, &id.0].concat()
+}
+
+/// The id is followed by a number. The value says who expelled the node, and is empty once it is lifted.
+pub(crate) const EXPELLED: &[u8] = b"expelled/";
+
+/// The value says who admitted it.
+pub(crate) const ADMITTED: &[u8] = b"admitted/";
+
+pub(crate) const STAGED: &[u8] = b"staged/";
+
+pub(crate) const LIFE: &[u8] = b"life/";

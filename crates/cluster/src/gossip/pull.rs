@@ -1,0 +1,150 @@
+//! Catching up with a peer whose digest differs: the sums of branches, then of leaves, then the missing records.
+//!
+//! Every page that arrives is kept, so a pull that breaks off goes on where it was, with any peer.
+
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use cobble_model::NodeId;
+use cobble_peers::rpc::{Call, Failure, Refusal, Router};
+use futures::{StreamExt, TryStreamExt, stream};
+use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, timeout};
+
+use super::{
+    Kind, Post, Records,
+    map::{FANOUT, Map, Missing, Page},
+    registers::gossiped,
+};
+use crate::Cluster;
+
+/// How long one call may keep the turn from other peers: a page over a line of 400 kbit/s.
+const CALL_LIMIT: Duration = Duration::from_secs(6);
+/// Registers that are read at once, for records that are in doubt.
+const CHECKS_AT_ONCE: usize = 16;
+
+#[derive(Serialize, Deserialize)]
+struct BranchSums;
+
+#[derive(Serialize, Deserialize)]
+struct Summary {
+    sums: Vec<u64>,
+    dropped_through: u64,
+}
+
+impl Call for BranchSums {
+    const ID: u8 = 9;
+    type Reply = Summary;
+}
+
+#[derive(Serialize, Deserialize)]
+struct LeafSums(BTreeSet<u16>);
+
+impl Call for LeafSums {
+    const ID: u8 = 10;
+    type Reply = Vec<u64>;
+}
+
+impl Call for Missing {
+    const ID: u8 = 11;
+    type Reply = Page;
+}
+
+pub(super) fn routes(router: &mut Router<Cluster>) {
+    router.on(|cluster, _, BranchSums| async move {
+        let map = cluster.bulletin.map.read();
+        Ok(Summary { sums: map.branch_sums(), dropped_through: map.dropped_through })
+    });
+    router.on(|cluster, _, LeafSums(branches)| async move {
+        Ok(cluster.bulletin.map.read().leaf_sums(&branches).map(|(_, sum)| sum).collect())
+    });
+    router.on(|cluster, _, missing: Missing| async move { Ok(cluster.bulletin.map.read().page(missing)) });
+}
+
+fn differing(ours: impl Iterator<Item = (u16, u64)>, theirs: Vec<u64>) -> BTreeSet<u16> {
+    ours.zip(theirs).filter(|((_, ours), theirs)| ours != theirs).map(|((index, _), _)| index).collect()
+}
+
+async fn ask<C: Call>(cluster: &Arc<Cluster>, peer: NodeId, call: &C) -> Result<C::Reply, Failure> {
+    timeout(CALL_LIMIT, cluster.peers.call(peer, call)).await.unwrap_or(Err(Failure::Unreachable))
+}
+
+/// Acts on the digest that a peer has shown.
+pub(crate) fn compare(cluster: &Arc<Cluster>, peer: NodeId, digest: u64) {
+    let Some(zone) = cluster.peers.zone_of(peer) else { return };
+    if digest == cluster.bulletin.digest() {
+        cluster.bulletin.behind.lock().remove(&zone);
+        return drop_old_tombstones(cluster, 0);
+    }
+    cluster.bulletin.behind.lock().entry(zone).or_insert_with(Instant::now);
+    start_pull(cluster, peer);
+}
+
+/// A pull that fails is made up for after a later probe.
+pub(crate) fn start_pull(cluster: &Arc<Cluster>, peer: NodeId) {
+    let node = cluster.clone();
+    cluster.spawn(async move { drop(pull(&node, peer).await) });
+}
+
+/// Takes whatever `peer` has newer, unless a pull is already under way.
+async fn pull(cluster: &Arc<Cluster>, peer: NodeId) -> Result<(), Failure> {
+    let bulletin = &cluster.bulletin;
+    let Summary { sums, dropped_through } = ask(cluster, peer, &BranchSums).await?;
+    // Only a peer that answers gets the turn, or a silent one would keep an empty disk from finding the others.
+    let Ok(_alone) = bulletin.pulling.try_lock() else { return Ok(()) };
+    let branches = differing((0..FANOUT).zip(bulletin.map.read().branch_sums()), sums);
+    let mut leaves: BTreeSet<u16> = bulletin.map.read().leaf_sums(&branches).map(|(leaf, _)| leaf).collect();
+    // A node with fewer records than leaves, such as a new one, saves a trip by naming the records.
+    if bulletin.map.read().has_more_records_than_leaves() {
+        let sums = ask(cluster, peer, &LeafSums(branches.clone())).await?;
+        leaves = differing(bulletin.map.read().leaf_sums(&branches), sums);
+    }
+
+    let (mut next, mut checked) = ((!leaves.is_empty()).then(Default::default), Ok(()));
+    while let Some(from) = next {
+        let missing = Map::missing(&bulletin.map.read(), &leaves, Clone::clone(&from));
+        let page = ask(cluster, peer, &missing).await?;
+        let (news, doubtful) = cluster.remember(&page.records);
+        if !news.is_empty() {
+            bulletin.behind.lock().values_mut().for_each(|since| *since = Instant::now());
+        }
+        cluster.save_soon(news);
+        // A register that is out of reach must not hold up the pages that follow.
+        if checked.is_ok() {
+            checked = check(cluster, peer, doubtful).await;
+        }
+        next = page.next.filter(|next| *next > from);
+    }
+    checked?;
+    cluster.peers.zone_of(peer).inspect(|zone| _ = bulletin.behind.lock().remove(zone));
+    drop_old_tombstones(cluster, dropped_through);
+    Ok(())
+}
+
+/// Reads the registers of records that `peer` has and that may have been deleted, and tells it of those that were.
+async fn check(cluster: &Arc<Cluster>, peer: NodeId, doubtful: Vec<Bytes>) -> Result<(), Failure> {
+    let read = |name: Bytes| async move {
+        let record = cluster.read_register(&name).await.map_err(|_| Refusal::Busy)?;
+        Ok::<_, Failure>(Vec::from_iter(record.map(|record| (name.clone(), gossiped(&name, &record)))))
+    };
+    let mut records: Records = stream::iter(doubtful).map(read).buffered(CHECKS_AT_ONCE).try_concat().await?;
+    cluster.save_soon(cluster.remember_certain(&records));
+    records.retain(|(_, record)| record.kind == Kind::Tombstone);
+    if !records.is_empty() {
+        ask(cluster, peer, &Post { records, relay: true }).await?;
+    }
+    Ok(())
+}
+
+/// For a node that holds all that some peer does. Any sooner, each old record that it still lacked would be in doubt.
+/// It takes over the peer's doubts, which so outlast the nodes that saw the deletions.
+fn drop_old_tombstones(cluster: &Arc<Cluster>, peer_dropped_through: u64) {
+    // All nodes drop the same ones at the same moments, so that their digests stay equal.
+    let period = (cluster.tombstone_lifetime().as_micros() as u64 / 2).max(1);
+    let before = (cluster.times().earliest() / period).saturating_sub(1) * period;
+    let mut map = cluster.bulletin.map.write();
+    map.dropped_through = map.dropped_through.max(peer_dropped_through);
+    let dropped = map.drop_tombstones(before);
+    drop(map);
+    cluster.save_soon(dropped);
+}

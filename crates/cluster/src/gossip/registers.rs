@@ -1,0 +1,60 @@
+//! Registers whose values are also gossiped, so that reading one seldom costs a trip.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use cobble_table::coordinator::Agreed;
+
+use super::{Kind, Record};
+use crate::{Cluster, Result};
+
+/// A value that starts with this leaves the bulletin after [`Cluster::tombstone_lifetime`]. Its register keeps it.
+pub const DELETED: &[u8] = b"\0deleted";
+
+/// Of a register whose name starts with this, the bulletin holds only the version. For values that are large and many.
+const NOT_GOSSIPED: &[u8] = b"stored/";
+
+impl Cluster {
+    /// Replaces a register's value by what `change` makes of it, or leaves it if that is `None`, and returns the value
+    /// now in force. `change` may run several times, and may be shown its own earlier result.
+    pub async fn change(
+        self: &Arc<Self>,
+        name: &[u8],
+        change: impl FnMut(Option<&Bytes>) -> Option<Bytes> + Send,
+    ) -> Result<Option<Bytes>> {
+        Ok(self.spread_if_new(name, self.table.agree_on(name, change).await?).await?.map(|record| record.value))
+    }
+
+    /// A register's value, by quorum.
+    pub async fn lookup(self: &Arc<Self>, name: &[u8]) -> Result<Option<Bytes>> {
+        let Some(record) = self.read_register(name).await? else { return Ok(None) };
+        let held = self.bulletin.version(name);
+        // A tombstone that has left the bulletin stays away, however often somebody asks for its name.
+        if held < record.version && (held > 0 || record.kind != Kind::Tombstone) {
+            self.spread(name, gossiped(name, &record)).await?;
+        }
+        Ok(Some(record.value))
+    }
+
+    pub(super) async fn read_register(self: &Arc<Self>, name: &[u8]) -> Result<Option<Record>> {
+        self.spread_if_new(name, self.table.read_register(name).await?).await
+    }
+
+    async fn spread_if_new(self: &Arc<Self>, name: &[u8], agreed: Option<Agreed>) -> Result<Option<Record>> {
+        let Some(agreed) = agreed else { return Ok(None) };
+        let (is_new, record) = (agreed.is_new, record(agreed));
+        if is_new {
+            self.spread(name, gossiped(name, &record)).await?;
+        }
+        Ok(Some(record))
+    }
+}
+
+fn record(Agreed { ballot, value, .. }: Agreed) -> Record {
+    let kind = if value.starts_with(DELETED) { Kind::Tombstone } else { Kind::Register };
+    Record { version: ballot.time, kind, value }
+}
+
+pub(crate) fn gossiped(name: &[u8], record: &Record) -> Record {
+    Record { value: if name.starts_with(NOT_GOSSIPED) { Bytes::new() } else { record.value.clone() }, ..*record }
+}

@@ -1,0 +1,197 @@
+//! A node as an elector: the one vote that it keeps, and the life of the disk that keeps it.
+//!
+//! Invariant: every vote cast in one life is remembered. The life is drawn at random and lies in the same row as the
+//! vote, so an empty disk has a new one, and an old disk is given a new one before it votes again.
+
+use std::{sync::Arc, time::Duration};
+
+use cobble_model::{
+    Epoch, LayoutNode, NodeId,
+    layout::{Ballot, Elector, Electorate, Layout, Step, Upkeep, Vote},
+    probe,
+};
+use cobble_peers::rpc::{Call, Refusal, Router, encode};
+use cobble_table::replica::rows::{self, Keyspace};
+use serde::{Deserialize, Serialize};
+use tokio::time::sleep;
+
+use crate::{
+    Cluster, Error, Result,
+    gossip::names::{LIFE, name_of},
+};
+
+/// How often an elector checks that the layout names its present life.
+const CHECK_EVERY: Duration = Duration::from_secs(2);
+
+/// Stands for the life of an elector that could not be asked and has published none. It names its own when it returns.
+const UNKNOWN_LIFE: u64 = 0;
+
+/// The first two fields are also read by themselves.
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct Ledger {
+    pub life: u64,
+    /// The life in this node's position, which rises when its disk turns out to be old.
+    disk: u32,
+    /// The vote is on the step that follows this epoch.
+    base: Epoch,
+    pub vote: Vote<Step>,
+}
+
+/// Asks for a promise, or with a `step` for its acceptance. The reply shows the ballot that is promised now.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Canvass {
+    pub base: Epoch,
+    pub ballot: Ballot,
+    pub step: Option<Step>,
+}
+
+impl Call for Canvass {
+    const ID: u8 = 33;
+    type Reply = Ledger;
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct AskLife;
+
+impl Call for AskLife {
+    const ID: u8 = 34;
+    type Reply = u64;
+}
+
+pub(super) fn routes(router: &mut Router<Cluster>) {
+    router.on(vote);
+    router.on(|cluster, _, AskLife| async move { cluster.life().await });
+}
+
+async fn vote(cluster: Arc<Cluster>, proposer: NodeId, canvass: Canvass) -> Result<Ledger, Refusal> {
+    let Canvass { base, ballot, step } = canvass;
+    // A node that has accepted a charter has cast its last vote on the layouts from before.
+    if base.generation() != cluster.peers.generation.number {
+        return Err(Refusal::NotCounting);
+    }
+    if base > Epoch::default() && !cluster.table.replica.state().confirmed {
+        return Err(Refusal::NotCounting);
+    }
+    // A vote on an earlier step is overwritten below, so this node must first hold what came of it.
+    cluster.table.reach_epoch(proposer, base).await;
+    let _alone = cluster.layouts.voting.lock().await;
+    let mut ledger = cluster.ledger().await?;
+    match cluster.table.epoch() {
+        held if held > base => return Err(Refusal::NewerLayout(held)),
+        held if held < base => return Err(Refusal::NotCounting),
+        _ => {}
+    }
+    if ledger.base != base {
+        ledger = Ledger { base, vote: Vote::default(), ..ledger };
+    }
+    let is_proposal = step.is_some();
+    if ballot != Ballot::default() && ledger.vote.cast(ballot, step) {
+        cluster.save_ledger(&ledger).await?;
+    }
+    ledger.vote.accepted.take_if(|_| is_proposal);
+    Ok(ledger)
+}
+
+impl Cluster {
+    fn disk_life(&self) -> u32 {
+        self.table.replica.state().disk.history.position(0).life
+    }
+
+    /// The caller holds `voting`.
+    async fn ledger(&self) -> Result<Ledger, Refusal> {
+        let disk = self.disk_life();
+        let saved: Option<Ledger> = rows::get(&*self.host.store, Keyspace::Ledger.key(&[])).await?;
+        if let Some(ledger) = saved.filter(|ledger| ledger.disk == disk) {
+            return Ok(ledger);
+        }
+        let ledger =
+            Ledger { life: self.random().max(UNKNOWN_LIFE + 1), disk, base: Epoch::default(), vote: Vote::default() };
+        self.save_ledger(&ledger).await.map(|()| ledger)
+    }
+
+    pub(super) async fn vote_on_step_after(&self, base: Epoch) -> Result<Vote<Step>, Refusal> {
+        let _alone = self.layouts.voting.lock().await;
+        let ledger = self.ledger().await?;
+        Ok(if ledger.base == base { ledger.vote } else { Vote::default() })
+    }
+
+    async fn save_ledger(&self, ledger: &Ledger) -> Result<(), Refusal> {
+        let row = encode(ledger);
+        self.table.replica.update(Vec::new(), |txn| txn.set_row(Keyspace::Ledger.key(&[]), Some(row))).await
+    }
+
+    pub(super) async fn life(&self) -> Result<u64, Refusal> {
+        let _alone = self.layouts.voting.lock().await;
+        // This is asked every few seconds, and the rest of the ledger can be a whole layout.
+        let start: Option<(u64, u32)> = rows::get(&*self.host.store, Keyspace::Ledger.key(&[])).await?;
+        match start {
+            Some((life, disk)) if disk == self.disk_life() => Ok(life),
+            _ => Ok(self.ledger().await?.life),
+        }
+    }
+
+    fn published_life(&self, node: NodeId) -> Option<u64> {
+        postcard::from_bytes(&self.bulletin.get(&name_of(LIFE, node))?).ok()
+    }
+
+    /// Lets this node be appointed while it is away. Without a life it would have no vote until the others gave it one,
+    /// and if one of them lost a disk first, they never could.
+    async fn publish_life(self: &Arc<Self>) -> Result<()> {
+        let (life, name) = (self.life().await?, name_of(LIFE, self.id()));
+        if self.published_life(self.id()) == Some(life) {
+            return Ok(());
+        }
+        self.publish(&name, self.bulletin.version(&name).saturating_add(1), encode(&life)).await
+    }
+
+    /// The step that gives this node its vote back, if the layout names it as an elector in another life.
+    pub(super) async fn rebirth(&self, layout: &Layout) -> Result<Option<Step>> {
+        let Some(named) = layout.elector(self.id()) else { return Ok(None) };
+        let reborn = Elector { life: self.life().await?, ..named };
+        Ok((reborn != named).then(|| Step::Upkeep(Upkeep { reborn: vec![reborn], ..Upkeep::default() })))
+    }
+
+    /// Gives a planned layout its electors: nodes that answer before those that do not, and otherwise as before.
+    pub(super) async fn appoint_electors(self: &Arc<Self>, layout: Layout) -> Result<Step> {
+        let nodes = layout.nodes.clone();
+        self.appoint_electors_among(layout, &nodes).await
+    }
+
+    pub(super) async fn appoint_electors_among(
+        self: &Arc<Self>,
+        mut layout: Layout,
+        nodes: &[LayoutNode],
+    ) -> Result<Step> {
+        let electorate = Electorate::choose(nodes, |node| (self.is_up(node), layout.elector(node).is_some()));
+        let lives = self.poll(electorate.nodes(), &AskLife).await;
+        let answered =
+            |node| lives.iter().find(|(other, _)| *other == node).map(|&(node, life)| Elector { node, life });
+        if !electorate.is_quorum(|node| answered(node).is_some()) {
+            // Nobody could change such a layout again.
+            return Err(Error::NoQuorum { unreachable: electorate.absent_zones(|node| answered(node).is_some()) });
+        }
+        let elector = |node| {
+            let published = self.published_life(node).filter(|_| probe::rule("absent_electors_keep_their_life"));
+            answered(node).or(layout.elector(node)).unwrap_or(Elector { node, life: published.unwrap_or(UNKNOWN_LIFE) })
+        };
+        layout.electors = electorate.nodes().map(elector).collect();
+        Ok(Step::Version(Arc::new(layout)))
+    }
+}
+
+/// An elector whose life was unknown when it was appointed claims its vote once it is back.
+pub(super) async fn keep_the_right_to_vote(cluster: Arc<Cluster>) {
+    loop {
+        sleep(CHECK_EVERY).await;
+        if cluster.is_ready() {
+            // What cannot be spread now spreads when links return.
+            let _ = cluster.publish_life().await;
+        }
+        if let Some(layout) = cluster.layout()
+            && let Ok(Some(_)) = cluster.rebirth(&layout).await
+            && let Err(error) = cluster.latest_layout().await
+        {
+            tracing::debug!("cannot vote on the layout again yet: {error}");
+        }
+    }
+}

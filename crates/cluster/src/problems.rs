@@ -1,0 +1,38 @@
+//! What this node contributes to [the assessment of safety](cobble_model::safety).
+
+use std::time::Duration;
+
+use cobble_model::{NodeId, safety::Ailments};
+
+use crate::Cluster;
+
+/// Disks that take this long for a block have hung.
+const HUNG: Duration = Duration::from_secs(10);
+
+impl Cluster {
+    pub fn ailments(&self) -> Ailments {
+        let (room, state) = (self.room(), self.table.replica.state());
+        let mut lacking = self.blocks.lacking_blocks();
+        lacking.retain(|&partition, holders| {
+            let has_them = |node: &NodeId| *node == self.id() || holders.contains(node);
+            state.placement(partition).is_some_and(|placement| !placement.replicas.iter().all(has_them))
+        });
+        // Without a single entry, it has no reference that an audit has yet to look at.
+        lacking.retain(|&partition, _| self.table.replica.tree(partition).is_none_or(|tree| tree.root().count > 0));
+        // A newcomer cannot tell what it lacks until it has pulled the references.
+        let unjoined = state.own_partitions().filter(|&(partition, _)| !state.has_joined(partition));
+        lacking.extend(unjoined.map(|(partition, _)| (partition, Vec::new())));
+        let has_hung = self.blocks.block_disk_time() > HUNG;
+        lacking.extend(state.own_partitions().filter(|_| has_hung).map(|(partition, _)| (partition, Vec::new())));
+        Ailments {
+            not_counting: self.not_counting().into_iter().collect(),
+            damaged: self.damaged_partitions().into_iter().collect(),
+            lacking,
+            lacking_many: self.blocks.lacking_many_blocks(),
+            blocks_endangered: self.block_backlog().endangered,
+            store_fails: self.host.store.is_failing(),
+            refuses_objects: !room.takes_objects(),
+            refuses_blocks: !room.takes_blocks() || has_hung,
+        }
+    }
+}

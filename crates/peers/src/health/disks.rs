@@ -1,0 +1,76 @@
+//! How long other nodes' disks take, by their own account.
+//!
+//! It is kept apart from the round trip. Otherwise a spinning disk would pass for a queued link, and every seek for a
+//! late answer, which is hedged with a second seek.
+
+use std::time::Duration;
+
+use cobble_model::NodeId;
+use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
+
+use super::{Health, PACE_LIFE, Pace, Peer};
+
+/// What a call waits for on a disk.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum DiskWork {
+    Seek,
+    Sync,
+}
+
+/// What a replica says of its disk with each vote. Milliseconds, which mostly take one byte each.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct DiskReport {
+    spent: u16,
+    wait: u16,
+}
+
+impl DiskReport {
+    /// `spent` is what this vote waited for the disk, and `wait` what a seek would now take.
+    pub fn new(spent: Duration, wait: Duration) -> Self {
+        let [spent, wait] = [spent, wait].map(|time| time.as_millis().try_into().unwrap_or(u16::MAX));
+        Self { spent, wait }
+    }
+
+    pub fn spent(self) -> Duration {
+        Duration::from_millis(self.spent.into())
+    }
+
+    pub fn wait(self) -> Duration {
+        Duration::from_millis(self.wait.into())
+    }
+}
+
+impl Peer<'_> {
+    /// For a node that has not been heard lately, the others in its site stand in.
+    pub(super) fn disk(&self, work: Option<DiskWork>) -> Pace {
+        let fresh = |pace: Option<Pace>| pace.filter(|pace| self.now - pace.at < PACE_LIFE);
+        work.and_then(|work| fresh(self.node.disk[work as usize]).or(fresh(self.zone.track.disk[work as usize])))
+            .unwrap_or(Pace::assumed(Duration::ZERO, self.now))
+    }
+}
+
+impl Health {
+    pub fn note_disk(&self, node: NodeId, work: DiskWork, time: Duration) {
+        self.with(node, |peer| {
+            for track in [peer.node, &mut peer.zone.track] {
+                let pace = &mut track.disk[work as usize];
+                *pace = Some(Pace::after(pace.filter(|pace| peer.now - pace.at < PACE_LIFE), time, peer.now));
+            }
+        });
+    }
+
+    pub fn disk_time(&self, node: NodeId, work: DiskWork) -> Duration {
+        self.with(node, |peer| peer.disk(Some(work)).smooth).unwrap_or_default()
+    }
+
+    /// As [`Health::asking`], for a call that waits for the node's disk.
+    pub fn asking_for(&self, node: NodeId, work: Option<DiskWork>, now: Instant) -> Duration {
+        let note = |peer: Peer<'_>| {
+            peer.node.unanswered_since.get_or_insert(now);
+            peer.zone.track.unanswered_since.get_or_insert(now);
+            peer.pace().late_with(peer.disk(work))
+        };
+        self.0.lock().peer(node, now).map_or(super::UNKNOWN_ROUND_TRIP, note)
+    }
+}

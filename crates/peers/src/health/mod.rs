@@ -1,0 +1,374 @@
+//! How fast each node and zone answers, as seen from here.
+//!
+//! A gateway cannot know in advance that a link has gone silent. So a node that is late once becomes a suspect, and is
+//! not relied on until it answers again; a zone from which nothing has come since makes all its nodes suspects, here and
+//! on this node's neighbours. The same answers show which [`line`](mod@line) is queued, and when to [`hedge`].
+
+mod disks;
+mod hedge;
+mod line;
+mod round_trip;
+
+use std::{collections::BTreeSet, time::Duration};
+
+use cobble_model::{NodeId, Zone, probe::rule};
+use foldhash::HashMap;
+use parking_lot::Mutex;
+use tokio::time::Instant;
+
+use self::{
+    hedge::MAX_HEDGE_CREDIT,
+    round_trip::{Pace, SLACK, UNKNOWN_ROUND_TRIP},
+};
+use crate::Link;
+
+pub use self::disks::{DiskReport, DiskWork};
+
+/// A node's own pace is trusted for this long. After that its zone's stands in, so that a bad spell is forgotten.
+const PACE_LIFE: Duration = Duration::from_secs(5);
+/// A zone or node is away once it has left calls unanswered for this long. It keeps a refusal within five seconds.
+const AWAY_AFTER: Duration = Duration::from_secs(4);
+/// When all other zones are silent at once, new requests are refused after this. Each that waits holds a connection.
+const CUT_OFF_AFTER: Duration = Duration::from_secs(2);
+/// How long a silent node is waited for when its zone answers, and the longest wait even for one that answers others.
+const NODE_PATIENCE: Duration = Duration::from_secs(8);
+const MAX_PATIENCE: Duration = Duration::from_secs(20);
+/// How often a suspect, or a node that used to be quicker, is asked although it is not needed.
+const SECOND_CHANCE: Duration = Duration::from_secs(1);
+
+/// The calls to one node, or to any node of one zone.
+#[derive(Default)]
+struct Track {
+    pace: Option<Pace>,
+    /// For each kind of [`DiskWork`].
+    disk: [Option<Pace>; 2],
+    heard: Option<Instant>,
+    /// When the first call since the last answer left.
+    unanswered_since: Option<Instant>,
+    suspect: bool,
+    second_chance: Option<Instant>,
+}
+
+impl Track {
+    fn answered(&mut self, now: Instant) {
+        (self.heard, self.unanswered_since, self.suspect) = (Some(now), None, false);
+    }
+
+    fn take_second_chance(&mut self, now: Instant) -> bool {
+        let due = self.second_chance.is_none_or(|last| now - last >= SECOND_CHANCE);
+        if due {
+            self.second_chance = Some(now);
+        }
+        due
+    }
+
+    fn is_silent_for(&self, time: Duration, now: Instant) -> bool {
+        self.suspect && self.unanswered_since.is_some_and(|since| since + time <= now)
+    }
+
+    fn is_away(&self, now: Instant) -> bool {
+        self.is_silent_for(AWAY_AFTER, now)
+    }
+}
+
+struct ZoneHealth {
+    name: Zone,
+    track: Track,
+    /// The share of its latest calls that were late.
+    lateness: f32,
+    /// The nodes that a node of that zone last said were away.
+    reported_away: BTreeSet<NodeId>,
+}
+
+struct Tracks {
+    /// This node's own zone comes first.
+    zones: Vec<ZoneHealth>,
+    /// With the index of the node's zone.
+    nodes: HashMap<NodeId, (Track, usize)>,
+    /// When a request last found this node cut off.
+    last_refusal: Option<Instant>,
+    /// In rounds.
+    hedge_credit: u32,
+    is_line_full: bool,
+}
+
+const OWN_ZONE: usize = 0;
+
+/// One node's track, beside its zone's.
+struct Peer<'a> {
+    id: NodeId,
+    node: &'a mut Track,
+    zone: &'a mut ZoneHealth,
+    is_remote: bool,
+    now: Instant,
+}
+
+impl Peer<'_> {
+    fn pace(&self) -> Pace {
+        let own = self.node.pace.filter(|pace| self.now - pace.at < PACE_LIFE);
+        let assumed = if self.is_remote { UNKNOWN_ROUND_TRIP } else { Duration::ZERO };
+        own.or(self.zone.track.pace).unwrap_or(Pace::assumed(assumed, self.now))
+    }
+
+    fn is_suspect(&self) -> bool {
+        self.node.suspect || self.zone.track.suspect || self.is_reported_away()
+    }
+
+    fn is_reported_away(&self) -> bool {
+        self.zone.reported_away.contains(&self.id) && self.node.heard.is_none_or(|heard| self.now - heard > AWAY_AFTER)
+    }
+
+    fn is_away(&self) -> bool {
+        self.node.is_away(self.now) || self.zone.track.is_away(self.now) || self.is_reported_away()
+    }
+}
+
+impl Tracks {
+    fn peer(&mut self, id: NodeId, now: Instant) -> Option<Peer<'_>> {
+        let (node, zone) = self.nodes.get_mut(&id)?;
+        Some(Peer { id, node, zone: &mut self.zones[*zone], is_remote: *zone != OWN_ZONE, now })
+    }
+
+    fn hears_no_zone_for(&self, time: Duration, now: Instant) -> bool {
+        let others = &self.zones[OWN_ZONE + 1..];
+        !others.is_empty() && others.iter().all(|zone| zone.track.is_silent_for(time, now))
+    }
+
+    /// A zone's absence explains the silence of its nodes meanwhile. They stay suspects, but are no longer away, or in a
+    /// large zone nothing might be sent to them for a quarter of an hour.
+    fn note_return_of_zone(&mut self, answered: NodeId, now: Instant) {
+        let Some(&(_, index)) = self.nodes.get(&answered) else { return };
+        let zone = &self.zones[index].track;
+        if zone.is_silent_for(CUT_OFF_AFTER, now) && rule("return_of_a_zone_excuses_its_nodes") {
+            for (node, _) in self.nodes.values_mut().filter(|(_, zone)| *zone == index) {
+                node.unanswered_since.take_if(|since| zone.heard.is_none_or(|heard| *since + SECOND_CHANCE >= heard));
+            }
+        }
+    }
+
+    fn zone_index(&mut self, name: &Zone) -> usize {
+        self.zones.iter().position(|zone| zone.name == *name).unwrap_or_else(|| {
+            self.zones.push(ZoneHealth {
+                name: name.clone(),
+                track: Track::default(),
+                lateness: 0.0,
+                reported_away: BTreeSet::new(),
+            });
+            self.zones.len() - 1
+        })
+    }
+}
+
+pub struct Health(Mutex<Tracks>);
+
+impl Health {
+    pub(crate) fn new(own_zone: Zone) -> Self {
+        let mut tracks = Tracks {
+            zones: Vec::new(),
+            nodes: HashMap::default(),
+            last_refusal: None,
+            hedge_credit: MAX_HEDGE_CREDIT,
+            is_line_full: false,
+        };
+        tracks.zone_index(&own_zone);
+        Self(Mutex::new(tracks))
+    }
+
+    pub(super) fn place(&self, node: NodeId, zone: &Zone) {
+        let mut tracks = self.0.lock();
+        let index = tracks.zone_index(zone);
+        tracks.nodes.entry(node).or_default().1 = index;
+    }
+
+    fn with<R>(&self, node: NodeId, look: impl FnOnce(Peer<'_>) -> R) -> Option<R> {
+        self.0.lock().peer(node, Instant::now()).map(look)
+    }
+
+    /// The nodes, those likely to answer first coming first, and whether each is a suspect.
+    pub fn rank(&self, nodes: impl Iterator<Item = NodeId>) -> Vec<(NodeId, bool)> {
+        self.rank_for(nodes, None)
+    }
+
+    /// The same for a call that waits for their disks.
+    pub fn rank_for(&self, nodes: impl Iterator<Item = NodeId>, work: Option<DiskWork>) -> Vec<(NodeId, bool)> {
+        let (mut tracks, now) = (self.0.lock(), Instant::now());
+        let standing = |peer: Peer<'_>| (peer.is_suspect(), peer.pace().likely() + peer.disk(work).likely());
+        let mut ranked: Vec<_> =
+            nodes.map(|node| (tracks.peer(node, now).map_or((true, Duration::MAX), standing), node)).collect();
+        drop(tracks);
+        ranked.sort_unstable();
+        ranked.into_iter().map(|((suspect, _), node)| (node, suspect)).collect()
+    }
+
+    pub fn round_trip(&self, node: NodeId) -> Duration {
+        self.with(node, |peer| peer.pace().smooth).unwrap_or(UNKNOWN_ROUND_TRIP)
+    }
+
+    /// Notes that a call is leaving, and returns the wait after which its answer is late.
+    pub fn asking(&self, node: NodeId, now: Instant) -> Duration {
+        self.asking_for(node, None, now)
+    }
+
+    /// `round_trip` is given if the call's time measures the link.
+    pub fn answered(&self, node: NodeId, round_trip: Option<Duration>) {
+        let (mut tracks, now) = (self.0.lock(), Instant::now());
+        tracks.note_return_of_zone(node, now);
+        if let Some(peer) = tracks.peer(node, now) {
+            if let Some(sample) = round_trip {
+                let known = peer.zone.track.pace.map(|_| peer.pace());
+                peer.node.pace = Some(Pace::after(known, sample, peer.now));
+                peer.zone.track.pace = Some(Pace::after(peer.zone.track.pace, sample, peer.now));
+            }
+            peer.zone.note_answered_call();
+            peer.node.answered(peer.now);
+            peer.zone.track.answered(peer.now);
+        }
+    }
+
+    /// Notes that a call is late or has failed, and returns whether that has made another zone a suspect.
+    pub(super) fn missed(&self, node: NodeId) -> bool {
+        let note = |peer: Peer<'_>| {
+            // A node that stays down says nothing about its zone's line.
+            if !std::mem::replace(&mut peer.node.suspect, true) {
+                peer.zone.note_late_call();
+            }
+            let silence = peer.zone.track.unanswered_since.map(|since| peer.now - since);
+            let zone_is_late = silence.is_some_and(|silence| silence >= peer.pace().smooth);
+            peer.is_remote && zone_is_late && !std::mem::replace(&mut peer.zone.track.suspect, true)
+        };
+        self.with(node, note).unwrap_or(false)
+    }
+
+    /// Takes a neighbour's word that the zone of `node` has fallen silent, unless this node knows better.
+    pub(super) fn warned_of(&self, node: NodeId) {
+        self.with(node, |peer| {
+            if peer.is_remote && peer.zone.track.heard.is_none_or(|heard| peer.now - heard > peer.pace().smooth) {
+                peer.zone.note_late_call();
+                peer.zone.track.suspect = true;
+            }
+        });
+    }
+
+    /// Notes that nobody waits any more for a call that is not yet late, so that its silence means nothing.
+    pub fn abandoned(&self, node: NodeId) {
+        self.with(node, |peer| {
+            for track in [peer.node, &mut peer.zone.track].into_iter().filter(|track| !track.suspect) {
+                track.unanswered_since = None;
+            }
+        });
+    }
+
+    /// For a node that was frozen itself: the silence meanwhile says nothing about the others.
+    pub fn forget_silences(&self) {
+        let Tracks { zones, nodes, .. } = &mut *self.0.lock();
+        for track in zones.iter_mut().map(|zone| &mut zone.track).chain(nodes.values_mut().map(|(track, _)| track)) {
+            track.unanswered_since = None;
+        }
+    }
+
+    /// Until when an answer to a call made at `asked` is worth waiting for. A zone that is already away gets only two
+    /// round trips, in case it has just returned, unless this site's own line may be to blame.
+    pub fn patience(&self, node: NodeId, asked: Instant) -> Instant {
+        let is_drowning = self.0.lock().is_drowning(Instant::now());
+        let patience = |peer: Peer<'_>| {
+            let for_node =
+                (peer.node.heard.map_or(asked, |heard| heard.max(asked)) + NODE_PATIENCE).min(asked + MAX_PATIENCE);
+            let two_trips = peer.pace().late().min(UNKNOWN_ROUND_TRIP) * 2 + SLACK * 8;
+            let last_chance = asked + if is_drowning { AWAY_AFTER } else { two_trips };
+            let silent_since = peer.zone.track.unanswered_since.filter(|_| peer.is_remote);
+            silent_since.map_or(for_node, |since| for_node.min(last_chance.max(since + AWAY_AFTER)))
+        };
+        self.with(node, patience).unwrap_or(asked + AWAY_AFTER)
+    }
+
+    /// Whether to refuse a request without even asking, because every other zone is silent. The first request after a
+    /// lull asks all the same, in case the link has just returned.
+    pub fn refuses_at_once(&self) -> bool {
+        let (mut tracks, now) = (self.0.lock(), Instant::now());
+        tracks.hears_no_zone_for(CUT_OFF_AFTER, now)
+            && tracks.last_refusal.replace(now).is_some_and(|last| now - last < AWAY_AFTER)
+    }
+
+    /// Whether to give up a transfer because every other zone is silent. One that is under way waits for longer.
+    pub fn is_cut_off(&self, is_under_way: bool) -> bool {
+        self.0.lock().hears_no_zone_for(if is_under_way { AWAY_AFTER } else { CUT_OFF_AFTER }, Instant::now())
+    }
+
+    /// A call shows that the link works one way, and so may be about to work both ways. Returns whether to find out.
+    pub(super) fn called_by(&self, node: NodeId) -> bool {
+        let (mut tracks, now) = (self.0.lock(), Instant::now());
+        let Some(peer) = tracks.peer(node, now).filter(|peer| peer.is_remote) else { return false };
+        let is_worth_a_probe = peer.is_away() && peer.zone.track.take_second_chance(now);
+        tracks.last_refusal = None;
+        is_worth_a_probe
+    }
+
+    /// Whether the node has been silent for long enough that nothing optional should be sent to it.
+    pub fn is_away(&self, node: NodeId) -> bool {
+        self.with(node, |peer| peer.is_away()).unwrap_or(false)
+    }
+
+    pub fn has_just_answered(&self, node: NodeId) -> bool {
+        self.with(node, |peer| peer.node.heard.is_some_and(|heard| peer.now - heard < AWAY_AFTER * 3 / 4))
+            .unwrap_or(false)
+    }
+
+    pub(super) fn is_up(&self, node: NodeId) -> bool {
+        self.with(node, |peer| !peer.is_away() && (!peer.is_remote || peer.zone.track.heard.is_some())).unwrap_or(false)
+    }
+
+    pub fn is_suspect(&self, node: NodeId) -> bool {
+        self.with(node, |peer| peer.node.suspect).unwrap_or(false)
+    }
+
+    /// Whether a zone is a suspect, or has never answered.
+    pub fn is_in_doubt(&self, zone: &Zone) -> bool {
+        let mut tracks = self.0.lock();
+        let index = tracks.zone_index(zone);
+        tracks.zones[index].track.suspect || tracks.zones[index].track.heard.is_none()
+    }
+
+    pub(super) fn link(&self, zone: Zone) -> Link {
+        let mut tracks = self.0.lock();
+        let index = tracks.zone_index(&zone);
+        let track = &tracks.zones[index].track;
+        let up = index == OWN_ZONE || (track.heard.is_some() && !track.is_away(Instant::now()));
+        Link { zone, up, round_trip: track.pace.map(|pace| pace.smooth) }
+    }
+
+    /// Moves the nodes that have left calls unanswered to the end, and otherwise keeps the order.
+    pub(super) fn sort_by_silence(&self, nodes: &mut [NodeId]) {
+        nodes.sort_by_cached_key(|&node| self.with(node, |peer| peer.node.suspect || peer.is_reported_away()));
+    }
+
+    /// Takes the word of `reporter` on which nodes of its own zone are away.
+    pub fn report(&self, reporter: NodeId, away: BTreeSet<NodeId>) {
+        let mut tracks = self.0.lock();
+        let Some(&(_, index)) = tracks.nodes.get(&reporter).filter(|(_, index)| *index != OWN_ZONE) else { return };
+        let back = std::mem::replace(&mut tracks.zones[index].reported_away, away.clone());
+        for node in back.difference(&away) {
+            if let Some((track, _)) = tracks.nodes.get_mut(node) {
+                (track.unanswered_since, track.suspect) = (None, false);
+            }
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_zone_that_is_away_gets_two_trips_unless_the_own_line_is_full() {
+    let (health, trip) = (Health::new(Zone("own".into())), Duration::from_millis(50));
+    let nodes @ [silent, ..] = [1, 2, 3].map(|number| NodeId([number; 32]));
+    for node in nodes {
+        health.place(node, &Zone(node.to_string().into()));
+        health.answered(node, Some(trip));
+    }
+    health.asking(silent, Instant::now());
+    tokio::time::advance(AWAY_AFTER * 2).await;
+    let patience_after = |is_line_full| {
+        nodes[1..].iter().cycle().take(4).for_each(|&node| health.answered(node, Some(trip)));
+        health.note_own_line(is_line_full);
+        health.patience(silent, Instant::now()) - Instant::now()
+    };
+    assert!(patience_after(false) < SECOND_CHANCE);
+    assert_eq!(patience_after(true), AWAY_AFTER);
+}

@@ -1,0 +1,133 @@
+//! The other nodes, as one node sees them: who they are, how to call them, how fast they answer, and what time they keep.
+//!
+//! This is the lowest of the four crates that make a node: `peers`, `table`, `blocks` and `cluster`. It stores nothing,
+//! and no answer to a client depends on what it believes about a peer's health or a line's load.
+
+mod clock;
+mod distances;
+mod error;
+#[cfg(feature = "fuzz")]
+pub mod fuzz;
+mod generation;
+mod health;
+pub mod lines;
+mod members;
+mod overload;
+pub mod rpc;
+mod silence;
+
+use std::sync::{Arc, OnceLock, Weak};
+
+use cobble_host::{Runtime, Service, Transport};
+use cobble_model::{NodeId, Zone};
+use tokio::sync::{Semaphore, oneshot};
+
+pub use self::{
+    clock::{Clocks, ClusterClock, Times},
+    error::{Error, Result},
+    generation::Generation,
+    health::{DiskReport, DiskWork, Health},
+    lines::Direction,
+    members::{Contact, Link, Member, Members},
+    overload::Restraint,
+};
+use self::{lines::Lines, rpc::Router};
+
+/// Rounds that have their quorum and still wait for a third replica: over ten seconds of a node's share of the peak.
+const MAX_STRAGGLERS: usize = 1024;
+
+/// The whole node of which [`Peers`] is a part. It answers the calls that the node makes to itself.
+pub trait Node: Service {
+    /// Finds out, in the background, whether `peer` answers again.
+    fn send_heartbeat(self: Arc<Self>, peer: NodeId);
+}
+
+pub struct Peers {
+    id: NodeId,
+    zone: Zone,
+    pub generation: Generation,
+    pub runtime: Arc<dyn Runtime>,
+    net: Arc<dyn Transport>,
+    node: OnceLock<Weak<dyn Node>>,
+    pub members: Members,
+    pub health: Health,
+    pub lines: Lines,
+    pub clock: ClusterClock,
+    pub restraint: Restraint,
+    stragglers: Arc<Semaphore>,
+}
+
+pub fn routes(router: &mut Router<Peers>) {
+    distances::routes(router);
+    silence::routes(router);
+}
+
+impl Peers {
+    pub fn new(
+        runtime: Arc<dyn Runtime>,
+        net: Arc<dyn Transport>,
+        id: NodeId,
+        zone: Zone,
+        generation: Generation,
+    ) -> Arc<Self> {
+        Arc::new(Self {
+            members: Members::default(),
+            health: Health::new(zone.clone()),
+            lines: Lines::new(zone.clone()),
+            clock: ClusterClock::new(runtime.wall_clock()),
+            restraint: Restraint::default(),
+            stragglers: Arc::new(Semaphore::new(MAX_STRAGGLERS)),
+            node: OnceLock::new(),
+            id,
+            zone,
+            generation,
+            runtime,
+            net,
+        })
+    }
+
+    /// Comes before any task starts. Only the first call counts.
+    pub fn belong_to(&self, node: &Arc<impl Node>) {
+        self.node.get_or_init(|| Arc::downgrade(node) as Weak<dyn Node>);
+    }
+
+    /// `None` once the node has stopped.
+    fn node(&self) -> Option<Arc<dyn Node>> {
+        self.node.get()?.upgrade()
+    }
+
+    pub fn id(&self) -> NodeId {
+        self.id
+    }
+
+    pub fn zone(&self) -> &Zone {
+        &self.zone
+    }
+
+    pub fn random(&self) -> u64 {
+        self.runtime.random()
+    }
+
+    /// Runs a task until it ends or the node stops.
+    pub fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
+        self.runtime.spawn(Box::pin(task));
+    }
+
+    /// Lets calls that no request waits for finish by themselves. When too many are out they are dropped, and repair
+    /// finds what is missing.
+    pub fn straggle(&self, calls: impl Future<Output = ()> + Send + 'static) {
+        if let Ok(permit) = self.stragglers.clone().try_acquire_owned() {
+            self.spawn(async move {
+                calls.await;
+                drop(permit);
+            });
+        }
+    }
+
+    /// Runs `work` away from the threads that serve requests. `None` if the node is stopping.
+    pub async fn compute<R: Send + 'static>(&self, work: impl FnOnce() -> R + Send + 'static) -> Option<R> {
+        let (tell, told) = oneshot::channel();
+        self.runtime.compute(Box::new(move || drop(tell.send(work()))));
+        told.await.ok()
+    }
+}

@@ -1,0 +1,207 @@
+//! How full each site's line is, and what gives way when one is too full.
+//!
+//! The transport times every packet. From that, a [`gauge`] finds the queue on this site's own line, which sets its
+//! [`pressure`] in each direction. Every packet announces that pressure, so all sites know each other's.
+//!
+//! As the pressure on a line rises, what costs nobody anything comes first: bodies are sent by other sites, and the site
+//! fetches a small body once for all its nodes. Next, third copies and repair wait. Only when the line overflows even
+//! so does [`admission`] refuse some of the site's own members.
+//!
+//! Invariant: all of this only chooses among ways that are each correct. A wrong belief costs time, or a refusal.
+
+mod admission;
+mod gauge;
+mod pressure;
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use cobble_host::net::{Path, Pressure};
+use cobble_model::{NodeId, Zone};
+use foldhash::HashMap;
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep};
+
+use self::{admission::Admission, gauge::Gauge, pressure::Level};
+use crate::{Peers, Result};
+
+pub use self::gauge::Reading;
+
+const TICK: Duration = Duration::from_millis(100);
+/// While so few peers are heard that no line can be in trouble.
+const IDLE_TICK: Duration = Duration::from_millis(500);
+const IDLE_PEERS: usize = 3;
+const LONGEST_ALLOWANCE: Duration = Duration::from_millis(500);
+/// A site that has said nothing for this long is taken to have a free line.
+const ANNOUNCEMENT_LIFE: Duration = Duration::from_secs(15);
+/// A downlink that has been under this much pressure is thin, and stays so when saving bytes has relieved it.
+const THIN_LEVEL: u8 = 3;
+const THIN_FOR: Duration = Duration::from_secs(600);
+/// What one step of pressure is worth beside other waits.
+const COST_PER_LEVEL: Duration = Duration::from_millis(4);
+/// The longer wait that a writer takes on to spare a downlink that has no room at all: the longest round trip.
+const COST_OF_A_FULL_DOWNLINK: Duration = Duration::from_millis(300);
+
+/// Of this site's line.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Direction {
+    Out,
+    In,
+}
+
+pub struct Lines {
+    own_site: Zone,
+    state: Mutex<State>,
+    admission: Admission,
+}
+
+#[derive(Default)]
+struct State {
+    sites: HashMap<NodeId, Zone>,
+    announced: BTreeMap<Zone, (Pressure, Instant)>,
+    /// Each by [`Direction`].
+    gauges: [Gauge; 2],
+    readings: [Reading; 2],
+    levels: [Level; 2],
+    thin_until: Option<Instant>,
+}
+
+impl State {
+    fn own_pressure(&self) -> Pressure {
+        let [up, down] = self.levels.map(Level::announced);
+        Pressure { up, down }
+    }
+}
+
+impl Lines {
+    pub(crate) fn new(own_site: Zone) -> Self {
+        Self { own_site, state: Mutex::default(), admission: Admission::default() }
+    }
+
+    pub(crate) fn place(&self, node: NodeId, site: &Zone) {
+        self.state.lock().sites.insert(node, site.clone());
+    }
+
+    /// Takes what the transport has measured in the last `elapsed`.
+    fn update(&self, paths: &[(NodeId, Path)], elapsed: Duration) {
+        let (state, now) = (&mut *self.state.lock(), Instant::now());
+        let mut by_site = BTreeMap::<&Zone, Vec<&Path>>::new();
+        for (node, path) in paths {
+            if let Some(site) = state.sites.get(node).filter(|site| **site != self.own_site) {
+                by_site.entry(site).or_default().push(path);
+            }
+        }
+        for (&site, paths) in &by_site {
+            let mean = |of: fn(&Pressure) -> u8| {
+                let sum: usize = paths.iter().map(|path| usize::from(of(&path.pressure))).sum();
+                ((sum + paths.len() / 2) / paths.len()) as u8
+            };
+            state.announced.insert(site.clone(), (Pressure { up: mean(|it| it.up), down: mean(|it| it.down) }, now));
+            state.gauges[Direction::Out as usize].note(site, paths.iter().map(|path| path.outward), now);
+            state.gauges[Direction::In as usize].note(site, paths.iter().map(|path| path.inward), now);
+        }
+        for ((gauge, reading), level) in state.gauges.iter_mut().zip(&mut state.readings).zip(&mut state.levels) {
+            *reading = gauge.read(elapsed, now);
+            level.follow(reading.queue, elapsed);
+        }
+        if state.own_pressure().down >= THIN_LEVEL {
+            state.thin_until = Some(now + THIN_FOR);
+        }
+    }
+
+    pub fn reading(&self, direction: Direction) -> Reading {
+        self.state.lock().readings[direction as usize]
+    }
+
+    /// Whether calls in general are held up on this site's line, which would make any one peer look slow.
+    pub fn is_full(&self) -> bool {
+        Reading::is_full(self.state.lock().readings)
+    }
+
+    /// How much later than usual an answer may come. On a full line all are late, and asking others would fill it more.
+    pub fn allowance(&self, own: NodeId, peer: NodeId) -> Duration {
+        let readings @ [outward, inward] = self.state.lock().readings;
+        let applies = Reading::is_full(readings) && !self.share_a_site(own, peer);
+        if applies { LONGEST_ALLOWANCE.min(outward.queue + inward.queue) } else { Duration::ZERO }
+    }
+
+    /// Whether this site's downlink is worth saving bytes on, at some cost in CPU.
+    pub fn is_thin(&self) -> bool {
+        self.state.lock().thin_until.is_some_and(|until| Instant::now() < until)
+    }
+
+    /// On the line of the site of `node`, which may be this one.
+    fn pressure(&self, node: NodeId) -> Pressure {
+        let state = self.state.lock();
+        match state.sites.get(&node) {
+            Some(site) if *site == self.own_site => state.own_pressure(),
+            site => {
+                let announced = site.and_then(|site| state.announced.get(site));
+                announced.filter(|(_, at)| at.elapsed() < ANNOUNCEMENT_LIFE).map(|(it, _)| *it).unwrap_or_default()
+            }
+        }
+    }
+
+    fn share_a_site(&self, a: NodeId, b: NodeId) -> bool {
+        let state = self.state.lock();
+        state.sites.get(&a) == state.sites.get(&b)
+    }
+
+    /// The wait that it is worth to spare the uplink of `from` a body for `to`.
+    pub fn cost_of_sending(&self, from: NodeId, to: NodeId) -> Duration {
+        if self.share_a_site(from, to) { Duration::ZERO } else { COST_PER_LEVEL * self.pressure(from).up.into() }
+    }
+
+    /// The same for the downlink of `to`. It is free until that turns third copies away, as this body would then be one.
+    pub fn cost_of_receiving(&self, from: NodeId, to: NodeId) -> Duration {
+        let room = if self.share_a_site(from, to) { 1.0 } else { pressure::room(self.pressure(to).down) };
+        COST_OF_A_FULL_DOWNLINK.mul_f64(1.0 - room)
+    }
+
+    /// What speaks against giving `to` a block that could go elsewhere. A line that is not thin takes its full share.
+    pub fn reluctance(&self, from: NodeId, to: NodeId) -> u32 {
+        if self.share_a_site(from, to) { 0 } else { self.pressure(to).down.saturating_sub(THIN_LEVEL).into() }
+    }
+
+    /// The share of the copies that nobody waits for which the two lines have room for.
+    pub fn room(&self, from: NodeId, to: NodeId) -> f64 {
+        if self.share_a_site(from, to) {
+            1.0
+        } else {
+            pressure::room(self.pressure(from).up.max(self.pressure(to).down))
+        }
+    }
+
+    /// Whether the downlink of the site of `node` is turning third copies away.
+    pub fn is_shedding(&self, node: NodeId) -> bool {
+        pressure::room(self.pressure(node).down) < 1.0
+    }
+}
+
+/// Reads the transport's measurements for ever. After each reading, `on_tick` is told the time since the last.
+pub async fn run(peers: Arc<Peers>, on_tick: impl Fn(Duration)) {
+    let mut tick = IDLE_TICK;
+    loop {
+        sleep(tick).await;
+        let own = peers.lines.state.lock().own_pressure();
+        let paths = peers.net.measure(own);
+        peers.lines.update(&paths, tick);
+        let readings = peers.lines.state.lock().readings;
+        peers.lines.admission.follow(readings, peers.members.in_zone(peers.zone()).len());
+        peers.health.note_own_line(peers.lines.is_full());
+        on_tick(tick);
+        let is_idle = paths.len() <= IDLE_PEERS && own == Pressure::default() && !peers.lines.admission.is_limiting();
+        tick = if is_idle { IDLE_TICK } else { TICK };
+    }
+}
+
+impl Peers {
+    /// Runs a member's small request if this site's line has room for it. It may be dropped before its end.
+    pub async fn admit<T>(&self, request: impl Future<Output = Result<T>>) -> Result<T> {
+        self.lines.admission.small(request).await
+    }
+
+    /// Waits until a large transfer may begin. Once begun, it is not refused.
+    pub async fn admit_transfer(&self) -> Result<()> {
+        self.lines.admission.large().await
+    }
+}

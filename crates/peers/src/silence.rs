@@ -1,0 +1,56 @@
+//! Acting on a peer's silence, and on its end.
+
+use std::sync::Arc;
+
+use cobble_model::{NodeId, probe::rule};
+use futures::{FutureExt, future::join_all};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Peers,
+    rpc::{Call, Router},
+};
+
+/// A node warns this many neighbours, those that follow it by id. Most warnings are of one late call, and if each went to a
+/// whole large site they would outnumber the requests, and make more calls late.
+const MAX_WARNED: usize = 9;
+
+/// Tells a neighbour that the zone of this node has fallen silent, so that not each must lose a request to learn it.
+#[derive(Serialize, Deserialize)]
+struct Warn(NodeId);
+
+impl Call for Warn {
+    const ID: u8 = 3;
+    type Reply = ();
+}
+
+impl Peers {
+    /// Probes a caller that was thought to be away. In a large zone its turn might not come for minutes.
+    pub fn called_by(self: &Arc<Self>, node: NodeId) {
+        if self.health.called_by(node)
+            && rule("absent_caller_is_probed")
+            && let Some(own) = self.node()
+        {
+            own.send_heartbeat(node);
+        }
+    }
+
+    /// Notes that a call is late or has failed.
+    pub fn missed(self: &Arc<Self>, node: NodeId) {
+        if self.health.missed(node) && rule("neighbours_are_warned") {
+            let mut mates = self.zone_mates();
+            let next = mates.partition_point(|&mate| mate < self.id());
+            mates.rotate_left(next);
+            let most = if rule("only_a_few_are_warned") { MAX_WARNED } else { mates.len() };
+            let mates = mates.into_iter().filter(|&mate| self.is_up(mate)).take(most);
+            self.straggle(join_all(mates.map(|mate| self.call(mate, &Warn(node)))).map(drop));
+        }
+    }
+}
+
+pub(crate) fn routes(router: &mut Router<Peers>) {
+    router.on(|peers, _, Warn(node)| async move {
+        peers.health.warned_of(node);
+        Ok(())
+    });
+}

@@ -1,0 +1,210 @@
+//! Listing: a read of every name in a range, across the shards of a bucket.
+//!
+//! Each shard is asked for a little more than its share of the page, so one trip is usually enough. Tombstones are
+//! merged before they are dropped, a name on which the replicas differ is settled by an ordinary read, and nothing is
+//! shown past the lowest point at which any reply was cut short.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use bytes::Bytes;
+use cobble_model::{
+    Key, PartitionId, Stamp,
+    probe::rule,
+    verdict::{Holding, Verdict, Version, verdict},
+};
+use cobble_peers::Result;
+use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
+
+use super::{Found, Votes, quorum::Fanout};
+use crate::{
+    Table,
+    replica::{
+        calls::{Page, PageRow, Range},
+        rows::{prefix_end, successor},
+    },
+};
+
+/// Reads at a time, for each shard, of names on which its replicas differ.
+const SETTLING_READS: usize = 64;
+
+#[derive(Clone, Debug)]
+pub struct ListQuery {
+    pub partitions: Vec<PartitionId>,
+    /// Of whole names, the kind included.
+    pub prefix: Bytes,
+    /// The first name that may be shown.
+    pub from: Bytes,
+    /// Names that hold this after the prefix are rolled up into common prefixes.
+    pub delimiter: Option<Bytes>,
+    pub limit: usize,
+    /// The number of an attempt to delete the bucket. Each replica that answers is sealed with it first, so every write
+    /// is either shown by this listing or reports the seal.
+    pub seal: Option<u64>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Listed {
+    Entry { key: Key, stamp: Stamp, head: Bytes },
+    Prefix(Bytes),
+}
+
+#[derive(Debug)]
+pub struct Listing {
+    pub items: Vec<Listed>,
+    /// Where the next page starts, if there is more.
+    pub next: Option<Bytes>,
+    /// The latest attempt to delete the bucket that one of the replicas has seen, or 0.
+    pub seal: u64,
+}
+
+impl Listed {
+    fn name(&self) -> &Bytes {
+        match self {
+            Self::Entry { key, .. } => &key.name,
+            Self::Prefix(prefix) => prefix,
+        }
+    }
+
+    /// The first name that this item does not stand for.
+    fn end(&self) -> Bytes {
+        match self {
+            Self::Entry { key, .. } => successor(&key.name),
+            Self::Prefix(prefix) => prefix_end(prefix),
+        }
+    }
+}
+
+impl Table {
+    pub async fn list(self: &Arc<Self>, query: ListQuery) -> Result<Listing> {
+        let ListQuery { partitions, prefix, from, delimiter, limit, seal } = query;
+        // Three standard deviations over an even share.
+        let share = (limit + 1).div_ceil(partitions.len().max(1));
+        let rows = (share + 3 * share.isqrt() + 2).min(limit + 1);
+        let mut range =
+            Range { prefix, from: from.clone(), delimiter, limit: rows.try_into().unwrap_or(u32::MAX), seal };
+
+        // For each shard that is not exhausted, the name below which everything is known.
+        let mut cursors: BTreeMap<PartitionId, Bytes> = partitions.iter().map(|&shard| (shard, from.clone())).collect();
+        let (mut items, mut seal) = (BTreeMap::<Bytes, Listed>::new(), 0);
+        loop {
+            // One item beyond the page shows that there is more.
+            let last = items.values().take(limit).next_back().filter(|_| items.len() > limit).map(Listed::name);
+            let behind = cursors.iter().filter(|(_, cursor)| last.is_none_or(|last| *cursor < last));
+            let steps: Vec<_> = behind
+                .map(|(&shard, from)| self.list_shard(shard, Range { from: from.clone(), ..range.clone() }))
+                .collect();
+            if steps.is_empty() || (limit == 0 && !items.is_empty()) {
+                break;
+            }
+            for (shard, listing) in try_join_all(steps).await? {
+                items.extend(listing.items.into_iter().map(|item| (item.name().clone(), item)));
+                seal = seal.max(listing.seal);
+                match listing.next {
+                    Some(next) => cursors.insert(shard, next),
+                    None => cursors.remove(&shard),
+                };
+            }
+            range.limit = range.limit.saturating_mul(4);
+        }
+        let more = items.len() > limit;
+        let items: Vec<Listed> = items.into_values().take(limit).collect();
+        Ok(Listing { next: more.then(|| items.last().map_or(from, Listed::end)), items, seal })
+    }
+
+    /// One trip's worth of one shard.
+    async fn list_shard(self: &Arc<Self>, shard: PartitionId, range: Range) -> Result<(PartitionId, Listing)> {
+        let votes = self.gather(shard, Fanout::Nearest, || range.clone()).await?;
+        let cuts = votes.answers().filter_map(|page| page.cut.clone());
+        let mut next = if rule("list_stops_at_lowest_cut") { cuts.min() } else { cuts.max() };
+        let rows = merge(&votes, &range, next.as_ref());
+
+        let settle = |row: Row| async move {
+            let key = Key { partition: shard, name: row.name };
+            let (live, seal) = match row.agreed {
+                Some(live) => (live, 0),
+                None => {
+                    let Found { entry, seal } = self.read(&key).await?;
+                    (entry.and_then(|entry| Some((entry.stamp, entry.content?.head))), seal)
+                }
+            };
+            Result::<_>::Ok((key, live, row.ends_group, seal))
+        };
+        let settled: Vec<_> = stream::iter(rows).map(settle).buffered(SETTLING_READS).try_collect().await?;
+
+        let seals = votes.answers().map(|page| page.seal).chain(settled.iter().map(|(.., seal)| *seal));
+        let seal = seals.max().unwrap_or(0);
+
+        let mut items: Vec<Listed> = Vec::new();
+        for (key, live, ends_group, _) in settled {
+            match (live, range.group(&key.name)) {
+                (_, Some(group)) if items.last().is_some_and(|item| item.name() == group) => {}
+                (Some(_), Some(group)) => items.push(Listed::Prefix(key.name.slice(..group.len()))),
+                (Some((stamp, head)), None) => items.push(Listed::Entry { key, stamp, head }),
+                // A replica skipped the rest of the group for a name that turned out dead.
+                (None, _) if ends_group && rule("list_returns_to_skipped_names") => {
+                    next = Some(successor(&key.name));
+                    break;
+                }
+                (None, _) => {}
+            }
+        }
+        let next = next.map(|next| items.last().map(Listed::end).filter(|end| *end > next).unwrap_or(next));
+        Ok((shard, Listing { items, next, seal }))
+    }
+}
+
+struct Row {
+    name: Bytes,
+    /// Whether a quorum agrees, and if so, the stamp and head if the name is live.
+    agreed: Option<Option<(Stamp, Bytes)>>,
+    /// Whether some replica sent nothing more of this name's common prefix.
+    ends_group: bool,
+}
+
+/// The names below `cut` about which every reply says something.
+fn merge(votes: &Votes<Page>, range: &Range, cut: Option<&Bytes>) -> Vec<Row> {
+    let mut suffixes: Vec<&Bytes> = votes.answers().flat_map(|page| &page.rows).map(|row| &row.suffix).collect();
+    suffixes.sort();
+    suffixes.dedup();
+
+    let mut rows: Vec<Row> = Vec::with_capacity(suffixes.len());
+    for suffix in suffixes {
+        let name = Bytes::from([&range.prefix[..], suffix].concat());
+        if cut.is_some_and(|cut| name >= cut) {
+            break;
+        }
+        let group = range.group(&name);
+        if rows.last().is_some_and(|last| last.ends_group && range.group(&last.name) == group) {
+            continue;
+        }
+        let holding = |page: &Page| match find(page, suffix) {
+            Some(row) => Holding::Version(Version { stamp: row.stamp, live: row.head.is_some() }),
+            None => Holding::Nothing { floor: page.floor },
+        };
+        let heads = || votes.answers().filter_map(|page| find(page, suffix));
+        // Behind a seal, a write that one replica took counts: a read might miss it, and yet it may be acknowledged.
+        let is_settled = |winner: Version| {
+            (winner.live && range.seal.is_some() && rule("sealed_list_counts_one_copy"))
+                || votes.is_quorum_of(|vote| {
+                    find(&vote.answer, suffix).is_some_and(|row| row.stamp == winner.stamp && row.vouches)
+                })
+        };
+        let agreed = match verdict(votes.answers().map(holding)) {
+            _ if !rule("list_merges_tombstones") => {
+                Some(heads().find_map(|head| Some((head.stamp, head.head.clone()?))))
+            }
+            Verdict::Absent => Some(None),
+            Verdict::Winner(winner) if is_settled(winner) => Some(
+                heads().find(|head| head.stamp == winner.stamp).and_then(|head| Some((head.stamp, head.head.clone()?))),
+            ),
+            Verdict::Winner(_) | Verdict::Contradiction => None,
+        };
+        let ends_group = group.is_some() && heads().any(|head| head.head.is_some());
+        rows.push(Row { name, agreed, ends_group });
+    }
+    rows
+}
+
+fn find<'a>(page: &'a Page, suffix: &Bytes) -> Option<&'a PageRow> {
+    page.rows.binary_search_by(|row| row.suffix.cmp(suffix)).ok().map(|index| &page.rows[index])
+}

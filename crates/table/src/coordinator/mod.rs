@@ -1,0 +1,75 @@
+//! A node as a gateway: the quorum protocols, run for this node's own callers.
+//!
+//! Invariant: every key is a linearizable register, whatever the clocks say.
+
+mod acknowledged;
+mod compare_and_set;
+mod fast_write;
+mod list;
+mod median;
+mod quorum;
+mod read;
+mod register;
+mod site_cache;
+mod source;
+mod tally;
+mod votes;
+mod write;
+
+use std::collections::BTreeMap;
+
+use cobble_model::{Entry, Key, PartitionId};
+use cobble_peers::rpc::Router;
+use parking_lot::Mutex;
+use quick_cache::{Weighter, sync::Cache};
+
+use crate::Table;
+
+pub use self::{
+    compare_and_set::Edited,
+    list::{ListQuery, Listed, Listing},
+    quorum::Fanout,
+    read::Found,
+    register::Agreed,
+    votes::{Vote, Votes},
+    write::{Heard, Written},
+};
+
+const CACHE_BYTES: u64 = 32 << 20;
+const SHORT_BODY: usize = 256;
+
+pub(crate) struct Coordinator {
+    /// Entries known to have reached a quorum. A read that finds the same stamp needs no content and no write-back.
+    settled: Cache<Key, Entry, EntryBytes>,
+
+    outlooks: Mutex<BTreeMap<PartitionId, fast_write::Outlook>>,
+    acknowledged: acknowledged::Lately,
+}
+
+impl Coordinator {
+    pub(crate) fn new() -> Self {
+        let settled = Cache::with_weighter((CACHE_BYTES / 4096) as usize, CACHE_BYTES, EntryBytes);
+        Self { settled, outlooks: Mutex::default(), acknowledged: Default::default() }
+    }
+}
+
+/// Whether sending the entry costs about as little as talking about it.
+fn is_short(entry: &Entry) -> bool {
+    entry.content.as_ref().is_none_or(|content| content.body.len() < SHORT_BODY)
+}
+
+#[derive(Clone)]
+struct EntryBytes;
+
+impl Weighter<Key, Entry> for EntryBytes {
+    fn weight(&self, key: &Key, entry: &Entry) -> u64 {
+        let content = entry.content.as_ref().map_or(0, |content| content.head.len() + content.body.len());
+        (size_of::<(Key, Entry)>() + key.name.len() + content) as u64
+    }
+}
+
+pub(crate) fn routes(router: &mut Router<Table>) {
+    acknowledged::routes(router);
+    site_cache::routes(router);
+    tally::routes(router);
+}

@@ -1,0 +1,94 @@
+//! Sharing small bodies within a site, so that each crosses a thin line once and not once for every node.
+//!
+//! A key's hash picks the one node of the site that **keeps** its entry for the others. A reader asks that node over the
+//! LAN before it asks the replicas, who then send the body only if they have a newer one.
+//!
+//! Invariant: a kept entry is one that a request has returned or acknowledged, so it has reached a quorum. It is never
+//! an answer by itself: a quorum must still show its stamp to be the newest.
+
+use std::{sync::Arc, time::Duration};
+
+use cobble_model::{
+    Entry, Key, NodeId, Stamp,
+    id::short_hash,
+    probe::{reached, rule},
+};
+use cobble_peers::rpc::{Call, Router};
+use futures::FutureExt;
+use serde::{Deserialize, Serialize};
+use tokio::time::timeout;
+
+use super::is_short;
+use crate::Table;
+
+/// A read goes on without its keeper after this.
+const KEEPERS_LEEWAY: Duration = Duration::from_millis(20);
+
+/// Asks for the keeper's entry, if it is newer than the caller's own.
+#[derive(Serialize, Deserialize)]
+struct LookUpKept(Key, Option<Stamp>);
+
+impl Call for LookUpKept {
+    const ID: u8 = 120;
+    type Reply = Option<Entry>;
+}
+
+#[derive(Serialize, Deserialize)]
+struct Keep(Key, Entry);
+
+impl Call for Keep {
+    const ID: u8 = 121;
+    type Reply = ();
+}
+
+pub(crate) fn routes(router: &mut Router<Table>) {
+    router.on(|table, _, LookUpKept(key, own)| async move {
+        Ok(table.coordinator.settled.get(&key).filter(|kept| Some(kept.stamp) > own))
+    });
+    router.on(|table, from, Keep(key, entry)| async move {
+        let is_news = table.coordinator.settled.peek(&key).is_none_or(|kept| kept.stamp < entry.stamp);
+        if is_news && table.peers.zone_of(from).as_ref() == Some(table.peers.zone()) {
+            table.coordinator.settled.insert(key, entry);
+        }
+        Ok(())
+    });
+}
+
+impl Table {
+    /// `None` where sharing is not worth its CPU: on a line with room, or for a key with a replica in this site.
+    pub(super) fn keeper_of(&self, key: &Key) -> Option<NodeId> {
+        if !self.peers.lines.is_thin() || !rule("site_shares_small_bodies") {
+            return None;
+        }
+        let site = self.peers.members.in_zone(self.peers.zone());
+        if self.layout()?.placement(key.partition)?.voters().any(|node| site.contains(&node)) {
+            return None;
+        }
+        let keeper = site[short_hash(&[&key.name]).checked_rem(site.len() as u64)? as usize];
+        self.peers.is_up(keeper).then_some(keeper)
+    }
+
+    /// Gets the keeper's entry, if that is newer. Returns the stamp of the one that it has then.
+    pub(super) async fn borrow(self: &Arc<Self>, keeper: NodeId, key: &Key) -> Option<Stamp> {
+        let own = self.coordinator.settled.peek(key).map(|entry| entry.stamp);
+        if keeper == self.peers.id() {
+            return own;
+        }
+        let Ok(Ok(Some(entry))) = timeout(KEEPERS_LEEWAY, self.peers.call(keeper, &LookUpKept(key.clone(), own))).await
+        else {
+            return own;
+        };
+        reached("body_borrowed");
+        let stamp = entry.stamp;
+        self.coordinator.settled.insert(key.clone(), entry);
+        Some(stamp)
+    }
+
+    /// Hands the keeper an entry that a request has just returned or acknowledged. One from a bucket that somebody has
+    /// tried to delete stays here, since a reader of it must hear of that `seal`.
+    pub(super) fn lend(self: &Arc<Self>, keeper: NodeId, key: &Key, entry: Entry, seal: u64) {
+        if seal == 0 && !is_short(&entry) {
+            self.peers.straggle(self.peers.call(keeper, &Keep(key.clone(), entry)).map(drop));
+        }
+    }
+}

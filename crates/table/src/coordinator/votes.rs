@@ -1,0 +1,115 @@
+//! The answers of a partition's replicas, and whether they are a quorum.
+//!
+//! Invariant: a vote counts only under the placement that it was cast under, and only until its replica is
+//! known to have lost its disk.
+
+use std::sync::Arc;
+
+use cobble_model::{
+    Layout, NodeId, PartitionId, Placement,
+    probe::rule,
+    quorum::{is_quorum, is_void},
+};
+use cobble_peers::{Error, Result};
+
+use crate::{
+    Table,
+    replica::calls::{Question, Seat, Store, Voted},
+};
+
+pub struct Vote<A> {
+    pub node: NodeId,
+    incarnations: Vec<u32>,
+    pub answer: A,
+}
+
+/// Votes cast under one placement.
+pub struct Votes<A> {
+    layout: Arc<Layout>,
+    partition: PartitionId,
+    pub votes: Vec<Vote<A>>,
+    /// Every node that was sent the question, once for each time, under whatever placement.
+    pub asked: Vec<NodeId>,
+    /// Nodes to treat as suspects, however well they answer.
+    pub shunned: Vec<NodeId>,
+    /// The hash of the key, if one replica is to be [chosen](super::source) to send its content.
+    pub content_of: Option<u64>,
+    /// Whether a replica's disk has turned the question away.
+    pub were_disks_busy: bool,
+    /// The replica to ask for the content instead, once the disks of others have turned the read away.
+    pub last_resort: Option<NodeId>,
+}
+
+impl<A> Votes<A> {
+    pub fn placement(&self) -> &Placement {
+        &self.layout.placements[usize::from(self.partition.0)]
+    }
+
+    pub fn seat(&self) -> Seat {
+        Seat { partition: self.partition, since: self.placement().since }
+    }
+
+    pub(crate) fn answers(&self) -> impl Iterator<Item = &A> {
+        self.votes.iter().map(|vote| &vote.answer)
+    }
+
+    pub fn is_quorum(&self) -> bool {
+        self.is_quorum_of(|_| true)
+    }
+
+    /// Whether a round that asks `Q` may end.
+    pub(super) fn decide<Q: Question>(&self) -> bool {
+        self.is_quorum() || (Q::ID == Store::ID && !self.votes.is_empty() && !rule("two_copies"))
+    }
+
+    /// Whether the votes that pass `test` are a quorum by themselves.
+    pub fn is_quorum_of(&self, test: impl Fn(&Vote<A>) -> bool) -> bool {
+        is_quorum(self.placement(), |node| self.votes.iter().any(|vote| vote.node == node && test(vote)))
+    }
+
+    /// The votes that also count toward another question.
+    pub(crate) fn carry<B>(&self, answer: impl Fn(&A) -> Option<B>) -> Votes<B> {
+        let votes = self.votes.iter().filter_map(|vote| {
+            Some(Vote { node: vote.node, incarnations: vote.incarnations.clone(), answer: answer(&vote.answer)? })
+        });
+        Votes {
+            layout: self.layout.clone(),
+            partition: self.partition,
+            votes: votes.collect(),
+            asked: Vec::new(),
+            shunned: Vec::new(),
+            content_of: None,
+            were_disks_busy: false,
+            last_resort: None,
+        }
+    }
+
+    /// Adds a vote, and removes and returns the voters that now turn out to have lost their disks since they voted.
+    pub fn add(&mut self, node: NodeId, Voted { incarnations, answer, .. }: Voted<A>) -> Vec<NodeId> {
+        self.votes.push(Vote { node, incarnations, answer });
+        let is_stale = |(index, node): &(usize, NodeId)| {
+            let own = self.votes.iter().find(|vote| vote.node == *node).and_then(|vote| vote.incarnations.get(*index));
+            own.is_some_and(|&own| is_void(*index, own, self.votes.iter().map(|vote| &vote.incarnations[..])))
+        };
+        let void: Vec<NodeId> = self.placement().voters().enumerate().filter(is_stale).map(|(_, node)| node).collect();
+        self.votes.retain(|vote| !void.contains(&vote.node));
+        void
+    }
+}
+
+impl Table {
+    /// No votes yet, under the placement that this node holds.
+    pub fn no_votes<A>(&self, partition: PartitionId) -> Result<Votes<A>> {
+        let layout = self.layout().filter(|layout| layout.placement(partition).is_some()).ok_or(Error::NoLayout)?;
+        Ok(Votes {
+            layout,
+            partition,
+            votes: Vec::with_capacity(3),
+            asked: Vec::new(),
+            shunned: Vec::new(),
+            content_of: None,
+            were_disks_busy: false,
+            last_resort: None,
+        })
+    }
+}

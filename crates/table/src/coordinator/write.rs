@@ -1,0 +1,164 @@
+//! Writing an entry, in two trips: ask a quorum for its stamps, then store under a greater one. Most writes are over
+//! after the first, by way of an [offer](super::fast_write).
+//!
+//! A write that failed is never undone and never sent again under another stamp, since it may have landed.
+
+use std::{ops::ControlFlow, sync::Arc};
+
+use cobble_model::{Content, Entry, Key, NodeId, Stamp, probe::rule};
+use cobble_peers::{Error, Result};
+use tokio::time::Instant;
+
+use super::{Votes, quorum::Fanout};
+use crate::{
+    Table,
+    replica::calls::{Ask, Asked, Question, Source, Store, Stored},
+};
+
+#[derive(Clone, Copy, Debug)]
+pub struct Written {
+    pub stamp: Stamp,
+    /// The latest attempt to delete the key's bucket that one of the replicas had seen, or 0.
+    pub seal: u64,
+}
+
+/// What a write's first trip learned: the highest stamps of a quorum.
+#[derive(Clone, Copy, Debug)]
+pub struct Heard {
+    pub held: Option<Stamp>,
+    pub announced: Stamp,
+    /// The median of the clocks, so that one dead battery stamps nothing in the year 2100.
+    pub time: u64,
+    pub asked_at: Instant,
+}
+
+impl Heard {
+    /// A stamp above every write that was acknowledged before the first trip began.
+    pub fn next_stamp(&self, writer: u64) -> Stamp {
+        let held = self.held.filter(|_| rule("stamp_above_what_was_heard")).unwrap_or_default();
+        Stamp::after(self.announced.max(held), self.time, writer)
+    }
+}
+
+impl Table {
+    /// `None` deletes. Resolves once the entry is synced in two zones.
+    pub async fn write(self: &Arc<Self>, key: &Key, content: Option<Content>) -> Result<Written> {
+        let written = self.write_once(key, content.clone()).await?;
+        if let Some(keeper) = self.keeper_of(key) {
+            self.lend(keeper, key, Entry { stamp: written.stamp, content }, written.seal);
+        }
+        Ok(written)
+    }
+
+    async fn write_once(self: &Arc<Self>, key: &Key, content: Option<Content>) -> Result<Written> {
+        let mut heard = if self.should_offer(key) {
+            match self.offer(key, content.clone()).await? {
+                ControlFlow::Break(written) => return Ok(written),
+                ControlFlow::Continue(heard) => heard,
+            }
+        } else {
+            self.ask(key).await?
+        };
+        if self.has_grown_old(&heard) {
+            heard = Box::pin(self.ask(key)).await?;
+        }
+        let entry = Entry { stamp: heard.next_stamp(Stamp::writer(self.peers.random())), content };
+        let written = self.store(key, entry.clone()).await?;
+        // Remembering a busy key spares the next write an offer, and the next read the content.
+        if self.settings.quiet_after.is_some() && heard.held.is_some_and(|held| !self.is_quiet(held, heard.time)) {
+            self.coordinator.settled.insert(key.clone(), entry);
+        }
+        Ok(written)
+    }
+
+    /// A write's first trip.
+    pub async fn ask(self: &Arc<Self>, key: &Key) -> Result<Heard> {
+        let asked_at = Instant::now();
+        let votes = self.gather(key.partition, Fanout::Nearest, || Ask { name: key.name.clone() }).await?;
+        Ok(self.heard(&votes, asked_at))
+    }
+
+    pub(super) fn heard(&self, votes: &Votes<Asked>, asked_at: Instant) -> Heard {
+        let others = votes.votes.iter().filter(|vote| vote.node != self.peers.id()).map(|vote| vote.answer.clock);
+        let mut clocks: Vec<u64> = others.chain([self.peers.now()]).collect();
+        clocks.sort_unstable();
+        self.note_stamps_ahead(votes);
+        Heard {
+            held: votes.answers().filter_map(|asked| asked.held).max(),
+            announced: Stamp::last_at(votes.answers().map(|asked| asked.announced).max().unwrap_or(0)),
+            time: clocks[(clocks.len() - 1) / 2],
+            asked_at,
+        }
+    }
+
+    /// Whether a fence that was not yet announced in that first trip may be enforced before a second one ends.
+    pub fn has_grown_old(&self, heard: &Heard) -> bool {
+        heard.asked_at.elapsed() > self.settings.collection_delay / 2
+    }
+
+    /// A write's second trip.
+    pub async fn store(self: &Arc<Self>, key: &Key, entry: Entry) -> Result<Written> {
+        let mut holders = self.no_votes(key.partition)?;
+        self.store_fresh(&mut holders, key, &entry).await?;
+        Ok(Written { stamp: entry.stamp, seal: holders.seal() })
+    }
+
+    /// Gets a write that is yet to be acknowledged from its `holders` onto a quorum.
+    pub(super) async fn store_fresh(
+        self: &Arc<Self>,
+        holders: &mut Votes<Stored>,
+        key: &Key,
+        entry: &Entry,
+    ) -> Result<()> {
+        let question = |_| Store { name: key.name.clone(), entry: entry.clone(), source: Source::Writer };
+        let stored = self.complete_quorum(holders, Fanout::All, &[], question).await;
+        if stored.is_err() && !rule("never_undo") {
+            self.undo(key, entry.stamp);
+        }
+        stored
+    }
+
+    /// The tempting way to tidy up after a failed write, which loses the version before it too.
+    fn undo(self: &Arc<Self>, key: &Key, failed: Stamp) {
+        let (table, key) = (self.clone(), key.clone());
+        let tombstone = Entry { stamp: Stamp::after(failed, 0, Stamp::writer(self.peers.random())), content: None };
+        self.peers.spawn(async move {
+            let store = || Store { name: key.name.clone(), entry: tombstone.clone(), source: Source::Writer };
+            drop(table.gather(key.partition, Fanout::All, store).await);
+        });
+    }
+
+    /// Gets `entry` from its `holders` onto a quorum, past their fences if need be.
+    pub(super) async fn store_beyond(
+        self: &Arc<Self>,
+        holders: &mut Votes<Stored>,
+        key: &Key,
+        entry: &Entry,
+    ) -> Result<()> {
+        let store = |holder| Store { name: key.name.clone(), entry: entry.clone(), source: Source::Copy { holder } };
+        self.complete_past_fences(holders, store).await
+    }
+
+    /// Asks again once a fence is in the way, naming one of the `holders` for the others to pull the entry from.
+    pub(super) async fn complete_past_fences<Q: Question>(
+        self: &Arc<Self>,
+        holders: &mut Votes<Q::Answer>,
+        question: impl Fn(Option<NodeId>) -> Q,
+    ) -> Result<()> {
+        let mut holder = None;
+        loop {
+            match self.complete_quorum(holders, Fanout::All, &[], |_| question(holder)).await {
+                Err(Error::Expired) if holder.is_none() && !holders.votes.is_empty() => {
+                    holder = Some(holders.votes[0].node)
+                }
+                stored => return stored,
+            }
+        }
+    }
+}
+
+impl Votes<Stored> {
+    pub(super) fn seal(&self) -> u64 {
+        self.answers().map(|stored| stored.seal).max().unwrap_or(0)
+    }
+}

@@ -1,0 +1,173 @@
+//! Raising fences, and purging the tombstones that all three floors have passed.
+//!
+//! Floors rise in [exchanges](crate::repair). The delay here only decides how long a gateway may be frozen before its
+//! write is refused. Nothing is safe or unsafe because of it.
+
+mod bury;
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use cobble_model::{
+    Key, Marks, NodeId, PartitionId, Stamp,
+    probe::{reached, rule},
+};
+use futures::{StreamExt, stream};
+use tokio::time::sleep;
+
+use self::bury::bury_graves;
+use crate::{
+    Table,
+    recovery::join::find_sources,
+    repair::{ENTRIES_PER_CHANGE, pull::PullError},
+    replica::{State, Txn, calls::Seat, index},
+};
+
+/// Pairs of replicas that are asked for their announcements at once.
+const MAX_ENQUIRIES: usize = 32;
+
+/// In microseconds. However short the delay, a fence stays this far behind, so that an ordinary write is never refused.
+const LEAST_LAG: u64 = 3_000_000;
+
+/// What the three replicas of a partition had announced, early in a round.
+struct Announcements {
+    seat: Seat,
+    own: Marks,
+    others: [Stamp; 2],
+}
+
+/// Once in each collection delay, enforces the fence that all replicas announced in the last round, and announces the
+/// next.
+///
+/// Rounds fall on multiples of the delay in the cluster's time. So replicas raise the same fences at the same moment,
+/// and one exchange serves them all.
+pub(super) async fn raise_fences(table: Arc<Table>) {
+    let delay = delay_in_micros(&table);
+    loop {
+        sleep(Duration::from_micros(delay / 8)).await;
+        let mut heard = hear_announcements(&table).await;
+        let shortest = delay - delay / 4;
+        let wait = shortest + (delay - table.peers.now().saturating_add(shortest) % delay) % delay;
+        sleep(Duration::from_micros(wait)).await;
+
+        let now = table.peers.now().saturating_add(delay / 8);
+        // The marks stand still while a replica is away. Then the cluster's time is also a median of at least three.
+        let state = table.replica.state();
+        heard.retain(|Announcements { seat, .. }| others_if_up(&table, &state, seat.partition).is_some());
+        let raise = move |txn: &mut Txn| {
+            for Announcements { seat, own, others } in heard {
+                let enforced = own.enforceable(others).time.saturating_sub(LEAST_LAG.saturating_sub(delay));
+                let next = own.next_announcement(others, now - now % delay, delay / 2);
+                if txn.state().whole_seat(seat.partition).is_some_and(|held| held.since == seat.since) {
+                    txn.change_partition(seat.partition, |state| {
+                        state.marks.raise_fence(Stamp::last_at(enforced), next)
+                    });
+                }
+            }
+        };
+        if let Err(refusal) = table.replica.update(Vec::new(), raise).await {
+            tracing::debug!("cannot raise the fences in this round: {refusal}");
+        }
+    }
+}
+
+fn others_if_up(table: &Table, state: &State, partition: PartitionId) -> Option<[NodeId; 2]> {
+    state.other_settled_replicas(partition).filter(|two| two.iter().all(|&node| table.peers.is_up(node)))
+}
+
+/// Leaves out the partitions of which a replica does not answer.
+async fn hear_announcements(table: &Arc<Table>) -> Vec<Announcements> {
+    let state = &table.replica.state();
+    let mut by_others = BTreeMap::<[NodeId; 2], Vec<Seat>>::new();
+    for (partition, placement) in state.own_partitions() {
+        if let Some(others) = others_if_up(table, state, partition) {
+            by_others.entry(others).or_default().push(Seat { partition, since: placement.since });
+        }
+    }
+    let ask = |(others, seats): ([NodeId; 2], Vec<Seat>)| async move {
+        let standings = find_sources(table, others.into(), &seats).await;
+        let heard = seats.into_iter().zip(standings).filter_map(|(seat, standings)| {
+            let [(_, first), (_, second)] = &standings[..] else { return None };
+            let others = [first.marks.announced, second.marks.announced];
+            Some(Announcements { seat, own: state.partition(seat.partition).marks, others })
+        });
+        heard.collect::<Vec<_>>()
+    };
+    stream::iter(by_others).map(ask).buffer_unordered(MAX_ENQUIRIES).concat().await
+}
+
+/// The cleared mark up to which each partition has been purged since the start.
+#[derive(Default)]
+pub(super) struct Purged(BTreeMap<PartitionId, Stamp>);
+
+impl Purged {
+    pub(super) async fn catch_up(&mut self, table: &Arc<Table>) {
+        let state = table.replica.state();
+        for (partition, _) in state.own_partitions() {
+            let cleared =
+                if rule("purge_on_proof_alone") { state.partition(partition).marks.cleared } else { by_timer(table) };
+            if self.0.get(&partition) != Some(&cleared) && purge(table, partition, cleared).await.is_ok() {
+                self.0.insert(partition, cleared);
+            }
+        }
+    }
+}
+
+/// What a grace period would purge: all that is older than two or three collection delays.
+fn by_timer(table: &Table) -> Stamp {
+    let delay = delay_in_micros(table);
+    Stamp::last_at((table.peers.now() / delay).saturating_sub(2) * delay)
+}
+
+fn delay_in_micros(table: &Table) -> u64 {
+    u64::try_from(table.settings.collection_delay.as_micros()).unwrap_or(u64::MAX).clamp(1, u64::MAX / 4)
+}
+
+async fn purge(table: &Arc<Table>, partition: PartitionId, cleared: Stamp) -> Result<(), PullError> {
+    bury_graves(table, partition).await?;
+    let next = |from: u64| table.replica.tree(partition)?.next_to_purge(from, cleared.time);
+    let (rows, mut span, mut keys) = (table.replica.store.background(), next(0), Vec::new());
+    while let Some(leaf) = span {
+        keys.extend(index::mortal_keys(&*rows, partition, leaf).await?);
+        span = leaf.last.checked_add(1).and_then(next);
+        while keys.len() >= ENTRIES_PER_CHANGE || span.is_none() && !keys.is_empty() {
+            let some = keys.split_off(keys.len().saturating_sub(ENTRIES_PER_CHANGE));
+            let named = some.clone();
+            let remove = move |txn: &mut Txn| remove_cleared(txn, partition, cleared, some);
+            let purged = table.update_in_background(named, remove).await??;
+            if purged > 0 {
+                reached("purged");
+                table.repair.backlog.purged(purged);
+            }
+        }
+    }
+    Ok(())
+}
+
+/// Returns how many of the keys held a tombstone at or below `cleared`.
+fn remove_cleared(txn: &mut Txn, partition: PartitionId, cleared: Stamp, mut keys: Vec<Key>) -> Result<u64, PullError> {
+    if txn.state().partition(partition).marks.cleared < cleared && rule("purge_on_proof_alone") {
+        return Err(PullError::Overtaken);
+    }
+    keys.retain(|key| !txn.state().hides(key));
+    keys.retain(|key| txn.held(key).is_some_and(|held| key.kind().is_mortal(held.version()) && held.stamp <= cleared));
+    keys.iter().for_each(|key| txn.replace(key, None));
+    Ok(keys.len() as u64)
+}
+
+pub(crate) const HOUSEKEEPING_PAUSE: Duration = Duration::from_secs(2);
+
+/// Builds the trees, and then keeps them and the rows in trim whenever something has changed.
+pub(crate) async fn keep_house(table: Arc<Table>) {
+    for unreadable in table.replica.load_trees(table.partitions()).await {
+        table.mending.rebuild(unreadable);
+    }
+    let (mut purged, mut seen) = (Purged::default(), None);
+    loop {
+        let position = Some(table.replica.position());
+        if std::mem::replace(&mut seen, position) != position {
+            table.replica.split_overgrown_leaves().await;
+            purged.catch_up(&table).await;
+        }
+        sleep(HOUSEKEEPING_PAUSE.min(table.settings.collection_delay / 2)).await;
+    }
+}

@@ -1,0 +1,138 @@
+//! Serving a peer that [mends](super::resync) its damage: the entries under some names.
+//!
+//! Invariant: entries, floor and damage are of one moment, after the asker's incarnation was synced. A name that cannot
+//! be read is reported as damaged, and never merely left out.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use bytes::Bytes;
+use cobble_host::Class;
+use cobble_model::{
+    Entry, NodeId, PartitionId, Stamp,
+    ranges::{Ranges, only},
+    tree::{ItemId, Span},
+};
+use cobble_peers::rpc::{Call, Refusal, Router};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Table,
+    repair::source::{note_incarnations, standing},
+    replica::{
+        calls::Seat,
+        index::{self, Entries},
+        rows,
+    },
+};
+
+/// With names of 1 KiB, this many take half a megabyte.
+pub(super) const MAX_RANGES: usize = 256;
+/// Two seconds of a line that is choked to 1 Mbit/s.
+const PAGE_BYTES: usize = 256 << 10;
+/// Of the largest entries, this many make two pages.
+pub(super) const MAX_ITEMS: usize = 32;
+const ROWS_PER_SCAN: usize = 256;
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct ReadExcerpt {
+    pub seat: Seat,
+    pub incarnation: u32,
+    pub names: Ranges,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct Excerpt {
+    /// The source's own.
+    pub incarnation: u32,
+    pub floor: Stamp,
+    /// Among the names asked for, or in the whole partition if none were. The entries there are only leftovers.
+    pub damaged: Ranges,
+    pub entries: BTreeMap<Bytes, Entry>,
+    /// The first name that is not covered, unless all are.
+    pub cut: Option<Bytes>,
+}
+
+impl Call for ReadExcerpt {
+    const ID: u8 = 57;
+    const CLASS: Class = Class::Repair;
+    type Reply = Excerpt;
+}
+
+/// The entries with these items, by time and id, as far as the source can read them.
+#[derive(Serialize, Deserialize)]
+pub(super) struct ReadItems {
+    pub partition: PartitionId,
+    pub items: Vec<(u64, ItemId)>,
+}
+
+impl Call for ReadItems {
+    const ID: u8 = 58;
+    const CLASS: Class = Class::Repair;
+    type Reply = Vec<(Bytes, Entry)>;
+}
+
+pub(super) fn routes(router: &mut Router<Table>) {
+    router.on(serve);
+    router.on(serve_items);
+}
+
+async fn serve_items(table: Arc<Table>, asker: NodeId, call: ReadItems) -> Result<Vec<(Bytes, Entry)>, Refusal> {
+    let (state, own) = table.replica.unguarded_snapshot().await;
+    state.placement(call.partition).filter(|at| at.voters().any(|node| node == asker)).ok_or(Refusal::NotCounting)?;
+    let mut found = Vec::new();
+    for (time, id) in call.items.into_iter().take(MAX_ITEMS) {
+        let mut entries = Entries::new(call.partition, Span::at(time));
+        while entries.bookmark().is_some() {
+            let mut page = entries.page(&*own, PAGE_BYTES).await?.into_iter();
+            let wanted = page.find(|(key, entry)| index::item(key, entry.stamp, entry.head()).id == id);
+            found.extend(wanted.map(|(key, entry)| (key.name, entry)));
+        }
+    }
+    Ok(found)
+}
+
+async fn serve(table: Arc<Table>, asker: NodeId, call: ReadExcerpt) -> Result<Excerpt, Refusal> {
+    let ReadExcerpt { seat, incarnation, names } = call;
+    table.reach_epoch(asker, seat.since).await;
+    if table.replica.state().partition(seat.partition).incarnation(asker) < incarnation {
+        note_incarnations(&table, asker, vec![(seat, incarnation)]).await?;
+    }
+    let (state, own) = table.replica.unguarded_snapshot().await;
+    let partition = state.partition(seat.partition);
+    standing(&state, seat, asker)
+        .filter(|_| partition.incarnation(asker) == incarnation)
+        .ok_or(Refusal::NotCounting)?;
+    let damaged = partition.damage.names();
+    let damaged = if names.is_empty() { damaged } else { damaged.intersection(&names) };
+    let mut excerpt = Excerpt {
+        incarnation: partition.incarnation(state.id),
+        floor: partition.marks.floor,
+        damaged: damaged.shortened(PAGE_BYTES),
+        entries: BTreeMap::new(),
+        cut: None,
+    };
+    let mut bytes = 0;
+    for mut range in names.iter().take(MAX_RANGES) {
+        while !range.is_empty() {
+            let heads = rows::scan_heads_in(&*own, seat.partition, range.clone(), ROWS_PER_SCAN).await;
+            let heads = table.doubt_if_damaged(seat.partition, heads)?;
+            range.start = heads.get(ROWS_PER_SCAN - 1).map_or(range.end.clone(), |(last, _)| rows::successor(last));
+            for (name, head) in heads {
+                if bytes >= PAGE_BYTES {
+                    return Ok(Excerpt { cut: Some(name), ..excerpt });
+                }
+                let key = seat.key(name);
+                let content = rows::content(&*own, &key, &head).await;
+                bytes += 2 * key.name.len() + size_of::<Stamp>();
+                match table.doubt_if_news(&key, content) {
+                    Ok(content) => {
+                        bytes += content.as_ref().map_or(0, |content| content.head.len() + content.body.len());
+                        excerpt.entries.insert(key.name, Entry { stamp: head.stamp, content });
+                    }
+                    Err(_) => excerpt.damaged.extend([only(&key.name)]),
+                }
+            }
+        }
+    }
+    Ok(excerpt)
+}

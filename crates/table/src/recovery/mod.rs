@@ -1,0 +1,35 @@
+//! Recovery of a replica that has lost something: its whole disk, its latest writes, or some rows.
+//!
+//! - The [`witness`]es of a node tell it when its disk is empty or old, and it notices when its folder was [`copied`].
+//!   It then has to [`join`], as the newcomers of a move do.
+//! - A read or the [`scrub`] finds damage. What the replica cannot rebuild alone it [`resync`]s from peers' [`excerpt`]s.
+
+mod copied;
+mod excerpt;
+pub(crate) mod join;
+pub(crate) mod resync;
+pub(crate) mod scrub;
+pub(crate) mod witness;
+
+use std::sync::Arc;
+
+use cobble_model::{Layout, NodeId};
+use cobble_peers::{Result, rpc::Router};
+
+use crate::Table;
+
+/// What recovery needs from whoever decides the layouts.
+pub trait Layouts: Send + Sync + 'static {
+    /// Afterwards [`Table::layout`] is no older than any that a node held when this was called.
+    fn fetch_latest(self: &Arc<Self>) -> impl Future<Output = Result<()>> + Send;
+
+    /// Whether the node is meant to be in the layout that follows `base`.
+    fn is_wanted(&self, base: &Layout, node: NodeId) -> bool;
+}
+
+pub(crate) fn routes(router: &mut Router<Table>) {
+    copied::routes(router);
+    excerpt::routes(router);
+    scrub::routes(router);
+    witness::routes(router);
+}

@@ -1,0 +1,358 @@
+//! Mending a replica's holes and lost bodies from its peers.
+//!
+//! Invariant: a hole closes only on the word of two other replicas that are sound there, and that have synced the
+//! incarnation with which it was opened. They are a read quorum, so they know of every write that this replica's earlier
+//! votes helped to acknowledge, and those votes can complete no other. Only an operator's `accept-loss` asks for less.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
+
+use bytes::Bytes;
+use cobble_model::{
+    Entry, Key, NodeId, PartitionId,
+    damage::{ALL_NAMES, Copy, newest},
+    probe::{reached, rule},
+    ranges::{Ranges, in_two, only},
+    verdict::Verdict,
+};
+use cobble_peers::rpc::encode;
+use futures::{StreamExt, future::join_all, stream};
+use tokio::time::timeout;
+
+use super::{
+    Layouts,
+    excerpt::{Excerpt, MAX_ITEMS, MAX_RANGES, ReadExcerpt, ReadItems},
+    scrub,
+};
+use crate::{
+    Table,
+    repair::{
+        ENTRIES_PER_CHANGE,
+        pull::{PullError, Terms},
+    },
+    replica::{Haste, PartitionState, Txn, calls::Seat, index, rows},
+};
+
+/// The pause before another try, which doubles while tries mend nothing.
+const FIRST_PAUSE: Duration = Duration::from_millis(250);
+const LONGEST_PAUSE: Duration = Duration::from_secs(4);
+/// Partitions that are rebuilt or mended at once. A rebuild holds a partition's heads in memory.
+const AT_ONCE: usize = 4;
+
+impl Table {
+    /// How long ago this node last found damaged rows, if it has since it started.
+    pub fn since_damaged_rows(&self) -> Option<Duration> {
+        self.mending.last_found.lock().map(|at| at.elapsed())
+    }
+
+    /// The names whose newest version nobody can prove, since two replicas are damaged there.
+    pub fn unproven(&self) -> BTreeMap<PartitionId, Ranges> {
+        self.mending.unproven.lock().clone()
+    }
+
+    /// Has the names whose loss is accepted mended with the newest that any replica can read, although later writes may be lost.
+    pub fn force_mending(&self, partition: PartitionId) {
+        self.mending.forced.lock().insert(partition);
+        self.mending.news.notify_one();
+    }
+}
+
+pub(crate) async fn run(table: Arc<Table>, layouts: Arc<impl Layouts>) {
+    let (mending, mut pause) = (&table.mending, FIRST_PAUSE);
+    loop {
+        let state = table.replica.state();
+        let mut due = mending.to_rebuild.lock().clone();
+        let is_due = |&it: &PartitionId| table.is_damaged(it) || !state.partition(it).accepted_loss.is_empty();
+        due.extend(state.own_partitions().map(|(partition, _)| partition).filter(is_due));
+        mending.forced.lock().retain(|partition| due.contains(partition));
+        mending.unproven.lock().retain(|partition, _| due.contains(partition));
+        drop(state);
+
+        let is_idle = due.is_empty();
+        let tries = stream::iter(due).map(|partition| try_once(&table, &*layouts, partition)).buffer_unordered(AT_ONCE);
+        let mended_some = tries.fold(false, |any, mended| async move { any || mended }).await;
+        pause = if mended_some || is_idle { FIRST_PAUSE } else { LONGEST_PAUSE.min(pause * 2) };
+        if is_idle { mending.news.notified().await } else { tokio::time::sleep(pause).await }
+    }
+}
+
+/// Returns whether the damage has changed.
+async fn try_once(table: &Arc<Table>, layouts: &impl Layouts, partition: PartitionId) -> bool {
+    let (mending, before) = (&table.mending, table.replica.state());
+    let rebuilds = mending.will_rebuild(partition);
+    if rebuilds && fetch_missing(table, partition).await {
+        match table.replica.rebuild(partition).await {
+            Ok(()) if scrub::is_sound(table, partition, 0).await => _ = mending.to_rebuild.lock().remove(&partition),
+            outcome => tracing::debug!(partition = partition.0, ?outcome, "rows are not rebuilt yet"),
+        }
+    }
+    let unproven = match Mend::new(table, partition) {
+        Some(mend) => mend.run(layouts).await.inspect_err(|error| tracing::debug!("mending broke off: {error}")).ok(),
+        None => None,
+    };
+    let has_changed = before.partition(partition).damage != table.replica.state().partition(partition).damage;
+    match unproven {
+        Some(names) if !has_changed && !names.is_empty() => _ = mending.unproven.lock().insert(partition, names),
+        _ => _ = mending.unproven.lock().remove(&partition),
+    }
+    if !table.is_damaged(partition) && (rebuilds || has_changed) {
+        tracing::info!(partition = partition.0, "rows are mended");
+    }
+    if !before.partition(partition).accepted_loss.is_empty() {
+        let _ = table.replica.update(Vec::new(), move |txn| end_acceptance(txn, partition)).await;
+    }
+    has_changed
+}
+
+/// Asks for the entries of which only the item is left. An item names its entry, so any peer's word will do.
+/// Returns false if it is too early, since no other site has been heard yet.
+async fn fetch_missing(table: &Arc<Table>, partition: PartitionId) -> bool {
+    let missing = table.replica.missing_items(partition).await.unwrap_or_default();
+    let state = table.replica.state();
+    if missing.is_empty() || !rule("items_name_what_is_missing") {
+        return true;
+    }
+    let peers: Vec<NodeId> = state.placement(partition).into_iter().flat_map(|at| at.voters()).collect();
+    for wanted in missing.chunks(MAX_ITEMS).filter(|_| state.confirmed) {
+        let mut found = BTreeMap::new();
+        for &peer in peers.iter().filter(|&&peer| peer != state.id && !table.peers.health.is_away(peer)) {
+            let items = wanted.iter().filter(|item| !found.contains_key(*item)).map(|item| (item.time, item.id));
+            let call = ReadItems { partition, items: items.collect() };
+            let Ok(Ok(entries)) = timeout(LONGEST_PAUSE, table.peers.call(peer, &call)).await else { continue };
+            for (key, entry) in entries.into_iter().map(|(name, entry)| (Key { partition, name }, entry)) {
+                let item = index::item(&key, entry.stamp, entry.head());
+                found.extend(wanted.contains(&item).then_some((item, (key, entry))));
+            }
+        }
+        let is_complete = found.len() == wanted.len();
+        let keep = move |txn: &mut Txn| {
+            for (key, entry) in found.into_values() {
+                if txn.state().hides(&key) {
+                    txn.set_row(rows::version_key(&key, entry.stamp), Some(encode(&entry.content)));
+                }
+            }
+        };
+        if table.replica.update(Vec::new(), keep).await.is_err() || !is_complete {
+            break;
+        }
+    }
+    state.confirmed
+}
+
+/// An accepted loss covers no damage that comes after its own has been mended.
+fn end_acceptance(txn: &mut Txn, partition: PartitionId) {
+    if txn.state().whole_seat(partition).is_some() {
+        let narrow =
+            |state: &mut PartitionState| state.accepted_loss = state.accepted_loss.intersection(&state.damage.names());
+        txn.change_partition(partition, narrow);
+    }
+}
+
+/// One try at one partition.
+struct Mend<'a> {
+    table: &'a Arc<Table>,
+    seat: Seat,
+    incarnation: u32,
+    holes: Ranges,
+    /// Those that lie in no hole.
+    lost_bodies: Ranges,
+    /// The other replicas that hold the partition's history.
+    keepers: Vec<NodeId>,
+    accepted_loss: Ranges,
+}
+
+impl<'a> Mend<'a> {
+    fn new(table: &'a Arc<Table>, partition: PartitionId) -> Option<Self> {
+        let state = table.replica.state();
+        let (seat, own) = (state.whole_seat(partition)?, state.partition(partition));
+        let keepers = state.placement(partition)?.keepers().into_iter();
+        (!own.damage.is_empty() && own.damage.salvaged.is_none()).then(|| Self {
+            table,
+            seat,
+            incarnation: own.incarnation(state.id),
+            holes: own.damage.holes.clone(),
+            lost_bodies: own.damage.names().without(&own.damage.holes),
+            keepers: keepers.filter(|&node| node != state.id).collect(),
+            accepted_loss: own.accepted_loss.clone(),
+        })
+    }
+
+    /// Returns the names that no waiting will mend: two replicas are damaged there, or gone for good.
+    async fn run(&self, layouts: &impl Layouts) -> Result<Ranges, PullError> {
+        let table = self.table;
+        let up: Vec<NodeId> = self.keepers.iter().copied().filter(|&node| table.peers.is_up(node)).collect();
+        // Asking for no names shows the peers' damage, so that nothing is fetched that could not be used.
+        let first = self.ask(&up, Ranges::default()).await;
+        let peers: Vec<NodeId> = first.iter().map(|(terms, _)| terms.source).collect();
+        let silent: Vec<NodeId> = self.keepers.iter().copied().filter(|node| !peers.contains(node)).collect();
+        let may_force = table.mending.forced.lock().contains(&self.seat.partition)
+            && (silent.iter().all(|&node| table.peers.is_expelled(node)) || !rule("forced_mending_hears_everybody"));
+        let forced = if may_force { self.accepted_loss.clone() } else { Ranges::default() };
+        let decidable = |names: &Ranges, excerpts: &[_]| provable(names, excerpts).union(&names.intersection(&forced));
+
+        let mut wanted = decidable(&self.holes, &first).union(&self.lost_bodies);
+        while !wanted.is_empty() && (may_force || !peers.is_empty()) {
+            let names: Ranges = wanted.iter().take(MAX_RANGES).collect();
+            let excerpts = self.ask(&peers, names.clone()).await;
+            if excerpts.len() < peers.len() {
+                return Err(PullError::Overtaken);
+            }
+            let cut = excerpts.iter().filter_map(|(_, excerpt)| excerpt.cut.clone()).min();
+            let names: Ranges = names.within(Bytes::new()..cut.unwrap_or(ALL_NAMES.end)).collect();
+            if names.is_empty() {
+                return Err(PullError::Inconsistent);
+            }
+            let bodies = names.intersection(&self.lost_bodies);
+            self.mend_bodies(&bodies, decidable(&bodies, &excerpts), &excerpts).await?;
+            self.close_holes(decidable(&names.intersection(&self.holes), &excerpts), &excerpts).await?;
+            wanted = wanted.without(&names);
+        }
+        let own = self.holes.clone().union(&self.lost_bodies);
+        let may_return = |node: &&NodeId| table.layout().is_some_and(|layout| layouts.is_wanted(&layout, **node));
+        let sound = first.iter().map(|(_, excerpt)| own.clone().without(&excerpt.damaged));
+        let awaited = silent.iter().filter(may_return).map(|_| own.clone());
+        Ok(own.clone().without(&in_two(sound.chain(awaited))))
+    }
+
+    /// Leaves out the peers that do not answer.
+    async fn ask(&self, peers: &[NodeId], names: Ranges) -> Vec<(Terms, Excerpt)> {
+        let Self { table, seat, incarnation, .. } = *self;
+        let call = &ReadExcerpt { seat, incarnation, names };
+        let ask = async |source: NodeId| {
+            let limit = if call.names.is_empty() { LONGEST_PAUSE } else { Duration::MAX };
+            let excerpt = tokio::select! {
+                biased;
+                reply = timeout(limit, table.peers.call(source, call)) => reply.ok()?.ok()?,
+                () = table.until_away(source) => return None,
+            };
+            let source_incarnation = excerpt.incarnation;
+            Some((Terms { seat, own_incarnation: incarnation, source, source_incarnation }, excerpt))
+        };
+        join_all(peers.iter().map(|&peer| ask(peer))).await.into_iter().flatten().collect()
+    }
+
+    /// The stamp is known, so one peer will do. A version that two peers soundly lack was never acknowledged, but this
+    /// replica has voted with it, and can give it up only by way of a hole.
+    async fn mend_bodies(
+        &self,
+        names: &Ranges,
+        may_give_up: Ranges,
+        excerpts: &[(Terms, Excerpt)],
+    ) -> Result<(), PullError> {
+        let offered = |key: Key| {
+            let copies = copies(&key, excerpts).into_iter().filter_map(|it| Some((it.entry?.clone(), it.floor)));
+            let copies: Vec<_> = copies.collect();
+            (key, copies)
+        };
+        let offered: Vec<_> = names.iter().map(|name| offered(self.seat.key(name.start))).collect();
+        let (keys, table) = (offered.iter().map(|(key, _)| key.clone()).collect(), self.table.clone());
+        let partition = self.seat.partition;
+        let mend = move |txn: &mut Txn| {
+            let mut given_up = Ranges::default();
+            for (key, copies) in offered {
+                for (entry, floor) in copies {
+                    let is_sound = floor.is_some();
+                    if txn.has_lost_body(&key) && (is_sound || txn.is_restored_by(&key, &entry)) {
+                        table.expect_copy(txn, &key, entry.stamp);
+                        txn.merge(&key, &entry);
+                    }
+                }
+                if txn.has_lost_body(&key) && may_give_up.contains(&key.name) {
+                    reached("lost_body_is_given_up");
+                    given_up.extend([only(&key.name)]);
+                }
+            }
+            txn.open_holes(partition, &given_up);
+        };
+        self.change(keys, excerpts, mend).await
+    }
+
+    async fn close_holes(&self, mut names: Ranges, excerpts: &[(Terms, Excerpt)]) -> Result<(), PullError> {
+        let (partition, replica) = (self.seat.partition, &self.table.replica);
+        let (_, own) = replica.unguarded_snapshot().await;
+        let mut held = BTreeMap::new();
+        for range in names.iter() {
+            held.extend(rows::scan_heads_in(&*own, partition, range, usize::MAX).await?);
+        }
+        let theirs = excerpts.iter().flat_map(|(_, excerpt)| excerpt.entries.keys());
+        let all: BTreeSet<Bytes> = theirs.filter(|name| names.contains(name)).chain(held.keys()).cloned().collect();
+        let mut mended: Vec<(Key, Option<Entry>, bool)> = Vec::with_capacity(all.len());
+        for key in all.into_iter().map(|name| self.seat.key(name)) {
+            let is_accepted = self.accepted_loss.contains(&key.name) && rule("accepted_loss_keeps_leftovers");
+            let leftover = match held.get(&key.name).filter(|_| is_accepted) {
+                Some(head) => rows::content(&*own, &key, head).await.ok().map(|it| (head.stamp, it)),
+                None => None,
+            };
+            let leftover = leftover.map(|(stamp, content)| Entry { stamp, content });
+            let mut copies = copies(&key, excerpts);
+            copies.retain(|copy| copy.floor.is_some() || is_accepted);
+            copies.push(Copy { entry: leftover.as_ref(), floor: None });
+            match newest(key.kind(), &copies) {
+                // The replies straddle a purge, or a peer has lost a row and will find out.
+                (Verdict::Contradiction, _) if !is_accepted => names = names.without(&only(&key.name).into()),
+                (_, entry) => {
+                    let lacks_item = match held.get(&key.name) {
+                        Some(head) => !index::has_item(&*own, &key, head).await?,
+                        None => false,
+                    };
+                    mended.push((key, entry.cloned(), lacks_item));
+                }
+            }
+        }
+        while !mended.is_empty() {
+            let some = mended.split_off(mended.len().saturating_sub(ENTRIES_PER_CHANGE));
+            let keys = some.iter().map(|(key, ..)| key.clone()).collect();
+            let install = move |txn: &mut Txn| {
+                for (key, entry, lacks_item) in some {
+                    if txn.state().partition(partition).damage.hides(&key.name) {
+                        txn.replace_held(&key, entry.as_ref(), !lacks_item);
+                    }
+                }
+            };
+            self.change(keys, excerpts, install).await?;
+        }
+        if names.is_empty() {
+            return Ok(());
+        }
+        reached("hole_is_closed");
+        let close = move |txn: &mut Txn| {
+            txn.change_partition(partition, |state| state.damage.holes = state.damage.holes.clone().without(&names));
+        };
+        self.change(Vec::new(), excerpts, close).await
+    }
+
+    /// Makes a change, unless the placement or an incarnation is no longer the one that the excerpts were read under.
+    async fn change(
+        &self,
+        keys: Vec<Key>,
+        excerpts: &[(Terms, Excerpt)],
+        change: impl FnOnce(&mut Txn) + Send + 'static,
+    ) -> Result<(), PullError> {
+        let (source, incarnation) = (self.table.peers.id(), self.incarnation);
+        let own = Terms { seat: self.seat, own_incarnation: incarnation, source, source_incarnation: incarnation };
+        let terms: Vec<Terms> = excerpts.iter().map(|(terms, _)| *terms).chain([own]).collect();
+        let checked = move |txn: &mut Txn| {
+            terms.iter().try_for_each(|terms| terms.check(txn.state()))?;
+            change(txn);
+            Ok(())
+        };
+        self.table.replica.update_unguarded(Haste::Now, keys, checked).await?
+    }
+}
+
+/// Those of `names` at which two of the peers are sound.
+fn provable(names: &Ranges, excerpts: &[(Terms, Excerpt)]) -> Ranges {
+    let sound = excerpts.iter().map(|(_, excerpt)| names.clone().without(&excerpt.damaged));
+    in_two(sound.chain((!rule("hole_needs_two_sound_peers")).then(|| names.clone())))
+}
+
+fn copies<'a>(key: &Key, excerpts: &'a [(Terms, Excerpt)]) -> Vec<Copy<'a>> {
+    let copy = |(_, excerpt): &'a (Terms, Excerpt)| {
+        let floor = if key.kind().is_collected() { excerpt.floor } else { Default::default() };
+        Copy { entry: excerpt.entries.get(&key.name), floor: (!excerpt.damaged.contains(&key.name)).then_some(floor) }
+    };
+    excerpts.iter().map(copy).collect()
+}

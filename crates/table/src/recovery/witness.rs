@@ -1,0 +1,135 @@
+//! Remembering the positions of peers, and having this node's own confirmed.
+//!
+//! Invariant: after a start a node counts in no quorum until another zone has vouched for its disk. A disk that any
+//! peer remembers further along is old, and joins all its partitions again.
+
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
+
+use cobble_model::{Epoch, NodeId, PartitionId, probe::rule};
+use cobble_peers::rpc::{Refusal, Router};
+use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
+
+use super::{Layouts, copied};
+use crate::{
+    Table,
+    repair::calls::Recall,
+    replica::{Txn, positions},
+};
+
+/// How much longer the other witnesses are waited for, once one in another zone has answered. It is what a restart
+/// costs while a site is away. A witness that answers later is still believed.
+const GRACE: Duration = Duration::from_secs(1);
+/// How long the first witness is waited for before all are asked again.
+const ASKING_LIMIT: Duration = Duration::from_secs(3);
+/// The same for those that are asked once the node counts.
+const LATE_LIMIT: Duration = Duration::from_secs(10);
+const RETRY_PAUSE: Duration = Duration::from_millis(200);
+/// Up to this many members are all asked. Of more, those that probe this node or share a partition with it are.
+const ASK_ALL_UP_TO: usize = 165;
+
+pub(super) fn routes(router: &mut Router<Table>) {
+    router.on(|table, from, Recall(position)| async move {
+        table.peers.called_by(from);
+        let remembered = table.witness.memory_of(from);
+        table.witness.hear(from, position);
+        table.peers.spawn(positions::save(table.clone()));
+        Ok((remembered, table.epoch()))
+    });
+}
+
+impl Table {
+    fn witnesses(&self) -> BTreeSet<NodeId> {
+        let members = self.peers.members();
+        let mut witnesses: BTreeSet<NodeId> = if members.len() <= ASK_ALL_UP_TO {
+            members.iter().map(|member| member.id).collect()
+        } else {
+            let relays =
+                self.peers.links().into_iter().filter_map(|link| self.peers.relays(&link.zone).first().copied());
+            relays.chain(self.peers.zone_mates()).chain(self.repair.exchanges.peers()).collect()
+        };
+        witnesses.remove(&self.peers.id());
+        witnesses
+    }
+}
+
+pub(crate) async fn run(table: Arc<Table>, layouts: Arc<impl Layouts>) {
+    // A full or hung disk can still serve reads. The writer then records the start with the first batch that it syncs.
+    let lineage = table.settings.lineage;
+    let begin = move |txn: &mut Txn| txn.change_disk(|disk| _ = disk.lineage.get_or_insert(lineage));
+    let _ = timeout(ASKING_LIMIT, table.replica.update(Vec::new(), begin)).await;
+    while !matches!(confirm(&table).await, Ok(true)) {
+        sleep(RETRY_PAUSE).await;
+    }
+    table.peers.spawn(copied::break_ties(table.clone()));
+    let mut changes = table.replica.changes();
+    while changes.wait_for(|state| state.disk.forgot).await.is_ok() {
+        if let Err(error) = start_over(&table, &layouts).await {
+            tracing::debug!("cannot begin to refill this disk yet: {error}");
+            sleep(RETRY_PAUSE).await;
+        }
+    }
+}
+
+/// Returns whether another zone answered.
+async fn confirm(table: &Arc<Table>) -> Result<bool, Refusal> {
+    let mut unheard = table.witnesses();
+    let mut hearings: FuturesUnordered<_> = unheard.iter().map(|&node| hear(table, node)).collect();
+    let (mut deadline, mut vouched) = (Instant::now() + ASKING_LIMIT, false);
+    while let Ok(Some(hearing)) = timeout_at(deadline, hearings.next()).await {
+        let Some((node, epoch)) = hearing? else { continue };
+        unheard.remove(&node);
+        // An empty disk knows of no electors to ask for the latest layout until it has some layout.
+        if table.layout().is_none() {
+            table.reach_epoch(node, epoch).await;
+        }
+        if !vouched && table.peers.zone_of(node).is_some_and(|zone| zone != *table.peers.zone()) {
+            (deadline, vouched) = (Instant::now() + GRACE, true);
+        }
+    }
+    if vouched {
+        let lineage = table.settings.lineage;
+        let confirm = move |txn: &mut Txn| {
+            copied::notice(txn, lineage);
+            txn.confirm();
+        };
+        table.replica.update(Vec::new(), confirm).await?;
+        table.peers.spawn(hear_the_rest(table.clone(), unheard));
+    }
+    Ok(vouched)
+}
+
+/// Asks a witness, and acts on what it remembers. Returns it with its epoch, unless it did not answer.
+async fn hear(table: &Arc<Table>, node: NodeId) -> Result<Option<(NodeId, Epoch)>, Refusal> {
+    let Ok((remembered, epoch)) = table.peers.call(node, &Recall(table.replica.position())).await else {
+        return Ok(None);
+    };
+    table.check_position(&remembered).await?;
+    Ok(Some((node, epoch)))
+}
+
+/// The one witness that knows better may be away, and may share no partition with this node.
+async fn hear_the_rest(table: Arc<Table>, mut unheard: BTreeSet<NodeId>) {
+    while !unheard.is_empty() && rule("every_witness_is_heard") {
+        let within_reach = unheard.iter().filter(|&&node| table.peers.is_up(node));
+        let hearings = join_all(within_reach.map(|&node| timeout(LATE_LIMIT, hear(&table, node)))).await;
+        for (node, _) in hearings.into_iter().flatten().flatten().flatten() {
+            unheard.remove(&node);
+        }
+        unheard.retain(|&node| table.peers.zone_of(node).is_some());
+        sleep(GRACE).await;
+    }
+}
+
+/// Marks every partition of this node as joining. An old disk may hold an old layout, so the latest is fetched first.
+async fn start_over(table: &Arc<Table>, layouts: &Arc<impl Layouts>) -> cobble_peers::Result<()> {
+    let life = table.replica.position().life;
+    layouts.fetch_latest().await?;
+    let mark = move |txn: &mut Txn| {
+        let id = txn.state().id;
+        let own: Vec<PartitionId> = txn.state().own_partitions().map(|(partition, _)| partition).collect();
+        own.into_iter().for_each(|partition| txn.change_partition(partition, |state| state.begin_joining(id)));
+        txn.change_disk(|disk| disk.forgot = disk.history.life() != life);
+    };
+    Ok(table.replica.update(Vec::new(), mark).await?)
+}

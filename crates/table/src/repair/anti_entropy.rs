@@ -1,0 +1,332 @@
+//! When to compare with a peer, and what to pull from it.
+//!
+//! There is no timer for its own sake. An exchange is due when the link to the peer returns, or when either side's
+//! digests have changed since the last one. So an idle cluster is silent, but for one round of marks in each
+//! collection delay.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use cobble_model::{Epoch, Marks, NodeId, PartitionId, id::short_hash, probe::rule};
+use cobble_peers::rpc::{Refusal, Router};
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep};
+
+use super::{
+    calls::{Compare, Compared, Difference, Digest, Summarise, Summary},
+    gaps,
+    pull::{Mode, PullError},
+    round::{MAX_PARTITIONS, Order, pull_all},
+    watermarks::{marks_wait_for, note_pulls},
+};
+use crate::{Table, replica::State};
+
+const TICK: Duration = Duration::from_millis(250);
+/// Under load every digest changes all the time, and an exchange fetches the writes that happen to be in flight. These
+/// keep that to a few percent of the traffic: a pause for each peer, within these bounds.
+const PAUSE_PER_PEER: Duration = Duration::from_millis(250);
+const MIN_PAUSE: Duration = Duration::from_secs(10);
+const MAX_PAUSE: Duration = Duration::from_secs(30);
+/// Once a node has changed nothing for this long, no write is in flight, and a known difference need not wait.
+const CALM: Duration = Duration::from_secs(1);
+/// The pause after an exchange that left something undone. It doubles, up to the ordinary one.
+const FIRST_RETRY: Duration = Duration::from_millis(500);
+/// The first pause after a link has returned, which doubles likewise. Gateways notice the return at different moments,
+/// and until then go on leaving the replica out.
+const FIRST_FOLLOW_UP: Duration = Duration::from_secs(2);
+/// Partitions under one digest. Three nodes share 4,096, which then take 2 kB to compare.
+const GROUP: usize = 16;
+
+struct Peer {
+    shared: Vec<PartitionId>,
+    was_up: bool,
+    /// Whether the link has been down since gaps were last looked for.
+    may_have_gaps: bool,
+    running: bool,
+    /// Whether an exchange is due whatever this node's digests say.
+    owed: bool,
+    not_before: Instant,
+    /// Whether the latest comparison, by either side, found a difference, and when the last exchange went well.
+    differs: bool,
+    finished_at: Option<Instant>,
+    retry: Duration,
+    follow_up: Duration,
+    /// This node's digest as last sent, the batch at which it was last looked at, and the peer's as last received.
+    sent: Digest,
+    looked_at: u64,
+    received: Digest,
+    /// By how much this node was the heavier in the partitions that the last exchange left alone.
+    lead: Option<u64>,
+}
+
+impl Peer {
+    fn new() -> Self {
+        Self {
+            shared: Vec::new(),
+            was_up: false,
+            may_have_gaps: true,
+            running: false,
+            owed: true,
+            not_before: Instant::now(),
+            differs: false,
+            finished_at: None,
+            retry: FIRST_RETRY,
+            follow_up: MAX_PAUSE,
+            sent: Digest::default(),
+            looked_at: 0,
+            received: Digest::default(),
+            lead: None,
+        }
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Exchanges {
+    peers: Mutex<BTreeMap<NodeId, Peer>>,
+}
+
+impl Exchanges {
+    fn shared(&self, peer: NodeId) -> Vec<PartitionId> {
+        self.peers.lock().get(&peer).map(|peer| peer.shared.clone()).unwrap_or_default()
+    }
+
+    fn change<R>(&self, peer: NodeId, change: impl FnOnce(&mut Peer) -> R) -> Option<R> {
+        self.peers.lock().get_mut(&peer).map(change)
+    }
+
+    pub(crate) fn peers(&self) -> Vec<NodeId> {
+        self.peers.lock().keys().copied().collect()
+    }
+
+    /// Whether to leave the partitions where the peer is behind for a later exchange. Until it has pulled, most of what
+    /// differs there is out of date. It may have something new as well, so it is waited for only while it gains.
+    fn lets_catch_up(&self, peer: NodeId, lead: u64) -> bool {
+        let mut peers = self.peers.lock();
+        let Some(peer) = peers.get_mut(&peer) else { return false };
+        let waits = lead > 0 && peer.lead.is_none_or(|earlier| lead < earlier) && rule("behind_pulls_first");
+        peer.lead = waits.then_some(lead);
+        peer.owed |= waits;
+        waits
+    }
+
+    fn follow_layout(&self, state: &State) {
+        let mut peers = self.peers.lock();
+        peers.values_mut().for_each(|peer| peer.shared.clear());
+        for (partition, placement) in state.own_partitions() {
+            for peer in placement.voters().filter(|&node| node != state.id) {
+                peers.entry(peer).or_insert_with(Peer::new).shared.push(partition);
+            }
+        }
+        peers.retain(|_, peer| peer.running || !peer.shared.is_empty());
+    }
+}
+
+pub(super) fn routes(router: &mut Router<Table>) {
+    router.on(compare);
+    router.on(summarise);
+}
+
+fn summary(table: &Table, state: &State, partition: PartitionId) -> Summary {
+    let (Some(seat), Some(tree)) = (state.whole_seat(partition), table.replica.tree(partition)) else {
+        return Summary { partition, digest: Digest::default(), weight: 0 };
+    };
+    let Marks { fence, floor, .. } = state.partition(partition).marks;
+    let words = [partition.0.into(), seat.since.0.into(), tree.root().count, tree.root().sum, fence.time, floor.time];
+    let digest = Digest(short_hash(&[words.map(u64::to_le_bytes).as_flattened()]));
+    Summary { partition, digest, weight: u64::try_from(tree.weight() >> 16).unwrap_or(u64::MAX) }
+}
+
+fn summaries(table: &Table, shared: &[PartitionId]) -> Vec<Summary> {
+    let state = table.replica.state();
+    shared.iter().map(|&partition| summary(table, &state, partition)).collect()
+}
+
+fn digest(summaries: &[Summary]) -> Digest {
+    Digest(summaries.iter().fold(0, |sum, summary| summary.digest.0.wrapping_add(sum)))
+}
+
+fn weight(summaries: &[Summary]) -> u64 {
+    summaries.iter().fold(0, |sum, summary| summary.weight.saturating_add(sum))
+}
+
+async fn compare(table: Arc<Table>, from: NodeId, Compare(theirs): Compare) -> Result<Compared, Refusal> {
+    table.peers.called_by(from);
+    let (exchanges, state) = (&table.repair.exchanges, table.replica.state());
+    let own = summaries(&table, &exchanges.shared(from));
+    let differs = digest(&own) != theirs;
+    let is_of_use = differs || own.iter().any(|own| marks_wait_for(&table, &state, own.partition, from));
+    let may_have_gaps = exchanges.change(from, |peer| {
+        if is_of_use {
+            peer.owed |= peer.received != theirs;
+        } else {
+            // Asking the same question back would show nothing new, but after an outage it has the position checked.
+            (peer.owed, peer.sent) = (peer.owed && peer.may_have_gaps, theirs);
+            own.iter().for_each(|own| table.repair.backlog.caught_up(own.partition));
+        }
+        (peer.received, peer.differs) = (theirs, differs);
+        peer.may_have_gaps
+    });
+    let may_have_gaps = may_have_gaps.ok_or(Refusal::NotCounting)?;
+    let difference =
+        Difference { weight: weight(&own), may_have_gaps, partitions: (own.len() <= GROUP).then_some(own) };
+    Ok(Compared { difference: differs.then_some(difference), remembered: table.witness.memory_of(from) })
+}
+
+async fn summarise(table: Arc<Table>, from: NodeId, Summarise(theirs): Summarise) -> Result<Vec<Summary>, Refusal> {
+    let own = summaries(&table, &table.repair.exchanges.shared(from));
+    let differing = own.chunks(GROUP).enumerate().filter(|&(index, group)| theirs.get(index) != Some(&digest(group)));
+    Ok(differing.flat_map(|(_, group)| group).copied().collect())
+}
+
+pub(crate) async fn run(table: Arc<Table>) {
+    let (mut epoch, mut batches, mut changed_at) = (Epoch::default(), 0, Instant::now());
+    loop {
+        let position = table.replica.position();
+        if position.batches != batches {
+            (batches, changed_at) = (position.batches, Instant::now());
+        }
+        let state = table.replica.state();
+        if state.epoch() != epoch {
+            epoch = state.epoch();
+            table.repair.exchanges.follow_layout(&state);
+            table.repair.floors.keep_only(&table.repair.exchanges.peers());
+        }
+        if state.is_sound() && table.replica.has_trees() {
+            start_due_exchanges(&table, batches, changed_at.elapsed() >= CALM);
+        }
+        drop(state);
+        sleep(TICK).await;
+    }
+}
+
+fn start_due_exchanges(table: &Arc<Table>, batches: u64, is_calm: bool) {
+    let now = Instant::now();
+    let mut peers = table.repair.exchanges.peers.lock();
+    // A line that turns third copies away has no room to fetch them either, so it pulls from one peer at a time: the one
+    // that has waited longest.
+    let running = peers.values().any(|peer| peer.running);
+    let mut room = if table.peers.lines.is_shedding(table.peers.id()) { usize::from(!running) } else { usize::MAX };
+    let mut peers: Vec<_> = peers.iter_mut().collect();
+    if room == 1 {
+        peers.sort_by_key(|(_, peer)| peer.not_before);
+    }
+    for (&id, peer) in peers {
+        let is_up = table.peers.is_up(id);
+        peer.may_have_gaps |= !is_up;
+        if peer.was_up && !is_up && rule("follow_up_an_outage") {
+            peer.follow_up = FIRST_FOLLOW_UP;
+        }
+        if !std::mem::replace(&mut peer.was_up, is_up) && is_up {
+            (peer.owed, peer.not_before, peer.retry) = (true, now, FIRST_RETRY);
+        }
+        let may_go =
+            now >= peer.not_before || (is_calm && peer.differs && peer.finished_at.is_some_and(|at| now - at >= CALM));
+        if !is_up || peer.running || room == 0 || !may_go || (!peer.owed && peer.looked_at == batches) {
+            continue;
+        }
+        let summaries = summaries(table, &peer.shared);
+        peer.looked_at = batches;
+        if peer.owed || digest(&summaries) != peer.sent {
+            (peer.running, peer.owed, room) = (true, false, room - 1);
+            table.peers.spawn(exchange(table.clone(), id, summaries));
+        }
+    }
+}
+
+async fn exchange(table: Arc<Table>, id: NodeId, summaries: Vec<Summary>) {
+    let finished = tokio::select! {
+        biased;
+        finished = compare_and_pull(&table, id, summaries) => finished.unwrap_or_else(|error| {
+            tracing::debug!(peer = ?id, "an exchange broke off: {error}");
+            false
+        }),
+        () = table.until_away(id) => false,
+    };
+    let mut peers = table.repair.exchanges.peers.lock();
+    let pause = (PAUSE_PER_PEER * peers.len() as u32).clamp(MIN_PAUSE, MAX_PAUSE);
+    let pause = pause.min(table.settings.collection_delay / 4);
+    let Some(peer) = peers.get_mut(&id) else { return };
+    let pause = if finished { pause.min(peer.follow_up) } else { pause };
+    peer.follow_up = if finished { MAX_PAUSE.min(peer.follow_up * 2) } else { peer.follow_up };
+    // Jitter keeps the exchanges with all peers, which begin together, from staying together.
+    let pause = if finished { pause - pause * (table.peers.random() % 64) as u32 / 256 } else { peer.retry.min(pause) };
+    peer.finished_at = finished.then(Instant::now);
+    peer.retry = if finished { FIRST_RETRY } else { pause * 2 };
+    (peer.running, peer.owed, peer.not_before) = (false, peer.owed || !finished, Instant::now() + pause);
+}
+
+async fn compare_with(table: &Arc<Table>, id: NodeId, own: &[Summary]) -> Result<Option<Difference>, PullError> {
+    let Compared { difference, remembered } = table.peers.call(id, &Compare(digest(own))).await?;
+    table.check_position(&remembered).await?;
+    table.repair.exchanges.change(id, |peer| (peer.sent, peer.differs) = (digest(own), difference.is_some()));
+    Ok(difference)
+}
+
+/// Returns whether nothing was left undone.
+async fn compare_and_pull(table: &Arc<Table>, peer: NodeId, mut own: Vec<Summary>) -> Result<bool, PullError> {
+    let exchanges = &table.repair.exchanges;
+    let mut difference = compare_with(table, peer, &own).await?;
+    let is_after_outage = exchanges.change(peer, |peer| peer.may_have_gaps) == Some(true) && rule("gaps_first");
+    let mut peer_fills = false;
+    match difference.as_ref().filter(|_| is_after_outage) {
+        Some(theirs) if theirs.weight > weight(&own) => {
+            if let Err(error) = gaps::fill(table, peer, &exchanges.shared(peer)).await {
+                tracing::debug!(?peer, "the gaps were not filled: {error}");
+            }
+            own = summaries(table, &exchanges.shared(peer));
+            difference = compare_with(table, peer, &own).await?;
+        }
+        Some(theirs) => peer_fills = theirs.weight < weight(&own) && theirs.may_have_gaps,
+        None => {}
+    }
+    exchanges.change(peer, |peer| peer.may_have_gaps = false);
+    let partitions = match difference {
+        None => Vec::new(),
+        Some(Difference { partitions: Some(all), .. }) => all,
+        Some(_) if peer_fills => {
+            // The peer compares again when it is done.
+            exchanges.change(peer, |peer| (peer.owed, peer.differs) = (true, false));
+            return Ok(true);
+        }
+        Some(_) => table.peers.call(peer, &Summarise(own.chunks(GROUP).map(digest).collect())).await?,
+    };
+    pull_differing(table, peer, own, partitions).await
+}
+
+/// The partitions that `partitions` leaves out do not differ.
+async fn pull_differing(
+    table: &Arc<Table>,
+    peer: NodeId,
+    own: Vec<Summary>,
+    partitions: Vec<Summary>,
+) -> Result<bool, PullError> {
+    let theirs: BTreeMap<PartitionId, Summary> =
+        partitions.into_iter().map(|summary| (summary.partition, summary)).collect();
+    let state = table.replica.state();
+    let (mut orders, mut ahead, mut lead) = (Vec::new(), Vec::new(), 0u64);
+    for own in own {
+        let (partition, theirs) = (own.partition, theirs.get(&own.partition).unwrap_or(&own));
+        let Some(seat) = state.whole_seat(partition).filter(|_| theirs.digest != Digest::default()) else { continue };
+        let order = Order { seat, mode: Mode::Merge, announces: false };
+        if theirs.digest == own.digest {
+            table.repair.backlog.caught_up(partition);
+        }
+        if marks_wait_for(table, &state, partition, peer)
+            || (theirs.digest != own.digest && theirs.weight >= own.weight)
+        {
+            orders.push(order);
+        } else if theirs.digest != own.digest {
+            ahead.push(order);
+            lead = lead.saturating_add(own.weight - theirs.weight);
+        }
+    }
+    if !table.repair.exchanges.lets_catch_up(peer, lead) {
+        orders.extend(ahead);
+    }
+    let mut finished = true;
+    for orders in orders.chunks(MAX_PARTITIONS) {
+        let pulls = pull_all(table, peer, orders).await?;
+        finished &= pulls.len() == orders.len();
+        note_pulls(table, &state, pulls).await?;
+    }
+    Ok(finished)
+}

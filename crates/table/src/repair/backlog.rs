@@ -1,0 +1,130 @@
+//! How far behind this node's replicas are, for status and metrics. Nothing acts on these figures.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use cobble_model::PartitionId;
+use parking_lot::Mutex;
+use tokio::time::Instant;
+
+use crate::Table;
+
+/// A partition that lacks fewer entries than this is only waiting for writes in flight.
+const IN_FLIGHT: u64 = 64;
+
+/// This node's entries, against what its peers have shown it.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct EntryBacklog {
+    /// Entries held, tombstones included.
+    pub held: u64,
+    /// At least this many have yet to be pulled.
+    pub missing: u64,
+    /// At the pace since the backlog appeared.
+    pub time_left: Option<Duration>,
+    /// Entries pulled, tombstones purged and entries scrubbed since the start.
+    pub pulled: u64,
+    pub purged: u64,
+    pub scrubbed: u64,
+}
+
+#[derive(Default)]
+struct Figures {
+    missing: BTreeMap<PartitionId, u64>,
+    /// Partitions that have joined after forgetting, and may still lack their blocks.
+    refilled: BTreeSet<PartitionId>,
+    pulled: u64,
+    purged: u64,
+    scrubbed: u64,
+    /// When the backlog appeared, and how many entries had been pulled by then.
+    began: Option<(Instant, u64)>,
+}
+
+#[derive(Default)]
+pub(crate) struct Backlog(Mutex<Figures>);
+
+impl Backlog {
+    pub(super) fn lacks(&self, partition: PartitionId, missing: u64) {
+        if missing >= IN_FLIGHT {
+            let mut figures = self.0.lock();
+            if figures.missing.is_empty() {
+                figures.began = Some((Instant::now(), figures.pulled));
+            }
+            figures.missing.insert(partition, missing);
+        }
+    }
+
+    pub(super) fn pulled(&self, partition: PartitionId, entries: u64) {
+        let mut figures = self.0.lock();
+        figures.pulled += entries;
+        figures.missing.entry(partition).and_modify(|missing| *missing = missing.saturating_sub(entries));
+    }
+
+    pub(super) fn caught_up(&self, partition: PartitionId) {
+        self.0.lock().missing.remove(&partition);
+    }
+
+    pub(crate) fn refilled(&self, partitions: impl Iterator<Item = PartitionId>) {
+        self.0.lock().refilled.extend(partitions);
+    }
+
+    pub(crate) fn purged(&self, tombstones: u64) {
+        self.0.lock().purged += tombstones;
+    }
+
+    pub(crate) fn scrubbed(&self, entries: u64) {
+        self.0.lock().scrubbed += entries;
+    }
+}
+
+impl Table {
+    /// This node's partitions that do not count yet, are damaged, are known to be behind, or were refilled and are
+    /// not yet `complete` by the caller's account.
+    pub fn recovering_partitions(&self, complete: impl Fn(PartitionId) -> bool) -> usize {
+        let state = self.replica.state();
+        if state.layout.is_none() {
+            return self.not_counting().len();
+        }
+        let mut figures = self.repair.backlog.0.lock();
+        figures.refilled.retain(|&partition| !complete(partition));
+        let is_recovering = |partition: PartitionId| {
+            state.whole_seat(partition).is_none()
+                || self.is_damaged(partition)
+                || figures.missing.contains_key(&partition)
+                || figures.refilled.contains(&partition)
+        };
+        state.own_partitions().filter(|&(partition, _)| is_recovering(partition)).count()
+    }
+
+    /// The partitions in which this node votes, but has found damage and abstains for the keys that it touched.
+    pub fn damaged_partitions(&self) -> Vec<PartitionId> {
+        let state = self.replica.state();
+        let own = state.own_partitions().map(|(partition, _)| partition);
+        own.filter(|&partition| self.is_damaged(partition)).collect()
+    }
+
+    /// The partitions in which this node may not cast its vote yet. An empty disk does not even know which are its own.
+    pub fn not_counting(&self) -> Vec<PartitionId> {
+        let state = self.replica.state();
+        if state.layout.is_none() && state.disk.forgot {
+            return (0..self.partitions()).map(PartitionId).collect();
+        }
+        state.own_partitions().map(|(partition, _)| partition).filter(|&partition| !state.counts(partition)).collect()
+    }
+
+    pub fn entry_backlog(&self) -> EntryBacklog {
+        let state = self.replica.state();
+        let own = || state.own_partitions().map(|(partition, _)| partition);
+        let held = own().filter_map(|partition| self.replica.tree(partition)).map(|tree| tree.root().count).sum();
+        let figures = self.repair.backlog.0.lock();
+        let missing: u64 = own().filter_map(|partition| figures.missing.get(&partition)).sum();
+        let time_left =
+            figures.began.filter(|&(_, before)| missing > 0 && figures.pulled > before).and_then(|(at, before)| {
+                let seconds = at.elapsed().as_secs_f64() * missing as f64 / (figures.pulled - before) as f64;
+                Duration::try_from_secs_f64(seconds).ok()
+            });
+        let Figures { pulled, purged, scrubbed, .. } = *figures;
+        EntryBacklog { held, missing, time_left, pulled, purged, scrubbed }
+    }
+}

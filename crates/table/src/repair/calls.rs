@@ -1,0 +1,293 @@
+//! What one replica asks of another in a repair or a join.
+
+use std::marker::PhantomData;
+
+use bytes::Bytes;
+use cobble_host::{Class, net::MAX_MESSAGE};
+use cobble_model::{
+    Entry, Epoch, Marks, PartitionId,
+    damage::Damage,
+    position::{Memory, Position},
+    ranges::Ranges,
+    tree::{Fingerprint, ItemId, Span},
+};
+use cobble_peers::rpc::{Call, Refusal, Wire, encode};
+use serde::{Deserialize, Serialize};
+
+use crate::replica::calls::Seat;
+
+const FASTEST_COMPRESSION: i32 = 1;
+
+/// A compressed value. Names, stamps and marks that lie side by side have much in common.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Packed<T>(Bytes, PhantomData<fn() -> T>);
+
+impl<T: Wire> Packed<T> {
+    pub(super) fn new(value: &T) -> Result<Self, Refusal> {
+        let packed = zstd::bulk::compress(&encode(value), FASTEST_COMPRESSION).map_err(|_| Refusal::Busy)?;
+        Ok(Self(packed.into(), PhantomData))
+    }
+
+    pub(super) fn unpack(&self) -> Option<T> {
+        let size = zstd::zstd_safe::get_frame_content_size(&self.0).ok()??;
+        let size = usize::try_from(size).ok().filter(|&size| size <= MAX_MESSAGE)?;
+        postcard::from_bytes(&zstd::bulk::decompress(&self.0, size).ok()?).ok()
+    }
+}
+
+/// Reads a value of each type that travels packed, before and after it is decompressed.
+#[cfg(feature = "fuzz")]
+pub fn fuzz_packed(bytes: &[u8]) {
+    Packed::<Page>(Bytes::copy_from_slice(bytes), PhantomData).unpack();
+    cobble_peers::fuzz::decode::<Vec<Page>>(bytes);
+    cobble_peers::fuzz::decode::<Vec<Option<Offer>>>(bytes);
+}
+
+/// Stands for one or several partitions: their entries, placements, fences and floors.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Digest(#[serde(with = "postcard::fixint::le")] pub u64);
+
+/// Asks whether any shared partition differs, given the digest of them all.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Compare(pub Digest);
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct Compared {
+    /// `None` if nothing differs.
+    pub difference: Option<Difference>,
+    /// The positions of the caller that the peer remembers.
+    pub remembered: Memory,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct Difference {
+    /// Of all the shared partitions together.
+    pub weight: u64,
+    /// Whether the peer has yet to look for the gaps that an outage may have left.
+    pub may_have_gaps: bool,
+    /// All of them, if they are so few that it would cost more to ask.
+    pub partitions: Option<Vec<Summary>>,
+}
+
+impl Call for Compare {
+    const ID: u8 = 48;
+    const CLASS: Class = Class::Repair;
+    type Reply = Compared;
+}
+
+/// Finds the shared partitions that differ, given a digest for each group of them. The reply has those of the groups
+/// that differ.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Summarise(pub Vec<Digest>);
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) struct Summary {
+    pub partition: PartitionId,
+    /// Zero if the replica cannot serve a pull.
+    pub digest: Digest,
+    /// The tree's weight, in units of 65 ms.
+    pub weight: u64,
+}
+
+impl Call for Summarise {
+    const ID: u8 = 55;
+    const CLASS: Class = Class::Repair;
+    type Reply = Vec<Summary>;
+}
+
+/// Partitions in rising order, each as its distance from the one before, which mostly takes one byte.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Partitions(Vec<u16>);
+
+impl Partitions {
+    pub(super) fn new(partitions: impl Iterator<Item = PartitionId>) -> Self {
+        Self(partitions.scan(0, |last, PartitionId(it)| Some(it.wrapping_sub(std::mem::replace(last, it)))).collect())
+    }
+
+    pub(super) fn iter(&self) -> impl Iterator<Item = PartitionId> {
+        self.0.iter().scan(0u16, |last, &distance| {
+            *last = last.wrapping_add(distance);
+            Some(PartitionId(*last))
+        })
+    }
+}
+
+/// Asks for the entries in some spans of many partitions. The reply has a page for each, as far as `max_bytes` reach.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Fill {
+    pub partitions: Partitions,
+    /// The source refuses unless it has the placements and incarnations that the puller takes it to have.
+    pub terms: Digest,
+    pub gaps: Vec<Span>,
+    pub max_bytes: u32,
+}
+
+impl Call for Fill {
+    const ID: u8 = 56;
+    const CLASS: Class = Class::Repair;
+    type Reply = Packed<Vec<Page>>;
+}
+
+/// Has the source take a snapshot of some partitions.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Open {
+    pub wishes: Vec<Wish>,
+    /// A puller's repair keeps one snapshot at a time. Its joins run side by side, and each keeps its own.
+    pub is_for_join: bool,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct Wish {
+    pub seat: Seat,
+    /// The root of the puller's tree, and the time of its cleared mark.
+    pub root: Fingerprint,
+    pub cleared: u64,
+    /// The incarnation under which the puller joins. The source syncs it before it takes the snapshot.
+    pub incarnation: Option<u32>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct Opened {
+    pub snapshot: u64,
+    /// One for each wish: `None` where the source may not serve it.
+    pub offers: Packed<Vec<Option<Offer>>>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct Offer {
+    pub standing: Standing,
+    pub damage: SourceDamage,
+    /// `None` if the roots are equal.
+    pub outline: Option<Outline>,
+}
+
+/// Where a source's snapshot proves nothing. The ranges may cover more than they need to.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct SourceDamage {
+    /// What it lacks here, it may have lost.
+    pub names: Ranges,
+    /// What it holds here is only leftovers.
+    pub holes: Ranges,
+}
+
+impl SourceDamage {
+    /// Outside a join, which comes seldom, it matters only whether there are any names.
+    pub(super) fn new(damage: &Damage, is_for_join: bool) -> Self {
+        let (for_names, for_holes) = if is_for_join { (256 << 10, 256 << 10) } else { (0, 16 << 10) };
+        Self { names: damage.names().shortened(for_names), holes: damage.holes.clone().shortened(for_holes) }
+    }
+}
+
+/// What a replica knows of a partition besides its entries.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Standing {
+    pub marks: Marks,
+    /// In the order of the placement's voters.
+    pub incarnations: Vec<u32>,
+    /// Whoever joins from it would inherit a hole.
+    pub is_damaged: bool,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct Outline {
+    /// Both sides leave out the tombstones up to this time.
+    pub cleared: u64,
+    pub weight: u128,
+    pub parts: Parts,
+}
+
+impl Call for Open {
+    const ID: u8 = 49;
+    const CLASS: Class = Class::Repair;
+    type Reply = Opened;
+}
+
+/// The parts of a span, oldest first, each as its last time less its first, and its fingerprint.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Parts(Vec<(u64, Fingerprint)>);
+
+impl Parts {
+    pub(super) fn new(parts: Vec<(Span, Fingerprint)>) -> Self {
+        Self(parts.into_iter().map(|(span, fingerprint)| (span.last - span.first, fingerprint)).collect())
+    }
+
+    /// `None` unless the parts cover `whole` exactly.
+    pub(super) fn within(self, whole: Span) -> Option<Vec<(Span, Fingerprint)>> {
+        let mut parts: Vec<(Span, Fingerprint)> = Vec::with_capacity(self.0.len());
+        for (width, fingerprint) in self.0 {
+            let first = parts.last().map_or(Some(whole.first), |(before, _)| before.last.checked_add(1))?;
+            parts.push((Span { first, last: first.checked_add(width)? }, fingerprint));
+        }
+        (parts.last()?.0.last == whole.last).then_some(parts)
+    }
+}
+
+/// A span of one partition in a snapshot.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) struct Place {
+    pub snapshot: u64,
+    pub partition: PartitionId,
+    pub span: Span,
+}
+
+/// Descends one level.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Descend(pub Place);
+
+impl Call for Descend {
+    const ID: u8 = 50;
+    const CLASS: Class = Class::Repair;
+    type Reply = Parts;
+}
+
+/// Asks for a page of the entries in a span, except those that the puller has.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Fetch {
+    pub place: Place,
+    pub bookmark: Option<Bytes>,
+    pub have: Vec<ItemId>,
+    pub max_bytes: u32,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct Fetched {
+    pub page: Packed<Page>,
+    /// The positions in `have` of the entries that were left out.
+    pub shared: Vec<u32>,
+    pub bookmark: Option<Bytes>,
+}
+
+pub(super) type Page = Vec<(Bytes, Entry)>;
+
+impl Call for Fetch {
+    const ID: u8 = 51;
+    const CLASS: Class = Class::Repair;
+    type Reply = Fetched;
+}
+
+/// A join's first trip. The reply has `None` where the peer could not be a source.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Enquire(pub Vec<Seat>);
+
+impl Call for Enquire {
+    const ID: u8 = 52;
+    type Reply = Vec<Option<Standing>>;
+}
+
+/// Tells a peer this node's position, and asks for the earlier ones that it remembers, and for its epoch.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Recall(pub Position);
+
+impl Call for Recall {
+    const ID: u8 = 53;
+    type Reply = (Memory, Epoch);
+}
+
+/// Tells a source that its entries did not add up to its own tree.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Doubt(pub PartitionId);
+
+impl Call for Doubt {
+    const ID: u8 = 54;
+    type Reply = ();
+}

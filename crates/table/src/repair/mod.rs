@@ -1,0 +1,114 @@
+//! Anti-entropy: replicas find their differences, and each pulls what it lacks.
+//!
+//! Invariant: a backlog is a difference between replicas, never a queue in memory. A replica that missed writes pulls
+//! them, at its own pace, and nobody keeps anything for it meanwhile.
+//!
+//! - An [`anti_entropy`] session with a peer finds the shared partitions that differ. A [`round`] then has that [`source`]
+//!   take a snapshot, and makes one [`pull`] for each partition, as fast as the [`pacer`] allows.
+//! - After an outage, filling the [`gaps`] comes first, and leaves little for that to find.
+//! - Finished pulls raise the [`watermarks`], below which tombstones are purged.
+
+mod agenda;
+pub(crate) mod anti_entropy;
+mod backlog;
+pub(crate) mod calls;
+mod gaps;
+pub(crate) mod pacer;
+pub(crate) mod pull;
+pub(crate) mod round;
+pub(crate) mod source;
+mod watermarks;
+
+use std::time::Duration;
+
+use cobble_model::{Key, NodeId};
+use cobble_peers::rpc::{Refusal, Router};
+use tokio::{sync::Semaphore, time::sleep};
+
+use crate::{
+    Table,
+    replica::{Txn, rows},
+};
+
+pub use backlog::EntryBacklog;
+#[cfg(feature = "fuzz")]
+pub use calls::fuzz_packed;
+
+/// Entries in one change, which then holds up members' writes by a few milliseconds at most.
+pub(crate) const ENTRIES_PER_CHANGE: usize = 1024;
+/// Repair's entries that may wait for the writer: a change being synced, and one ready to follow it.
+const WAITING_ENTRIES: usize = 2 * ENTRIES_PER_CHANGE;
+/// A smaller change counts as this many, so that repair takes at most 128 places in the writer's queue.
+const SMALLEST_CHANGE: usize = 16;
+/// A page takes several times the memory once it is unpacked, so it stays packed until the writer is nearly ready.
+const UNPACKED_BYTES: usize = 4 * pacer::MAX_PAGE;
+/// Each page that is being packed or unpacked takes a thread, which keeps a megabyte or so for as long as it lives.
+const PAGES_AT_WORK: usize = 4;
+/// A pull is given up once its source has been away at this many looks in a row, a second apart.
+const AWAY_LOOKS: u32 = 2;
+
+pub(crate) struct Repair {
+    pub(crate) exchanges: anti_entropy::Exchanges,
+    pub(crate) snapshots: source::Snapshots,
+    claims: round::Claims,
+    floors: watermarks::Floors,
+    fills: gaps::Fills,
+    pacer: pacer::Pacer,
+    pub(crate) backlog: backlog::Backlog,
+    writer_turns: Semaphore,
+    unpacked_bytes: Semaphore,
+    page_turns: Semaphore,
+}
+
+impl Repair {
+    pub(crate) fn new() -> Self {
+        Self {
+            exchanges: Default::default(),
+            snapshots: Default::default(),
+            claims: Default::default(),
+            floors: Default::default(),
+            fills: Default::default(),
+            pacer: Default::default(),
+            backlog: Default::default(),
+            writer_turns: Semaphore::new(WAITING_ENTRIES),
+            unpacked_bytes: Semaphore::new(UNPACKED_BYTES),
+            page_turns: Semaphore::new(PAGES_AT_WORK),
+        }
+    }
+}
+
+pub(crate) fn routes(router: &mut Router<Table>) {
+    anti_entropy::routes(router);
+    gaps::routes(router);
+    source::routes(router);
+}
+
+impl Table {
+    /// Changes the replica without crowding members' writes out of the writer's queue.
+    pub async fn update_in_background<R: Send + 'static>(
+        &self,
+        keys: Vec<Key>,
+        change: impl FnOnce(&mut Txn) -> R + Send + 'static,
+    ) -> Result<R, Refusal> {
+        // The heads are then in memory, and neither the writer nor members' lookups wait behind their seeks.
+        let _ = rows::heads(&*self.replica.store.background(), &keys).await;
+        let _turn =
+            self.repair.writer_turns.acquire_many(keys.len().clamp(SMALLEST_CHANGE, ENTRIES_PER_CHANGE) as u32).await;
+        self.replica.update(keys, change).await
+    }
+
+    /// Resolves once a peer is away, so that a pull need not sit out the time limits of its calls.
+    pub(crate) async fn until_away(&self, peer: NodeId) {
+        let mut looks = 0;
+        while looks < AWAY_LOOKS {
+            sleep(Duration::from_secs(1)).await;
+            looks = if self.peers.health.is_away(peer) { looks + 1 } else { 0 };
+        }
+    }
+
+    async fn work_on_page<R: Send + 'static>(&self, work: impl FnOnce() -> R + Send + 'static) -> Option<R> {
+        self.peers.restraint.turn().await;
+        let _turn = self.repair.page_turns.acquire().await;
+        self.peers.compute(work).await
+    }
+}

@@ -1,0 +1,175 @@
+//! How much a replica asks of a source at once.
+//!
+//! The transport sends repair only as fast as the line's queue stays short, so members come first there. What is left
+//! to do here is to ask for enough to fill a long, fast line, but never for more than a choked line or a slow disk
+//! delivers within a second or so, nor for more than this node has memory for.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use cobble_model::NodeId;
+use parking_lot::Mutex;
+use tokio::{
+    sync::{Notify, Semaphore, SemaphorePermit},
+    time::Instant,
+};
+
+pub(crate) const MAX_PAGE: usize = 256 << 10;
+const MIN_PAGE: usize = 16 << 10;
+/// Pages in a window, where they are not at their largest or smallest.
+const PAGES_IN_FLIGHT: usize = 8;
+const FIRST_WINDOW: usize = PAGES_IN_FLIGHT * MIN_PAGE;
+/// Bytes asked for and not yet on disk, from all sources together: twice what 200 Mbit/s carry in 300 ms. This is all
+/// the memory that a backlog takes.
+const MAX_UNAPPLIED: usize = 16 << 20;
+/// A page that takes this much longer than the fastest one has waited in a queue.
+const TOLERATED: Duration = Duration::from_millis(500);
+/// After this long without a page, what was known of a source is forgotten.
+const STALE: Duration = Duration::from_secs(10);
+
+/// The bytes that may be on their way from one source.
+#[derive(Clone, Copy, Debug)]
+struct Window {
+    bytes: usize,
+    in_flight: usize,
+    fastest: Duration,
+}
+
+impl Window {
+    const FIRST: Self = Self { bytes: FIRST_WINDOW, in_flight: 0, fastest: Duration::MAX };
+
+    fn page(&self) -> usize {
+        (self.bytes / PAGES_IN_FLIGHT).clamp(MIN_PAGE, MAX_PAGE)
+    }
+
+    fn try_ask(&mut self, bytes: usize) -> bool {
+        let fits = self.in_flight + bytes <= self.bytes;
+        self.in_flight += if fits { bytes } else { 0 };
+        fits
+    }
+
+    /// While pages come promptly a window that is in use doubles in each round trip, and while they are slow it halves.
+    fn arrived(&mut self, bytes: usize, took: Duration) {
+        self.fastest = self.fastest.min(took);
+        if took > self.fastest + TOLERATED {
+            self.bytes = self.bytes.saturating_sub(bytes / 2).max(MIN_PAGE);
+        } else if self.in_flight * 2 > self.bytes {
+            self.bytes = (self.bytes + bytes).min(MAX_UNAPPLIED);
+        }
+    }
+}
+
+struct Line {
+    /// With the time of its last use.
+    window: Mutex<(Window, Instant)>,
+    /// Fetches wait here in order of arrival, and the first of them for `room`.
+    queue: tokio::sync::Mutex<()>,
+    room: Notify,
+}
+
+pub(super) struct Pacer {
+    lines: Mutex<BTreeMap<NodeId, Arc<Line>>>,
+    unapplied: Semaphore,
+}
+
+impl Default for Pacer {
+    fn default() -> Self {
+        Self { lines: Mutex::default(), unapplied: Semaphore::new(MAX_UNAPPLIED) }
+    }
+}
+
+/// Leave to fetch a page. Keep it until the page is on disk.
+pub(super) struct Turn<'a> {
+    pub bytes: usize,
+    began: Instant,
+    /// Until the page has arrived.
+    line: Option<Arc<Line>>,
+    memory: Option<SemaphorePermit<'a>>,
+}
+
+impl Turn<'_> {
+    pub(super) fn arrived(&mut self) {
+        if let Some(line) = &self.line {
+            line.window.lock().0.arrived(self.bytes, self.began.elapsed());
+        }
+        self.leave_line();
+    }
+
+    fn leave_line(&mut self) {
+        if let Some(line) = self.line.take() {
+            let (window, used) = &mut *line.window.lock();
+            (window.in_flight, *used) = (window.in_flight - self.bytes, Instant::now());
+            line.room.notify_one();
+        }
+    }
+}
+
+impl Drop for Turn<'_> {
+    fn drop(&mut self) {
+        self.leave_line();
+    }
+}
+
+impl Pacer {
+    /// Waits until a page of at most `wanted` bytes may be fetched from `source`.
+    pub(super) async fn turn(&self, source: NodeId, wanted: usize) -> Turn<'_> {
+        let line = self.line_to(source);
+        let _first = line.queue.lock().await;
+        let bytes = loop {
+            let granted = {
+                let (window, _) = &mut *line.window.lock();
+                Some(wanted.min(window.page())).filter(|&bytes| window.try_ask(bytes))
+            };
+            match granted {
+                Some(bytes) => break bytes,
+                None => line.room.notified().await,
+            }
+        };
+        let mut turn = Turn { bytes, began: Instant::now(), line: Some(line.clone()), memory: None };
+        turn.memory = self.unapplied.acquire_many(bytes as u32).await.ok();
+        turn.began = Instant::now();
+        turn
+    }
+
+    fn line_to(&self, source: NodeId) -> Arc<Line> {
+        let mut lines = self.lines.lock();
+        lines.retain(|_, line| Arc::strong_count(line) > 1 || line.window.lock().1.elapsed() < STALE);
+        let new =
+            || Line { window: Mutex::new((Window::FIRST, Instant::now())), queue: <_>::default(), room: Notify::new() };
+        lines.entry(source).or_insert_with(|| Arc::new(new())).clone()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::VecDeque;
+
+    use super::*;
+
+    const ROUND_TRIP: f64 = 0.3;
+
+    /// Fetches for a minute over a line of this many bytes a second. Returns the share of the line that was used, and
+    /// the seconds that the slowest page took.
+    fn fetch_over(rate: f64) -> (f64, f64) {
+        let (mut window, mut pages) = (Window::FIRST, VecDeque::new());
+        let (mut now, mut busy_until, mut fetched, mut slowest) = (0.0, 0.0f64, 0, 0.0f64);
+        while now < 60.0 {
+            while let Some(bytes) = Some(window.page()).filter(|&bytes| window.try_ask(bytes)) {
+                busy_until = busy_until.max(now + ROUND_TRIP) + bytes as f64 / rate;
+                pages.push_back((now, busy_until, bytes));
+            }
+            let (asked, arrived, bytes) = pages.pop_front().unwrap();
+            window.arrived(bytes, Duration::from_secs_f64(arrived - asked));
+            window.in_flight -= bytes;
+            (now, fetched, slowest) = (arrived, fetched + bytes, slowest.max(arrived - asked));
+        }
+        (fetched as f64 / rate / now, slowest)
+    }
+
+    #[test]
+    fn any_line_is_filled_and_no_page_waits_for_long() {
+        for mbit in [0.5, 2.0, 20.0, 200.0] {
+            let (used, slowest) = fetch_over(mbit * 1e6 / 8.0);
+            assert!(used > 0.9 && slowest < 3.0, "{mbit} Mbit/s: {used} of the line, {slowest} s");
+        }
+    }
+}

@@ -1,0 +1,402 @@
+//! Pulling one partition: walking a source's hash tree, and fetching what this replica lacks.
+//!
+//! Nothing is queued: what a pull has applied simply no longer differs, so the next one resumes where it broke off.
+
+use std::{collections::BTreeSet, sync::Arc};
+
+use cobble_host::DiskError;
+use cobble_model::{
+    Entry, Key, NodeId, Stamp,
+    damage::ALL_NAMES,
+    marks::{join_drops, takes_pulled},
+    probe::{reached, rule},
+    tree::{Fingerprint, Item, Span},
+};
+use cobble_peers::rpc::{Failure, Refusal};
+use futures::{StreamExt, stream::FuturesUnordered};
+use parking_lot::Mutex;
+
+use super::{
+    ENTRIES_PER_CHANGE,
+    agenda::{Agenda, Compared},
+    calls::{Descend, Doubt, Fetch, Offer, Outline, Packed, Page, Place, SourceDamage, Standing},
+    pacer::MAX_PAGE,
+};
+use crate::{
+    Table,
+    replica::{
+        State, Txn, View,
+        calls::Seat,
+        index::{self, Entries},
+        room,
+    },
+};
+
+/// Up to this many held items are named to the source, since descending once more would cost as many bytes.
+const FEW_ITEMS: u64 = 24;
+/// More are named, up to this many, if at least twice as many are missing.
+const MANY_ITEMS: u64 = 512;
+/// No request names more, even if they share one time and cannot be split.
+const MAX_NAMED: usize = 100_000;
+/// A span with more entries than this is split even if all are missing, so that several pages can travel at once.
+const MAX_STREAM: u64 = 4096;
+/// What a missing entry is taken to weigh when the first page of a span is sized.
+const ENTRY_BYTES: usize = 1024;
+/// A source that lacks this many of the newest entries is behind, and not merely waiting for writes in flight.
+const FAR_BEHIND: i128 = 64;
+
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum PullError {
+    #[error("the source: {0}")]
+    Source(#[from] Failure),
+    #[error("this replica: {0}")]
+    Local(#[from] Refusal),
+    #[error(transparent)]
+    Disk(#[from] DiskError),
+    #[error("the source's reply does not add up")]
+    Inconsistent,
+    #[error("the placement or an incarnation has changed")]
+    Overtaken,
+}
+
+/// What a pull does with what it finds.
+#[derive(Clone, Copy)]
+pub(crate) enum Mode {
+    /// Takes the newer version of each key.
+    Merge,
+    /// Also drops what the source's floor proves dead, and takes nothing that the floor of an earlier source does.
+    Join { earlier_floor: Stamp },
+}
+
+/// What must still hold whenever a pull changes something.
+#[derive(Clone, Copy)]
+pub(crate) struct Terms {
+    pub seat: Seat,
+    pub own_incarnation: u32,
+    pub source: NodeId,
+    pub source_incarnation: u32,
+}
+
+impl Terms {
+    /// Pulled entries pass the fence, so they may come only from a current replica in its current incarnation.
+    pub(crate) fn check(&self, state: &State) -> Result<(), PullError> {
+        let partition = state.partition(self.seat.partition);
+        let hold = state.placement(self.seat.partition).is_some_and(|placement| placement.since == self.seat.since)
+            && partition.incarnation(state.id) == self.own_incarnation
+            && (partition.incarnation(self.source) <= self.source_incarnation
+                || !rule("pull_from_current_incarnation"));
+        if hold { Ok(()) } else { Err(PullError::Overtaken) }
+    }
+}
+
+pub(crate) struct Pull {
+    table: Arc<Table>,
+    pub terms: Terms,
+    pub standing: Standing,
+    pub damage: SourceDamage,
+    pub surplus: Mutex<Surplus>,
+    mode: Mode,
+    snapshot: u64,
+    cleared: u64,
+    /// The source's weight, and the first level of its tree. Empty if nothing differs.
+    weight: u128,
+    outline: Vec<(Span, Fingerprint)>,
+}
+
+/// What a joiner turned out to have beyond its source.
+#[derive(Default)]
+pub(crate) struct Surplus {
+    /// What it held, and the source did not.
+    pub extras: BTreeSet<Item>,
+    /// The source's versions that it did not take, since it held a later one, or another edit under the same stamp.
+    pub outranked: Vec<(Key, Stamp)>,
+}
+
+/// What the first level of the source's tree shows.
+pub(super) struct Survey {
+    /// At least this many entries are missing here.
+    pub missing: u64,
+    /// The source has far more to pull from this replica. Until it has, most of what it could send is out of date.
+    pub source_is_behind: bool,
+}
+
+impl Pull {
+    pub(super) fn new(
+        table: Arc<Table>,
+        terms: Terms,
+        mode: Mode,
+        snapshot: u64,
+        Offer { standing, damage, outline }: Offer,
+    ) -> Option<Self> {
+        let surplus = Mutex::default();
+        let mut pull = Self {
+            table,
+            terms,
+            standing,
+            damage,
+            surplus,
+            mode,
+            snapshot,
+            cleared: 0,
+            weight: 0,
+            outline: Vec::new(),
+        };
+        if let Some(Outline { cleared, weight, parts }) = outline {
+            (pull.cleared, pull.weight, pull.outline) = (cleared, weight, parts.within(Span::ALL)?);
+        }
+        Some(pull)
+    }
+
+    pub(super) fn differs(&self) -> bool {
+        !self.outline.is_empty()
+    }
+
+    fn view(&self) -> Result<View, PullError> {
+        self.table.replica.live_view(self.terms.seat.partition).ok_or(PullError::Overtaken)
+    }
+
+    fn place(&self, span: Span) -> Place {
+        Place { snapshot: self.snapshot, partition: self.terms.seat.partition, span }
+    }
+
+    async fn compare(&self, parts: &[(Span, Fingerprint)]) -> Result<Vec<Compared>, PullError> {
+        self.compare_with(&self.view()?, parts).await
+    }
+
+    async fn compare_with(&self, own: &View, parts: &[(Span, Fingerprint)]) -> Result<Vec<Compared>, PullError> {
+        let mut differing: Vec<Compared> = Vec::new();
+        let spans: Vec<Span> = parts.iter().map(|&(span, _)| span).collect();
+        for (&(span, theirs), mine) in parts.iter().zip(own.fingerprints(&spans, self.cleared).await?) {
+            let part = Compared { span, theirs, mine };
+            let is_one_fetch = |both: &Compared| both.mine.count <= FEW_ITEMS && both.theirs.count <= MAX_STREAM;
+            match differing.last_mut().and_then(|older| Some((older.joined_to(part).filter(is_one_fetch)?, older))) {
+                Some((both, older)) => *older = both,
+                None => differing.extend((mine != theirs).then_some(part)),
+            }
+        }
+        Ok(differing)
+    }
+
+    /// `earlier` is this replica before the source took its snapshot. With the writes that have come since, every source
+    /// of a busy partition would seem behind.
+    pub(super) async fn survey(&self, earlier: Option<View>) -> Result<Survey, PullError> {
+        let own = earlier.filter(|_| rule("later_writes_are_no_lead")).map_or_else(|| self.view(), Ok)?;
+        let differing = self.compare_with(&own, &self.outline).await?;
+        let missing = differing.iter().map(Compared::missing);
+        let mut surpluses = differing.iter().rev().scan(0, |surplus, part| {
+            *surplus += i128::from(part.mine.count) - i128::from(part.theirs.count);
+            Some(*surplus)
+        });
+        let lacks_the_newest = surpluses.find(|surplus| surplus.abs() > FAR_BEHIND).is_some_and(i128::is_positive);
+        // Of two replicas only one is the heavier, so they never wait for each other.
+        let source_is_behind = lacks_the_newest && own.tree.weight() > self.weight && rule("behind_pulls_first");
+        Ok(Survey { missing: missing.fold(0, u64::saturating_add), source_is_behind })
+    }
+
+    /// Once this succeeds, the replica has every entry of the source's snapshot, or something newer.
+    pub(super) async fn run(&self) -> Result<(), PullError> {
+        let (mut agenda, mut steps) = (Agenda::default(), FuturesUnordered::new());
+        let mut found = self.compare(&self.outline).await?;
+        loop {
+            found.into_iter().for_each(|part| agenda.add(part));
+            self.table.repair.backlog.lacks(self.terms.seat.partition, agenda.missing);
+            while let Some(part) = agenda.begin_next() {
+                steps.push(async move { (part, self.step(part.span, part.theirs).await) });
+            }
+            let Some((part, outcome)) = steps.next().await else { break };
+            agenda.end(part);
+            found = outcome?;
+        }
+        self.terms.check(&self.table.replica.state())
+    }
+
+    /// Settles a span, or returns those of its parts that differ.
+    async fn step(&self, span: Span, theirs: Fingerprint) -> Result<Vec<Compared>, PullError> {
+        let Some(Compared { mine, .. }) = self.compare(&[(span, theirs)]).await?.pop() else { return Ok(Vec::new()) };
+        if theirs.count == 0 {
+            if matches!(self.mode, Mode::Join { .. }) {
+                self.view()?.visit(span, self.cleared, |item| _ = self.surplus.lock().extras.insert(item)).await?;
+            }
+            self.drop_extras(span, |_, _| true).await?;
+            return Ok(Vec::new());
+        }
+        let worth_naming = (theirs.count.saturating_sub(mine.count) / 2).clamp(FEW_ITEMS, MANY_ITEMS);
+        if mine.count > worth_naming || theirs.count > MAX_STREAM {
+            let parts = self.table.peers.call(self.terms.source, &Descend(self.place(span))).await?;
+            let parts = parts.within(span).ok_or(PullError::Inconsistent)?;
+            if parts.len() > 1 {
+                return self.compare(&parts).await;
+            }
+        }
+        self.fetch(span, theirs).await?;
+        Ok(Vec::new())
+    }
+
+    async fn fetch(&self, span: Span, theirs: Fingerprint) -> Result<(), PullError> {
+        let (table, Terms { source, seat, .. }) = (&self.table, self.terms);
+        let mut unmatched: Vec<Item> = Vec::new();
+        self.view()?.visit(span, self.cleared, |item| unmatched.push(item)).await?;
+        let (mut seen, mut bookmark) = (Fingerprint::default(), None);
+        let mut wanted_bytes = usize::try_from(theirs.count).unwrap_or(usize::MAX).saturating_mul(ENTRY_BYTES);
+        loop {
+            let mut turn = table.repair.pacer.turn(source, wanted_bytes).await;
+            let have = unmatched.iter().take(MAX_NAMED).map(|item| item.id).collect();
+            let call = Fetch { place: self.place(span), bookmark, have, max_bytes: turn.bytes as u32 };
+            let fetched = table.peers.call(source, &call).await?;
+            turn.arrived();
+
+            let _unpacked = table.repair.unpacked_bytes.acquire_many(turn.bytes as u32).await;
+            let page = table.work_on_page(move || unpack(seat, &fetched.page)).await.flatten();
+            let (mut entries, sent) = page.ok_or(PullError::Inconsistent)?;
+            entries.retain(|(key, _)| !self.damage.holes.contains(&key.name) || !rule("leftovers_are_not_pulled"));
+            let shared: BTreeSet<usize> = fetched.shared.into_iter().map(|position| position as usize).collect();
+            let (matched, rest): (Vec<_>, Vec<_>) = (0..).zip(unmatched).partition(|(at, _)| shared.contains(at));
+            seen = seen + sent + matched.iter().map(|(_, item)| item.fingerprint()).sum();
+            unmatched = rest.into_iter().map(|(_, item)| item).collect();
+            let outranked = table.take_pulled(self.terms, self.mode, entries).await?;
+            self.surplus.lock().outranked.extend(outranked);
+
+            (bookmark, wanted_bytes) = (fetched.bookmark, MAX_PAGE);
+            if bookmark.is_none() {
+                break;
+            }
+        }
+        if seen != theirs && rule("pull_reads_one_snapshot") {
+            // The source has lost a row. Whether or not it hears of it, this pull must not count.
+            let _ = table.peers.call(source, &Doubt(seat.partition)).await;
+            return Err(PullError::Inconsistent);
+        }
+        let extras: BTreeSet<Item> = unmatched.into_iter().take(MAX_NAMED).collect();
+        if matches!(self.mode, Mode::Join { .. }) {
+            self.surplus.lock().extras.extend(&extras);
+        }
+        let is_extra = |key: &Key, entry: &Entry| extras.contains(&index::item(key, entry.stamp, entry.head()));
+        if extras.is_empty() { Ok(()) } else { self.drop_extras(span, is_extra).await }
+    }
+
+    /// Removes the entries of a span that the source lacks, where the mode says so.
+    async fn drop_extras(&self, span: Span, is_extra: impl Fn(&Key, &Entry) -> bool) -> Result<(), PullError> {
+        let (terms, floor) = (self.terms, self.standing.marks.floor);
+        if matches!(self.mode, Mode::Merge) && rule("only_a_joiner_drops") {
+            return Ok(());
+        }
+        let may_be_lost = |key: &Key| self.damage.names.contains(&key.name) && rule("lost_is_not_purged");
+        let doomed = |key: &Key, entry: &Entry| {
+            key.kind().is_collected() && join_drops(floor, entry.stamp) && is_extra(key, entry) && !may_be_lost(key)
+        };
+        let entries = Entries::new(terms.seat.partition, Span { last: span.last.min(floor.time), ..span });
+        self.table.remove_entries(entries, doomed, move |state| terms.check(state)).await.map(drop)
+    }
+}
+
+impl Table {
+    /// In a join, it returns the versions that were [outranked](Surplus::outranked).
+    pub(super) async fn take_pulled(
+        self: &Arc<Self>,
+        terms: Terms,
+        mode: Mode,
+        mut entries: Vec<(Key, Entry)>,
+    ) -> Result<Vec<(Key, Stamp)>, PullError> {
+        let (mut outranked, state) = (Vec::new(), self.replica.state());
+        entries.retain(|(key, _)| !state.hides(key));
+        drop(state);
+        // A replica that is joining is of no use until it has everything, so only the disk itself stops it.
+        let (room, offered) = (self.room(), entries.len());
+        let room = if matches!(mode, Mode::Merge) { room } else { room.beyond_capacity() };
+        entries.retain(|(key, entry)| room::admit(room, key, entry).is_ok());
+        let outcome = if entries.len() == offered { Ok(()) } else { Err(Refusal::DiskFull.into()) };
+        while !entries.is_empty() {
+            let some = entries.split_off(entries.len().saturating_sub(ENTRIES_PER_CHANGE));
+            let (keys, count) = (some.iter().map(|(key, _)| key.clone()).collect(), some.len() as u64);
+            let table = self.clone();
+            let change = move |txn: &mut Txn| terms.check(txn.state()).map(|()| take(&table, txn, mode, some));
+            let mut refused = self.update_in_background(keys, change).await??;
+            self.repair.backlog.pulled(terms.seat.partition, count);
+            if matches!(mode, Mode::Join { .. }) {
+                outranked.append(&mut refused);
+            } else if let Some((key, stamp)) = refused.pop() {
+                self.settle_dispute(&key, stamp).await;
+            }
+        }
+        outcome.map(|()| outranked)
+    }
+
+    /// A peer sent a live version that this replica's floor calls dead. Usually a purge overtook it. But if a read that
+    /// begins only now still finds it, the other two agree on it, and it is this replica that has lost it.
+    pub(super) async fn settle_dispute(self: &Arc<Self>, key: &Key, stamp: Stamp) {
+        let found = Box::pin(self.read(key)).await;
+        if found.is_ok_and(|found| found.entry.is_some_and(|entry| entry.stamp == stamp)) {
+            // It has left no trace, so nothing says what else is gone.
+            let partition = key.partition;
+            let _ = self.replica.update(Vec::new(), move |txn| txn.open_holes(partition, &ALL_NAMES.into())).await;
+            self.mending.rebuild(partition);
+        }
+    }
+
+    /// Removes those of `entries` that are `doomed` and not replaced meanwhile, as long as `allowed`. Returns how many.
+    pub(super) async fn remove_entries(
+        &self,
+        mut entries: Entries,
+        doomed: impl Fn(&Key, &Entry) -> bool,
+        allowed: impl Fn(&State) -> Result<(), PullError> + Copy + Send + 'static,
+    ) -> Result<u64, PullError> {
+        let mut removed = 0;
+        while entries.bookmark().is_some() {
+            let page = entries.page(&*self.replica.store.background(), MAX_PAGE).await?.into_iter();
+            if let Some((key, _)) = entries.unreadable.drain(..).find(|(key, _)| !self.has_lost_body(key)) {
+                return Ok(self.doubt_if_damaged(key.partition, Err(DiskError::BadValue(key.name)))?);
+            }
+            let is_doomed = |(key, entry): &(Key, Entry)| doomed(key, entry) && !self.replica.state().hides(key);
+            let found: Vec<_> = page.filter(is_doomed).map(|(key, entry)| (key, entry.stamp)).collect();
+            if found.is_empty() {
+                continue;
+            }
+            removed += found.len() as u64;
+            let keys = found.iter().map(|(key, _)| key.clone()).collect();
+            let remove = move |txn: &mut Txn| {
+                allowed(txn.state())?;
+                for (key, stamp) in found {
+                    if txn.held(&key).is_some_and(|held| held.stamp == stamp) {
+                        txn.replace(&key, None);
+                    }
+                }
+                Ok::<_, PullError>(())
+            };
+            self.update_in_background(keys, remove).await??;
+        }
+        Ok(removed)
+    }
+}
+
+fn unpack(seat: Seat, packed: &Packed<Page>) -> Option<(Vec<(Key, Entry)>, Fingerprint)> {
+    let page = packed.unpack()?;
+    let entries: Vec<_> = page.into_iter().map(|(name, entry)| (seat.key(name), entry)).collect();
+    let items = entries.iter().map(|(key, entry)| index::item(key, entry.stamp, entry.head()));
+    let sum = items.map(|item| item.fingerprint()).sum();
+    Some((entries, sum))
+}
+
+/// Returns the live versions that this replica's own floor calls dead, or in a join those that were outranked.
+fn take(table: &Table, txn: &mut Txn, mode: Mode, entries: Vec<(Key, Entry)>) -> Vec<(Key, Stamp)> {
+    let mut refused = Vec::new();
+    for (key, entry) in entries {
+        if !rule("pull_everything") && entry.stamp > txn.state().partition(key.partition).marks.fence {
+            continue;
+        }
+        let held = txn.held(&key).map(|held| held.stamp);
+        let floor = match mode {
+            Mode::Join { earlier_floor } if key.kind().is_collected() => earlier_floor,
+            _ => txn.state().partition(key.partition).floor_for(&key),
+        };
+        if takes_pulled(floor, held, entry.stamp) || txn.is_restored_by(&key, &entry) {
+            table.expect_copy(txn, &key, entry.stamp);
+            txn.replace(&key, Some(&entry));
+        } else if held.is_none() && !key.kind().is_mortal(entry.version()) && matches!(mode, Mode::Merge) {
+            reached("pulled_entry_is_dead");
+            refused.push((key, entry.stamp));
+        } else if held >= Some(entry.stamp) && matches!(mode, Mode::Join { .. }) {
+            refused.push((key, entry.stamp));
+        }
+    }
+    refused
+}

@@ -1,0 +1,228 @@
+//! The serving side of a pull.
+//!
+//! Invariant: all that a puller learns of a partition comes from one snapshot, taken after the marks that go with it
+//! were synced. Otherwise an overwrite could move a key from a span not yet read into one already read.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use cobble_host::DiskError;
+use cobble_model::{
+    NodeId, PartitionId,
+    probe::{reached, rule},
+    tree::{self, Fingerprint, Span, Split, Stretch},
+};
+use cobble_peers::rpc::{Refusal, Router};
+use parking_lot::Mutex;
+use tokio::time::Instant;
+
+use super::{
+    calls::{
+        Descend, Enquire, Fetch, Fetched, Offer, Open, Opened, Outline, Packed, Page, Parts, Place, SourceDamage,
+        Standing, Wish,
+    },
+    pacer::MAX_PAGE,
+    round::MAX_PARTITIONS,
+};
+use crate::{
+    Table,
+    replica::{
+        State, Txn, View,
+        calls::Seat,
+        index::{self, Entries},
+    },
+};
+
+/// A snapshot that nobody has used for this long is let go. It outlasts the time limit of a call.
+const SNAPSHOT_IDLE: Duration = Duration::from_secs(120);
+/// Snapshots kept for one puller: one for its repair, and the rest for its joins.
+const SNAPSHOTS_PER_PULLER: usize = 64;
+/// A span of at most this many leaves is split between items, and a longer one between leaves.
+const FEW_LEAVES: usize = 2;
+
+/// What one reply spends on naming damage. Further damaged partitions are left for the next time.
+const MAX_DAMAGE_BYTES: usize = 1 << 20;
+
+struct Snapshot {
+    used: Instant,
+    is_for_join: bool,
+    /// With the time up to which tombstones are left out.
+    views: BTreeMap<PartitionId, (View, u64)>,
+}
+
+/// The open snapshots, by puller and number.
+#[derive(Default)]
+pub(crate) struct Snapshots(Mutex<BTreeMap<(NodeId, u64), Snapshot>>);
+
+impl Snapshots {
+    fn keep(&self, puller: NodeId, number: u64, snapshot: Snapshot) {
+        let mut open = self.0.lock();
+        let theirs = open.range((puller, 0)..=(puller, u64::MAX));
+        let mut theirs: Vec<_> = theirs.map(|(&id, kept)| (kept.used, kept.is_for_join, id)).collect();
+        theirs.sort_unstable_by(|a, b| b.cmp(a));
+        for (rank, (_, is_for_join, id)) in theirs.into_iter().enumerate() {
+            if rank + 1 >= SNAPSHOTS_PER_PULLER || !(is_for_join || snapshot.is_for_join) {
+                open.remove(&id);
+            }
+        }
+        if !snapshot.views.is_empty() {
+            open.insert((puller, number), snapshot);
+        }
+    }
+
+    pub(crate) fn expire(&self) {
+        self.0.lock().retain(|_, snapshot| snapshot.used.elapsed() < SNAPSHOT_IDLE);
+    }
+}
+
+pub(super) fn routes(router: &mut Router<Table>) {
+    router.on(enquire);
+    router.on(open);
+    router.on(descend);
+    router.on(fetch);
+}
+
+/// This replica's standing, if it may serve that puller: it counts, and has all that it should have.
+pub(crate) fn standing(state: &State, seat: Seat, puller: NodeId) -> Option<Standing> {
+    let incarnations = state.admit(seat).ok()?;
+    let may_pull = state.placement(seat.partition)?.voters().any(|node| node == puller);
+    let marks = state.partition(seat.partition).marks;
+    let is_damaged = !state.partition(seat.partition).damage.names().is_empty();
+    (may_pull && state.has_joined(seat.partition)).then_some(Standing { marks, incarnations, is_damaged })
+}
+
+async fn reach_seats(table: &Arc<Table>, puller: NodeId, seats: impl Iterator<Item = Seat>) {
+    if let Some(since) = seats.map(|seat| seat.since).max() {
+        table.reach_epoch(puller, since).await;
+    }
+}
+
+async fn enquire(table: Arc<Table>, puller: NodeId, call: Enquire) -> Result<Vec<Option<Standing>>, Refusal> {
+    reach_seats(&table, puller, call.0.iter().copied()).await;
+    let state = table.replica.state();
+    Ok(call.0.into_iter().map(|seat| standing(&state, seat, puller)).collect())
+}
+
+async fn open(table: Arc<Table>, puller: NodeId, Open { mut wishes, is_for_join }: Open) -> Result<Opened, Refusal> {
+    wishes.truncate(MAX_PARTITIONS);
+    reach_seats(&table, puller, wishes.iter().map(|wish| wish.seat)).await;
+    let joins: Vec<(Seat, u32)> = wishes.iter().filter_map(|wish| Some((wish.seat, wish.incarnation?))).collect();
+    let listens = rule("source_notes_incarnation");
+    if !joins.is_empty() && listens {
+        note_incarnations(&table, puller, joins).await?;
+    }
+    let partitions: Vec<PartitionId> = wishes.iter().map(|wish| wish.seat.partition).collect();
+    let (state, views) = table.replica.freeze(&partitions).await;
+
+    let mut snapshot = Snapshot { used: Instant::now(), is_for_join, views: BTreeMap::new() };
+    let (mut offers, mut damage_bytes) = (Vec::with_capacity(wishes.len()), 0);
+    for (wish, view) in wishes.iter().zip(views) {
+        let knows_incarnation = wish.incarnation <= Some(state.partition(wish.seat.partition).incarnation(puller));
+        let served = standing(&state, wish.seat, puller).filter(|_| knows_incarnation || !listens).zip(view);
+        offers.push(match served {
+            Some((standing, view)) => {
+                let partition = view.partition;
+                let damage = SourceDamage::new(&state.partition(partition).damage, is_for_join);
+                damage_bytes += damage.holes.bytes() + damage.names.bytes();
+                let outline = table.doubt_if_damaged(partition, outline(wish, &standing, view, &mut snapshot).await);
+                let fits = damage.names.is_empty() || damage_bytes <= MAX_DAMAGE_BYTES;
+                outline.ok().filter(|_| fits).map(|outline| Offer { standing, damage, outline })
+            }
+            None => None,
+        });
+    }
+    let number = table.peers.random();
+    table.repair.snapshots.keep(puller, number, snapshot);
+    Ok(Opened { snapshot: number, offers: Packed::new(&offers)? })
+}
+
+/// From here on, this replica's votes void those that the puller cast before it forgot.
+pub(crate) async fn note_incarnations(table: &Table, puller: NodeId, joins: Vec<(Seat, u32)>) -> Result<(), Refusal> {
+    let note = move |txn: &mut Txn| {
+        for (seat, incarnation) in joins {
+            if standing(txn.state(), seat, puller).is_some() {
+                txn.change_partition(seat.partition, |state| state.hear_incarnation(puller, incarnation));
+            }
+        }
+    };
+    table.replica.update(Vec::new(), note).await
+}
+
+async fn outline(
+    wish: &Wish,
+    standing: &Standing,
+    view: View,
+    snapshot: &mut Snapshot,
+) -> Result<Option<Outline>, DiskError> {
+    if view.tree.root() == wish.root {
+        return Ok(None);
+    }
+    let cleared = if rule("compare_without_cleared") { wish.cleared.max(standing.marks.cleared.time) } else { 0 };
+    let parts = split(&view, Span::ALL, cleared, Split::FinestNewest).await?;
+    let outline = Outline { cleared, weight: view.tree.weight(), parts };
+    snapshot.views.insert(view.partition, (view, cleared));
+    Ok(Some(outline))
+}
+
+async fn split(view: &View, span: Span, cleared: u64, how: Split) -> Result<Parts, DiskError> {
+    let stretches: Vec<Stretch> = view.tree.stretches(span, cleared).collect();
+    let itemised = match how {
+        _ if stretches.len() <= FEW_LEAVES => stretches.len(),
+        Split::FinestNewest => 1,
+        Split::Even => 0,
+    };
+    let mut pieces: Vec<(Span, Fingerprint)> = Vec::with_capacity(stretches.len());
+    for (index, &stretch) in stretches.iter().enumerate() {
+        match stretch {
+            Stretch::Summed(part, fingerprint) if index + itemised < stretches.len() => {
+                pieces.push((part, fingerprint))
+            }
+            Stretch::Summed(part, _) | Stretch::Unread(part) => {
+                view.visit(part, cleared, |item| pieces.push((Span::at(item.time), item.fingerprint()))).await?;
+            }
+        }
+    }
+    pieces.retain(|(_, fingerprint)| fingerprint.count > 0);
+    Ok(Parts::new(tree::split(span, &pieces, how)))
+}
+
+fn view_at(table: &Table, puller: NodeId, place: Place) -> Result<(View, u64), Refusal> {
+    let mut open = table.repair.snapshots.0.lock();
+    let snapshot = open.get_mut(&(puller, place.snapshot)).filter(|_| place.span.first <= place.span.last);
+    let found = snapshot.and_then(|snapshot| {
+        snapshot.used = Instant::now();
+        let (view, cleared) = snapshot.views.get(&place.partition)?;
+        let view =
+            if rule("pull_reads_one_snapshot") { view.clone() } else { table.replica.live_view(place.partition)? };
+        Some((view, *cleared))
+    });
+    found.ok_or_else(|| {
+        reached("snapshot_is_gone");
+        Refusal::Denied("the snapshot is gone".into())
+    })
+}
+
+async fn descend(table: Arc<Table>, puller: NodeId, Descend(place): Descend) -> Result<Parts, Refusal> {
+    let (view, cleared) = view_at(&table, puller, place)?;
+    Ok(table.doubt_if_damaged(place.partition, split(&view, place.span, cleared, Split::Even).await)?)
+}
+
+async fn fetch(table: Arc<Table>, puller: NodeId, call: Fetch) -> Result<Fetched, Refusal> {
+    let (view, cleared) = view_at(&table, puller, call.place)?;
+    let mut entries = Entries::new(view.partition, call.place.span);
+    if let Some(bookmark) = &call.bookmark {
+        entries.resume(bookmark);
+    }
+    let found = entries.page(&*view.rows, (call.max_bytes as usize).clamp(1, MAX_PAGE)).await;
+    let have: BTreeMap<_, u32> = call.have.into_iter().zip(0..).collect();
+    let (mut page, mut shared) = (Page::new(), Vec::new());
+    for (key, entry) in table.doubt_if_damaged(view.partition, found)? {
+        let item = index::item(&key, entry.stamp, entry.head());
+        match have.get(&item.id) {
+            _ if !item.is_compared(cleared) => {}
+            Some(&position) => shared.push(position),
+            None => page.push((key.name, entry)),
+        }
+    }
+    let page = table.work_on_page(move || Packed::new(&page)).await.ok_or(Refusal::Busy)??;
+    Ok(Fetched { page, shared, bookmark: entries.bookmark() })
+}

@@ -1,0 +1,449 @@
+//! What a gateway asks of the replicas of one partition.
+
+use bytes::Bytes;
+use cobble_host::Class;
+use cobble_model::{
+    Content, Entry, Epoch, NodeId, PartitionId, Stamp,
+    edit::{Promise, Proposal},
+    offer::Trace,
+    position::Position,
+    probe::rule,
+    verdict::{Holding, Version},
+};
+use cobble_peers::{
+    DiskReport, DiskWork,
+    rpc::{Call, Wire},
+};
+use serde::{Deserialize, Serialize};
+
+use super::Haste;
+
+/// In microseconds: more than a concurrent write's stamp can be ahead, between clocks that agree.
+pub(crate) const FAR_AHEAD: u64 = 2_000_000;
+
+/// A call whose replies are votes toward a quorum.
+pub trait Question: Wire {
+    const ID: u8;
+    const CLASS: Class = Class::Request;
+    /// Whether the answer takes a replica next to no time besides its disk's, so that the wait for it measures the link.
+    const QUICK: bool = false;
+    /// What an answer may wait for on the replica's disk.
+    const DISK: Option<DiskWork> = Some(DiskWork::Sync);
+    /// Whether the replica that is asked first answers with an entry's content, and the next with only its stamp.
+    const FIRST_SENDS_CONTENT: bool = false;
+    /// Whether it brings a body to the replicas that are asked first, and perhaps to no other.
+    const CARRIES_CONTENT: bool = false;
+    type Answer: Wire;
+
+    /// Whether, after this answer, a quorum may not be enough to go on with.
+    fn calls_for_every_answer(&self, _: &Self::Answer) -> bool {
+        false
+    }
+
+    /// Whether the gateway has another way to go if a replica refuses this as fenced off: to name a holder of the entry,
+    /// or to start again.
+    fn yields_to_a_fence(&self) -> bool {
+        false
+    }
+
+    fn haste(&self) -> Haste {
+        Haste::Now
+    }
+
+    /// Leaves the content to the replica that was asked first.
+    fn spare_the_disk(&mut self) {}
+
+    /// The question as it is put to a replica after `first` was asked.
+    fn after(self, _first: Option<NodeId>) -> Self {
+        self
+    }
+}
+
+/// The partition that a question is about, and the placement under which the gateway counts the votes.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Seat {
+    pub partition: PartitionId,
+    pub since: Epoch,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct At<Q>(pub Seat, pub Q);
+
+#[derive(Serialize, Deserialize)]
+pub struct Voted<A> {
+    /// The incarnations that the voter knows, in the order of the placement's voters.
+    pub incarnations: Vec<u32>,
+    /// After a change: the position that covers it.
+    pub position: Option<Position>,
+    pub disk: DiskReport,
+    pub answer: A,
+}
+
+impl<Q: Question> Call for At<Q> {
+    const ID: u8 = Q::ID;
+    const CLASS: Class = Q::CLASS;
+    type Reply = Voted<Q::Answer>;
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Read {
+    pub name: Bytes,
+    /// Without it the content comes only if it is in memory, and so new that the other replica may lack it.
+    pub want_content: bool,
+    /// A version whose content the gateway has already.
+    pub cached: Option<Stamp>,
+    /// An offer that the gateway has seen a quorum hold, to be confirmed first.
+    pub confirm: Option<Stamp>,
+    /// The replica that was asked for the content. If that one got no copy of the entry, this one sends it too.
+    pub first: Option<Hint>,
+}
+
+/// Tells the replicas of a partition apart, all but always. A mistake costs one body, or one trip.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Hint(u8);
+
+impl From<NodeId> for Hint {
+    fn from(node: NodeId) -> Self {
+        Self(node.0[0])
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Held {
+    pub holding: Holding,
+    pub content: Option<Content>,
+    pub has_lost_body: bool,
+    /// False while the entry is an offer whose fate the replica has yet to hear.
+    pub vouches: bool,
+    /// Whether the entry is an offer that its writer has acknowledged. Then `seal` covers the writer's too.
+    pub acknowledged: bool,
+    pub seal: u64,
+}
+
+impl Held {
+    /// `None` if the replica holds nothing, or left out the content.
+    pub(crate) fn entry(&self) -> Option<Entry> {
+        let Holding::Version(Version { stamp, live }) = self.holding else { return None };
+        (!live || self.content.is_some()).then(|| Entry { stamp, content: self.content.clone() })
+    }
+}
+
+impl Question for Read {
+    const ID: u8 = 16;
+    const QUICK: bool = true;
+    const DISK: Option<DiskWork> = Some(DiskWork::Seek);
+    const FIRST_SENDS_CONTENT: bool = true;
+    type Answer = Held;
+
+    /// The replica has lost the body, and one that is still to answer may have it.
+    fn calls_for_every_answer(&self, held: &Held) -> bool {
+        held.has_lost_body
+    }
+
+    fn spare_the_disk(&mut self) {
+        self.want_content = false;
+    }
+
+    fn after(self, first: Option<NodeId>) -> Self {
+        Self { first: first.map(Hint::from), ..self }
+    }
+}
+
+/// A write's first trip.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Ask {
+    pub name: Bytes,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Asked {
+    pub held: Option<Stamp>,
+    /// The time of the announced fence.
+    pub announced: u64,
+    /// The time up to which the replica cannot say which offers it has held, and so takes none.
+    pub past_unknown: u64,
+    pub clock: u64,
+}
+
+impl Question for Ask {
+    const ID: u8 = 17;
+    const QUICK: bool = true;
+    const DISK: Option<DiskWork> = None;
+    type Answer = Asked;
+}
+
+/// A write's second trip, or a write-back. The vote says that this entry or a greater one is synced.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Store {
+    pub name: Bytes,
+    pub entry: Entry,
+    pub source: Source,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Source {
+    /// The vote may acknowledge a write, so it is refused below the fence whatever the replica holds: the greater entry
+    /// could be the expiry of the version before.
+    Writer,
+    /// A write-back. A replica that has fenced the entry off may pull it from the holder.
+    Copy { holder: Option<NodeId> },
+    /// The third copy of a write that has been acknowledged.
+    Spare,
+}
+
+impl Question for Store {
+    const ID: u8 = 18;
+    type Answer = Stored;
+
+    fn yields_to_a_fence(&self) -> bool {
+        matches!(self.source, Source::Copy { holder } if holder.is_none() || rule("vain_fetch_ends_the_wait"))
+    }
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Stored {
+    pub seal: u64,
+    pub kept: Kept,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Kept {
+    /// The replica holds a greater entry.
+    Superseded,
+    /// It holds this one, as an offer whose fate it has yet to hear.
+    Pending,
+    Vouched,
+}
+
+impl Kept {
+    pub(crate) fn held(vouches: bool) -> Self {
+        if vouches { Self::Vouched } else { Self::Pending }
+    }
+}
+
+/// A write's first trip, with the entry already stamped from the gateway's clock.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Offer {
+    pub name: Bytes,
+    pub entry: Entry,
+    pub haste: Haste,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) enum Offered {
+    /// The replica has synced the entry, and holds nothing greater.
+    Taken {
+        seal: u64,
+    },
+    Refused(Asked),
+}
+
+impl Offered {
+    pub(crate) fn stored(&self) -> Option<Stored> {
+        if let Self::Taken { seal } = *self { Some(Stored { seal, kept: Kept::Pending }) } else { None }
+    }
+
+    pub(crate) fn refusal(&self) -> Option<Asked> {
+        if let Self::Refused(asked) = self { Some(*asked) } else { None }
+    }
+}
+
+impl Question for Offer {
+    const CARRIES_CONTENT: bool = true;
+    const ID: u8 = 22;
+    const QUICK: bool = true;
+    type Answer = Offered;
+
+    /// An offer cannot be spread past a fence in the future. It can be given up, once all who got it have refused it.
+    /// The fence may also be right, and the gateway's time behind.
+    fn calls_for_every_answer(&self, answer: &Offered) -> bool {
+        let offered = if rule("fence_is_judged_by_the_offer") { self.entry.stamp.time } else { u64::MAX };
+        answer.refusal().is_some_and(|asked| asked.announced.saturating_sub(asked.clock.min(offered)) > FAR_AHEAD)
+            && rule("fenced_offer_awaits_every_refusal")
+    }
+
+    fn haste(&self) -> Haste {
+        self.haste
+    }
+}
+
+/// The writer has acknowledged its offer. If this is lost, the next reader finds out for itself that the offer stands.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Confirm {
+    pub offer: Stamp,
+    /// The latest that the writer's quorum had seen.
+    pub seal: u64,
+    /// The replica whose copy was left to repair, for lack of room on a line.
+    pub left_out: Option<Hint>,
+}
+
+impl Call for Confirm {
+    const ID: u8 = 23;
+    type Reply = ();
+}
+
+/// A confirmation, passed on by a replica to a gateway that read the offer there too early.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Acknowledged(pub Confirm);
+
+impl Call for Acknowledged {
+    const ID: u8 = 26;
+    type Reply = ();
+}
+
+/// Has a holder of an acknowledged offer send the third copy, because its line or its link to that replica is freer.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct PassOn {
+    pub seat: Seat,
+    pub name: Bytes,
+    pub offer: Stamp,
+    pub to: NodeId,
+}
+
+impl Call for PassOn {
+    const ID: u8 = 27;
+    type Reply = ();
+}
+
+/// Makes sure that the replica never vouches for an offer from now on, by giving it a greater entry.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Withdraw {
+    pub name: Bytes,
+    pub offer: Stamp,
+    pub greater: Entry,
+}
+
+impl Question for Withdraw {
+    const ID: u8 = 24;
+    type Answer = Withdrawn;
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Withdrawn {
+    pub trace: Trace,
+    /// Whether the offer is below the fence, and so can no longer be acknowledged. See [`Source::Writer`].
+    pub is_fenced: bool,
+    pub seal: u64,
+}
+
+/// An [edit](cobble_model::edit)'s first trip, for the version stamped `of`.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Bid {
+    pub name: Bytes,
+    pub of: Stamp,
+    pub ballot: Stamp,
+}
+
+impl Question for Bid {
+    const ID: u8 = 28;
+    type Answer = Promise<Content>;
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Propose {
+    pub name: Bytes,
+    pub ballot: Stamp,
+    pub proposal: Proposal<Content>,
+}
+
+impl Question for Propose {
+    const ID: u8 = 29;
+    /// This ballot if the proposal was accepted, and otherwise what a ballot has to pass.
+    type Answer = Stamp;
+}
+
+/// Stores an edit that was chosen under `ballot`. The vote says that this entry or a greater one is synced.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Install {
+    pub name: Bytes,
+    pub ballot: Stamp,
+    pub entry: Entry,
+    /// As in [`Source::Copy`].
+    pub holder: Option<NodeId>,
+}
+
+impl Question for Install {
+    const ID: u8 = 30;
+    type Answer = ();
+
+    fn yields_to_a_fence(&self) -> bool {
+        true
+    }
+}
+
+/// Names in order, tombstones included. Of the names that share a common prefix, none follow the first live one.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Range {
+    pub prefix: Bytes,
+    pub from: Bytes,
+    pub delimiter: Option<Bytes>,
+    pub limit: u32,
+    /// An attempt to delete the bucket, with which the replica seals the shard before it looks.
+    pub seal: Option<u64>,
+}
+
+impl Range {
+    /// The common prefix that `name` is rolled up into, if any.
+    pub(crate) fn group<'a>(&self, name: &'a [u8]) -> Option<&'a [u8]> {
+        let delimiter = self.delimiter.as_deref().filter(|delimiter| !delimiter.is_empty())?;
+        let at = name.get(self.prefix.len()..)?.windows(delimiter.len()).position(|window| window == delimiter)?;
+        Some(&name[..self.prefix.len() + at + delimiter.len()])
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct PageRow {
+    /// The name, without the range's prefix.
+    pub suffix: Bytes,
+    pub stamp: Stamp,
+    /// `None` is a tombstone.
+    pub head: Option<Bytes>,
+    pub vouches: bool,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Page {
+    pub rows: Vec<PageRow>,
+    /// The name at which the reply was cut short.
+    pub cut: Option<Bytes>,
+    pub floor: Stamp,
+    pub seal: u64,
+}
+
+impl Question for Range {
+    const ID: u8 = 19;
+    const DISK: Option<DiskWork> = None;
+    type Answer = Page;
+}
+
+/// Reads a register. With a ballot, it first promises to accept no lower one.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Prepare {
+    pub name: Bytes,
+    pub ballot: Option<Stamp>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Register {
+    /// The highest ballot promised or accepted.
+    pub promised: Stamp,
+    pub accepted: Option<(Stamp, Bytes)>,
+}
+
+impl Question for Prepare {
+    const ID: u8 = 20;
+    type Answer = Register;
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Accept {
+    pub name: Bytes,
+    pub ballot: Stamp,
+    pub value: Bytes,
+}
+
+impl Question for Accept {
+    const ID: u8 = 21;
+    /// The highest ballot promised or accepted, which is this one if it was accepted.
+    type Answer = Stamp;
+}

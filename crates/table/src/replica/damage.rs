@@ -1,0 +1,80 @@
+//! The partitions whose rows are suspected or known to be damaged. Any reader may add to them, and `recovery` acts.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use cobble_host::DiskError;
+use cobble_model::{Key, PartitionId, probe::reached, ranges::Ranges};
+use parking_lot::Mutex;
+use tokio::{sync::Notify, time::Instant};
+
+use crate::Table;
+
+/// The partitions to look at before their turn.
+#[derive(Default)]
+pub(crate) struct Doubts {
+    pub(crate) raised: Mutex<BTreeSet<PartitionId>>,
+    pub(crate) news: Notify,
+}
+
+impl Doubts {
+    pub(crate) fn raise(&self, partition: PartitionId) {
+        self.raised.lock().insert(partition);
+        self.news.notify_one();
+    }
+}
+
+impl Table {
+    pub(crate) fn doubt_if_damaged<T>(
+        &self,
+        partition: PartitionId,
+        read: Result<T, DiskError>,
+    ) -> Result<T, DiskError> {
+        if matches!(read, Err(DiskError::Corrupt(_) | DiskError::BadValue(_))) {
+            self.doubts.raise(partition);
+        }
+        read
+    }
+
+    /// The same for reading one entry, whose body may be known to be lost.
+    pub(crate) fn doubt_if_news<T>(&self, key: &Key, read: Result<T, DiskError>) -> Result<T, DiskError> {
+        if read.is_ok() || self.has_lost_body(key) { read } else { self.doubt_if_damaged(key.partition, read) }
+    }
+
+    /// Whether it is on record that the body may be lost.
+    pub(crate) fn has_lost_body(&self, key: &Key) -> bool {
+        let state = self.replica.state();
+        state.partition(key.partition).damage.lost_bodies.contains(&key.name) || state.hides(key)
+    }
+
+    pub fn is_damaged(&self, partition: PartitionId) -> bool {
+        self.mending.will_rebuild(partition) || !self.replica.state().partition(partition).damage.is_empty()
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Mending {
+    /// The partitions whose tables do not add up.
+    pub(crate) to_rebuild: Mutex<BTreeSet<PartitionId>>,
+    /// The names at which another replica was damaged too, when the last try mended nothing.
+    pub(crate) unproven: Mutex<BTreeMap<PartitionId, Ranges>>,
+    /// Where every replica knows of an accepted loss.
+    pub(crate) forced: Mutex<BTreeSet<PartitionId>>,
+    /// When damage was last found.
+    pub(crate) last_found: Mutex<Option<Instant>>,
+    pub news: Notify,
+}
+
+impl Mending {
+    pub(crate) fn rebuild(&self, partition: PartitionId) {
+        if self.to_rebuild.lock().insert(partition) {
+            reached("damaged_rows");
+            *self.last_found.lock() = Some(Instant::now());
+            tracing::warn!(partition = partition.0, "rows are damaged; mending them; check this disk");
+        }
+        self.news.notify_one();
+    }
+
+    pub(crate) fn will_rebuild(&self, partition: PartitionId) -> bool {
+        self.to_rebuild.lock().contains(&partition)
+    }
+}

@@ -1,0 +1,146 @@
+//! Keeping every reader out of the names that damage hides.
+//!
+//! Invariant: a read that would depend on a hidden head fails. The rest of the node sees the store only through this,
+//! so no code can take a hole for absence by forgetting to ask.
+
+use std::{sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use cobble_host::{Batch, DiskError, Row, Rows, Scan, Store, disk::DiskFuture};
+use cobble_model::{
+    Entry, Key, PartitionId,
+    damage::ALL_NAMES,
+    probe::{reached, rule},
+    ranges::Ranges,
+};
+use futures::{FutureExt, future::ready};
+use tokio::sync::watch;
+
+use super::{
+    State, Txn,
+    rows::{self, Keyspace},
+};
+
+/// They are kept in the partition's state. Beyond this many, neighbours become one.
+const MAX_HOLES: usize = 4096;
+
+impl State {
+    pub fn hides(&self, key: &Key) -> bool {
+        self.partition(key.partition).damage.hides(&key.name) && rule("hole_abstains")
+    }
+
+    /// The first hidden name from `from` on, and before `until`, in the partition of `from`.
+    pub(super) fn first_hidden(&self, from: &Key, until: Bytes) -> Option<Bytes> {
+        let hidden = self.partition(from.partition).damage.first_hidden(from.name.clone()..until);
+        hidden.filter(|_| rule("hole_abstains"))
+    }
+}
+
+impl Txn {
+    /// From here on the replica abstains for these names, and its earlier votes are void wherever a peer has heard so.
+    pub(crate) fn open_holes(&mut self, partition: PartitionId, names: &Ranges) {
+        let id = self.state().id;
+        self.change_partition(partition, |state| {
+            if !names.is_empty() {
+                reached("hole_is_opened");
+                state.damage.holes = state.damage.holes.clone().union(names).coarsened(MAX_HOLES);
+                let step = u32::from(rule("hole_takes_a_new_incarnation"));
+                state.hear_incarnation(id, state.incarnation(id).saturating_add(step));
+            }
+        });
+    }
+
+    pub(crate) fn has_lost_body(&self, key: &Key) -> bool {
+        self.state().partition(key.partition).damage.lost_bodies.contains(&key.name)
+    }
+
+    /// Whether this is the very version whose body is lost.
+    pub(crate) fn is_restored_by(&self, key: &Key, entry: &Entry) -> bool {
+        self.has_lost_body(key)
+            && self.held(key).is_some_and(|held| (held.stamp, held.head.as_ref()) == (entry.stamp, entry.head()))
+    }
+}
+
+/// Rows of which the heads that `state` hides cannot be read.
+pub(super) struct Guarded<R: ?Sized> {
+    /// It is looked at before the rows, since a hole closes only after its rows have been mended.
+    pub state: watch::Receiver<Arc<State>>,
+    pub rows: Arc<R>,
+}
+
+impl<R: ?Sized> Guarded<R> {
+    fn hides(&self, row: &Bytes) -> bool {
+        rows::key_of_head(row).is_some_and(|key| self.state.borrow().hides(&key))
+    }
+
+    fn first_hidden(&self, scan: &Scan) -> Option<Bytes> {
+        let from = rows::key_of_head(&scan.from)?;
+        let until = rows::key_of_head(&scan.until).filter(|until| until.partition == from.partition);
+        let name = self.state.borrow().first_hidden(&from, until.map_or(ALL_NAMES.end, |until| until.name))?;
+        Some(rows::head_key(&Key { name, ..from }))
+    }
+}
+
+impl<R: Rows + ?Sized> Rows for Guarded<R> {
+    fn get(&self, keys: Vec<Bytes>) -> DiskFuture<Vec<Option<Bytes>>> {
+        if keys.iter().any(|key| self.hides(key)) {
+            return ready(Err(DiskError::Unproven)).boxed();
+        }
+        self.rows.get(keys)
+    }
+
+    /// It succeeds if it has all the rows that it wants before the first hidden name.
+    fn scan(&self, scan: Scan) -> DiskFuture<Vec<Row>> {
+        let Some(until) = self.first_hidden(&scan) else { return self.rows.scan(scan) };
+        let (max_rows, before) = (scan.max_rows, self.rows.scan(Scan { until, ..scan }));
+        Box::pin(async move { Some(before.await?).filter(|found| found.len() >= max_rows).ok_or(DiskError::Unproven) })
+    }
+
+    fn background(&self) -> Arc<dyn Rows> {
+        Arc::new(Guarded { state: self.state.clone(), rows: self.rows.background() })
+    }
+}
+
+impl Store for Guarded<dyn Store> {
+    fn size(&self) -> u64 {
+        self.rows.size()
+    }
+
+    fn free(&self) -> u64 {
+        self.rows.free()
+    }
+
+    fn is_failing(&self) -> bool {
+        self.rows.is_failing()
+    }
+
+    fn reclaim(&self) -> DiskFuture<()> {
+        self.rows.reclaim()
+    }
+
+    fn commit(&self, batch: Batch) -> DiskFuture<()> {
+        self.rows.commit(batch)
+    }
+
+    fn snapshot(&self) -> Arc<dyn Rows> {
+        let (_, state) = watch::channel(self.state.borrow().clone());
+        Arc::new(Guarded { state, rows: self.rows.snapshot() })
+    }
+
+    fn get_cached(&self, key: &[u8]) -> Option<Bytes> {
+        let is_hidden = key.first() == Some(&(Keyspace::Heads as u8)) && self.hides(&Bytes::copy_from_slice(key));
+        if is_hidden { None } else { self.rows.get_cached(key) }
+    }
+
+    fn preload(&self, keys: Vec<Bytes>) -> DiskFuture<()> {
+        self.rows.preload(keys)
+    }
+
+    fn wait(&self) -> Duration {
+        self.rows.wait()
+    }
+
+    fn until_next_sync(&self) -> Duration {
+        self.rows.until_next_sync()
+    }
+}

@@ -1,0 +1,139 @@
+//! A node as a replica: the entries of its partitions, and its votes on them.
+//!
+//! Invariant: a vote shows only what is synced, and is cast only under the placement that the gateway named. Reads go
+//! straight to the store. Every change goes through the one [`writer`], which lets concurrent changes share a sync.
+
+pub mod calls;
+mod compare_and_set;
+pub(crate) mod damage;
+mod fast_write;
+mod guard;
+pub(crate) mod index;
+mod layout;
+mod losses;
+mod merkle;
+pub(crate) mod positions;
+mod range;
+mod rebuild;
+mod registers;
+pub(crate) mod room;
+pub mod rows;
+mod serve;
+mod state;
+mod tallies;
+mod writer;
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use cobble_host::{DiskError, Runtime, Store};
+use cobble_model::{Entry, Key, NodeId, PartitionId, position::Position};
+use cobble_peers::{Result, rpc::Router};
+use parking_lot::Mutex;
+use tokio::sync::{mpsc, watch};
+
+use self::{guard::Guarded, merkle::Forest, rows::Keyspace, tallies::Tallies, writer::Writer};
+use crate::Table;
+
+pub(crate) use self::merkle::View;
+pub use self::{
+    layout::FetchLayout,
+    losses::{add_copies, take_in_losses},
+    room::reclaim_while_full,
+    state::{PartitionState, State},
+    tallies::Tally,
+    writer::{Haste, Observer, Txn},
+};
+
+pub struct Replica {
+    /// It [guards](guard) the holes. Only the hash trees and the mending of damage look behind it.
+    pub store: Arc<dyn Store>,
+    unguarded: Arc<dyn Store>,
+    forest: Arc<Forest>,
+    tallies: Arc<Tallies>,
+    position: Arc<Mutex<Position>>,
+    state: watch::Receiver<Arc<State>>,
+    jobs: mpsc::Sender<writer::Job>,
+    standings: fast_write::Standings,
+}
+
+impl Replica {
+    pub async fn open(
+        runtime: &dyn Runtime,
+        store: Arc<dyn Store>,
+        id: NodeId,
+        has_served: bool,
+        observer: Arc<dyn Observer>,
+    ) -> Result<Self, DiskError> {
+        let state = State::load(&*store, id, has_served).await?;
+        let batches = rows::get(&*store, Keyspace::Disk.key(&[state::BATCHES_ROW])).await?.unwrap_or(0);
+        let position = Arc::new(Mutex::new(state.disk.history.position(batches)));
+        let (publish, state) = watch::channel(Arc::new(state));
+        let (jobs, queue) = mpsc::channel(writer::MAX_WAITING);
+        let (forest, start) = (Arc::<Forest>::default(), Some(runtime.random() as u32));
+        let tallies = Arc::<Tallies>::default();
+        let writer = Writer {
+            store: store.clone(),
+            forest: forest.clone(),
+            tallies: tallies.clone(),
+            state: publish,
+            position: position.clone(),
+            start,
+            observer,
+        };
+        runtime.spawn(Box::pin(writer.run(queue)));
+        let (unguarded, store) = (store.clone(), Arc::new(Guarded { state: state.clone(), rows: store }));
+        Ok(Self {
+            store,
+            unguarded,
+            forest,
+            tallies,
+            position,
+            state,
+            jobs,
+            standings: fast_write::Standings::default(),
+        })
+    }
+
+    /// How far this disk has come. It covers every change that has resolved.
+    pub fn position(&self) -> Position {
+        *self.position.lock()
+    }
+
+    pub fn changes(&self) -> watch::Receiver<Arc<State>> {
+        self.state.clone()
+    }
+
+    /// The layout and the partitions' states as last synced.
+    pub fn state(&self) -> Arc<State> {
+        self.state.borrow().clone()
+    }
+}
+
+pub(crate) fn routes(router: &mut Router<Table>) {
+    compare_and_set::routes(router);
+    layout::routes(router);
+    fast_write::routes(router);
+    range::routes(router);
+    registers::routes(router);
+    serve::routes(router);
+}
+
+impl Table {
+    /// Up to `limit` of this node's own entries, from the name `from` on. It asks nobody and repairs nothing.
+    pub async fn local_entries(&self, partition: PartitionId, from: Bytes, limit: usize) -> Result<Vec<(Key, Entry)>> {
+        let snapshot = self.replica.store.snapshot().background();
+        let heads = rows::scan_heads(&*snapshot, partition, &from, &[], limit).await?;
+        let entry = async |(name, head): (Bytes, rows::Head)| {
+            let key = Key { partition, name };
+            let content = rows::content(&*snapshot, &key, &head).await?;
+            Ok((key, Entry { stamp: head.stamp, content }))
+        };
+        futures::future::try_join_all(heads.into_iter().map(entry)).await
+    }
+
+    /// The first partition from `from` on in which this node's disk holds any entry, whatever the layout says.
+    pub async fn next_local_partition(&self, from: PartitionId) -> Result<Option<PartitionId>> {
+        Ok(rows::next_partition(&*self.replica.store, rows::Keyspace::Heads, from).await?)
+    }
+}

@@ -1,0 +1,81 @@
+//! Voting on a range of names, for a listing.
+
+use std::sync::Arc;
+
+use cobble_host::DiskError;
+use cobble_model::{Content, Entry, Key, NodeId, Stamp, probe::rule};
+use cobble_peers::rpc::{Refusal, Router};
+
+use super::{
+    Haste, Replica, Txn,
+    calls::{At, Page, PageRow, Range, Voted},
+    rows::{self, Head},
+    serve::attempt,
+};
+use crate::Table;
+
+/// With names of 1 KiB, this keeps a page within one message.
+const MAX_ROWS: usize = 2000;
+/// With a delimiter most of what a scan reads may be skipped, so it reads little at a time.
+const GROUPED_SCAN_ROWS: usize = 16;
+
+pub(super) fn routes(router: &mut Router<Table>) {
+    router.on(range);
+}
+
+async fn range(table: Arc<Table>, gateway: NodeId, At(seat, range): At<Range>) -> Result<Voted<Page>, Refusal> {
+    let prefix = seat.key(range.prefix.clone());
+    if let (Some(attempt), Some(key)) = (range.seal, prefix.seal())
+        && rule("seal_before_listing")
+    {
+        let seal = Entry { stamp: Stamp { time: attempt, writer: 0 }, content: Some(Content::default()) };
+        let keys = vec![key.clone()];
+        let change = move |txn: &mut Txn| {
+            txn.merge(&key, &seal);
+            Ok(())
+        };
+        table.vote_writing(gateway, (seat, Haste::Now), keys, change).await?;
+    }
+    table.vote_reading(gateway, seat, |state| page(&table.replica, &prefix, &range, state.floor_for(&prefix))).await
+}
+
+async fn page(replica: &Replica, prefix: &Key, range: &Range, floor: Stamp) -> Result<Page, DiskError> {
+    let (store, vouches) = (&*replica.store, replica.standings.voucher());
+    let limit = (range.limit as usize).clamp(1, MAX_ROWS);
+    let step = if range.delimiter.is_some() { GROUPED_SCAN_ROWS } else { limit + 1 };
+    let mut page = Page { rows: Vec::new(), cut: None, floor, seal: 0 };
+    let mut from = range.from.clone();
+    // The page ends where a hole begins, and the gateway asks other replicas for what follows.
+    let names = rows::names_with(&range.prefix, &from);
+    let hole = replica.state().first_hidden(&Key { name: names.start.clone(), ..*prefix }, names.end.clone());
+    let hole = hole.filter(|hole| *hole > names.start);
+    let end = hole.clone().unwrap_or(names.end);
+    page.cut = hole;
+    'scanning: loop {
+        let rest = (&from).max(&names.start).clone()..end.clone();
+        let scanned = rows::scan_heads_in(store, prefix.partition, rest, step).await?;
+        let exhausted = scanned.len() < step;
+        for (name, head) in scanned {
+            if name < from {
+                continue;
+            }
+            if page.rows.len() == limit {
+                page.cut = Some(name);
+                break 'scanning;
+            }
+            from = match range.group(&name) {
+                Some(group) if head.head.is_some() => rows::prefix_end(group),
+                _ => rows::successor(&name),
+            };
+            let (suffix, Head { stamp, head, .. }) = (name.slice(range.prefix.len()..), head);
+            page.rows.push(PageRow { suffix, stamp, head, vouches: vouches(stamp) });
+        }
+        if exhausted {
+            break;
+        }
+    }
+    if let Some(seal) = prefix.seal() {
+        page.seal = attempt(rows::get::<Head>(store, rows::head_key(&seal)).await?.as_ref());
+    }
+    Ok(page)
+}

@@ -1,0 +1,66 @@
+//! A replica as a Paxos acceptor.
+//!
+//! A register is two entries, stamped with the ballots that it promised and accepted. So promises travel with every
+//! repair, join and move, and nothing else needs to know about them.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use cobble_model::{Content, Entry, Key, Kind, NodeId, Stamp, probe::rule};
+use cobble_peers::rpc::{Refusal, Router};
+
+use super::{
+    Haste, Txn,
+    calls::{Accept, At, Prepare, Register, Seat, Voted},
+};
+use crate::Table;
+
+pub(super) fn routes(router: &mut Router<Table>) {
+    router.on(prepare);
+    router.on(accept);
+}
+
+fn keys(seat: Seat, name: &[u8]) -> [Key; 2] {
+    [Kind::PROMISE, Kind::REGISTER].map(|kind| Key::new(seat.partition, kind, &[name]))
+}
+
+fn promised(txn: &Txn, keys: &[Key; 2]) -> Stamp {
+    keys.iter().filter_map(|key| txn.held(key)).map(|held| held.stamp).max().unwrap_or_default()
+}
+
+/// The value goes in the head, which a change reads anyway.
+fn entry(ballot: Stamp, value: Bytes) -> Entry {
+    Entry { stamp: ballot, content: Some(Content { head: value, body: Bytes::new() }) }
+}
+
+async fn prepare(table: Arc<Table>, from: NodeId, At(seat, call): At<Prepare>) -> Result<Voted<Register>, Refusal> {
+    let keys = keys(seat, &call.name);
+    let used = keys.to_vec();
+    let change = move |txn: &mut Txn| {
+        let [promise, register] = &keys;
+        // Times alone are compared, so that the times of chosen ballots are distinct and can order the bulletin.
+        if let Some(ballot) = call.ballot.filter(|ballot| ballot.time > promised(txn, &keys).time) {
+            txn.merge(promise, &entry(ballot, Bytes::new()));
+        }
+        let accepted = txn.held(register).and_then(|held| Some((held.stamp, held.head.clone()?)));
+        Ok(Register { promised: promised(txn, &keys), accepted })
+    };
+    table.vote_writing(from, (seat, Haste::Now), used, change).await
+}
+
+async fn accept(table: Arc<Table>, from: NodeId, At(seat, call): At<Accept>) -> Result<Voted<Stamp>, Refusal> {
+    let keys = keys(seat, &call.name);
+    let used = keys.to_vec();
+    let change = move |txn: &mut Txn| {
+        let [_, register] = &keys;
+        if !rule("promises_are_kept") {
+            txn.merge(register, &entry(call.ballot, call.value));
+            return Ok(call.ballot);
+        }
+        if call.ballot >= promised(txn, &keys) {
+            txn.merge(register, &entry(call.ballot, call.value));
+        }
+        Ok(promised(txn, &keys))
+    };
+    table.vote_writing(from, (seat, Haste::Now), used, change).await
+}

@@ -1,0 +1,257 @@
+//! Voting on single entries.
+
+use std::{sync::Arc, time::Duration};
+
+use cobble_host::{DiskError, Rows};
+use cobble_model::{
+    Entry, Key, NodeId, Stamp,
+    marks::absence_kills,
+    offer::Standing,
+    probe::rule,
+    verdict::{Holding, Version},
+};
+use cobble_peers::{
+    DiskReport,
+    rpc::{Refusal, Router},
+};
+use tokio::{
+    sync::oneshot,
+    time::{Instant, timeout},
+};
+
+use super::{
+    Haste, Replica, Txn,
+    calls::{Ask, Asked, At, Held, Kept, Read, Seat, Source, Store, Stored, Voted},
+    room,
+    rows::{self, Head},
+    state::PartitionState,
+};
+use crate::Table;
+
+/// In microseconds. An entry younger than this may still be on its way to the other replicas.
+const IN_FLIGHT: u64 = 600_000;
+/// How long a replica waits for a holder beyond two round trips.
+const HOLDERS_LEEWAY: Duration = Duration::from_millis(400);
+
+pub(super) fn routes(router: &mut Router<Table>) {
+    router.on(read);
+    router.on(ask);
+    router.on(store);
+}
+
+impl Table {
+    /// Votes with what `look` reads. The rows and the floor must be of one moment, so it looks again if the floor rose.
+    pub async fn vote_reading<A, F: Future<Output = Result<A, DiskError>>>(
+        self: &Arc<Self>,
+        gateway: NodeId,
+        seat: Seat,
+        look: impl Fn(&PartitionState) -> F,
+    ) -> Result<Voted<A>, Refusal> {
+        self.reach_epoch(gateway, seat.since).await;
+        loop {
+            let before = self.replica.state();
+            before.admit(seat)?;
+            let before = before.partition(seat.partition);
+            let answer = self.doubt_if_damaged(seat.partition, look(before).await)?;
+            let after = self.replica.state();
+            let incarnations = after.admit(seat)?;
+            let after = after.partition(seat.partition);
+            let is_one_moment = after.marks.floor == before.marks.floor || !rule("entry_and_marks_from_one_snapshot");
+            if is_one_moment && after.incarnations == before.incarnations {
+                return Ok(Voted { incarnations, position: None, disk: self.disk_report(Duration::ZERO), answer });
+            }
+        }
+    }
+
+    pub(super) fn asked(&self, held: Option<&Head>, state: &PartitionState) -> Asked {
+        Asked {
+            held: held.map(|held| held.stamp),
+            announced: state.marks.announced.time,
+            past_unknown: state.past_of(held).unknown_until(),
+            clock: self.peers.now(),
+        }
+    }
+
+    /// Votes with the outcome of `change`, once it is synced.
+    pub async fn vote_writing<A: Send + 'static>(
+        self: &Arc<Self>,
+        gateway: NodeId,
+        (seat, haste): (Seat, Haste),
+        keys: Vec<Key>,
+        change: impl FnOnce(&mut Txn) -> Result<A, Refusal> + Send + 'static,
+    ) -> Result<Voted<A>, Refusal> {
+        self.reach_epoch(gateway, seat.since).await;
+        let vote = move |txn: &mut Txn| Ok::<_, Refusal>((txn.state().admit(seat)?, change(txn)?));
+        let began = Instant::now();
+        let (incarnations, answer) = self.replica.update_with(haste, keys, vote).await??;
+        Ok(Voted {
+            incarnations,
+            position: Some(self.replica.position()),
+            disk: self.disk_report(began.elapsed()),
+            answer,
+        })
+    }
+
+    pub fn disk_report(&self, spent: Duration) -> DiskReport {
+        DiskReport::new(spent, self.replica.store.wait().max(self.settings.least_read_time))
+    }
+}
+
+/// The number of the deletion attempt that a seal stands for, or 0.
+pub(super) fn attempt(seal: Option<&Head>) -> u64 {
+    seal.map_or(0, |seal| seal.stamp.time)
+}
+
+pub(super) async fn read(table: Arc<Table>, gateway: NodeId, At(seat, read): At<Read>) -> Result<Voted<Held>, Refusal> {
+    let key = &seat.key(read.name);
+    let wanted = &|stamp: Stamp| {
+        let was_left_out = |first| table.replica.standings.left_out(stamp) == Some(first);
+        let stands_in = || read.first.is_some_and(was_left_out) && rule("holder_stands_in_for_the_left_out");
+        Some(stamp) > read.cached && (read.want_content || stands_in())
+    };
+    let Replica { store, standings, .. } = &table.replica;
+    if let Some(offer) = read.confirm {
+        standings.settle(offer, Standing::Confirmed);
+    }
+    let node = &table;
+    let look = |state: &PartitionState| {
+        let (floor, vouches) = (state.floor_for(key), standings.voucher());
+        async move {
+            let whole = match held(&**store, key, floor, wanted).await {
+                // An overwrite between the two rows looks like damage, except in a snapshot.
+                Err(DiskError::Corrupt(_)) => held(&*store.snapshot(), key, floor, wanted).await,
+                other => other,
+            };
+            let held = match node.doubt_if_news(key, whole) {
+                // The stamp is still a vote, and another replica may have the body.
+                Err(DiskError::Corrupt(_) | DiskError::BadValue(_)) => {
+                    Held { has_lost_body: true, ..held(&**store, key, floor, |_| false).await? }
+                }
+                other => other?,
+            };
+            let Holding::Version(Version { stamp, .. }) = held.holding else { return Ok(held) };
+            let is_in_flight = Some(stamp) > read.cached && node.peers.now().abs_diff(stamp.time) < IN_FLIGHT;
+            let unasked = || rows::decode(&store.get_cached(&rows::version_key(key, stamp))?).ok()?;
+            let content = held.content.or_else(|| is_in_flight.then(unasked)?);
+            let writers_seal = stamp.is_offered().then(|| standings.acknowledged(stamp, gateway)).flatten();
+            let seal = held.seal.max(writers_seal.unwrap_or(0));
+            Ok(Held { vouches: vouches(stamp), acknowledged: writers_seal.is_some(), seal, content, ..held })
+        }
+    };
+    let began = Instant::now();
+    let voted = table.vote_reading(gateway, seat, look).await?;
+    Ok(if voted.answer.content.is_some() { Voted { disk: table.disk_report(began.elapsed()), ..voted } } else { voted })
+}
+
+async fn held(rows: &dyn Rows, key: &Key, floor: Stamp, wanted: impl Fn(Stamp) -> bool) -> Result<Held, DiskError> {
+    let seal_key = key.seal();
+    let mut heads = rows::heads(rows, [key].into_iter().chain(&seal_key)).await?.into_iter();
+    let (head, seal) = (heads.next().flatten(), attempt(heads.next().flatten().as_ref()));
+    let Some(head) = head else {
+        return Ok(Held {
+            holding: Holding::Nothing { floor },
+            content: None,
+            has_lost_body: false,
+            vouches: false,
+            acknowledged: false,
+            seal,
+        });
+    };
+    let content = if wanted(head.stamp) { rows::content(rows, key, &head).await? } else { None };
+    Ok(Held {
+        holding: Holding::Version(head.version()),
+        content,
+        has_lost_body: false,
+        vouches: false,
+        acknowledged: false,
+        seal,
+    })
+}
+
+async fn ask(table: Arc<Table>, gateway: NodeId, At(seat, ask): At<Ask>) -> Result<Voted<Asked>, Refusal> {
+    let (key, table) = (&seat.key(ask.name), &table);
+    let look = |_: &PartitionState| async move {
+        let head: Option<Head> = rows::get(&*table.replica.store, rows::head_key(key)).await?;
+        Ok(table.asked(head.as_ref(), table.replica.state().partition(key.partition)))
+    };
+    table.vote_reading(gateway, seat, look).await
+}
+
+async fn store(table: Arc<Table>, gateway: NodeId, At(seat, store): At<Store>) -> Result<Voted<Stored>, Refusal> {
+    let Store { name, entry, source } = store;
+    let key = seat.key(name);
+    // A read cannot finish without its copy.
+    if !matches!(source, Source::Copy { .. }) {
+        room::admit(table.room(), &key, &entry)?;
+    }
+    if let Source::Copy { holder: Some(holder) } = source
+        && rule("fenced_replica_fetches")
+    {
+        fetch(&table, holder, seat, &key).await;
+    }
+    let (keys, node) = (key.and_seal(), table.clone());
+    let change = move |txn: &mut Txn| {
+        if source == Source::Writer && is_fenced(txn, &key, entry.stamp) && rule("stalled_write_checks_for_edits") {
+            return Err(Refusal::Fenced);
+        }
+        match source {
+            Source::Copy { .. } => node.expect_copy(txn, &key, entry.stamp),
+            // A writer that stores its offer has decided to keep the stamp.
+            Source::Writer | Source::Spare => _ = node.replica.standings.settle(entry.stamp, Standing::Confirmed),
+        }
+        let seal = take(txn, &key, &entry)?;
+        let is_held = txn.held(&key).is_some_and(|held| held.stamp == entry.stamp);
+        let vouches = node.replica.standings.voucher();
+        Ok(Stored { seal, kept: if is_held { Kept::held(vouches(entry.stamp)) } else { Kept::Superseded } })
+    };
+    let haste = if source == Source::Spare { Haste::Soon } else { Haste::Now };
+    table.vote_writing(gateway, (seat, haste), keys, change).await
+}
+
+/// Merges an entry from a gateway, unless the fence keeps it out, and returns the seal.
+pub(super) fn take(txn: &mut Txn, key: &Key, entry: &Entry) -> Result<u64, Refusal> {
+    if is_fenced(txn, key, entry.stamp) && entry.replaces(txn.held(key).map(|held| held.stamp)) {
+        return Err(Refusal::Fenced);
+    }
+    txn.merge(key, entry);
+    Ok(seal_of(txn, key))
+}
+
+pub(super) fn is_fenced(txn: &Txn, key: &Key, stamp: Stamp) -> bool {
+    key.kind().is_collected() && !txn.state().partition(key.partition).marks.admits(stamp)
+}
+
+fn is_purged(txn: &Txn, key: &Key, stamp: Stamp) -> bool {
+    txn.held(key).is_none() && absence_kills(txn.state().partition(key.partition).floor_for(key), stamp)
+}
+
+pub(super) fn seal_of(txn: &Txn, key: &Key) -> u64 {
+    attempt(key.seal().and_then(|seal| txn.held(&seal)))
+}
+
+/// Takes what `holder` has for the key, past the fence. The gateway cannot hedge a wait that it does not see, so this
+/// returns as soon as the holder is late. What comes afterwards is there for the gateway's next attempt.
+pub(super) async fn fetch(table: &Arc<Table>, holder: NodeId, seat: Seat, key: &Key) {
+    let ((tell, told), pull) = (oneshot::channel(), pull(table.clone(), holder, seat, key.clone()));
+    table.peers.spawn(async move { _ = tell.send(pull.await) });
+    let limit = table.peers.health.round_trip(holder) * 2 + HOLDERS_LEEWAY;
+    let _ = timeout(if rule("late_holder_is_not_waited_for") { limit } else { Duration::MAX }, told).await;
+}
+
+/// Only an entry from a replica in its current incarnation passes, and not one that was purged here meanwhile.
+async fn pull(table: Arc<Table>, holder: NodeId, seat: Seat, key: Key) -> Option<()> {
+    let read = Read { name: key.name.clone(), want_content: true, cached: None, confirm: None, first: None };
+    let Voted { incarnations, answer, .. } = table.peers.call(holder, &At(seat, read)).await.ok()?;
+    let index = table.layout()?.placement(seat.partition)?.voters().position(|node| node == holder)?;
+    let (entry, incarnation) = (answer.entry()?, *incarnations.get(index)?);
+    let (keys, node) = (vec![key.clone()], table.clone());
+    let change = move |txn: &mut Txn| {
+        txn.state().admit(seat).ok()?;
+        let is_current = incarnation >= txn.state().partition(key.partition).incarnation(holder);
+        (is_current && !is_purged(txn, &key, entry.stamp)).then(|| {
+            node.expect_copy(txn, &key, entry.stamp);
+            txn.merge(&key, &entry);
+        })
+    };
+    table.replica.update(keys, change).await.ok()?
+}

@@ -1,0 +1,254 @@
+//! What a replica knows besides its entries, and whether that lets it vote.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use bytes::Bytes;
+use cobble_host::{DiskError, Rows};
+use cobble_model::{
+    Epoch, Key, Layout, Marks, NodeId, PartitionId, Placement, Stamp,
+    damage::Damage,
+    offer::Past,
+    position::{History, Position},
+    probe::rule,
+    ranges::Ranges,
+};
+use cobble_peers::rpc::Refusal;
+use serde::{Deserialize, Serialize};
+
+use super::{
+    calls::Seat,
+    rows::{self, Head, Keyspace},
+};
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PartitionState {
+    pub marks: Marks,
+    /// The latest incarnation known of each replica under this placement, this one included. If not listed, it is 0.
+    pub incarnations: BTreeMap<NodeId, u32>,
+    /// Whether this replica may have forgotten something that it acknowledged.
+    pub joining: bool,
+    /// It is joining only because its folder was copied, and the join has not begun.
+    pub may_be_whole: bool,
+    /// For a move's newcomer: the placements under which it has taken the fence, and has finished pulling.
+    pub entered: Epoch,
+    pub joined: Epoch,
+    /// The greatest stamp taken during a join. The replica cannot say which offers up to it its seat has held.
+    pub past_unknown: Stamp,
+    pub damage: Damage,
+    /// The names whose loss an operator has accepted. Until they are mended, leftovers count as copies there.
+    pub accepted_loss: Ranges,
+    /// The names of references that may have been lost. No block may be freed before theirs have new ones.
+    pub lost_references: Ranges,
+}
+
+impl PartitionState {
+    pub fn incarnation(&self, node: NodeId) -> u32 {
+        self.incarnations.get(&node).copied().unwrap_or(0)
+    }
+
+    pub(crate) fn hear_incarnation(&mut self, node: NodeId, heard: u32) {
+        if heard > self.incarnation(node) {
+            self.incarnations.insert(node, heard);
+        }
+    }
+
+    /// Stops counting and takes a new incarnation, which ends every pull under way. The floor's promise is void too.
+    pub(crate) fn begin_joining(&mut self, own_id: NodeId) {
+        self.hear_incarnation(own_id, self.incarnation(own_id).saturating_add(1));
+        self.may_be_whole = false;
+        (self.joining, self.marks.floor, self.marks.cleared) = (true, Stamp::default(), Stamp::default());
+    }
+
+    /// What this replica can say of the offers that it held for a key, given the key's row.
+    pub(crate) fn past_of(&self, held: Option<&Head>) -> Past {
+        let (stamp, past) = held.map(|held| (held.stamp, held.past.clone())).unzip();
+        past.unwrap_or_default().given(stamp, self.marks.floor, self.past_unknown)
+    }
+
+    /// The floor as it applies to this key.
+    pub fn floor_for(&self, key: &Key) -> Stamp {
+        if key.kind().is_collected() { self.marks.floor } else { Stamp::default() }
+    }
+}
+
+/// What a node knows of its own disk.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct DiskState {
+    pub history: History,
+    /// The disk is empty or old, and its partitions have yet to be marked as joining.
+    pub forgot: bool,
+    /// Of the folder in which these rows were last used.
+    pub lineage: Option<u64>,
+    /// The life in which the folder was last found to be a copy.
+    pub copied_in_life: Option<u32>,
+}
+
+impl DiskState {
+    pub(crate) fn forget(&mut self, exposed_by: Position) {
+        self.history.begin_life(exposed_by);
+        self.forgot = true;
+    }
+}
+
+pub(super) const DISK_ROW: &[u8] = b"state";
+pub(super) const BATCHES_ROW: &[u8] = b"batches";
+
+#[derive(Clone)]
+pub struct State {
+    pub id: NodeId,
+    pub layout: Option<Arc<Layout>>,
+    /// Where `layout` makes this node a voter. Many tasks ask at every change, and few of all partitions are.
+    own: Arc<[PartitionId]>,
+    pub(super) partitions: BTreeMap<PartitionId, Arc<PartitionState>>,
+    untouched: Arc<PartitionState>,
+    pub disk: DiskState,
+    /// Whether other zones have had their say on this disk since the start.
+    pub confirmed: bool,
+}
+
+impl State {
+    /// A node that `has_served` before and has no history has lost its disk.
+    pub(super) async fn load(store: &dyn Rows, id: NodeId, has_served: bool) -> Result<Self, DiskError> {
+        let layout = rows::get(store, Keyspace::Layout.key(&[])).await?;
+        let partitions = rows::whole_table(store, Keyspace::Partitions).await?;
+        let partitions = partitions.iter().map(|(_, value)| rows::decode(value)).collect::<Result<_, _>>()?;
+        let disk = rows::get(store, Keyspace::Disk.key(&[DISK_ROW])).await?;
+        let disk = disk.unwrap_or_else(|| {
+            let mut disk = DiskState::default();
+            if has_served && rule("old_disk_is_detected") {
+                disk.forget(Position::default());
+            }
+            disk
+        });
+        let (own, untouched) = Default::default();
+        let mut state = Self { id, layout: None, own, partitions, untouched, disk, confirmed: false };
+        if let Some(layout) = layout {
+            state.set_layout(layout);
+        }
+        Ok(state)
+    }
+
+    pub(super) fn set_layout(&mut self, layout: Arc<Layout>) {
+        let own = layout.partitions().filter(|(_, placement)| placement.voters().any(|node| node == self.id));
+        self.own = own.map(|(partition, _)| partition).collect();
+        self.layout = Some(layout);
+    }
+
+    pub fn epoch(&self) -> Epoch {
+        self.layout.as_ref().map_or(Epoch::default(), |layout| layout.epoch)
+    }
+
+    pub fn partition(&self, partition: PartitionId) -> &PartitionState {
+        self.partitions.get(&partition).unwrap_or(&self.untouched)
+    }
+
+    pub fn placement(&self, partition: PartitionId) -> Option<&Placement> {
+        self.layout.as_ref()?.placement(partition)
+    }
+
+    /// The partitions in which this node is a voter.
+    pub fn own_partitions(&self) -> impl Iterator<Item = (PartitionId, &Placement)> {
+        self.own.iter().filter_map(|&partition| Some((partition, self.placement(partition)?)))
+    }
+
+    /// Those with damage on record, whether this node holds them or not.
+    pub fn damaged_partitions(&self) -> impl Iterator<Item = PartitionId> {
+        self.partitions.iter().filter(|(_, state)| !state.damage.is_empty()).map(|(&partition, _)| partition)
+    }
+
+    /// Whether the disk as a whole can be trusted.
+    pub fn is_sound(&self) -> bool {
+        (self.confirmed || !rule("confirm_before_counting")) && !self.disk.forgot
+    }
+
+    fn is_newcomer(&self, placement: &Placement) -> bool {
+        placement.newcomers().any(|node| node == self.id)
+    }
+
+    /// Whether this replica has no join to finish.
+    pub fn has_joined(&self, partition: PartitionId) -> bool {
+        let state = self.partition(partition);
+        let has_pulled = |placement: &Placement| !self.is_newcomer(placement) || state.joined == placement.since;
+        !state.joining && self.placement(partition).is_some_and(has_pulled)
+    }
+
+    /// This replica's seat, if it counts and has joined: only then does it pull and serve pulls.
+    pub fn whole_seat(&self, partition: PartitionId) -> Option<Seat> {
+        let seat = Seat { partition, since: self.placement(partition)?.since };
+        (self.counts(partition) && self.has_joined(partition)).then_some(seat)
+    }
+
+    /// The other two replicas, if the marks may rise: this one is whole, and the partition is not moving.
+    pub(crate) fn other_settled_replicas(&self, partition: PartitionId) -> Option<[NodeId; 2]> {
+        self.whole_seat(partition)?;
+        let placement = self.placement(partition).filter(|placement| placement.old.is_none())?;
+        let mut others = placement.replicas.into_iter().filter(|&node| node != self.id);
+        Some([others.next()?, others.next()?])
+    }
+
+    pub fn counts(&self, partition: PartitionId) -> bool {
+        let state = self.partition(partition);
+        let has_entered = |placement: &Placement| {
+            placement.voters().any(|node| node == self.id)
+                && (!self.is_newcomer(placement) || state.entered == placement.since)
+        };
+        let remembers = self.is_sound() && (!state.joining || !rule("joining_does_not_count"));
+        remembers && self.placement(partition).is_some_and(has_entered)
+    }
+
+    /// The partitions that have incarnations on record and another placement in `next`. Votes are compared only within
+    /// one placement, so each starts from 0. Otherwise a node that left, lost its disk and came back could take a lower
+    /// incarnation than some replica remembers, and cast void votes.
+    pub(super) fn outdated_incarnations(&self, next: &Layout) -> Vec<PartitionId> {
+        let since = |layout: &Layout, partition| layout.placement(partition).map(|placement| placement.since);
+        let has_changed =
+            |partition| self.layout.as_ref().and_then(|now| since(now, partition)) != since(next, partition);
+        let on_record = self.partitions.iter().filter(|(_, state)| !state.incarnations.is_empty());
+        let outdated = on_record.map(|(&partition, _)| partition).filter(|&partition| has_changed(partition));
+        outdated.filter(|_| rule("incarnations_end_with_their_placement")).collect()
+    }
+
+    /// The partitions in which what this replica has forgotten no longer matters, since `next` gives them a placement
+    /// whose history others keep. Under that one it has cast no vote, and as a newcomer it starts from nothing.
+    pub(super) fn needless_joins(&self, next: &Layout) -> Vec<PartitionId> {
+        let is_relieved = |&partition: &PartitionId| {
+            let both = self.placement(partition).zip(next.placement(partition));
+            both.is_some_and(|(now, next)| next.since > now.since && !next.keepers().contains(&self.id))
+        };
+        let joining = self.partitions.iter().filter(|(_, state)| state.joining).map(|(&partition, _)| partition);
+        joining.filter(is_relieved).filter(|_| rule("forgetting_ends_with_its_placement")).collect()
+    }
+
+    /// The partitions whose history `next` trusts this node with, although it never had that history.
+    pub(super) fn unearned_partitions(&self, next: &Layout) -> Vec<PartitionId> {
+        let keeps = |placement: &Placement| placement.keepers().contains(&self.id);
+        let earned = |partition, next: &Placement| match self.placement(partition) {
+            Some(now) => keeps(now) || (self.is_newcomer(now) && self.partition(partition).joined == now.since),
+            None => next.since <= Epoch::default().next() && self.disk.history.life() == 0,
+        };
+        let unearned = next.partitions().filter(|&(partition, next)| keeps(next) && !earned(partition, next));
+        unearned.map(|(partition, _)| partition).collect()
+    }
+
+    /// If this replica may vote in that seat, the incarnations that its vote must carry.
+    pub fn admit(&self, seat: Seat) -> Result<Vec<u32>, Refusal> {
+        let placement = self.placement(seat.partition).ok_or(Refusal::NotCounting)?;
+        if placement.since > seat.since {
+            if !rule("same_placement") {
+                return Ok(Vec::new());
+            }
+            return Err(Refusal::NewerLayout(self.epoch()));
+        }
+        let state = self.partition(seat.partition);
+        if placement.since < seat.since || !self.counts(seat.partition) {
+            return Err(Refusal::NotCounting);
+        }
+        Ok(placement.voters().map(|node| state.incarnation(node)).collect())
+    }
+}
+
+impl Seat {
+    pub(crate) fn key(self, name: Bytes) -> Key {
+        Key { partition: self.partition, name }
+    }
+}

@@ -1,0 +1,338 @@
+//! The one task that changes a replica.
+//!
+//! It takes every change that is waiting, reads the entries that they name, runs them in order, and commits them with
+//! one sync. Only then does it publish the new [`State`] and tell the callers. Readers see the rows a moment before the
+//! state, so a change that removes rows must come in a later `update` than the state that allows it.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use cobble_host::{Batch, DiskError, Store};
+use cobble_model::{Entry, Key, Layout, PartitionId, Stamp, offer::Past, position::Position, probe::rule};
+use cobble_peers::rpc::{Refusal, encode};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::{
+    sync::{mpsc, oneshot, watch},
+    time::{Instant, timeout_at},
+};
+
+use super::{
+    Replica, index, losses,
+    merkle::{Forest, TreeChange},
+    rows::{self, Head, Keyspace},
+    state::{BATCHES_ROW, DISK_ROW, DiskState, PartitionState, State},
+    tallies::{self, Tallies},
+};
+
+/// Ten seconds of a node's share of the peak, and 32 MiB of the largest entries. Beyond it, changes are refused.
+pub(super) const MAX_WAITING: usize = 2048;
+/// Changes that share one sync.
+const MAX_BATCH: usize = 512;
+
+/// Whether a member is waiting for this very sync. Of a write's three, that is only the second to end. The others let
+/// the disk rest until it has to sync anyway, which saves its seeks and leaves it idle for the sync that matters.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Haste {
+    Now,
+    Soon,
+}
+
+impl Haste {
+    /// How long the change may wait for company: less than the 20 ms after which a caller takes its packet for lost.
+    pub(crate) const fn leeway(self) -> Duration {
+        match self {
+            Self::Now => Duration::ZERO,
+            Self::Soon => Duration::from_millis(12),
+        }
+    }
+}
+
+/// For whoever keeps something that depends on the entries. It is called on the writer's task, and must be quick.
+pub trait Observer: Send + Sync {
+    /// The replica is about to sync this entry, whoever sent it. `None` if the key's entry is purged.
+    fn entry_changed(&self, key: &Key, entry: Option<&Entry>);
+
+    /// The replica has pulled back what it had forgotten of a partition, and is about to count there again.
+    fn partition_refilled(&self, partition: PartitionId);
+}
+
+type Finish = Box<dyn FnOnce(Result<(), DiskError>) + Send>;
+type Change = Box<dyn FnOnce(Result<&mut Txn, DiskError>) -> Finish + Send>;
+
+pub(super) struct Job {
+    keys: Vec<Key>,
+    change: Change,
+    haste: Haste,
+}
+
+/// The replica as the changes so far in this batch have left it.
+pub struct Txn {
+    state: Arc<State>,
+    heads: BTreeMap<Key, Option<Head>>,
+    batch: Batch,
+    /// For [`PartitionState::past_unknown`], which is saved once for the whole batch.
+    newest_while_joining: BTreeMap<PartitionId, Stamp>,
+    tree_changes: Vec<(PartitionId, TreeChange)>,
+    tally_changes: tallies::Changes,
+    /// Whether the batch holds anything that this node must not forget, and so advances its position.
+    counts: bool,
+    observer: Arc<dyn Observer>,
+}
+
+impl Txn {
+    pub fn state(&self) -> &State {
+        &self.state
+    }
+
+    pub fn held(&self, key: &Key) -> Option<&Head> {
+        self.heads.get(key).expect("a change names the keys that it uses").as_ref()
+    }
+
+    /// Keeps `entry` if it wins over what is held. The caller has checked the marks.
+    pub fn merge(&mut self, key: &Key, entry: &Entry) {
+        if entry.replaces(self.held(key).map(|held| held.stamp)) || self.is_restored_by(key, entry) {
+            self.replace(key, Some(entry));
+        }
+    }
+
+    pub(crate) fn replace(&mut self, key: &Key, entry: Option<&Entry>) {
+        self.replace_held(key, entry, !self.has_lost_body(key));
+    }
+
+    /// Every change to an entry passes here.
+    pub(crate) fn replace_held(&mut self, key: &Key, entry: Option<&Entry>, is_in_tree: bool) {
+        if let Some((old, item)) = self.held(key).map(|old| (old.stamp, index::item(key, old.stamp, old.head.as_ref())))
+        {
+            self.set_row(index::item_key(key.partition, item), None);
+            if self.has_lost_body(key) {
+                self.change_partition(key.partition, |state| _ = state.damage.lost_bodies.remove(&key.name));
+            }
+            if is_in_tree {
+                self.tree_changes.push((key.partition, TreeChange::Remove(item)));
+            }
+            self.set_row(rows::version_key(key, old), None);
+        }
+        if let Some(entry) = entry {
+            let item = index::item(key, entry.stamp, entry.head());
+            let (item_key, item_value) = index::item_row(key, item);
+            self.set_row(item_key, Some(item_value));
+            self.tree_changes.push((key.partition, TreeChange::Insert(item)));
+            self.set_row(rows::version_key(key, entry.stamp), Some(encode(&entry.content)));
+        }
+        let is_grave = entry.is_some_and(|entry| key.kind().is_grave(entry.version()));
+        if is_grave != self.held(key).is_some_and(|old| key.kind().is_grave(old.version())) {
+            self.set_row(rows::grave_key(key.partition, &key.name), is_grave.then(Bytes::new));
+        }
+        let has_joined = self.state.has_joined(key.partition) && !self.state.hides(key);
+        let is_in_doubt = self.state.partition(key.partition).past_unknown != Stamp::default();
+        let head = entry.map(|entry| Head {
+            stamp: entry.stamp,
+            head: entry.head().cloned(),
+            past: match self.held(key) {
+                Some(old) if has_joined && old.stamp == entry.stamp => old.past.clone(),
+                Some(old) if has_joined => old.past.after(old.stamp, entry.stamp),
+                None if has_joined && is_in_doubt => Past::of_absent_key(),
+                _ => Past::default(),
+            },
+        });
+        self.set_head(key, head, has_joined);
+        self.observer.entry_changed(key, entry);
+    }
+
+    pub(super) fn set_head(&mut self, key: &Key, head: Option<Head>, knows_past: bool) {
+        if let Some(head) = head.as_ref().filter(|_| !knows_past) {
+            let newest = self.newest_while_joining.entry(key.partition).or_default();
+            *newest = head.stamp.max(*newest);
+        }
+        self.set_row(rows::head_key(key), head.as_ref().map(encode));
+        let new = head.as_ref().and_then(|head| head.head.clone());
+        let old = self.heads.insert(key.clone(), head).flatten().and_then(|old| old.head);
+        self.tally_changes.replace(key, old.as_ref(), new.as_ref());
+    }
+
+    pub(crate) fn adopt_layout(&mut self, layout: Arc<Layout>) {
+        if layout.epoch > self.state.epoch() {
+            self.set_row(Keyspace::Layout.key(&[]), Some(encode(&layout)));
+            let id = self.state.id;
+            for partition in self.state.outdated_incarnations(&layout) {
+                self.change_partition(partition, |state| state.incarnations.clear());
+            }
+            for partition in self.state.needless_joins(&layout) {
+                self.change_partition(partition, |state| state.joining = false);
+            }
+            for partition in self.state.unearned_partitions(&layout) {
+                self.change_partition(partition, |state| state.begin_joining(id));
+            }
+            Arc::make_mut(&mut self.state).set_layout(layout);
+        }
+    }
+
+    /// Removes all entries of a partition in which this replica does not count.
+    pub fn erase_entries(&mut self, partition: PartitionId) {
+        let starts = rows::ENTRY_TABLES.map(|table| table.key(&[&partition.0.to_be_bytes()]));
+        self.batch.rows.retain(|(key, _)| !starts.iter().any(|start| key.starts_with(start)));
+        self.batch.erase.extend(starts.map(|start| (start.clone(), rows::prefix_end(&start))));
+        self.heads.iter_mut().filter(|(key, _)| key.partition == partition).for_each(|(_, head)| *head = None);
+        self.tree_changes.push((partition, TreeChange::Erase));
+        self.tally_changes.erase(partition);
+        self.change_partition(partition, |state| state.damage = Default::default());
+        self.counts = true;
+    }
+
+    pub fn change_partition(&mut self, partition: PartitionId, change: impl FnOnce(&mut PartitionState)) {
+        let mut state = self.state.partition(partition).clone();
+        change(&mut state);
+        // A head that is mended was counted before it was lost.
+        if state.damage.holes != self.state.partition(partition).damage.holes {
+            self.tally_changes.erase(partition);
+        }
+        if state != *self.state.partition(partition) {
+            self.set_row(Keyspace::Partitions.key(&[&partition.0.to_be_bytes()]), Some(encode(&(partition, &state))));
+            Arc::make_mut(&mut self.state).partitions.insert(partition, Arc::new(state));
+        }
+    }
+
+    pub(crate) fn change_disk(&mut self, change: impl FnOnce(&mut DiskState)) {
+        change(&mut Arc::make_mut(&mut self.state).disk);
+        self.set_row(Keyspace::Disk.key(&[DISK_ROW]), Some(encode(&self.state.disk)));
+    }
+
+    pub(crate) fn confirm(&mut self) {
+        Arc::make_mut(&mut self.state).confirmed = true;
+    }
+
+    /// For rows that are not entries.
+    pub fn set_row(&mut self, key: Bytes, value: Option<Bytes>) {
+        self.batch.rows.push((key, value));
+        self.counts = true;
+    }
+
+    /// For rows about other nodes' positions. If they advanced this node's own, two idle nodes would never rest.
+    pub(crate) fn note(&mut self, key: Bytes, value: Bytes) {
+        self.batch.rows.push((key, Some(value)));
+    }
+}
+
+impl Replica {
+    /// Runs `change`, which may use the entries of `keys`, and resolves once what it saw and did is synced.
+    pub async fn update<R: Send + 'static>(
+        &self,
+        keys: Vec<Key>,
+        change: impl FnOnce(&mut Txn) -> R + Send + 'static,
+    ) -> Result<R, Refusal> {
+        self.update_with(Haste::Now, keys, change).await
+    }
+
+    /// Refuses a change that names a key in a hole.
+    pub(crate) async fn update_with<R: Send + 'static>(
+        &self,
+        haste: Haste,
+        keys: Vec<Key>,
+        change: impl FnOnce(&mut Txn) -> R + Send + 'static,
+    ) -> Result<R, Refusal> {
+        let used = keys.clone();
+        let guarded = move |txn: &mut Txn| (!used.iter().any(|key| txn.state.hides(key))).then(|| change(txn));
+        self.update_unguarded(haste, keys, guarded).await?.ok_or(Refusal::Damaged)
+    }
+
+    /// Only for mending damage.
+    pub(crate) async fn update_unguarded<R: Send + 'static>(
+        &self,
+        haste: Haste,
+        keys: Vec<Key>,
+        change: impl FnOnce(&mut Txn) -> R + Send + 'static,
+    ) -> Result<R, Refusal> {
+        // The writer must not keep every other change waiting while it reads these.
+        self.unguarded.preload(keys.iter().map(rows::head_key).collect()).await?;
+        let (tell, told) = oneshot::channel();
+        let change: Change = Box::new(move |txn| {
+            let outcome = txn.map(change);
+            Box::new(move |committed| drop(tell.send(committed.and(outcome))))
+        });
+        self.jobs.try_send(Job { keys, change, haste }).map_err(|_| Refusal::Busy)?;
+        Ok(told.await.map_err(|_| Refusal::Busy)??)
+    }
+}
+
+pub(super) struct Writer {
+    pub store: Arc<dyn Store>,
+    pub forest: Arc<Forest>,
+    pub tallies: Arc<Tallies>,
+    pub state: watch::Sender<Arc<State>>,
+    pub position: Arc<Mutex<Position>>,
+    /// The id of this start, until a batch has recorded it.
+    pub start: Option<u32>,
+    pub observer: Arc<dyn Observer>,
+}
+
+impl Writer {
+    pub(super) async fn run(mut self, mut queue: mpsc::Receiver<Job>) {
+        let mut jobs = Vec::new();
+        while queue.recv_many(&mut jobs, MAX_BATCH).await > 0 {
+            wait_for_company(&mut queue, &mut jobs, self.store.until_next_sync()).await;
+            let state = self.state.borrow().clone();
+            let mut txn = Txn {
+                state,
+                heads: BTreeMap::new(),
+                batch: Batch::default(),
+                tree_changes: Vec::new(),
+                tally_changes: tallies::Changes::default(),
+                newest_while_joining: BTreeMap::new(),
+                counts: false,
+                observer: self.observer.clone(),
+            };
+            let keys: Vec<Key> = jobs.iter_mut().flat_map(|job| std::mem::take(&mut job.keys)).collect();
+            let read = rows::heads(&*self.store, &keys).await;
+            let read = read.map(|heads| txn.heads.extend(keys.into_iter().zip(heads)));
+            let mut finishes: Vec<Finish> =
+                jobs.drain(..).map(|job| (job.change)(read.clone().map(|()| &mut txn))).collect();
+
+            if !rule("sync_before_reply") {
+                finishes.drain(..).for_each(|finish| finish(Ok(())));
+            }
+            let committed = self.commit(txn).await;
+            finishes.into_iter().for_each(|finish| finish(committed.clone()));
+        }
+    }
+
+    async fn commit(&mut self, mut txn: Txn) -> Result<(), DiskError> {
+        for (partition, newest) in std::mem::take(&mut txn.newest_while_joining) {
+            txn.change_partition(partition, |state| state.past_unknown = state.past_unknown.max(newest));
+        }
+        let batches = self.position.lock().batches + u64::from(txn.counts);
+        if txn.counts {
+            txn.set_row(Keyspace::Disk.key(&[BATCHES_ROW]), Some(encode(&batches)));
+            if let Some(id) = self.start {
+                txn.change_disk(|disk| disk.history.start(id, batches));
+            }
+        }
+        losses::add_copies(&mut txn.batch);
+        let _gate = self.forest.gate.lock().await;
+        if !txn.batch.rows.is_empty() {
+            self.store.commit(txn.batch).await?;
+        }
+        self.start = self.start.filter(|_| !txn.counts);
+        self.forest.follow(txn.tree_changes);
+        self.tallies.follow(txn.tally_changes);
+        let position = txn.state.disk.history.position(batches);
+        if !Arc::ptr_eq(&txn.state, &self.state.borrow()) {
+            self.state.send_replace(txn.state);
+        }
+        *self.position.lock() = position;
+        Ok(())
+    }
+}
+
+/// Adds to `jobs` for as long as the disk asks to rest, and then until one is in a hurry or the first has used up its
+/// leeway.
+async fn wait_for_company(queue: &mut mpsc::Receiver<Job>, jobs: &mut Vec<Job>, rest: Duration) {
+    let began = Instant::now();
+    while jobs.len() < MAX_BATCH {
+        let leeway = jobs.iter().map(|job| job.haste.leeway()).min().unwrap_or_default().max(rest);
+        let room = MAX_BATCH - jobs.len();
+        if leeway.is_zero() || !matches!(timeout_at(began + leeway, queue.recv_many(jobs, room)).await, Ok(1..)) {
+            break;
+        }
+    }
+}
