@@ -1,6 +1,7 @@
 """Rows on disks that rot, die or cannot be read."""
 
 import signal
+import shutil
 import time
 
 import pytest
@@ -167,8 +168,9 @@ def test_bad_bodies_on_all_three_nodes_are_mended_and_one_that_all_have_lost_is_
     assert not lyon.wrong_reads(objects | {"/photos/small99": None})
 
 
+@pytest.mark.parametrize("parity", ["with_parity", "without"])
 @pytest.mark.parametrize("fault", ["flipped_bit", "bad_sector"])
-def test_a_bad_block_in_the_index_of_all_three_nodes_needs_no_command(new_cluster, fault):
+def test_a_bad_block_in_the_index_of_all_three_nodes_needs_no_command(new_cluster, fault, parity):
     """The largest file of each index is hit in another place."""
     cluster = new_cluster(tuning='row_scrub_interval = "5s"')
     objects = cluster.nodes[0].store("small", 3000, 20)
@@ -177,6 +179,8 @@ def test_a_bad_block_in_the_index_of_all_three_nodes_needs_no_command(new_cluste
         node.restart()
     for node, share in zip(cluster.nodes, (0.2, 0.45, 0.7)):
         node.stop()
+        if parity == "without":
+            shutil.rmtree(node.dir / "meta/rows/index/parity")
         table = largest_table(node)
         spoil(node, table, int(table.stat().st_size * share), fault)
     for node in cluster.nodes:
@@ -187,20 +191,37 @@ def test_a_bad_block_in_the_index_of_all_three_nodes_needs_no_command(new_cluste
     assert not cluster.nodes[0].wrong_reads(objects)
 
 
-def test_a_cluster_whose_every_index_is_ruined_still_knows_its_layout_and_can_accept_the_loss(new_cluster):
-    cluster = new_cluster()
-    lyon = cluster.nodes[0]
-    lyon.store("small", 10, 5000)
+def ruin_every_index(cluster, with_parity):
+    """The footer of each file on each node gets a bad sector. Nothing of a file can be read without its footer."""
     time.sleep(5)
     for node in cluster.nodes:
         node.restart()
     for node in cluster.nodes:
+        index = node.dir / "meta/rows/index"
+        has_parity = lambda: all((index / f"parity/{table.name}.parity").exists() for table in index.glob("*.sst"))
+        need(eventually(has_parity, 60), "parity for each table")
         node.stop()
-        for table in need(list((node.dir / "meta/rows/index").glob("*.sst")), "tables in the index"):
+        if not with_parity:
+            shutil.rmtree(index / "parity")
+        for table in need(list(index.glob("*.sst")), "tables in the index"):
             spoil(node, table, table.stat().st_size - 1, "bad_sector")
     for node in cluster.nodes:
         node.start()
 
+
+def test_a_bad_footer_in_every_file_of_every_index_needs_no_command(new_cluster):
+    cluster = new_cluster()
+    objects = cluster.nodes[0].store("small", 10, 5000)
+    ruin_every_index(cluster, with_parity=True)
+    assert eventually(lambda: cluster.is_whole() and hold_the_same(cluster.nodes), 90), findings(cluster.nodes[0])
+    assert not cluster.nodes[0].wrong_reads(objects)
+
+
+def test_a_cluster_whose_every_index_is_ruined_still_knows_its_layout_and_can_accept_the_loss(new_cluster):
+    cluster = new_cluster()
+    lyon = cluster.nodes[0]
+    lyon.store("small", 10, 5000)
+    ruin_every_index(cluster, with_parity=False)
     assert eventually(lambda: lyon.cli("layout", "accept-loss", "--yes") and cluster.is_whole(), 90), findings(lyon)
     assert eventually(lambda: lyon.cli("key", "create", "afterwards"), 30)
 

@@ -1,7 +1,7 @@
 //! What a node does when the index of its rows is damaged.
 //!
-//! RocksDB takes no more writes once a compaction has met a bad block. So the node starts again, which salvages the
-//! index. It need not wait for any peer, since a salvage keeps all that can be read. A new start is also the only
+//! RocksDB takes no more writes once a compaction has met a bad block. So the node starts again, which repairs the
+//! index from its parity, or else salvages it. Neither needs a peer. A new start is also the only
 //! way to make RocksDB forget an error that has passed.
 
 use std::{os::unix::process::CommandExt, time::Duration};

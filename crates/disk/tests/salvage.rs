@@ -27,8 +27,15 @@ async fn rows(store: &RocksStore) -> Result<Model, DiskError> {
     store.get(rows.keys().cloned().collect()).await.map(|_| rows)
 }
 
-/// Each start makes a file of what the one before it wrote. The last commit is only in the log.
+/// A store whose index has no parity, as if the damage were more than that can repair.
 async fn fill(dir: &Path, shares: &[f64], dice: &mut StdRng) -> Model {
+    let model = fill_with_parity(dir, shares, dice).await;
+    let _ = fs::remove_dir_all(dir.join("index/parity"));
+    model
+}
+
+/// Each start makes a file of what the one before it wrote. The last commit is only in the log.
+async fn fill_with_parity(dir: &Path, shares: &[f64], dice: &mut StdRng) -> Model {
     let mut model = Model::new();
     for &share in shares {
         let mut batch = Batch::default();
@@ -48,11 +55,15 @@ async fn fill(dir: &Path, shares: &[f64], dice: &mut StdRng) -> Model {
 
 /// Opens the store again for as long as it meets damage, as a node does. Returns its rows and its lost ranges.
 async fn recover(dir: &Path) -> (Model, Ranges) {
+    let has_parity = dir.join("index/parity").exists();
     let mut store = RocksStore::open(dir).unwrap();
-    if rows(&store).await.is_err() {
-        assert!(store.is_rotten());
-        drop(store);
-        store = RocksStore::open(dir).unwrap();
+    // The first start may repair only the files that have parity.
+    for _ in 0..1 + usize::from(has_parity) {
+        if rows(&store).await.is_err() {
+            assert!(store.is_rotten());
+            drop(store);
+            store = RocksStore::open(dir).unwrap();
+        }
     }
     assert!(!store.is_rotten());
     let lost = table(&store, LOST_TABLE).await.unwrap().into_iter().map(|(key, until)| key.slice(1..)..until);
@@ -75,6 +86,17 @@ fn flip(path: &Path, at: impl FnOnce(usize) -> usize) {
 
 #[tokio::test]
 async fn no_damage_to_the_index_goes_unlisted() {
+    let with_losses = damage_at_random(fill).await;
+    assert!(with_losses > 30, "{with_losses}");
+}
+
+#[tokio::test]
+async fn no_damage_goes_unlisted_beside_parity() {
+    damage_at_random(fill_with_parity).await;
+}
+
+/// Returns how many of the stores have listed a loss.
+async fn damage_at_random(fill: impl AsyncFn(&Path, &[f64], &mut StdRng) -> Model) -> usize {
     let mut with_losses = 0;
     for seed in 0..60 {
         let (dir, mut dice) = (tempfile::tempdir().unwrap(), StdRng::seed_from_u64(seed));
@@ -94,7 +116,34 @@ async fn no_damage_to_the_index_goes_unlisted() {
         assert_eq!(rows.keys().chain(model.keys()).find(is_wrong), None, "seed {seed}");
         with_losses += usize::from(!lost.is_empty());
     }
-    assert!(with_losses > 30, "{with_losses}");
+    with_losses
+}
+
+#[tokio::test]
+async fn with_parity_damage_to_every_file_of_the_index_costs_no_row() {
+    for seed in 0..20 {
+        let (dir, mut dice) = (tempfile::tempdir().unwrap(), StdRng::seed_from_u64(seed));
+        let model = fill_with_parity(dir.path(), &[1.0, 0.3], &mut dice).await;
+        let store = RocksStore::open(dir.path()).unwrap();
+        let is_vital = |name: &str| name.ends_with("sst") || name.starts_with("MAN");
+        let parity = |file: &Path| {
+            dir.path().join("index/parity").join(file.file_name().unwrap()).with_added_extension("parity")
+        };
+        // This ends with the parity up to date, and nothing under way.
+        store.reclaim().await.unwrap();
+        drop(store);
+        assert!(files(dir.path(), |name| name.ends_with("sst")).iter().any(|table| parity(table).exists()));
+        // Files that compaction has replaced have no parity, and may not have been deleted yet.
+        for file in files(dir.path(), is_vital).into_iter().filter(|file| parity(file).exists()) {
+            flip(&file, |len| len - 1 - dice.random_range(0..40));
+            for file in [parity(&file), file].iter().cycle().take(8) {
+                flip(file, |len| dice.random_range(0..len));
+            }
+        }
+        flip(&dir.path().join("index/CURRENT"), |len| dice.random_range(0..len));
+        let (rows, lost) = recover(dir.path()).await;
+        assert!(rows == model && lost.is_empty(), "seed {seed}");
+    }
 }
 
 #[tokio::test]
@@ -146,6 +195,7 @@ async fn damage_to_the_list_of_losses_is_not_taken_for_an_empty_list() {
     let (_, first) = recover(dir.path()).await;
     // That puts all rows in one file, which begins with the list.
     RocksStore::open(dir.path()).unwrap().reclaim().await.unwrap();
+    fs::remove_dir_all(dir.path().join("index/parity")).unwrap();
     flip(&largest(), |_| 10);
     let (_, second) = recover(dir.path()).await;
     assert!(!first.is_empty() && first.iter().all(|range| second.contains(&range.start)));

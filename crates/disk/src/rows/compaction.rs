@@ -154,6 +154,8 @@ pub fn compact(engine: &Engine, mut job: Job, go_on: &impl Fn() -> io::Result<()
         moves.chunks(KEYS_PER_STEP).try_for_each(|moves| switch(engine, moves))?;
     }
     engine.flush_index()?;
+    // Room for the parity may come only from deleting these files.
+    let _ = engine.update_parity();
     job.files.iter().for_each(|file| engine.files.delete(file));
     Ok(())
 }

@@ -35,6 +35,7 @@ use super::{
     is_large,
     log::{Log, Spare},
     options,
+    parity::{self, Outcome, Parity},
     receipt::Receipt,
     record::{self, Checkpoint, Commit, Replay},
     salvage::{self, ALL_KEYS},
@@ -85,6 +86,7 @@ pub struct Engine {
     pub changing_index: Mutex<()>,
     riders: Mutex<Vec<Rider>>,
     receipt: Receipt,
+    parity: Mutex<Parity>,
     /// How many large rows have been deleted since compaction last counted. An erased range counts as all.
     pub removed: AtomicU64,
     size: AtomicU64,
@@ -135,6 +137,7 @@ impl Engine {
             changing_index: Mutex::default(),
             riders: Mutex::default(),
             receipt,
+            parity: Mutex::default(),
             removed: 0.into(),
             size: 0.into(),
             halted: false.into(),
@@ -256,6 +259,10 @@ impl Engine {
         self.db.flush().map_err(|error| self.halt(error))
     }
 
+    pub fn update_parity(&self) -> Result<(), DiskError> {
+        self.parity.lock().update(self).map_err(file_error)
+    }
+
     fn halt(&self, error: rust_rocksdb::Error) -> DiskError {
         self.halted.store(true, Relaxed);
         self.error(error)
@@ -339,14 +346,28 @@ struct Index {
 }
 
 impl Index {
-    /// Salvages it first if it is damaged. Also returns whether that has failed.
+    /// If it is damaged, repairs it from its parity first, or else salvages it. Also returns whether that has failed.
     fn open(folder: &Path, cache: &Cache) -> Result<(Self, bool), DiskError> {
         salvage::tidy(folder).and_then(|()| fs::create_dir_all(folder)).map_err(file_error)?;
-        if !salvage::request(folder).exists() {
-            match Self::read(folder, cache) {
-                Err(error @ DiskError::Corrupt(_)) => tracing::error!("{}: {error}", folder.display()),
-                other => return other.map(|index| (index, false)),
+        parity::tidy(folder).map_err(file_error)?;
+        let manifest = parity::repair_manifest(folder).unwrap_or(Outcome::BeyondRepair);
+        let read_unless_damaged = || match Self::read(folder, cache) {
+            Err(error @ DiskError::Corrupt(_)) => {
+                tracing::error!("{}: {error}", folder.display());
+                Ok(None)
             }
+            other => other.map(Some),
+        };
+        if !salvage::request(folder).exists()
+            && let Some(index) = read_unless_damaged()?
+        {
+            return Ok((index, false));
+        }
+        if parity::repair_tables(folder).max(manifest) == Outcome::Repaired
+            && let Some(index) = read_unless_damaged()?
+        {
+            let _ = fs::remove_file(salvage::request(folder));
+            return Ok((index, false));
         }
         let failure = salvage::salvage(folder).err();
         failure.iter().for_each(|error| tracing::error!("cannot salvage {} for now: {error}", folder.display()));

@@ -28,6 +28,8 @@ use rustix::{
 
 use crate::scheduler::{CHUNK, Scheduler};
 
+pub const PAGE: usize = 4096;
+
 /// A new file is a sixteenth of the store, within these bounds. A small store then takes little room, and in a large
 /// one each of a node's hundred partitions has a stretch of some 400 kB in every file.
 const SMALLEST_FILE: u64 = 1 << 20;
@@ -325,4 +327,22 @@ pub fn write_behind(file: &File, chunk: &[u8], offset: u64) -> io::Result<()> {
 
 pub fn drop_from_page_cache(file: &File) {
     let _ = fadvise(file, 0, None, Advice::DontNeed);
+}
+
+/// A file from `start` on, as the disk holds it, and the offsets of the pages that cannot be read. Those are zeros.
+pub fn read_what_is_readable(file: &File, start: usize) -> (Vec<u8>, BTreeSet<usize>) {
+    // The process may have died before a sync, or after one that failed and left its pages in the cache.
+    let _ = file.sync_data();
+    drop_from_page_cache(file);
+    let mut bytes = vec![0; (file.metadata().map_or(0, |found| found.len()) as usize).saturating_sub(start)];
+    let read =
+        |into: &mut [u8], offset: usize| file.read_exact_at(into, offset as u64).inspect_err(|_| into.fill(0)).is_ok();
+    let mut unreadable = BTreeSet::new();
+    for (chunk, offset) in bytes.chunks_mut(CHUNK).zip((start..).step_by(CHUNK)) {
+        if !read(chunk, offset) {
+            let pages = chunk.chunks_mut(PAGE).zip((offset..).step_by(PAGE));
+            unreadable.extend(pages.filter_map(|(page, offset)| (!read(page, offset)).then_some(offset)));
+        }
+    }
+    (bytes, unreadable)
 }

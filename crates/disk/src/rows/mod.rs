@@ -11,6 +11,7 @@ mod engine;
 mod files;
 mod log;
 pub(crate) mod options;
+mod parity;
 mod patrol;
 pub(crate) mod precheck;
 mod receipt;

@@ -23,6 +23,8 @@ pub(super) fn rows(cache: &Cache, is_new: bool) -> Options {
     let mut options = database(family(cache));
     // A manifest that is gone must not pass for a new store.
     options.create_if_missing(is_new);
+    // Its parity is made again at every change.
+    options.set_max_manifest_file_size(MIB);
     options.set_memtable_whole_key_filtering(true);
     options.set_memtable_prefix_bloom_ratio(0.02);
     // Every start then takes the path that a start after a crash does.

@@ -5,22 +5,27 @@
 //! value costs that row, and damage to the rest is made good by the next record.
 //!
 //! Invariant: replay gives the commits that succeeded, in order, and says so if it has found a gap. It may add one that
-//! failed or was under way, but only as the last. Damage goes unnoticed only at the end, beyond what the
-//! [receipt](super::receipt) names, since a torn write looks the same; the node's position then shows its disk to be old.
+//! failed or was under way, but only as the last.
+//!
+//! A torn write leaves zeros in the sectors that it did not reach. So a last record that is flawed without
+//! such a sector is damaged, as is any up to the one that the [receipt](super::receipt) names. A flaw beside zeros, beyond the
+//! receipt, passes for a torn write. If it was none, the disk is an old one, which the node's log position shows.
 
-use std::{collections::BTreeSet, io};
+use std::{io, ops::Range};
 
 use bytes::Bytes;
 use cobble_host::Batch;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    files::{Address, FileSet, Kind, Place, ValueFile, checksum, drop_from_page_cache},
+    files::{Address, FileSet, Kind, PAGE, Place, checksum, read_what_is_readable},
     is_large,
 };
-use crate::scheduler::CHUNK;
 
-const PAGE: usize = 4096;
+/// A disk writes this much whole or not at all.
+const SECTOR: usize = 512;
+/// Ends every record, so that one whose write was cut short ends in a zero.
+const END_MARK: u8 = 0xff;
 /// The lengths of the values and of the changes, the checksum of the changes, and the checksum of the header.
 const HEADER: usize = 4 * size_of::<u32>();
 
@@ -70,7 +75,7 @@ impl Record {
         }
         let commit = Commit { at, previous: after.last, erase, rows };
         let encoded = Bytes::from(postcard::to_stdvec(&commit).map_err(io::Error::other)?);
-        let changes = postcard::to_stdvec(&[&repeated[..], &encoded[..]]).map_err(io::Error::other)?;
+        let changes = postcard::to_stdvec(&([&repeated[..], &encoded[..]], END_MARK)).map_err(io::Error::other)?;
         let fields = [(bytes.len() - HEADER) as u32, changes.len() as u32, checksum(&[&changes])];
         bytes[..HEADER].copy_from_slice(&header(after.salt, at, fields));
         bytes.extend(changes);
@@ -85,18 +90,43 @@ fn header(salt: u64, (file, offset): Address, fields: [u32; 3]) -> Vec<u8> {
     header
 }
 
-/// The commits of the record that `bytes` begin with, the repeated one first, and its length.
-fn parse(bytes: &[u8], salt: u64, at: Address) -> Option<(Vec<Commit>, usize)> {
-    let (found, rest) = bytes.split_first_chunk::<HEADER>()?;
+/// What lies at the start of a page.
+enum Page {
+    /// With its commits, the repeated one first, and its length.
+    Record(Vec<Commit>, usize),
+    /// A record whose write did not finish, or nothing.
+    Torn,
+    /// Either damage, or the middle of a record.
+    Garbage,
+}
+
+/// Whether a whole sector that overlaps `range` is zeros or missing.
+fn has_unwritten_sector(bytes: &[u8], range: Range<usize>) -> bool {
+    let mut sectors = (range.start - range.start % SECTOR..range.end).step_by(SECTOR);
+    sectors.any(|start| bytes.get(start..start + SECTOR).is_none_or(is_blank))
+}
+
+fn is_blank(bytes: &[u8]) -> bool {
+    bytes.iter().all(|&byte| byte == 0)
+}
+
+fn parse(bytes: &[u8], salt: u64, at: Address) -> Page {
+    let Some((found, rest)) = bytes.split_first_chunk::<HEADER>() else { return Page::Torn };
     let fields = [0, 1, 2].map(|index| u32::from_be_bytes(found.as_chunks().0[index]));
     if header(salt, at, fields) != found {
-        return None;
+        return if is_blank(&rest[..rest.len().min(SECTOR - HEADER)]) { Page::Torn } else { Page::Garbage };
     }
-    let (values, changes) = (fields[0] as usize, fields[1] as usize);
-    let encoded = rest.get(values..values + changes).filter(|encoded| checksum(&[encoded]) == fields[2])?;
-    let commits: [&[u8]; 2] = postcard::from_bytes(encoded).ok()?;
-    let commits = commits.into_iter().filter_map(|commit| postcard::from_bytes(commit).ok()).collect();
-    Some((commits, (HEADER + values + changes).next_multiple_of(PAGE)))
+    let start = HEADER + fields[0] as usize;
+    let end = start + fields[1] as usize;
+    let changes = bytes.get(start..end).filter(|changes| checksum(&[changes]) == fields[2]);
+    match changes.and_then(|changes| postcard::from_bytes::<[&[u8]; 2]>(changes).ok()) {
+        Some(commits) => {
+            let commits = commits.into_iter().filter_map(|commit| postcard::from_bytes(commit).ok());
+            Page::Record(commits.collect(), end.next_multiple_of(PAGE))
+        }
+        None if has_unwritten_sector(bytes, start..end) || bytes[end - 1] == 0 => Page::Torn,
+        None => Page::Garbage,
+    }
 }
 
 #[derive(Default)]
@@ -109,21 +139,27 @@ pub struct Replay {
 
 /// The commits after the checkpoint. Those up to `synced` are known to have been written whole.
 pub fn replay(files: &FileSet, checkpoint: Checkpoint, synced: Address) -> Replay {
-    let (mut chain, mut has_gap, mut end_is_unreadable) = (Vec::<Commit>::new(), false, false);
+    let (mut chain, mut has_gap, mut end_is_damaged) = (Vec::<Commit>::new(), false, false);
     for log in files.range(checkpoint.last.0..).map(|(_, file)| file).filter(|file| file.kind == Kind::Log) {
         let start = if log.number == checkpoint.last.0 { checkpoint.last.1 as usize } else { 0 };
-        let ((bytes, unreadable), mut offset, mut is_past_end) = (read_what_is_readable(log, start), 0, false);
+        let ((bytes, unreadable), mut offset, mut is_past_end) = (read_what_is_readable(&log.file, start), 0, false);
         while offset < bytes.len() {
             let at = (log.number, (start + offset) as u32);
-            let found = parse(&bytes[offset..], checkpoint.salt, at);
-            if unreadable.contains(&(start + offset)) {
-                end_is_unreadable |= !is_past_end && at != checkpoint.last;
-            } else if found.is_some() {
-                (is_past_end, end_is_unreadable) = (false, false);
-            } else {
-                is_past_end |= bytes[offset..].iter().take(PAGE).all(|&byte| byte == 0);
-            }
-            let (commits, len) = found.unwrap_or((Vec::new(), PAGE));
+            let (commits, len) = match parse(&bytes[offset..], checkpoint.salt, at) {
+                Page::Record(commits, len) => {
+                    (is_past_end, end_is_damaged) = (false, false);
+                    (commits, len)
+                }
+                page => {
+                    let is_damaged = matches!(page, Page::Garbage) || unreadable.contains(&(start + offset));
+                    // The index already holds the checkpoint's own record.
+                    if at != checkpoint.last {
+                        is_past_end |= !is_damaged;
+                        end_is_damaged |= !is_past_end;
+                    }
+                    (Vec::new(), PAGE)
+                }
+            };
             offset += len;
             for commit in commits {
                 let position_of = |at| chain.binary_search_by_key(&at, |kept| kept.at).ok();
@@ -141,29 +177,12 @@ pub fn replay(files: &FileSet, checkpoint: Checkpoint, synced: Address) -> Repla
     }
     // Only the last commit can have been torn, since each is synced before the next is written.
     let is_torn = |(key, place): (&Bytes, Place)| {
-        let value = files.get(&place.file).map(|log| log.read(place.offset.into(), place.len as usize));
-        matches!(value, Some(Ok(value)) if !place.holds(key, &value))
+        let start = place.offset as usize % SECTOR;
+        let (value, first_sector) = (start..start + place.len as usize, u64::from(place.offset) - start as u64);
+        let sectors = files.get(&place.file).map(|log| log.read(first_sector, value.end.next_multiple_of(SECTOR)));
+        matches!(sectors, Some(Ok(it)) if !place.holds(key, &it[value.clone()]) && has_unwritten_sector(&it, value))
     };
     chain.pop_if(|last| last.at > synced && last.places().any(is_torn));
     let ends_early = chain.last().map_or(checkpoint.last, |last| last.at) < synced;
-    Replay { commits: chain, has_gap: has_gap || end_is_unreadable || ends_early }
-}
-
-/// The log from `start` on, as the disk holds it, and the offsets of the pages that cannot be read. Those are zeros.
-fn read_what_is_readable(log: &ValueFile, start: usize) -> (Vec<u8>, BTreeSet<usize>) {
-    // The process may have died before a sync, or after one that failed and left its pages in the cache.
-    let _ = log.file.sync_data();
-    drop_from_page_cache(&log.file);
-    let mut bytes = vec![0; (log.size() as usize).saturating_sub(start)];
-    let read = |into: &mut [u8], offset: usize| {
-        std::os::unix::fs::FileExt::read_exact_at(&log.file, into, offset as u64).inspect_err(|_| into.fill(0)).is_ok()
-    };
-    let mut unreadable = BTreeSet::new();
-    for (chunk, offset) in bytes.chunks_mut(CHUNK).zip((start..).step_by(CHUNK)) {
-        if !read(chunk, offset) {
-            let pages = chunk.chunks_mut(PAGE).zip((offset..).step_by(PAGE));
-            unreadable.extend(pages.filter_map(|(page, offset)| (!read(page, offset)).then_some(offset)));
-        }
-    }
-    (bytes, unreadable)
+    Replay { commits: chain, has_gap: has_gap || end_is_damaged || ends_early }
 }

@@ -1,4 +1,4 @@
-//! Making a new index from all that can be read of a damaged one.
+//! Making a new index from all that can be read of one that its [parity] cannot repair.
 //!
 //! RocksDB can neither drop a bad block nor compact past it. So the rows are copied out, from both sides of each bad
 //! spot up to the last row that can be read. What lies between is a lost range, and is filled from the index's sound files.
@@ -22,6 +22,7 @@ use super::{
     engine_error, file_error,
     files::sync_folder,
     options,
+    parity::{self, Outcome},
     precheck::precheck,
 };
 
@@ -133,8 +134,14 @@ fn open_to_read(index: &Path) -> Result<Option<DB>, DiskError> {
 }
 
 pub fn check_manifest(index: &Path) -> Result<(), DiskError> {
-    precheck(index).map_err(|error| match error.kind() {
-        io::ErrorKind::PermissionDenied => file_error(error),
+    let repaired = match parity::repair_manifest(index) {
+        Ok(Outcome::BeyondRepair) => Err(io::Error::other("the manifest does not match its parity")),
+        other => other.map(drop),
+    };
+    repaired.and_then(|()| precheck(index)).map_err(|error| match error.kind() {
+        io::ErrorKind::PermissionDenied | io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => {
+            file_error(error)
+        }
         _ => DiskError::Corrupt(error.to_string()),
     })
 }

@@ -177,11 +177,42 @@ async fn any_one_page_of_a_log_costs_at_most_its_values_or_the_last_commit() {
         // A power cut takes the receipt.
         fs::remove_file(rig.dir.path().join("receipt")).unwrap();
         let rig = rig.crash_and(|| overwrite(&log, u64::from(page) * 4096, &[0xee; 4096]));
-        let expected = match page / PAGES_PER_RECORD {
-            3 => (vec![0, 1, 2], vec![]),
-            hit => (vec![0, 1, 2, 3], vec![hit]),
-        };
+        // The last record has no other to repeat its header and its changes.
+        let loses_commit = [9, 11].contains(&page);
+        let expected =
+            if loses_commit { (vec![0, 1, 2], vec![]) } else { (vec![0, 1, 2, 3], vec![page / PAGES_PER_RECORD]) };
         assert_eq!(rig.held().await, expected, "page {page}");
+        assert_eq!(rig.engine.db.get(b"!a").unwrap().is_some(), loses_commit, "page {page}");
+    }
+}
+
+/// Two commits, and a power cut that takes the receipt. `harm` gets the bytes of the second commit's record.
+async fn after_a_power_cut(harm: impl FnOnce(&mut [u8])) -> ((Vec<u32>, Vec<u32>), bool) {
+    let rig = Rig::new();
+    let [_, (log, place)] = [0, 1].map(|number| rig.put([number]));
+    fs::remove_file(rig.dir.path().join("receipt")).unwrap();
+    let mut bytes = fs::read(&log).unwrap();
+    let end = bytes.iter().rposition(|&byte| byte != 0).unwrap();
+    harm(&mut bytes[place.offset as usize / 4096 * 4096..=end]);
+    let rig = rig.crash_and(|| fs::write(&log, bytes).unwrap());
+    (rig.held().await, rig.engine.db.get(b"!a").unwrap().is_some())
+}
+
+#[tokio::test]
+async fn after_a_power_cut_a_flipped_bit_in_the_last_commit_is_damage_and_a_torn_write_is_not() {
+    let (torn, lost) = (((vec![0], vec![]), false), ((vec![0], vec![]), true));
+    for at in [0, 15, 10_020, 10_100] {
+        assert_eq!(after_a_power_cut(|record| record[at] ^= 1).await, lost, "byte {at}");
+    }
+    for at in [16, 5000, 10_015] {
+        assert_eq!(after_a_power_cut(|record| record[at] ^= 1).await, ((vec![0, 1], vec![1]), false), "byte {at}");
+    }
+    for at in [1, 15, 16, 700, 10_020, 10_100] {
+        assert_eq!(after_a_power_cut(|record| record[at..].fill(0)).await, torn, "written up to byte {at}");
+    }
+    for sector in 0..20 {
+        let unwritten = |record: &mut [u8]| record.chunks_mut(512).nth(sector).unwrap().fill(0);
+        assert_eq!(after_a_power_cut(unwritten).await, torn, "sector {sector}");
     }
 }
 

@@ -1,4 +1,4 @@
-//! The store's one background thread: it prepares the next log, compacts, and patrols the index.
+//! The store's one background thread: it prepares the next log, compacts, and protects and patrols the index.
 
 use std::{
     fs::{self, File},
@@ -101,12 +101,13 @@ impl Worker {
     fn run(mut self, tasks: &Receiver<Task>) {
         let (mut task, mut patrol) = (None, Patrol::default());
         while self.go_on().is_ok() {
-            patrol.go_round_if_due(&self.engine, || self.go_on().is_ok());
             self.engine.room.measure();
+            let (prepared, parity) = (self.prepare_log(), self.engine.update_parity());
+            patrol.go_round_if_due(&self.engine, || self.go_on().is_ok());
             self.notice_if_stuck();
             let repeated = self.engine.repeat_last_commit();
             let outcomes =
-                [repeated, self.prepare_log(), task.map_or(Ok(()), |task| self.perform(task)), self.survey_if_due()];
+                [prepared, parity, repeated, task.map_or(Ok(()), |task| self.perform(task)), self.survey_if_due()];
             self.engine.measure();
             let trouble = outcomes.into_iter().find_map(Result::err).map(|error| error.to_string());
             if let Some(trouble) = trouble.as_ref().filter(|_| self.trouble.is_none() && self.go_on().is_ok()) {
@@ -135,7 +136,6 @@ impl Worker {
 
     fn prepare_log(&self) -> Result<(), DiskError> {
         let Engine { spare, files, disk, room, .. } = &*self.engine;
-        room.measure();
         // On a full disk the log grows instead, and leaves the reserve to deletions and compaction.
         if spare.is_ready() || room.free_for_rows() < files.target_size() {
             return Ok(());
@@ -154,6 +154,7 @@ impl Worker {
                 if self.engine.room.available() > 2 * self.engine.index_size() {
                     self.engine.db.compact_range(None::<&[u8]>, None::<&[u8]>);
                 }
+                let _ = self.engine.update_parity();
                 self.engine.measure();
                 let _ = tell.send(outcome.clone());
                 outcome
@@ -176,6 +177,7 @@ impl Worker {
         let found = found?;
         for job in found.jobs {
             // A long survey must not leave commits without a prepared log.
+            self.engine.room.measure();
             let _ = self.prepare_log();
             compact(&self.engine, job, &|| self.go_on())?;
         }
