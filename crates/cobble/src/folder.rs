@@ -7,14 +7,17 @@ use std::{
     net::{Ipv4Addr, Ipv6Addr, SocketAddr},
     os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt},
     path::{Path, PathBuf},
+    thread,
+    time::Duration,
 };
 
 use anyhow::{Context, Result, bail, ensure};
 use cobble_admin::Client;
 use cobble_cluster::{Charter, Contact, Generation};
+use cobble_model::id::short_hash;
 use cobble_net::NodeKey;
 use data_encoding::HEXLOWER;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::{charter, settings::Settings};
 
@@ -244,6 +247,28 @@ pub fn write_private(path: &Path, text: &str) -> Result<()> {
         File::open(path.parent().unwrap_or(path))?.sync_all()
     };
     write().with_context(|| format!("cannot write {}", path.display()))
+}
+
+/// Writes the value as JSON, and then its checksum on a line of its own.
+pub fn write_checked(path: &Path, value: &impl Serialize) -> Result<()> {
+    let json = serde_json::to_string(value)?;
+    write_private(path, &format!("{json}\n{}", short_hash(&[json.as_bytes()])))
+}
+
+/// `None` if the file is missing or damaged. A read error must last to count as damage.
+pub fn read_checked<T: DeserializeOwned>(path: &Path) -> Option<T> {
+    const TRIES: usize = 20;
+    const PAUSE: Duration = Duration::from_millis(100);
+    let read = |_| match fs::read(path) {
+        Err(error) if error.kind() != io::ErrorKind::NotFound => {
+            thread::sleep(PAUSE);
+            None
+        }
+        found => Some(found.ok()),
+    };
+    let text = String::from_utf8((0..TRIES).find_map(read)??).ok()?;
+    let (json, checksum) = text.split_once('\n')?;
+    serde_json::from_str(json).ok().filter(|_| checksum.parse() == Ok(short_hash(&[json.as_bytes()])))
 }
 
 fn create_private(folder: &Path) -> Result<()> {

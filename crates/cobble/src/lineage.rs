@@ -9,16 +9,16 @@
 
 use std::{
     fs::{self, File},
-    path::{Path, PathBuf},
+    path::Path,
 };
 
 use anyhow::Result;
-use cobble_model::id::short_hash;
 use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
 use serde::{Deserialize, Serialize};
 
-use crate::folder::write_private;
+use crate::folder::{read_checked, write_checked};
 
+const ANCHOR: &str = "anchor.";
 const RECORD: &str = "lineage";
 /// For when the record is damaged. One that has been deleted means a copy.
 const SPARE: &str = "lineage-spare";
@@ -26,62 +26,95 @@ const SPARE: &str = "lineage-spare";
 #[derive(Serialize, Deserialize)]
 struct Record {
     lineage: u64,
-    /// Which of the two anchors is in use.
-    side: bool,
-    anchor: Fingerprint,
+    /// The name of the file.
+    anchor: String,
+    fingerprint: Fingerprint,
 }
 
 /// The inode, and the time of change.
 type Fingerprint = (u64, i64, u32);
-
-fn anchor(meta: &Path, side: bool) -> PathBuf {
-    meta.join(format!("anchor.{}", u8::from(side)))
-}
 
 fn fingerprint(file: &Path) -> Result<Fingerprint> {
     let stat = statx(CWD, file, AtFlags::empty(), StatxFlags::INO | StatxFlags::CTIME)?;
     Ok((stat.stx_ino, stat.stx_ctime.tv_sec, stat.stx_ctime.tv_nsec))
 }
 
-/// A file is the record, and then its checksum on a line of its own.
-fn read(file: &Path) -> Option<Record> {
-    let text = fs::read_to_string(file).ok()?;
-    let (record, checksum) = text.split_once('\n')?;
-    serde_json::from_str(record).ok().filter(|_| checksum.parse() == Ok(short_hash(&[record.as_bytes()])))
+/// `None` unless the folder is known to be the one that was used last.
+fn recorded(meta: &Path) -> Option<u64> {
+    let spare = || read_checked(&meta.join(SPARE)).filter(|_| meta.join(RECORD).exists());
+    let record: Record = read_checked(&meta.join(RECORD)).or_else(spare)?;
+    fingerprint(&meta.join(&record.anchor)).is_ok_and(|found| found == record.fingerprint).then_some(record.lineage)
 }
 
-/// The folder's lineage, which is new unless the folder is known to be the one that was used last.
-pub fn renew(meta: &Path) -> u64 {
-    let record = read(&meta.join(RECORD)).or_else(|| read(&meta.join(SPARE)).filter(|_| meta.join(RECORD).exists()));
-    let record = record.filter(|it| fingerprint(&anchor(meta, it.side)).is_ok_and(|found| found == it.anchor));
-    let (lineage, side) = record.map_or_else(|| (rand::random(), false), |record| (record.lineage, !record.side));
-    if let Err(error) = record_anew(meta, lineage, side) {
-        tracing::debug!("cannot make a new anchor in {}: {error:#}", meta.display());
-    }
+/// The folder's lineage, which is new if the folder may be a copy.
+pub fn at_start(meta: &Path) -> u64 {
+    let lineage = recorded(meta).unwrap_or_else(rand::random);
+    renew(meta, lineage);
     lineage
 }
 
-fn record_anew(meta: &Path, lineage: u64, side: bool) -> Result<()> {
-    let _ = fs::remove_file(anchor(meta, side));
-    File::create_new(anchor(meta, side))?.sync_all()?;
-    let record = Record { lineage, side, anchor: fingerprint(&anchor(meta, side))? };
-    let record = serde_json::to_string(&record)?;
-    for name in [RECORD, SPARE] {
-        write_private(&meta.join(name), &format!("{record}\n{}", short_hash(&[record.as_bytes()])))?;
+/// Any doubt is left to the next start, since a node may be stopping because its disk fails.
+pub fn at_stop(meta: &Path) {
+    recorded(meta).into_iter().for_each(|lineage| renew(meta, lineage));
+}
+
+fn renew(meta: &Path, lineage: u64) {
+    if let Err(error) = record_anew(meta, lineage) {
+        tracing::debug!("cannot make a new anchor in {}: {error:#}", meta.display());
     }
-    Ok(fs::remove_file(anchor(meta, !side))?)
+}
+
+fn record_anew(meta: &Path, lineage: u64) -> Result<()> {
+    let names = fs::read_dir(meta)?.filter_map(|file| file.ok()?.file_name().into_string().ok());
+    let earlier: Vec<String> = names.filter(|name| name.starts_with(ANCHOR)).collect();
+    let anchor = format!("{ANCHOR}{:08x}", rand::random::<u32>());
+    File::create_new(meta.join(&anchor))?.sync_all()?;
+    let record = Record { lineage, fingerprint: fingerprint(&meta.join(&anchor))?, anchor };
+    [RECORD, SPARE].into_iter().try_for_each(|name| write_checked(&meta.join(name), &record))?;
+    Ok(earlier.into_iter().try_for_each(|name| fs::remove_file(meta.join(name)))?)
 }
 
 #[test]
 fn a_damaged_record_keeps_the_lineage_and_a_deleted_one_does_not() {
     let meta = tempfile::tempdir().unwrap();
-    let (lineage, record) = (renew(meta.path()), meta.path().join(RECORD));
+    let (lineage, record) = (at_start(meta.path()), meta.path().join(RECORD));
     for at in 0..40 {
         let mut bytes = fs::read(&record).unwrap();
         bytes[at] ^= 1;
         fs::write(&record, bytes).unwrap();
-        assert_eq!(renew(meta.path()), lineage);
+        assert_eq!(at_start(meta.path()), lineage);
     }
     fs::remove_file(record).unwrap();
-    assert_ne!(renew(meta.path()), lineage);
+    assert_ne!(at_start(meta.path()), lineage);
+}
+
+#[test]
+fn read_errors_that_pass_keep_the_lineage() {
+    let meta = tempfile::tempdir().unwrap();
+    let lineage = at_start(meta.path());
+    let [record, spare, aside] = [RECORD, SPARE, "aside"].map(|name| meta.path().join(name));
+    // A link to a folder cannot be read.
+    fs::remove_file(spare).and(fs::rename(&record, &aside)).and(std::os::unix::fs::symlink(".", &record)).unwrap();
+    let recovery = std::thread::spawn(|| {
+        std::thread::sleep(std::time::Duration::from_millis(200));
+        fs::rename(aside, record).unwrap();
+    });
+    assert_eq!(at_start(meta.path()), lineage);
+    recovery.join().unwrap();
+}
+
+#[test]
+fn a_stop_neither_spoils_a_record_that_it_cannot_read_nor_accepts_one_that_was_put_back() {
+    let meta = tempfile::tempdir().unwrap();
+    let (lineage, files) = (at_start(meta.path()), [RECORD, SPARE].map(|name| meta.path().join(name)));
+    let backup = fs::read(&files[0]).unwrap();
+    let write = |bytes: &[u8]| files.iter().for_each(|file| fs::write(file, bytes).unwrap());
+    write(b"unreadable for a while");
+    at_stop(meta.path());
+    write(&backup);
+    assert_eq!(at_start(meta.path()), lineage);
+
+    write(&backup);
+    at_stop(meta.path());
+    assert_ne!(at_start(meta.path()), lineage);
 }

@@ -12,7 +12,7 @@ use cobble_names::{Local, Names};
 use cobble_net::Cap;
 use cobble_objects::Objects;
 use futures::FutureExt;
-use prometheus_client::registry::Registry;
+use prometheus_client::{metrics::gauge::ConstGauge, registry::Registry};
 use tokio::{
     net::TcpListener,
     signal::unix::{SignalKind, signal},
@@ -92,7 +92,7 @@ impl Serve {
             origin: settings.origin()?,
             known: folder.peers(),
             charter: charter.clone(),
-            lineage: lineage::renew(&folder.meta()),
+            lineage: lineage::at_start(&folder.meta()),
             tuning: settings.tuning.clone(),
         };
         let cluster = Cluster::start(machine.host(), identity)
@@ -107,6 +107,8 @@ impl Serve {
         }
 
         let mut registry = Registry::with_prefix("cobble");
+        let memory_limit = ConstGauge::new(memory::limit());
+        registry.register("memory_limit_bytes", "All the memory that this node may use", memory_limit);
         let objects = Objects::new(cluster.clone());
         let local = Local { settings: settings.s3.alone(), s3: settings.s3_listen, ports: settings.s3.public_ports };
         let (names, arrivals) = Names::start(cluster.clone(), objects.clone(), local, machine.locator());
@@ -137,7 +139,7 @@ impl Serve {
             }
         }
         machine.close().await;
-        lineage::renew(&folder.meta());
+        lineage::at_stop(&folder.meta());
         tracing::info!("stopped");
         outcome
     }

@@ -3,15 +3,14 @@
 //! A node that loses its layout gets it from any other. But if damage took it from all of them, nothing would say who
 //! holds what, and not even `accept-loss` could run. The copy may be a few seconds old, as the layout of any old disk is.
 
-use std::{fs, path::PathBuf, sync::Arc, time::Duration};
+use std::{path::PathBuf, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use cobble_cluster::{Cluster, LAYOUT_ROW};
 use cobble_host::{Batch, DiskError, Scan, Store, disk::LOST_TABLE};
-use cobble_model::id::short_hash;
 use data_encoding::BASE64;
 
-use crate::folder::{Folder, write_private};
+use crate::folder::{Folder, read_checked, write_checked};
 
 const CHECK_EVERY: Duration = Duration::from_secs(2);
 
@@ -19,12 +18,8 @@ fn file(folder: &Folder) -> PathBuf {
     folder.meta().join("layout-spare")
 }
 
-/// The file is the row, and then its checksum on a line of its own.
 fn read(folder: &Folder) -> Option<Bytes> {
-    let text = fs::read_to_string(file(folder)).ok()?;
-    let (row, checksum) = text.split_once('\n')?;
-    let row = BASE64.decode(row.as_bytes()).ok()?;
-    (checksum.parse() == Ok(short_hash(&[&row]))).then(|| row.into())
+    BASE64.decode(read_checked::<String>(&file(folder))?.as_bytes()).ok().map(Bytes::from)
 }
 
 /// Runs for as long as the node does.
@@ -35,8 +30,8 @@ pub async fn keep_saved(folder: Folder, store: Arc<dyn Store>, cluster: Arc<Clus
         if epoch != saved
             && let Ok(Some(Some(row))) = store.get(vec![LAYOUT_ROW.into()]).await.map(|mut rows| rows.pop())
         {
-            let (file, text) = (file(&folder), format!("{}\n{}", BASE64.encode(&row), short_hash(&[&row])));
-            if let Ok(Ok(())) = tokio::task::spawn_blocking(move || write_private(&file, &text)).await {
+            let (file, text) = (file(&folder), BASE64.encode(&row));
+            if let Ok(Ok(())) = tokio::task::spawn_blocking(move || write_checked(&file, &text)).await {
                 saved = epoch;
             }
         }
