@@ -2,12 +2,17 @@
 
 import os
 import shutil
+import signal
+import subprocess
+import sys
+import urllib.request
+from pathlib import Path
 
 import pytest
-from harness import COBBLE, ROOT, private_address, run
+from harness import COBBLE, ROOT, private_address, run, wait_for
 
 # Changes to these folders go to a layer in memory, which only this script sees.
-INSTALL_AND_SERVE = """
+INSTALL = """
 mount -t tmpfs layers "$LAYERS"
 for folder in etc usr var; do
   mkdir "$LAYERS/$folder" "$LAYERS/$folder.work"
@@ -20,6 +25,8 @@ unit=/usr/lib/systemd/system/cobble.service
 ! command -v systemd-analyze >/dev/null || systemd-analyze verify --man=no $unit
 
 cobble init --zone lyon --capacity 1GB --listen "$HOST:9002" --s3 "$HOST:9000" --admin "$HOST:9001"
+"""
+SERVE = """
 user=$(sed -n 's/^User=//p' $unit)
 setpriv --reuid "$user" --regid "$user" --clear-groups --no-new-privs $(sed -n 's/^ExecStart=//p' $unit) >&2 &
 trap "kill $! 2>/dev/null || true" EXIT
@@ -39,6 +46,10 @@ def package(tmp_path_factory):
     shutil.rmtree(folder)
 
 
+def environment(package, layers, host):
+    return {"PATH": "/usr/sbin:/usr/bin:/sbin:/bin", "PACKAGE": package, "LAYERS": str(layers), "HOST": host}
+
+
 def test_it_holds_the_binary_the_unit_completions_and_alert_rules(package):
     names = {line.rsplit("/", 1)[-1] for line in run("dpkg-deb", "--contents", package).stdout.splitlines()}
     assert names >= {"cobble", "cobble.service", "cobble.fish", "_cobble", "alerts.yml", "operators.md"}
@@ -47,12 +58,76 @@ def test_it_holds_the_binary_the_unit_completions_and_alert_rules(package):
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="only root can install a package")
 def test_after_init_as_root_the_unit_s_command_serves_unprivileged(package, tmp_path):
-    environment = {
-        "PATH": "/usr/sbin:/usr/bin:/sbin:/bin",
-        "PACKAGE": package,
-        "LAYERS": str(tmp_path),
-        "HOST": private_address(),
-    }
-    output = run("unshare", "--mount", "sh", "-ec", INSTALL_AND_SERVE, env=environment).stdout
+    settings = environment(package, tmp_path, private_address())
+    output = run("unshare", "--mount", "sh", "-ec", INSTALL + SERVE, env=settings).stdout
     assert output.startswith("No data is stored yet") and "runs as cobble" in output
     assert "blocks cobble.toml meta node.key" in output
+
+
+# systemd is the first process of new namespaces, and knows no unit but ours. The machine that it sees has 1 GiB.
+BOOT = """
+mkdir /run/units && cp $unit /run/units
+for target in sysinit basic local-fs network shutdown; do echo '[Unit]' >/run/units/$target.target; done
+mount -t tmpfs groups /sys/fs/cgroup
+exec env container=test SYSTEMD_UNIT_PATH=/run/units /lib/systemd/systemd --unit=cobble.service
+"""
+MACHINE = 1 << 30
+LIMIT_FILES = ("memory.max", "memory.limit_in_bytes")
+
+
+@pytest.fixture
+def small_machine():
+    """A new control group below our own in each hierarchy, which together hold what runs in them to `MACHINE`."""
+    groups = []
+    for line in Path("/proc/self/cgroup").read_text().splitlines():
+        _, controllers, own = line.split(":", 2)
+        mounts = [controllers.removeprefix("name=")] if controllers else ["unified", ""]
+        mount = next(it for it in map(Path("/sys/fs/cgroup").joinpath, mounts) if it.exists())
+        groups.append(mount / own.lstrip("/") / f"cobble-test-{os.getpid()}")
+    try:
+        for group in groups:
+            group.mkdir()
+        limits = [it for group in groups for it in map(group.joinpath, LIMIT_FILES) if it.exists()]
+        if not limits:
+            pytest.skip("our control group does not pass its memory controller on")
+        for name in ("cpuset.cpus", "cpuset.mems"):
+            for file in filter(Path.exists, (group / name for group in groups)):
+                file.write_text((file.parent.parent / name).read_text())
+        limits[0].write_text(str(MACHINE))
+        yield groups, limits[0]
+    finally:
+        for group in filter(Path.exists, groups):
+            wait_for("the group to empty", lambda: not any(it.read_text() for it in group.rglob("cgroup.procs")))
+            for folder, _, _ in os.walk(group, topdown=False):
+                os.rmdir(folder)
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can boot systemd")
+def test_systemd_holds_the_node_to_its_share_of_the_memory(package, small_machine, tmp_path):
+    (groups, machine_limit), host = small_machine, private_address()
+    enter = "".join(f"echo $$ >{group}/cgroup.procs\n" for group in groups)
+    boot = f'{enter}exec unshare --cgroup --mount --pid --ipc --uts --mount-proc --kill-child sh -ec "$0"'
+    systemd = subprocess.Popen(["sh", "-ec", boot, INSTALL + BOOT], env=environment(package, tmp_path, host))
+    service = machine_limit.parent / "system.slice/cobble.service"
+    try:
+        stated_limit = lambda: [it for it in metrics(host) if it.startswith("cobble_memory_limit_bytes ")]
+        wait_for("the node to start", stated_limit)
+        limit = int((service / machine_limit.name).read_text())
+        assert limit == pytest.approx(0.85 * MACHINE, rel=0.001)
+        assert float(stated_limit()[0].split()[1]) == limit
+
+        # Both fit into the machine. In the node's own group, only the smaller one is allowed.
+        hog = lambda share: f"open('{service}/cgroup.procs', 'w').write('0'); b'x' * {int(share * MACHINE)}"
+        assert subprocess.run([sys.executable, "-c", hog(0.5)]).returncode == 0
+        assert subprocess.run([sys.executable, "-c", hog(0.87)]).returncode == -signal.SIGKILL
+        wait_for("the node to serve afterwards", stated_limit)
+    finally:
+        systemd.kill()
+        systemd.wait()
+
+
+def metrics(host):
+    try:
+        return urllib.request.urlopen(f"http://{host}:9001/metrics", timeout=10).read().decode().splitlines()
+    except OSError:
+        return []
