@@ -4,6 +4,7 @@
 
 mod acknowledged;
 mod compare_and_set;
+mod decide;
 mod fast_write;
 mod list;
 mod median;

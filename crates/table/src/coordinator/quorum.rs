@@ -99,7 +99,7 @@ impl Table {
         excluded: &[NodeId],
         question: impl Fn(usize) -> Q,
     ) -> Result<()> {
-        while !votes.decide::<Q>() {
+        while !votes.suffice::<Q>() {
             let mut round = Round::<Q>::new(self, fanout, votes, excluded);
             let outcome = round.run(votes, &question).await;
             let is_incomplete = |asked: &Q| votes.answers().any(|answer| asked.calls_for_every_answer(answer));
@@ -171,7 +171,7 @@ impl<'a, Q: Question> Round<'a, Q> {
         }
         loop {
             let now = Instant::now();
-            if votes.decide::<Q>() && !self.sole_sender.is_some_and(|node| self.is_due(node, now)) {
+            if votes.suffice::<Q>() && !self.sole_sender.is_some_and(|node| self.is_due(node, now)) {
                 break;
             }
             self.note_lateness(now);

@@ -1,23 +1,28 @@
 //! Reading an entry: one trip when the replicas agree.
 //!
-//! When they differ the winner is written back until a quorum holds it, so that no later read returns anything older.
+//! An attempt has three steps. A quorum **votes** with what it holds. [`decide`] works out which version wins. Where the
+//! replicas differ, the winner is **written back** until a quorum holds it, so that no later read returns anything older.
 
 use std::sync::Arc;
 
 use cobble_model::{
-    Entry, Key, NodeId,
+    Entry, Key, NodeId, Stamp,
     edit::may_return,
     id::short_hash,
     probe::{reached, rule},
-    verdict::{Holding, Verdict, verdict},
 };
 use cobble_peers::{Error, Result};
 use futures::channel::mpsc;
 
-use super::{Votes, quorum::Fanout};
+use super::{
+    Votes,
+    decide::{Decision, Winner, decide},
+    median::ThirdReply,
+    quorum::Fanout,
+};
 use crate::{
     Table,
-    replica::calls::{Held, Kept, Read, Stored},
+    replica::calls::{Held, Kept, Read},
 };
 
 /// A read starts again only after an event that cannot keep happening, such as a purge between two replies, or
@@ -42,7 +47,7 @@ impl Table {
         let (tell, met) = mpsc::unbounded();
         let found = tokio::select! {
             biased;
-            found = self.read_unaided(key, tell) => found?,
+            found = Reader::new(self, key, tell).run() => found?,
             Some(found) = self.first_acknowledged(met) => found,
         };
         if let Some((keeper, entry)) = keeper.zip(found.entry.as_ref()).filter(|(_, entry)| Some(entry.stamp) != known)
@@ -51,110 +56,139 @@ impl Table {
         }
         Ok(found)
     }
+}
 
-    /// `met` is told of each offer that wins an attempt and cannot be returned yet.
-    async fn read_unaided(self: &Arc<Self>, key: &Key, met: mpsc::UnboundedSender<Found>) -> Result<Found> {
-        let mut contradictions = 0;
-        let mut doubted: Vec<NodeId> = Vec::new();
-        let (mut confirm, mut shunned, mut last_resort) = (None, Vec::new(), None);
-        for attempt in 0..MAX_ATTEMPTS {
-            let cached = self.coordinator.settled.get(key);
-            let mut votes = self.no_votes(key.partition)?;
-            votes.shunned.clone_from(&shunned);
-            let spares_disks = attempt == usize::from(last_resort.is_some());
-            votes.content_of = (spares_disks && cached.is_none()).then(|| short_hash(&[&key.name]));
-            votes.last_resort = last_resort;
-            let nearest = votes.placement().old.map_or(2, |_| 3);
-            let question = |asked_before| Read {
-                name: key.name.clone(),
-                // One copy is enough, unless the replica that was to send it may be the one that is late or behind.
-                want_content: asked_before == 0 || asked_before >= nearest || !spares_disks,
-                cached: cached.as_ref().filter(|_| attempt == 0).map(|entry| entry.stamp),
-                confirm,
-                first: None,
-            };
-            let third = cached.as_ref().and_then(|cached| self.ask_third(&votes, cached, || question(1)));
-            match self.complete_quorum(&mut votes, Fanout::Nearest, &doubted, question).await {
-                // Those that have no time for the content still give a stamp, and the one that gave a stamp may have time.
-                Err(Error::Overloaded) if attempt == 0 && votes.content_of.is_some() && votes.were_disks_busy => {
-                    last_resort = Some(votes.votes.first().ok_or(Error::Overloaded)?.node);
-                    continue;
-                }
-                gathered => gathered?,
-            }
-            let seal = votes.answers().map(|held| held.seal).max().unwrap_or(0);
+/// One read, with what its earlier attempts have learnt.
+struct Reader<'a> {
+    table: &'a Arc<Table>,
+    key: &'a Key,
+    /// It is told of each offer that wins an attempt and cannot be returned yet.
+    met: mpsc::UnboundedSender<Found>,
+    attempt: usize,
+    contradictions: usize,
+    /// A replica that keeps calling dead what another holds. The next quorum is formed without it.
+    doubted: Vec<NodeId>,
+    /// Replicas to ask only if need be.
+    shunned: Vec<NodeId>,
+    /// An offer that a quorum was seen to hold. The next attempt confirms it.
+    confirm: Option<Stamp>,
+    /// The replica to ask for the content, once the disks of the others have turned the read away.
+    last_resort: Option<NodeId>,
+}
 
-            let winner = match verdict(votes.answers().map(|held| held.holding)) {
-                Verdict::Winner(winner) => winner,
-                Verdict::Absent => return Ok(Found { entry: None, seal }),
-                // The third replica has sided with the one that holds nothing.
-                Verdict::Contradiction if !doubted.is_empty() => return Ok(Found { entry: None, seal }),
-                Verdict::Contradiction => {
-                    contradictions += 1;
-                    if contradictions > 1 {
-                        let empty =
-                            votes.votes.iter().find(|vote| matches!(vote.answer.holding, Holding::Nothing { .. }));
-                        doubted.extend(empty.map(|vote| vote.node));
-                    }
-                    continue;
-                }
-            };
-            if let Some(entry) = cached.clone().filter(|entry| entry.stamp == winner.stamp) {
-                return Ok(Found { entry: Some(entry), seal });
+impl<'a> Reader<'a> {
+    fn new(table: &'a Arc<Table>, key: &'a Key, met: mpsc::UnboundedSender<Found>) -> Self {
+        let (attempt, contradictions, doubted, shunned, confirm, last_resort) = Default::default();
+        Self { table, key, met, attempt, contradictions, doubted, shunned, confirm, last_resort }
+    }
+
+    async fn run(mut self) -> Result<Found> {
+        while self.attempt < MAX_ATTEMPTS {
+            if let Some(found) = self.try_once().await? {
+                return Ok(found);
             }
-            let is_winner = |held: &Held| held.holding == Holding::Version(winner);
-            let Some(entry) = votes.answers().filter(|held| is_winner(held)).find_map(Held::entry) else {
-                let useless = votes.votes.iter().filter(|vote| vote.answer.has_lost_body).map(|vote| vote.node);
-                shunned.extend(useless.filter(|_| rule("read_goes_around_a_lost_body")));
-                continue;
-            };
-            let mut holders =
-                votes.carry(|held| is_winner(held).then(|| Stored { seal, kept: Kept::held(held.vouches) }));
-            let is_acknowledged = votes.answers().any(|held| is_winner(held) && held.acknowledged);
-            // Any other stamp is final. An offer that a quorum does not vouch for may yet come back under a new one.
-            let is_in_doubt = |holders: &Votes<Stored>| {
-                winner.stamp.is_offered()
-                    && !is_acknowledged
-                    && !holders.is_quorum_of(|vote| vote.answer.kept == Kept::Vouched)
-            };
-            if is_in_doubt(&holders) && (attempt == 0 || rule("read_listens_for_every_offer")) {
-                let _ = met.unbounded_send(Found { entry: Some(entry.clone()), seal });
-            }
-            if !is_acknowledged && !holders.is_quorum() && rule("write_back") {
-                let median = async { third?.median(votes, cached).await };
-                tokio::select! {
-                    biased;
-                    Some((entry, seal)) = median => {
-                        self.coordinator.settled.insert(key.clone(), entry.clone());
-                        return Ok(Found { entry: Some(entry), seal });
-                    }
-                    stored = Box::pin(self.store_beyond(&mut holders, key, &entry)) => match stored {
-                        Err(Error::Expired) => {
-                            // The holder that was named may be out of the others' reach.
-                            shunned = holders.votes.iter().take(1).map(|vote| vote.node).collect();
-                            continue;
-                        }
-                        stored => stored?,
-                    },
-                }
-            }
-            let has_first_holder = holders.votes.iter().any(|vote| !holders.asked.contains(&vote.node));
-            if !may_return(winner.stamp, has_first_holder) {
-                continue;
-            }
-            if is_in_doubt(&holders) {
-                reached("read_meets_offer");
-                confirm = holders.is_quorum_of(|vote| vote.answer.kept != Kept::Superseded).then_some(winner.stamp);
-                // A replica that answers reads and takes no writes would stand in the way every time.
-                let lags = |node: &NodeId| holders.votes.iter().all(|vote| vote.node != *node);
-                shunned = holders.placement().voters().filter(lags).collect();
-                continue;
-            }
-            self.coordinator.settled.insert(key.clone(), entry.clone());
-            // A replica that answered before it was sealed may have taken the write-back afterwards.
-            let seal = if rule("write_back_reports_seal") { seal.max(holders.seal()) } else { seal };
-            return Ok(Found { entry: Some(entry), seal });
+            self.attempt += 1;
         }
         Err(Error::NoQuorum { unreachable: Vec::new() })
+    }
+
+    /// `None`, here and below, calls for another attempt.
+    async fn try_once(&mut self) -> Result<Option<Found>> {
+        let cached = self.table.coordinator.settled.get(self.key);
+        let Some((votes, third)) = self.vote(cached.as_ref()).await? else { return Ok(None) };
+        let seal = votes.answers().map(|held| held.seal).max().unwrap_or(0);
+        match decide(&votes, cached.as_ref()) {
+            Decision::Known(entry) => return Ok(Some(Found { entry, seal })),
+            Decision::Winner(winner) => {
+                let median = async { third?.median(votes, cached).await };
+                return self.write_back(winner, seal, median).await;
+            }
+            // The third replica has sided with the one that holds nothing.
+            Decision::Contradiction { .. } if !self.doubted.is_empty() => return Ok(Some(Found { entry: None, seal })),
+            Decision::Contradiction { empty } => {
+                self.contradictions += 1;
+                self.doubted.extend(empty.filter(|_| self.contradictions > 1));
+            }
+            Decision::NoContent { lost_by } => {
+                self.shunned.extend(lost_by.into_iter().filter(|_| rule("read_goes_around_a_lost_body")));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Asks a quorum what it holds. For a busy key, the third replica's reply may be on its way too.
+    async fn vote(&mut self, cached: Option<&Entry>) -> Result<Option<(Votes<Held>, Option<ThirdReply>)>> {
+        let Self { table, key, attempt, confirm, last_resort, .. } = *self;
+        let mut votes = table.no_votes(key.partition)?;
+        votes.shunned.clone_from(&self.shunned);
+        let spares_disks = attempt == usize::from(last_resort.is_some());
+        votes.content_of = (spares_disks && cached.is_none()).then(|| short_hash(&[&key.name]));
+        votes.last_resort = last_resort;
+        let nearest = votes.placement().old.map_or(2, |_| 3);
+        let question = |asked_before| Read {
+            name: key.name.clone(),
+            // One copy is enough, unless the replica that was to send it may be the one that is late or behind.
+            want_content: asked_before == 0 || asked_before >= nearest || !spares_disks,
+            cached: cached.filter(|_| attempt == 0).map(|entry| entry.stamp),
+            confirm,
+            first: None,
+        };
+        let third = cached.and_then(|cached| table.ask_third(&votes, cached, || question(1)));
+        match table.complete_quorum(&mut votes, Fanout::Nearest, &self.doubted, question).await {
+            // Those that have no time for the content still give a stamp, and the one that gave a stamp may have time.
+            Err(Error::Overloaded) if attempt == 0 && votes.content_of.is_some() && votes.were_disks_busy => {
+                self.last_resort = Some(votes.votes.first().ok_or(Error::Overloaded)?.node);
+                Ok(None)
+            }
+            gathered => gathered.map(|()| Some((votes, third))),
+        }
+    }
+
+    /// Gets the winner onto a quorum unless it is there, and returns it if no later read can return anything older.
+    /// The `median` of three replies will do instead, if it comes first.
+    async fn write_back(
+        &mut self,
+        mut winner: Winner,
+        seal: u64,
+        median: impl Future<Output = Option<(Entry, u64)>>,
+    ) -> Result<Option<Found>> {
+        if winner.is_in_doubt() && (self.attempt == 0 || rule("read_listens_for_every_offer")) {
+            let _ = self.met.unbounded_send(Found { entry: Some(winner.entry.clone()), seal });
+        }
+        if winner.needs_write_back() {
+            tokio::select! {
+                biased;
+                Some((entry, seal)) = median => return Ok(Some(self.settle(entry, seal))),
+                stored = Box::pin(self.table.store_beyond(&mut winner.holders, self.key, &winner.entry)) => match stored {
+                    Err(Error::Expired) => {
+                        // The holder that was named may be out of the others' reach.
+                        self.shunned = winner.holders.votes.iter().take(1).map(|vote| vote.node).collect();
+                        return Ok(None);
+                    }
+                    stored => stored?,
+                },
+            }
+        }
+        let (stamp, holders) = (winner.entry.stamp, &winner.holders);
+        if !may_return(stamp, holders.votes.iter().any(|vote| !holders.asked.contains(&vote.node))) {
+            return Ok(None);
+        }
+        if winner.is_in_doubt() {
+            reached("read_meets_offer");
+            self.confirm = holders.is_quorum_of(|vote| vote.answer.kept != Kept::Superseded).then_some(stamp);
+            // A replica that answers reads and takes no writes would stand in the way every time.
+            let lags = |node: &NodeId| holders.votes.iter().all(|vote| vote.node != *node);
+            self.shunned = holders.placement().voters().filter(lags).collect();
+            return Ok(None);
+        }
+        // A replica that answered before it was sealed may have taken the write-back afterwards.
+        let seal = if rule("write_back_reports_seal") { seal.max(holders.seal()) } else { seal };
+        Ok(Some(self.settle(winner.entry, seal)))
+    }
+
+    /// Remembers an entry that is known to have reached a quorum.
+    fn settle(&self, entry: Entry, seal: u64) -> Found {
+        self.table.coordinator.settled.insert(self.key.clone(), entry.clone());
+        Found { entry: Some(entry), seal }
     }
 }

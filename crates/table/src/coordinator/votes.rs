@@ -41,6 +41,11 @@ pub struct Votes<A> {
 }
 
 impl<A> Votes<A> {
+    pub(super) fn new(layout: Arc<Layout>, partition: PartitionId) -> Self {
+        let (votes, asked, shunned) = Default::default();
+        Self { layout, partition, votes, asked, shunned, content_of: None, were_disks_busy: false, last_resort: None }
+    }
+
     pub fn placement(&self) -> &Placement {
         &self.layout.placements[usize::from(self.partition.0)]
     }
@@ -58,7 +63,7 @@ impl<A> Votes<A> {
     }
 
     /// Whether a round that asks `Q` may end.
-    pub(super) fn decide<Q: Question>(&self) -> bool {
+    pub(super) fn suffice<Q: Question>(&self) -> bool {
         self.is_quorum() || (Q::ID == Store::ID && !self.votes.is_empty() && !rule("two_copies"))
     }
 
@@ -72,16 +77,7 @@ impl<A> Votes<A> {
         let votes = self.votes.iter().filter_map(|vote| {
             Some(Vote { node: vote.node, incarnations: vote.incarnations.clone(), answer: answer(&vote.answer)? })
         });
-        Votes {
-            layout: self.layout.clone(),
-            partition: self.partition,
-            votes: votes.collect(),
-            asked: Vec::new(),
-            shunned: Vec::new(),
-            content_of: None,
-            were_disks_busy: false,
-            last_resort: None,
-        }
+        Votes { votes: votes.collect(), ..Votes::new(self.layout.clone(), self.partition) }
     }
 
     /// Adds a vote, and removes and returns the voters that now turn out to have lost their disks since they voted.
@@ -101,15 +97,6 @@ impl Table {
     /// No votes yet, under the placement that this node holds.
     pub fn no_votes<A>(&self, partition: PartitionId) -> Result<Votes<A>> {
         let layout = self.layout().filter(|layout| layout.placement(partition).is_some()).ok_or(Error::NoLayout)?;
-        Ok(Votes {
-            layout,
-            partition,
-            votes: Vec::with_capacity(3),
-            asked: Vec::new(),
-            shunned: Vec::new(),
-            content_of: None,
-            were_disks_busy: false,
-            last_resort: None,
-        })
+        Ok(Votes::new(layout, partition))
     }
 }
