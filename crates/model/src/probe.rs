@@ -37,6 +37,20 @@ pub fn reached(name: &'static str) {
     switchboard::count(name);
 }
 
+/// Code that is wrong on purpose, for a test to switch in. It is compiled only where rules can be taken out.
+#[cfg(any(feature = "probe", feature = "plant"))]
+#[macro_export]
+macro_rules! mutant {
+    ($($code:tt)*) => { $($code)* };
+}
+
+/// Code that is wrong on purpose, for a test to switch in. This build leaves it out.
+#[cfg(not(any(feature = "probe", feature = "plant")))]
+#[macro_export]
+macro_rules! mutant {
+    ($($code:tt)*) => {};
+}
+
 #[cfg(feature = "probe")]
 pub use switchboard::{Without, take_counts, times, without};
 

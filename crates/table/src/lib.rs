@@ -15,6 +15,7 @@ mod gc;
 mod recovery;
 mod repair;
 pub mod replica;
+cobble_model::mutant! { mod mutants; }
 
 use std::{sync::Arc, time::Duration};
 

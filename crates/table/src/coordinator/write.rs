@@ -5,7 +5,7 @@
 
 use std::{ops::ControlFlow, sync::Arc};
 
-use cobble_model::{Content, Entry, Key, NodeId, Stamp, probe::rule};
+use cobble_model::{Content, Entry, Key, NodeId, Stamp, mutant, probe::rule};
 use cobble_peers::{Error, Result};
 use tokio::time::Instant;
 
@@ -112,20 +112,8 @@ impl Table {
     ) -> Result<()> {
         let question = |_| Store { name: key.name.clone(), entry: entry.clone(), source: Source::Writer };
         let stored = self.complete_quorum(holders, Fanout::All, &[], question).await;
-        if stored.is_err() && !rule("never_undo") {
-            self.undo(key, entry.stamp);
-        }
+        mutant! { crate::mutants::undo_if_failed(self, key, entry.stamp, &stored); }
         stored
-    }
-
-    /// The tempting way to tidy up after a failed write, which loses the version before it too.
-    fn undo(self: &Arc<Self>, key: &Key, failed: Stamp) {
-        let (table, key) = (self.clone(), key.clone());
-        let tombstone = Entry { stamp: Stamp::after(failed, 0, Stamp::writer(self.peers.random())), content: None };
-        self.peers.spawn(async move {
-            let store = || Store { name: key.name.clone(), entry: tombstone.clone(), source: Source::Writer };
-            drop(table.gather(key.partition, Fanout::All, store).await);
-        });
     }
 
     /// Gets `entry` from its `holders` onto a quorum, past their fences if need be.

@@ -8,7 +8,7 @@ mod bury;
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use cobble_model::{
-    Key, Marks, NodeId, PartitionId, Stamp,
+    Key, Marks, NodeId, PartitionId, Stamp, mutant,
     probe::{reached, rule},
 };
 use futures::{StreamExt, stream};
@@ -103,19 +103,13 @@ impl Purged {
     pub(super) async fn catch_up(&mut self, table: &Arc<Table>) {
         let state = table.replica.state();
         for (partition, _) in state.own_partitions() {
-            let cleared =
-                if rule("purge_on_proof_alone") { state.partition(partition).marks.cleared } else { by_timer(table) };
+            let cleared = state.partition(partition).marks.cleared;
+            mutant! { let cleared = crate::mutants::cleared_by_timer(table).unwrap_or(cleared); }
             if self.0.get(&partition) != Some(&cleared) && purge(table, partition, cleared).await.is_ok() {
                 self.0.insert(partition, cleared);
             }
         }
     }
-}
-
-/// What a grace period would purge: all that is older than two or three collection delays.
-fn by_timer(table: &Table) -> Stamp {
-    let delay = delay_in_micros(table);
-    Stamp::last_at((table.peers.now() / delay).saturating_sub(2) * delay)
 }
 
 fn delay_in_micros(table: &Table) -> u64 {
