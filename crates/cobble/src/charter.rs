@@ -17,6 +17,7 @@ struct File {
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 struct Node {
+    #[serde(rename = "zone")]
     zone: String,
     id: String,
     capacity: ByteSize,

@@ -15,8 +15,8 @@ const DEFAULT_PARTITIONS: u16 = 4096;
 
 #[derive(clap::Args)]
 pub struct Init {
-    /// The site that this node is in. Nodes that share a line or a roof share a zone
-    #[arg(long)]
+    /// The site that this node is in. Nodes that share a building or an internet connection are one site
+    #[arg(long = "zone")]
     pub zone: String,
     /// How much this node may store, such as 100GB or 4TB. It is a weight and a ceiling; nothing is reserved
     #[arg(long)]

@@ -20,6 +20,7 @@ const MIN_CAP_MBIT: f64 = 1.0;
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Settings {
+    #[serde(rename = "zone")]
     pub zone: String,
     pub capacity: ByteSize,
     pub listen: SocketAddr,

@@ -33,6 +33,7 @@ pub struct Status {
     pub summary: String,
     pub safety: Safety,
     pub node_id: String,
+    #[serde(rename = "zone")]
     pub zone: String,
     pub release: String,
     /// 0 until there is a layout.
@@ -44,6 +45,7 @@ pub struct Status {
     pub recovering_partitions: usize,
     /// How far ahead most clocks have jumped, or back if negative. 0 again when they return, or after a day.
     pub clock_jump_seconds: i64,
+    #[serde(rename = "zones")]
     pub zones: Vec<ZoneStatus>,
     /// This node and every joined one. A removed node is listed until it is stopped.
     pub nodes: Vec<NodeStatus>,
@@ -68,6 +70,7 @@ pub struct Partitions {
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct ZoneStatus {
+    #[serde(rename = "zone")]
     pub zone: String,
     pub nodes: usize,
     pub nodes_up: usize,
@@ -80,6 +83,7 @@ pub struct ZoneStatus {
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct NodeStatus {
     pub id: String,
+    #[serde(rename = "zone")]
     pub zone: String,
     pub up: bool,
     pub in_layout: bool,

@@ -36,6 +36,7 @@ pub struct CharterDraft {
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
 pub struct CharterNode {
     pub id: String,
+    #[serde(rename = "zone")]
     pub zone: String,
     pub capacity: u64,
     pub addresses: Vec<String>,
@@ -62,6 +63,7 @@ pub struct LayoutReport {
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
 pub struct LayoutNode {
     pub id: String,
+    #[serde(rename = "zone")]
     pub zone: String,
     pub capacity: u64,
     /// Of how many partitions it is, or would be, a replica.
@@ -100,6 +102,7 @@ pub struct Applied {
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
 pub struct Node {
     pub id: String,
+    #[serde(rename = "zone")]
     pub zone: String,
 }
 

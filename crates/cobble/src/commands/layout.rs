@@ -45,7 +45,7 @@ struct Nodes {
     /// A node's id, or enough of its start
     node_id: Vec<String>,
     /// Every node of this site
-    #[arg(long)]
+    #[arg(long = "zone")]
     zone: Option<String>,
 }
 
