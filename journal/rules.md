@@ -1,16 +1,16 @@
-# Every rule, and the story that fails without it
+# Every rule, and the scenario that fails without it
 
 **The problem.** Most of what keeps Cobble right is a condition of one line, which looks redundant and breaks nothing
-obvious when it goes. So each is a named `probe::rule`, and `needs_rule` runs its story twice: it must pass, and then fail
+obvious when it goes. So each is a named `mutation::rule`, and `needs_rule` runs its scenario twice: it must pass, and then fail
 without the rule. This page goes through the invariants and traps of [the architecture](../docs/ARCHITECTURE.md), to
-show which have such a story. The stories are in `testing/sim/tests/scenarios`; `grep -r '"RULE"'` there finds one.
+show which have such a scenario. The scenarios are in `testing/sim/tests/scenarios`; `grep -r '"RULE"'` there finds one.
 
 A rule marked † mends a counterexample that a model produced before the code existed. A dash means that there is no line
-to take out, because the wrong way would be code that we do not have. The story then only shows the promise kept.
+to take out, because the wrong way would be code that we do not have. The scenario then only shows the promise kept.
 
 ## Reading and writing
 
-| Must hold | Rule | Story |
+| Must hold | Rule | Scenario |
 |---|---|---|
 | A write is on two replicas before it is acknowledged | `two_copies` | `an_acknowledged_write_survives_the_loss_of_its_gateways_site` |
 | A stamp passes all that was heard, whatever the clock says | `stamp_above_what_was_heard` | `a_later_write_wins_although_every_clock_has_jumped_back` |
@@ -19,33 +19,33 @@ to take out, because the wrong way would be code that we do not have. The story 
 | A node that has just started judges no date by its own clock | `dates_wait_for_other_clocks` | `a_node_that_starts_with_a_wrong_clock_judges_no_date_by_it` |
 | Of two clocks, the steady time picks the right one | `steady_time_breaks_a_tie` | `one_wrong_clock_of_the_two_that_are_left_ends_nothing_early` |
 | But not against what most clocks last said | `tie_undoes_no_jump` | `clocks_that_were_set_right_do_not_go_back_when_one_of_them_leaves` |
-| Nor on one zone's word | `tie_undoes_no_jump` | `a_node_that_restarts_beside_a_clock_that_has_crept_back_revives_nothing` |
+| Nor on one site's word | `tie_undoes_no_jump` | `a_node_that_restarts_beside_a_clock_that_has_crept_back_revives_nothing` |
 | A jump outlasts the absence of a site that made it | `absence_undoes_no_jump` | `clocks_that_were_set_right_do_not_go_back_when_one_of_them_leaves`, `nor_does_a_clock_that_was_left_ahead_then_expire_objects_early` |
 | Nothing is removed on one clock's word against another's | `removal_waits_for_most_clocks` | `not_even_when_it_has_restarted_and_forgotten_the_clock_that_left` |
-| A few wrong clocks found no steady time | `steady_time_begins_with_most_zones` | `a_few_wrong_clocks_that_are_first_back_from_a_blackout_leave_no_time_behind` |
+| A few wrong clocks found no steady time | `steady_time_begins_with_most_sites` | `a_few_wrong_clocks_that_are_first_back_from_a_blackout_leave_no_time_behind` |
 | What is not synced is no copy | `sync_before_reply` | `a_write_that_is_not_yet_synced_counts_as_no_copy` |
 | A read gets its answer onto a quorum first | `write_back` | `a_version_that_one_read_returned_is_returned_by_every_later_read` |
 | So does a listing | `write_back` | `what_a_listing_showed_a_later_read_returns` |
 | A failed write is never undone | `never_undo` | `an_overwrite_that_fails_leaves_the_old_version_or_the_new` |
 | † Nor is it sent again under a higher stamp | `never_restamp` | `a_write_that_was_seen_and_deleted_does_not_come_back_when_its_gateway_gives_up` |
-| † An offer takes a new stamp only once nobody can read it | `withdraw_before_restamping` | `an_offer_that_was_read_and_then_deleted_does_not_come_back` |
-| Two replicas that held an offer prove it valid | `two_holders_are_a_quorum` | `an_offer_that_two_replicas_have_held_is_acknowledged_though_neither_remembers_taking_it` |
-| Also when they answer in turn | `first_holder_is_remembered` | `a_withdrawal_that_hears_of_two_holders_one_after_the_other_ends_the_write` |
+| † A fast write takes a new stamp only once nobody can read it | `abort_before_restamping` | `a_fast_write_that_was_read_and_then_deleted_does_not_come_back` |
+| Two replicas that held a fast write prove it valid | `two_holders_are_a_quorum` | `a_fast_write_that_two_replicas_have_held_is_acknowledged_though_neither_remembers_taking_it` |
+| Also when they answer in turn | `first_holder_is_remembered` | `an_abort_that_hears_of_two_holders_one_after_the_other_ends_the_write` |
 | Or when one of them took it | `taker_is_a_holder` | `a_replica_whose_acceptance_was_not_heard_still_counts_as_a_holder` |
-| The copy of a fresh offer is pending too | `copy_of_an_offer_is_pending` | `a_write_in_a_move_does_not_come_to_need_a_replica_that_falls_silent` |
+| The copy of a fresh fast write is pending too | `copy_of_a_fast_write_is_pending` | `a_write_in_a_move_does_not_come_to_need_a_replica_that_falls_silent` |
 | A gateway does not take its own pause for the replicas' silence | `own_pause_is_no_silence` | `a_gateway_that_was_paused_in_a_write_hears_its_quorum_out_with_a_site_away` |
-| A read takes the writer's word of any offer that it has met | `read_listens_for_every_offer` | `a_read_ends_on_the_writers_word_of_any_offer_that_it_has_met` |
-| A gateway whose own marks are ahead makes none | `no_offer_below_own_marks` | `the_first_write_after_the_clocks_went_back_needs_no_answer_from_a_site_just_cut_off` |
+| A read takes the writer's word of any fast write that it has met | `read_listens_for_every_fast_write` | `a_read_ends_on_the_writers_word_of_any_fast_write_that_it_has_met` |
+| A gateway whose own watermarks are ahead makes none | `no_fast_write_below_own_watermarks` | `the_first_write_after_the_clocks_went_back_needs_no_answer_from_a_site_just_cut_off` |
 | Nor does one whose time has jumped back, until it has asked that partition | `first_write_after_a_setback_asks` | `nor_does_it_when_its_gateway_holds_no_partition`, `nor_when_that_gateway_has_restarted_since` |
-| Nor until the time has met marks that go on meanwhile | `outlook_allows_for_half_pace` | `nor_does_the_first_after_a_lull_in_which_the_fences_went_on` |
-| An offer below the fences waits for every refusal | `fenced_offer_awaits_every_refusal` | `an_offer_below_all_fences_is_given_up_although_one_refusal_comes_late` |
-| Also when it is the gateway's time that is behind | `fence_is_judged_by_the_offer` | `so_is_one_that_is_below_them_because_its_gateways_time_is_behind` |
+| Nor until the time has met watermarks that go on meanwhile | `outlook_allows_for_half_pace` | `nor_does_the_first_after_a_lull_in_which_the_closed_watermarks_went_on` |
+| A fast write below the closed watermarks waits for every refusal | `closed_out_fast_write_awaits_every_refusal` | `a_fast_write_below_all_closed_watermarks_is_given_up_although_one_refusal_comes_late` |
+| Also when it is the gateway's time that is behind | `closed_watermark_is_judged_by_the_fast_write` | `so_is_one_that_is_below_them_because_its_gateways_time_is_behind` |
 | A join casts no doubt on keys that it did not bring | `absent_key_has_no_past` | `a_join_that_brought_a_stamp_from_the_future_casts_no_doubt_on_new_keys` |
-| Also after a replica has restarted | `remember_replaced_offers` | `a_replica_that_has_restarted_still_knows_of_the_offer_that_a_deletion_replaced` |
-| Also when a newcomer has taken the offer as new | `early_offer_has_no_past` | `an_offer_that_was_read_and_deleted_before_a_move_does_not_come_back_after_it` |
-| One replica's word ends a read only if it is the writer's | `only_the_writers_word_is_final` | the model in `testing/proofs/src/offers.rs` |
-| That word carries the seal that the writer met | `confirmation_reports_seal` | `a_read_that_straddles_the_deletion_shows_no_offer_that_came_after_it` |
-| † The entry and the floor in a reply are of one moment | `entry_and_marks_from_one_snapshot` | `a_replica_that_purges_while_it_reads_does_not_answer_with_its_earlier_floor` |
+| Also after a replica has restarted | `remember_replaced_fast_writes` | `a_replica_that_has_restarted_still_knows_of_the_fast_write_that_a_deletion_replaced` |
+| Also when a learner has taken the fast write as new | `early_fast_write_has_no_past` | `a_fast_write_that_was_read_and_deleted_before_a_move_does_not_come_back_after_it` |
+| One replica's word ends a read only if it is the writer's | `only_the_writers_word_is_final` | the model in `testing/proofs/src/fast_writes.rs` |
+| That word carries the delete generation that the writer met | `confirmation_reports_delete_generation` | `a_read_that_straddles_the_deletion_shows_no_fast_write_that_came_after_it` |
+| † The entry and the resolved watermark in a reply are of one moment | `entry_and_watermarks_from_one_snapshot` | `a_replica_that_purges_while_it_reads_does_not_answer_with_its_earlier_resolved_watermark` |
 | A read never joins a query that left before it | - | `a_read_does_not_share_the_answers_of_one_that_left_before_it_began` |
 | A listing merges tombstones before it drops them | `list_merges_tombstones` | `a_listing_hides_a_key_whose_deletion_one_replica_missed` |
 | It shows nothing past the lowest cut of any reply | `list_stops_at_lowest_cut` | `a_listing_skips_no_key_behind_tombstones_that_fill_one_replicas_page` |
@@ -58,23 +58,23 @@ to take out, because the wrong way would be code that we do not have. The story 
 | Keys and buckets cost no trip, and a miss asks a quorum | - | `finding_a_key_a_bucket_and_room_under_a_quota_waits_for_no_trip`, `a_node_that_has_not_heard_of_a_new_key_asks_a_quorum` |
 | A record older than a dropped tombstone is read from its register | `old_gossip_is_checked` | `a_site_that_was_away_for_longer_than_a_tombstone_lasts_does_not_bring_its_bucket_back` |
 | One member's bucket records stay within a budget | `records_stay_within_a_budget` | `documents_put_through_every_node_at_once_stay_within_their_owners_budget` |
-| No PUT is acknowledged into a deleted bucket | `seal_before_listing` | `a_put_through_a_gateway_that_missed_the_deletion_is_refused` |
-| A gateway that meets a seal finishes the deletion | - | `a_put_that_meets_the_seal_of_a_deletion_that_stalled_keeps_the_bucket` |
+| No PUT is acknowledged into a deleted bucket | `delete_generation_before_listing` | `a_put_through_a_gateway_that_missed_the_deletion_is_refused` |
+| A gateway that meets a delete generation finishes the deletion | - | `a_put_that_meets_the_delete_generation_of_a_deletion_that_stalled_keeps_the_bucket` |
 
 ## Edits
 
-| Must hold | Rule | Story |
+| Must hold | Rule | Scenario |
 |---|---|---|
 | An edit that may have been chosen is finished first | `edit_finishes_a_pending_one` | `an_object_that_expires_just_as_its_tags_change_does_not_come_back` |
 | A purged proposal is made up for by a read | `edit_looks_again_after_its_bid` | `an_edit_that_comes_late_finds_the_one_whose_proposal_is_purged` |
-| Nothing is installed under a ballot below the fence | `install_heeds_its_ballot` | `an_edit_that_stalled_until_its_proposal_was_purged_undoes_no_other` |
+| Nothing is installed under a ballot below the closed watermark | `install_heeds_its_ballot` | `an_edit_that_stalled_until_its_proposal_was_purged_undoes_no_other` |
 | A change takes effect once | `edit_looks_for_itself` | `an_edit_that_a_rival_finished_is_not_made_a_second_time` |
-| An expiry buries no unknown write | `expiry_above_a_floor` | `an_expiry_in_flight_does_not_beat_a_stalled_put_that_lagging_fences_let_through` |
-| A grave is buried only once its proposal is gone | `burial_waits_for_its_proposal` | `a_slow_reader_does_not_bring_back_an_expiry_that_was_buried_and_lost` |
-| A grave stays until it is buried | `grave_is_not_purged` | `an_object_that_expires_while_a_site_is_away_stays_gone_and_is_forgotten` |
-| Its burial covers no write, and no floor has passed it | `burial_above_a_floor`, `burial_above_the_fence` | only the model |
-| A change finishes an expiry in one ballot | `rivals_expiry_is_a_grave` | `a_change_of_tags_that_finishes_an_expiry_is_not_sent_back_by_a_rising_fence` |
-| A replica that can take nothing does not end a write-back | `fence_lets_the_third_answer` | `an_edit_is_read_although_the_nearest_replica_missed_it_and_has_a_full_disk` |
+| An expiry buries no unknown write | `expiry_above_a_resolved_watermark` | `an_expiry_in_flight_does_not_beat_a_stalled_put_that_lagging_closed_watermarks_let_through` |
+| An expiry marker is buried only once its proposal is gone | `burial_waits_for_its_proposal` | `a_slow_reader_does_not_bring_back_an_expiry_that_was_buried_and_lost` |
+| An expiry marker stays until it is buried | `expiry_marker_is_not_purged` | `an_object_that_expires_while_a_site_is_away_stays_gone_and_is_forgotten` |
+| Its burial covers no write, and no resolved watermark has passed it | `conversion_above_a_resolved_watermark`, `conversion_above_the_closed_watermark` | only the model |
+| A change finishes an expiry in one ballot | `rivals_expiry_is_an_expiry_marker` | `a_change_of_tags_that_finishes_an_expiry_is_not_sent_back_by_a_rising_closed_watermark` |
+| A replica that can take nothing does not end a write-back | `closed_watermark_lets_the_third_answer` | `an_edit_is_read_although_the_nearest_replica_missed_it_and_has_a_full_disk` |
 | A change that an expiry overtook says so | `edit_sees_that_it_lost` | `a_change_of_tags_that_an_expiry_overtakes_learns_that_the_object_is_gone` |
 | A joiner keeps an edit that one source lacks | `join_misses_nothing_behind_a_stray` | `a_replica_that_joins_from_two_which_differ_by_an_edit_keeps_it` |
 | A lost edit is not read under its successor's stamp | `edit_is_read_from_a_holder` | `a_slow_reader_does_not_take_a_lost_edit_for_the_one_that_got_its_stamp` |
@@ -84,24 +84,24 @@ to take out, because the wrong way would be code that we do not have. The story 
 | A part is missing only if its upload is not | `missing_parts_need_their_upload` | `a_request_that_an_uploads_end_overtakes_does_not_take_its_parts_for_missing` |
 | The edits of one key through one gateway take turns | `edits_take_turns` | `a_crowd_over_long_links_gets_some_edits_made_whatever_the_seed` |
 | A change in a crowd is answered in time | `edit_gives_up_in_time` | `in_a_crowd_over_long_links_every_edit_is_answered_in_time` |
-| An expiry trusts only the floor of a replica that holds nothing later | `floor_of_a_holder` | only the model |
+| An expiry trusts only the resolved watermark of a replica that holds nothing later | `resolved_watermark_of_a_holder` | only the model |
 
 ## Blocks
 
-| Must hold | Rule | Story |
+| Must hold | Rule | Scenario |
 |---|---|---|
-| No entry is visible before its blocks are in two zones | `block_in_two_zones` | `an_acknowledged_block_survives_the_loss_of_the_gateways_site` |
-| A block is verified on every receipt and read | `verify_blocks` | `a_read_that_meets_rot_is_served_from_another_copy_and_the_rot_is_mended` |
-| A site that is away is owed no new blocks | `steer_blocks` | `no_new_block_is_owed_to_a_site_that_is_cut_off` |
+| No entry is visible before its blocks are in two sites | `block_in_two_sites` | `an_acknowledged_block_survives_the_loss_of_the_gateways_site` |
+| A block is verified on every receipt and read | `verify_blocks` | `a_read_that_meets_rot_is_served_from_another_copy_and_the_rot_is_resynced` |
+| A site that is away is owed no new blocks | `steer_blocks` | `no_new_block_is_hinted_to_a_site_that_is_cut_off` |
 | On a full line, blocks take turns | `blocks_take_turns` | `on_a_full_line_blocks_take_turns_and_a_photo_does_not_wait_for_a_whole_backup` |
 | And repair uses other holders | `repair_keeps_off_a_full_line` | `a_third_copy_comes_from_the_holder_whose_line_is_free` |
 | It does not fetch a block that is still on its way out | `own_site_comes_last` | `a_block_that_is_slow_to_leave_a_full_line_is_not_fetched_over_it_meanwhile` |
 | A slow replica is not the last hope while a failed one may be back | `retry_beside_a_slow_replica` | `a_replica_that_failed_once_is_tried_again_when_the_one_in_its_place_is_slow` |
-| A transfer that has ended leaves no zone looking silent | `ended_transfer_leaves_no_silence` | `an_upload_that_has_ended_does_not_leave_its_zones_looking_silent` |
+| A transfer that has ended leaves no site looking silent | `ended_transfer_leaves_no_silence` | `an_upload_that_has_ended_does_not_leave_its_sites_looking_silent` |
 | Transfers that wait do not multiply the questions to their peer | `transfers_share_a_check` | `two_hundred_transfers_that_wait_ask_their_peers_no_more_than_one_would` |
 | A site fetches a hot block once | `site_cache` | `a_hot_block_crosses_the_wan_once_for_each_site` |
 | A newer version at one replica frees nothing | `release_needs_quorum` | `an_unacknowledged_delete_that_dies_with_its_replica_frees_nothing` |
-| A reference is released only once floors have passed its deadline | `release_waits_for_floors` | `an_entry_that_is_long_on_its_way_still_finds_its_blocks` |
+| A reference is released only once resolved watermarks have passed its deadline | `release_waits_for_resolved_watermarks` | `an_entry_that_is_long_on_its_way_still_finds_its_blocks` |
 | An entry is stamped by its references' deadline, or they are renewed | `commit_within_deadline` | `a_slow_upload_renews_its_references`, `a_gateway_that_was_frozen_until_its_blocks_were_freed_commits_nothing` |
 | A copy may race with the freeing of its source | `block_lock` | `a_copy_that_races_with_the_freeing_of_its_source_either_fails_or_keeps_the_block` |
 | A reference is acknowledged only with the bytes | `reference_needs_bytes` | `a_copy_moves_the_bytes_where_only_one_reachable_replica_has_them` |
@@ -111,9 +111,9 @@ to take out, because the wrong way would be code that we do not have. The story 
 
 None of these guards an answer, only a wait or a line's bytes.
 
-| Must hold | Rule | Story |
+| Must hold | Rule | Scenario |
 |---|---|---|
-| An overflowing line refuses the excess | `full_line_refuses` | `a_line_that_is_offered_twice_too_much_stays_at_work_refuses_the_rest_soon_and_recovers` |
+| An overflowing line refuses the excess | `full_line_refuses` | `a_line_that_is_tentative_twice_too_much_stays_at_work_refuses_the_rest_soon_and_recovers` |
 | Also what it has let in already | `excess_requests_are_given_up` | `requests_that_were_let_in_just_before_a_line_was_choked_do_not_hold_their_clients` |
 | And transfers, behind a backlog | `backlog_refuses_transfers` | `a_line_that_is_far_behind_with_its_blocks_refuses_new_transfers_at_once` |
 | A thin uplink is spared reads | `body_comes_from_the_freer_line` | `a_thin_site_is_not_asked_for_a_body_that_another_has` |
@@ -126,13 +126,13 @@ None of these guards an answer, only a wait or a line's bytes.
 
 ## Repair
 
-| Must hold | Rule | Story |
+| Must hold | Rule | Scenario |
 |---|---|---|
 | A backlog is never a queue | - | `a_replica_too_slow_for_the_load_holds_up_no_write_and_catches_up_later` |
 | The newest span comes first | `newest_first` | `the_versions_that_new_entries_replace_are_not_searched_for` |
 | A few changes in many partitions share one call | `gaps_first` | `a_few_entries_in_each_of_many_partitions_are_as_cheap` |
 | An outage is followed up | `follow_up_an_outage` | `what_is_missed_just_after_a_link_has_returned_does_not_wait_for_the_ordinary_pause` |
-| A zone's return is that of all its nodes | `return_of_a_zone_excuses_its_nodes` | `no_node_of_a_large_site_is_still_left_out_once_the_site_has_returned` |
+| A site's return is that of all its nodes | `return_of_a_site_excuses_its_nodes` | `no_node_of_a_large_site_is_still_left_out_once_the_site_has_returned` |
 | One late call alarms only a few | `only_a_few_are_warned` | `one_late_call_does_not_alarm_the_whole_of_a_large_site` |
 | A node that calls is not left for away | `absent_caller_is_probed` | `the_one_node_of_a_large_site_that_returns_is_found_by_its_calls` |
 | Tombstones that may have been purged are not compared | `compare_without_cleared` | `tombstones_that_one_replica_has_yet_to_purge_are_not_fetched_back` |
@@ -145,38 +145,38 @@ That repair yields on the line is the transport's work, and is tested in `crates
 
 ## Forgetting
 
-| Must hold | Rule | Story |
+| Must hold | Rule | Scenario |
 |---|---|---|
 | No absence brings a deleted key back | `purge_on_proof_alone` | `a_deleted_key_does_not_return_with_a_replica_that_was_away_while_others_worked` |
-| † The fence refuses gateways, write-backs included | `fence` | `a_gateway_frozen_in_a_write_back_cannot_bring_a_purged_key_back` |
-| A fenced replica pulls the key from a holder | `fenced_replica_fetches` | `a_version_below_the_fence_is_written_back_by_fetching_it_from_its_holder` |
-| A fence waits until all three have announced it | `fence_waits_for_all_announcements` | `an_offer_that_one_replica_has_taken_meets_no_fence_at_the_others` |
-| Marks that are ahead of the time go on | `marks_go_on_ahead_of_the_clock` | `tombstones_that_are_stamped_in_the_future_are_purged_all_the_same` |
+| † The closed watermark refuses gateways, write-backs included | `closed` | `a_gateway_frozen_in_a_write_back_cannot_bring_a_purged_key_back` |
+| A fenced replica pulls the key from a holder | `fenced_replica_fetches` | `a_version_below_the_closed_watermark_is_written_back_by_fetching_it_from_its_holder` |
+| A closed watermark waits until all three have announced it | `closed_watermark_waits_for_all_announcements` | `a_fast_write_that_one_replica_has_taken_meets_no_closed_watermark_at_the_others` |
+| Watermarks that are ahead of the time go on | `watermarks_go_on_ahead_of_the_clock` | `tombstones_that_are_stamped_in_the_future_are_purged_all_the_same` |
 | If that brings nothing, the read starts again | `vain_fetch_ends_the_wait` | `the_write_back_of_a_tombstone_that_its_holder_has_purged_does_not_wait_for_a_dead_replica` |
 | Also if the holder is late | `late_holder_is_not_waited_for` | `a_write_back_does_not_wait_for_a_holder_that_was_cut_off_after_it_was_read` |
-| Only a current incarnation's entries pass the fence | `pull_from_current_incarnation` | `a_page_from_a_disk_that_has_been_lost_since_does_not_pass_the_fence` |
-| † A floor waits for the replica's own fence | `floor_after_own_fence` | `a_floor_waits_for_the_replicas_own_fence` |
-| And for its peers' fences | `floor_after_source_fence` | `a_floor_waits_until_the_peers_have_fenced_too` |
-| And for a pull from both | `floor_needs_both_pulls` | `a_floor_waits_for_a_pull_from_both_peers` |
-| † Those pulls take everything, also above the fence | `pull_everything` | `a_floor_waits_for_the_entries_above_the_fence_too` |
-| A tombstone waits for all three floors | `purge_needs_all_floors` | `a_tombstone_stays_until_the_replica_that_missed_it_has_pulled` |
-| Absence below a floor means deleted, to a read | `absence` | `a_read_that_straddles_a_purge_takes_absence_for_the_deletion` |
+| Only a current incarnation's entries pass the closed watermark | `pull_from_current_incarnation` | `a_page_from_a_disk_that_has_been_lost_since_does_not_pass_the_closed_watermark` |
+| † A resolved watermark waits for the replica's own closed watermark | `resolved_watermark_after_own_closed_watermark` | `a_resolved_watermark_waits_for_the_replicas_own_closed_watermark` |
+| And for its peers' closed watermarks | `resolved_watermark_after_source_closed_watermark` | `a_resolved_watermark_waits_until_the_peers_have_fenced_too` |
+| And for a pull from both | `resolved_watermark_needs_both_pulls` | `a_resolved_watermark_waits_for_a_pull_from_both_peers` |
+| † Those pulls take everything, also above the closed watermark | `pull_everything` | `a_resolved_watermark_waits_for_the_entries_above_the_closed_watermark_too` |
+| A tombstone waits for all three resolved watermarks | `purge_needs_all_resolved_watermarks` | `a_tombstone_stays_until_the_replica_that_missed_it_has_pulled` |
+| Absence below a resolved watermark means deleted, to a read | `absence` | `a_read_that_straddles_a_purge_takes_absence_for_the_deletion` |
 | † And to a write-back | `absence` | `a_write_back_that_fetched_its_version_before_a_purge_does_not_store_it_afterwards` |
 | And to a joiner | `join_drops_the_dead` | `a_joiner_drops_what_its_second_source_has_purged_since_it_copied_the_first` |
 | Nobody else drops a live entry for a peer's absence | `only_a_joiner_drops` | `a_replica_that_has_lost_a_row_takes_it_from_nobody_else` |
-| Where a disk has lost a row, the third replica decides | - | `an_entry_lost_without_trace_below_the_floor_is_not_taken_for_deleted` |
+| Where a disk has lost a row, the third replica decides | - | `an_entry_lost_without_trace_below_the_resolved_watermark_is_not_taken_for_deleted` |
 
 ## Joining
 
-| Must hold | Rule | Story |
+| Must hold | Rule | Scenario |
 |---|---|---|
 | A replica that may have forgotten does not count | `joining_does_not_count` | `an_empty_disk_does_not_count_until_it_has_joined` |
 | An intact one counts although a site is away | - | `an_intact_disk_counts_at_once_although_another_site_is_away` |
 | A join pulls from both others | `join_from_both` | `a_join_pulls_from_the_far_replica_too` |
-| † It takes their marks | `join_inherits_marks` | `nor_can_it_through_a_replica_that_has_lost_its_disk_since` |
+| † It takes their watermarks | `join_inherits_watermarks` | `nor_can_it_through_a_replica_that_has_lost_its_disk_since` |
 | † An old disk keeps nothing of its own | `join_keeps_no_strays` | `an_old_disk_keeps_nothing_that_its_peers_do_not_have` |
 | A disk behind a peer's memory is old | `old_disk_is_detected` | `an_old_disk_is_exposed_by_what_its_peers_remember` |
-| An intact one is never taken for old | `nothing_synced_proves_nothing` | `an_elector_whose_empty_disk_was_also_full_does_not_lose_its_vote_a_second_time` |
+| An intact one is never taken for old | `nothing_synced_proves_nothing` | `a_voter_whose_empty_disk_was_also_full_does_not_lose_its_vote_a_second_time` |
 | A node counts only once others have confirmed its position | `confirm_before_counting` | `no_disk_counts_before_its_peers_have_been_asked` |
 | Also those that were away at its start | `every_witness_is_heard` | `an_old_disk_is_exposed_by_a_gateway_that_was_away_when_it_started` |
 | A copied folder waits for both other replicas | `copied_folder_is_noticed` | `a_restored_folder_waits_for_its_only_witness` |
@@ -188,68 +188,68 @@ That repair yields on the line is the transport's work, and is tested in `crates
 
 ## Damage
 
-| Must hold | Rule | Story |
+| Must hold | Rule | Scenario |
 |---|---|---|
-| A replica abstains where it may have forgotten, until two sound peers have spoken | `hole_abstains`, `lost_rows_leave_a_hole`, `hole_needs_two_sound_peers` | `a_hole_is_not_taken_for_absence` |
-| Its earlier votes are void | `hole_takes_a_new_incarnation` | `a_vote_from_before_a_hole_completes_no_quorum` |
-| Different damage on two replicas needs no command | `items_name_what_is_missing` | `two_replicas_that_have_lost_the_same_heads_and_different_versions_mend_themselves` |
+| A replica abstains where it may have forgotten, until two sound peers have spoken | `damaged_range_abstains`, `lost_rows_leave_a_damaged_range`, `damaged_range_needs_two_sound_peers` | `a_damaged_range_is_not_taken_for_absence` |
+| Its earlier votes are void | `damaged_range_takes_a_new_incarnation` | `a_vote_from_before_a_damaged_range_completes_no_quorum` |
+| Different damage on two replicas needs no command | `items_name_what_is_missing` | `two_replicas_that_have_lost_the_same_heads_and_different_versions_resync_themselves` |
 | A lost body fails no read that others can serve | `read_goes_around_a_lost_body` | `a_body_that_nobody_else_has_is_read_around_and_given_up` |
-| No floor passes what a replica could not send | `damage_holds_floors` | `no_floor_passes_an_entry_that_its_only_holders_cannot_send` |
-| Leftovers do not spread | `leftovers_are_not_pulled` | `a_leftover_goes_nowhere` |
-| A joiner abstains where its source does | `join_inherits_holes` | `a_join_goes_on_from_a_damaged_source_and_abstains_where_that_does` |
+| No resolved watermark passes what a replica could not send | `damage_holds_resolved_watermarks` | `no_resolved_watermark_passes_an_entry_that_its_only_holders_cannot_send` |
+| Untrusted entries do not spread | `untrusted_entries_are_not_pulled` | `an_untrusted_entry_goes_nowhere` |
+| A joiner abstains where its source does | `join_inherits_damaged_ranges` | `a_join_goes_on_from_a_damaged_source_and_abstains_where_that_does` |
 | It drops nothing that a source has merely lost | `lost_is_not_purged` | `an_old_disk_drops_nothing_that_a_source_has_merely_lost` |
 | It misses nothing behind a stray | `join_misses_nothing_behind_a_stray` | `a_stray_on_an_old_disk_does_not_keep_out_the_version_below_it` |
-| A move waits for mending | `move_waits_for_mending` | `a_move_keeps_its_old_replicas_until_the_newcomers_are_mended` |
-| A node keeps no hole where it is no replica | `stray_damage_is_erased` | `a_node_keeps_no_hole_in_a_partition_that_it_does_not_hold` |
+| A move waits for mending | `move_waits_for_resyncing` | `a_move_keeps_its_old_replicas_until_the_learners_are_resynced` |
+| A node keeps no damaged range where it is no replica | `stray_damage_is_erased` | `a_node_keeps_no_damaged_range_in_a_partition_that_it_does_not_hold` |
 | One copy of the bookkeeping is enough | `bookkeeping_has_a_copy` | `the_second_copy_of_the_bookkeeping_spares_a_join` |
 | None makes an old disk | `lost_bookkeeping_means_an_old_disk` | `a_replica_that_has_lost_both_copies_does_not_count_with_its_old_records` |
-| A hole stops no repair of other blocks | `audit_steps_over_holes` | `an_unproven_reference_stops_no_other_block_from_being_mended` |
-| An accepted loss keeps what is readable | `accepted_loss_keeps_leftovers`, `forced_mending_hears_everybody` | `only_unproven_keys_fail_and_accepting_their_loss_keeps_what_is_readable`, `an_accepted_loss_waits_for_a_replica_that_is_only_away` |
+| A damaged range stops no repair of other blocks | `audit_steps_over_damaged_ranges` | `an_unproven_reference_stops_no_other_block_from_being_resynced` |
+| An accepted loss keeps what is readable | `accepted_loss_keeps_untrusted_entries`, `forced_resyncing_hears_everybody` | `only_unproven_keys_fail_and_accepting_their_loss_keeps_what_is_readable`, `an_accepted_loss_waits_for_a_replica_that_is_only_away` |
 | It frees no live block | `accepted_loss_keeps_blocks`, `leaver_hands_on_what_it_keeps` | `an_accepted_loss_frees_no_block_whose_reference_it_took`, `a_replica_that_is_leaving_hands_on_the_blocks_whose_references_were_lost` |
 | What it brings back has its blocks | `release_waits_for_the_third` | `the_version_that_an_accepted_loss_brings_back_still_has_its_blocks` |
 
 ## Changing the layout
 
-| Must hold | Rule | Story |
+| Must hold | Rule | Scenario |
 |---|---|---|
 | One layout for each number | `adopt_pending_step` | `a_version_that_only_its_proposer_knows_of_is_not_made_again` |
 | A request reaches a quorum of the old replicas | `old_quorum` | `a_read_during_a_move_finds_what_only_the_old_replicas_hold` |
-| And of the new | `new_quorum` | `a_write_after_the_newcomers_have_joined_still_reaches_them` |
+| And of the new | `new_quorum` | `a_write_after_the_learners_have_joined_still_reaches_them` |
 | A replica refuses an older placement | `same_placement` | `a_gateway_frozen_through_a_whole_move_cannot_finish_on_the_old_replicas` |
-| A newcomer takes the fence before it votes | `newcomer_takes_fence` | `a_newcomer_refuses_a_stalled_write_that_was_deleted_and_purged_before_the_move` |
+| A learner takes the closed watermark before it votes | `learner_takes_closed_watermark` | `a_learner_refuses_a_stalled_write_that_was_deleted_and_purged_before_the_move` |
 | And then it votes, whatever it forgot before | `forgetting_ends_with_its_placement` | `a_node_that_left_before_it_had_refilled_counts_at_once_when_it_is_taken_back` |
-| A move waits for its newcomers | `wait_for_newcomers` | `a_move_does_not_finish_before_its_newcomers_have_joined` |
-| And for the offers from before it | `move_outlasts_offers` | `an_offer_from_just_before_a_move_is_withdrawn_with_a_replica_down` |
-| A former replica keeps its blocks until they have arrived | `former_keeps_blocks`, `wait_for_blocks` | `former_replicas_keep_and_serve_their_blocks`, `a_move_is_not_over_until_the_blocks_have_followed` |
-| Nobody is replaced with more than one zone away | `replace_with_one_zone_away` | `nobody_is_replaced_while_two_zones_are_away` |
+| A move waits for its learners | `wait_for_learners` | `a_move_does_not_finish_before_its_learners_have_joined` |
+| And for the fast writes from before it | `move_outlasts_fast_writes` | `a_fast_write_from_just_before_a_move_is_aborted_with_a_replica_down` |
+| A draining replica keeps its blocks until they have arrived | `draining_keeps_blocks`, `wait_for_blocks` | `draining_replicas_keep_and_serve_their_blocks`, `a_move_is_not_over_until_the_blocks_have_followed` |
+| Nobody is replaced with more than one site away | `replace_with_one_site_away` | `nobody_is_replaced_while_two_sites_are_away` |
 | Nor where that would overfill the rest | - | `a_dead_node_is_not_replaced_until_there_is_room` |
 
-A former replica erases its marks and its entries in one batch, so there is no order to get wrong.
+A draining replica erases its watermarks and its entries in one batch, so there is no order to get wrong.
 
-Smaller rules, which grew out of the code, are not listed, and have stories of their own. Three fail only in a model when
-taken out: `edit_yields_to_later_proposals`, `floor_of_a_holder` and `only_the_writers_word_is_final`. `disk_syncs` needs
+Smaller rules, which grew out of the code, are not listed, and have scenarios of their own. Three fail only in a model when
+taken out: `edit_yields_to_later_proposals`, `resolved_watermark_of_a_holder` and `only_the_writers_word_is_final`. `disk_syncs` needs
 [a real power cut](planted-bugs.md).
 
 ## A stolen node
 
-| Invariant or trap | Rule | Story |
+| Invariant or trap | Rule | Scenario |
 |---|---|---|
-| Nodes under different charters do not hear each other | `generations_do_not_mix` | `a_charter_needs_a_majority_of_its_sites_and_the_others_follow_later_with_every_answer_right` |
-| A charter keeps a step that was chosen and not spread | `charter_takes_the_pending_step` | `a_step_that_was_chosen_and_that_only_an_absent_site_has_adopted_is_kept` |
+| Nodes under different trust lists do not hear each other | `generations_do_not_mix` | `a_trust_list_needs_a_majority_of_its_sites_and_the_others_follow_later_with_every_answer_right` |
+| A trust list keeps a step that was chosen and not spread | `trust_list_takes_the_pending_step` | `a_step_that_was_chosen_and_that_only_an_absent_site_has_adopted_is_kept` |
 | It calls off moves to untrusted nodes | `moves_to_thieves_end` | `two_sites_of_three_undo_a_thiefs_invitations_layout_and_expulsions_and_lose_nothing` |
-| Entering a charter again expels nobody | `charter_expels_only_once` | `a_node_that_has_lost_the_row_of_its_generation_expels_nobody_who_joined_since` |
-| It voids every join token | `charter_voids_invitations` | `a_token_from_before_a_charter_admits_nobody` |
+| Entering a trust list again expels nobody | `trust_list_expels_only_once` | `a_node_that_has_lost_the_row_of_its_generation_expels_nobody_who_joined_since` |
+| It voids every join token | `trust_list_voids_invitations` | `a_token_from_before_a_trust_list_admits_nobody` |
 
 ## The ones that were hard to stage
 
 For a long time six of these failed only in a model, or nowhere. We had written that in the running code "another rule
-always catches the fault first". That was wrong for each of them; the stories only had to be longer.
+always catches the fault first". That was wrong for each of them; the scenarios only had to be longer.
 
-- **Absence.** A stale winner is normally stopped by the fence when it is written back. But a gateway that remembers that
+- **Absence.** A stale winner is normally stopped by the closed watermark when it is written back. But a gateway that remembers that
   version writes nothing back, so for it absence is the only guard.
-- **One moment.** The replica must purge between reading its floor and reading the row, so the simulated disk had to
+- **One moment.** The replica must purge between reading its resolved watermark and reading the row, so the simulated disk had to
   learn to let one lookup lag behind later writes.
-- **The replica's own fence.** A floor above its own fence hurts nobody at that replica. It hurts a joiner that inherits
-  the floor. The model's shortest counterexample showed that, and the story follows it step by step.
-- **What a joiner drops.** The first two attempts passed without the rule: a peer pulled the leftover version, disputed
-  it, and its read wrote the tombstone back. Only once every tombstone is purged does the leftover stay.
+- **The replica's own closed watermark.** A resolved watermark above its own closed watermark hurts nobody at that replica. It hurts a joiner that inherits
+  the resolved watermark. The model's shortest counterexample showed that, and the scenario follows it step by step.
+- **What a joiner drops.** The first two attempts passed without the rule: a peer pulled the untrusted entry version, disputed
+  it, and its read wrote the tombstone back. Only once every tombstone is purged does the untrusted entry stay.

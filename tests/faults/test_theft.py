@@ -50,7 +50,7 @@ def test_two_sites_take_the_cluster_back_from_a_thief_who_stays(new_cluster):
     den.start()
     need(eventually(lambda: lyon.wrong_reads(objects), 60), "the theft to stop lyon")
 
-    charter = cluster.root / "charter.toml"
+    charter = cluster.root / "trust-list.toml"
     charter.write_text(need(lyon.cli("reclaim", "draft", ids[porto]), "a draft"))
     assert lyon.cli("reclaim", "accept", charter, "--yes")
     assert eventually(lambda: "is not in force yet" in doctor(lyon), 60), doctor(lyon)
@@ -58,7 +58,7 @@ def test_two_sites_take_the_cluster_back_from_a_thief_who_stays(new_cluster):
     assert not porto.cli("reclaim", "accept", charter, "--yes")
     assert eventually(lambda: not gent.wrong_reads(objects) and not lyon.failed_writes(), 60), lyon.headline()
 
-    (porto.dir / "charter.toml").write_text(charter.read_text())
+    (porto.dir / "trust-list.toml").write_text(charter.read_text())
     time.sleep(5)
     for node in gent, lyon:
         porto.cli("expel", ids[node], "--yes")

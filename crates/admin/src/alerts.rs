@@ -62,7 +62,7 @@ pub(crate) async fn run(admin: Arc<Admin>, webhook: Webhook) {
         let Some(findings) = watch.news(overview.findings, webhook.delay, Instant::now()) else { continue };
         let status = overview.status;
         let mut text =
-            format!("Cobble, seen from node {} in {}. {}", short(&status.node_id), status.zone, status.summary);
+            format!("Cobble, seen from node {} in {}. {}", short(&status.node_id), status.site, status.summary);
         text.extend(findings.iter().map(|finding| format!("\n- {} {}", finding.problem, finding.advice)));
         if findings.is_empty() {
             text += "\nNothing needs a person any more.";

@@ -11,7 +11,7 @@ use ureq::{
 use crate::api::{Problem, Status};
 
 /// Planning and agreeing on a layout for a thousand nodes takes seconds. A node that takes this long is frozen.
-const PATIENCE: Duration = Duration::from_secs(120);
+const TIMEOUT: Duration = Duration::from_secs(120);
 const CONNECT_TIME: Duration = Duration::from_secs(10);
 /// Room for the keys of a million members.
 const MAX_REPLY: u64 = 256 << 20;
@@ -35,7 +35,7 @@ pub struct Client {
 impl Client {
     pub fn new(address: SocketAddr, token: String) -> Self {
         let config = Agent::config_builder().proxy(None).http_status_as_error(false);
-        let config = config.timeout_connect(Some(CONNECT_TIME)).timeout_global(Some(PATIENCE));
+        let config = config.timeout_connect(Some(CONNECT_TIME)).timeout_global(Some(TIMEOUT));
         Self { agent: config.build().into(), address, token }
     }
 

@@ -50,7 +50,7 @@ impl Collector for NodeMetrics {
         let sites = sites.iter().map(|(site, &can_be_lost)| (site, u8::from(can_be_lost).into()));
         gauges.by("site", "site_can_be_lost", "Whether losing a site would lose nothing and fail nothing", sites)?;
         gauges.by("release", "release_info", "The release that this node runs", [(&vitals.release, 1.0)])?;
-        gauges.by("zone", "zone_info", "The site that this node is in", [(cluster.zone(), 1.0)])?;
+        gauges.by("site", "site_info", "The site that this node is in", [(cluster.site(), 1.0)])?;
         gauges.one("layout_version", "The layout in force here, or 0", layout.version.into())?;
         let states =
             [("whole", partitions.whole), ("exposed", partitions.exposed), ("unavailable", partitions.unavailable)];
@@ -71,14 +71,14 @@ impl Collector for NodeMetrics {
             vitals.recovering_partitions as f64,
         )?;
 
-        let mut members = cluster.members();
-        members.retain(|member| layout.node(member.id).is_some());
-        let away = members.iter().filter(|member| !cluster.is_up(member.id)).count();
+        let mut nodes = cluster.nodes();
+        nodes.retain(|record| layout.node(record.id).is_some());
+        let away = nodes.iter().filter(|record| !cluster.is_up(record.id)).count();
         gauges.one("nodes_away", "Nodes of the layout that do not answer", away as f64)?;
-        let relayed = members.iter().filter(|member| admin.machine.is_relayed_to(member.id)).count();
+        let relayed = nodes.iter().filter(|record| admin.machine.is_relayed_to(record.id)).count();
         gauges.one("nodes_relayed", "Nodes of the layout that are reached only through another", relayed as f64)?;
         let mut links = admin.own_links();
-        links.retain(|link| members.iter().any(|member| *member.zone.0 == link.to));
+        links.retain(|link| nodes.iter().any(|record| *record.site.0 == link.to));
         gauges.by(
             "to",
             "link_up",

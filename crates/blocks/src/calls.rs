@@ -6,7 +6,7 @@ use bytes::Bytes;
 use cobble_host::Class;
 use cobble_model::{BlockRef, NodeId, reference::Claim};
 use cobble_peers::rpc::Call;
-use cobble_table::replica::calls::{Question, Seat, Voted};
+use cobble_table::replica::calls::{PartitionEpoch, QuorumRequest, Voted};
 use serde::{Deserialize, Serialize};
 
 /// The most blocks or claims that one call names: 12 to 20 kB.
@@ -19,7 +19,7 @@ pub(super) struct Condition {
     pub disk_time: Duration,
     pub full: bool,
     /// It is nearly full, or is falling behind with the third copies that it has to fetch.
-    pub strained: bool,
+    pub overloaded: bool,
 }
 
 /// Answered from memory, so it tells a busy link from a silent one, and a hung disk from both.
@@ -41,7 +41,7 @@ pub(super) struct HoldBlock {
     pub stored: Bytes,
 }
 
-impl Question for HoldBlock {
+impl QuorumRequest for HoldBlock {
     const ID: u8 = 81;
     const CLASS: Class = Class::Bulk;
     type Answer = Condition;
@@ -49,7 +49,7 @@ impl Question for HoldBlock {
 
 /// A reference to a block that two others hold already, for the third replica, which fetches the block itself.
 #[derive(Serialize, Deserialize)]
-pub(super) struct OweBlock {
+pub(super) struct HintBlock {
     pub block: BlockRef,
     pub claim: Claim,
     pub time: u64,
@@ -57,7 +57,7 @@ pub(super) struct OweBlock {
     pub sources: Vec<NodeId>,
 }
 
-impl Question for OweBlock {
+impl QuorumRequest for HintBlock {
     const ID: u8 = 82;
     type Answer = Condition;
 }
@@ -65,7 +65,7 @@ impl Question for OweBlock {
 /// References to blocks of any partitions. There is a vote for each block whose bytes the replica has.
 #[derive(Serialize, Deserialize)]
 pub(super) struct AdoptBlocks {
-    pub blocks: Vec<(Seat, BlockRef)>,
+    pub blocks: Vec<(PartitionEpoch, BlockRef)>,
     pub claim: Claim,
     pub time: u64,
 }
@@ -133,7 +133,7 @@ impl Call for ScreenClaims {
 #[derive(Serialize, Deserialize)]
 pub(super) struct RuleOutClaims(pub Vec<Claim>);
 
-impl Question for RuleOutClaims {
+impl QuorumRequest for RuleOutClaims {
     const ID: u8 = 89;
     type Answer = Vec<bool>;
 }

@@ -9,7 +9,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use cobble_host::DiskError;
-use cobble_model::{Entry, Key, Kind, NodeId, PartitionId, Stamp, probe, reference::Reference};
+use cobble_model::{Entry, Key, Kind, NodeId, PartitionId, Stamp, mutation, reference::Reference};
 use cobble_table::{
     coordinator::Fanout,
     replica::{Txn, rows},
@@ -94,7 +94,7 @@ impl Blocks {
         due.sort_unstable_by_key(|(_, stamp)| *stamp);
         let contents = match rows::contents(store, &due).await {
             Ok(contents) => contents,
-            // A damaged body is for the scrub of rows to mend, and must not hold up the others.
+            // A damaged body is for the scrub of rows to resync, and must not hold up the others.
             Err(_) => {
                 let one = |index: usize| rows::contents(store, &due[index..=index]).map(|found| found.ok()?.pop()?);
                 join_all((0..due.len()).map(one)).await
@@ -133,19 +133,19 @@ impl Blocks {
     }
 
     async fn prove_dead(self: &Arc<Self>, partition: PartitionId, mut references: Vec<Reference>) -> Vec<Reference> {
-        if !probe::rule("release_needs_quorum") {
+        if !mutation::rule("release_needs_quorum") {
             return references;
         }
         // Should two replicas be lost, whatever the third holds is live again. So it too must be done with the version.
-        let keepers = self.table.layout().and_then(|layout| Some(layout.placement(partition)?.keepers()));
-        for node in keepers.into_iter().flatten().filter(|_| probe::rule("release_waits_for_the_third")) {
+        let owners = self.table.layout().and_then(|layout| Some(layout.placement(partition)?.owners()));
+        for node in owners.into_iter().flatten().filter(|_| mutation::rule("release_waits_for_the_third")) {
             references = if self.peers.is_up(node) { self.screen(node, references).await } else { Vec::new() };
             if references.is_empty() {
                 return references;
             }
         }
-        let question = || RuleOutClaims(references.iter().map(|it| it.claim.clone()).collect());
-        let Ok(votes) = self.table.gather(partition, Fanout::Nearest, question).await else { return Vec::new() };
+        let request = || RuleOutClaims(references.iter().map(|it| it.claim.clone()).collect());
+        let Ok(votes) = self.table.gather(partition, Fanout::Nearest, request).await else { return Vec::new() };
         let is_dead = |index: &usize| votes.is_quorum_of(|vote| vote.answer.get(*index) == Some(&true));
         (0..references.len()).filter(is_dead).map(|index| references[index].clone()).collect()
     }
@@ -158,9 +158,9 @@ impl Blocks {
             move |txn: &mut Txn| {
                 for (key, offset) in keys.iter().zip(0..) {
                     let Some(held) = txn.held(key).filter(|held| held.head.is_some()) else { continue };
-                    if txn.state().whole_seat(key.partition).is_some() {
-                        let marks = txn.state().partition(key.partition).marks;
-                        let above = held.stamp.max(marks.announced).max(marks.fence);
+                    if txn.state().whole_partition_epoch(key.partition).is_some() {
+                        let watermarks = txn.state().partition(key.partition).watermarks;
+                        let above = held.stamp.max(watermarks.announced).max(watermarks.closed);
                         txn.merge(key, &Entry { stamp: Stamp::after(above, now, writer ^ offset), content: None });
                     }
                 }

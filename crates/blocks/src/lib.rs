@@ -1,6 +1,6 @@
 //! Blocks: the bytes of large bodies, named by their hashes and kept alive by references in the table.
 //!
-//! Invariant: no entry is visible anywhere before all its blocks are synced in two zones, and a block is freed only on
+//! Invariant: no entry is visible anywhere before all its blocks are synced in two sites, and a block is freed only on
 //! proof that no version which can still win needs it.
 //!
 //! Each part uses only those before it:
@@ -30,9 +30,9 @@ use cobble_table::Table;
 #[cfg(feature = "fuzz")]
 pub use self::store::format::decode as decode_block;
 use self::{
-    resync::concurrency::Width,
+    resync::concurrency::ConcurrencyLimit,
     store::holdings::Holdings,
-    transfer::{admission::Crowd, check::Checks, steering::Steering, throttle::Throttle},
+    transfer::{admission::LineAdmission, check::Checks, steering::Steering, throttle::Throttle},
 };
 pub use self::{
     serve::routes,
@@ -59,12 +59,12 @@ pub struct Blocks {
     backlog: Arc<Backlog>,
     cache: read::SiteCache,
     checks: Checks,
-    crowd: Crowd,
+    admission: LineAdmission,
     holdings: Holdings,
     steering: Steering,
     /// Of repair, by [`cobble_peers::Direction`].
     throttles: [Throttle; 2],
-    width: Width,
+    concurrency: ConcurrencyLimit,
 }
 
 impl Blocks {
@@ -78,11 +78,11 @@ impl Blocks {
             backlog,
             cache: Default::default(),
             checks: Default::default(),
-            crowd: Default::default(),
+            admission: Default::default(),
             holdings: Default::default(),
             steering: Default::default(),
             throttles: Default::default(),
-            width: Default::default(),
+            concurrency: Default::default(),
         })
     }
 

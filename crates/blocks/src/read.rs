@@ -7,7 +7,7 @@
 use std::{collections::VecDeque, pin::pin, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use cobble_model::{BLOCK_SIZE, BlockHash, BlockRef, Layout, NodeId, id::short_hash, probe};
+use cobble_model::{BLOCK_SIZE, BlockHash, BlockRef, Layout, NodeId, id::short_hash, mutation};
 use cobble_peers::{
     Direction, Error, Result,
     rpc::{Call, Failure, Refusal},
@@ -20,14 +20,14 @@ use crate::{
     Blocks,
     calls::{ReadBlock, RelayBlock},
     store::format::Verified,
-    transfer::hedged::{Event, Race},
+    transfer::hedged::{Event, HedgedRequest},
 };
 
 const CACHE_BYTES: u64 = 64 * BLOCK_SIZE as u64;
 /// The mean block is about half the largest, and the cache should also remember the names of those that it dropped.
 const CACHE_ITEMS: usize = 1024;
 /// How long a site that has just been cut off tries all sources together. It keeps a refusal within five seconds.
-const CUT_OFF_PATIENCE: Duration = Duration::from_secs(4);
+const CUT_OFF_TIMEOUT: Duration = Duration::from_secs(4);
 
 pub(super) struct SiteCache(Cache<BlockHash, Verified, BlockBytes>);
 
@@ -50,7 +50,7 @@ impl Default for SiteCache {
 }
 
 #[derive(Clone, Copy)]
-enum Source {
+enum BlockSource {
     Holder(NodeId),
     Relay(NodeId),
 }
@@ -75,9 +75,9 @@ impl Blocks {
         }
         let (near, far): (Vec<_>, Vec<_>) = self.holders(block)?.into_iter().partition(|&node| self.is_in_site(node));
         let (near, near_but_down): (Vec<_>, Vec<_>) = near.into_iter().partition(|&node| self.peers.is_up(node));
-        let relay = self.relay_for(block.hash).filter(|_| probe::rule("site_cache"));
-        let sources = near.into_iter().map(Source::Holder).chain(relay.map(Source::Relay));
-        let sources = sources.chain(far.into_iter().chain(near_but_down).map(Source::Holder));
+        let relay = self.relay_for(block.hash).filter(|_| mutation::rule("site_cache"));
+        let sources = near.into_iter().map(BlockSource::Holder).chain(relay.map(BlockSource::Relay));
+        let sources = sources.chain(far.into_iter().chain(near_but_down).map(BlockSource::Holder));
         let (epoch, found) = (self.table.epoch(), self.read_from(block, sources.collect()).await);
         if found.is_err() && self.table.epoch() != epoch {
             // The block may have moved on while it was being looked for.
@@ -89,9 +89,9 @@ impl Blocks {
     /// Fetches the block from other sites, once for all who ask at the same time or soon after.
     pub(super) async fn read_through_cache(self: &Arc<Self>, block: BlockRef) -> Result<Verified> {
         let fetch = async {
-            let _turn = self.turn_on_line(Direction::In, block.len as usize).await?;
+            let _turn = self.line_permit(Direction::In, block.len as usize).await?;
             let far = self.holders(block)?.into_iter().filter(|&node| !self.is_in_site(node) && self.peers.is_up(node));
-            self.read_from(block, far.map(Source::Holder).collect()).await
+            self.read_from(block, far.map(BlockSource::Holder).collect()).await
         };
         self.cache.0.get_or_insert_async(&block.hash, fetch).await
     }
@@ -103,22 +103,22 @@ impl Blocks {
     }
 
     fn relay_for(&self, hash: BlockHash) -> Option<NodeId> {
-        let site = self.peers.zone_mates().into_iter().filter(|&node| self.peers.is_up(node)).chain([self.peers.id()]);
+        let site = self.peers.site_mates().into_iter().filter(|&node| self.peers.is_up(node)).chain([self.peers.id()]);
         site.max_by_key(|node| short_hash(&[&node.0, &hash.0]))
     }
 
     /// Asks one source at a time, and the next as soon as one fails or lags.
-    async fn read_from(self: &Arc<Self>, block: BlockRef, mut sources: VecDeque<Source>) -> Result<Verified> {
-        let (mut race, mut failures, mut newest) = (Race::new(self), Vec::new(), None);
-        let mut cut_off = pin!(sleep(CUT_OFF_PATIENCE).then(|()| self.until_cut_off(false)));
+    async fn read_from(self: &Arc<Self>, block: BlockRef, mut sources: VecDeque<BlockSource>) -> Result<Verified> {
+        let (mut hedged, mut failures, mut newest) = (HedgedRequest::new(self), Vec::new(), None);
+        let mut cut_off = pin!(sleep(CUT_OFF_TIMEOUT).then(|()| self.until_cut_off(false)));
         loop {
             if newest.is_none() {
-                newest = sources.pop_front().map(|source| self.ask_for_block(&mut race, source, block));
+                newest = sources.pop_front().map(|source| self.ask_for_block(&mut hedged, source, block));
             }
             let event = tokio::select! {
                 biased;
-                event = race.next() => event,
-                error = &mut cut_off, if probe::rule("cut_off_download_gives_up") => return Err(error),
+                event = hedged.next() => event,
+                error = &mut cut_off, if mutation::rule("cut_off_download_gives_up") => return Err(error),
             };
             let node = match event {
                 Some(Event::Done(_, Ok(Some(found)))) => return Ok(found),
@@ -143,36 +143,43 @@ impl Blocks {
     }
 
     /// After moves, one site may have several holders. When one of them lags, so may its whole site.
-    fn put_off_its_site(&self, lagging: NodeId, sources: &mut VecDeque<Source>) {
-        if !self.is_in_site(lagging) && probe::rule("next_holder_in_another_site") {
-            let site = self.peers.zone_of(lagging);
-            let is_there = |&(Source::Holder(node) | Source::Relay(node)): &Source| self.peers.zone_of(node) == site;
+    fn put_off_its_site(&self, lagging: NodeId, sources: &mut VecDeque<BlockSource>) {
+        if !self.is_in_site(lagging) && mutation::rule("next_holder_in_another_site") {
+            let site = self.peers.site_of(lagging);
+            let is_there = |&(BlockSource::Holder(node) | BlockSource::Relay(node)): &BlockSource| {
+                self.peers.site_of(node) == site
+            };
             sources.make_contiguous().sort_by_key(is_there);
         }
     }
 
-    fn ask_for_block(self: &Arc<Self>, race: &mut Race<Option<Verified>>, source: Source, block: BlockRef) -> NodeId {
+    fn ask_for_block(
+        self: &Arc<Self>,
+        hedged: &mut HedgedRequest<Option<Verified>>,
+        source: BlockSource,
+        block: BlockRef,
+    ) -> NodeId {
         let (blocks, size) = (self.clone(), (Direction::In, block.len as usize));
-        let (Source::Holder(node) | Source::Relay(node)) = source;
+        let (BlockSource::Holder(node) | BlockSource::Relay(node)) = source;
         match (source, node == self.peers.id()) {
-            (Source::Holder(_), true) => race.start(node, async move { Ok(blocks.serve_block(block).await?) }),
-            (Source::Holder(_), false) => {
-                race.start_transfer(
+            (BlockSource::Holder(_), true) => hedged.start(node, async move { Ok(blocks.serve_block(block).await?) }),
+            (BlockSource::Holder(_), false) => {
+                hedged.start_transfer(
                     node,
                     size,
                     Option::is_some,
                     self.receive_block(node, block.hash, ReadBlock(block)),
                 );
             }
-            (Source::Relay(_), true) => race.start_relay(node, blocks.relay_to_self(block)),
-            (Source::Relay(_), false) => {
-                race.start_relay(node, self.receive_block(node, block.hash, RelayBlock(block)))
+            (BlockSource::Relay(_), true) => hedged.start_relay(node, blocks.relay_to_self(block)),
+            (BlockSource::Relay(_), false) => {
+                hedged.start_relay(node, self.receive_block(node, block.hash, RelayBlock(block)))
             }
         }
         node
     }
 
-    fn relay_to_self(self: Arc<Self>, block: BlockRef) -> futures::future::BoxFuture<'static, Received> {
+    fn relay_to_self(self: Arc<Self>, block: BlockRef) -> futures::future::BoxFuture<'static, ReceivedBlock> {
         Box::pin(async move { Ok(self.read_through_cache(block).await.ok()) })
     }
 
@@ -182,7 +189,7 @@ impl Blocks {
         node: NodeId,
         hash: BlockHash,
         call: C,
-    ) -> impl Future<Output = Received> + Send + use<C> {
+    ) -> impl Future<Output = ReceivedBlock> + Send + use<C> {
         let blocks = self.clone();
         async move {
             match blocks.peers.call(node, &call).await? {
@@ -193,4 +200,4 @@ impl Blocks {
     }
 }
 
-type Received = std::result::Result<Option<Verified>, Failure>;
+type ReceivedBlock = std::result::Result<Option<Verified>, Failure>;

@@ -7,13 +7,13 @@ use std::{sync::Arc, time::Duration};
 use bytes::Bytes;
 use cobble_host::{DiskError, Rows};
 use cobble_model::{
-    Key, NodeId, Stamp, probe,
+    Key, NodeId, Stamp, mutation,
     reference::{Claim, Reference},
 };
 use cobble_peers::rpc::{Refusal, Router};
 use cobble_table::replica::{
-    Haste, Txn,
-    calls::{At, Seat, Voted},
+    SyncPriority, Txn,
+    calls::{At, PartitionEpoch, Voted},
     rows,
 };
 use futures::future::join_all;
@@ -21,7 +21,7 @@ use futures::future::join_all;
 use crate::{
     Blocks,
     calls::{
-        AdoptBlocks, CheckCondition, Condition, FetchBlock, HasBlocks, HoldBlock, MAX_BATCH, OweBlock, ReadBlock,
+        AdoptBlocks, CheckCondition, Condition, FetchBlock, HasBlocks, HintBlock, HoldBlock, MAX_BATCH, ReadBlock,
         RelayBlock, RuleOutClaims, ScreenClaims,
     },
     store::{format::Verified, references::record},
@@ -30,7 +30,7 @@ use crate::{
 pub fn routes(router: &mut Router<Blocks>) {
     router.on(|blocks, _, CheckCondition| async move { Ok(blocks.condition()) });
     router.on(hold);
-    router.on(owe);
+    router.on(hint);
     router.on(adopt);
     router.on(|blocks, _, ReadBlock(block)| async move { Ok(stored(blocks.serve_block(block).await?)) });
     router.on(fetch);
@@ -52,7 +52,7 @@ impl Blocks {
     async fn vote_for_reference(
         self: &Arc<Self>,
         gateway: NodeId,
-        (seat, haste): (Seat, Haste),
+        (partition_epoch, priority): (PartitionEpoch, SyncPriority),
         reference: Reference,
         time: u64,
     ) -> Result<Voted<Condition>, Refusal> {
@@ -61,22 +61,22 @@ impl Blocks {
             record(txn, &reference, time);
             Ok(condition)
         };
-        self.table.vote_writing(gateway, (seat, haste), keys, change).await
+        self.table.vote_writing(gateway, (partition_epoch, priority), keys, change).await
     }
 }
 
 async fn hold(blocks: Arc<Blocks>, gateway: NodeId, at: At<HoldBlock>) -> Result<Voted<Condition>, Refusal> {
-    let At(seat, HoldBlock { block, claim, time, stored }) = at;
-    require(block.partition == seat.partition)?;
+    let At(partition_epoch, HoldBlock { block, claim, time, stored }) = at;
+    require(block.partition == partition_epoch.partition)?;
     // Saving a newer layout waits for a disk too.
     let _turn = blocks.holdings.take_turn(stored.len())?;
-    blocks.table.reach_epoch(gateway, seat.since).await;
-    blocks.table.replica.state().admit(seat)?;
+    blocks.table.reach_epoch(gateway, partition_epoch.since).await;
+    blocks.table.replica.state().admit(partition_epoch)?;
     let verified = blocks.verify_block(block.hash, stored).await;
     let verified = verified.ok_or_else(|| Refusal::Denied("the block does not match its hash".into()))?;
     let _pin = blocks.holdings.pin(block.hash).await;
     blocks.keep_block(block.partition, &verified).await?;
-    blocks.vote_for_reference(gateway, (seat, Haste::Now), Reference { block, claim }, time).await
+    blocks.vote_for_reference(gateway, (partition_epoch, SyncPriority::Now), Reference { block, claim }, time).await
 }
 
 async fn fetch(blocks: Arc<Blocks>, peer: NodeId, call: FetchBlock) -> Result<Option<Bytes>, Refusal> {
@@ -87,31 +87,43 @@ async fn fetch(blocks: Arc<Blocks>, peer: NodeId, call: FetchBlock) -> Result<Op
 }
 
 /// Nobody counts this vote.
-async fn owe(blocks: Arc<Blocks>, gateway: NodeId, at: At<OweBlock>) -> Result<Voted<Condition>, Refusal> {
-    let At(seat, OweBlock { block, claim, time, sources }) = at;
-    require(block.partition == seat.partition && sources.len() <= MAX_BATCH)?;
-    let vote = blocks.vote_for_reference(gateway, (seat, Haste::Soon), Reference { block, claim }, time).await?;
-    blocks.backlog.owe(block, sources);
+async fn hint(blocks: Arc<Blocks>, gateway: NodeId, at: At<HintBlock>) -> Result<Voted<Condition>, Refusal> {
+    let At(partition_epoch, HintBlock { block, claim, time, sources }) = at;
+    require(block.partition == partition_epoch.partition && sources.len() <= MAX_BATCH)?;
+    let vote = blocks
+        .vote_for_reference(gateway, (partition_epoch, SyncPriority::Soon), Reference { block, claim }, time)
+        .await?;
+    blocks.backlog.hint(block, sources);
     Ok(vote)
 }
 
 async fn adopt(blocks: Arc<Blocks>, gateway: NodeId, call: AdoptBlocks) -> Result<Vec<Option<Voted<()>>>, Refusal> {
     let AdoptBlocks { blocks: refs, claim, time } = call;
-    require(refs.len() <= MAX_BATCH && refs.iter().all(|(seat, block)| seat.partition == block.partition))?;
+    require(
+        refs.len() <= MAX_BATCH
+            && refs.iter().all(|(partition_epoch, block)| partition_epoch.partition == block.partition),
+    )?;
     let _turn = blocks.holdings.take_turn(size_of_val(&refs[..]))?;
-    blocks.table.reach_epoch(gateway, refs.iter().map(|(seat, _)| seat.since).max().unwrap_or_default()).await;
+    blocks
+        .table
+        .reach_epoch(gateway, refs.iter().map(|(partition_epoch, _)| partition_epoch.since).max().unwrap_or_default())
+        .await;
     let mut pins = Vec::with_capacity(refs.len());
     for (_, block) in &refs {
         pins.push(blocks.holdings.pin(block.hash).await);
     }
     let held = join_all(refs.iter().map(|(_, block)| blocks.holds(block))).await;
     let reference = |block| Reference { block, claim: claim.clone() };
-    let references: Vec<_> = refs.into_iter().map(|(seat, block)| (seat, reference(block))).collect();
+    let references: Vec<_> =
+        refs.into_iter().map(|(partition_epoch, block)| (partition_epoch, reference(block))).collect();
     let keys = references.iter().map(|(_, reference)| reference.key()).collect();
     let change = move |txn: &mut Txn| {
-        let vote = |((seat, reference), held): (&(Seat, Reference), bool)| {
-            let incarnations =
-                txn.state().admit(*seat).ok().filter(|_| held || !probe::rule("reference_needs_bytes"))?;
+        let vote = |((partition_epoch, reference), held): (&(PartitionEpoch, Reference), bool)| {
+            let incarnations = txn
+                .state()
+                .admit(*partition_epoch)
+                .ok()
+                .filter(|_| held || !mutation::rule("reference_needs_bytes"))?;
             record(txn, reference, time);
             Some(incarnations)
         };
@@ -134,29 +146,35 @@ async fn has(blocks: Arc<Blocks>, _: NodeId, HasBlocks(refs): HasBlocks) -> Resu
     Ok(held)
 }
 
-async fn ruled_out(rows: &dyn Rows, claims: &[Claim], floor: impl Fn(&Key) -> Stamp) -> Result<Vec<bool>, DiskError> {
+async fn ruled_out(
+    rows: &dyn Rows,
+    claims: &[Claim],
+    resolved: impl Fn(&Key) -> Stamp,
+) -> Result<Vec<bool>, DiskError> {
     let objects: Vec<Key> = claims.iter().map(|claim| claim.object.clone()).collect();
     let heads = rows::heads(rows, &objects).await?;
     let held = heads.into_iter().map(|head| head.map(|head| head.stamp));
-    Ok(claims.iter().zip(held).map(|(claim, held)| claim.is_ruled_out(held, floor(&claim.object))).collect())
+    Ok(claims.iter().zip(held).map(|(claim, held)| claim.is_ruled_out(held, resolved(&claim.object))).collect())
 }
 
 async fn screen(blocks: Arc<Blocks>, _: NodeId, ScreenClaims(claims): ScreenClaims) -> Result<Vec<bool>, Refusal> {
     require(claims.len() <= MAX_BATCH)?;
     let state = blocks.table.replica.state();
     let known: Vec<Claim> = claims.iter().filter(|claim| !state.hides(&claim.object)).cloned().collect();
-    let floor = |key: &Key| state.partition(key.partition).floor_for(key);
-    let mut verdicts = ruled_out(&*blocks.table.replica.store.background(), &known, floor).await?.into_iter();
+    let resolved = |key: &Key| state.partition(key.partition).resolved_watermark_for(key);
+    let mut verdicts = ruled_out(&*blocks.table.replica.store.background(), &known, resolved).await?.into_iter();
     Ok(claims.iter().map(|claim| !state.hides(&claim.object) && verdicts.next() == Some(true)).collect())
 }
 
 async fn rule_out(blocks: Arc<Blocks>, asker: NodeId, at: At<RuleOutClaims>) -> Result<Voted<Vec<bool>>, Refusal> {
-    let At(seat, RuleOutClaims(claims)) = at;
-    require(claims.len() <= MAX_BATCH && claims.iter().all(|claim| claim.object.partition == seat.partition))?;
+    let At(partition_epoch, RuleOutClaims(claims)) = at;
+    require(
+        claims.len() <= MAX_BATCH && claims.iter().all(|claim| claim.object.partition == partition_epoch.partition),
+    )?;
     let (store, claims) = (&*blocks.table.replica.store.background(), &claims);
-    let vote = blocks.table.vote_reading(asker, seat, |state| {
-        let floor = state.marks.floor;
-        ruled_out(store, claims, move |_| floor)
+    let vote = blocks.table.vote_reading(asker, partition_epoch, |state| {
+        let resolved = state.watermarks.resolved;
+        ruled_out(store, claims, move |_| resolved)
     });
     vote.await
 }

@@ -173,8 +173,8 @@ impl Certificates {
         self.store.list().await
     }
 
-    /// Has a certificate ordered now, whatever its age and its failures. Returns false if the cluster wants none of that
-    /// name.
+    /// Has a certificate ordered now, whatever its age and its failures. Returns false if the cluster wants none of
+    /// that name.
     pub async fn renew(&self, name: &str) -> Result<bool> {
         if !self.wanted().iter().any(|wanted| wanted == name) {
             return Ok(false);

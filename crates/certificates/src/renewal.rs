@@ -68,7 +68,7 @@ impl Summary {
 pub(crate) async fn run(certificates: Arc<Certificates>) {
     loop {
         // So that some node looks about once a second, however many there are.
-        let nodes = certificates.cluster.members().len() as f64;
+        let nodes = certificates.cluster.nodes().len() as f64;
         sleep(Duration::from_secs_f64(rand::random::<f64>() * 2.0 * nodes)).await;
         let settings = certificates.names.settings();
         if settings.acme_email.is_some()

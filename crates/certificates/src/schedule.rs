@@ -1,8 +1,8 @@
 //! When a certificate is ordered. Times are seconds of the cluster's clock.
 //!
 //! The limits are those of Let's Encrypt: 300 orders in three hours for an account, five failed validations in an hour
-//! for a name, and five certificates in a week for the same names. An order is counted before it is made, so that a node
-//! which dies halfway is counted too.
+//! for a name, and five certificates in a week for the same names. An order is counted before it is made, so that a
+//! node which dies halfway is counted too.
 
 use serde::{Deserialize, Serialize};
 
@@ -17,7 +17,8 @@ const LONGEST_RETRY: u64 = 86_400;
 /// The clocks of two nodes differ by far less.
 const CLOCK_SLACK: u64 = 60;
 
-/// A span of time. It is over if the clock is before its start, so that what a wrong clock has written holds nothing up.
+/// A span of time. It is over if the clock is before its start, so that what a wrong clock has written holds nothing
+/// up.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Wait {
     from: u64,

@@ -4,13 +4,13 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use cobble_model::{
-    BlockRef, BucketId, Content, Entry, Key, Kind, Layout, NodeId, PartitionId, Salt, Stamp, Zone, ranges::Ranges,
+    BlockRef, BucketId, Content, Entry, Key, Kind, Layout, NodeId, PartitionId, Salt, Site, Stamp, ranges::Ranges,
 };
 use tokio::time::Instant;
 
 use crate::{
-    BlockBacklog, Cluster, Contact, Direction, Edited, EntryBacklog, Found, Link, ListQuery, Listing, Member, Result,
-    Room, Tally, Times, Upload, Written,
+    BlockBacklog, Cluster, Contact, Direction, Edited, EntryBacklog, Found, Link, ListQuery, Listing, NodeRecord,
+    Result, Room, Tally, Times, Upload, Written,
 };
 
 impl Cluster {
@@ -20,8 +20,8 @@ impl Cluster {
         self.peers.id()
     }
 
-    pub fn zone(&self) -> &Zone {
-        self.peers.zone()
+    pub fn site(&self) -> &Site {
+        self.peers.site()
     }
 
     pub fn random(&self) -> u64 {
@@ -48,16 +48,16 @@ impl Cluster {
         self.peers.times()
     }
 
-    pub async fn round_trips_from(&self, site: &Zone) -> BTreeMap<Zone, Duration> {
+    pub async fn round_trips_from(&self, site: &Site) -> BTreeMap<Site, Duration> {
         self.peers.round_trips_from(site).await
     }
 
-    pub fn members(&self) -> Vec<Member> {
-        self.peers.members()
+    pub fn nodes(&self) -> Vec<NodeRecord> {
+        self.peers.nodes()
     }
 
-    pub fn member_count(&self) -> usize {
-        self.peers.member_count()
+    pub fn node_count(&self) -> usize {
+        self.peers.node_count()
     }
 
     pub fn contacts(&self) -> Vec<Contact> {
@@ -72,8 +72,8 @@ impl Cluster {
         self.peers.links()
     }
 
-    pub fn zone_mates(&self) -> Vec<NodeId> {
-        self.peers.zone_mates()
+    pub fn site_mates(&self) -> Vec<NodeId> {
+        self.peers.site_mates()
     }
 
     pub fn is_expelled(&self, node: NodeId) -> bool {
@@ -199,7 +199,7 @@ impl Cluster {
     }
 
     /// Members' requests are waiting for the processor, so repair goes slowly for a moment.
-    pub fn note_strain(&self) {
-        self.peers.restraint.note_strain();
+    pub fn note_overload(&self) {
+        self.peers.cpu_throttle.note_overload();
     }
 }

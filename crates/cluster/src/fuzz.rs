@@ -5,10 +5,10 @@ use bytes::Bytes;
 use cobble_model::{BlockHash, Layout};
 use cobble_peers::fuzz::{Decoder, decode};
 
-use crate::{Member, ROUTER};
+use crate::{NodeRecord, ROUTER};
 
 /// What travels as plain bytes inside a call, and is decoded later.
-const NESTED: [Decoder; 4] = [cobble_table::fuzz_packed, block, decode::<Member>, decode::<Layout>];
+const NESTED: [Decoder; 4] = [cobble_table::fuzz_packed, block, decode::<NodeRecord>, decode::<Layout>];
 
 /// The first byte is a call's id, and the second chooses its request or its reply. Id 0, which no call has, stands for
 /// the nested values.

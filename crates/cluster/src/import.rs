@@ -8,12 +8,12 @@ use cobble_host::{RealRuntime, Store};
 use cobble_model::{BlockHash, Entry, Key, NodeId, PartitionId, Salt};
 use cobble_table::replica::Replica;
 
-use crate::{Bulletin, Result, Tuning};
+use crate::{Gossip, Result, Tuning};
 
 const ENTRIES_PER_CHANGE: usize = 4096;
 
-/// Merges what `entries` gives for the partitions of which the node is a replica. It asks no quorum and heeds no fence,
-/// so it is not for a cluster that holds anything of value.
+/// Merges what `entries` gives for the partitions of which the node is a replica. It asks no quorum and heeds no closed
+/// watermark, so it is not for a cluster that holds anything of value.
 pub async fn entries<I: Iterator<Item = (Key, Entry)>>(
     store: Arc<dyn Store>,
     id: NodeId,
@@ -30,8 +30,8 @@ pub async fn entries<I: Iterator<Item = (Key, Entry)>>(
     Ok(())
 }
 
-pub async fn bulletin(store: &dyn Store) -> Result<Bulletin> {
-    Ok(Bulletin::load(store).await?)
+pub async fn gossip(store: &dyn Store) -> Result<Gossip> {
+    Ok(Gossip::load(store).await?)
 }
 
 /// A block as a block store takes it.

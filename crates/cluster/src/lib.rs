@@ -25,7 +25,7 @@ pub use cobble_blocks::{BlockBacklog, Upload};
 pub use cobble_host::Room;
 use cobble_host::{DiskError, Host, Service};
 use cobble_model::NodeId;
-pub use cobble_peers::{Contact, Direction, Error, Generation, Link, Member, Result, Times};
+pub use cobble_peers::{Contact, Direction, Error, Generation, Link, NodeRecord, Result, Times};
 use cobble_peers::{Node, Peers, lines, rpc::Router};
 pub use cobble_table::{
     EntryBacklog,
@@ -37,9 +37,9 @@ use futures::future::BoxFuture;
 use tokio::sync::Mutex;
 
 pub use self::{
-    gossip::{Bulletin, DELETED},
+    gossip::{DELETED, Gossip},
     layout::Staged,
-    membership::{Charter, Draft, Token},
+    membership::{Draft, Token, TrustList},
     settings::{Origin, Settings, Tuning},
     survey::{Depth, Survey},
 };
@@ -50,7 +50,7 @@ pub struct Cluster {
     blocks: Arc<Blocks>,
     host: Host,
     settings: Settings,
-    bulletin: Bulletin,
+    gossip: Gossip,
     /// Held while an invitation is being used.
     admitting: Mutex<()>,
     layouts: layout::Layouts,
@@ -63,9 +63,9 @@ impl Cluster {
     pub async fn start(mut host: Host, settings: Settings) -> Result<Arc<Self>, DiskError> {
         replica::take_in_losses(&*host.store, settings.origin.partitions).await?;
         let generation = membership::enter_generation(&*host.store, &settings).await?;
-        let bulletin = Bulletin::load(&*host.store).await?;
+        let gossip = Gossip::load(&*host.store).await?;
 
-        let peers = Peers::new(host.runtime.clone(), host.net.clone(), settings.id, settings.zone.clone(), generation);
+        let peers = Peers::new(host.runtime.clone(), host.net.clone(), settings.id, settings.site.clone(), generation);
         let backlog = Arc::new(Backlog::new(settings.tuning.collection_delay));
         let (disks, capacity) = (host.clone(), settings.capacity);
         let room = move || disks.room(capacity);
@@ -78,7 +78,7 @@ impl Cluster {
             blocks: blocks.clone(),
             host,
             settings,
-            bulletin,
+            gossip,
             admitting: Mutex::default(),
             layouts: layout::Layouts::default(),
             surveys: survey::Surveys::default(),
@@ -136,6 +136,6 @@ impl Service for Cluster {
 
 impl Node for Cluster {
     fn send_heartbeat(self: Arc<Self>, peer: NodeId) {
-        self.peers.spawn(heartbeat::probe(self.clone(), peer));
+        self.peers.spawn(heartbeat::heartbeat(self.clone(), peer));
     }
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use cobble_model::{NodeId, safety::Ailments};
+use cobble_model::{NodeId, safety::Problems};
 
 use crate::Cluster;
 
@@ -10,7 +10,7 @@ use crate::Cluster;
 const HUNG: Duration = Duration::from_secs(10);
 
 impl Cluster {
-    pub fn ailments(&self) -> Ailments {
+    pub fn problems(&self) -> Problems {
         let (room, state) = (self.room(), self.table.replica.state());
         let mut lacking = self.blocks.lacking_blocks();
         lacking.retain(|&partition, holders| {
@@ -19,12 +19,12 @@ impl Cluster {
         });
         // Without a single entry, it has no reference that an audit has yet to look at.
         lacking.retain(|&partition, _| self.table.replica.tree(partition).is_none_or(|tree| tree.root().count > 0));
-        // A newcomer cannot tell what it lacks until it has pulled the references.
+        // A learner cannot tell what it lacks until it has pulled the references.
         let unjoined = state.own_partitions().filter(|&(partition, _)| !state.has_joined(partition));
         lacking.extend(unjoined.map(|(partition, _)| (partition, Vec::new())));
         let has_hung = self.blocks.block_disk_time() > HUNG;
         lacking.extend(state.own_partitions().filter(|_| has_hung).map(|(partition, _)| (partition, Vec::new())));
-        Ailments {
+        Problems {
             not_counting: self.not_counting().into_iter().collect(),
             damaged: self.damaged_partitions().into_iter().collect(),
             lacking,

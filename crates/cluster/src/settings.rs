@@ -2,19 +2,19 @@
 
 use std::time::Duration;
 
-use cobble_model::{NodeId, Zone};
+use cobble_model::{NodeId, Site};
 
-use crate::{Charter, Contact, Generation, Token};
+use crate::{Contact, Generation, Token, TrustList};
 
 #[derive(Clone, Debug)]
 pub struct Settings {
     pub id: NodeId,
-    pub zone: Zone,
+    pub site: Site,
     /// In bytes.
     pub capacity: u64,
     pub origin: Origin,
     /// The latest that this node's operator has accepted.
-    pub charter: Option<Charter>,
+    pub trust_list: Option<TrustList>,
     /// Members remembered outside the store, through whom a node with an empty disk finds its cluster again.
     pub known: Vec<Contact>,
     /// Stays the same from start to start, unless the node's folder has been copied or restored.
@@ -24,7 +24,7 @@ pub struct Settings {
 
 impl Settings {
     pub(crate) fn generation(&self) -> Generation {
-        self.origin.generation(self.charter.as_ref())
+        self.origin.generation(self.trust_list.as_ref())
     }
 
     pub(crate) fn of_table(&self) -> cobble_table::Settings {
@@ -57,9 +57,9 @@ pub struct Origin {
 }
 
 impl Origin {
-    /// That of the node's charter, or else the one that it was invited into.
-    pub fn generation(&self, charter: Option<&Charter>) -> Generation {
-        charter.map(Charter::generation).or(self.token.as_ref().map(|token| token.generation)).unwrap_or_default()
+    /// That of the node's trust list, or else the one that it was invited into.
+    pub fn generation(&self, trust_list: Option<&TrustList>) -> Generation {
+        trust_list.map(TrustList::generation).or(self.token.as_ref().map(|token| token.generation)).unwrap_or_default()
     }
 }
 
@@ -70,20 +70,21 @@ const DAY: Duration = Duration::from_secs(24 * 3600);
 #[derive(Clone, Debug, serde::Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Tuning {
-    /// How long a fence is announced before it is enforced.
+    /// How long a closed watermark is announced before it is enforced.
     pub collection_delay: Duration,
     /// How long after its last write a key takes writes in one trip again. With `None`, every write takes two.
     pub quiet_after: Option<Duration>,
     /// How long a node stays dead before the others take over its partitions.
     pub replace_node_after: Duration,
-    /// The same for the nodes of a zone in which none answers.
-    pub replace_zone_after: Duration,
+    /// The same for the nodes of a site in which none answers.
+    pub replace_site_after: Duration,
     /// How often all of a node's rows are read and checked.
     pub row_scrub_interval: Duration,
     /// The same for its blocks.
     pub block_scrub_interval: Duration,
-    /// Others are told that a read from this node's disk takes at least this long. They then divide the keys between the
-    /// replicas' caches as for a spinning disk, which the lab needs while it warms them on a disk that it has sped up.
+    /// Others are told that a read from this node's disk takes at least this long. They then divide the keys between
+    /// the replicas' caches as for a spinning disk, which the lab needs while it warms them on a disk that it has sped
+    /// up.
     pub least_read_time: Duration,
 }
 
@@ -93,7 +94,7 @@ impl Default for Tuning {
             collection_delay: Duration::from_secs(3600),
             quiet_after: Some(Duration::from_secs(1)),
             replace_node_after: 3 * DAY,
-            replace_zone_after: 14 * DAY,
+            replace_site_after: 14 * DAY,
             row_scrub_interval: 7 * DAY,
             block_scrub_interval: 30 * DAY,
             least_read_time: Duration::ZERO,

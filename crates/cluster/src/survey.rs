@@ -1,6 +1,6 @@
 //! Asking every node in reach how it is, for operators.
 //!
-//! A question crosses the WAN once for each zone: one node there asks the others over the LAN, and shares their answers
+//! A question crosses the WAN once for each site: one node there asks the others over the LAN, and shares their answers
 //! for a moment among all who ask. Nothing is sent while nobody asks. What a node reports is not this crate's business,
 //! and nothing that the cluster does depends on it.
 
@@ -11,7 +11,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use cobble_model::{NodeId, Zone};
+use cobble_model::{NodeId, Site};
 use cobble_peers::rpc::{Call, Refusal, Router};
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
@@ -22,11 +22,11 @@ use tokio::{
 
 use crate::Cluster;
 
-/// How long a zone's answers are shared.
+/// How long a site's answers are shared.
 const FRESH_FOR: Duration = Duration::from_millis(500);
-const LAN_PATIENCE: Duration = Duration::from_millis(500);
+const LAN_TIMEOUT: Duration = Duration::from_millis(500);
 /// The LAN's wait, a handshake and two of the longest round trips.
-const WAN_PATIENCE: Duration = Duration::from_secs(2);
+const WAN_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Depth {
@@ -57,7 +57,7 @@ impl Survey {
 #[derive(Default)]
 pub(crate) struct Surveys {
     reporter: OnceLock<Reporter>,
-    /// The other nodes of this zone, as last asked at each depth.
+    /// The other nodes of this site, as last asked at each depth.
     recent: [Mutex<Option<(Instant, Survey)>>; 2],
 }
 
@@ -70,16 +70,16 @@ impl Call for SurveyNode {
 }
 
 #[derive(Serialize, Deserialize)]
-struct SurveyZone(Depth);
+struct SurveySite(Depth);
 
-impl Call for SurveyZone {
+impl Call for SurveySite {
     const ID: u8 = 113;
     type Reply = Survey;
 }
 
 pub(crate) fn routes(router: &mut Router<Cluster>) {
     router.on(|cluster, _, SurveyNode(depth)| async move { cluster.own_report(depth).ok_or(Refusal::Busy) });
-    router.on(|cluster, _, SurveyZone(depth)| async move { Ok(cluster.survey_own_zone(depth).await) });
+    router.on(|cluster, _, SurveySite(depth)| async move { Ok(cluster.survey_own_site(depth).await) });
 }
 
 impl Cluster {
@@ -89,16 +89,16 @@ impl Cluster {
     }
 
     pub async fn survey(self: &Arc<Self>, depth: Depth) -> Survey {
-        let mut zones = BTreeMap::<Zone, Vec<NodeId>>::new();
-        self.members().into_iter().for_each(|member| zones.entry(member.zone).or_default().push(member.id));
-        let ask = async |zone: &Zone, nodes: &[NodeId]| {
-            // Everybody picks the same node of a zone, so that they share its answers.
-            let relay = if zone == self.zone() { self.id() } else { *nodes.iter().find(|&&node| self.is_up(node))? };
-            timeout(WAN_PATIENCE, self.peers.call(relay, &SurveyZone(depth))).await.ok()?.ok()
+        let mut sites = BTreeMap::<Site, Vec<NodeId>>::new();
+        self.nodes().into_iter().for_each(|record| sites.entry(record.site).or_default().push(record.id));
+        let ask = async |site: &Site, nodes: &[NodeId]| {
+            // Everybody picks the same node of a site, so that they share its answers.
+            let relay = if site == self.site() { self.id() } else { *nodes.iter().find(|&&node| self.is_up(node))? };
+            timeout(WAN_TIMEOUT, self.peers.call(relay, &SurveySite(depth))).await.ok()?.ok()
         };
-        let answers = join_all(zones.iter().map(|(zone, nodes)| ask(zone, nodes))).await;
+        let answers = join_all(sites.iter().map(|(site, nodes)| ask(site, nodes))).await;
         let mut survey = Survey::default();
-        for (answer, nodes) in answers.into_iter().zip(zones.into_values()) {
+        for (answer, nodes) in answers.into_iter().zip(sites.into_values()) {
             let part = answer.unwrap_or(Survey { reports: Vec::new(), silent: nodes });
             survey.reports.extend(part.reports);
             survey.silent.extend(part.silent);
@@ -111,7 +111,7 @@ impl Cluster {
         self.surveys.reporter.get().map(|reporter| reporter(depth))
     }
 
-    async fn survey_own_zone(self: &Arc<Self>, depth: Depth) -> Survey {
+    async fn survey_own_site(self: &Arc<Self>, depth: Depth) -> Survey {
         let mut recent = self.surveys.recent[depth as usize].lock().await;
         let mut survey = match &*recent {
             Some((asked, mates)) if asked.elapsed() < FRESH_FOR => mates.clone(),
@@ -126,8 +126,8 @@ impl Cluster {
     }
 
     async fn survey_mates(self: &Arc<Self>, depth: Depth) -> Survey {
-        let (up, silent): (Vec<NodeId>, _) = self.zone_mates().into_iter().partition(|&mate| self.is_up(mate));
-        let ask = async |mate| timeout(LAN_PATIENCE, self.peers.call(mate, &SurveyNode(depth))).await.ok()?.ok();
+        let (up, silent): (Vec<NodeId>, _) = self.site_mates().into_iter().partition(|&mate| self.is_up(mate));
+        let ask = async |mate| timeout(LAN_TIMEOUT, self.peers.call(mate, &SurveyNode(depth))).await.ok()?.ok();
         let answers = join_all(up.iter().copied().map(ask)).await;
         let mut survey = Survey { reports: Vec::new(), silent };
         up.into_iter().zip(answers).for_each(|(mate, answer)| survey.note(mate, answer));

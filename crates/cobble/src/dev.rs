@@ -24,7 +24,7 @@ use crate::{
 const SITE_NAMES: [&str; 12] =
     ["lyon", "gent", "porto", "graz", "lund", "cork", "brno", "bari", "tartu", "split", "leeds", "basel"];
 /// How long any one step of the start may take. Only a hang comes near it.
-const PATIENCE: Duration = Duration::from_secs(120);
+const TIMEOUT: Duration = Duration::from_secs(120);
 const POLL: Duration = Duration::from_millis(50);
 
 #[derive(clap::Args)]
@@ -128,11 +128,11 @@ impl Dev {
                 continue;
             }
             let invite = |sponsor: &Node| {
-                let wanted = NewInvitation { uses: 1, valid_seconds: PATIENCE.as_secs() };
+                let wanted = NewInvitation { uses: 1, valid_seconds: TIMEOUT.as_secs() };
                 anyhow::Ok(sponsor.folder.client()?.post::<Invitation>("invitations", &wanted)?.token.parse()?)
             };
             let init = Init {
-                zone: site_name(site),
+                site: site_name(site),
                 capacity: ByteSize::tb(1),
                 s3: next_port()?,
                 admin: next_port()?,
@@ -207,7 +207,7 @@ impl Node {
                 return Ok(());
             }
             ensure!(
-                start.elapsed() < PATIENCE,
+                start.elapsed() < TIMEOUT,
                 "{} did not {step}: see {}",
                 self.folder.path().display(),
                 log.display()

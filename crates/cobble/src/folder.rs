@@ -13,13 +13,13 @@ use std::{
 
 use anyhow::{Context, Result, bail, ensure};
 use cobble_admin::Client;
-use cobble_cluster::{Charter, Contact, Generation};
+use cobble_cluster::{Contact, Generation, TrustList};
 use cobble_model::id::short_hash;
 use cobble_net::NodeKey;
 use data_encoding::HEXLOWER;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-use crate::{charter, settings::Settings};
+use crate::{settings::Settings, trust_list};
 
 /// The version of everything under `meta/` and `blocks/`. Raise it when an older release could misread them.
 const DISK_FORMAT: u32 = 3;
@@ -189,50 +189,50 @@ impl Folder {
         Ok(lock)
     }
 
-    fn charter_file(&self) -> PathBuf {
-        self.path.join("charter.toml")
+    fn trust_list_file(&self) -> PathBuf {
+        self.path.join("trust-list.toml")
     }
 
-    pub fn charter(&self) -> Result<Option<Charter>> {
-        let file = self.charter_file();
-        let read = || charter::parse(&fs::read_to_string(&file)?);
+    pub fn trust_list(&self) -> Result<Option<TrustList>> {
+        let file = self.trust_list_file();
+        let read = || trust_list::parse(&fs::read_to_string(&file)?);
         file.exists().then(read).transpose().with_context(|| format!("copy {} from another node", file.display()))
     }
 
-    pub fn save_charter(&self, text: &str) -> Result<()> {
-        let (file, owner) = (self.charter_file(), fs::metadata(&self.path)?);
+    pub fn save_trust_list(&self, text: &str) -> Result<()> {
+        let (file, owner) = (self.trust_list_file(), fs::metadata(&self.path)?);
         write_private(&file, text)?;
         Ok(std::os::unix::fs::lchown(file, Some(owner.uid()), None)?)
     }
 
     pub fn generation(&self) -> Result<Generation> {
-        Ok(self.settings()?.origin()?.generation(self.charter()?.as_ref()))
+        Ok(self.settings()?.origin()?.generation(self.trust_list()?.as_ref()))
     }
 
-    /// Each charter starts a new file, so that no node which it leaves out is ever a contact again.
-    fn peers_file(&self, charter: Option<&Charter>) -> PathBuf {
-        self.path.join(charter.map_or("peers".into(), |charter| format!("peers-{}", charter.number)))
+    /// Each trust list starts a new file, so that no node which it leaves out is ever a contact again.
+    fn peers_file(&self, trust_list: Option<&TrustList>) -> PathBuf {
+        self.path.join(trust_list.map_or("peers".into(), |trust_list| format!("peers-{}", trust_list.number)))
     }
 
     /// Where the other nodes were last seen. They are only hints, so a damaged line is skipped.
     pub fn peers(&self) -> Vec<Contact> {
-        let charter = self.charter().unwrap_or_default();
+        let trust_list = self.trust_list().unwrap_or_default();
         let contact = |line| {
             let peer: Peer = serde_json::from_str(line).ok()?;
             Some(Contact { id: peer.id.parse().ok()?, addresses: peer.addresses })
         };
-        match fs::read_to_string(self.peers_file(charter.as_ref())) {
+        match fs::read_to_string(self.peers_file(trust_list.as_ref())) {
             Ok(text) => text.lines().filter_map(contact).collect(),
-            Err(_) => charter.iter().flat_map(|charter| &charter.nodes).map(Contact::from).collect(),
+            Err(_) => trust_list.iter().flat_map(|trust_list| &trust_list.nodes).map(Contact::from).collect(),
         }
     }
 
-    pub fn save_peers(&self, charter: Option<&Charter>, peers: &[Contact]) -> Result<()> {
+    pub fn save_peers(&self, trust_list: Option<&TrustList>, peers: &[Contact]) -> Result<()> {
         let line = |peer: &Contact| {
             serde_json::to_string(&Peer { id: peer.id.to_string(), addresses: peer.addresses.clone() })
         };
         let lines = peers.iter().map(|peer| Ok(line(peer)? + "\n")).collect::<Result<String>>()?;
-        write_private(&self.peers_file(charter), &lines)
+        write_private(&self.peers_file(trust_list), &lines)
     }
 }
 

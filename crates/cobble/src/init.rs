@@ -17,7 +17,7 @@ const DEFAULT_PARTITIONS: u16 = 4096;
 pub struct Init {
     /// The site that this node is in. Nodes that share a building or an internet connection are one site
     #[arg(long = "zone")]
-    pub zone: String,
+    pub site: String,
     /// How much this node may store, such as 100GB or 4TB. It is a weight and a ceiling; nothing is reserved
     #[arg(long)]
     pub capacity: ByteSize,
@@ -49,7 +49,7 @@ impl Init {
             eprintln!("warning: the disk has only {} free, less than the capacity", ByteSize(free).display().si());
         }
         let role = if self.join.is_some() { "joins its cluster" } else { "founds a cluster" };
-        eprintln!("Made node {} in zone {}.", folder.key()?.id(), self.zone);
+        eprintln!("Made node {} in site {}.", folder.key()?.id(), self.site);
         if folder.path() == Path::new(SERVICE_FOLDER) {
             eprintln!("It {role} when you start it: sudo systemctl enable --now cobble");
         } else {
@@ -73,7 +73,7 @@ impl Init {
         let quoted = |text: String| toml::Value::from(text);
         format!(
             include_str!("cobble.toml"),
-            zone = quoted(self.zone.clone()),
+            site = quoted(self.site.clone()),
             capacity = quoted(exactly(self.capacity)),
             listen = self.listen,
             advertise = toml::Value::from(self.advertise.clone()),

@@ -4,8 +4,8 @@
 //! holds an empty **anchor** file, and a record of what the kernel said of it. While they agree, the folder keeps its
 //! **lineage**, a random number that the rows remember. A reboot changes neither, nor does renaming the folder.
 //!
-//! Each start and stop makes a new anchor, so a tool that skips equal files cannot skip it. The old one is deleted last,
-//! so a crash at any point leaves a record that agrees with its anchor.
+//! Each start and stop makes a new anchor, so a tool that skips equal files cannot skip it. The old one is deleted
+//! last, so a crash at any point leaves a record that agrees with its anchor.
 
 use std::{
     fs::{self, File},

@@ -82,7 +82,7 @@ impl RealMachine {
     /// Keeps telling the network which nodes share the site's cap.
     pub async fn hold_to(self, cap: Cap, cluster: Arc<Cluster>) {
         loop {
-            self.network.set_cap(cap, cluster.zone_mates());
+            self.network.set_cap(cap, cluster.site_mates());
             tokio::time::sleep(NEIGHBOURS_CHECKED_EVERY).await;
         }
     }

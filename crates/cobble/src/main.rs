@@ -1,6 +1,5 @@
 //! The one binary. `init` and `serve` make and run a node; every other command is a client of a node's admin API.
 
-mod charter;
 mod commands;
 mod dev;
 mod folder;
@@ -15,6 +14,7 @@ mod serve;
 mod settings;
 mod spare_layout;
 mod timed_store;
+mod trust_list;
 
 use std::{io, process::ExitCode};
 
@@ -22,7 +22,7 @@ use anyhow::Result;
 use clap::{CommandFactory, Parser, Subcommand, error::ErrorKind};
 
 use crate::{
-    commands::{buckets, health, inspect, keys, layout, members, name, reclaim, say},
+    commands::{buckets, health, inspect, keys, layout, name, nodes, reclaim, say},
     folder::Folder,
 };
 
@@ -60,9 +60,9 @@ enum Command {
     /// Print a link that signs in to this node's dashboard
     Dashboard(Folder),
     /// Print a token that lets new nodes join
-    Invite(On<members::Invite>),
+    Invite(On<nodes::Invite>),
     /// Shut a stolen or lost node out of the cluster
-    Expel(On<members::Expel>),
+    Expel(On<nodes::Expel>),
     /// Take the cluster back from a stolen node that has expelled, invited or moved
     Reclaim(On<reclaim::Reclaim>),
     /// Show or change which nodes hold the data

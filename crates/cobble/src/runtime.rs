@@ -5,8 +5,8 @@
 //! it looks for more, as a network card holds back its interrupts. The nap is a small share of a round trip between
 //! sites, so no member notices it, and a cluster on one LAN takes none.
 //!
-//! Where the thread has to queue for a core each time it wakes, the machine is short of CPU and members wait anyway. The
-//! naps then grow, which makes each request cheaper, until the queue is short again.
+//! Where the thread has to queue for a core each time it wakes, the machine is short of CPU and members wait anyway.
+//! The naps then grow, which makes each request cheaper, until the queue is short again.
 
 use std::{
     io,
@@ -63,7 +63,7 @@ impl Nap {
 
     pub async fn follow_round_trips(self, cluster: Arc<Cluster>) {
         loop {
-            let others = cluster.links().into_iter().filter(|link| link.zone != *cluster.zone());
+            let others = cluster.links().into_iter().filter(|link| link.site != *cluster.site());
             let mut round_trips: Vec<Duration> = others.filter_map(|link| link.round_trip).collect();
             round_trips.sort_unstable();
             let typical = round_trips.get(round_trips.len().saturating_sub(1) / 2).copied().unwrap_or_default();

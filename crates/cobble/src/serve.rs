@@ -7,7 +7,7 @@ use std::{
 use anyhow::{Context, Result};
 use cobble_admin::{Admin, Front, Webhook};
 use cobble_certificates::Certificates;
-use cobble_cluster::{Charter, Cluster};
+use cobble_cluster::{Cluster, TrustList};
 use cobble_names::{Local, Names};
 use cobble_net::Cap;
 use cobble_objects::Objects;
@@ -32,16 +32,16 @@ use crate::{
 const DRAIN_TIME: Duration = Duration::from_secs(5);
 /// The `peers` file is checked after this long for each line in it: at once when new, and seldom when large.
 const PEERS_PAUSE: Duration = Duration::from_millis(25);
-const CHARTER_CHECK_EVERY: Duration = Duration::from_secs(1);
+const TRUST_LIST_CHECK_EVERY: Duration = Duration::from_secs(1);
 /// Longer than a reboot.
 const DEFAULT_WEBHOOK_DELAY: Duration = Duration::from_secs(600);
 /// Libraries log every refused request as an error, so only the node itself speaks. `COBBLE_LOG` overrides this.
 const DEFAULT_LOG_FILTER: &str = "off,cobble=info";
 
-/// A charter takes effect at a start, so that nothing of the generation before is under way.
+/// A trust list takes effect at a start, so that nothing of the generation before is under way.
 #[derive(Debug, thiserror::Error)]
-#[error("this node has accepted a charter")]
-struct NewCharter;
+#[error("this node has accepted a trust list")]
+struct NewTrustList;
 
 #[derive(clap::Args)]
 pub struct Serve {
@@ -69,8 +69,8 @@ impl Serve {
         let runtime = runtime::build(self.threads.or(settings.threads), nap.clone())?;
         let outcome = runtime.block_on(self.serve(folder, settings, nap));
         runtime.shutdown_timeout(Duration::from_secs(1));
-        if outcome.as_ref().is_err_and(|error| error.is::<NewCharter>()) {
-            tracing::warn!("{NewCharter}, and starts again");
+        if outcome.as_ref().is_err_and(|error| error.is::<NewTrustList>()) {
+            tracing::warn!("{NewTrustList}, and starts again");
             return Err(memory::this_command()?.exec()).context("cannot start again");
         }
         outcome.or_else(rot::start_again_after)
@@ -84,14 +84,14 @@ impl Serve {
         let admin_port = listen(settings.admin_listen, "admin_listen")?;
 
         let machine = RealMachine::open(folder, &settings, &key).await?;
-        let charter = folder.charter()?;
+        let trust_list = folder.trust_list()?;
         let identity = cobble_cluster::Settings {
             id: key.id(),
-            zone: settings.zone.as_str().into(),
+            site: settings.site.as_str().into(),
             capacity: settings.capacity.0,
             origin: settings.origin()?,
             known: folder.peers(),
-            charter: charter.clone(),
+            trust_list: trust_list.clone(),
             lineage: lineage::at_start(&folder.meta()),
             tuning: settings.tuning.clone(),
         };
@@ -101,7 +101,7 @@ impl Serve {
             .with_context(|| format!("cannot start from {}", folder.meta().display()))?;
         tokio::spawn(crate::spare_layout::keep_saved(folder.clone(), machine.host().store, cluster.clone()));
         tokio::spawn(nap.follow_round_trips(cluster.clone()));
-        tokio::spawn(remember_peers(cluster.clone(), folder.clone(), charter.clone()));
+        tokio::spawn(remember_peers(cluster.clone(), folder.clone(), trust_list.clone()));
         if settings.cap() != Cap::default() {
             tokio::spawn(machine.clone().hold_to(settings.cap(), cluster.clone()));
         }
@@ -127,11 +127,11 @@ impl Serve {
         }
         tokio::spawn(admin.serve(admin_port, folder.ensure_admin_token()?));
 
-        let (release, zone) = (env!("CARGO_PKG_VERSION"), settings.zone);
-        tracing::info!(release, node = ?key.id(), zone, s3 = %settings.s3_listen, "serving");
+        let (release, site) = (env!("CARGO_PKG_VERSION"), settings.site);
+        tracing::info!(release, node = ?key.id(), site, s3 = %settings.s3_listen, "serving");
         let mut outcome = Ok(());
         tokio::select! {
-            () = until_another_charter(folder, charter) => outcome = Err(NewCharter.into()),
+            () = until_another_trust_list(folder, trust_list) => outcome = Err(NewTrustList.into()),
             error = rot::watch(&machine) => outcome = Err(error),
             () = s3.serve(s3_port, arrivals, stop.clone()) => {}
             () = stop.then(|()| tokio::time::sleep(DRAIN_TIME)) => {
@@ -169,11 +169,11 @@ pub fn port_advice(address: SocketAddr, setting: &str) -> String {
     format!("cannot listen on {address}: stop what uses it, or change `{setting}` in cobble.toml")
 }
 
-async fn until_another_charter(folder: &Folder, held: Option<Charter>) {
+async fn until_another_trust_list(folder: &Folder, held: Option<TrustList>) {
     loop {
-        tokio::time::sleep(CHARTER_CHECK_EVERY).await;
+        tokio::time::sleep(TRUST_LIST_CHECK_EVERY).await;
         let folder = folder.clone();
-        if let Ok(Ok(Some(found))) = tokio::task::spawn_blocking(move || folder.charter()).await
+        if let Ok(Ok(Some(found))) = tokio::task::spawn_blocking(move || folder.trust_list()).await
             && held.as_ref().is_none_or(|held| found.number > held.number)
         {
             return;
@@ -182,14 +182,15 @@ async fn until_another_charter(folder: &Folder, held: Option<Charter>) {
 }
 
 /// Keeps the `peers` file current, so that the node finds its cluster even after losing `meta/`.
-async fn remember_peers(cluster: Arc<Cluster>, folder: Folder, charter: Option<Charter>) {
+async fn remember_peers(cluster: Arc<Cluster>, folder: Folder, trust_list: Option<TrustList>) {
     let mut saved = folder.peers();
     loop {
         let peers = cluster.contacts();
         // A node that is starting on an empty disk knows nobody yet, and must not forget whom to ask.
         if peers != saved && !peers.is_empty() {
-            let (folder, charter, copy) = (folder.clone(), charter.clone(), peers.clone());
-            if let Ok(Ok(())) = tokio::task::spawn_blocking(move || folder.save_peers(charter.as_ref(), &copy)).await {
+            let (folder, trust_list, copy) = (folder.clone(), trust_list.clone(), peers.clone());
+            if let Ok(Ok(())) = tokio::task::spawn_blocking(move || folder.save_peers(trust_list.as_ref(), &copy)).await
+            {
                 saved = peers;
             }
         }

@@ -13,7 +13,7 @@ use cobble_cluster::{Origin, Token, Tuning};
 use cobble_net::Cap;
 use serde::Deserialize;
 
-const MAX_ZONE_NAME: usize = 64;
+const MAX_SITE_NAME: usize = 64;
 /// With less, one block takes ten seconds.
 const MIN_CAP_MBIT: f64 = 1.0;
 
@@ -21,7 +21,7 @@ const MIN_CAP_MBIT: f64 = 1.0;
 #[serde(deny_unknown_fields)]
 pub struct Settings {
     #[serde(rename = "zone")]
-    pub zone: String,
+    pub site: String,
     pub capacity: ByteSize,
     pub listen: SocketAddr,
     #[serde(default)]
@@ -54,8 +54,8 @@ impl Settings {
         })?;
         let plain = |letter: char| letter.is_alphanumeric() || "-_.".contains(letter);
         ensure!(
-            (1..=MAX_ZONE_NAME).contains(&settings.zone.len()) && settings.zone.chars().all(plain),
-            "a zone's name is one word of at most {MAX_ZONE_NAME} letters, digits, '-', '_' and '.'"
+            (1..=MAX_SITE_NAME).contains(&settings.site.len()) && settings.site.chars().all(plain),
+            "a site's name is one word of at most {MAX_SITE_NAME} letters, digits, '-', '_' and '.'"
         );
         ensure!(settings.capacity >= ByteSize::mb(1), "the capacity is under 1MB: give it a unit, as in 100GB or 4TB");
         ensure!(settings.partitions > 0, "a cluster has at least one partition");

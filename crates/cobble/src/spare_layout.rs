@@ -1,7 +1,8 @@
 //! A copy of the layout outside the row store.
 //!
 //! A node that loses its layout gets it from any other. But if damage took it from all of them, nothing would say who
-//! holds what, and not even `accept-loss` could run. The copy may be a few seconds old, as the layout of any old disk is.
+//! holds what, and not even `accept-loss` could run. The copy may be a few seconds old, as the layout of any old disk
+//! is.
 
 use std::{path::PathBuf, sync::Arc, time::Duration};
 
@@ -39,7 +40,8 @@ pub async fn keep_saved(folder: Folder, store: Arc<dyn Store>, cluster: Arc<Clus
     }
 }
 
-/// Puts the copy where a salvage found no row. The row stays listed as lost, so the node trusts it no more than a leftover.
+/// Puts the copy where a salvage found no row. The row stays listed as lost, so the node trusts it no more than a
+/// leftover.
 pub async fn restore_if_lost(folder: &Folder, store: &dyn Store) -> Result<(), DiskError> {
     let (from, until) = (vec![LOST_TABLE].into(), vec![LOST_TABLE + 1].into());
     let losses = store.scan(Scan { from, until, max_rows: usize::MAX, max_bytes: usize::MAX }).await?;

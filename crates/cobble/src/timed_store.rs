@@ -10,7 +10,8 @@ use tokio::time::Instant;
 
 /// What a disk did longer ago than this says nothing about it now.
 const MEMORY: Duration = Duration::from_secs(600);
-/// Each commit, or each look at the reads' queue, moves the mean by one part in this many, so that one hiccup names no disk.
+/// Each commit, or each look at the reads' queue, moves the mean by one part in this many, so that one hiccup names no
+/// disk.
 const SMOOTHING: u32 = 16;
 const HUNG_AFTER: Duration = Duration::from_secs(5);
 

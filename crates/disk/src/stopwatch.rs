@@ -1,7 +1,8 @@
 //! Times work on a disk, without the time that its thread waited for a core.
 //!
 //! On a machine that is short of CPU a thread may queue for tens of milliseconds each time that it wakes. Taken for the
-//! disk's time, that would space out syncs, send reads to distant replicas and refuse them, all of which costs more CPU.
+//! disk's time, that would space out syncs, send reads to distant replicas and refuse them, all of which costs more
+//! CPU.
 
 use std::{
     cell::Cell,

@@ -33,14 +33,15 @@ pub enum NetError {
     Congested,
 }
 
-/// How hard a site's line is pressed in each direction, from 0 to [`Pressure::MOST`]. Every packet carries its sender's.
+/// How hard a site's line is pressed in each direction, from 0 to [`Congestion::MOST`]. Every packet carries its
+/// sender's.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Pressure {
+pub struct Congestion {
     pub up: u8,
     pub down: u8,
 }
 
-impl Pressure {
+impl Congestion {
     pub const MOST: u8 = 15;
     /// Above this, the line has lately had a long queue.
     pub const BUSY: u8 = 5;
@@ -68,7 +69,7 @@ pub struct Path {
     pub outward: Leg,
     pub inward: Leg,
     /// As the peer last announced it.
-    pub pressure: Pressure,
+    pub congestion: Congestion,
 }
 
 pub trait Transport: Send + Sync + 'static {
@@ -87,7 +88,7 @@ pub trait Transport: Send + Sync + 'static {
     fn keep_warm(&self, peer: NodeId);
 
     /// Announces `own` from now on. Returns what was measured since the last call, for each member that was heard.
-    fn measure(&self, own: Pressure) -> Vec<(NodeId, Path)>;
+    fn measure(&self, own: Congestion) -> Vec<(NodeId, Path)>;
 
     /// Where others may find this node, each as `HOST:PORT` or another form that the transport understands.
     fn addresses(&self) -> Vec<String>;

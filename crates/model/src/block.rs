@@ -51,7 +51,7 @@ impl BlockHash {
 pub enum Fitness {
     Fit,
     /// It would take the block, but its line or its disk is slow, or it has little room.
-    Strained,
+    Overloaded,
     /// It is unreachable, or its disk is full or hung. A block given to it would be owed.
     Unfit,
 }
@@ -63,7 +63,7 @@ pub struct Rank {
     unfit: usize,
     /// Without a replica in the gateway's site, the block crosses the WAN three times and not twice.
     remote: bool,
-    strained: usize,
+    overloaded: usize,
     /// A moving partition has more than three, and needs more copies.
     voters: usize,
 }
@@ -71,10 +71,10 @@ pub struct Rank {
 impl Rank {
     /// Ranks a candidate by its voters: how fit each is, and whether it is in the gateway's site.
     pub fn of(voters: impl IntoIterator<Item = (Fitness, bool)>) -> Self {
-        let mut rank = Self { unfit: 0, remote: true, strained: 0, voters: 0 };
+        let mut rank = Self { unfit: 0, remote: true, overloaded: 0, voters: 0 };
         for (fitness, local) in voters {
             rank.unfit += usize::from(fitness == Fitness::Unfit);
-            rank.strained += usize::from(fitness == Fitness::Strained);
+            rank.overloaded += usize::from(fitness == Fitness::Overloaded);
             rank.remote &= !local || fitness == Fitness::Unfit;
             rank.voters += 1;
         }
@@ -117,15 +117,15 @@ mod tests {
     }
 
     #[test]
-    fn no_block_is_owed_to_a_site_that_is_cut_off() {
+    fn no_block_is_hinted_to_a_site_that_is_cut_off() {
         let choices = choices(|site| if site == 5 { Fitness::Unfit } else { Fitness::Fit });
         assert!(choices.iter().all(|sites| !sites.contains(&5)));
         assert!(wan_copies(&choices) < 2.06);
     }
 
     #[test]
-    fn a_strained_site_is_spared_unless_that_costs_a_wan_copy() {
-        let choices = choices(|site| if site == 5 { Fitness::Strained } else { Fitness::Fit });
+    fn an_overloaded_site_is_spared_unless_that_costs_a_wan_copy() {
+        let choices = choices(|site| if site == 5 { Fitness::Overloaded } else { Fitness::Fit });
         assert!(choices.iter().filter(|sites| sites.contains(&5)).count() < 40);
         assert!(wan_copies(&choices) < 2.03);
     }

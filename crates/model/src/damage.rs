@@ -1,8 +1,8 @@
 //! What a replica has lost of one partition, and what may take its place.
 //!
-//! Invariant: outside its holes a replica holds all that it acknowledged, at least by stamp. Inside them it holds only
-//! **leftovers**, which may be missing, out of date or dead. They give no answer, and are kept until two other
-//! replicas have said what belongs there.
+//! Invariant: outside its damaged ranges a replica holds all that it acknowledged, at least by stamp. Inside them it
+//! holds only **untrusted entries**, which may be missing, out of date or dead. They give no answer, and are kept until
+//! two other replicas have said what belongs there.
 
 use std::{collections::BTreeSet, ops::Range};
 
@@ -23,8 +23,8 @@ pub struct Damage {
     /// Set from a salvage of the store until the partition's tables have been rebuilt from each other.
     pub salvaged: Option<Salvaged>,
     /// The names of which the replica may have forgotten something.
-    pub holes: Ranges,
-    /// The names whose stamp and head are sound, and whose body cannot be read. They are left out of the hash tree.
+    pub damaged_ranges: Ranges,
+    /// The names whose stamp and head are sound, and whose body cannot be read. They are left out of the Merkle tree.
     pub lost_bodies: BTreeSet<Bytes>,
 }
 
@@ -36,17 +36,17 @@ pub struct Salvaged {
     /// By stamp and name.
     pub versions: Ranges,
     pub items: bool,
-    /// The replica joins again anyway, as an old disk does, so what it has lost needs no hole.
+    /// The replica joins again anyway, as an old disk does, so what it has lost needs no damaged range.
     pub will_join: bool,
 }
 
 impl Damage {
     pub fn is_empty(&self) -> bool {
-        self.salvaged.is_none() && self.holes.is_empty() && self.lost_bodies.is_empty()
+        self.salvaged.is_none() && self.damaged_ranges.is_empty() && self.lost_bodies.is_empty()
     }
 
     fn untrusted(&self) -> impl Iterator<Item = &Ranges> {
-        [&self.holes].into_iter().chain(self.salvaged.as_ref().map(|salvaged| &salvaged.heads))
+        [&self.damaged_ranges].into_iter().chain(self.salvaged.as_ref().map(|salvaged| &salvaged.heads))
     }
 
     /// Whether the replica cannot say what it holds under this name.
@@ -69,40 +69,42 @@ impl Damage {
 #[derive(Clone, Copy)]
 pub struct Copy<'a> {
     pub entry: Option<&'a Entry>,
-    /// The floor, unless the replica is damaged at this name. Then having nothing proves nothing.
-    pub floor: Option<Stamp>,
+    /// The resolved watermark, unless the replica is damaged at this name. Then having nothing proves nothing.
+    pub resolved: Option<Stamp>,
 }
 
-/// The newest of these copies, unless a floor proves it dead. Two sound ones are a read quorum, so that is the answer.
+/// The newest of these copies, unless a resolved watermark proves it dead. Two sound ones are a read quorum, so that is
+/// the answer.
 pub fn newest<'a>(kind: Kind, copies: &[Copy<'a>]) -> (Verdict, Option<&'a Entry>) {
-    // A replica whose floor has passed a write holds that one or a later one, unless no quorum ever did.
+    // A replica whose resolved watermark has passed a write holds that one or a later one, unless no quorum ever did.
     let is_stray = |copy: &Copy| {
         let write = |copy: &Copy| copy.entry.map(|entry| entry.stamp.unedited());
-        let disproves = |sound: &Copy| write(sound) < write(copy) && write(copy) <= sound.floor;
-        copy.floor.is_none() && copies.iter().any(disproves)
+        let disproves = |sound: &Copy| write(sound) < write(copy) && write(copy) <= sound.resolved;
+        copy.resolved.is_none() && copies.iter().any(disproves)
     };
     let copies: Vec<Copy> = copies.iter().copied().filter(|copy| !is_stray(copy)).collect();
     let holding = |copy: &Copy| match copy.entry {
         Some(entry) => Some(Holding::Version(entry.version())),
-        None => copy.floor.map(|floor| Holding::Nothing { floor }),
+        None => copy.resolved.map(|resolved| Holding::Nothing { resolved }),
     };
     let verdict = verdict(copies.iter().filter_map(holding));
     let latest = copies.iter().filter_map(|copy| Some(copy.entry?.version())).max();
     if verdict == Verdict::Contradiction && latest.is_some_and(|version| kind.is_mortal(version)) {
-        // A proposal is purged while it is live, and the other replica may not get to that before the hole closes.
+        // A proposal is purged while it is live, and the other replica may not get to that before the damaged range
+        // closes.
         return (Verdict::Absent, None);
     }
-    // An old disk's leftover may have the stamp of another edit, so a sound copy goes first.
+    // An old disk's untrusted entry may have the stamp of another edit, so a sound copy goes first.
     let winners = copies.iter().filter(|copy| copy.entry.is_some_and(|it| verdict == Verdict::Winner(it.version())));
-    (verdict, winners.max_by_key(|copy| copy.floor.is_some()).and_then(|copy| copy.entry))
+    (verdict, winners.max_by_key(|copy| copy.resolved.is_some()).and_then(|copy| copy.entry))
 }
 
 #[test]
-fn a_leftover_wins_unless_the_floor_of_a_sound_replica_has_passed_it() {
+fn an_untrusted_entry_wins_unless_the_resolved_watermark_of_a_sound_replica_has_passed_it() {
     let [old, new] = [2, 5].map(|time| Entry { stamp: Stamp { time, writer: 0 }, content: Some(Default::default()) });
-    let beside = |sound: Option<&Entry>, floor| {
-        let sound = Copy { entry: sound, floor: Some(Stamp::last_at(floor)) };
-        newest(Kind::OBJECT, &[sound, Copy { entry: Some(&new), floor: None }]).1.map(|entry| entry.stamp.time)
+    let beside = |sound: Option<&Entry>, resolved| {
+        let sound = Copy { entry: sound, resolved: Some(Stamp::last_at(resolved)) };
+        newest(Kind::OBJECT, &[sound, Copy { entry: Some(&new), resolved: None }]).1.map(|entry| entry.stamp.time)
     };
     assert_eq!([beside(Some(&old), 4), beside(None, 4)], [Some(5), Some(5)]);
     assert_eq!([beside(Some(&old), 5), beside(None, 5)], [Some(2), None]);

@@ -8,7 +8,7 @@ use std::fmt;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{BucketId, PartitionId, probe::rule, verdict::Version};
+use crate::{BucketId, PartitionId, mutation::rule, verdict::Version};
 
 /// Orders the versions of one key.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -56,9 +56,9 @@ impl Stamp {
         Self { writer: Self::writer(self.origin()), ..self }
     }
 
-    /// A stamp above `mark`, and below every write that is above it. Its origin is 0, since it is no edit of any.
-    pub fn just_above(mark: Stamp) -> Self {
-        Self { time: mark.time.saturating_add(1), writer: 0 }.edited()
+    /// A stamp above `watermark`, and below every write that is above it. Its origin is 0, since it is no edit of any.
+    pub fn just_above(watermark: Stamp) -> Self {
+        Self { time: watermark.time.saturating_add(1), writer: 0 }.edited()
     }
 
     /// A stamp at `now`, or just after `heard` if the clock has not passed it.
@@ -66,16 +66,16 @@ impl Stamp {
         Self { time: now.max(heard.time.saturating_add(1)).saturating_add(1) & !1, writer }
     }
 
-    /// A stamp from the clock alone, for an [offer](crate::offer). No other write has an odd time.
-    pub fn offered(now: u64, writer: u64) -> Self {
+    /// A stamp from the clock alone, for an [fast write](crate::fast_write). No other write has an odd time.
+    pub fn tentative(now: u64, writer: u64) -> Self {
         Self { time: now | 1, writer }
     }
 
-    pub fn is_offered(self) -> bool {
+    pub fn is_tentative(self) -> bool {
         self.time & 1 == 1 && self.edits() == 0
     }
 
-    /// The greatest stamp with this time. Marks and deadlines are of this form.
+    /// The greatest stamp with this time. Watermarks and deadlines are of this form.
     pub fn last_at(time: u64) -> Self {
         Self { time, writer: u64::MAX }
     }
@@ -117,29 +117,29 @@ impl Kind {
     /// The highest ballot that a register has promised.
     pub const PROMISE: Self = Self(2);
     /// The latest attempt to delete a bucket, in one of its shards. The stamp's time is the attempt's number.
-    pub const SEAL: Self = Self(3);
+    pub const DELETE_GENERATION: Self = Self(3);
     /// An upload's claim on a block.
     pub const REFERENCE: Self = Self(8);
     /// The highest bid to [edit](crate::edit) the entry whose name follows: a tombstone, stamped with the ballot.
-    pub const BID: Self = Self(9);
+    pub const EDIT_PROMISE: Self = Self(9);
     /// The edit last accepted for the entry whose name follows. Its stamp is the ballot.
     pub const PROPOSAL: Self = Self(10);
     /// An object. This kind and all above it belong to a bucket, whose id follows in the name.
     pub const OBJECT: Self = Self(16);
 
-    /// Whether the marks apply. Entries of the other kinds pass every fence and are never purged.
+    /// Whether the watermarks apply. Entries of the other kinds pass every closed watermark and are never purged.
     pub fn is_collected(self) -> bool {
         self.0 >= Self::REFERENCE.0
     }
 
-    /// Whether an entry is purged once all floors have passed it.
+    /// Whether an entry is purged once all resolved watermarks have passed it.
     pub fn is_mortal(self, version: Version) -> bool {
-        let is_kept = version.live || (self.is_grave(version) && rule("grave_is_not_purged"));
+        let is_kept = version.live || (self.is_expiry_marker(version) && rule("expiry_marker_is_not_purged"));
         self.is_collected() && (!is_kept || self == Self::PROPOSAL)
     }
 
     /// Whether an entry is a tombstone that is stamped as an [edit](crate::edit) of the version that it expired.
-    pub fn is_grave(self, Version { stamp, live }: Version) -> bool {
+    pub fn is_expiry_marker(self, Version { stamp, live }: Version) -> bool {
         self.0 >= Self::OBJECT.0 && !live && stamp.edits() > 0 && stamp.origin() != 0
     }
 }
@@ -174,19 +174,19 @@ impl Key {
         (self.kind().0 >= Kind::OBJECT.0).then_some(BucketId(*id))
     }
 
-    /// The key of the seal that covers this entry.
-    pub fn seal(&self) -> Option<Key> {
-        self.bucket().map(|bucket| Self::new(self.partition, Kind::SEAL, &[&bucket.0]))
+    /// The key of the delete generation that covers this entry.
+    pub fn delete_generation(&self) -> Option<Key> {
+        self.bucket().map(|bucket| Self::new(self.partition, Kind::DELETE_GENERATION, &[&bucket.0]))
     }
 
     /// The keys of the bid and the proposal by which this entry's edits are decided.
-    pub fn bid_and_proposal(&self) -> [Key; 2] {
-        [Kind::BID, Kind::PROPOSAL].map(|kind| Self::new(self.partition, kind, &[&self.name]))
+    pub fn promise_and_proposal(&self) -> [Key; 2] {
+        [Kind::EDIT_PROMISE, Kind::PROPOSAL].map(|kind| Self::new(self.partition, kind, &[&self.name]))
     }
 
-    /// This key, and its seal's if it has one.
-    pub fn and_seal(&self) -> Vec<Key> {
-        [self.clone()].into_iter().chain(self.seal()).collect()
+    /// This key, and its delete generation's if it has one.
+    pub fn and_delete_generation(&self) -> Vec<Key> {
+        [self.clone()].into_iter().chain(self.delete_generation()).collect()
     }
 }
 
@@ -249,7 +249,7 @@ mod tests {
         fn no_write_lies_between_a_version_and_its_edits(times in [0..3u64, 0..3u64], origins in [0..3u64, 0..3u64]) {
             let [write, other] = [0, 1].map(|n| Stamp { time: times[n], writer: Stamp::writer(origins[n]) });
             let edit = write.edited().edited();
-            prop_assert!(write < edit && edit.edits() == 2 && !edit.is_offered());
+            prop_assert!(write < edit && edit.edits() == 2 && !edit.is_tentative());
             prop_assert_eq!(other > write, other > edit);
             prop_assert_eq!(other == write, other == edit.unedited());
         }

@@ -1,4 +1,4 @@
-//! Names for nodes, zones, partitions, buckets and blocks.
+//! Names for nodes, sites, partitions, buckets and blocks.
 
 use std::{fmt, str::FromStr, sync::Arc};
 
@@ -50,24 +50,24 @@ digest_id! {
 
 /// A site: the nodes that share a line and fail together.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct Zone(pub Arc<str>);
+pub struct Site(pub Arc<str>);
 
-impl Zone {
+impl Site {
     /// Whether the two differ only in case, accents or punctuation, and so most likely mean one place.
     pub fn is_respelling_of(&self, other: &Self) -> bool {
         let bare =
-            |zone: &Self| deunicode::deunicode(&zone.0).to_lowercase().replace(|c: char| !c.is_alphanumeric(), "");
+            |site: &Self| deunicode::deunicode(&site.0).to_lowercase().replace(|c: char| !c.is_alphanumeric(), "");
         self != other && bare(self) == bare(other)
     }
 }
 
-impl From<&str> for Zone {
+impl From<&str> for Site {
     fn from(name: &str) -> Self {
         Self(name.into())
     }
 }
 
-impl fmt::Display for Zone {
+impl fmt::Display for Site {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         self.0.fmt(f)
     }

@@ -6,7 +6,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::probe::rule;
+use crate::mutation::rule;
 
 /// Starts that a disk keeps. A peer that slept through more of them than this is no longer a witness.
 const STARTS_KEPT: usize = 64;
@@ -16,7 +16,7 @@ const STARTS_REMEMBERED: usize = 3;
 
 /// How far a node's disk had come when it said something.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Position {
+pub struct LogPosition {
     /// Rises each time that the node finds that it has forgotten. Joining again settles all earlier lives.
     pub life: u32,
     /// Batches synced so far. A start counts as one.
@@ -41,7 +41,7 @@ impl History {
     }
 
     /// Begins a life later than this one and than `exposed_by`.
-    pub fn begin_life(&mut self, exposed_by: Position) {
+    pub fn begin_life(&mut self, exposed_by: LogPosition) {
         self.life = self.life.max(exposed_by.life).saturating_add(1);
     }
 
@@ -49,12 +49,12 @@ impl History {
         self.life
     }
 
-    pub fn position(&self, batches: u64) -> Position {
-        Position { life: self.life, batches, start: self.starts.last().map_or(0, |&(id, _)| id) }
+    pub fn position(&self, batches: u64) -> LogPosition {
+        LogPosition { life: self.life, batches, start: self.starts.last().map_or(0, |&(id, _)| id) }
     }
 
     /// Whether a peer's memory proves that this disk, which has synced `batches`, has forgotten something.
-    pub fn is_behind(&self, batches: u64, remembered: Position) -> bool {
+    pub fn is_behind(&self, batches: u64, remembered: LogPosition) -> bool {
         if remembered.life != self.life {
             return remembered.life > self.life;
         }
@@ -73,11 +73,11 @@ impl History {
 
 /// What a node remembers of one peer: the furthest position of each of its latest starts.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Memory(Vec<Position>);
+pub struct Memory(Vec<LogPosition>);
 
 impl Memory {
     /// Returns whether the position was news.
-    pub fn hear(&mut self, heard: Position) -> bool {
+    pub fn hear(&mut self, heard: LogPosition) -> bool {
         match self.0.iter_mut().find(|known| known.start == heard.start) {
             Some(known) if *known >= heard => return false,
             Some(known) => *known = heard,
@@ -91,7 +91,7 @@ impl Memory {
         true
     }
 
-    pub fn positions(&self) -> &[Position] {
+    pub fn positions(&self) -> &[LogPosition] {
         &self.0
     }
 }
@@ -110,7 +110,7 @@ mod tests {
 
     impl Disk {
         /// Syncs one batch, which is a start if it has an id.
-        fn step(&mut self, start: Option<u32>) -> Position {
+        fn step(&mut self, start: Option<u32>) -> LogPosition {
             self.batches += 1;
             if let Some(id) = start {
                 self.history.start(id, self.batches);
@@ -119,7 +119,7 @@ mod tests {
         }
 
         /// Starts, and then restarts wherever `restarts` says. Returns every position on the way.
-        fn run(&mut self, first_id: u32, restarts: &[bool]) -> Vec<Position> {
+        fn run(&mut self, first_id: u32, restarts: &[bool]) -> Vec<LogPosition> {
             let starts = [true].iter().chain(restarts).zip(first_id..);
             starts.map(|(&restart, id)| self.step(restart.then_some(id))).collect()
         }
@@ -129,7 +129,7 @@ mod tests {
         }
     }
 
-    fn memory_of(positions: &[Position]) -> Memory {
+    fn memory_of(positions: &[LogPosition]) -> Memory {
         let mut memory = Memory::default();
         for &position in positions {
             memory.hear(position);

@@ -3,7 +3,7 @@
 //! Invariant: any two quorums share a node, also when one is of a settled placement and the other of the move that
 //! leads to it or away from it.
 
-use crate::{NodeId, Placement, probe::rule};
+use crate::{NodeId, Placement, mutation::rule};
 
 /// Whether the nodes for which `voted` holds are two of the three replicas, and during a move two of the old three too.
 pub fn is_quorum(placement: &Placement, voted: impl Fn(NodeId) -> bool) -> bool {

@@ -9,7 +9,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{BlockHash, BlockRef, Content, Key, Kind, PartitionId, Stamp, probe};
+use crate::{BlockHash, BlockRef, Content, Key, Kind, PartitionId, Stamp, mutation};
 
 /// The version for which an upload keeps blocks.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -27,15 +27,16 @@ impl Claim {
         stamp.unedited().writer == self.upload && stamp.time <= self.deadline
     }
 
-    /// Whether a replica of the object that holds `held`, and has this floor, can never take the claimed version.
+    /// Whether a replica of the object that holds `held`, and has this resolved watermark, can never take the claimed
+    /// version.
     ///
     /// One such replica proves nothing: what it holds may be unacknowledged, and die with its disk. A quorum does.
-    pub fn is_ruled_out(&self, held: Option<Stamp>, floor: Stamp) -> bool {
+    pub fn is_ruled_out(&self, held: Option<Stamp>, resolved: Stamp) -> bool {
         let deadline = Stamp::last_at(self.deadline);
         match held {
             Some(held) if self.covers(held) => false,
             Some(held) if held > deadline => true,
-            _ => floor >= deadline || !probe::rule("release_waits_for_floors"),
+            _ => resolved >= deadline || !mutation::rule("release_waits_for_resolved_watermarks"),
         }
     }
 }
@@ -112,12 +113,12 @@ mod tests {
 
         #[test]
         fn a_replica_that_rules_a_version_out_neither_holds_it_nor_would_take_it(
-            version in stamp(), held in prop::option::of(stamp()), floor in 0..6u64, deadline in 0..6u64,
+            version in stamp(), held in prop::option::of(stamp()), resolved in 0..6u64, deadline in 0..6u64,
         ) {
-            let (claim, floor) = (claim(version.writer, deadline), Stamp::last_at(floor));
-            if claim.covers(version) && claim.is_ruled_out(held, floor) {
+            let (claim, resolved) = (claim(version.writer, deadline), Stamp::last_at(resolved));
+            if claim.covers(version) && claim.is_ruled_out(held, resolved) {
                 prop_assert_ne!(held, Some(version));
-                prop_assert!(held > Some(version) || floor >= version);
+                prop_assert!(held > Some(version) || resolved >= version);
             }
         }
     }

@@ -10,17 +10,17 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Layout, NodeId, PartitionId, Placement, Zone, probe::rule};
+use crate::{Layout, NodeId, PartitionId, Placement, Site, mutation::rule};
 
 /// What a node knows to be wrong with itself. The default is that nothing is.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Ailments {
+pub struct Problems {
     /// Partitions in whose quorums it does not count yet.
     pub not_counting: BTreeSet<PartitionId>,
     /// Partitions in which it cannot vote on some keys.
     pub damaged: BTreeSet<PartitionId>,
-    /// Partitions of which it may lack blocks, each with the nodes that were found to have those. To keep surveys small,
-    /// one is left out if those include both other replicas: any quorum has one of them.
+    /// Partitions of which it may lack blocks, each with the nodes that were found to have those. To keep surveys
+    /// small, one is left out if those include both other replicas: any quorum has one of them.
     pub lacking: BTreeMap<PartitionId, Vec<NodeId>>,
     /// Partitions of which it lacks so many blocks that it has looked for only some.
     pub lacking_many: BTreeSet<PartitionId>,
@@ -35,24 +35,24 @@ pub struct Ailments {
 /// What one node knows of another.
 #[derive(Clone, Debug)]
 pub struct Seen {
-    pub zone: Zone,
+    pub site: Site,
     pub up: bool,
-    pub ailments: Ailments,
+    pub problems: Problems,
 }
 
 impl Seen {
     fn votes(&self, partition: PartitionId) -> bool {
-        let store_fails = self.ailments.store_fails && rule("safety_counts_failed_stores");
-        self.up && !store_fails && !self.ailments.not_counting.contains(&partition)
+        let store_fails = self.problems.store_fails && rule("safety_counts_failed_stores");
+        self.up && !store_fails && !self.problems.not_counting.contains(&partition)
     }
 
     fn takes_any_entry(&self, partition: PartitionId) -> bool {
-        let is_full = self.ailments.refuses_objects && rule("safety_counts_full_nodes");
-        self.votes(partition) && !is_full && !self.ailments.damaged.contains(&partition)
+        let is_full = self.problems.refuses_objects && rule("safety_counts_full_nodes");
+        self.votes(partition) && !is_full && !self.problems.damaged.contains(&partition)
     }
 
     fn takes_blocks(&self, partition: PartitionId) -> bool {
-        self.votes(partition) && !(self.ailments.refuses_blocks && rule("safety_counts_full_nodes"))
+        self.votes(partition) && !(self.problems.refuses_blocks && rule("safety_counts_full_nodes"))
     }
 }
 
@@ -66,25 +66,26 @@ pub struct Assessment {
     /// Even with no further loss, some requests may be refused by replicas that are full or damaged.
     pub is_degraded: bool,
     /// The sites that must not be lost. If anything fails or is at risk already, that is all of them.
-    pub needed: BTreeSet<Zone>,
-    /// For each node, the partitions that have a quorum now and would have none while it restarts. Absent if none would.
+    pub needed: BTreeSet<Site>,
+    /// For each node, the partitions that have a quorum now and would have none while it restarts. Absent if none
+    /// would.
     pub quorums_needing: BTreeMap<NodeId, usize>,
 }
 
 pub fn assess(layout: &Layout, nodes: &BTreeMap<NodeId, Seen>) -> Assessment {
-    let blocks_endangered = nodes.values().map(|node| node.ailments.blocks_endangered).sum();
+    let blocks_endangered = nodes.values().map(|node| node.problems.blocks_endangered).sum();
     let mut found = Assessment { blocks_endangered, ..Assessment::default() };
     // The partitions that take no new blocks now, and those that would take none without each site.
-    let (mut blockless, mut blockless_without) = (0, BTreeMap::<&Zone, usize>::new());
+    let (mut blockless, mut blockless_without) = (0, BTreeMap::<&Site, usize>::new());
     for (id, placement) in layout.partitions() {
         let partition = Partition { id, placement, nodes };
         if partition.is_flawless() {
             found.whole += 1;
             continue;
         }
-        let sites: BTreeSet<&Zone> = placement.holders().filter_map(|node| Some(&nodes.get(&node)?.zone)).collect();
+        let sites: BTreeSet<&Site> = placement.holders().filter_map(|node| Some(&nodes.get(&node)?.site)).collect();
         let can_spare = |site| partition.has_quorum(Some(site), Seen::takes_any_entry) && partition.keeps_blocks(site);
-        let needed: Vec<&Zone> = sites.iter().copied().filter(|&site| !can_spare(site)).collect();
+        let needed: Vec<&Site> = sites.iter().copied().filter(|&site| !can_spare(site)).collect();
         match (partition.has_quorum(None, Seen::votes), needed.is_empty()) {
             (false, _) => found.unavailable += 1,
             (true, false) => found.exposed += 1,
@@ -106,7 +107,7 @@ pub fn assess(layout: &Layout, nodes: &BTreeMap<NodeId, Seen>) -> Assessment {
     let vital = blockless_without.into_iter().filter(|&(_, more)| is_too_many(blockless + more));
     found.needed.extend(vital.map(|(site, _)| site.clone()));
     if found.is_degraded || (blocks_endangered > 0 && rule("safety_counts_missing_blocks")) {
-        found.needed.extend(nodes.values().map(|node| node.zone.clone()));
+        found.needed.extend(nodes.values().map(|node| node.site.clone()));
     }
     found
 }
@@ -119,8 +120,8 @@ struct Partition<'a> {
 
 impl Partition<'_> {
     /// The node, if it would be up after the loss of that site.
-    fn survivor(&self, node: &NodeId, lost: Option<&Zone>) -> Option<&Seen> {
-        self.nodes.get(node).filter(|node| node.up && Some(&node.zone) != lost)
+    fn survivor(&self, node: &NodeId, lost: Option<&Site>) -> Option<&Seen> {
+        self.nodes.get(node).filter(|node| node.up && Some(&node.site) != lost)
     }
 
     /// A moving partition needs a quorum of its old replicas as well as of its new ones.
@@ -130,11 +131,11 @@ impl Partition<'_> {
 
     /// Spares the usual partition the rest. A node may have been carried to another replica's site.
     fn is_flawless(&self) -> bool {
-        let site = |node| self.survivor(&node, None).filter(|it| it.ailments == Ailments::default()).map(|it| &it.zone);
+        let site = |node| self.survivor(&node, None).filter(|it| it.problems == Problems::default()).map(|it| &it.site);
         self.trios().all(|trio| matches!(trio.map(site), [Some(a), Some(b), Some(c)] if a != b && b != c && c != a))
     }
 
-    fn has_quorum(&self, lost: Option<&Zone>, serves: fn(&Seen, PartitionId) -> bool) -> bool {
+    fn has_quorum(&self, lost: Option<&Site>, serves: fn(&Seen, PartitionId) -> bool) -> bool {
         let serves = |node: &&NodeId| self.survivor(node, lost).is_some_and(|node| serves(node, self.id));
         self.trios().all(|trio| trio.iter().filter(serves).count() >= 2)
     }
@@ -147,12 +148,12 @@ impl Partition<'_> {
     }
 
     /// Each block was saved on two replicas, so one of them survives. That one has it, or knows that it lacks it.
-    fn keeps_blocks(&self, lost: &Zone) -> bool {
+    fn keeps_blocks(&self, lost: &Site) -> bool {
         let survivor = |node: &NodeId| self.survivor(node, Some(lost));
-        let left = || self.placement.replicas.iter().filter_map(survivor).map(|node| &node.ailments);
-        let mut lacks = left().filter_map(|ailments| ailments.lacking.get(&self.id));
+        let left = || self.placement.replicas.iter().filter_map(survivor).map(|node| &node.problems);
+        let mut lacks = left().filter_map(|problems| problems.lacking.get(&self.id));
         let are_elsewhere = lacks.all(|holders| holders.iter().any(|holder| survivor(holder).is_some()));
-        let may_lack_the_same = left().filter(|ailments| ailments.lacking_many.contains(&self.id)).count() > 1;
+        let may_lack_the_same = left().filter(|problems| problems.lacking_many.contains(&self.id)).count() > 1;
         (are_elsewhere && !may_lack_the_same) || !rule("safety_counts_missing_blocks")
     }
 }

@@ -1,8 +1,8 @@
 //! Choosing the partitions that become a new bucket's shards.
 //!
 //! Every partition lies in three sites, so the choice changes no promise. It decides how far a member's requests
-//! travel, and how evenly the sites share the work. Each shard in turn goes to the partition that costs least, where the
-//! cost is its distance from the bucket's home plus a price for each of its sites and nodes. A price rises with the
+//! travel, and how evenly the sites share the work. Each shard in turn goes to the partition that costs least, where
+//! the cost is its distance from the bucket's home plus a price for each of its sites and nodes. A price rises with the
 //! shards that are there already. `journal/homes.md` shows how the weights were found.
 
 use std::{collections::BTreeMap, time::Duration};
@@ -10,7 +10,7 @@ use std::{collections::BTreeMap, time::Duration};
 use rand::{SeedableRng, seq::SliceRandom};
 use rand_pcg::Pcg64Mcg;
 
-use crate::{Layout, NodeId, PartitionId, Zone};
+use crate::{Layout, NodeId, PartitionId, Site};
 
 /// Of the round trips to the nearest replica, which sends bodies; to the second, which completes a quorum; and to the
 /// third, which does while one of the others is away.
@@ -28,21 +28,21 @@ const MAX_CANDIDATES: usize = 4096;
 
 /// The site where a bucket's members are.
 pub struct Home {
-    pub site: Zone,
+    pub site: Site,
     /// From there to other sites. One that is missing is taken to be at the mean distance.
-    pub round_trips: BTreeMap<Zone, Duration>,
+    pub round_trips: BTreeMap<Site, Duration>,
 }
 
 impl Home {
     /// For each of `sites`, in units of the mean round trip.
-    fn distances(&self, sites: &[&Zone]) -> Vec<f64> {
+    fn distances(&self, sites: &[&Site]) -> Vec<f64> {
         let known = sites.iter().filter(|&&site| *site != self.site).filter_map(|&site| self.round_trips.get(site));
         let mean = known
             .clone()
             .fold(Duration::ZERO, |sum, &next| sum.saturating_add(next))
             .checked_div(known.count() as u32)
             .unwrap_or(SHORTEST_UNIT);
-        let distance = |&site: &&Zone| match self.round_trips.get(site) {
+        let distance = |&site: &&Site| match self.round_trips.get(site) {
             _ if *site == self.site => 0.0,
             known => known.unwrap_or(&mean).div_duration_f64(mean.max(SHORTEST_UNIT)),
         };
@@ -52,7 +52,7 @@ impl Home {
 
 /// A site or a node.
 #[derive(Clone, Copy, Default)]
-struct Holder {
+struct ShardLoad {
     /// Of all replicas in the layout.
     share: f64,
     /// The replicas that it has of all buckets' shards, and of the new bucket's.
@@ -60,8 +60,8 @@ struct Holder {
     chosen: f64,
 }
 
-/// Chooses up to `wanted` different partitions, in ascending order. `existing` are the shards of the other buckets, or of
-/// a fair sample of them.
+/// Chooses up to `wanted` different partitions, in ascending order. `existing` are the shards of the other buckets, or
+/// of a fair sample of them.
 pub fn choose(
     layout: &Layout,
     home: Option<&Home>,
@@ -69,11 +69,11 @@ pub fn choose(
     wanted: usize,
     seed: u64,
 ) -> Vec<PartitionId> {
-    let mut site_names: Vec<&Zone> = layout.nodes.iter().map(|node| &node.zone).collect();
+    let mut site_names: Vec<&Site> = layout.nodes.iter().map(|node| &node.site).collect();
     site_names.sort_unstable();
     site_names.dedup();
     let site_of: Vec<usize> =
-        layout.nodes.iter().map(|node| site_names.partition_point(|&it| *it < node.zone)).collect();
+        layout.nodes.iter().map(|node| site_names.partition_point(|&it| *it < node.site)).collect();
     let number_of: BTreeMap<NodeId, usize> = layout.nodes.iter().map(|node| node.id).zip(0..).collect();
     let replicas_of = |partition| {
         let [a, b, c] = layout.placement(partition)?.replicas.map(|id| number_of.get(&id).copied());
@@ -81,7 +81,8 @@ pub fn choose(
     };
     let mut candidates: Vec<_> = layout.partitions().filter_map(|(id, _)| Some((id, replicas_of(id)?))).collect();
 
-    let (mut nodes, mut sites) = (vec![Holder::default(); site_of.len()], vec![Holder::default(); site_names.len()]);
+    let (mut nodes, mut sites) =
+        (vec![ShardLoad::default(); site_of.len()], vec![ShardLoad::default(); site_names.len()]);
     let one_replica = 1.0 / (3 * candidates.len()) as f64;
     for node in candidates.iter().flat_map(|(_, replicas)| *replicas) {
         nodes[node].share += one_replica;
@@ -106,8 +107,8 @@ pub fn choose(
 
     let mut shards = Vec::new();
     while shards.len() < wanted {
-        let price = |(node, &site): (&Holder, &usize)| {
-            let Holder { share, held, .. } = sites[site];
+        let price = |(node, &site): (&ShardLoad, &usize)| {
+            let ShardLoad { share, held, .. } = sites[site];
             let fullness = (held / share + 3.0 * IMAGINED_SHARDS) / total;
             // A small site is on a thin line, which it needs for its own members' buckets.
             let is_home = home.is_some_and(|home| home.site == *site_names[site]);
@@ -138,15 +139,15 @@ mod tests {
     use super::*;
     use crate::{LayoutNode, layout::plan};
 
-    fn site(number: usize) -> Zone {
-        Zone(format!("site-{number:02}").into())
+    fn site(number: usize) -> Site {
+        Site(format!("site-{number:02}").into())
     }
 
     fn layout(sizes: &[u8], partitions: u16) -> Layout {
         let node = |site_number: usize, number| {
             let mut id = [0; 32];
             id[..2].copy_from_slice(&[site_number as u8, number]);
-            LayoutNode { id: NodeId(id), zone: site(site_number), capacity: 1 << 40 }
+            LayoutNode { id: NodeId(id), site: site(site_number), capacity: 1 << 40 }
         };
         let nodes = sizes.iter().enumerate().flat_map(|(site, &size)| (0..size).map(move |number| node(site, number)));
         plan(None, &nodes.collect::<Vec<_>>(), partitions, 0).unwrap().layout

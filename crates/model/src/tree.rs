@@ -1,4 +1,4 @@
-//! The hash tree of one partition, ordered by the time of each entry's stamp.
+//! The Merkle tree of one partition, ordered by the time of each entry's stamp.
 //!
 //! In a tree ordered by key, six hours of changes dirty every leaf. Ordered by time they are one range. A
 //! [`Fingerprint`] is a sum, so only leaves are kept: any inner node is the sum of its leaves, and replicas need not
@@ -137,7 +137,7 @@ pub struct Tree {
 }
 
 impl Tree {
-    /// All items, those below the cleared mark too.
+    /// All items, those below the cleared watermark too.
     pub fn root(&self) -> Fingerprint {
         self.root
     }

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Stamp, marks::absence_kills};
+use crate::{Stamp, watermarks::absence_kills};
 
 /// An entry without its content.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -14,7 +14,7 @@ pub struct Version {
 /// What one replica has for the key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Holding {
-    Nothing { floor: Stamp },
+    Nothing { resolved: Stamp },
     Version(Version),
 }
 
@@ -24,22 +24,24 @@ pub enum Verdict {
     Absent,
     /// This version may be returned once a quorum holds it.
     Winner(Version),
-    /// One replica holds a live entry that another's floor calls dead. Either the replies straddle a purge, and asking
-    /// again settles it, or a disk has lost a row.
+    /// One replica holds a live entry that another's resolved watermark calls dead. Either the replies straddle a
+    /// purge, and asking again settles it, or a disk has lost a row.
     Contradiction,
 }
 
 pub fn verdict(holdings: impl Iterator<Item = Holding>) -> Verdict {
-    let (mut winner, mut highest_floor) = (None, None);
+    let (mut winner, mut highest_resolved_watermark) = (None, None);
     for holding in holdings {
         match holding {
-            Holding::Nothing { floor } => highest_floor = highest_floor.max(Some(floor)),
+            Holding::Nothing { resolved } => {
+                highest_resolved_watermark = highest_resolved_watermark.max(Some(resolved))
+            }
             Holding::Version(version) => winner = winner.max(Some(version)),
         }
     }
     match winner {
         None => Verdict::Absent,
-        Some(winner) if !highest_floor.is_some_and(|floor| absence_kills(floor, winner.stamp)) => {
+        Some(winner) if !highest_resolved_watermark.is_some_and(|resolved| absence_kills(resolved, winner.stamp)) => {
             Verdict::Winner(winner)
         }
         Some(Version { live: true, .. }) => Verdict::Contradiction,
@@ -55,8 +57,8 @@ mod tests {
         Version { stamp: Stamp { time, writer: 1 }, live }
     }
 
-    fn beside_floor(floor: u64, held: Version) -> Verdict {
-        verdict([Holding::Nothing { floor: Stamp::last_at(floor) }, Holding::Version(held)].into_iter())
+    fn beside_resolved_watermark(resolved: u64, held: Version) -> Verdict {
+        verdict([Holding::Nothing { resolved: Stamp::last_at(resolved) }, Holding::Version(held)].into_iter())
     }
 
     #[test]
@@ -66,9 +68,9 @@ mod tests {
     }
 
     #[test]
-    fn absence_says_nothing_above_the_floor_and_death_below_it() {
-        assert_eq!(beside_floor(4, version(5, true)), Verdict::Winner(version(5, true)));
-        assert_eq!(beside_floor(5, version(5, false)), Verdict::Absent);
-        assert_eq!(beside_floor(5, version(5, true)), Verdict::Contradiction);
+    fn absence_says_nothing_above_the_resolved_watermark_and_death_below_it() {
+        assert_eq!(beside_resolved_watermark(4, version(5, true)), Verdict::Winner(version(5, true)));
+        assert_eq!(beside_resolved_watermark(5, version(5, false)), Verdict::Absent);
+        assert_eq!(beside_resolved_watermark(5, version(5, true)), Verdict::Contradiction);
     }
 }

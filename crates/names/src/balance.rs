@@ -25,13 +25,13 @@ use tokio::{
 
 use crate::{
     Locator,
-    calls::{self, Question},
+    calls::{self, NameCall},
 };
 
 /// The first byte of a handover. Neither TLS nor HTTP starts with it.
 pub const HANDOVER: u8 = 0;
 /// A round trip on a LAN, to a node that may be busy.
-const PATIENCE: Duration = Duration::from_millis(250);
+const TIMEOUT: Duration = Duration::from_millis(250);
 /// How long a node that failed to accept is left alone.
 const REST: Duration = Duration::from_secs(5);
 /// How often a connection looks whether the node that has it is still up. One that lost power does not say so.
@@ -79,7 +79,7 @@ impl Balancer {
         let (mut nodes, now) = (self.nodes.lock(), Instant::now());
         let others = nodes.iter().filter(|(id, _)| **id != self.cluster.id());
         let has_room = others.map(|(_, node)| Arc::strong_count(&node.connections) - 1).sum::<usize>() < most;
-        let mates = self.cluster.zone_mates().into_iter().filter(|&mate| has_room && self.cluster.is_up(mate));
+        let mates = self.cluster.site_mates().into_iter().filter(|&mate| has_room && self.cluster.is_up(mate));
         let loads = mates.chain(is_serving.then(|| self.cluster.id())).filter_map(|id| {
             let node = nodes.entry(id).or_default();
             let is_rested = node.resting_until.is_none_or(|until| until <= now);
@@ -95,7 +95,7 @@ impl Balancer {
         if share.node == self.cluster.id() {
             return false;
         }
-        let Ok(Some(mut neighbour)) = timeout(PATIENCE, self.open(share.node, from)).await else {
+        let Ok(Some(mut neighbour)) = timeout(TIMEOUT, self.open(share.node, from)).await else {
             let mut nodes = self.nodes.lock();
             let node = nodes.entry(share.node).or_default();
             (node.receiver, node.resting_until) = (None, Some(Instant::now() + REST));
@@ -119,7 +119,7 @@ impl Balancer {
         let known = self.nodes.lock().get(&node)?.receiver;
         let receiver: Receiver = match known {
             Some(receiver) => receiver,
-            None => calls::ask(&self.cluster, node, &Question::Handover, calls::RECEIVER).await?,
+            None => calls::ask(&self.cluster, node, &NameCall::Handover, calls::RECEIVER).await?,
         };
         self.nodes.lock().get_mut(&node)?.receiver = Some(receiver);
         let ip = Some(receiver.address.ip()).filter(|ip| !ip.is_unspecified()).or_else(|| (self.locate)(node))?;
@@ -137,7 +137,7 @@ impl Balancer {
     pub async fn take_over(&self, stream: &mut TcpStream) -> io::Result<IpAddr> {
         let head =
             async { io::Result::Ok((stream.read_u8().await?, stream.read_u128().await?, stream.read_u128().await?)) };
-        let (_, secret, client) = timeout(PATIENCE, head).await??;
+        let (_, secret, client) = timeout(TIMEOUT, head).await??;
         if secret != self.own.secret {
             return Err(io::ErrorKind::PermissionDenied.into());
         }

@@ -8,12 +8,12 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::{balance::Receiver, sites::Verdicts};
 
-record!(pub(crate) const QUESTION: Question = "question about the name");
+record!(pub(crate) const QUESTION: NameCall = "question about the name");
 record!(pub(crate) const VERDICTS: Verdicts = "check of a site's addresses");
 record!(pub(crate) const RECEIVER: Receiver = "receiver of connections");
 
 #[derive(Serialize, Deserialize)]
-pub(crate) enum Question {
+pub(crate) enum NameCall {
     /// How does this site look from where you are?
     Check(String),
     /// How do I hand you a member's connection?
@@ -23,8 +23,8 @@ pub(crate) enum Question {
 pub(crate) async fn ask<T: DeserializeOwned>(
     cluster: &Arc<Cluster>,
     peer: NodeId,
-    question: &Question,
+    call: &NameCall,
     reply: Record<T>,
 ) -> Option<T> {
-    reply.decode(&cluster.call_service(peer, QUESTION.encode(question)).await?).ok()
+    reply.decode(&cluster.call_service(peer, QUESTION.encode(call)).await?).ok()
 }

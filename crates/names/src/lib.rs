@@ -47,7 +47,7 @@ pub use self::{
     settings::{InvalidSetting, Settings, SiteSettings, Stored, label},
     sites::{Condition, Endpoint, HEALTH_PATH, healthy_body},
 };
-use self::{calls::Question, ports::Listeners, sites::Sites};
+use self::{calls::NameCall, ports::Listeners, sites::Sites};
 
 record!(const SETTINGS: Stored = "cluster settings");
 record!(const TEXTS: Vec<(String, String)> = "TXT records");
@@ -112,7 +112,7 @@ impl Names {
         names.reload();
         let (listeners, arrivals) = Listeners::new(local.s3.ip(), local.ports);
         let answering = names.clone();
-        cluster.serve_with(move |question| answering.clone().answer(question).boxed());
+        cluster.serve_with(move |call| answering.clone().answer(call).boxed());
         cluster.spawn(names.clone().run(listeners));
         (names, arrivals)
     }
@@ -142,7 +142,7 @@ impl Names {
         Ok(stored)
     }
 
-    /// Replaces the zone's TXT records. When it returns, every name server that answers serves them.
+    /// Replaces the site's TXT records. When it returns, every name server that answers serves them.
     pub async fn publish_texts(&self, texts: Vec<(String, String)>) -> cobble_cluster::Result<()> {
         self.texts.change(|_| Some(texts.clone())).await.map(drop)
     }
@@ -214,11 +214,11 @@ impl Names {
         }
     }
 
-    async fn answer(self: Arc<Self>, question: Bytes) -> Option<Bytes> {
-        match calls::QUESTION.decode(&question).ok()? {
-            Question::Check(site) if site == self.site() => None,
-            Question::Check(site) => Some(calls::VERDICTS.encode(&self.sites.check(&site, &self.settings()).await)),
-            Question::Handover => Some(calls::RECEIVER.encode(&self.balancer.own)),
+    async fn answer(self: Arc<Self>, call: Bytes) -> Option<Bytes> {
+        match calls::QUESTION.decode(&call).ok()? {
+            NameCall::Check(site) if site == self.site() => None,
+            NameCall::Check(site) => Some(calls::VERDICTS.encode(&self.sites.check(&site, &self.settings()).await)),
+            NameCall::Handover => Some(calls::RECEIVER.encode(&self.balancer.own)),
         }
     }
 

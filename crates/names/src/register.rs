@@ -1,4 +1,5 @@
-//! A typed value in one of the cluster's compare-and-set registers. Gossip gives every node a copy, so it must be small.
+//! A typed value in one of the cluster's compare-and-set registers. Gossip gives every node a copy, so it must be
+//! small.
 
 use std::sync::Arc;
 
@@ -22,12 +23,12 @@ impl<T: Default + Serialize + DeserializeOwned> Register<T> {
 
     /// This node's copy, which may be behind.
     pub fn cached(&self) -> T {
-        self.decode(self.cluster.bulletin().get(self.name.as_bytes()).as_ref()).unwrap_or_default()
+        self.decode(self.cluster.gossip().get(self.name.as_bytes()).as_ref()).unwrap_or_default()
     }
 
     /// Changes whenever this node's copy does.
     pub fn version(&self) -> u64 {
-        self.cluster.bulletin().version(self.name.as_bytes())
+        self.cluster.gossip().version(self.name.as_bytes())
     }
 
     /// Replaces the value with what `edit` makes of it, if anything, and returns the one then in force. By then every

@@ -10,7 +10,7 @@ use snow::{Builder, HandshakeState, StatelessTransportState};
 
 use crate::{
     NodeKey,
-    wire::{Cookie, Formats, MAX_PACKET, Packet, Receipt, SessionId},
+    wire::{Ack, Cookie, Formats, MAX_PACKET, Packet, SessionId},
 };
 
 /// ChaCha20 is fast on old processors that have no instructions for AES.
@@ -150,8 +150,8 @@ impl Cipher {
         self.newest
     }
 
-    /// Appends the packet to `buffer`, unless it would be too long. Once the counters have run out it appends nothing, and
-    /// the session falls silent.
+    /// Appends the packet to `buffer`, unless it would be too long. Once the counters have run out it appends nothing,
+    /// and the session falls silent.
     pub fn seal(&mut self, to: SessionId, plain: &[u8], buffer: &mut Vec<u8>) {
         let (counter, mut sealed) = (self.next, [0; MAX_PACKET - SEALED_HEAD_LEN]);
         let Some(next) = counter.checked_add(1) else { return };
@@ -176,14 +176,14 @@ impl Cipher {
         Some(&plain[..len])
     }
 
-    pub fn receipt(&self) -> Receipt {
+    pub fn ack(&self) -> Ack {
         let mut gaps = [0; 2];
         for back in
-            (0..Receipt::SPAN.min(self.newest.saturating_add(1))).filter(|back| !self.has_opened(self.newest - back))
+            (0..Ack::SPAN.min(self.newest.saturating_add(1))).filter(|back| !self.has_opened(self.newest - back))
         {
             gaps[back as usize / 128] |= 1 << (back % 128);
         }
-        Receipt { newest: self.newest, gaps }
+        Ack { newest: self.newest, gaps }
     }
 
     fn has_opened(&self, counter: u32) -> bool {

@@ -8,7 +8,7 @@
 //! | Module | Its idea |
 //! |---|---|
 //! | `wire`, `crypto` | packets, and the Noise handshake that keys them |
-//! | `session` | calls between two nodes: pieces, nudges, windows |
+//! | `session` | calls between two nodes: fragments, probes, windows |
 //! | `engine` | all peers: dialling, home routers, relays, the site's cap |
 //! | `network`, `socket` | the only parts that touch the world |
 

@@ -16,7 +16,7 @@ use std::{
 use bytes::Bytes;
 use cobble_host::{
     Class, NetError, Service, Transport,
-    net::{MAX_MESSAGE, Path, Pressure},
+    net::{Congestion, MAX_MESSAGE, Path},
     runtime::expendable,
 };
 use cobble_model::NodeId;
@@ -113,8 +113,8 @@ impl Network {
         self.shared.state.lock().engine.relay_to(Instant::now(), peer)
     }
 
-    /// Those of the peers whose sessions run to an address on one of this machine's own networks, loopback aside. What a
-    /// peer announces does not count, since most homes use the same private addresses.
+    /// Those of the peers whose sessions run to an address on one of this machine's own networks, loopback aside. What
+    /// a peer announces does not count, since most homes use the same private addresses.
     pub fn on_link(&self, mut peers: Vec<NodeId>) -> Vec<NodeId> {
         let interfaces = if_addrs::get_if_addrs().unwrap_or_default();
         let is_on_link = |address: SocketAddr| interfaces.iter().any(|it| is_lan_of(&it.addr, address.ip()));
@@ -163,7 +163,7 @@ impl Transport for Network {
         self.shared.act(|engine, now, out| engine.keep_warm(now, peer, out));
     }
 
-    fn measure(&self, own: Pressure) -> Vec<(NodeId, Path)> {
+    fn measure(&self, own: Congestion) -> Vec<(NodeId, Path)> {
         self.shared.state.lock().engine.measure(own)
     }
 
@@ -221,16 +221,16 @@ impl Shared {
 
     fn receive(self: &Arc<Self>, route: Route, waited: Duration, packet: &[u8]) {
         let sender = self.state.lock().engine.sender_of(packet);
-        let member = sender.zip(self.service.get()).is_some_and(|(sender, service)| service.knows(sender));
-        self.act(|engine, now, out| engine.receive(now, (route, waited), packet, member, out));
+        let node = sender.zip(self.service.get()).is_some_and(|(sender, service)| service.knows(sender));
+        self.act(|engine, now, out| engine.receive(now, (route, waited), packet, node, out));
     }
 
     fn answer(self: &Arc<Self>, from: NodeId, ticket: Ticket, request: Bytes) {
         let mut answer = Answer { shared: Arc::downgrade(self), ticket, reply: None };
         let Some(service) = self.service.get().cloned() else { return };
-        let is_member = service.knows(from);
+        let is_known_node = service.knows(from);
         let work = async move { answer.set(service.answer(from, request).await) };
-        if is_member {
+        if is_known_node {
             tokio::spawn(work);
         } else if let Ok(permit) = self.strangers.clone().try_acquire_owned() {
             tokio::spawn(expendable(work.map(move |()| drop(permit))));

@@ -88,8 +88,8 @@ impl Socket {
         state.set_send_buffer_size((&io).into(), BUFFER_BYTES)?;
         // Our packets fit nearly every path. On a narrower one, fragments are better than silence.
         sockopt::set_ip_mtu_discover(&io, Ipv4PathMtuDiscovery::DONT)?;
-        // Without the time of arrival, waiting for the processor looks like a queue on the line. Among what comes with a
-        // packet, it takes the place of the type of service, for which there is then no room.
+        // Without the time of arrival, waiting for the processor looks like a queue on the line. Among what comes with
+        // a packet, it takes the place of the type of service, for which there is then no room.
         let _ = (sockopt::set_ip_recvtos(&io, false), sockopt::set_ipv6_recvtclass(&io, false));
         let _ = setsockopt(&io, ReceiveTimestampns, &true);
         Ok(Self { local: io.local_addr()?, io, state })

@@ -9,7 +9,7 @@
 
 use std::{net::SocketAddr, ops::Range};
 
-use cobble_host::{Class, net::Pressure};
+use cobble_host::{Class, net::Congestion};
 use cobble_model::{Format, NodeId, fixture};
 use serde::{Deserialize, Serialize};
 
@@ -33,7 +33,7 @@ impl Formats {
 
 /// The bytes of a message that one packet carries. The packet then fits a tunnel's 1,420 bytes, and fits PPPoE's 1,492
 /// even when it is relayed over IPv6.
-pub const PIECE: usize = 1342;
+pub const FRAGMENT: usize = 1342;
 
 /// Nothing longer is ever sent, or opened.
 pub const MAX_PACKET: usize = 1452;
@@ -167,18 +167,18 @@ pub struct Notice {
     pub lossy: bool,
     /// How many of the receiver's packets have gone missing since the sender's last packet.
     pub lost: u8,
-    pub pressure: Pressure,
+    pub congestion: Congestion,
 }
 
 impl Notice {
     pub fn to_bytes(self) -> [u8; 2] {
-        let [up, down] = [self.pressure.up, self.pressure.down].map(|level| level.min(Pressure::MOST));
+        let [up, down] = [self.congestion.up, self.congestion.down].map(|level| level.min(Congestion::MOST));
         [self.lost.min(u8::MAX >> 1) << 1 | u8::from(self.lossy), up << 4 | down]
     }
 
     pub fn from_bytes([losses, levels]: [u8; 2]) -> Self {
-        let pressure = Pressure { up: levels >> 4, down: levels & Pressure::MOST };
-        Self { lossy: losses & 1 == 1, lost: losses >> 1, pressure }
+        let congestion = Congestion { up: levels >> 4, down: levels & Congestion::MOST };
+        Self { lossy: losses & 1 == 1, lost: losses >> 1, congestion }
     }
 }
 
@@ -200,13 +200,14 @@ pub fn class_of(call: CallId) -> Option<Class> {
     CLASSES.into_iter().find(|class| calls_of(*class).contains(&call))
 }
 
-/// Which piece of which message the payload is.
+/// Which fragment of which message the payload is.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct Piece {
+pub struct Fragment {
     pub call: CallId,
     /// Of the whole message.
     pub len: u32,
-    /// One past the last piece is the **parity**: all the pieces XORed together, from which any one can be rebuilt.
+    /// One past the last fragment is the **parity**: all the fragments XORed together, from which any one can be
+    /// rebuilt.
     pub index: u32,
 }
 
@@ -215,13 +216,13 @@ pub struct Piece {
 pub enum Frame {
     /// Also says that the caller is done with every call of its class more than `behind` before this one.
     Request {
-        piece: Piece,
+        fragment: Fragment,
         behind: u64,
     },
-    Reply(Piece),
-    /// The callee lacks these pieces of a short request, one bit each.
+    Reply(Fragment),
+    /// The callee lacks these fragments of a short request, one bit each.
     RequestLacks(CallId, u16),
-    /// The caller lacks these pieces of a short reply.
+    /// The caller lacks these fragments of a short reply.
     ReplyLacks(CallId, u16),
     /// The caller still waits.
     Ask(CallId),
@@ -232,7 +233,7 @@ pub enum Frame {
     /// The caller wants no more of this reply.
     Abandon(CallId),
     /// Also says by how many milliseconds the sender's site is over its cap on receiving.
-    Ack(Receipt, u16),
+    Ack(Ack, u16),
     Ping(Sighting),
     Pong(Sighting),
     /// Over a relay: let both ends send hellos to each other now, which opens both their routers.
@@ -250,13 +251,13 @@ pub enum Frame {
 
 /// Which of the latest packets have arrived.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct Receipt {
+pub struct Ack {
     pub newest: u32,
-    /// Bit `n` is set if packet `newest - n` is missing, so that a receipt without gaps is short.
+    /// Bit `n` is set if packet `newest - n` is missing, so that an ack without gaps is short.
     pub gaps: [u128; 2],
 }
 
-impl Receipt {
+impl Ack {
     pub const SPAN: u32 = 256;
 
     pub fn missing(&self) -> u32 {

@@ -246,10 +246,10 @@ async fn two_sites_that_cannot_reach_each_other_talk_through_a_third() {
 async fn a_newcomer_with_only_a_token_reaches_an_inviter_behind_a_router() {
     let Some(mut internet) = Internet::new() else { return };
     let key = NodeKey::generate();
-    let member =
+    let node =
         |namespace: String, listen| Node::start_as(&namespace, listen, NodeKey::generate(), Echo(Some(key.id())));
-    let open = member(internet.open_site(1), "10.99.0.1:7000");
-    let inviter = member(internet.home(2, Router::Ordinary), "192.168.1.2:7000");
+    let open = node(internet.open_site(1), "10.99.0.1:7000");
+    let inviter = node(internet.home(2, Router::Ordinary), "192.168.1.2:7000");
     eventually(&[&open, &inviter], "the inviter has a relay", async || inviter.network.addresses().len() > 1).await;
 
     let newcomer = Node::start_as(&internet.home(3, Router::Ordinary), "192.168.1.2:7000", key, Echo(None));

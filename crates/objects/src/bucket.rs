@@ -9,9 +9,9 @@ use std::{
 
 use bytes::Bytes;
 use cobble_model::{
-    BucketId, PartitionId, Zone,
+    BucketId, PartitionId, Site,
     format::Record,
-    probe::rule,
+    mutation::rule,
     shards::{self, Home},
 };
 use futures::{StreamExt, TryStreamExt, stream};
@@ -187,7 +187,7 @@ impl Objects {
             id: BucketId(self.random()),
             owner: owner.to_owned(),
             created: self.now(),
-            home: home.as_ref().map(Zone::to_string),
+            home: home.as_ref().map(Site::to_string),
             shards: self.choose_shards(home, new.shards).await?,
             state: State::default(),
             held_bytes: 0,
@@ -215,13 +215,13 @@ impl Objects {
         owned(made)
     }
 
-    fn home_named(&self, location: Option<String>) -> Option<Zone> {
+    fn home_named(&self, location: Option<String>) -> Option<Site> {
         let named =
-            self.cluster.links().into_iter().map(|link| link.zone).find(|site| location.as_deref() == Some(&site.0));
-        named.or_else(|| (location.as_deref() != Some(NO_HOME)).then(|| self.cluster.zone().clone()))
+            self.cluster.links().into_iter().map(|link| link.site).find(|site| location.as_deref() == Some(&site.0));
+        named.or_else(|| (location.as_deref() != Some(NO_HOME)).then(|| self.cluster.site().clone()))
     }
 
-    async fn choose_shards(&self, home: Option<Zone>, wanted: u16) -> Result<Vec<PartitionId>> {
+    async fn choose_shards(&self, home: Option<Site>, wanted: u16) -> Result<Vec<PartitionId>> {
         let home = match home {
             Some(site) => Some(Home { round_trips: self.cluster.round_trips_from(&site).await, site }),
             None => None,

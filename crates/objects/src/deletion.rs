@@ -4,9 +4,9 @@
 //!
 //! An attempt has a number. It sets the bucket's register to deleting, lists the shards on replicas that it has first
 //! sealed with that number, and then sets the register to deleted or back. A write's quorum shares a replica with the
-//! listing's. Either that replica had the write before its seal, and the listing shows it, or its answer to the write
-//! reports the seal. A gateway that is told of an attempt whose end it has not seen consults the register, where it
-//! and the attempt race to decide, and exactly one of them wins.
+//! listing's. Either that replica had the write before its delete generation, and the listing shows it, or its answer
+//! to the write reports the delete generation. A gateway that is told of an attempt whose end it has not seen consults
+//! the register, where it and the attempt race to decide, and exactly one of them wins.
 
 use cobble_model::Kind;
 use serde::{Deserialize, Serialize};
@@ -27,11 +27,12 @@ impl Default for State {
 }
 
 impl State {
-    /// Whether the attempt that left this seal is known to have failed. No seal at all is attempt 0.
-    fn has_outlived(self, seal: u64) -> bool {
+    /// Whether the attempt that left this delete generation is known to have failed. No delete generation at all is
+    /// attempt 0.
+    fn has_outlived(self, delete_generation: u64) -> bool {
         match self {
-            Self::Alive { failed_attempts } => seal <= failed_attempts,
-            Self::Deleting { attempt } => seal < attempt,
+            Self::Alive { failed_attempts } => delete_generation <= failed_attempts,
+            Self::Deleting { attempt } => delete_generation < attempt,
             Self::Deleted { .. } => false,
         }
     }
@@ -71,7 +72,7 @@ impl Shows {
 impl Objects {
     /// Deletes a bucket if it holds no object. Its unfinished uploads go with it.
     pub async fn delete_bucket(&self, bucket: &Bucket) -> Result<()> {
-        // Most refusals are found here, before any seal makes other gateways consult the register.
+        // Most refusals are found here, before any delete generation makes other gateways consult the register.
         if self.holds_objects(bucket, None).await? {
             return self.current(bucket).await.and(Err(Error::BucketNotEmpty));
         }
@@ -98,8 +99,8 @@ impl Objects {
         Ok(())
     }
 
-    async fn holds_objects(&self, bucket: &Bucket, seal: Option<u64>) -> Result<bool> {
-        let mut scan = self.scan_bucket(bucket, Kind::OBJECT, b"").sealing(seal);
+    async fn holds_objects(&self, bucket: &Bucket, delete_generation: Option<u64>) -> Result<bool> {
+        let mut scan = self.scan_bucket(bucket, Kind::OBJECT, b"").sealing(delete_generation);
         Ok(!scan.take(1).await?.is_empty())
     }
 
@@ -109,15 +110,16 @@ impl Objects {
         if current.exists() { Ok(current) } else { Err(Error::NoSuchBucket) }
     }
 
-    /// Checks that an answer from replicas which reported `seal` may be given. It nearly always may, without a trip.
-    pub(crate) async fn confirm(&self, bucket: &Bucket, seal: u64, shows: Shows) -> Result<()> {
-        if bucket.state.has_outlived(seal) {
+    /// Checks that an answer from replicas which reported `delete_generation` may be given. It nearly always may,
+    /// without a trip.
+    pub(crate) async fn confirm(&self, bucket: &Bucket, delete_generation: u64, shows: Shows) -> Result<()> {
+        if bucket.state.has_outlived(delete_generation) {
             return Ok(());
         }
         let consult = async {
             let mut current = self.current(bucket).await?;
-            if shows == Shows::AnObject && !current.state.has_outlived(seal) {
-                current = self.change_bucket(bucket, |held| held.state.fail(seal)).await?;
+            if shows == Shows::AnObject && !current.state.has_outlived(delete_generation) {
+                current = self.change_bucket(bucket, |held| held.state.fail(delete_generation)).await?;
             }
             if current.exists() { Ok(()) } else { Err(Error::NoSuchBucket) }
         };
@@ -133,7 +135,7 @@ mod tests {
     const DELETED: State = State::Deleted { at: 7 };
 
     #[test]
-    fn a_write_that_meets_the_seal_first_makes_the_attempt_fail() {
+    fn a_write_that_meets_the_delete_generation_first_makes_the_attempt_fail() {
         let mut state = State::default();
         state.begin();
         assert!(state.has_outlived(0) && !state.has_outlived(1));

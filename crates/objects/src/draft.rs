@@ -95,7 +95,7 @@ impl Draft {
         Ok(())
     }
 
-    /// Waits until the whole body is in blocks that are synced in two zones.
+    /// Waits until the whole body is in blocks that are synced in two sites.
     pub(crate) async fn flush(&mut self) -> Result<(Arc<Upload>, Table<BlockRef>)> {
         let mut transfer = self.transfer.take().unwrap_or_else(|| self.begin_transfer());
         self.room.in_blocks = self.size;
@@ -146,14 +146,14 @@ impl Objects {
 
     /// What follows every write of an object, before it may be acknowledged.
     pub(crate) async fn conclude(&self, bucket: &Bucket, key: &Key, head: &Head, written: Written) -> Result<Summary> {
-        self.keep(bucket, key, written.seal, Shows::AnObject).await?;
+        self.keep(bucket, key, written.delete_generation, Shows::AnObject).await?;
         Ok(head.summary(written.stamp))
     }
 
     /// Confirms that the bucket which an entry was written into still exists, and otherwise takes the entry away. That
     /// is the only write that is ever undone: nobody can read a deleted bucket.
-    pub(crate) async fn keep(&self, bucket: &Bucket, key: &Key, seal: u64, shows: Shows) -> Result<()> {
-        let confirmed = self.confirm(bucket, seal, shows).await;
+    pub(crate) async fn keep(&self, bucket: &Bucket, key: &Key, delete_generation: u64, shows: Shows) -> Result<()> {
+        let confirmed = self.confirm(bucket, delete_generation, shows).await;
         if let Err(Error::NoSuchBucket | Error::BucketReplaced) = confirmed {
             Box::pin(self.cluster.write(key, None)).await?;
         }

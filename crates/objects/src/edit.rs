@@ -6,7 +6,7 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use cobble_cluster::Edited;
-use cobble_model::{Key, Stamp, format::encoded_len, probe::rule};
+use cobble_model::{Key, Stamp, format::encoded_len, mutation::rule};
 use futures::{FutureExt, future::try_join};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -23,7 +23,8 @@ const MAX_EDITORS: usize = 32;
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Editors(Vec<u32>);
 
-/// The edits of one key through one gateway take turns. A crowd over long links would outbid each other until all gave up.
+/// The edits of one key through one gateway take turns. A crowd over long links would outbid each other until all gave
+/// up.
 #[derive(Default)]
 pub(crate) struct Queues(Mutex<BTreeMap<Key, Arc<tokio::sync::Mutex<()>>>>);
 

@@ -1,8 +1,8 @@
 //! What one member's buckets cost every node, which keeps their records in memory.
 //!
-//! Invariant: a member's records never outgrow [`BUDGET`], through however many nodes at once. Whoever makes a bucket or
-//! enlarges its record first writes a **holding** for the bytes, then adds up all the owner's holdings, and backs out if
-//! they are too many. Of two such requests the later one sees the other's.
+//! Invariant: a member's records never outgrow [`BUDGET`], through however many nodes at once. Whoever makes a bucket
+//! or enlarges its record first writes a **holding** for the bytes, then adds up all the owner's holdings, and backs
+//! out if they are too many. Of two such requests the later one sees the other's.
 //!
 //! A holding lasts as long as its bucket's record is gossiped, so a record that shrinks can grow again for nothing.
 
@@ -12,7 +12,7 @@ use std::{
     time::Duration,
 };
 
-use cobble_model::{Content, Key, probe::rule};
+use cobble_model::{Content, Key, mutation::rule};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
@@ -34,7 +34,7 @@ const TIME_PER_BUDGET: Duration = Duration::from_secs(64);
 #[derive(Serialize, Deserialize)]
 struct Holding {
     bytes: u64,
-    /// For a deleted bucket: when its tombstone has left the bulletin.
+    /// For a deleted bucket: when its tombstone has left the gossip map.
     until: Option<u64>,
 }
 

@@ -34,9 +34,10 @@ pub(crate) async fn run(objects: Arc<Objects>) {
         let hour = objects.now() / HOUR;
         let first = done.map_or(hour, |done: u64| done + 1).max(hour.saturating_sub(23));
         let has_its_hour = |id: u64| (first..=hour).any(|hour| hour % 24 == id % 24);
-        // A deleted bucket is searched for leftovers every time, since its record soon leaves the bulletin.
+        // A deleted bucket is searched for untrusted entries every time, since its record soon leaves the gossip map.
         let is_due = |bucket: &Bucket| !bucket.exists() || has_its_hour(u64::from_le_bytes(bucket.id.0));
-        let due: Vec<_> = objects.all_cached().filter(|bucket| is_due(bucket) && objects.is_steward(bucket)).collect();
+        let due: Vec<_> =
+            objects.all_cached().filter(|bucket| is_due(bucket) && objects.is_housekeeper(bucket)).collect();
         for bucket in due {
             let result =
                 if bucket.exists() { objects.tidy_now(&bucket).await } else { objects.clear_deleted(&bucket).await };
@@ -49,13 +50,13 @@ pub(crate) async fn run(objects: Arc<Objects>) {
 }
 
 impl Objects {
-    fn is_steward(&self, bucket: &Bucket) -> bool {
+    fn is_housekeeper(&self, bucket: &Bucket) -> bool {
         let me = self.cluster.id();
-        let steward = self.cluster.layout().and_then(|layout| {
+        let housekeeper = self.cluster.layout().and_then(|layout| {
             let replicas = layout.placement(*bucket.shards.first()?)?.replicas;
             replicas.into_iter().find(|&node| node == me || self.cluster.is_up(node))
         });
-        steward == Some(me)
+        housekeeper == Some(me)
     }
 
     /// Applies new lifecycle rules in the background, without waiting for the bucket's hour.

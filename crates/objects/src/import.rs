@@ -1,7 +1,7 @@
 //! Making up objects with no cluster running, for benchmarks that need more of them than requests could bring.
 
 use bytes::Bytes;
-use cobble_cluster::{Bulletin, import::Block};
+use cobble_cluster::{Gossip, import::Block};
 use cobble_model::{
     BlockRef, Entry, Key, Stamp,
     reference::{Claim, Reference},
@@ -23,8 +23,8 @@ pub struct Uploaded {
 }
 
 impl Bucket {
-    pub fn on_bulletin(bulletin: &Bulletin, name: &str) -> Option<Self> {
-        Self::from_value(&bulletin.get(&Self::register(name))?).ok()
+    pub fn on_gossip(gossip: &Gossip, name: &str) -> Option<Self> {
+        Self::from_value(&gossip.get(&Self::register(name))?).ok()
     }
 
     /// In a cluster of this many partitions.

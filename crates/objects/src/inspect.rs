@@ -74,7 +74,7 @@ impl Objects {
         let text = |bytes: &[u8]| String::from_utf8_lossy(bytes).trim_end_matches('\0').escape_debug().to_string();
         match (Kind(kind), bucket) {
             (Kind::OBJECT, Some((bucket, key))) => format!("{bucket}/{}", text(key)),
-            (Kind::SEAL, Some((bucket, _))) => format!("one shard of {bucket}"),
+            (Kind::DELETE_GENERATION, Some((bucket, _))) => format!("one shard of {bucket}"),
             (names::MULTIPART | names::PART, Some((bucket, _))) => format!("an unfinished upload to {bucket}"),
             (Kind::REGISTER | Kind::PROMISE, _) => format!("the record {}", text(rest)),
             (Kind::REFERENCE, _) => "a reference to a block".into(),

@@ -1,6 +1,6 @@
 //! Buckets, access keys, objects and multipart uploads, in terms of the cluster's entries and blocks.
 //!
-//! Buckets and access keys are compare-and-set registers that every node also keeps on its bulletin, so a request
+//! Buckets and access keys are compare-and-set registers that every node also keeps on its gossip map, so a request
 //! finds them without a trip. An object is one entry, with its body inside if it is small. So a small GET is one
 //! `read` and a small PUT is one `write`.
 //!
@@ -56,7 +56,7 @@ pub struct Objects {
     cluster: Arc<Cluster>,
     transfers: window::Transfers,
     edit_queues: edit::Queues,
-    ledger: quota::Ledger,
+    ledger: quota::QuotaLedger,
     rate_limits: holdings::RateLimits,
     bucket_names: inspect::BucketNames,
     prompt_passes: Arc<Semaphore>,
@@ -81,8 +81,8 @@ impl Objects {
     }
 
     /// Members' requests are waiting for the processor.
-    pub fn note_strain(&self) {
-        self.cluster.note_strain();
+    pub fn note_overload(&self) {
+        self.cluster.note_overload();
     }
 
     /// The cluster's time, in microseconds since 1970. One node's wrong clock does not move it.

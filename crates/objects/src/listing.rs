@@ -77,8 +77,8 @@ pub(crate) struct Scan<'a> {
     cluster: &'a Arc<Cluster>,
     query: ListQuery,
     ended: bool,
-    /// The highest seal that any replica has reported so far.
-    pub seal: u64,
+    /// The highest delete generation that any replica has reported so far.
+    pub delete_generation: u64,
 }
 
 impl Scan<'_> {
@@ -88,7 +88,7 @@ impl Scan<'_> {
 
     /// Has each replica sealed by this attempt to delete the bucket before it answers.
     pub(crate) fn sealing(mut self, attempt: Option<u64>) -> Self {
-        self.query.seal = attempt;
+        self.query.delete_generation = attempt;
         self
     }
 
@@ -99,7 +99,7 @@ impl Scan<'_> {
             let query = ListQuery { limit: count - items.len(), ..self.query.clone() };
             let listing = self.cluster.admit(self.cluster.list(query)).await?;
             items.extend(listing.items);
-            self.seal = self.seal.max(listing.seal);
+            self.delete_generation = self.delete_generation.max(listing.delete_generation);
             match listing.next {
                 Some(next) => self.query.from = next,
                 None => self.ended = true,
@@ -134,8 +134,9 @@ impl Scan<'_> {
 
 impl Objects {
     pub(crate) fn scan(&self, partitions: Vec<PartitionId>, prefix: Bytes) -> Scan<'_> {
-        let query = ListQuery { partitions, from: prefix.clone(), prefix, delimiter: None, limit: 0, seal: None };
-        Scan { cluster: &self.cluster, query, ended: false, seal: 0 }
+        let query =
+            ListQuery { partitions, from: prefix.clone(), prefix, delimiter: None, limit: 0, delete_generation: None };
+        Scan { cluster: &self.cluster, query, ended: false, delete_generation: 0 }
     }
 
     pub(crate) fn scan_bucket(&self, bucket: &Bucket, kind: Kind, prefix: &[u8]) -> Scan<'_> {
@@ -148,7 +149,7 @@ impl Objects {
         scan.skip_to(bucket.prefix(Kind::OBJECT, &request.start()));
         // One more than is wanted tells whether the page is the last.
         let items = scan.take(request.limit.saturating_add(1)).await?;
-        self.confirm(bucket, scan.seal, Shows::an_object_if(!items.is_empty())).await?;
+        self.confirm(bucket, scan.delete_generation, Shows::an_object_if(!items.is_empty())).await?;
 
         let mut page = Page::new();
         for item in items {

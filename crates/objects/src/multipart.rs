@@ -3,7 +3,7 @@
 
 use std::{fmt, str::FromStr, sync::Arc};
 
-use cobble_model::{BlockRef, Content, Key, Stamp, format::encoded_len, probe::rule};
+use cobble_model::{BlockRef, Content, Key, Stamp, format::encoded_len, mutation::rule};
 use data_encoding::HEXLOWER;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
@@ -133,7 +133,7 @@ impl PartDraft {
         let segment = Segment { size: body.size, number, checksum, nonce };
         let head = record::encode_head(&Counted { size: body.size, metadata: 0, head: (&segment, etag) });
         let written = body.room.spend(upload.commit(Content { head, body: BLOCKS.encode(&blocks) })).await?;
-        body.objects.keep(&body.bucket, &body.key, written.seal, Shows::NoObject).await?;
+        body.objects.keep(&body.bucket, &body.key, written.delete_generation, Shows::NoObject).await?;
         Ok(Part { segment, etag, modified: written.stamp.time, blocks: Some(blocks) })
     }
 }
@@ -153,14 +153,14 @@ impl Objects {
         let head = record::encode_head(&Counted { size: 0, metadata, head: UploadSummary { id, initiator, checksum } });
         let content = Content { head, body: ATTRIBUTES.encode(attributes) };
         let written = room.spend(self.cluster.write(&key, Some(content))).await?;
-        self.keep(bucket, &key, written.seal, Shows::NoObject).await?;
+        self.keep(bucket, &key, written.delete_generation, Shows::NoObject).await?;
         Ok(id)
     }
 
     /// An id finds its upload only together with the bucket and key that it was made for.
     pub async fn multipart(&self, bucket: &Arc<Bucket>, key: &str, id: MultipartId) -> Result<Multipart> {
         let found = self.cluster.read(&bucket.multipart_key(key, id)).await?;
-        self.confirm(bucket, found.seal, Shows::NoObject).await?;
+        self.confirm(bucket, found.delete_generation, Shows::NoObject).await?;
         let content = found.entry.and_then(|entry| entry.content).ok_or(Error::NoSuchUpload)?;
         let (summary, attributes) = (decode_counted(&content.head)?, ATTRIBUTES.decode(&content.body)?);
         Ok(Multipart { bucket: bucket.clone(), key: key.to_owned(), summary, attributes })
@@ -284,7 +284,7 @@ impl Objects {
                 }
             }
         }
-        self.confirm(bucket, scan.seal, Shows::NoObject).await?;
+        self.confirm(bucket, scan.delete_generation, Shows::NoObject).await?;
         Ok(page)
     }
 }

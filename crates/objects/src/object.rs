@@ -127,13 +127,13 @@ impl Objects {
     pub async fn get(&self, bucket: &Bucket, key: &str) -> Result<Option<Object>> {
         let found = self.cluster.admit(self.cluster.read(&bucket.object_key(key))).await?;
         let object = found.entry.map(Object::decode).transpose()?.flatten();
-        self.confirm(bucket, found.seal, Shows::an_object_if(object.is_some())).await?;
+        self.confirm(bucket, found.delete_generation, Shows::an_object_if(object.is_some())).await?;
         Ok(object)
     }
 
     pub async fn delete(&self, bucket: &Bucket, key: &str) -> Result<()> {
         let written = self.cluster.admit(self.cluster.write(&bucket.object_key(key), None)).await?;
-        self.confirm(bucket, written.seal, Shows::NoObject).await
+        self.confirm(bucket, written.delete_generation, Shows::NoObject).await
     }
 
     /// Stores `source` again under `key`, with other attributes. No block moves.

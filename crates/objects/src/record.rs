@@ -15,7 +15,7 @@ pub(crate) fn decode_head<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
     postcard::from_bytes(bytes).map_err(|_| Error::Unreadable)
 }
 
-/// A record that lives in a compare-and-set register, and therefore on every node's bulletin.
+/// A record that lives in a compare-and-set register, and therefore on every node's gossip map.
 pub(crate) trait Registered: Serialize + DeserializeOwned {
     const PREFIX: &str;
     const RECORD: Record<Self>;
@@ -41,7 +41,7 @@ pub(crate) trait Registered: Serialize + DeserializeOwned {
 impl Objects {
     /// This node's copy, which may be behind.
     pub(crate) fn cached<T: Registered>(&self, name: &str) -> Option<T> {
-        T::from_value(&self.cluster.bulletin().get(&T::register(name))?).ok()
+        T::from_value(&self.cluster.gossip().get(&T::register(name))?).ok()
     }
 
     pub(crate) fn all_cached<T: Registered>(&self) -> impl Iterator<Item = T> + use<T> {
@@ -50,7 +50,7 @@ impl Objects {
 
     /// At most this many of them, at even steps.
     pub(crate) fn sample_cached<T: Registered>(&self, most: usize) -> impl Iterator<Item = T> + use<T> {
-        let records = self.cluster.bulletin().with_prefix(T::PREFIX.as_bytes());
+        let records = self.cluster.gossip().with_prefix(T::PREFIX.as_bytes());
         let step = records.len().div_ceil(most).max(1);
         records.into_iter().step_by(step).filter_map(|(_, bytes)| T::from_value(&bytes).ok())
     }

@@ -1,10 +1,11 @@
-//! The cluster's time: the median of the zones' clocks, so that one wrong clock refuses no request.
+//! The cluster's time: the median of the sites' clocks, so that one wrong clock refuses no request.
 //!
 //! No entry is safe or unsafe because of it. It dates objects, judges signatures, and keeps stamps near the truth.
 //!
-//! Most clocks can also jump at once, and nobody here can tell whether they broke or were set right. So beside the median
-//! runs the **steady** time: what the clocks once agreed on, carried forward by monotonic clocks and passed on in
-//! probes. It follows the median's drift and not its jumps. For a day after one, both [`Times`] may be the true one.
+//! Most clocks can also jump at once, and nobody here can tell whether they broke or were set right. So beside the
+//! median runs the **steady** time: what the clocks once agreed on, carried forward by monotonic clocks and passed on
+//! in heartbeats. It follows the median's drift and not its jumps. For a day after one, both [`Times`] may be the true
+//! one.
 
 use std::{
     collections::BTreeMap,
@@ -16,17 +17,17 @@ use std::{
     time::Duration,
 };
 
-use cobble_model::{Zone, probe::rule};
+use cobble_model::{Site, mutation::rule};
 use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
 use crate::{Error, Peers, Result};
 
-/// A reading older than this is from a zone that has gone away.
+/// A reading older than this is from a site that has gone away.
 const MAX_AGE: Duration = Duration::from_secs(120);
 
-/// After a start, the zones that can answer have done so this long after the first.
+/// After a start, the sites that can answer have done so this long after the first.
 const LAST_ANSWER: Duration = Duration::from_secs(2);
 /// How long a request waits for other clocks after a start. It keeps a refusal within five seconds.
 const HEARING: Duration = Duration::from_secs(4);
@@ -77,7 +78,7 @@ struct Steady {
     micros: u64,
     /// What it read when the median last bore it out.
     confirmed: u64,
-    /// Whether it rests on one other zone's word. Beside that word it must not count as a second.
+    /// Whether it rests on one other site's word. Beside that word it must not count as a second.
     is_borrowed: bool,
 }
 
@@ -119,8 +120,8 @@ impl Reading {
 struct Verdict {
     /// Its wall clock is the median.
     reading: Reading,
-    /// In microseconds: a jump that has lost its majority only because a zone went away. It may have set the clocks right,
-    /// so [`Times`] still show it. Nothing else heeds it, since nobody can correct an absent clock.
+    /// In microseconds: a jump that has lost its majority only because a site went away. It may have set the clocks
+    /// right, so [`Times`] still show it. Nothing else heeds it, since nobody can correct an absent clock.
     orphaned_jump: i64,
     /// In microseconds: how far the median is ahead of the lower one of two middle clocks.
     disputed: u64,
@@ -135,7 +136,7 @@ pub struct ClusterClock {
     heard: AtomicBool,
     first_answer: OnceLock<Instant>,
     setbacks: AtomicU64,
-    zones: Mutex<BTreeMap<Zone, Reading>>,
+    sites: Mutex<BTreeMap<Site, Reading>>,
 }
 
 impl ClusterClock {
@@ -153,7 +154,7 @@ impl ClusterClock {
             heard,
             first_answer: OnceLock::new(),
             setbacks: AtomicU64::new(0),
-            zones: Mutex::default(),
+            sites: Mutex::default(),
         }
     }
 
@@ -162,18 +163,18 @@ impl ClusterClock {
         Clocks { wall: own, ..self.verdict.read().reading.now() }
     }
 
-    pub fn observe(&self, zone: Zone, clocks: Clocks, round_trip: Duration) {
+    pub fn observe(&self, site: Site, clocks: Clocks, round_trip: Duration) {
         self.first_answer.get_or_init(Instant::now);
-        self.zones.lock().insert(zone, Reading::new(clocks.after(round_trip / 2)));
+        self.sites.lock().insert(site, Reading::new(clocks.after(round_trip / 2)));
     }
 
-    /// `all_zones` counts those not heard too.
-    pub(super) fn adjust(&self, own: u64, all_zones: usize) {
-        let mut zones = self.zones.lock();
+    /// `all_sites` counts those not heard too.
+    pub(super) fn adjust(&self, own: u64, all_sites: usize) {
+        let mut sites = self.sites.lock();
         let has_jumped = self.has_jumped.load(Ordering::Relaxed) && rule("absence_undoes_no_jump");
         let life = if has_jumped { Duration::from_micros(DOUBT) } else { MAX_AGE };
-        zones.retain(|_, reading| reading.at.elapsed() < life);
-        let fresh = zones.values().filter(|reading| reading.at.elapsed() < MAX_AGE && rule("median_clock"));
+        sites.retain(|_, reading| reading.at.elapsed() < life);
+        let fresh = sites.values().filter(|reading| reading.at.elapsed() < MAX_AGE && rule("median_clock"));
         let readings: Vec<Clocks> = [self.show(own)].into_iter().chain(fresh.map(|reading| reading.now())).collect();
         let mut walls: Vec<u64> = readings.iter().map(|clocks| clocks.wall).collect();
         let [low, high] = middles(&mut walls).unwrap_or([own; 2]);
@@ -183,14 +184,14 @@ impl ClusterClock {
         self.agreed.store(is_most_of(walls.len()), Ordering::Relaxed);
 
         // The first to answer may have just started too, and the last may have a steady time.
-        let has_all = self.first_answer.get().is_some_and(|at| walls.len() >= all_zones || at.elapsed() > LAST_ANSWER);
+        let has_all = self.first_answer.get().is_some_and(|at| walls.len() >= all_sites || at.elapsed() > LAST_ANSWER);
         let carried = carried(&readings, median).filter(|_| rule("steady_time"));
         let may_begin =
-            has_all && is_most_of(if rule("steady_time_begins_with_most_zones") { all_zones } else { walls.len() });
+            has_all && is_most_of(if rule("steady_time_begins_with_most_sites") { all_sites } else { walls.len() });
         let is_borne_out = carried.map_or(may_begin, |steady| steady.micros.abs_diff(median) < JUMP);
         let afresh = Steady { micros: median, confirmed: median, is_borrowed: false };
         let steady = if is_borne_out { Some(afresh) } else { carried };
-        let with_absent = zones.values().map(|reading| reading.now().wall).chain([own]);
+        let with_absent = sites.values().map(|reading| reading.now().wall).chain([own]);
         let orphaned_jump = if is_borne_out && has_jumped { jump_of_most(with_absent, median).unwrap_or(0) } else { 0 };
         let reading = Reading::new(Clocks { wall: median, steady });
         let verdict = Verdict { reading, orphaned_jump, disputed: median - low };
@@ -204,12 +205,14 @@ impl ClusterClock {
         if is_gainsaid || self.is_agreed() {
             self.has_jumped.store(is_gainsaid, Ordering::Relaxed);
         }
-        // At a start the median of two readings is the own one. If the steady time gainsays it, the next zone may settle that.
+        // At a start the median of two readings is the own one. If the steady time gainsays it, the next site may
+        // settle that.
         self.heard.fetch_or(is_borne_out || has_all, Ordering::Release);
     }
 
-    /// Of two middle readings, takes the one nearer to the own clock, unless the own steady time bears out only the other.
-    /// That could revive what has run out if the steady time were wrong, so it has no say once the median has gainsaid it.
+    /// Of two middle readings, takes the one nearer to the own clock, unless the own steady time bears out only the
+    /// other. That could revive what has run out if the steady time were wrong, so it has no say once the median has
+    /// gainsaid it.
     fn break_tie(&self, own: Clocks, [low, high]: [u64; 2]) -> u64 {
         let nearer = own.wall.clamp(low, high);
         let has_a_say = |steady: &Steady| {
@@ -281,10 +284,10 @@ impl Peers {
     /// For judging a date. A node that has just started knows only its own clock, and first waits to hear others.
     pub async fn heard_times(&self) -> Result<Times> {
         let began = Instant::now();
-        while !self.clock.has_heard() && self.members.zones().len() > 1 && rule("dates_wait_for_other_clocks") {
+        while !self.clock.has_heard() && self.membership.sites().len() > 1 && rule("dates_wait_for_other_clocks") {
             if self.health.is_cut_off(false) || began.elapsed() > HEARING {
                 let silent = self.links().into_iter().filter(|link| !link.up);
-                return Err(Error::NoQuorum { unreachable: silent.map(|link| link.zone).collect() });
+                return Err(Error::NoQuorum { unreachable: silent.map(|link| link.site).collect() });
             }
             sleep(LISTEN_EVERY).await;
         }
@@ -296,7 +299,7 @@ impl Peers {
     }
 
     pub fn adjust_clock(&self) {
-        self.clock.adjust(self.runtime.wall_clock(), self.members.zones().len());
+        self.clock.adjust(self.runtime.wall_clock(), self.membership.sites().len());
     }
 }
 
@@ -307,12 +310,12 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn clocks_that_have_jumped_are_believed_after_a_day() {
         const HOUR: u64 = DOUBT / 24;
-        let nodes = ["lyon", "gent", "porto"].map(|zone| (Zone(zone.into()), ClusterClock::new(0)));
+        let nodes = ["lyon", "gent", "porto"].map(|site| (Site(site.into()), ClusterClock::new(0)));
         for hour in 0..30 {
             let wall = (hour + if hour < 3 { 0 } else { 100 }) * HOUR;
             for (own, clock) in &nodes {
-                for (zone, other) in nodes.iter().filter(|(zone, _)| zone != own) {
-                    clock.observe(zone.clone(), other.show(wall), Duration::ZERO);
+                for (site, other) in nodes.iter().filter(|(site, _)| site != own) {
+                    clock.observe(site.clone(), other.show(wall), Duration::ZERO);
                 }
                 clock.adjust(wall, nodes.len());
                 let steady = clock.show(wall).steady.map(|steady| steady.micros);
@@ -325,14 +328,14 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn the_wrong_clock_of_a_lost_site_expires_no_object_early_and_is_forgotten_after_a_day() {
         const MINUTE: u64 = 60_000_000;
-        let nodes = ["right", "wrong", "lost"].map(|zone| (Zone(zone.into()), ClusterClock::new(0)));
+        let nodes = ["right", "wrong", "lost"].map(|site| (Site(site.into()), ClusterClock::new(0)));
         for minute in 0..30 * 60 {
             let (truth, jump) = (minute * MINUTE, if minute < 5 { 0 } else { 365 * DOUBT });
-            let wall = |zone: &Zone| if *zone == nodes[0].0 { truth } else { truth + jump };
+            let wall = |site: &Site| if *site == nodes[0].0 { truth } else { truth + jump };
             let present = &nodes[..if minute < 10 { 3 } else { 2 }];
             for (own, clock) in present {
-                for (zone, other) in present.iter().filter(|(zone, _)| zone != own) {
-                    clock.observe(zone.clone(), other.show(wall(zone)), Duration::ZERO);
+                for (site, other) in present.iter().filter(|(site, _)| site != own) {
+                    clock.observe(site.clone(), other.show(wall(site)), Duration::ZERO);
                 }
                 clock.adjust(wall(own), nodes.len());
                 assert_eq!(clock.times().earliest(), truth, "in minute {minute}");
@@ -358,7 +361,7 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_restart_does_not_give_one_wrong_steady_time_a_second_vote() {
         const HOUR: u64 = DOUBT / 24;
-        let (now, z) = (100 * HOUR, |name: &str| Zone(name.into()));
+        let (now, z) = (100 * HOUR, |name: &str| Site(name.into()));
         let wrong =
             Clocks { wall: now, steady: Some(Steady { micros: 95 * HOUR, confirmed: 95 * HOUR, is_borrowed: false }) };
         let (right, restarted) = (ClusterClock::new(now), ClusterClock::new(now));
@@ -384,8 +387,8 @@ mod tests {
         let (truth, jumped) = (DOUBT, 9 * DOUBT);
         let survivor =
             Clocks { wall: jumped, steady: Some(Steady { micros: truth, confirmed: truth, is_borrowed: false }) };
-        let hear = |clock: &ClusterClock, zone: &str, clocks| {
-            clock.observe(Zone(zone.into()), clocks, Duration::ZERO);
+        let hear = |clock: &ClusterClock, site: &str, clocks| {
+            clock.observe(Site(site.into()), clocks, Duration::ZERO);
             clock.adjust(jumped, 3);
             clock.has_heard().then(|| clock.show(jumped).steady.map(|steady| steady.micros))
         };
@@ -399,10 +402,10 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn one_other_zone_is_enough_to_go_by_once_the_rest_have_had_their_time() {
+    async fn one_other_site_is_enough_to_go_by_once_the_rest_have_had_their_time() {
         let clock = ClusterClock::new(0);
         clock.adjust(0, 1);
-        clock.observe(Zone("other".into()), Clocks { wall: 0, steady: None }, Duration::ZERO);
+        clock.observe(Site("other".into()), Clocks { wall: 0, steady: None }, Duration::ZERO);
         clock.adjust(0, 4);
         assert!(!clock.has_heard());
         tokio::time::advance(LAST_ANSWER * 2).await;

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use cobble_model::Zone;
+use cobble_model::Site;
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
@@ -19,7 +19,7 @@ struct GetRoundTrips;
 
 impl Call for GetRoundTrips {
     const ID: u8 = 4;
-    type Reply = BTreeMap<Zone, Duration>;
+    type Reply = BTreeMap<Site, Duration>;
 }
 
 pub(super) fn routes(router: &mut Router<Peers>) {
@@ -28,15 +28,15 @@ pub(super) fn routes(router: &mut Router<Peers>) {
 
 impl Peers {
     /// The round trips from `site` to the sites that it has heard from. None are known of a site that does not answer.
-    pub async fn round_trips_from(self: &Arc<Self>, site: &Zone) -> BTreeMap<Zone, Duration> {
-        if site == self.zone() {
+    pub async fn round_trips_from(self: &Arc<Self>, site: &Site) -> BTreeMap<Site, Duration> {
+        if site == self.site() {
             return self.own_round_trips();
         }
         let Some(&relay) = self.relays(site).first() else { return BTreeMap::new() };
         timeout(DEADLINE, self.call(relay, &GetRoundTrips)).await.ok().and_then(Result::ok).unwrap_or_default()
     }
 
-    fn own_round_trips(&self) -> BTreeMap<Zone, Duration> {
-        self.links().into_iter().filter_map(|link| Some((link.zone, link.round_trip?))).collect()
+    fn own_round_trips(&self) -> BTreeMap<Site, Duration> {
+        self.links().into_iter().filter_map(|link| Some((link.site, link.round_trip?))).collect()
     }
 }

@@ -1,17 +1,17 @@
 //! Why a request to the cluster failed.
 
 use cobble_host::DiskError;
-use cobble_model::{Zone, layout};
+use cobble_model::{Site, layout};
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
 /// Why a request failed. A write that failed may still take effect.
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum Error {
-    #[error("this node has no layout yet; once three zones have joined, run `cobble layout apply`")]
+    #[error("this node has no layout yet; once three sites have joined, run `cobble layout apply`")]
     NoLayout,
-    #[error("no quorum: {}", unreachable_zones(.unreachable))]
-    NoQuorum { unreachable: Vec<Zone> },
+    #[error("no quorum: {}", unreachable_sites(.unreachable))]
+    NoQuorum { unreachable: Vec<Site> },
     #[error("the cluster has more work than it can take; slow down and try again")]
     Overloaded,
     #[error("too many of the disks that would hold this are full; free some space or add a node")]
@@ -26,12 +26,12 @@ pub enum Error {
     Refused(String),
 }
 
-fn unreachable_zones(zones: &[Zone]) -> String {
-    let names: Vec<&str> = zones.iter().map(|zone| &*zone.0).collect();
+fn unreachable_sites(sites: &[Site]) -> String {
+    let names: Vec<&str> = sites.iter().map(|site| &*site.0).collect();
     match names[..] {
         [] => "the replicas cannot settle on an answer yet".to_owned(),
-        [name] => format!("zone {name} is unreachable"),
-        _ => format!("zones {} are unreachable", names.join(", ")),
+        [name] => format!("site {name} is unreachable"),
+        _ => format!("sites {} are unreachable", names.join(", ")),
     }
 }
 

@@ -1,4 +1,5 @@
-//! The other nodes, as one node sees them: who they are, how to call them, how fast they answer, and what time they keep.
+//! The other nodes, as one node sees them: who they are, how to call them, how fast they answer, and what time they
+//! keep.
 //!
 //! This is the lowest of the four crates that make a node: `peers`, `table`, `blocks` and `cluster`. It stores nothing,
 //! and no answer to a client depends on what it believes about a peer's health or a line's load.
@@ -11,7 +12,7 @@ pub mod fuzz;
 mod generation;
 mod health;
 pub mod lines;
-mod members;
+mod nodes;
 mod overload;
 pub mod rpc;
 mod silence;
@@ -19,7 +20,7 @@ mod silence;
 use std::sync::{Arc, OnceLock, Weak};
 
 use cobble_host::{Runtime, Service, Transport};
-use cobble_model::{NodeId, Zone};
+use cobble_model::{NodeId, Site};
 use tokio::sync::{Semaphore, oneshot};
 
 pub use self::{
@@ -28,8 +29,8 @@ pub use self::{
     generation::Generation,
     health::{DiskReport, DiskWork, Health},
     lines::Direction,
-    members::{Contact, Link, Member, Members},
-    overload::Restraint,
+    nodes::{Contact, Link, Membership, NodeRecord},
+    overload::CpuThrottle,
 };
 use self::{lines::Lines, rpc::Router};
 
@@ -44,16 +45,16 @@ pub trait Node: Service {
 
 pub struct Peers {
     id: NodeId,
-    zone: Zone,
+    site: Site,
     pub generation: Generation,
     pub runtime: Arc<dyn Runtime>,
     net: Arc<dyn Transport>,
     node: OnceLock<Weak<dyn Node>>,
-    pub members: Members,
+    pub membership: Membership,
     pub health: Health,
     pub lines: Lines,
     pub clock: ClusterClock,
-    pub restraint: Restraint,
+    pub cpu_throttle: CpuThrottle,
     stragglers: Arc<Semaphore>,
 }
 
@@ -67,19 +68,19 @@ impl Peers {
         runtime: Arc<dyn Runtime>,
         net: Arc<dyn Transport>,
         id: NodeId,
-        zone: Zone,
+        site: Site,
         generation: Generation,
     ) -> Arc<Self> {
         Arc::new(Self {
-            members: Members::default(),
-            health: Health::new(zone.clone()),
-            lines: Lines::new(zone.clone()),
+            membership: Membership::default(),
+            health: Health::new(site.clone()),
+            lines: Lines::new(site.clone()),
             clock: ClusterClock::new(runtime.wall_clock()),
-            restraint: Restraint::default(),
+            cpu_throttle: CpuThrottle::default(),
             stragglers: Arc::new(Semaphore::new(MAX_STRAGGLERS)),
             node: OnceLock::new(),
             id,
-            zone,
+            site,
             generation,
             runtime,
             net,
@@ -100,8 +101,8 @@ impl Peers {
         self.id
     }
 
-    pub fn zone(&self) -> &Zone {
-        &self.zone
+    pub fn site(&self) -> &Site {
+        &self.site
     }
 
     pub fn random(&self) -> u64 {

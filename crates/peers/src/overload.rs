@@ -9,30 +9,30 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
 /// How long after the last sign of strain repair is still held back.
-const RESTRAINED_FOR: Duration = Duration::from_secs(1);
+const THROTTLED_FOR: Duration = Duration::from_secs(1);
 /// Between two pages or blocks meanwhile. Repair never stops, however long the strain lasts.
 const PAUSE: Duration = Duration::from_millis(20);
 
 #[derive(Default)]
-pub struct Restraint {
-    strained_at: Mutex<Option<Instant>>,
+pub struct CpuThrottle {
+    overloaded_at: Mutex<Option<Instant>>,
     queue: tokio::sync::Mutex<()>,
 }
 
-impl Restraint {
-    pub fn note_strain(&self) {
-        *self.strained_at.lock() = Some(Instant::now());
+impl CpuThrottle {
+    pub fn note_overload(&self) {
+        *self.overloaded_at.lock() = Some(Instant::now());
     }
 
-    fn is_strained(&self) -> bool {
-        self.strained_at.lock().is_some_and(|at| at.elapsed() < RESTRAINED_FOR)
+    fn is_overloaded(&self) -> bool {
+        self.overloaded_at.lock().is_some_and(|at| at.elapsed() < THROTTLED_FOR)
     }
 
     /// Waits for leave to work on one page or block.
     pub async fn turn(&self) {
-        if self.is_strained() {
+        if self.is_overloaded() {
             let _first = self.queue.lock().await;
-            if self.is_strained() {
+            if self.is_overloaded() {
                 sleep(PAUSE).await;
             }
         }
@@ -40,15 +40,15 @@ impl Restraint {
 }
 
 #[tokio::test(start_paused = true)]
-async fn repair_goes_slowly_while_the_node_is_strained_and_at_once_afterwards() {
-    let restraint = Restraint::default();
+async fn repair_goes_slowly_while_the_node_is_overloaded_and_at_once_afterwards() {
+    let cpu_throttle = CpuThrottle::default();
     let time_for = async |turns| {
         let began = Instant::now();
-        futures::future::join_all((0..turns).map(|_| restraint.turn())).await;
+        futures::future::join_all((0..turns).map(|_| cpu_throttle.turn())).await;
         began.elapsed()
     };
     assert_eq!(time_for(1000).await, Duration::ZERO);
-    restraint.note_strain();
+    cpu_throttle.note_overload();
     assert_eq!(time_for(10).await, 10 * PAUSE);
-    assert_eq!(time_for(1000).await, RESTRAINED_FOR - 10 * PAUSE);
+    assert_eq!(time_for(1000).await, THROTTLED_FOR - 10 * PAUSE);
 }

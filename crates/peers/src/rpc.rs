@@ -1,14 +1,14 @@
 //! Typed calls between nodes.
 //!
-//! A request is one byte that says which call it is, then the call in postcard, then the fingerprint of the charter if
-//! the cluster has one. Every call may be sent twice, so
+//! A request is one byte that says which call it is, then the call in postcard, then the fingerprint of the trust list
+//! if the cluster has one. Every call may be sent twice, so
 //! handlers are idempotent. A node calls itself the same way, without the network.
 
 use std::{any::type_name, collections::BTreeMap, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use cobble_host::{Class, DiskError, NetError};
-use cobble_model::{Epoch, NodeId, probe::rule};
+use cobble_model::{Epoch, NodeId, mutation::rule};
 use futures::{FutureExt, future::BoxFuture};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
@@ -35,8 +35,8 @@ pub enum Refusal {
     NewerLayout(Epoch),
     #[error("it does not count for this partition yet")]
     NotCounting,
-    #[error("the stamp is below its fence")]
-    Fenced,
+    #[error("the stamp is below its closed watermark")]
+    BelowWatermark,
     #[error("it is too busy")]
     Busy,
     /// Unlike `Busy`, it says nothing against asking for what needs no seek.
@@ -66,7 +66,7 @@ impl From<DiskError> for Refusal {
 impl From<Refusal> for Error {
     fn from(refusal: Refusal) -> Self {
         match refusal {
-            Refusal::Fenced => Self::Expired,
+            Refusal::BelowWatermark => Self::Expired,
             Refusal::Busy | Refusal::DiskBusy => Self::Overloaded,
             Refusal::DiskFull => Self::DiskFull,
             Refusal::Damaged => Self::Disk(DiskError::Unproven),
@@ -114,7 +114,7 @@ impl Peers {
         let request = Bytes::from(request);
         let peers = self.clone();
         async move {
-            let exchange = async {
+            let anti_entropy = async {
                 if peer == peers.id() {
                     let node = peers.node().ok_or(Failure::Unreachable)?;
                     return node.answer(peer, request).await.ok_or(Failure::Unreachable);
@@ -128,7 +128,7 @@ impl Peers {
                 })
             };
             let reply =
-                tokio::time::timeout(time_limit(C::CLASS), exchange).await.map_err(|_| Failure::Unreachable)??;
+                tokio::time::timeout(time_limit(C::CLASS), anti_entropy).await.map_err(|_| Failure::Unreachable)??;
             Ok(postcard::from_bytes::<Result<C::Reply, Refusal>>(&reply).map_err(|_| Failure::Unreachable)??)
         }
     }

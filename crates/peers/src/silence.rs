@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use cobble_model::{NodeId, probe::rule};
+use cobble_model::{NodeId, mutation::rule};
 use futures::{FutureExt, future::join_all};
 use serde::{Deserialize, Serialize};
 
@@ -11,11 +11,11 @@ use crate::{
     rpc::{Call, Router},
 };
 
-/// A node warns this many neighbours, those that follow it by id. Most warnings are of one late call, and if each went to a
-/// whole large site they would outnumber the requests, and make more calls late.
+/// A node warns this many neighbours, those that follow it by id. Most warnings are of one late call, and if each went
+/// to a whole large site they would outnumber the requests, and make more calls late.
 const MAX_WARNED: usize = 9;
 
-/// Tells a neighbour that the zone of this node has fallen silent, so that not each must lose a request to learn it.
+/// Tells a neighbour that the site of this node has fallen silent, so that not each must lose a request to learn it.
 #[derive(Serialize, Deserialize)]
 struct Warn(NodeId);
 
@@ -25,7 +25,7 @@ impl Call for Warn {
 }
 
 impl Peers {
-    /// Probes a caller that was thought to be away. In a large zone its turn might not come for minutes.
+    /// Heartbeats a caller that was thought to be away. In a large site its turn might not come for minutes.
     pub fn called_by(self: &Arc<Self>, node: NodeId) {
         if self.health.called_by(node)
             && rule("absent_caller_is_probed")
@@ -38,7 +38,7 @@ impl Peers {
     /// Notes that a call is late or has failed.
     pub fn missed(self: &Arc<Self>, node: NodeId) {
         if self.health.missed(node) && rule("neighbours_are_warned") {
-            let mut mates = self.zone_mates();
+            let mut mates = self.site_mates();
             let next = mates.partition_point(|&mate| mate < self.id());
             mates.rotate_left(next);
             let most = if rule("only_a_few_are_warned") { MAX_WARNED } else { mates.len() };

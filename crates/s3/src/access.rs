@@ -14,7 +14,7 @@ use crate::{
     call::Call,
     error::{Refusal, Result},
     ops::object::MAX_KEY_BYTES,
-    rules::policy::{Effect, Policy, Question},
+    rules::policy::{AccessRequest, Effect, Policy},
 };
 
 const EXPECTED_OWNER: &str = "x-amz-expected-bucket-owner";
@@ -76,7 +76,7 @@ impl Call<'_> {
             let prefix =
                 self.query.get("prefix").filter(|prefix| action.need == Need::List && prefix.len() <= MAX_KEY_BYTES);
             if let Some(effect) =
-                policy.answer(&Question { caller, action: action.name, bucket: &bucket.name, key, prefix })
+                policy.answer(&AccessRequest { caller, action: action.name, bucket: &bucket.name, key, prefix })
             {
                 return Ok(effect == Effect::Allow);
             }

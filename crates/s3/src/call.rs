@@ -11,7 +11,7 @@ use hyper::{
 use s3s::TrailingHeaders;
 
 use crate::{
-    admission::{Admission, COST_OF_LOOKUP, Payer, Turn},
+    admission::{Admission, COST_OF_LOOKUP, Payer, Permit},
     error::Result,
     rules::Rules,
 };
@@ -87,7 +87,7 @@ impl<'a> Call<'a> {
     }
 
     /// Charges the request for a transfer or a list of this many bytes, until the turn is dropped.
-    pub(crate) fn hold(&self, bytes: u64) -> Result<Turn> {
+    pub(crate) fn hold(&self, bytes: u64) -> Result<Permit> {
         self.context.admission.admit(&self.payer, Some(bytes))
     }
 

@@ -31,9 +31,9 @@ pub mod fuzz;
 mod http;
 mod intake;
 mod ops;
+mod overload;
 mod rules;
 mod settings;
-mod strain;
 mod strict;
 mod unsupported;
 

@@ -1,6 +1,6 @@
 //! A replicated table: linearizable keys, each on the three replicas that the layout gives its partition.
 //!
-//! It offers [`read`](Table::read), [`write`](Table::write), [`edit`](Table::edit), [`list`](Table::list) and
+//! It fast writes [`read`](Table::read), [`write`](Table::write), [`edit`](Table::edit), [`list`](Table::list) and
 //! [registers](Table::agree_on). Values are bytes to it, and it never decides a layout. Each folder uses only those
 //! before it:
 //!
@@ -31,7 +31,7 @@ use self::{
     repair::Repair,
     replica::{
         Observer, Replica,
-        damage::{Doubts, Mending},
+        damage::{Resyncing, ScrubRequests},
         positions::Witness,
     },
 };
@@ -44,7 +44,7 @@ pub struct Settings {
     pub has_served: bool,
     /// Stays the same from start to start, unless the node's folder has been copied or restored.
     pub lineage: u64,
-    /// How long a fence is announced before it is enforced.
+    /// How long a closed watermark is announced before it is enforced.
     pub collection_delay: Duration,
     /// How long after its last write a key takes writes in one trip again. With `None`, every write takes two.
     pub quiet_after: Option<Duration>,
@@ -62,8 +62,8 @@ pub struct Table {
     pub replica: Replica,
     fetching_layout: Mutex<()>,
     pub witness: Witness,
-    doubts: Doubts,
-    mending: Mending,
+    scrub_requests: ScrubRequests,
+    resyncing: Resyncing,
     coordinator: Coordinator,
     repair: Repair,
     joins: Joins,
@@ -90,8 +90,8 @@ impl Table {
             witness: Witness::load(&*replica.store).await?,
             room: Box::new(room),
             fetching_layout: Mutex::default(),
-            doubts: Doubts::default(),
-            mending: Mending::default(),
+            scrub_requests: ScrubRequests::default(),
+            resyncing: Resyncing::default(),
             coordinator: Coordinator::new(),
             repair: Repair::new(),
             joins: Joins::default(),
@@ -107,7 +107,7 @@ impl Table {
         self.peers.spawn(recovery::witness::run(self.clone(), layouts.clone()));
         self.peers.spawn(recovery::join::run(self.clone()));
         self.peers.spawn(repair::anti_entropy::run(self.clone()));
-        self.peers.spawn(gc::raise_fences(self.clone()));
+        self.peers.spawn(gc::raise_closed_watermarks(self.clone()));
         self.peers.spawn(recovery::scrub::run(self.clone()));
         self.peers.spawn(recovery::resync::run(self.clone(), layouts));
         self.peers.spawn(gc::keep_house(self.clone()));

@@ -4,7 +4,7 @@
 
 use std::sync::Arc;
 
-use cobble_model::{Entry, Key, Stamp, probe::rule};
+use cobble_model::{Entry, Key, Stamp, mutation::rule};
 use cobble_peers::Result;
 
 use crate::{

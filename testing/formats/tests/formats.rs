@@ -1,4 +1,5 @@
-//! Compares the bytes of every call and record with the committed fixtures. `README.md` says what to do when this fails.
+//! Compares the bytes of every call and record with the committed fixtures. `README.md` says what to do when this
+//! fails.
 
 use std::{collections::BTreeSet, fs, path::PathBuf};
 

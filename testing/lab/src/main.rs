@@ -21,7 +21,8 @@ use cobble_lab::scenario::Choice;
 use cobble_lab::wan::{Links, Topology};
 use cobble_lab::{bench, script};
 
-/// Packets are freed by another thread than made them, which took a sixth of the WAN's time with the system's allocator.
+/// Packets are freed by another thread than made them, which took a sixth of the WAN's time with the system's
+/// allocator.
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
@@ -92,7 +93,8 @@ enum Cli {
         endpoints: Vec<String>,
     },
     /// Makes this machine an old desktop, as a plan describes it, and runs a command of yours within its memory. Prints
-    /// what its disk has done, every second. The disk is slow while the plan's phases run, and you may change their start.
+    /// what its disk has done, every second. The disk is slow while the plan's phases run, and you may change their
+    /// start.
     Desktop {
         #[arg(long)]
         plan: PathBuf,

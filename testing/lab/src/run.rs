@@ -33,8 +33,8 @@ pub struct Options {
     /// The binary to measure [default: the one beside this program].
     #[arg(long, value_name = "PATH")]
     pub cobble: Option<PathBuf>,
-    /// Measures another store. `SCRIPT serve ZONE ADDRESS PORT FOLDER` must become one node, with S3 on PORT+1 and
-    /// GET /health on PORT+2. `SCRIPT form "ZONE ADDRESS PORT FOLDER"...` must make them a cluster, and print an
+    /// Measures another store. `SCRIPT serve SITE ADDRESS PORT FOLDER` must become one node, with S3 on PORT+1 and
+    /// GET /health on PORT+2. `SCRIPT form "SITE ADDRESS PORT FOLDER"...` must make them a cluster, and print an
     /// access key as `cobble key create --json` does.
     #[arg(long, value_name = "SCRIPT", conflicts_with = "cobble")]
     pub store: Option<PathBuf>,

@@ -113,8 +113,9 @@ pub struct Absence {
 /// Picks a scenario on the command line, and changes its size.
 #[derive(Clone, Debug, Default, clap::Args)]
 pub struct Choice {
-    /// A file, or one of: peak, lines, homes, surge, photos, overhead, idle, short-faults, all-faults, grow, grow-faults, reshape,
-    /// operators, relocate, long-cuts, clocks-back, slow-disks, stale-site, full-line, refill, old-desktops, hostile, training.
+    /// A file, or one of: peak, lines, homes, surge, photos, overhead, idle, short-faults, all-faults, grow,
+    /// grow-faults, reshape, operators, relocate, long-cuts, clocks-back, slow-disks, stale-site, full-line, refill,
+    /// old-desktops, hostile, training.
     pub scenario: PathBuf,
     /// Multiplies the rates of small requests, and the number of keys.
     #[arg(long)]

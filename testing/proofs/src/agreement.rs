@@ -1,11 +1,11 @@
-//! Two operators apply different changes at once, in three zones of one elector each, and a voter loses its disk.
+//! Two operators apply different changes at once, in three sites of one voter each, and a voter loses its disk.
 //!
 //! Any message may be lost or late, and each operator may try again with a higher ballot. Only one of the two
 //! layouts may ever be chosen.
 
 use cobble_model::{
     LayoutNode, NodeId,
-    layout::{Ballot, Electorate, Vote},
+    layout::{Ballot, Vote, Voters},
 };
 use stateright::{Checker, Model, Property};
 
@@ -43,19 +43,19 @@ enum Action {
 }
 
 struct Agreement {
-    electorate: Electorate,
+    voters: Voters,
     without: Option<Rule>,
 }
 
 impl Agreement {
     fn check(without: Option<Rule>) -> impl Checker<Self> {
-        let node = |(id, zone): (u8, &str)| LayoutNode { id: NodeId([id; 32]), zone: zone.into(), capacity: 1 };
+        let node = |(id, site): (u8, &str)| LayoutNode { id: NodeId([id; 32]), site: site.into(), capacity: 1 };
         let nodes: Vec<_> = (0..).zip(["a", "b", "c"]).map(node).collect();
-        Self { electorate: nodes.iter().collect(), without }.checker().spawn_bfs().join()
+        Self { voters: nodes.iter().collect(), without }.checker().spawn_bfs().join()
     }
 
     fn is_quorum(&self, voted: [bool; VOTERS]) -> bool {
-        self.electorate.is_quorum(|node| voted[usize::from(node.0[0])])
+        self.voters.is_quorum(|node| voted[usize::from(node.0[0])])
     }
 
     fn is_chosen(&self, state: &State, layout: usize) -> bool {

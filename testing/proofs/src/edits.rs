@@ -1,24 +1,25 @@
-//! Edits and expiries of one old object on three replicas, while the marks pass their ballots and purge their proposals.
+//! Edits and expiries of one old object on three replicas, while the watermarks pass their ballots and purge their
+//! proposals.
 //!
 //! Three gateways each make one attempt, and may freeze at any point. Beside them a write has stalled, which may be a
-//! deletion. Any message may be lost or late, and one disk. Whatever a quorum holds, a reader may return, and what readers return
-//! must be one history: each edit follows the version that it was made from, with nothing between them.
+//! deletion. Any message may be lost or late, and one disk. Whatever a quorum holds, a reader may return, and what
+//! readers return must be one history: each edit follows the version that it was made from, with nothing between them.
 
 use cobble_model::{
-    Kind, Marks, Stamp,
+    Kind, Stamp, Watermarks,
     edit::{self, Promise, Proposal},
-    marks::takes_pulled,
-    probe, verdict,
+    mutation, verdict,
+    watermarks::takes_pulled,
 };
 use stateright::{Checker, HasDiscoveries, Model, Property};
 
 const ATTEMPTS: usize = 3;
 const OBJECT: Stamp = Stamp { time: 2, writer: Stamp::writer(1) };
-/// The times of the ballots, and of the one fence, which has two of them below it.
+/// The times of the ballots, and of the one closed watermark, which has two of them below it.
 const BALLOTS: [u64; ATTEMPTS] = [10, 12, 30];
-const FENCE: u64 = 20;
-/// In some stories the marks have passed the object once before.
-const EARLIER_FENCE: u64 = 4;
+const CLOSED_WATERMARK: u64 = 20;
+/// In some scenarios the watermarks have passed the object once before.
+const EARLIER_CLOSED_WATERMARK: u64 = 4;
 
 /// A content names the attempts that have led to it, a bit for each.
 type Edits = u8;
@@ -40,11 +41,11 @@ impl Version {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 struct Replica {
     held: Option<Version>,
-    bid: Option<Stamp>,
+    prepare: Option<Stamp>,
     accepted: Option<(Stamp, Proposal<Edits>)>,
-    earlier_fence: u64,
-    is_fenced: bool,
-    has_floor: bool,
+    earlier_closed_watermark: u64,
+    is_closed: bool,
+    has_resolved_watermark: bool,
     /// Whether it has voted in the present round of each attempt.
     voted: [bool; ATTEMPTS],
     /// Whether it has shown the slow reader its version, and has the same disk as then.
@@ -52,10 +53,16 @@ struct Replica {
 }
 
 impl Replica {
-    fn marks(&self) -> Marks {
-        let mark = |is_raised| Stamp::last_at(if is_raised { FENCE } else { self.earlier_fence });
-        let fence = mark(self.is_fenced);
-        Marks { announced: fence, fence, floor: mark(self.has_floor), cleared: Stamp::default() }
+    fn watermarks(&self) -> Watermarks {
+        let watermark =
+            |is_raised| Stamp::last_at(if is_raised { CLOSED_WATERMARK } else { self.earlier_closed_watermark });
+        let closed = watermark(self.is_closed);
+        Watermarks {
+            announced: closed,
+            closed,
+            resolved: watermark(self.has_resolved_watermark),
+            cleared: Stamp::default(),
+        }
     }
 
     fn stamp(&self) -> Option<Stamp> {
@@ -63,16 +70,16 @@ impl Replica {
     }
 
     fn promised(&self) -> Stamp {
-        edit::promised([self.bid, self.accepted.map(|(ballot, _)| ballot)], self.marks().fence)
+        edit::promised([self.prepare, self.accepted.map(|(ballot, _)| ballot)], self.watermarks().closed)
     }
 
     fn pull(&mut self, source: &Self) {
-        let floor = self.marks().floor;
-        if source.stamp().is_some_and(|stamp| takes_pulled(floor, self.stamp(), stamp)) {
+        let resolved = self.watermarks().resolved;
+        if source.stamp().is_some_and(|stamp| takes_pulled(resolved, self.stamp(), stamp)) {
             self.held = source.held;
         }
         let own = self.accepted.map(|(ballot, _)| ballot);
-        if source.accepted.is_some_and(|(ballot, _)| takes_pulled(floor, own, ballot)) {
+        if source.accepted.is_some_and(|(ballot, _)| takes_pulled(resolved, own, ballot)) {
             self.accepted = source.accepted;
         }
     }
@@ -83,7 +90,7 @@ enum Attempt {
     Unborn,
     Bidding { seen: Version, first: Option<Promise<Edits>> },
     Proposing(Proposal<Edits>, Stamp),
-    Installing(Proposal<Edits>, Stamp),
+    Committing(Proposal<Edits>, Stamp),
     Over,
 }
 
@@ -97,7 +104,7 @@ struct State {
     fetched: Option<Version>,
     has_lost_a_disk: bool,
     has_purged: bool,
-    has_buried: bool,
+    has_converted: bool,
     is_wrong: bool,
 }
 
@@ -117,9 +124,9 @@ enum Step {
         at: usize,
         from: usize,
     },
-    Fence(usize),
-    Floor(usize),
-    Bury(usize),
+    ClosedWatermark(usize),
+    ResolvedWatermark(usize),
+    ConvertExpiry(usize),
     Purge(usize),
     /// The replica loses its disk, and joins again.
     Rejoin(usize),
@@ -128,11 +135,11 @@ enum Step {
 }
 
 #[derive(Clone)]
-struct Story {
+struct Scenario {
     /// What each attempt wants: an expiry, an edit, or nothing.
     expires: [Option<bool>; ATTEMPTS],
     writes: Vec<Version>,
-    earlier_fence: u64,
+    earlier_closed_watermark: u64,
     /// Whether a disk is lost, and a reader is slow.
     loses_a_disk: bool,
     without: Option<&'static str>,
@@ -152,9 +159,10 @@ impl State {
         match self.attempts[attempt] {
             Attempt::Unborn | Attempt::Over => return None,
             Attempt::Bidding { seen, first } => {
-                (ballot >= replica.promised()).then(|| replica.bid = Some(ballot))?;
+                (ballot >= replica.promised()).then(|| replica.prepare = Some(ballot))?;
                 let accepted = replica.accepted.filter(|(_, proposal)| proposal.of >= seen.stamp);
-                let promise = Promise { promised: ballot, accepted, held: replica.stamp(), marks: replica.marks() };
+                let promise =
+                    Promise { promised: ballot, accepted, held: replica.stamp(), watermarks: replica.watermarks() };
                 self.vote(attempt, at);
                 let content = seen.content.filter(|_| !expires).map(|edits| edits | 1 << attempt);
                 self.attempts[attempt] = match first {
@@ -165,12 +173,12 @@ impl State {
             Attempt::Proposing(proposal, stamp) => {
                 (ballot >= replica.promised()).then(|| replica.accepted = Some((ballot, proposal)))?;
                 if self.vote(attempt, at) {
-                    self.attempts[attempt] = Attempt::Installing(proposal, stamp);
+                    self.attempts[attempt] = Attempt::Committing(proposal, stamp);
                 }
             }
             // The call may reach any number of replicas, at any time.
-            Attempt::Installing(Proposal { of, content }, stamp) => {
-                edit::may_install(ballot, stamp, replica.stamp(), &replica.marks()).then_some(())?;
+            Attempt::Committing(Proposal { of, content }, stamp) => {
+                edit::may_commit(ballot, stamp, replica.stamp(), &replica.watermarks()).then_some(())?;
                 self.store(at, Version { stamp, content, of: Some(of) });
             }
         }
@@ -206,16 +214,16 @@ impl State {
         }
         let mut joined = Replica { voted: [false; ATTEMPTS], has_shown: false, ..first };
         joined.pull(&second);
-        joined.bid = joined.bid.max(second.bid);
-        joined.is_fenced |= second.is_fenced;
-        joined.has_floor |= second.has_floor;
+        joined.prepare = joined.prepare.max(second.prepare);
+        joined.is_closed |= second.is_closed;
+        joined.has_resolved_watermark |= second.has_resolved_watermark;
         (self.replicas[at], self.has_lost_a_disk) = (joined, true);
     }
 
     /// The slow reader stores what it fetched on a second replica, or finds its stamp there and returns it.
     fn write_back(&mut self, at: usize) -> Option<()> {
         let (fetched, replica) = (self.fetched?, self.replicas[at]);
-        if replica.marks().admits(fetched.stamp) && Some(fetched.stamp) > replica.stamp() {
+        if replica.watermarks().admits(fetched.stamp) && Some(fetched.stamp) > replica.stamp() {
             self.store(at, fetched);
             return Some(());
         }
@@ -228,7 +236,8 @@ impl State {
     /// Notes what a reader can return now.
     fn observe(&mut self) {
         // A replica that has purged the object would contradict one that still holds it, for ever.
-        let is_old = |it: &Replica| it.held.is_some_and(|held| held.outline().live && held.stamp.time <= FENCE);
+        let is_old =
+            |it: &Replica| it.held.is_some_and(|held| held.outline().live && held.stamp.time <= CLOSED_WATERMARK);
         self.is_wrong |= self.replicas.iter().any(|it| it.held.is_none()) && self.replicas.iter().any(is_old);
         let is_on_a_quorum =
             |version: &Version| self.replicas.iter().filter(|it| it.held == Some(*version)).count() > 1;
@@ -240,13 +249,17 @@ impl State {
     }
 }
 
-impl Model for Story {
+impl Model for Scenario {
     type State = State;
     type Action = Step;
 
     fn init_states(&self) -> Vec<State> {
         let read = Version { stamp: OBJECT, content: Some(0), of: None };
-        let replicas = [Replica { held: Some(read), earlier_fence: self.earlier_fence, ..Replica::default() }; 3];
+        let replicas = [Replica {
+            held: Some(read),
+            earlier_closed_watermark: self.earlier_closed_watermark,
+            ..Replica::default()
+        }; 3];
         vec![State {
             replicas,
             attempts: [Attempt::Unborn; ATTEMPTS],
@@ -254,7 +267,7 @@ impl Model for Story {
             fetched: None,
             has_lost_a_disk: false,
             has_purged: false,
-            has_buried: false,
+            has_converted: false,
             is_wrong: false,
         }]
     }
@@ -268,18 +281,18 @@ impl Model for Story {
             );
             steps.extend((0..self.writes.len()).map(|which| Step::Write { which, at }));
             steps.extend([1, 2].map(|offset| Step::Pull { at, from: (at + offset) % 3 }));
-            steps.extend([Step::Fence(at), Step::Bury(at)]);
+            steps.extend([Step::ClosedWatermark(at), Step::ConvertExpiry(at)]);
             if self.loses_a_disk {
                 steps.extend((!state.has_lost_a_disk).then_some(Step::Rejoin(at)));
                 steps.push(if state.fetched.is_none() { Step::Fetch(at) } else { Step::WriteBack(at) });
             }
-            steps.extend(state.replicas.iter().all(|it| it.is_fenced).then_some(Step::Floor(at)));
-            steps.extend(state.replicas.iter().all(|it| it.has_floor).then_some(Step::Purge(at)));
+            steps.extend(state.replicas.iter().all(|it| it.is_closed).then_some(Step::ResolvedWatermark(at)));
+            steps.extend(state.replicas.iter().all(|it| it.has_resolved_watermark).then_some(Step::Purge(at)));
         }
     }
 
     fn next_state(&self, before: &State, step: Step) -> Option<State> {
-        let _without = self.without.map(probe::without);
+        let _without = self.without.map(mutation::without);
         let mut state = before.clone();
         match step {
             Step::Begin(attempt) => {
@@ -289,13 +302,13 @@ impl Model for Story {
             Step::Call { attempt, at } => state.call(attempt, at, self.expires[attempt]?)?,
             Step::Write { which, at } => {
                 let write = self.writes[which];
-                state.replicas[at].marks().admits(write.stamp).then(|| state.store(at, write))?;
+                state.replicas[at].watermarks().admits(write.stamp).then(|| state.store(at, write))?;
             }
             Step::Pull { at, from } => state.replicas[at].pull(&before.replicas[from]),
-            Step::Fence(at) => state.replicas[at].is_fenced = true,
-            Step::Floor(at) => {
+            Step::ClosedWatermark(at) => state.replicas[at].is_closed = true,
+            Step::ResolvedWatermark(at) => {
                 before.replicas.iter().for_each(|source| state.replicas[at].pull(source));
-                state.replicas[at].has_floor = true;
+                state.replicas[at].has_resolved_watermark = true;
             }
             Step::Rejoin(at) => state.rejoin(at),
             Step::Fetch(at) => {
@@ -303,18 +316,20 @@ impl Model for Story {
                 state.replicas[at].has_shown = true;
             }
             Step::WriteBack(at) => state.write_back(at)?,
-            Step::Bury(at) => {
-                let grave = state.replicas[at].held.filter(|held| Kind::OBJECT.is_grave(held.outline()))?;
+            Step::ConvertExpiry(at) => {
+                let expiry_marker =
+                    state.replicas[at].held.filter(|held| Kind::OBJECT.is_expiry_marker(held.outline()))?;
                 let replica = state.replicas[at];
-                let stamp = edit::burial(grave.stamp, &replica.marks(), replica.accepted.is_some())?;
-                state.store(at, Version { stamp, ..grave });
-                state.has_buried = true;
+                let stamp =
+                    edit::tombstone_for_expiry(expiry_marker.stamp, &replica.watermarks(), replica.accepted.is_some())?;
+                state.store(at, Version { stamp, ..expiry_marker });
+                state.has_converted = true;
             }
             Step::Purge(at) => {
-                let Replica { held, bid, accepted, .. } = &mut state.replicas[at];
-                held.take_if(|held| Kind::OBJECT.is_mortal(held.outline()) && held.stamp.time <= FENCE);
-                bid.take_if(|ballot| ballot.time <= FENCE);
-                state.has_purged |= accepted.take_if(|(ballot, _)| ballot.time <= FENCE).is_some();
+                let Replica { held, prepare, accepted, .. } = &mut state.replicas[at];
+                held.take_if(|held| Kind::OBJECT.is_mortal(held.outline()) && held.stamp.time <= CLOSED_WATERMARK);
+                prepare.take_if(|ballot| ballot.time <= CLOSED_WATERMARK);
+                state.has_purged |= accepted.take_if(|(ballot, _)| ballot.time <= CLOSED_WATERMARK).is_some();
             }
         }
         state.observe();
@@ -327,8 +342,8 @@ impl Model for Story {
             Property::always("one history", |_, state: &State| !state.is_wrong),
             Property::sometimes("a proposal is purged", |_, state: &State| state.has_purged),
             Property::sometimes("an edit is read", |_, state: &State| state.read.of.is_some()),
-            Property::sometimes("a grave is buried", |story: &Self, state: &State| {
-                state.has_buried || !story.expires.contains(&EXPIRY)
+            Property::sometimes("an expiry marker is buried", |scenario: &Self, state: &State| {
+                state.has_converted || !scenario.expires.contains(&EXPIRY)
             }),
         ]
     }
@@ -341,12 +356,12 @@ fn write(time: u64, content: Option<Edits>) -> Version {
     Version { stamp: Stamp { time, writer: Stamp::writer(2) }, content, of: None }
 }
 
-impl Story {
+impl Scenario {
     fn of(expires: [Option<bool>; ATTEMPTS]) -> Self {
-        Self { expires, writes: Vec::new(), earlier_fence: 0, loses_a_disk: false, without: None }
+        Self { expires, writes: Vec::new(), earlier_closed_watermark: 0, loses_a_disk: false, without: None }
     }
 
-    /// The story must be sound, and go wrong without each of these rules.
+    /// The scenario must be sound, and go wrong without each of these rules.
     fn needs(self, rules: &[&'static str]) {
         let checker = |without| Self { without, ..self.clone() }.checker().threads(4);
         let sound = checker(None).spawn_bfs().join();
@@ -354,14 +369,14 @@ impl Story {
         sound.assert_properties();
         for &rule in rules {
             let broken = checker(Some(rule)).finish_when(HasDiscoveries::AnyFailures).spawn_bfs().join();
-            assert!(broken.discovery("one history").is_some(), "the story is sound without {rule:?}");
+            assert!(broken.discovery("one history").is_some(), "the scenario is sound without {rule:?}");
         }
     }
 }
 
 #[test]
 fn three_edits_make_one_history() {
-    Story::of([EDIT; ATTEMPTS]).needs(&[
+    Scenario::of([EDIT; ATTEMPTS]).needs(&[
         "edit_finishes_a_pending_one",
         "edit_looks_again_after_its_bid",
         "install_heeds_its_ballot",
@@ -372,40 +387,40 @@ fn three_edits_make_one_history() {
 #[test]
 fn an_expiry_and_an_edit_never_both_win() {
     for expires in [[EXPIRY, EDIT, EXPIRY], [EDIT, EXPIRY, EDIT]] {
-        Story::of(expires).needs(&["edit_finishes_a_pending_one"]);
+        Scenario::of(expires).needs(&["edit_finishes_a_pending_one"]);
     }
 }
 
 #[test]
 fn an_expiry_buries_no_write_that_it_did_not_see() {
     let writes = vec![write(6, Some(0)), write(40, Some(0))];
-    Story { writes, ..Story::of([EXPIRY, None, EXPIRY]) }.needs(&[
-        "expiry_above_a_floor",
-        "floor_of_a_holder",
-        "burial_above_a_floor",
+    Scenario { writes, ..Scenario::of([EXPIRY, None, EXPIRY]) }.needs(&[
+        "expiry_above_a_resolved_watermark",
+        "resolved_watermark_of_a_holder",
+        "conversion_above_a_resolved_watermark",
     ]);
-    Story { writes: vec![write(6, Some(0))], ..Story::of([EXPIRY, None, EDIT]) }.needs(&[]);
+    Scenario { writes: vec![write(6, Some(0))], ..Scenario::of([EXPIRY, None, EDIT]) }.needs(&[]);
 }
 
 #[test]
-fn a_grave_is_kept_until_every_replica_knows_of_the_expiry() {
-    let old = |expires| Story { earlier_fence: EARLIER_FENCE, ..Story::of(expires) };
-    old([EXPIRY, None, EXPIRY]).needs(&["grave_is_not_purged", "burial_above_the_fence"]);
-    Story { writes: vec![write(6, Some(0))], ..old([EXPIRY, None, EDIT]) }.needs(&[]);
-    Story { loses_a_disk: true, ..old([EXPIRY, None, EDIT]) }.needs(&[]);
+fn an_expiry_marker_is_kept_until_every_replica_knows_of_the_expiry() {
+    let old = |expires| Scenario { earlier_closed_watermark: EARLIER_CLOSED_WATERMARK, ..Scenario::of(expires) };
+    old([EXPIRY, None, EXPIRY]).needs(&["expiry_marker_is_not_purged", "conversion_above_the_closed_watermark"]);
+    Scenario { writes: vec![write(6, Some(0))], ..old([EXPIRY, None, EDIT]) }.needs(&[]);
+    Scenario { loses_a_disk: true, ..old([EXPIRY, None, EDIT]) }.needs(&[]);
 }
 
 #[test]
 fn an_edit_revives_no_deleted_object() {
-    Story { writes: vec![write(6, None)], ..Story::of([EDIT, None, EDIT]) }.needs(&["edit_revives_nothing"]);
+    Scenario { writes: vec![write(6, None)], ..Scenario::of([EDIT, None, EDIT]) }.needs(&["edit_revives_nothing"]);
 }
 
 #[test]
 fn an_edit_that_was_lost_with_its_disk_is_not_taken_for_another() {
-    Story { loses_a_disk: true, ..Story::of([EDIT, None, EDIT]) }.needs(&["edit_is_read_from_a_holder"]);
+    Scenario { loses_a_disk: true, ..Scenario::of([EDIT, None, EDIT]) }.needs(&["edit_is_read_from_a_holder"]);
 }
 
 #[test]
-fn a_grave_that_was_lost_with_its_disk_beats_no_later_edit() {
-    Story { loses_a_disk: true, ..Story::of([EXPIRY, None, EDIT]) }.needs(&["burial_waits_for_its_proposal"]);
+fn an_expiry_marker_that_was_lost_with_its_disk_beats_no_later_edit() {
+    Scenario { loses_a_disk: true, ..Scenario::of([EXPIRY, None, EDIT]) }.needs(&["burial_waits_for_its_proposal"]);
 }

@@ -1,14 +1,14 @@
-//! Fences, floors, purging and joins: three replicas, one key, two writes, one lost disk.
+//! Closed watermarks, resolved watermarks, purging and joins: three replicas, one key, two writes, one lost disk.
 //!
 //! Gateways may be frozen for any time, so either write may reach any replica at any step. One vote and one pull may
 //! be in flight while everything else goes on. The model keeps no history of reads. It asks instead, in every state,
 //! what each quorum would answer.
 
 use cobble_model::{
-    Marks, Stamp,
-    marks::{self, absence_kills},
-    probe::{self, rule},
+    Stamp, Watermarks,
+    mutation::{self, rule},
     quorum,
+    watermarks::{self, absence_kills},
 };
 use stateright::{Checker, Model, Property};
 
@@ -29,8 +29,8 @@ fn others(replica: usize) -> [usize; 2] {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 struct Replica {
     held: Time,
-    fence: Time,
-    floor: Time,
+    closed: Time,
+    resolved: Time,
     /// What the finished pulls from each replica cover.
     covered: [Time; 3],
     /// The incarnation of [`UNLUCKY`] that this replica knows.
@@ -38,19 +38,19 @@ struct Replica {
 }
 
 impl Replica {
-    fn marks(&self) -> Marks {
-        Marks { fence: stamp(self.fence), floor: stamp(self.floor), ..Marks::default() }
+    fn watermarks(&self) -> Watermarks {
+        Watermarks { closed: stamp(self.closed), resolved: stamp(self.resolved), ..Watermarks::default() }
     }
 
-    fn change_marks(&mut self, change: impl FnOnce(&mut Marks)) {
-        let mut marks = self.marks();
-        change(&mut marks);
-        (self.fence, self.floor) = (marks.fence.time as Time, marks.floor.time as Time);
+    fn change_watermarks(&mut self, change: impl FnOnce(&mut Watermarks)) {
+        let mut watermarks = self.watermarks();
+        change(&mut watermarks);
+        (self.closed, self.resolved) = (watermarks.closed.time as Time, watermarks.resolved.time as Time);
     }
 
     fn take(&mut self, pulled: Time) {
         if pulled > 0
-            && marks::takes_pulled(stamp(self.floor), (self.held > 0).then(|| stamp(self.held)), stamp(pulled))
+            && watermarks::takes_pulled(stamp(self.resolved), (self.held > 0).then(|| stamp(self.held)), stamp(pulled))
         {
             self.held = pulled;
         }
@@ -88,11 +88,12 @@ enum Disk {
 struct State {
     replicas: [Replica; 3],
     disk: Disk,
-    /// The floor that the lost disk had, of which its peers may still hear.
-    lost_floor: Time,
+    /// The resolved watermark that the lost disk had, of which its peers may still hear.
+    lost_resolved_watermark: Time,
     pull: Option<Pull>,
     vote: Option<Vote>,
-    /// A replica that found the key missing but has yet to read its floor, and what was acknowledged before it looked.
+    /// A replica that found the key missing but has yet to read its resolved watermark, and what was acknowledged
+    /// before it looked.
     torn_reply: Option<(usize, Time)>,
     /// Whether any replica has accepted the second write.
     second_written: bool,
@@ -103,12 +104,12 @@ struct State {
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Action {
     /// A gateway's write or write-back arrives.
-    Offer(usize, Time),
+    FastWrite(usize, Time),
     Vote(usize),
     /// The second answer of the quorum.
     Acknowledge(usize),
     BeginTornReply(usize),
-    Fence(usize),
+    ClosedWatermark(usize),
     /// A fenced replica fetches the key from a holder.
     Fetch {
         puller: usize,
@@ -130,8 +131,8 @@ enum Action {
 #[derive(Clone, Copy)]
 struct Forgetting {
     second_is_delete: bool,
-    /// The one height to which fences rise.
-    fence: Time,
+    /// The one height to which closed watermarks rise.
+    closed: Time,
     loses_disk: bool,
     without: Option<&'static str>,
 }
@@ -147,8 +148,8 @@ impl State {
 
     fn open(&self, puller: usize, source: usize) -> Pull {
         let from = self.replicas[source];
-        let covers = marks::covered(stamp(self.replicas[puller].fence), stamp(from.fence)).time as Time;
-        let held = if from.held <= from.fence || rule("pull_everything") { from.held } else { 0 };
+        let covers = watermarks::covered(stamp(self.replicas[puller].closed), stamp(from.closed)).time as Time;
+        let held = if from.held <= from.closed || rule("pull_everything") { from.held } else { 0 };
         Pull { puller, source, held, covers, incarnation: if source == UNLUCKY { from.incarnation } else { 0 } }
     }
 
@@ -164,7 +165,7 @@ impl State {
         }
         puller.covered[pull.source] = puller.covered[pull.source].max(pull.covers);
         let covered = others(pull.puller).map(|source| stamp(puller.covered[source]));
-        puller.change_marks(|marks| marks.raise_floor(covered));
+        puller.change_watermarks(|watermarks| watermarks.raise_resolved_watermark(covered));
     }
 
     fn join_from(&mut self, source: usize, mut pulled: [bool; 3]) {
@@ -174,11 +175,11 @@ impl State {
         if pulled == [false; 3] && rule("join_keeps_no_strays") {
             joiner.held = from.held;
         }
-        if joiner.held != from.held && marks::join_drops(stamp(from.floor), stamp(joiner.held)) {
+        if joiner.held != from.held && watermarks::join_drops(stamp(from.resolved), stamp(joiner.held)) {
             joiner.held = 0;
         }
         joiner.take(from.held);
-        joiner.change_marks(|marks| marks.inherit(&from.marks()));
+        joiner.change_watermarks(|watermarks| watermarks.inherit(&from.watermarks()));
         pulled[source] = true;
         let done = others(UNLUCKY).iter().all(|&source| pulled[source]) || !rule("join_from_both");
         self.disk = if done { Disk::Joined } else { Disk::Joining(pulled) };
@@ -193,7 +194,7 @@ impl Forgetting {
     /// The live version that two replies give a reader.
     fn read(&self, replies: [Replica; 2]) -> Option<Time> {
         let winner = replies[0].held.max(replies[1].held);
-        let dead = replies.iter().any(|reply| reply.held == 0 && absence_kills(stamp(reply.floor), stamp(winner)));
+        let dead = replies.iter().any(|reply| reply.held == 0 && absence_kills(stamp(reply.resolved), stamp(winner)));
         (winner > 0 && !dead && !self.is_tombstone(winner)).then_some(winner)
     }
 
@@ -205,7 +206,7 @@ impl Forgetting {
     }
 
     fn every_quorum_is_right(&self, state: &State) -> bool {
-        let _without = self.without.map(probe::without);
+        let _without = self.without.map(mutation::without);
         let with_any_other = |first: usize, reply: Replica, acknowledged: Time| {
             let mut seconds = state.counting().filter(|&second| second != first);
             seconds.all(|second| self.is_as_new_as(state, self.read([reply, state.replicas[second]]), acknowledged))
@@ -215,13 +216,14 @@ impl Forgetting {
             && state.torn_reply.is_none_or(torn)
     }
 
-    /// The invariant that releasing blocks rests on: no version appears below a floor that has not seen it.
-    fn floors_have_seen_everything(&self, state: &State) -> bool {
-        let _without = self.without.map(probe::without);
+    /// The invariant that releasing blocks rests on: no version appears below a resolved watermark that has not seen
+    /// it.
+    fn resolved_watermarks_have_seen_everything(&self, state: &State) -> bool {
+        let _without = self.without.map(mutation::without);
         let has_seen = |replica: Replica, time| replica.held >= time || replica.held == 0 && state.purged;
         state.counting().map(|index| state.replicas[index]).all(|replica| {
             let versions = state.counting().map(|index| state.replicas[index].held);
-            versions.filter(|&time| time <= replica.floor).all(|time| has_seen(replica, time))
+            versions.filter(|&time| time <= replica.resolved).all(|time| has_seen(replica, time))
         })
     }
 }
@@ -235,11 +237,13 @@ impl Model for Forgetting {
     }
 
     fn actions(&self, state: &State, actions: &mut Vec<Action>) {
-        let _without = self.without.map(probe::without);
+        let _without = self.without.map(mutation::without);
         for replica in state.counting() {
-            actions.extend([1, 2].map(|time| Action::Offer(replica, time)));
-            actions.extend([Action::Vote, Action::Acknowledge, Action::Fence, Action::Purge].map(|act| act(replica)));
-            if !rule("entry_and_marks_from_one_snapshot") {
+            actions.extend([1, 2].map(|time| Action::FastWrite(replica, time)));
+            actions.extend(
+                [Action::Vote, Action::Acknowledge, Action::ClosedWatermark, Action::Purge].map(|act| act(replica)),
+            );
+            if !rule("entry_and_watermarks_from_one_snapshot") {
                 actions.push(Action::BeginTornReply(replica));
             }
             for source in state.counting().filter(|&source| source != replica) {
@@ -261,12 +265,12 @@ impl Model for Forgetting {
     }
 
     fn next_state(&self, before: &State, action: Action) -> Option<State> {
-        let _without = self.without.map(probe::without);
+        let _without = self.without.map(mutation::without);
         let mut state = before.clone();
         let replicas = &mut state.replicas;
         match action {
-            Action::Offer(replica, time) => {
-                if time > replicas[replica].held && replicas[replica].marks().admits(stamp(time)) {
+            Action::FastWrite(replica, time) => {
+                if time > replicas[replica].held && replicas[replica].watermarks().admits(stamp(time)) {
                     replicas[replica].held = time;
                     state.second_written |= time == 2;
                 }
@@ -292,7 +296,7 @@ impl Model for Forgetting {
                 state.torn_reply = Some((replica, state.acknowledged));
             }
             Action::BeginTornReply(_) => {}
-            Action::Fence(replica) => replicas[replica].fence = self.fence,
+            Action::ClosedWatermark(replica) => replicas[replica].closed = self.closed,
             Action::Fetch { puller, source } => {
                 let held = replicas[source].held;
                 replicas[puller].take(held);
@@ -304,15 +308,17 @@ impl Model for Forgetting {
                 state.finish(pull);
             }
             Action::Purge(replica) => {
-                let heard = |peer: usize| replicas[peer].floor.max(if peer == UNLUCKY { before.lost_floor } else { 0 });
-                let mut marks = replicas[replica].marks();
-                marks.raise_cleared(others(replica).map(|peer| stamp(heard(peer))));
-                if self.is_tombstone(replicas[replica].held) && stamp(replicas[replica].held) <= marks.cleared {
+                let heard = |peer: usize| {
+                    replicas[peer].resolved.max(if peer == UNLUCKY { before.lost_resolved_watermark } else { 0 })
+                };
+                let mut watermarks = replicas[replica].watermarks();
+                watermarks.raise_cleared(others(replica).map(|peer| stamp(heard(peer))));
+                if self.is_tombstone(replicas[replica].held) && stamp(replicas[replica].held) <= watermarks.cleared {
                     (replicas[replica].held, state.purged, state.acknowledged) = (0, true, 2);
                 }
             }
             Action::Forget(held) => {
-                state.lost_floor = replicas[UNLUCKY].floor;
+                state.lost_resolved_watermark = replicas[UNLUCKY].resolved;
                 replicas[UNLUCKY] = Replica { held, incarnation: 1, ..Replica::default() };
                 state.disk = Disk::Joining([false; 3]);
                 state.pull = state.pull.filter(|pull| pull.puller != UNLUCKY);
@@ -329,27 +335,27 @@ impl Model for Forgetting {
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
             Property::always(RIGHT_ANSWERS, Self::every_quorum_is_right),
-            Property::always(TRUE_FLOORS, Self::floors_have_seen_everything),
-            Property::always(NO_LEFTOVERS, |_, state: &State| {
+            Property::always(TRUE_RESOLVED_WATERMARKS, Self::resolved_watermarks_have_seen_everything),
+            Property::always(NO_UNTRUSTED_ENTRIES, |_, state: &State| {
                 !state.purged || state.counting().all(|replica| state.replicas[replica].held != 1)
             }),
             Property::sometimes("the last step is reached", |model: &Self, state: &State| {
-                let forgotten = state.purged || !model.second_is_delete || model.fence < 2;
-                let floors_risen = state.replicas.iter().all(|replica| replica.floor > 0);
-                forgotten && floors_risen && (state.disk == Disk::Joined || !model.loses_disk)
+                let forgotten = state.purged || !model.second_is_delete || model.closed < 2;
+                let resolved_watermarks_risen = state.replicas.iter().all(|replica| replica.resolved > 0);
+                forgotten && resolved_watermarks_risen && (state.disk == Disk::Joined || !model.loses_disk)
             }),
         ]
     }
 }
 
 const RIGHT_ANSWERS: &str = "every quorum answers with the acknowledged version or a newer one";
-const NO_LEFTOVERS: &str = "no replica holds the version that a purged tombstone deleted";
-const TRUE_FLOORS: &str = "no version appears below a floor that has not seen it";
+const NO_UNTRUSTED_ENTRIES: &str = "no replica holds the version that a purged tombstone deleted";
+const TRUE_RESOLVED_WATERMARKS: &str = "no version appears below a resolved watermark that has not seen it";
 
-const PUT_THEN_DELETE: Forgetting = Forgetting { second_is_delete: true, fence: 2, loses_disk: true, without: None };
-const FENCE_BETWEEN_PUTS: Forgetting = Forgetting { second_is_delete: false, fence: 1, ..PUT_THEN_DELETE };
-const FENCE_ABOVE_PUTS: Forgetting = Forgetting { fence: 2, ..FENCE_BETWEEN_PUTS };
-const FENCE_BEFORE_DELETE: Forgetting = Forgetting { fence: 1, ..PUT_THEN_DELETE };
+const PUT_THEN_DELETE: Forgetting = Forgetting { second_is_delete: true, closed: 2, loses_disk: true, without: None };
+const CLOSED_WATERMARK_BETWEEN_PUTS: Forgetting = Forgetting { second_is_delete: false, closed: 1, ..PUT_THEN_DELETE };
+const CLOSED_WATERMARK_ABOVE_PUTS: Forgetting = Forgetting { closed: 2, ..CLOSED_WATERMARK_BETWEEN_PUTS };
+const CLOSED_WATERMARK_BEFORE_DELETE: Forgetting = Forgetting { closed: 1, ..PUT_THEN_DELETE };
 
 macro_rules! sound {
     ($($test:ident: $model:expr,)*) => {$(
@@ -364,9 +370,9 @@ macro_rules! sound {
 
 sound! {
     a_deleted_key_stays_deleted: PUT_THEN_DELETE,
-    a_delete_above_the_fence_is_kept: FENCE_BEFORE_DELETE,
-    an_overwrite_across_the_fence_loses_nothing: FENCE_BETWEEN_PUTS,
-    an_overwrite_below_the_fence_loses_nothing: FENCE_ABOVE_PUTS,
+    a_delete_above_the_closed_watermark_is_kept: CLOSED_WATERMARK_BEFORE_DELETE,
+    an_overwrite_across_the_closed_watermark_loses_nothing: CLOSED_WATERMARK_BETWEEN_PUTS,
+    an_overwrite_below_the_closed_watermark_loses_nothing: CLOSED_WATERMARK_ABOVE_PUTS,
 }
 
 /// Each test is named after the rule that it takes out, and prints the shortest way to the failure.
@@ -386,21 +392,21 @@ mod without {
     }
 
     broken! {
-        fence: PUT_THEN_DELETE => RIGHT_ANSWERS,
+        closed: PUT_THEN_DELETE => RIGHT_ANSWERS,
         absence: Forgetting { loses_disk: false, ..PUT_THEN_DELETE } => RIGHT_ANSWERS,
-        entry_and_marks_from_one_snapshot: FENCE_ABOVE_PUTS => RIGHT_ANSWERS,
-        floor_after_own_fence: FENCE_ABOVE_PUTS => TRUE_FLOORS,
-        floor_after_source_fence: FENCE_ABOVE_PUTS => RIGHT_ANSWERS,
-        floor_needs_both_pulls: FENCE_ABOVE_PUTS => RIGHT_ANSWERS,
-        pull_everything: FENCE_BETWEEN_PUTS => TRUE_FLOORS,
-        pull_reads_one_snapshot: Forgetting { loses_disk: false, ..FENCE_BETWEEN_PUTS } => TRUE_FLOORS,
-        pull_from_current_incarnation: FENCE_ABOVE_PUTS => RIGHT_ANSWERS,
-        purge_needs_all_floors: PUT_THEN_DELETE => NO_LEFTOVERS,
-        joining_does_not_count: FENCE_ABOVE_PUTS => RIGHT_ANSWERS,
-        join_from_both: FENCE_ABOVE_PUTS => RIGHT_ANSWERS,
-        join_inherits_marks: PUT_THEN_DELETE => RIGHT_ANSWERS,
-        join_drops_the_dead: PUT_THEN_DELETE => NO_LEFTOVERS,
-        incarnations: FENCE_ABOVE_PUTS => RIGHT_ANSWERS,
-        join_keeps_no_strays: FENCE_BETWEEN_PUTS => RIGHT_ANSWERS,
+        entry_and_watermarks_from_one_snapshot: CLOSED_WATERMARK_ABOVE_PUTS => RIGHT_ANSWERS,
+        resolved_watermark_after_own_closed_watermark: CLOSED_WATERMARK_ABOVE_PUTS => TRUE_RESOLVED_WATERMARKS,
+        resolved_watermark_after_source_closed_watermark: CLOSED_WATERMARK_ABOVE_PUTS => RIGHT_ANSWERS,
+        resolved_watermark_needs_both_pulls: CLOSED_WATERMARK_ABOVE_PUTS => RIGHT_ANSWERS,
+        pull_everything: CLOSED_WATERMARK_BETWEEN_PUTS => TRUE_RESOLVED_WATERMARKS,
+        pull_reads_one_snapshot: Forgetting { loses_disk: false, ..CLOSED_WATERMARK_BETWEEN_PUTS } => TRUE_RESOLVED_WATERMARKS,
+        pull_from_current_incarnation: CLOSED_WATERMARK_ABOVE_PUTS => RIGHT_ANSWERS,
+        purge_needs_all_resolved_watermarks: PUT_THEN_DELETE => NO_UNTRUSTED_ENTRIES,
+        joining_does_not_count: CLOSED_WATERMARK_ABOVE_PUTS => RIGHT_ANSWERS,
+        join_from_both: CLOSED_WATERMARK_ABOVE_PUTS => RIGHT_ANSWERS,
+        join_inherits_watermarks: PUT_THEN_DELETE => RIGHT_ANSWERS,
+        join_drops_the_dead: PUT_THEN_DELETE => NO_UNTRUSTED_ENTRIES,
+        incarnations: CLOSED_WATERMARK_ABOVE_PUTS => RIGHT_ANSWERS,
+        join_keeps_no_strays: CLOSED_WATERMARK_BETWEEN_PUTS => RIGHT_ANSWERS,
     }
 }

@@ -8,7 +8,7 @@
 mod agreement;
 mod blocks;
 mod edits;
+mod fast_writes;
+mod fast_writes_in_a_move;
 mod forgetting;
 mod moves;
-mod offers;
-mod offers_in_a_move;

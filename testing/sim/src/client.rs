@@ -1,14 +1,14 @@
 //! Requests as a client makes them, recorded for the judge.
 //!
 //! They go to the entries of one bucket that has a shard in every partition. Each request starts when its method is
-//! called and is recorded whether or not anybody awaits it, so a story can leave one hanging meanwhile.
+//! called and is recorded whether or not anybody awaits it, so a scenario can leave one hanging meanwhile.
 
 use std::sync::Arc;
 
 use bytes::Bytes;
 use cobble_cluster::{Cluster, Error, ListQuery, Listed};
 use cobble_judge::{Action, Value};
-use cobble_model::{BucketId, Content, Key, Kind, NodeId, PartitionId, probe::rule};
+use cobble_model::{BucketId, Content, Key, Kind, NodeId, PartitionId, mutation::rule};
 use futures::TryFutureExt;
 
 use crate::{World, record::Request};
@@ -112,7 +112,7 @@ impl World {
             from: after.map_or(name(prefix), |after| name(&format!("{after}\0"))),
             delimiter: delimiter.map(|delimiter| delimiter.to_owned().into()),
             limit,
-            seal: None,
+            delete_generation: None,
         };
         let (request, prefix, after) = (self.request(node), prefix.to_owned(), after.map(String::from));
         self.on(node, |cluster| async move {

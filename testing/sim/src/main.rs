@@ -7,7 +7,7 @@ use std::{
 };
 
 use clap::{Parser, Subcommand};
-use cobble_model::probe;
+use cobble_model::mutation;
 use cobble_sim::explore::{self, Mix, Report};
 use indicatif::{ParallelProgressIterator, ProgressBar};
 use rayon::prelude::*;
@@ -76,7 +76,7 @@ fn main() -> anyhow::Result<ExitCode> {
         }
         Command::Replay { seed, level } => {
             tracing_subscriber::fmt().with_max_level(level).with_timer(Simulated).with_target(false).init();
-            let _without = without.as_deref().map(probe::without);
+            let _without = without.as_deref().map(mutation::without);
             print!("{}", explore::run_in(mix, seed));
             Ok(ExitCode::SUCCESS)
         }
@@ -93,7 +93,7 @@ fn run(mix: &Mix, seeds: Vec<u64>, without: Option<&str>) -> ExitCode {
     let total = seeds.len() as u64;
     let progress = ProgressBar::new(total);
     let passed = seeds.into_par_iter().progress_with(progress.clone()).filter_map(|seed| {
-        let _without = without.map(probe::without);
+        let _without = without.map(mutation::without);
         let outcome = catch_unwind(|| {
             let report = explore::run_in(mix, seed);
             assert!(

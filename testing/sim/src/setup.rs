@@ -1,4 +1,4 @@
-//! Running a story in a fresh world.
+//! Running a scenario in a fresh world.
 
 use std::{
     panic::{AssertUnwindSafe, catch_unwind},
@@ -6,7 +6,7 @@ use std::{
 };
 
 use cobble_cluster::Tuning;
-use cobble_model::probe;
+use cobble_model::mutation;
 use tokio::{
     runtime::{Builder, RngSeed},
     time::timeout,
@@ -14,18 +14,18 @@ use tokio::{
 
 use crate::{World, fake::until_a_task_panics};
 
-/// A story that lasts this long in simulated time is stuck.
-const LONGEST_STORY: Duration = Duration::from_secs(6 * 3600);
+/// A scenario that lasts this long in simulated time is stuck.
+const LONGEST_SCENARIO: Duration = Duration::from_secs(6 * 3600);
 
-/// The cluster that a story begins with.
+/// The cluster that a scenario begins with.
 #[derive(Clone)]
 pub struct Setup {
     pub seed: u64,
-    pub zones: usize,
-    pub nodes_per_zone: usize,
+    pub sites: usize,
+    pub nodes_per_site: usize,
     pub partitions: u16,
-    /// Whether writes may take one trip. Most stories are about the two trips of the others.
-    pub offers: bool,
+    /// Whether writes may take one trip. Most scenarios are about the two trips of the others.
+    pub fast_writes: bool,
     pub tuning: Tuning,
     pub has_layout: bool,
 }
@@ -34,10 +34,10 @@ impl Default for Setup {
     fn default() -> Self {
         Self {
             seed: 0,
-            zones: 3,
-            nodes_per_zone: 1,
+            sites: 3,
+            nodes_per_site: 1,
             partitions: 8,
-            offers: false,
+            fast_writes: false,
             tuning: Tuning::default(),
             has_layout: true,
         }
@@ -45,12 +45,12 @@ impl Default for Setup {
 }
 
 impl Setup {
-    /// Starts the cluster, gives it a layout, runs the story, and judges every request that it recorded.
+    /// Starts the cluster, gives it a layout, runs the scenario, and judges every request that it recorded.
     ///
     /// # Panics
-    /// If the story or any node does, or if the record is not linearizable.
-    pub fn run<T>(mut self, story: impl AsyncFnOnce(&World) -> T) -> T {
-        self.tuning.quiet_after = self.tuning.quiet_after.filter(|_| self.offers);
+    /// If the scenario or any node does, or if the record is not linearizable.
+    pub fn run<T>(mut self, scenario: impl AsyncFnOnce(&World) -> T) -> T {
+        self.tuning.quiet_after = self.tuning.quiet_after.filter(|_| self.fast_writes);
         let runtime = Builder::new_current_thread()
             .enable_time()
             .start_paused(true)
@@ -61,7 +61,7 @@ impl Setup {
             let world = World::new(self);
             let _ending = Ending(&world);
             world.found().await;
-            let outcome = timeout(LONGEST_STORY, story(&world)).await.expect("the story never ended");
+            let outcome = timeout(LONGEST_SCENARIO, scenario(&world)).await.expect("the scenario never ended");
             let verdict = world.record.lock().verdict();
             assert!(verdict.is_clean(), "{verdict}");
             outcome
@@ -70,7 +70,7 @@ impl Setup {
     }
 }
 
-/// Frees the nodes however the story ends, so that one process can run any number of them.
+/// Frees the nodes however the scenario ends, so that one process can run any number of them.
 struct Ending<'a>(&'a World);
 
 impl Drop for Ending<'_> {
@@ -79,13 +79,13 @@ impl Drop for Ending<'_> {
     }
 }
 
-/// Runs a scenario twice: it must pass as the code stands, and fail once the named [`probe::rule`] is taken out.
+/// Runs a scenario twice: it must pass as the code stands, and fail once the named [`mutation::rule`] is taken out.
 pub fn needs_rule(rule: &str, scenario: impl Fn()) {
     scenario();
-    let _without = probe::without(rule);
-    let skipped_before = probe::times(rule);
+    let _without = mutation::without(rule);
+    let skipped_before = mutation::times(rule);
     eprintln!("Now without the rule {rule:?}, so a failure should follow.");
     let failed = catch_unwind(AssertUnwindSafe(scenario)).is_err();
-    assert!(probe::times(rule) > skipped_before, "the scenario never came to a rule named {rule:?}");
+    assert!(mutation::times(rule) > skipped_before, "the scenario never came to a rule named {rule:?}");
     assert!(failed, "the scenario passes without the rule {rule:?} too");
 }

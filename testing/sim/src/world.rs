@@ -2,9 +2,9 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use cobble_cluster::{Charter, Cluster, Contact, Origin, Settings, Token};
+use cobble_cluster::{Cluster, Contact, Origin, Settings, Token, TrustList};
 use cobble_host::{Class, Host};
-use cobble_model::{NodeId, Zone};
+use cobble_model::{NodeId, Site};
 use cobble_objects::Objects;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
@@ -22,10 +22,10 @@ const PATIENCE: Duration = Duration::from_secs(600);
 const GLANCE: Duration = Duration::from_millis(200);
 
 struct Machine {
-    zone: Zone,
+    site: Site,
     capacity: u64,
     origin: Origin,
-    charter: Option<Charter>,
+    trust_list: Option<TrustList>,
     /// What the node keeps beside its data folders, so that an empty disk finds its cluster.
     known: Vec<Contact>,
     lineage: u64,
@@ -59,12 +59,11 @@ impl World {
     /// What an operator does on the first day.
     pub(crate) async fn found(&self) {
         let origin = Origin { cluster: self.dice.within(0..=u64::MAX), partitions: self.setup.partitions, token: None };
-        let founder = self.install(0, origin);
+        let founder = self.commit_edit(0, origin);
         self.restart(founder).await;
-        let sites = (0..self.setup.zones).flat_map(|site| vec![site; self.setup.nodes_per_zone]);
+        let sites = (0..self.setup.sites).flat_map(|site| vec![site; self.setup.nodes_per_site]);
         futures::future::join_all(sites.skip(1).map(|site| self.add_node(site))).await;
-        let all_met =
-            async || self.nodes().iter().all(|&node| self.cluster(node).members().len() == self.nodes().len());
+        let all_met = async || self.nodes().iter().all(|&node| self.cluster(node).nodes().len() == self.nodes().len());
         self.until("all nodes know each other", all_met).await;
         if !self.setup.has_layout {
             return;
@@ -73,19 +72,19 @@ impl World {
         self.until("every node is ready", async || self.nodes().into_iter().all(|node| self.is_ready(node))).await;
     }
 
-    fn install(&self, site: usize, origin: Origin) -> NodeId {
+    fn commit_edit(&self, site: usize, origin: Origin) -> NodeId {
         let mut machines = self.machines.lock();
         let mut id = NodeId(std::array::from_fn(|_| self.dice.within(0..=u8::MAX)));
         id.0[..4].copy_from_slice(&(machines.len() as u32).to_be_bytes());
         let (disk, clock) = (Disk::new(self.dice.clone()), Arc::new(Clock::new(self.began)));
-        let zone = self.zone(site);
+        let site_name = self.site_name(site);
         machines.insert(
             id,
             Machine {
-                zone,
+                site: site_name,
                 capacity: CAPACITY,
                 origin,
-                charter: None,
+                trust_list: None,
                 known: Vec::new(),
                 lineage: 0,
                 disk,
@@ -108,24 +107,24 @@ impl World {
     pub async fn add_node_through(&self, host: NodeId, site: usize) -> NodeId {
         let invitation = self.on(host, |cluster| async move { cluster.invite(1, PATIENCE).await });
         let node = self.join(site, invitation.await.expect("an invitation")).await;
-        let is_member = async || self.cluster(host).members().iter().any(|member| member.id == node);
-        self.until("the new node is a member", is_member).await;
+        let is_known_node = async || self.cluster(host).nodes().iter().any(|member| member.id == node);
+        self.until("the new node is a member", is_known_node).await;
         node
     }
 
     /// Starts a new node, whether or not its token lets it in.
     pub async fn join(&self, site: usize, token: Token) -> NodeId {
         let node =
-            self.install(site, Origin { cluster: token.cluster, partitions: token.partitions, token: Some(token) });
+            self.commit_edit(site, Origin { cluster: token.cluster, partitions: token.partitions, token: Some(token) });
         self.restart(node).await;
         node
     }
 
     /// `cobble reclaim accept` on this node.
-    pub async fn accept_charter(&self, node: NodeId, charter: &Charter) {
+    pub async fn accept_trust_list(&self, node: NodeId, trust_list: &TrustList) {
         self.crash(node);
-        let known = charter.nodes.iter().map(Contact::from).collect();
-        self.machine(node, |machine| (machine.charter, machine.known) = (Some(charter.clone()), known));
+        let known = trust_list.nodes.iter().map(Contact::from).collect();
+        self.machine(node, |machine| (machine.trust_list, machine.known) = (Some(trust_list.clone()), known));
         self.restart(node).await;
     }
 
@@ -155,17 +154,17 @@ impl World {
         self.nodes().into_iter().filter(|node| !excepted.contains(node)).collect()
     }
 
-    pub fn zone(&self, site: usize) -> Zone {
-        Zone::from(format!("site{site}").as_str())
+    pub fn site_name(&self, site: usize) -> Site {
+        Site::from(format!("site{site}").as_str())
     }
 
-    pub fn zone_of(&self, node: NodeId) -> Zone {
-        self.machine(node, |machine| machine.zone.clone())
+    pub fn site_of(&self, node: NodeId) -> Site {
+        self.machine(node, |machine| machine.site.clone())
     }
 
     /// The nodes of one site.
     pub fn site(&self, site: usize) -> Vec<NodeId> {
-        self.nodes().into_iter().filter(|&node| self.zone_of(node) == self.zone(site)).collect()
+        self.nodes().into_iter().filter(|&node| self.site_of(node) == self.site_name(site)).collect()
     }
 
     fn machine<T>(&self, node: NodeId, look: impl FnOnce(&mut Machine) -> T) -> T {
@@ -233,15 +232,15 @@ impl World {
             let span = tracing::error_span!(parent: None, "node", id = ?node);
             let process = Process::new(self.dice.clone(), machine.clock.clone(), span);
             machine.process = Some(process.clone());
-            let net = self.net.attach(node, machine.zone.clone(), process.clone());
+            let net = self.net.attach(node, machine.site.clone(), process.clone());
             let disk = machine.disk.mount(process.clone());
             let host = Host { runtime: process.clone(), net, store: disk.clone(), blocks: disk };
             let settings = Settings {
                 id: node,
-                zone: machine.zone.clone(),
+                site: machine.site.clone(),
                 capacity: machine.capacity,
                 origin: machine.origin.clone(),
-                charter: machine.charter.clone(),
+                trust_list: machine.trust_list.clone(),
                 known: machine.known.clone(),
                 lineage: machine.lineage,
                 tuning: self.setup.tuning.clone(),
@@ -305,7 +304,7 @@ impl World {
         self.net.cut(nodes, &self.nodes_except(nodes));
     }
 
-    /// Keeps replicas from mending each other until the trap is released, so that a story can make them differ.
+    /// Keeps replicas from mending each other until the trap is released, so that a scenario can make them differ.
     pub fn stop_repair(&self) -> Trap {
         self.net.hold(Calls::of_class(Class::Repair))
     }

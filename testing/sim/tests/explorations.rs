@@ -2,7 +2,7 @@
 
 use std::panic::catch_unwind;
 
-use cobble_model::probe;
+use cobble_model::mutation;
 use cobble_sim::{Failure, Setup, explore};
 use rayon::prelude::*;
 
@@ -17,7 +17,7 @@ fn the_first_seeds_keep_every_promise() {
 fn the_first_seeds_with_damaged_rows_keep_every_promise() {
     let reports = (0..32).into_par_iter().map(|seed| explore::run_in(&explore::Mix::DAMAGE, seed));
     let report = reports.reduce(explore::Report::default, explore::Report::plus);
-    for branch in ["hole_is_closed", "bookkeeping_is_lost"] {
+    for branch in ["damaged_range_is_closed", "bookkeeping_is_lost"] {
         assert!(report.branches.contains_key(branch), "{report}");
     }
 }
@@ -35,10 +35,10 @@ fn random_runs_find_planted_bugs_without_being_told_where() {
         "write_back",
         "list_merges_tombstones",
         "joining_does_not_count",
-        "release_waits_for_floors",
+        "release_waits_for_resolved_watermarks",
     ] {
         let fails = |seed| {
-            let _without = probe::without(rule);
+            let _without = mutation::without(rule);
             catch_unwind(|| explore::run(seed)).is_err()
         };
         assert!((0..2000).into_par_iter().any(fails), "no seed needs the rule {rule:?}");

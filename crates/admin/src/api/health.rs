@@ -34,7 +34,7 @@ pub struct Status {
     pub safety: Safety,
     pub node_id: String,
     #[serde(rename = "zone")]
-    pub zone: String,
+    pub site: String,
     pub release: String,
     /// 0 until there is a layout.
     pub layout_version: u32,
@@ -46,7 +46,7 @@ pub struct Status {
     /// How far ahead most clocks have jumped, or back if negative. 0 again when they return, or after a day.
     pub clock_jump_seconds: i64,
     #[serde(rename = "zones")]
-    pub zones: Vec<ZoneStatus>,
+    pub sites: Vec<SiteStatus>,
     /// This node and every joined one. A removed node is listed until it is stopped.
     pub nodes: Vec<NodeStatus>,
 }
@@ -69,9 +69,9 @@ pub struct Partitions {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
-pub struct ZoneStatus {
+pub struct SiteStatus {
     #[serde(rename = "zone")]
-    pub zone: String,
+    pub site: String,
     pub nodes: usize,
     pub nodes_up: usize,
     /// Whether losing this site now would lose no data and fail no request.
@@ -84,7 +84,7 @@ pub struct ZoneStatus {
 pub struct NodeStatus {
     pub id: String,
     #[serde(rename = "zone")]
-    pub zone: String,
+    pub site: String,
     pub up: bool,
     pub in_layout: bool,
     /// The node was removed, and holds nothing that the cluster still needs.
@@ -139,8 +139,8 @@ pub struct Vitals {
     pub read_ms: f64,
     /// Whether reads queue for so long that the disk is what limits the node.
     pub disk_is_the_limit: bool,
-    /// Whether it has accepted a charter that is not in force yet.
-    pub awaits_charter: bool,
+    /// Whether it has accepted a trust list that is not in force yet.
+    pub awaits_trust_list: bool,
     pub recovering_partitions: usize,
     /// Entries that it holds, tombstones included.
     pub entries: u64,

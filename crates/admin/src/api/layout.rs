@@ -17,7 +17,7 @@ pub struct Invitation {
 }
 
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
-pub struct NewCharter {
+pub struct NewTrustList {
     /// Ids, or enough of their start.
     pub stolen: Vec<String>,
     /// For how long those nodes may have been in a thief's hands.
@@ -26,18 +26,18 @@ pub struct NewCharter {
 
 /// The nodes to trust after a theft, as far as this node can tell.
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
-pub struct CharterDraft {
+pub struct TrustListDraft {
     pub generation: u8,
     /// The node that will make the first layout.
     pub founder: String,
-    pub nodes: Vec<CharterNode>,
+    pub nodes: Vec<TrustListNode>,
 }
 
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
-pub struct CharterNode {
+pub struct TrustListNode {
     pub id: String,
     #[serde(rename = "zone")]
-    pub zone: String,
+    pub site: String,
     pub capacity: u64,
     pub addresses: Vec<String>,
     /// Why it should not be trusted, if so.
@@ -64,7 +64,7 @@ pub struct LayoutReport {
 pub struct LayoutNode {
     pub id: String,
     #[serde(rename = "zone")]
-    pub zone: String,
+    pub site: String,
     pub capacity: u64,
     /// Of how many partitions it is, or would be, a replica.
     pub partitions: u32,
@@ -75,7 +75,7 @@ pub struct Change {
     pub version: u32,
     pub added: Vec<LayoutNode>,
     pub removed: Vec<LayoutNode>,
-    /// Nodes with another capacity or zone.
+    /// Nodes with another capacity or site.
     pub resized: Vec<LayoutNode>,
     pub usable_capacity: u64,
     pub transfers: Vec<Transfer>,
@@ -84,7 +84,7 @@ pub struct Change {
     pub line_mbit: u32,
 }
 
-/// Replicas that are copied from one zone to another, or over one zone's LAN.
+/// Replicas that are copied from one site to another, or over one site's LAN.
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
 pub struct Transfer {
     pub from: String,
@@ -103,7 +103,7 @@ pub struct Applied {
 pub struct Node {
     pub id: String,
     #[serde(rename = "zone")]
-    pub zone: String,
+    pub site: String,
 }
 
 #[derive(Debug, Serialize, Deserialize, ToSchema)]

@@ -57,15 +57,15 @@ impl Findings {
                 Severity::Warning,
                 "no_layout",
                 "This node has no layout, so it serves nothing.",
-                "Once nodes of three zones have joined, run `cobble layout apply`. If this one has not joined, \
+                "Once nodes of three sites have joined, run `cobble layout apply`. If this one has not joined, \
                  its log says why.",
             ),
             Safety::CutOff => self.add(
                 Severity::Critical,
-                format!("cut_off:{}", status.zone),
+                format!("cut_off:{}", status.site),
                 format!(
                     "This node in {} hears no other site, so it cannot see their nodes, disks or links.",
-                    status.zone
+                    status.site
                 ),
                 "Check this site's router and line. The other sites may be serving as usual, \
                  and this one catches up by itself.",
@@ -96,15 +96,15 @@ impl Findings {
 
     fn of_sites(&mut self, status: &Status, vitals: &BTreeMap<String, Vitals>, links: &[Link]) {
         let answers = |node: &NodeStatus| vitals.contains_key(&node.id);
-        let is_up = |zone: &str| status.nodes.iter().any(|node| node.zone == zone && answers(node));
-        for site in &status.zones {
-            let zone = &site.zone;
-            let down: Vec<_> = status.nodes.iter().filter(|node| node.zone == *zone && !answers(node)).collect();
-            if !is_up(zone) {
+        let is_up = |site_name: &str| status.nodes.iter().any(|node| node.site == site_name && answers(node));
+        for site in &status.sites {
+            let site_name = &site.site;
+            let down: Vec<_> = status.nodes.iter().filter(|node| node.site == *site_name && !answers(node)).collect();
+            if !is_up(site_name) {
                 self.add(
                     Severity::Warning,
-                    format!("site_away:{zone}"),
-                    format!("No node in {zone} answers."),
+                    format!("site_away:{site_name}"),
+                    format!("No node in {site_name} answers."),
                     "Ask someone there to check the power and the router. It catches up by itself when it is back.",
                 );
                 continue;
@@ -114,7 +114,7 @@ impl Findings {
                 self.add(
                     Severity::Warning,
                     format!("node_away:{id}"),
-                    format!("Node {id} in {zone} does not answer, although others there do."),
+                    format!("Node {id} in {site_name} does not answer, although others there do."),
                     format!(
                         "Check that it runs: `systemctl status cobble`. \
                          If it is gone for good, run `cobble layout remove {id}` and apply."
@@ -146,7 +146,7 @@ impl Findings {
 
     fn of_node(&mut self, node: &NodeStatus, vitals: &Vitals) {
         let id = short(&node.id);
-        let who = format!("node {id} in {}", node.zone);
+        let who = format!("node {id} in {}", node.site);
         if vitals.clock_offset_ms.unsigned_abs() >= WRONG_CLOCK_MS {
             let way = if vitals.clock_offset_ms > 0 { "ahead of" } else { "behind" };
             self.add(
@@ -192,11 +192,11 @@ impl Findings {
                  This clears after a day without an error, or at a restart.",
             );
         }
-        if vitals.awaits_charter {
+        if vitals.awaits_trust_list {
             self.add(
                 Severity::Critical,
                 format!("charter_awaited:{id}"),
-                format!("The charter that {who} has accepted is not in force yet."),
+                format!("The trust list that {who} has accepted is not in force yet."),
                 "Run `cobble reclaim accept` with the same file on the node that drafted it, \
                  and on the nodes of a majority of its sites.",
             );
@@ -248,7 +248,7 @@ impl Findings {
     fn of_cluster(&mut self, status: &Status, vitals: &BTreeMap<String, Vitals>) {
         let answered = || status.nodes.iter().filter_map(|node| Some((node, vitals.get(&node.id)?)));
         let names = |nodes: &[(&NodeStatus, &Vitals)]| {
-            listed(nodes.iter().map(|(node, _)| format!("{} in {}", short(&node.id), node.zone)))
+            listed(nodes.iter().map(|(node, _)| format!("{} in {}", short(&node.id), node.site)))
         };
 
         let unproven: BTreeSet<_> = vitals.values().flat_map(|vitals| &vitals.unproven).collect();
@@ -310,18 +310,19 @@ fn is_nearly_full(used: u64, room: u64) -> bool {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::api::{Disk, Partitions, ZoneStatus};
+    use crate::api::{Disk, Partitions, SiteStatus};
 
     const TB: u64 = 1_000_000_000_000;
 
     /// The names of the findings in three healthy sites, after `change` to the vitals of gent and its link with porto.
     fn found(change: impl FnOnce(&mut Vitals, &mut Link)) -> Vec<String> {
-        let zones = ["lyon", "gent", "porto"].map(String::from);
-        let site = |zone| ZoneStatus { zone, nodes: 1, nodes_up: 1, can_be_lost: true, round_trip_ms: None };
-        let node = |zone: String| NodeStatus {
+        let sites = ["lyon", "gent", "porto"].map(String::from);
+        let site =
+            |site_name| SiteStatus { site: site_name, nodes: 1, nodes_up: 1, can_be_lost: true, round_trip_ms: None };
+        let node = |site_name: String| NodeStatus {
             quorums_needing_it: 0,
-            id: zone.clone(),
-            zone,
+            id: site_name.clone(),
+            site: site_name,
             up: true,
             in_layout: true,
             safe_to_stop: false,
@@ -335,14 +336,14 @@ mod tests {
             summary: String::new(),
             safety: Safety::Safe,
             node_id: "lyon".into(),
-            zone: "lyon".into(),
+            site: "lyon".into(),
             release: String::new(),
             layout_version: 1,
             partitions: Partitions::default(),
             moving_partitions: 0,
             recovering_partitions: 0,
-            zones: zones.clone().map(site).into(),
-            nodes: zones.clone().map(node).into(),
+            sites: sites.clone().map(site).into(),
+            nodes: sites.clone().map(node).into(),
         };
         let well = Vitals {
             disks: vec![Disk { path: "/a".into(), used: TB, free: TB, ..Disk::default() }],
@@ -359,7 +360,7 @@ mod tests {
             },
         );
         change(&mut gent, &mut link);
-        let vitals = zones.into_iter().zip([well.clone(), gent, well]).collect();
+        let vitals = sites.into_iter().zip([well.clone(), gent, well]).collect();
         let back = Link { from: link.to.clone(), to: link.from.clone(), ..link.clone() };
         diagnose(&status, &vitals, &[link, back]).into_iter().map(|finding| finding.name).collect()
     }

@@ -111,7 +111,7 @@ pub(crate) fn of_ordered(certificates: &[Certificate], problem: Option<&str>) ->
 pub(crate) fn of_nodes(nodes: &[NodeStatus], vitals: &BTreeMap<String, Vitals>) -> Vec<Finding> {
     let (mut by_settings, mut files) = (BTreeMap::<_, Vec<_>>::new(), BTreeMap::new());
     for (node, vitals) in nodes.iter().filter_map(|node| Some((node, vitals.get(&node.id)?))) {
-        let who = format!("{} in {}", short(&node.id), node.zone);
+        let who = format!("{} in {}", short(&node.id), node.site);
         by_settings.entry(vitals.s3_settings).or_default().push(who.clone());
         for (file, trouble) in vitals.certificate_files.iter().filter_map(|file| Some((file, trouble(file)?))) {
             files.entry(&file.name).or_insert((trouble, Vec::new())).1.push(who.clone());

@@ -25,7 +25,7 @@ pub(crate) use self::{
 };
 use crate::{
     Admin,
-    api::{Finding, Link, NodeStatus, Overview, Partitions, Status, Vitals, ZoneStatus},
+    api::{Finding, Link, NodeStatus, Overview, Partitions, SiteStatus, Status, Vitals},
     words::{counted, size},
 };
 
@@ -63,7 +63,7 @@ impl Admin {
     }
 
     fn front_findings(&self, status: &Status, vitals: &BTreeMap<String, Vitals>) -> Vec<Finding> {
-        let is_up = |site: &str| status.zones.iter().any(|it| cobble_names::label(&it.zone) == site && it.nodes_up > 0);
+        let is_up = |site: &str| status.sites.iter().any(|it| cobble_names::label(&it.site) == site && it.nodes_up > 0);
         // A node that is cut off would blame every other site.
         let name = if self.can_serve() { self.front.name() } else { Default::default() };
         let problem = self.front.certificates.summary().problem;
@@ -101,16 +101,13 @@ impl Admin {
     }
 
     fn verdict(&self, layout: Option<&Layout>, reports: &Reports) -> Verdict {
-        let (members, here) = (self.cluster.members(), self.cluster.zone());
-        let is_cut_off = !members.iter().any(|member| member.zone != *here && self.cluster.is_up(member.id));
-        let seen = members.into_iter().map(|member| {
+        let (nodes, here) = (self.cluster.nodes(), self.cluster.site());
+        let is_cut_off = !nodes.iter().any(|node| node.site != *here && self.cluster.is_up(node.id));
+        let seen = nodes.into_iter().map(|node| {
             // A node that has just died still seems up for a few seconds, and must not be counted on meanwhile.
-            let up = self.cluster.is_up(member.id) && reports.get(&member.id).is_none_or(Option::is_some);
-            let report = reports.get(&member.id).and_then(Option::as_ref);
-            (
-                member.id,
-                Seen { zone: member.zone, up, ailments: report.map(|it| it.ailments.clone()).unwrap_or_default() },
-            )
+            let up = self.cluster.is_up(node.id) && reports.get(&node.id).is_none_or(Option::is_some);
+            let report = reports.get(&node.id).and_then(Option::as_ref);
+            (node.id, Seen { site: node.site, up, problems: report.map(|it| it.problems.clone()).unwrap_or_default() })
         });
         safety::verdict(layout, &seen.collect(), is_cut_off.then_some(here))
     }
@@ -119,13 +116,13 @@ impl Admin {
         let layout = self.cluster.layout();
         let Verdict { safety, summary, partitions, sites, quorums_needing } = self.verdict(layout.as_deref(), reports);
         let nodes = self.nodes(layout.as_deref().unwrap_or(&Layout::default()), reports, &quorums_needing).await;
-        let zone = |link: cobble_cluster::Link| {
-            let here: Vec<_> = nodes.iter().filter(|node| node.zone == *link.zone.0).collect();
-            (!here.is_empty()).then(|| ZoneStatus {
-                zone: link.zone.to_string(),
+        let site = |link: cobble_cluster::Link| {
+            let here: Vec<_> = nodes.iter().filter(|node| node.site == *link.site.0).collect();
+            (!here.is_empty()).then(|| SiteStatus {
+                site: link.site.to_string(),
                 nodes: here.len(),
                 nodes_up: here.iter().filter(|node| node.up).count(),
-                can_be_lost: sites.get(&link.zone) == Some(&true),
+                can_be_lost: sites.get(&link.site) == Some(&true),
                 round_trip_ms: report::round_trip_ms(&link),
             })
         };
@@ -135,13 +132,13 @@ impl Admin {
             summary,
             safety,
             node_id: self.cluster.id().to_string(),
-            zone: self.cluster.zone().to_string(),
+            site: self.cluster.site().to_string(),
             release: RELEASE.into(),
             layout_version: layout.as_ref().map_or(0, |layout| layout.version),
             partitions,
             moving_partitions: layout.as_ref().map_or(0, |layout| layout.moving_partitions()),
             recovering_partitions: self.cluster.recovering_partitions(),
-            zones: self.cluster.links().into_iter().filter_map(zone).collect(),
+            sites: self.cluster.links().into_iter().filter_map(site).collect(),
             nodes,
         }
     }
@@ -149,22 +146,22 @@ impl Admin {
     async fn nodes(&self, layout: &Layout, reports: &Reports, needed: &BTreeMap<NodeId, usize>) -> Vec<NodeStatus> {
         let (held, retired) =
             (layout.replicas_held(), BTreeSet::from_iter(layout.retired.iter().map(|retired| retired.node.id)));
-        let mut members = self.cluster.members();
-        members.retain(|member| !retired.contains(&member.id) || self.cluster.is_up(member.id));
-        members.sort_by(|a, b| a.zone.cmp(&b.zone));
-        let describe = async |member: cobble_cluster::Member| NodeStatus {
-            id: member.id.to_string(),
-            zone: member.zone.to_string(),
-            up: self.cluster.is_up(member.id),
-            in_layout: held.contains_key(&member.id),
-            safe_to_stop: retired.contains(&member.id) && self.cluster.safe_to_stop(member.id).await,
-            capacity: member.capacity,
-            partitions: held.get(&member.id).copied().unwrap_or(0),
-            quorums_needing_it: needed.get(&member.id).copied().unwrap_or(0),
-            behind: reports.get(&member.id).and_then(|report| report.as_ref()?.behind),
-            addresses: member.addresses,
+        let mut nodes = self.cluster.nodes();
+        nodes.retain(|node| !retired.contains(&node.id) || self.cluster.is_up(node.id));
+        nodes.sort_by(|a, b| a.site.cmp(&b.site));
+        let describe = async |node: cobble_cluster::NodeRecord| NodeStatus {
+            id: node.id.to_string(),
+            site: node.site.to_string(),
+            up: self.cluster.is_up(node.id),
+            in_layout: held.contains_key(&node.id),
+            safe_to_stop: retired.contains(&node.id) && self.cluster.safe_to_stop(node.id).await,
+            capacity: node.capacity,
+            partitions: held.get(&node.id).copied().unwrap_or(0),
+            quorums_needing_it: needed.get(&node.id).copied().unwrap_or(0),
+            behind: reports.get(&node.id).and_then(|report| report.as_ref()?.behind),
+            addresses: node.addresses,
         };
-        futures::future::join_all(members.into_iter().map(describe)).await
+        futures::future::join_all(nodes.into_iter().map(describe)).await
     }
 
     /// A site's link is the best round trip of any of its nodes, and the traffic of all of them.
@@ -173,7 +170,7 @@ impl Admin {
         for link in
             reports.values().flatten().filter_map(|report| report.details.as_ref()).flat_map(|details| &details.links)
         {
-            if status.zones.iter().any(|site| site.zone == link.to) {
+            if status.sites.iter().any(|site| site.site == link.to) {
                 let total = links.entry((&link.from, &link.to)).or_insert(Link { bytes_per_second: 0, ..link.clone() });
                 total.round_trip_ms = total.round_trip_ms.into_iter().chain(link.round_trip_ms).reduce(f64::min);
                 total.bytes_per_second += link.bytes_per_second;
@@ -195,17 +192,17 @@ fn backlogs(status: &Status, vitals: &BTreeMap<String, Vitals>) -> Vec<Backlog> 
     let moving = format!("Moving to layout version {}", status.layout_version);
     let mut backlogs =
         vec![partitions(moving, status.moving_partitions, status.nodes.iter().filter_map(seconds_left).max())];
-    for ZoneStatus { zone, .. } in &status.zones {
-        let nodes = || status.nodes.iter().filter(|node| node.zone == *zone).filter_map(|node| vitals.get(&node.id));
-        let slowest_node = status.nodes.iter().filter(|node| node.zone == *zone).filter_map(seconds_left).max();
+    for SiteStatus { site, .. } in &status.sites {
+        let nodes = || status.nodes.iter().filter(|node| node.site == *site).filter_map(|node| vitals.get(&node.id));
+        let slowest_node = status.nodes.iter().filter(|node| node.site == *site).filter_map(seconds_left).max();
         backlogs.push(partitions(
-            format!("Recovering in {zone}"),
+            format!("Recovering in {site}"),
             nodes().map(|node| node.recovering_partitions).sum(),
             slowest_node,
         ));
         let entries = nodes().map(|node| node.entries_missing).sum();
         backlogs.push(Backlog {
-            title: format!("Catching up in {zone}"),
+            title: format!("Catching up in {site}"),
             amount: entries,
             in_words: counted(entries, "change"),
             slowest_node: None,
@@ -213,7 +210,7 @@ fn backlogs(status: &Status, vitals: &BTreeMap<String, Vitals>) -> Vec<Backlog> 
         let (blocks, bytes) =
             nodes().fold((0, 0), |(blocks, bytes), node| (blocks + node.blocks_missing, bytes + node.bytes_missing));
         let in_words = format!("{} ({})", size(bytes), counted(blocks, "block"));
-        backlogs.push(Backlog { title: format!("Fetching blocks in {zone}"), amount: bytes, in_words, slowest_node });
+        backlogs.push(Backlog { title: format!("Fetching blocks in {site}"), amount: bytes, in_words, slowest_node });
     }
     backlogs
 }

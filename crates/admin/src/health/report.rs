@@ -4,7 +4,7 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use bytes::Bytes;
 use cobble_cluster::{Depth, Survey};
-use cobble_model::{record, safety::Ailments};
+use cobble_model::{record, safety::Problems};
 use serde::{Deserialize, Serialize};
 
 use super::{RELEASE, Reports};
@@ -24,7 +24,7 @@ record!(const REPORT: Report = "survey report");
 /// The API types in it are part of the format too.
 #[derive(Serialize, Deserialize)]
 pub(super) struct Report {
-    pub ailments: Ailments,
+    pub problems: Problems,
     pub behind: Option<Behind>,
     /// Only at [`Depth::Full`].
     pub details: Option<Details>,
@@ -40,7 +40,7 @@ pub(super) struct Details {
 impl Admin {
     pub(crate) fn report(&self, depth: Depth) -> Option<Bytes> {
         let report = self.own_report(depth);
-        let has_news = report.ailments != Ailments::default() || report.behind.is_some() || report.details.is_some();
+        let has_news = report.problems != Problems::default() || report.behind.is_some() || report.details.is_some();
         has_news.then(|| REPORT.encode(&report))
     }
 
@@ -53,7 +53,7 @@ impl Admin {
 
     pub(super) fn own_report(&self, depth: Depth) -> Report {
         Report {
-            ailments: self.cluster.ailments(),
+            problems: self.cluster.problems(),
             behind: self.behind(),
             details: (depth == Depth::Full).then(|| Details { vitals: self.vitals(), links: self.own_links() }),
         }
@@ -81,8 +81,8 @@ impl Admin {
             clock_offset_ms: wall_clock - (self.cluster.now() / 1000) as i64,
             sync_ms: self.machine.sync_time().as_secs_f64() * 1000.0,
             gossip_stuck_seconds: self.cluster.gossip_stuck_for().as_secs(),
-            awaits_charter: self.cluster.awaited_generation().is_some(),
-            gossip_bytes: self.cluster.bulletin().size(),
+            awaits_trust_list: self.cluster.awaited_generation().is_some(),
+            gossip_bytes: self.cluster.gossip().size(),
             read_ms: read_time.as_secs_f64() * 1000.0,
             disk_is_the_limit: read_time >= QUEUED_READ,
             recovering_partitions: self.cluster.recovering_partitions(),
@@ -100,17 +100,17 @@ impl Admin {
     }
 
     pub(crate) fn own_links(&self) -> Vec<Link> {
-        let members = self.cluster.members();
-        let on_link = self.machine.on_link(members.iter().map(|member| member.id).collect());
-        let (here, sampled) = (self.cluster.zone(), self.sampled.lock());
+        let nodes = self.cluster.nodes();
+        let on_link = self.machine.on_link(nodes.iter().map(|node| node.id).collect());
+        let (here, sampled) = (self.cluster.site(), self.sampled.lock());
         let link = |link: cobble_cluster::Link| Link {
             from: here.to_string(),
-            to: link.zone.to_string(),
+            to: link.site.to_string(),
             round_trip_ms: round_trip_ms(&link),
-            bytes_per_second: sampled.sending_to(&link.zone),
-            is_on_link: members.iter().any(|member| member.zone == link.zone && on_link.contains(&member.id)),
+            bytes_per_second: sampled.sending_to(&link.site),
+            is_on_link: nodes.iter().any(|node| node.site == link.site && on_link.contains(&node.id)),
         };
-        self.cluster.links().into_iter().filter(|link| link.zone != *here).map(link).collect()
+        self.cluster.links().into_iter().filter(|link| link.site != *here).map(link).collect()
     }
 }
 

@@ -5,8 +5,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use cobble_model::{
-    Layout, NodeId, Zone,
-    safety::{Ailments, Seen, assess},
+    Layout, NodeId, Site,
+    safety::{Problems, Seen, assess},
 };
 
 use crate::{
@@ -20,15 +20,15 @@ pub struct Verdict {
     pub summary: String,
     pub partitions: Partitions,
     /// Every site, and whether it could be lost.
-    pub sites: BTreeMap<Zone, bool>,
+    pub sites: BTreeMap<Site, bool>,
     pub quorums_needing: BTreeMap<NodeId, usize>,
 }
 
 /// `cut_off` is this node's own site, if it has heard from no other for a while.
-pub fn verdict(layout: Option<&Layout>, nodes: &BTreeMap<NodeId, Seen>, cut_off: Option<&Zone>) -> Verdict {
-    let sites = || nodes.values().map(|node| node.zone.clone());
+pub fn verdict(layout: Option<&Layout>, nodes: &BTreeMap<NodeId, Seen>, cut_off: Option<&Site>) -> Verdict {
+    let sites = || nodes.values().map(|node| node.site.clone());
     let Some(layout) = layout else {
-        let (safety, summary) = if nodes.values().any(|node| !node.ailments.not_counting.is_empty()) {
+        let (safety, summary) = if nodes.values().any(|node| !node.problems.not_counting.is_empty()) {
             (
                 Safety::CutOff,
                 "Cannot tell whether data is safe: this node has an empty disk, and is looking for its cluster.",
@@ -85,14 +85,14 @@ fn agreeing<'a>(number: u64, one: &'a str, many: &'a str) -> &'a str {
 }
 
 /// The gravest thing that is wrong with a node that is up.
-fn ailment(ailments: &Ailments) -> Option<&'static str> {
+fn ailment(problems: &Problems) -> Option<&'static str> {
     let worst_first = [
-        (ailments.store_fails, "unable to write"),
-        (!ailments.not_counting.is_empty(), "recovering"),
-        (!ailments.damaged.is_empty(), "damaged"),
-        (ailments.refuses_objects, "full"),
-        (ailments.refuses_blocks, "unable to take blocks"),
-        (!ailments.lacking.is_empty() || !ailments.lacking_many.is_empty(), "checking or fetching blocks"),
+        (problems.store_fails, "unable to write"),
+        (!problems.not_counting.is_empty(), "recovering"),
+        (!problems.damaged.is_empty(), "damaged"),
+        (problems.refuses_objects, "full"),
+        (problems.refuses_blocks, "unable to take blocks"),
+        (!problems.lacking.is_empty() || !problems.lacking_many.is_empty(), "checking or fetching blocks"),
     ];
     worst_first.into_iter().find_map(|(is_so, words)| is_so.then_some(words))
 }
@@ -100,20 +100,20 @@ fn ailment(ailments: &Ailments) -> Option<&'static str> {
 /// What is wrong with the replicas, such as "porto is away and 2 nodes in lyon are out of reach".
 fn cause(layout: &Layout, nodes: &BTreeMap<NodeId, Seen>) -> String {
     let voters: BTreeSet<NodeId> = layout.placements.iter().flat_map(|placement| placement.voters()).collect();
-    let sites_up: BTreeSet<&Zone> = nodes.values().filter(|node| node.up).map(|node| &node.zone).collect();
+    let sites_up: BTreeSet<&Site> = nodes.values().filter(|node| node.up).map(|node| &node.site).collect();
     let known = || voters.iter().filter_map(|id| Some((id, nodes.get(id)?)));
     let verb = |number: usize| agreeing(number as u64, "is", "are");
-    let (mut away, mut ailing) = (BTreeSet::new(), BTreeMap::<&str, Vec<&Zone>>::new());
+    let (mut away, mut ailing) = (BTreeSet::new(), BTreeMap::<&str, Vec<&Site>>::new());
     for (&id, node) in known() {
-        let has_moved = layout.node(id).is_some_and(|planned| planned.zone != node.zone);
-        let state = if node.up { ailment(&node.ailments) } else { Some("out of reach") };
-        if !sites_up.contains(&node.zone) {
-            away.insert(&node.zone);
+        let has_moved = layout.node(id).is_some_and(|planned| planned.site != node.site);
+        let state = if node.up { ailment(&node.problems) } else { Some("out of reach") };
+        if !sites_up.contains(&node.site) {
+            away.insert(&node.site);
         } else if let Some(state) = state.or(has_moved.then_some("in another site than the layout says")) {
-            ailing.entry(state).or_default().push(&node.zone);
+            ailing.entry(state).or_default().push(&node.site);
         }
     }
-    let describe = |(state, sites): (&str, Vec<&Zone>)| {
+    let describe = |(state, sites): (&str, Vec<&Site>)| {
         let (number, sites) = (sites.len(), BTreeSet::from_iter(sites));
         format!("{} in {} {} {state}", counted(number, "node"), listed(sites), verb(number))
     };
@@ -131,7 +131,7 @@ mod tests {
 
     use super::*;
 
-    /// Node `n` is in the zone named by its first digit.
+    /// Node `n` is in the site named by its first digit.
     fn assess_with(trios: &[([u8; 3], Option<[u8; 3]>)], change: impl Fn(u8, &mut Seen)) -> Verdict {
         let ids = |trio: [u8; 3]| trio.map(|node| NodeId([node; 32]));
         let placement = |&(replicas, old): &(_, Option<_>)| Placement {
@@ -139,14 +139,14 @@ mod tests {
             ..Placement::settled(Epoch(1), ids(replicas))
         };
         let layout = Layout { placements: trios.iter().map(placement).collect(), ..Layout::default() };
-        let member = |node: u8| {
-            let zone = ["lyon", "gent", "porto", "graz"][usize::from(node / 10)].into();
-            let mut seen = Seen { zone, up: true, ailments: Ailments::default() };
+        let record = |node: u8| {
+            let site = ["lyon", "gent", "porto", "graz"][usize::from(node / 10)].into();
+            let mut seen = Seen { site, up: true, problems: Problems::default() };
             change(node, &mut seen);
             (NodeId([node; 32]), seen)
         };
-        let (nodes, here) = (BTreeMap::from([0, 10, 11, 20, 21, 30].map(member)), Zone::from("lyon"));
-        let is_cut_off = nodes.values().all(|node| !node.up || node.zone == here);
+        let (nodes, here) = (BTreeMap::from([0, 10, 11, 20, 21, 30].map(record)), Site::from("lyon"));
+        let is_cut_off = nodes.values().all(|node| !node.up || node.site == here);
         verdict(Some(&layout), &nodes, is_cut_off.then_some(&here))
     }
 
@@ -199,7 +199,7 @@ mod tests {
     #[test]
     fn a_replica_that_is_up_but_recovering_does_not_count() {
         let found = assess_with(&[([0, 10, 20], None), ([0, 10, 21], None)], |node, seen| {
-            seen.ailments.not_counting.extend((node == 10).then_some(PartitionId(1)));
+            seen.problems.not_counting.extend((node == 10).then_some(PartitionId(1)));
         });
         assert_eq!(
             (found.safety, found.partitions),
@@ -216,22 +216,22 @@ mod tests {
     #[test]
     fn a_block_with_one_copy_is_not_safe() {
         let found =
-            assess_with(&[([0, 10, 20], None)], |node, seen| seen.ailments.blocks_endangered = u64::from(node == 20));
+            assess_with(&[([0, 10, 20], None)], |node, seen| seen.problems.blocks_endangered = u64::from(node == 20));
         assert_eq!(found.safety, Safety::Endangered);
         assert_eq!(needed(&found), ["gent", "graz", "lyon", "porto"]);
     }
 
-    fn with_porto(change: impl Fn(&mut Ailments)) -> Verdict {
+    fn with_porto(change: impl Fn(&mut Problems)) -> Verdict {
         assess_with(&[([0, 10, 20], None)], |node, seen| {
             if node == 20 {
-                change(&mut seen.ailments)
+                change(&mut seen.problems)
             }
         })
     }
 
     #[test]
     fn the_partners_of_a_failed_full_or_damaged_replica_are_needed() {
-        let changes: [fn(&mut Ailments); 4] = [
+        let changes: [fn(&mut Problems); 4] = [
             |porto| porto.store_fails = true,
             |porto| porto.refuses_objects = true,
             |porto| porto.refuses_blocks = true,
@@ -257,17 +257,17 @@ mod tests {
     fn two_replicas_that_each_lack_many_blocks_need_the_third() {
         let lacking_many = |nodes: &[u8]| {
             assess_with(&[([0, 10, 20], None)], |node, seen| {
-                seen.ailments.lacking_many.extend(nodes.contains(&node).then_some(PartitionId(0)));
+                seen.problems.lacking_many.extend(nodes.contains(&node).then_some(PartitionId(0)));
             })
         };
         assert_eq!(lacking_many(&[10]).safety, Safety::Safe);
         assert_eq!(needed(&lacking_many(&[10, 20])), ["lyon"]);
     }
 
-    fn ailing() -> impl Strategy<Value = (bool, Ailments)> {
+    fn ailing() -> impl Strategy<Value = (bool, Problems)> {
         prop::array::uniform9(prop::bool::weighted(0.04)).prop_map(|is| {
             let first = |is_so: bool| is_so.then_some(PartitionId(0)).into_iter();
-            let ailments = Ailments {
+            let problems = Problems {
                 not_counting: first(is[1]).collect(),
                 damaged: first(is[2]).collect(),
                 lacking: first(is[3]).map(|partition| (partition, vec![NodeId([10; 32])])).collect(),
@@ -277,7 +277,7 @@ mod tests {
                 refuses_objects: is[6],
                 refuses_blocks: is[7],
             };
-            (!is[0], ailments)
+            (!is[0], problems)
         })
     }
 
@@ -285,7 +285,7 @@ mod tests {
         #[test]
         fn the_first_line_and_the_table_never_disagree(states in prop::collection::vec(ailing(), 31)) {
             let trios = [([0, 10, 20], None), ([30, 11, 21], Some([0, 11, 21]))];
-            let found = assess_with(&trios, |node, seen| (seen.up, seen.ailments) = states[usize::from(node)].clone());
+            let found = assess_with(&trios, |node, seen| (seen.up, seen.problems) = states[usize::from(node)].clone());
             let can_be_lost = found.sites.values().filter(|&&can| can).count();
             prop_assert_eq!(found.summary.contains("any one site can be lost"), can_be_lost == found.sites.len());
             prop_assert!(found.summary.starts_with("Data is safe") || can_be_lost == 0);

@@ -7,7 +7,7 @@ use std::{
     time::Duration,
 };
 
-use cobble_model::Zone;
+use cobble_model::Site;
 use tokio::time::{Instant, sleep};
 
 use super::requests::Requests;
@@ -24,7 +24,7 @@ const SAMPLES_KEPT: usize = 360;
 pub(crate) struct Sampled {
     history: VecDeque<Sample>,
     /// In bytes a second.
-    sending: BTreeMap<Zone, u64>,
+    sending: BTreeMap<Site, u64>,
 }
 
 impl Sampled {
@@ -32,8 +32,8 @@ impl Sampled {
         self.history.iter().cloned().collect()
     }
 
-    pub(super) fn sending_to(&self, zone: &Zone) -> u64 {
-        self.sending.get(zone).copied().unwrap_or(0)
+    pub(super) fn sending_to(&self, site: &Site) -> u64 {
+        self.sending.get(site).copied().unwrap_or(0)
     }
 }
 
@@ -41,14 +41,14 @@ impl Sampled {
 struct Reading {
     at: Instant,
     requests: Requests,
-    sent: BTreeMap<Zone, u64>,
+    sent: BTreeMap<Site, u64>,
 }
 
 impl Reading {
     fn take(admin: &Admin) -> Self {
         let mut sent = BTreeMap::new();
-        for member in admin.cluster.members() {
-            *sent.entry(member.zone).or_default() += admin.machine.bytes_sent_to(member.id);
+        for node in admin.cluster.nodes() {
+            *sent.entry(node.site).or_default() += admin.machine.bytes_sent_to(node.id);
         }
         Self { at: Instant::now(), requests: Requests::parse(&admin.registered_metrics()), sent }
     }
@@ -63,8 +63,8 @@ pub(crate) async fn keep_sampling(admin: Arc<Admin>) {
         safety = log_change(&admin, safety).await;
         let now = Reading::take(&admin);
         let seconds = (now.at - before.at).as_secs_f64();
-        let rate = |(zone, sent): (&Zone, &u64)| {
-            (zone.clone(), (sent.saturating_sub(before.sent.get(zone).copied().unwrap_or(0)) as f64 / seconds) as u64)
+        let rate = |(site, sent): (&Site, &u64)| {
+            (site.clone(), (sent.saturating_sub(before.sent.get(site).copied().unwrap_or(0)) as f64 / seconds) as u64)
         };
         let mut sampled = admin.sampled.lock();
         sampled.sending = now.sent.iter().map(rate).collect();

@@ -8,7 +8,7 @@ use axum::{
     http::StatusCode,
 };
 use cobble_cluster::Error;
-use cobble_model::{Layout, Zone, layout::Plan};
+use cobble_model::{Layout, Site, layout::Plan};
 use serde::Deserialize;
 use utoipa::IntoParams;
 use utoipa_axum::routes;
@@ -79,19 +79,19 @@ fn with_shares(nodes: &[cobble_model::LayoutNode], layout: &Layout) -> Vec<Layou
     let held = layout.replicas_held();
     let describe = |node: &cobble_model::LayoutNode| LayoutNode {
         id: node.id.to_string(),
-        zone: node.zone.to_string(),
+        site: node.site.to_string(),
         capacity: node.capacity,
         partitions: held.get(&node.id).copied().unwrap_or(0),
     };
     let mut nodes: Vec<_> = nodes.iter().map(describe).collect();
-    nodes.sort_by(|a, b| a.zone.cmp(&b.zone));
+    nodes.sort_by(|a, b| a.site.cmp(&b.site));
     nodes
 }
 
 /// Agrees on one new version, without waiting for the move
 #[utoipa::path(post, path = "/layout/apply", responses((status = OK, body = Applied)))]
 async fn apply(State(admin): State<Arc<Admin>>) -> Answer<Applied> {
-    let is_up = |zone: &Zone| admin.cluster.links().iter().any(|link| link.zone == *zone && link.up);
+    let is_up = |site: &Site| admin.cluster.links().iter().any(|link| link.site == *site && link.up);
     match admin.cluster.apply_layout().await {
         Err(Error::NoQuorum { unreachable }) if !unreachable.is_empty() && unreachable.iter().all(is_up) => {
             let why = "which can mean a full disk or a node that has just started; see `cobble doctor`, then try again";

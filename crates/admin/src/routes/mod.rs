@@ -4,8 +4,8 @@ mod buckets;
 mod health;
 mod keys;
 mod layout;
-mod members;
 mod name;
+mod nodes;
 
 use std::sync::Arc;
 
@@ -54,7 +54,7 @@ type Answer<T> = Result<Json<T>, Refusal>;
 
 pub(crate) fn router(admin: Arc<Admin>, token: &str) -> Router {
     let v1 = health::routes()
-        .merge(members::routes())
+        .merge(nodes::routes())
         .merge(layout::routes())
         .merge(name::routes())
         .merge(keys::routes())

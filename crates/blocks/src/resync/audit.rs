@@ -8,7 +8,7 @@ use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use cobble_host::DiskError;
-use cobble_model::{BlockHash, BlockRef, Key, Kind, PartitionId, probe, reference::Reference};
+use cobble_model::{BlockHash, BlockRef, Key, Kind, PartitionId, mutation, reference::Reference};
 use cobble_table::replica::rows;
 use futures::{StreamExt, stream};
 
@@ -27,7 +27,7 @@ const MAX_FREEING: usize = 16;
 pub(super) const RETRY_PAUSE: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
-pub(super) struct Findings {
+pub(super) struct AuditFindings {
     pub duty: Duty,
     pub missing: u64,
     pub missing_bytes: u64,
@@ -39,7 +39,7 @@ pub(super) struct Findings {
     pub again_in: Option<Duration>,
 }
 
-impl Findings {
+impl AuditFindings {
     fn look_again_in(&mut self, pause: Duration) {
         self.again_in = Some(self.again_in.map_or(pause, |sooner| sooner.min(pause)));
     }
@@ -47,7 +47,7 @@ impl Findings {
 
 /// What all the references to one block say together.
 #[derive(Clone, Copy, Default)]
-struct Need {
+struct BlockNeed {
     /// The block, and the time of its oldest live reference.
     live: Option<(BlockRef, u64)>,
     /// The time of the latest release.
@@ -55,22 +55,25 @@ struct Need {
 }
 
 impl Blocks {
-    pub(super) async fn audit(self: &Arc<Self>, partition: PartitionId) -> Result<Findings, DiskError> {
+    pub(super) async fn audit(self: &Arc<Self>, partition: PartitionId) -> Result<AuditFindings, DiskError> {
         let duty = self.duty(partition);
-        let mut findings = Findings { duty, ..Findings::default() };
-        if !duty.mends && !duty.erases && !duty.keeps_all {
+        let mut findings = AuditFindings { duty, ..AuditFindings::default() };
+        if !duty.resyncs && !duty.erases && !duty.keeps_all {
             return Ok(findings);
         }
         let mut held = self.disk.list(partition).await?;
         if duty.keeps_all {
-            let _ = self.refer_to_all(partition, &held, duty.mends).await;
+            let _ = self.refer_to_all(partition, &held, duty.resyncs).await;
             findings.look_again_in(RETRY_PAUSE);
             return Ok(findings);
         }
         held.sort_unstable();
         let mut needed = vec![false; held.len()];
-        let mut scan = Needs { skips_holes: probe::rule("audit_steps_over_holes"), ..Needs::new(partition, &[]) };
-        while duty.mends
+        let mut scan = BlockNeeds {
+            skips_damaged_ranges: mutation::rule("audit_steps_over_damaged_ranges"),
+            ..BlockNeeds::new(partition, &[])
+        };
+        while duty.resyncs
             && let Some((hash, need)) = scan.next(self).await?
         {
             let index = held.binary_search(&hash).ok();
@@ -94,14 +97,14 @@ impl Blocks {
     }
 
     /// `awaited_since` is the time of its reference, unless the block has arrived before and is damaged.
-    fn note_missing(&self, findings: &mut Findings, block: BlockRef, awaited_since: Option<u64>) {
+    fn note_missing(&self, findings: &mut AuditFindings, block: BlockRef, awaited_since: Option<u64>) {
         // A block that was lost with the disk is not on its way, however new it is.
         let refilled = self.backlog.ledger(block.partition, |ledger| ledger.refilled);
         let may_be_lost = refilled.is_some_and(|at| at.elapsed() < Duration::from_micros(ON_ITS_WAY));
         let may_be_on_its_way =
             awaited_since.is_some_and(|time| self.peers.now().abs_diff(time) < ON_ITS_WAY) && !may_be_lost;
-        // While former replicas wait to be dismissed, even the newest block may be one that they hold.
-        if may_be_on_its_way && !findings.duty.has_former_replicas {
+        // While draining replicas wait to be dismissed, even the newest block may be one that they hold.
+        if may_be_on_its_way && !findings.duty.has_draining_replicas {
             findings.awaits_more = true;
             return findings.look_again_in(Duration::from_micros(ON_ITS_WAY));
         }
@@ -115,9 +118,9 @@ impl Blocks {
     }
 
     /// How much longer a released block is kept for those who may still be reading the version that it belonged to.
-    fn wait_for_readers(&self, need: Need) -> Option<Duration> {
+    fn wait_for_readers(&self, need: BlockNeed) -> Option<Duration> {
         let age = Duration::from_micros(self.peers.now().abs_diff(need.released?));
-        self.backlog.keep_released.checked_sub(age).filter(|_| probe::rule("readers_get_a_delay"))
+        self.backlog.keep_released.checked_sub(age).filter(|_| mutation::rule("readers_get_a_delay"))
     }
 
     /// Whether nothing is left to try again.
@@ -137,8 +140,8 @@ impl Blocks {
 
     async fn free(&self, partition: PartitionId, duty: Duty, hash: BlockHash) -> bool {
         let Some(_alone) = self.holdings.try_hold_alone(hash) else { return false };
-        if duty.mends {
-            let Ok(need) = Needs::new(partition, &hash.0).next(self).await else { return false };
+        if duty.resyncs {
+            let Ok(need) = BlockNeeds::new(partition, &hash.0).next(self).await else { return false };
             if need.is_some_and(|(_, need)| need.live.is_some() || self.wait_for_readers(need).is_some()) {
                 return true;
             }
@@ -148,39 +151,40 @@ impl Blocks {
 }
 
 /// Walks a partition's references in the order of their blocks' hashes.
-struct Needs {
+struct BlockNeeds {
     partition: PartitionId,
     prefix: Bytes,
     page: std::iter::Peekable<std::vec::IntoIter<(Bytes, rows::Head)>>,
     /// Where the next page starts, unless the last one has been read.
     from: Option<Bytes>,
-    /// Otherwise it fails at a hole.
-    skips_holes: bool,
+    /// Otherwise it fails at a damaged range.
+    skips_damaged_ranges: bool,
     has_skipped: bool,
 }
 
-impl Needs {
+impl BlockNeeds {
     /// Covers the hashes that start with these bytes.
     fn new(partition: PartitionId, hash: &[u8]) -> Self {
         let prefix = Key::new(partition, Kind::REFERENCE, &[hash]).name;
         let page = Vec::new().into_iter().peekable();
-        Self { partition, prefix, page, from: Some(Bytes::new()), skips_holes: false, has_skipped: false }
+        Self { partition, prefix, page, from: Some(Bytes::new()), skips_damaged_ranges: false, has_skipped: false }
     }
 
     async fn turn_page(&mut self, blocks: &Blocks, from: &[u8]) -> Result<(), DiskError> {
         let mut names = rows::names_with(&self.prefix, from);
-        let hole = blocks.table.replica.state().partition(self.partition).damage.holes.within(names.clone()).next();
-        let hole = hole.filter(|_| self.skips_holes);
-        names.end = hole.as_ref().map_or(names.end, |hole| hole.start.clone());
+        let range =
+            blocks.table.replica.state().partition(self.partition).damage.damaged_ranges.within(names.clone()).next();
+        let range = range.filter(|_| self.skips_damaged_ranges);
+        names.end = range.as_ref().map_or(names.end, |range| range.start.clone());
         let page = rows::scan_heads_in(&*blocks.table.replica.store.background(), self.partition, names, PAGE).await?;
-        self.has_skipped |= hole.is_some();
-        self.from = page.get(PAGE - 1).map(|(name, _)| rows::successor(name)).or(hole.map(|hole| hole.end));
+        self.has_skipped |= range.is_some();
+        self.from = page.get(PAGE - 1).map(|(name, _)| rows::successor(name)).or(range.map(|range| range.end));
         self.page = page.into_iter().peekable();
         Ok(())
     }
 
-    async fn next(&mut self, blocks: &Blocks) -> Result<Option<(BlockHash, Need)>, DiskError> {
-        let mut found: Option<(BlockHash, Need)> = None;
+    async fn next(&mut self, blocks: &Blocks) -> Result<Option<(BlockHash, BlockNeed)>, DiskError> {
+        let mut found: Option<(BlockHash, BlockNeed)> = None;
         loop {
             while self.page.peek().is_none() {
                 let Some(from) = self.from.take() else { return Ok(found) };
@@ -189,7 +193,7 @@ impl Needs {
             let Some((name, row)) = self.page.peek() else { return Ok(found) };
             let (key, time) = (Key { partition: self.partition, name: name.clone() }, row.stamp.time);
             if let Some(hash) = Reference::hash_of(&key) {
-                let (of, need) = found.get_or_insert((hash, Need::default()));
+                let (of, need) = found.get_or_insert((hash, BlockNeed::default()));
                 if *of != hash {
                     return Ok(found);
                 }

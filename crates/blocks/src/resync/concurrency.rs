@@ -1,7 +1,7 @@
 //! How many blocks a replica fetches at once.
 //!
-//! The transport decides how fast they come. This only keeps enough asked for that a long, fast line never waits for the
-//! next request, and so few on a choked one that none outlives its time limit.
+//! The transport decides how fast they come. This only keeps enough asked for that a long, fast line never waits for
+//! the next request, and so few on a choked one that none outlives its time limit.
 
 use std::{
     sync::atomic::{AtomicUsize, Ordering::Relaxed},
@@ -26,19 +26,19 @@ const MAX_BYTES: u32 = 16 << 20;
 /// Half of a disk's threads, so that a member's block never waits for one.
 const MAX_WRITING: usize = 16;
 
-pub(crate) struct Width {
+pub(crate) struct ConcurrencyLimit {
     fetches: AtomicUsize,
     bytes: Semaphore,
     pub writing: Semaphore,
 }
 
-impl Default for Width {
+impl Default for ConcurrencyLimit {
     fn default() -> Self {
         Self { fetches: FIRST.into(), bytes: Semaphore::new(MAX_BYTES as usize), writing: Semaphore::new(MAX_WRITING) }
     }
 }
 
-impl Width {
+impl ConcurrencyLimit {
     pub(super) async fn room_for(&self, bytes: u32) -> Option<SemaphorePermit<'_>> {
         self.bytes.acquire_many(bytes.min(MAX_BYTES)).await.ok()
     }
@@ -47,17 +47,17 @@ impl Width {
     pub(super) async fn run<F: Future>(&self, fetches: impl Stream<Item = F>, mut ended: impl FnMut(F::Output)) {
         let (mut fetches, mut running) = (std::pin::pin!(fetches.fuse()), FuturesUnordered::new());
         loop {
-            let width = self.fetches.load(Relaxed);
+            let concurrency = self.fetches.load(Relaxed);
             tokio::select! {
                 biased;
-                Some(fetch) = fetches.next(), if running.len() < width => {
+                Some(fetch) = fetches.next(), if running.len() < concurrency => {
                     let began = Instant::now();
                     running.push(async move { (fetch.await, began.elapsed()) });
                 }
                 Some((outcome, took)) = running.next() => {
-                    let was_full = running.len() + 1 >= width;
-                    let width = if took > PROMPT { width - 1 } else { width + usize::from(was_full) };
-                    self.fetches.store(width.clamp(LEAST, MOST), Relaxed);
+                    let was_full = running.len() + 1 >= concurrency;
+                    let concurrency = if took > PROMPT { concurrency - 1 } else { concurrency + usize::from(was_full) };
+                    self.fetches.store(concurrency.clamp(LEAST, MOST), Relaxed);
                     ended(outcome);
                 }
                 else => return,
@@ -87,7 +87,7 @@ mod tests {
                 sleep(on_the_line).await;
                 asked.elapsed()
             };
-            Width::default().run(stream::iter(0..BLOCKS).map(fetch), |took| last = took).await;
+            ConcurrencyLimit::default().run(stream::iter(0..BLOCKS).map(fetch), |took| last = took).await;
             let used = (on_the_line * BLOCKS).div_duration_f64(began.elapsed());
             assert!(used > 0.85 && last <= 2 * PROMPT, "{on_the_line:?} a block: {used} of the line, {last:?}");
         }

@@ -11,7 +11,7 @@ use std::{
     time::Duration,
 };
 
-use cobble_model::{BlockRef, NodeId, PartitionId, probe};
+use cobble_model::{BlockRef, NodeId, PartitionId, mutation};
 use cobble_peers::{
     Direction,
     rpc::{Failure, Refusal},
@@ -24,12 +24,12 @@ use futures::{
 };
 use tokio::time::{Instant, sleep};
 
-use super::audit::{Findings, RETRY_PAUSE};
+use super::audit::{AuditFindings, RETRY_PAUSE};
 use crate::{
     Blocks,
     calls::{FetchBlock, HasBlocks, MAX_BATCH},
     store::{
-        backlog::{Fetching, Ledger},
+        backlog::{AuditState, Fetching},
         duty::Duty,
     },
 };
@@ -51,7 +51,7 @@ const MAX_SOUGHT: usize = 32;
 const BUSY_DISK: Duration = Duration::from_millis(250);
 
 /// A missing block, and who has it.
-struct Wanted {
+struct MissingBlock {
     block: BlockRef,
     /// The partition in which the sources have it.
     found_in: PartitionId,
@@ -60,15 +60,15 @@ struct Wanted {
     unknown: usize,
 }
 
-impl Wanted {
+impl MissingBlock {
     fn is_lost(&self) -> bool {
         self.sources.is_empty() && self.unknown == 0
     }
 }
 
 pub(crate) async fn third_copies(blocks: Arc<Blocks>) {
-    let owed = stream::repeat(()).then(|()| blocks.backlog.next_owed());
-    let fetches = owed.for_each_concurrent(MAX_FETCHING, |(fetching, sources)| {
+    let hinted = stream::repeat(()).then(|()| blocks.backlog.next_hinted());
+    let fetches = hinted.for_each_concurrent(MAX_FETCHING, |(fetching, sources)| {
         let blocks = &blocks;
         async move {
             if !blocks.fetch(&fetching, fetching.block.partition, sources).await {
@@ -80,10 +80,10 @@ pub(crate) async fn third_copies(blocks: Arc<Blocks>) {
 }
 
 pub(crate) async fn missing_blocks(blocks: Arc<Blocks>) {
-    let mut lookout = Lookout::default();
+    let mut audit_trigger = AuditTrigger::default();
     loop {
-        lookout.look(&blocks).await;
-        if !blocks.mend_round().await {
+        audit_trigger.look(&blocks).await;
+        if !blocks.resync_round().await {
             sleep(TICK).await;
         }
     }
@@ -91,7 +91,7 @@ pub(crate) async fn missing_blocks(blocks: Arc<Blocks>) {
 
 /// Notices the changes that call for an audit.
 #[derive(Default)]
-struct Lookout {
+struct AuditTrigger {
     state: Option<Arc<State>>,
     duties: BTreeMap<PartitionId, Duty>,
     surprises: u64,
@@ -99,7 +99,7 @@ struct Lookout {
     down: BTreeSet<NodeId>,
 }
 
-impl Lookout {
+impl AuditTrigger {
     async fn look(&mut self, blocks: &Arc<Blocks>) {
         let (backlog, state) = (&blocks.backlog, blocks.table.replica.state());
         let surprises = blocks.disk.surprises();
@@ -121,7 +121,7 @@ impl Lookout {
                     let stays = before.is_some_and(|before| before.has_joined);
                     backlog.ledger(partition, |ledger| {
                         ledger.complete_since = None;
-                        ledger.is_unchecked |= duty.mends && !stays;
+                        ledger.is_unchecked |= duty.resyncs && !stays;
                     });
                     backlog.audit_soon(partition);
                     backlog.forget_rate();
@@ -129,12 +129,12 @@ impl Lookout {
             }
         }
         for block in backlog.take_overdue(blocks.peers.now()) {
-            if blocks.duty(block.partition).mends && !blocks.holds(&block).await {
+            if blocks.duty(block.partition).resyncs && !blocks.holds(&block).await {
                 backlog.audit_soon(block.partition);
             }
         }
         if backlog.has_found_any_missing() {
-            let nodes = blocks.peers.members().into_iter().map(|member| member.id);
+            let nodes = blocks.peers.nodes().into_iter().map(|record| record.id);
             let down: BTreeSet<NodeId> = nodes.filter(|&node| !blocks.peers.is_up(node)).collect();
             if !down.is_superset(&self.down) {
                 for &partition in self.duties.keys() {
@@ -148,15 +148,15 @@ impl Lookout {
 
 impl Blocks {
     /// Whether it fetched anything.
-    async fn mend_round(self: &Arc<Self>) -> bool {
+    async fn resync_round(self: &Arc<Self>) -> bool {
         let (audited, more_unseen) = self.audit_due().await;
         let mut wanted = self.find_sources(audited.values().flat_map(|findings| &findings.named)).await;
         self.look_in_other_candidates(&mut wanted).await;
         // This node's own copy may have been unreadable only for a while.
-        for Wanted { block, .. } in wanted.iter().filter(|wanted| wanted.sources.is_empty()) {
+        for MissingBlock { block, .. } in wanted.iter().filter(|wanted| wanted.sources.is_empty()) {
             self.has_block(block).await;
         }
-        let mut outcomes = BTreeMap::<PartitionId, Outcome>::new();
+        let mut outcomes = BTreeMap::<PartitionId, FetchOutcome>::new();
         for wanted in &wanted {
             let outcome = outcomes.entry(wanted.block.partition).or_default();
             outcome.endangered += u64::from(wanted.sources.len() <= 1);
@@ -175,7 +175,7 @@ impl Blocks {
         }
         // Partitions that this round had no room for may lack blocks that are worse off than those with two copies.
         wanted.retain(|wanted| wanted.sources.len() == 1 || (wanted.sources.len() > 1 && !more_unseen));
-        if probe::rule("fewest_copies_first") {
+        if mutation::rule("fewest_copies_first") {
             wanted.sort_by_key(|wanted| wanted.sources.len());
         }
         let fetches = stream::iter(wanted).take_until(sleep(ROUND_TIME)).map(|wanted| self.fetch_wanted(wanted));
@@ -183,7 +183,7 @@ impl Blocks {
             let outcome = outcomes.entry(partition).or_default();
             *(if fetched { &mut outcome.fetched } else { &mut outcome.failed }) += 1;
         };
-        self.width.run(fetches, count).await;
+        self.concurrency.run(fetches, count).await;
         for (&partition, findings) in &audited {
             self.conclude(partition, findings, &outcomes[&partition]);
         }
@@ -191,12 +191,12 @@ impl Blocks {
     }
 
     /// The audits that found something missing, and whether partitions are still due of which nothing is known.
-    async fn audit_due(self: &Arc<Self>) -> (BTreeMap<PartitionId, Findings>, bool) {
+    async fn audit_due(self: &Arc<Self>) -> (BTreeMap<PartitionId, AuditFindings>, bool) {
         let backlog = &self.backlog;
         let mut due = backlog.due();
         due.sort_by_key(|(_, ledger)| (ledger.missing > 0, Reverse(ledger.endangered > 0), ledger.due));
         let (mut audited, mut named) = (BTreeMap::new(), 0);
-        let audit = |&(partition, _): &(PartitionId, Ledger)| {
+        let audit = |&(partition, _): &(PartitionId, AuditState)| {
             backlog.ledger(partition, |ledger| ledger.due = None);
             self.audit(partition).map(move |outcome| (partition, outcome))
         };
@@ -218,7 +218,7 @@ impl Blocks {
                         });
                         named += findings.named.len();
                         if findings.missing == 0 {
-                            self.conclude(partition, &findings, &Outcome::default());
+                            self.conclude(partition, &findings, &FetchOutcome::default());
                         } else {
                             audited.insert(partition, findings);
                         }
@@ -233,7 +233,7 @@ impl Blocks {
         (audited, false)
     }
 
-    async fn find_sources(self: &Arc<Self>, blocks: impl Iterator<Item = &BlockRef>) -> Vec<Wanted> {
+    async fn find_sources(self: &Arc<Self>, blocks: impl Iterator<Item = &BlockRef>) -> Vec<MissingBlock> {
         let Some(layout) = self.table.layout() else { return Vec::new() };
         let (mut wanted, mut by_node) = (Vec::new(), BTreeMap::<NodeId, Vec<usize>>::new());
         for &block in blocks {
@@ -241,7 +241,7 @@ impl Blocks {
             let others: Vec<NodeId> =
                 holders.filter(|&node| node != self.peers.id() && !self.peers.is_expelled(node)).collect();
             others.iter().for_each(|&node| by_node.entry(node).or_default().push(wanted.len()));
-            wanted.push(Wanted { block, found_in: block.partition, sources: Vec::new(), unknown: others.len() });
+            wanted.push(MissingBlock { block, found_in: block.partition, sources: Vec::new(), unknown: others.len() });
         }
         by_node.retain(|&node, _| self.peers.is_up(node));
         let ask = |(&node, indexes): (&NodeId, &Vec<usize>)| {
@@ -262,10 +262,11 @@ impl Blocks {
 
     /// A gateway that gave up on one candidate may have left a reference there, with one copy that has since been lost.
     /// The block is then in the candidate where the gateway succeeded.
-    async fn look_in_other_candidates(self: &Arc<Self>, wanted: &mut [Wanted]) {
+    async fn look_in_other_candidates(self: &Arc<Self>, wanted: &mut [MissingBlock]) {
         let mut lost: Vec<_> = wanted.iter_mut().filter(|wanted| wanted.is_lost()).take(MAX_SOUGHT).collect();
         let mut aliases = Vec::new();
-        for &Wanted { block, .. } in lost.iter().map(|lost| &**lost).filter(|_| probe::rule("seek_in_other_candidates"))
+        for &MissingBlock { block, .. } in
+            lost.iter().map(|lost| &**lost).filter(|_| mutation::rule("seek_in_other_candidates"))
         {
             aliases.extend(
                 block
@@ -282,10 +283,13 @@ impl Blocks {
         }
     }
 
-    async fn fetch_wanted(self: &Arc<Self>, Wanted { block, found_in, sources, .. }: Wanted) -> (PartitionId, bool) {
-        self.peers.restraint.turn().await;
+    async fn fetch_wanted(
+        self: &Arc<Self>,
+        MissingBlock { block, found_in, sources, .. }: MissingBlock,
+    ) -> (PartitionId, bool) {
+        self.peers.cpu_throttle.turn().await;
         let Some(fetching) = self.backlog.begin_fetch(block) else { return (block.partition, false) };
-        let _room = self.width.room_for(block.len).await;
+        let _room = self.concurrency.room_for(block.len).await;
         let is_endangered = sources.len() == 1;
         let mut sources = self.soonest_first(sources.into_iter(), Direction::In, block.len as usize);
         sources.sort_by_key(|&node| !self.is_in_site(node));
@@ -327,13 +331,13 @@ impl Blocks {
                 sources.push_back((source, false));
             }
             let Ok(Some(found)) = reply else { continue };
-            let _turn = self.width.writing.acquire().await;
+            let _turn = self.concurrency.writing.acquire().await;
             let _pin = holdings.pin(block.hash).await;
             let kept = self.keep_block(block.partition, &found).await.is_ok();
             if kept {
                 self.backlog.fetched(block, began);
             }
-            if !self.duty(block.partition).mends {
+            if !self.duty(block.partition).resyncs {
                 self.backlog.audit_soon(block.partition);
             }
             return kept;
@@ -341,7 +345,7 @@ impl Blocks {
         false
     }
 
-    fn conclude(&self, partition: PartitionId, findings: &Findings, outcome: &Outcome) {
+    fn conclude(&self, partition: PartitionId, findings: &AuditFindings, outcome: &FetchOutcome) {
         let is_full = self.condition().full;
         self.backlog.ledger(partition, |ledger| {
             if findings.missing == outcome.fetched + outcome.lost && !findings.awaits_more {
@@ -350,8 +354,8 @@ impl Blocks {
             let pause = match outcome {
                 _ if findings.missing == outcome.fetched => return,
                 _ if is_full => UNAVAILABLE_PAUSE,
-                Outcome { available: 0, .. } => UNAVAILABLE_PAUSE,
-                Outcome { fetched: 0, failed: 1.., .. } => RETRY_PAUSE,
+                FetchOutcome { available: 0, .. } => UNAVAILABLE_PAUSE,
+                FetchOutcome { fetched: 0, failed: 1.., .. } => RETRY_PAUSE,
                 _ => Duration::ZERO,
             };
             ledger.audit_by(Instant::now() + pause);
@@ -361,7 +365,7 @@ impl Blocks {
 
 /// What became of the blocks that an audit named.
 #[derive(Default)]
-struct Outcome {
+struct FetchOutcome {
     /// The nodes that have them all.
     holders: Option<Vec<NodeId>>,
     endangered: u64,

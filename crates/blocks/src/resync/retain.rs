@@ -10,7 +10,7 @@
 use std::sync::Arc;
 
 use cobble_model::{
-    BLOCK_SIZE, BlockHash, BlockRef, Key, Kind, PartitionId, probe,
+    BLOCK_SIZE, BlockHash, BlockRef, Key, Kind, PartitionId, mutation,
     reference::{Claim, Reference},
 };
 use cobble_peers::{Result, rpc::Refusal};
@@ -37,12 +37,12 @@ impl Blocks {
         let lost = self.table.replica.state().partition(partition).lost_references.clone();
         let names = |hash: &BlockHash| rows::all_with(Key::new(partition, Kind::REFERENCE, &[&hash.0]).name);
         let held: Vec<BlockHash> = held.iter().copied().filter(|hash| lost.overlaps(names(hash))).collect();
-        if stays || !probe::rule("leaver_hands_on_what_it_keeps") {
+        if stays || !mutation::rule("leaver_hands_on_what_it_keeps") {
             for hashes in held.chunks(MAX_BATCH).filter(|_| stays) {
                 let references: Vec<_> = hashes.iter().map(|&hash| lasting_reference(partition, hash)).collect();
                 let (keys, now) = (references.iter().map(Reference::key).collect(), self.peers.now());
                 let refer = move |txn: &mut Txn| {
-                    txn.state().whole_seat(partition).ok_or(Refusal::NotCounting)?;
+                    txn.state().whole_partition_epoch(partition).ok_or(Refusal::NotCounting)?;
                     references.iter().for_each(|reference| record(txn, reference, now));
                     Ok::<_, Refusal>(())
                 };

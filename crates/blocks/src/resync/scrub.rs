@@ -34,7 +34,7 @@ async fn read_all(blocks: &Blocks) {
     let mut last = None;
     loop {
         let held: Vec<_> =
-            (0..blocks.table.partitions()).map(PartitionId).filter(|&it| blocks.duty(it).mends).collect();
+            (0..blocks.table.partitions()).map(PartitionId).filter(|&it| blocks.duty(it).resyncs).collect();
         if held.is_empty() {
             sleep(interval.min(AUDIT_INTERVAL) / 16).await;
             continue;

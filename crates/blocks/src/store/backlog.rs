@@ -20,10 +20,10 @@ use crate::Blocks;
 pub(crate) const ON_ITS_WAY: u64 = 10_000_000;
 /// References whose blocks are yet to be looked for, and third copies yet to be fetched: 400 and 100 kB.
 const MAX_EXPECTED: usize = 8192;
-const MAX_OWED: usize = 1024;
+const MAX_HINTED: usize = 1024;
 /// With more third copies than this to fetch, a node asks gateways to choose others.
 const BEHIND: usize = 32;
-/// The rate of mending is measured over stretches of about this long.
+/// The rate of resyncing is measured over stretches of about this long.
 const RATE_WINDOW: Duration = Duration::from_secs(30);
 /// A shorter one shows only the burst with which repair begins.
 const SHORTEST_STRETCH: Duration = Duration::from_secs(5);
@@ -42,7 +42,7 @@ pub struct BlockBacklog {
     /// At the recent rate, once it is known what is missing, and something was fetched lately.
     pub time_left: Option<Duration>,
     /// Blocks since the node started: fetched from other replicas, deleted as unneeded, and found damaged.
-    pub mended: u64,
+    pub resynced: u64,
     pub freed: u64,
     pub damaged: u64,
     /// Whether any was found damaged within a day.
@@ -61,7 +61,7 @@ impl BlockBacklog {
 
 /// What the last audit of a partition found, and when the next is due.
 #[derive(Clone, Default, PartialEq)]
-pub(crate) struct Ledger {
+pub(crate) struct AuditState {
     pub due: Option<Instant>,
     pub missing: u64,
     pub missing_bytes: u64,
@@ -78,7 +78,7 @@ pub(crate) struct Ledger {
     pub complete_since: Option<Epoch>,
 }
 
-impl Ledger {
+impl AuditState {
     /// An audit has ended. Whatever happened while it ran has made another one due.
     pub(crate) fn note_checked(&mut self) {
         self.is_unchecked &= self.due.is_some_and(|due| due <= Instant::now());
@@ -91,15 +91,15 @@ impl Ledger {
 
 #[derive(Default)]
 struct Notes {
-    ledgers: BTreeMap<PartitionId, Ledger>,
+    ledgers: BTreeMap<PartitionId, AuditState>,
     /// By the time of the reference's stamp.
     expected: BTreeSet<(u64, BlockRef)>,
-    owed: VecDeque<(BlockRef, Vec<NodeId>)>,
+    hinted: VecDeque<(BlockRef, Vec<NodeId>)>,
     /// Blocks that are owed or being fetched, so that nothing fetches one twice.
     claimed: BTreeSet<BlockRef>,
     totals: BlockBacklog,
     last_damage: Option<Instant>,
-    /// When the present stretch of mending began, the bytes fetched in it, and when the last of them came.
+    /// When the present stretch of resyncing began, the bytes fetched in it, and when the last of them came.
     stretch: Option<(Instant, u64, Instant)>,
     /// Whether a partition had yet to be joined when the ledgers were last brought up to date.
     was_joining: bool,
@@ -166,18 +166,18 @@ impl Backlog {
         overdue.map(|(_, block)| block).collect()
     }
 
-    pub(crate) fn owe(&self, block: BlockRef, sources: Vec<NodeId>) {
+    pub(crate) fn hint(&self, block: BlockRef, sources: Vec<NodeId>) {
         let mut notes = self.notes.lock();
-        if notes.owed.len() < MAX_OWED && notes.claimed.insert(block) {
-            notes.owed.push_back((block, sources));
+        if notes.hinted.len() < MAX_HINTED && notes.claimed.insert(block) {
+            notes.hinted.push_back((block, sources));
             self.owing.notify_one();
         }
     }
 
     /// The oldest third copy that is owed, and the nodes that hold the block.
-    pub(crate) async fn next_owed(&self) -> (Fetching<'_>, Vec<NodeId>) {
+    pub(crate) async fn next_hinted(&self) -> (Fetching<'_>, Vec<NodeId>) {
         loop {
-            let next = self.notes.lock().owed.pop_front();
+            let next = self.notes.lock().hinted.pop_front();
             match next {
                 Some((block, sources)) => return (Fetching { backlog: self, block }, sources),
                 None => self.owing.notified().await,
@@ -191,14 +191,14 @@ impl Backlog {
     }
 
     pub(super) fn is_behind(&self) -> bool {
-        self.notes.lock().owed.len() > BEHIND
+        self.notes.lock().hinted.len() > BEHIND
     }
 
-    pub(crate) fn ledger<R>(&self, partition: PartitionId, change: impl FnOnce(&mut Ledger) -> R) -> R {
+    pub(crate) fn ledger<R>(&self, partition: PartitionId, change: impl FnOnce(&mut AuditState) -> R) -> R {
         let ledgers = &mut self.notes.lock().ledgers;
         let ledger = ledgers.entry(partition).or_default();
         let result = change(ledger);
-        if *ledger == Ledger::default() {
+        if *ledger == AuditState::default() {
             ledgers.remove(&partition);
         }
         result
@@ -218,7 +218,7 @@ impl Backlog {
     }
 
     /// The partitions whose audit is due.
-    pub(crate) fn due(&self) -> Vec<(PartitionId, Ledger)> {
+    pub(crate) fn due(&self) -> Vec<(PartitionId, AuditState)> {
         let (notes, now) = (self.notes.lock(), Instant::now());
         let due = notes.ledgers.iter().filter(|(_, ledger)| ledger.due.is_some_and(|due| due <= now));
         due.map(|(&partition, ledger)| (partition, ledger.clone())).collect()
@@ -247,7 +247,7 @@ impl Backlog {
             None => (began, 0),
         };
         notes.stretch = Some((since, bytes + u64::from(block.len), now));
-        notes.totals.mended += 1;
+        notes.totals.resynced += 1;
     }
 }
 
@@ -264,7 +264,7 @@ impl Blocks {
         for block in notes.claimed.iter().filter(|it| notes.ledgers.get(&it.partition).is_none_or(|it| it.missing == 0))
         {
             backlog.missing += 1;
-            backlog.arriving += u64::from(notes.owed.len() <= BEHIND);
+            backlog.arriving += u64::from(notes.hinted.len() <= BEHIND);
             backlog.missing_bytes += u64::from(block.len);
         }
         let stretch = notes.stretch.filter(|(_, _, last)| backlog.missing > 0 && last.elapsed() < RATE_WINDOW);
@@ -277,11 +277,11 @@ impl Blocks {
         backlog
     }
 
-    /// See [`cobble_model::safety::Ailments::lacking`].
+    /// See [`cobble_model::safety::Problems::lacking`].
     pub fn lacking_blocks(&self) -> BTreeMap<PartitionId, Vec<NodeId>> {
         let notes = self.backlog.notes.lock();
         let lacking = notes.ledgers.iter().filter(|(_, ledger)| ledger.is_unchecked || ledger.missing > 0);
-        let holders = |ledger: &Ledger| if ledger.is_unchecked { Vec::new() } else { ledger.holders.clone() };
+        let holders = |ledger: &AuditState| if ledger.is_unchecked { Vec::new() } else { ledger.holders.clone() };
         lacking.map(|(&partition, ledger)| (partition, holders(ledger))).collect()
     }
 
@@ -295,7 +295,7 @@ impl Blocks {
     }
 
     /// Whether this replica, since the partition's entries last moved, has come to hold every block that it has a
-    /// reference to and that any holder could give it. Once all three have, former replicas are no longer needed.
+    /// reference to and that any holder could give it. Once all three have, draining replicas are no longer needed.
     pub fn blocks_complete(&self, partition: PartitionId) -> bool {
         let since = self.backlog.ledger(partition, |ledger| ledger.complete_since);
         since.is_some() && since == self.duty(partition).knows_all_references

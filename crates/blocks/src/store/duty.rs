@@ -1,6 +1,6 @@
 //! What this node has to do for the blocks of each partition.
 
-use cobble_model::{Epoch, PartitionId, probe};
+use cobble_model::{Epoch, PartitionId, mutation};
 
 use crate::Blocks;
 
@@ -8,13 +8,13 @@ use crate::Blocks;
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub(crate) struct Duty {
     /// It is a replica, and fetches what it lacks.
-    pub mends: bool,
+    pub resyncs: bool,
     /// It is a replica, and has no join to finish.
     pub has_joined: bool,
     /// It is a replica that counts, under this settled placement.
     pub knows_all_references: Option<Epoch>,
-    pub has_former_replicas: bool,
-    /// It is not even a former replica.
+    pub has_draining_replicas: bool,
+    /// It is not even a draining replica.
     pub erases: bool,
     pub incarnation: u32,
     /// It has to keep whatever it holds, and is able to.
@@ -28,17 +28,18 @@ impl Blocks {
             return Duty::default();
         };
         let must_keep = !state.partition(partition).lost_references.is_empty();
-        let counts = state.whole_seat(partition).is_some() && placement.old.is_none() && !must_keep;
-        let mends = placement.replicas.contains(&self.peers.id());
-        let is_former = placement.former.contains(&self.peers.id()) && probe::rule("former_keeps_blocks");
+        let counts = state.whole_partition_epoch(partition).is_some() && placement.old.is_none() && !must_keep;
+        let resyncs = placement.replicas.contains(&self.peers.id());
+        let is_draining = placement.draining.contains(&self.peers.id()) && mutation::rule("draining_keeps_blocks");
         Duty {
-            mends,
-            has_joined: mends && state.has_joined(partition),
-            knows_all_references: (counts || mends && !probe::rule("joiner_frees_nothing")).then_some(placement.since),
-            has_former_replicas: mends && !placement.former.is_empty(),
-            erases: !must_keep && !is_former && !placement.voters().any(|node| node == self.peers.id()),
+            resyncs,
+            has_joined: resyncs && state.has_joined(partition),
+            knows_all_references: (counts || resyncs && !mutation::rule("joiner_frees_nothing"))
+                .then_some(placement.since),
+            has_draining_replicas: resyncs && !placement.draining.is_empty(),
+            erases: !must_keep && !is_draining && !placement.voters().any(|node| node == self.peers.id()),
             incarnation: state.partition(partition).incarnation(self.peers.id()),
-            keeps_all: must_keep && (!mends || state.whole_seat(partition).is_some()),
+            keeps_all: must_keep && (!resyncs || state.whole_partition_epoch(partition).is_some()),
         }
     }
 }

@@ -3,7 +3,7 @@
 //! The salt travels with the block, so that any node can check it against its hash.
 
 use bytes::Bytes;
-use cobble_model::{BLOCK_SIZE, BlockHash, Salt, probe};
+use cobble_model::{BLOCK_SIZE, BlockHash, Salt, mutation};
 
 use crate::Blocks;
 
@@ -61,7 +61,7 @@ pub fn decode(hash: BlockHash, stored: Bytes) -> Option<Verified> {
         }
         _ => return None,
     };
-    let matches = BlockHash::of(salt, &plain) == hash || !probe::rule("verify_blocks");
+    let matches = BlockHash::of(salt, &plain) == hash || !mutation::rule("verify_blocks");
     matches.then_some(Verified { hash, stored, plain })
 }
 

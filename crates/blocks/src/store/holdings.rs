@@ -6,7 +6,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use cobble_host::DiskError;
-use cobble_model::{BLOCK_SIZE, BlockHash, BlockRef, PartitionId, probe};
+use cobble_model::{BLOCK_SIZE, BlockHash, BlockRef, PartitionId, mutation};
 use cobble_peers::rpc::Refusal;
 use parking_lot::Mutex;
 use tokio::{
@@ -19,7 +19,8 @@ use crate::{Blocks, calls::Condition};
 
 /// Blocks that may wait for the disks: three seconds of the fastest line. Beyond it they are refused.
 const MAX_WAITING_BYTES: usize = 64 * BLOCK_SIZE;
-/// Small blocks are as many seeks as large ones. With this many under way, and the oldest for this long, more are refused.
+/// Small blocks are as many seeks as large ones. With this many under way, and the oldest for this long, more are
+/// refused.
 const LONG_QUEUE: (usize, Duration) = (32, Duration::from_millis(700));
 /// Damaged blocks that are remembered until they are replaced, in 4 MB. The next scrub finds any others again.
 const MAX_DAMAGED: usize = 65_536;
@@ -29,12 +30,12 @@ const DISK_TIME_LIFE: Duration = Duration::from_secs(10);
 pub(crate) struct Holdings {
     /// By the first byte of the hash. Freeing never waits for one, so several may be pinned in any order.
     locks: [RwLock<()>; 256],
-    damaged: Mutex<BTreeMap<(PartitionId, BlockHash), Damage>>,
+    damaged: Mutex<BTreeMap<(PartitionId, BlockHash), BlockDamage>>,
     load: Mutex<Load>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum Damage {
+enum BlockDamage {
     WrongBytes,
     /// The next attempt may succeed.
     Unreadable,
@@ -51,7 +52,7 @@ struct Load {
 }
 
 /// An operation on the disks, from when it is admitted until it is dropped.
-pub(crate) struct DiskTurn<'a> {
+pub(crate) struct DiskPermit<'a> {
     load: &'a Mutex<Load>,
     number: u64,
     bytes: usize,
@@ -65,7 +66,7 @@ impl Default for Holdings {
 
 impl Holdings {
     pub(crate) async fn pin(&self, hash: BlockHash) -> Option<RwLockReadGuard<'_, ()>> {
-        if probe::rule("block_lock") { Some(self.locks[usize::from(hash.0[0])].read().await) } else { None }
+        if mutation::rule("block_lock") { Some(self.locks[usize::from(hash.0[0])].read().await) } else { None }
     }
 
     pub(crate) fn try_hold_alone(&self, hash: BlockHash) -> Option<RwLockWriteGuard<'_, ()>> {
@@ -76,7 +77,7 @@ impl Holdings {
         self.damaged.lock().contains_key(&(partition, hash))
     }
 
-    pub(crate) fn take_turn(&self, bytes: usize) -> Result<DiskTurn<'_>, Refusal> {
+    pub(crate) fn take_turn(&self, bytes: usize) -> Result<DiskPermit<'_>, Refusal> {
         let mut load = self.load.lock();
         if load.bytes.saturating_add(bytes) > MAX_WAITING_BYTES {
             return Err(Refusal::Busy);
@@ -84,7 +85,7 @@ impl Holdings {
         let number = load.next_number;
         (load.next_number, load.bytes) = (number + 1, load.bytes + bytes);
         load.under_way.insert(number, Instant::now());
-        Ok(DiskTurn { load: &self.load, number, bytes })
+        Ok(DiskPermit { load: &self.load, number, bytes })
     }
 
     pub(super) fn has_long_queue(&self) -> bool {
@@ -104,7 +105,7 @@ impl Load {
     }
 }
 
-impl Drop for DiskTurn<'_> {
+impl Drop for DiskPermit<'_> {
     fn drop(&mut self) {
         let mut load = self.load.lock();
         let took = load.under_way.remove(&self.number).map(|began| began.elapsed()).unwrap_or_default();
@@ -135,7 +136,7 @@ impl Blocks {
         Condition {
             disk_time: self.holdings.disk_time(),
             full: !room.takes_blocks(),
-            strained: room.for_blocks() < room.blocks.used / 20 || self.backlog.is_behind(),
+            overloaded: room.for_blocks() < room.blocks.used / 20 || self.backlog.is_behind(),
         }
     }
 
@@ -148,11 +149,11 @@ impl Blocks {
     pub(crate) async fn has_block(&self, block: &BlockRef) -> Option<bool> {
         let damage = self.holdings.damaged.lock().get(&(block.partition, block.hash)).copied();
         let has = match damage {
-            Some(Damage::WrongBytes) => Some(false),
-            Some(Damage::Unreadable) => self.read_own(block.partition, block.hash).await.map(|_| true),
+            Some(BlockDamage::WrongBytes) => Some(false),
+            Some(BlockDamage::Unreadable) => self.read_own(block.partition, block.hash).await.map(|_| true),
             None => self.disk.has(block.partition, block.hash).await.ok(),
         };
-        has.or((!probe::rule("unreadable_is_not_absent")).then_some(false))
+        has.or((!mutation::rule("unreadable_is_not_absent")).then_some(false))
     }
 
     /// The caller has pinned the block.
@@ -176,13 +177,13 @@ impl Blocks {
     /// Reads and checks a block. A damaged one counts as missing from then on, and so is fetched again.
     pub(crate) async fn read_own(&self, partition: PartitionId, hash: BlockHash) -> Option<Verified> {
         let read = match self.disk.get(partition, hash).await {
-            Ok(Some(stored)) => self.verify_block(hash, stored).await.map(Some).ok_or(Damage::WrongBytes),
+            Ok(Some(stored)) => self.verify_block(hash, stored).await.map(Some).ok_or(BlockDamage::WrongBytes),
             Ok(None) => Ok(None),
             Err(DiskError::Busy) => return None,
-            Err(DiskError::Corrupt(_)) => Err(Damage::WrongBytes),
+            Err(DiskError::Corrupt(_)) => Err(BlockDamage::WrongBytes),
             // What the store does not claim to have is missing already.
             Err(_) if !self.lists(partition, hash).await => return None,
-            Err(_) => Err(Damage::Unreadable),
+            Err(_) => Err(BlockDamage::Unreadable),
         };
         let mut damaged = self.holdings.damaged.lock();
         match read {

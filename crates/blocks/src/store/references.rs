@@ -3,13 +3,13 @@
 use cobble_model::{Entry, Stamp, id::short_hash, reference::Reference};
 use cobble_table::replica::Txn;
 
-/// A reference means the same under any stamp, and so does its tombstone. So one that comes too late for the fence
-/// need not be refused: it is stamped again.
+/// A reference means the same under any stamp, and so does its tombstone. So one that comes too late for the closed
+/// watermark need not be refused: it is stamped again.
 pub(crate) fn record(txn: &mut Txn, reference: &Reference, time: u64) {
     let key = reference.key();
-    let marks = txn.state().partition(key.partition).marks;
+    let watermarks = txn.state().partition(key.partition).watermarks;
     let writer = short_hash(&[&key.name]);
-    let stamp = Some(Stamp { time, writer }).filter(|&stamp| marks.admits(stamp));
-    let stamp = stamp.unwrap_or_else(|| Stamp::after(marks.announced.max(marks.fence), time, writer));
+    let stamp = Some(Stamp { time, writer }).filter(|&stamp| watermarks.admits(stamp));
+    let stamp = stamp.unwrap_or_else(|| Stamp::after(watermarks.announced.max(watermarks.closed), time, writer));
     txn.merge(&key, &Entry { stamp, content: Some(reference.content()) });
 }

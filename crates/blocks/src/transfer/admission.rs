@@ -13,7 +13,7 @@ use std::{
     time::Duration,
 };
 
-use cobble_model::{BLOCK_SIZE, probe::rule};
+use cobble_model::{BLOCK_SIZE, mutation::rule};
 use cobble_peers::{Direction, Error, Result};
 use parking_lot::Mutex;
 use tokio::{
@@ -27,21 +27,23 @@ use crate::Blocks;
 const ADJUST_EVERY: Duration = Duration::from_secs(1);
 const GROWTH: f64 = 1.5;
 
-/// The bytes under way in one queue at which a block waits. Ten nodes' least still fill 200 Mbit/s at a round trip of 300 ms.
+/// The bytes under way in one queue at which a block waits. Ten nodes' least still fill 200 Mbit/s at a round trip of
+/// 300 ms.
 const LEAST_ROOM: usize = BLOCK_SIZE;
 const MOST_ROOM: usize = 256 * BLOCK_SIZE;
 /// By then most clients have given up.
 const LONGEST_WAIT: Duration = Duration::from_secs(60);
 
 /// A line has a backlog once this many blocks in one queue have been under way for this long, or twice as long
-/// for whole blocks. A client with forty photos under way keeps the thinnest line busy for 8 s ahead, and is no overload.
+/// for whole blocks. A client with forty photos under way keeps the thinnest line busy for 8 s ahead, and is no
+/// overload.
 const BACKLOG_BLOCKS: usize = 3;
 const BACKLOG_TIME: Duration = Duration::from_secs(20);
 /// Free seconds after which a line that was full has recovered: two for each full one, up to this.
 const LONGEST_RECOVERY: u32 = 16;
 
 #[derive(Default)]
-pub(crate) struct Crowd {
+pub(crate) struct LineAdmission {
     /// By [`Direction`].
     ways: [Way; 2],
     recovering_for: AtomicU32,
@@ -51,39 +53,39 @@ pub(crate) struct Crowd {
 #[derive(Default)]
 struct Way {
     /// Whole blocks are parts of something long, and the others mostly photos, which should not wait for them.
-    whole: Queue,
-    short: Queue,
+    whole: PermitQueue,
+    short: PermitQueue,
 }
 
 #[derive(Default)]
-struct Queue {
-    room: Mutex<Room>,
+struct PermitQueue {
+    room: Mutex<AdmissionLimit>,
     waiting: tokio::sync::Mutex<()>,
     freed: Notify,
 }
 
-struct Room {
+struct AdmissionLimit {
     bytes: usize,
     taken: usize,
     /// When each block that waits or moves asked for its turn, the oldest first.
     asked: Vec<Instant>,
 }
 
-impl Default for Room {
+impl Default for AdmissionLimit {
     fn default() -> Self {
         Self { bytes: MOST_ROOM, taken: 0, asked: Vec::new() }
     }
 }
 
 /// Leave for one block to cross the line, until it is dropped.
-pub(crate) struct Turn<'a> {
-    queue: &'a Queue,
+pub(crate) struct LinePermit<'a> {
+    queue: &'a PermitQueue,
     asked: Instant,
     /// Zero while it waits.
     len: usize,
 }
 
-impl Drop for Turn<'_> {
+impl Drop for LinePermit<'_> {
     fn drop(&mut self) {
         let room = &mut *self.queue.room.lock();
         room.taken -= self.len;
@@ -92,7 +94,7 @@ impl Drop for Turn<'_> {
     }
 }
 
-impl Queue {
+impl PermitQueue {
     fn adjust(&self, is_line_full: bool) {
         let mut room = self.room.lock();
         let bytes = if is_line_full { room.bytes.min(room.taken) / 2 } else { (room.bytes as f64 * GROWTH) as usize };
@@ -100,11 +102,11 @@ impl Queue {
         self.freed.notify_one();
     }
 
-    async fn turn(&self, len: usize) -> Turn<'_> {
+    async fn turn(&self, len: usize) -> LinePermit<'_> {
         let mut turn = {
             let (mut room, asked) = (self.room.lock(), Instant::now());
             room.asked.push(asked);
-            Turn { queue: self, asked, len: 0 }
+            LinePermit { queue: self, asked, len: 0 }
         };
         let _first = self.waiting.lock().await;
         while !self.try_take(len) {
@@ -132,7 +134,7 @@ impl Way {
         self.short.adjust(is_line_full);
     }
 
-    fn queue_for(&self, len: usize) -> &Queue {
+    fn queue_for(&self, len: usize) -> &PermitQueue {
         if len >= BLOCK_SIZE { &self.whole } else { &self.short }
     }
 }
@@ -140,7 +142,7 @@ impl Way {
 pub(crate) async fn run(blocks: Arc<Blocks>) {
     loop {
         sleep(ADJUST_EVERY).await;
-        let (Crowd { ways, recovering_for }, is_full) = (&blocks.crowd, blocks.peers.lines.is_full());
+        let (LineAdmission { ways, recovering_for }, is_full) = (&blocks.admission, blocks.peers.lines.is_full());
         ways.iter().for_each(|way| way.adjust(is_full));
         let left = recovering_for.load(Relaxed);
         recovering_for.store(if is_full { LONGEST_RECOVERY.min(left + 2) } else { left.saturating_sub(1) }, Relaxed);
@@ -150,19 +152,19 @@ pub(crate) async fn run(blocks: Arc<Blocks>) {
 impl Blocks {
     /// Whether this site's line has been full since it last had time to recover.
     pub fn was_line_full(&self) -> bool {
-        self.crowd.recovering_for.load(Relaxed) > 0
+        self.admission.recovering_for.load(Relaxed) > 0
     }
 
     /// Waits until a member's block may cross this site's line.
-    pub(crate) async fn turn_on_line(&self, direction: Direction, len: usize) -> Result<Turn<'_>> {
-        let queue = self.crowd.ways[direction as usize].queue_for(len);
+    pub(crate) async fn line_permit(&self, direction: Direction, len: usize) -> Result<LinePermit<'_>> {
+        let queue = self.admission.ways[direction as usize].queue_for(len);
         timeout(LONGEST_WAIT, queue.turn(len)).await.map_err(|_| Error::Overloaded)
     }
 
     /// Fails if the line is busy, and a new block of this size would wait for long. Blocks that wait beside a free line
     /// are held up by their peers, and a new one may go elsewhere.
     pub fn check_backlog_of_blocks(&self, direction: Direction, len: usize) -> Result<()> {
-        let queue = self.crowd.ways[direction as usize].queue_for(len);
+        let queue = self.admission.ways[direction as usize].queue_for(len);
         let is_behind = queue.has_waited(BACKLOG_TIME * if len >= BLOCK_SIZE { 2 } else { 1 });
         let refuses = is_behind && self.peers.lines.reading(direction).is_busy() && rule("backlog_refuses_transfers");
         if refuses { Err(Error::Overloaded) } else { Ok(()) }

@@ -5,7 +5,7 @@
 
 use std::{collections::BTreeMap, pin::pin, sync::Arc, time::Duration};
 
-use cobble_model::{NodeId, probe::rule};
+use cobble_model::{NodeId, mutation::rule};
 use futures::{
     FutureExt,
     future::{BoxFuture, Shared, WeakShared},
@@ -73,9 +73,9 @@ impl Blocks {
 
 async fn ask(blocks: Arc<Blocks>, peer: NodeId, asked: Instant, silent_at: Instant) -> Outcome {
     let mut call = pin!(blocks.peers.call(peer, &CheckCondition));
-    let mut question = OpenQuestion(Some((&blocks, peer)));
+    let mut request = PendingCheck(Some((&blocks, peer)));
     let in_time = timeout_at(silent_at, &mut call).await;
-    question.0 = None;
+    request.0 = None;
     let (reply, round_trip) = match in_time {
         Ok(reply) => (reply, Some(asked.elapsed())),
         Err(_) => {
@@ -90,11 +90,11 @@ async fn ask(blocks: Arc<Blocks>, peer: NodeId, asked: Instant, silent_at: Insta
     Outcome { condition: reply.ok(), next_check: Instant::now() + CHECK_EVERY }
 }
 
-/// The transfers may end before the last question beside them is answered. Nobody hears that answer, and its zone must
+/// The transfers may end before the last question beside them is answered. Nobody hears that answer, and its site must
 /// not count as silent from then on.
-struct OpenQuestion<'a>(Option<(&'a Blocks, NodeId)>);
+struct PendingCheck<'a>(Option<(&'a Blocks, NodeId)>);
 
-impl Drop for OpenQuestion<'_> {
+impl Drop for PendingCheck<'_> {
     fn drop(&mut self) {
         if let Some((blocks, peer)) = self.0.filter(|_| rule("ended_transfer_leaves_no_silence")) {
             blocks.peers.health.abandoned(peer);

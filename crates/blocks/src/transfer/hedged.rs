@@ -3,12 +3,13 @@
 //! A block may rightly take seconds, so its time alone says little. While a call is out, its peer is checked
 //! now and then. Silence, or word of a stalled disk, casts doubt on it within a few round trips.
 //!
-//! While this site's own line is full, every peer looks slow and now and then silent. Sending the block again would then
-//! fill the line further, until nothing arrives, so the warnings come later. Only a reader still hears of silence at once.
+//! While this site's own line is full, every peer looks slow and now and then silent. Sending the block again would
+//! then fill the line further, until nothing arrives, so the warnings come later. Only a reader still hears of silence
+//! at once.
 
 use std::{sync::Arc, time::Duration};
 
-use cobble_model::{NodeId, probe};
+use cobble_model::{NodeId, mutation};
 use cobble_peers::{Direction, Error, rpc::Failure};
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
 use tokio::{
@@ -40,7 +41,7 @@ pub(crate) enum Event<T> {
 
 type Warning<T> = (Event<T>, Option<OwnedSemaphorePermit>);
 
-pub(crate) struct Race<T> {
+pub(crate) struct HedgedRequest<T> {
     blocks: Arc<Blocks>,
     calls: FuturesUnordered<BoxFuture<'static, Event<T>>>,
     warn: mpsc::UnboundedSender<Warning<T>>,
@@ -50,7 +51,7 @@ pub(crate) struct Race<T> {
     hedges: Vec<OwnedSemaphorePermit>,
 }
 
-impl<T: Send + 'static> Race<T> {
+impl<T: Send + 'static> HedgedRequest<T> {
     pub(crate) fn new(blocks: &Arc<Blocks>) -> Self {
         let (warn, warnings) = mpsc::unbounded_channel();
         Self { blocks: blocks.clone(), calls: FuturesUnordered::new(), warn, warnings, hedges: Vec::new() }
@@ -161,7 +162,7 @@ async fn watch(
 ) {
     let mut doubt = Some(doubt);
     let mut cast_doubt = || {
-        probe::reached("transfer_doubted");
+        mutation::reached("transfer_doubted");
         doubt.take().map(|doubt| doubt())
     };
     let began = Instant::now();
@@ -184,11 +185,11 @@ async fn watch(
             }
             cast_doubt();
             // A check that is older than the transfer may have been lost in a cut that has since ended.
-            let patience = blocks.peers.health.patience(peer, asked.max(began));
-            if patience <= Instant::now() {
+            let timeout = blocks.peers.health.timeout(peer, asked.max(began));
+            if timeout <= Instant::now() {
                 return;
             }
-            reply = wait_until(patience).await;
+            reply = wait_until(timeout).await;
         };
         if condition.is_some_and(|condition| condition.disk_time >= disk_limit) {
             cast_doubt();
@@ -219,12 +220,12 @@ impl Blocks {
         while !self.peers.health.is_cut_off(is_under_way) {
             sleep(CHECK_EVERY / 2).await;
         }
-        let others = self.peers.links().into_iter().map(|link| link.zone).filter(|zone| zone != self.peers.zone());
+        let others = self.peers.links().into_iter().map(|link| link.site).filter(|site| site != self.peers.site());
         Error::NoQuorum { unreachable: others.collect() }
     }
 
     pub(crate) fn unreachable(&self, nodes: impl Iterator<Item = NodeId>) -> Error {
-        let mut unreachable: Vec<_> = nodes.filter_map(|node| self.peers.zone_of(node)).collect();
+        let mut unreachable: Vec<_> = nodes.filter_map(|node| self.peers.site_of(node)).collect();
         unreachable.sort();
         unreachable.dedup();
         Error::NoQuorum { unreachable }

@@ -5,9 +5,9 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use cobble_model::{
-    BLOCK_SIZE, BlockHash, NodeId, PartitionId, Zone,
+    BLOCK_SIZE, BlockHash, NodeId, PartitionId, Site,
     block::{Fitness, Rank},
-    probe,
+    mutation,
 };
 use cobble_peers::{
     Direction,
@@ -44,7 +44,7 @@ const MAX_STRAGGLERS: usize = 16;
 
 /// One direction between this node and another site.
 #[derive(Default)]
-struct Line {
+struct LinkEstimate {
     bytes_under_way: usize,
     /// Decaying sums over recent transfers: the time that each took, and the bytes that shared the line with it.
     seconds: f64,
@@ -52,7 +52,7 @@ struct Line {
     measured: Option<Instant>,
 }
 
-impl Line {
+impl LinkEstimate {
     fn pace(&self) -> Option<f64> {
         self.measured.filter(|at| at.elapsed() < PACE_LIFE).map(|_| self.seconds / self.bytes)
     }
@@ -70,7 +70,7 @@ impl Line {
 }
 
 pub(crate) struct Steering {
-    lines: Mutex<BTreeMap<(Direction, Zone), Line>>,
+    lines: Mutex<BTreeMap<(Direction, Site), LinkEstimate>>,
     /// With the time at which each was last heard or asked for.
     conditions: Mutex<BTreeMap<NodeId, (Condition, Instant)>>,
     pub slow_hedges: Arc<Semaphore>,
@@ -116,7 +116,7 @@ impl Steering {
 /// A block on a line. Dropping it measures the line.
 pub(super) struct Transfer {
     blocks: Arc<Blocks>,
-    line: Option<(Direction, Zone)>,
+    line: Option<(Direction, Site)>,
     len: usize,
     /// The bytes on the line when it began, its own included.
     shared_with: usize,
@@ -154,11 +154,11 @@ impl Drop for Transfer {
 
 impl Blocks {
     pub(crate) fn is_in_site(&self, node: NodeId) -> bool {
-        self.peers.zone_of(node).is_some_and(|zone| zone == *self.peers.zone())
+        self.peers.site_of(node).is_some_and(|site| site == *self.peers.site())
     }
 
-    fn line_with(&self, node: NodeId, direction: Direction) -> Option<(Direction, Zone)> {
-        self.peers.zone_of(node).filter(|zone| zone != self.peers.zone()).map(|zone| (direction, zone))
+    fn line_with(&self, node: NodeId, direction: Direction) -> Option<(Direction, Site)> {
+        self.peers.site_of(node).filter(|site| site != self.peers.site()).map(|site| (direction, site))
     }
 
     pub(super) fn begin_transfer(self: &Arc<Self>, node: NodeId, direction: Direction, len: usize) -> Transfer {
@@ -201,17 +201,17 @@ impl Blocks {
     /// The partitions that may hold the block, the best first.
     pub(crate) fn rank_candidates(self: &Arc<Self>, hash: BlockHash) -> Vec<PartitionId> {
         let mut candidates = hash.candidates(self.table.partitions());
-        if let Some(layout) = self.table.layout().filter(|_| probe::rule("steer_blocks")) {
+        if let Some(layout) = self.table.layout().filter(|_| mutation::rule("steer_blocks")) {
             let choked = CHOKED_PACE.max(CHOKED_FACTOR * self.steering.median_pace(Direction::Out));
             candidates.sort_by_cached_key(|&partition| {
                 let voters = || layout.placement(partition).into_iter().flat_map(|placement| placement.voters());
                 let rank = Rank::of(self.peers.health.rank(voters()).into_iter().map(|(node, suspect)| {
-                    let is_strained = suspect || self.peers.health.is_shaky(node) || self.pace_to(node) > choked;
-                    let of_link = if is_strained { Fitness::Strained } else { Fitness::Fit };
+                    let is_overloaded = suspect || self.peers.health.is_degraded(node) || self.pace_to(node) > choked;
+                    let of_link = if is_overloaded { Fitness::Overloaded } else { Fitness::Fit };
                     (self.fitness(node).max(of_link), self.is_in_site(node))
                 }));
                 let reluctance: u32 = voters().map(|node| self.peers.lines.reluctance(self.peers.id(), node)).sum();
-                (rank, if reluctance > 0 && probe::rule("blocks_spare_a_thin_line") { reluctance } else { 0 })
+                (rank, if reluctance > 0 && mutation::rule("blocks_spare_a_thin_line") { reluctance } else { 0 })
             });
         }
         candidates
@@ -251,8 +251,8 @@ impl Condition {
     fn fitness(&self) -> Fitness {
         if self.full || self.disk_time >= STALLED_DISK {
             Fitness::Unfit
-        } else if self.strained || self.disk_time >= SLOW_DISK {
-            Fitness::Strained
+        } else if self.overloaded || self.disk_time >= SLOW_DISK {
+            Fitness::Overloaded
         } else {
             Fitness::Fit
         }

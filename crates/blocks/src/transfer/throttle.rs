@@ -1,12 +1,12 @@
 //! The rate at which repair's blocks may begin to cross this site's line.
 //!
-//! The transport makes each long transfer yield to members. But many at their slowest still fill a thin line, and a small
-//! block is over before it has learnt anything. So while the line's queue is long, repair gets less than it has been
-//! using, and otherwise more. It never stops.
+//! The transport makes each long transfer yield to members. But many at their slowest still fill a thin line, and a
+//! small block is over before it has learnt anything. So while the line's queue is long, repair gets less than it has
+//! been using, and otherwise more. It never stops.
 
 use std::time::Duration;
 
-use cobble_model::{BLOCK_SIZE, NodeId, probe::rule};
+use cobble_model::{BLOCK_SIZE, NodeId, mutation::rule};
 use cobble_peers::Direction;
 use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
@@ -22,13 +22,13 @@ const GROWTH: f64 = 2.0;
 /// This much of the rate may begin at once, and what repair uses is averaged over about this long.
 const BURST: Duration = Duration::from_millis(250);
 const USE_TIME: Duration = Duration::from_secs(2);
-/// The round of mending that waits has other work too.
+/// The round of resyncing that waits has other work too.
 const LONGEST_WAIT: Duration = Duration::from_secs(15);
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 
-pub(crate) struct Throttle(Mutex<Bucket>);
+pub(crate) struct Throttle(Mutex<TokenBucket>);
 
-struct Bucket {
+struct TokenBucket {
     rate: f64,
     /// In bytes. A block pays afterwards, so that small ones cannot keep a large one out.
     credit: f64,
@@ -38,13 +38,13 @@ struct Bucket {
 
 impl Default for Throttle {
     fn default() -> Self {
-        Self(Mutex::new(Bucket { rate: MOST, credit: MOST * BURST.as_secs_f64(), used: 0.0 }))
+        Self(Mutex::new(TokenBucket { rate: MOST, credit: MOST * BURST.as_secs_f64(), used: 0.0 }))
     }
 }
 
 impl Throttle {
     fn tick(&self, elapsed: Duration, is_queue_long: bool) {
-        let (Bucket { rate, credit, used }, seconds) = (&mut *self.0.lock(), elapsed.as_secs_f64());
+        let (TokenBucket { rate, credit, used }, seconds) = (&mut *self.0.lock(), elapsed.as_secs_f64());
         // A rate far above what is in use falls faster, since cutting it would not be felt.
         let changed = if is_queue_long {
             rate.min(*used * 2.0).max(*rate / 2.0) * CUT.powf(seconds)

@@ -8,7 +8,7 @@ use std::{
     sync::Arc,
 };
 
-use cobble_model::{BlockRef, NodeId, probe, quorum::is_quorum, reference::Claim};
+use cobble_model::{BlockRef, NodeId, mutation, quorum::is_quorum, reference::Claim};
 use cobble_peers::{Direction, Result};
 use cobble_table::{coordinator::Votes, replica::calls::Voted};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
@@ -16,7 +16,7 @@ use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use crate::{
     Blocks,
     calls::{AdoptBlocks, MAX_BATCH},
-    transfer::hedged::{Event, Race},
+    transfer::hedged::{Event, HedgedRequest},
 };
 
 /// Blocks that are adopted in one trip: 4 GiB of body.
@@ -26,7 +26,7 @@ const MAX_MOVING: usize = 8;
 
 /// Where a block that has to be placed again may go.
 #[derive(Clone, Copy)]
-pub(super) enum Home {
+pub(super) enum BlockHome {
     /// The upload's entry will name the partition that it has now.
     Same,
     AnyCandidate,
@@ -50,7 +50,7 @@ impl Blocks {
         self: &Arc<Self>,
         blocks: &[BlockRef],
         claim: &Claim,
-        home: Home,
+        home: BlockHome,
     ) -> Result<Vec<BlockRef>> {
         let mut adopted = Vec::with_capacity(blocks.len());
         for blocks in blocks.chunks(MAX_IN_TRIP) {
@@ -64,11 +64,11 @@ impl Blocks {
         Ok(adopted)
     }
 
-    async fn place_again(self: &Arc<Self>, block: BlockRef, claim: &Claim, home: Home) -> Result<BlockRef> {
-        probe::reached("adoption_moved_bytes");
+    async fn place_again(self: &Arc<Self>, block: BlockRef, claim: &Claim, home: BlockHome) -> Result<BlockRef> {
+        mutation::reached("adoption_moved_bytes");
         let candidates = match home {
-            Home::Same => vec![block.partition],
-            Home::AnyCandidate => self.rank_candidates(block.hash),
+            BlockHome::Same => vec![block.partition],
+            BlockHome::AnyCandidate => self.rank_candidates(block.hash),
         };
         self.place(&self.read_verified(block).await?, claim, &candidates).await
     }
@@ -83,21 +83,26 @@ impl Blocks {
         }
         by_node.retain(|&node, _| self.peers.is_up(node));
 
-        let (mut race, time) = (Race::<Ballots>::new(self), self.peers.now());
+        let (mut hedged, time) = (HedgedRequest::<Ballots>::new(self), self.peers.now());
         for (&node, indexes) in &by_node {
             let call = |indexes: &[usize]| {
-                let blocks = indexes.iter().map(|&index| (votes[index].seat(), blocks[index])).collect();
+                let blocks = indexes.iter().map(|&index| (votes[index].partition_epoch(), blocks[index])).collect();
                 self.peers.call(node, &AdoptBlocks { blocks, claim: claim.clone(), time })
             };
             let (calls, indexes): (Vec<_>, _) = (indexes.chunks(MAX_BATCH).map(call).collect(), indexes.clone());
-            race.start_transfer(node, (Direction::Out, indexes.len() * size_of::<BlockRef>()), |_| false, async move {
-                let replies = futures::future::try_join_all(calls).await?;
-                Ok(indexes.into_iter().zip(replies.into_iter().flatten()).collect())
-            });
+            hedged.start_transfer(
+                node,
+                (Direction::Out, indexes.len() * size_of::<BlockRef>()),
+                |_| false,
+                async move {
+                    let replies = futures::future::try_join_all(calls).await?;
+                    Ok(indexes.into_iter().zip(replies.into_iter().flatten()).collect())
+                },
+            );
         }
         let (mut awaited, mut lagging): (BTreeSet<_>, _) = (by_node.into_keys().collect(), BTreeSet::new());
         while votes.iter().any(|votes| is_worth_waiting(votes, &awaited, &lagging))
-            && let Some(event) = race.next().await
+            && let Some(event) = hedged.next().await
         {
             match event {
                 Event::Slow(node) | Event::Doubt(node) => lagging.extend(awaited.get(&node)),
@@ -110,7 +115,7 @@ impl Blocks {
                 }
             }
         }
-        race.leave_running(());
+        hedged.leave_running(());
         Ok(votes.iter().map(Votes::is_quorum).collect())
     }
 }

@@ -11,7 +11,7 @@ use bytes::Bytes;
 use cobble_model::{
     BlockRef, NodeId, PartitionId,
     block::Fitness,
-    probe,
+    mutation,
     quorum::{complete, is_quorum},
     reference::Claim,
 };
@@ -27,9 +27,9 @@ use tokio::time::{Instant, sleep};
 
 use crate::{
     Blocks,
-    calls::{Condition, HoldBlock, OweBlock},
+    calls::{Condition, HintBlock, HoldBlock},
     store::format::Verified,
-    transfer::hedged::{Event, Race},
+    transfer::hedged::{Event, HedgedRequest},
 };
 
 /// The pause before a block is sent again to a replica that failed, when no other can take its place.
@@ -39,7 +39,7 @@ const RETRY_FOR: Duration = Duration::from_secs(4);
 const RETRY_BUSY_FOR: Duration = Duration::from_secs(20);
 
 #[derive(Debug, PartialEq, Eq)]
-enum Standing {
+enum CopyState {
     Awaited,
     Slow,
     InDoubt,
@@ -56,10 +56,10 @@ struct Attempt<'a> {
     time: u64,
     began: Instant,
     votes: Votes<Condition>,
-    standings: BTreeMap<NodeId, Standing>,
+    standings: BTreeMap<NodeId, CopyState>,
     /// Nodes that were slow or in doubt in an earlier attempt. They are not relied on a second time.
     lagged_before: Vec<NodeId>,
-    race: Race<Voted<Condition>>,
+    hedged: HedgedRequest<Voted<Condition>>,
 }
 
 impl Blocks {
@@ -83,13 +83,13 @@ impl Blocks {
                 votes: self.table.no_votes(partition)?,
                 standings: BTreeMap::new(),
                 lagged_before: lagging.clone(),
-                race: Race::new(self),
+                hedged: HedgedRequest::new(self),
             };
             match attempt.run(candidates, &mut troubled).await? {
                 Some(instead) => partition = instead,
                 None => return Ok(attempt.finish()),
             }
-            lagging.extend(attempt.nodes(|standing| matches!(standing, Standing::Slow | Standing::InDoubt)));
+            lagging.extend(attempt.nodes(|standing| matches!(standing, CopyState::Slow | CopyState::InDoubt)));
         }
     }
 }
@@ -98,35 +98,37 @@ impl Attempt<'_> {
     /// Returns with a quorum, or with the partition in which to start again.
     async fn run(&mut self, candidates: &[PartitionId], troubled: &mut Vec<NodeId>) -> Result<Option<PartitionId>> {
         while !self.has_enough() {
-            if self.blocks.table.no_votes::<()>(self.block.partition)?.seat().since != self.votes.seat().since {
+            if self.blocks.table.no_votes::<()>(self.block.partition)?.partition_epoch().since
+                != self.votes.partition_epoch().since
+            {
                 return Ok(Some(self.block.partition));
             }
             self.send_to_enough();
             if !is_quorum(self.votes.placement(), |node| !troubled.contains(&node))
                 && let Some(instead) = self.alternative(candidates, troubled)
             {
-                probe::reached("block_changed_partition");
+                mutation::reached("block_changed_partition");
                 return Ok(Some(instead));
             }
             self.retry_if_needed()?;
-            let (node, standing) = match self.race.next().await.ok_or_else(|| self.shortfall())? {
-                Event::Slow(node) if self.standings[&node] == Standing::Awaited => (node, Standing::Slow),
-                Event::Doubt(node) if matches!(self.standings[&node], Standing::Awaited | Standing::Slow) => {
-                    (node, Standing::InDoubt)
+            let (node, standing) = match self.hedged.next().await.ok_or_else(|| self.shortfall())? {
+                Event::Slow(node) if self.standings[&node] == CopyState::Awaited => (node, CopyState::Slow),
+                Event::Doubt(node) if matches!(self.standings[&node], CopyState::Awaited | CopyState::Slow) => {
+                    (node, CopyState::InDoubt)
                 }
                 Event::Slow(_) | Event::Doubt(_) => continue,
-                Event::Done(node, Err(failure)) => (node, Standing::Failed(failure)),
+                Event::Done(node, Err(failure)) => (node, CopyState::Failed(failure)),
                 Event::Done(node, Ok(voted)) => {
-                    self.standings.insert(node, Standing::Voted);
+                    self.standings.insert(node, CopyState::Voted);
                     voted.position.inspect(|&position| self.blocks.table.witness.hear(node, position));
                     for void in self.votes.add(node, voted) {
-                        self.standings.insert(void, Standing::Failed(Refusal::NotCounting.into()));
+                        self.standings.insert(void, CopyState::Failed(Refusal::NotCounting.into()));
                     }
                     continue;
                 }
             };
             tracing::debug!(?node, ?standing, after = ?self.began.elapsed(), "a block's replica is not relied on");
-            if standing != Standing::Slow && !troubled.contains(&node) {
+            if standing != CopyState::Slow && !troubled.contains(&node) {
                 troubled.push(node);
             }
             self.standings.insert(node, standing);
@@ -135,10 +137,10 @@ impl Attempt<'_> {
     }
 
     fn has_enough(&self) -> bool {
-        if probe::rule("block_in_two_zones") { self.votes.is_quorum() } else { !self.votes.votes.is_empty() }
+        if mutation::rule("block_in_two_sites") { self.votes.is_quorum() } else { !self.votes.votes.is_empty() }
     }
 
-    fn nodes(&self, test: impl Fn(&Standing) -> bool) -> Vec<NodeId> {
+    fn nodes(&self, test: impl Fn(&CopyState) -> bool) -> Vec<NodeId> {
         self.standings.iter().filter(|(_, standing)| test(standing)).map(|(&node, _)| node).collect()
     }
 
@@ -154,8 +156,8 @@ impl Attempt<'_> {
             near.drain(..).for_each(|node| self.send(node, Duration::ZERO));
         }
         let is_reliable = |node: &NodeId| !self.lagged_before.contains(node) && blocks.fitness(*node) != Fitness::Unfit;
-        let awaited = self.nodes(|standing| *standing == Standing::Awaited).into_iter().filter(is_reliable);
-        let voted = self.nodes(|standing| *standing == Standing::Voted);
+        let awaited = self.nodes(|standing| *standing == CopyState::Awaited).into_iter().filter(is_reliable);
+        let voted = self.nodes(|standing| *standing == CopyState::Voted);
         let relied_on: Vec<_> = awaited.chain(voted).chain(near.iter().copied()).collect();
         let far = self.unasked().filter(|node| !near.contains(node));
         let unasked = blocks.soonest_first(far, Direction::Out, self.stored.len());
@@ -165,18 +167,18 @@ impl Attempt<'_> {
         }
     }
 
-    /// On a full line the own site's copy comes last. Or the other replicas would soon hear of it by repair, and each fetch
-    /// it over that line while it is still on its way.
+    /// On a full line the own site's copy comes last. Or the other replicas would soon hear of it by repair, and each
+    /// fetch it over that line while it is still on its way.
     fn puts_off_own_site(&self) -> bool {
-        self.votes.votes.is_empty() && self.blocks.was_line_full() && probe::rule("own_site_comes_last")
+        self.votes.votes.is_empty() && self.blocks.was_line_full() && mutation::rule("own_site_comes_last")
     }
 
     fn send(&mut self, node: NodeId, after: Duration) {
         let hold =
             HoldBlock { block: self.block, claim: self.claim.clone(), time: self.time, stored: self.stored.clone() };
-        let (blocks, hold) = (self.blocks.clone(), At(self.votes.seat(), hold));
-        self.standings.insert(node, Standing::Awaited);
-        self.race.start_transfer(node, (Direction::Out, self.stored.len()), |_| true, async move {
+        let (blocks, hold) = (self.blocks.clone(), At(self.votes.partition_epoch(), hold));
+        self.standings.insert(node, CopyState::Awaited);
+        self.hedged.start_transfer(node, (Direction::Out, self.stored.len()), |_| true, async move {
             if !after.is_zero() {
                 sleep(after).await;
             }
@@ -202,29 +204,29 @@ impl Attempt<'_> {
 
     fn retry_if_needed(&mut self) -> Result<()> {
         let placement = self.votes.placement();
-        let is_promising = |node| !matches!(self.standings.get(&node), Some(Standing::Failed(_) | Standing::InDoubt));
+        let is_promising = |node| !matches!(self.standings.get(&node), Some(CopyState::Failed(_) | CopyState::InDoubt));
         let lags = |node| match self.standings.get(&node) {
-            Some(Standing::Awaited) => self.lagged_before.contains(&node),
-            standing => standing == Some(&Standing::Slow),
+            Some(CopyState::Awaited) => self.lagged_before.contains(&node),
+            standing => standing == Some(&CopyState::Slow),
         };
         if is_quorum(placement, |node| {
-            is_promising(node) && !(lags(node) && probe::rule("retry_beside_a_slow_replica"))
+            is_promising(node) && !(lags(node) && mutation::rule("retry_beside_a_slow_replica"))
         }) {
             return Ok(());
         }
         // A busy replica is left alone for as long as a slow one may do.
         let has_no_other_hope = !is_quorum(placement, is_promising);
         let may_retry = |node: &NodeId| match &self.standings[node] {
-            Standing::Failed(Failure::Refused(Refusal::Busy)) => {
+            CopyState::Failed(Failure::Refused(Refusal::Busy)) => {
                 has_no_other_hope && self.began.elapsed() < RETRY_BUSY_FOR
             }
-            Standing::Failed(Failure::Refused(Refusal::NotCounting) | Failure::Unreachable) => {
+            CopyState::Failed(Failure::Refused(Refusal::NotCounting) | Failure::Unreachable) => {
                 self.began.elapsed() < RETRY_FOR && self.blocks.peers.is_up(*node)
             }
             _ => false,
         };
         let (again, hopeless): (Vec<_>, Vec<_>) =
-            self.nodes(|standing| matches!(standing, Standing::Failed(_))).into_iter().partition(may_retry);
+            self.nodes(|standing| matches!(standing, CopyState::Failed(_))).into_iter().partition(may_retry);
         if !is_quorum(placement, |node| !hopeless.contains(&node)) {
             return Err(self.shortfall());
         }
@@ -234,12 +236,12 @@ impl Attempt<'_> {
 
     fn shortfall(&self) -> Error {
         let refused = |refusal: &Refusal| {
-            let refused = Standing::Failed(refusal.clone().into());
+            let refused = CopyState::Failed(refusal.clone().into());
             self.standings.values().any(|standing| *standing == refused)
         };
         match [Refusal::DiskFull, Refusal::Busy].into_iter().find(refused) {
             Some(refusal) => refusal.into(),
-            None => self.blocks.unreachable(self.nodes(|standing| *standing != Standing::Voted).into_iter()),
+            None => self.blocks.unreachable(self.nodes(|standing| *standing != CopyState::Voted).into_iter()),
         }
     }
 
@@ -251,14 +253,16 @@ impl Attempt<'_> {
         let budget = budget.filter(|_| !blocks.peers.lines.is_full());
         let mut owing: Vec<_> = self.unasked().collect();
         if budget.is_none() {
-            owing.extend(self.nodes(|standing| matches!(standing, Standing::Awaited | Standing::Slow)));
+            owing.extend(self.nodes(|standing| matches!(standing, CopyState::Awaited | CopyState::Slow)));
         }
-        let mut sources = self.nodes(|standing| *standing == Standing::Voted);
+        let mut sources = self.nodes(|standing| *standing == CopyState::Voted);
         sources.sort_by_key(|&node| blocks.is_in_site(node));
-        let owe =
-            At(self.votes.seat(), OweBlock { block: self.block, claim: self.claim.clone(), time: self.time, sources });
+        let hint = At(
+            self.votes.partition_epoch(),
+            HintBlock { block: self.block, claim: self.claim.clone(), time: self.time, sources },
+        );
         for node in owing.into_iter().filter(|&node| blocks.peers.is_up(node)) {
-            let (owner, call) = (blocks.clone(), blocks.peers.call(node, &owe));
+            let (owner, call) = (blocks.clone(), blocks.peers.call(node, &hint));
             blocks.peers.spawn(async move {
                 if let Ok(voted) = call.await {
                     owner.steering.heard(node, voted.answer);
@@ -266,9 +270,9 @@ impl Attempt<'_> {
             });
         }
         if let Some(budget) = budget
-            && !self.race.is_empty()
+            && !self.hedged.is_empty()
         {
-            self.race.leave_running(budget);
+            self.hedged.leave_running(budget);
         }
         self.block
     }

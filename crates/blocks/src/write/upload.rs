@@ -6,7 +6,7 @@
 use std::{collections::BTreeMap, ops::RangeInclusive, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use cobble_model::{BLOCK_SIZE, BlockRef, Content, Entry, Key, Salt, Stamp, probe, reference::Claim};
+use cobble_model::{BLOCK_SIZE, BlockRef, Content, Entry, Key, Salt, Stamp, mutation, reference::Claim};
 use cobble_peers::{Direction, Error, Result};
 use cobble_table::coordinator::{Heard, Written};
 use futures::{
@@ -19,7 +19,7 @@ use tokio::{
     time::{Instant, sleep},
 };
 
-use super::adopt::Home;
+use super::adopt::BlockHome;
 use crate::{Blocks, store::format::Verified};
 
 /// References run for a collection delay, but no less than this, which is many times what one block should take.
@@ -27,7 +27,7 @@ const MIN_LEASE: Duration = Duration::from_secs(20);
 
 /// Dropping an upload abandons it. Its blocks are freed once its references have run out.
 pub struct Upload {
-    claims: Arc<Claims>,
+    claims: Arc<UploadClaims>,
     salt: Salt,
     first_trip: Shared<BoxFuture<'static, Result<Heard>>>,
     /// Held by the one block that waits for a turn on the line, so that uploads share the turns equally.
@@ -35,7 +35,7 @@ pub struct Upload {
     _stops_renewing: oneshot::Sender<()>,
 }
 
-struct Claims {
+struct UploadClaims {
     blocks: Arc<Blocks>,
     key: Key,
     id: u64,
@@ -51,7 +51,7 @@ impl Blocks {
     pub fn begin_upload(self: &Arc<Self>, key: Key, salt: Salt) -> Upload {
         let (asker, asked) = (self.clone(), key.clone());
         let first_trip = async move { asker.table.ask(&asked).await }.boxed().shared();
-        let claims = Arc::new(Claims {
+        let claims = Arc::new(UploadClaims {
             blocks: self.clone(),
             key,
             id: Stamp::writer(self.peers.random()),
@@ -65,8 +65,8 @@ impl Blocks {
         Upload { claims, salt, first_trip, queueing: Default::default(), _stops_renewing: stops_renewing }
     }
 
-    /// About how long the blocks of a failed upload stay. Its lease, the fence, the sweep of references and the wait for
-    /// readers each take up to a collection delay.
+    /// About how long the blocks of a failed upload stay. Its lease, the closed watermark, the sweep of references and
+    /// the wait for readers each take up to a collection delay.
     pub fn abandoned_block_lifetime(&self) -> Duration {
         self.shortest_lease().saturating_mul(4)
     }
@@ -76,19 +76,20 @@ impl Blocks {
     }
 
     /// The deadlines that are not worth asking about yet. A later one is a very long upload's or a wrong clock's, and
-    /// the floors may pass it long before the time does.
+    /// the resolved watermarks may pass it long before the time does.
     pub(crate) fn running_deadlines(&self) -> RangeInclusive<u64> {
-        let ahead = if probe::rule("far_deadlines_are_checked") { self.shortest_lease() * 2 } else { Duration::MAX };
+        let ahead = if mutation::rule("far_deadlines_are_checked") { self.shortest_lease() * 2 } else { Duration::MAX };
         self.peers.now()..=self.peers.now().saturating_add(ahead.as_micros().try_into().unwrap_or(u64::MAX))
     }
 }
 
 impl Upload {
     /// A clock that no others bear out may be years ahead, and the references of a failed upload would stay that long.
-    /// The deadline is then reckoned from the object's announced fence, which the floors are sure to pass.
+    /// The deadline is then reckoned from the object's announced closed watermark, which the resolved watermarks are
+    /// sure to pass.
     async fn claim(&self) -> Result<Claim> {
         let blocks = &self.claims.blocks;
-        let is_trusted = blocks.peers.clock.is_agreed() || !probe::rule("deadline_from_agreed_clock");
+        let is_trusted = blocks.peers.clock.is_agreed() || !mutation::rule("deadline_from_agreed_clock");
         Ok(self.claims.claim(if is_trusted {
             blocks.peers.now()
         } else {
@@ -96,7 +97,7 @@ impl Upload {
         }))
     }
 
-    /// Stores up to [`BLOCK_SIZE`] bytes. Resolves when they are synced in two zones. Many may run at once.
+    /// Stores up to [`BLOCK_SIZE`] bytes. Resolves when they are synced in two sites. Many may run at once.
     pub async fn put(&self, bytes: Bytes) -> Result<BlockRef> {
         assert!(bytes.len() <= BLOCK_SIZE, "a block of {} bytes is too large", bytes.len());
         let blocks = &self.claims.blocks;
@@ -104,7 +105,7 @@ impl Upload {
         tokio::select! {
             biased;
             placed = self.place_in_turn(&block) => placed,
-            error = self.until_cut_off(), if probe::rule("cut_off_upload_gives_up") => Err(error),
+            error = self.until_cut_off(), if mutation::rule("cut_off_upload_gives_up") => Err(error),
         }
     }
 
@@ -112,7 +113,7 @@ impl Upload {
         let blocks = &self.claims.blocks;
         let _turn = {
             let _only_one = self.queueing.lock().await;
-            blocks.turn_on_line(Direction::Out, block.plain.len()).await?
+            blocks.line_permit(Direction::Out, block.plain.len()).await?
         };
         let claim = self.claim().await?;
         let placed = blocks.place(block, &claim, &blocks.rank_candidates(block.hash)).await?;
@@ -128,14 +129,14 @@ impl Upload {
     /// Keeps blocks that are stored already. The entry must name them as they are returned, since one may have moved.
     pub async fn adopt(&self, blocks: &[BlockRef]) -> Result<Vec<BlockRef>> {
         let claim = self.claim().await?;
-        let adopted = self.claims.blocks.adopt(blocks, &claim, Home::AnyCandidate).await?;
+        let adopted = self.claims.blocks.adopt(blocks, &claim, BlockHome::AnyCandidate).await?;
         self.claims.note(&adopted, &claim);
         Ok(adopted)
     }
 
     /// Writes the entry, which may name any block that [`Self::put`] or [`Self::adopt`] has returned.
     pub async fn commit(&self, content: Content) -> Result<Written> {
-        let Claims { blocks, key, id, .. } = &*self.claims;
+        let UploadClaims { blocks, key, id, .. } = &*self.claims;
         let mut heard = match self.first_trip.clone().await {
             Ok(heard) if !blocks.table.has_grown_old(&heard) => heard,
             _ => blocks.table.ask(key).await?,
@@ -155,7 +156,7 @@ impl Upload {
     }
 }
 
-impl Claims {
+impl UploadClaims {
     /// It grows with the upload's age, so that even a very long upload renews only a few times.
     fn lease(&self) -> Duration {
         self.blocks.shortest_lease().max(self.began.elapsed())
@@ -182,12 +183,12 @@ impl Claims {
     async fn renew_through(&self, time: u64) -> Result<()> {
         let ending: Vec<BlockRef> =
             self.placed.lock().iter().filter(|(_, deadline)| **deadline < time).map(|(block, _)| *block).collect();
-        if ending.is_empty() || !probe::rule("commit_within_deadline") {
+        if ending.is_empty() || !mutation::rule("commit_within_deadline") {
             return Ok(());
         }
-        probe::reached("references_renewed");
+        mutation::reached("references_renewed");
         let claim = self.claim(time.max(self.blocks.peers.now()));
-        match self.blocks.adopt(&ending, &claim, Home::Same).await {
+        match self.blocks.adopt(&ending, &claim, BlockHome::Same).await {
             Err(Error::MissingBlock) => Err(Error::Expired),
             renewed => renewed.map(|renewed| self.note(&renewed, &claim)),
         }
@@ -195,7 +196,7 @@ impl Claims {
 }
 
 /// A renewal that fails is tried again here, and last of all by the commit.
-async fn keep_renewing(claims: Arc<Claims>) {
+async fn keep_renewing(claims: Arc<UploadClaims>) {
     loop {
         sleep(claims.lease() / 8).await;
         let soon = claims.blocks.peers.now().saturating_add(claims.lease().as_micros() as u64 / 4);

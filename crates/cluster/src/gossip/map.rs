@@ -1,4 +1,4 @@
-//! The records of the bulletin, with the two-level hash tree by which nodes compare them.
+//! The records of the gossip map, with the two-level Merkle tree by which nodes compare them.
 //!
 //! Invariant: whatever is read from it for a peer has a bound that no choice of names or values can raise, and a node
 //! that has dropped a tombstone never again takes an older value of that name on a peer's word.
@@ -9,7 +9,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use cobble_model::{id::short_hash, probe::rule};
+use cobble_model::{id::short_hash, mutation::rule};
 use serde::{Deserialize, Serialize};
 
 /// Branches of the tree, and leaves of each branch. 40,000 members with 100,000 buckets put 35 records in each leaf.
@@ -21,8 +21,8 @@ const PAGE_BYTES: usize = 256 << 10;
 const MAX_FINGERPRINTS: usize = 4096;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) enum Kind {
-    /// The bulletin is its only home.
+pub(crate) enum RecordKind {
+    /// The gossip map is its only home.
     Plain,
     /// A copy of a register's value. Its version is the time of the ballot.
     Register,
@@ -31,22 +31,22 @@ pub(crate) enum Kind {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct Record {
+pub(crate) struct GossipRecord {
     pub version: u64,
-    pub kind: Kind,
+    pub kind: RecordKind,
     pub value: Bytes,
 }
 
-pub(super) type Records = Vec<(Bytes, Record)>;
+pub(super) type GossipRecords = Vec<(Bytes, GossipRecord)>;
 
 /// A record's leaf and name. Pages follow this order, and may end anywhere within a leaf.
-type Place = (u16, Bytes);
+type RecordPlace = (u16, Bytes);
 
-fn place(name: &Bytes) -> Place {
+fn place(name: &Bytes) -> RecordPlace {
     (short_hash(&[name]) as u16 % LEAVES, name.clone())
 }
 
-fn fingerprint(name: &[u8], record: &Record) -> u64 {
+fn fingerprint(name: &[u8], record: &GossipRecord) -> u64 {
     short_hash(&[name, &record.version.to_le_bytes(), &[record.kind as u8], &record.value])
 }
 
@@ -54,17 +54,17 @@ fn fingerprint(name: &[u8], record: &Record) -> u64 {
 #[derive(Serialize, Deserialize)]
 pub(super) struct Missing {
     leaves: BTreeSet<u16>,
-    from: Place,
+    from: RecordPlace,
     /// Exclusive.
-    until: Option<Place>,
+    until: Option<RecordPlace>,
     held: Vec<[u8; 8]>,
 }
 
 #[derive(Serialize, Deserialize)]
-pub(super) struct Page {
-    pub records: Records,
+pub(super) struct GossipPage {
+    pub records: GossipRecords,
     /// Where to go on, if there is more.
-    pub next: Option<Place>,
+    pub next: Option<RecordPlace>,
 }
 
 #[derive(Debug, PartialEq, Eq)]
@@ -76,8 +76,8 @@ pub(super) enum Merged {
 }
 
 pub(super) struct Map {
-    records: BTreeMap<Bytes, Record>,
-    fingerprints: BTreeMap<Place, u64>,
+    records: BTreeMap<Bytes, GossipRecord>,
+    fingerprints: BTreeMap<RecordPlace, u64>,
     /// By version.
     tombstones: BTreeSet<(u64, Bytes)>,
     leaf_sums: Vec<u64>,
@@ -102,29 +102,29 @@ impl Map {
         }
     }
 
-    pub(super) fn get(&self, name: &[u8]) -> Option<&Record> {
+    pub(super) fn get(&self, name: &[u8]) -> Option<&GossipRecord> {
         self.records.get(name)
     }
 
-    pub(super) fn with_prefix<'a>(&'a self, prefix: &'a [u8]) -> impl Iterator<Item = (&'a Bytes, &'a Record)> {
+    pub(super) fn with_prefix<'a>(&'a self, prefix: &'a [u8]) -> impl Iterator<Item = (&'a Bytes, &'a GossipRecord)> {
         let records = self.records.range::<[u8], _>((Bound::Included(prefix), Bound::Unbounded));
         records.take_while(move |(name, _)| name.starts_with(prefix))
     }
 
     /// Takes a record from a peer.
-    pub(super) fn merge(&mut self, name: &Bytes, record: &Record) -> Merged {
+    pub(super) fn merge(&mut self, name: &Bytes, record: &GossipRecord) -> Merged {
         let is_old_news = record.version <= self.dropped_through && !self.records.contains_key(name);
-        if is_old_news && record.kind == Kind::Register && rule("old_gossip_is_checked") {
+        if is_old_news && record.kind == RecordKind::Register && rule("old_gossip_is_checked") {
             return Merged::Doubtful;
         }
         self.merge_certain(name, record)
     }
 
     /// Takes a record that this node has made, or has just read from its register.
-    pub(super) fn merge_certain(&mut self, name: &Bytes, record: &Record) -> Merged {
+    pub(super) fn merge_certain(&mut self, name: &Bytes, record: &GossipRecord) -> Merged {
         let is_news = match self.records.get(name) {
             Some(held) => held < record,
-            None => record.kind != Kind::Tombstone || record.version > self.dropped_through,
+            None => record.kind != RecordKind::Tombstone || record.version > self.dropped_through,
         };
         if !is_news {
             return Merged::Ignored;
@@ -133,7 +133,7 @@ impl Map {
         Merged::Taken
     }
 
-    pub(super) fn insert(&mut self, name: &[u8], record: &Record) {
+    pub(super) fn insert(&mut self, name: &[u8], record: &GossipRecord) {
         self.remove(name);
         // Copies, so that a record does not keep the whole message or page of rows that it came in.
         let (name, value) = (Bytes::copy_from_slice(name), Bytes::copy_from_slice(&record.value));
@@ -141,10 +141,10 @@ impl Map {
         self.add_to_sums(place.0, fingerprint);
         self.bytes += (name.len() + value.len()) as u64;
         self.fingerprints.insert(place, fingerprint);
-        if record.kind == Kind::Tombstone {
+        if record.kind == RecordKind::Tombstone {
             self.tombstones.insert((record.version, name.clone()));
         }
-        self.records.insert(name, Record { value, ..*record });
+        self.records.insert(name, GossipRecord { value, ..*record });
     }
 
     pub(super) fn remove(&mut self, name: &[u8]) {
@@ -189,7 +189,11 @@ impl Map {
         (0..LEAVES).zip(self.leaf_sums.iter().copied()).filter(|(leaf, _)| branches.contains(&(leaf / FANOUT)))
     }
 
-    fn walk<'a>(&'a self, leaves: &'a BTreeSet<u16>, from: &'a Place) -> impl Iterator<Item = (&'a Place, &'a u64)> {
+    fn walk<'a>(
+        &'a self,
+        leaves: &'a BTreeSet<u16>,
+        from: &'a RecordPlace,
+    ) -> impl Iterator<Item = (&'a RecordPlace, &'a u64)> {
         leaves.range(from.0..).flat_map(move |&leaf| {
             let start = (leaf, Bytes::new()).max(from.clone());
             self.fingerprints.range(start..).take_while(move |(place, _)| place.0 == leaf)
@@ -197,7 +201,7 @@ impl Map {
     }
 
     /// The request for the next page of these leaves.
-    pub(super) fn missing(&self, leaves: &BTreeSet<u16>, from: Place) -> Missing {
+    pub(super) fn missing(&self, leaves: &BTreeSet<u16>, from: RecordPlace) -> Missing {
         let mut walk = self.walk(leaves, &from);
         let held = walk.by_ref().take(MAX_FINGERPRINTS).map(|(_, fingerprint)| fingerprint.to_le_bytes()).collect();
         let until = walk.next().map(|(place, _)| place.clone());
@@ -205,19 +209,19 @@ impl Map {
         Missing { leaves, from: from.clone(), until, held }
     }
 
-    pub(super) fn page(&self, Missing { leaves, from, until, held }: Missing) -> Page {
+    pub(super) fn page(&self, Missing { leaves, from, until, held }: Missing) -> GossipPage {
         let held: BTreeSet<u64> = held.into_iter().map(u64::from_le_bytes).collect();
         let in_range = self.walk(&leaves, &from).take_while(|(place, _)| until.as_ref().is_none_or(|end| *place < end));
-        let (mut records, mut bytes) = (Records::new(), 0);
+        let (mut records, mut bytes) = (GossipRecords::new(), 0);
         for (place, _) in in_range.filter(|(_, fingerprint)| !held.contains(fingerprint)) {
             if bytes >= PAGE_BYTES {
-                return Page { records, next: Some(place.clone()) };
+                return GossipPage { records, next: Some(place.clone()) };
             }
             let (name, record) = (&place.1, &self.records[&place.1]);
             bytes += size_of::<u128>() + name.len() + record.value.len();
             records.push((name.clone(), record.clone()));
         }
-        Page { records, next: until }
+        GossipPage { records, next: until }
     }
 }
 
@@ -226,13 +230,13 @@ mod tests {
     use super::*;
     use cobble_peers::rpc::encode;
 
-    fn record(version: u64, kind: Kind, size: usize) -> Record {
-        Record { version, kind, value: vec![7; size].into() }
+    fn record(version: u64, kind: RecordKind, size: usize) -> GossipRecord {
+        GossipRecord { version, kind, value: vec![7; size].into() }
     }
 
     fn filled(names: impl Iterator<Item = Bytes>, size: usize) -> Map {
         let mut map = Map::new(0);
-        names.for_each(|name| map.insert(&name, &record(1, Kind::Register, size)));
+        names.for_each(|name| map.insert(&name, &record(1, RecordKind::Register, size)));
         map
     }
 
@@ -243,7 +247,7 @@ mod tests {
     /// Returns the size of each message.
     fn pull(ours: &mut Map, theirs: &Map) -> Vec<usize> {
         let leaves = (0..LEAVES).filter(|&leaf| ours.leaf_sums[leaf as usize] != theirs.leaf_sums[leaf as usize]);
-        let (leaves, mut sizes, mut next) = (leaves.collect(), Vec::new(), Some(Place::default()));
+        let (leaves, mut sizes, mut next) = (leaves.collect(), Vec::new(), Some(RecordPlace::default()));
         while let Some(from) = next {
             let request = ours.missing(&leaves, from);
             sizes.push(encode(&request).len());
@@ -263,7 +267,7 @@ mod tests {
         let (mut ours, mut theirs) = (Map::new(0), filled(crowded.iter().cloned(), SIZE));
         assert!(pull(&mut ours, &theirs).into_iter().all(|size| size < PAGE_BYTES + SIZE + 100));
 
-        theirs.insert(&crowded[50], &record(2, Kind::Register, SIZE));
+        theirs.insert(&crowded[50], &record(2, RecordKind::Register, SIZE));
         assert!(pull(&mut ours, &theirs).into_iter().sum::<usize>() < SIZE + 1000);
     }
 
@@ -274,7 +278,7 @@ mod tests {
         let whole = pull(&mut ours, &theirs);
         assert!(whole.iter().all(|&size| size < PAGE_BYTES + 200));
 
-        names().take(140_000).step_by(100).for_each(|name| theirs.insert(&name, &record(2, Kind::Register, 120)));
+        names().take(140_000).step_by(100).for_each(|name| theirs.insert(&name, &record(2, RecordKind::Register, 120)));
         let (whole, hundredth): (usize, usize) = (whole.iter().sum(), pull(&mut ours, &theirs).iter().sum());
         println!("all: {whole} bytes, a hundredth: {hundredth}");
         assert!(hundredth < whole / 30);
@@ -283,13 +287,13 @@ mod tests {
     #[test]
     fn a_dropped_tombstone_leaves_nothing_and_what_it_deleted_is_not_taken_back() {
         let (mut map, name) = (Map::new(0), Bytes::from("bucket/photos"));
-        let (live, deleted) = (record(10, Kind::Register, 9), record(20, Kind::Tombstone, 9));
+        let (live, deleted) = (record(10, RecordKind::Register, 9), record(20, RecordKind::Tombstone, 9));
         assert_eq!([&live, &deleted].map(|record| map.merge(&name, record)), [Merged::Taken, Merged::Taken]);
         assert!(map.drop_tombstones(20).is_empty());
         assert_eq!(map.drop_tombstones(21), std::slice::from_ref(&name));
         assert_eq!((map.digest, map.bytes, map.fingerprints.len()), (0, 0, 0));
 
         assert_eq!([&live, &deleted].map(|record| map.merge(&name, record)), [Merged::Doubtful, Merged::Ignored]);
-        assert_eq!(map.merge(&name, &record(30, Kind::Register, 9)), Merged::Taken);
+        assert_eq!(map.merge(&name, &record(30, RecordKind::Register, 9)), Merged::Taken);
     }
 }

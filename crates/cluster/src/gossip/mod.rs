@@ -1,15 +1,16 @@
-//! The bulletin: a small map that every node keeps whole, by gossip, so that nodes, buckets and access keys cost no trip.
+//! The gossip map: a small map that every node keeps whole, by gossip, so that nodes, buckets and access keys cost no
+//! trip.
 //!
-//! The higher version of a name wins. A change is pushed at once to one node of each zone, which passes it on over its
-//! LAN. Whoever missed it sees a different digest in a later probe, and [pulls](pull) what it lacks. The bulletin is a
-//! cache and decides nothing: what must be agreed is agreed in a register first.
+//! The higher version of a name wins. A change is pushed at once to one node of each site, which passes it on over its
+//! LAN. Whoever missed it sees a different digest in a later heartbeat, and [pulls](pull) what it lacks. The gossip map
+//! is a cache and decides nothing: what must be agreed is agreed in a register first.
 //!
 //! So a tombstone can be dropped after a while, however long some node has been away. A record that is older than a
 //! dropped tombstone is not taken from a peer, but read from its register, which never forgets.
 
 mod map;
-mod members;
 pub(crate) mod names;
+mod nodes;
 mod pull;
 mod registers;
 
@@ -21,7 +22,7 @@ use std::{
 
 use bytes::Bytes;
 use cobble_host::{DiskError, Rows};
-use cobble_model::{Zone, probe::rule};
+use cobble_model::{Site, mutation::rule};
 use cobble_peers::rpc::{Call, Refusal, Router, encode};
 use cobble_table::replica::{
     Txn,
@@ -32,35 +33,35 @@ use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, timeout, timeout_at};
 
-use self::map::{Map, Merged, Records};
+use self::map::{GossipRecords, Map, Merged};
 use crate::{Cluster, Error, Result};
 
 pub use self::registers::DELETED;
 pub(crate) use self::{
-    map::{Kind, Record},
+    map::{GossipRecord, RecordKind},
     pull::{compare, start_pull},
 };
 
-/// How long a relay waits for the rest of its zone, and a publisher beyond a zone's round trip.
+/// How long a relay waits for the rest of its site, and a publisher beyond a site's round trip.
 const LAN_WAIT: Duration = Duration::from_millis(250);
-/// How long a publisher tries to reach at least one other zone.
+/// How long a publisher tries to reach at least one other site.
 const SPREAD_WAIT: Duration = Duration::from_secs(4);
 /// The row of [`Map::dropped_through`], in [`Keyspace::Disk`].
 const DROPPED_ROW: &[u8] = b"dropped gossip";
 
-pub struct Bulletin {
+pub struct Gossip {
     map: RwLock<Map>,
     pulling: tokio::sync::Mutex<()>,
     /// Records that the disk has refused. No peer would send them again, since the digests agree.
     unsaved: Mutex<BTreeSet<Bytes>>,
-    /// The zones that have shown another digest, and since when no pull has got any further.
-    behind: Mutex<BTreeMap<Zone, Instant>>,
+    /// The sites that have shown another digest, and since when no pull has got any further.
+    behind: Mutex<BTreeMap<Site, Instant>>,
 }
 
-impl Bulletin {
+impl Gossip {
     pub(crate) async fn load(store: &dyn Rows) -> Result<Self, DiskError> {
         let mut map = Map::new(rows::get(store, Keyspace::Disk.key(&[DROPPED_ROW])).await?.unwrap_or(0));
-        for (key, value) in rows::whole_table(store, Keyspace::Bulletin).await? {
+        for (key, value) in rows::whole_table(store, Keyspace::Gossip).await? {
             map.insert(&key[1..], &rows::decode(&value)?);
         }
         let (pulling, unsaved, behind) = Default::default();
@@ -92,24 +93,24 @@ impl Bulletin {
 }
 
 #[derive(Serialize, Deserialize)]
-struct Post {
-    records: Records,
-    /// Whether the receiver passes it on to the rest of its zone.
+struct PushRecords {
+    records: GossipRecords,
+    /// Whether the receiver passes it on to the rest of its site.
     relay: bool,
 }
 
-impl Call for Post {
+impl Call for PushRecords {
     const ID: u8 = 8;
     type Reply = ();
 }
 
 pub(crate) fn routes(router: &mut Router<Cluster>) {
     pull::routes(router);
-    router.on(|cluster, _, Post { records, relay }| async move {
+    router.on(|cluster, _, PushRecords { records, relay }| async move {
         let passed_on = async {
             if relay {
-                let post = Post { records: records.clone(), relay: false };
-                let mates = cluster.zone_mates().into_iter().filter(|&mate| cluster.is_up(mate));
+                let post = PushRecords { records: records.clone(), relay: false };
+                let mates = cluster.site_mates().into_iter().filter(|&mate| cluster.is_up(mate));
                 let _ = timeout(LAN_WAIT, join_all(mates.map(|mate| cluster.peers.call(mate, &post)))).await;
             }
         };
@@ -120,38 +121,38 @@ pub(crate) fn routes(router: &mut Router<Cluster>) {
 }
 
 impl Cluster {
-    pub fn bulletin(&self) -> &Bulletin {
-        &self.bulletin
+    pub fn gossip(&self) -> &Gossip {
+        &self.gossip
     }
 
-    /// The longest that a deleted register's last value stays on the bulletin. It stays at least half as long.
+    /// The longest that a deleted register's last value stays in the gossip map. It stays at least half as long.
     pub fn tombstone_lifetime(&self) -> Duration {
         self.settings.tuning.collection_delay.saturating_mul(2)
     }
 
     /// For how long this node has failed to catch up with the gossip of some site that answers.
     pub fn gossip_stuck_for(&self) -> Duration {
-        let (links, mut behind) = (self.links(), self.bulletin.behind.lock());
-        behind.retain(|zone, _| links.iter().any(|link| link.zone == *zone && link.up));
+        let (links, mut behind) = (self.links(), self.gossip.behind.lock());
+        behind.retain(|site, _| links.iter().any(|link| link.site == *site && link.up));
         behind.values().map(Instant::elapsed).max().unwrap_or_default()
     }
 
-    /// Resolves once every zone that answers in good time has the record. It fails if there are other zones and none
+    /// Resolves once every site that answers in good time has the record. It fails if there are other sites and none
     /// has saved it, though it still spreads when links return.
     pub async fn publish(self: &Arc<Self>, name: &[u8], version: u64, value: Bytes) -> Result<()> {
-        self.spread(name, Record { version, kind: Kind::Plain, value }).await
+        self.spread(name, GossipRecord { version, kind: RecordKind::Plain, value }).await
     }
 
     /// Like [`Self::publish`], in the background. This node has the record at once.
     pub fn publish_soon(self: &Arc<Self>, name: &[u8], version: u64, value: Bytes) {
         let (cluster, name) = (self.clone(), Bytes::copy_from_slice(name));
-        let record = Record { version, kind: Kind::Plain, value };
+        let record = GossipRecord { version, kind: RecordKind::Plain, value };
         self.remember_certain(&vec![(name.clone(), record.clone())]);
         self.spawn(async move { drop(cluster.spread(&name, record).await) });
     }
 
-    pub(crate) async fn spread(self: &Arc<Self>, name: &[u8], record: Record) -> Result<()> {
-        let post = Post { records: vec![(Bytes::copy_from_slice(name), record)], relay: true };
+    pub(crate) async fn spread(self: &Arc<Self>, name: &[u8], record: GossipRecord) -> Result<()> {
+        let post = PushRecords { records: vec![(Bytes::copy_from_slice(name), record)], relay: true };
         self.remember_certain(&post.records);
         let (start, links) = (Instant::now(), self.links());
         let slowest = links.iter().filter(|link| link.up).filter_map(|link| link.round_trip).max();
@@ -162,7 +163,7 @@ impl Cluster {
         for link in &links {
             let (cluster, post, link) = (self.clone(), post.clone(), link.clone());
             posts.push(async move {
-                for relay in cluster.peers.relays(&link.zone) {
+                for relay in cluster.peers.relays(&link.site) {
                     if let Ok(Ok(())) = timeout(SPREAD_WAIT / 2, cluster.peers.call(relay, &*post)).await {
                         return (link, true);
                     }
@@ -175,31 +176,31 @@ impl Cluster {
         while !spread || awaited > 0 {
             let until = if spread { late } else { start + SPREAD_WAIT };
             let Ok(Some((link, saved))) = timeout_at(until, posts.next()).await else { break };
-            spread |= saved && link.zone != *self.zone();
+            spread |= saved && link.site != *self.site();
             awaited -= usize::from(link.up);
         }
         self.spawn(posts.for_each(|_| async {}));
-        let others = links.into_iter().map(|link| link.zone).filter(|zone| zone != self.zone());
+        let others = links.into_iter().map(|link| link.site).filter(|site| site != self.site());
         if spread { Ok(()) } else { Err(Error::NoQuorum { unreachable: others.collect() }) }
     }
 
     /// Takes records from a peer. Returns the names of those that are new, and of those that are in doubt.
     ///
     /// Memory comes before the disk, so that a node with a hung disk still learns of a revoked key.
-    fn remember(&self, records: &Records) -> (Vec<Bytes>, Vec<Bytes>) {
+    fn remember(&self, records: &GossipRecords) -> (Vec<Bytes>, Vec<Bytes>) {
         self.merge_with(Map::merge, records)
     }
 
-    fn remember_certain(&self, records: &Records) -> Vec<Bytes> {
+    fn remember_certain(&self, records: &GossipRecords) -> Vec<Bytes> {
         self.merge_with(Map::merge_certain, records).0
     }
 
     fn merge_with(
         &self,
-        merge: fn(&mut Map, &Bytes, &Record) -> Merged,
-        records: &Records,
+        merge: fn(&mut Map, &Bytes, &GossipRecord) -> Merged,
+        records: &GossipRecords,
     ) -> (Vec<Bytes>, Vec<Bytes>) {
-        let (mut map, mut news, mut doubtful) = (self.bulletin.map.write(), Vec::new(), Vec::new());
+        let (mut map, mut news, mut doubtful) = (self.gossip.map.write(), Vec::new(), Vec::new());
         for (name, record) in records {
             match merge(&mut map, name, record) {
                 Merged::Taken => news.push(name.clone()),
@@ -208,7 +209,7 @@ impl Cluster {
             }
         }
         drop(map);
-        self.note_members(&news);
+        self.note_nodes(&news);
         (news, doubtful)
     }
 
@@ -216,11 +217,11 @@ impl Cluster {
     async fn save(self: &Arc<Self>, names: Vec<Bytes>) -> Result<(), Refusal> {
         let (cluster, wanted) = (self.clone(), names.clone());
         let write = move |txn: &mut Txn| {
-            let map = cluster.bulletin.map.read();
+            let map = cluster.gossip.map.read();
             txn.set_row(Keyspace::Disk.key(&[DROPPED_ROW]), Some(encode(&map.dropped_through)));
-            wanted.iter().for_each(|name| txn.set_row(Keyspace::Bulletin.key(&[name]), map.get(name).map(encode)));
+            wanted.iter().for_each(|name| txn.set_row(Keyspace::Gossip.key(&[name]), map.get(name).map(encode)));
         };
-        self.table.replica.update(Vec::new(), write).await.inspect_err(|_| self.bulletin.unsaved.lock().extend(names))
+        self.table.replica.update(Vec::new(), write).await.inspect_err(|_| self.gossip.unsaved.lock().extend(names))
     }
 
     fn save_soon(self: &Arc<Self>, names: Vec<Bytes>) {
@@ -231,8 +232,8 @@ impl Cluster {
     }
 
     /// Tries again to save what the disk has refused.
-    pub(crate) fn save_bulletin(self: &Arc<Self>) {
-        let unsaved = std::mem::take(&mut *self.bulletin.unsaved.lock());
-        self.save_soon(unsaved.into_iter().filter(|_| rule("bulletin_is_saved_later")).collect());
+    pub(crate) fn save_gossip(self: &Arc<Self>) {
+        let unsaved = std::mem::take(&mut *self.gossip.unsaved.lock());
+        self.save_soon(unsaved.into_iter().filter(|_| rule("gossip_is_saved_later")).collect());
     }
 }

@@ -12,8 +12,8 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, timeout};
 
 use super::{
-    Kind, Post, Records,
-    map::{FANOUT, Map, Missing, Page},
+    GossipRecords, PushRecords, RecordKind,
+    map::{FANOUT, GossipPage, Map, Missing},
     registers::gossiped,
 };
 use crate::Cluster;
@@ -27,14 +27,14 @@ const CHECKS_AT_ONCE: usize = 16;
 struct BranchSums;
 
 #[derive(Serialize, Deserialize)]
-struct Summary {
+struct TreeSums {
     sums: Vec<u64>,
     dropped_through: u64,
 }
 
 impl Call for BranchSums {
     const ID: u8 = 9;
-    type Reply = Summary;
+    type Reply = TreeSums;
 }
 
 #[derive(Serialize, Deserialize)]
@@ -47,18 +47,18 @@ impl Call for LeafSums {
 
 impl Call for Missing {
     const ID: u8 = 11;
-    type Reply = Page;
+    type Reply = GossipPage;
 }
 
 pub(super) fn routes(router: &mut Router<Cluster>) {
     router.on(|cluster, _, BranchSums| async move {
-        let map = cluster.bulletin.map.read();
-        Ok(Summary { sums: map.branch_sums(), dropped_through: map.dropped_through })
+        let map = cluster.gossip.map.read();
+        Ok(TreeSums { sums: map.branch_sums(), dropped_through: map.dropped_through })
     });
     router.on(|cluster, _, LeafSums(branches)| async move {
-        Ok(cluster.bulletin.map.read().leaf_sums(&branches).map(|(_, sum)| sum).collect())
+        Ok(cluster.gossip.map.read().leaf_sums(&branches).map(|(_, sum)| sum).collect())
     });
-    router.on(|cluster, _, missing: Missing| async move { Ok(cluster.bulletin.map.read().page(missing)) });
+    router.on(|cluster, _, missing: Missing| async move { Ok(cluster.gossip.map.read().page(missing)) });
 }
 
 fn differing(ours: impl Iterator<Item = (u16, u64)>, theirs: Vec<u64>) -> BTreeSet<u16> {
@@ -71,16 +71,16 @@ async fn ask<C: Call>(cluster: &Arc<Cluster>, peer: NodeId, call: &C) -> Result<
 
 /// Acts on the digest that a peer has shown.
 pub(crate) fn compare(cluster: &Arc<Cluster>, peer: NodeId, digest: u64) {
-    let Some(zone) = cluster.peers.zone_of(peer) else { return };
-    if digest == cluster.bulletin.digest() {
-        cluster.bulletin.behind.lock().remove(&zone);
+    let Some(site) = cluster.peers.site_of(peer) else { return };
+    if digest == cluster.gossip.digest() {
+        cluster.gossip.behind.lock().remove(&site);
         return drop_old_tombstones(cluster, 0);
     }
-    cluster.bulletin.behind.lock().entry(zone).or_insert_with(Instant::now);
+    cluster.gossip.behind.lock().entry(site).or_insert_with(Instant::now);
     start_pull(cluster, peer);
 }
 
-/// A pull that fails is made up for after a later probe.
+/// A pull that fails is made up for after a later heartbeat.
 pub(crate) fn start_pull(cluster: &Arc<Cluster>, peer: NodeId) {
     let node = cluster.clone();
     cluster.spawn(async move { drop(pull(&node, peer).await) });
@@ -88,25 +88,25 @@ pub(crate) fn start_pull(cluster: &Arc<Cluster>, peer: NodeId) {
 
 /// Takes whatever `peer` has newer, unless a pull is already under way.
 async fn pull(cluster: &Arc<Cluster>, peer: NodeId) -> Result<(), Failure> {
-    let bulletin = &cluster.bulletin;
-    let Summary { sums, dropped_through } = ask(cluster, peer, &BranchSums).await?;
+    let gossip = &cluster.gossip;
+    let TreeSums { sums, dropped_through } = ask(cluster, peer, &BranchSums).await?;
     // Only a peer that answers gets the turn, or a silent one would keep an empty disk from finding the others.
-    let Ok(_alone) = bulletin.pulling.try_lock() else { return Ok(()) };
-    let branches = differing((0..FANOUT).zip(bulletin.map.read().branch_sums()), sums);
-    let mut leaves: BTreeSet<u16> = bulletin.map.read().leaf_sums(&branches).map(|(leaf, _)| leaf).collect();
+    let Ok(_alone) = gossip.pulling.try_lock() else { return Ok(()) };
+    let branches = differing((0..FANOUT).zip(gossip.map.read().branch_sums()), sums);
+    let mut leaves: BTreeSet<u16> = gossip.map.read().leaf_sums(&branches).map(|(leaf, _)| leaf).collect();
     // A node with fewer records than leaves, such as a new one, saves a trip by naming the records.
-    if bulletin.map.read().has_more_records_than_leaves() {
+    if gossip.map.read().has_more_records_than_leaves() {
         let sums = ask(cluster, peer, &LeafSums(branches.clone())).await?;
-        leaves = differing(bulletin.map.read().leaf_sums(&branches), sums);
+        leaves = differing(gossip.map.read().leaf_sums(&branches), sums);
     }
 
     let (mut next, mut checked) = ((!leaves.is_empty()).then(Default::default), Ok(()));
     while let Some(from) = next {
-        let missing = Map::missing(&bulletin.map.read(), &leaves, Clone::clone(&from));
+        let missing = Map::missing(&gossip.map.read(), &leaves, Clone::clone(&from));
         let page = ask(cluster, peer, &missing).await?;
         let (news, doubtful) = cluster.remember(&page.records);
         if !news.is_empty() {
-            bulletin.behind.lock().values_mut().for_each(|since| *since = Instant::now());
+            gossip.behind.lock().values_mut().for_each(|since| *since = Instant::now());
         }
         cluster.save_soon(news);
         // A register that is out of reach must not hold up the pages that follow.
@@ -116,7 +116,7 @@ async fn pull(cluster: &Arc<Cluster>, peer: NodeId) -> Result<(), Failure> {
         next = page.next.filter(|next| *next > from);
     }
     checked?;
-    cluster.peers.zone_of(peer).inspect(|zone| _ = bulletin.behind.lock().remove(zone));
+    cluster.peers.site_of(peer).inspect(|site| _ = gossip.behind.lock().remove(site));
     drop_old_tombstones(cluster, dropped_through);
     Ok(())
 }
@@ -127,11 +127,11 @@ async fn check(cluster: &Arc<Cluster>, peer: NodeId, doubtful: Vec<Bytes>) -> Re
         let record = cluster.read_register(&name).await.map_err(|_| Refusal::Busy)?;
         Ok::<_, Failure>(Vec::from_iter(record.map(|record| (name.clone(), gossiped(&name, &record)))))
     };
-    let mut records: Records = stream::iter(doubtful).map(read).buffered(CHECKS_AT_ONCE).try_concat().await?;
+    let mut records: GossipRecords = stream::iter(doubtful).map(read).buffered(CHECKS_AT_ONCE).try_concat().await?;
     cluster.save_soon(cluster.remember_certain(&records));
-    records.retain(|(_, record)| record.kind == Kind::Tombstone);
+    records.retain(|(_, record)| record.kind == RecordKind::Tombstone);
     if !records.is_empty() {
-        ask(cluster, peer, &Post { records, relay: true }).await?;
+        ask(cluster, peer, &PushRecords { records, relay: true }).await?;
     }
     Ok(())
 }
@@ -142,7 +142,7 @@ fn drop_old_tombstones(cluster: &Arc<Cluster>, peer_dropped_through: u64) {
     // All nodes drop the same ones at the same moments, so that their digests stay equal.
     let period = (cluster.tombstone_lifetime().as_micros() as u64 / 2).max(1);
     let before = (cluster.times().earliest() / period).saturating_sub(1) * period;
-    let mut map = cluster.bulletin.map.write();
+    let mut map = cluster.gossip.map.write();
     map.dropped_through = map.dropped_through.max(peer_dropped_through);
     let dropped = map.drop_tombstones(before);
     drop(map);

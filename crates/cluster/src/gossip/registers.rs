@@ -5,13 +5,14 @@ use std::sync::Arc;
 use bytes::Bytes;
 use cobble_table::coordinator::Agreed;
 
-use super::{Kind, Record};
+use super::{GossipRecord, RecordKind};
 use crate::{Cluster, Result};
 
-/// A value that starts with this leaves the bulletin after [`Cluster::tombstone_lifetime`]. Its register keeps it.
+/// A value that starts with this leaves the gossip map after [`Cluster::tombstone_lifetime`]. Its register keeps it.
 pub const DELETED: &[u8] = b"\0deleted";
 
-/// Of a register whose name starts with this, the bulletin holds only the version. For values that are large and many.
+/// Of a register whose name starts with this, the gossip map holds only the version. For values that are large and
+/// many.
 const NOT_GOSSIPED: &[u8] = b"stored/";
 
 impl Cluster {
@@ -28,19 +29,19 @@ impl Cluster {
     /// A register's value, by quorum.
     pub async fn lookup(self: &Arc<Self>, name: &[u8]) -> Result<Option<Bytes>> {
         let Some(record) = self.read_register(name).await? else { return Ok(None) };
-        let held = self.bulletin.version(name);
-        // A tombstone that has left the bulletin stays away, however often somebody asks for its name.
-        if held < record.version && (held > 0 || record.kind != Kind::Tombstone) {
+        let held = self.gossip.version(name);
+        // A tombstone that has left the gossip map stays away, however often somebody asks for its name.
+        if held < record.version && (held > 0 || record.kind != RecordKind::Tombstone) {
             self.spread(name, gossiped(name, &record)).await?;
         }
         Ok(Some(record.value))
     }
 
-    pub(super) async fn read_register(self: &Arc<Self>, name: &[u8]) -> Result<Option<Record>> {
+    pub(super) async fn read_register(self: &Arc<Self>, name: &[u8]) -> Result<Option<GossipRecord>> {
         self.spread_if_new(name, self.table.read_register(name).await?).await
     }
 
-    async fn spread_if_new(self: &Arc<Self>, name: &[u8], agreed: Option<Agreed>) -> Result<Option<Record>> {
+    async fn spread_if_new(self: &Arc<Self>, name: &[u8], agreed: Option<Agreed>) -> Result<Option<GossipRecord>> {
         let Some(agreed) = agreed else { return Ok(None) };
         let (is_new, record) = (agreed.is_new, record(agreed));
         if is_new {
@@ -50,11 +51,11 @@ impl Cluster {
     }
 }
 
-fn record(Agreed { ballot, value, .. }: Agreed) -> Record {
-    let kind = if value.starts_with(DELETED) { Kind::Tombstone } else { Kind::Register };
-    Record { version: ballot.time, kind, value }
+fn record(Agreed { ballot, value, .. }: Agreed) -> GossipRecord {
+    let kind = if value.starts_with(DELETED) { RecordKind::Tombstone } else { RecordKind::Register };
+    GossipRecord { version: ballot.time, kind, value }
 }
 
-pub(crate) fn gossiped(name: &[u8], record: &Record) -> Record {
-    Record { value: if name.starts_with(NOT_GOSSIPED) { Bytes::new() } else { record.value.clone() }, ..*record }
+pub(crate) fn gossiped(name: &[u8], record: &GossipRecord) -> GossipRecord {
+    GossipRecord { value: if name.starts_with(NOT_GOSSIPED) { Bytes::new() } else { record.value.clone() }, ..*record }
 }

@@ -4,23 +4,23 @@ use std::{sync::Arc, time::Duration};
 
 use cobble_model::{
     Epoch, Layout, NodeId,
-    layout::{Ballot, Electorate, Step, Vote},
-    probe,
+    layout::{Ballot, Step, Vote, Voters},
+    mutation,
 };
 use cobble_peers::rpc::{Call, Failure, Refusal, Router};
 use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
-use super::voter::{Canvass, Ledger};
+use super::voter::{RequestVote, VoterState};
 use crate::{Cluster, Error, Result};
 
-/// How long one round waits for its quorum: a layout of 1,000 nodes for each of 36 electors, over 5 Mbit/s.
+/// How long one round waits for its quorum: a layout of 1,000 nodes for each of 36 voters, over 5 Mbit/s.
 const ROUND_LIMIT: Duration = Duration::from_secs(8);
 /// Ballots tried against other proposers, with pauses of up to one more `BACK_OFF` after each.
 const MAX_BALLOTS: u64 = 10;
 const BACK_OFF: Duration = Duration::from_millis(300);
-/// How long a decision is held back from its proposer while it spreads. Probes carry it to whoever misses it.
+/// How long a decision is held back from its proposer while it spreads. Heartbeats carry it to whoever misses it.
 const SPREAD_WAIT: Duration = Duration::from_secs(2);
 
 /// The decision on the step that follows `base`.
@@ -28,10 +28,10 @@ pub(super) struct Election<'a> {
     cluster: &'a Arc<Cluster>,
     /// Empty before the first layout.
     base: Arc<Layout>,
-    electorate: Electorate,
+    voters: Voters,
 }
 
-enum Outcome {
+enum ProposalOutcome {
     Quorum(Vec<Vote<Step>>),
     Outbid(Ballot),
     /// This node now holds a later epoch than `base`.
@@ -42,7 +42,7 @@ enum Outcome {
 struct Announce {
     base: Epoch,
     step: Step,
-    /// Whether the receiver should tell the rest of its zone.
+    /// Whether the receiver should tell the rest of its site.
     relay: bool,
 }
 
@@ -58,20 +58,20 @@ pub(super) fn routes(router: &mut Router<Cluster>) {
             _ => cluster.table.reach_epoch(from, base.next()).await,
         }
         if relay {
-            cluster.poll(cluster.zone_mates(), &Announce { base, step, relay: false }).await;
+            cluster.poll(cluster.site_mates(), &Announce { base, step, relay: false }).await;
         }
         Ok(())
     });
 }
 
 impl Cluster {
-    /// Electors that are `struck` off have no say. That is safe only if they never vote again.
+    /// Voters that are `struck` off have no say. That is safe only if they never vote again.
     pub(super) fn election<'a>(self: &'a Arc<Self>, base: Arc<Layout>, struck: &[NodeId]) -> Election<'a> {
-        let electorate = match base.version {
-            0 => Electorate::choose(&self.joined_nodes(), |node| node == self.founder()),
-            _ => base.electorate(struck),
+        let voters = match base.version {
+            0 => Voters::choose(&self.joined_nodes(), |node| node == self.founder()),
+            _ => base.voters(struck),
         };
-        Election { cluster: self, base, electorate }
+        Election { cluster: self, base, voters }
     }
 
     /// Afterwards [`Self::layout`] is no older than any that a node held when this was called, and this node has its
@@ -79,7 +79,7 @@ impl Cluster {
     pub(crate) async fn latest_layout(self: &Arc<Self>) -> Result<()> {
         loop {
             let election = self.election(self.layout().unwrap_or_default(), &[]);
-            let Outcome::Quorum(votes) = election.look().await? else { continue };
+            let ProposalOutcome::Quorum(votes) = election.look().await? else { continue };
             let rebirth = self.rebirth(&election.base).await?;
             if rebirth.is_some() || Vote::pending(votes).is_some() {
                 election.decide(rebirth).await?;
@@ -98,97 +98,100 @@ impl Election<'_> {
         for tries in 1..=MAX_BALLOTS {
             let ballot = Ballot { round, random: self.cluster.random() };
             let mut outcome = self.canvass(ballot, None).await?;
-            if let Outcome::Quorum(promises) = outcome {
-                let pending = Vote::pending(promises).filter(|_| probe::rule("adopt_pending_step"));
+            if let ProposalOutcome::Quorum(promises) = outcome {
+                let pending = Vote::pending(promises).filter(|_| mutation::rule("adopt_pending_step"));
                 let Some(step) = pending.or(proposal.clone()) else { return Ok(()) };
                 outcome = self.canvass(ballot, Some(step.clone())).await?;
-                if let Outcome::Quorum(_) = outcome {
+                if let ProposalOutcome::Quorum(_) = outcome {
                     return self.announce(step).await;
                 }
             }
-            let Outcome::Outbid(higher) = outcome else { return Ok(()) };
+            let ProposalOutcome::Outbid(higher) = outcome else { return Ok(()) };
             round = higher.round.saturating_add(1);
             sleep(BACK_OFF * (self.cluster.random() % (16 * tries)) as u32 / 16).await;
         }
         Err(Error::Refused("other changes to the layout keep getting in the way; try again".into()))
     }
 
-    async fn canvass(&self, ballot: Ballot, step: Option<Step>) -> Result<Outcome> {
-        self.gather(Canvass { base: self.base.epoch, ballot, step }, |voted| self.is_quorum(voted)).await
+    async fn canvass(&self, ballot: Ballot, step: Option<Step>) -> Result<ProposalOutcome> {
+        self.gather(RequestVote { base: self.base.epoch, ballot, step }, |voted| self.is_quorum(voted)).await
     }
 
     /// Reads enough votes to meet every quorum, and changes none.
-    async fn look(&self) -> Result<Outcome> {
+    async fn look(&self) -> Result<ProposalOutcome> {
         let cluster = self.cluster;
         let is_first = self.base.version == 0;
-        if is_first && cluster.members().len() == 1 {
+        if is_first && cluster.nodes().len() == 1 {
             let is_new_founder = cluster.founder() == cluster.id() && cluster.contacts().is_empty();
-            return if is_new_founder { Ok(Outcome::Quorum(Vec::new())) } else { Err(Error::NoLayout) };
+            return if is_new_founder { Ok(ProposalOutcome::Quorum(Vec::new())) } else { Err(Error::NoLayout) };
         }
         // Before the first layout no life is on record, so this node cannot tell whether it has forgotten a vote.
         let is_unheard = |voted: &[NodeId], node| !voted.contains(&node) || (is_first && node == cluster.id());
-        let enough = |voted: &[NodeId]| !self.electorate.is_quorum(|node| is_unheard(voted, node));
-        self.gather(Canvass { base: self.base.epoch, ballot: Ballot::default(), step: None }, enough).await
+        let enough = |voted: &[NodeId]| !self.voters.is_quorum(|node| is_unheard(voted, node));
+        self.gather(RequestVote { base: self.base.epoch, ballot: Ballot::default(), step: None }, enough).await
     }
 
     /// Members that have not heard of each other yet have all heard of the founder, so a first layout needs its vote.
     fn is_quorum(&self, voted: &[NodeId]) -> bool {
-        self.electorate.is_quorum(|node| voted.contains(&node))
+        self.voters.is_quorum(|node| voted.contains(&node))
             && (self.base.version > 0
                 || voted.contains(&self.cluster.founder())
-                || !probe::rule("first_layout_needs_founder"))
+                || !mutation::rule("first_layout_needs_founder"))
     }
 
-    fn counts(&self, node: NodeId, ledger: &Ledger) -> bool {
-        self.base.elector(node).is_none_or(|elector| elector.life == ledger.life) || !probe::rule("vote_dies_with_disk")
+    fn counts(&self, node: NodeId, voter_state: &VoterState) -> bool {
+        self.base.voter(node).is_none_or(|voter| voter.life == voter_state.life)
+            || !mutation::rule("vote_dies_with_disk")
     }
 
-    async fn gather(&self, canvass: Canvass, enough: impl Fn(&[NodeId]) -> bool) -> Result<Outcome> {
+    async fn gather(&self, canvass: RequestVote, enough: impl Fn(&[NodeId]) -> bool) -> Result<ProposalOutcome> {
         let cluster = self.cluster;
         let ask = |node| futures::FutureExt::map(cluster.peers.call(node, &canvass), move |reply| (node, reply));
-        let mut replies: FuturesUnordered<_> = self.electorate.nodes().map(ask).collect();
+        let mut replies: FuturesUnordered<_> = self.voters.nodes().map(ask).collect();
         let (mut voted, mut votes) = (Vec::new(), Vec::new());
         let deadline = Instant::now() + ROUND_LIMIT;
         while cluster.table.epoch() == self.base.epoch
             && let Ok(Some((node, reply))) = timeout_at(deadline, replies.next()).await
         {
             match reply {
-                Ok(ledger) if !self.counts(node, &ledger) => {}
-                Ok(Ledger { vote, .. }) if canvass.ballot != Ballot::default() && vote.promised != canvass.ballot => {
-                    return Ok(Outcome::Outbid(vote.promised));
+                Ok(voter_state) if !self.counts(node, &voter_state) => {}
+                Ok(VoterState { vote, .. })
+                    if canvass.ballot != Ballot::default() && vote.promised != canvass.ballot =>
+                {
+                    return Ok(ProposalOutcome::Outbid(vote.promised));
                 }
-                Ok(Ledger { vote, .. }) => {
+                Ok(VoterState { vote, .. }) => {
                     voted.push(node);
                     votes.push(vote);
                     if enough(&voted) {
-                        return Ok(Outcome::Quorum(votes));
+                        return Ok(ProposalOutcome::Quorum(votes));
                     }
                 }
                 Err(Failure::Refused(Refusal::NewerLayout(epoch))) => cluster.table.reach_epoch(node, epoch).await,
                 Err(_) => {}
             }
         }
-        if cluster.table.epoch() > self.base.epoch { Ok(Outcome::Decided) } else { Err(self.shortfall(&voted)) }
+        if cluster.table.epoch() > self.base.epoch { Ok(ProposalOutcome::Decided) } else { Err(self.shortfall(&voted)) }
     }
 
     fn shortfall(&self, voted: &[NodeId]) -> Error {
-        if self.electorate.is_quorum(|node| voted.contains(&node)) && !self.is_quorum(voted) {
+        if self.voters.is_quorum(|node| voted.contains(&node)) && !self.is_quorum(voted) {
             return Error::Refused("the first layout needs the node that founded the cluster; start it".into());
         }
-        Error::NoQuorum { unreachable: self.electorate.absent_zones(|node| voted.contains(&node)) }
+        Error::NoQuorum { unreachable: self.voters.absent_sites(|node| voted.contains(&node)) }
     }
 
-    /// Whether no elector is left who remembers a vote.
-    pub(super) fn has_no_electors(&self) -> bool {
-        self.electorate.nodes().next().is_none()
+    /// Whether no voter is left who remembers a vote.
+    pub(super) fn has_no_voters(&self) -> bool {
+        self.voters.nodes().next().is_none()
     }
 
     pub(super) async fn announce(&self, step: Step) -> Result<()> {
         let cluster = self.cluster;
         cluster.table.adopt_layout(step.take_from(&self.base)).await?;
         let announce = Announce { base: self.base.epoch, step, relay: true };
-        let zones = cluster.links().into_iter().filter(|link| link.up);
-        let relays = zones.filter_map(|link| cluster.peers.relays(&link.zone).first().copied());
+        let sites = cluster.links().into_iter().filter(|link| link.up);
+        let relays = sites.filter_map(|link| cluster.peers.relays(&link.site).first().copied());
         let calls: Vec<_> = relays.map(|relay| cluster.peers.call(relay, &announce)).collect();
         let _ = timeout(SPREAD_WAIT, join_all(calls)).await;
         Ok(())

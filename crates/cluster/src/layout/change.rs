@@ -1,7 +1,7 @@
 //! An operator's changes: staging them, planning them and applying them.
 //!
 //! What is wanted is every node that has joined, as it describes itself, less those staged for removal and those that
-//! were retired and not restored since. What is staged lies on the bulletin, so every node plans the same.
+//! were retired and not restored since. What is staged lies in the gossip map, so every node plans the same.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -33,7 +33,7 @@ pub enum Staged {
 }
 
 #[derive(Serialize, Deserialize)]
-struct Wish {
+struct WantedNodes {
     staged: Staged,
     /// The version that the operator saw. A wish to restore a node does not undo its later replacement.
     version: u32,
@@ -55,12 +55,12 @@ impl Cluster {
     /// Notes what the next [`Self::apply_layout`], on any node, should do with `node`.
     pub async fn stage(self: &Arc<Self>, node: NodeId, staged: Staged) -> Result<()> {
         let layout = self.layout().unwrap_or_default();
-        if layout.node(node).is_none() && self.peers.zone_of(node).is_none() {
+        if layout.node(node).is_none() && self.peers.site_of(node).is_none() {
             return Err(Error::Refused(format!("there is no node {node}; `cobble status` lists the nodes")));
         }
         let name = name_of(STAGED, node);
-        let wish = encode(&Wish { staged, version: layout.version });
-        self.publish(&name, self.bulletin.version(&name).saturating_add(1), wish).await
+        let wanted = encode(&WantedNodes { staged, version: layout.version });
+        self.publish(&name, self.gossip.version(&name).saturating_add(1), wanted).await
     }
 
     /// What [`Self::apply_layout`] would do now.
@@ -85,7 +85,7 @@ impl Cluster {
                 return Ok(base.version);
             }
             let wanted = plan.layout.nodes.clone();
-            let step = self.appoint_electors(plan.layout).await?;
+            let step = self.appoint_voters(plan.layout).await?;
             self.election(base.clone(), struck).decide(Some(step)).await?;
             let decided = self.layout().unwrap_or_default();
             if decided.nodes == wanted {
@@ -108,8 +108,8 @@ impl Cluster {
         let sample = holders.into_iter().filter(|&node| self.is_up(node)).take(USAGE_SAMPLE);
         let used = BTreeMap::from_iter(self.poll(sample, &AskUsage).await);
         // What the replicas of a moving partition still lack, its former ones have.
-        let keepers = layout.placements.iter().flat_map(|placement| placement.keepers());
-        let replicas = keepers.filter(|node| used.contains_key(node)).count() as u64;
+        let owners = layout.placements.iter().flat_map(|placement| placement.owners());
+        let replicas = owners.filter(|node| used.contains_key(node)).count() as u64;
         used.into_values().fold(0, u64::saturating_add).checked_div(replicas).unwrap_or(0)
     }
 
@@ -128,16 +128,16 @@ impl Cluster {
     }
 
     pub(super) fn joined_nodes(&self) -> Vec<LayoutNode> {
-        self.members().iter().map(Into::into).collect()
+        self.nodes().iter().map(Into::into).collect()
     }
 
     pub(crate) fn is_wanted(&self, base: &Layout, node: NodeId) -> bool {
         let retired_in = base.retired.iter().find(|retired| retired.node.id == node).map(|retired| retired.version);
-        let wish = self.bulletin.get(&name_of(STAGED, node)).and_then(|wish| postcard::from_bytes(&wish).ok());
+        let wanted = self.gossip.get(&name_of(STAGED, node)).and_then(|wanted| postcard::from_bytes(&wanted).ok());
         !self.is_expelled(node)
-            && match wish {
-                Some(Wish { staged: Staged::Remove, .. }) => false,
-                Some(Wish { staged: Staged::Restore, version }) => retired_in <= Some(version),
+            && match wanted {
+                Some(WantedNodes { staged: Staged::Remove, .. }) => false,
+                Some(WantedNodes { staged: Staged::Restore, version }) => retired_in <= Some(version),
                 None => retired_in.is_none(),
             }
     }

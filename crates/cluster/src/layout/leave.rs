@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use cobble_model::{Marks, NodeId, PartitionId, probe::rule};
+use cobble_model::{NodeId, PartitionId, Watermarks, mutation::rule};
 use cobble_peers::rpc::{Call, Router};
 use cobble_table::replica::{State, Txn};
 use serde::{Deserialize, Serialize};
@@ -44,16 +44,16 @@ pub(super) async fn run(cluster: Arc<Cluster>) {
             continue;
         }
         let holds_something = |partition| {
-            state.partition(partition).marks != Marks::default() || cluster.table.replica.holds_any(partition)
+            state.partition(partition).watermarks != Watermarks::default() || cluster.table.replica.holds_any(partition)
         };
         let partitions = (0..cluster.partitions()).map(PartitionId);
         let left: Vec<_> =
             partitions.filter(|&partition| has_left(&state, partition) && holds_something(partition)).collect();
-        // Marks and entries go in one batch. A floor over erased entries would declare them all dead.
+        // Watermarks and entries go in one batch. A resolved watermark over erased entries would declare them all dead.
         let erase = move |txn: &mut Txn| {
             for partition in left {
                 if has_left(txn.state(), partition) {
-                    txn.change_partition(partition, |state| state.marks = Marks::default());
+                    txn.change_partition(partition, |state| state.watermarks = Watermarks::default());
                     txn.erase_entries(partition);
                 }
             }

@@ -13,8 +13,8 @@ use std::{
 use cobble_model::{
     Epoch, Kind, Layout, NodeId, PartitionId, Placement,
     damage::ALL_NAMES,
-    layout::{Elector, Step, Upkeep},
-    probe::rule,
+    layout::{LayoutVoter, MoveProgressStep, Step},
+    mutation::rule,
     ranges::{Ranges, in_two},
 };
 use cobble_peers::rpc::{Call, Refusal, Router};
@@ -35,7 +35,7 @@ const MAX_DAMAGE_BYTES: usize = 512 << 10;
 struct AskDamage;
 
 #[derive(Serialize, Deserialize)]
-struct Damage {
+struct DamageReport {
     life: u64,
     /// `None` if it has forgotten everything.
     joining: Option<BTreeSet<PartitionId>>,
@@ -44,14 +44,15 @@ struct Damage {
 
 impl Call for AskDamage {
     const ID: u8 = 40;
-    type Reply = Damage;
+    type Reply = DamageReport;
 }
 
 #[derive(Serialize, Deserialize)]
 struct AcceptLoss {
     epoch: Epoch,
     lost: BTreeMap<PartitionId, Lost>,
-    /// Nobody goes on before all know of the loss, or one could discard a leftover on the word of another's guess.
+    /// Nobody goes on before all know of the loss, or one could discard an untrusted entry on the word of another's
+    /// guess.
     all_know: bool,
 }
 
@@ -76,7 +77,7 @@ pub(super) fn routes(router: &mut Router<Cluster>) {
         let damaged = cluster.damaged_partitions();
         let names = |&it: &PartitionId| state.partition(it).damage.names().shortened(MAX_DAMAGE_BYTES / damaged.len());
         let names = damaged.iter().map(|partition| (*partition, names(partition))).collect();
-        Ok(Damage { life: cluster.life().await?, joining, names })
+        Ok(DamageReport { life: cluster.life().await?, joining, names })
     });
     router.on(|cluster, operator, AcceptLoss { epoch, mut lost, all_know }| async move {
         cluster.table.reach_epoch(operator, epoch).await;
@@ -90,7 +91,7 @@ pub(super) fn routes(router: &mut Router<Cluster>) {
             lost.retain(|partition, _| own.contains(partition));
             for (partition, Lost { left, .. }) in lost {
                 cluster.table.force_join(partition, left.min(2));
-                cluster.table.force_mending(partition);
+                cluster.table.force_resyncing(partition);
             }
             return Ok(());
         }
@@ -110,13 +111,13 @@ pub(super) fn routes(router: &mut Router<Cluster>) {
 }
 
 /// What the nodes said, and who is taken to be gone.
-struct Survey {
+struct DamageSurvey {
     layout: Arc<Layout>,
-    answers: BTreeMap<NodeId, Damage>,
+    answers: BTreeMap<NodeId, DamageReport>,
     gone: Vec<NodeId>,
 }
 
-impl Survey {
+impl DamageSurvey {
     async fn take(cluster: &Arc<Cluster>) -> Result<Self> {
         let layout = cluster.layout().ok_or(Error::NoLayout)?;
         let holders = layout.placements.iter().flat_map(|placement| placement.holders());
@@ -129,7 +130,7 @@ impl Survey {
     /// The names of a partition that this node no longer knows about, unless it has forgotten them all.
     fn damaged_names(&self, node: NodeId, partition: PartitionId) -> Option<Ranges> {
         match self.answers.get(&node) {
-            Some(Damage { joining: Some(joining), names, .. }) if !joining.contains(&partition) => {
+            Some(DamageReport { joining: Some(joining), names, .. }) if !joining.contains(&partition) => {
                 Some(names.get(&partition).cloned().unwrap_or_default())
             }
             None if !self.gone.contains(&node) => Some(Ranges::default()),
@@ -138,7 +139,7 @@ impl Survey {
     }
 
     fn loss_in(&self, partition: PartitionId, placement: &Placement) -> Option<Lost> {
-        let damaged = placement.keepers().map(|node| self.damaged_names(node, partition));
+        let damaged = placement.owners().map(|node| self.damaged_names(node, partition));
         let left = damaged.iter().flatten().count();
         let names = in_two(damaged.map(|names| names.unwrap_or_else(|| ALL_NAMES.into())));
         (!names.is_empty()).then_some(Lost { left, names })
@@ -149,25 +150,25 @@ impl Survey {
         self.layout.partitions().filter_map(lost).collect()
     }
 
-    /// The electors that answered in a life which the layout does not name.
-    fn reborn(&self) -> Vec<Elector> {
-        let now = |named: &Elector| Some(Elector { life: self.answers.get(&named.node)?.life, ..*named });
-        self.layout.electors.iter().filter_map(|named| now(named).filter(|now| now != named)).collect()
+    /// The voters that answered in a life which the layout does not name.
+    fn reborn(&self) -> Vec<LayoutVoter> {
+        let now = |named: &LayoutVoter| Some(LayoutVoter { life: self.answers.get(&named.node)?.life, ..*named });
+        self.layout.voters.iter().filter_map(|named| now(named).filter(|now| now != named)).collect()
     }
 
-    /// The electors to do without: none, if the rest could make a quorum.
+    /// The voters to do without: none, if the rest could make a quorum.
     fn struck(&self) -> Vec<NodeId> {
-        let lost: Vec<NodeId> = self.reborn().iter().map(|elector| elector.node).chain(self.gone.clone()).collect();
-        if self.layout.electorate(&[]).is_quorum(|node| !lost.contains(&node)) { Vec::new() } else { lost }
+        let lost: Vec<NodeId> = self.reborn().iter().map(|voter| voter.node).chain(self.gone.clone()).collect();
+        if self.layout.voters(&[]).is_quorum(|node| !lost.contains(&node)) { Vec::new() } else { lost }
     }
 }
 
 impl Cluster {
     /// The partitions that have lost two replicas for good. With `confirm`, it also shuts out the nodes that are
-    /// gone, applies the staged changes by the votes of the zones that are left, and has those partitions go on with
+    /// gone, applies the staged changes by the votes of the sites that are left, and has those partitions go on with
     /// what their third replica holds.
     pub async fn accept_loss(self: &Arc<Self>, confirm: bool) -> Result<Vec<PartitionId>> {
-        let survey = Survey::take(self).await?;
+        let survey = DamageSurvey::take(self).await?;
         let lost = survey.lost();
         let partitions: Vec<PartitionId> = lost.keys().copied().collect();
         if !confirm {
@@ -181,24 +182,21 @@ impl Cluster {
         try_join_all(survey.gone.iter().map(|&node| self.expel(node))).await?;
         let reborn = survey.reborn();
         if !reborn.is_empty() {
-            let step = Step::Upkeep(Upkeep { reborn, ..Upkeep::default() });
+            let step = Step::MoveProgressStep(MoveProgressStep { reborn, ..MoveProgressStep::default() });
             let election = self.election(survey.layout.clone(), &survey.struck());
-            // With nobody left to ask, the operator's word decides. The step only gives the same electors their votes back.
-            if election.has_no_electors() {
-                election.announce(step).await?
-            } else {
-                election.decide(Some(step)).await?
-            }
+            // With nobody left to ask, the operator's word decides. The step only gives the same voters their votes
+            // back.
+            if election.has_no_voters() { election.announce(step).await? } else { election.decide(Some(step)).await? }
         }
         if !survey.gone.is_empty() {
-            self.apply_without(&Survey::take(self).await?.struck()).await?;
+            self.apply_without(&DamageSurvey::take(self).await?.struck()).await?;
         }
 
         let layout = self.layout().ok_or(Error::NoLayout)?;
         let placements = partitions.iter().filter_map(|&partition| layout.placement(partition));
-        let former = placements.clone().flat_map(|at| at.holders()).filter(|node| survey.answers.contains_key(node));
+        let draining = placements.clone().flat_map(|at| at.holders()).filter(|node| survey.answers.contains_key(node));
         let voters = placements.flat_map(|at| at.voters()).filter(|node| !survey.gone.contains(node));
-        let holders: BTreeSet<NodeId> = voters.chain(former).collect();
+        let holders: BTreeSet<NodeId> = voters.chain(draining).collect();
         let mut accept = AcceptLoss { epoch: layout.epoch, lost, all_know: false };
         self.tell_all(holders.clone(), &accept).await?;
         accept.all_know = true;

@@ -1,9 +1,9 @@
 //! Agreeing on the layout, spreading it, and seeing its moves through.
 //!
-//! Invariant: there is one layout for each epoch. Any node may propose the next, and a majority of zones decides.
+//! Invariant: there is one layout for each epoch. Any node may propose the next, and a majority of sites decides.
 //!
-//! An operator makes a [`change`], or the electors [`replace`] the dead. A partition then moves in three stages, which
-//! a [`rebalancer`] notes in further epochs: its newcomers join, the old replicas stop voting, and the former ones
+//! An operator makes a [`change`], or the voters [`replace`] the dead. A partition then moves in three stages, which
+//! a [`rebalancer`] notes in further epochs: its learners join, the old replicas stop voting, and the former ones
 //! [`leave`] once the blocks have followed. When two replicas are gone for good, an operator accepts the [`loss`].
 //! After a theft, the operators [`reclaim`] the layout.
 

@@ -1,7 +1,7 @@
 //! Seeing moves through.
 //!
-//! Somebody has to notice that a partition's newcomers have joined, and later that its blocks have followed, and
-//! propose the epoch that says so. Any node could. To save messages the first elector that is up does it, and the next
+//! Somebody has to notice that a partition's learners have joined, and later that its blocks have followed, and
+//! propose the epoch that says so. Any node could. To save messages the first voter that is up does it, and the next
 //! two look in now and then, in case it hangs. It keeps no state, so a move resumes after any restart.
 
 use std::{
@@ -12,8 +12,8 @@ use std::{
 
 use cobble_model::{
     Epoch, Layout, NodeId, PartitionId, Placement,
-    layout::{Step, Upkeep},
-    probe,
+    layout::{MoveProgressStep, Step},
+    mutation,
 };
 use cobble_peers::rpc::{Call, Refusal, Router};
 use serde::{Deserialize, Serialize};
@@ -22,10 +22,10 @@ use tokio::time::{Instant, sleep};
 use crate::{Cluster, Result};
 
 const TICK: Duration = Duration::from_millis(500);
-/// The steward pauses for this part of a version's age. So a small move ends promptly, and a long one in few epochs.
+/// The rebalancer pauses for this part of a version's age. So a small move ends promptly, and a long one in few epochs.
 const AGE_PER_PAUSE: u32 = 8;
 const MAX_PAUSE: Duration = Duration::from_secs(20);
-/// The further pause of the steward, and of each of its deputies.
+/// The further pause of the rebalancer, and of each of its deputies.
 const TURNS: [Duration; 3] = [Duration::ZERO, Duration::from_secs(15), Duration::from_secs(45)];
 
 #[derive(Serialize, Deserialize)]
@@ -33,14 +33,14 @@ struct AskProgress(Epoch);
 
 /// How far one node has come with the moving partitions of which it is a replica.
 #[derive(Default, Serialize, Deserialize)]
-struct Progress {
+struct MoveProgress {
     joined: BTreeSet<PartitionId>,
     filled: BTreeSet<PartitionId>,
 }
 
 impl Call for AskProgress {
     const ID: u8 = 37;
-    type Reply = Progress;
+    type Reply = MoveProgress;
 }
 
 pub(super) fn routes(router: &mut Router<Cluster>) {
@@ -49,15 +49,15 @@ pub(super) fn routes(router: &mut Router<Cluster>) {
 
 async fn progress(
     cluster: Arc<Cluster>,
-    steward: NodeId,
+    rebalancer: NodeId,
     AskProgress(epoch): AskProgress,
-) -> Result<Progress, Refusal> {
-    cluster.table.reach_epoch(steward, epoch).await;
-    let (state, mut progress) = (cluster.table.replica.state(), Progress::default());
+) -> Result<MoveProgress, Refusal> {
+    cluster.table.reach_epoch(rebalancer, epoch).await;
+    let (state, mut progress) = (cluster.table.replica.state(), MoveProgress::default());
     for (partition, placement) in state.own_partitions().filter(|(_, placement)| placement.is_moving()) {
-        match (state.whole_seat(partition), placement.old) {
+        match (state.whole_partition_epoch(partition), placement.old) {
             // Only the old replicas may be able to mend it.
-            _ if cluster.table.is_damaged(partition) && probe::rule("move_waits_for_mending") => {}
+            _ if cluster.table.is_damaged(partition) && mutation::rule("move_waits_for_resyncing") => {}
             (Some(_), Some(_)) if !cluster.table.has_just_joined(partition) => progress.joined.extend([partition]),
             (Some(_), None) if cluster.blocks_complete(partition) => progress.filled.extend([partition]),
             _ => {}
@@ -75,8 +75,8 @@ pub(super) async fn run(cluster: Arc<Cluster>) {
         if layout.version != version {
             (version, version_seen, last_look) = (layout.version, Instant::now(), Instant::now());
         }
-        let stewards = layout.electors.iter().filter(|elector| cluster.is_up(elector.node));
-        let Some((_, turn)) = stewards.zip(TURNS).find(|(elector, _)| elector.node == cluster.id()) else { continue };
+        let rebalancers = layout.voters.iter().filter(|voter| cluster.is_up(voter.node));
+        let Some((_, turn)) = rebalancers.zip(TURNS).find(|(voter, _)| voter.node == cluster.id()) else { continue };
         let pause = turn + (version_seen.elapsed() / AGE_PER_PAUSE).min(MAX_PAUSE);
         if last_look.elapsed() >= pause && layout.moving_partitions() > 0 {
             if let Err(error) = note_progress(&cluster, layout).await {
@@ -89,31 +89,31 @@ pub(super) async fn run(cluster: Arc<Cluster>) {
 
 async fn note_progress(cluster: &Arc<Cluster>, layout: Arc<Layout>) -> Result<()> {
     let awaited = |placement: &Placement| -> Vec<NodeId> {
-        if placement.old.is_some() { placement.newcomers().collect() } else { placement.replicas.into() }
+        if placement.old.is_some() { placement.learners().collect() } else { placement.replicas.into() }
     };
     let moving = || layout.partitions().filter(|(_, placement)| placement.is_moving());
     let nodes: BTreeSet<NodeId> = moving().flat_map(|(_, placement)| awaited(placement)).collect();
     let reports = BTreeMap::from_iter(cluster.poll(nodes, &AskProgress(layout.epoch)).await);
 
-    let mut upkeep = Upkeep::default();
+    let mut progress = MoveProgressStep::default();
     for (partition, placement) in moving() {
-        let all_say = |stage: fn(&Progress) -> &BTreeSet<PartitionId>| {
+        let all_say = |stage: fn(&MoveProgress) -> &BTreeSet<PartitionId>| {
             awaited(placement).iter().all(|node| reports.get(node).is_some_and(|said| stage(said).contains(&partition)))
         };
         match placement.old {
-            Some(_) if all_say(|said| &said.joined) || !probe::rule("wait_for_newcomers") => {
-                upkeep.moved.extend([partition])
+            Some(_) if all_say(|said| &said.joined) || !mutation::rule("wait_for_learners") => {
+                progress.moved.extend([partition])
             }
-            None if all_say(|said| &said.filled) || !probe::rule("wait_for_blocks") => {
-                upkeep.filled.extend([partition])
+            None if all_say(|said| &said.filled) || !mutation::rule("wait_for_blocks") => {
+                progress.filled.extend([partition])
             }
             _ => {}
         }
     }
-    if upkeep == Upkeep::default() {
+    if progress == MoveProgressStep::default() {
         return Ok(());
     }
-    cluster.election(layout, &[]).decide(Some(Step::Upkeep(upkeep))).await
+    cluster.election(layout, &[]).decide(Some(Step::MoveProgressStep(progress))).await
 }
 
 impl Cluster {

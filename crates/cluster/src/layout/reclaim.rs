@@ -1,24 +1,24 @@
-//! Making the first layout under a [charter](crate::Charter).
+//! Making the first layout under a [trust list](crate::TrustList).
 //!
 //! Invariant: it starts from the latest layout that the generation before can have agreed on. A node that has accepted
-//! the charter never votes in that generation again, so a majority of the sites shows every step that was chosen.
+//! the trust list never votes in that generation again, so a majority of the sites shows every step that was chosen.
 //!
-//! Only the charter's founder makes this layout, and only from a disk that has forgotten nothing, so there is one. If the
-//! founder is lost first, the operators draft another charter.
+//! Only the trust list's founder makes this layout, and only from a disk that has forgotten nothing, so there is one.
+//! If the founder is lost first, the operators draft another trust list.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use cobble_model::{
     Epoch, Layout, LayoutNode,
-    layout::{self, Electorate, Step, Vote},
-    probe::rule,
+    layout::{self, Step, Vote, Voters},
+    mutation::rule,
 };
 use cobble_peers::rpc::{Call, Router};
 use cobble_table::replica::FetchLayout;
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 
-use crate::{Charter, Cluster, Error, Result};
+use crate::{Cluster, Error, Result, TrustList};
 
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
 
@@ -39,51 +39,53 @@ pub(super) fn routes(router: &mut Router<Cluster>) {
 }
 
 pub(super) async fn run(cluster: Arc<Cluster>) {
-    let charter = cluster.settings.charter.as_ref();
-    let Some(charter) = charter.filter(|it| it.founder == cluster.id() && it.generation() == cluster.peers.generation)
+    let trust_list = cluster.settings.trust_list.as_ref();
+    let Some(trust_list) =
+        trust_list.filter(|it| it.founder == cluster.id() && it.generation() == cluster.peers.generation)
     else {
         return;
     };
     let mut last_complaint = None;
-    while cluster.table.epoch().generation() != charter.number {
-        if let Err(error) = make_first_layout(&cluster, charter).await
+    while cluster.table.epoch().generation() != trust_list.number {
+        if let Err(error) = make_first_layout(&cluster, trust_list).await
             && last_complaint.replace(error.to_string()) != Some(error.to_string())
         {
-            tracing::warn!("the charter is not in force yet: {error}");
+            tracing::warn!("the trust list is not in force yet: {error}");
         }
         sleep(RETRY_PAUSE).await;
     }
 }
 
-async fn make_first_layout(cluster: &Arc<Cluster>, charter: &Charter) -> Result<()> {
-    let trusted: Vec<LayoutNode> = charter.nodes.iter().map(Into::into).collect();
+async fn make_first_layout(cluster: &Arc<Cluster>, trust_list: &TrustList) -> Result<()> {
+    let trusted: Vec<LayoutNode> = trust_list.nodes.iter().map(Into::into).collect();
     let answers = BTreeMap::from_iter(cluster.poll(trusted.iter().map(|node| node.id), &AskLastVote).await);
     let Some((&holder, &(latest, _))) = answers.iter().max_by_key(|(_, (epoch, _))| *epoch) else { return Ok(()) };
-    if latest.generation() == charter.number {
+    if latest.generation() == trust_list.number {
         cluster.table.reach_epoch(holder, latest).await;
         return Ok(());
     }
     let last = cluster.peers.call(holder, &FetchLayout).await.ok().flatten().ok_or(Error::NoLayout)?;
 
-    // A site speaks through the electors that it had, since they alone know of a step that nobody has adopted yet.
-    let has_elector = |zone| trusted.iter().any(|node| node.zone == zone && last.elector(node.id).is_some());
-    let speaks = |node: &&LayoutNode| last.elector(node.id).is_some() || !has_elector(node.zone.clone());
-    let (sites, has_answered) = (Electorate::from_iter(trusted.iter().filter(speaks)), |id| answers.contains_key(&id));
+    // A site speaks through the voters that it had, since they alone know of a step that nobody has adopted yet.
+    let has_voter = |site| trusted.iter().any(|node| node.site == site && last.voter(node.id).is_some());
+    let speaks = |node: &&LayoutNode| last.voter(node.id).is_some() || !has_voter(node.site.clone());
+    let (sites, has_answered) = (Voters::from_iter(trusted.iter().filter(speaks)), |id| answers.contains_key(&id));
     if !sites.is_quorum(has_answered) {
-        return Err(Error::NoQuorum { unreachable: sites.absent_zones(has_answered) });
+        return Err(Error::NoQuorum { unreachable: sites.absent_sites(has_answered) });
     }
     if !cluster.table.replica.state().is_sound() {
-        let why = "this node's disk is empty, old or not confirmed yet; if that lasts, draft a charter on another node";
+        let why =
+            "this node's disk is empty, old or not confirmed yet; if that lasts, draft a trust list on another node";
         return Err(Error::Refused(why.into()));
     }
     let votes = answers.values().filter(|(epoch, _)| *epoch == latest).map(|(_, vote)| vote.clone());
-    let pending = Vote::pending(votes).filter(|_| rule("charter_takes_the_pending_step"));
+    let pending = Vote::pending(votes).filter(|_| rule("trust_list_takes_the_pending_step"));
     let last: Arc<Layout> = pending.map_or(last.clone(), |step| step.take_from(&last));
 
-    let first = layout::reclaim(&last, &trusted, cluster.partitions(), Epoch::first_of(charter.number));
+    let first = layout::reclaim(&last, &trusted, cluster.partitions(), Epoch::first_of(trust_list.number));
     let others = first.placements.iter().flat_map(|placement| placement.voters());
-    others.filter(|&node| !charter.trusts(node)).for_each(|node| cluster.leave_out(node));
-    // Probes carry it to the others.
-    let step = cluster.appoint_electors_among(first, &trusted).await?;
+    others.filter(|&node| !trust_list.trusts(node)).for_each(|node| cluster.leave_out(node));
+    // Heartbeats carry it to the others.
+    let step = cluster.appoint_voters_among(first, &trusted).await?;
     Ok(cluster.table.adopt_layout(step.take_from(&last)).await?)
 }

@@ -1,8 +1,8 @@
 //! Replacing nodes that stay dead, with nobody on call.
 //!
-//! Every elector times how long each node has been silent. Its watch stands still while more than one zone is away,
-//! since then the fault may as well be its own line's. Before it acts, a majority of zones must miss the node too.
-//! A wrong guess costs a move and nothing else: the node comes back as a former replica.
+//! Every voter times how long each node has been silent. Its watch stands still while more than one site is away,
+//! since then the fault may as well be its own line's. Before it acts, a majority of sites must miss the node too.
+//! A wrong guess costs a move and nothing else: the node comes back as a draining replica.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -11,9 +11,9 @@ use std::{
 };
 
 use cobble_model::{
-    Layout, LayoutNode, NodeId, Zone,
+    Layout, LayoutNode, NodeId, Site,
     layout::{self, Refusal},
-    probe,
+    mutation,
 };
 use cobble_peers::rpc::{Call, Router};
 use futures::future::join_all;
@@ -31,7 +31,7 @@ const MAX_TICK: Duration = Duration::from_secs(60);
 const SPARE_DIVISOR: u64 = 10;
 
 /// Asks a witness which of these nodes do not answer it. It tries them itself, since what it has heard of a node in
-/// another zone is only what that zone says.
+/// another site is only what that site says.
 #[derive(Serialize, Deserialize)]
 struct AskMissing(Vec<NodeId>);
 
@@ -51,21 +51,21 @@ pub(super) fn routes(router: &mut Router<Cluster>) {
 
 pub(super) async fn run(cluster: Arc<Cluster>) {
     let tuning = &cluster.settings.tuning;
-    let tick = (tuning.replace_node_after.min(tuning.replace_zone_after) / LOOKS_PER_DELAY).clamp(MIN_TICK, MAX_TICK);
+    let tick = (tuning.replace_node_after.min(tuning.replace_site_after) / LOOKS_PER_DELAY).clamp(MIN_TICK, MAX_TICK);
     let mut silences = BTreeMap::<NodeId, Duration>::new();
     let mut last_complaint = None;
     loop {
         sleep(tick).await;
         let layout = cluster.layout().unwrap_or_default();
         silences.retain(|&node, _| layout.node(node).is_some() && !cluster.is_up(node));
-        let away = zones_away(&cluster, &layout);
-        if layout.elector(cluster.id()).is_none() || (away.len() > 1 && probe::rule("replace_with_one_zone_away")) {
+        let away = sites_away(&cluster, &layout);
+        if layout.voter(cluster.id()).is_none() || (away.len() > 1 && mutation::rule("replace_with_one_site_away")) {
             continue;
         }
         let mut dead = Vec::new();
-        for LayoutNode { id, zone, .. } in layout.nodes.iter().filter(|node| !cluster.is_up(node.id)) {
+        for LayoutNode { id, site, .. } in layout.nodes.iter().filter(|node| !cluster.is_up(node.id)) {
             let silence = silences.entry(*id).and_modify(|silence| *silence += tick).or_default();
-            let limit = if away.contains(zone) { tuning.replace_zone_after } else { tuning.replace_node_after };
+            let limit = if away.contains(site) { tuning.replace_site_after } else { tuning.replace_node_after };
             dead.extend((*silence >= limit).then_some(*id));
         }
         if !dead.is_empty()
@@ -77,18 +77,18 @@ pub(super) async fn run(cluster: Arc<Cluster>) {
     }
 }
 
-/// The zones of the layout in which no node answers.
-fn zones_away<'a>(cluster: &Cluster, layout: &'a Layout) -> BTreeSet<&'a Zone> {
+/// The sites of the layout in which no node answers.
+fn sites_away<'a>(cluster: &Cluster, layout: &'a Layout) -> BTreeSet<&'a Site> {
     let present: BTreeSet<_> =
-        layout.nodes.iter().filter(|node| cluster.is_up(node.id)).map(|node| &node.zone).collect();
-    layout.nodes.iter().map(|node| &node.zone).filter(|zone| !present.contains(zone)).collect()
+        layout.nodes.iter().filter(|node| cluster.is_up(node.id)).map(|node| &node.site).collect();
+    layout.nodes.iter().map(|node| &node.site).filter(|site| !present.contains(site)).collect()
 }
 
 async fn replace(cluster: &Arc<Cluster>, base: Arc<Layout>, mut dead: Vec<NodeId>) -> Result<()> {
-    let electorate = base.electorate(&[]);
-    let witnesses = BTreeMap::from_iter(cluster.poll(electorate.nodes(), &AskMissing(dead.clone())).await);
-    let is_missed = |node| electorate.is_quorum(|by| witnesses.get(&by).is_some_and(|missed| missed.contains(&node)));
-    dead.retain(|&node| is_missed(node) || !probe::rule("replace_needs_witnesses"));
+    let voters = base.voters(&[]);
+    let witnesses = BTreeMap::from_iter(cluster.poll(voters.nodes(), &AskMissing(dead.clone())).await);
+    let is_missed = |node| voters.is_quorum(|by| witnesses.get(&by).is_some_and(|missed| missed.contains(&node)));
+    dead.retain(|&node| is_missed(node) || !mutation::rule("replace_needs_witnesses"));
     if dead.is_empty() {
         return Ok(());
     }
@@ -100,6 +100,6 @@ async fn replace(cluster: &Arc<Cluster>, base: Arc<Layout>, mut dead: Vec<NodeId
         return Err(Refusal::TooLittleRoom { usable, stored }.into());
     }
     tracing::warn!("replacing nodes that have been dead for too long: {dead:?}");
-    let step = cluster.appoint_electors(planned).await?;
+    let step = cluster.appoint_voters(planned).await?;
     cluster.election(base, &[]).decide(Some(step)).await
 }

@@ -1,4 +1,4 @@
-//! A node as an elector: the one vote that it keeps, and the life of the disk that keeps it.
+//! A node as a voter: the one vote that it keeps, and the life of the disk that keeps it.
 //!
 //! Invariant: every vote cast in one life is remembered. The life is drawn at random and lies in the same row as the
 //! vote, so an empty disk has a new one, and an old disk is given a new one before it votes again.
@@ -7,8 +7,8 @@ use std::{sync::Arc, time::Duration};
 
 use cobble_model::{
     Epoch, LayoutNode, NodeId,
-    layout::{Ballot, Elector, Electorate, Layout, Step, Upkeep, Vote},
-    probe,
+    layout::{Ballot, Layout, LayoutVoter, MoveProgressStep, Step, Vote, Voters},
+    mutation,
 };
 use cobble_peers::rpc::{Call, Refusal, Router, encode};
 use cobble_table::replica::rows::{self, Keyspace};
@@ -20,15 +20,15 @@ use crate::{
     gossip::names::{LIFE, name_of},
 };
 
-/// How often an elector checks that the layout names its present life.
+/// How often a voter checks that the layout names its present life.
 const CHECK_EVERY: Duration = Duration::from_secs(2);
 
-/// Stands for the life of an elector that could not be asked and has published none. It names its own when it returns.
+/// Stands for the life of a voter that could not be asked and has published none. It names its own when it returns.
 const UNKNOWN_LIFE: u64 = 0;
 
 /// The first two fields are also read by themselves.
 #[derive(Clone, Serialize, Deserialize)]
-pub(super) struct Ledger {
+pub(super) struct VoterState {
     pub life: u64,
     /// The life in this node's position, which rises when its disk turns out to be old.
     disk: u32,
@@ -39,15 +39,15 @@ pub(super) struct Ledger {
 
 /// Asks for a promise, or with a `step` for its acceptance. The reply shows the ballot that is promised now.
 #[derive(Serialize, Deserialize)]
-pub(super) struct Canvass {
+pub(super) struct RequestVote {
     pub base: Epoch,
     pub ballot: Ballot,
     pub step: Option<Step>,
 }
 
-impl Call for Canvass {
+impl Call for RequestVote {
     const ID: u8 = 33;
-    type Reply = Ledger;
+    type Reply = VoterState;
 }
 
 #[derive(Serialize, Deserialize)]
@@ -63,9 +63,9 @@ pub(super) fn routes(router: &mut Router<Cluster>) {
     router.on(|cluster, _, AskLife| async move { cluster.life().await });
 }
 
-async fn vote(cluster: Arc<Cluster>, proposer: NodeId, canvass: Canvass) -> Result<Ledger, Refusal> {
-    let Canvass { base, ballot, step } = canvass;
-    // A node that has accepted a charter has cast its last vote on the layouts from before.
+async fn vote(cluster: Arc<Cluster>, proposer: NodeId, canvass: RequestVote) -> Result<VoterState, Refusal> {
+    let RequestVote { base, ballot, step } = canvass;
+    // A node that has accepted a trust list has cast its last vote on the layouts from before.
     if base.generation() != cluster.peers.generation.number {
         return Err(Refusal::NotCounting);
     }
@@ -75,21 +75,21 @@ async fn vote(cluster: Arc<Cluster>, proposer: NodeId, canvass: Canvass) -> Resu
     // A vote on an earlier step is overwritten below, so this node must first hold what came of it.
     cluster.table.reach_epoch(proposer, base).await;
     let _alone = cluster.layouts.voting.lock().await;
-    let mut ledger = cluster.ledger().await?;
+    let mut voter_state = cluster.voter_state().await?;
     match cluster.table.epoch() {
         held if held > base => return Err(Refusal::NewerLayout(held)),
         held if held < base => return Err(Refusal::NotCounting),
         _ => {}
     }
-    if ledger.base != base {
-        ledger = Ledger { base, vote: Vote::default(), ..ledger };
+    if voter_state.base != base {
+        voter_state = VoterState { base, vote: Vote::default(), ..voter_state };
     }
     let is_proposal = step.is_some();
-    if ballot != Ballot::default() && ledger.vote.cast(ballot, step) {
-        cluster.save_ledger(&ledger).await?;
+    if ballot != Ballot::default() && voter_state.vote.cast(ballot, step) {
+        cluster.save_ledger(&voter_state).await?;
     }
-    ledger.vote.accepted.take_if(|_| is_proposal);
-    Ok(ledger)
+    voter_state.vote.accepted.take_if(|_| is_proposal);
+    Ok(voter_state)
 }
 
 impl Cluster {
@@ -98,40 +98,44 @@ impl Cluster {
     }
 
     /// The caller holds `voting`.
-    async fn ledger(&self) -> Result<Ledger, Refusal> {
+    async fn voter_state(&self) -> Result<VoterState, Refusal> {
         let disk = self.disk_life();
-        let saved: Option<Ledger> = rows::get(&*self.host.store, Keyspace::Ledger.key(&[])).await?;
-        if let Some(ledger) = saved.filter(|ledger| ledger.disk == disk) {
-            return Ok(ledger);
+        let saved: Option<VoterState> = rows::get(&*self.host.store, Keyspace::VoterState.key(&[])).await?;
+        if let Some(voter_state) = saved.filter(|voter_state| voter_state.disk == disk) {
+            return Ok(voter_state);
         }
-        let ledger =
-            Ledger { life: self.random().max(UNKNOWN_LIFE + 1), disk, base: Epoch::default(), vote: Vote::default() };
-        self.save_ledger(&ledger).await.map(|()| ledger)
+        let voter_state = VoterState {
+            life: self.random().max(UNKNOWN_LIFE + 1),
+            disk,
+            base: Epoch::default(),
+            vote: Vote::default(),
+        };
+        self.save_ledger(&voter_state).await.map(|()| voter_state)
     }
 
     pub(super) async fn vote_on_step_after(&self, base: Epoch) -> Result<Vote<Step>, Refusal> {
         let _alone = self.layouts.voting.lock().await;
-        let ledger = self.ledger().await?;
-        Ok(if ledger.base == base { ledger.vote } else { Vote::default() })
+        let voter_state = self.voter_state().await?;
+        Ok(if voter_state.base == base { voter_state.vote } else { Vote::default() })
     }
 
-    async fn save_ledger(&self, ledger: &Ledger) -> Result<(), Refusal> {
-        let row = encode(ledger);
-        self.table.replica.update(Vec::new(), |txn| txn.set_row(Keyspace::Ledger.key(&[]), Some(row))).await
+    async fn save_ledger(&self, voter_state: &VoterState) -> Result<(), Refusal> {
+        let row = encode(voter_state);
+        self.table.replica.update(Vec::new(), |txn| txn.set_row(Keyspace::VoterState.key(&[]), Some(row))).await
     }
 
     pub(super) async fn life(&self) -> Result<u64, Refusal> {
         let _alone = self.layouts.voting.lock().await;
         // This is asked every few seconds, and the rest of the ledger can be a whole layout.
-        let start: Option<(u64, u32)> = rows::get(&*self.host.store, Keyspace::Ledger.key(&[])).await?;
+        let start: Option<(u64, u32)> = rows::get(&*self.host.store, Keyspace::VoterState.key(&[])).await?;
         match start {
             Some((life, disk)) if disk == self.disk_life() => Ok(life),
-            _ => Ok(self.ledger().await?.life),
+            _ => Ok(self.voter_state().await?.life),
         }
     }
 
     fn published_life(&self, node: NodeId) -> Option<u64> {
-        postcard::from_bytes(&self.bulletin.get(&name_of(LIFE, node))?).ok()
+        postcard::from_bytes(&self.gossip.get(&name_of(LIFE, node))?).ok()
     }
 
     /// Lets this node be appointed while it is away. Without a life it would have no vote until the others gave it one,
@@ -141,45 +145,48 @@ impl Cluster {
         if self.published_life(self.id()) == Some(life) {
             return Ok(());
         }
-        self.publish(&name, self.bulletin.version(&name).saturating_add(1), encode(&life)).await
+        self.publish(&name, self.gossip.version(&name).saturating_add(1), encode(&life)).await
     }
 
-    /// The step that gives this node its vote back, if the layout names it as an elector in another life.
+    /// The step that gives this node its vote back, if the layout names it as a voter in another life.
     pub(super) async fn rebirth(&self, layout: &Layout) -> Result<Option<Step>> {
-        let Some(named) = layout.elector(self.id()) else { return Ok(None) };
-        let reborn = Elector { life: self.life().await?, ..named };
-        Ok((reborn != named).then(|| Step::Upkeep(Upkeep { reborn: vec![reborn], ..Upkeep::default() })))
+        let Some(named) = layout.voter(self.id()) else { return Ok(None) };
+        let reborn = LayoutVoter { life: self.life().await?, ..named };
+        Ok((reborn != named)
+            .then(|| Step::MoveProgressStep(MoveProgressStep { reborn: vec![reborn], ..MoveProgressStep::default() })))
     }
 
-    /// Gives a planned layout its electors: nodes that answer before those that do not, and otherwise as before.
-    pub(super) async fn appoint_electors(self: &Arc<Self>, layout: Layout) -> Result<Step> {
+    /// Gives a planned layout its voters: nodes that answer before those that do not, and otherwise as before.
+    pub(super) async fn appoint_voters(self: &Arc<Self>, layout: Layout) -> Result<Step> {
         let nodes = layout.nodes.clone();
-        self.appoint_electors_among(layout, &nodes).await
+        self.appoint_voters_among(layout, &nodes).await
     }
 
-    pub(super) async fn appoint_electors_among(
+    pub(super) async fn appoint_voters_among(
         self: &Arc<Self>,
         mut layout: Layout,
         nodes: &[LayoutNode],
     ) -> Result<Step> {
-        let electorate = Electorate::choose(nodes, |node| (self.is_up(node), layout.elector(node).is_some()));
-        let lives = self.poll(electorate.nodes(), &AskLife).await;
+        let voters = Voters::choose(nodes, |node| (self.is_up(node), layout.voter(node).is_some()));
+        let lives = self.poll(voters.nodes(), &AskLife).await;
         let answered =
-            |node| lives.iter().find(|(other, _)| *other == node).map(|&(node, life)| Elector { node, life });
-        if !electorate.is_quorum(|node| answered(node).is_some()) {
+            |node| lives.iter().find(|(other, _)| *other == node).map(|&(node, life)| LayoutVoter { node, life });
+        if !voters.is_quorum(|node| answered(node).is_some()) {
             // Nobody could change such a layout again.
-            return Err(Error::NoQuorum { unreachable: electorate.absent_zones(|node| answered(node).is_some()) });
+            return Err(Error::NoQuorum { unreachable: voters.absent_sites(|node| answered(node).is_some()) });
         }
-        let elector = |node| {
-            let published = self.published_life(node).filter(|_| probe::rule("absent_electors_keep_their_life"));
-            answered(node).or(layout.elector(node)).unwrap_or(Elector { node, life: published.unwrap_or(UNKNOWN_LIFE) })
+        let voter = |node| {
+            let published = self.published_life(node).filter(|_| mutation::rule("absent_voters_keep_their_life"));
+            answered(node)
+                .or(layout.voter(node))
+                .unwrap_or(LayoutVoter { node, life: published.unwrap_or(UNKNOWN_LIFE) })
         };
-        layout.electors = electorate.nodes().map(elector).collect();
+        layout.voters = voters.nodes().map(voter).collect();
         Ok(Step::Version(Arc::new(layout)))
     }
 }
 
-/// An elector whose life was unknown when it was appointed claims its vote once it is back.
+/// A voter whose life was unknown when it was appointed claims its vote once it is back.
 pub(super) async fn keep_the_right_to_vote(cluster: Arc<Cluster>) {
     loop {
         sleep(CHECK_EVERY).await;

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
 use crate::{
-    Cluster, Contact, Error, Generation, Member, Result,
+    Cluster, Contact, Error, Generation, NodeRecord, Result,
     gossip::{
         self,
         names::{ADMITTED, name_of},
@@ -72,7 +72,7 @@ fn invitation_key(secret: &[u8; 16]) -> bytes::Bytes {
 #[derive(Serialize, Deserialize)]
 struct Admit {
     secret: [u8; 16],
-    member: Member,
+    node: NodeRecord,
 }
 
 impl Call for Admit {
@@ -130,23 +130,23 @@ impl Cluster {
     }
 }
 
-async fn admit(cluster: Arc<Cluster>, from: NodeId, Admit { secret, member }: Admit) -> Result<(), Refusal> {
-    if member.id != from || cluster.is_expelled(from) {
+async fn admit(cluster: Arc<Cluster>, from: NodeId, Admit { secret, node }: Admit) -> Result<(), Refusal> {
+    if node.id != from || cluster.is_expelled(from) {
         return Err(Refusal::Denied("this node has been shut out of the cluster".into()));
     }
     if cluster.published_record(from).is_none() {
-        let sites = cluster.peers.members.zones();
-        if let Some(site) = sites.iter().find(|site| site.is_respelling_of(&member.zone))
-            && !sites.contains(&member.zone)
+        let sites = cluster.peers.membership.sites();
+        if let Some(site) = sites.iter().find(|site| site.is_respelling_of(&node.site))
+            && !sites.contains(&node.site)
         {
             return Err(Refusal::Denied(format!(
                 "there is a site {site}: write that as `zone` in cobble.toml, or a name that differs more, and restart"
             )));
         }
         cluster.use_invitation(&secret, from).await?;
-        // Zones that cannot be reached now learn of the member when they return.
+        // Sites that cannot be reached now learn of the member when they return.
         let admitted = name_of(ADMITTED, from);
-        let _ = futures::join!(cluster.publish_record(&member), cluster.publish(&admitted, 1, cluster.deed()));
+        let _ = futures::join!(cluster.publish_record(&node), cluster.publish(&admitted, 1, cluster.audit_record()));
     }
     Ok(())
 }
@@ -161,26 +161,26 @@ pub(super) async fn stay_a_member(cluster: Arc<Cluster>) {
         {
             tracing::error!("cannot join the cluster: {why}");
         }
-        let is_in = cluster.settings.origin.token.is_none() || cluster.member_count() > 1;
+        let is_in = cluster.settings.origin.token.is_none() || cluster.node_count() > 1;
         if is_in && cluster.published_record(own.id).as_ref() != Some(&own) {
             cluster.peers.enrol(own.clone());
             let _ = cluster.publish_record(&own).await;
         }
-        cluster.save_bulletin();
+        cluster.save_gossip();
         sleep(CHECK_EVERY).await;
     }
 }
 
 /// A new node shows its token. One with an empty disk asks its contacts until it has the records of them all, since the
 /// first that it meets may have an empty disk too.
-async fn find_the_others(cluster: &Arc<Cluster>, own: &Member, turn: usize) -> Result<(), Failure> {
-    let (contacts, is_alone) = (cluster.peers.unmet_contacts(), cluster.member_count() <= 1);
+async fn find_the_others(cluster: &Arc<Cluster>, own: &NodeRecord, turn: usize) -> Result<(), Failure> {
+    let (contacts, is_alone) = (cluster.peers.unmet_contacts(), cluster.node_count() <= 1);
     let token = cluster.settings.origin.token.as_ref().filter(|_| is_alone);
     let peer = match (turn.checked_rem(contacts.len()), token) {
         (Some(index), _) => contacts[index],
         (None, Some(Token { inviter, secret, .. })) => {
             cluster.host.net.introduce(inviter.id, &inviter.addresses);
-            let admit = cluster.peers.call(inviter.id, &Admit { secret: *secret, member: own.clone() });
+            let admit = cluster.peers.call(inviter.id, &Admit { secret: *secret, node: own.clone() });
             timeout(TRY_LIMIT, admit).await.map_err(|_| Failure::Unreachable)??;
             cluster.peers.trust(inviter);
             inviter.id

@@ -1,7 +1,8 @@
 //! Shutting a node out, and letting it back in.
 //!
-//! Each expulsion has a name of its own on the bulletin, which ends in a random number, and is lifted under that name. So
-//! no node can lift an expulsion before it is made, and a node that has heard of one no longer talks to its subject.
+//! Each expulsion has a name of its own in the gossip map, which ends in a random number, and is lifted under that
+//! name. So no node can lift an expulsion before it is made, and a node that has heard of one no longer talks to its
+//! subject.
 
 use std::sync::Arc;
 
@@ -19,27 +20,28 @@ use crate::{
 pub(super) const IN_FORCE: u64 = 1;
 const LIFTED: u64 = 2;
 
-/// Which node admitted or expelled another, and when. It is not signed: it guides the draft of a charter, and no more.
+/// Which node admitted or expelled another, and when. It is not signed: it guides the draft of a trust list, and no
+/// more.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(super) struct Deed {
+pub(super) struct AuditRecord {
     pub by: NodeId,
     pub at: u64,
 }
 
-/// The expulsion of a node that a charter does not list. It is the same record whichever node makes it.
-pub(super) fn by_charter(node: NodeId, founder: NodeId) -> (Bytes, Bytes) {
-    (name_of(EXPELLED, node).into(), encode(&Deed { by: founder, at: 0 }))
+/// The expulsion of a node that a trust list does not list. It is the same record whichever node makes it.
+pub(super) fn by_trust_list(node: NodeId, founder: NodeId) -> (Bytes, Bytes) {
+    (name_of(EXPELLED, node).into(), encode(&AuditRecord { by: founder, at: 0 }))
 }
 
 impl Cluster {
-    pub(super) fn deed(&self) -> Bytes {
-        encode(&Deed { by: self.id(), at: self.now() })
+    pub(super) fn audit_record(&self) -> Bytes {
+        encode(&AuditRecord { by: self.id(), at: self.now() })
     }
 
     /// Shuts a node out, as soon as the news reaches each member.
     pub async fn expel(self: &Arc<Self>, node: NodeId) -> Result<()> {
         let name = [&name_of(EXPELLED, node)[..], &self.random().to_be_bytes()].concat();
-        self.publish(&name, IN_FORCE, self.deed()).await
+        self.publish(&name, IN_FORCE, self.audit_record()).await
     }
 
     /// Lifts the expulsions of a node that this one has heard of.
@@ -54,8 +56,8 @@ impl Cluster {
 
     pub(crate) fn leave_out(self: &Arc<Self>, node: NodeId) {
         if !self.is_expelled(node) {
-            let (name, deed) = by_charter(node, self.id());
-            self.publish_soon(&name, IN_FORCE, deed);
+            let (name, audit_record) = by_trust_list(node, self.id());
+            self.publish_soon(&name, IN_FORCE, audit_record);
         }
     }
 }

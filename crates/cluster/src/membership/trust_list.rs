@@ -1,9 +1,11 @@
 //! Taking the cluster back from a stolen node.
 //!
-//! A **charter** lists the nodes to trust. A node that starts with a new one begins a new **generation**: it forgets all
-//! that it knew of members, expulsions, invitations and staged changes, and answers only nodes with the same charter.
+//! A **trust list** lists the nodes to trust. A node that starts with a new one begins a new **generation**: it forgets
+//! all that it knew of members, expulsions, invitations and staged changes, and answers only nodes with the same trust
+//! list.
 //!
-//! Invariant: no message can give a node a charter. Only its own operator can, so a thief has nothing to forge or replay.
+//! Invariant: no message can give a node a trust list. Only its own operator can, so a thief has nothing to forge or
+//! replay.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -12,15 +14,15 @@ use std::{
 
 use bytes::Bytes;
 use cobble_host::{Batch, DiskError, Store};
-use cobble_model::{Layout, NodeId, id::short_hash, probe::rule};
+use cobble_model::{Layout, NodeId, id::short_hash, mutation::rule};
 use cobble_peers::rpc::encode;
 use cobble_table::replica::rows::{self, Keyspace};
 
-use super::expulsion::{self, Deed, IN_FORCE};
+use super::expulsion::{self, AuditRecord, IN_FORCE};
 use crate::{
-    Cluster, Error, Generation, Member, Result, Settings,
+    Cluster, Error, Generation, NodeRecord, Result, Settings,
     gossip::{
-        Kind, Record,
+        GossipRecord, RecordKind,
         names::{ADMITTED, EXPELLED, LIFE, MEMBER, STAGED, name_of},
     },
 };
@@ -29,18 +31,18 @@ use crate::{
 const GENERATION_ROW: &[u8] = b"generation";
 
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Charter {
+pub struct TrustList {
     /// Of the generation that it begins.
     pub number: u8,
     /// The node that makes its first layout.
     pub founder: NodeId,
-    pub nodes: Vec<Member>,
+    pub nodes: Vec<NodeRecord>,
 }
 
-impl Charter {
+impl TrustList {
     /// Addresses and capacities are only hints, so each site may correct them.
     pub fn generation(&self) -> Generation {
-        let nodes: BTreeSet<_> = self.nodes.iter().map(|node| (node.id, &node.zone)).collect();
+        let nodes: BTreeSet<_> = self.nodes.iter().map(|node| (node.id, &node.site)).collect();
         Generation { number: self.number, fingerprint: short_hash(&[&encode(&(self.number, self.founder, nodes))]) }
     }
 
@@ -50,14 +52,14 @@ impl Charter {
 
     /// Whether the node `id`, which is in the generation `held`, can accept it.
     pub fn check(&self, id: NodeId, held: Generation) -> Result<()> {
-        let sites: BTreeSet<_> = self.nodes.iter().map(|node| &node.zone).collect();
+        let sites: BTreeSet<_> = self.nodes.iter().map(|node| &node.site).collect();
         let ids: BTreeSet<_> = self.nodes.iter().map(|node| node.id).collect();
         let why = if self.number <= held.number {
-            format!("this node is in generation {} already; draft a new charter here", held.number)
+            format!("this node is in generation {} already; draft a new trust list here", held.number)
         } else if !self.trusts(id) || !self.trusts(self.founder) {
-            "the charter must list this node and its own founder; correct it, and use the same one everywhere".into()
+            "the trust list must list this node and its own founder; correct it, and use the same one everywhere".into()
         } else if sites.len() < 2 || ids.len() < self.nodes.len() {
-            "a charter lists nodes of at least two sites, and each node once; correct it".into()
+            "a trust list lists nodes of at least two sites, and each node once; correct it".into()
         } else {
             return Ok(());
         };
@@ -65,11 +67,11 @@ impl Charter {
     }
 }
 
-/// A charter for the operators to check.
+/// A trust list for the operators to check.
 pub struct Draft {
-    pub charter: Charter,
+    pub trust_list: TrustList,
     /// With the reason for each.
-    pub left_out: Vec<(Member, &'static str)>,
+    pub left_out: Vec<(NodeRecord, &'static str)>,
 }
 
 /// Brings the store into the generation that the settings name, before anything is loaded from it. It never goes back.
@@ -80,9 +82,9 @@ pub(crate) async fn enter_generation(store: &dyn Store, settings: &Settings) -> 
         return Ok(held);
     }
     let mut changes = BTreeMap::from([(row, Some(encode(&wanted)))]);
-    let records = rows::whole_table(store, Keyspace::Bulletin).await?;
-    // An empty disk may start long after the charter was made. It learns from its peers who belongs by now.
-    if let Some(charter) = settings.charter.as_ref().filter(|_| !records.is_empty()) {
+    let records = rows::whole_table(store, Keyspace::Gossip).await?;
+    // An empty disk may start long after the trust list was made. It learns from its peers who belongs by now.
+    if let Some(trust_list) = settings.trust_list.as_ref().filter(|_| !records.is_empty()) {
         let layout: Option<Layout> = rows::get(store, Keyspace::Layout.key(&[])).await?;
         let mut known: BTreeSet<NodeId> = layout.iter().flat_map(|it| &it.nodes).map(|node| node.id).collect();
         for (key, _) in records {
@@ -92,16 +94,16 @@ pub(crate) async fn enter_generation(store: &dyn Store, settings: &Settings) -> 
             }
         }
         let invitations = rows::whole_table(store, Keyspace::Invitations).await?.into_iter();
-        changes.extend(invitations.filter(|_| rule("charter_voids_invitations")).map(|(key, _)| (key, None)));
+        changes.extend(invitations.filter(|_| rule("trust_list_voids_invitations")).map(|(key, _)| (key, None)));
 
-        let members = charter.nodes.iter().map(|node| (Bytes::from(name_of(MEMBER, node.id)), encode(node)));
-        // If damage has only taken the row of the generation, those that the charter lacks have joined since.
+        let nodes = trust_list.nodes.iter().map(|node| (Bytes::from(name_of(MEMBER, node.id)), encode(node)));
+        // If damage has only taken the row of the generation, those that the trust list lacks have joined since.
         let is_from_before = layout.is_some_and(|layout| layout.epoch.generation() < wanted.number);
-        let may_expel = is_from_before || !rule("charter_expels_only_once");
-        let others = known.into_iter().filter(|&id| may_expel && !charter.trusts(id));
-        for (name, value) in members.chain(others.map(|id| expulsion::by_charter(id, charter.founder))) {
-            let record = Record { version: IN_FORCE, kind: Kind::Plain, value };
-            changes.insert(Keyspace::Bulletin.key(&[&name]), Some(encode(&record)));
+        let may_expel = is_from_before || !rule("trust_list_expels_only_once");
+        let others = known.into_iter().filter(|&id| may_expel && !trust_list.trusts(id));
+        for (name, value) in nodes.chain(others.map(|id| expulsion::by_trust_list(id, trust_list.founder))) {
+            let record = GossipRecord { version: IN_FORCE, kind: RecordKind::Plain, value };
+            changes.insert(Keyspace::Gossip.key(&[&name]), Some(encode(&record)));
         }
     }
     let mut batch = Batch { rows: changes.into_iter().collect(), ..Batch::default() };
@@ -117,50 +119,50 @@ impl Cluster {
     }
 
     /// Every node that this one has heard of in its generation, the expelled ones too.
-    pub fn known_nodes(&self) -> Vec<Member> {
+    pub fn known_nodes(&self) -> Vec<NodeRecord> {
         let layout = self.layout().unwrap_or_default();
-        let placed = layout.nodes.iter().map(|node| Member {
+        let placed = layout.nodes.iter().map(|node| NodeRecord {
             id: node.id,
-            zone: node.zone.clone(),
+            site: node.site.clone(),
             capacity: node.capacity,
             addresses: Vec::new(),
         });
-        let recorded = self.bulletin.with_prefix(MEMBER).into_iter().flat_map(|(_, it)| postcard::from_bytes(&it));
-        let by_id: BTreeMap<_, _> = placed.chain(recorded).chain(self.members()).map(|node| (node.id, node)).collect();
+        let recorded = self.gossip.with_prefix(MEMBER).into_iter().flat_map(|(_, it)| postcard::from_bytes(&it));
+        let by_id: BTreeMap<_, _> = placed.chain(recorded).chain(self.nodes()).map(|node| (node.id, node)).collect();
         by_id.into_values().collect()
     }
 
     /// Proposes the nodes that would belong if the `stolen` ones had done nothing for this long.
-    pub fn draft_charter(&self, stolen: &[NodeId], since: Duration) -> Result<Draft> {
+    pub fn draft_trust_list(&self, stolen: &[NodeId], since: Duration) -> Result<Draft> {
         let since = self.now().saturating_sub(since.as_micros().try_into().unwrap_or(u64::MAX));
         let (mut nodes, layout) = (self.known_nodes(), self.layout().unwrap_or_default());
-        nodes.sort_by(|a, b| a.zone.cmp(&b.zone));
-        let is_thiefs = |thieves: &BTreeSet<NodeId>, deed: &Bytes| {
-            postcard::from_bytes(deed).is_ok_and(|Deed { by, at }| thieves.contains(&by) && at >= since)
+        nodes.sort_by(|a, b| a.site.cmp(&b.site));
+        let is_thiefs = |thieves: &BTreeSet<NodeId>, audit_record: &Bytes| {
+            postcard::from_bytes(audit_record).is_ok_and(|AuditRecord { by, at }| thieves.contains(&by) && at >= since)
         };
         let mut thieves = BTreeSet::from_iter(stolen.iter().copied());
-        let admission = |node: &Member| self.bulletin.get(&name_of(ADMITTED, node.id)).unwrap_or_default();
+        let admission = |node: &NodeRecord| self.gossip.get(&name_of(ADMITTED, node.id)).unwrap_or_default();
         while let Some(node) = nodes.iter().find(|it| !thieves.contains(&it.id) && is_thiefs(&thieves, &admission(it)))
         {
             thieves.insert(node.id);
         }
 
         let number = self.peers.generation.number.checked_add(1);
-        let number = number.ok_or_else(|| Error::Refused("this cluster has used up its 255 charters".into()))?;
+        let number = number.ok_or_else(|| Error::Refused("this cluster has used up its 255 trust lists".into()))?;
         let mut draft =
-            Draft { charter: Charter { number, founder: self.id(), nodes: Vec::new() }, left_out: Vec::new() };
+            Draft { trust_list: TrustList { number, founder: self.id(), nodes: Vec::new() }, left_out: Vec::new() };
         for node in nodes {
             let holds = || layout.placements.iter().any(|placement| placement.holders().any(|id| id == node.id));
             let why = if stolen.contains(&node.id) {
                 "stolen"
             } else if thieves.contains(&node.id) {
                 "admitted by a stolen node, or by one that it admitted"
-            } else if self.expulsions(node.id).iter().any(|(_, deed)| !is_thiefs(&thieves, deed)) {
+            } else if self.expulsions(node.id).iter().any(|(_, audit_record)| !is_thiefs(&thieves, audit_record)) {
                 "expelled, and not by the thief"
             } else if !self.is_up(node.id) && !self.is_expelled(node.id) && layout.node(node.id).is_none() && !holds() {
                 "out of the layout, and silent"
             } else {
-                draft.charter.nodes.push(node);
+                draft.trust_list.nodes.push(node);
                 continue;
             };
             draft.left_out.push((node, why));

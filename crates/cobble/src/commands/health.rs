@@ -11,7 +11,7 @@ use std::{
 use anyhow::{Result, ensure};
 use cobble_admin::{
     Client,
-    api::{self, Behind, Finding, NodeStatus, Overview, Partitions, Safety, Severity, Work, ZoneStatus},
+    api::{self, Behind, Finding, NodeStatus, Overview, Partitions, Safety, Severity, SiteStatus, Work},
     words::{about, counted, listed, short, size},
 };
 use console::style;
@@ -47,7 +47,7 @@ impl Status {
             Safety::NoLayout | Safety::Exposed | Safety::Degraded => summary.yellow(),
             Safety::Endangered | Safety::Unavailable | Safety::CutOff => summary.red(),
         };
-        let mut here = format!("This is node {} in {}.", short(&status.node_id), status.zone);
+        let mut here = format!("This is node {} in {}.", short(&status.node_id), status.site);
         if status.layout_version > 0 {
             here += &format!(" Layout version {} is in force.", status.layout_version);
         }
@@ -61,18 +61,18 @@ impl Status {
         if let Some(jump) = status.clock_jump() {
             here += &format!("\n{} `cobble doctor` says what to do.", style(jump).yellow());
         }
-        let zones = table(
-            ["ZONE", "NODES UP", "ROUND TRIP", "COULD BE LOST NOW"],
-            status.zones.iter().map(|zone| zone_row(zone, status)),
+        let sites = table(
+            ["SITE", "NODES UP", "ROUND TRIP", "COULD BE LOST NOW"],
+            status.sites.iter().map(|site| site_row(site, status)),
         );
-        let mut paragraphs = vec![summary.to_string(), here, zones];
+        let mut paragraphs = vec![summary.to_string(), here, sites];
 
         let all = self.all || status.nodes.len() <= NODES_SHOWN;
         let shown: Vec<_> =
             status.nodes.iter().filter(|node| all || !node.up || !node.in_layout || node.behind.is_some()).collect();
         if !shown.is_empty() {
             paragraphs
-                .push(table(["NODE", "ZONE", "CAPACITY", "PARTITIONS", "STATE"], shown.iter().copied().map(node_row)));
+                .push(table(["NODE", "SITE", "CAPACITY", "PARTITIONS", "STATE"], shown.iter().copied().map(node_row)));
         }
         if shown.len() < status.nodes.len() {
             paragraphs.push(format!(
@@ -84,19 +84,19 @@ impl Status {
     }
 }
 
-fn zone_row(zone: &ZoneStatus, status: &api::Status) -> [String; 4] {
-    let trip = if zone.zone == status.zone {
+fn site_row(site: &SiteStatus, status: &api::Status) -> [String; 4] {
+    let trip = if site.site == status.site {
         "here".into()
     } else {
-        zone.round_trip_ms.map_or("-".into(), |ms| format!("{ms:.0} ms"))
+        site.round_trip_ms.map_or("-".into(), |ms| format!("{ms:.0} ms"))
     };
-    let spare = match (zone.nodes_up, zone.can_be_lost) {
+    let spare = match (site.nodes_up, site.can_be_lost) {
         (0, _) => style("is away").red(),
         _ if status.safety == Safety::NoLayout => style("-"),
         (_, true) => style("yes"),
         (_, false) => style("no").yellow(),
     };
-    [zone.zone.clone(), format!("{} of {}", zone.nodes_up, zone.nodes), trip, spare.to_string()]
+    [site.site.clone(), format!("{} of {}", site.nodes_up, site.nodes), trip, spare.to_string()]
 }
 
 fn describe_lag(Behind { entries, blocks, seconds_left }: Behind) -> String {
@@ -114,7 +114,7 @@ fn node_row(node: &NodeStatus) -> [String; 5] {
         NodeStatus { behind: Some(_), .. } => style(&*behind).yellow(),
         _ => style("up"),
     };
-    [short(&node.id).into(), node.zone.clone(), size(node.capacity), node.partitions.to_string(), state.to_string()]
+    [short(&node.id).into(), node.site.clone(), size(node.capacity), node.partitions.to_string(), state.to_string()]
 }
 
 #[derive(clap::Args)]

@@ -46,7 +46,7 @@ struct Nodes {
     node_id: Vec<String>,
     /// Every node of this site
     #[arg(long = "zone")]
-    zone: Option<String>,
+    site: Option<String>,
 }
 
 impl Layout {
@@ -64,16 +64,16 @@ impl Layout {
     }
 }
 
-fn stage(client: &Client, Nodes { node_id: mut ids, zone }: Nodes, action: &str, effect: &str) -> Result<()> {
+fn stage(client: &Client, Nodes { node_id: mut ids, site }: Nodes, action: &str, effect: &str) -> Result<()> {
     // Restoring a whole site must not let its stolen node back in.
-    let query = if zone.is_none() && action == "restore" { "?readmit=true" } else { "" };
-    if let Some(zone) = zone {
-        ids.extend(client.status()?.nodes.into_iter().filter(|node| node.zone == zone).map(|node| node.id));
-        ensure!(!ids.is_empty(), "no node is in the zone {zone}: `cobble status` lists them");
+    let query = if site.is_none() && action == "restore" { "?readmit=true" } else { "" };
+    if let Some(site) = site {
+        ids.extend(client.status()?.nodes.into_iter().filter(|node| node.site == site).map(|node| node.id));
+        ensure!(!ids.is_empty(), "no node is in the site {site}: `cobble status` lists them");
     }
     for id in ids {
         let node: Node = client.post(&format!("nodes/{id}/{action}{query}"), &())?;
-        say(format!("Node {} in {} {effect} the next layout.", short(&node.id), node.zone))?;
+        say(format!("Node {} in {} {effect} the next layout.", short(&node.id), node.site))?;
     }
     say("Look at it with `cobble layout show`, then run `cobble layout apply`.")
 }
@@ -135,7 +135,7 @@ fn describe(report: &LayoutReport) -> String {
             "Layout version {version}: {} partitions{moving}, and room for {usable} of members' data.",
             report.partitions
         ));
-        paragraphs.push(table(["NODE", "ZONE", "CAPACITY", "PARTITIONS"], report.nodes.iter().map(columns)));
+        paragraphs.push(table(["NODE", "SITE", "CAPACITY", "PARTITIONS"], report.nodes.iter().map(columns)));
     }
     paragraphs.push(match (&report.change, &report.refusal) {
         (Some(change), _) => preview(change, report.partitions),
@@ -146,7 +146,7 @@ fn describe(report: &LayoutReport) -> String {
 }
 
 fn columns(node: &LayoutNode) -> [String; 4] {
-    [short(&node.id).into(), node.zone.clone(), size(node.capacity), node.partitions.to_string()]
+    [short(&node.id).into(), node.site.clone(), size(node.capacity), node.partitions.to_string()]
 }
 
 fn preview(change: &Change, partitions: u16) -> String {
@@ -159,7 +159,7 @@ fn preview(change: &Change, partitions: u16) -> String {
         nodes
             .iter()
             .map(columns)
-            .map(move |[id, zone, capacity, partitions]| [verb.to_string(), id, zone, capacity, partitions])
+            .map(move |[id, site, capacity, partitions]| [verb.to_string(), id, site, capacity, partitions])
     });
     let mut paragraphs = vec![
         format!(
@@ -167,7 +167,7 @@ fn preview(change: &Change, partitions: u16) -> String {
             change.version,
             size(change.usable_capacity)
         ),
-        table(["", "NODE", "ZONE", "CAPACITY", "PARTITIONS"], rows),
+        table(["", "NODE", "SITE", "CAPACITY", "PARTITIONS"], rows),
     ];
     if !change.transfers.is_empty() {
         paragraphs.extend(moves(change, partitions));

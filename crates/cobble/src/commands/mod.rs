@@ -7,8 +7,8 @@ pub mod health;
 pub mod inspect;
 pub mod keys;
 pub mod layout;
-pub mod members;
 pub mod name;
+pub mod nodes;
 pub mod reclaim;
 
 use std::{

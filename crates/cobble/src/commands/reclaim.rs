@@ -4,12 +4,12 @@ use std::{collections::BTreeSet, fs, path::PathBuf, time::Duration};
 
 use anyhow::{Context, Result};
 use cobble_admin::{
-    api::{CharterDraft, NewCharter},
+    api::{NewTrustList, TrustListDraft},
     words::{counted, listed, short},
 };
 
 use super::{Consent, say};
-use crate::{charter, folder::Folder};
+use crate::{folder::Folder, trust_list};
 
 #[derive(clap::Args)]
 pub struct Reclaim {
@@ -19,7 +19,7 @@ pub struct Reclaim {
 
 #[derive(clap::Subcommand)]
 enum Action {
-    /// Print a charter: the nodes to trust from now on. This changes nothing
+    /// Print a trust list: the nodes to trust from now on. This changes nothing
     Draft {
         /// The ids of the stolen nodes, or enough of their start
         #[arg(required = true)]
@@ -28,10 +28,10 @@ enum Action {
         #[arg(long, default_value = "30d", value_parser = humantime::parse_duration)]
         since: Duration,
     },
-    /// Make this node trust the nodes of a charter, and no others
+    /// Make this node trust the nodes of a trust list, and no others
     Accept {
-        /// The file that holds the charter
-        charter: PathBuf,
+        /// The file that holds the trust list
+        trust_list: PathBuf,
         #[command(flatten)]
         consent: Consent,
     },
@@ -41,12 +41,12 @@ impl Reclaim {
     pub fn run(self, folder: &Folder) -> Result<()> {
         match self.action {
             Action::Draft { stolen, since } => {
-                let wanted = NewCharter { stolen, since_seconds: since.as_secs() };
-                say(charter::print(&folder.client()?.post::<CharterDraft>("charter/draft", &wanted)?))
+                let wanted = NewTrustList { stolen, since_seconds: since.as_secs() };
+                say(trust_list::print(&folder.client()?.post::<TrustListDraft>("trust-list/draft", &wanted)?))
             }
-            Action::Accept { charter, consent } => {
+            Action::Accept { trust_list, consent } => {
                 let text =
-                    fs::read_to_string(&charter).with_context(|| format!("cannot read {}", charter.display()))?;
+                    fs::read_to_string(&trust_list).with_context(|| format!("cannot read {}", trust_list.display()))?;
                 accept(folder, &text, &consent)
             }
         }
@@ -55,22 +55,22 @@ impl Reclaim {
 
 /// It needs no running node, so that nothing which a thief has done to this one can stand in the way.
 fn accept(folder: &Folder, text: &str, consent: &Consent) -> Result<()> {
-    let (charter, held) = (charter::parse(text)?, folder.generation()?);
-    let name = format!("Charter {:016x}", charter.generation().fingerprint);
-    if charter.generation() == held {
+    let (trust_list, held) = (trust_list::parse(text)?, folder.generation()?);
+    let name = format!("Trust list {:016x}", trust_list.generation().fingerprint);
+    if trust_list.generation() == held {
         return say(format!("{name} is accepted here already."));
     }
-    charter.check(folder.key()?.id(), held)?;
-    let (zone, sites) = (folder.settings()?.zone, BTreeSet::from_iter(charter.nodes.iter().map(|node| &node.zone)));
+    trust_list.check(folder.key()?.id(), held)?;
+    let (site, sites) = (folder.settings()?.site, BTreeSet::from_iter(trust_list.nodes.iter().map(|node| &node.site)));
     let here =
-        charter.nodes.iter().filter(|node| *node.zone.0 == zone).map(|node| short(&node.id.to_string()).to_owned());
-    say(format!("{name} trusts {} in {}.", counted(charter.nodes.len(), "node"), listed(&sites)))?;
-    say(format!("In {zone} it trusts {}.", listed(here)))?;
-    consent.ask("Are those your machines, and do the other sites see the same charter? Trust no other node?")?;
-    folder.save_charter(text)?;
+        trust_list.nodes.iter().filter(|node| *node.site.0 == site).map(|node| short(&node.id.to_string()).to_owned());
+    say(format!("{name} trusts {} in {}.", counted(trust_list.nodes.len(), "node"), listed(&sites)))?;
+    say(format!("In {site} it trusts {}.", listed(here)))?;
+    consent.ask("Are those your machines, and do the other sites see the same trust list? Trust no other node?")?;
+    folder.save_trust_list(text)?;
     say(format!(
-        "This node restarts by itself. The charter is in force once {} have accepted it, with node {}.",
+        "This node restarts by itself. The trust list is in force once {} have accepted it, with node {}.",
         counted(sites.len() / 2 + 1, "site"),
-        short(&charter.founder.to_string())
+        short(&trust_list.founder.to_string())
     ))
 }

@@ -37,7 +37,8 @@ const FIRST_RETRY: Duration = Duration::from_secs(1);
 const LAST_RETRY: Duration = Duration::from_secs(30);
 /// The same for packs that could not be read. Reading a bad sector can stall a disk for seconds.
 const LAST_REREAD: Duration = Duration::from_secs(24 * 3600);
-/// Work waits this long for an index that is being opened again. Making one again takes far longer, and work then fails.
+/// Work waits this long for an index that is being opened again. Making one again takes far longer, and work then
+/// fails.
 const BRIEF_REOPENING: Duration = Duration::from_secs(3);
 /// The ballast is for the index's write buffers and a compaction, which follow the blocks up to this much.
 const MAX_BALLAST: u64 = 16 << 20;

@@ -21,7 +21,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use cobble_model::probe::rule;
+use cobble_model::mutation::rule;
 use cobble_model::{BlockHash, PartitionId};
 use parking_lot::Mutex;
 

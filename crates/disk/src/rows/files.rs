@@ -18,7 +18,7 @@ use std::{
 
 use bytes::Bytes;
 use cobble_host::DiskError;
-use cobble_model::probe::rule;
+use cobble_model::mutation::rule;
 use crc_fast::{CrcAlgorithm, Digest};
 use parking_lot::Mutex;
 use rustix::{
@@ -260,7 +260,8 @@ impl Files {
         let (first, end) = (rows[0].1, rows.iter().map(|(_, place)| place.end()).max().unwrap_or(0));
         let len = (end - u64::from(first.offset)) as usize;
         let whole = files.get(&first.file).and_then(|file| {
-            // Pages that members have read lie scattered in the page cache, and each gap between them would be a request.
+            // Pages that members have read lie scattered in the page cache, and each gap between them would be a
+            // request.
             if len as u64 > LONGEST_GAP && disk.is_contended() {
                 let _ = fadvise(&file.file, first.offset.into(), NonZeroU64::new(len as u64), Advice::DontNeed);
             }

@@ -1,10 +1,12 @@
 //! Reed-Solomon parity for the files of the index, so that a bad sector in one costs no row at all.
 //!
-//! A few sectors of such a file, like its footer, are needed to read any of it, and a new file holds rows from the whole
-//! range of keys. Without parity, one bad sector on each of two nodes could stop every request until an operator acts.
+//! A few sectors of such a file, like its footer, are needed to read any of it, and a new file holds rows from the
+//! whole range of keys. Without parity, one bad sector on each of two nodes could stop every request until an operator
+//! acts.
 //!
 //! A file is cut into stripes, and a stripe into shards. Its parity file has [`PARITY_SHARDS`] records for each stripe.
-//! Each is padded to whole pages and carries the checksums of all the stripe's shards, so that any one can tell which are bad.
+//! Each is padded to whole pages and carries the checksums of all the stripe's shards, so that any one can tell which
+//! are bad.
 //!
 //! Invariant: a file is replaced only by the very bytes that it had when its parity was made.
 
@@ -24,7 +26,8 @@ use super::{
 };
 use crate::scheduler::CHUNK;
 
-/// So many bad spots in a stripe and its parity together can be repaired. For a large file that costs a sixteenth more room.
+/// So many bad spots in a stripe and its parity together can be repaired. For a large file that costs a sixteenth more
+/// room.
 const PARITY_SHARDS: usize = 16;
 const DATA_SHARDS: usize = 256;
 const STRIPE: usize = 4 << 20;

@@ -20,7 +20,8 @@ use crate::scheduler::CHUNK;
 /// Reading the page cache at this pace, in bytes a second, takes a five-hundredth of a core.
 const PACE: f64 = 10e6;
 const SHORTEST_PAUSE: Duration = Duration::from_secs(20);
-/// Lookups in a file seek until it is back in the page cache. So a slow disk that members use reads one only this seldom.
+/// Lookups in a file seek until it is back in the page cache. So a slow disk that members use reads one only this
+/// seldom.
 const ROUNDS_PER_TURN: usize = 90;
 
 #[derive(Default)]

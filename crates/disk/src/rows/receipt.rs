@@ -1,7 +1,8 @@
 //! A small file that names the last commit to have been synced.
 //!
 //! Without it, damage to the end of the log would pass for a write that a crash has torn, and the node would forget a
-//! write that it has acknowledged. It is not synced itself, so after a power cut it may name an earlier commit, or none.
+//! write that it has acknowledged. It is not synced itself, so after a power cut it may name an earlier commit, or
+//! none.
 
 use std::{fs::File, os::unix::fs::FileExt, path::Path};
 

@@ -8,8 +8,9 @@
 //! failed or was under way, but only as the last.
 //!
 //! A torn write leaves zeros in the sectors that it did not reach. So a last record that is flawed without
-//! such a sector is damaged, as is any up to the one that the [receipt](super::receipt) names. A flaw beside zeros, beyond the
-//! receipt, passes for a torn write. If it was none, the disk is an old one, which the node's log position shows.
+//! such a sector is damaged, as is any up to the one that the [receipt](super::receipt) names. A flaw beside zeros,
+//! beyond the receipt, passes for a torn write. If it was none, the disk is an old one, which the node's log position
+//! shows.
 
 use std::{io, ops::Range};
 

@@ -1,7 +1,8 @@
 //! Making a new index from all that can be read of one that its [parity] cannot repair.
 //!
 //! RocksDB can neither drop a bad block nor compact past it. So the rows are copied out, from both sides of each bad
-//! spot up to the last row that can be read. What lies between is a lost range, and is filled from the index's sound files.
+//! spot up to the last row that can be read. What lies between is a lost range, and is filled from the index's sound
+//! files.
 //!
 //! Invariant: outside the lost ranges the new index equals the old one. The old one stays until the new one has been
 //! read back and the lost ranges have failed once more, so that a loose cable is not taken for damage.
@@ -28,8 +29,8 @@ use super::{
 
 pub const ALL_KEYS: Range<Bytes> = Bytes::new()..Bytes::from_static(&[u8::MAX; 2]);
 
-/// A range that fails at both ends is halved this many times in search of sound rows. On a real disk, each read of a bad
-/// sector takes seconds.
+/// A range that fails at both ends is halved this many times in search of sound rows. On a real disk, each read of a
+/// bad sector takes seconds.
 const HALVINGS: u32 = 2;
 
 /// An empty file in the index's folder, which asks the next start for a salvage.
@@ -146,7 +147,8 @@ pub fn check_manifest(index: &Path) -> Result<(), DiskError> {
     })
 }
 
-/// RocksDB's own repair sets aside every file with a flaw, and needs no manifest. It gets links, and so changes nothing.
+/// RocksDB's own repair sets aside every file with a flaw, and needs no manifest. It gets links, and so changes
+/// nothing.
 fn open_sound_files(index: &Path, scratch: &Path) -> Result<Option<DB>, DiskError> {
     fs::create_dir(scratch).map_err(file_error)?;
     let tables = tables(index).map_err(file_error)?;

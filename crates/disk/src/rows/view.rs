@@ -1,7 +1,8 @@
 //! Reading rows.
 //!
 //! A read is first tried on the caller's thread with the disk forbidden, which answers from the write buffers, the
-//! filters and the caches without a hop between threads. Only the rest waits its turn with the [scheduler](crate::scheduler).
+//! filters and the caches without a hop between threads. Only the rest waits its turn with the
+//! [scheduler](crate::scheduler).
 
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -17,8 +18,8 @@ use super::{
 };
 use crate::scheduler::Lane;
 
-/// The most keys tried on the caller's thread, at a microsecond or two each. It covers members' changes in one commit, so
-/// that the writer, whose keys were preloaded, does not queue behind lookups that seek.
+/// The most keys tried on the caller's thread, at a microsecond or two each. It covers members' changes in one commit,
+/// so that the writer, whose keys were preloaded, does not queue behind lookups that seek.
 const MAX_INLINE_KEYS: usize = 1024;
 
 /// With the files that its places name. `None` follows every commit.
@@ -127,7 +128,8 @@ impl View {
         };
         let value = self.schedule(SEEKS, read).await?;
         if !self.is_background {
-            // A copy made here lies in this thread's heap. In those of a hundred blocking threads, most gaps stay unused.
+            // A copy made here lies in this thread's heap. In those of a hundred blocking threads, most gaps stay
+            // unused.
             self.engine().values.was_read(place, Bytes::copy_from_slice(&value));
         }
         Ok(value)

@@ -1,13 +1,13 @@
-//! How the zones agree on each next epoch: one round of Paxos for each, among the electors of the epoch before.
+//! How the sites agree on each next epoch: one round of Paxos for each, among the voters of the epoch before.
 //!
-//! Invariant: any two quorums share an elector, and an elector has never forgotten a vote.
+//! Invariant: any two quorums share a voter, and a voter has never forgotten a vote.
 
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Elector, Layout, LayoutNode};
-use crate::{NodeId, Zone, id::short_hash};
+use super::{Layout, LayoutNode, LayoutVoter};
+use crate::{NodeId, Site, id::short_hash};
 
 /// Orders the attempts to decide one epoch. The random part tells apart those of the same round.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -49,56 +49,56 @@ impl<T> Vote<T> {
     }
 }
 
-/// The nodes that vote, by zone.
+/// The nodes that vote, by site.
 #[derive(Clone, Debug, Default)]
-pub struct Electorate(BTreeMap<Zone, Vec<NodeId>>);
+pub struct Voters(BTreeMap<Site, Vec<NodeId>>);
 
-impl<'a> FromIterator<&'a LayoutNode> for Electorate {
+impl<'a> FromIterator<&'a LayoutNode> for Voters {
     fn from_iter<I: IntoIterator<Item = &'a LayoutNode>>(nodes: I) -> Self {
-        let mut electorate = Self::default();
+        let mut voters = Self::default();
         for node in nodes {
-            electorate.0.entry(node.zone.clone()).or_default().push(node.id);
+            voters.0.entry(node.site.clone()).or_default().push(node.id);
         }
-        electorate
+        voters
     }
 }
 
-impl Electorate {
+impl Voters {
     pub fn nodes(&self) -> impl Iterator<Item = NodeId> + '_ {
         self.0.values().flatten().copied()
     }
 
-    /// The zones in which no majority has `voted`.
-    pub fn absent_zones(&self, voted: impl Fn(NodeId) -> bool) -> Vec<Zone> {
+    /// The sites in which no majority has `voted`.
+    pub fn absent_sites(&self, voted: impl Fn(NodeId) -> bool) -> Vec<Site> {
         let is_absent = |nodes: &[NodeId]| 2 * nodes.iter().filter(|&&node| voted(node)).count() <= nodes.len();
-        self.0.iter().filter(|(_, nodes)| is_absent(nodes)).map(|(zone, _)| zone.clone()).collect()
+        self.0.iter().filter(|(_, nodes)| is_absent(nodes)).map(|(site, _)| site.clone()).collect()
     }
 
-    /// Whether a majority has `voted` in a majority of the zones.
+    /// Whether a majority has `voted` in a majority of the sites.
     pub fn is_quorum(&self, voted: impl Fn(NodeId) -> bool) -> bool {
-        2 * self.absent_zones(voted).len() < self.0.len()
+        2 * self.absent_sites(voted).len() < self.0.len()
     }
 
-    /// Picks who should vote: three nodes of each zone that has as many, and otherwise one. The `preferred`
+    /// Picks who should vote: three nodes of each site that has as many, and otherwise one. The `preferred`
     /// come first.
     pub fn choose<K: Ord>(nodes: &[LayoutNode], preferred: impl Fn(NodeId) -> K) -> Self {
-        let mut electorate = Self::from_iter(nodes);
-        for nodes in electorate.0.values_mut() {
+        let mut voters = Self::from_iter(nodes);
+        for nodes in voters.0.values_mut() {
             nodes.sort_by_cached_key(|&node| std::cmp::Reverse((preferred(node), short_hash(&[&node.0]))));
             nodes.truncate(if nodes.len() >= 3 { 3 } else { 1 });
         }
-        electorate
+        voters
     }
 }
 
 impl Layout {
-    pub fn elector(&self, node: NodeId) -> Option<Elector> {
-        self.electors.iter().copied().find(|elector| elector.node == node)
+    pub fn voter(&self, node: NodeId) -> Option<LayoutVoter> {
+        self.voters.iter().copied().find(|voter| voter.node == node)
     }
 
-    /// Who decides the next epoch, once the electors that are `struck` off are gone for good.
-    pub fn electorate(&self, struck: &[NodeId]) -> Electorate {
-        self.nodes.iter().filter(|node| self.elector(node.id).is_some() && !struck.contains(&node.id)).collect()
+    /// Who decides the next epoch, once the voters that are `struck` off are gone for good.
+    pub fn voters(&self, struck: &[NodeId]) -> Voters {
+        self.nodes.iter().filter(|node| self.voter(node.id).is_some() && !struck.contains(&node.id)).collect()
     }
 }
 
@@ -110,16 +110,16 @@ mod tests {
 
     proptest! {
         #[test]
-        fn no_cut_leaves_two_quorums_and_no_zone_is_needed(
+        fn no_cut_leaves_two_quorums_and_no_site_is_needed(
             places in prop::collection::vec((0..6u8, any::<bool>()), 3..30), away in 0..6u8,
         ) {
-            let zone = |number: u8| Zone::from(number.to_string().as_str());
+            let site = |number: u8| Site::from(number.to_string().as_str());
             let node = |(id, place): (u8, &(u8, bool))|
-                LayoutNode { id: NodeId([id; 32]), zone: zone(place.0), capacity: 1 };
-            let electorate = Electorate::choose(&(0..).zip(&places).map(node).collect::<Vec<_>>(), |_| ());
+                LayoutNode { id: NodeId([id; 32]), site: site(place.0), capacity: 1 };
+            let voters = Voters::choose(&(0..).zip(&places).map(node).collect::<Vec<_>>(), |_| ());
             let place = |node: NodeId| places[usize::from(node.0[0])];
-            prop_assert!(!(electorate.is_quorum(|node| place(node).1) && electorate.is_quorum(|node| !place(node).1)));
-            prop_assert!(electorate.0.len() < 3 || electorate.is_quorum(|node| place(node).0 != away));
+            prop_assert!(!(voters.is_quorum(|node| place(node).1) && voters.is_quorum(|node| !place(node).1)));
+            prop_assert!(voters.0.len() < 3 || voters.is_quorum(|node| place(node).0 != away));
         }
     }
 }

@@ -8,7 +8,7 @@ use super::{Epoch, Placement};
 use crate::NodeId;
 
 #[derive(Serialize, Deserialize)]
-struct Packed {
+struct PackedLayout {
     nodes: Vec<NodeId>,
     placements: Vec<PackedPlacement>,
 }
@@ -18,7 +18,7 @@ struct PackedPlacement {
     since: Epoch,
     replicas: [usize; 3],
     old: Option<[usize; 3]>,
-    former: Vec<usize>,
+    draining: Vec<usize>,
 }
 
 pub fn serialize<S: Serializer>(placements: &[Placement], serializer: S) -> Result<S::Ok, S::Error> {
@@ -34,14 +34,14 @@ pub fn serialize<S: Serializer>(placements: &[Placement], serializer: S) -> Resu
         since: placement.since,
         replicas: placement.replicas.map(&mut index),
         old: placement.old.map(|old| old.map(&mut index)),
-        former: placement.former.iter().copied().map(&mut index).collect(),
+        draining: placement.draining.iter().copied().map(&mut index).collect(),
     };
     let placements = placements.iter().map(pack).collect();
-    Packed { nodes, placements }.serialize(serializer)
+    PackedLayout { nodes, placements }.serialize(serializer)
 }
 
 pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<Placement>, D::Error> {
-    let Packed { nodes, placements } = Packed::deserialize(deserializer)?;
+    let PackedLayout { nodes, placements } = PackedLayout::deserialize(deserializer)?;
     let node = |index: usize| nodes.get(index).copied().ok_or_else(|| D::Error::custom("no such node"));
     let trio = |[a, b, c]: [usize; 3]| {
         let [a, b, c] = [node(a)?, node(b)?, node(c)?];
@@ -52,7 +52,7 @@ pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<Pla
             since: packed.since,
             replicas: trio(packed.replicas)?,
             old: packed.old.map(trio).transpose()?,
-            former: packed.former.into_iter().map(node).collect::<Result<_, _>>()?,
+            draining: packed.draining.into_iter().map(node).collect::<Result<_, _>>()?,
         })
     };
     placements.into_iter().map(unpack).collect()

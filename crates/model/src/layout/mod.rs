@@ -16,13 +16,13 @@ mod tests;
 
 use std::collections::BTreeMap;
 
-pub use agreement::{Ballot, Electorate, Vote};
+pub use agreement::{Ballot, Vote, Voters};
 pub use plan::{Plan, Refusal, Transfer, plan};
 pub use reclaim::reclaim;
 use serde::{Deserialize, Serialize};
-pub use step::{Step, Upkeep};
+pub use step::{MoveProgressStep, Step};
 
-use crate::{NodeId, PartitionId, Zone};
+use crate::{NodeId, PartitionId, Site};
 
 /// Counts every agreed change to the layout: each new version, and each time that partitions finish moving. Its
 /// highest byte is the generation, which rises when operators take the cluster back from a stolen node.
@@ -46,7 +46,7 @@ impl Epoch {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LayoutNode {
     pub id: NodeId,
-    pub zone: Zone,
+    pub site: Site,
     /// In bytes: a weight and a ceiling.
     pub capacity: u64,
 }
@@ -62,7 +62,7 @@ pub struct Retired {
 /// A node that votes on the next epoch. The right belongs to one life of its disk, so a node that has forgotten its
 /// votes has lost it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Elector {
+pub struct LayoutVoter {
     pub node: NodeId,
     pub life: u64,
 }
@@ -72,17 +72,17 @@ pub struct Elector {
 pub struct Placement {
     /// The epoch in which `replicas` or `old` last changed. Every request names it, so both ends mean the same nodes.
     pub since: Epoch,
-    /// Three nodes in three zones.
+    /// Three nodes in three sites.
     pub replicas: [NodeId; 3],
     /// The replicas before the move, while the partition moves.
     pub old: Option<[NodeId; 3]>,
     /// Nodes that no longer vote, but keep their blocks until all three replicas hold them.
-    pub former: Vec<NodeId>,
+    pub draining: Vec<NodeId>,
 }
 
 impl Placement {
     pub fn settled(since: Epoch, replicas: [NodeId; 3]) -> Self {
-        Self { since, replicas, old: None, former: Vec::new() }
+        Self { since, replicas, old: None, draining: Vec::new() }
     }
 
     /// Every node that votes, each once: the replicas, then the old replicas that are leaving.
@@ -91,24 +91,24 @@ impl Placement {
         self.replicas.iter().chain(leaving).copied()
     }
 
-    /// Every node that may hold something of this partition, each once: the voters, then the former replicas.
+    /// Every node that may hold something of this partition, each once: the voters, then the draining replicas.
     pub fn holders(&self) -> impl Iterator<Item = NodeId> + '_ {
-        self.voters().chain(self.former.iter().copied())
+        self.voters().chain(self.draining.iter().copied())
     }
 
     /// The replicas that are sure to hold the whole history: the old ones, until the move has finished.
-    pub fn keepers(&self) -> [NodeId; 3] {
+    pub fn owners(&self) -> [NodeId; 3] {
         self.old.unwrap_or(self.replicas)
     }
 
     /// The replicas that the move adds. It cannot finish before each has joined.
-    pub fn newcomers(&self) -> impl Iterator<Item = NodeId> + '_ {
+    pub fn learners(&self) -> impl Iterator<Item = NodeId> + '_ {
         self.replicas.into_iter().filter(|node| self.old.is_some_and(|old| !old.contains(node)))
     }
 
     /// Whether entries or blocks are still on their way.
     pub fn is_moving(&self) -> bool {
-        self.old.is_some() || !self.former.is_empty()
+        self.old.is_some() || !self.draining.is_empty()
     }
 
     /// Starts a move to `target`, or gives the move under way that destination instead.
@@ -117,19 +117,19 @@ impl Placement {
         if is_target(self.replicas) {
             return;
         }
-        let old = self.keepers();
+        let old = self.owners();
         if is_target(old) { self.change(old, None, epoch) } else { self.change(target, Some(old), epoch) }
     }
 
-    /// Ends the move of the entries. Every newcomer must have joined under the present `since`.
+    /// Ends the move of the entries. Every learner must have joined under the present `since`.
     pub fn finish_move(&mut self, epoch: Epoch) {
         self.change(self.replicas, None, epoch);
     }
 
     fn change(&mut self, replicas: [NodeId; 3], old: Option<[NodeId; 3]>, since: Epoch) {
         let holders: Vec<NodeId> = self.holders().collect();
-        *self = Self { since, replicas, old, former: Vec::new() };
-        self.former = holders.into_iter().filter(|&node| self.voters().all(|voter| voter != node)).collect();
+        *self = Self { since, replicas, old, draining: Vec::new() };
+        self.draining = holders.into_iter().filter(|&node| self.voters().all(|voter| voter != node)).collect();
     }
 }
 
@@ -141,7 +141,7 @@ pub struct Layout {
     pub nodes: Vec<LayoutNode>,
     pub retired: Vec<Retired>,
     /// Who decides the next epoch.
-    pub electors: Vec<Elector>,
+    pub voters: Vec<LayoutVoter>,
     /// One for each partition, in order.
     #[serde(with = "encoding")]
     pub placements: Vec<Placement>,

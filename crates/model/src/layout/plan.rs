@@ -13,7 +13,7 @@ use super::{
     assign::{Share, assign},
     shares::shares,
 };
-use crate::{NodeId, Zone};
+use crate::{NodeId, Site};
 
 /// What a site's LAN is taken to carry, in bytes a second: gigabit Ethernet, or one spinning disk.
 const LAN_SPEED: u64 = 100_000_000;
@@ -24,10 +24,10 @@ const FORMALITIES: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Refusal {
-    #[error("a layout needs nodes in three zones, and this one would have {0}: add a node in another zone first")]
-    TooFewZones(usize),
+    #[error("a layout needs nodes in three sites, and this one would have {0}: add a node in another site first")]
+    TooFewSites(usize),
     #[error("the sites {0} and {1} look like one: give them the same `zone` in cobble.toml, or names that differ more")]
-    TwoSpellings(Zone, Zone),
+    TwoSpellings(Site, Site),
     #[error("the nodes would have room for {}, and {} are stored: add capacity first", size(*usable), size(*stored))]
     TooLittleRoom { usable: u64, stored: u64 },
 }
@@ -36,11 +36,11 @@ fn size(bytes: u64) -> impl std::fmt::Display {
     ByteSize(bytes).display().si()
 }
 
-/// Replicas that are copied from one zone to another, or within a zone.
+/// Replicas that are copied from one site to another, or within a site.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Transfer {
-    pub from: Zone,
-    pub to: Zone,
+    pub from: Site,
+    pub to: Site,
     pub replicas: u32,
 }
 
@@ -50,7 +50,7 @@ pub struct Plan {
     pub layout: Layout,
     pub added: Vec<LayoutNode>,
     pub removed: Vec<LayoutNode>,
-    /// Nodes with another capacity or zone, as they would be.
+    /// Nodes with another capacity or site, as they would be.
     pub resized: Vec<LayoutNode>,
     pub transfers: Vec<Transfer>,
 }
@@ -61,13 +61,13 @@ pub fn plan(current: Option<&Layout>, nodes: &[LayoutNode], partitions: u16, sto
     let current = current.unwrap_or(&nothing);
     let by_id: BTreeMap<NodeId, &LayoutNode> = nodes.iter().map(|node| (node.id, node)).collect();
     let nodes: Vec<LayoutNode> = by_id.values().copied().cloned().collect();
-    let zones: BTreeSet<&Zone> = nodes.iter().map(|node| &node.zone).collect();
-    let mut pairs = zones.iter().flat_map(|&a| zones.range::<&Zone, _>(a..).map(move |&b| (a, b)));
+    let sites: BTreeSet<&Site> = nodes.iter().map(|node| &node.site).collect();
+    let mut pairs = sites.iter().flat_map(|&a| sites.range::<&Site, _>(a..).map(move |&b| (a, b)));
     if let Some((a, b)) = pairs.find(|(a, b)| a.is_respelling_of(b)) {
         return Err(Refusal::TwoSpellings(a.clone(), b.clone()));
     }
-    if zones.len() < 3 {
-        return Err(Refusal::TooFewZones(zones.len()));
+    if sites.len() < 3 {
+        return Err(Refusal::TooFewSites(sites.len()));
     }
     if nodes == current.nodes {
         return Ok(Plan { layout: current.clone(), ..Plan::default() });
@@ -95,12 +95,12 @@ pub fn plan(current: Option<&Layout>, nodes: &[LayoutNode], partitions: u16, sto
     Ok(Plan { transfers: transfers(current, &layout), layout, added, removed, resized })
 }
 
-/// Where each partition should be. A node that has changed its zone counts as one that leaves and one that comes.
+/// Where each partition should be. A node that has changed its site counts as one that leaves and one that comes.
 fn targets(current: &Layout, nodes: &[LayoutNode], partitions: usize) -> Vec<[NodeId; 3]> {
     let mut everyone: Vec<&LayoutNode> = nodes.iter().collect();
     let mut index_before = BTreeMap::new();
     for node in &current.nodes {
-        let stays = nodes.iter().position(|other| other.id == node.id && other.zone == node.zone);
+        let stays = nodes.iter().position(|other| other.id == node.id && other.site == node.site);
         index_before.insert(node.id, stays.unwrap_or(everyone.len()));
         everyone.extend(stays.is_none().then_some(node));
     }
@@ -109,28 +109,28 @@ fn targets(current: &Layout, nodes: &[LayoutNode], partitions: usize) -> Vec<[No
     let mut held = vec![0; everyone.len()];
     before.iter().flatten().for_each(|&index| held[index] += 1);
 
-    let zones = Vec::from_iter(everyone.iter().map(|node| &node.zone).collect::<BTreeSet<_>>());
+    let sites = Vec::from_iter(everyone.iter().map(|node| &node.site).collect::<BTreeSet<_>>());
     let due = shares(nodes, &held, partitions).into_iter().chain(std::iter::repeat(0));
     let share = |(node, replicas): (&&LayoutNode, usize)| Share {
-        zone: zones.partition_point(|&zone| *zone < node.zone),
+        site: sites.partition_point(|&site| *site < node.site),
         replicas,
     };
     let shares: Vec<Share> = everyone.iter().zip(due).map(share).collect();
     assign(&shares, &before, current.version.into()).iter().map(|trio| trio.map(|index| everyone[index].id)).collect()
 }
 
-/// Pairs each replica that comes with one that goes: the one in its own zone, if there is one.
+/// Pairs each replica that comes with one that goes: the one in its own site, if there is one.
 fn transfers(before: &Layout, after: &Layout) -> Vec<Transfer> {
-    let zones_of = |layout: &Layout| layout.nodes.iter().map(|node| (node.id, node.zone.clone())).collect();
-    let (zone_before, zone_after): (BTreeMap<NodeId, Zone>, BTreeMap<NodeId, Zone>) =
-        (zones_of(before), zones_of(after));
-    let mut counts = BTreeMap::<(&Zone, &Zone), u32>::new();
+    let sites_of = |layout: &Layout| layout.nodes.iter().map(|node| (node.id, node.site.clone())).collect();
+    let (site_before, site_after): (BTreeMap<NodeId, Site>, BTreeMap<NodeId, Site>) =
+        (sites_of(before), sites_of(after));
+    let mut counts = BTreeMap::<(&Site, &Site), u32>::new();
     for (was, is) in before.placements.iter().zip(&after.placements) {
         let going: Vec<_> =
-            was.replicas.iter().filter(|id| !is.replicas.contains(id)).map(|id| &zone_before[id]).collect();
+            was.replicas.iter().filter(|id| !is.replicas.contains(id)).map(|id| &site_before[id]).collect();
         let coming: Vec<_> =
-            is.replicas.iter().filter(|id| !was.replicas.contains(id)).map(|id| &zone_after[id]).collect();
-        let mut going_away = going.iter().filter(|zone| !coming.contains(zone));
+            is.replicas.iter().filter(|id| !was.replicas.contains(id)).map(|id| &site_after[id]).collect();
+        let mut going_away = going.iter().filter(|site| !coming.contains(site));
         for to in &coming {
             let from = if going.contains(to) { to } else { going_away.next().unwrap_or(to) };
             *counts.entry((from, to)).or_default() += 1;
@@ -155,8 +155,8 @@ impl Plan {
     /// A block comes from any of its holders, so the sites that were there before share the sending.
     pub fn duration(&self, partition_bytes: u64, line_speed: u64) -> Duration {
         let stayers = self.layout.nodes.iter().filter(|node| !self.added.contains(node));
-        let senders = stayers.chain(&self.removed).map(|node| &node.zone).collect::<BTreeSet<_>>().len().max(1);
-        let (mut sending, mut receiving) = (0.0, BTreeMap::<(&Zone, bool), f64>::new());
+        let senders = stayers.chain(&self.removed).map(|node| &node.site).collect::<BTreeSet<_>>().len().max(1);
+        let (mut sending, mut receiving) = (0.0, BTreeMap::<(&Site, bool), f64>::new());
         for Transfer { from, to, replicas } in &self.transfers {
             let speed = if from == to { LAN_SPEED as f64 } else { line_speed as f64 * LINE_SHARE };
             let seconds = f64::from(*replicas) * partition_bytes as f64 / speed;

@@ -1,31 +1,31 @@
 //! The first layout of a generation: the last one of the generation before, less what a thief has made of it.
 //!
-//! Invariant: a partition that has two trusted keepers keeps its keepers, and so every acknowledged write. No number of
+//! Invariant: a partition that has two trusted owners keeps its owners, and so every acknowledged write. No number of
 //! the earlier layout is taken over unchecked, since a thief may have forged it.
 
 use std::collections::BTreeMap;
 
 use super::{Epoch, Layout, LayoutNode, Placement};
-use crate::{NodeId, PartitionId, Zone, probe::rule};
+use crate::{NodeId, PartitionId, Site, mutation::rule};
 
 /// Versions go on from the earlier layout's, unless that has left too few.
 const MAX_VERSION: u32 = u32::MAX / 2;
 
-/// The layout has no electors yet. Nodes that are not `trusted` stay in it as dead ones, until the next version.
+/// The layout has no voters yet. Nodes that are not `trusted` stay in it as dead ones, until the next version.
 pub fn reclaim(last: &Layout, trusted: &[LayoutNode], partitions: u16, epoch: Epoch) -> Layout {
     let trusted: BTreeMap<NodeId, &LayoutNode> = trusted.iter().map(|node| (node.id, node)).collect();
     let place = |partition: u16| {
         let mut placement = match last.placement(PartitionId(partition)) {
-            Some(placement) if placement.keepers().iter().filter(|&node| trusted.contains_key(node)).count() >= 2 => {
+            Some(placement) if placement.owners().iter().filter(|&node| trusted.contains_key(node)).count() >= 2 => {
                 let mut placement = placement.clone();
-                if placement.newcomers().any(|node| !trusted.contains_key(&node)) && rule("moves_to_thieves_end") {
-                    placement.move_to(placement.keepers(), epoch);
+                if placement.learners().any(|node| !trusted.contains_key(&node)) && rule("moves_to_thieves_end") {
+                    placement.move_to(placement.owners(), epoch);
                 }
                 placement
             }
             lost => take_back(lost, &trusted, partition.into()),
         };
-        placement.former.retain(|node| trusted.contains_key(node));
+        placement.draining.retain(|node| trusted.contains_key(node));
         Placement { since: epoch, ..placement }
     };
     let version = last.version % MAX_VERSION + 1;
@@ -34,7 +34,7 @@ pub fn reclaim(last: &Layout, trusted: &[LayoutNode], partitions: u16, epoch: Ep
     let mut held = layout.replicas_held();
     trusted.keys().for_each(|&node| _ = held.entry(node).or_default());
     let describe = |(id, replicas): (NodeId, u32)| {
-        let unknown = || LayoutNode { id, zone: Zone::from("unknown"), capacity: u64::MAX };
+        let unknown = || LayoutNode { id, site: Site::from("unknown"), capacity: u64::MAX };
         let node = trusted.get(&id).copied().or(last.node(id)).cloned().unwrap_or_else(unknown);
         // A node that holds nothing is listed without room, so that the next version sees a reason to give it a share.
         LayoutNode { capacity: if replicas > 0 { node.capacity } else { 0 }, ..node }
@@ -46,11 +46,11 @@ pub fn reclaim(last: &Layout, trusted: &[LayoutNode], partitions: u16, epoch: Ep
 /// Gives a partition to trusted nodes, first to those that still hold some of it. A node knows whether it has kept the
 /// history, and otherwise does not count until an operator accepts the loss.
 fn take_back(lost: Option<&Placement>, trusted: &BTreeMap<NodeId, &LayoutNode>, turn: usize) -> Placement {
-    let holders = || lost.into_iter().flat_map(|at| at.keepers().into_iter().chain(at.holders()));
+    let holders = || lost.into_iter().flat_map(|at| at.owners().into_iter().chain(at.holders()));
     let everyone = trusted.keys().copied().cycle().skip(turn % trusted.len().max(1)).take(trusted.len());
     let mut chosen: Vec<&LayoutNode> = Vec::new();
     for node in holders().chain(everyone).filter_map(|id| trusted.get(&id)) {
-        if chosen.len() < 3 && chosen.iter().all(|other| other.zone != node.zone) {
+        if chosen.len() < 3 && chosen.iter().all(|other| other.site != node.site) {
             chosen.push(node);
         }
     }
@@ -59,7 +59,7 @@ fn take_back(lost: Option<&Placement>, trusted: &BTreeMap<NodeId, &LayoutNode>, 
     let mut replicas = chosen.iter().map(|node| node.id).chain(dead);
     let replicas = std::array::from_fn(|index| replicas.next().unwrap_or(NodeId([index as u8; 32])));
     let mut placement = Placement::settled(Epoch::default(), replicas);
-    placement.former = lost.into_iter().flat_map(Placement::holders).filter(|id| !replicas.contains(id)).collect();
+    placement.draining = lost.into_iter().flat_map(Placement::holders).filter(|id| !replicas.contains(id)).collect();
     placement
 }
 
@@ -73,16 +73,16 @@ mod tests {
     use crate::layout::plan;
 
     fn node(number: u8) -> LayoutNode {
-        LayoutNode { id: NodeId([10 + number; 32]), zone: Zone::from(&*(number / 2).to_string()), capacity: 100 }
+        LayoutNode { id: NodeId([10 + number; 32]), site: Site::from(&*(number / 2).to_string()), capacity: 100 }
     }
 
     fn trio() -> impl Strategy<Value = [NodeId; 3]> {
-        subsequence(vec![0, 1, 2, 3, 4, 5], 3).prop_map(|zones| [0, 1, 2].map(|index| node(2 * zones[index]).id))
+        subsequence(vec![0, 1, 2, 3, 4, 5], 3).prop_map(|sites| [0, 1, 2].map(|index| node(2 * sites[index]).id))
     }
 
     proptest! {
         #[test]
-        fn whatever_the_last_layout_was_two_keepers_are_trusted_and_another_version_can_follow(
+        fn whatever_the_last_layout_was_two_owners_are_trusted_and_another_version_can_follow(
             moves in prop::collection::vec((trio(), trio()), 0..12), sites in 2..6u8, version: u32, since: u32,
         ) {
             let moving = |&(from, to)| {
@@ -97,13 +97,13 @@ mod tests {
 
             prop_assert_eq!(first.placements.len(), 8);
             for (partition, now) in first.partitions() {
-                prop_assert!(now.keepers().into_iter().filter(is_trusted).count() >= 2);
-                prop_assert!(now.newcomers().all(|id| is_trusted(&id)) && now.since == first.epoch);
+                prop_assert!(now.owners().into_iter().filter(is_trusted).count() >= 2);
+                prop_assert!(now.learners().all(|id| is_trusted(&id)) && now.since == first.epoch);
                 prop_assert_eq!(BTreeSet::from_iter(now.holders()).len(), now.holders().count());
                 let Some(was) = last.placement(partition) else { continue };
                 prop_assert!(was.holders().filter(is_trusted).all(|id| now.holders().any(|holder| holder == id)));
-                if was.keepers().into_iter().filter(is_trusted).count() >= 2 {
-                    prop_assert_eq!(now.keepers(), was.keepers());
+                if was.owners().into_iter().filter(is_trusted).count() >= 2 {
+                    prop_assert_eq!(now.owners(), was.owners());
                 }
             }
             let wanted = [trusted.clone(), vec![node(20)]].concat();

@@ -6,9 +6,9 @@
 use std::collections::{BTreeMap, BinaryHeap};
 
 use super::LayoutNode;
-use crate::{Zone, id::short_hash};
+use crate::{Site, id::short_hash};
 
-/// The share of each of `nodes`, which must span three zones. No zone gets more than one replica of each partition.
+/// The share of each of `nodes`, which must span three sites. No site gets more than one replica of each partition.
 /// Between equals, a node keeps what it has `held`.
 pub fn shares(nodes: &[LayoutNode], held: &[usize], partitions: usize) -> Vec<usize> {
     let claim = |index: usize, share: usize| {
@@ -17,14 +17,14 @@ pub fn shares(nodes: &[LayoutNode], held: &[usize], partitions: usize) -> Vec<us
     };
     let mut claims: BinaryHeap<_> = (0..nodes.len()).map(|index| claim(index, 0)).collect();
     let mut shares = vec![0; nodes.len()];
-    let mut zone_shares = BTreeMap::<&Zone, usize>::new();
+    let mut site_shares = BTreeMap::<&Site, usize>::new();
     let mut left = 3 * partitions;
     while left > 0
         && let Some((.., index)) = claims.pop()
     {
-        let zone_share = zone_shares.entry(&nodes[index].zone).or_default();
-        if *zone_share < partitions {
-            *zone_share += 1;
+        let site_share = site_shares.entry(&nodes[index].site).or_default();
+        if *site_share < partitions {
+            *site_share += 1;
             shares[index] += 1;
             left -= 1;
             claims.push(claim(index, shares[index]));

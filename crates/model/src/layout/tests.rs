@@ -7,14 +7,14 @@ use super::*;
 const TB: u64 = 1_000_000_000_000;
 const PARTITIONS: u16 = 4096;
 
-fn node(number: usize, zone: usize, capacity: u64) -> LayoutNode {
+fn node(number: usize, site: usize, capacity: u64) -> LayoutNode {
     let id = NodeId(*blake3::hash(&number.to_le_bytes()).as_bytes());
-    LayoutNode { id, zone: format!("zone-{zone}").as_str().into(), capacity }
+    LayoutNode { id, site: format!("zone-{site}").as_str().into(), capacity }
 }
 
-/// Old desktops of 2 to 8 TB, dealt round the zones.
-fn desktops(count: usize, zones: usize) -> Vec<LayoutNode> {
-    (0..count).map(|number| node(number, number % zones, [2, 4, 4, 6, 8][number / zones % 5] * TB)).collect()
+/// Old desktops of 2 to 8 TB, dealt round the sites.
+fn desktops(count: usize, sites: usize) -> Vec<LayoutNode> {
+    (0..count).map(|number| node(number, number % sites, [2, 4, 4, 6, 8][number / sites % 5] * TB)).collect()
 }
 
 fn first(nodes: &[LayoutNode]) -> Layout {
@@ -38,8 +38,8 @@ fn imbalance(layout: &Layout) -> f64 {
     layout.nodes.iter().map(|n| (f64::from(held[&n.id]) / n.capacity as f64 / per_byte - 1.0).abs()).fold(0.0, f64::max)
 }
 
-fn zones_of<'a>(layout: &'a Layout, placement: &Placement) -> BTreeSet<&'a Zone> {
-    placement.replicas.iter().map(|&id| &layout.node(id).unwrap().zone).collect()
+fn sites_of<'a>(layout: &'a Layout, placement: &Placement) -> BTreeSet<&'a Site> {
+    placement.replicas.iter().map(|&id| &layout.node(id).unwrap().site).collect()
 }
 
 #[test]
@@ -51,14 +51,14 @@ fn adding_20_nodes_to_120_moves_the_least_and_mostly_within_sites() {
     assert_eq!(plan.moved(), least_moved(&before, &plan.layout));
     let within_sites = plan.transfers.iter().filter(|transfer| transfer.from == transfer.to);
     assert!(within_sites.map(|transfer| transfer.replicas).sum::<u32>() * 5 >= plan.moved() * 4);
-    assert!(plan.layout.placements.iter().all(|placement| placement.newcomers().count() <= 1));
+    assert!(plan.layout.placements.iter().all(|placement| placement.learners().count() <= 1));
 }
 
 #[test]
 fn adding_or_removing_a_site_or_a_node_moves_within_a_tenth_of_the_least() {
-    for (count, zones) in [(120, 12), (20, 5), (8, 4), (1000, 12), (1000, 100)] {
-        let all = desktops(count, zones);
-        let without_site: Vec<_> = all.iter().filter(|node| node.zone != all[0].zone).cloned().collect();
+    for (count, sites) in [(120, 12), (20, 5), (8, 4), (1000, 12), (1000, 100)] {
+        let all = desktops(count, sites);
+        let without_site: Vec<_> = all.iter().filter(|node| node.site != all[0].site).cloned().collect();
         let mut resized = all.clone();
         resized[0].capacity *= 2;
         for other in [&without_site[..], &all[1..], &resized[..]] {
@@ -66,7 +66,7 @@ fn adding_or_removing_a_site_or_a_node_moves_within_a_tenth_of_the_least() {
                 let before = first(from);
                 let plan = next(&before, to);
                 let least = least_moved(&before, &plan.layout);
-                assert!(plan.moved() * 10 <= least * 11, "{count} in {zones}: {} against {least}", plan.moved());
+                assert!(plan.moved() * 10 <= least * 11, "{count} in {sites}: {} against {least}", plan.moved());
             }
         }
     }
@@ -83,7 +83,7 @@ fn a_site_larger_than_all_others_together_holds_one_replica_of_everything() {
 #[test]
 fn every_three_sites_have_partitions_in_common() {
     let layout = first(&desktops(120, 12));
-    let trios: BTreeSet<_> = layout.placements.iter().map(|placement| zones_of(&layout, placement)).collect();
+    let trios: BTreeSet<_> = layout.placements.iter().map(|placement| sites_of(&layout, placement)).collect();
     assert_eq!(trios.len(), 12 * 11 * 10 / 6);
 }
 
@@ -91,7 +91,7 @@ fn every_three_sites_have_partitions_in_common() {
 fn two_spellings_of_one_site_are_refused() {
     let with = |names: [&str; 2]| {
         let mut nodes = desktops(4, 4);
-        nodes.iter_mut().zip(names).for_each(|(node, name)| node.zone = name.into());
+        nodes.iter_mut().zip(names).for_each(|(node, name)| node.site = name.into());
         plan(None, &nodes, PARTITIONS, 0)
     };
     for names in [["Lyon", "lyon"], ["st-malo", "st_malo"], ["gdansk", "gdańsk"], ["lyon", "lyon."]] {
@@ -104,7 +104,7 @@ fn two_spellings_of_one_site_are_refused() {
 
 #[test]
 fn refusals_give_their_reason() {
-    assert_eq!(plan(None, &desktops(10, 2), PARTITIONS, 0), Err(Refusal::TooFewZones(2)));
+    assert_eq!(plan(None, &desktops(10, 2), PARTITIONS, 0), Err(Refusal::TooFewSites(2)));
     let four = desktops(4, 4);
     let shrunk = plan(Some(&first(&four)), &four[1..], PARTITIONS, 2 * TB + 1);
     assert_eq!(shrunk, Err(Refusal::TooLittleRoom { usable: 2 * TB, stored: 2 * TB + 1 }));
@@ -117,12 +117,12 @@ fn a_second_change_keeps_the_old_replicas_and_remembers_who_may_hold_blocks() {
     let mut placement = Placement::settled(Epoch(1), [a, b, c]);
     placement.move_to([a, b, d], Epoch(2));
     placement.move_to([a, b, e], Epoch(3));
-    assert_eq!(placement, Placement { since: Epoch(3), replicas: [a, b, e], old: Some([a, b, c]), former: vec![d] });
+    assert_eq!(placement, Placement { since: Epoch(3), replicas: [a, b, e], old: Some([a, b, c]), draining: vec![d] });
     placement.finish_move(Epoch(4));
-    assert_eq!(placement, Placement { since: Epoch(4), replicas: [a, b, e], old: None, former: vec![c, d] });
+    assert_eq!(placement, Placement { since: Epoch(4), replicas: [a, b, e], old: None, draining: vec![c, d] });
     placement.move_to([a, b, c], Epoch(5));
     placement.move_to([e, b, a], Epoch(6));
-    assert_eq!(placement, Placement { since: Epoch(6), replicas: [a, b, e], old: None, former: vec![c, d] });
+    assert_eq!(placement, Placement { since: Epoch(6), replicas: [a, b, e], old: None, draining: vec![c, d] });
 }
 
 #[test]
@@ -149,30 +149,30 @@ fn a_layout_in_mid_move_is_small_and_decodes_to_itself() {
     assert_eq!(postcard::from_bytes::<Layout>(&bytes).unwrap(), layout);
 }
 
-/// Up to 24 nodes of wildly different sizes. The same number may come back in another zone.
+/// Up to 24 nodes of wildly different sizes. The same number may come back in another site.
 fn any_nodes() -> impl Strategy<Value = Vec<LayoutNode>> {
     prop::collection::btree_map(0..24usize, (0..6usize, 0..12u32), 3..24)
         .prop_map(|nodes| {
-            Vec::from_iter(nodes.into_iter().map(|(number, (zone, size))| node(number, zone, TB << size)))
+            Vec::from_iter(nodes.into_iter().map(|(number, (site, size))| node(number, site, TB << size)))
         })
-        .prop_filter("three zones", |nodes| nodes.iter().map(|node| &node.zone).collect::<BTreeSet<_>>().len() >= 3)
+        .prop_filter("three sites", |nodes| nodes.iter().map(|node| &node.site).collect::<BTreeSet<_>>().len() >= 3)
 }
 
 proptest! {
     #[test]
-    fn any_series_of_changes_keeps_three_zones_and_wastes_no_capacity(
+    fn any_series_of_changes_keeps_three_sites_and_wastes_no_capacity(
         series in prop::collection::vec(any_nodes(), 1..5), partitions in 1..200u16,
     ) {
         let mut current: Option<Layout> = None;
         for nodes in series {
             let layout = plan(current.as_ref(), &nodes, partitions, 0).unwrap().layout;
             prop_assert_eq!(layout.placements.len(), usize::from(partitions));
-            prop_assert!(layout.placements.iter().all(|placement| zones_of(&layout, placement).len() == 3));
+            prop_assert!(layout.placements.iter().all(|placement| sites_of(&layout, placement).len() == 3));
             let fresh = plan(None, &nodes, partitions, 0).unwrap().layout;
             prop_assert_eq!(layout.usable_capacity(), fresh.usable_capacity());
             prop_assert!(next(&layout, &nodes).is_empty());
             for (was, is) in current.iter().flat_map(|current| current.placements.iter().zip(&layout.placements)) {
-                prop_assert_eq!(is.keepers(), was.keepers());
+                prop_assert_eq!(is.owners(), was.owners());
                 prop_assert!(was.holders().all(|node| is.holders().any(|holder| holder == node)));
             }
             current = Some(layout);

@@ -18,7 +18,7 @@ use tokio::{net::UdpSocket, time::timeout};
 use super::zone::{MAX_DATAGRAM, absolute, plain, serial};
 
 const TRIES: usize = 2;
-const PATIENCE: Duration = Duration::from_millis(1500);
+const TIMEOUT: Duration = Duration::from_millis(1500);
 const PARENT_SERVERS_TRIED: usize = 3;
 
 /// A name server that the parent zone names.
@@ -31,8 +31,8 @@ pub struct Delegate {
     pub answers: bool,
 }
 
-/// `None` if this machine has no resolver, or no server of the parent zone answers. Many routers do not let a node reach
-/// its own site's public address, so those in `own` count as answering without a query.
+/// `None` if this machine has no resolver, or no server of the parent zone answers. Many routers do not let a node
+/// reach its own site's public address, so those in `own` count as answering without a query.
 pub(crate) async fn look_up(domain: &str, own: &[Ipv4Addr]) -> Option<Vec<Delegate>> {
     let configuration = tokio::fs::read_to_string("/etc/resolv.conf").await.ok()?;
     let resolver = configuration.lines().find_map(|line| line.strip_prefix("nameserver")?.trim().parse().ok())?;
@@ -103,7 +103,7 @@ async fn ask(server: IpAddr, name: &Name, kind: RecordType, recursive: bool) -> 
     let mut packet = [0; MAX_DATAGRAM as usize];
     for _ in 0..TRIES {
         socket.send(&query.to_vec().ok()?).await.ok()?;
-        if let Ok(length) = timeout(PATIENCE, socket.recv(&mut packet)).await {
+        if let Ok(length) = timeout(TIMEOUT, socket.recv(&mut packet)).await {
             let reply = Message::from_vec(&packet[..length.ok()?]).ok()?;
             let is_definite = matches!(reply.metadata.response_code, ResponseCode::NoError | ResponseCode::NXDomain);
             return (reply.metadata.id == query.metadata.id && is_definite && !reply.metadata.truncation)

@@ -7,7 +7,7 @@ use tokio::time::Instant;
 
 use super::{
     limit::Limiter,
-    zone::{Host, Zone, absolute},
+    zone::{DnsHost, DnsZone, absolute},
 };
 use crate::{Condition, Endpoint};
 
@@ -19,13 +19,13 @@ pub(super) fn reply_among(sites: usize, packet: &[u8]) -> Option<(Message, usize
         weight: 50,
         condition: if site == "graz" { Condition::Down } else { Condition::Good },
     };
-    let zone = Zone {
+    let zone = DnsZone {
         domain: "example.org",
         name_servers: &["lyon.ns.example.org".into(), "gent.dynamic.example".into()],
         endpoints: &(1..).zip(["lyon", "gent", "porto", "graz"]).map(endpoint).take(sites).collect::<Vec<_>>(),
         here: "lyon",
         home_of: &|host| {
-            matches!(host, Host::OfBucket("my.photos") | Host::Other("www.example.org")).then(|| "Gent".into())
+            matches!(host, DnsHost::OfBucket("my.photos") | DnsHost::Other("www.example.org")).then(|| "Gent".into())
         },
         texts: &|host| Vec::from_iter((host == "_acme-challenge.s3.example.org").then(|| "token".into())),
         draw: 0.0,

@@ -21,7 +21,7 @@ use tokio::{
 
 use self::{
     limit::Limiter,
-    zone::{Host, MAX_DATAGRAM, Zone},
+    zone::{DnsHost, DnsZone, MAX_DATAGRAM},
 };
 use crate::{Names, ports::ACCEPT_PAUSE};
 
@@ -75,14 +75,14 @@ async fn converse(names: Arc<Names>, mut stream: TcpStream) -> Option<()> {
 
 fn reply(names: &Names, packet: &[u8]) -> Option<(Message, usize)> {
     let settings = names.settings();
-    let zone = Zone {
+    let zone = DnsZone {
         domain: settings.domain.as_ref()?,
         name_servers: &settings.name_servers,
         endpoints: &names.sites.endpoints(),
         here: &names.sites.here(),
         home_of: &|host| match host {
-            Host::OfBucket(name) => names.objects.known_bucket(name).and_then(|bucket| bucket.home.clone()),
-            Host::Other(host) => names.objects.known_bucket_at(host).and_then(|bucket| bucket.home),
+            DnsHost::OfBucket(name) => names.objects.known_bucket(name).and_then(|bucket| bucket.home.clone()),
+            DnsHost::Other(host) => names.objects.known_bucket_at(host).and_then(|bucket| bucket.home),
         },
         texts: &|host| {
             names.texts.cached().into_iter().filter(|(name, _)| name == host).map(|(_, text)| text).collect()

@@ -33,21 +33,21 @@ const LONG_TTL: u32 = 300;
 pub(crate) const MAX_DATAGRAM: u16 = 1232;
 
 /// Everything that an answer depends on.
-pub(crate) struct Zone<'a> {
+pub(crate) struct DnsZone<'a> {
     pub domain: &'a str,
     pub name_servers: &'a [String],
     pub endpoints: &'a [Endpoint],
     /// The site of this name server.
     pub here: &'a str,
     /// The home of the bucket that a host name stands for.
-    pub home_of: &'a dyn Fn(Host) -> Option<String>,
+    pub home_of: &'a dyn Fn(DnsHost) -> Option<String>,
     /// The TXT values of a host name.
     pub texts: &'a dyn Fn(&str) -> Vec<String>,
     /// Uniform from 0 to 1.
     pub draw: f64,
 }
 
-pub(crate) enum Host<'a> {
+pub(crate) enum DnsHost<'a> {
     OfBucket(&'a str),
     Other(&'a str),
 }
@@ -65,7 +65,7 @@ pub(crate) fn plain(name: &Name) -> String {
     name.to_lowercase().to_ascii().trim_end_matches('.').to_owned()
 }
 
-impl Zone<'_> {
+impl DnsZone<'_> {
     /// The reply, and the largest datagram that the client takes. What is not a well-formed query gets none.
     pub(crate) fn reply(&self, packet: &[u8]) -> Option<(Message, usize)> {
         let request = Message::from_vec(packet).ok().filter(|it| it.metadata.message_type == MessageType::Query)?;
@@ -133,9 +133,9 @@ impl Zone<'_> {
                 return by_site(own).into_iter().flat_map(|site| site.addresses).collect();
             }
             Some((site, "site")) => site.rsplit('.').next().map(str::to_owned).map(only),
-            Some((bucket, "s3")) => (self.home_of)(Host::OfBucket(bucket)).map(only),
-            Some((bucket, "web")) => (self.home_of)(Host::OfBucket(bucket)).map(including),
-            _ => (self.home_of)(Host::Other(host)).map(including),
+            Some((bucket, "s3")) => (self.home_of)(DnsHost::OfBucket(bucket)).map(only),
+            Some((bucket, "web")) => (self.home_of)(DnsHost::OfBucket(bucket)).map(including),
+            _ => (self.home_of)(DnsHost::Other(host)).map(including),
         };
         choose(self.endpoints, &preference.unwrap_or(Preference::None), self.here, self.draw)
     }

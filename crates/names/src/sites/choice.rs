@@ -33,17 +33,17 @@ pub struct Endpoint {
 }
 
 /// A site, with those of its addresses that are in the best condition.
-pub(crate) struct Site<'a> {
+pub(crate) struct SiteChoice<'a> {
     pub name: &'a str,
     pub addresses: Vec<Ipv4Addr>,
     weight: f64,
     condition: Condition,
 }
 
-pub(crate) fn by_site<'a>(endpoints: impl IntoIterator<Item = &'a Endpoint>) -> Vec<Site<'a>> {
+pub(crate) fn by_site<'a>(endpoints: impl IntoIterator<Item = &'a Endpoint>) -> Vec<SiteChoice<'a>> {
     let mut sites = BTreeMap::new();
     for &Endpoint { ref site, address, weight, condition } in endpoints {
-        let fresh = || Site { name: site, addresses: Vec::new(), weight: weight.into(), condition };
+        let fresh = || SiteChoice { name: site, addresses: Vec::new(), weight: weight.into(), condition };
         let site = sites.entry(site).or_insert_with(fresh);
         if condition < site.condition {
             *site = fresh();
@@ -81,7 +81,8 @@ pub(crate) fn choose(endpoints: &[Endpoint], preference: &Preference, here: &str
     };
     let mut chosen = Vec::from_iter(preferred);
     for condition in [Condition::Good, Condition::Unchecked, Condition::Congested] {
-        let is_left = |site: &&Site| site.condition == condition && preferred.is_none_or(|it| it.name != site.name);
+        let is_left =
+            |site: &&SiteChoice| site.condition == condition && preferred.is_none_or(|it| it.name != site.name);
         chosen.extend(sample(sites.iter().filter(is_left).collect(), wanted - chosen.len(), draw));
     }
     // A name server that reaches no site is most likely the one that is cut off.
@@ -93,7 +94,7 @@ pub(crate) fn choose(endpoints: &[Endpoint], preference: &Preference, here: &str
 }
 
 /// Systematic sampling: `wanted` different sites, each as often as its weight deserves, but at most every time.
-fn sample<'a, 'b>(mut sites: Vec<&'a Site<'b>>, wanted: usize, draw: f64) -> Vec<&'a Site<'b>> {
+fn sample<'a, 'b>(mut sites: Vec<&'a SiteChoice<'b>>, wanted: usize, draw: f64) -> Vec<&'a SiteChoice<'b>> {
     sites.sort_by(|a, b| b.weight.total_cmp(&a.weight));
     let (mut chosen, mut total) = (Vec::new(), sites.iter().map(|site| site.weight).sum::<f64>());
     while chosen.len() < wanted

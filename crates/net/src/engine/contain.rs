@@ -25,8 +25,8 @@ impl Engine {
         }
     }
 
-    /// Runs none of the suspect's code, since its state may be half changed. Its calls fail as they are dropped, and its
-    /// peer is told at its next packet that the session is unknown.
+    /// Runs none of the suspect's code, since its state may be half changed. Its calls fail as they are dropped, and
+    /// its peer is told at its next packet that the session is unknown.
     fn discard(&mut self, now: Instant, suspect: Option<SessionId>, out: &mut Outbox) {
         // A session without an alarm was only half opened, and nothing would ever end it.
         self.sessions.retain(|id, slot| Some(*id) != suspect && slot.alarm.is_some());

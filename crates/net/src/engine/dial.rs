@@ -128,8 +128,8 @@ impl Engine {
         }
     }
 
-    /// A relay tries once for each packet that it cannot pass on, and only directly. If it asked other relays, they would
-    /// ask others in turn, and one call would set the whole cluster dialling an absent node.
+    /// A relay tries once for each packet that it cannot pass on, and only directly. If it asked other relays, they
+    /// would ask others in turn, and one call would set the whole cluster dialling an absent node.
     pub(super) fn dial_for_another(&mut self, now: Instant, id: NodeId, out: &mut Outbox) {
         if self.best_session(now, id).is_none() {
             let dial = &mut self.peers.entry(id).or_default().dial;
@@ -208,7 +208,7 @@ impl Engine {
 
     fn send_hello(&mut self, id: NodeId, routes: Vec<Route>, out: &mut Outbox) {
         let greeting = self.greeting();
-        self.rations.expect_hellos(&routes);
+        self.rate_limits.expect_hellos(&routes);
         let Some(peer) = self.peers.get_mut(&id).filter(|_| !routes.is_empty()) else { return };
         if peer.dial.opening.is_none() {
             peer.dial.opening = Opening::new(&self.key, id, greeting);
@@ -237,7 +237,7 @@ impl Engine {
         out: &mut Outbox,
     ) {
         if !formats.overlaps(Formats::OWN) {
-            if self.rations.may_answer(now) {
+            if self.rate_limits.may_answer(now) {
                 out.send(route, |buffer| Packet::Incompatible { newest: Formats::OWN.newest, to: from }.write(buffer));
             }
             return;
@@ -247,21 +247,21 @@ impl Engine {
         let may_repeat = |slot: &Slot| slot.session.link.route == route || self.is_introduced(slot.session.peer);
         let earlier = self.welcomed.get(&from).and_then(|id| self.sessions.get(id)).filter(|slot| may_repeat(slot));
         let earlier = earlier.and_then(|slot| slot.unproven.as_deref()).filter(|earlier| earlier.hello == hello);
-        if let Some(Unproven { welcome, .. }) = earlier.filter(|_| self.rations.may_answer(now)) {
+        if let Some(Unproven { welcome, .. }) = earlier.filter(|_| self.rate_limits.may_answer(now)) {
             out.send(route, |buffer| Packet::Welcome { to: from, noise: welcome }.write(buffer));
             return;
         }
         let is_familiar = match route {
-            Route::Direct { remote, .. } => self.rations.is_familiar(remote.ip()),
+            Route::Direct { remote, .. } => self.rate_limits.is_familiar(remote.ip()),
             Route::Relayed { peer, .. } => self.is_introduced(peer),
         };
-        if !self.rations.may_welcome(now, is_familiar) {
+        if !self.rate_limits.may_welcome(now, is_familiar) {
             let Some(remote) = route.remote().filter(|_| is_familiar) else { return };
-            let expected = self.rations.cookie(now, remote);
+            let expected = self.rate_limits.cookie(now, remote);
             if cookie.is_none() {
                 out.send(route, |buffer| Packet::Challenge { to: from, cookie: expected }.write(buffer));
             }
-            if cookie != Some(expected) || !self.rations.may_welcome_proven(now) {
+            if cookie != Some(expected) || !self.rate_limits.may_welcome_proven(now) {
                 return;
             }
         }
@@ -281,7 +281,7 @@ impl Engine {
 
     pub(super) fn on_challenge(&mut self, route: Route, id: SessionId, cookie: Cookie, out: &mut Outbox) {
         let opening = self.openings.get(&id).and_then(|peer| self.peers.get(peer)?.dial.opening.as_ref());
-        let is_familiar = route.remote().is_some_and(|remote| self.rations.is_familiar(remote.ip()));
+        let is_familiar = route.remote().is_some_and(|remote| self.rate_limits.is_familiar(remote.ip()));
         if let Some(opening) = opening.filter(|_| is_familiar) {
             out.send(route, |buffer| opening.hello_with(Some(cookie)).write(buffer));
         }

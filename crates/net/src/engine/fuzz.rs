@@ -18,7 +18,7 @@ use crate::{
     crypto::{self, Opening},
     outbox::{Outbox, Route},
     session::Session,
-    wire::{CLASSES, Formats, Frame, MAX_PACKET, PIECE, Packet, SessionId},
+    wire::{CLASSES, FRAGMENT, Formats, Frame, MAX_PACKET, Packet, SessionId},
 };
 
 const VICTIM: usize = 0;
@@ -81,7 +81,7 @@ enum Inside<'a> {
         lost: u16,
         bytes: &'a [u8],
     },
-    /// Sends a frame. A piece of a message gets a payload of the right length.
+    /// Sends a frame. A fragment of a message gets a payload of the right length.
     Frame(Frame, &'a [u8]),
     /// Asks the victim to relay to a node, or claims to relay from it: these bytes, or else a packet that was sent.
     Relay {
@@ -142,7 +142,7 @@ pub fn handshake(bytes: &[u8]) {
                     continue;
                 };
                 let (now, source) = (world.now, route(world, from).remote().filter(|_| with_cookie));
-                let cookie = source.map(|source| world.nodes[VICTIM].engine.rations.cookie(now, source));
+                let cookie = source.map(|source| world.nodes[VICTIM].engine.rate_limits.cookie(now, source));
                 opening.hello_with(cookie).write(&mut packet);
                 let in_that_name = |world: &World| {
                     world.nodes[VICTIM].engine.sessions.values().filter(|slot| slot.session.peer == claimed).count()
@@ -153,7 +153,7 @@ pub fn handshake(bytes: &[u8]) {
                 from
             }
             Outside::Flood => {
-                while world.nodes[VICTIM].engine.rations.may_welcome(world.now, true) {}
+                while world.nodes[VICTIM].engine.rate_limits.may_welcome(world.now, true) {}
                 continue;
             }
             Outside::HonestCall { by_victim } => {
@@ -186,9 +186,9 @@ pub fn handshake(bytes: &[u8]) {
 /// After the handshake: anything at all under a session's keys. The first byte says whether the sender is a member.
 pub fn session(bytes: &[u8]) {
     let Some((first, bytes)) = bytes.split_first() else { return };
-    let (mut siege, member) = (Siege::new(3), first % 2 == 1);
+    let (mut siege, record) = (Siege::new(3), first % 2 == 1);
     let (world, mut answered) = (&mut siege.world, 0);
-    if !member {
+    if !record {
         world.estrange(ATTACKER);
     }
     world.call(ATTACKER, VICTIM).expect("anybody may open a session");
@@ -198,14 +198,14 @@ pub fn session(bytes: &[u8]) {
             Inside::Plain { lost, bytes } => attack(world, |session, _, out| {
                 let link = &mut session.link;
                 (0..lost % 2048).for_each(|_| link.cipher.seal(link.remote, &[], &mut Vec::new()));
-                let bytes = &bytes[..bytes.len().min(PIECE)];
+                let bytes = &bytes[..bytes.len().min(FRAGMENT)];
                 out.send(link.route, |buffer| link.cipher.seal(link.remote, bytes, buffer));
             }),
             Inside::Frame(frame, payload) => {
-                let mut payload = payload[..payload.len().min(PIECE)].to_vec();
-                if let (Frame::Request { piece, .. } | Frame::Reply(piece), []) = (frame, &payload[..]) {
-                    let rest = (piece.len as usize).checked_sub(piece.index as usize * PIECE);
-                    payload.resize(rest.unwrap_or(piece.len as usize).min(PIECE), 0);
+                let mut payload = payload[..payload.len().min(FRAGMENT)].to_vec();
+                if let (Frame::Request { fragment, .. } | Frame::Reply(fragment), []) = (frame, &payload[..]) {
+                    let rest = (fragment.len as usize).checked_sub(fragment.index as usize * FRAGMENT);
+                    payload.resize(rest.unwrap_or(fragment.len as usize).min(FRAGMENT), 0);
                 }
                 attack(world, |session, now, out| session.send(now, frame, &payload, out));
             }
@@ -213,7 +213,7 @@ pub fn session(bytes: &[u8]) {
                 let node = world.id(usize::from(node) % 3);
                 let frame = if onward { Frame::RelayTo(node) } else { Frame::RelayedFrom(node) };
                 let mut packet = if bytes.is_empty() { recorded(world, back) } else { bytes.to_vec() };
-                packet.truncate(PIECE);
+                packet.truncate(FRAGMENT);
                 attack(world, |session, now, out| session.send(now, frame, &packet, out));
             }
             Inside::VictimCalls { class, len } => {
@@ -239,7 +239,7 @@ pub fn session(bytes: &[u8]) {
     world.run(SECOND);
     let (tickets, mut seen) = (world.nodes[VICTIM].held.take().unwrap_or_default(), HashSet::new());
     assert!(tickets.iter().all(|ticket| seen.insert((ticket.0, ticket.1))), "a request was handed over twice");
-    assert!(member || world.nodes[VICTIM].served.iter().all(|request| request.len() <= MAX_STRANGER_MESSAGE));
+    assert!(record || world.nodes[VICTIM].served.iter().all(|request| request.len() <= MAX_STRANGER_MESSAGE));
     siege.end();
 }
 

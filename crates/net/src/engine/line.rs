@@ -12,7 +12,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use cobble_host::net::{Path, Pressure};
+use cobble_host::net::{Congestion, Path};
 use cobble_model::NodeId;
 
 use super::{Alarm, Engine};
@@ -39,7 +39,7 @@ const MAX_BACKLOG: Duration = Duration::from_secs(2);
 pub struct Line {
     loss: f64,
     packets: f64,
-    pub pressure: Pressure,
+    pub congestion: Congestion,
     /// The sessions that have measured something since [`Engine::measure`].
     pub heard: foldhash::HashSet<SessionId>,
     sending: Meter,
@@ -89,7 +89,7 @@ impl Line {
         };
         LineState {
             lossy: self.loss > LOSSY,
-            pressure: self.pressure,
+            congestion: self.congestion,
             sending: excess(&self.sending),
             receiving: excess(&self.receiving),
         }
@@ -109,8 +109,8 @@ impl Line {
 }
 
 impl Engine {
-    pub fn measure(&mut self, own: Pressure) -> Vec<(NodeId, Path)> {
-        self.line.pressure = own;
+    pub fn measure(&mut self, own: Congestion) -> Vec<(NodeId, Path)> {
+        self.line.congestion = own;
         let take = |id| {
             let session = &mut self.sessions.get_mut(&id)?.session;
             Some((session.peer, std::mem::take(&mut session.link.path)))

@@ -8,7 +8,7 @@ mod dial;
 #[cfg(feature = "fuzz")]
 pub mod fuzz;
 mod line;
-mod ration;
+mod rate_limit;
 mod reach;
 #[cfg(test)]
 mod tests;
@@ -28,7 +28,7 @@ use foldhash::{HashMap, HashMapExt};
 use self::{
     dial::{Dial, Unproven},
     line::Line,
-    ration::Rations,
+    rate_limit::RateLimits,
     reach::Reach,
 };
 use crate::{
@@ -117,7 +117,7 @@ pub struct Engine {
     newcomers: VecDeque<SessionId>,
     /// The session that each recent hello opened, by the id that the hello gave.
     welcomed: HashMap<SessionId, SessionId>,
-    rations: Rations,
+    rate_limits: RateLimits,
     reach: Reach,
     line: Line,
     alarms: Alarms,
@@ -134,7 +134,7 @@ impl Engine {
             introduced_peers: 0,
             openings: HashMap::new(),
             newcomers: VecDeque::new(),
-            rations: Rations::default(),
+            rate_limits: RateLimits::default(),
             welcomed: HashMap::new(),
             reach: Reach::default(),
             line: Line::default(),
@@ -161,11 +161,11 @@ impl Engine {
         self.sessions.get(&SessionId::at_start_of(packet)?).map(|slot| slot.session.peer)
     }
 
-    /// The packet came by a route, and then waited in the socket. `member` is what the service says of
+    /// The packet came by a route, and then waited in the socket. `node` is what the service says of
     /// [`Engine::sender_of`] it.
-    pub fn receive(&mut self, now: Instant, came: (Route, Duration), packet: &[u8], member: bool, out: &mut Outbox) {
+    pub fn receive(&mut self, now: Instant, came: (Route, Duration), packet: &[u8], node: bool, out: &mut Outbox) {
         let suspect = SessionId::at_start_of(packet);
-        self.contain(now, suspect, out, |engine, out| engine.on_packet(now, came, packet, member, out));
+        self.contain(now, suspect, out, |engine, out| engine.on_packet(now, came, packet, node, out));
     }
 
     fn on_packet(
@@ -173,13 +173,13 @@ impl Engine {
         now: Instant,
         (route, waited): (Route, Duration),
         packet: &[u8],
-        member: bool,
+        node: bool,
         out: &mut Outbox,
     ) {
         self.meter_received(now, route, packet);
         match Packet::parse(packet) {
             Some(Packet::Sealed { to, counter, sealed }) => {
-                self.on_sealed(now, (route, waited), (to, counter, sealed), member, out)
+                self.on_sealed(now, (route, waited), (to, counter, sealed), node, out)
             }
             Some(Packet::Hello { formats, from, cookie, noise }) => {
                 self.on_hello(now, route, (formats, from, cookie, noise), out)
@@ -234,18 +234,18 @@ impl Engine {
         now: Instant,
         (route, waited): (Route, Duration),
         (id, counter, sealed): (SessionId, u32, &[u8]),
-        member: bool,
+        node: bool,
         out: &mut Outbox,
     ) {
         let Some(slot) = self.sessions.get_mut(&id) else {
-            if self.rations.may_answer(now) {
+            if self.rate_limits.may_answer(now) {
                 out.send(route, |buffer| Packet::Unknown(id).write(buffer));
             }
             return;
         };
         let (session, plain) = (&mut slot.session, &mut [0; MAX_PACKET]);
-        let trusted = member || self.peers.get(&session.peer).is_some_and(|peer| peer.reach.is_introduced());
-        if !trusted && !self.rations.may_hear_a_stranger(now) {
+        let trusted = node || self.peers.get(&session.peer).is_some_and(|peer| peer.reach.is_introduced());
+        if !trusted && !self.rate_limits.may_hear_a_stranger(now) {
             return;
         }
         let newest = session.link.cipher.newest();
@@ -263,13 +263,13 @@ impl Engine {
             return self.settle(now, id, out);
         }
         let missed = if counter < newest { -1.0 } else { (counter - newest).saturating_sub(1).min(MAX_MISSED).into() };
-        if session.link.note_loss(missed, now - session.heard) && member {
+        if session.link.note_loss(missed, now - session.heard) && node {
             self.line.note_loss(missed);
         }
-        if member {
+        if node {
             self.line.heard.insert(id);
         }
-        (session.member, session.link.line) = (member, self.line.state(now, route));
+        (session.node, session.link.line) = (node, self.line.state(now, route));
         let was_in_doubt = session.health() != Health::Answering;
         session.on_frame(now, frame, payload, out);
         let peer = session.peer;
@@ -278,7 +278,7 @@ impl Engine {
                 // This packet answers the welcome.
                 session.link.delay.sample_round_trip(now - slot.opened);
                 // Its echo will show this end too what the path takes now, before any queue has formed.
-                if member {
+                if node {
                     session.ping(now, self.reach.sighting(route), out);
                 }
                 self.welcomed.remove(&session.link.remote);
@@ -300,7 +300,7 @@ impl Engine {
     /// This is not authenticated. But only somebody on the path, who could as well drop its packets, knows a session's
     /// id and route.
     fn on_unknown(&mut self, now: Instant, route: Route, remote: SessionId, out: &mut Outbox) {
-        if !self.rations.may_search(now) {
+        if !self.rate_limits.may_search(now) {
             return;
         }
         let mut sessions = self.sessions.values().map(|slot| &slot.session);
@@ -342,7 +342,7 @@ impl Engine {
         act: impl FnOnce(&mut Session, &mut Outbox),
     ) {
         if let Some(slot) = self.sessions.get_mut(&id) {
-            slot.session.link.line.pressure = self.line.pressure;
+            slot.session.link.line.congestion = self.line.congestion;
             act(&mut slot.session, out);
             self.settle(now, id, out);
         }
@@ -360,7 +360,7 @@ impl Engine {
         let troubled = worn || session.health() == Health::Doubted;
         // A stranger is never dialled: sessions that this node opens do not count against the bound on strangers.
         if (troubled || relayed)
-            && (session.member || self.is_introduced(peer))
+            && (session.node || self.is_introduced(peer))
             && self.best_session(now, peer) == Some(id)
         {
             if troubled {
@@ -448,7 +448,7 @@ impl Engine {
         self.newcomers.push_back(id);
         if self.newcomers.len() > MAX_STRANGER_SESSIONS
             && let Some(oldest) = self.newcomers.pop_front()
-            && self.sessions.get(&oldest).is_some_and(|slot| !slot.session.member && !slot.dialled)
+            && self.sessions.get(&oldest).is_some_and(|slot| !slot.session.node && !slot.dialled)
         {
             self.end_session(now, oldest, "it is not a member", out);
         }

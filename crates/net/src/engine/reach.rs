@@ -252,7 +252,7 @@ impl Engine {
         let (peer, route) = (session.peer, session.link.route);
         // A node that is joining knows no members yet, but it has been introduced to some.
         let known = self.peers.get_mut(&peer).map(|peer| &mut peer.reach);
-        let trusted = session.member || known.as_ref().is_some_and(|reach| reach.is_introduced());
+        let trusted = session.node || known.as_ref().is_some_and(|reach| reach.is_introduced());
         match (frame, known) {
             (Frame::Ping(sighting) | Frame::Pong(sighting), Some(reach)) => {
                 reach.router = sighting.my_router.filter(|_| trusted);
@@ -266,7 +266,7 @@ impl Engine {
             (Frame::Meet, _) if trusted => self.dial(now, peer, out),
             (Frame::RelayTo(to), _) if route.remote().is_some() => {
                 // One end may be a node that is asking to join, but two strangers get no relay.
-                if !trusted && !self.rations.may_relay_for_a_stranger(now) {
+                if !trusted && !self.rate_limits.may_relay_for_a_stranger(now) {
                     return;
                 }
                 let introduced = self.is_introduced(to);

@@ -32,7 +32,8 @@ pub struct World {
     pub duplication: f64,
     pub jitter: Duration,
     pub one_way: Duration,
-    /// The time that a byte takes on the one line that all of the first nodes' packets share, and which nodes those are.
+    /// The time that a byte takes on the one line that all of the first nodes' packets share, and which nodes those
+    /// are.
     pub line: Option<(Duration, usize)>,
     /// What would wait longer for that line is dropped.
     pub longest_queue: Duration,
@@ -52,7 +53,7 @@ pub struct World {
 pub struct Node {
     key: NodeKey,
     pub engine: Engine,
-    pub member: bool,
+    pub node: bool,
     /// The requests that were handed over. Each is answered with [`reply_to`] it.
     pub served: Vec<Bytes>,
     /// While this is there, requests are put here and not answered.
@@ -85,7 +86,7 @@ impl World {
         let now = Instant::now();
         let node = |_| {
             let key = NodeKey::generate();
-            Node { engine: Engine::new(key.clone()), key, member: true, served: Vec::new(), held: None }
+            Node { engine: Engine::new(key.clone()), key, node: true, served: Vec::new(), held: None }
         };
         let mut world = Self {
             now,
@@ -134,7 +135,7 @@ impl World {
     /// The others take this node for no member, as they would after it was expelled.
     pub fn estrange(&mut self, stranger: usize) {
         let id = self.id(stranger);
-        self.nodes[stranger].member = false;
+        self.nodes[stranger].node = false;
         for node in (0..self.nodes.len()).filter(|node| *node != stranger) {
             self.act(node, |engine, now, out| engine.introduce(now, id, &[], out));
         }
@@ -181,8 +182,8 @@ impl World {
 
     pub fn receive(&mut self, node: usize, route: Route, packet: &[u8]) {
         let sender = self.nodes[node].engine.sender_of(packet);
-        let member = self.nodes.iter().any(|other| other.member && Some(other.engine.id) == sender);
-        self.act(node, |engine, now, out| engine.receive(now, (route, Duration::ZERO), packet, member, out));
+        let record = self.nodes.iter().any(|other| other.node && Some(other.engine.id) == sender);
+        self.act(node, |engine, now, out| engine.receive(now, (route, Duration::ZERO), packet, record, out));
     }
 
     /// Handles the next packet or alarm, unless it comes after `until`.

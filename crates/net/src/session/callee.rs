@@ -21,9 +21,9 @@ use super::{
     link::Sender,
     message::{Assembly, Message, MessageId, is_parity, is_short},
 };
-use crate::wire::{CallId, Frame, Piece, calls_of};
+use crate::wire::{CallId, Fragment, Frame, calls_of};
 
-/// A call is forgotten when its caller, who nudges every few seconds at worst, has not mentioned it for this long.
+/// A call is forgotten when its caller, who probes every few seconds at worst, has not mentioned it for this long.
 const KEEP_TIME: Duration = Duration::from_secs(20);
 
 /// How many calls in progress the search for a reply to forget passes over.
@@ -89,31 +89,31 @@ impl Callee {
         }
     }
 
-    /// Returns the request when this piece completes it.
+    /// Returns the request when this fragment completes it.
     pub fn on_request(
         &mut self,
-        (piece, class, payload): (Piece, Class, &[u8]),
-        member: bool,
+        (fragment, class, payload): (Fragment, Class, &[u8]),
+        node: bool,
         sender: &mut Sender,
     ) -> Option<Bytes> {
-        let (id, len) = (piece.call, piece.len as usize);
-        if !self.seen.contains(&id) && self.seen.len() < if member { MAX_CALLS } else { MAX_STRANGER_CALLS } {
+        let (id, len) = (fragment.call, fragment.len as usize);
+        if !self.seen.contains(&id) && self.seen.len() < if node { MAX_CALLS } else { MAX_STRANGER_CALLS } {
             self.seen.insert(id..id + 1);
-            if self.has_room(class, len, member) {
+            if self.has_room(class, len, node) {
                 let stage = Stage::Arriving { request: Assembly::new(len), lacks_told: false };
                 self.served.insert(id, Served { class, stage, bytes: len, due: sender.now });
                 self.load[class as usize] += len;
             }
         }
         let Some(Served { stage: Stage::Arriving { request, lacks_told }, .. }) = self.served.get_mut(&id) else {
-            if !is_parity(piece) {
+            if !is_parity(fragment) {
                 self.on_ask(id, sender);
             }
             return None;
         };
         let short = is_short(class, len);
         *lacks_told = !short;
-        let request = request.add(piece, payload);
+        let request = request.add(fragment, payload);
         if request.is_some() {
             self.working += 1;
             self.advance(id, Stage::Working, len);
@@ -122,10 +122,10 @@ impl Callee {
         request
     }
 
-    fn has_room(&self, class: Class, len: usize, member: bool) -> bool {
+    fn has_room(&self, class: Class, len: usize, node: bool) -> bool {
         // A caller keeps within its own bounds. Twice those leave room for replies, and for calls that it has given up.
         let (max_len, max_calls) =
-            if member { (MAX_MESSAGE, 2 * 3 * MAX_CALLS) } else { (MAX_STRANGER_MESSAGE, MAX_STRANGER_CALLS) };
+            if node { (MAX_MESSAGE, 2 * 3 * MAX_CALLS) } else { (MAX_STRANGER_MESSAGE, MAX_STRANGER_CALLS) };
         len <= max_len
             && self.served.len().max(self.working) < max_calls
             && self.load[class as usize] < 2 * MAX_CALL_BYTES
@@ -134,9 +134,9 @@ impl Callee {
     pub fn on_ask(&mut self, id: CallId, sender: &mut Sender) {
         match self.served.get(&id).map(|served| &served.stage) {
             None => return sender.send(Frame::Refused(id)),
-            // A younger reply has crossed the nudge on its way.
+            // A younger reply has crossed the probe on its way.
             Some(Stage::Replied { reply, at }) if sender.now - *at > sender.link.delay.round_trip() * 3 / 4 => {
-                sender.send_piece(reply, reply.pieces() - 1);
+                sender.send_fragment(reply, reply.fragments() - 1);
             }
             Some(_) => sender.send(Frame::Working(id)),
         }
@@ -145,7 +145,7 @@ impl Callee {
 
     pub fn on_reply_lacks(&mut self, id: CallId, lacks: u16, sender: &mut Sender) {
         match self.served.get(&id) {
-            Some(Served { stage: Stage::Replied { reply, .. }, .. }) => sender.send_pieces(reply, lacks),
+            Some(Served { stage: Stage::Replied { reply, .. }, .. }) => sender.send_fragments(reply, lacks),
             _ => sender.send(Frame::Refused(id)),
         }
         self.reschedule(id, sender.now + KEEP_TIME);

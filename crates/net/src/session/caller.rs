@@ -2,7 +2,7 @@
 //!
 //! A short call is two packets: the reply acknowledges the request, and later requests acknowledge the reply. It is
 //! the caller that notices a loss in either direction, since it knows when the reply is due, and it then sends a
-//! **nudge**. So a lost packet costs its own call one more round trip, and no other call anything.
+//! **probe**. So a lost packet costs its own call one more round trip, and no other call anything.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -19,25 +19,25 @@ use super::{
     link::Sender,
     message::{Assembly, Message, MessageId, is_parity, is_short},
 };
-use crate::wire::{CLASSES, CallId, Frame, Piece, calls_of};
+use crate::wire::{CLASSES, CallId, Fragment, Frame, calls_of};
 
 /// The most that may wait for one peer in one class.
 pub const MAX_CALLS: usize = 8192;
 pub const MAX_CALL_BYTES: usize = 32 << 20;
 
-/// The time allowed for serving a request, which is learnt: about one nudge in fifty is needless. So an
-/// overloaded peer is not burdened with nudges, and once it answers promptly again the allowance falls fast.
-const MIN_PATIENCE: Duration = Duration::from_millis(20);
-const MAX_PATIENCE: Duration = Duration::from_secs(2);
-const PATIENCE_RISE: f64 = 1.25;
-const PATIENCE_FALL: f64 = 0.995;
-const PATIENCE_FAST_FALL: f64 = 0.95;
+/// The time allowed for serving a request, which is learnt: about one probe in fifty is needless. So an
+/// overloaded peer is not burdened with probes, and once it answers promptly again the allowance falls fast.
+const MIN_TIMEOUT: Duration = Duration::from_millis(20);
+const MAX_TIMEOUT: Duration = Duration::from_secs(2);
+const TIMEOUT_RISE: f64 = 1.25;
+const TIMEOUT_FALL: f64 = 0.995;
+const TIMEOUT_FAST_FALL: f64 = 0.95;
 
-/// Nudges for one call slow down, but only to this.
-const MAX_NUDGE_INTERVAL: Duration = Duration::from_secs(1);
+/// Probes for one call slow down, but only to this.
+const MAX_PROBE_INTERVAL: Duration = Duration::from_secs(1);
 
-/// Nudges are earned by packets that arrive, so a cut or choked link gets few of them however many calls wait.
-const MAX_NUDGE_CREDIT: u32 = 64;
+/// Probes are earned by packets that arrive, so a cut or choked link gets few of them however many calls wait.
+const MAX_PROBE_CREDIT: u32 = 64;
 
 /// A call that has yet to be given to a session.
 pub struct Order {
@@ -62,7 +62,7 @@ struct Call {
     outcome: oneshot::Sender<Result<Bytes, NetError>>,
     started: Instant,
     due: Instant,
-    nudges: u32,
+    probes: u32,
 }
 
 pub struct Caller {
@@ -72,8 +72,8 @@ pub struct Caller {
     due: BTreeSet<(Instant, CallId)>,
     /// Calls and their bytes, by class.
     load: [(usize, usize); 3],
-    patience: Duration,
-    nudge_credit: u32,
+    timeout: Duration,
+    probe_credit: u32,
 }
 
 impl Caller {
@@ -84,8 +84,8 @@ impl Caller {
             next: CLASSES.map(|class| calls_of(class).start),
             due,
             load: [(0, 0); 3],
-            patience: MIN_PATIENCE,
-            nudge_credit: MAX_NUDGE_CREDIT,
+            timeout: MIN_TIMEOUT,
+            probe_credit: MAX_PROBE_CREDIT,
         }
     }
 
@@ -112,28 +112,28 @@ impl Caller {
         let due = self.reply_due(sender, 0);
         self.due.insert((due, id));
         self.calls
-            .insert(id, Call { request, delivered: false, reply: None, outcome, started: sender.now, due, nudges: 0 });
+            .insert(id, Call { request, delivered: false, reply: None, outcome, started: sender.now, due, probes: 0 });
     }
 
     pub fn heard(&mut self) {
-        self.nudge_credit = MAX_NUDGE_CREDIT.min(self.nudge_credit + 2);
+        self.probe_credit = MAX_PROBE_CREDIT.min(self.probe_credit + 2);
     }
 
-    /// Returns whether the piece belongs to a long message, or may, and so is to be acknowledged.
-    pub fn on_reply(&mut self, piece: Piece, payload: &[u8], flow: &mut Flow, sender: &mut Sender) -> bool {
-        let len = piece.len as usize;
-        let Some(call) = self.calls.get_mut(&piece.call).filter(|_| len <= MAX_MESSAGE) else {
+    /// Returns whether the fragment belongs to a long message, or may, and so is to be acknowledged.
+    pub fn on_reply(&mut self, fragment: Fragment, payload: &[u8], flow: &mut Flow, sender: &mut Sender) -> bool {
+        let len = fragment.len as usize;
+        let Some(call) = self.calls.get_mut(&fragment.call).filter(|_| len <= MAX_MESSAGE) else {
             if !is_short(Class::Request, len) {
-                sender.send(Frame::Abandon(piece.call));
+                sender.send(Frame::Abandon(fragment.call));
             }
-            return !is_parity(piece) && !is_short(Class::Bulk, len);
+            return !is_parity(fragment) && !is_short(Class::Bulk, len);
         };
         call.delivered = true;
         let (reply, short) = call.reply.get_or_insert_with(|| (Assembly::new(len), is_short(call.request.class, len)));
         let short = *short;
-        match reply.add(piece, payload) {
-            Some(reply) => self.finish(piece.call, Ok(reply), flow, sender),
-            None if short => self.reschedule(piece.call, sender.now + GAP_TIME),
+        match reply.add(fragment, payload) {
+            Some(reply) => self.finish(fragment.call, Ok(reply), flow, sender),
+            None if short => self.reschedule(fragment.call, sender.now + GAP_TIME),
             None => {}
         }
         !short
@@ -141,16 +141,16 @@ impl Caller {
 
     pub fn on_request_lacks(&mut self, id: CallId, lacks: u16, sender: &mut Sender) {
         if let Some(call) = self.calls.get(&id).filter(|call| call.request.is_short()) {
-            sender.send_pieces(&call.request, lacks);
-            self.reschedule(id, self.reply_due(sender, call.nudges));
+            sender.send_fragments(&call.request, lacks);
+            self.reschedule(id, self.reply_due(sender, call.probes));
         }
     }
 
     pub fn on_working(&mut self, id: CallId) {
-        // The reply may have overtaken this frame, which shows just as well that the nudge was needless.
+        // The reply may have overtaken this frame, which shows just as well that the probe was needless.
         let call = self.calls.get_mut(&id);
-        if call.as_ref().is_none_or(|call| call.nudges == 1 && call.request.class == Class::Request) {
-            self.patience = self.patience.mul_f64(PATIENCE_RISE).min(MAX_PATIENCE);
+        if call.as_ref().is_none_or(|call| call.probes == 1 && call.request.class == Class::Request) {
+            self.timeout = self.timeout.mul_f64(TIMEOUT_RISE).min(MAX_TIMEOUT);
         }
         if let Some(call) = call {
             call.delivered = true;
@@ -161,7 +161,7 @@ impl Caller {
     pub fn on_delivered(&mut self, id: CallId, sender: &mut Sender) {
         if let Some(call) = self.calls.get_mut(&id) {
             call.delivered = true;
-            self.reschedule(id, sender.now + self.patience);
+            self.reschedule(id, sender.now + self.timeout);
         }
     }
 
@@ -172,9 +172,8 @@ impl Caller {
         let class = call.request.class;
         let (calls, bytes) = &mut self.load[class as usize];
         (*calls, *bytes) = (*calls - 1, *bytes - call.request.bytes.len());
-        let prompt = sender.now - call.started < sender.link.delay.round_trip() + self.patience / 8;
-        self.patience =
-            self.patience.mul_f64(if prompt { PATIENCE_FAST_FALL } else { PATIENCE_FALL }).max(MIN_PATIENCE);
+        let prompt = sender.now - call.started < sender.link.delay.round_trip() + self.timeout / 8;
+        self.timeout = self.timeout.mul_f64(if prompt { TIMEOUT_FAST_FALL } else { TIMEOUT_FALL }).max(MIN_TIMEOUT);
         let oldest = self.calls.range(calls_of(class)).next();
         sender.link.floors[class as usize] = oldest.map_or(self.next[class as usize], |(oldest, _)| *oldest);
         // The caller may have given up.
@@ -196,22 +195,22 @@ impl Caller {
             }
             if !flow.holds(call.request.id) {
                 sender.expect_answer();
-                let Some(credit) = self.nudge_credit.checked_sub(1) else {
-                    // By then the others' nudges have been answered, and this call is ahead of them.
-                    self.reschedule(id, sender.now + sender.link.delay.round_trip() + MIN_PATIENCE / 2);
+                let Some(credit) = self.probe_credit.checked_sub(1) else {
+                    // By then the others' probes have been answered, and this call is ahead of them.
+                    self.reschedule(id, sender.now + sender.link.delay.round_trip() + MIN_TIMEOUT / 2);
                     continue;
                 };
-                self.nudge_credit = credit;
-                call.nudge(id, sender);
+                self.probe_credit = credit;
+                call.probe(id, sender);
             }
-            let nudges = call.nudges;
-            self.reschedule(id, self.reply_due(sender, nudges));
+            let probes = call.probes;
+            self.reschedule(id, self.reply_due(sender, probes));
         }
     }
 
-    fn reply_due(&self, sender: &Sender, nudges: u32) -> Instant {
-        let wait = sender.link.delay.overdue() + self.patience;
-        sender.now + wait.max((wait * (1 << nudges.saturating_sub(1).min(8))).min(MAX_NUDGE_INTERVAL))
+    fn reply_due(&self, sender: &Sender, probes: u32) -> Instant {
+        let wait = sender.link.delay.overdue() + self.timeout;
+        sender.now + wait.max((wait * (1 << probes.saturating_sub(1).min(8))).min(MAX_PROBE_INTERVAL))
     }
 
     fn reschedule(&mut self, id: CallId, due: Instant) {
@@ -223,13 +222,13 @@ impl Caller {
 }
 
 impl Call {
-    fn nudge(&mut self, id: CallId, sender: &mut Sender) {
-        self.nudges += 1;
+    fn probe(&mut self, id: CallId, sender: &mut Sender) {
+        self.probes += 1;
         match &self.reply {
             Some((reply, true)) => sender.send(Frame::ReplyLacks(id, reply.lacks())),
             _ if self.delivered => sender.send(Frame::Ask(id)),
-            // The last piece is the shortest, and tells the callee what else to ask for.
-            _ => sender.send_piece(&self.request, self.request.pieces() - 1),
+            // The last fragment is the shortest, and tells the callee what else to ask for.
+            _ => sender.send_fragment(&self.request, self.request.fragments() - 1),
         }
     }
 }

@@ -20,8 +20,8 @@ const ECHO_LIFE: Duration = Duration::from_secs(1);
 /// Assumed until the first sample: the longest link that we expect.
 const FIRST_ROUND_TRIP: Duration = Duration::from_millis(300);
 
-/// The base rises by a tick in this time, since the clocks may drift apart by 200 parts in a million. It must not simply
-/// be forgotten: a transfer that began behind a queue that never empties would take it for part of the path.
+/// The base rises by a tick in this time, since the clocks may drift apart by 200 parts in a million. It must not
+/// simply be forgotten: a transfer that began behind a queue that never empties would take it for part of the path.
 const DRIFT_PER_TICK: Duration = Duration::from_millis(1250);
 
 const BASE_PERIOD: Duration = Duration::from_secs(1);
@@ -98,7 +98,8 @@ impl Delay {
         (u32::from(self.ticks(now)) << 16 | u32::from(echo)).to_be_bytes()
     }
 
-    /// Takes a packet that has `waited` in the socket. Returns the time in queues of the one that it echoes, and its own.
+    /// Takes a packet that has `waited` in the socket. Returns the time in queues of the one that it echoes, and its
+    /// own.
     pub fn observe(
         &mut self,
         now: Instant,

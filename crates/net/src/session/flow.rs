@@ -1,4 +1,4 @@
-//! Sending long messages: each class within its window, and each piece again until it is acknowledged.
+//! Sending long messages: each class within its window, and each fragment again until it is acknowledged.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -14,20 +14,20 @@ use super::{
     slack::Slack,
     window::Window,
 };
-use crate::wire::{CLASSES, Receipt};
+use crate::wire::{Ack, CLASSES};
 
 /// The longest that a receiver holds back an acknowledgement.
 pub const ACK_DELAY: Duration = Duration::from_millis(10);
 
-/// The most pieces sent in one go, so that one transfer cannot keep the engine from small messages.
+/// The most fragments sent in one go, so that one transfer cannot keep the engine from small messages.
 const MAX_BURST: usize = 48;
 
-/// A member's block of up to this many pieces does not wait for longer ones. Where the window is at its least, a whole block
-/// takes a quarter of a minute.
+/// A member's block of up to this many fragments does not wait for longer ones. Where the window is at its least, a
+/// whole block takes a quarter of a minute.
 const MOST_OVERTAKING: u32 = 64;
 
 pub struct Flow {
-    /// Each with the number of its pieces that are not yet acknowledged.
+    /// Each with the number of its fragments that are not yet acknowledged.
     messages: BTreeMap<MessageId, (Message, u32)>,
     /// By class, the most urgent first.
     lanes: [Lane; 3],
@@ -39,7 +39,7 @@ pub struct Flow {
 
 struct Lane {
     window: Window,
-    /// Runs of pieces to send. Lost ones go to the front.
+    /// Runs of fragments to send. Lost ones go to the front.
     queue: VecDeque<(MessageId, std::ops::Range<u32>)>,
 }
 
@@ -64,20 +64,20 @@ impl Flow {
     }
 
     pub fn push(&mut self, message: Message) {
-        let pieces = message.pieces();
+        let fragments = message.fragments();
         let queue = &mut self.lanes[message.class as usize].queue;
-        let overtakes = message.class == Class::Bulk && pieces <= MOST_OVERTAKING;
+        let overtakes = message.class == Class::Bulk && fragments <= MOST_OVERTAKING;
         match queue.iter().position(|(_, run)| overtakes && run.len() > MOST_OVERTAKING as usize) {
-            // As many of the long one's pieces go first, so that it keeps at least half of the window.
+            // As many of the long one's fragments go first, so that it keeps at least half of the window.
             Some(at) => {
                 let (long, run) = queue[at].clone();
-                queue[at].1.start += pieces;
-                queue.insert(at, (message.id, 0..pieces));
-                queue.insert(at, (long, run.start..run.start + pieces));
+                queue[at].1.start += fragments;
+                queue.insert(at, (message.id, 0..fragments));
+                queue.insert(at, (long, run.start..run.start + fragments));
             }
-            None => queue.push_back((message.id, 0..pieces)),
+            None => queue.push_back((message.id, 0..fragments)),
         }
-        self.messages.insert(message.id, (message, pieces));
+        self.messages.insert(message.id, (message, fragments));
     }
 
     pub fn holds(&self, message: MessageId) -> bool {
@@ -91,14 +91,14 @@ impl Flow {
     }
 
     /// Returns the messages that have now arrived whole.
-    pub fn acknowledge(&mut self, now: Instant, receipt: Receipt, delay: &Delay, over_cap: Duration) -> Vec<MessageId> {
-        self.newest_acknowledged = self.newest_acknowledged.max(receipt.newest);
+    pub fn acknowledge(&mut self, now: Instant, ack: Ack, delay: &Delay, over_cap: Duration) -> Vec<MessageId> {
+        self.newest_acknowledged = self.newest_acknowledged.max(ack.newest);
         let (round_trip, queue, mut delivered) = (delay.round_trip(), delay.queue().max(over_cap), Vec::new());
         self.lanes.iter_mut().for_each(|lane| lane.window.pause(now, over_cap));
-        let span = receipt.newest.saturating_sub(Receipt::SPAN)..=receipt.newest;
-        // An earlier piece may have waited only because a receipt was lost.
+        let span = ack.newest.saturating_sub(Ack::SPAN)..=ack.newest;
+        // An earlier fragment may have waited only because an ack was lost.
         let mut last_sent = now;
-        for (_, sent) in self.in_flight.extract_if(span, |counter, _| receipt.covers(*counter)) {
+        for (_, sent) in self.in_flight.extract_if(span, |counter, _| ack.covers(*counter)) {
             last_sent = sent.at;
             self.lanes[sent.class as usize].window.arrived(now, sent.at, round_trip, queue);
             let Some((_, lacking)) = self.messages.get_mut(&sent.message) else { continue };
@@ -108,11 +108,11 @@ impl Flow {
                 delivered.push(sent.message);
             }
         }
-        self.slack.on_receipt(now, receipt, (now - last_sent).saturating_sub(round_trip + ACK_DELAY));
+        self.slack.on_ack(now, ack, (now - last_sent).saturating_sub(round_trip + ACK_DELAY));
         delivered
     }
 
-    /// Sends what the windows allow, lost pieces first.
+    /// Sends what the windows allow, lost fragments first.
     pub fn pump(&mut self, sender: &mut Sender) {
         let (now, round_trip) = (sender.now, sender.link.delay.round_trip());
         while self.next_loss(&sender.link.delay).is_some_and(|at| at <= now) {
@@ -125,17 +125,17 @@ impl Flow {
         }
         for lane in &mut self.lanes {
             for _ in 0..MAX_BURST {
-                let Some((id, pieces)) = lane.queue.front_mut() else { break };
-                let (Some((message, _)), index) = (self.messages.get(id), pieces.start) else { break };
+                let Some((id, fragments)) = lane.queue.front_mut() else { break };
+                let (Some((message, _)), index) = (self.messages.get(id), fragments.start) else { break };
                 if !lane.window.admit(now, round_trip) {
                     break;
                 }
                 let sent = Sent { at: now, class: message.class, message: *id, index };
                 self.in_flight.insert(sender.link.cipher.next(), sent);
-                sender.send_piece(message, index);
+                sender.send_fragment(message, index);
                 sender.expect_answer();
-                pieces.start += 1;
-                lane.queue.pop_front_if(|(_, pieces)| pieces.start == pieces.end);
+                fragments.start += 1;
+                lane.queue.pop_front_if(|(_, fragments)| fragments.start == fragments.end);
             }
         }
     }
@@ -146,7 +146,7 @@ impl Flow {
         waiting.filter_map(|lane| lane.window.ready_at()).chain(self.next_loss(delay)).min()
     }
 
-    /// When the oldest piece in flight counts as lost: sooner if a later packet is known to have arrived.
+    /// When the oldest fragment in flight counts as lost: sooner if a later packet is known to have arrived.
     fn next_loss(&self, delay: &Delay) -> Option<Instant> {
         let (counter, sent) = self.in_flight.first_key_value()?;
         let slack = if *counter < self.newest_acknowledged { ACK_DELAY } else { ACK_DELAY + self.slack.at(sent.at) };

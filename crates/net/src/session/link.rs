@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use cobble_host::{
     Class,
-    net::{Path, Pressure},
+    net::{Congestion, Path},
 };
 
 use super::{delay::Delay, message::Message};
@@ -27,7 +27,7 @@ const CUT: Duration = Duration::from_secs(2);
 #[derive(Clone, Copy, Default)]
 pub struct LineState {
     pub lossy: bool,
-    pub pressure: Pressure,
+    pub congestion: Congestion,
     /// By how much the site is over its caps.
     pub sending: Duration,
     pub receiving: Duration,
@@ -79,7 +79,7 @@ impl Link {
         let inward = &mut self.path.inward;
         inward.lost = inward.lost.saturating_add(lost.into());
         inward.packets = inward.packets.saturating_add(1 + u32::from(lost));
-        silence < CUT && !self.is_overloaded() && self.line.pressure.down <= Pressure::BUSY
+        silence < CUT && !self.is_overloaded() && self.line.congestion.down <= Congestion::BUSY
     }
 
     fn is_overloaded(&self) -> bool {
@@ -101,8 +101,8 @@ impl Link {
         outward.inspect(|&queue| self.path.outward.note_queue(queue));
         self.traffic.received += HEADERS + (size_of::<SessionId>() + size_of_val(&counter) + sealed.len()) as u64;
         let ((notice, frame), payload) = postcard::take_from_bytes(rest).ok()?;
-        let Notice { lossy, lost, pressure } = Notice::from_bytes(notice);
-        (self.peer_is_lossy, self.path.pressure) = (lossy, pressure);
+        let Notice { lossy, lost, congestion } = Notice::from_bytes(notice);
+        (self.peer_is_lossy, self.path.congestion) = (lossy, congestion);
         self.path.outward.lost = self.path.outward.lost.saturating_add(lost.into());
         Some((frame, payload))
     }
@@ -124,7 +124,7 @@ impl Sender<'_> {
         let link = &mut *self.link;
         let (stamps, mut plain) = (link.delay.stamp(self.now), [0; MAX_PACKET]);
         let lost = std::mem::take(&mut link.untold_losses);
-        let notice = Notice { lossy: link.line.lossy, lost, pressure: link.line.pressure }.to_bytes();
+        let notice = Notice { lossy: link.line.lossy, lost, congestion: link.line.congestion }.to_bytes();
         let Ok(head) = postcard::to_slice(&(stamps, notice, frame), &mut plain).map(|head| head.len()) else {
             return;
         };
@@ -136,26 +136,26 @@ impl Sender<'_> {
         link.traffic.sent += HEADERS + len as u64;
     }
 
-    pub fn send_piece(&mut self, message: &Message, index: u32) {
-        self.send_with(message.frame(index, self.link.floors[message.class as usize]), message.piece(index));
+    pub fn send_fragment(&mut self, message: &Message, index: u32) {
+        self.send_with(message.frame(index, self.link.floors[message.class as usize]), message.fragment(index));
     }
 
     /// Where either end's line loses packets, a parity saves the round trip that a loss would cost a member.
     pub fn send_short(&mut self, message: &Message) {
-        self.send_pieces(message, u16::MAX);
+        self.send_fragments(message, u16::MAX);
         let lossy = (self.link.line.lossy || self.link.peer_is_lossy) && !self.link.is_overloaded();
         if lossy && message.class == Class::Request {
             self.send_with(
-                message.frame(message.pieces(), self.link.floors[message.class as usize]),
+                message.frame(message.fragments(), self.link.floors[message.class as usize]),
                 &message.parity(),
             );
         }
     }
 
-    /// Sends those pieces of a short message whose bit is set.
-    pub fn send_pieces(&mut self, message: &Message, wanted: u16) {
-        for index in (0..message.pieces().min(u16::BITS)).filter(|index| wanted >> index & 1 == 1) {
-            self.send_piece(message, index);
+    /// Sends those fragments of a short message whose bit is set.
+    pub fn send_fragments(&mut self, message: &Message, wanted: u16) {
+        for index in (0..message.fragments().min(u16::BITS)).filter(|index| wanted >> index & 1 == 1) {
+            self.send_fragment(message, index);
         }
     }
 

@@ -34,11 +34,11 @@ use crate::{
     wire::{CallId, Frame, SessionId, Sighting, class_of},
 };
 
-/// The pieces of a short message leave together, so a pause this long between them means that the rest is lost.
+/// The fragments of a short message leave together, so a pause this long between them means that the rest is lost.
 const GAP_TIME: Duration = Duration::from_millis(12);
 
-/// Pieces of long messages are acknowledged at least this often. A receipt spans eight times as many.
-const PIECES_PER_ACK: u32 = 32;
+/// Fragments of long messages are acknowledged at least this often. An ack spans eight times as many.
+const FRAGMENTS_PER_ACK: u32 = 32;
 
 /// A peer that owes a packet and stays silent is pinged this often. Counting pings, and not time, means that a pause
 /// of this process is not held against the peer.
@@ -60,12 +60,12 @@ pub struct Session {
     pub peer: NodeId,
     pub link: Link,
     /// What the service last said of the peer.
-    pub member: bool,
+    pub node: bool,
     pub heard: Instant,
     caller: Caller,
     callee: Callee,
     flow: Flow,
-    /// Pieces not yet acknowledged, and when they will be at the latest.
+    /// Fragments not yet acknowledged, and when they will be at the latest.
     owed_ack: Option<(u32, Instant)>,
     /// Pings since the peer was last heard, and the time of the last.
     unanswered: Option<(u32, Instant)>,
@@ -74,7 +74,7 @@ pub struct Session {
 impl Session {
     pub fn new(now: Instant, id: SessionId, peer: NodeId, link: Link) -> Self {
         let (caller, callee, flow) = (Caller::new(), Callee::default(), Flow::new(now));
-        Self { id, peer, link, member: false, heard: now, caller, callee, flow, owed_ack: None, unanswered: None }
+        Self { id, peer, link, node: false, heard: now, caller, callee, flow, owed_ack: None, unanswered: None }
     }
 
     pub fn health(&self) -> Health {
@@ -118,15 +118,15 @@ impl Session {
         let (flow, sender) = (&mut self.flow, &mut Sender { now, link: &mut self.link, out });
         let mut acknowledge = false;
         match frame {
-            Frame::Request { piece, behind } => {
-                let Some(class) = class_of(piece.call) else { return };
-                acknowledge = !is_short(class, piece.len as usize);
-                self.callee.raise_floor(class, piece.call.saturating_sub(behind), flow);
-                if let Some(request) = self.callee.on_request((piece, class, payload), self.member, sender) {
-                    sender.out.requests.push((self.peer, Ticket(self.id, piece.call), request));
+            Frame::Request { fragment, behind } => {
+                let Some(class) = class_of(fragment.call) else { return };
+                acknowledge = !is_short(class, fragment.len as usize);
+                self.callee.raise_floor(class, fragment.call.saturating_sub(behind), flow);
+                if let Some(request) = self.callee.on_request((fragment, class, payload), self.node, sender) {
+                    sender.out.requests.push((self.peer, Ticket(self.id, fragment.call), request));
                 }
             }
-            Frame::Reply(piece) => acknowledge = self.caller.on_reply(piece, payload, flow, sender),
+            Frame::Reply(fragment) => acknowledge = self.caller.on_reply(fragment, payload, flow, sender),
             Frame::RequestLacks(call, lacks) => self.caller.on_request_lacks(call, lacks, sender),
             Frame::ReplyLacks(call, lacks) => self.callee.on_reply_lacks(call, lacks, sender),
             Frame::Ask(call) => self.callee.on_ask(call, sender),
@@ -135,9 +135,9 @@ impl Session {
                 self.caller.finish(call, Err(NetError::Unreachable("it refused the request".into())), flow, sender);
             }
             Frame::Abandon(call) => self.callee.forget(call, flow),
-            Frame::Ack(receipt, over_cap) => {
+            Frame::Ack(ack, over_cap) => {
                 let over_cap = sender.link.line.sending.max(Duration::from_millis(over_cap.into()));
-                for delivered in flow.acknowledge(now, receipt, &sender.link.delay, over_cap) {
+                for delivered in flow.acknowledge(now, ack, &sender.link.delay, over_cap) {
                     match delivered {
                         MessageId::Request(call) => self.caller.on_delivered(call, sender),
                         MessageId::Reply(call) => self.callee.forget(call, flow),
@@ -150,9 +150,9 @@ impl Session {
         if acknowledge {
             // On a LAN, waiting for longer than a round trip would hold the sender's window shut.
             let wait = ACK_DELAY.min(sender.link.delay.round_trip() / 4);
-            let (pieces, _) = self.owed_ack.get_or_insert((0, now + wait));
-            *pieces += 1;
-            if *pieces >= PIECES_PER_ACK {
+            let (fragments, _) = self.owed_ack.get_or_insert((0, now + wait));
+            *fragments += 1;
+            if *fragments >= FRAGMENTS_PER_ACK {
                 self.acknowledge(now, out);
             }
         }
@@ -186,7 +186,7 @@ impl Session {
     fn acknowledge(&mut self, now: Instant, out: &mut Outbox) {
         self.owed_ack = None;
         let over_cap = self.link.line.receiving.as_millis() as u16;
-        self.send(now, Frame::Ack(self.link.cipher.receipt(), over_cap), &[], out);
+        self.send(now, Frame::Ack(self.link.cipher.ack(), over_cap), &[], out);
     }
 
     fn next_ping(&self) -> Option<Instant> {

@@ -8,15 +8,15 @@ use std::time::{Duration, Instant};
 
 use cobble_host::Class;
 
-/// Twice what 200 Mbit/s holds at 300 ms, in pieces.
-const MAX_PIECES: f64 = 11_000.0;
+/// Twice what 200 Mbit/s holds at 300 ms, in fragments.
+const MAX_FRAGMENTS: f64 = 11_000.0;
 
 /// Growth in a round, as a share of the window: just after a cut, and the factor by which it rises in each round that
 /// finds no queue.
 const CAUTIOUS_GROWTH: f64 = 1.0 / 32.0;
 const ACCELERATION: f64 = 1.5;
 
-/// Growth in a round besides, in pieces. It lets a small flow catch up with a large one.
+/// Growth in a round besides, in fragments. It lets a small flow catch up with a large one.
 const FAIR_GROWTH: f64 = 2.0;
 
 /// A cut leaves this share of what the path holds without a queue, so that the queue drains.
@@ -24,9 +24,9 @@ const DRAIN: f64 = 0.95;
 
 /// Less loss than this in a round is taken for noise. More means a queue too short to show as delay.
 const TOLERATED_LOSS: f64 = 0.08;
-/// It takes this many losses too, or in a small window one for every so many pieces.
+/// It takes this many losses too, or in a small window one for every so many fragments.
 const MIN_LOSSES: f64 = 4.0;
-const PIECES_PER_LOSS: f64 = 8.0;
+const FRAGMENTS_PER_LOSS: f64 = 8.0;
 const LOSS_CUT: f64 = 0.7;
 /// Such loss takes a window below its class's least, down to this. A site can have hundreds of flows on its one line,
 /// and their least windows together would drown it.
@@ -48,10 +48,10 @@ const PACE: f64 = 1.1;
 /// Timers are no finer than this, so this much of the pace may leave at once.
 const BURST: Duration = Duration::from_millis(3);
 
-struct Manners {
+struct SendPolicy {
     /// The delay in queues at which the window is cut.
     target: Duration,
-    /// In pieces.
+    /// In fragments.
     first: f64,
     least: f64,
     /// The most growth in a round, as a share of the window.
@@ -61,7 +61,7 @@ struct Manners {
     rest: Duration,
 }
 
-impl Manners {
+impl SendPolicy {
     fn of(class: Class) -> Self {
         let (ms, none) = (Duration::from_millis, Duration::ZERO);
         match class {
@@ -73,19 +73,19 @@ impl Manners {
 }
 
 pub struct Window {
-    manners: Manners,
-    pieces: f64,
+    policy: SendPolicy,
+    fragments: f64,
     in_flight: u32,
     growth: f64,
     next_send: Instant,
-    /// When the window or the pace last held a piece back. A window that is not used does not grow.
+    /// When the window or the pace last held a fragment back. A window that is not used does not grow.
     held_back: Option<Instant>,
     /// What was sent before this cannot show the effect of the last cut.
     last_cut: Instant,
     round: Round,
 }
 
-/// Lasts until a piece that was sent in it is accounted for.
+/// Lasts until a fragment that was sent in it is accounted for.
 struct Round {
     began: Instant,
     arrived: u32,
@@ -101,18 +101,18 @@ impl Round {
 
 impl Window {
     pub fn new(now: Instant, class: Class) -> Self {
-        let manners = Manners::of(class);
-        let (pieces, growth) = (manners.first, manners.eagerness);
+        let policy = SendPolicy::of(class);
+        let (fragments, growth) = (policy.first, policy.eagerness);
         let round = Round::new(now);
-        Self { manners, pieces, in_flight: 0, growth, next_send: now, held_back: None, last_cut: now, round }
+        Self { policy, fragments, in_flight: 0, growth, next_send: now, held_back: None, last_cut: now, round }
     }
 
-    /// When the next piece may leave, or `None` if an earlier one must first be accounted for.
+    /// When the next fragment may leave, or `None` if an earlier one must first be accounted for.
     pub fn ready_at(&self) -> Option<Instant> {
-        (f64::from(self.in_flight) < self.pieces).then_some(self.next_send)
+        (f64::from(self.in_flight) < self.fragments).then_some(self.next_send)
     }
 
-    /// Counts a piece as sent, if it may leave now.
+    /// Counts a fragment as sent, if it may leave now.
     pub fn admit(&mut self, now: Instant, round_trip: Duration) -> bool {
         if self.ready_at().is_none_or(|at| at > now) {
             self.held_back = Some(now);
@@ -123,27 +123,27 @@ impl Window {
         }
         self.in_flight += 1;
         let owed_since = self.next_send.max(now.checked_sub(BURST).unwrap_or(now));
-        self.next_send = owed_since + round_trip.div_f64(self.pieces * PACE);
+        self.next_send = owed_since + round_trip.div_f64(self.fragments * PACE);
         true
     }
 
     pub fn arrived(&mut self, now: Instant, sent: Instant, round_trip: Duration, queue: Duration) {
         self.round.arrived += 1;
         self.account(now, sent);
-        let headroom = 1.0 - queue.div_duration_f64(self.manners.target);
+        let headroom = 1.0 - queue.div_duration_f64(self.policy.target);
         self.round.calm &= headroom > 0.75;
         if headroom < 0.0 {
             let unqueued = 1.0 - queue.div_duration_f64(round_trip.max(queue));
-            self.cut(now, sent, (unqueued * DRAIN).max(0.5), self.manners.least);
+            self.cut(now, sent, (unqueued * DRAIN).max(0.5), self.policy.least);
         } else if self.held_back.is_some_and(|at| at >= sent) {
-            let fair = if self.pieces < self.manners.least { TIMID_GROWTH } else { FAIR_GROWTH };
-            self.pieces = (self.pieces + headroom * self.growth + fair / self.pieces).min(MAX_PIECES);
+            let fair = if self.fragments < self.policy.least { TIMID_GROWTH } else { FAIR_GROWTH };
+            self.fragments = (self.fragments + headroom * self.growth + fair / self.fragments).min(MAX_FRAGMENTS);
         }
     }
 
     /// Even the least window may be too much for a low cap, so far above it nothing leaves for a while.
     pub fn pause(&mut self, now: Instant, over_cap: Duration) {
-        if let Some(pause) = over_cap.checked_sub(PAUSE_TARGETS * self.manners.target) {
+        if let Some(pause) = over_cap.checked_sub(PAUSE_TARGETS * self.policy.target) {
             self.next_send = self.next_send.max(now + pause);
         }
     }
@@ -151,13 +151,13 @@ impl Window {
     pub fn lost(&mut self, now: Instant, sent: Instant) {
         self.round.lost += 1;
         let Round { arrived, lost, .. } = self.round;
-        let expected = f64::from(arrived + lost).max(self.pieces / 2.0);
-        let enough = MIN_LOSSES.min(self.pieces / PIECES_PER_LOSS);
+        let expected = f64::from(arrived + lost).max(self.fragments / 2.0);
+        let enough = MIN_LOSSES.min(self.fragments / FRAGMENTS_PER_LOSS);
         if f64::from(lost) >= enough && f64::from(lost) > TOLERATED_LOSS * expected {
             self.round.calm = false;
             self.cut(now, sent, LOSS_CUT, LEAST_AFTER_LOSS);
-            if self.pieces < self.manners.first {
-                self.next_send = self.next_send.max(now + self.manners.rest);
+            if self.fragments < self.policy.first {
+                self.next_send = self.next_send.max(now + self.policy.rest);
             }
         }
         self.account(now, sent);
@@ -168,17 +168,17 @@ impl Window {
         if sent > self.round.began {
             let Round { arrived, lost, .. } = self.round;
             if f64::from(lost) >= MIN_LOSSES.max(RUINOUS_LOSS * f64::from(arrived + lost)) {
-                self.pieces = (self.pieces / 2.0).max(LEAST_AFTER_LOSS);
+                self.fragments = (self.fragments / 2.0).max(LEAST_AFTER_LOSS);
             }
             let growth = if self.round.calm { self.growth * ACCELERATION } else { self.growth / ACCELERATION };
-            self.growth = growth.clamp(CAUTIOUS_GROWTH, self.manners.eagerness);
+            self.growth = growth.clamp(CAUTIOUS_GROWTH, self.policy.eagerness);
             self.round = Round::new(now);
         }
     }
 
     fn cut(&mut self, now: Instant, sent: Instant, share: f64, least: f64) {
         if sent >= self.last_cut {
-            self.pieces = (self.pieces * share).max(least.min(self.pieces));
+            self.fragments = (self.fragments * share).max(least.min(self.fragments));
             (self.growth, self.last_cut) = (CAUTIOUS_GROWTH, now);
         }
     }
@@ -186,7 +186,7 @@ impl Window {
     /// What was learnt about the path goes stale while nothing is sent.
     fn cool(&mut self, idle: Duration) {
         let kept = 0.5_f64.powf(idle.div_duration_f64(IDLE_HALF_LIFE));
-        self.pieces = self.pieces * kept + self.manners.first * (1.0 - kept);
-        self.growth = self.growth * kept + self.manners.eagerness * (1.0 - kept);
+        self.fragments = self.fragments * kept + self.policy.first * (1.0 - kept);
+        self.growth = self.growth * kept + self.policy.eagerness * (1.0 - kept);
     }
 }

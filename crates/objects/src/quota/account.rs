@@ -4,7 +4,7 @@
 
 use std::{collections::VecDeque, time::Duration};
 
-use cobble_model::probe::rule;
+use cobble_model::mutation::rule;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
@@ -13,8 +13,8 @@ use crate::{Quota, Usage};
 /// A quota is cut into this many steps. One step may be uncounted at all gateways together, and one counted but not yet
 /// published, so gateways that know nothing of each other pass a quota by a tenth at most.
 const STEPS: u64 = 20;
-/// For this long a gateway's own count overrules a higher one on the bulletin, and a published count is not lowered. So
-/// storing and deleting in turns causes little gossip.
+/// For this long a gateway's own count overrules a higher one in the gossip map, and a published count is not lowered.
+/// So storing and deleting in turns causes little gossip.
 pub(super) const LOWERED_AFTER: Duration = Duration::from_secs(60);
 /// The time after a write in which replicas that disagree may each lack another write.
 const WRITES_SETTLE: Duration = Duration::from_secs(5);
@@ -60,7 +60,7 @@ impl Charge {
     }
 }
 
-/// The count on the bulletin. Where there is none, less than a step has been counted.
+/// The count in the gossip map. Where there is none, less than a step has been counted.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(super) struct Published {
     pub version: u64,

@@ -1,7 +1,7 @@
 //! Holding members to their quotas, without a trip.
 //!
-//! A write first **reserves** its room in this gateway's [`account`], which starts from the count on the bulletin. Once
-//! the gateway has added its small part of the quota it reads the replicas' running counts in the background, and
+//! A write first **reserves** its room in this gateway's [`account`], which starts from the count in the gossip map.
+//! Once the gateway has added its small part of the quota it reads the replicas' running counts in the background, and
 //! publishes the sum if that has moved by a step. So the work follows the share of the quota that is written, and not
 //! the time or the number of requests. Only a write that seems not to fit waits for a count.
 
@@ -16,7 +16,7 @@ use std::{
     time::Duration,
 };
 
-use cobble_model::probe::rule;
+use cobble_model::mutation::rule;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
@@ -32,13 +32,13 @@ const RETRY_PAUSE: Duration = Duration::from_secs(5);
 
 /// A bucket or an access key that has a quota.
 #[derive(Clone)]
-enum Holder {
+enum QuotaHolder {
     Bucket(Arc<Bucket>),
     Key(String),
 }
 
-impl Holder {
-    /// Of its count on the bulletin.
+impl QuotaHolder {
+    /// Of its count in the gossip map.
     fn name(&self) -> Vec<u8> {
         match self {
             Self::Bucket(bucket) => [&b"usage/bucket/"[..], &bucket.id.0].concat(),
@@ -57,11 +57,11 @@ struct Book {
 
 /// A book for each quota that was written under through this gateway. Only operators set quotas, which bounds them.
 #[derive(Default)]
-pub(crate) struct Ledger(Mutex<BTreeMap<Vec<u8>, Arc<Book>>>);
+pub(crate) struct QuotaLedger(Mutex<BTreeMap<Vec<u8>, Arc<Book>>>);
 
 #[derive(Clone)]
-struct Limit {
-    holder: Holder,
+struct QuotaLimit {
+    holder: QuotaHolder,
     quota: Quota,
     book: Arc<Book>,
 }
@@ -69,7 +69,7 @@ struct Limit {
 /// Room for one write, under the quotas of a bucket and of its owner. Dropping it gives back what was not used.
 pub(crate) struct Reservation {
     objects: Arc<Objects>,
-    limits: Vec<Limit>,
+    limits: Vec<QuotaLimit>,
     charge: Charge,
     /// Bytes that have gone into blocks, and stay there for a while even if the write fails.
     pub in_blocks: u64,
@@ -109,10 +109,10 @@ impl Reservation {
     fn take(&mut self, more: Charge, fits: fn(&Account, Quota, Published, Charge, Instant) -> bool) -> Result<()> {
         // The bucket's account is always locked before its owner's.
         let mut accounts = Vec::new();
-        for Limit { holder, quota, book } in &self.limits {
+        for QuotaLimit { holder, quota, book } in &self.limits {
             let (published, account) = (self.objects.published(book), book.account.lock());
             if !fits(&account, *quota, published, more, Instant::now()) {
-                let is_bucket = matches!(holder, Holder::Bucket(_));
+                let is_bucket = matches!(holder, QuotaHolder::Bucket(_));
                 return Err(Error::QuotaExceeded(if is_bucket { "bucket" } else { "bucket's owner" }));
             }
             accounts.push(account);
@@ -148,7 +148,7 @@ impl Drop for Reservation {
     }
 }
 
-async fn count_while_due(objects: Arc<Objects>, limit: Limit) {
+async fn count_while_due(objects: Arc<Objects>, limit: QuotaLimit) {
     loop {
         let paid_at = *limit.book.counting.lock().await;
         sleep_until(paid_at.checked_sub(BURST).unwrap_or(paid_at)).await;
@@ -173,10 +173,10 @@ impl Objects {
         let of_owner = self.cached::<AccessKey>(&bucket.owner).map(|owner| owner.quota).unwrap_or_default();
         let mut limits = Vec::new();
         if bucket.settings.quota != Quota::default() {
-            limits.push(self.limit(Holder::Bucket(Arc::new(bucket.clone())), bucket.settings.quota));
+            limits.push(self.limit(QuotaHolder::Bucket(Arc::new(bucket.clone())), bucket.settings.quota));
         }
         if of_owner != Quota::default() {
-            limits.push(self.limit(Holder::Key(bucket.owner.clone()), of_owner));
+            limits.push(self.limit(QuotaHolder::Key(bucket.owner.clone()), of_owner));
         }
         Reservation { objects: self.clone(), limits, charge: Charge::default(), in_blocks: 0, may_have_landed: false }
     }
@@ -187,17 +187,17 @@ impl Objects {
     }
 
     pub async fn set_bucket_quota(&self, bucket: &Arc<Bucket>, quota: Quota) -> Result<Arc<Bucket>> {
-        self.count_first(Holder::Bucket(bucket.clone()), quota).await?;
+        self.count_first(QuotaHolder::Bucket(bucket.clone()), quota).await?;
         self.configure(bucket, |settings| settings.quota = quota).await
     }
 
     pub async fn set_key_quota(&self, id: &str, quota: Quota) -> Result<Arc<AccessKey>> {
-        self.count_first(Holder::Key(self.key(id).await?.id.clone()), quota).await?;
+        self.count_first(QuotaHolder::Key(self.key(id).await?.id.clone()), quota).await?;
         self.edit_key(id, |key| key.quota = quota).await
     }
 
     /// So that every gateway hears of what is already stored when it hears of the quota.
-    async fn count_first(&self, holder: Holder, quota: Quota) -> Result<()> {
+    async fn count_first(&self, holder: QuotaHolder, quota: Quota) -> Result<()> {
         if quota == Quota::default() {
             return Ok(());
         }
@@ -205,33 +205,33 @@ impl Objects {
         self.recount(&limit, &mut *limit.book.counting.lock().await).await
     }
 
-    fn limit(&self, holder: Holder, quota: Quota) -> Limit {
+    fn limit(&self, holder: QuotaHolder, quota: Quota) -> QuotaLimit {
         let open = |name: &Vec<u8>| {
             let (account, is_count_planned) = Default::default();
             Arc::new(Book { name: name.clone(), account, counting: Instant::now().into(), is_count_planned })
         };
         let book = self.ledger.0.lock().entry(holder.name()).or_insert_with_key(open).clone();
-        Limit { holder, quota, book }
+        QuotaLimit { holder, quota, book }
     }
 
     fn published(&self, book: &Book) -> Published {
-        let bulletin = self.cluster.bulletin();
-        let charge = bulletin.get(&book.name).and_then(|value| CHARGE.decode(&value).ok());
-        Published { version: bulletin.version(&book.name), charge: charge.unwrap_or_default() }
+        let gossip = self.cluster.gossip();
+        let charge = gossip.get(&book.name).and_then(|value| CHARGE.decode(&value).ok());
+        Published { version: gossip.version(&book.name), charge: charge.unwrap_or_default() }
     }
 
-    fn is_count_due(&self, limit: &Limit) -> bool {
-        let gateways = self.cluster.member_count();
+    fn is_count_due(&self, limit: &QuotaLimit) -> bool {
+        let gateways = self.cluster.node_count();
         limit.book.account.lock().is_count_due(limit.quota, gateways)
     }
 
     /// The caller holds `counting`.
-    async fn recount(&self, Limit { holder, quota, book }: &Limit, paid_at: &mut Instant) -> Result<()> {
+    async fn recount(&self, QuotaLimit { holder, quota, book }: &QuotaLimit, paid_at: &mut Instant) -> Result<()> {
         let (began, published) = (Instant::now(), self.published(book));
         let before = book.account.lock().begin_count(published, began);
         let buckets = match holder {
-            Holder::Bucket(bucket) => vec![Bucket::clone(bucket)],
-            Holder::Key(id) => self.known_buckets_of(id).await?,
+            QuotaHolder::Bucket(bucket) => vec![Bucket::clone(bucket)],
+            QuotaHolder::Key(id) => self.known_buckets_of(id).await?,
         };
         let shards = buckets.iter().map(|bucket| bucket.shards.len() as u32).sum::<u32>();
         *paid_at = began.max(*paid_at) + TIME_PER_SHARD * (1 + shards);

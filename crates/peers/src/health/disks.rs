@@ -9,7 +9,7 @@ use cobble_model::NodeId;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
-use super::{Health, PACE_LIFE, Pace, Peer};
+use super::{Health, PeerTrack, RTT_LIFE, RttEstimate};
 
 /// What a call waits for on a disk.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -41,21 +41,21 @@ impl DiskReport {
     }
 }
 
-impl Peer<'_> {
+impl PeerTrack<'_> {
     /// For a node that has not been heard lately, the others in its site stand in.
-    pub(super) fn disk(&self, work: Option<DiskWork>) -> Pace {
-        let fresh = |pace: Option<Pace>| pace.filter(|pace| self.now - pace.at < PACE_LIFE);
-        work.and_then(|work| fresh(self.node.disk[work as usize]).or(fresh(self.zone.track.disk[work as usize])))
-            .unwrap_or(Pace::assumed(Duration::ZERO, self.now))
+    pub(super) fn disk(&self, work: Option<DiskWork>) -> RttEstimate {
+        let fresh = |rtt: Option<RttEstimate>| rtt.filter(|rtt| self.now - rtt.at < RTT_LIFE);
+        work.and_then(|work| fresh(self.node.disk[work as usize]).or(fresh(self.site.track.disk[work as usize])))
+            .unwrap_or(RttEstimate::assumed(Duration::ZERO, self.now))
     }
 }
 
 impl Health {
     pub fn note_disk(&self, node: NodeId, work: DiskWork, time: Duration) {
         self.with(node, |peer| {
-            for track in [peer.node, &mut peer.zone.track] {
-                let pace = &mut track.disk[work as usize];
-                *pace = Some(Pace::after(pace.filter(|pace| peer.now - pace.at < PACE_LIFE), time, peer.now));
+            for track in [peer.node, &mut peer.site.track] {
+                let rtt = &mut track.disk[work as usize];
+                *rtt = Some(RttEstimate::after(rtt.filter(|rtt| peer.now - rtt.at < RTT_LIFE), time, peer.now));
             }
         });
     }
@@ -66,10 +66,10 @@ impl Health {
 
     /// As [`Health::asking`], for a call that waits for the node's disk.
     pub fn asking_for(&self, node: NodeId, work: Option<DiskWork>, now: Instant) -> Duration {
-        let note = |peer: Peer<'_>| {
+        let note = |peer: PeerTrack<'_>| {
             peer.node.unanswered_since.get_or_insert(now);
-            peer.zone.track.unanswered_since.get_or_insert(now);
-            peer.pace().late_with(peer.disk(work))
+            peer.site.track.unanswered_since.get_or_insert(now);
+            peer.rtt().late_with(peer.disk(work))
         };
         self.0.lock().peer(node, now).map_or(super::UNKNOWN_ROUND_TRIP, note)
     }

@@ -1,8 +1,8 @@
-//! How fast each node and zone answers, as seen from here.
+//! How fast each node and site answers, as seen from here.
 //!
 //! A gateway cannot know in advance that a link has gone silent. So a node that is late once becomes a suspect, and is
-//! not relied on until it answers again; a zone from which nothing has come since makes all its nodes suspects, here and
-//! on this node's neighbours. The same answers show which [`line`](mod@line) is queued, and when to [`hedge`].
+//! not relied on until it answers again; a site from which nothing has come since makes all its nodes suspects, here
+//! and on this node's neighbours. The same answers show which [`line`](mod@line) is queued, and when to [`hedge`].
 
 mod disks;
 mod hedge;
@@ -11,37 +11,37 @@ mod round_trip;
 
 use std::{collections::BTreeSet, time::Duration};
 
-use cobble_model::{NodeId, Zone, probe::rule};
+use cobble_model::{NodeId, Site, mutation::rule};
 use foldhash::HashMap;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use self::{
     hedge::MAX_HEDGE_CREDIT,
-    round_trip::{Pace, SLACK, UNKNOWN_ROUND_TRIP},
+    round_trip::{RttEstimate, SLACK, UNKNOWN_ROUND_TRIP},
 };
 use crate::Link;
 
 pub use self::disks::{DiskReport, DiskWork};
 
-/// A node's own pace is trusted for this long. After that its zone's stands in, so that a bad spell is forgotten.
-const PACE_LIFE: Duration = Duration::from_secs(5);
-/// A zone or node is away once it has left calls unanswered for this long. It keeps a refusal within five seconds.
+/// A node's own pace is trusted for this long. After that its site's stands in, so that a bad spell is forgotten.
+const RTT_LIFE: Duration = Duration::from_secs(5);
+/// A site or node is away once it has left calls unanswered for this long. It keeps a refusal within five seconds.
 const AWAY_AFTER: Duration = Duration::from_secs(4);
-/// When all other zones are silent at once, new requests are refused after this. Each that waits holds a connection.
+/// When all other sites are silent at once, new requests are refused after this. Each that waits holds a connection.
 const CUT_OFF_AFTER: Duration = Duration::from_secs(2);
-/// How long a silent node is waited for when its zone answers, and the longest wait even for one that answers others.
-const NODE_PATIENCE: Duration = Duration::from_secs(8);
-const MAX_PATIENCE: Duration = Duration::from_secs(20);
+/// How long a silent node is waited for when its site answers, and the longest wait even for one that answers others.
+const NODE_TIMEOUT: Duration = Duration::from_secs(8);
+const MAX_TIMEOUT: Duration = Duration::from_secs(20);
 /// How often a suspect, or a node that used to be quicker, is asked although it is not needed.
 const SECOND_CHANCE: Duration = Duration::from_secs(1);
 
-/// The calls to one node, or to any node of one zone.
+/// The calls to one node, or to any node of one site.
 #[derive(Default)]
 struct Track {
-    pace: Option<Pace>,
+    rtt: Option<RttEstimate>,
     /// For each kind of [`DiskWork`].
-    disk: [Option<Pace>; 2],
+    disk: [Option<RttEstimate>; 2],
     heard: Option<Instant>,
     /// When the first call since the last answer left.
     unanswered_since: Option<Instant>,
@@ -71,19 +71,19 @@ impl Track {
     }
 }
 
-struct ZoneHealth {
-    name: Zone,
+struct SiteHealth {
+    name: Site,
     track: Track,
     /// The share of its latest calls that were late.
     lateness: f32,
-    /// The nodes that a node of that zone last said were away.
+    /// The nodes that a node of that site last said were away.
     reported_away: BTreeSet<NodeId>,
 }
 
 struct Tracks {
-    /// This node's own zone comes first.
-    zones: Vec<ZoneHealth>,
-    /// With the index of the node's zone.
+    /// This node's own site comes first.
+    sites: Vec<SiteHealth>,
+    /// With the index of the node's site.
     nodes: HashMap<NodeId, (Track, usize)>,
     /// When a request last found this node cut off.
     last_refusal: Option<Instant>,
@@ -92,69 +92,69 @@ struct Tracks {
     is_line_full: bool,
 }
 
-const OWN_ZONE: usize = 0;
+const OWN_SITE: usize = 0;
 
-/// One node's track, beside its zone's.
-struct Peer<'a> {
+/// One node's track, beside its site's.
+struct PeerTrack<'a> {
     id: NodeId,
     node: &'a mut Track,
-    zone: &'a mut ZoneHealth,
+    site: &'a mut SiteHealth,
     is_remote: bool,
     now: Instant,
 }
 
-impl Peer<'_> {
-    fn pace(&self) -> Pace {
-        let own = self.node.pace.filter(|pace| self.now - pace.at < PACE_LIFE);
+impl PeerTrack<'_> {
+    fn rtt(&self) -> RttEstimate {
+        let own = self.node.rtt.filter(|rtt| self.now - rtt.at < RTT_LIFE);
         let assumed = if self.is_remote { UNKNOWN_ROUND_TRIP } else { Duration::ZERO };
-        own.or(self.zone.track.pace).unwrap_or(Pace::assumed(assumed, self.now))
+        own.or(self.site.track.rtt).unwrap_or(RttEstimate::assumed(assumed, self.now))
     }
 
     fn is_suspect(&self) -> bool {
-        self.node.suspect || self.zone.track.suspect || self.is_reported_away()
+        self.node.suspect || self.site.track.suspect || self.is_reported_away()
     }
 
     fn is_reported_away(&self) -> bool {
-        self.zone.reported_away.contains(&self.id) && self.node.heard.is_none_or(|heard| self.now - heard > AWAY_AFTER)
+        self.site.reported_away.contains(&self.id) && self.node.heard.is_none_or(|heard| self.now - heard > AWAY_AFTER)
     }
 
     fn is_away(&self) -> bool {
-        self.node.is_away(self.now) || self.zone.track.is_away(self.now) || self.is_reported_away()
+        self.node.is_away(self.now) || self.site.track.is_away(self.now) || self.is_reported_away()
     }
 }
 
 impl Tracks {
-    fn peer(&mut self, id: NodeId, now: Instant) -> Option<Peer<'_>> {
-        let (node, zone) = self.nodes.get_mut(&id)?;
-        Some(Peer { id, node, zone: &mut self.zones[*zone], is_remote: *zone != OWN_ZONE, now })
+    fn peer(&mut self, id: NodeId, now: Instant) -> Option<PeerTrack<'_>> {
+        let (node, site) = self.nodes.get_mut(&id)?;
+        Some(PeerTrack { id, node, site: &mut self.sites[*site], is_remote: *site != OWN_SITE, now })
     }
 
-    fn hears_no_zone_for(&self, time: Duration, now: Instant) -> bool {
-        let others = &self.zones[OWN_ZONE + 1..];
-        !others.is_empty() && others.iter().all(|zone| zone.track.is_silent_for(time, now))
+    fn hears_no_site_for(&self, time: Duration, now: Instant) -> bool {
+        let others = &self.sites[OWN_SITE + 1..];
+        !others.is_empty() && others.iter().all(|site| site.track.is_silent_for(time, now))
     }
 
-    /// A zone's absence explains the silence of its nodes meanwhile. They stay suspects, but are no longer away, or in a
-    /// large zone nothing might be sent to them for a quarter of an hour.
-    fn note_return_of_zone(&mut self, answered: NodeId, now: Instant) {
+    /// A site's absence explains the silence of its nodes meanwhile. They stay suspects, but are no longer away, or in
+    /// a large site nothing might be sent to them for a quarter of an hour.
+    fn note_return_of_site(&mut self, answered: NodeId, now: Instant) {
         let Some(&(_, index)) = self.nodes.get(&answered) else { return };
-        let zone = &self.zones[index].track;
-        if zone.is_silent_for(CUT_OFF_AFTER, now) && rule("return_of_a_zone_excuses_its_nodes") {
-            for (node, _) in self.nodes.values_mut().filter(|(_, zone)| *zone == index) {
-                node.unanswered_since.take_if(|since| zone.heard.is_none_or(|heard| *since + SECOND_CHANCE >= heard));
+        let site = &self.sites[index].track;
+        if site.is_silent_for(CUT_OFF_AFTER, now) && rule("return_of_a_site_excuses_its_nodes") {
+            for (node, _) in self.nodes.values_mut().filter(|(_, site)| *site == index) {
+                node.unanswered_since.take_if(|since| site.heard.is_none_or(|heard| *since + SECOND_CHANCE >= heard));
             }
         }
     }
 
-    fn zone_index(&mut self, name: &Zone) -> usize {
-        self.zones.iter().position(|zone| zone.name == *name).unwrap_or_else(|| {
-            self.zones.push(ZoneHealth {
+    fn site_index(&mut self, name: &Site) -> usize {
+        self.sites.iter().position(|site| site.name == *name).unwrap_or_else(|| {
+            self.sites.push(SiteHealth {
                 name: name.clone(),
                 track: Track::default(),
                 lateness: 0.0,
                 reported_away: BTreeSet::new(),
             });
-            self.zones.len() - 1
+            self.sites.len() - 1
         })
     }
 }
@@ -162,25 +162,25 @@ impl Tracks {
 pub struct Health(Mutex<Tracks>);
 
 impl Health {
-    pub(crate) fn new(own_zone: Zone) -> Self {
+    pub(crate) fn new(own_site: Site) -> Self {
         let mut tracks = Tracks {
-            zones: Vec::new(),
+            sites: Vec::new(),
             nodes: HashMap::default(),
             last_refusal: None,
             hedge_credit: MAX_HEDGE_CREDIT,
             is_line_full: false,
         };
-        tracks.zone_index(&own_zone);
+        tracks.site_index(&own_site);
         Self(Mutex::new(tracks))
     }
 
-    pub(super) fn place(&self, node: NodeId, zone: &Zone) {
+    pub(super) fn place(&self, node: NodeId, site: &Site) {
         let mut tracks = self.0.lock();
-        let index = tracks.zone_index(zone);
+        let index = tracks.site_index(site);
         tracks.nodes.entry(node).or_default().1 = index;
     }
 
-    fn with<R>(&self, node: NodeId, look: impl FnOnce(Peer<'_>) -> R) -> Option<R> {
+    fn with<R>(&self, node: NodeId, look: impl FnOnce(PeerTrack<'_>) -> R) -> Option<R> {
         self.0.lock().peer(node, Instant::now()).map(look)
     }
 
@@ -192,7 +192,7 @@ impl Health {
     /// The same for a call that waits for their disks.
     pub fn rank_for(&self, nodes: impl Iterator<Item = NodeId>, work: Option<DiskWork>) -> Vec<(NodeId, bool)> {
         let (mut tracks, now) = (self.0.lock(), Instant::now());
-        let standing = |peer: Peer<'_>| (peer.is_suspect(), peer.pace().likely() + peer.disk(work).likely());
+        let standing = |peer: PeerTrack<'_>| (peer.is_suspect(), peer.rtt().likely() + peer.disk(work).likely());
         let mut ranked: Vec<_> =
             nodes.map(|node| (tracks.peer(node, now).map_or((true, Duration::MAX), standing), node)).collect();
         drop(tracks);
@@ -201,7 +201,7 @@ impl Health {
     }
 
     pub fn round_trip(&self, node: NodeId) -> Duration {
-        self.with(node, |peer| peer.pace().smooth).unwrap_or(UNKNOWN_ROUND_TRIP)
+        self.with(node, |peer| peer.rtt().smooth).unwrap_or(UNKNOWN_ROUND_TRIP)
     }
 
     /// Notes that a call is leaving, and returns the wait after which its answer is late.
@@ -212,39 +212,39 @@ impl Health {
     /// `round_trip` is given if the call's time measures the link.
     pub fn answered(&self, node: NodeId, round_trip: Option<Duration>) {
         let (mut tracks, now) = (self.0.lock(), Instant::now());
-        tracks.note_return_of_zone(node, now);
+        tracks.note_return_of_site(node, now);
         if let Some(peer) = tracks.peer(node, now) {
             if let Some(sample) = round_trip {
-                let known = peer.zone.track.pace.map(|_| peer.pace());
-                peer.node.pace = Some(Pace::after(known, sample, peer.now));
-                peer.zone.track.pace = Some(Pace::after(peer.zone.track.pace, sample, peer.now));
+                let known = peer.site.track.rtt.map(|_| peer.rtt());
+                peer.node.rtt = Some(RttEstimate::after(known, sample, peer.now));
+                peer.site.track.rtt = Some(RttEstimate::after(peer.site.track.rtt, sample, peer.now));
             }
-            peer.zone.note_answered_call();
+            peer.site.note_answered_call();
             peer.node.answered(peer.now);
-            peer.zone.track.answered(peer.now);
+            peer.site.track.answered(peer.now);
         }
     }
 
-    /// Notes that a call is late or has failed, and returns whether that has made another zone a suspect.
+    /// Notes that a call is late or has failed, and returns whether that has made another site a suspect.
     pub(super) fn missed(&self, node: NodeId) -> bool {
-        let note = |peer: Peer<'_>| {
-            // A node that stays down says nothing about its zone's line.
+        let note = |peer: PeerTrack<'_>| {
+            // A node that stays down says nothing about its site's line.
             if !std::mem::replace(&mut peer.node.suspect, true) {
-                peer.zone.note_late_call();
+                peer.site.note_late_call();
             }
-            let silence = peer.zone.track.unanswered_since.map(|since| peer.now - since);
-            let zone_is_late = silence.is_some_and(|silence| silence >= peer.pace().smooth);
-            peer.is_remote && zone_is_late && !std::mem::replace(&mut peer.zone.track.suspect, true)
+            let silence = peer.site.track.unanswered_since.map(|since| peer.now - since);
+            let site_is_late = silence.is_some_and(|silence| silence >= peer.rtt().smooth);
+            peer.is_remote && site_is_late && !std::mem::replace(&mut peer.site.track.suspect, true)
         };
         self.with(node, note).unwrap_or(false)
     }
 
-    /// Takes a neighbour's word that the zone of `node` has fallen silent, unless this node knows better.
+    /// Takes a neighbour's word that the site of `node` has fallen silent, unless this node knows better.
     pub(super) fn warned_of(&self, node: NodeId) {
         self.with(node, |peer| {
-            if peer.is_remote && peer.zone.track.heard.is_none_or(|heard| peer.now - heard > peer.pace().smooth) {
-                peer.zone.note_late_call();
-                peer.zone.track.suspect = true;
+            if peer.is_remote && peer.site.track.heard.is_none_or(|heard| peer.now - heard > peer.rtt().smooth) {
+                peer.site.note_late_call();
+                peer.site.track.suspect = true;
             }
         });
     }
@@ -252,7 +252,7 @@ impl Health {
     /// Notes that nobody waits any more for a call that is not yet late, so that its silence means nothing.
     pub fn abandoned(&self, node: NodeId) {
         self.with(node, |peer| {
-            for track in [peer.node, &mut peer.zone.track].into_iter().filter(|track| !track.suspect) {
+            for track in [peer.node, &mut peer.site.track].into_iter().filter(|track| !track.suspect) {
                 track.unanswered_since = None;
             }
         });
@@ -260,45 +260,45 @@ impl Health {
 
     /// For a node that was frozen itself: the silence meanwhile says nothing about the others.
     pub fn forget_silences(&self) {
-        let Tracks { zones, nodes, .. } = &mut *self.0.lock();
-        for track in zones.iter_mut().map(|zone| &mut zone.track).chain(nodes.values_mut().map(|(track, _)| track)) {
+        let Tracks { sites, nodes, .. } = &mut *self.0.lock();
+        for track in sites.iter_mut().map(|site| &mut site.track).chain(nodes.values_mut().map(|(track, _)| track)) {
             track.unanswered_since = None;
         }
     }
 
-    /// Until when an answer to a call made at `asked` is worth waiting for. A zone that is already away gets only two
+    /// Until when an answer to a call made at `asked` is worth waiting for. A site that is already away gets only two
     /// round trips, in case it has just returned, unless this site's own line may be to blame.
-    pub fn patience(&self, node: NodeId, asked: Instant) -> Instant {
-        let is_drowning = self.0.lock().is_drowning(Instant::now());
-        let patience = |peer: Peer<'_>| {
+    pub fn timeout(&self, node: NodeId, asked: Instant) -> Instant {
+        let is_saturated = self.0.lock().is_saturated(Instant::now());
+        let timeout = |peer: PeerTrack<'_>| {
             let for_node =
-                (peer.node.heard.map_or(asked, |heard| heard.max(asked)) + NODE_PATIENCE).min(asked + MAX_PATIENCE);
-            let two_trips = peer.pace().late().min(UNKNOWN_ROUND_TRIP) * 2 + SLACK * 8;
-            let last_chance = asked + if is_drowning { AWAY_AFTER } else { two_trips };
-            let silent_since = peer.zone.track.unanswered_since.filter(|_| peer.is_remote);
+                (peer.node.heard.map_or(asked, |heard| heard.max(asked)) + NODE_TIMEOUT).min(asked + MAX_TIMEOUT);
+            let two_trips = peer.rtt().late().min(UNKNOWN_ROUND_TRIP) * 2 + SLACK * 8;
+            let last_chance = asked + if is_saturated { AWAY_AFTER } else { two_trips };
+            let silent_since = peer.site.track.unanswered_since.filter(|_| peer.is_remote);
             silent_since.map_or(for_node, |since| for_node.min(last_chance.max(since + AWAY_AFTER)))
         };
-        self.with(node, patience).unwrap_or(asked + AWAY_AFTER)
+        self.with(node, timeout).unwrap_or(asked + AWAY_AFTER)
     }
 
-    /// Whether to refuse a request without even asking, because every other zone is silent. The first request after a
+    /// Whether to refuse a request without even asking, because every other site is silent. The first request after a
     /// lull asks all the same, in case the link has just returned.
     pub fn refuses_at_once(&self) -> bool {
         let (mut tracks, now) = (self.0.lock(), Instant::now());
-        tracks.hears_no_zone_for(CUT_OFF_AFTER, now)
+        tracks.hears_no_site_for(CUT_OFF_AFTER, now)
             && tracks.last_refusal.replace(now).is_some_and(|last| now - last < AWAY_AFTER)
     }
 
-    /// Whether to give up a transfer because every other zone is silent. One that is under way waits for longer.
+    /// Whether to give up a transfer because every other site is silent. One that is under way waits for longer.
     pub fn is_cut_off(&self, is_under_way: bool) -> bool {
-        self.0.lock().hears_no_zone_for(if is_under_way { AWAY_AFTER } else { CUT_OFF_AFTER }, Instant::now())
+        self.0.lock().hears_no_site_for(if is_under_way { AWAY_AFTER } else { CUT_OFF_AFTER }, Instant::now())
     }
 
     /// A call shows that the link works one way, and so may be about to work both ways. Returns whether to find out.
     pub(super) fn called_by(&self, node: NodeId) -> bool {
         let (mut tracks, now) = (self.0.lock(), Instant::now());
         let Some(peer) = tracks.peer(node, now).filter(|peer| peer.is_remote) else { return false };
-        let is_worth_a_probe = peer.is_away() && peer.zone.track.take_second_chance(now);
+        let is_worth_a_probe = peer.is_away() && peer.site.track.take_second_chance(now);
         tracks.last_refusal = None;
         is_worth_a_probe
     }
@@ -314,26 +314,26 @@ impl Health {
     }
 
     pub(super) fn is_up(&self, node: NodeId) -> bool {
-        self.with(node, |peer| !peer.is_away() && (!peer.is_remote || peer.zone.track.heard.is_some())).unwrap_or(false)
+        self.with(node, |peer| !peer.is_away() && (!peer.is_remote || peer.site.track.heard.is_some())).unwrap_or(false)
     }
 
     pub fn is_suspect(&self, node: NodeId) -> bool {
         self.with(node, |peer| peer.node.suspect).unwrap_or(false)
     }
 
-    /// Whether a zone is a suspect, or has never answered.
-    pub fn is_in_doubt(&self, zone: &Zone) -> bool {
+    /// Whether a site is a suspect, or has never answered.
+    pub fn is_in_doubt(&self, site: &Site) -> bool {
         let mut tracks = self.0.lock();
-        let index = tracks.zone_index(zone);
-        tracks.zones[index].track.suspect || tracks.zones[index].track.heard.is_none()
+        let index = tracks.site_index(site);
+        tracks.sites[index].track.suspect || tracks.sites[index].track.heard.is_none()
     }
 
-    pub(super) fn link(&self, zone: Zone) -> Link {
+    pub(super) fn link(&self, site: Site) -> Link {
         let mut tracks = self.0.lock();
-        let index = tracks.zone_index(&zone);
-        let track = &tracks.zones[index].track;
-        let up = index == OWN_ZONE || (track.heard.is_some() && !track.is_away(Instant::now()));
-        Link { zone, up, round_trip: track.pace.map(|pace| pace.smooth) }
+        let index = tracks.site_index(&site);
+        let track = &tracks.sites[index].track;
+        let up = index == OWN_SITE || (track.heard.is_some() && !track.is_away(Instant::now()));
+        Link { site, up, round_trip: track.rtt.map(|rtt| rtt.smooth) }
     }
 
     /// Moves the nodes that have left calls unanswered to the end, and otherwise keeps the order.
@@ -341,11 +341,11 @@ impl Health {
         nodes.sort_by_cached_key(|&node| self.with(node, |peer| peer.node.suspect || peer.is_reported_away()));
     }
 
-    /// Takes the word of `reporter` on which nodes of its own zone are away.
+    /// Takes the word of `reporter` on which nodes of its own site are away.
     pub fn report(&self, reporter: NodeId, away: BTreeSet<NodeId>) {
         let mut tracks = self.0.lock();
-        let Some(&(_, index)) = tracks.nodes.get(&reporter).filter(|(_, index)| *index != OWN_ZONE) else { return };
-        let back = std::mem::replace(&mut tracks.zones[index].reported_away, away.clone());
+        let Some(&(_, index)) = tracks.nodes.get(&reporter).filter(|(_, index)| *index != OWN_SITE) else { return };
+        let back = std::mem::replace(&mut tracks.sites[index].reported_away, away.clone());
         for node in back.difference(&away) {
             if let Some((track, _)) = tracks.nodes.get_mut(node) {
                 (track.unanswered_since, track.suspect) = (None, false);
@@ -355,20 +355,20 @@ impl Health {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_zone_that_is_away_gets_two_trips_unless_the_own_line_is_full() {
-    let (health, trip) = (Health::new(Zone("own".into())), Duration::from_millis(50));
+async fn a_site_that_is_away_gets_two_trips_unless_the_own_line_is_full() {
+    let (health, trip) = (Health::new(Site("own".into())), Duration::from_millis(50));
     let nodes @ [silent, ..] = [1, 2, 3].map(|number| NodeId([number; 32]));
     for node in nodes {
-        health.place(node, &Zone(node.to_string().into()));
+        health.place(node, &Site(node.to_string().into()));
         health.answered(node, Some(trip));
     }
     health.asking(silent, Instant::now());
     tokio::time::advance(AWAY_AFTER * 2).await;
-    let patience_after = |is_line_full| {
+    let timeout_after = |is_line_full| {
         nodes[1..].iter().cycle().take(4).for_each(|&node| health.answered(node, Some(trip)));
         health.note_own_line(is_line_full);
-        health.patience(silent, Instant::now()) - Instant::now()
+        health.timeout(silent, Instant::now()) - Instant::now()
     };
-    assert!(patience_after(false) < SECOND_CHANCE);
-    assert_eq!(patience_after(true), AWAY_AFTER);
+    assert!(timeout_after(false) < SECOND_CHANCE);
+    assert_eq!(timeout_after(true), AWAY_AFTER);
 }

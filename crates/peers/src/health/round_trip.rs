@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
-/// Assumed of a zone that has never answered: the longest round trip that links are expected to have.
+/// Assumed of a site that has never answered: the longest round trip that links are expected to have.
 pub(super) const UNKNOWN_ROUND_TRIP: Duration = Duration::from_millis(300);
 /// Added to every expectation, for the scheduling of two busy machines.
 pub(super) const SLACK: Duration = Duration::from_millis(15);
@@ -20,7 +20,7 @@ const ROUTE_SAMPLES: u32 = 256;
 
 /// A smoothed round trip and its mean deviation, as TCP keeps them.
 #[derive(Clone, Copy)]
-pub(super) struct Pace {
+pub(super) struct RttEstimate {
     pub smooth: Duration,
     spread: Duration,
     /// What the link takes when nothing is queued.
@@ -28,7 +28,7 @@ pub(super) struct Pace {
     pub at: Instant,
 }
 
-impl Pace {
+impl RttEstimate {
     pub(super) fn assumed(round_trip: Duration, now: Instant) -> Self {
         Self { smooth: round_trip, spread: Duration::ZERO, least: round_trip, at: now }
     }
@@ -75,10 +75,10 @@ impl Pace {
 mod tests {
     use super::*;
 
-    fn pace_after(samples: impl IntoIterator<Item = (u64, u64)>) -> Pace {
+    fn rtt_after(samples: impl IntoIterator<Item = (u64, u64)>) -> RttEstimate {
         let start = Instant::now();
-        let take = |pace, (at, sample)| {
-            Some(Pace::after(pace, Duration::from_millis(sample), start + Duration::from_millis(at)))
+        let take = |rtt, (at, sample)| {
+            Some(RttEstimate::after(rtt, Duration::from_millis(sample), start + Duration::from_millis(at)))
         };
         samples.into_iter().fold(None, take).unwrap()
     }
@@ -86,13 +86,13 @@ mod tests {
     #[test]
     fn one_prompt_answer_after_a_pause_ends_a_bad_spell() {
         let spell = || [(0, 100)].into_iter().chain((1..40).map(|n| (n * 10, 3000)));
-        assert!(pace_after(spell()).is_queued());
-        assert!(pace_after(spell().chain([(410, 100)])).is_queued());
-        assert_eq!(pace_after(spell().chain([(1400, 100)])).smooth, Duration::from_millis(100));
+        assert!(rtt_after(spell()).is_queued());
+        assert!(rtt_after(spell().chain([(410, 100)])).is_queued());
+        assert_eq!(rtt_after(spell().chain([(1400, 100)])).smooth, Duration::from_millis(100));
     }
 
     #[test]
     fn a_longer_route_is_not_taken_for_a_queue_for_ever() {
-        assert!(!pace_after([(0, 100)].into_iter().chain((1..1000).map(|n| (n * 10, 200)))).is_queued());
+        assert!(!rtt_after([(0, 100)].into_iter().chain((1..1000).map(|n| (n * 10, 200)))).is_queued());
     }
 }

@@ -1,12 +1,12 @@
 //! Refusing what this site's line cannot carry, early, so that the rest gets through.
 //!
-//! A small request leaves at once and has no window, so a line that is offered too many drops packets of all of them.
+//! A small request leaves at once and has no window, so a line that is tentative too many drops packets of all of them.
 //! While the line overflows, each node therefore lowers a limit on its members' requests in progress. A request over
 //! the limit waits briefly for a permit, and is then refused. The limit grows back ever faster once the queue has gone.
 
 use std::time::Duration;
 
-use cobble_model::probe::{reached, rule};
+use cobble_model::mutation::{reached, rule};
 use parking_lot::Mutex;
 use tokio::{
     sync::Notify,
@@ -30,22 +30,22 @@ const BETWEEN_CUTS: Duration = Duration::from_millis(400);
 /// In a tick, times the number of ticks in a row with a short queue.
 const GROWTH: f64 = 0.01;
 /// A burst is waited out. While requests are being refused, waiting for long would only delay the refusal.
-const PATIENCE: Duration = Duration::from_millis(1200);
-const SHORT_PATIENCE: Duration = Duration::from_millis(200);
+const TIMEOUT: Duration = Duration::from_millis(1200);
+const SHORT_TIMEOUT: Duration = Duration::from_millis(200);
 /// A request that was let in before the limit fell is given up at this age, while far too many are still in progress.
 const LONGEST_IN_EXCESS: Duration = Duration::from_millis(1500);
 const LOOK_EVERY: Duration = Duration::from_millis(50);
 
 #[derive(Default)]
 pub(super) struct Admission {
-    state: Mutex<State>,
+    state: Mutex<AdmissionState>,
     /// Requests wait here in order of arrival, and the first of them for `freed`.
     queue: tokio::sync::Mutex<()>,
     freed: Notify,
 }
 
 #[derive(Default)]
-struct State {
+struct AdmissionState {
     limit: Option<f64>,
     in_progress: usize,
     last_cut: Option<Instant>,
@@ -56,7 +56,7 @@ struct State {
     last_refusal: Option<Instant>,
 }
 
-impl State {
+impl AdmissionState {
     fn has_room(&self) -> bool {
         self.limit.is_none_or(|limit| (self.in_progress as f64) < limit.round())
     }
@@ -69,7 +69,7 @@ impl State {
     }
 
     fn is_refusing(&self) -> bool {
-        self.last_refusal.is_some_and(|at| at.elapsed() < PATIENCE)
+        self.last_refusal.is_some_and(|at| at.elapsed() < TIMEOUT)
     }
 }
 
@@ -150,7 +150,7 @@ impl Admission {
                 }
             }
         };
-        let permit = Box::pin(self.within_patience(in_turn)).await;
+        let permit = Box::pin(self.within_timeout(in_turn)).await;
         permit.inspect_err(|_| self.state.lock().last_refusal = Some(Instant::now()))
     }
 
@@ -164,12 +164,12 @@ impl Admission {
                 sleep(LOOK_EVERY).await;
             }
         };
-        Box::pin(self.within_patience(last)).await
+        Box::pin(self.within_timeout(last)).await
     }
 
-    async fn within_patience<T>(&self, wait: impl Future<Output = T>) -> Result<T> {
-        let patience = if self.state.lock().is_refusing() { SHORT_PATIENCE } else { PATIENCE };
-        timeout(patience, wait).await.map_err(|_| {
+    async fn within_timeout<T>(&self, wait: impl Future<Output = T>) -> Result<T> {
+        let max_wait = if self.state.lock().is_refusing() { SHORT_TIMEOUT } else { TIMEOUT };
+        timeout(max_wait, wait).await.map_err(|_| {
             reached("refused_for_a_full_line");
             Error::Overloaded
         })

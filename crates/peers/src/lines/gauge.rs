@@ -6,7 +6,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use cobble_host::net::Leg;
-use cobble_model::Zone;
+use cobble_model::Site;
 use tokio::time::Instant;
 
 /// How long a site's packets say something about this line.
@@ -55,7 +55,7 @@ impl Reading {
 }
 
 #[derive(Default)]
-struct Site {
+struct SiteDelays {
     queue: Option<(Duration, Instant)>,
     /// Decaying sums.
     packets: f64,
@@ -63,11 +63,11 @@ struct Site {
 }
 
 #[derive(Default)]
-pub(super) struct Gauge(BTreeMap<Zone, Site>);
+pub(super) struct Gauge(BTreeMap<Site, SiteDelays>);
 
 impl Gauge {
     /// Takes what was measured with each node of another site.
-    pub(super) fn note(&mut self, site: &Zone, legs: impl Iterator<Item = Leg>, now: Instant) {
+    pub(super) fn note(&mut self, site: &Site, legs: impl Iterator<Item = Leg>, now: Instant) {
         let site = self.0.entry(site.clone()).or_default();
         let (mut sum, mut timed) = (Duration::ZERO, 0);
         for Leg { queue, packets, lost } in legs {
@@ -78,7 +78,7 @@ impl Gauge {
     }
 
     pub(super) fn read(&mut self, elapsed: Duration, now: Instant) -> Reading {
-        let recent = |site: &Site| site.queue.filter(|(_, at)| now - *at < MEMORY).map(|(queue, _)| queue);
+        let recent = |site: &SiteDelays| site.queue.filter(|(_, at)| now - *at < MEMORY).map(|(queue, _)| queue);
         let mut queues: Vec<Duration> = self.0.values().filter_map(recent).collect();
         queues.sort_unstable();
         let worst = self.0.iter().max_by(|(_, a), (_, b)| a.lost.total_cmp(&b.lost)).map(|(name, _)| name.clone());
@@ -106,7 +106,7 @@ mod tests {
         let (mut gauge, now) = (Gauge::default(), Instant::now());
         for (number, &(queue, lost)) in sites.iter().enumerate() {
             let leg = Leg { queue: Some(Duration::from_millis(queue)), packets: 100, lost };
-            gauge.note(&Zone(number.to_string().into()), [leg].into_iter(), now);
+            gauge.note(&Site(number.to_string().into()), [leg].into_iter(), now);
         }
         gauge.read(Duration::ZERO, now)
     }

@@ -1,27 +1,27 @@
 //! How full each site's line is, and what gives way when one is too full.
 //!
 //! The transport times every packet. From that, a [`gauge`] finds the queue on this site's own line, which sets its
-//! [`pressure`] in each direction. Every packet announces that pressure, so all sites know each other's.
+//! [`congestion`] in each direction. Every packet announces that congestion level, so all sites know each other's.
 //!
-//! As the pressure on a line rises, what costs nobody anything comes first: bodies are sent by other sites, and the site
-//! fetches a small body once for all its nodes. Next, third copies and repair wait. Only when the line overflows even
-//! so does [`admission`] refuse some of the site's own members.
+//! As the congestion level on a line rises, what costs nobody anything comes first: bodies are sent by other sites, and
+//! the site fetches a small body once for all its nodes. Next, third copies and repair wait. Only when the line
+//! overflows even so does [`admission`] refuse some of the site's own members.
 //!
 //! Invariant: all of this only chooses among ways that are each correct. A wrong belief costs time, or a refusal.
 
 mod admission;
+mod congestion;
 mod gauge;
-mod pressure;
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use cobble_host::net::{Path, Pressure};
-use cobble_model::{NodeId, Zone};
+use cobble_host::net::{Congestion, Path};
+use cobble_model::{NodeId, Site};
 use foldhash::HashMap;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
-use self::{admission::Admission, gauge::Gauge, pressure::Level};
+use self::{admission::Admission, congestion::Level, gauge::Gauge};
 use crate::{Peers, Result};
 
 pub use self::gauge::Reading;
@@ -33,10 +33,10 @@ const IDLE_PEERS: usize = 3;
 const LONGEST_ALLOWANCE: Duration = Duration::from_millis(500);
 /// A site that has said nothing for this long is taken to have a free line.
 const ANNOUNCEMENT_LIFE: Duration = Duration::from_secs(15);
-/// A downlink that has been under this much pressure is thin, and stays so when saving bytes has relieved it.
+/// A downlink that has been under this much congestion level is thin, and stays so when saving bytes has relieved it.
 const THIN_LEVEL: u8 = 3;
 const THIN_FOR: Duration = Duration::from_secs(600);
-/// What one step of pressure is worth beside other waits.
+/// What one step of congestion level is worth beside other waits.
 const COST_PER_LEVEL: Duration = Duration::from_millis(4);
 /// The longer wait that a writer takes on to spare a downlink that has no room at all: the longest round trip.
 const COST_OF_A_FULL_DOWNLINK: Duration = Duration::from_millis(300);
@@ -49,15 +49,15 @@ pub enum Direction {
 }
 
 pub struct Lines {
-    own_site: Zone,
-    state: Mutex<State>,
+    own_site: Site,
+    state: Mutex<LinesState>,
     admission: Admission,
 }
 
 #[derive(Default)]
-struct State {
-    sites: HashMap<NodeId, Zone>,
-    announced: BTreeMap<Zone, (Pressure, Instant)>,
+struct LinesState {
+    sites: HashMap<NodeId, Site>,
+    announced: BTreeMap<Site, (Congestion, Instant)>,
     /// Each by [`Direction`].
     gauges: [Gauge; 2],
     readings: [Reading; 2],
@@ -65,37 +65,37 @@ struct State {
     thin_until: Option<Instant>,
 }
 
-impl State {
-    fn own_pressure(&self) -> Pressure {
+impl LinesState {
+    fn own_congestion(&self) -> Congestion {
         let [up, down] = self.levels.map(Level::announced);
-        Pressure { up, down }
+        Congestion { up, down }
     }
 }
 
 impl Lines {
-    pub(crate) fn new(own_site: Zone) -> Self {
+    pub(crate) fn new(own_site: Site) -> Self {
         Self { own_site, state: Mutex::default(), admission: Admission::default() }
     }
 
-    pub(crate) fn place(&self, node: NodeId, site: &Zone) {
+    pub(crate) fn place(&self, node: NodeId, site: &Site) {
         self.state.lock().sites.insert(node, site.clone());
     }
 
     /// Takes what the transport has measured in the last `elapsed`.
     fn update(&self, paths: &[(NodeId, Path)], elapsed: Duration) {
         let (state, now) = (&mut *self.state.lock(), Instant::now());
-        let mut by_site = BTreeMap::<&Zone, Vec<&Path>>::new();
+        let mut by_site = BTreeMap::<&Site, Vec<&Path>>::new();
         for (node, path) in paths {
             if let Some(site) = state.sites.get(node).filter(|site| **site != self.own_site) {
                 by_site.entry(site).or_default().push(path);
             }
         }
         for (&site, paths) in &by_site {
-            let mean = |of: fn(&Pressure) -> u8| {
-                let sum: usize = paths.iter().map(|path| usize::from(of(&path.pressure))).sum();
+            let mean = |of: fn(&Congestion) -> u8| {
+                let sum: usize = paths.iter().map(|path| usize::from(of(&path.congestion))).sum();
                 ((sum + paths.len() / 2) / paths.len()) as u8
             };
-            state.announced.insert(site.clone(), (Pressure { up: mean(|it| it.up), down: mean(|it| it.down) }, now));
+            state.announced.insert(site.clone(), (Congestion { up: mean(|it| it.up), down: mean(|it| it.down) }, now));
             state.gauges[Direction::Out as usize].note(site, paths.iter().map(|path| path.outward), now);
             state.gauges[Direction::In as usize].note(site, paths.iter().map(|path| path.inward), now);
         }
@@ -103,7 +103,7 @@ impl Lines {
             *reading = gauge.read(elapsed, now);
             level.follow(reading.queue, elapsed);
         }
-        if state.own_pressure().down >= THIN_LEVEL {
+        if state.own_congestion().down >= THIN_LEVEL {
             state.thin_until = Some(now + THIN_FOR);
         }
     }
@@ -130,10 +130,10 @@ impl Lines {
     }
 
     /// On the line of the site of `node`, which may be this one.
-    fn pressure(&self, node: NodeId) -> Pressure {
+    fn congestion(&self, node: NodeId) -> Congestion {
         let state = self.state.lock();
         match state.sites.get(&node) {
-            Some(site) if *site == self.own_site => state.own_pressure(),
+            Some(site) if *site == self.own_site => state.own_congestion(),
             site => {
                 let announced = site.and_then(|site| state.announced.get(site));
                 announced.filter(|(_, at)| at.elapsed() < ANNOUNCEMENT_LIFE).map(|(it, _)| *it).unwrap_or_default()
@@ -148,18 +148,19 @@ impl Lines {
 
     /// The wait that it is worth to spare the uplink of `from` a body for `to`.
     pub fn cost_of_sending(&self, from: NodeId, to: NodeId) -> Duration {
-        if self.share_a_site(from, to) { Duration::ZERO } else { COST_PER_LEVEL * self.pressure(from).up.into() }
+        if self.share_a_site(from, to) { Duration::ZERO } else { COST_PER_LEVEL * self.congestion(from).up.into() }
     }
 
-    /// The same for the downlink of `to`. It is free until that turns third copies away, as this body would then be one.
+    /// The same for the downlink of `to`. It is free until that turns third copies away, as this body would then be
+    /// one.
     pub fn cost_of_receiving(&self, from: NodeId, to: NodeId) -> Duration {
-        let room = if self.share_a_site(from, to) { 1.0 } else { pressure::room(self.pressure(to).down) };
+        let room = if self.share_a_site(from, to) { 1.0 } else { congestion::room(self.congestion(to).down) };
         COST_OF_A_FULL_DOWNLINK.mul_f64(1.0 - room)
     }
 
     /// What speaks against giving `to` a block that could go elsewhere. A line that is not thin takes its full share.
     pub fn reluctance(&self, from: NodeId, to: NodeId) -> u32 {
-        if self.share_a_site(from, to) { 0 } else { self.pressure(to).down.saturating_sub(THIN_LEVEL).into() }
+        if self.share_a_site(from, to) { 0 } else { self.congestion(to).down.saturating_sub(THIN_LEVEL).into() }
     }
 
     /// The share of the copies that nobody waits for which the two lines have room for.
@@ -167,13 +168,13 @@ impl Lines {
         if self.share_a_site(from, to) {
             1.0
         } else {
-            pressure::room(self.pressure(from).up.max(self.pressure(to).down))
+            congestion::room(self.congestion(from).up.max(self.congestion(to).down))
         }
     }
 
     /// Whether the downlink of the site of `node` is turning third copies away.
     pub fn is_shedding(&self, node: NodeId) -> bool {
-        pressure::room(self.pressure(node).down) < 1.0
+        congestion::room(self.congestion(node).down) < 1.0
     }
 }
 
@@ -182,14 +183,14 @@ pub async fn run(peers: Arc<Peers>, on_tick: impl Fn(Duration)) {
     let mut tick = IDLE_TICK;
     loop {
         sleep(tick).await;
-        let own = peers.lines.state.lock().own_pressure();
+        let own = peers.lines.state.lock().own_congestion();
         let paths = peers.net.measure(own);
         peers.lines.update(&paths, tick);
         let readings = peers.lines.state.lock().readings;
-        peers.lines.admission.follow(readings, peers.members.in_zone(peers.zone()).len());
+        peers.lines.admission.follow(readings, peers.membership.in_site(peers.site()).len());
         peers.health.note_own_line(peers.lines.is_full());
         on_tick(tick);
-        let is_idle = paths.len() <= IDLE_PEERS && own == Pressure::default() && !peers.lines.admission.is_limiting();
+        let is_idle = paths.len() <= IDLE_PEERS && own == Congestion::default() && !peers.lines.admission.is_limiting();
         tick = if is_idle { IDLE_TICK } else { TICK };
     }
 }

@@ -20,11 +20,11 @@ const ORDINARY: usize = 64;
 
 pub(super) struct Connections {
     most: usize,
-    open: Mutex<Open>,
+    open: Mutex<OpenConnections>,
 }
 
 #[derive(Default)]
-struct Open {
+struct OpenConnections {
     /// How to close each connection, by the order in which they came.
     by_payer: HashMap<Payer, BTreeMap<u64, Arc<Notify>>>,
     count: usize,
@@ -33,17 +33,17 @@ struct Open {
 
 /// One connection's place among the open ones.
 pub(crate) struct Slot {
-    place: Mutex<Place>,
+    place: Mutex<ConnectionPlace>,
     close: Arc<Notify>,
 }
 
-struct Place {
+struct ConnectionPlace {
     connections: Arc<Connections>,
     payer: Payer,
     number: u64,
 }
 
-impl Open {
+impl OpenConnections {
     fn remove(&mut self, payer: &Payer, number: u64) -> Option<Arc<Notify>> {
         let own = self.by_payer.get_mut(payer)?;
         let close = own.remove(&number)?;
@@ -71,7 +71,7 @@ impl Connections {
         Slot { place: Mutex::new(self.place(payer, &close)), close }
     }
 
-    fn place(self: &Arc<Self>, payer: Payer, close: &Arc<Notify>) -> Place {
+    fn place(self: &Arc<Self>, payer: Payer, close: &Arc<Notify>) -> ConnectionPlace {
         let mut open = self.open.lock();
         if open.count >= self.most
             && let Some(evicted) = open.evict()
@@ -81,7 +81,7 @@ impl Connections {
         let number = open.next_number;
         (open.count, open.next_number) = (open.count + 1, number + 1);
         open.by_payer.entry(payer.clone()).or_default().insert(number, close.clone());
-        Place { connections: self.clone(), payer, number }
+        ConnectionPlace { connections: self.clone(), payer, number }
     }
 }
 
@@ -100,7 +100,7 @@ impl Slot {
     }
 }
 
-impl Drop for Place {
+impl Drop for ConnectionPlace {
     fn drop(&mut self) {
         self.connections.open.lock().remove(&self.payer, self.number);
     }

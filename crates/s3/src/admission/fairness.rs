@@ -2,8 +2,8 @@
 //!
 //! Every request in progress holds a **turn**, weighted by the memory that it can tie up. A payer may hold as much as
 //! is still free (dynamic thresholds, as in a switch's shared buffer). So a lone one gets half of the room, and a flood
-//! always leaves some for a newcomer. While the node is short of CPU, turns are counted too, and whoever holds more than
-//! an equal share is refused. S3 clients then slow down by themselves. Nothing waits here, so there is no queue.
+//! always leaves some for a newcomer. While the node is short of CPU, turns are counted too, and whoever holds more
+//! than an equal share is refused. S3 clients then slow down by themselves. Nothing waits here, so there is no queue.
 
 use std::{
     collections::HashMap,
@@ -21,7 +21,7 @@ const MOST_BYTES_HELD: u64 = 2 << 20;
 
 /// What one member may hold on a node with memory enough: 4,096 small requests, which is 13,000 a second at 300 ms, or
 /// about 120 large transfers in 256 MiB.
-pub(crate) const CROWDED: usize = 4096;
+pub(crate) const MAX_OVERLOAD_LIMIT: usize = 4096;
 
 pub(super) fn weight_of_transfer(bytes: Option<u64>) -> usize {
     1 + (bytes.unwrap_or(u64::MAX).min(MOST_BYTES_HELD) / BYTES_PER_WEIGHT) as usize
@@ -29,32 +29,32 @@ pub(super) fn weight_of_transfer(bytes: Option<u64>) -> usize {
 
 pub(super) struct Fairness {
     /// The room is twice this weight.
-    crowded: usize,
-    held: Mutex<Held>,
+    limit: usize,
+    held: Mutex<HeldPermits>,
 }
 
 #[derive(Default)]
-struct Held {
+struct HeldPermits {
     total: usize,
     /// It is the number of requests that takes the processor, whatever they weigh. At twice this nobody is let in.
-    crowded_turns: usize,
-    turns: usize,
+    overload_permits: usize,
+    permits: usize,
     by_payer: HashMap<u64, usize>,
 }
 
-pub(crate) struct Turn {
+pub(crate) struct Permit {
     fairness: Arc<Fairness>,
     payer: u64,
     weight: usize,
 }
 
 impl Fairness {
-    pub(super) fn new(crowded: usize) -> Arc<Self> {
-        Arc::new(Self { crowded, held: Mutex::new(Held { crowded_turns: crowded, ..Held::default() }) })
+    pub(super) fn new(limit: usize) -> Arc<Self> {
+        Arc::new(Self { limit, held: Mutex::new(HeldPermits { overload_permits: limit, ..HeldPermits::default() }) })
     }
 
     pub(super) fn in_progress(&self) -> usize {
-        self.held.lock().turns
+        self.held.lock().permits
     }
 
     /// Of all the turns that are held.
@@ -62,38 +62,39 @@ impl Fairness {
         self.held.lock().total
     }
 
-    pub(super) fn set_crowded_turns(&self, turns: usize) {
-        self.held.lock().crowded_turns = turns;
+    pub(super) fn set_overload_permits(&self, permits: usize) {
+        self.held.lock().overload_permits = permits;
     }
 
-    pub(super) fn take(self: &Arc<Self>, payer: impl Hash, weight: usize) -> Option<Turn> {
+    pub(super) fn take(self: &Arc<Self>, payer: impl Hash, weight: usize) -> Option<Permit> {
         // Even the heaviest request must fit into a small node that is not busy.
-        let weight = weight.min(self.crowded / 2);
+        let weight = weight.min(self.limit / 2);
         let mut held = self.held.lock();
         let payer = held.by_payer.hasher().hash_one(payer);
         let own = held.by_payer.get(&payer).copied().unwrap_or(0);
-        let has_its_share = || own > 0 && own >= held.total.min(self.crowded) / held.by_payer.len();
-        let is_strained = held.turns >= 2 * held.crowded_turns || (held.turns >= held.crowded_turns && has_its_share());
-        if is_strained || held.total + own + weight > 2 * self.crowded {
+        let has_its_share = || own > 0 && own >= held.total.min(self.limit) / held.by_payer.len();
+        let is_overloaded =
+            held.permits >= 2 * held.overload_permits || (held.permits >= held.overload_permits && has_its_share());
+        if is_overloaded || held.total + own + weight > 2 * self.limit {
             return None;
         }
-        held.turns += 1;
+        held.permits += 1;
         held.add(payer, weight);
-        Some(Turn { fairness: self.clone(), payer, weight })
+        Some(Permit { fairness: self.clone(), payer, weight })
     }
 }
 
-impl Held {
+impl HeldPermits {
     fn add(&mut self, payer: u64, weight: usize) {
         self.total += weight;
         *self.by_payer.entry(payer).or_default() += weight;
     }
 }
 
-impl Turn {
+impl Permit {
     /// Keeps the turn until the last of these bytes has been sent, so that a client who reads nothing pays for them.
     pub(crate) fn attach(self: &Arc<Self>, bytes: Bytes) -> Bytes {
-        struct Charged(Bytes, #[expect(dead_code, reason = "it is only held")] Arc<Turn>);
+        struct Charged(Bytes, #[expect(dead_code, reason = "it is only held")] Arc<Permit>);
         impl AsRef<[u8]> for Charged {
             fn as_ref(&self) -> &[u8] {
                 &self.0
@@ -110,10 +111,10 @@ impl Turn {
     }
 }
 
-impl Drop for Turn {
+impl Drop for Permit {
     fn drop(&mut self) {
         let mut held = self.fairness.held.lock();
-        held.turns -= 1;
+        held.permits -= 1;
         held.total -= self.weight;
         let own = held.by_payer.entry(self.payer).or_insert(self.weight);
         *own -= self.weight;
@@ -127,16 +128,16 @@ impl Drop for Turn {
 mod tests {
     use super::*;
 
-    fn flood(fairness: &Arc<Fairness>, member: &str, bytes: u64) -> Vec<Turn> {
+    fn flood(fairness: &Arc<Fairness>, member: &str, bytes: u64) -> Vec<Permit> {
         std::iter::from_fn(|| fairness.take(member, weight_of_transfer(Some(bytes)))).collect()
     }
 
     #[test]
     fn a_flood_fills_an_idle_node_and_still_leaves_others_their_share() {
-        let fairness = Fairness::new(CROWDED);
+        let fairness = Fairness::new(MAX_OVERLOAD_LIMIT);
         let first = flood(&fairness, "flood", 0);
         let second = flood(&fairness, "other", 0);
-        assert_eq!((first.len(), second.len()), (CROWDED, CROWDED / 2));
+        assert_eq!((first.len(), second.len()), (MAX_OVERLOAD_LIMIT, MAX_OVERLOAD_LIMIT / 2));
         assert!(fairness.take("third", weight_of_transfer(None)).is_some());
 
         drop((first, second));
@@ -145,15 +146,15 @@ mod tests {
 
     #[test]
     fn ten_floods_still_leave_room_for_a_newcomer() {
-        let fairness = Fairness::new(CROWDED);
+        let fairness = Fairness::new(MAX_OVERLOAD_LIMIT);
         let _floods: Vec<_> = (0..10).flat_map(|member| flood(&fairness, &member.to_string(), 0)).collect();
         assert!(fairness.take("newcomer", 1).is_some());
     }
 
     #[test]
-    fn a_strained_node_counts_requests_and_not_their_size() {
-        let fairness = Fairness::new(CROWDED);
-        fairness.set_crowded_turns(100);
+    fn an_overloaded_node_counts_requests_and_not_their_size() {
+        let fairness = Fairness::new(MAX_OVERLOAD_LIMIT);
+        fairness.set_overload_permits(100);
         let transfers = flood(&fairness, "flood", 1 << 30);
         assert_eq!(transfers.len(), 100);
         assert!(fairness.take("other", 1).is_some());
@@ -161,14 +162,14 @@ mod tests {
 
     #[test]
     fn large_transfers_are_bounded_however_many_members_send_them() {
-        let fairness = Fairness::new(CROWDED);
-        let turns: Vec<_> = (0..1000).flat_map(|member| flood(&fairness, &member.to_string(), 1 << 30)).collect();
-        assert!(turns.len() as u64 * MOST_BYTES_HELD <= 2 * CROWDED as u64 * BYTES_PER_WEIGHT);
+        let fairness = Fairness::new(MAX_OVERLOAD_LIMIT);
+        let permits: Vec<_> = (0..1000).flat_map(|member| flood(&fairness, &member.to_string(), 1 << 30)).collect();
+        assert!(permits.len() as u64 * MOST_BYTES_HELD <= 2 * MAX_OVERLOAD_LIMIT as u64 * BYTES_PER_WEIGHT);
     }
 
     #[test]
     fn a_response_is_charged_until_its_last_byte_is_gone() {
-        let fairness = Fairness::new(CROWDED);
+        let fairness = Fairness::new(MAX_OVERLOAD_LIMIT);
         let mut turn = fairness.take("deaf", 1).unwrap();
         turn.grow_to(1 << 20);
         let unsent = Arc::new(turn).attach(vec![0; 1 << 20].into()).slice(1000..);

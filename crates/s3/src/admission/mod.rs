@@ -29,11 +29,12 @@ use self::{
 };
 pub(crate) use self::{
     connections::Slot,
-    fairness::{CROWDED, Turn},
+    fairness::{MAX_OVERLOAD_LIMIT, Permit},
 };
 use crate::error::{Refusal, Result};
 
-/// Clients may tie up a quarter of the node's memory, within these limits. The greater one allows `CROWDED` requests.
+/// Clients may tie up a quarter of the node's memory, within these limits. The greater one allows `MAX_OVERLOAD_LIMIT`
+/// requests.
 const LEAST_MEMORY: u64 = 128 << 20;
 const MOST_MEMORY: u64 = 2 << 30;
 
@@ -131,17 +132,17 @@ impl Admission {
     }
 
     /// For a request that moves a body. Its length is `None` if it is not known.
-    pub(crate) fn admit(&self, payer: &Payer, bytes: Option<u64>) -> Result<Turn> {
+    pub(crate) fn admit(&self, payer: &Payer, bytes: Option<u64>) -> Result<Permit> {
         self.admit_many(payer, fairness::weight_of_transfer(bytes))
     }
 
     /// For a request that holds as much as `count` small ones.
-    pub(crate) fn admit_many(&self, payer: &Payer, count: usize) -> Result<Turn> {
+    pub(crate) fn admit_many(&self, payer: &Payer, count: usize) -> Result<Permit> {
         self.share(payer).requests.take(payer, count).ok_or_else(slow_down)
     }
 
     /// For what a request builds in memory besides its body. Its own turn covers a little.
-    pub(crate) fn admit_extra(&self, payer: &Payer, bytes: usize) -> Result<Option<Turn>> {
+    pub(crate) fn admit_extra(&self, payer: &Payer, bytes: usize) -> Result<Option<Permit>> {
         let weight = bytes / BYTES_PER_WEIGHT as usize;
         (weight > 0).then(|| self.admit_many(payer, weight)).transpose()
     }
@@ -170,9 +171,9 @@ impl Admission {
     }
 
     /// While the node is short of CPU. Strangers are held back sooner than members.
-    pub(crate) fn set_crowded_turns(&self, turns: usize) {
-        self.members.requests.set_crowded_turns(turns);
-        self.strangers.requests.set_crowded_turns(turns / 2);
+    pub(crate) fn set_overload_permits(&self, permits: usize) {
+        self.members.requests.set_overload_permits(permits);
+        self.strangers.requests.set_overload_permits(permits / 2);
     }
 }
 
@@ -185,7 +186,10 @@ mod tests {
         let admission = Admission::new(8 << 30);
         let flood = |payer: Payer| std::iter::from_fn(|| admission.admit(&payer, Some(0)).ok()).collect::<Vec<_>>();
         let strangers: Vec<_> = (0..9999u32).flat_map(|number| flood(Payer::at(number.to_be_bytes().into()))).collect();
-        assert_eq!((strangers.len(), flood(Payer::Member("ada".into())).len()), (CROWDED, CROWDED));
+        assert_eq!(
+            (strangers.len(), flood(Payer::Member("ada".into())).len()),
+            (MAX_OVERLOAD_LIMIT, MAX_OVERLOAD_LIMIT)
+        );
     }
 
     #[test]

@@ -18,7 +18,7 @@ use crate::{
     dates::SECOND,
     error::Result,
     http::signature::{Keys, Now},
-    rules::policy::{Policy, Question},
+    rules::policy::{AccessRequest, Policy},
 };
 
 /// The one key that the seeds were signed with, at 2030-01-01T00:00:00Z.
@@ -50,10 +50,10 @@ impl Keys for SeedKey {
 /// refuses what the policy would then allow.
 pub fn policy(bytes: &[u8]) {
     let Ok(policy) = Policy::parse(bytes) else { return };
-    let question = Question { caller: None, action: "s3:DeleteObject", bucket: "b", key: Some("k"), prefix: None };
-    if policy.answer(&question) == Some(crate::rules::policy::Effect::Allow) {
+    let request = AccessRequest { caller: None, action: "s3:DeleteObject", bucket: "b", key: Some("k"), prefix: None };
+    if policy.answer(&request) == Some(crate::rules::policy::Effect::Allow) {
         let text = serde_json::from_slice::<serde_json::Value>(bytes).expect("a policy is JSON").to_string();
         assert!(text.contains("\"Allow\"") && text.contains("\"*\""), "{text}");
-        assert!(policy.allows_somewhere(None, question.action));
+        assert!(policy.allows_somewhere(None, request.action));
     }
 }

@@ -77,7 +77,7 @@ impl Server {
     /// Serves the S3 port and the public ones until `shutdown` resolves, then lets requests in progress finish.
     pub async fn serve(&self, listener: TcpListener, mut public: Arrivals, shutdown: impl Future<Output = ()>) {
         let mut background = tokio::task::JoinSet::new();
-        background.spawn(crate::strain::watch(self.0.context.clone()));
+        background.spawn(crate::overload::watch(self.0.context.clone()));
         let (stop, stopping) = watch::channel(());
         let accept = async {
             loop {

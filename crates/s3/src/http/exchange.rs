@@ -17,22 +17,22 @@ use s3s::StdError;
 use tokio::time::{Instant, Sleep, sleep, sleep_until};
 
 use crate::{
-    admission::{REFUSAL_DELAY, Turn},
+    admission::{Permit, REFUSAL_DELAY},
     error::{Refusal, Result},
 };
 
 /// How long a client may keep the server waiting for its body, at a stretch.
-const PATIENCE: Duration = Duration::from_secs(30);
+const TIMEOUT: Duration = Duration::from_secs(30);
 
 /// Each byte earns back this much patience, so a body must average 1 kB a second.
-const PATIENCE_PER_BYTE: Duration = Duration::from_millis(1);
+const TIMEOUT_PER_BYTE: Duration = Duration::from_millis(1);
 
 const LONG_RESPONSE: usize = 32 << 10;
 
 #[derive(Default)]
 pub(crate) struct Exchange {
     operation: OnceLock<&'static str>,
-    turn: Mutex<Option<Turn>>,
+    turn: Mutex<Option<Permit>>,
     fault: OnceLock<Fault>,
 }
 
@@ -54,7 +54,7 @@ impl Exchange {
     }
 
     /// Holds the request's turn until the response has begun, or lets it wait for its refusal.
-    pub(super) async fn hold(&self, turn: Result<Turn>) -> Result<()> {
+    pub(super) async fn hold(&self, turn: Result<Permit>) -> Result<()> {
         if turn.is_err() {
             Box::pin(sleep(REFUSAL_DELAY)).await;
         }
@@ -88,7 +88,7 @@ pub(super) struct RequestBody {
     incoming: Incoming,
     exchange: Arc<Exchange>,
     /// Only time spent waiting for the client counts, not time in which the cluster held the body up.
-    patience: Duration,
+    timeout: Duration,
     /// Runs while the client is being waited for.
     timer: Option<Pin<Box<Sleep>>>,
 }
@@ -98,7 +98,7 @@ impl RequestBody {
         if incoming.is_end_stream() {
             return s3s::Body::empty();
         }
-        s3s::Body::http_body(Self { incoming, exchange: exchange.clone(), patience: PATIENCE, timer: None })
+        s3s::Body::http_body(Self { incoming, exchange: exchange.clone(), timeout: TIMEOUT, timer: None })
     }
 
     fn fail(&self, fault: Fault) -> Poll<Option<Result<Frame<Bytes>, StdError>>> {
@@ -116,17 +116,17 @@ impl Body for RequestBody {
             Poll::Ready(Some(Err(_))) => return self.fail(Fault::BrokenOff),
             Poll::Ready(None) => return Poll::Ready(None),
             Poll::Pending => {
-                let deadline = Instant::now() + self.patience;
+                let deadline = Instant::now() + self.timeout;
                 ready!(self.timer.get_or_insert_with(|| Box::pin(sleep_until(deadline))).as_mut().poll(cx));
                 return self.fail(Fault::TooSlow);
             }
         };
         if let Some(timer) = self.timer.take() {
-            self.patience = timer.deadline().saturating_duration_since(Instant::now());
+            self.timeout = timer.deadline().saturating_duration_since(Instant::now());
         }
         if let Some(bytes) = frame.data_ref() {
-            let earned = PATIENCE_PER_BYTE * bytes.len().try_into().unwrap_or(u32::MAX);
-            self.patience = (self.patience + earned).min(PATIENCE);
+            let earned = TIMEOUT_PER_BYTE * bytes.len().try_into().unwrap_or(u32::MAX);
+            self.timeout = (self.timeout + earned).min(TIMEOUT);
         }
         Poll::Ready(Some(Ok(frame)))
     }

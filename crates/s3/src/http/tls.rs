@@ -1,4 +1,5 @@
-//! The TLS handshake. The certificate is chosen after the client's hello, since it may have to be read from the cluster.
+//! The TLS handshake. The certificate is chosen after the client's hello, since it may have to be read from the
+//! cluster.
 
 use std::{io, sync::Arc};
 

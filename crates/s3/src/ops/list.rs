@@ -12,7 +12,7 @@ use s3s::dto::{
 
 use super::{Reply, STORAGE_CLASS, etag, multipart, object::MAX_KEY_BYTES, page_size, reply, size};
 use crate::{
-    access::Action, admission::Turn, call::Call, dates::timestamp, error::Result, http::encode_path, strict::xml,
+    access::Action, admission::Permit, call::Call, dates::timestamp, error::Result, http::encode_path, strict::xml,
 };
 
 const NULL_VERSION: &str = "null";
@@ -30,7 +30,7 @@ struct Listing {
     request: ListRequest,
     /// XML cannot carry every key, so clients ask for them to be encoded as in a URL.
     encoded: bool,
-    _turn: Turn,
+    _turn: Permit,
 }
 
 impl Listing {

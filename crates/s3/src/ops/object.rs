@@ -25,8 +25,8 @@ use crate::{
 
 pub(crate) const MAX_KEY_BYTES: usize = 1024;
 pub(crate) const MAX_BATCH: usize = 1000;
-/// A batch goes all at once, and takes a trip or two. Beside as much other work it goes this many at a time, which takes
-/// a trip more and lets a client send eight batches side by side before the node is crowded.
+/// A batch goes all at once, and takes a trip or two. Beside as much other work it goes this many at a time, which
+/// takes a trip more and lets a client send eight batches side by side before the node is crowded.
 const DELETES_WHEN_BUSY: usize = MAX_BATCH / 2;
 
 /// The response headers that a request may choose, each by a parameter such as `response-expires`.

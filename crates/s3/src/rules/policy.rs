@@ -25,7 +25,7 @@ pub(crate) enum Effect {
     Deny,
 }
 
-pub(crate) struct Question<'a> {
+pub(crate) struct AccessRequest<'a> {
     pub caller: Option<&'a str>,
     pub action: &'a str,
     pub bucket: &'a str,
@@ -181,14 +181,14 @@ impl Statement {
             && self.actions.iter().any(|pattern| pattern.matches(action))
     }
 
-    fn applies(&self, question: &Question, action: &str, resource: &str) -> bool {
+    fn applies(&self, request: &AccessRequest, action: &str, resource: &str) -> bool {
         let any = |patterns: &[WildMatch], text| patterns.iter().any(|pattern| pattern.matches(text));
-        let holds = |condition: &PrefixCondition| match (condition, question.prefix) {
+        let holds = |condition: &PrefixCondition| match (condition, request.prefix) {
             (_, None) => false,
             (PrefixCondition::Equals(values), Some(prefix)) => values.iter().any(|value| value == prefix),
             (PrefixCondition::Like(patterns), Some(prefix)) => any(patterns, prefix),
         };
-        self.is_about(question.caller, action) && any(&self.resources, resource) && self.conditions.iter().all(holds)
+        self.is_about(request.caller, action) && any(&self.resources, resource) && self.conditions.iter().all(holds)
     }
 }
 
@@ -211,10 +211,10 @@ impl Policy {
     }
 
     /// `None` if no statement applies. Deny beats Allow.
-    pub(crate) fn answer(&self, question: &Question) -> Option<Effect> {
-        let resource = question.key.map_or_else(|| question.bucket.to_owned(), |key| [question.bucket, key].join("/"));
-        let action = question.action.to_ascii_lowercase();
-        let applying = self.0.iter().filter(|statement| statement.applies(question, &action, &resource));
+    pub(crate) fn answer(&self, request: &AccessRequest) -> Option<Effect> {
+        let resource = request.key.map_or_else(|| request.bucket.to_owned(), |key| [request.bucket, key].join("/"));
+        let action = request.action.to_ascii_lowercase();
+        let applying = self.0.iter().filter(|statement| statement.applies(request, &action, &resource));
         applying.map(|statement| statement.effect).max()
     }
 }
@@ -226,8 +226,8 @@ mod tests {
 
     use super::{Effect::*, *};
 
-    const GET: Question =
-        Question { caller: None, action: "s3:GetObject", bucket: "b", key: Some("www/a"), prefix: None };
+    const GET: AccessRequest =
+        AccessRequest { caller: None, action: "s3:GetObject", bucket: "b", key: Some("www/a"), prefix: None };
 
     fn parse(statements: Value) -> Result<Policy> {
         Policy::parse(json!({"Version": "2012-10-17", "Statement": statements}).to_string().as_bytes())
@@ -243,10 +243,10 @@ mod tests {
             json!({"Effect": "Deny", "Principal": {"AWS": "arn:aws:iam::EVE:root"}, "Action": "*", "Resource": "*"});
         let policy = parse(json!([public(), deny])).unwrap();
         assert_eq!(policy.answer(&GET), Some(Allow));
-        assert_eq!(policy.answer(&Question { caller: Some("EVE"), ..GET }), Some(Deny));
-        assert_eq!(policy.answer(&Question { key: Some("private/www/a"), ..GET }), None);
-        assert_eq!(policy.answer(&Question { action: "s3:PutObject", ..GET }), None);
-        assert_eq!(policy.answer(&Question { key: None, ..GET }), None);
+        assert_eq!(policy.answer(&AccessRequest { caller: Some("EVE"), ..GET }), Some(Deny));
+        assert_eq!(policy.answer(&AccessRequest { key: Some("private/www/a"), ..GET }), None);
+        assert_eq!(policy.answer(&AccessRequest { action: "s3:PutObject", ..GET }), None);
+        assert_eq!(policy.answer(&AccessRequest { key: None, ..GET }), None);
     }
 
     #[test]
@@ -254,7 +254,7 @@ mod tests {
         let policy = parse(json!({"Effect": "Allow", "Principal": {"AWS": ["*"]}, "Action": ["s3:ListBucket"],
             "Resource": "arn:aws:s3:::b", "Condition": {"StringLike": {"s3:prefix": "www/*"}}}))
         .unwrap();
-        let list = |prefix| policy.answer(&Question { action: "s3:ListBucket", key: None, prefix, ..GET });
+        let list = |prefix| policy.answer(&AccessRequest { action: "s3:ListBucket", key: None, prefix, ..GET });
         assert_eq!([list(Some("www/x")), list(Some("w")), list(None)], [Some(Allow), None, None]);
     }
 
@@ -277,8 +277,8 @@ mod tests {
             statement[&field] = value;
             if let Ok(policy) = parse(statement) {
                 prop_assert!(!field.starts_with("Not") && field != "Other");
-                let question = Question { action: "s3:DeleteObject", key: Some("private"), ..GET };
-                prop_assert_ne!(policy.answer(&question), Some(Allow));
+                let request = AccessRequest { action: "s3:DeleteObject", key: Some("private"), ..GET };
+                prop_assert_ne!(policy.answer(&request), Some(Allow));
             }
         }
 

@@ -3,7 +3,8 @@
 //! `s3s` passes over whatever it does not know, so that `DELETE ?acl` would delete the object, and a filter in CDATA
 //! would match every key. So a change gets to it only if everything that it says is listed in `operations`: each
 //! parameter, each header that can change its meaning, and each element of its body (`grammar`). Its XML is written
-//! anew in the plainest form (`xml`). Nothing of a body is read before the caller is known to have some right to send it.
+//! anew in the plainest form (`xml`). Nothing of a body is read before the caller is known to have some right to send
+//! it.
 
 pub(crate) mod grammar;
 pub(crate) mod json;
@@ -22,7 +23,7 @@ use s3s::{Body, header::X_AMZ_COPY_SOURCE};
 
 use self::operations::{Operation, Payload};
 use crate::{
-    admission::Turn,
+    admission::Permit,
     call::{Call, header_value},
     error::Result,
     http::is_chunked,
@@ -32,14 +33,15 @@ use crate::{
 /// Parsing this many bytes is charged as one byte sent to another site, so a member gets 2% of a core for it.
 const PARSED_PER_BYTE_CHARGED: u64 = 4;
 
-/// Leaves a change whose body is not streamed as `s3s` is to see it. The turn pays for what `s3s` will build from the body.
+/// Leaves a change whose body is not streamed as `s3s` is to see it. The turn pays for what `s3s` will build from the
+/// body.
 pub(crate) async fn prepare(
     call: &Call<'_>,
     operation: &Operation,
     bucket: &str,
     head: &mut Parts,
     body: &mut Body,
-) -> Result<Option<Turn>> {
+) -> Result<Option<Permit>> {
     read_plus_as_space(&mut head.headers)?;
     let Payload::Whole { most, grammar, right } = operation.payload else { return Ok(None) };
     require!(!is_chunked(&head.headers), NotImplemented, "Only an object or a part can be sent in chunks.");

@@ -8,7 +8,7 @@ use std::{ops::ControlFlow, sync::Arc};
 use cobble_model::{
     Content, Entry, Key, Stamp,
     edit::{self, Promise, Proposal},
-    probe::{reached, rule},
+    mutation::{reached, rule},
 };
 use cobble_peers::{Error, Result};
 use tokio::time::Instant;
@@ -16,18 +16,18 @@ use tokio::time::Instant;
 use super::quorum::Fanout;
 use crate::{
     Table,
-    replica::calls::{Bid, Install, Propose},
+    replica::calls::{CommitEdit, PrepareEdit, Propose},
 };
 
 /// With the pauses between them, these outlast a crowd of rivals.
 const MAX_BALLOTS: u32 = 10;
-/// In microseconds: more than the marks rise in the longest pause between two ballots.
+/// In microseconds: more than the watermarks rise in the longest pause between two ballots.
 const HEAD_START: u64 = 10_000_000;
 
 /// What became of an edit.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Edited {
-    /// It is synced in two zones, or a write has replaced it since.
+    /// It is synced in two sites, or a write has replaced it since.
     Made,
     /// Nobody will ever see it.
     NotMade,
@@ -36,7 +36,7 @@ pub enum Edited {
 }
 
 /// One gateway's part in deciding the edit of one version.
-struct Contest<'a> {
+struct EditProposer<'a> {
     table: &'a Arc<Table>,
     key: &'a Key,
     own: Proposal<Content>,
@@ -54,10 +54,10 @@ impl Table {
             return Err(Error::Refused("this version has been edited too often; copy it onto itself first".into()));
         }
         let own = Proposal { of: seen, content };
-        let mut contest = Contest { table: self, key, own, has_proposed: false, highest: seen };
+        let mut proposer = EditProposer { table: self, key, own, has_proposed: false, highest: seen };
         for losses in 0..MAX_BALLOTS {
             let began = Instant::now();
-            if let ControlFlow::Break(edited) = contest.ballot().await? {
+            if let ControlFlow::Break(edited) = proposer.ballot().await? {
                 return Ok(edited);
             }
             self.back_off(began, losses).await;
@@ -66,18 +66,19 @@ impl Table {
     }
 }
 
-/// Marks that are ahead of the clock keep rising, so a bid just above them could be too low again at every attempt.
-fn to_outbid(Promise { promised, marks, .. }: &Promise<Content>) -> Stamp {
-    let is_by_marks = *promised == marks.announced && rule("bid_runs_ahead_of_the_marks");
-    if is_by_marks { Stamp::last_at(promised.time.saturating_add(HEAD_START)) } else { *promised }
+/// Watermarks that are ahead of the clock keep rising, so a bid just above them could be too low again at every
+/// attempt.
+fn to_outbid(Promise { promised, watermarks, .. }: &Promise<Content>) -> Stamp {
+    let is_by_watermarks = *promised == watermarks.announced && rule("ballot_runs_ahead_of_the_watermarks");
+    if is_by_watermarks { Stamp::last_at(promised.time.saturating_add(HEAD_START)) } else { *promised }
 }
 
-impl Contest<'_> {
+impl EditProposer<'_> {
     async fn ballot(&mut self) -> Result<ControlFlow<Edited>> {
         let Self { table, key, .. } = *self;
         let ballot = Stamp::after(self.highest, table.peers.now(), table.peers.random());
-        let bid = || Bid { name: key.name.clone(), of: self.own.of, ballot };
-        let votes = table.gather(key.partition, Fanout::All, bid).await?;
+        let prepare = || PrepareEdit { name: key.name.clone(), of: self.own.of, ballot };
+        let votes = table.gather(key.partition, Fanout::All, prepare).await?;
         let promises: Vec<_> = votes.answers().cloned().collect();
         self.highest = promises.iter().map(to_outbid).fold(ballot, Stamp::max);
         if self.is_too_late(&promises).await? {
@@ -100,8 +101,8 @@ impl Contest<'_> {
         }
 
         let entry = Entry { stamp: edit::stamp(proposal, is_own, &promises), content: proposal.content.clone() };
-        let install = |holder| Install { name: key.name.clone(), ballot, entry: entry.clone(), holder };
-        match table.complete_past_fences(&mut table.no_votes(key.partition)?, install).await {
+        let commit_edit = |holder| CommitEdit { name: key.name.clone(), ballot, entry: entry.clone(), holder };
+        match table.complete_past_closed_watermarks(&mut table.no_votes(key.partition)?, commit_edit).await {
             Ok(()) if is_own => Ok(ControlFlow::Break(Edited::Made)),
             Ok(()) => {
                 reached("edit_finished_by_a_rival");

@@ -2,7 +2,7 @@
 
 use cobble_model::{
     Entry, NodeId,
-    probe::rule,
+    mutation::rule,
     verdict::{Holding, Verdict, verdict},
 };
 
@@ -28,7 +28,7 @@ pub(super) struct Winner {
     pub entry: Entry,
     /// The replicas that are known to hold it. A write-back adds to them.
     pub holders: Votes<Stored>,
-    /// Whether it is an offer that its writer has acknowledged, and so has on a quorum.
+    /// Whether it is a fast write that its writer has acknowledged, and so has on a quorum.
     is_acknowledged: bool,
 }
 
@@ -37,11 +37,11 @@ impl Winner {
         !self.is_acknowledged && !self.holders.is_quorum() && rule("write_back")
     }
 
-    /// An offer that a quorum does not vouch for may yet come back under a new stamp. Any other stamp is final.
+    /// A fast write that a quorum does not vouch for may yet come back under a new stamp. Any other stamp is final.
     pub(super) fn is_in_doubt(&self) -> bool {
-        self.entry.stamp.is_offered()
+        self.entry.stamp.is_tentative()
             && !self.is_acknowledged
-            && !self.holders.is_quorum_of(|vote| vote.answer.kept == Kept::Vouched)
+            && !self.holders.is_quorum_of(|vote| vote.answer.kept == Kept::Confirmed)
     }
 }
 
@@ -67,7 +67,10 @@ pub(super) fn decide(votes: &Votes<Held>, settled: Option<&Entry>) -> Decision {
     };
     Decision::Winner(Winner {
         entry,
-        holders: votes.carry(|held| has_it(held).then(|| Stored { seal: held.seal, kept: Kept::held(held.vouches) })),
+        holders: votes.carry(|held| {
+            has_it(held)
+                .then(|| Stored { delete_generation: held.delete_generation, kept: Kept::held(held.reports_confirmed) })
+        }),
         is_acknowledged: votes.answers().any(|held| has_it(held) && held.acknowledged),
     })
 }
@@ -83,7 +86,7 @@ mod tests {
 
     const NODES: [NodeId; 3] = [NodeId([0; 32]), NodeId([1; 32]), NodeId([2; 32])];
 
-    /// An odd time makes it an offer.
+    /// An odd time makes it a fast write.
     fn entry(time: u64) -> Entry {
         Entry { stamp: Stamp { time, writer: Stamp::writer(1) }, content: Some(Content::default()) }
     }
@@ -94,14 +97,14 @@ mod tests {
             holding,
             content: entry(time).content,
             has_lost_body: false,
-            vouches: true,
+            reports_confirmed: true,
             acknowledged: false,
-            seal: 0,
+            delete_generation: 0,
         }
     }
 
-    fn nothing(floor: u64) -> Held {
-        Held { holding: Holding::Nothing { floor: Stamp::last_at(floor) }, content: None, ..holds(0) }
+    fn nothing(resolved: u64) -> Held {
+        Held { holding: Holding::Nothing { resolved: Stamp::last_at(resolved) }, content: None, ..holds(0) }
     }
 
     fn votes(replies: [Held; 2]) -> Votes<Held> {
@@ -127,9 +130,9 @@ mod tests {
     }
 
     #[test]
-    fn an_offer_is_in_doubt_until_a_quorum_vouches_for_it_or_its_writer_has_acknowledged_it() {
+    fn a_fast_write_is_in_doubt_until_a_quorum_vouches_for_it_or_its_writer_has_acknowledged_it() {
         assert_eq!(winner([holds(11), holds(11)]), (11, false, false));
-        assert_eq!(winner([holds(11), Held { vouches: false, ..holds(11) }]), (11, false, true));
+        assert_eq!(winner([holds(11), Held { reports_confirmed: false, ..holds(11) }]), (11, false, true));
         assert_eq!(winner([holds(11), holds(10)]), (11, true, true));
         assert_eq!(winner([Held { acknowledged: true, ..holds(11) }, holds(10)]), (11, false, false));
         assert_eq!(winner([holds(13), Held { acknowledged: true, ..holds(11) }]), (13, true, true));
@@ -149,7 +152,7 @@ mod tests {
     }
 
     #[test]
-    fn a_version_below_the_floor_of_an_empty_replica_is_not_returned() {
+    fn a_version_below_the_resolved_watermark_of_an_empty_replica_is_not_returned() {
         assert!(matches!(decide(&votes([nothing(0), nothing(20)]), None), Decision::Known(None)));
         let decision = decide(&votes([holds(10), nothing(20)]), Some(&entry(10)));
         assert!(matches!(decision, Decision::Contradiction { empty } if empty == Some(NODES[1])));

@@ -9,7 +9,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use bytes::Bytes;
 use cobble_model::{
     Key, PartitionId, Stamp,
-    probe::rule,
+    mutation::rule,
     verdict::{Holding, Verdict, Version, verdict},
 };
 use cobble_peers::Result;
@@ -38,8 +38,8 @@ pub struct ListQuery {
     pub delimiter: Option<Bytes>,
     pub limit: usize,
     /// The number of an attempt to delete the bucket. Each replica that answers is sealed with it first, so every write
-    /// is either shown by this listing or reports the seal.
-    pub seal: Option<u64>,
+    /// is either shown by this listing or reports the delete generation.
+    pub delete_generation: Option<u64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -54,7 +54,7 @@ pub struct Listing {
     /// Where the next page starts, if there is more.
     pub next: Option<Bytes>,
     /// The latest attempt to delete the bucket that one of the replicas has seen, or 0.
-    pub seal: u64,
+    pub delete_generation: u64,
 }
 
 impl Listed {
@@ -76,16 +76,21 @@ impl Listed {
 
 impl Table {
     pub async fn list(self: &Arc<Self>, query: ListQuery) -> Result<Listing> {
-        let ListQuery { partitions, prefix, from, delimiter, limit, seal } = query;
+        let ListQuery { partitions, prefix, from, delimiter, limit, delete_generation } = query;
         // Three standard deviations over an even share.
         let share = (limit + 1).div_ceil(partitions.len().max(1));
         let rows = (share + 3 * share.isqrt() + 2).min(limit + 1);
-        let mut range =
-            Range { prefix, from: from.clone(), delimiter, limit: rows.try_into().unwrap_or(u32::MAX), seal };
+        let mut range = Range {
+            prefix,
+            from: from.clone(),
+            delimiter,
+            limit: rows.try_into().unwrap_or(u32::MAX),
+            delete_generation,
+        };
 
         // For each shard that is not exhausted, the name below which everything is known.
         let mut cursors: BTreeMap<PartitionId, Bytes> = partitions.iter().map(|&shard| (shard, from.clone())).collect();
-        let (mut items, mut seal) = (BTreeMap::<Bytes, Listed>::new(), 0);
+        let (mut items, mut delete_generation) = (BTreeMap::<Bytes, Listed>::new(), 0);
         loop {
             // One item beyond the page shows that there is more.
             let last = items.values().take(limit).next_back().filter(|_| items.len() > limit).map(Listed::name);
@@ -98,7 +103,7 @@ impl Table {
             }
             for (shard, listing) in try_join_all(steps).await? {
                 items.extend(listing.items.into_iter().map(|item| (item.name().clone(), item)));
-                seal = seal.max(listing.seal);
+                delete_generation = delete_generation.max(listing.delete_generation);
                 match listing.next {
                     Some(next) => cursors.insert(shard, next),
                     None => cursors.remove(&shard),
@@ -108,7 +113,7 @@ impl Table {
         }
         let more = items.len() > limit;
         let items: Vec<Listed> = items.into_values().take(limit).collect();
-        Ok(Listing { next: more.then(|| items.last().map_or(from, Listed::end)), items, seal })
+        Ok(Listing { next: more.then(|| items.last().map_or(from, Listed::end)), items, delete_generation })
     }
 
     /// One trip's worth of one shard.
@@ -118,21 +123,24 @@ impl Table {
         let mut next = if rule("list_stops_at_lowest_cut") { cuts.min() } else { cuts.max() };
         let rows = merge(&votes, &range, next.as_ref());
 
-        let settle = |row: Row| async move {
+        let settle = |row: MergedRow| async move {
             let key = Key { partition: shard, name: row.name };
-            let (live, seal) = match row.agreed {
+            let (live, delete_generation) = match row.agreed {
                 Some(live) => (live, 0),
                 None => {
-                    let Found { entry, seal } = self.read(&key).await?;
-                    (entry.and_then(|entry| Some((entry.stamp, entry.content?.head))), seal)
+                    let Found { entry, delete_generation } = self.read(&key).await?;
+                    (entry.and_then(|entry| Some((entry.stamp, entry.content?.head))), delete_generation)
                 }
             };
-            Result::<_>::Ok((key, live, row.ends_group, seal))
+            Result::<_>::Ok((key, live, row.ends_group, delete_generation))
         };
         let settled: Vec<_> = stream::iter(rows).map(settle).buffered(SETTLING_READS).try_collect().await?;
 
-        let seals = votes.answers().map(|page| page.seal).chain(settled.iter().map(|(.., seal)| *seal));
-        let seal = seals.max().unwrap_or(0);
+        let delete_generations = votes
+            .answers()
+            .map(|page| page.delete_generation)
+            .chain(settled.iter().map(|(.., delete_generation)| *delete_generation));
+        let delete_generation = delete_generations.max().unwrap_or(0);
 
         let mut items: Vec<Listed> = Vec::new();
         for (key, live, ends_group, _) in settled {
@@ -149,11 +157,11 @@ impl Table {
             }
         }
         let next = next.map(|next| items.last().map(Listed::end).filter(|end| *end > next).unwrap_or(next));
-        Ok((shard, Listing { items, next, seal }))
+        Ok((shard, Listing { items, next, delete_generation }))
     }
 }
 
-struct Row {
+struct MergedRow {
     name: Bytes,
     /// Whether a quorum agrees, and if so, the stamp and head if the name is live.
     agreed: Option<Option<(Stamp, Bytes)>>,
@@ -162,12 +170,12 @@ struct Row {
 }
 
 /// The names below `cut` about which every reply says something.
-fn merge(votes: &Votes<Page>, range: &Range, cut: Option<&Bytes>) -> Vec<Row> {
+fn merge(votes: &Votes<Page>, range: &Range, cut: Option<&Bytes>) -> Vec<MergedRow> {
     let mut suffixes: Vec<&Bytes> = votes.answers().flat_map(|page| &page.rows).map(|row| &row.suffix).collect();
     suffixes.sort();
     suffixes.dedup();
 
-    let mut rows: Vec<Row> = Vec::with_capacity(suffixes.len());
+    let mut rows: Vec<MergedRow> = Vec::with_capacity(suffixes.len());
     for suffix in suffixes {
         let name = Bytes::from([&range.prefix[..], suffix].concat());
         if cut.is_some_and(|cut| name >= cut) {
@@ -179,14 +187,15 @@ fn merge(votes: &Votes<Page>, range: &Range, cut: Option<&Bytes>) -> Vec<Row> {
         }
         let holding = |page: &Page| match find(page, suffix) {
             Some(row) => Holding::Version(Version { stamp: row.stamp, live: row.head.is_some() }),
-            None => Holding::Nothing { floor: page.floor },
+            None => Holding::Nothing { resolved: page.resolved },
         };
         let heads = || votes.answers().filter_map(|page| find(page, suffix));
-        // Behind a seal, a write that one replica took counts: a read might miss it, and yet it may be acknowledged.
+        // Behind a delete generation, a write that one replica took counts: a read might miss it, and yet it may be
+        // acknowledged.
         let is_settled = |winner: Version| {
-            (winner.live && range.seal.is_some() && rule("sealed_list_counts_one_copy"))
+            (winner.live && range.delete_generation.is_some() && rule("sealed_list_counts_one_copy"))
                 || votes.is_quorum_of(|vote| {
-                    find(&vote.answer, suffix).is_some_and(|row| row.stamp == winner.stamp && row.vouches)
+                    find(&vote.answer, suffix).is_some_and(|row| row.stamp == winner.stamp && row.reports_confirmed)
                 })
         };
         let agreed = match verdict(votes.answers().map(holding)) {
@@ -200,7 +209,7 @@ fn merge(votes: &Votes<Page>, range: &Range, cut: Option<&Bytes>) -> Vec<Row> {
             Verdict::Winner(_) | Verdict::Contradiction => None,
         };
         let ends_group = group.is_some() && heads().any(|head| head.head.is_some());
-        rows.push(Row { name, agreed, ends_group });
+        rows.push(MergedRow { name, agreed, ends_group });
     }
     rows
 }

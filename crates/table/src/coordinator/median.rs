@@ -1,14 +1,14 @@
 //! A shorter way to finish reading a key that is being rewritten all the time.
 //!
-//! Two replicas of such a key seldom agree, and a write-back doubles the wait. But of three replies the middle one needs
-//! none: two replicas hold no more than it, so nothing greater was complete when the read began, and two hold at least
-//! it, so no later read returns less. The third replica is never more than the longest round trip away.
+//! Two replicas of such a key seldom agree, and a write-back doubles the wait. But of three replies the middle one
+//! needs none: two replicas hold no more than it, so nothing greater was complete when the read began, and two hold at
+//! least it, so no later read returns less. The third replica is never more than the longest round trip away.
 
 use std::sync::Arc;
 
 use cobble_model::{
     Entry, NodeId,
-    probe::{reached, rule},
+    mutation::{reached, rule},
     verdict::Holding,
 };
 use tokio::sync::oneshot;
@@ -16,7 +16,7 @@ use tokio::sync::oneshot;
 use super::Votes;
 use crate::{
     Table,
-    replica::calls::{At, Held, Read, Seat, Voted},
+    replica::calls::{At, Held, PartitionEpoch, Read, Voted},
 };
 
 /// In microseconds. A key that this gateway last saw written less long ago is worth a third call.
@@ -25,7 +25,7 @@ const BUSY: u64 = 1_000_000;
 /// A call to the replica that a read would otherwise leave out.
 pub(super) struct ThirdReply {
     node: NodeId,
-    seat: Seat,
+    partition_epoch: PartitionEpoch,
     reply: oneshot::Receiver<Voted<Held>>,
 }
 
@@ -40,28 +40,30 @@ impl Table {
             return None;
         }
         let (node, _) = self.peers.health.rank(votes.placement().voters()).pop().filter(|(_, suspect)| !suspect)?;
-        let (call, (tell, reply)) = (self.peers.call(node, &At(votes.seat(), read())), oneshot::channel());
+        let (call, (tell, reply)) = (self.peers.call(node, &At(votes.partition_epoch(), read())), oneshot::channel());
         self.peers.straggle(async move {
             if let Ok(voted) = call.await {
                 let _ = tell.send(voted);
             }
         });
-        Some(ThirdReply { node, seat: votes.seat(), reply })
+        Some(ThirdReply { node, partition_epoch: votes.partition_epoch(), reply })
     }
 }
 
 impl ThirdReply {
-    /// The middle entry of this reply and the two `votes`, if its stamp is final and its content is at hand; and the seal.
+    /// The middle entry of this reply and the two `votes`, if its stamp is final and its content is at hand; and the
+    /// delete generation.
     pub(super) async fn median(self, mut votes: Votes<Held>, cached: Option<Entry>) -> Option<(Entry, u64)> {
-        let is_new = votes.seat().since == self.seat.since && votes.votes.iter().all(|vote| vote.node != self.node);
+        let is_new = votes.partition_epoch().since == self.partition_epoch.since
+            && votes.votes.iter().all(|vote| vote.node != self.node);
         votes.add(self.node, self.reply.await.ok().filter(|_| is_new)?);
         let stamp = |held: &Held| if let Holding::Version(version) = held.holding { Some(version.stamp) } else { None };
         let mut stamps: [_; 3] = votes.answers().map(stamp).collect::<Option<Vec<_>>>()?.try_into().ok()?;
         stamps.sort_unstable();
         let middle = if rule("median_of_three") { stamps[1] } else { stamps[0] };
-        let sent = votes.answers().filter_map(Held::entry).filter(|entry| !entry.stamp.is_offered());
+        let sent = votes.answers().filter_map(Held::entry).filter(|entry| !entry.stamp.is_tentative());
         let entry = cached.into_iter().chain(sent).find(|entry| entry.stamp == middle)?;
         reached("read_by_median");
-        Some((entry, votes.answers().map(|held| held.seal).max()?))
+        Some((entry, votes.answers().map(|held| held.delete_generation).max()?))
     }
 }

@@ -43,14 +43,14 @@ pub(crate) struct Coordinator {
     /// Entries known to have reached a quorum. A read that finds the same stamp needs no content and no write-back.
     settled: Cache<Key, Entry, EntryBytes>,
 
-    outlooks: Mutex<BTreeMap<PartitionId, fast_write::Outlook>>,
-    acknowledged: acknowledged::Lately,
+    stamp_estimates: Mutex<BTreeMap<PartitionId, fast_write::StampEstimate>>,
+    acknowledged: acknowledged::RecentAcks,
 }
 
 impl Coordinator {
     pub(crate) fn new() -> Self {
         let settled = Cache::with_weighter((CACHE_BYTES / 4096) as usize, CACHE_BYTES, EntryBytes);
-        Self { settled, outlooks: Mutex::default(), acknowledged: Default::default() }
+        Self { settled, stamp_estimates: Mutex::default(), acknowledged: Default::default() }
     }
 }
 

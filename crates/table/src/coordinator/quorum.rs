@@ -7,7 +7,7 @@ use std::{sync::Arc, time::Duration};
 
 use cobble_model::{
     NodeId, PartitionId, Placement,
-    probe::rule,
+    mutation::rule,
     quorum::{complete, is_quorum},
 };
 use cobble_peers::{
@@ -23,13 +23,13 @@ use super::{
 };
 use crate::{
     Table,
-    replica::calls::{At, Question, Voted},
+    replica::calls::{At, QuorumRequest, Voted},
 };
 
 /// The pause before a replica that failed is asked again, when no other can take its place.
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 /// A replica that has only restarted counts again well within this. One that has to join may take hours.
-const RECOVERY_PATIENCE: Duration = Duration::from_secs(8);
+const RECOVERY_TIMEOUT: Duration = Duration::from_secs(8);
 /// How long a round that has its quorum waits for the other answers, where they matter.
 const LAST_ANSWERS: Duration = Duration::from_secs(2);
 /// A round that wakes this much later than it meant to has not been running.
@@ -46,7 +46,7 @@ pub enum Fanout {
     All,
 }
 
-enum Standing {
+enum CallState {
     Unasked,
     Awaited { late_at: Instant },
     Late,
@@ -54,24 +54,24 @@ enum Standing {
     Voted,
 }
 
-struct Voter {
+struct RoundVoter {
     node: NodeId,
     /// Whether it has lately failed to answer in time. It is asked if need be, but never relied on.
     suspect: bool,
     shunned: bool,
     first_asked: Option<Instant>,
-    standing: Standing,
+    status: CallState,
 }
 
 type Reply<A> = (NodeId, Result<Voted<A>, Failure>);
 
-struct Round<'a, Q: Question> {
+struct QuorumRound<'a, Q: QuorumRequest> {
     table: &'a Arc<Table>,
     fanout: Fanout,
     /// The likeliest to answer first comes first.
-    voters: Vec<Voter>,
+    voters: Vec<RoundVoter>,
     pending: FuturesUnordered<BoxFuture<'static, Reply<Q::Answer>>>,
-    last_question: Option<Q>,
+    last_request: Option<Q>,
     pauses: u8,
     /// The replica that was chosen to send the content, once a hedge has left that to it.
     sole_sender: Option<NodeId>,
@@ -79,31 +79,31 @@ struct Round<'a, Q: Question> {
 
 impl Table {
     /// Puts the same question to the replicas of a partition until a quorum has answered.
-    pub async fn gather<Q: Question>(
+    pub async fn gather<Q: QuorumRequest>(
         self: &Arc<Self>,
         partition: PartitionId,
         fanout: Fanout,
-        question: impl Fn() -> Q,
+        request: impl Fn() -> Q,
     ) -> Result<Votes<Q::Answer>> {
         let mut votes = self.no_votes(partition)?;
-        self.complete_quorum(&mut votes, fanout, &[], |_| question()).await?;
+        self.complete_quorum(&mut votes, fanout, &[], |_| request()).await?;
         Ok(votes)
     }
 
-    /// Adds to `votes` until they are a quorum, without asking `excluded`. `question` is told how many replicas were
+    /// Adds to `votes` until they are a quorum, without asking `excluded`. `request` is told how many replicas were
     /// asked before. If the placement turns out to have changed, the votes so far are dropped.
-    pub(crate) async fn complete_quorum<Q: Question>(
+    pub(crate) async fn complete_quorum<Q: QuorumRequest>(
         self: &Arc<Self>,
         votes: &mut Votes<Q::Answer>,
         fanout: Fanout,
         excluded: &[NodeId],
-        question: impl Fn(usize) -> Q,
+        request: impl Fn(usize) -> Q,
     ) -> Result<()> {
         while !votes.suffice::<Q>() {
-            let mut round = Round::<Q>::new(self, fanout, votes, excluded);
-            let outcome = round.run(votes, &question).await;
+            let mut round = QuorumRound::<Q>::new(self, fanout, votes, excluded);
+            let outcome = round.run(votes, &request).await;
             let is_incomplete = |asked: &Q| votes.answers().any(|answer| asked.calls_for_every_answer(answer));
-            if outcome.is_ok() && round.last_question.as_ref().is_some_and(is_incomplete) {
+            if outcome.is_ok() && round.last_request.as_ref().is_some_and(is_incomplete) {
                 Box::pin(round.hear_the_rest(votes)).await;
             }
             round.leave_stragglers();
@@ -121,7 +121,7 @@ impl Table {
     }
 }
 
-impl<'a, Q: Question> Round<'a, Q> {
+impl<'a, Q: QuorumRequest> QuorumRound<'a, Q> {
     fn new(table: &'a Arc<Table>, fanout: Fanout, votes: &Votes<Q::Answer>, excluded: &[NodeId]) -> Self {
         let nodes = votes.placement().voters().filter(|node| !excluded.contains(node));
         // Only one of them will seek.
@@ -132,7 +132,7 @@ impl<'a, Q: Question> Round<'a, Q> {
                 round_trip: table.peers.health.round_trip(node),
                 seek: table.peers.health.disk_time(node, DiskWork::Seek),
                 line: table.peers.lines.cost_of_sending(node, table.peers.id()),
-                is_shaky: table.peers.health.is_shaky(node),
+                is_degraded: table.peers.health.is_degraded(node),
             };
             let candidates: Vec<_> = ranked.iter().filter(|(_, suspect)| !suspect).map(candidate).collect();
             let named = ranked.iter().position(|&(node, _)| Some(node) == votes.last_resort);
@@ -144,12 +144,12 @@ impl<'a, Q: Question> Round<'a, Q> {
         let voters = ranked.into_iter().map(|(node, suspect)| {
             let shunned = votes.shunned.contains(&node);
             let voted = votes.votes.iter().any(|vote| vote.node == node);
-            Voter {
+            RoundVoter {
                 node,
                 suspect: suspect || shunned,
                 shunned,
                 first_asked: None,
-                standing: if voted { Standing::Voted } else { Standing::Unasked },
+                status: if voted { CallState::Voted } else { CallState::Unasked },
             }
         });
         Self {
@@ -157,15 +157,15 @@ impl<'a, Q: Question> Round<'a, Q> {
             fanout,
             voters: voters.collect(),
             pending: FuturesUnordered::new(),
-            last_question: None,
+            last_request: None,
             pauses: 0,
             sole_sender: None,
         }
     }
 
     /// Returns with a quorum, or with no votes and a newer placement.
-    async fn run(&mut self, votes: &mut Votes<Q::Answer>, question: &impl Fn(usize) -> Q) -> Result<()> {
-        let seat = votes.seat();
+    async fn run(&mut self, votes: &mut Votes<Q::Answer>, request: &impl Fn(usize) -> Q) -> Result<()> {
+        let partition_epoch = votes.partition_epoch();
         if self.table.peers.health.refuses_at_once() {
             return Err(self.shortfall(votes.placement()));
         }
@@ -176,27 +176,27 @@ impl<'a, Q: Question> Round<'a, Q> {
             }
             self.note_lateness(now);
             // Going another way is quicker than waiting for a third replica that is late, and may be dead.
-            if self.has_met_a_fence()
+            if self.has_met_a_closed_watermark()
                 && !self.expects_an_answer()
                 && !votes.votes.is_empty()
-                && self.last_question.as_ref().is_some_and(Q::yields_to_a_fence)
-                && rule("fence_ends_the_wait")
+                && self.last_request.as_ref().is_some_and(Q::yields_to_a_closed_watermark)
+                && rule("closed_watermark_ends_the_wait")
             {
                 return Err(Error::Expired);
             }
             for index in self.whom_to_ask(votes.placement(), now) {
                 let first = votes.asked.first().copied();
                 let asked_before = self.voters.iter().filter(|voter| voter.first_asked.is_some()).count();
-                let (node, mut question) = (self.voters[index].node, question(asked_before).after(first));
+                let (node, mut request) = (self.voters[index].node, request(asked_before).after(first));
                 if asked_before >= 2
                     && votes.content_of.is_some()
                     && votes.placement().old.is_none()
                     && self.leave_content_to_the_first(node, votes, now)
                 {
-                    question.spare_the_disk();
+                    request.spare_the_disk();
                 }
                 votes.asked.push(node);
-                self.ask(index, At(seat, question), now);
+                self.ask(index, At(partition_epoch, request), now);
             }
             let wake = self.next_wake(votes.placement(), now)?;
             let reply = async {
@@ -209,14 +209,14 @@ impl<'a, Q: Question> Round<'a, Q> {
             self.allow_for_own_pause(wake);
             match reply {
                 Ok((node, Ok(voted))) => {
-                    self.set(node, Standing::Voted);
+                    self.set(node, CallState::Voted);
                     for void in votes.add(node, voted) {
                         self.fail(void, Refusal::NotCounting.into());
                     }
                 }
                 Ok((node, Err(failure))) => {
-                    let fresh = self.table.no_votes(seat.partition)?;
-                    if fresh.placement().since != seat.since {
+                    let fresh = self.table.no_votes(partition_epoch.partition)?;
+                    if fresh.placement().since != partition_epoch.since {
                         votes.asked = std::mem::replace(votes, fresh).asked;
                         break;
                     }
@@ -230,7 +230,7 @@ impl<'a, Q: Question> Round<'a, Q> {
     }
 
     fn is_due(&self, node: NodeId, now: Instant) -> bool {
-        let is_due = |voter: &Voter| matches!(voter.standing, Standing::Awaited { late_at } if late_at > now);
+        let is_due = |voter: &RoundVoter| matches!(voter.status, CallState::Awaited { late_at } if late_at > now);
         self.voters.iter().any(|voter| voter.node == node && is_due(voter))
     }
 
@@ -238,7 +238,7 @@ impl<'a, Q: Question> Round<'a, Q> {
     fn leave_content_to_the_first(&mut self, hedge: NodeId, votes: &Votes<Q::Answer>, now: Instant) -> bool {
         let health = &self.table.peers.health;
         let is_sure = |&first: &NodeId| {
-            votes.votes.iter().any(|vote| vote.node == first) || self.is_due(first, now) && !health.is_shaky(first)
+            votes.votes.iter().any(|vote| vote.node == first) || self.is_due(first, now) && !health.is_degraded(first)
         };
         let is_slow = health.disk_time(hedge, DiskWork::Seek) > CHEAP_SEEK;
         self.sole_sender = votes.asked.first().copied().filter(is_sure).filter(|_| is_slow);
@@ -254,9 +254,9 @@ impl<'a, Q: Question> Round<'a, Q> {
         }
     }
 
-    fn set(&mut self, node: NodeId, standing: Standing) {
+    fn set(&mut self, node: NodeId, status: CallState) {
         if let Some(voter) = self.voters.iter_mut().find(|voter| voter.node == node) {
-            voter.standing = standing;
+            voter.status = status;
         }
     }
 
@@ -264,33 +264,33 @@ impl<'a, Q: Question> Round<'a, Q> {
         let lasting = matches!(
             failure,
             Failure::Refused(
-                Refusal::Fenced | Refusal::DiskFull | Refusal::Busy | Refusal::DiskBusy | Refusal::Denied(_)
+                Refusal::BelowWatermark | Refusal::DiskFull | Refusal::Busy | Refusal::DiskBusy | Refusal::Denied(_)
             )
         );
         let first_asked = self.voters.iter().find(|voter| voter.node == node).and_then(|voter| voter.first_asked);
         let is_still_recovering = failure == Failure::Refused(Refusal::NotCounting)
-            && first_asked.is_some_and(|asked| asked.elapsed() > RECOVERY_PATIENCE);
+            && first_asked.is_some_and(|asked| asked.elapsed() > RECOVERY_TIMEOUT);
         let lasting = lasting || is_still_recovering;
-        self.set(node, Standing::Failed { retry_at: (!lasting).then(|| Instant::now() + RETRY_PAUSE), failure });
+        self.set(node, CallState::Failed { retry_at: (!lasting).then(|| Instant::now() + RETRY_PAUSE), failure });
     }
 
-    fn has_met_a_fence(&self) -> bool {
-        let fenced = Failure::Refused(Refusal::Fenced);
+    fn has_met_a_closed_watermark(&self) -> bool {
+        let is_closed = Failure::Refused(Refusal::BelowWatermark);
         self.voters
             .iter()
-            .any(|voter| matches!(&voter.standing, Standing::Failed { failure, .. } if *failure == fenced))
+            .any(|voter| matches!(&voter.status, CallState::Failed { failure, .. } if *failure == is_closed))
     }
 
     fn expects_an_answer(&self) -> bool {
         let is_due =
-            |voter: &Voter| matches!(voter.standing, Standing::Awaited { .. }) && (!voter.suspect || voter.shunned);
-        self.voters.iter().any(is_due) && rule("fence_lets_the_third_answer")
+            |voter: &RoundVoter| matches!(voter.status, CallState::Awaited { .. }) && (!voter.suspect || voter.shunned);
+        self.voters.iter().any(is_due) && rule("closed_watermark_lets_the_third_answer")
     }
 
     fn note_lateness(&mut self, now: Instant) {
         for voter in &mut self.voters {
-            if matches!(voter.standing, Standing::Awaited { late_at } if late_at <= now) {
-                voter.standing = Standing::Late;
+            if matches!(voter.status, CallState::Awaited { late_at } if late_at <= now) {
+                voter.status = CallState::Late;
                 if Q::QUICK {
                     self.table.peers.missed(voter.node);
                 }
@@ -299,26 +299,26 @@ impl<'a, Q: Question> Round<'a, Q> {
     }
 
     fn whom_to_ask(&self, placement: &Placement, now: Instant) -> Vec<usize> {
-        let nodes = |test: fn(&Voter) -> bool| -> Vec<NodeId> {
+        let nodes = |test: fn(&RoundVoter) -> bool| -> Vec<NodeId> {
             self.voters.iter().filter(|voter| test(voter)).map(|voter| voter.node).collect()
         };
-        let relied_on = nodes(|voter| match voter.standing {
-            Standing::Voted => true,
-            Standing::Awaited { .. } => !voter.suspect,
+        let relied_on = nodes(|voter| match voter.status {
+            CallState::Voted => true,
+            CallState::Awaited { .. } => !voter.suspect,
             _ => false,
         });
-        let fresh = nodes(|voter| matches!(voter.standing, Standing::Unasked) && !voter.suspect);
+        let fresh = nodes(|voter| matches!(voter.status, CallState::Unasked) && !voter.suspect);
         let chosen = complete(placement, &relied_on, &fresh);
         let health = &self.table.peers.health;
         let is_first = self.voters.iter().all(|voter| voter.first_asked.is_none());
         let has_room = |node| !Q::CARRIES_CONTENT || self.table.peers.lines.room(self.table.peers.id(), node) == 1.0;
-        let wanted = |voter: &Voter| match (&voter.standing, &chosen) {
-            (Standing::Unasked, None) => true,
-            (Standing::Failed { retry_at, .. }, None) => {
+        let wanted = |voter: &RoundVoter| match (&voter.status, &chosen) {
+            (CallState::Unasked, None) => true,
+            (CallState::Failed { retry_at, .. }, None) => {
                 retry_at.is_some_and(|at| at <= now)
-                    && health.patience(voter.node, voter.first_asked.unwrap_or(now)) > now
+                    && health.timeout(voter.node, voter.first_asked.unwrap_or(now)) > now
             }
-            (Standing::Unasked, Some(chosen)) => {
+            (CallState::Unasked, Some(chosen)) => {
                 chosen.contains(&voter.node)
                     || (self.fanout == Fanout::All && !health.is_away(voter.node))
                     || (is_first
@@ -341,17 +341,17 @@ impl<'a, Q: Question> Round<'a, Q> {
         wanted
     }
 
-    fn ask(&mut self, index: usize, question: At<Q>, now: Instant) {
+    fn ask(&mut self, index: usize, request: At<Q>, now: Instant) {
         let voter = &mut self.voters[index];
         let (node, table) = (voter.node, self.table.clone());
         voter.first_asked.get_or_insert(now);
-        let leeway = question.1.haste().leeway();
+        let leeway = request.1.priority().leeway();
         let late_at = now
             + table.peers.health.asking_for(node, Q::DISK, now)
             + leeway
             + table.peers.lines.allowance(table.peers.id(), node);
-        voter.standing = Standing::Awaited { late_at };
-        let call = table.peers.call(node, &question);
+        voter.status = CallState::Awaited { late_at };
+        let call = table.peers.call(node, &request);
         let reply = async move {
             let reply = call.await;
             if let Ok(Voted { position: Some(position), .. }) = reply {
@@ -367,15 +367,15 @@ impl<'a, Q: Question> Round<'a, Q> {
                     }
                 }
                 Err(Failure::Refused(Refusal::NewerLayout(epoch))) => Box::pin(table.reach_epoch(node, epoch)).await,
-                Err(Failure::Refused(Refusal::Fenced | Refusal::DiskFull | Refusal::DiskBusy | Refusal::Damaged)) => {
-                    table.peers.health.answered(node, None)
-                }
+                Err(Failure::Refused(
+                    Refusal::BelowWatermark | Refusal::DiskFull | Refusal::DiskBusy | Refusal::Damaged,
+                )) => table.peers.health.answered(node, None),
                 Err(_) => table.peers.missed(node),
             }
             (node, reply)
         };
         self.pending.push(reply.boxed());
-        self.last_question = Some(question.1);
+        self.last_request = Some(request.1);
     }
 
     /// When there is next something to do, or the error if no quorum can be hoped for any more.
@@ -383,13 +383,13 @@ impl<'a, Q: Question> Round<'a, Q> {
         let mut wake = None::<Instant>;
         let mut hopeless = Vec::new();
         for voter in &self.voters {
-            let patience = || self.table.peers.health.patience(voter.node, voter.first_asked.unwrap_or(now));
-            let next = match voter.standing {
-                Standing::Unasked | Standing::Voted => continue,
-                Standing::Awaited { late_at } => Some(late_at),
-                Standing::Late => Some(patience()).filter(|&until| until > now),
-                Standing::Failed { retry_at, .. } => {
-                    retry_at.filter(|_| patience() > now).map(|at| if at > now { at } else { now + RETRY_PAUSE })
+            let timeout = || self.table.peers.health.timeout(voter.node, voter.first_asked.unwrap_or(now));
+            let next = match voter.status {
+                CallState::Unasked | CallState::Voted => continue,
+                CallState::Awaited { late_at } => Some(late_at),
+                CallState::Late => Some(timeout()).filter(|&until| until > now),
+                CallState::Failed { retry_at, .. } => {
+                    retry_at.filter(|_| timeout() > now).map(|at| if at > now { at } else { now + RETRY_PAUSE })
                 }
             };
             match next {
@@ -404,16 +404,16 @@ impl<'a, Q: Question> Round<'a, Q> {
     }
 
     fn shortfall(&self, placement: &Placement) -> Error {
-        let is_missing = |voter: &&Voter| match voter.standing {
-            Standing::Voted => false,
-            Standing::Unasked => voter.suspect && !voter.shunned,
+        let is_missing = |voter: &&RoundVoter| match voter.status {
+            CallState::Voted => false,
+            CallState::Unasked => voter.suspect && !voter.shunned,
             _ => true,
         };
         let missing = || self.voters.iter().filter(is_missing);
-        for telling in [Refusal::Fenced, Refusal::DiskFull, Refusal::Busy, Refusal::DiskBusy] {
+        for telling in [Refusal::BelowWatermark, Refusal::DiskFull, Refusal::Busy, Refusal::DiskBusy] {
             let refused = Failure::Refused(telling.clone());
             let refused =
-                |voter: &Voter| matches!(&voter.standing, Standing::Failed { failure, .. } if *failure == refused);
+                |voter: &RoundVoter| matches!(&voter.status, CallState::Failed { failure, .. } if *failure == refused);
             if missing().any(|voter| refused(voter) && !self.table.peers.health.is_away(voter.node)) {
                 return telling.into();
             }
@@ -422,12 +422,12 @@ impl<'a, Q: Question> Round<'a, Q> {
         // cause if the others are too few for a quorum anyway.
         let answers = |node| self.table.peers.health.has_just_answered(node);
         let is_there = |node| answers(node) || missing().all(|voter| voter.node != node);
-        if missing().any(|voter| matches!(voter.standing, Standing::Late) && answers(voter.node))
-            && (is_quorum(placement, is_there) || !rule("absent_zones_are_named_first"))
+        if missing().any(|voter| matches!(voter.status, CallState::Late) && answers(voter.node))
+            && (is_quorum(placement, is_there) || !rule("absent_sites_are_named_first"))
         {
             return Error::Overloaded;
         }
-        let mut unreachable: Vec<_> = missing().filter_map(|voter| self.table.peers.zone_of(voter.node)).collect();
+        let mut unreachable: Vec<_> = missing().filter_map(|voter| self.table.peers.site_of(voter.node)).collect();
         unreachable.sort();
         unreachable.dedup();
         Error::NoQuorum { unreachable }
@@ -450,11 +450,11 @@ impl<'a, Q: Question> Round<'a, Q> {
     }
 }
 
-impl<Q: Question> Drop for Round<'_, Q> {
+impl<Q: QuorumRequest> Drop for QuorumRound<'_, Q> {
     /// A round is dropped with its calls when its request has found a shorter way, or its client has gone.
     fn drop(&mut self) {
         let is_dropped =
-            |voter: &&Voter| !self.pending.is_empty() && matches!(voter.standing, Standing::Awaited { .. });
+            |voter: &&RoundVoter| !self.pending.is_empty() && matches!(voter.status, CallState::Awaited { .. });
         self.voters.iter().filter(is_dropped).for_each(|voter| self.table.peers.health.abandoned(voter.node));
     }
 }

@@ -1,7 +1,8 @@
 //! Reading an entry: one trip when the replicas agree.
 //!
-//! An attempt has three steps. A quorum **votes** with what it holds. [`decide`] works out which version wins. Where the
-//! replicas differ, the winner is **written back** until a quorum holds it, so that no later read returns anything older.
+//! An attempt has three steps. A quorum **votes** with what it holds. [`decide`] works out which version wins. Where
+//! the replicas differ, the winner is **written back** until a quorum holds it, so that no later read returns anything
+//! older.
 
 use std::sync::Arc;
 
@@ -9,7 +10,7 @@ use cobble_model::{
     Entry, Key, NodeId, Stamp,
     edit::may_return,
     id::short_hash,
-    probe::{reached, rule},
+    mutation::{reached, rule},
 };
 use cobble_peers::{Error, Result};
 use futures::channel::mpsc;
@@ -26,7 +27,7 @@ use crate::{
 };
 
 /// A read starts again only after an event that cannot keep happening, such as a purge between two replies, or
-/// meeting an offer, which takes two attempts and of which a quiet key has up to three at once.
+/// meeting a fast write, which takes two attempts and of which a quiet key has up to three at once.
 const MAX_ATTEMPTS: usize = 10;
 
 #[derive(Debug)]
@@ -34,14 +35,14 @@ pub struct Found {
     /// A tombstone and `None` mean the same.
     pub entry: Option<Entry>,
     /// The latest attempt to delete the key's bucket that one of the replicas has seen, or 0.
-    pub seal: u64,
+    pub delete_generation: u64,
 }
 
 impl Table {
     pub async fn read(self: &Arc<Self>, key: &Key) -> Result<Found> {
-        let keeper = self.keeper_of(key);
-        let known = match keeper {
-            Some(keeper) => Box::pin(self.borrow(keeper, key)).await,
+        let cache_node = self.cache_node_of(key);
+        let known = match cache_node {
+            Some(cache_node) => Box::pin(self.borrow(cache_node, key)).await,
             None => None,
         };
         let (tell, met) = mpsc::unbounded();
@@ -50,9 +51,10 @@ impl Table {
             found = Reader::new(self, key, tell).run() => found?,
             Some(found) = self.first_acknowledged(met) => found,
         };
-        if let Some((keeper, entry)) = keeper.zip(found.entry.as_ref()).filter(|(_, entry)| Some(entry.stamp) != known)
+        if let Some((cache_node, entry)) =
+            cache_node.zip(found.entry.as_ref()).filter(|(_, entry)| Some(entry.stamp) != known)
         {
-            self.lend(keeper, key, entry.clone(), found.seal);
+            self.lend(cache_node, key, entry.clone(), found.delete_generation);
         }
         Ok(found)
     }
@@ -62,7 +64,7 @@ impl Table {
 struct Reader<'a> {
     table: &'a Arc<Table>,
     key: &'a Key,
-    /// It is told of each offer that wins an attempt and cannot be returned yet.
+    /// It is told of each fast write that wins an attempt and cannot be returned yet.
     met: mpsc::UnboundedSender<Found>,
     attempt: usize,
     contradictions: usize,
@@ -70,7 +72,7 @@ struct Reader<'a> {
     doubted: Vec<NodeId>,
     /// Replicas to ask only if need be.
     shunned: Vec<NodeId>,
-    /// An offer that a quorum was seen to hold. The next attempt confirms it.
+    /// A fast write that a quorum was seen to hold. The next attempt confirms it.
     confirm: Option<Stamp>,
     /// The replica to ask for the content, once the disks of the others have turned the read away.
     last_resort: Option<NodeId>,
@@ -96,15 +98,17 @@ impl<'a> Reader<'a> {
     async fn try_once(&mut self) -> Result<Option<Found>> {
         let cached = self.table.coordinator.settled.get(self.key);
         let Some((votes, third)) = self.vote(cached.as_ref()).await? else { return Ok(None) };
-        let seal = votes.answers().map(|held| held.seal).max().unwrap_or(0);
+        let delete_generation = votes.answers().map(|held| held.delete_generation).max().unwrap_or(0);
         match decide(&votes, cached.as_ref()) {
-            Decision::Known(entry) => return Ok(Some(Found { entry, seal })),
+            Decision::Known(entry) => return Ok(Some(Found { entry, delete_generation })),
             Decision::Winner(winner) => {
                 let median = async { third?.median(votes, cached).await };
-                return self.write_back(winner, seal, median).await;
+                return self.write_back(winner, delete_generation, median).await;
             }
             // The third replica has sided with the one that holds nothing.
-            Decision::Contradiction { .. } if !self.doubted.is_empty() => return Ok(Some(Found { entry: None, seal })),
+            Decision::Contradiction { .. } if !self.doubted.is_empty() => {
+                return Ok(Some(Found { entry: None, delete_generation }));
+            }
             Decision::Contradiction { empty } => {
                 self.contradictions += 1;
                 self.doubted.extend(empty.filter(|_| self.contradictions > 1));
@@ -125,7 +129,7 @@ impl<'a> Reader<'a> {
         votes.content_of = (spares_disks && cached.is_none()).then(|| short_hash(&[&key.name]));
         votes.last_resort = last_resort;
         let nearest = votes.placement().old.map_or(2, |_| 3);
-        let question = |asked_before| Read {
+        let request = |asked_before| Read {
             name: key.name.clone(),
             // One copy is enough, unless the replica that was to send it may be the one that is late or behind.
             want_content: asked_before == 0 || asked_before >= nearest || !spares_disks,
@@ -133,8 +137,8 @@ impl<'a> Reader<'a> {
             confirm,
             first: None,
         };
-        let third = cached.and_then(|cached| table.ask_third(&votes, cached, || question(1)));
-        match table.complete_quorum(&mut votes, Fanout::Nearest, &self.doubted, question).await {
+        let third = cached.and_then(|cached| table.ask_third(&votes, cached, || request(1)));
+        match table.complete_quorum(&mut votes, Fanout::Nearest, &self.doubted, request).await {
             // Those that have no time for the content still give a stamp, and the one that gave a stamp may have time.
             Err(Error::Overloaded) if attempt == 0 && votes.content_of.is_some() && votes.were_disks_busy => {
                 self.last_resort = Some(votes.votes.first().ok_or(Error::Overloaded)?.node);
@@ -149,16 +153,16 @@ impl<'a> Reader<'a> {
     async fn write_back(
         &mut self,
         mut winner: Winner,
-        seal: u64,
+        delete_generation: u64,
         median: impl Future<Output = Option<(Entry, u64)>>,
     ) -> Result<Option<Found>> {
-        if winner.is_in_doubt() && (self.attempt == 0 || rule("read_listens_for_every_offer")) {
-            let _ = self.met.unbounded_send(Found { entry: Some(winner.entry.clone()), seal });
+        if winner.is_in_doubt() && (self.attempt == 0 || rule("read_listens_for_every_fast_write")) {
+            let _ = self.met.unbounded_send(Found { entry: Some(winner.entry.clone()), delete_generation });
         }
         if winner.needs_write_back() {
             tokio::select! {
                 biased;
-                Some((entry, seal)) = median => return Ok(Some(self.settle(entry, seal))),
+                Some((entry, delete_generation)) = median => return Ok(Some(self.settle(entry, delete_generation))),
                 stored = Box::pin(self.table.store_beyond(&mut winner.holders, self.key, &winner.entry)) => match stored {
                     Err(Error::Expired) => {
                         // The holder that was named may be out of the others' reach.
@@ -174,7 +178,7 @@ impl<'a> Reader<'a> {
             return Ok(None);
         }
         if winner.is_in_doubt() {
-            reached("read_meets_offer");
+            reached("read_meets_fast_write");
             self.confirm = holders.is_quorum_of(|vote| vote.answer.kept != Kept::Superseded).then_some(stamp);
             // A replica that answers reads and takes no writes would stand in the way every time.
             let lags = |node: &NodeId| holders.votes.iter().all(|vote| vote.node != *node);
@@ -182,13 +186,17 @@ impl<'a> Reader<'a> {
             return Ok(None);
         }
         // A replica that answered before it was sealed may have taken the write-back afterwards.
-        let seal = if rule("write_back_reports_seal") { seal.max(holders.seal()) } else { seal };
-        Ok(Some(self.settle(winner.entry, seal)))
+        let delete_generation = if rule("write_back_reports_delete_generation") {
+            delete_generation.max(holders.delete_generation())
+        } else {
+            delete_generation
+        };
+        Ok(Some(self.settle(winner.entry, delete_generation)))
     }
 
     /// Remembers an entry that is known to have reached a quorum.
-    fn settle(&self, entry: Entry, seal: u64) -> Found {
+    fn settle(&self, entry: Entry, delete_generation: u64) -> Found {
         self.table.coordinator.settled.insert(self.key.clone(), entry.clone());
-        Found { entry: Some(entry), seal }
+        Found { entry: Some(entry), delete_generation }
     }
 }

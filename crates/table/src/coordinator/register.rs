@@ -5,7 +5,7 @@
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use cobble_model::{PartitionId, Stamp, probe::rule};
+use cobble_model::{PartitionId, Stamp, mutation::rule};
 use cobble_peers::{Error, Result};
 use tokio::time::Instant;
 

@@ -1,7 +1,7 @@
 //! Sharing small bodies within a site, so that each crosses a thin line once and not once for every node.
 //!
-//! A key's hash picks the one node of the site that **keeps** its entry for the others. A reader asks that node over the
-//! LAN before it asks the replicas, who then send the body only if they have a newer one.
+//! A key's hash picks the one node of the site that **keeps** its entry for the others. A reader asks that node over
+//! the LAN before it asks the replicas, who then send the body only if they have a newer one.
 //!
 //! Invariant: a kept entry is one that a request has returned or acknowledged, so it has reached a quorum. It is never
 //! an answer by itself: a quorum must still show its stamp to be the newest.
@@ -11,7 +11,7 @@ use std::{sync::Arc, time::Duration};
 use cobble_model::{
     Entry, Key, NodeId, Stamp,
     id::short_hash,
-    probe::{reached, rule},
+    mutation::{reached, rule},
 };
 use cobble_peers::rpc::{Call, Router};
 use futures::FutureExt;
@@ -22,32 +22,32 @@ use super::is_short;
 use crate::Table;
 
 /// A read goes on without its keeper after this.
-const KEEPERS_LEEWAY: Duration = Duration::from_millis(20);
+const CACHE_TIMEOUT: Duration = Duration::from_millis(20);
 
 /// Asks for the keeper's entry, if it is newer than the caller's own.
 #[derive(Serialize, Deserialize)]
-struct LookUpKept(Key, Option<Stamp>);
+struct LookUpCached(Key, Option<Stamp>);
 
-impl Call for LookUpKept {
+impl Call for LookUpCached {
     const ID: u8 = 120;
     type Reply = Option<Entry>;
 }
 
 #[derive(Serialize, Deserialize)]
-struct Keep(Key, Entry);
+struct CacheEntry(Key, Entry);
 
-impl Call for Keep {
+impl Call for CacheEntry {
     const ID: u8 = 121;
     type Reply = ();
 }
 
 pub(crate) fn routes(router: &mut Router<Table>) {
-    router.on(|table, _, LookUpKept(key, own)| async move {
+    router.on(|table, _, LookUpCached(key, own)| async move {
         Ok(table.coordinator.settled.get(&key).filter(|kept| Some(kept.stamp) > own))
     });
-    router.on(|table, from, Keep(key, entry)| async move {
+    router.on(|table, from, CacheEntry(key, entry)| async move {
         let is_news = table.coordinator.settled.peek(&key).is_none_or(|kept| kept.stamp < entry.stamp);
-        if is_news && table.peers.zone_of(from).as_ref() == Some(table.peers.zone()) {
+        if is_news && table.peers.site_of(from).as_ref() == Some(table.peers.site()) {
             table.coordinator.settled.insert(key, entry);
         }
         Ok(())
@@ -56,25 +56,26 @@ pub(crate) fn routes(router: &mut Router<Table>) {
 
 impl Table {
     /// `None` where sharing is not worth its CPU: on a line with room, or for a key with a replica in this site.
-    pub(super) fn keeper_of(&self, key: &Key) -> Option<NodeId> {
+    pub(super) fn cache_node_of(&self, key: &Key) -> Option<NodeId> {
         if !self.peers.lines.is_thin() || !rule("site_shares_small_bodies") {
             return None;
         }
-        let site = self.peers.members.in_zone(self.peers.zone());
+        let site = self.peers.membership.in_site(self.peers.site());
         if self.layout()?.placement(key.partition)?.voters().any(|node| site.contains(&node)) {
             return None;
         }
-        let keeper = site[short_hash(&[&key.name]).checked_rem(site.len() as u64)? as usize];
-        self.peers.is_up(keeper).then_some(keeper)
+        let cache_node = site[short_hash(&[&key.name]).checked_rem(site.len() as u64)? as usize];
+        self.peers.is_up(cache_node).then_some(cache_node)
     }
 
     /// Gets the keeper's entry, if that is newer. Returns the stamp of the one that it has then.
-    pub(super) async fn borrow(self: &Arc<Self>, keeper: NodeId, key: &Key) -> Option<Stamp> {
+    pub(super) async fn borrow(self: &Arc<Self>, cache_node: NodeId, key: &Key) -> Option<Stamp> {
         let own = self.coordinator.settled.peek(key).map(|entry| entry.stamp);
-        if keeper == self.peers.id() {
+        if cache_node == self.peers.id() {
             return own;
         }
-        let Ok(Ok(Some(entry))) = timeout(KEEPERS_LEEWAY, self.peers.call(keeper, &LookUpKept(key.clone(), own))).await
+        let Ok(Ok(Some(entry))) =
+            timeout(CACHE_TIMEOUT, self.peers.call(cache_node, &LookUpCached(key.clone(), own))).await
         else {
             return own;
         };
@@ -85,10 +86,10 @@ impl Table {
     }
 
     /// Hands the keeper an entry that a request has just returned or acknowledged. One from a bucket that somebody has
-    /// tried to delete stays here, since a reader of it must hear of that `seal`.
-    pub(super) fn lend(self: &Arc<Self>, keeper: NodeId, key: &Key, entry: Entry, seal: u64) {
-        if seal == 0 && !is_short(&entry) {
-            self.peers.straggle(self.peers.call(keeper, &Keep(key.clone(), entry)).map(drop));
+    /// tried to delete stays here, since a reader of it must hear of that `delete_generation`.
+    pub(super) fn lend(self: &Arc<Self>, cache_node: NodeId, key: &Key, entry: Entry, delete_generation: u64) {
+        if delete_generation == 0 && !is_short(&entry) {
+            self.peers.straggle(self.peers.call(cache_node, &CacheEntry(key.clone(), entry)).map(drop));
         }
     }
 }

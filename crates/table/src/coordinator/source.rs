@@ -4,11 +4,11 @@
 //! to the one with the least expected extra wait. Every gateway ranks a key's replicas alike, and counts a seek on the
 //! second and third for more than one on the first. So replicas cache different bodies, and the longer the disks'
 //! queues are, the further a read goes for the replica that is likely to have it. On fast disks it is the nearest,
-//! unless that one's uplink is under pressure.
+//! unless that one's uplink is under congestion level.
 
 use std::time::Duration;
 
-use cobble_model::{NodeId, id::short_hash, probe::rule};
+use cobble_model::{NodeId, id::short_hash, mutation::rule};
 
 /// A seek that is quicker than this is not worth avoiding.
 pub(super) const CHEAP_SEEK: Duration = Duration::from_millis(3);
@@ -26,7 +26,7 @@ pub(super) struct Candidate {
     /// The wait that it is worth to spare its uplink the content.
     pub line: Duration,
     /// Relying on it for the content would take a hedge, and so a second seek.
-    pub is_shaky: bool,
+    pub is_degraded: bool,
 }
 
 /// The index of the candidate to ask for the content of the key with this hash. They come nearest first.
@@ -41,7 +41,7 @@ pub(super) fn sender_of_content(key: u64, candidates: &[Candidate]) -> usize {
             + line.unwrap_or_default()
             + candidate.seek.saturating_sub(CHEAP_SEEK) * (1 + MISS_WEIGHT * warmer)
     };
-    (0..candidates.len()).min_by_key(|&index| (candidates[index].is_shaky, cost(&candidates[index]))).unwrap_or(0)
+    (0..candidates.len()).min_by_key(|&index| (candidates[index].is_degraded, cost(&candidates[index]))).unwrap_or(0)
 }
 
 #[cfg(test)]
@@ -55,7 +55,7 @@ mod tests {
             round_trip: Duration::from_millis(replicas[n].0),
             seek: Duration::from_millis(replicas[n].1),
             line: Duration::ZERO,
-            is_shaky: false,
+            is_degraded: false,
         };
         [0, 1, 2].map(|n| (0..300).filter(|&key| sender_of_content(key, &[0, 1, 2].map(candidate)) == n).count())
     }

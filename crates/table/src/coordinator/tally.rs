@@ -15,7 +15,7 @@ use crate::{
     Table,
     replica::{
         Tally,
-        calls::{At, Question, Voted},
+        calls::{At, QuorumRequest, Voted},
     },
 };
 
@@ -25,7 +25,7 @@ struct Count {
     kinds: [Kind; 3],
 }
 
-impl Question for Count {
+impl QuorumRequest for Count {
     const ID: u8 = 31;
     type Answer = Vec<Tally>;
 }
@@ -37,15 +37,15 @@ pub(crate) fn routes(router: &mut Router<Table>) {
 async fn count(
     table: Arc<Table>,
     gateway: NodeId,
-    At(seat, Count { bucket, kinds }): At<Count>,
+    At(partition_epoch, Count { bucket, kinds }): At<Count>,
 ) -> Result<Voted<Vec<Tally>>, Refusal> {
-    let look = || try_join_all(kinds.map(|kind| table.replica.tally((seat.partition, kind, bucket))));
-    table.vote_reading(gateway, seat, |_| look()).await
+    let look = || try_join_all(kinds.map(|kind| table.replica.tally((partition_epoch.partition, kind, bucket))));
+    table.vote_reading(gateway, partition_epoch, |_| look()).await
 }
 
 impl Table {
-    /// Counts a bucket's entries of each kind in one shard, and says whether a quorum agreed. If not, writes are on their
-    /// way, and these are the greatest numbers that any replica gave.
+    /// Counts a bucket's entries of each kind in one shard, and says whether a quorum agreed. If not, writes are on
+    /// their way, and these are the greatest numbers that any replica gave.
     pub async fn tally(
         self: &Arc<Self>,
         shard: PartitionId,

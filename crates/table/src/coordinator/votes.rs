@@ -7,14 +7,14 @@ use std::sync::Arc;
 
 use cobble_model::{
     Layout, NodeId, PartitionId, Placement,
-    probe::rule,
+    mutation::rule,
     quorum::{is_quorum, is_void},
 };
 use cobble_peers::{Error, Result};
 
 use crate::{
     Table,
-    replica::calls::{Question, Seat, Store, Voted},
+    replica::calls::{PartitionEpoch, QuorumRequest, Store, Voted},
 };
 
 pub struct Vote<A> {
@@ -50,8 +50,8 @@ impl<A> Votes<A> {
         &self.layout.placements[usize::from(self.partition.0)]
     }
 
-    pub fn seat(&self) -> Seat {
-        Seat { partition: self.partition, since: self.placement().since }
+    pub fn partition_epoch(&self) -> PartitionEpoch {
+        PartitionEpoch { partition: self.partition, since: self.placement().since }
     }
 
     pub(crate) fn answers(&self) -> impl Iterator<Item = &A> {
@@ -63,7 +63,7 @@ impl<A> Votes<A> {
     }
 
     /// Whether a round that asks `Q` may end.
-    pub(super) fn suffice<Q: Question>(&self) -> bool {
+    pub(super) fn suffice<Q: QuorumRequest>(&self) -> bool {
         self.is_quorum() || (Q::ID == Store::ID && !self.votes.is_empty() && !rule("two_copies"))
     }
 

@@ -1,25 +1,25 @@
 //! Writing an entry, in two trips: ask a quorum for its stamps, then store under a greater one. Most writes are over
-//! after the first, by way of an [offer](super::fast_write).
+//! after the first, by way of an [fast write](super::fast_write).
 //!
 //! A write that failed is never undone and never sent again under another stamp, since it may have landed.
 
 use std::{ops::ControlFlow, sync::Arc};
 
-use cobble_model::{Content, Entry, Key, NodeId, Stamp, mutant, probe::rule};
+use cobble_model::{Content, Entry, Key, NodeId, Stamp, mutant, mutation::rule};
 use cobble_peers::{Error, Result};
 use tokio::time::Instant;
 
 use super::{Votes, quorum::Fanout};
 use crate::{
     Table,
-    replica::calls::{Ask, Asked, Question, Source, Store, Stored},
+    replica::calls::{Ask, Asked, QuorumRequest, Source, Store, Stored},
 };
 
 #[derive(Clone, Copy, Debug)]
 pub struct Written {
     pub stamp: Stamp,
     /// The latest attempt to delete the key's bucket that one of the replicas had seen, or 0.
-    pub seal: u64,
+    pub delete_generation: u64,
 }
 
 /// What a write's first trip learned: the highest stamps of a quorum.
@@ -41,18 +41,18 @@ impl Heard {
 }
 
 impl Table {
-    /// `None` deletes. Resolves once the entry is synced in two zones.
+    /// `None` deletes. Resolves once the entry is synced in two sites.
     pub async fn write(self: &Arc<Self>, key: &Key, content: Option<Content>) -> Result<Written> {
         let written = self.write_once(key, content.clone()).await?;
-        if let Some(keeper) = self.keeper_of(key) {
-            self.lend(keeper, key, Entry { stamp: written.stamp, content }, written.seal);
+        if let Some(cache_node) = self.cache_node_of(key) {
+            self.lend(cache_node, key, Entry { stamp: written.stamp, content }, written.delete_generation);
         }
         Ok(written)
     }
 
     async fn write_once(self: &Arc<Self>, key: &Key, content: Option<Content>) -> Result<Written> {
-        let mut heard = if self.should_offer(key) {
-            match self.offer(key, content.clone()).await? {
+        let mut heard = if self.should_write_fast(key) {
+            match self.fast_write(key, content.clone()).await? {
                 ControlFlow::Break(written) => return Ok(written),
                 ControlFlow::Continue(heard) => heard,
             }
@@ -64,7 +64,7 @@ impl Table {
         }
         let entry = Entry { stamp: heard.next_stamp(Stamp::writer(self.peers.random())), content };
         let written = self.store(key, entry.clone()).await?;
-        // Remembering a busy key spares the next write an offer, and the next read the content.
+        // Remembering a busy key spares the next write a fast write, and the next read the content.
         if self.settings.quiet_after.is_some() && heard.held.is_some_and(|held| !self.is_quiet(held, heard.time)) {
             self.coordinator.settled.insert(key.clone(), entry);
         }
@@ -91,7 +91,8 @@ impl Table {
         }
     }
 
-    /// Whether a fence that was not yet announced in that first trip may be enforced before a second one ends.
+    /// Whether a closed watermark that was not yet announced in that first trip may be enforced before a second one
+    /// ends.
     pub fn has_grown_old(&self, heard: &Heard) -> bool {
         heard.asked_at.elapsed() > self.settings.collection_delay / 2
     }
@@ -100,7 +101,7 @@ impl Table {
     pub async fn store(self: &Arc<Self>, key: &Key, entry: Entry) -> Result<Written> {
         let mut holders = self.no_votes(key.partition)?;
         self.store_fresh(&mut holders, key, &entry).await?;
-        Ok(Written { stamp: entry.stamp, seal: holders.seal() })
+        Ok(Written { stamp: entry.stamp, delete_generation: holders.delete_generation() })
     }
 
     /// Gets a write that is yet to be acknowledged from its `holders` onto a quorum.
@@ -110,13 +111,13 @@ impl Table {
         key: &Key,
         entry: &Entry,
     ) -> Result<()> {
-        let question = |_| Store { name: key.name.clone(), entry: entry.clone(), source: Source::Writer };
-        let stored = self.complete_quorum(holders, Fanout::All, &[], question).await;
+        let request = |_| Store { name: key.name.clone(), entry: entry.clone(), source: Source::Writer };
+        let stored = self.complete_quorum(holders, Fanout::All, &[], request).await;
         mutant! { crate::mutants::undo_if_failed(self, key, entry.stamp, &stored); }
         stored
     }
 
-    /// Gets `entry` from its `holders` onto a quorum, past their fences if need be.
+    /// Gets `entry` from its `holders` onto a quorum, past their closed watermarks if need be.
     pub(super) async fn store_beyond(
         self: &Arc<Self>,
         holders: &mut Votes<Stored>,
@@ -124,18 +125,19 @@ impl Table {
         entry: &Entry,
     ) -> Result<()> {
         let store = |holder| Store { name: key.name.clone(), entry: entry.clone(), source: Source::Copy { holder } };
-        self.complete_past_fences(holders, store).await
+        self.complete_past_closed_watermarks(holders, store).await
     }
 
-    /// Asks again once a fence is in the way, naming one of the `holders` for the others to pull the entry from.
-    pub(super) async fn complete_past_fences<Q: Question>(
+    /// Asks again once a closed watermark is in the way, naming one of the `holders` for the others to pull the entry
+    /// from.
+    pub(super) async fn complete_past_closed_watermarks<Q: QuorumRequest>(
         self: &Arc<Self>,
         holders: &mut Votes<Q::Answer>,
-        question: impl Fn(Option<NodeId>) -> Q,
+        request: impl Fn(Option<NodeId>) -> Q,
     ) -> Result<()> {
         let mut holder = None;
         loop {
-            match self.complete_quorum(holders, Fanout::All, &[], |_| question(holder)).await {
+            match self.complete_quorum(holders, Fanout::All, &[], |_| request(holder)).await {
                 Err(Error::Expired) if holder.is_none() && !holders.votes.is_empty() => {
                     holder = Some(holders.votes[0].node)
                 }
@@ -146,7 +148,7 @@ impl Table {
 }
 
 impl Votes<Stored> {
-    pub(super) fn seal(&self) -> u64 {
-        self.answers().map(|stored| stored.seal).max().unwrap_or(0)
+    pub(super) fn delete_generation(&self) -> u64 {
+        self.answers().map(|stored| stored.delete_generation).max().unwrap_or(0)
     }
 }

@@ -1,46 +1,47 @@
-//! Raising fences, and purging the tombstones that all three floors have passed.
+//! Raising closed watermarks, and purging the tombstones that all three resolved watermarks have passed.
 //!
-//! Floors rise in [exchanges](crate::repair). The delay here only decides how long a gateway may be frozen before its
-//! write is refused. Nothing is safe or unsafe because of it.
+//! Resolved watermarks rise in [exchanges](crate::repair). The delay here only decides how long a gateway may be frozen
+//! before its write is refused. Nothing is safe or unsafe because of it.
 
-mod bury;
+mod convert_expiries;
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use cobble_model::{
-    Key, Marks, NodeId, PartitionId, Stamp, mutant,
-    probe::{reached, rule},
+    Key, NodeId, PartitionId, Stamp, Watermarks, mutant,
+    mutation::{reached, rule},
 };
 use futures::{StreamExt, stream};
 use tokio::time::sleep;
 
-use self::bury::bury_graves;
+use self::convert_expiries::convert_expiry_markers;
 use crate::{
     Table,
     recovery::join::find_sources,
     repair::{ENTRIES_PER_CHANGE, pull::PullError},
-    replica::{State, Txn, calls::Seat, index},
+    replica::{State, Txn, calls::PartitionEpoch, index},
 };
 
 /// Pairs of replicas that are asked for their announcements at once.
 const MAX_ENQUIRIES: usize = 32;
 
-/// In microseconds. However short the delay, a fence stays this far behind, so that an ordinary write is never refused.
+/// In microseconds. However short the delay, a closed watermark stays this far behind, so that an ordinary write is
+/// never refused.
 const LEAST_LAG: u64 = 3_000_000;
 
 /// What the three replicas of a partition had announced, early in a round.
 struct Announcements {
-    seat: Seat,
-    own: Marks,
+    partition_epoch: PartitionEpoch,
+    own: Watermarks,
     others: [Stamp; 2],
 }
 
-/// Once in each collection delay, enforces the fence that all replicas announced in the last round, and announces the
-/// next.
+/// Once in each collection delay, enforces the closed watermark that all replicas announced in the last round, and
+/// announces the next.
 ///
-/// Rounds fall on multiples of the delay in the cluster's time. So replicas raise the same fences at the same moment,
-/// and one exchange serves them all.
-pub(super) async fn raise_fences(table: Arc<Table>) {
+/// Rounds fall on multiples of the delay in the cluster's time. So replicas raise the same closed watermarks at the
+/// same moment, and one exchange serves them all.
+pub(super) async fn raise_closed_watermarks(table: Arc<Table>) {
     let delay = delay_in_micros(&table);
     loop {
         sleep(Duration::from_micros(delay / 8)).await;
@@ -50,22 +51,29 @@ pub(super) async fn raise_fences(table: Arc<Table>) {
         sleep(Duration::from_micros(wait)).await;
 
         let now = table.peers.now().saturating_add(delay / 8);
-        // The marks stand still while a replica is away. Then the cluster's time is also a median of at least three.
+        // The watermarks stand still while a replica is away. Then the cluster's time is also a median of at least
+        // three.
         let state = table.replica.state();
-        heard.retain(|Announcements { seat, .. }| others_if_up(&table, &state, seat.partition).is_some());
+        heard.retain(|Announcements { partition_epoch, .. }| {
+            others_if_up(&table, &state, partition_epoch.partition).is_some()
+        });
         let raise = move |txn: &mut Txn| {
-            for Announcements { seat, own, others } in heard {
+            for Announcements { partition_epoch, own, others } in heard {
                 let enforced = own.enforceable(others).time.saturating_sub(LEAST_LAG.saturating_sub(delay));
                 let next = own.next_announcement(others, now - now % delay, delay / 2);
-                if txn.state().whole_seat(seat.partition).is_some_and(|held| held.since == seat.since) {
-                    txn.change_partition(seat.partition, |state| {
-                        state.marks.raise_fence(Stamp::last_at(enforced), next)
+                if txn
+                    .state()
+                    .whole_partition_epoch(partition_epoch.partition)
+                    .is_some_and(|held| held.since == partition_epoch.since)
+                {
+                    txn.change_partition(partition_epoch.partition, |state| {
+                        state.watermarks.raise_closed_watermark(Stamp::last_at(enforced), next)
                     });
                 }
             }
         };
         if let Err(refusal) = table.replica.update(Vec::new(), raise).await {
-            tracing::debug!("cannot raise the fences in this round: {refusal}");
+            tracing::debug!("cannot raise the closed watermarks in this round: {refusal}");
         }
     }
 }
@@ -77,25 +85,25 @@ fn others_if_up(table: &Table, state: &State, partition: PartitionId) -> Option<
 /// Leaves out the partitions of which a replica does not answer.
 async fn hear_announcements(table: &Arc<Table>) -> Vec<Announcements> {
     let state = &table.replica.state();
-    let mut by_others = BTreeMap::<[NodeId; 2], Vec<Seat>>::new();
+    let mut by_others = BTreeMap::<[NodeId; 2], Vec<PartitionEpoch>>::new();
     for (partition, placement) in state.own_partitions() {
         if let Some(others) = others_if_up(table, state, partition) {
-            by_others.entry(others).or_default().push(Seat { partition, since: placement.since });
+            by_others.entry(others).or_default().push(PartitionEpoch { partition, since: placement.since });
         }
     }
-    let ask = |(others, seats): ([NodeId; 2], Vec<Seat>)| async move {
-        let standings = find_sources(table, others.into(), &seats).await;
-        let heard = seats.into_iter().zip(standings).filter_map(|(seat, standings)| {
+    let ask = |(others, partition_epochs): ([NodeId; 2], Vec<PartitionEpoch>)| async move {
+        let standings = find_sources(table, others.into(), &partition_epochs).await;
+        let heard = partition_epochs.into_iter().zip(standings).filter_map(|(partition_epoch, standings)| {
             let [(_, first), (_, second)] = &standings[..] else { return None };
-            let others = [first.marks.announced, second.marks.announced];
-            Some(Announcements { seat, own: state.partition(seat.partition).marks, others })
+            let others = [first.watermarks.announced, second.watermarks.announced];
+            Some(Announcements { partition_epoch, own: state.partition(partition_epoch.partition).watermarks, others })
         });
         heard.collect::<Vec<_>>()
     };
     stream::iter(by_others).map(ask).buffer_unordered(MAX_ENQUIRIES).concat().await
 }
 
-/// The cleared mark up to which each partition has been purged since the start.
+/// The cleared watermark up to which each partition has been purged since the start.
 #[derive(Default)]
 pub(super) struct Purged(BTreeMap<PartitionId, Stamp>);
 
@@ -103,7 +111,7 @@ impl Purged {
     pub(super) async fn catch_up(&mut self, table: &Arc<Table>) {
         let state = table.replica.state();
         for (partition, _) in state.own_partitions() {
-            let cleared = state.partition(partition).marks.cleared;
+            let cleared = state.partition(partition).watermarks.cleared;
             mutant! { let cleared = crate::mutants::cleared_by_timer(table).unwrap_or(cleared); }
             if self.0.get(&partition) != Some(&cleared) && purge(table, partition, cleared).await.is_ok() {
                 self.0.insert(partition, cleared);
@@ -117,7 +125,7 @@ fn delay_in_micros(table: &Table) -> u64 {
 }
 
 async fn purge(table: &Arc<Table>, partition: PartitionId, cleared: Stamp) -> Result<(), PullError> {
-    bury_graves(table, partition).await?;
+    convert_expiry_markers(table, partition).await?;
     let next = |from: u64| table.replica.tree(partition)?.next_to_purge(from, cleared.time);
     let (rows, mut span, mut keys) = (table.replica.store.background(), next(0), Vec::new());
     while let Some(leaf) = span {
@@ -139,7 +147,7 @@ async fn purge(table: &Arc<Table>, partition: PartitionId, cleared: Stamp) -> Re
 
 /// Returns how many of the keys held a tombstone at or below `cleared`.
 fn remove_cleared(txn: &mut Txn, partition: PartitionId, cleared: Stamp, mut keys: Vec<Key>) -> Result<u64, PullError> {
-    if txn.state().partition(partition).marks.cleared < cleared && rule("purge_on_proof_alone") {
+    if txn.state().partition(partition).watermarks.cleared < cleared && rule("purge_on_proof_alone") {
         return Err(PullError::Overtaken);
     }
     keys.retain(|key| !txn.state().hides(key));
@@ -153,7 +161,7 @@ pub(crate) const HOUSEKEEPING_PAUSE: Duration = Duration::from_secs(2);
 /// Builds the trees, and then keeps them and the rows in trim whenever something has changed.
 pub(crate) async fn keep_house(table: Arc<Table>) {
     for unreadable in table.replica.load_trees(table.partitions()).await {
-        table.mending.rebuild(unreadable);
+        table.resyncing.rebuild(unreadable);
     }
     let (mut purged, mut seen) = (Purged::default(), None);
     loop {

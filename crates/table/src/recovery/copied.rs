@@ -3,8 +3,8 @@
 //! Invariant: a copy counts in a partition only after both other replicas have had their say.
 //!
 //! The node cannot tell a stale copy from a faithful one, and its only witness may be away. So it joins each partition
-//! again, as an old disk does. Two copies would wait for each other for ever. They count as they are once each has asked
-//! both other replicas, and neither remembers it further along.
+//! again, as an old disk does. Two copies would wait for each other for ever. They count as they are once each has
+//! asked both other replicas, and neither remembers it further along.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -14,8 +14,8 @@ use std::{
 
 use cobble_model::{
     NodeId, PartitionId,
+    mutation::{reached, rule},
     position::Memory,
-    probe::{reached, rule},
 };
 use cobble_peers::rpc::{Call, Refusal, Router};
 use futures::future::join_all;
@@ -34,7 +34,7 @@ const RETRY_PAUSE: Duration = Duration::from_secs(1);
 struct AskAboutCopy;
 
 #[derive(Serialize, Deserialize)]
-struct Testimony {
+struct CopyEvidence {
     /// Of the asker.
     remembered: Memory,
     /// Where the witness is a copy too, and has to join.
@@ -43,7 +43,7 @@ struct Testimony {
 
 impl Call for AskAboutCopy {
     const ID: u8 = 79;
-    type Reply = Testimony;
+    type Reply = CopyEvidence;
 }
 
 pub(super) fn routes(router: &mut Router<Table>) {
@@ -56,7 +56,7 @@ pub(super) fn routes(router: &mut Router<Table>) {
         if !state.is_sound() || (!remembers && rule("emptied_disk_is_no_witness")) {
             return Err(Refusal::NotCounting);
         }
-        Ok(Testimony { remembered: table.witness.memory_of(from), joining })
+        Ok(CopyEvidence { remembered: table.witness.memory_of(from), joining })
     });
 }
 
@@ -83,8 +83,7 @@ pub(super) fn notice(txn: &mut Txn, lineage: u64) {
 fn waiting(state: &State) -> BTreeMap<PartitionId, Vec<NodeId>> {
     let is_waiting = |partition| state.partition(partition).joining && state.partition(partition).may_be_whole;
     let own = state.own_partitions().filter(|&(partition, _)| is_waiting(partition));
-    own.map(|(partition, at)| (partition, at.keepers().into_iter().filter(|&node| node != state.id).collect()))
-        .collect()
+    own.map(|(partition, at)| (partition, at.owners().into_iter().filter(|&node| node != state.id).collect())).collect()
 }
 
 /// Lets those partitions count that cannot join because another replica is a copy too.
@@ -107,7 +106,7 @@ async fn ask_and_release(table: &Arc<Table>) -> Result<(), Refusal> {
         table.check_position(&testimony.remembered).await?;
     }
     asked_about.retain(|partition, others| {
-        let all: Option<Vec<&Testimony>> = others.iter().map(|node| heard.get(node)).collect();
+        let all: Option<Vec<&CopyEvidence>> = others.iter().map(|node| heard.get(node)).collect();
         all.is_some_and(|all| all.iter().filter(|testimony| !testimony.joining.contains(partition)).count() < 2)
     });
     let release = move |txn: &mut Txn| {

@@ -1,7 +1,7 @@
-//! Serving a peer that [mends](super::resync) its damage: the entries under some names.
+//! Serving a peer that [resyncs](super::resync) its damage: the entries under some names.
 //!
-//! Invariant: entries, floor and damage are of one moment, after the asker's incarnation was synced. A name that cannot
-//! be read is reported as damaged, and never merely left out.
+//! Invariant: entries, resolved watermark and damage are of one moment, after the asker's incarnation was synced. A
+//! name that cannot be read is reported as damaged, and never merely left out.
 
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -17,9 +17,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Table,
-    repair::source::{note_incarnations, standing},
+    repair::source::{note_incarnations, status},
     replica::{
-        calls::Seat,
+        calls::PartitionEpoch,
         index::{self, Entries},
         rows,
     },
@@ -35,7 +35,7 @@ const ROWS_PER_SCAN: usize = 256;
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct ReadExcerpt {
-    pub seat: Seat,
+    pub partition_epoch: PartitionEpoch,
     pub incarnation: u32,
     pub names: Ranges,
 }
@@ -44,8 +44,8 @@ pub(super) struct ReadExcerpt {
 pub(super) struct Excerpt {
     /// The source's own.
     pub incarnation: u32,
-    pub floor: Stamp,
-    /// Among the names asked for, or in the whole partition if none were. The entries there are only leftovers.
+    pub resolved: Stamp,
+    /// Among the names asked for, or in the whole partition if none were. The entries there are only untrusted entries.
     pub damaged: Ranges,
     pub entries: BTreeMap<Bytes, Entry>,
     /// The first name that is not covered, unless all are.
@@ -92,21 +92,21 @@ async fn serve_items(table: Arc<Table>, asker: NodeId, call: ReadItems) -> Resul
 }
 
 async fn serve(table: Arc<Table>, asker: NodeId, call: ReadExcerpt) -> Result<Excerpt, Refusal> {
-    let ReadExcerpt { seat, incarnation, names } = call;
-    table.reach_epoch(asker, seat.since).await;
-    if table.replica.state().partition(seat.partition).incarnation(asker) < incarnation {
-        note_incarnations(&table, asker, vec![(seat, incarnation)]).await?;
+    let ReadExcerpt { partition_epoch, incarnation, names } = call;
+    table.reach_epoch(asker, partition_epoch.since).await;
+    if table.replica.state().partition(partition_epoch.partition).incarnation(asker) < incarnation {
+        note_incarnations(&table, asker, vec![(partition_epoch, incarnation)]).await?;
     }
     let (state, own) = table.replica.unguarded_snapshot().await;
-    let partition = state.partition(seat.partition);
-    standing(&state, seat, asker)
+    let partition = state.partition(partition_epoch.partition);
+    status(&state, partition_epoch, asker)
         .filter(|_| partition.incarnation(asker) == incarnation)
         .ok_or(Refusal::NotCounting)?;
     let damaged = partition.damage.names();
     let damaged = if names.is_empty() { damaged } else { damaged.intersection(&names) };
     let mut excerpt = Excerpt {
         incarnation: partition.incarnation(state.id),
-        floor: partition.marks.floor,
+        resolved: partition.watermarks.resolved,
         damaged: damaged.shortened(PAGE_BYTES),
         entries: BTreeMap::new(),
         cut: None,
@@ -114,14 +114,14 @@ async fn serve(table: Arc<Table>, asker: NodeId, call: ReadExcerpt) -> Result<Ex
     let mut bytes = 0;
     for mut range in names.iter().take(MAX_RANGES) {
         while !range.is_empty() {
-            let heads = rows::scan_heads_in(&*own, seat.partition, range.clone(), ROWS_PER_SCAN).await;
-            let heads = table.doubt_if_damaged(seat.partition, heads)?;
+            let heads = rows::scan_heads_in(&*own, partition_epoch.partition, range.clone(), ROWS_PER_SCAN).await;
+            let heads = table.doubt_if_damaged(partition_epoch.partition, heads)?;
             range.start = heads.get(ROWS_PER_SCAN - 1).map_or(range.end.clone(), |(last, _)| rows::successor(last));
             for (name, head) in heads {
                 if bytes >= PAGE_BYTES {
                     return Ok(Excerpt { cut: Some(name), ..excerpt });
                 }
-                let key = seat.key(name);
+                let key = partition_epoch.key(name);
                 let content = rows::content(&*own, &key, &head).await;
                 bytes += 2 * key.name.len() + size_of::<Stamp>();
                 match table.doubt_if_news(&key, content) {

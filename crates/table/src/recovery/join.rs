@@ -1,10 +1,11 @@
-//! Joining a partition: with an empty or old disk, or as the newcomer of a move.
+//! Joining a partition: with an empty or old disk, or as the learner of a move.
 //!
 //! Invariant: a replica that may have forgotten something counts in no quorum and serves no pull. It takes a new
-//! incarnation, merges two sources, and takes over their marks. Then it counts, except in the holes that it opens where a
-//! source was damaged, and at whatever it holds that neither source does.
+//! incarnation, merges two sources, and takes over their watermarks. Then it counts, except in the damaged ranges that
+//! it opens where a source was damaged, and at whatever it holds that neither source does.
 //!
-//! A newcomer has forgotten nothing, so it counts as soon as it has the old replicas' fence, and pulls afterwards.
+//! A learner has forgotten nothing, so it counts as soon as it has the old replicas' closed watermark, and pulls
+//! afterwards.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -14,9 +15,9 @@ use std::{
 
 use cobble_host::DiskError;
 use cobble_model::{
-    Epoch, Key, Marks, NodeId, PartitionId, Stamp,
+    Epoch, Key, NodeId, PartitionId, Stamp, Watermarks,
     damage::ALL_NAMES,
-    probe::rule,
+    mutation::rule,
     ranges::{Ranges, only},
     tree::{Item, Span},
 };
@@ -29,14 +30,14 @@ use crate::{
     Table,
     repair::{
         ENTRIES_PER_CHANGE,
-        calls::{Enquire, Standing},
+        calls::{AskStatus, ReplicaStatus},
         pacer::MAX_PAGE,
         pull::{Mode, Pull, PullError, Surplus},
-        round::{Order, pull_all},
+        round::{PullOrder, pull_all},
     },
     replica::{
         State, Txn,
-        calls::Seat,
+        calls::PartitionEpoch,
         index::{self, Entries},
         rows,
     },
@@ -66,21 +67,21 @@ impl Joins {
 
 /// One partition's join.
 struct Join {
-    seat: Seat,
+    partition_epoch: PartitionEpoch,
     /// The peers that can be sources, with what each said.
-    sources: Vec<(NodeId, Standing)>,
+    sources: Vec<(NodeId, ReplicaStatus)>,
     forgot: bool,
-    /// Of the sources that have been pulled so far: their marks, their damage, and what none of them held.
-    marks: Marks,
-    holes: Ranges,
+    /// Of the sources that have been pulled so far: their watermarks, their damage, and what none of them held.
+    watermarks: Watermarks,
+    damaged_ranges: Ranges,
     strays: Option<BTreeSet<Item>>,
     outranked: Vec<(Key, Stamp)>,
 }
 
 impl Join {
-    fn note(&mut self, Pull { standing, damage, surplus, .. }: Pull) {
-        self.marks.inherit(&standing.marks);
-        self.holes.extend(damage.names.iter().filter(|_| rule("join_inherits_holes")));
+    fn note(&mut self, Pull { status, damage, surplus, .. }: Pull) {
+        self.watermarks.inherit(&status.watermarks);
+        self.damaged_ranges.extend(damage.names.iter().filter(|_| rule("join_inherits_damaged_ranges")));
         let Surplus { extras, outranked } = surplus.into_inner();
         self.outranked.extend(outranked);
         self.strays = Some(self.strays.as_ref().map_or_else(|| extras.clone(), |earlier| earlier & &extras));
@@ -93,38 +94,38 @@ impl Join {
             let held = rows::heads(&*rows, some.iter().map(|(key, _)| key)).await?;
             let missed =
                 some.iter().zip(held).filter(|((_, stamp), held)| held.as_ref().is_none_or(|it| it.stamp < *stamp));
-            self.holes.extend(
+            self.damaged_ranges.extend(
                 missed.map(|((key, _), _)| only(&key.name)).filter(|_| rule("join_misses_nothing_behind_a_stray")),
             );
         }
         Ok(())
     }
 
-    /// An old disk may hold a version that was never acknowledged, and that a floor is about to pass.
+    /// An old disk may hold a version that was never acknowledged, and that a resolved watermark is about to pass.
     async fn hide_strays(&mut self, table: &Table) -> Result<(), DiskError> {
-        let (partition, strays) = (self.seat.partition, self.strays.take().unwrap_or_default());
+        let (partition, strays) = (self.partition_epoch.partition, self.strays.take().unwrap_or_default());
         let (state, rows) = table.replica.unguarded_snapshot().await;
         for time in BTreeSet::from_iter(strays.iter().map(|item| item.time)) {
             let mut entries = Entries::new(partition, Span::at(time));
             while entries.bookmark().is_some() {
                 let page = entries.page(&*rows, MAX_PAGE).await?.into_iter();
                 let found = page.filter(|(key, entry)| strays.contains(&index::item(key, entry.stamp, entry.head())));
-                self.holes.extend(found.map(|(key, _)| only(&key.name)));
+                self.damaged_ranges.extend(found.map(|(key, _)| only(&key.name)));
             }
-            self.holes.extend(entries.unreadable.iter().map(|(key, _)| only(&key.name)));
+            self.damaged_ranges.extend(entries.unreadable.iter().map(|(key, _)| only(&key.name)));
         }
         // They were not compared.
-        self.holes.extend(state.partition(partition).damage.lost_bodies.iter().map(|name| only(name)));
+        self.damaged_ranges.extend(state.partition(partition).damage.lost_bodies.iter().map(|name| only(name)));
         Ok(())
     }
 }
 
 impl Table {
-    /// A newcomer cannot say what became of an offer from before its join. So its move must not yet take away the old
+    /// A learner cannot say what became of an offer from before its join. So its move must not yet take away the old
     /// replica that can.
     pub fn has_just_joined(&self, partition: PartitionId) -> bool {
         let finished = self.joins.finished.lock().get(&partition).copied();
-        finished.is_some_and(|at| at.elapsed() < OFFERS_SETTLE) && rule("move_outlasts_offers")
+        finished.is_some_and(|at| at.elapsed() < OFFERS_SETTLE) && rule("move_outlasts_fast_writes")
     }
 
     /// Has a partition that is waiting to join do so from the replicas that are `left`, although acknowledged writes
@@ -143,7 +144,7 @@ pub(crate) async fn run(table: Arc<Table>) {
         let waiting = state.is_sound() && start_joins(&table, &state);
         drop(state);
         if waiting {
-            // A newer layout must not wait, since writes may need its newcomers.
+            // A newer layout must not wait, since writes may need its learners.
             let epoch = table.epoch();
             let _ =
                 timeout(RETRY_PAUSE, async { changes.wait_for(|state| state.epoch() != epoch).await.is_ok() }).await;
@@ -155,30 +156,30 @@ pub(crate) async fn run(table: Arc<Table>) {
 
 /// Returns whether any partition has yet to join.
 fn start_joins(table: &Arc<Table>, state: &State) -> bool {
-    let mut by_candidates = BTreeMap::<Vec<NodeId>, Vec<Seat>>::new();
+    let mut by_candidates = BTreeMap::<Vec<NodeId>, Vec<PartitionEpoch>>::new();
     let mut waiting = false;
     for (partition, placement) in state.own_partitions().filter(|&(partition, _)| !state.has_joined(partition)) {
         waiting = true;
         // Until a move has finished, the old replicas alone are sure to hold the whole history.
-        let mut candidates = placement.keepers().to_vec();
+        let mut candidates = placement.owners().to_vec();
         candidates.retain(|&node| node != state.id && !table.peers.health.is_away(node));
         candidates.sort_unstable();
         let may_start = candidates.len() >= table.joins.sources_needed(partition);
         if may_start && table.joins.running.lock().insert((partition, placement.since)) {
-            by_candidates.entry(candidates).or_default().push(Seat { partition, since: placement.since });
+            by_candidates.entry(candidates).or_default().push(PartitionEpoch { partition, since: placement.since });
         }
     }
-    for (candidates, seats) in by_candidates {
-        for seats in seats.chunks(GROUP) {
-            let (table, candidates, seats) = (table.clone(), candidates.clone(), seats.to_vec());
+    for (candidates, partition_epochs) in by_candidates {
+        for partition_epochs in partition_epochs.chunks(GROUP) {
+            let (table, candidates, partition_epochs) = (table.clone(), candidates.clone(), partition_epochs.to_vec());
             table.clone().peers.spawn(async move {
-                if let Err(error) = join_group(&table, candidates, &seats).await {
+                if let Err(error) = join_group(&table, candidates, &partition_epochs).await {
                     tracing::debug!("a join broke off: {error}");
                     sleep(RETRY_PAUSE).await;
                 }
                 let mut running = table.joins.running.lock();
-                for seat in seats {
-                    running.remove(&(seat.partition, seat.since));
+                for partition_epoch in partition_epochs {
+                    running.remove(&(partition_epoch.partition, partition_epoch.since));
                 }
             });
         }
@@ -186,9 +187,13 @@ fn start_joins(table: &Arc<Table>, state: &State) -> bool {
     waiting
 }
 
-async fn join_group(table: &Arc<Table>, candidates: Vec<NodeId>, seats: &[Seat]) -> Result<(), PullError> {
-    let mut joins = enquire(table, candidates, seats).await;
-    joins.retain(|join| join.sources.len() >= table.joins.sources_needed(join.seat.partition));
+async fn join_group(
+    table: &Arc<Table>,
+    candidates: Vec<NodeId>,
+    partition_epochs: &[PartitionEpoch],
+) -> Result<(), PullError> {
+    let mut joins = enquire(table, candidates, partition_epochs).await;
+    joins.retain(|join| join.sources.len() >= table.joins.sources_needed(join.partition_epoch.partition));
     let mut by_sources = BTreeMap::<Vec<NodeId>, Vec<Join>>::new();
     for join in prepare(table, joins).await? {
         by_sources.entry(join.sources.iter().map(|&(node, _)| node).collect()).or_default().push(join);
@@ -203,55 +208,57 @@ async fn join_group(table: &Arc<Table>, candidates: Vec<NodeId>, seats: &[Seat])
 }
 
 /// Finds two sources for each partition where it can: sound ones if there are, or one site's damage would spread to a
-/// second. One in this node's own zone comes first, to spare the WAN.
+/// second. One in this node's own site comes first, to spare the WAN.
 pub(crate) async fn find_sources(
     table: &Arc<Table>,
     candidates: Vec<NodeId>,
-    seats: &[Seat],
-) -> Vec<Vec<(NodeId, Standing)>> {
-    let call = &Enquire(seats.to_vec());
+    partition_epochs: &[PartitionEpoch],
+) -> Vec<Vec<(NodeId, ReplicaStatus)>> {
+    let call = &AskStatus(partition_epochs.to_vec());
     let ask = |node| async move { (node, timeout(ENQUIRY_LIMIT, table.peers.call(node, call)).await) };
     let mut replies: FuturesUnordered<_> = candidates.into_iter().map(ask).collect();
-    let mut sources = vec![Vec::new(); seats.len()];
+    let mut sources = vec![Vec::new(); partition_epochs.len()];
     let wants_more =
-        |found: &[(NodeId, Standing)]| found.iter().filter(|(_, standing)| !standing.is_damaged).count() < 2;
+        |found: &[(NodeId, ReplicaStatus)]| found.iter().filter(|(_, status)| !status.is_damaged).count() < 2;
     while sources.iter().any(|found: &Vec<_>| wants_more(found))
         && let Some((node, reply)) = replies.next().await
     {
         let Ok(Ok(standings)) = reply else { continue };
-        for (found, standing) in sources.iter_mut().zip(standings).filter(|(found, _)| wants_more(found)) {
-            found.extend(standing.map(|standing| (node, standing)));
+        for (found, status) in sources.iter_mut().zip(standings).filter(|(found, _)| wants_more(found)) {
+            found.extend(status.map(|status| (node, status)));
         }
     }
-    let is_remote = |&(node, _): &(NodeId, Standing)| table.peers.zone_of(node).as_ref() != Some(table.peers.zone());
+    let is_remote =
+        |&(node, _): &(NodeId, ReplicaStatus)| table.peers.site_of(node).as_ref() != Some(table.peers.site());
     for found in &mut sources {
-        found.sort_by_key(|(_, standing)| standing.is_damaged);
+        found.sort_by_key(|(_, status)| status.is_damaged);
         found.truncate(2);
         found.sort_by_key(is_remote);
     }
     sources
 }
 
-async fn enquire(table: &Arc<Table>, candidates: Vec<NodeId>, seats: &[Seat]) -> Vec<Join> {
-    let sources = find_sources(table, candidates, seats).await;
-    let join = |(&seat, sources): (&Seat, _)| Join {
-        seat,
+async fn enquire(table: &Arc<Table>, candidates: Vec<NodeId>, partition_epochs: &[PartitionEpoch]) -> Vec<Join> {
+    let sources = find_sources(table, candidates, partition_epochs).await;
+    let join = |(&partition_epoch, sources): (&PartitionEpoch, _)| Join {
+        partition_epoch,
         sources,
         forgot: false,
-        marks: Marks::default(),
-        holes: Ranges::default(),
+        watermarks: Watermarks::default(),
+        damaged_ranges: Ranges::default(),
         strays: None,
         outranked: Vec::new(),
     };
-    seats.iter().zip(sources).map(join).collect()
+    partition_epochs.iter().zip(sources).map(join).collect()
 }
 
-/// Takes the sources' fence, and a new incarnation where one is needed. Returns the joins that are still wanted.
+/// Takes the sources' closed watermark, and a new incarnation where one is needed. Returns the joins that are still
+/// wanted.
 async fn prepare(table: &Arc<Table>, mut joins: Vec<Join>) -> Result<Vec<Join>, Refusal> {
     let owner = table.clone();
     let prepare = move |txn: &mut Txn| {
         joins.retain_mut(|join| {
-            let (id, Seat { partition, since }) = (txn.state().id, join.seat);
+            let (id, PartitionEpoch { partition, since }) = (txn.state().id, join.partition_epoch);
             let Some(placement) = txn.state().placement(partition).filter(|placement| placement.since == since) else {
                 return false;
             };
@@ -260,21 +267,21 @@ async fn prepare(table: &Arc<Table>, mut joins: Vec<Join>) -> Result<Vec<Join>, 
             }
             let voters: Vec<NodeId> = placement.voters().collect();
             let enters =
-                placement.newcomers().any(|node| node == id) && txn.state().partition(partition).entered != since;
-            // What a newcomer holds from an earlier time as a replica may have been deleted and purged since.
+                placement.learners().any(|node| node == id) && txn.state().partition(partition).entered != since;
+            // What a learner holds from an earlier time as a replica may have been deleted and purged since.
             if enters && owner.replica.holds_any(partition) {
                 txn.erase_entries(partition);
             }
             txn.change_partition(partition, |state| {
                 if enters {
-                    (state.marks, state.entered) = (Marks::default(), since);
+                    (state.watermarks, state.entered) = (Watermarks::default(), since);
                 }
-                for (_, Standing { marks, incarnations, .. }) in &join.sources {
-                    if rule("newcomer_takes_fence") || !enters {
-                        state.marks.inherit(&Marks {
-                            announced: marks.announced,
-                            fence: marks.fence,
-                            ..Marks::default()
+                for (_, ReplicaStatus { watermarks, incarnations, .. }) in &join.sources {
+                    if rule("learner_takes_closed_watermark") || !enters {
+                        state.watermarks.inherit(&Watermarks {
+                            announced: watermarks.announced,
+                            closed: watermarks.closed,
+                            ..Watermarks::default()
                         });
                     }
                     voters.iter().zip(incarnations).for_each(|(&node, &heard)| state.hear_incarnation(node, heard));
@@ -293,54 +300,64 @@ async fn prepare(table: &Arc<Table>, mut joins: Vec<Join>) -> Result<Vec<Join>, 
 
 async fn pull_and_finish(table: &Arc<Table>, sources: &[NodeId], joins: Vec<Join>) -> Result<(), PullError> {
     let before = table.replica.state();
-    let mut pulled: BTreeMap<PartitionId, Join> = joins.into_iter().map(|join| (join.seat.partition, join)).collect();
+    let mut pulled: BTreeMap<PartitionId, Join> =
+        joins.into_iter().map(|join| (join.partition_epoch.partition, join)).collect();
     let sources = if rule("join_from_both") { sources } else { &sources[..sources.len().min(1)] };
     for &source in sources {
-        let order = |join: &Join| Order {
-            seat: join.seat,
-            mode: Mode::Join { earlier_floor: join.marks.floor },
+        let order = |join: &Join| PullOrder {
+            partition_epoch: join.partition_epoch,
+            mode: Mode::Join { earlier_resolved_watermark: join.watermarks.resolved },
             announces: join.forgot,
         };
-        let orders: Vec<Order> = pulled.values().map(order).collect();
+        let orders: Vec<PullOrder> = pulled.values().map(order).collect();
         let pulls = tokio::select! {
             biased;
             pulls = pull_all(table, source, &orders) => pulls?,
             () = table.until_away(source) => return Ok(()),
         };
         let advance = |pull: Pull| {
-            let mut join = pulled.remove(&pull.terms.seat.partition)?;
+            let mut join = pulled.remove(&pull.terms.partition_epoch.partition)?;
             join.note(pull);
-            Some((join.seat.partition, join))
+            Some((join.partition_epoch.partition, join))
         };
         pulled = pulls.into_iter().filter_map(advance).collect();
     }
-    // A newcomer whose source was found damaged only after it was chosen chooses again.
-    pulled.retain(|_, join| join.forgot || join.holes.is_empty() || join.sources.iter().any(|(_, it)| it.is_damaged));
+    // A learner whose source was found damaged only after it was chosen chooses again.
+    pulled.retain(|_, join| {
+        join.forgot || join.damaged_ranges.is_empty() || join.sources.iter().any(|(_, it)| it.is_damaged)
+    });
     for join in pulled.values_mut() {
         join.hide_missed(table).await?;
         // After an accepted loss, strays may be all that is left.
-        let is_forced = sources.len() < 2 || before.partition(join.seat.partition).accepted_loss == ALL_NAMES.into();
+        let is_forced =
+            sources.len() < 2 || before.partition(join.partition_epoch.partition).accepted_loss == ALL_NAMES.into();
         if join.forgot && !is_forced && rule("join_keeps_no_strays") {
             join.hide_strays(table).await?;
         }
     }
 
-    table.repair.backlog.refilled(pulled.values().filter(|join| join.forgot).map(|join| join.seat.partition));
-    pulled.values().filter(|join| join.forgot).for_each(|join| table.observer.partition_refilled(join.seat.partition));
+    table
+        .repair
+        .backlog
+        .refilled(pulled.values().filter(|join| join.forgot).map(|join| join.partition_epoch.partition));
+    pulled
+        .values()
+        .filter(|join| join.forgot)
+        .for_each(|join| table.observer.partition_refilled(join.partition_epoch.partition));
     table.joins.finished.lock().extend(pulled.keys().map(|&partition| (partition, Instant::now())));
     let finish = move |txn: &mut Txn| {
         let id = txn.state().id;
         pulled.retain(|&partition, join| {
             let unchanged =
-                txn.state().placement(partition).is_some_and(|placement| placement.since == join.seat.since)
+                txn.state().placement(partition).is_some_and(|placement| placement.since == join.partition_epoch.since)
                     && txn.state().partition(partition).incarnation(id) == before.partition(partition).incarnation(id)
                     && txn.state().partition(partition).joining == join.forgot;
             if unchanged {
                 txn.change_partition(partition, |state| {
-                    state.marks.inherit(&join.marks);
-                    (state.joining, state.joined) = (false, join.seat.since);
+                    state.watermarks.inherit(&join.watermarks);
+                    (state.joining, state.joined) = (false, join.partition_epoch.since);
                 });
-                txn.open_holes(partition, &join.holes);
+                txn.open_damaged_ranges(partition, &join.damaged_ranges);
             }
             unchanged
         });
@@ -348,6 +365,6 @@ async fn pull_and_finish(table: &Arc<Table>, sources: &[NodeId], joins: Vec<Join
     };
     let joined = table.replica.update(Vec::new(), finish).await?;
     table.joins.forced.lock().retain(|partition, _| !joined.contains_key(partition));
-    table.mending.news.notify_one();
+    table.resyncing.news.notify_one();
     Ok(())
 }

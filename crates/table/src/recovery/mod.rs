@@ -1,8 +1,9 @@
 //! Recovery of a replica that has lost something: its whole disk, its latest writes, or some rows.
 //!
 //! - The [`witness`]es of a node tell it when its disk is empty or old, and it notices when its folder was [`copied`].
-//!   It then has to [`join`], as the newcomers of a move do.
-//! - A read or the [`scrub`] finds damage. What the replica cannot rebuild alone it [`resync`]s from peers' [`excerpt`]s.
+//!   It then has to [`join`], as the learners of a move do.
+//! - A read or the [`scrub`] finds damage. What the replica cannot rebuild alone it [`resync`]s from peers'
+//!   [`excerpt`]s.
 
 mod copied;
 mod excerpt;

@@ -1,8 +1,9 @@
-//! Mending a replica's holes and lost bodies from its peers.
+//! Resyncing a replica's damaged ranges and lost bodies from its peers.
 //!
-//! Invariant: a hole closes only on the word of two other replicas that are sound there, and that have synced the
-//! incarnation with which it was opened. They are a read quorum, so they know of every write that this replica's earlier
-//! votes helped to acknowledge, and those votes can complete no other. Only an operator's `accept-loss` asks for less.
+//! Invariant: a damaged range closes only on the word of two other replicas that are sound there, and that have synced
+//! the incarnation with which it was opened. They are a read quorum, so they know of every write that this replica's
+//! earlier votes helped to acknowledge, and those votes can complete no other. Only an operator's `accept-loss` asks
+//! for less.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -14,7 +15,7 @@ use bytes::Bytes;
 use cobble_model::{
     Entry, Key, NodeId, PartitionId,
     damage::{ALL_NAMES, Copy, newest},
-    probe::{reached, rule},
+    mutation::{reached, rule},
     ranges::{Ranges, in_two, only},
     verdict::Verdict,
 };
@@ -33,73 +34,76 @@ use crate::{
         ENTRIES_PER_CHANGE,
         pull::{PullError, Terms},
     },
-    replica::{Haste, PartitionState, Txn, calls::Seat, index, rows},
+    replica::{PartitionState, SyncPriority, Txn, calls::PartitionEpoch, index, rows},
 };
 
-/// The pause before another try, which doubles while tries mend nothing.
+/// The pause before another try, which doubles while tries resync nothing.
 const FIRST_PAUSE: Duration = Duration::from_millis(250);
 const LONGEST_PAUSE: Duration = Duration::from_secs(4);
-/// Partitions that are rebuilt or mended at once. A rebuild holds a partition's heads in memory.
+/// Partitions that are rebuilt or resynced at once. A rebuild holds a partition's heads in memory.
 const AT_ONCE: usize = 4;
 
 impl Table {
     /// How long ago this node last found damaged rows, if it has since it started.
     pub fn since_damaged_rows(&self) -> Option<Duration> {
-        self.mending.last_found.lock().map(|at| at.elapsed())
+        self.resyncing.last_found.lock().map(|at| at.elapsed())
     }
 
     /// The names whose newest version nobody can prove, since two replicas are damaged there.
     pub fn unproven(&self) -> BTreeMap<PartitionId, Ranges> {
-        self.mending.unproven.lock().clone()
+        self.resyncing.unproven.lock().clone()
     }
 
-    /// Has the names whose loss is accepted mended with the newest that any replica can read, although later writes may be lost.
-    pub fn force_mending(&self, partition: PartitionId) {
-        self.mending.forced.lock().insert(partition);
-        self.mending.news.notify_one();
+    /// Has the names whose loss is accepted resynced with the newest that any replica can read, although later writes
+    /// may be lost.
+    pub fn force_resyncing(&self, partition: PartitionId) {
+        self.resyncing.forced.lock().insert(partition);
+        self.resyncing.news.notify_one();
     }
 }
 
 pub(crate) async fn run(table: Arc<Table>, layouts: Arc<impl Layouts>) {
-    let (mending, mut pause) = (&table.mending, FIRST_PAUSE);
+    let (resyncing, mut pause) = (&table.resyncing, FIRST_PAUSE);
     loop {
         let state = table.replica.state();
-        let mut due = mending.to_rebuild.lock().clone();
+        let mut due = resyncing.to_rebuild.lock().clone();
         let is_due = |&it: &PartitionId| table.is_damaged(it) || !state.partition(it).accepted_loss.is_empty();
         due.extend(state.own_partitions().map(|(partition, _)| partition).filter(is_due));
-        mending.forced.lock().retain(|partition| due.contains(partition));
-        mending.unproven.lock().retain(|partition, _| due.contains(partition));
+        resyncing.forced.lock().retain(|partition| due.contains(partition));
+        resyncing.unproven.lock().retain(|partition, _| due.contains(partition));
         drop(state);
 
         let is_idle = due.is_empty();
         let tries = stream::iter(due).map(|partition| try_once(&table, &*layouts, partition)).buffer_unordered(AT_ONCE);
-        let mended_some = tries.fold(false, |any, mended| async move { any || mended }).await;
-        pause = if mended_some || is_idle { FIRST_PAUSE } else { LONGEST_PAUSE.min(pause * 2) };
-        if is_idle { mending.news.notified().await } else { tokio::time::sleep(pause).await }
+        let resynced_some = tries.fold(false, |any, resynced| async move { any || resynced }).await;
+        pause = if resynced_some || is_idle { FIRST_PAUSE } else { LONGEST_PAUSE.min(pause * 2) };
+        if is_idle { resyncing.news.notified().await } else { tokio::time::sleep(pause).await }
     }
 }
 
 /// Returns whether the damage has changed.
 async fn try_once(table: &Arc<Table>, layouts: &impl Layouts, partition: PartitionId) -> bool {
-    let (mending, before) = (&table.mending, table.replica.state());
-    let rebuilds = mending.will_rebuild(partition);
+    let (resyncing, before) = (&table.resyncing, table.replica.state());
+    let rebuilds = resyncing.will_rebuild(partition);
     if rebuilds && fetch_missing(table, partition).await {
         match table.replica.rebuild(partition).await {
-            Ok(()) if scrub::is_sound(table, partition, 0).await => _ = mending.to_rebuild.lock().remove(&partition),
+            Ok(()) if scrub::is_sound(table, partition, 0).await => _ = resyncing.to_rebuild.lock().remove(&partition),
             outcome => tracing::debug!(partition = partition.0, ?outcome, "rows are not rebuilt yet"),
         }
     }
-    let unproven = match Mend::new(table, partition) {
-        Some(mend) => mend.run(layouts).await.inspect_err(|error| tracing::debug!("mending broke off: {error}")).ok(),
+    let unproven = match Resync::new(table, partition) {
+        Some(resync) => {
+            resync.run(layouts).await.inspect_err(|error| tracing::debug!("resyncing broke off: {error}")).ok()
+        }
         None => None,
     };
     let has_changed = before.partition(partition).damage != table.replica.state().partition(partition).damage;
     match unproven {
-        Some(names) if !has_changed && !names.is_empty() => _ = mending.unproven.lock().insert(partition, names),
-        _ => _ = mending.unproven.lock().remove(&partition),
+        Some(names) if !has_changed && !names.is_empty() => _ = resyncing.unproven.lock().insert(partition, names),
+        _ => _ = resyncing.unproven.lock().remove(&partition),
     }
     if !table.is_damaged(partition) && (rebuilds || has_changed) {
-        tracing::info!(partition = partition.0, "rows are mended");
+        tracing::info!(partition = partition.0, "rows are resynced");
     }
     if !before.partition(partition).accepted_loss.is_empty() {
         let _ = table.replica.update(Vec::new(), move |txn| end_acceptance(txn, partition)).await;
@@ -142,9 +146,9 @@ async fn fetch_missing(table: &Arc<Table>, partition: PartitionId) -> bool {
     state.confirmed
 }
 
-/// An accepted loss covers no damage that comes after its own has been mended.
+/// An accepted loss covers no damage that comes after its own has been resynced.
 fn end_acceptance(txn: &mut Txn, partition: PartitionId) {
-    if txn.state().whole_seat(partition).is_some() {
+    if txn.state().whole_partition_epoch(partition).is_some() {
         let narrow =
             |state: &mut PartitionState| state.accepted_loss = state.accepted_loss.intersection(&state.damage.names());
         txn.change_partition(partition, narrow);
@@ -152,48 +156,48 @@ fn end_acceptance(txn: &mut Txn, partition: PartitionId) {
 }
 
 /// One try at one partition.
-struct Mend<'a> {
+struct Resync<'a> {
     table: &'a Arc<Table>,
-    seat: Seat,
+    partition_epoch: PartitionEpoch,
     incarnation: u32,
-    holes: Ranges,
-    /// Those that lie in no hole.
+    damaged_ranges: Ranges,
+    /// Those that lie in no damaged range.
     lost_bodies: Ranges,
     /// The other replicas that hold the partition's history.
-    keepers: Vec<NodeId>,
+    owners: Vec<NodeId>,
     accepted_loss: Ranges,
 }
 
-impl<'a> Mend<'a> {
+impl<'a> Resync<'a> {
     fn new(table: &'a Arc<Table>, partition: PartitionId) -> Option<Self> {
         let state = table.replica.state();
-        let (seat, own) = (state.whole_seat(partition)?, state.partition(partition));
-        let keepers = state.placement(partition)?.keepers().into_iter();
+        let (partition_epoch, own) = (state.whole_partition_epoch(partition)?, state.partition(partition));
+        let owners = state.placement(partition)?.owners().into_iter();
         (!own.damage.is_empty() && own.damage.salvaged.is_none()).then(|| Self {
             table,
-            seat,
+            partition_epoch,
             incarnation: own.incarnation(state.id),
-            holes: own.damage.holes.clone(),
-            lost_bodies: own.damage.names().without(&own.damage.holes),
-            keepers: keepers.filter(|&node| node != state.id).collect(),
+            damaged_ranges: own.damage.damaged_ranges.clone(),
+            lost_bodies: own.damage.names().without(&own.damage.damaged_ranges),
+            owners: owners.filter(|&node| node != state.id).collect(),
             accepted_loss: own.accepted_loss.clone(),
         })
     }
 
-    /// Returns the names that no waiting will mend: two replicas are damaged there, or gone for good.
+    /// Returns the names that no waiting will resync: two replicas are damaged there, or gone for good.
     async fn run(&self, layouts: &impl Layouts) -> Result<Ranges, PullError> {
         let table = self.table;
-        let up: Vec<NodeId> = self.keepers.iter().copied().filter(|&node| table.peers.is_up(node)).collect();
+        let up: Vec<NodeId> = self.owners.iter().copied().filter(|&node| table.peers.is_up(node)).collect();
         // Asking for no names shows the peers' damage, so that nothing is fetched that could not be used.
         let first = self.ask(&up, Ranges::default()).await;
         let peers: Vec<NodeId> = first.iter().map(|(terms, _)| terms.source).collect();
-        let silent: Vec<NodeId> = self.keepers.iter().copied().filter(|node| !peers.contains(node)).collect();
-        let may_force = table.mending.forced.lock().contains(&self.seat.partition)
-            && (silent.iter().all(|&node| table.peers.is_expelled(node)) || !rule("forced_mending_hears_everybody"));
+        let silent: Vec<NodeId> = self.owners.iter().copied().filter(|node| !peers.contains(node)).collect();
+        let may_force = table.resyncing.forced.lock().contains(&self.partition_epoch.partition)
+            && (silent.iter().all(|&node| table.peers.is_expelled(node)) || !rule("forced_resyncing_hears_everybody"));
         let forced = if may_force { self.accepted_loss.clone() } else { Ranges::default() };
         let decidable = |names: &Ranges, excerpts: &[_]| provable(names, excerpts).union(&names.intersection(&forced));
 
-        let mut wanted = decidable(&self.holes, &first).union(&self.lost_bodies);
+        let mut wanted = decidable(&self.damaged_ranges, &first).union(&self.lost_bodies);
         while !wanted.is_empty() && (may_force || !peers.is_empty()) {
             let names: Ranges = wanted.iter().take(MAX_RANGES).collect();
             let excerpts = self.ask(&peers, names.clone()).await;
@@ -206,11 +210,12 @@ impl<'a> Mend<'a> {
                 return Err(PullError::Inconsistent);
             }
             let bodies = names.intersection(&self.lost_bodies);
-            self.mend_bodies(&bodies, decidable(&bodies, &excerpts), &excerpts).await?;
-            self.close_holes(decidable(&names.intersection(&self.holes), &excerpts), &excerpts).await?;
+            self.resync_bodies(&bodies, decidable(&bodies, &excerpts), &excerpts).await?;
+            self.close_damaged_ranges(decidable(&names.intersection(&self.damaged_ranges), &excerpts), &excerpts)
+                .await?;
             wanted = wanted.without(&names);
         }
-        let own = self.holes.clone().union(&self.lost_bodies);
+        let own = self.damaged_ranges.clone().union(&self.lost_bodies);
         let may_return = |node: &&NodeId| table.layout().is_some_and(|layout| layouts.is_wanted(&layout, **node));
         let sound = first.iter().map(|(_, excerpt)| own.clone().without(&excerpt.damaged));
         let awaited = silent.iter().filter(may_return).map(|_| own.clone());
@@ -219,8 +224,8 @@ impl<'a> Mend<'a> {
 
     /// Leaves out the peers that do not answer.
     async fn ask(&self, peers: &[NodeId], names: Ranges) -> Vec<(Terms, Excerpt)> {
-        let Self { table, seat, incarnation, .. } = *self;
-        let call = &ReadExcerpt { seat, incarnation, names };
+        let Self { table, partition_epoch, incarnation, .. } = *self;
+        let call = &ReadExcerpt { partition_epoch, incarnation, names };
         let ask = async |source: NodeId| {
             let limit = if call.names.is_empty() { LONGEST_PAUSE } else { Duration::MAX };
             let excerpt = tokio::select! {
@@ -229,32 +234,32 @@ impl<'a> Mend<'a> {
                 () = table.until_away(source) => return None,
             };
             let source_incarnation = excerpt.incarnation;
-            Some((Terms { seat, own_incarnation: incarnation, source, source_incarnation }, excerpt))
+            Some((Terms { partition_epoch, own_incarnation: incarnation, source, source_incarnation }, excerpt))
         };
         join_all(peers.iter().map(|&peer| ask(peer))).await.into_iter().flatten().collect()
     }
 
     /// The stamp is known, so one peer will do. A version that two peers soundly lack was never acknowledged, but this
-    /// replica has voted with it, and can give it up only by way of a hole.
-    async fn mend_bodies(
+    /// replica has voted with it, and can give it up only by way of a damaged range.
+    async fn resync_bodies(
         &self,
         names: &Ranges,
         may_give_up: Ranges,
         excerpts: &[(Terms, Excerpt)],
     ) -> Result<(), PullError> {
         let offered = |key: Key| {
-            let copies = copies(&key, excerpts).into_iter().filter_map(|it| Some((it.entry?.clone(), it.floor)));
+            let copies = copies(&key, excerpts).into_iter().filter_map(|it| Some((it.entry?.clone(), it.resolved)));
             let copies: Vec<_> = copies.collect();
             (key, copies)
         };
-        let offered: Vec<_> = names.iter().map(|name| offered(self.seat.key(name.start))).collect();
+        let offered: Vec<_> = names.iter().map(|name| offered(self.partition_epoch.key(name.start))).collect();
         let (keys, table) = (offered.iter().map(|(key, _)| key.clone()).collect(), self.table.clone());
-        let partition = self.seat.partition;
-        let mend = move |txn: &mut Txn| {
+        let partition = self.partition_epoch.partition;
+        let resync = move |txn: &mut Txn| {
             let mut given_up = Ranges::default();
             for (key, copies) in offered {
-                for (entry, floor) in copies {
-                    let is_sound = floor.is_some();
+                for (entry, resolved) in copies {
+                    let is_sound = resolved.is_some();
                     if txn.has_lost_body(&key) && (is_sound || txn.is_restored_by(&key, &entry)) {
                         table.expect_copy(txn, &key, entry.stamp);
                         txn.merge(&key, &entry);
@@ -265,13 +270,13 @@ impl<'a> Mend<'a> {
                     given_up.extend([only(&key.name)]);
                 }
             }
-            txn.open_holes(partition, &given_up);
+            txn.open_damaged_ranges(partition, &given_up);
         };
-        self.change(keys, excerpts, mend).await
+        self.change(keys, excerpts, resync).await
     }
 
-    async fn close_holes(&self, mut names: Ranges, excerpts: &[(Terms, Excerpt)]) -> Result<(), PullError> {
-        let (partition, replica) = (self.seat.partition, &self.table.replica);
+    async fn close_damaged_ranges(&self, mut names: Ranges, excerpts: &[(Terms, Excerpt)]) -> Result<(), PullError> {
+        let (partition, replica) = (self.partition_epoch.partition, &self.table.replica);
         let (_, own) = replica.unguarded_snapshot().await;
         let mut held = BTreeMap::new();
         for range in names.iter() {
@@ -279,17 +284,17 @@ impl<'a> Mend<'a> {
         }
         let theirs = excerpts.iter().flat_map(|(_, excerpt)| excerpt.entries.keys());
         let all: BTreeSet<Bytes> = theirs.filter(|name| names.contains(name)).chain(held.keys()).cloned().collect();
-        let mut mended: Vec<(Key, Option<Entry>, bool)> = Vec::with_capacity(all.len());
-        for key in all.into_iter().map(|name| self.seat.key(name)) {
-            let is_accepted = self.accepted_loss.contains(&key.name) && rule("accepted_loss_keeps_leftovers");
-            let leftover = match held.get(&key.name).filter(|_| is_accepted) {
+        let mut resynced: Vec<(Key, Option<Entry>, bool)> = Vec::with_capacity(all.len());
+        for key in all.into_iter().map(|name| self.partition_epoch.key(name)) {
+            let is_accepted = self.accepted_loss.contains(&key.name) && rule("accepted_loss_keeps_untrusted_entries");
+            let untrusted = match held.get(&key.name).filter(|_| is_accepted) {
                 Some(head) => rows::content(&*own, &key, head).await.ok().map(|it| (head.stamp, it)),
                 None => None,
             };
-            let leftover = leftover.map(|(stamp, content)| Entry { stamp, content });
+            let untrusted = untrusted.map(|(stamp, content)| Entry { stamp, content });
             let mut copies = copies(&key, excerpts);
-            copies.retain(|copy| copy.floor.is_some() || is_accepted);
-            copies.push(Copy { entry: leftover.as_ref(), floor: None });
+            copies.retain(|copy| copy.resolved.is_some() || is_accepted);
+            copies.push(Copy { entry: untrusted.as_ref(), resolved: None });
             match newest(key.kind(), &copies) {
                 // The replies straddle a purge, or a peer has lost a row and will find out.
                 (Verdict::Contradiction, _) if !is_accepted => names = names.without(&only(&key.name).into()),
@@ -298,28 +303,30 @@ impl<'a> Mend<'a> {
                         Some(head) => !index::has_item(&*own, &key, head).await?,
                         None => false,
                     };
-                    mended.push((key, entry.cloned(), lacks_item));
+                    resynced.push((key, entry.cloned(), lacks_item));
                 }
             }
         }
-        while !mended.is_empty() {
-            let some = mended.split_off(mended.len().saturating_sub(ENTRIES_PER_CHANGE));
+        while !resynced.is_empty() {
+            let some = resynced.split_off(resynced.len().saturating_sub(ENTRIES_PER_CHANGE));
             let keys = some.iter().map(|(key, ..)| key.clone()).collect();
-            let install = move |txn: &mut Txn| {
+            let commit_edit = move |txn: &mut Txn| {
                 for (key, entry, lacks_item) in some {
                     if txn.state().partition(partition).damage.hides(&key.name) {
                         txn.replace_held(&key, entry.as_ref(), !lacks_item);
                     }
                 }
             };
-            self.change(keys, excerpts, install).await?;
+            self.change(keys, excerpts, commit_edit).await?;
         }
         if names.is_empty() {
             return Ok(());
         }
-        reached("hole_is_closed");
+        reached("damaged_range_is_closed");
         let close = move |txn: &mut Txn| {
-            txn.change_partition(partition, |state| state.damage.holes = state.damage.holes.clone().without(&names));
+            txn.change_partition(partition, |state| {
+                state.damage.damaged_ranges = state.damage.damaged_ranges.clone().without(&names)
+            });
         };
         self.change(Vec::new(), excerpts, close).await
     }
@@ -332,27 +339,35 @@ impl<'a> Mend<'a> {
         change: impl FnOnce(&mut Txn) + Send + 'static,
     ) -> Result<(), PullError> {
         let (source, incarnation) = (self.table.peers.id(), self.incarnation);
-        let own = Terms { seat: self.seat, own_incarnation: incarnation, source, source_incarnation: incarnation };
+        let own = Terms {
+            partition_epoch: self.partition_epoch,
+            own_incarnation: incarnation,
+            source,
+            source_incarnation: incarnation,
+        };
         let terms: Vec<Terms> = excerpts.iter().map(|(terms, _)| *terms).chain([own]).collect();
         let checked = move |txn: &mut Txn| {
             terms.iter().try_for_each(|terms| terms.check(txn.state()))?;
             change(txn);
             Ok(())
         };
-        self.table.replica.update_unguarded(Haste::Now, keys, checked).await?
+        self.table.replica.update_unguarded(SyncPriority::Now, keys, checked).await?
     }
 }
 
 /// Those of `names` at which two of the peers are sound.
 fn provable(names: &Ranges, excerpts: &[(Terms, Excerpt)]) -> Ranges {
     let sound = excerpts.iter().map(|(_, excerpt)| names.clone().without(&excerpt.damaged));
-    in_two(sound.chain((!rule("hole_needs_two_sound_peers")).then(|| names.clone())))
+    in_two(sound.chain((!rule("damaged_range_needs_two_sound_peers")).then(|| names.clone())))
 }
 
 fn copies<'a>(key: &Key, excerpts: &'a [(Terms, Excerpt)]) -> Vec<Copy<'a>> {
     let copy = |(_, excerpt): &'a (Terms, Excerpt)| {
-        let floor = if key.kind().is_collected() { excerpt.floor } else { Default::default() };
-        Copy { entry: excerpt.entries.get(&key.name), floor: (!excerpt.damaged.contains(&key.name)).then_some(floor) }
+        let resolved = if key.kind().is_collected() { excerpt.resolved } else { Default::default() };
+        Copy {
+            entry: excerpt.entries.get(&key.name),
+            resolved: (!excerpt.damaged.contains(&key.name)).then_some(resolved),
+        }
     };
     excerpts.iter().map(copy).collect()
 }

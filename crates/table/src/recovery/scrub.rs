@@ -1,7 +1,7 @@
 //! Finding lost and rotten rows.
 //!
 //! An entry is three rows and a share of a leaf, so each of them checks the others: all four must sum to the same
-//! fingerprint. A partition that fails is rebuilt and [mended](super::resync).
+//! fingerprint. A partition that fails is rebuilt and [resynced](super::resync).
 
 use std::{sync::Arc, time::Duration};
 
@@ -11,7 +11,7 @@ use cobble_model::{
     Key, PartitionId,
     damage::Damage,
     id::short_hash,
-    probe::rule,
+    mutation::rule,
     tree::{Fingerprint, Span},
 };
 use cobble_peers::rpc::Router;
@@ -19,7 +19,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::{
     Table,
-    repair::calls::Doubt,
+    repair::calls::ReportBadTree,
     replica::{
         View,
         index::{self, Entries},
@@ -35,28 +35,28 @@ const REST: u32 = 9;
 const DOUBT_PAUSE: Duration = Duration::from_secs(2);
 
 pub(super) fn routes(router: &mut Router<Table>) {
-    router.on(|table, _, Doubt(partition)| async move {
-        table.doubts.raise(partition);
+    router.on(|table, _, ReportBadTree(partition)| async move {
+        table.scrub_requests.raise(partition);
         Ok(())
     });
 }
 
 pub(crate) async fn run(table: Arc<Table>) {
-    let doubts = &table.doubts;
+    let scrub_requests = &table.scrub_requests;
     loop {
         let own: Vec<PartitionId> = table.replica.state().own_partitions().map(|(partition, _)| partition).collect();
         let interval = table.settings.row_scrub_interval;
         let slot = (interval / own.len().max(1) as u32).max(Duration::from_millis(1));
         let wait = if own.is_empty() { DOUBT_PAUSE } else { slot };
-        if timeout(wait, doubts.news.notified()).await.is_err() && wait == slot && rule("row_scrub") {
+        if timeout(wait, scrub_requests.news.notified()).await.is_err() && wait == slot && rule("row_scrub") {
             // The clock names the partition, so that a node that restarts often still gets round.
             let turn = u128::from(table.peers.now()) / slot.as_micros();
             if let Some(index) = turn.checked_rem(own.len() as u128) {
                 scrub(&table, own[index as usize], REST).await;
             }
         }
-        let raised = std::mem::take(&mut *doubts.raised.lock());
-        for &partition in raised.iter().filter(|&&partition| !table.mending.will_rebuild(partition)) {
+        let raised = std::mem::take(&mut *scrub_requests.raised.lock());
+        for &partition in raised.iter().filter(|&&partition| !table.resyncing.will_rebuild(partition)) {
             scrub(&table, partition, 0).await;
         }
         if !raised.is_empty() {
@@ -67,7 +67,7 @@ pub(crate) async fn run(table: Arc<Table>) {
 
 async fn scrub(table: &Table, partition: PartitionId, rest: u32) {
     if table.replica.has_trees() && !is_sound(table, partition, rest).await {
-        table.mending.rebuild(partition);
+        table.resyncing.rebuild(partition);
     }
 }
 
@@ -98,7 +98,7 @@ async fn adds_up(view: &View, damage: &Damage, rest: u32) -> Result<bool, DiskEr
             let heads = rows::scan_heads(rows, partition, &name, &[], PAGE_ROWS).await?;
             from = heads.get(PAGE_ROWS - 1).map(|(last, _)| rows::successor(last));
             for (key, head) in heads.into_iter().map(|(name, head)| (Key { partition, name }, head)) {
-                if damage.holes.contains(&key.name) && !index::has_item(rows, &key, &head).await? {
+                if damage.damaged_ranges.contains(&key.name) && !index::has_item(rows, &key, &head).await? {
                     lost_bodies.insert(key.name);
                 } else if !lost_bodies.contains(&key.name) {
                     small = add(small, &key, head.stamp, head.head.as_ref());

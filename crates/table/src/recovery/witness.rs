@@ -1,11 +1,11 @@
 //! Remembering the positions of peers, and having this node's own confirmed.
 //!
-//! Invariant: after a start a node counts in no quorum until another zone has vouched for its disk. A disk that any
+//! Invariant: after a start a node counts in no quorum until another site has vouched for its disk. A disk that any
 //! peer remembers further along is old, and joins all its partitions again.
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
-use cobble_model::{Epoch, NodeId, PartitionId, probe::rule};
+use cobble_model::{Epoch, NodeId, PartitionId, mutation::rule};
 use cobble_peers::rpc::{Refusal, Router};
 use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
@@ -13,11 +13,11 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 use super::{Layouts, copied};
 use crate::{
     Table,
-    repair::calls::Recall,
+    repair::calls::ComparePositions,
     replica::{Txn, positions},
 };
 
-/// How much longer the other witnesses are waited for, once one in another zone has answered. It is what a restart
+/// How much longer the other witnesses are waited for, once one in another site has answered. It is what a restart
 /// costs while a site is away. A witness that answers later is still believed.
 const GRACE: Duration = Duration::from_secs(1);
 /// How long the first witness is waited for before all are asked again.
@@ -29,7 +29,7 @@ const RETRY_PAUSE: Duration = Duration::from_millis(200);
 const ASK_ALL_UP_TO: usize = 165;
 
 pub(super) fn routes(router: &mut Router<Table>) {
-    router.on(|table, from, Recall(position)| async move {
+    router.on(|table, from, ComparePositions(position)| async move {
         table.peers.called_by(from);
         let remembered = table.witness.memory_of(from);
         table.witness.hear(from, position);
@@ -40,13 +40,13 @@ pub(super) fn routes(router: &mut Router<Table>) {
 
 impl Table {
     fn witnesses(&self) -> BTreeSet<NodeId> {
-        let members = self.peers.members();
-        let mut witnesses: BTreeSet<NodeId> = if members.len() <= ASK_ALL_UP_TO {
-            members.iter().map(|member| member.id).collect()
+        let nodes = self.peers.nodes();
+        let mut witnesses: BTreeSet<NodeId> = if nodes.len() <= ASK_ALL_UP_TO {
+            nodes.iter().map(|node| node.id).collect()
         } else {
             let relays =
-                self.peers.links().into_iter().filter_map(|link| self.peers.relays(&link.zone).first().copied());
-            relays.chain(self.peers.zone_mates()).chain(self.repair.exchanges.peers()).collect()
+                self.peers.links().into_iter().filter_map(|link| self.peers.relays(&link.site).first().copied());
+            relays.chain(self.peers.site_mates()).chain(self.repair.anti_entropy.peers()).collect()
         };
         witnesses.remove(&self.peers.id());
         witnesses
@@ -71,23 +71,23 @@ pub(crate) async fn run(table: Arc<Table>, layouts: Arc<impl Layouts>) {
     }
 }
 
-/// Returns whether another zone answered.
+/// Returns whether another site answered.
 async fn confirm(table: &Arc<Table>) -> Result<bool, Refusal> {
     let mut unheard = table.witnesses();
     let mut hearings: FuturesUnordered<_> = unheard.iter().map(|&node| hear(table, node)).collect();
-    let (mut deadline, mut vouched) = (Instant::now() + ASKING_LIMIT, false);
+    let (mut deadline, mut confirmed) = (Instant::now() + ASKING_LIMIT, false);
     while let Ok(Some(hearing)) = timeout_at(deadline, hearings.next()).await {
         let Some((node, epoch)) = hearing? else { continue };
         unheard.remove(&node);
-        // An empty disk knows of no electors to ask for the latest layout until it has some layout.
+        // An empty disk knows of no voters to ask for the latest layout until it has some layout.
         if table.layout().is_none() {
             table.reach_epoch(node, epoch).await;
         }
-        if !vouched && table.peers.zone_of(node).is_some_and(|zone| zone != *table.peers.zone()) {
-            (deadline, vouched) = (Instant::now() + GRACE, true);
+        if !confirmed && table.peers.site_of(node).is_some_and(|site| site != *table.peers.site()) {
+            (deadline, confirmed) = (Instant::now() + GRACE, true);
         }
     }
-    if vouched {
+    if confirmed {
         let lineage = table.settings.lineage;
         let confirm = move |txn: &mut Txn| {
             copied::notice(txn, lineage);
@@ -96,12 +96,12 @@ async fn confirm(table: &Arc<Table>) -> Result<bool, Refusal> {
         table.replica.update(Vec::new(), confirm).await?;
         table.peers.spawn(hear_the_rest(table.clone(), unheard));
     }
-    Ok(vouched)
+    Ok(confirmed)
 }
 
 /// Asks a witness, and acts on what it remembers. Returns it with its epoch, unless it did not answer.
 async fn hear(table: &Arc<Table>, node: NodeId) -> Result<Option<(NodeId, Epoch)>, Refusal> {
-    let Ok((remembered, epoch)) = table.peers.call(node, &Recall(table.replica.position())).await else {
+    let Ok((remembered, epoch)) = table.peers.call(node, &ComparePositions(table.replica.position())).await else {
         return Ok(None);
     };
     table.check_position(&remembered).await?;
@@ -116,20 +116,21 @@ async fn hear_the_rest(table: Arc<Table>, mut unheard: BTreeSet<NodeId>) {
         for (node, _) in hearings.into_iter().flatten().flatten().flatten() {
             unheard.remove(&node);
         }
-        unheard.retain(|&node| table.peers.zone_of(node).is_some());
+        unheard.retain(|&node| table.peers.site_of(node).is_some());
         sleep(GRACE).await;
     }
 }
 
-/// Marks every partition of this node as joining. An old disk may hold an old layout, so the latest is fetched first.
+/// Watermarks every partition of this node as joining. An old disk may hold an old layout, so the latest is fetched
+/// first.
 async fn start_over(table: &Arc<Table>, layouts: &Arc<impl Layouts>) -> cobble_peers::Result<()> {
     let life = table.replica.position().life;
     layouts.fetch_latest().await?;
-    let mark = move |txn: &mut Txn| {
+    let watermark = move |txn: &mut Txn| {
         let id = txn.state().id;
         let own: Vec<PartitionId> = txn.state().own_partitions().map(|(partition, _)| partition).collect();
         own.into_iter().for_each(|partition| txn.change_partition(partition, |state| state.begin_joining(id)));
         txn.change_disk(|disk| disk.forgot = disk.history.life() != life);
     };
-    Ok(table.replica.update(Vec::new(), mark).await?)
+    Ok(table.replica.update(Vec::new(), watermark).await?)
 }

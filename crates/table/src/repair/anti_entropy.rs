@@ -1,22 +1,22 @@
 //! When to compare with a peer, and what to pull from it.
 //!
 //! There is no timer for its own sake. An exchange is due when the link to the peer returns, or when either side's
-//! digests have changed since the last one. So an idle cluster is silent, but for one round of marks in each
+//! digests have changed since the last one. So an idle cluster is silent, but for one round of watermarks in each
 //! collection delay.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use cobble_model::{Epoch, Marks, NodeId, PartitionId, id::short_hash, probe::rule};
+use cobble_model::{Epoch, NodeId, PartitionId, Watermarks, id::short_hash, mutation::rule};
 use cobble_peers::rpc::{Refusal, Router};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
 use super::{
-    calls::{Compare, Compared, Difference, Digest, Summarise, Summary},
+    calls::{Compare, Compared, Difference, Digest, PartitionSummary, Summarise},
     gaps,
     pull::{Mode, PullError},
-    round::{MAX_PARTITIONS, Order, pull_all},
-    watermarks::{marks_wait_for, note_pulls},
+    round::{MAX_PARTITIONS, PullOrder, pull_all},
+    watermarks::{note_pulls, watermarks_wait_for},
 };
 use crate::{Table, replica::State};
 
@@ -36,7 +36,7 @@ const FIRST_FOLLOW_UP: Duration = Duration::from_secs(2);
 /// Partitions under one digest. Three nodes share 4,096, which then take 2 kB to compare.
 const GROUP: usize = 16;
 
-struct Peer {
+struct PeerSchedule {
     shared: Vec<PartitionId>,
     was_up: bool,
     /// Whether the link has been down since gaps were last looked for.
@@ -58,7 +58,7 @@ struct Peer {
     lead: Option<u64>,
 }
 
-impl Peer {
+impl PeerSchedule {
     fn new() -> Self {
         Self {
             shared: Vec::new(),
@@ -80,16 +80,16 @@ impl Peer {
 }
 
 #[derive(Default)]
-pub(crate) struct Exchanges {
-    peers: Mutex<BTreeMap<NodeId, Peer>>,
+pub(crate) struct AntiEntropy {
+    peers: Mutex<BTreeMap<NodeId, PeerSchedule>>,
 }
 
-impl Exchanges {
+impl AntiEntropy {
     fn shared(&self, peer: NodeId) -> Vec<PartitionId> {
         self.peers.lock().get(&peer).map(|peer| peer.shared.clone()).unwrap_or_default()
     }
 
-    fn change<R>(&self, peer: NodeId, change: impl FnOnce(&mut Peer) -> R) -> Option<R> {
+    fn change<R>(&self, peer: NodeId, change: impl FnOnce(&mut PeerSchedule) -> R) -> Option<R> {
         self.peers.lock().get_mut(&peer).map(change)
     }
 
@@ -113,7 +113,7 @@ impl Exchanges {
         peers.values_mut().for_each(|peer| peer.shared.clear());
         for (partition, placement) in state.own_partitions() {
             for peer in placement.voters().filter(|&node| node != state.id) {
-                peers.entry(peer).or_insert_with(Peer::new).shared.push(partition);
+                peers.entry(peer).or_insert_with(PeerSchedule::new).shared.push(partition);
             }
         }
         peers.retain(|_, peer| peer.running || !peer.shared.is_empty());
@@ -125,36 +125,44 @@ pub(super) fn routes(router: &mut Router<Table>) {
     router.on(summarise);
 }
 
-fn summary(table: &Table, state: &State, partition: PartitionId) -> Summary {
-    let (Some(seat), Some(tree)) = (state.whole_seat(partition), table.replica.tree(partition)) else {
-        return Summary { partition, digest: Digest::default(), weight: 0 };
+fn summary(table: &Table, state: &State, partition: PartitionId) -> PartitionSummary {
+    let (Some(partition_epoch), Some(tree)) = (state.whole_partition_epoch(partition), table.replica.tree(partition))
+    else {
+        return PartitionSummary { partition, digest: Digest::default(), weight: 0 };
     };
-    let Marks { fence, floor, .. } = state.partition(partition).marks;
-    let words = [partition.0.into(), seat.since.0.into(), tree.root().count, tree.root().sum, fence.time, floor.time];
+    let Watermarks { closed, resolved, .. } = state.partition(partition).watermarks;
+    let words = [
+        partition.0.into(),
+        partition_epoch.since.0.into(),
+        tree.root().count,
+        tree.root().sum,
+        closed.time,
+        resolved.time,
+    ];
     let digest = Digest(short_hash(&[words.map(u64::to_le_bytes).as_flattened()]));
-    Summary { partition, digest, weight: u64::try_from(tree.weight() >> 16).unwrap_or(u64::MAX) }
+    PartitionSummary { partition, digest, weight: u64::try_from(tree.weight() >> 16).unwrap_or(u64::MAX) }
 }
 
-fn summaries(table: &Table, shared: &[PartitionId]) -> Vec<Summary> {
+fn summaries(table: &Table, shared: &[PartitionId]) -> Vec<PartitionSummary> {
     let state = table.replica.state();
     shared.iter().map(|&partition| summary(table, &state, partition)).collect()
 }
 
-fn digest(summaries: &[Summary]) -> Digest {
+fn digest(summaries: &[PartitionSummary]) -> Digest {
     Digest(summaries.iter().fold(0, |sum, summary| summary.digest.0.wrapping_add(sum)))
 }
 
-fn weight(summaries: &[Summary]) -> u64 {
+fn weight(summaries: &[PartitionSummary]) -> u64 {
     summaries.iter().fold(0, |sum, summary| summary.weight.saturating_add(sum))
 }
 
 async fn compare(table: Arc<Table>, from: NodeId, Compare(theirs): Compare) -> Result<Compared, Refusal> {
     table.peers.called_by(from);
-    let (exchanges, state) = (&table.repair.exchanges, table.replica.state());
-    let own = summaries(&table, &exchanges.shared(from));
+    let (anti_entropy, state) = (&table.repair.anti_entropy, table.replica.state());
+    let own = summaries(&table, &anti_entropy.shared(from));
     let differs = digest(&own) != theirs;
-    let is_of_use = differs || own.iter().any(|own| marks_wait_for(&table, &state, own.partition, from));
-    let may_have_gaps = exchanges.change(from, |peer| {
+    let is_of_use = differs || own.iter().any(|own| watermarks_wait_for(&table, &state, own.partition, from));
+    let may_have_gaps = anti_entropy.change(from, |peer| {
         if is_of_use {
             peer.owed |= peer.received != theirs;
         } else {
@@ -171,8 +179,12 @@ async fn compare(table: Arc<Table>, from: NodeId, Compare(theirs): Compare) -> R
     Ok(Compared { difference: differs.then_some(difference), remembered: table.witness.memory_of(from) })
 }
 
-async fn summarise(table: Arc<Table>, from: NodeId, Summarise(theirs): Summarise) -> Result<Vec<Summary>, Refusal> {
-    let own = summaries(&table, &table.repair.exchanges.shared(from));
+async fn summarise(
+    table: Arc<Table>,
+    from: NodeId,
+    Summarise(theirs): Summarise,
+) -> Result<Vec<PartitionSummary>, Refusal> {
+    let own = summaries(&table, &table.repair.anti_entropy.shared(from));
     let differing = own.chunks(GROUP).enumerate().filter(|&(index, group)| theirs.get(index) != Some(&digest(group)));
     Ok(differing.flat_map(|(_, group)| group).copied().collect())
 }
@@ -187,22 +199,22 @@ pub(crate) async fn run(table: Arc<Table>) {
         let state = table.replica.state();
         if state.epoch() != epoch {
             epoch = state.epoch();
-            table.repair.exchanges.follow_layout(&state);
-            table.repair.floors.keep_only(&table.repair.exchanges.peers());
+            table.repair.anti_entropy.follow_layout(&state);
+            table.repair.resolved_watermarks.keep_only(&table.repair.anti_entropy.peers());
         }
         if state.is_sound() && table.replica.has_trees() {
-            start_due_exchanges(&table, batches, changed_at.elapsed() >= CALM);
+            start_due_sessions(&table, batches, changed_at.elapsed() >= CALM);
         }
         drop(state);
         sleep(TICK).await;
     }
 }
 
-fn start_due_exchanges(table: &Arc<Table>, batches: u64, is_calm: bool) {
+fn start_due_sessions(table: &Arc<Table>, batches: u64, is_calm: bool) {
     let now = Instant::now();
-    let mut peers = table.repair.exchanges.peers.lock();
-    // A line that turns third copies away has no room to fetch them either, so it pulls from one peer at a time: the one
-    // that has waited longest.
+    let mut peers = table.repair.anti_entropy.peers.lock();
+    // A line that turns third copies away has no room to fetch them either, so it pulls from one peer at a time: the
+    // one that has waited longest.
     let running = peers.values().any(|peer| peer.running);
     let mut room = if table.peers.lines.is_shedding(table.peers.id()) { usize::from(!running) } else { usize::MAX };
     let mut peers: Vec<_> = peers.iter_mut().collect();
@@ -227,12 +239,12 @@ fn start_due_exchanges(table: &Arc<Table>, batches: u64, is_calm: bool) {
         peer.looked_at = batches;
         if peer.owed || digest(&summaries) != peer.sent {
             (peer.running, peer.owed, room) = (true, false, room - 1);
-            table.peers.spawn(exchange(table.clone(), id, summaries));
+            table.peers.spawn(anti_entropy(table.clone(), id, summaries));
         }
     }
 }
 
-async fn exchange(table: Arc<Table>, id: NodeId, summaries: Vec<Summary>) {
+async fn anti_entropy(table: Arc<Table>, id: NodeId, summaries: Vec<PartitionSummary>) {
     let finished = tokio::select! {
         biased;
         finished = compare_and_pull(&table, id, summaries) => finished.unwrap_or_else(|error| {
@@ -241,7 +253,7 @@ async fn exchange(table: Arc<Table>, id: NodeId, summaries: Vec<Summary>) {
         }),
         () = table.until_away(id) => false,
     };
-    let mut peers = table.repair.exchanges.peers.lock();
+    let mut peers = table.repair.anti_entropy.peers.lock();
     let pause = (PAUSE_PER_PEER * peers.len() as u32).clamp(MIN_PAUSE, MAX_PAUSE);
     let pause = pause.min(table.settings.collection_delay / 4);
     let Some(peer) = peers.get_mut(&id) else { return };
@@ -254,37 +266,41 @@ async fn exchange(table: Arc<Table>, id: NodeId, summaries: Vec<Summary>) {
     (peer.running, peer.owed, peer.not_before) = (false, peer.owed || !finished, Instant::now() + pause);
 }
 
-async fn compare_with(table: &Arc<Table>, id: NodeId, own: &[Summary]) -> Result<Option<Difference>, PullError> {
+async fn compare_with(
+    table: &Arc<Table>,
+    id: NodeId,
+    own: &[PartitionSummary],
+) -> Result<Option<Difference>, PullError> {
     let Compared { difference, remembered } = table.peers.call(id, &Compare(digest(own))).await?;
     table.check_position(&remembered).await?;
-    table.repair.exchanges.change(id, |peer| (peer.sent, peer.differs) = (digest(own), difference.is_some()));
+    table.repair.anti_entropy.change(id, |peer| (peer.sent, peer.differs) = (digest(own), difference.is_some()));
     Ok(difference)
 }
 
 /// Returns whether nothing was left undone.
-async fn compare_and_pull(table: &Arc<Table>, peer: NodeId, mut own: Vec<Summary>) -> Result<bool, PullError> {
-    let exchanges = &table.repair.exchanges;
+async fn compare_and_pull(table: &Arc<Table>, peer: NodeId, mut own: Vec<PartitionSummary>) -> Result<bool, PullError> {
+    let anti_entropy = &table.repair.anti_entropy;
     let mut difference = compare_with(table, peer, &own).await?;
-    let is_after_outage = exchanges.change(peer, |peer| peer.may_have_gaps) == Some(true) && rule("gaps_first");
+    let is_after_outage = anti_entropy.change(peer, |peer| peer.may_have_gaps) == Some(true) && rule("gaps_first");
     let mut peer_fills = false;
     match difference.as_ref().filter(|_| is_after_outage) {
         Some(theirs) if theirs.weight > weight(&own) => {
-            if let Err(error) = gaps::fill(table, peer, &exchanges.shared(peer)).await {
+            if let Err(error) = gaps::fill(table, peer, &anti_entropy.shared(peer)).await {
                 tracing::debug!(?peer, "the gaps were not filled: {error}");
             }
-            own = summaries(table, &exchanges.shared(peer));
+            own = summaries(table, &anti_entropy.shared(peer));
             difference = compare_with(table, peer, &own).await?;
         }
         Some(theirs) => peer_fills = theirs.weight < weight(&own) && theirs.may_have_gaps,
         None => {}
     }
-    exchanges.change(peer, |peer| peer.may_have_gaps = false);
+    anti_entropy.change(peer, |peer| peer.may_have_gaps = false);
     let partitions = match difference {
         None => Vec::new(),
         Some(Difference { partitions: Some(all), .. }) => all,
         Some(_) if peer_fills => {
             // The peer compares again when it is done.
-            exchanges.change(peer, |peer| (peer.owed, peer.differs) = (true, false));
+            anti_entropy.change(peer, |peer| (peer.owed, peer.differs) = (true, false));
             return Ok(true);
         }
         Some(_) => table.peers.call(peer, &Summarise(own.chunks(GROUP).map(digest).collect())).await?,
@@ -296,21 +312,25 @@ async fn compare_and_pull(table: &Arc<Table>, peer: NodeId, mut own: Vec<Summary
 async fn pull_differing(
     table: &Arc<Table>,
     peer: NodeId,
-    own: Vec<Summary>,
-    partitions: Vec<Summary>,
+    own: Vec<PartitionSummary>,
+    partitions: Vec<PartitionSummary>,
 ) -> Result<bool, PullError> {
-    let theirs: BTreeMap<PartitionId, Summary> =
+    let theirs: BTreeMap<PartitionId, PartitionSummary> =
         partitions.into_iter().map(|summary| (summary.partition, summary)).collect();
     let state = table.replica.state();
     let (mut orders, mut ahead, mut lead) = (Vec::new(), Vec::new(), 0u64);
     for own in own {
         let (partition, theirs) = (own.partition, theirs.get(&own.partition).unwrap_or(&own));
-        let Some(seat) = state.whole_seat(partition).filter(|_| theirs.digest != Digest::default()) else { continue };
-        let order = Order { seat, mode: Mode::Merge, announces: false };
+        let Some(partition_epoch) =
+            state.whole_partition_epoch(partition).filter(|_| theirs.digest != Digest::default())
+        else {
+            continue;
+        };
+        let order = PullOrder { partition_epoch, mode: Mode::Merge, announces: false };
         if theirs.digest == own.digest {
             table.repair.backlog.caught_up(partition);
         }
-        if marks_wait_for(table, &state, partition, peer)
+        if watermarks_wait_for(table, &state, partition, peer)
             || (theirs.digest != own.digest && theirs.weight >= own.weight)
         {
             orders.push(order);
@@ -319,7 +339,7 @@ async fn pull_differing(
             lead = lead.saturating_add(own.weight - theirs.weight);
         }
     }
-    if !table.repair.exchanges.lets_catch_up(peer, lead) {
+    if !table.repair.anti_entropy.lets_catch_up(peer, lead) {
         orders.extend(ahead);
     }
     let mut finished = true;

@@ -42,9 +42,9 @@ struct Figures {
 }
 
 #[derive(Default)]
-pub(crate) struct Backlog(Mutex<Figures>);
+pub(crate) struct RepairBacklog(Mutex<Figures>);
 
-impl Backlog {
+impl RepairBacklog {
     pub(super) fn lacks(&self, partition: PartitionId, missing: u64) {
         if missing >= IN_FLIGHT {
             let mut figures = self.0.lock();
@@ -89,7 +89,7 @@ impl Table {
         let mut figures = self.repair.backlog.0.lock();
         figures.refilled.retain(|&partition| !complete(partition));
         let is_recovering = |partition: PartitionId| {
-            state.whole_seat(partition).is_none()
+            state.whole_partition_epoch(partition).is_none()
                 || self.is_damaged(partition)
                 || figures.missing.contains_key(&partition)
                 || figures.refilled.contains(&partition)

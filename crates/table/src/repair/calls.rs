@@ -5,24 +5,24 @@ use std::marker::PhantomData;
 use bytes::Bytes;
 use cobble_host::{Class, net::MAX_MESSAGE};
 use cobble_model::{
-    Entry, Epoch, Marks, PartitionId,
+    Entry, Epoch, PartitionId, Watermarks,
     damage::Damage,
-    position::{Memory, Position},
+    position::{LogPosition, Memory},
     ranges::Ranges,
     tree::{Fingerprint, ItemId, Span},
 };
 use cobble_peers::rpc::{Call, Refusal, Wire, encode};
 use serde::{Deserialize, Serialize};
 
-use crate::replica::calls::Seat;
+use crate::replica::calls::PartitionEpoch;
 
 const FASTEST_COMPRESSION: i32 = 1;
 
-/// A compressed value. Names, stamps and marks that lie side by side have much in common.
+/// A compressed value. Names, stamps and watermarks that lie side by side have much in common.
 #[derive(Serialize, Deserialize)]
-pub(super) struct Packed<T>(Bytes, PhantomData<fn() -> T>);
+pub(super) struct Compressed<T>(Bytes, PhantomData<fn() -> T>);
 
-impl<T: Wire> Packed<T> {
+impl<T: Wire> Compressed<T> {
     pub(super) fn new(value: &T) -> Result<Self, Refusal> {
         let packed = zstd::bulk::compress(&encode(value), FASTEST_COMPRESSION).map_err(|_| Refusal::Busy)?;
         Ok(Self(packed.into(), PhantomData))
@@ -38,12 +38,12 @@ impl<T: Wire> Packed<T> {
 /// Reads a value of each type that travels packed, before and after it is decompressed.
 #[cfg(feature = "fuzz")]
 pub fn fuzz_packed(bytes: &[u8]) {
-    Packed::<Page>(Bytes::copy_from_slice(bytes), PhantomData).unpack();
-    cobble_peers::fuzz::decode::<Vec<Page>>(bytes);
-    cobble_peers::fuzz::decode::<Vec<Option<Offer>>>(bytes);
+    Compressed::<EntryPage>(Bytes::copy_from_slice(bytes), PhantomData).unpack();
+    cobble_peers::fuzz::decode::<Vec<EntryPage>>(bytes);
+    cobble_peers::fuzz::decode::<Vec<Option<SourceView>>>(bytes);
 }
 
-/// Stands for one or several partitions: their entries, placements, fences and floors.
+/// Stands for one or several partitions: their entries, placements, closed watermarks and resolved watermarks.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Digest(#[serde(with = "postcard::fixint::le")] pub u64);
 
@@ -66,7 +66,7 @@ pub(super) struct Difference {
     /// Whether the peer has yet to look for the gaps that an outage may have left.
     pub may_have_gaps: bool,
     /// All of them, if they are so few that it would cost more to ask.
-    pub partitions: Option<Vec<Summary>>,
+    pub partitions: Option<Vec<PartitionSummary>>,
 }
 
 impl Call for Compare {
@@ -81,7 +81,7 @@ impl Call for Compare {
 pub(super) struct Summarise(pub Vec<Digest>);
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
-pub(super) struct Summary {
+pub(super) struct PartitionSummary {
     pub partition: PartitionId,
     /// Zero if the replica cannot serve a pull.
     pub digest: Digest,
@@ -92,14 +92,14 @@ pub(super) struct Summary {
 impl Call for Summarise {
     const ID: u8 = 55;
     const CLASS: Class = Class::Repair;
-    type Reply = Vec<Summary>;
+    type Reply = Vec<PartitionSummary>;
 }
 
 /// Partitions in rising order, each as its distance from the one before, which mostly takes one byte.
 #[derive(Serialize, Deserialize)]
-pub(super) struct Partitions(Vec<u16>);
+pub(super) struct PartitionList(Vec<u16>);
 
-impl Partitions {
+impl PartitionList {
     pub(super) fn new(partitions: impl Iterator<Item = PartitionId>) -> Self {
         Self(partitions.scan(0, |last, PartitionId(it)| Some(it.wrapping_sub(std::mem::replace(last, it)))).collect())
     }
@@ -115,7 +115,7 @@ impl Partitions {
 /// Asks for the entries in some spans of many partitions. The reply has a page for each, as far as `max_bytes` reach.
 #[derive(Serialize, Deserialize)]
 pub(super) struct Fill {
-    pub partitions: Partitions,
+    pub partitions: PartitionList,
     /// The source refuses unless it has the placements and incarnations that the puller takes it to have.
     pub terms: Digest,
     pub gaps: Vec<Span>,
@@ -125,21 +125,21 @@ pub(super) struct Fill {
 impl Call for Fill {
     const ID: u8 = 56;
     const CLASS: Class = Class::Repair;
-    type Reply = Packed<Vec<Page>>;
+    type Reply = Compressed<Vec<EntryPage>>;
 }
 
 /// Has the source take a snapshot of some partitions.
 #[derive(Serialize, Deserialize)]
 pub(super) struct Open {
-    pub wishes: Vec<Wish>,
+    pub requests: Vec<SnapshotRequest>,
     /// A puller's repair keeps one snapshot at a time. Its joins run side by side, and each keeps its own.
     pub is_for_join: bool,
 }
 
 #[derive(Serialize, Deserialize)]
-pub(super) struct Wish {
-    pub seat: Seat,
-    /// The root of the puller's tree, and the time of its cleared mark.
+pub(super) struct SnapshotRequest {
+    pub partition_epoch: PartitionEpoch,
+    /// The root of the puller's tree, and the time of its cleared watermark.
     pub root: Fingerprint,
     pub cleared: u64,
     /// The incarnation under which the puller joins. The source syncs it before it takes the snapshot.
@@ -150,12 +150,12 @@ pub(super) struct Wish {
 pub(super) struct Opened {
     pub snapshot: u64,
     /// One for each wish: `None` where the source may not serve it.
-    pub offers: Packed<Vec<Option<Offer>>>,
+    pub source_views: Compressed<Vec<Option<SourceView>>>,
 }
 
 #[derive(Serialize, Deserialize)]
-pub(super) struct Offer {
-    pub standing: Standing,
+pub(super) struct SourceView {
+    pub status: ReplicaStatus,
     pub damage: SourceDamage,
     /// `None` if the roots are equal.
     pub outline: Option<Outline>,
@@ -166,25 +166,28 @@ pub(super) struct Offer {
 pub(crate) struct SourceDamage {
     /// What it lacks here, it may have lost.
     pub names: Ranges,
-    /// What it holds here is only leftovers.
-    pub holes: Ranges,
+    /// What it holds here is only untrusted entries.
+    pub damaged_ranges: Ranges,
 }
 
 impl SourceDamage {
     /// Outside a join, which comes seldom, it matters only whether there are any names.
     pub(super) fn new(damage: &Damage, is_for_join: bool) -> Self {
-        let (for_names, for_holes) = if is_for_join { (256 << 10, 256 << 10) } else { (0, 16 << 10) };
-        Self { names: damage.names().shortened(for_names), holes: damage.holes.clone().shortened(for_holes) }
+        let (for_names, for_damaged_ranges) = if is_for_join { (256 << 10, 256 << 10) } else { (0, 16 << 10) };
+        Self {
+            names: damage.names().shortened(for_names),
+            damaged_ranges: damage.damaged_ranges.clone().shortened(for_damaged_ranges),
+        }
     }
 }
 
 /// What a replica knows of a partition besides its entries.
 #[derive(Clone, Serialize, Deserialize)]
-pub(crate) struct Standing {
-    pub marks: Marks,
+pub(crate) struct ReplicaStatus {
+    pub watermarks: Watermarks,
     /// In the order of the placement's voters.
     pub incarnations: Vec<u32>,
-    /// Whoever joins from it would inherit a hole.
+    /// Whoever joins from it would inherit a damaged range.
     pub is_damaged: bool,
 }
 
@@ -224,7 +227,7 @@ impl Parts {
 
 /// A span of one partition in a snapshot.
 #[derive(Clone, Copy, Serialize, Deserialize)]
-pub(super) struct Place {
+pub(super) struct SnapshotSpan {
     pub snapshot: u64,
     pub partition: PartitionId,
     pub span: Span,
@@ -232,7 +235,7 @@ pub(super) struct Place {
 
 /// Descends one level.
 #[derive(Serialize, Deserialize)]
-pub(super) struct Descend(pub Place);
+pub(super) struct Descend(pub SnapshotSpan);
 
 impl Call for Descend {
     const ID: u8 = 50;
@@ -243,51 +246,51 @@ impl Call for Descend {
 /// Asks for a page of the entries in a span, except those that the puller has.
 #[derive(Serialize, Deserialize)]
 pub(super) struct Fetch {
-    pub place: Place,
+    pub place: SnapshotSpan,
     pub bookmark: Option<Bytes>,
     pub have: Vec<ItemId>,
     pub max_bytes: u32,
 }
 
 #[derive(Serialize, Deserialize)]
-pub(super) struct Fetched {
-    pub page: Packed<Page>,
+pub(super) struct FetchedPage {
+    pub page: Compressed<EntryPage>,
     /// The positions in `have` of the entries that were left out.
     pub shared: Vec<u32>,
     pub bookmark: Option<Bytes>,
 }
 
-pub(super) type Page = Vec<(Bytes, Entry)>;
+pub(super) type EntryPage = Vec<(Bytes, Entry)>;
 
 impl Call for Fetch {
     const ID: u8 = 51;
     const CLASS: Class = Class::Repair;
-    type Reply = Fetched;
+    type Reply = FetchedPage;
 }
 
 /// A join's first trip. The reply has `None` where the peer could not be a source.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Enquire(pub Vec<Seat>);
+pub(crate) struct AskStatus(pub Vec<PartitionEpoch>);
 
-impl Call for Enquire {
+impl Call for AskStatus {
     const ID: u8 = 52;
-    type Reply = Vec<Option<Standing>>;
+    type Reply = Vec<Option<ReplicaStatus>>;
 }
 
 /// Tells a peer this node's position, and asks for the earlier ones that it remembers, and for its epoch.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Recall(pub Position);
+pub(crate) struct ComparePositions(pub LogPosition);
 
-impl Call for Recall {
+impl Call for ComparePositions {
     const ID: u8 = 53;
     type Reply = (Memory, Epoch);
 }
 
 /// Tells a source that its entries did not add up to its own tree.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Doubt(pub PartitionId);
+pub(crate) struct ReportBadTree(pub PartitionId);
 
-impl Call for Doubt {
+impl Call for ReportBadTree {
     const ID: u8 = 54;
     type Reply = ();
 }

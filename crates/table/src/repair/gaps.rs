@@ -1,11 +1,11 @@
 //! A shortcut after an outage: asking a peer for whatever it holds where this replica's stamps fall silent.
 //!
-//! Walking a partition's tree costs hundreds of bytes, however few entries it lacks. But an outage leaves the same gap in
-//! every partition, and the replica can find that by itself. So one call names the gaps, and one page brings the entries
-//! of many partitions.
+//! Walking a partition's tree costs hundreds of bytes, however few entries it lacks. But an outage leaves the same gap
+//! in every partition, and the replica can find that by itself. So one call names the gaps, and one page brings the
+//! entries of many partitions.
 //!
-//! Invariant: this only merges entries. It proves nothing about what is left, so it counts toward no floor and no join.
-//! The comparison that follows finds the rest, and usually nothing.
+//! Invariant: this only merges entries. It proves nothing about what is left, so it counts toward no resolved watermark
+//! and no join. The comparison that follows finds the rest, and usually nothing.
 
 use std::{sync::Arc, time::Duration};
 
@@ -13,7 +13,7 @@ use cobble_host::DiskError;
 use cobble_model::{
     NodeId, PartitionId,
     id::short_hash,
-    probe::{reached, rule},
+    mutation::{reached, rule},
     tree::{Span, likeliest_gaps},
 };
 use cobble_peers::rpc::{Refusal, Router};
@@ -25,16 +25,16 @@ use futures::{
 use tokio::{sync::watch, time::timeout};
 
 use super::{
-    calls::{Digest, Fill, Packed, Page, Partitions},
+    calls::{Compressed, Digest, EntryPage, Fill, PartitionList},
     pacer::MAX_PAGE,
     pull::{Mode, PullError, Terms},
-    source::standing,
+    source::status,
 };
 use crate::{
     Table,
     replica::{
         View,
-        calls::Seat,
+        calls::PartitionEpoch,
         index::{self, Entries},
     },
 };
@@ -65,10 +65,10 @@ pub(super) fn routes(router: &mut Router<Table>) {
 pub(super) async fn fill(table: &Arc<Table>, source: NodeId, partitions: &[PartitionId]) -> Result<(), PullError> {
     let state = table.replica.state();
     let claim = |&partition: &PartitionId| {
-        let (seat, own) = (state.whole_seat(partition)?, state.partition(partition));
+        let (partition_epoch, own) = (state.whole_partition_epoch(partition)?, state.partition(partition));
         let (own_incarnation, source_incarnation) = (own.incarnation(state.id), own.incarnation(source));
         let claim = table.repair.claims.try_take(partition)?;
-        Some((Terms { seat, own_incarnation, source, source_incarnation }, claim))
+        Some((Terms { partition_epoch, own_incarnation, source, source_incarnation }, claim))
     };
     let (terms, claims): (Vec<Terms>, Vec<_>) = partitions.iter().filter_map(claim).unzip();
     let under_way = table.repair.fills.0.subscribe();
@@ -91,7 +91,7 @@ async fn fill_bundle(table: &Arc<Table>, source: NodeId, bundle: &[Terms]) -> Re
 }
 
 async fn find_gaps(table: &Table, bundle: &[Terms]) -> Result<Vec<Span>, PullError> {
-    let view = |terms: &Terms| table.replica.live_view(terms.seat.partition).ok_or(PullError::Overtaken);
+    let view = |terms: &Terms| table.replica.live_view(terms.partition_epoch.partition).ok_or(PullError::Overtaken);
     let views = bundle.iter().map(view).collect::<Result<Vec<View>, _>>()?;
     let first = views.iter().map(|view| view.tree.start_of_newest(FEW_LEAVES)).max().unwrap_or(0);
     let recent_times = async |view: &View| {
@@ -109,8 +109,8 @@ async fn find_gaps(table: &Table, bundle: &[Terms]) -> Result<Vec<Span>, PullErr
 async fn fetch_page(table: &Arc<Table>, source: NodeId, bundle: &[Terms], gaps: &[Span]) -> Result<usize, PullError> {
     let mut turn = table.repair.pacer.turn(source, MAX_PAGE).await;
     let call = Fill {
-        partitions: Partitions::new(bundle.iter().map(|terms| terms.seat.partition)),
-        terms: digest(bundle.iter().map(|terms| (terms.seat, terms.source_incarnation))),
+        partitions: PartitionList::new(bundle.iter().map(|terms| terms.partition_epoch.partition)),
+        terms: digest(bundle.iter().map(|terms| (terms.partition_epoch, terms.source_incarnation))),
         gaps: gaps.to_vec(),
         max_bytes: turn.bytes as u32,
     };
@@ -120,25 +120,29 @@ async fn fetch_page(table: &Arc<Table>, source: NodeId, bundle: &[Terms], gaps: 
     let _unpacked = table.repair.unpacked_bytes.acquire_many(turn.bytes as u32).await;
     let pages = table.work_on_page(move || packed.unpack()).await.flatten();
     let pages = pages.filter(|pages| (1..=bundle.len()).contains(&pages.len())).ok_or(PullError::Inconsistent)?;
-    let take = |(&terms, page): (&Terms, Page)| {
-        let entries = page.into_iter().map(|(name, entry)| (terms.seat.key(name), entry));
+    let take = |(&terms, page): (&Terms, EntryPage)| {
+        let entries = page.into_iter().map(|(name, entry)| (terms.partition_epoch.key(name), entry));
         table.take_pulled(terms, Mode::Merge, entries.collect())
     };
     Ok(try_join_all(bundle.iter().zip(pages).map(take)).await?.len())
 }
 
 /// Stands for the placements, and the source's incarnations, under which the puller will take the entries.
-fn digest(terms: impl Iterator<Item = (Seat, u32)>) -> Digest {
-    let words = terms.flat_map(|(seat, incarnation)| [seat.partition.0.into(), seat.since.0, incarnation]);
+fn digest(terms: impl Iterator<Item = (PartitionEpoch, u32)>) -> Digest {
+    let words = terms.flat_map(|(partition_epoch, incarnation)| {
+        [partition_epoch.partition.0.into(), partition_epoch.since.0, incarnation]
+    });
     Digest(short_hash(&[&words.flat_map(u32::to_le_bytes).collect::<Vec<u8>>()]))
 }
 
-async fn serve(table: Arc<Table>, puller: NodeId, call: Fill) -> Result<Packed<Vec<Page>>, Refusal> {
+async fn serve(table: Arc<Table>, puller: NodeId, call: Fill) -> Result<Compressed<Vec<EntryPage>>, Refusal> {
     let partitions: Vec<PartitionId> = call.partitions.iter().take(BUNDLE).collect();
     let (state, views) = table.replica.freeze(&partitions).await;
     let own_terms = |&partition: &PartitionId| {
-        let seat = state.whole_seat(partition).filter(|&seat| standing(&state, seat, puller).is_some())?;
-        Some((seat, state.partition(partition).incarnation(state.id)))
+        let partition_epoch = state
+            .whole_partition_epoch(partition)
+            .filter(|&partition_epoch| status(&state, partition_epoch, puller).is_some())?;
+        Some((partition_epoch, state.partition(partition).incarnation(state.id)))
     };
     let terms: Option<Vec<_>> = partitions.iter().map(own_terms).collect();
     if terms.is_none_or(|terms| digest(terms.into_iter()) != call.terms) {
@@ -148,10 +152,11 @@ async fn serve(table: Arc<Table>, puller: NodeId, call: Fill) -> Result<Packed<V
     let gaps = call.gaps.into_iter().filter(|gap| gap.first <= gap.last).take(MAX_GAPS).collect::<Vec<_>>();
     let read = async |view: Option<View>| {
         let view = view.ok_or(Refusal::NotCounting)?;
-        if !state.partition(view.partition).damage.holes.is_empty() && rule("leftovers_are_not_pulled") {
+        if !state.partition(view.partition).damage.damaged_ranges.is_empty() && rule("untrusted_entries_are_not_pulled")
+        {
             return Ok(Default::default());
         }
-        let cleared = state.partition(view.partition).marks.cleared.time;
+        let cleared = state.partition(view.partition).watermarks.cleared.time;
         Ok::<_, Refusal>(table.doubt_if_damaged(view.partition, read_gaps(&view, &gaps, cleared).await)?)
     };
     let mut reads = stream::iter(views.into_iter().map(read).collect::<Vec<_>>()).buffered(READ_AHEAD);
@@ -163,12 +168,12 @@ async fn serve(table: Arc<Table>, puller: NodeId, call: Fill) -> Result<Packed<V
         room = room.saturating_sub(bytes);
     }
     drop(reads);
-    table.work_on_page(move || Packed::new(&pages)).await.ok_or(Refusal::Busy)?
+    table.work_on_page(move || Compressed::new(&pages)).await.ok_or(Refusal::Busy)?
 }
 
 /// The entries, and about how many bytes they take.
-async fn read_gaps(view: &View, gaps: &[Span], cleared: u64) -> Result<(Page, usize), DiskError> {
-    let (mut page, mut bytes) = (Page::new(), 0);
+async fn read_gaps(view: &View, gaps: &[Span], cleared: u64) -> Result<(EntryPage, usize), DiskError> {
+    let (mut page, mut bytes) = (EntryPage::new(), 0);
     let leaves = |gap: Span| view.tree.stretches(gap, cleared).take(FEW_LEAVES + 1).count();
     for &gap in gaps.iter().filter(|&&gap| (1..=FEW_LEAVES).contains(&leaves(gap))) {
         let Some(room) = PARTITION_BYTES.checked_sub(bytes).filter(|&room| room > 0) else { break };

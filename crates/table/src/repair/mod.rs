@@ -3,12 +3,11 @@
 //! Invariant: a backlog is a difference between replicas, never a queue in memory. A replica that missed writes pulls
 //! them, at its own pace, and nobody keeps anything for it meanwhile.
 //!
-//! - An [`anti_entropy`] session with a peer finds the shared partitions that differ. A [`round`] then has that [`source`]
-//!   take a snapshot, and makes one [`pull`] for each partition, as fast as the [`pacer`] allows.
+//! - An [`anti_entropy`] session with a peer finds the shared partitions that differ. A [`round`] then has that
+//!   [`source`] take a snapshot, and makes one [`pull`] for each partition, as fast as the [`pacer`] allows.
 //! - After an outage, filling the [`gaps`] comes first, and leaves little for that to find.
 //! - Finished pulls raise the [`watermarks`], below which tombstones are purged.
 
-mod agenda;
 pub(crate) mod anti_entropy;
 mod backlog;
 pub(crate) mod calls;
@@ -17,6 +16,7 @@ pub(crate) mod pacer;
 pub(crate) mod pull;
 pub(crate) mod round;
 pub(crate) mod source;
+mod span_queue;
 mod watermarks;
 
 use std::time::Duration;
@@ -48,13 +48,13 @@ const PAGES_AT_WORK: usize = 4;
 const AWAY_LOOKS: u32 = 2;
 
 pub(crate) struct Repair {
-    pub(crate) exchanges: anti_entropy::Exchanges,
+    pub(crate) anti_entropy: anti_entropy::AntiEntropy,
     pub(crate) snapshots: source::Snapshots,
-    claims: round::Claims,
-    floors: watermarks::Floors,
+    claims: round::BusyPartitions,
+    resolved_watermarks: watermarks::ResolvedWatermarks,
     fills: gaps::Fills,
     pacer: pacer::Pacer,
-    pub(crate) backlog: backlog::Backlog,
+    pub(crate) backlog: backlog::RepairBacklog,
     writer_turns: Semaphore,
     unpacked_bytes: Semaphore,
     page_turns: Semaphore,
@@ -63,10 +63,10 @@ pub(crate) struct Repair {
 impl Repair {
     pub(crate) fn new() -> Self {
         Self {
-            exchanges: Default::default(),
+            anti_entropy: Default::default(),
             snapshots: Default::default(),
             claims: Default::default(),
-            floors: Default::default(),
+            resolved_watermarks: Default::default(),
             fills: Default::default(),
             pacer: Default::default(),
             backlog: Default::default(),
@@ -107,7 +107,7 @@ impl Table {
     }
 
     async fn work_on_page<R: Send + 'static>(&self, work: impl FnOnce() -> R + Send + 'static) -> Option<R> {
-        self.peers.restraint.turn().await;
+        self.peers.cpu_throttle.turn().await;
         let _turn = self.repair.page_turns.acquire().await;
         self.peers.compute(work).await
     }

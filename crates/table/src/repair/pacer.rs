@@ -28,13 +28,13 @@ const STALE: Duration = Duration::from_secs(10);
 
 /// The bytes that may be on their way from one source.
 #[derive(Clone, Copy, Debug)]
-struct Window {
+struct FetchWindow {
     bytes: usize,
     in_flight: usize,
     fastest: Duration,
 }
 
-impl Window {
+impl FetchWindow {
     const FIRST: Self = Self { bytes: FIRST_WINDOW, in_flight: 0, fastest: Duration::MAX };
 
     fn page(&self) -> usize {
@@ -58,16 +58,16 @@ impl Window {
     }
 }
 
-struct Line {
+struct SourceWindow {
     /// With the time of its last use.
-    window: Mutex<(Window, Instant)>,
+    window: Mutex<(FetchWindow, Instant)>,
     /// Fetches wait here in order of arrival, and the first of them for `room`.
     queue: tokio::sync::Mutex<()>,
     room: Notify,
 }
 
 pub(super) struct Pacer {
-    lines: Mutex<BTreeMap<NodeId, Arc<Line>>>,
+    lines: Mutex<BTreeMap<NodeId, Arc<SourceWindow>>>,
     unapplied: Semaphore,
 }
 
@@ -78,15 +78,15 @@ impl Default for Pacer {
 }
 
 /// Leave to fetch a page. Keep it until the page is on disk.
-pub(super) struct Turn<'a> {
+pub(super) struct FetchPermit<'a> {
     pub bytes: usize,
     began: Instant,
     /// Until the page has arrived.
-    line: Option<Arc<Line>>,
+    line: Option<Arc<SourceWindow>>,
     memory: Option<SemaphorePermit<'a>>,
 }
 
-impl Turn<'_> {
+impl FetchPermit<'_> {
     pub(super) fn arrived(&mut self) {
         if let Some(line) = &self.line {
             line.window.lock().0.arrived(self.bytes, self.began.elapsed());
@@ -103,7 +103,7 @@ impl Turn<'_> {
     }
 }
 
-impl Drop for Turn<'_> {
+impl Drop for FetchPermit<'_> {
     fn drop(&mut self) {
         self.leave_line();
     }
@@ -111,7 +111,7 @@ impl Drop for Turn<'_> {
 
 impl Pacer {
     /// Waits until a page of at most `wanted` bytes may be fetched from `source`.
-    pub(super) async fn turn(&self, source: NodeId, wanted: usize) -> Turn<'_> {
+    pub(super) async fn turn(&self, source: NodeId, wanted: usize) -> FetchPermit<'_> {
         let line = self.line_to(source);
         let _first = line.queue.lock().await;
         let bytes = loop {
@@ -124,17 +124,20 @@ impl Pacer {
                 None => line.room.notified().await,
             }
         };
-        let mut turn = Turn { bytes, began: Instant::now(), line: Some(line.clone()), memory: None };
+        let mut turn = FetchPermit { bytes, began: Instant::now(), line: Some(line.clone()), memory: None };
         turn.memory = self.unapplied.acquire_many(bytes as u32).await.ok();
         turn.began = Instant::now();
         turn
     }
 
-    fn line_to(&self, source: NodeId) -> Arc<Line> {
+    fn line_to(&self, source: NodeId) -> Arc<SourceWindow> {
         let mut lines = self.lines.lock();
         lines.retain(|_, line| Arc::strong_count(line) > 1 || line.window.lock().1.elapsed() < STALE);
-        let new =
-            || Line { window: Mutex::new((Window::FIRST, Instant::now())), queue: <_>::default(), room: Notify::new() };
+        let new = || SourceWindow {
+            window: Mutex::new((FetchWindow::FIRST, Instant::now())),
+            queue: <_>::default(),
+            room: Notify::new(),
+        };
         lines.entry(source).or_insert_with(|| Arc::new(new())).clone()
     }
 }
@@ -150,7 +153,7 @@ mod tests {
     /// Fetches for a minute over a line of this many bytes a second. Returns the share of the line that was used, and
     /// the seconds that the slowest page took.
     fn fetch_over(rate: f64) -> (f64, f64) {
-        let (mut window, mut pages) = (Window::FIRST, VecDeque::new());
+        let (mut window, mut pages) = (FetchWindow::FIRST, VecDeque::new());
         let (mut now, mut busy_until, mut fetched, mut slowest) = (0.0, 0.0f64, 0, 0.0f64);
         while now < 60.0 {
             while let Some(bytes) = Some(window.page()).filter(|&bytes| window.try_ask(bytes)) {

@@ -1,4 +1,4 @@
-//! Pulling one partition: walking a source's hash tree, and fetching what this replica lacks.
+//! Pulling one partition: walking a source's Merkle tree, and fetching what this replica lacks.
 //!
 //! Nothing is queued: what a pull has applied simply no longer differs, so the next one resumes where it broke off.
 
@@ -8,9 +8,9 @@ use cobble_host::DiskError;
 use cobble_model::{
     Entry, Key, NodeId, Stamp,
     damage::ALL_NAMES,
-    marks::{join_drops, takes_pulled},
-    probe::{reached, rule},
+    mutation::{reached, rule},
     tree::{Fingerprint, Item, Span},
+    watermarks::{join_drops, takes_pulled},
 };
 use cobble_peers::rpc::{Failure, Refusal};
 use futures::{StreamExt, stream::FuturesUnordered};
@@ -18,15 +18,18 @@ use parking_lot::Mutex;
 
 use super::{
     ENTRIES_PER_CHANGE,
-    agenda::{Agenda, Compared},
-    calls::{Descend, Doubt, Fetch, Offer, Outline, Packed, Page, Place, SourceDamage, Standing},
+    calls::{
+        Compressed, Descend, EntryPage, Fetch, Outline, ReplicaStatus, ReportBadTree, SnapshotSpan, SourceDamage,
+        SourceView,
+    },
     pacer::MAX_PAGE,
+    span_queue::{ComparedSpan, SpanQueue},
 };
 use crate::{
     Table,
     replica::{
         State, Txn, View,
-        calls::Seat,
+        calls::PartitionEpoch,
         index::{self, Entries},
         room,
     },
@@ -64,24 +67,28 @@ pub(crate) enum PullError {
 pub(crate) enum Mode {
     /// Takes the newer version of each key.
     Merge,
-    /// Also drops what the source's floor proves dead, and takes nothing that the floor of an earlier source does.
-    Join { earlier_floor: Stamp },
+    /// Also drops what the source's resolved watermark proves dead, and takes nothing that the resolved watermark of an
+    /// earlier source does.
+    Join { earlier_resolved_watermark: Stamp },
 }
 
 /// What must still hold whenever a pull changes something.
 #[derive(Clone, Copy)]
 pub(crate) struct Terms {
-    pub seat: Seat,
+    pub partition_epoch: PartitionEpoch,
     pub own_incarnation: u32,
     pub source: NodeId,
     pub source_incarnation: u32,
 }
 
 impl Terms {
-    /// Pulled entries pass the fence, so they may come only from a current replica in its current incarnation.
+    /// Pulled entries pass the closed watermark, so they may come only from a current replica in its current
+    /// incarnation.
     pub(crate) fn check(&self, state: &State) -> Result<(), PullError> {
-        let partition = state.partition(self.seat.partition);
-        let hold = state.placement(self.seat.partition).is_some_and(|placement| placement.since == self.seat.since)
+        let partition = state.partition(self.partition_epoch.partition);
+        let hold = state
+            .placement(self.partition_epoch.partition)
+            .is_some_and(|placement| placement.since == self.partition_epoch.since)
             && partition.incarnation(state.id) == self.own_incarnation
             && (partition.incarnation(self.source) <= self.source_incarnation
                 || !rule("pull_from_current_incarnation"));
@@ -92,7 +99,7 @@ impl Terms {
 pub(crate) struct Pull {
     table: Arc<Table>,
     pub terms: Terms,
-    pub standing: Standing,
+    pub status: ReplicaStatus,
     pub damage: SourceDamage,
     pub surplus: Mutex<Surplus>,
     mode: Mode,
@@ -113,7 +120,7 @@ pub(crate) struct Surplus {
 }
 
 /// What the first level of the source's tree shows.
-pub(super) struct Survey {
+pub(super) struct FirstLevel {
     /// At least this many entries are missing here.
     pub missing: u64,
     /// The source has far more to pull from this replica. Until it has, most of what it could send is out of date.
@@ -126,21 +133,11 @@ impl Pull {
         terms: Terms,
         mode: Mode,
         snapshot: u64,
-        Offer { standing, damage, outline }: Offer,
+        SourceView { status, damage, outline }: SourceView,
     ) -> Option<Self> {
         let surplus = Mutex::default();
-        let mut pull = Self {
-            table,
-            terms,
-            standing,
-            damage,
-            surplus,
-            mode,
-            snapshot,
-            cleared: 0,
-            weight: 0,
-            outline: Vec::new(),
-        };
+        let mut pull =
+            Self { table, terms, status, damage, surplus, mode, snapshot, cleared: 0, weight: 0, outline: Vec::new() };
         if let Some(Outline { cleared, weight, parts }) = outline {
             (pull.cleared, pull.weight, pull.outline) = (cleared, weight, parts.within(Span::ALL)?);
         }
@@ -152,23 +149,23 @@ impl Pull {
     }
 
     fn view(&self) -> Result<View, PullError> {
-        self.table.replica.live_view(self.terms.seat.partition).ok_or(PullError::Overtaken)
+        self.table.replica.live_view(self.terms.partition_epoch.partition).ok_or(PullError::Overtaken)
     }
 
-    fn place(&self, span: Span) -> Place {
-        Place { snapshot: self.snapshot, partition: self.terms.seat.partition, span }
+    fn place(&self, span: Span) -> SnapshotSpan {
+        SnapshotSpan { snapshot: self.snapshot, partition: self.terms.partition_epoch.partition, span }
     }
 
-    async fn compare(&self, parts: &[(Span, Fingerprint)]) -> Result<Vec<Compared>, PullError> {
+    async fn compare(&self, parts: &[(Span, Fingerprint)]) -> Result<Vec<ComparedSpan>, PullError> {
         self.compare_with(&self.view()?, parts).await
     }
 
-    async fn compare_with(&self, own: &View, parts: &[(Span, Fingerprint)]) -> Result<Vec<Compared>, PullError> {
-        let mut differing: Vec<Compared> = Vec::new();
+    async fn compare_with(&self, own: &View, parts: &[(Span, Fingerprint)]) -> Result<Vec<ComparedSpan>, PullError> {
+        let mut differing: Vec<ComparedSpan> = Vec::new();
         let spans: Vec<Span> = parts.iter().map(|&(span, _)| span).collect();
         for (&(span, theirs), mine) in parts.iter().zip(own.fingerprints(&spans, self.cleared).await?) {
-            let part = Compared { span, theirs, mine };
-            let is_one_fetch = |both: &Compared| both.mine.count <= FEW_ITEMS && both.theirs.count <= MAX_STREAM;
+            let part = ComparedSpan { span, theirs, mine };
+            let is_one_fetch = |both: &ComparedSpan| both.mine.count <= FEW_ITEMS && both.theirs.count <= MAX_STREAM;
             match differing.last_mut().and_then(|older| Some((older.joined_to(part).filter(is_one_fetch)?, older))) {
                 Some((both, older)) => *older = both,
                 None => differing.extend((mine != theirs).then_some(part)),
@@ -177,12 +174,12 @@ impl Pull {
         Ok(differing)
     }
 
-    /// `earlier` is this replica before the source took its snapshot. With the writes that have come since, every source
-    /// of a busy partition would seem behind.
-    pub(super) async fn survey(&self, earlier: Option<View>) -> Result<Survey, PullError> {
+    /// `earlier` is this replica before the source took its snapshot. With the writes that have come since, every
+    /// source of a busy partition would seem behind.
+    pub(super) async fn survey(&self, earlier: Option<View>) -> Result<FirstLevel, PullError> {
         let own = earlier.filter(|_| rule("later_writes_are_no_lead")).map_or_else(|| self.view(), Ok)?;
         let differing = self.compare_with(&own, &self.outline).await?;
-        let missing = differing.iter().map(Compared::missing);
+        let missing = differing.iter().map(ComparedSpan::missing);
         let mut surpluses = differing.iter().rev().scan(0, |surplus, part| {
             *surplus += i128::from(part.mine.count) - i128::from(part.theirs.count);
             Some(*surplus)
@@ -190,29 +187,31 @@ impl Pull {
         let lacks_the_newest = surpluses.find(|surplus| surplus.abs() > FAR_BEHIND).is_some_and(i128::is_positive);
         // Of two replicas only one is the heavier, so they never wait for each other.
         let source_is_behind = lacks_the_newest && own.tree.weight() > self.weight && rule("behind_pulls_first");
-        Ok(Survey { missing: missing.fold(0, u64::saturating_add), source_is_behind })
+        Ok(FirstLevel { missing: missing.fold(0, u64::saturating_add), source_is_behind })
     }
 
     /// Once this succeeds, the replica has every entry of the source's snapshot, or something newer.
     pub(super) async fn run(&self) -> Result<(), PullError> {
-        let (mut agenda, mut steps) = (Agenda::default(), FuturesUnordered::new());
+        let (mut span_queue, mut steps) = (SpanQueue::default(), FuturesUnordered::new());
         let mut found = self.compare(&self.outline).await?;
         loop {
-            found.into_iter().for_each(|part| agenda.add(part));
-            self.table.repair.backlog.lacks(self.terms.seat.partition, agenda.missing);
-            while let Some(part) = agenda.begin_next() {
+            found.into_iter().for_each(|part| span_queue.add(part));
+            self.table.repair.backlog.lacks(self.terms.partition_epoch.partition, span_queue.missing);
+            while let Some(part) = span_queue.begin_next() {
                 steps.push(async move { (part, self.step(part.span, part.theirs).await) });
             }
             let Some((part, outcome)) = steps.next().await else { break };
-            agenda.end(part);
+            span_queue.end(part);
             found = outcome?;
         }
         self.terms.check(&self.table.replica.state())
     }
 
     /// Settles a span, or returns those of its parts that differ.
-    async fn step(&self, span: Span, theirs: Fingerprint) -> Result<Vec<Compared>, PullError> {
-        let Some(Compared { mine, .. }) = self.compare(&[(span, theirs)]).await?.pop() else { return Ok(Vec::new()) };
+    async fn step(&self, span: Span, theirs: Fingerprint) -> Result<Vec<ComparedSpan>, PullError> {
+        let Some(ComparedSpan { mine, .. }) = self.compare(&[(span, theirs)]).await?.pop() else {
+            return Ok(Vec::new());
+        };
         if theirs.count == 0 {
             if matches!(self.mode, Mode::Join { .. }) {
                 self.view()?.visit(span, self.cleared, |item| _ = self.surplus.lock().extras.insert(item)).await?;
@@ -233,7 +232,7 @@ impl Pull {
     }
 
     async fn fetch(&self, span: Span, theirs: Fingerprint) -> Result<(), PullError> {
-        let (table, Terms { source, seat, .. }) = (&self.table, self.terms);
+        let (table, Terms { source, partition_epoch, .. }) = (&self.table, self.terms);
         let mut unmatched: Vec<Item> = Vec::new();
         self.view()?.visit(span, self.cleared, |item| unmatched.push(item)).await?;
         let (mut seen, mut bookmark) = (Fingerprint::default(), None);
@@ -246,9 +245,11 @@ impl Pull {
             turn.arrived();
 
             let _unpacked = table.repair.unpacked_bytes.acquire_many(turn.bytes as u32).await;
-            let page = table.work_on_page(move || unpack(seat, &fetched.page)).await.flatten();
+            let page = table.work_on_page(move || unpack(partition_epoch, &fetched.page)).await.flatten();
             let (mut entries, sent) = page.ok_or(PullError::Inconsistent)?;
-            entries.retain(|(key, _)| !self.damage.holes.contains(&key.name) || !rule("leftovers_are_not_pulled"));
+            entries.retain(|(key, _)| {
+                !self.damage.damaged_ranges.contains(&key.name) || !rule("untrusted_entries_are_not_pulled")
+            });
             let shared: BTreeSet<usize> = fetched.shared.into_iter().map(|position| position as usize).collect();
             let (matched, rest): (Vec<_>, Vec<_>) = (0..).zip(unmatched).partition(|(at, _)| shared.contains(at));
             seen = seen + sent + matched.iter().map(|(_, item)| item.fingerprint()).sum();
@@ -263,7 +264,7 @@ impl Pull {
         }
         if seen != theirs && rule("pull_reads_one_snapshot") {
             // The source has lost a row. Whether or not it hears of it, this pull must not count.
-            let _ = table.peers.call(source, &Doubt(seat.partition)).await;
+            let _ = table.peers.call(source, &ReportBadTree(partition_epoch.partition)).await;
             return Err(PullError::Inconsistent);
         }
         let extras: BTreeSet<Item> = unmatched.into_iter().take(MAX_NAMED).collect();
@@ -276,15 +277,16 @@ impl Pull {
 
     /// Removes the entries of a span that the source lacks, where the mode says so.
     async fn drop_extras(&self, span: Span, is_extra: impl Fn(&Key, &Entry) -> bool) -> Result<(), PullError> {
-        let (terms, floor) = (self.terms, self.standing.marks.floor);
+        let (terms, resolved) = (self.terms, self.status.watermarks.resolved);
         if matches!(self.mode, Mode::Merge) && rule("only_a_joiner_drops") {
             return Ok(());
         }
         let may_be_lost = |key: &Key| self.damage.names.contains(&key.name) && rule("lost_is_not_purged");
         let doomed = |key: &Key, entry: &Entry| {
-            key.kind().is_collected() && join_drops(floor, entry.stamp) && is_extra(key, entry) && !may_be_lost(key)
+            key.kind().is_collected() && join_drops(resolved, entry.stamp) && is_extra(key, entry) && !may_be_lost(key)
         };
-        let entries = Entries::new(terms.seat.partition, Span { last: span.last.min(floor.time), ..span });
+        let entries =
+            Entries::new(terms.partition_epoch.partition, Span { last: span.last.min(resolved.time), ..span });
         self.table.remove_entries(entries, doomed, move |state| terms.check(state)).await.map(drop)
     }
 }
@@ -311,7 +313,7 @@ impl Table {
             let table = self.clone();
             let change = move |txn: &mut Txn| terms.check(txn.state()).map(|()| take(&table, txn, mode, some));
             let mut refused = self.update_in_background(keys, change).await??;
-            self.repair.backlog.pulled(terms.seat.partition, count);
+            self.repair.backlog.pulled(terms.partition_epoch.partition, count);
             if matches!(mode, Mode::Join { .. }) {
                 outranked.append(&mut refused);
             } else if let Some((key, stamp)) = refused.pop() {
@@ -321,15 +323,17 @@ impl Table {
         outcome.map(|()| outranked)
     }
 
-    /// A peer sent a live version that this replica's floor calls dead. Usually a purge overtook it. But if a read that
-    /// begins only now still finds it, the other two agree on it, and it is this replica that has lost it.
+    /// A peer sent a live version that this replica's resolved watermark calls dead. Usually a purge overtook it. But
+    /// if a read that begins only now still finds it, the other two agree on it, and it is this replica that has lost
+    /// it.
     pub(super) async fn settle_dispute(self: &Arc<Self>, key: &Key, stamp: Stamp) {
         let found = Box::pin(self.read(key)).await;
         if found.is_ok_and(|found| found.entry.is_some_and(|entry| entry.stamp == stamp)) {
             // It has left no trace, so nothing says what else is gone.
             let partition = key.partition;
-            let _ = self.replica.update(Vec::new(), move |txn| txn.open_holes(partition, &ALL_NAMES.into())).await;
-            self.mending.rebuild(partition);
+            let _ =
+                self.replica.update(Vec::new(), move |txn| txn.open_damaged_ranges(partition, &ALL_NAMES.into())).await;
+            self.resyncing.rebuild(partition);
         }
     }
 
@@ -368,27 +372,28 @@ impl Table {
     }
 }
 
-fn unpack(seat: Seat, packed: &Packed<Page>) -> Option<(Vec<(Key, Entry)>, Fingerprint)> {
+fn unpack(partition_epoch: PartitionEpoch, packed: &Compressed<EntryPage>) -> Option<(Vec<(Key, Entry)>, Fingerprint)> {
     let page = packed.unpack()?;
-    let entries: Vec<_> = page.into_iter().map(|(name, entry)| (seat.key(name), entry)).collect();
+    let entries: Vec<_> = page.into_iter().map(|(name, entry)| (partition_epoch.key(name), entry)).collect();
     let items = entries.iter().map(|(key, entry)| index::item(key, entry.stamp, entry.head()));
     let sum = items.map(|item| item.fingerprint()).sum();
     Some((entries, sum))
 }
 
-/// Returns the live versions that this replica's own floor calls dead, or in a join those that were outranked.
+/// Returns the live versions that this replica's own resolved watermark calls dead, or in a join those that were
+/// outranked.
 fn take(table: &Table, txn: &mut Txn, mode: Mode, entries: Vec<(Key, Entry)>) -> Vec<(Key, Stamp)> {
     let mut refused = Vec::new();
     for (key, entry) in entries {
-        if !rule("pull_everything") && entry.stamp > txn.state().partition(key.partition).marks.fence {
+        if !rule("pull_everything") && entry.stamp > txn.state().partition(key.partition).watermarks.closed {
             continue;
         }
         let held = txn.held(&key).map(|held| held.stamp);
-        let floor = match mode {
-            Mode::Join { earlier_floor } if key.kind().is_collected() => earlier_floor,
-            _ => txn.state().partition(key.partition).floor_for(&key),
+        let resolved = match mode {
+            Mode::Join { earlier_resolved_watermark } if key.kind().is_collected() => earlier_resolved_watermark,
+            _ => txn.state().partition(key.partition).resolved_watermark_for(&key),
         };
-        if takes_pulled(floor, held, entry.stamp) || txn.is_restored_by(&key, &entry) {
+        if takes_pulled(resolved, held, entry.stamp) || txn.is_restored_by(&key, &entry) {
             table.expect_copy(txn, &key, entry.stamp);
             txn.replace(&key, Some(&entry));
         } else if held.is_none() && !key.kind().is_mortal(entry.version()) && matches!(mode, Mode::Merge) {

@@ -2,16 +2,16 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use cobble_model::{NodeId, PartitionId, probe::rule};
+use cobble_model::{NodeId, PartitionId, mutation::rule};
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use tokio::sync::{OwnedMutexGuard, Semaphore};
 
 use super::{
-    calls::{Open, Wish},
+    calls::{Open, SnapshotRequest},
     pull::{Mode, Pull, PullError, Terms},
 };
-use crate::{Table, replica::calls::Seat};
+use crate::{Table, replica::calls::PartitionEpoch};
 
 /// Partitions in one snapshot. Their outlines, of some 300 bytes each, must fit in one message.
 pub(super) const MAX_PARTITIONS: usize = 4096;
@@ -24,8 +24,8 @@ const MAX_HEAVY_WALKS: usize = 4;
 
 /// One partition to pull.
 #[derive(Clone, Copy)]
-pub(crate) struct Order {
-    pub seat: Seat,
+pub(crate) struct PullOrder {
+    pub partition_epoch: PartitionEpoch,
     pub mode: Mode,
     /// Whether the source must first learn this replica's incarnation.
     pub announces: bool,
@@ -33,9 +33,9 @@ pub(crate) struct Order {
 
 /// The partitions that are being repaired, so that no entry is fetched from both peers.
 #[derive(Default)]
-pub(super) struct Claims(Mutex<BTreeMap<PartitionId, Arc<tokio::sync::Mutex<()>>>>);
+pub(super) struct BusyPartitions(Mutex<BTreeMap<PartitionId, Arc<tokio::sync::Mutex<()>>>>);
 
-impl Claims {
+impl BusyPartitions {
     fn claim(&self, partition: PartitionId) -> Arc<tokio::sync::Mutex<()>> {
         if rule("one_source_at_a_time") { self.0.lock().entry(partition).or_default().clone() } else { Arc::default() }
     }
@@ -51,14 +51,14 @@ impl Claims {
 }
 
 /// Returns the pulls that were finished. The others failed or were put off, and are for the caller to try again.
-pub(crate) async fn pull_all(table: &Arc<Table>, source: NodeId, orders: &[Order]) -> Result<Vec<Pull>, PullError> {
-    let partitions: Vec<PartitionId> = orders.iter().map(|order| order.seat.partition).collect();
+pub(crate) async fn pull_all(table: &Arc<Table>, source: NodeId, orders: &[PullOrder]) -> Result<Vec<Pull>, PullError> {
+    let partitions: Vec<PartitionId> = orders.iter().map(|order| order.partition_epoch.partition).collect();
     let (_, views) = table.replica.freeze(&partitions).await;
     let mut earlier: BTreeMap<PartitionId, _> =
         views.into_iter().flatten().map(|view| (view.partition, view)).collect();
     let pulls = open(table, source, orders).await?;
     let surveys = pulls.into_iter().map(move |(order, pull)| {
-        let earlier = earlier.remove(&order.seat.partition);
+        let earlier = earlier.remove(&order.partition_epoch.partition);
         async move { (order, pull.survey(earlier).await, pull) }
     });
     let surveyed: Vec<_> = stream::iter(surveys).buffered(MAX_WALKS).collect().await;
@@ -66,7 +66,7 @@ pub(crate) async fn pull_all(table: &Arc<Table>, source: NodeId, orders: &[Order
     for (order, survey, pull) in surveyed {
         let is_repair = matches!(order.mode, Mode::Merge);
         if let Some(survey) = survey.ok().filter(|survey| !(is_repair && survey.source_is_behind)) {
-            table.repair.backlog.lacks(order.seat.partition, survey.missing);
+            table.repair.backlog.lacks(order.partition_epoch.partition, survey.missing);
             walks.push((survey.missing, is_repair, pull));
         }
     }
@@ -74,7 +74,7 @@ pub(crate) async fn pull_all(table: &Arc<Table>, source: NodeId, orders: &[Order
 
     let heavy_turns = &Semaphore::new(MAX_HEAVY_WALKS);
     let walks = walks.into_iter().map(|(missing, is_repair, pull)| async move {
-        let partition = pull.terms.seat.partition;
+        let partition = pull.terms.partition_epoch.partition;
         let _turn = if missing >= HEAVY { heavy_turns.acquire().await.ok() } else { None };
         let _claim = if is_repair && pull.differs() {
             Some(table.repair.claims.take(partition, missing >= HEAVY).await?)
@@ -92,29 +92,38 @@ pub(crate) async fn pull_all(table: &Arc<Table>, source: NodeId, orders: &[Order
     Ok(stream::iter(walks).buffer_unordered(MAX_WALKS).filter_map(std::future::ready).collect().await)
 }
 
-async fn open(table: &Arc<Table>, source: NodeId, orders: &[Order]) -> Result<Vec<(Order, Pull)>, PullError> {
+async fn open(table: &Arc<Table>, source: NodeId, orders: &[PullOrder]) -> Result<Vec<(PullOrder, Pull)>, PullError> {
     let state = table.replica.state();
-    let wish = |order: &Order| {
-        let (partition, own) = (order.seat.partition, state.partition(order.seat.partition));
+    let wanted = |order: &PullOrder| {
+        let (partition, own) = (order.partition_epoch.partition, state.partition(order.partition_epoch.partition));
         let incarnation = order.announces.then(|| own.incarnation(state.id));
         let root = table.replica.tree(partition)?.root();
-        Some((*order, Wish { seat: order.seat, root, cleared: own.marks.cleared.time, incarnation }))
+        Some((
+            *order,
+            SnapshotRequest {
+                partition_epoch: order.partition_epoch,
+                root,
+                cleared: own.watermarks.cleared.time,
+                incarnation,
+            },
+        ))
     };
-    let (orders, wishes): (Vec<Order>, Vec<Wish>) = orders.iter().filter_map(wish).unzip();
-    if wishes.is_empty() {
+    let (orders, requests): (Vec<PullOrder>, Vec<SnapshotRequest>) = orders.iter().filter_map(wanted).unzip();
+    if requests.is_empty() {
         return Ok(Vec::new());
     }
-    let joins =
-        |order: &Order| order.announces || (!matches!(order.mode, Mode::Merge) && rule("newcomer_keeps_its_snapshots"));
-    let opened = table.peers.call(source, &Open { wishes, is_for_join: orders.iter().any(joins) }).await?;
-    let offers = opened.offers.unpack().ok_or(PullError::Inconsistent)?;
-    let pulls = orders.into_iter().zip(offers).filter_map(|(order, offer)| {
-        let (offer, seat) = (offer?, order.seat);
-        let index = state.placement(seat.partition)?.voters().position(|node| node == source)?;
-        let source_incarnation = *offer.standing.incarnations.get(index)?;
-        let own_incarnation = state.partition(seat.partition).incarnation(state.id);
-        let terms = Terms { seat, own_incarnation, source, source_incarnation };
-        Some((order, Pull::new(table.clone(), terms, order.mode, opened.snapshot, offer)?))
+    let joins = |order: &PullOrder| {
+        order.announces || (!matches!(order.mode, Mode::Merge) && rule("learner_keeps_its_snapshots"))
+    };
+    let opened = table.peers.call(source, &Open { requests, is_for_join: orders.iter().any(joins) }).await?;
+    let source_views = opened.source_views.unpack().ok_or(PullError::Inconsistent)?;
+    let pulls = orders.into_iter().zip(source_views).filter_map(|(order, source_view)| {
+        let (source_view, partition_epoch) = (source_view?, order.partition_epoch);
+        let index = state.placement(partition_epoch.partition)?.voters().position(|node| node == source)?;
+        let source_incarnation = *source_view.status.incarnations.get(index)?;
+        let own_incarnation = state.partition(partition_epoch.partition).incarnation(state.id);
+        let terms = Terms { partition_epoch, own_incarnation, source, source_incarnation };
+        Some((order, Pull::new(table.clone(), terms, order.mode, opened.snapshot, source_view)?))
     });
     Ok(pulls.collect())
 }

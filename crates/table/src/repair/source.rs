@@ -1,14 +1,14 @@
 //! The serving side of a pull.
 //!
-//! Invariant: all that a puller learns of a partition comes from one snapshot, taken after the marks that go with it
-//! were synced. Otherwise an overwrite could move a key from a span not yet read into one already read.
+//! Invariant: all that a puller learns of a partition comes from one snapshot, taken after the watermarks that go with
+//! it were synced. Otherwise an overwrite could move a key from a span not yet read into one already read.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use cobble_host::DiskError;
 use cobble_model::{
     NodeId, PartitionId,
-    probe::{reached, rule},
+    mutation::{reached, rule},
     tree::{self, Fingerprint, Span, Split, Stretch},
 };
 use cobble_peers::rpc::{Refusal, Router};
@@ -17,8 +17,8 @@ use tokio::time::Instant;
 
 use super::{
     calls::{
-        Descend, Enquire, Fetch, Fetched, Offer, Open, Opened, Outline, Packed, Page, Parts, Place, SourceDamage,
-        Standing, Wish,
+        AskStatus, Compressed, Descend, EntryPage, Fetch, FetchedPage, Open, Opened, Outline, Parts, ReplicaStatus,
+        SnapshotRequest, SnapshotSpan, SourceDamage, SourceView,
     },
     pacer::MAX_PAGE,
     round::MAX_PARTITIONS,
@@ -27,7 +27,7 @@ use crate::{
     Table,
     replica::{
         State, Txn, View,
-        calls::Seat,
+        calls::PartitionEpoch,
         index::{self, Entries},
     },
 };
@@ -82,65 +82,79 @@ pub(super) fn routes(router: &mut Router<Table>) {
 }
 
 /// This replica's standing, if it may serve that puller: it counts, and has all that it should have.
-pub(crate) fn standing(state: &State, seat: Seat, puller: NodeId) -> Option<Standing> {
-    let incarnations = state.admit(seat).ok()?;
-    let may_pull = state.placement(seat.partition)?.voters().any(|node| node == puller);
-    let marks = state.partition(seat.partition).marks;
-    let is_damaged = !state.partition(seat.partition).damage.names().is_empty();
-    (may_pull && state.has_joined(seat.partition)).then_some(Standing { marks, incarnations, is_damaged })
+pub(crate) fn status(state: &State, partition_epoch: PartitionEpoch, puller: NodeId) -> Option<ReplicaStatus> {
+    let incarnations = state.admit(partition_epoch).ok()?;
+    let may_pull = state.placement(partition_epoch.partition)?.voters().any(|node| node == puller);
+    let watermarks = state.partition(partition_epoch.partition).watermarks;
+    let is_damaged = !state.partition(partition_epoch.partition).damage.names().is_empty();
+    (may_pull && state.has_joined(partition_epoch.partition)).then_some(ReplicaStatus {
+        watermarks,
+        incarnations,
+        is_damaged,
+    })
 }
 
-async fn reach_seats(table: &Arc<Table>, puller: NodeId, seats: impl Iterator<Item = Seat>) {
-    if let Some(since) = seats.map(|seat| seat.since).max() {
+async fn reach_partition_epochs(
+    table: &Arc<Table>,
+    puller: NodeId,
+    partition_epochs: impl Iterator<Item = PartitionEpoch>,
+) {
+    if let Some(since) = partition_epochs.map(|partition_epoch| partition_epoch.since).max() {
         table.reach_epoch(puller, since).await;
     }
 }
 
-async fn enquire(table: Arc<Table>, puller: NodeId, call: Enquire) -> Result<Vec<Option<Standing>>, Refusal> {
-    reach_seats(&table, puller, call.0.iter().copied()).await;
+async fn enquire(table: Arc<Table>, puller: NodeId, call: AskStatus) -> Result<Vec<Option<ReplicaStatus>>, Refusal> {
+    reach_partition_epochs(&table, puller, call.0.iter().copied()).await;
     let state = table.replica.state();
-    Ok(call.0.into_iter().map(|seat| standing(&state, seat, puller)).collect())
+    Ok(call.0.into_iter().map(|partition_epoch| status(&state, partition_epoch, puller)).collect())
 }
 
-async fn open(table: Arc<Table>, puller: NodeId, Open { mut wishes, is_for_join }: Open) -> Result<Opened, Refusal> {
-    wishes.truncate(MAX_PARTITIONS);
-    reach_seats(&table, puller, wishes.iter().map(|wish| wish.seat)).await;
-    let joins: Vec<(Seat, u32)> = wishes.iter().filter_map(|wish| Some((wish.seat, wish.incarnation?))).collect();
+async fn open(table: Arc<Table>, puller: NodeId, Open { mut requests, is_for_join }: Open) -> Result<Opened, Refusal> {
+    requests.truncate(MAX_PARTITIONS);
+    reach_partition_epochs(&table, puller, requests.iter().map(|wanted| wanted.partition_epoch)).await;
+    let joins: Vec<(PartitionEpoch, u32)> =
+        requests.iter().filter_map(|wanted| Some((wanted.partition_epoch, wanted.incarnation?))).collect();
     let listens = rule("source_notes_incarnation");
     if !joins.is_empty() && listens {
         note_incarnations(&table, puller, joins).await?;
     }
-    let partitions: Vec<PartitionId> = wishes.iter().map(|wish| wish.seat.partition).collect();
+    let partitions: Vec<PartitionId> = requests.iter().map(|wanted| wanted.partition_epoch.partition).collect();
     let (state, views) = table.replica.freeze(&partitions).await;
 
     let mut snapshot = Snapshot { used: Instant::now(), is_for_join, views: BTreeMap::new() };
-    let (mut offers, mut damage_bytes) = (Vec::with_capacity(wishes.len()), 0);
-    for (wish, view) in wishes.iter().zip(views) {
-        let knows_incarnation = wish.incarnation <= Some(state.partition(wish.seat.partition).incarnation(puller));
-        let served = standing(&state, wish.seat, puller).filter(|_| knows_incarnation || !listens).zip(view);
-        offers.push(match served {
-            Some((standing, view)) => {
+    let (mut source_views, mut damage_bytes) = (Vec::with_capacity(requests.len()), 0);
+    for (wanted, view) in requests.iter().zip(views) {
+        let knows_incarnation =
+            wanted.incarnation <= Some(state.partition(wanted.partition_epoch.partition).incarnation(puller));
+        let served = status(&state, wanted.partition_epoch, puller).filter(|_| knows_incarnation || !listens).zip(view);
+        source_views.push(match served {
+            Some((status, view)) => {
                 let partition = view.partition;
                 let damage = SourceDamage::new(&state.partition(partition).damage, is_for_join);
-                damage_bytes += damage.holes.bytes() + damage.names.bytes();
-                let outline = table.doubt_if_damaged(partition, outline(wish, &standing, view, &mut snapshot).await);
+                damage_bytes += damage.damaged_ranges.bytes() + damage.names.bytes();
+                let outline = table.doubt_if_damaged(partition, outline(wanted, &status, view, &mut snapshot).await);
                 let fits = damage.names.is_empty() || damage_bytes <= MAX_DAMAGE_BYTES;
-                outline.ok().filter(|_| fits).map(|outline| Offer { standing, damage, outline })
+                outline.ok().filter(|_| fits).map(|outline| SourceView { status, damage, outline })
             }
             None => None,
         });
     }
     let number = table.peers.random();
     table.repair.snapshots.keep(puller, number, snapshot);
-    Ok(Opened { snapshot: number, offers: Packed::new(&offers)? })
+    Ok(Opened { snapshot: number, source_views: Compressed::new(&source_views)? })
 }
 
 /// From here on, this replica's votes void those that the puller cast before it forgot.
-pub(crate) async fn note_incarnations(table: &Table, puller: NodeId, joins: Vec<(Seat, u32)>) -> Result<(), Refusal> {
+pub(crate) async fn note_incarnations(
+    table: &Table,
+    puller: NodeId,
+    joins: Vec<(PartitionEpoch, u32)>,
+) -> Result<(), Refusal> {
     let note = move |txn: &mut Txn| {
-        for (seat, incarnation) in joins {
-            if standing(txn.state(), seat, puller).is_some() {
-                txn.change_partition(seat.partition, |state| state.hear_incarnation(puller, incarnation));
+        for (partition_epoch, incarnation) in joins {
+            if status(txn.state(), partition_epoch, puller).is_some() {
+                txn.change_partition(partition_epoch.partition, |state| state.hear_incarnation(puller, incarnation));
             }
         }
     };
@@ -148,15 +162,15 @@ pub(crate) async fn note_incarnations(table: &Table, puller: NodeId, joins: Vec<
 }
 
 async fn outline(
-    wish: &Wish,
-    standing: &Standing,
+    wanted: &SnapshotRequest,
+    status: &ReplicaStatus,
     view: View,
     snapshot: &mut Snapshot,
 ) -> Result<Option<Outline>, DiskError> {
-    if view.tree.root() == wish.root {
+    if view.tree.root() == wanted.root {
         return Ok(None);
     }
-    let cleared = if rule("compare_without_cleared") { wish.cleared.max(standing.marks.cleared.time) } else { 0 };
+    let cleared = if rule("compare_without_cleared") { wanted.cleared.max(status.watermarks.cleared.time) } else { 0 };
     let parts = split(&view, Span::ALL, cleared, Split::FinestNewest).await?;
     let outline = Outline { cleared, weight: view.tree.weight(), parts };
     snapshot.views.insert(view.partition, (view, cleared));
@@ -185,7 +199,7 @@ async fn split(view: &View, span: Span, cleared: u64, how: Split) -> Result<Part
     Ok(Parts::new(tree::split(span, &pieces, how)))
 }
 
-fn view_at(table: &Table, puller: NodeId, place: Place) -> Result<(View, u64), Refusal> {
+fn view_at(table: &Table, puller: NodeId, place: SnapshotSpan) -> Result<(View, u64), Refusal> {
     let mut open = table.repair.snapshots.0.lock();
     let snapshot = open.get_mut(&(puller, place.snapshot)).filter(|_| place.span.first <= place.span.last);
     let found = snapshot.and_then(|snapshot| {
@@ -206,7 +220,7 @@ async fn descend(table: Arc<Table>, puller: NodeId, Descend(place): Descend) -> 
     Ok(table.doubt_if_damaged(place.partition, split(&view, place.span, cleared, Split::Even).await)?)
 }
 
-async fn fetch(table: Arc<Table>, puller: NodeId, call: Fetch) -> Result<Fetched, Refusal> {
+async fn fetch(table: Arc<Table>, puller: NodeId, call: Fetch) -> Result<FetchedPage, Refusal> {
     let (view, cleared) = view_at(&table, puller, call.place)?;
     let mut entries = Entries::new(view.partition, call.place.span);
     if let Some(bookmark) = &call.bookmark {
@@ -214,7 +228,7 @@ async fn fetch(table: Arc<Table>, puller: NodeId, call: Fetch) -> Result<Fetched
     }
     let found = entries.page(&*view.rows, (call.max_bytes as usize).clamp(1, MAX_PAGE)).await;
     let have: BTreeMap<_, u32> = call.have.into_iter().zip(0..).collect();
-    let (mut page, mut shared) = (Page::new(), Vec::new());
+    let (mut page, mut shared) = (EntryPage::new(), Vec::new());
     for (key, entry) in table.doubt_if_damaged(view.partition, found)? {
         let item = index::item(&key, entry.stamp, entry.head());
         match have.get(&item.id) {
@@ -223,6 +237,6 @@ async fn fetch(table: Arc<Table>, puller: NodeId, call: Fetch) -> Result<Fetched
             None => page.push((key.name, entry)),
         }
     }
-    let page = table.work_on_page(move || Packed::new(&page)).await.ok_or(Refusal::Busy)??;
-    Ok(Fetched { page, shared, bookmark: entries.bookmark() })
+    let page = table.work_on_page(move || Compressed::new(&page)).await.ok_or(Refusal::Busy)??;
+    Ok(FetchedPage { page, shared, bookmark: entries.bookmark() })
 }

@@ -1,13 +1,13 @@
-//! What finished pulls do for the marks.
+//! What finished pulls do for the watermarks.
 //!
-//! Invariant: a floor rises only as far as the latest pulls from both other replicas have covered.
+//! Invariant: a resolved watermark rises only as far as the latest pulls from both other replicas have covered.
 
 use std::{collections::BTreeMap, sync::Arc};
 
 use cobble_model::{
     Epoch, NodeId, PartitionId, Stamp,
-    marks::covered,
-    probe::{reached, rule},
+    mutation::{reached, rule},
+    watermarks::covered,
 };
 use cobble_peers::rpc::Refusal;
 use parking_lot::Mutex;
@@ -24,15 +24,15 @@ struct Pulled {
     since: Epoch,
     own_incarnation: u32,
     covered: Stamp,
-    source_floor: Stamp,
+    source_resolved_watermark: Stamp,
 }
 
 #[derive(Default)]
-pub(super) struct Floors {
+pub(super) struct ResolvedWatermarks {
     pulled: Mutex<BTreeMap<(PartitionId, NodeId), Pulled>>,
 }
 
-impl Floors {
+impl ResolvedWatermarks {
     /// `sources` are sorted.
     pub(super) fn keep_only(&self, sources: &[NodeId]) {
         self.pulled.lock().retain(|(_, source), _| sources.binary_search(source).is_ok());
@@ -49,34 +49,43 @@ impl Floors {
     }
 }
 
-/// Whether a pull from `source` could raise the floor or the cleared mark.
-pub(super) fn marks_wait_for(table: &Table, state: &State, partition: PartitionId, source: NodeId) -> bool {
-    let marks = state.partition(partition).marks;
-    let pulled = table.repair.floors.pulled(state, partition, source);
-    let (covered, source_floor) = pulled.map(|pulled| (pulled.covered, pulled.source_floor)).unwrap_or_default();
-    let waits = marks.floor.max(covered) < marks.fence || marks.cleared.max(source_floor) < marks.floor;
+/// Whether a pull from `source` could raise the resolved watermark or the cleared watermark.
+pub(super) fn watermarks_wait_for(table: &Table, state: &State, partition: PartitionId, source: NodeId) -> bool {
+    let watermarks = state.partition(partition).watermarks;
+    let pulled = table.repair.resolved_watermarks.pulled(state, partition, source);
+    let (covered, source_resolved_watermark) =
+        pulled.map(|pulled| (pulled.covered, pulled.source_resolved_watermark)).unwrap_or_default();
+    let waits = watermarks.resolved.max(covered) < watermarks.closed
+        || watermarks.cleared.max(source_resolved_watermark) < watermarks.resolved;
     waits && state.other_settled_replicas(partition).is_some()
 }
 
 /// `before` is this replica's state from before the source took its snapshot.
 pub(super) async fn note_pulls(table: &Arc<Table>, before: &State, pulls: Vec<Pull>) -> Result<(), Refusal> {
     let mut finished = Vec::with_capacity(pulls.len());
-    for Pull { terms, standing, damage, .. } in pulls {
-        let Terms { seat, own_incarnation, source, .. } = terms;
-        let covered = covered(before.partition(seat.partition).marks.fence, standing.marks.fence);
-        let pulled = Pulled { since: seat.since, own_incarnation, covered, source_floor: standing.marks.floor };
+    for Pull { terms, status, damage, .. } in pulls {
+        let Terms { partition_epoch, own_incarnation, source, .. } = terms;
+        let covered = covered(before.partition(partition_epoch.partition).watermarks.closed, status.watermarks.closed);
+        let pulled = Pulled {
+            since: partition_epoch.since,
+            own_incarnation,
+            covered,
+            source_resolved_watermark: status.watermarks.resolved,
+        };
         // The source may have been unable to send an entry, or this replica to take one.
-        let is_whole = damage.names.is_empty() && before.partition(seat.partition).damage.is_empty();
-        if is_whole || !rule("damage_holds_floors") {
-            table.repair.floors.pulled.lock().insert((seat.partition, source), pulled);
+        let is_whole = damage.names.is_empty() && before.partition(partition_epoch.partition).damage.is_empty();
+        if is_whole || !rule("damage_holds_resolved_watermarks") {
+            table.repair.resolved_watermarks.pulled.lock().insert((partition_epoch.partition, source), pulled);
         }
-        finished.push((terms, standing.incarnations));
+        finished.push((terms, status.incarnations));
     }
     let owner = table.clone();
     let raise = move |txn: &mut Txn| {
         for (terms, incarnations) in finished {
-            if terms.check(txn.state()).is_ok() && txn.state().whole_seat(terms.seat.partition).is_some() {
-                raise_marks(&owner, txn, terms.seat.partition);
+            if terms.check(txn.state()).is_ok()
+                && txn.state().whole_partition_epoch(terms.partition_epoch.partition).is_some()
+            {
+                raise_watermarks(&owner, txn, terms.partition_epoch.partition);
                 hear_incarnations(txn, terms, &incarnations);
             }
         }
@@ -84,18 +93,22 @@ pub(super) async fn note_pulls(table: &Arc<Table>, before: &State, pulls: Vec<Pu
     table.replica.update(Vec::new(), raise).await
 }
 
-fn raise_marks(table: &Table, txn: &mut Txn, partition: PartitionId) {
+fn raise_watermarks(table: &Table, txn: &mut Txn, partition: PartitionId) {
     let Some(others) = txn.state().other_settled_replicas(partition) else { return };
-    let pulled = others.map(|source| table.repair.floors.pulled(txn.state(), partition, source));
+    let pulled = others.map(|source| table.repair.resolved_watermarks.pulled(txn.state(), partition, source));
     txn.change_partition(partition, |state| {
-        state.marks.raise_floor(pulled.map(|pulled| pulled.map(|pulled| pulled.covered).unwrap_or_default()));
-        state.marks.raise_cleared(pulled.map(|pulled| pulled.map(|pulled| pulled.source_floor).unwrap_or_default()));
+        state
+            .watermarks
+            .raise_resolved_watermark(pulled.map(|pulled| pulled.map(|pulled| pulled.covered).unwrap_or_default()));
+        state.watermarks.raise_cleared(
+            pulled.map(|pulled| pulled.map(|pulled| pulled.source_resolved_watermark).unwrap_or_default()),
+        );
     });
 }
 
 /// A replica whose peer knows a later incarnation of it has had a life that it does not remember, and casts void votes.
 fn hear_incarnations(txn: &mut Txn, terms: Terms, incarnations: &[u32]) {
-    let (id, partition) = (txn.state().id, terms.seat.partition);
+    let (id, partition) = (txn.state().id, terms.partition_epoch.partition);
     let voters: Vec<NodeId> =
         txn.state().placement(partition).into_iter().flat_map(|placement| placement.voters()).collect();
     txn.change_partition(partition, |state| {

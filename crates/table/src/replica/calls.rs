@@ -5,9 +5,9 @@ use cobble_host::Class;
 use cobble_model::{
     Content, Entry, Epoch, NodeId, PartitionId, Stamp,
     edit::{Promise, Proposal},
-    offer::Trace,
-    position::Position,
-    probe::rule,
+    fast_write::AbortAnswer,
+    mutation::rule,
+    position::LogPosition,
     verdict::{Holding, Version},
 };
 use cobble_peers::{
@@ -16,16 +16,17 @@ use cobble_peers::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::Haste;
+use super::SyncPriority;
 
 /// In microseconds: more than a concurrent write's stamp can be ahead, between clocks that agree.
 pub(crate) const FAR_AHEAD: u64 = 2_000_000;
 
 /// A call whose replies are votes toward a quorum.
-pub trait Question: Wire {
+pub trait QuorumRequest: Wire {
     const ID: u8;
     const CLASS: Class = Class::Request;
-    /// Whether the answer takes a replica next to no time besides its disk's, so that the wait for it measures the link.
+    /// Whether the answer takes a replica next to no time besides its disk's, so that the wait for it measures the
+    /// link.
     const QUICK: bool = false;
     /// What an answer may wait for on the replica's disk.
     const DISK: Option<DiskWork> = Some(DiskWork::Sync);
@@ -40,14 +41,14 @@ pub trait Question: Wire {
         false
     }
 
-    /// Whether the gateway has another way to go if a replica refuses this as fenced off: to name a holder of the entry,
-    /// or to start again.
-    fn yields_to_a_fence(&self) -> bool {
+    /// Whether the gateway has another way to go if a replica refuses this as fenced off: to name a holder of the
+    /// entry, or to start again.
+    fn yields_to_a_closed_watermark(&self) -> bool {
         false
     }
 
-    fn haste(&self) -> Haste {
-        Haste::Now
+    fn priority(&self) -> SyncPriority {
+        SyncPriority::Now
     }
 
     /// Leaves the content to the replica that was asked first.
@@ -61,25 +62,25 @@ pub trait Question: Wire {
 
 /// The partition that a question is about, and the placement under which the gateway counts the votes.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct Seat {
+pub struct PartitionEpoch {
     pub partition: PartitionId,
     pub since: Epoch,
 }
 
 #[derive(Serialize, Deserialize)]
-pub struct At<Q>(pub Seat, pub Q);
+pub struct At<Q>(pub PartitionEpoch, pub Q);
 
 #[derive(Serialize, Deserialize)]
 pub struct Voted<A> {
     /// The incarnations that the voter knows, in the order of the placement's voters.
     pub incarnations: Vec<u32>,
     /// After a change: the position that covers it.
-    pub position: Option<Position>,
+    pub position: Option<LogPosition>,
     pub disk: DiskReport,
     pub answer: A,
 }
 
-impl<Q: Question> Call for At<Q> {
+impl<Q: QuorumRequest> Call for At<Q> {
     const ID: u8 = Q::ID;
     const CLASS: Class = Q::CLASS;
     type Reply = Voted<Q::Answer>;
@@ -92,7 +93,7 @@ pub(crate) struct Read {
     pub want_content: bool,
     /// A version whose content the gateway has already.
     pub cached: Option<Stamp>,
-    /// An offer that the gateway has seen a quorum hold, to be confirmed first.
+    /// A fast write that the gateway has seen a quorum hold, to be confirmed first.
     pub confirm: Option<Stamp>,
     /// The replica that was asked for the content. If that one got no copy of the entry, this one sends it too.
     pub first: Option<Hint>,
@@ -113,11 +114,12 @@ pub(crate) struct Held {
     pub holding: Holding,
     pub content: Option<Content>,
     pub has_lost_body: bool,
-    /// False while the entry is an offer whose fate the replica has yet to hear.
-    pub vouches: bool,
-    /// Whether the entry is an offer that its writer has acknowledged. Then `seal` covers the writer's too.
+    /// False while the entry is a fast write whose fate the replica has yet to hear.
+    pub reports_confirmed: bool,
+    /// Whether the entry is a fast write that its writer has acknowledged. Then `delete_generation` covers the writer's
+    /// too.
     pub acknowledged: bool,
-    pub seal: u64,
+    pub delete_generation: u64,
 }
 
 impl Held {
@@ -128,7 +130,7 @@ impl Held {
     }
 }
 
-impl Question for Read {
+impl QuorumRequest for Read {
     const ID: u8 = 16;
     const QUICK: bool = true;
     const DISK: Option<DiskWork> = Some(DiskWork::Seek);
@@ -158,14 +160,14 @@ pub(crate) struct Ask {
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct Asked {
     pub held: Option<Stamp>,
-    /// The time of the announced fence.
+    /// The time of the announced closed watermark.
     pub announced: u64,
-    /// The time up to which the replica cannot say which offers it has held, and so takes none.
+    /// The time up to which the replica cannot say which fast writes it has held, and so takes none.
     pub past_unknown: u64,
     pub clock: u64,
 }
 
-impl Question for Ask {
+impl QuorumRequest for Ask {
     const ID: u8 = 17;
     const QUICK: bool = true;
     const DISK: Option<DiskWork> = None;
@@ -182,8 +184,8 @@ pub(crate) struct Store {
 
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Source {
-    /// The vote may acknowledge a write, so it is refused below the fence whatever the replica holds: the greater entry
-    /// could be the expiry of the version before.
+    /// The vote may acknowledge a write, so it is refused below the closed watermark whatever the replica holds: the
+    /// greater entry could be the expiry of the version before.
     Writer,
     /// A write-back. A replica that has fenced the entry off may pull it from the holder.
     Copy { holder: Option<NodeId> },
@@ -191,18 +193,18 @@ pub(crate) enum Source {
     Spare,
 }
 
-impl Question for Store {
+impl QuorumRequest for Store {
     const ID: u8 = 18;
     type Answer = Stored;
 
-    fn yields_to_a_fence(&self) -> bool {
+    fn yields_to_a_closed_watermark(&self) -> bool {
         matches!(self.source, Source::Copy { holder } if holder.is_none() || rule("vain_fetch_ends_the_wait"))
     }
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct Stored {
-    pub seal: u64,
+    pub delete_generation: u64,
     pub kept: Kept,
 }
 
@@ -210,37 +212,41 @@ pub(crate) struct Stored {
 pub(crate) enum Kept {
     /// The replica holds a greater entry.
     Superseded,
-    /// It holds this one, as an offer whose fate it has yet to hear.
+    /// It holds this one, as a fast write whose fate it has yet to hear.
     Pending,
-    Vouched,
+    Confirmed,
 }
 
 impl Kept {
-    pub(crate) fn held(vouches: bool) -> Self {
-        if vouches { Self::Vouched } else { Self::Pending }
+    pub(crate) fn held(reports_confirmed: bool) -> Self {
+        if reports_confirmed { Self::Confirmed } else { Self::Pending }
     }
 }
 
 /// A write's first trip, with the entry already stamped from the gateway's clock.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Offer {
+pub(crate) struct FastWrite {
     pub name: Bytes,
     pub entry: Entry,
-    pub haste: Haste,
+    pub priority: SyncPriority,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
-pub(crate) enum Offered {
+pub(crate) enum FastWriteVote {
     /// The replica has synced the entry, and holds nothing greater.
     Taken {
-        seal: u64,
+        delete_generation: u64,
     },
     Refused(Asked),
 }
 
-impl Offered {
+impl FastWriteVote {
     pub(crate) fn stored(&self) -> Option<Stored> {
-        if let Self::Taken { seal } = *self { Some(Stored { seal, kept: Kept::Pending }) } else { None }
+        if let Self::Taken { delete_generation } = *self {
+            Some(Stored { delete_generation, kept: Kept::Pending })
+        } else {
+            None
+        }
     }
 
     pub(crate) fn refusal(&self) -> Option<Asked> {
@@ -248,31 +254,33 @@ impl Offered {
     }
 }
 
-impl Question for Offer {
+impl QuorumRequest for FastWrite {
     const CARRIES_CONTENT: bool = true;
     const ID: u8 = 22;
     const QUICK: bool = true;
-    type Answer = Offered;
+    type Answer = FastWriteVote;
 
-    /// An offer cannot be spread past a fence in the future. It can be given up, once all who got it have refused it.
-    /// The fence may also be right, and the gateway's time behind.
-    fn calls_for_every_answer(&self, answer: &Offered) -> bool {
-        let offered = if rule("fence_is_judged_by_the_offer") { self.entry.stamp.time } else { u64::MAX };
-        answer.refusal().is_some_and(|asked| asked.announced.saturating_sub(asked.clock.min(offered)) > FAR_AHEAD)
-            && rule("fenced_offer_awaits_every_refusal")
+    /// A fast write cannot be spread past a closed watermark in the future. It can be given up, once all who got it
+    /// have refused it. The closed watermark may also be right, and the gateway's time behind.
+    fn calls_for_every_answer(&self, answer: &FastWriteVote) -> bool {
+        let tentative =
+            if rule("closed_watermark_is_judged_by_the_fast_write") { self.entry.stamp.time } else { u64::MAX };
+        answer.refusal().is_some_and(|asked| asked.announced.saturating_sub(asked.clock.min(tentative)) > FAR_AHEAD)
+            && rule("closed_out_fast_write_awaits_every_refusal")
     }
 
-    fn haste(&self) -> Haste {
-        self.haste
+    fn priority(&self) -> SyncPriority {
+        self.priority
     }
 }
 
-/// The writer has acknowledged its offer. If this is lost, the next reader finds out for itself that the offer stands.
+/// The writer has acknowledged its fast write. If this is lost, the next reader finds out for itself that the fast
+/// write stands.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct Confirm {
-    pub offer: Stamp,
+    pub fast_write: Stamp,
     /// The latest that the writer's quorum had seen.
-    pub seal: u64,
+    pub delete_generation: u64,
     /// The replica whose copy was left to repair, for lack of room on a line.
     pub left_out: Option<Hint>,
 }
@@ -282,7 +290,7 @@ impl Call for Confirm {
     type Reply = ();
 }
 
-/// A confirmation, passed on by a replica to a gateway that read the offer there too early.
+/// A confirmation, passed on by a replica to a gateway that read the fast write there too early.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Acknowledged(pub Confirm);
 
@@ -291,12 +299,13 @@ impl Call for Acknowledged {
     type Reply = ();
 }
 
-/// Has a holder of an acknowledged offer send the third copy, because its line or its link to that replica is freer.
+/// Has a holder of an acknowledged fast write send the third copy, because its line or its link to that replica is
+/// freer.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct PassOn {
-    pub seat: Seat,
+    pub partition_epoch: PartitionEpoch,
     pub name: Bytes,
-    pub offer: Stamp,
+    pub fast_write: Stamp,
     pub to: NodeId,
 }
 
@@ -305,36 +314,37 @@ impl Call for PassOn {
     type Reply = ();
 }
 
-/// Makes sure that the replica never vouches for an offer from now on, by giving it a greater entry.
+/// Makes sure that the replica never vouches for a fast write from now on, by giving it a greater entry.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Withdraw {
+pub(crate) struct Abort {
     pub name: Bytes,
-    pub offer: Stamp,
+    pub fast_write: Stamp,
     pub greater: Entry,
 }
 
-impl Question for Withdraw {
+impl QuorumRequest for Abort {
     const ID: u8 = 24;
-    type Answer = Withdrawn;
+    type Answer = Aborted;
 }
 
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Withdrawn {
-    pub trace: Trace,
-    /// Whether the offer is below the fence, and so can no longer be acknowledged. See [`Source::Writer`].
-    pub is_fenced: bool,
-    pub seal: u64,
+pub(crate) struct Aborted {
+    pub trace: AbortAnswer,
+    /// Whether the fast write is below the closed watermark, and so can no longer be acknowledged. See
+    /// [`Source::Writer`].
+    pub is_closed: bool,
+    pub delete_generation: u64,
 }
 
 /// An [edit](cobble_model::edit)'s first trip, for the version stamped `of`.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Bid {
+pub(crate) struct PrepareEdit {
     pub name: Bytes,
     pub of: Stamp,
     pub ballot: Stamp,
 }
 
-impl Question for Bid {
+impl QuorumRequest for PrepareEdit {
     const ID: u8 = 28;
     type Answer = Promise<Content>;
 }
@@ -346,7 +356,7 @@ pub(crate) struct Propose {
     pub proposal: Proposal<Content>,
 }
 
-impl Question for Propose {
+impl QuorumRequest for Propose {
     const ID: u8 = 29;
     /// This ballot if the proposal was accepted, and otherwise what a ballot has to pass.
     type Answer = Stamp;
@@ -354,7 +364,7 @@ impl Question for Propose {
 
 /// Stores an edit that was chosen under `ballot`. The vote says that this entry or a greater one is synced.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Install {
+pub(crate) struct CommitEdit {
     pub name: Bytes,
     pub ballot: Stamp,
     pub entry: Entry,
@@ -362,11 +372,11 @@ pub(crate) struct Install {
     pub holder: Option<NodeId>,
 }
 
-impl Question for Install {
+impl QuorumRequest for CommitEdit {
     const ID: u8 = 30;
     type Answer = ();
 
-    fn yields_to_a_fence(&self) -> bool {
+    fn yields_to_a_closed_watermark(&self) -> bool {
         true
     }
 }
@@ -378,8 +388,8 @@ pub(crate) struct Range {
     pub from: Bytes,
     pub delimiter: Option<Bytes>,
     pub limit: u32,
-    /// An attempt to delete the bucket, with which the replica seals the shard before it looks.
-    pub seal: Option<u64>,
+    /// An attempt to delete the bucket, with which the replica delete generations the shard before it looks.
+    pub delete_generation: Option<u64>,
 }
 
 impl Range {
@@ -398,7 +408,7 @@ pub(crate) struct PageRow {
     pub stamp: Stamp,
     /// `None` is a tombstone.
     pub head: Option<Bytes>,
-    pub vouches: bool,
+    pub reports_confirmed: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -406,11 +416,11 @@ pub(crate) struct Page {
     pub rows: Vec<PageRow>,
     /// The name at which the reply was cut short.
     pub cut: Option<Bytes>,
-    pub floor: Stamp,
-    pub seal: u64,
+    pub resolved: Stamp,
+    pub delete_generation: u64,
 }
 
-impl Question for Range {
+impl QuorumRequest for Range {
     const ID: u8 = 19;
     const DISK: Option<DiskWork> = None;
     type Answer = Page;
@@ -430,7 +440,7 @@ pub(crate) struct Register {
     pub accepted: Option<(Stamp, Bytes)>,
 }
 
-impl Question for Prepare {
+impl QuorumRequest for Prepare {
     const ID: u8 = 20;
     type Answer = Register;
 }
@@ -442,7 +452,7 @@ pub(crate) struct Accept {
     pub value: Bytes,
 }
 
-impl Question for Accept {
+impl QuorumRequest for Accept {
     const ID: u8 = 21;
     /// The highest ballot promised or accepted, which is this one if it was accepted.
     type Answer = Stamp;

@@ -12,76 +12,89 @@ use cobble_model::{
 use cobble_peers::rpc::{Refusal, Router, encode};
 
 use super::{
-    Haste, Txn,
-    calls::{At, Bid, Install, Propose, Voted},
+    SyncPriority, Txn,
+    calls::{At, CommitEdit, PrepareEdit, Propose, Voted},
     rows,
     serve::fetch,
 };
 use crate::Table;
 
 pub(super) fn routes(router: &mut Router<Table>) {
-    router.on(bid);
+    router.on(prepare);
     router.on(propose);
-    router.on(install);
+    router.on(commit_edit);
 }
 
 fn ballots(txn: &Txn, key: &Key) -> [Option<Stamp>; 2] {
-    key.bid_and_proposal().map(|key| txn.held(&key).map(|held| held.stamp))
+    key.promise_and_proposal().map(|key| txn.held(&key).map(|held| held.stamp))
 }
 
-async fn bid(table: Arc<Table>, from: NodeId, At(seat, call): At<Bid>) -> Result<Voted<Promise<Content>>, Refusal> {
-    let Bid { name, of, ballot } = call;
-    let key = seat.key(name);
-    let [bid, proposal] = key.bid_and_proposal();
-    let keys = vec![key.clone(), bid.clone(), proposal.clone()];
+async fn prepare(
+    table: Arc<Table>,
+    from: NodeId,
+    At(partition_epoch, call): At<PrepareEdit>,
+) -> Result<Voted<Promise<Content>>, Refusal> {
+    let PrepareEdit { name, of, ballot } = call;
+    let key = partition_epoch.key(name);
+    let [prepare, proposal] = key.promise_and_proposal();
+    let keys = vec![key.clone(), prepare.clone(), proposal.clone()];
     let change = move |txn: &mut Txn| {
-        let marks = txn.state().partition(key.partition).marks;
-        let promised = edit::promised(ballots(txn, &key), marks.announced).max(ballot);
+        let watermarks = txn.state().partition(key.partition).watermarks;
+        let promised = edit::promised(ballots(txn, &key), watermarks.announced).max(ballot);
         if promised == ballot {
-            txn.merge(&bid, &Entry { stamp: ballot, content: None });
+            txn.merge(&prepare, &Entry { stamp: ballot, content: None });
         }
         let accepted = txn.held(&proposal).and_then(|held| Some((held.stamp, held.head.as_ref()?)));
         let accepted =
             accepted.map(|(ballot, head)| rows::decode(head).map(|proposal| (ballot, proposal))).transpose()?;
         let accepted = accepted.filter(|(_, proposal): &(_, Proposal<Content>)| proposal.of >= of);
-        Ok(Promise { promised, accepted, held: txn.held(&key).map(|held| held.stamp), marks })
+        Ok(Promise { promised, accepted, held: txn.held(&key).map(|held| held.stamp), watermarks })
     };
-    table.vote_writing(from, (seat, Haste::Now), keys, change).await
+    table.vote_writing(from, (partition_epoch, SyncPriority::Now), keys, change).await
 }
 
-async fn propose(table: Arc<Table>, from: NodeId, At(seat, call): At<Propose>) -> Result<Voted<Stamp>, Refusal> {
+async fn propose(
+    table: Arc<Table>,
+    from: NodeId,
+    At(partition_epoch, call): At<Propose>,
+) -> Result<Voted<Stamp>, Refusal> {
     let Propose { name, ballot, proposal } = call;
     // It goes in the head, which is all that a change can read.
     let content = Some(Content { head: encode(&proposal), body: Bytes::new() });
-    let key = seat.key(name);
-    let keys = key.bid_and_proposal();
+    let key = partition_epoch.key(name);
+    let keys = key.promise_and_proposal();
     let used = keys.to_vec();
     let change = move |txn: &mut Txn| {
         let [_, proposal] = &keys;
-        let fence = txn.state().partition(key.partition).marks.fence;
-        let promised = edit::promised(ballots(txn, &key), fence).max(ballot);
+        let closed = txn.state().partition(key.partition).watermarks.closed;
+        let promised = edit::promised(ballots(txn, &key), closed).max(ballot);
         if promised == ballot {
             txn.merge(proposal, &Entry { stamp: ballot, content });
         }
         Ok(promised)
     };
-    table.vote_writing(from, (seat, Haste::Now), used, change).await
+    table.vote_writing(from, (partition_epoch, SyncPriority::Now), used, change).await
 }
 
-async fn install(table: Arc<Table>, from: NodeId, At(seat, call): At<Install>) -> Result<Voted<()>, Refusal> {
-    let Install { name, ballot, entry, holder } = call;
-    let key = seat.key(name);
+async fn commit_edit(
+    table: Arc<Table>,
+    from: NodeId,
+    At(partition_epoch, call): At<CommitEdit>,
+) -> Result<Voted<()>, Refusal> {
+    let CommitEdit { name, ballot, entry, holder } = call;
+    let key = partition_epoch.key(name);
     if let Some(holder) = holder {
-        fetch(&table, holder, seat, &key).await;
+        fetch(&table, holder, partition_epoch, &key).await;
     }
     let keys = vec![key.clone()];
     let change = move |txn: &mut Txn| {
-        let (held, marks) = (txn.held(&key).map(|held| held.stamp), &txn.state().partition(key.partition).marks);
-        if !edit::may_install(ballot, entry.stamp, held, marks) {
-            return Err(Refusal::Fenced);
+        let (held, watermarks) =
+            (txn.held(&key).map(|held| held.stamp), &txn.state().partition(key.partition).watermarks);
+        if !edit::may_commit(ballot, entry.stamp, held, watermarks) {
+            return Err(Refusal::BelowWatermark);
         }
         txn.merge(&key, &entry);
         Ok(())
     };
-    table.vote_writing(from, (seat, Haste::Now), keys, change).await
+    table.vote_writing(from, (partition_epoch, SyncPriority::Now), keys, change).await
 }

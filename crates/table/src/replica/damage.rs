@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use cobble_host::DiskError;
-use cobble_model::{Key, PartitionId, probe::reached, ranges::Ranges};
+use cobble_model::{Key, PartitionId, mutation::reached, ranges::Ranges};
 use parking_lot::Mutex;
 use tokio::{sync::Notify, time::Instant};
 
@@ -11,12 +11,12 @@ use crate::Table;
 
 /// The partitions to look at before their turn.
 #[derive(Default)]
-pub(crate) struct Doubts {
+pub(crate) struct ScrubRequests {
     pub(crate) raised: Mutex<BTreeSet<PartitionId>>,
     pub(crate) news: Notify,
 }
 
-impl Doubts {
+impl ScrubRequests {
     pub(crate) fn raise(&self, partition: PartitionId) {
         self.raised.lock().insert(partition);
         self.news.notify_one();
@@ -30,7 +30,7 @@ impl Table {
         read: Result<T, DiskError>,
     ) -> Result<T, DiskError> {
         if matches!(read, Err(DiskError::Corrupt(_) | DiskError::BadValue(_))) {
-            self.doubts.raise(partition);
+            self.scrub_requests.raise(partition);
         }
         read
     }
@@ -47,15 +47,15 @@ impl Table {
     }
 
     pub fn is_damaged(&self, partition: PartitionId) -> bool {
-        self.mending.will_rebuild(partition) || !self.replica.state().partition(partition).damage.is_empty()
+        self.resyncing.will_rebuild(partition) || !self.replica.state().partition(partition).damage.is_empty()
     }
 }
 
 #[derive(Default)]
-pub(crate) struct Mending {
+pub(crate) struct Resyncing {
     /// The partitions whose tables do not add up.
     pub(crate) to_rebuild: Mutex<BTreeSet<PartitionId>>,
-    /// The names at which another replica was damaged too, when the last try mended nothing.
+    /// The names at which another replica was damaged too, when the last try resynced nothing.
     pub(crate) unproven: Mutex<BTreeMap<PartitionId, Ranges>>,
     /// Where every replica knows of an accepted loss.
     pub(crate) forced: Mutex<BTreeSet<PartitionId>>,
@@ -64,12 +64,12 @@ pub(crate) struct Mending {
     pub news: Notify,
 }
 
-impl Mending {
+impl Resyncing {
     pub(crate) fn rebuild(&self, partition: PartitionId) {
         if self.to_rebuild.lock().insert(partition) {
             reached("damaged_rows");
             *self.last_found.lock() = Some(Instant::now());
-            tracing::warn!(partition = partition.0, "rows are damaged; mending them; check this disk");
+            tracing::warn!(partition = partition.0, "rows are damaged; resyncing them; check this disk");
         }
         self.news.notify_one();
     }

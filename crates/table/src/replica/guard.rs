@@ -1,7 +1,7 @@
 //! Keeping every reader out of the names that damage hides.
 //!
 //! Invariant: a read that would depend on a hidden head fails. The rest of the node sees the store only through this,
-//! so no code can take a hole for absence by forgetting to ask.
+//! so no code can take a damaged range for absence by forgetting to ask.
 
 use std::{sync::Arc, time::Duration};
 
@@ -10,7 +10,7 @@ use cobble_host::{Batch, DiskError, Row, Rows, Scan, Store, disk::DiskFuture};
 use cobble_model::{
     Entry, Key, PartitionId,
     damage::ALL_NAMES,
-    probe::{reached, rule},
+    mutation::{reached, rule},
     ranges::Ranges,
 };
 use futures::{FutureExt, future::ready};
@@ -22,29 +22,30 @@ use super::{
 };
 
 /// They are kept in the partition's state. Beyond this many, neighbours become one.
-const MAX_HOLES: usize = 4096;
+const MAX_DAMAGED_RANGES: usize = 4096;
 
 impl State {
     pub fn hides(&self, key: &Key) -> bool {
-        self.partition(key.partition).damage.hides(&key.name) && rule("hole_abstains")
+        self.partition(key.partition).damage.hides(&key.name) && rule("damaged_range_abstains")
     }
 
     /// The first hidden name from `from` on, and before `until`, in the partition of `from`.
     pub(super) fn first_hidden(&self, from: &Key, until: Bytes) -> Option<Bytes> {
         let hidden = self.partition(from.partition).damage.first_hidden(from.name.clone()..until);
-        hidden.filter(|_| rule("hole_abstains"))
+        hidden.filter(|_| rule("damaged_range_abstains"))
     }
 }
 
 impl Txn {
     /// From here on the replica abstains for these names, and its earlier votes are void wherever a peer has heard so.
-    pub(crate) fn open_holes(&mut self, partition: PartitionId, names: &Ranges) {
+    pub(crate) fn open_damaged_ranges(&mut self, partition: PartitionId, names: &Ranges) {
         let id = self.state().id;
         self.change_partition(partition, |state| {
             if !names.is_empty() {
-                reached("hole_is_opened");
-                state.damage.holes = state.damage.holes.clone().union(names).coarsened(MAX_HOLES);
-                let step = u32::from(rule("hole_takes_a_new_incarnation"));
+                reached("damaged_range_is_opened");
+                state.damage.damaged_ranges =
+                    state.damage.damaged_ranges.clone().union(names).coarsened(MAX_DAMAGED_RANGES);
+                let step = u32::from(rule("damaged_range_takes_a_new_incarnation"));
                 state.hear_incarnation(id, state.incarnation(id).saturating_add(step));
             }
         });
@@ -63,7 +64,7 @@ impl Txn {
 
 /// Rows of which the heads that `state` hides cannot be read.
 pub(super) struct Guarded<R: ?Sized> {
-    /// It is looked at before the rows, since a hole closes only after its rows have been mended.
+    /// It is looked at before the rows, since a damaged range closes only after its rows have been resynced.
     pub state: watch::Receiver<Arc<State>>,
     pub rows: Arc<R>,
 }

@@ -1,12 +1,13 @@
 //! Reading a partition in stamp order: whole entries from their large rows, and items from a narrow index beside them.
 //!
-//! The index lets a comparison, a purge, and the rebuilding of the hash trees after a start go without reading any body.
+//! The index lets a comparison, a purge, and the rebuilding of the Merkle trees after a start go without reading any
+//! body.
 
 use bytes::Bytes;
 use cobble_host::{DiskError, Row, Rows, Scan};
 use cobble_model::{
     Entry, Key, PartitionId, Stamp,
-    probe::rule,
+    mutation::rule,
     tree::{Item, ItemId, Span},
     verdict::Version,
 };
@@ -15,7 +16,7 @@ use super::rows::{self, Keyspace, PREFIX};
 
 const ITEMS_PER_SCAN: usize = 4096;
 
-/// An entry as the hash tree sees it, given its head if it is live.
+/// An entry as the Merkle tree sees it, given its head if it is live.
 pub(crate) fn item(key: &Key, stamp: Stamp, head: Option<&Bytes>) -> Item {
     let mortal = key.kind().is_mortal(Version { stamp, live: head.is_some() });
     match head.filter(|_| stamp.edits() > 0 && rule("tree_tells_edits_apart")) {
@@ -33,7 +34,7 @@ pub(super) fn item_row(key: &Key, item: Item) -> Row {
     (item_key(key.partition, item), if item.mortal { key.name.clone() } else { Bytes::new() })
 }
 
-/// Whether this head is in the hash tree. One whose body is lost is not.
+/// Whether this head is in the Merkle tree. One whose body is lost is not.
 pub(crate) async fn has_item(rows: &dyn Rows, key: &Key, head: &rows::Head) -> Result<bool, DiskError> {
     let (row, _) = item_row(key, item(key, head.stamp, head.head.as_ref()));
     Ok(rows.get(vec![row]).await?.pop().flatten().is_some())

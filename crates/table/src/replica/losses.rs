@@ -13,8 +13,8 @@ use cobble_host::{Batch, DiskError, Scan, Store, disk::LOST_TABLE};
 use cobble_model::{
     PartitionId,
     damage::ALL_NAMES,
-    position::Position,
-    probe::{reached, rule},
+    mutation::{reached, rule},
+    position::LogPosition,
     ranges::Ranges,
 };
 use cobble_peers::rpc::encode;
@@ -24,7 +24,7 @@ use super::{
     state::{DISK_ROW, DiskState, PartitionState},
 };
 
-const WRITTEN_TWICE: [Keyspace; 4] = [Keyspace::Disk, Keyspace::Layout, Keyspace::Ledger, Keyspace::Partitions];
+const WRITTEN_TWICE: [Keyspace; 4] = [Keyspace::Disk, Keyspace::Layout, Keyspace::VoterState, Keyspace::Partitions];
 
 pub fn add_copies(batch: &mut Batch) {
     let is_written_twice = |key: &Bytes| WRITTEN_TWICE.iter().any(|&table| key.first() == Some(&(table as u8)));
@@ -54,9 +54,9 @@ pub async fn take_in_losses(store: &dyn Store, partitions: u16) -> Result<(), Di
 
     let mut batch = Batch::default();
     for partition in (0..partitions).map(PartitionId) {
-        let [heads, versions, items, graves] =
+        let [heads, versions, items, expiry_markers] =
             rows::ENTRY_TABLES.map(|table| lost_after(&lost, table.key(&[&partition.0.to_be_bytes()])));
-        let is_touched = [&heads, &versions, &items, &graves].iter().any(|ranges| !ranges.is_empty());
+        let is_touched = [&heads, &versions, &items, &expiry_markers].iter().any(|ranges| !ranges.is_empty());
         // With the bookkeeping goes what was known of earlier damage, and a rebuild finds that again.
         if !if has_forgotten { has_rows(store, partition).await } else { is_touched } {
             continue;
@@ -116,7 +116,8 @@ async fn restore_bookkeeping(store: &dyn Store, lost: &Ranges, has_forgotten: bo
                 kept.entry(key.slice(1..)).or_insert(value);
             }
         }
-        // An old layout and history are what any old disk has. Marks and ballots from another time would not fit them.
+        // An old layout and history are what any old disk has. Watermarks and ballots from another time would not fit
+        // them.
         if !has_forgotten || matches!(table, Keyspace::Layout | Keyspace::Disk) {
             batch.rows.extend(kept.into_iter().map(|(key, value)| (key, Some(value))));
         }
@@ -128,7 +129,7 @@ async fn restore_bookkeeping(store: &dyn Store, lost: &Ranges, has_forgotten: bo
         let key = Keyspace::Disk.key(&[DISK_ROW]);
         let saved = batch.rows.iter().find(|(found, _)| *found == key).and_then(|(_, value)| value.as_ref());
         let mut disk: DiskState = saved.map(|value| rows::decode(value)).transpose()?.unwrap_or_default();
-        disk.forget(Position::default());
+        disk.forget(LogPosition::default());
         batch.rows.push((key, Some(encode(&disk))));
     }
     add_copies(&mut batch);

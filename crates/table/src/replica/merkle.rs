@@ -1,4 +1,4 @@
-//! The hash trees of this node's partitions.
+//! The Merkle trees of this node's partitions.
 //!
 //! Invariant: a [`View`]'s trees sum exactly the items in its rows. The trees live only in memory. The writer updates
 //! them with each commit, and after a start they are read back from the index while the node already serves.
@@ -24,7 +24,7 @@ pub(super) enum TreeChange {
 }
 
 #[derive(Default)]
-pub(super) struct Forest {
+pub(super) struct MerkleTrees {
     /// The writer holds this from before a commit until the trees have followed it.
     pub gate: tokio::sync::Mutex<()>,
     /// Held while trees are built, since there is one log.
@@ -58,7 +58,7 @@ fn apply(trees: &mut BTreeMap<PartitionId, Option<Arc<Tree>>>, partition: Partit
     }
 }
 
-impl Forest {
+impl MerkleTrees {
     pub(super) fn follow(&self, changes: Vec<(PartitionId, TreeChange)>) {
         let mut trees = self.trees.lock();
         if trees.loaded {
@@ -146,7 +146,7 @@ async fn build(rows: &dyn Rows, partition: PartitionId, span: Span) -> Result<Tr
 impl Replica {
     /// `None` until the trees are loaded, and for a partition whose index is damaged.
     pub fn tree(&self, partition: PartitionId) -> Option<Arc<Tree>> {
-        self.forest.trees.lock().get(partition)
+        self.merkle_trees.trees.lock().get(partition)
     }
 
     /// Whether anything of the partition may be on this disk.
@@ -156,20 +156,20 @@ impl Replica {
     }
 
     pub fn has_trees(&self) -> bool {
-        self.forest.trees.lock().loaded
+        self.merkle_trees.trees.lock().loaded
     }
 
     /// The state and the partitions at one moment, which later changes leave as it is.
     pub(crate) async fn freeze(&self, partitions: &[PartitionId]) -> (Arc<State>, Vec<Option<View>>) {
-        let _between_commits = self.forest.gate.lock().await;
-        let (rows, trees) = (self.unguarded.snapshot().background(), self.forest.trees.lock());
+        let _between_commits = self.merkle_trees.gate.lock().await;
+        let (rows, trees) = (self.unguarded.snapshot().background(), self.merkle_trees.trees.lock());
         let view = |&partition| Some(View { partition, rows: rows.clone(), tree: trees.get(partition)? });
         (self.state(), partitions.iter().map(view).collect())
     }
 
-    /// The state and all rows at one moment, leftovers included.
+    /// The state and all rows at one moment, untrusted entries included.
     pub(crate) async fn unguarded_snapshot(&self) -> (Arc<State>, Arc<dyn Rows>) {
-        let _between_commits = self.forest.gate.lock().await;
+        let _between_commits = self.merkle_trees.gate.lock().await;
         (self.state(), self.unguarded.snapshot().background())
     }
 
@@ -180,15 +180,15 @@ impl Replica {
 
     /// Takes a snapshot with the trees that go with it, and begins to log the changes after it.
     async fn begin_building(&self) -> (Arc<dyn Rows>, BTreeMap<PartitionId, Option<Arc<Tree>>>) {
-        let _between_commits = self.forest.gate.lock().await;
-        let mut trees = self.forest.trees.lock();
+        let _between_commits = self.merkle_trees.gate.lock().await;
+        let mut trees = self.merkle_trees.trees.lock();
         trees.log = Some(Vec::new());
         (self.unguarded.snapshot().background(), trees.grown.clone())
     }
 
     /// Reads all trees from the index, and returns the partitions where it is damaged.
     pub(crate) async fn load_trees(&self, partitions: u16) -> Vec<PartitionId> {
-        let _alone = self.forest.building.lock().await;
+        let _alone = self.merkle_trees.building.lock().await;
         let (rows, mut built) = self.begin_building().await;
         let mut next = 0;
         while next < partitions {
@@ -201,16 +201,16 @@ impl Replica {
         let salvaged = state.partitions.iter().filter(|(_, state)| state.damage.salvaged.is_some());
         built.extend(salvaged.map(|(&partition, _)| (partition, None)));
         let unreadable = built.iter().filter(|(_, tree)| tree.is_none()).map(|(&partition, _)| partition).collect();
-        self.forest.plant(built);
+        self.merkle_trees.plant(built);
         unreadable
     }
 
     /// Reads one tree from the index again.
     pub(super) async fn regrow(&self, partition: PartitionId) -> Result<(), DiskError> {
-        let _alone = self.forest.building.lock().await;
+        let _alone = self.merkle_trees.building.lock().await;
         let (rows, _) = self.begin_building().await;
         let tree = build(&*rows, partition, Span::ALL).await.map(Arc::new);
-        self.forest.plant([(partition, tree.clone().ok())].into());
+        self.merkle_trees.plant([(partition, tree.clone().ok())].into());
         tree.map(drop)
     }
 
@@ -218,10 +218,10 @@ impl Replica {
     pub(crate) async fn split_overgrown_leaves(&self) {
         let is_overgrown =
             |tree: &Option<Arc<Tree>>| tree.as_ref().is_some_and(|tree| tree.overgrown().next().is_some());
-        if !self.forest.trees.lock().grown.values().any(is_overgrown) {
+        if !self.merkle_trees.trees.lock().grown.values().any(is_overgrown) {
             return;
         }
-        let _alone = self.forest.building.lock().await;
+        let _alone = self.merkle_trees.building.lock().await;
         let (rows, mut built) = self.begin_building().await;
         built.retain(|_, tree| is_overgrown(tree));
         for (&partition, tree) in built.iter_mut().filter_map(|(partition, tree)| Some((partition, tree.as_mut()?))) {
@@ -232,6 +232,6 @@ impl Replica {
                 }
             }
         }
-        self.forest.plant(built);
+        self.merkle_trees.plant(built);
     }
 }

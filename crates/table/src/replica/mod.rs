@@ -27,12 +27,12 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use cobble_host::{DiskError, Runtime, Store};
-use cobble_model::{Entry, Key, NodeId, PartitionId, position::Position};
+use cobble_model::{Entry, Key, NodeId, PartitionId, position::LogPosition};
 use cobble_peers::{Result, rpc::Router};
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, watch};
 
-use self::{guard::Guarded, merkle::Forest, rows::Keyspace, tallies::Tallies, writer::Writer};
+use self::{guard::Guarded, merkle::MerkleTrees, rows::Keyspace, tallies::Tallies, writer::Writer};
 use crate::Table;
 
 pub(crate) use self::merkle::View;
@@ -42,19 +42,19 @@ pub use self::{
     room::reclaim_while_full,
     state::{PartitionState, State},
     tallies::Tally,
-    writer::{Haste, Observer, Txn},
+    writer::{Observer, SyncPriority, Txn},
 };
 
 pub struct Replica {
-    /// It [guards](guard) the holes. Only the hash trees and the mending of damage look behind it.
+    /// It [guards](guard) the damaged ranges. Only the Merkle trees and the resyncing of damage look behind it.
     pub store: Arc<dyn Store>,
     unguarded: Arc<dyn Store>,
-    forest: Arc<Forest>,
+    merkle_trees: Arc<MerkleTrees>,
     tallies: Arc<Tallies>,
-    position: Arc<Mutex<Position>>,
+    position: Arc<Mutex<LogPosition>>,
     state: watch::Receiver<Arc<State>>,
     jobs: mpsc::Sender<writer::Job>,
-    standings: fast_write::Standings,
+    fast_write_states: fast_write::FastWriteStates,
 }
 
 impl Replica {
@@ -70,11 +70,11 @@ impl Replica {
         let position = Arc::new(Mutex::new(state.disk.history.position(batches)));
         let (publish, state) = watch::channel(Arc::new(state));
         let (jobs, queue) = mpsc::channel(writer::MAX_WAITING);
-        let (forest, start) = (Arc::<Forest>::default(), Some(runtime.random() as u32));
+        let (merkle_trees, start) = (Arc::<MerkleTrees>::default(), Some(runtime.random() as u32));
         let tallies = Arc::<Tallies>::default();
         let writer = Writer {
             store: store.clone(),
-            forest: forest.clone(),
+            merkle_trees: merkle_trees.clone(),
             tallies: tallies.clone(),
             state: publish,
             position: position.clone(),
@@ -86,17 +86,17 @@ impl Replica {
         Ok(Self {
             store,
             unguarded,
-            forest,
+            merkle_trees,
             tallies,
             position,
             state,
             jobs,
-            standings: fast_write::Standings::default(),
+            fast_write_states: fast_write::FastWriteStates::default(),
         })
     }
 
     /// How far this disk has come. It covers every change that has resolved.
-    pub fn position(&self) -> Position {
+    pub fn position(&self) -> LogPosition {
         *self.position.lock()
     }
 

@@ -8,8 +8,8 @@ use std::{
 use cobble_host::{DiskError, Rows};
 use cobble_model::{
     NodeId,
-    position::{Memory, Position},
-    probe::{reached, rule},
+    mutation::{reached, rule},
+    position::{LogPosition, Memory},
 };
 use cobble_peers::rpc::{Refusal, encode};
 use parking_lot::Mutex;
@@ -35,7 +35,7 @@ impl Witness {
         Ok(Self(Mutex::new(Memories { of, unsaved: BTreeSet::new() })))
     }
 
-    pub fn hear(&self, peer: NodeId, position: Position) {
+    pub fn hear(&self, peer: NodeId, position: LogPosition) {
         let mut memories = self.0.lock();
         if memories.of.entry(peer).or_default().hear(position) {
             memories.unsaved.insert(peer);

@@ -3,11 +3,11 @@
 use std::sync::Arc;
 
 use cobble_host::DiskError;
-use cobble_model::{Content, Entry, Key, NodeId, Stamp, probe::rule};
+use cobble_model::{Content, Entry, Key, NodeId, Stamp, mutation::rule};
 use cobble_peers::rpc::{Refusal, Router};
 
 use super::{
-    Haste, Replica, Txn,
+    Replica, SyncPriority, Txn,
     calls::{At, Page, PageRow, Range, Voted},
     rows::{self, Head},
     serve::attempt,
@@ -23,34 +23,42 @@ pub(super) fn routes(router: &mut Router<Table>) {
     router.on(range);
 }
 
-async fn range(table: Arc<Table>, gateway: NodeId, At(seat, range): At<Range>) -> Result<Voted<Page>, Refusal> {
-    let prefix = seat.key(range.prefix.clone());
-    if let (Some(attempt), Some(key)) = (range.seal, prefix.seal())
-        && rule("seal_before_listing")
+async fn range(
+    table: Arc<Table>,
+    gateway: NodeId,
+    At(partition_epoch, range): At<Range>,
+) -> Result<Voted<Page>, Refusal> {
+    let prefix = partition_epoch.key(range.prefix.clone());
+    if let (Some(attempt), Some(key)) = (range.delete_generation, prefix.delete_generation())
+        && rule("delete_generation_before_listing")
     {
-        let seal = Entry { stamp: Stamp { time: attempt, writer: 0 }, content: Some(Content::default()) };
+        let delete_generation = Entry { stamp: Stamp { time: attempt, writer: 0 }, content: Some(Content::default()) };
         let keys = vec![key.clone()];
         let change = move |txn: &mut Txn| {
-            txn.merge(&key, &seal);
+            txn.merge(&key, &delete_generation);
             Ok(())
         };
-        table.vote_writing(gateway, (seat, Haste::Now), keys, change).await?;
+        table.vote_writing(gateway, (partition_epoch, SyncPriority::Now), keys, change).await?;
     }
-    table.vote_reading(gateway, seat, |state| page(&table.replica, &prefix, &range, state.floor_for(&prefix))).await
+    table
+        .vote_reading(gateway, partition_epoch, |state| {
+            page(&table.replica, &prefix, &range, state.resolved_watermark_for(&prefix))
+        })
+        .await
 }
 
-async fn page(replica: &Replica, prefix: &Key, range: &Range, floor: Stamp) -> Result<Page, DiskError> {
-    let (store, vouches) = (&*replica.store, replica.standings.voucher());
+async fn page(replica: &Replica, prefix: &Key, range: &Range, resolved: Stamp) -> Result<Page, DiskError> {
+    let (store, reports_confirmed) = (&*replica.store, replica.fast_write_states.confirmation_check());
     let limit = (range.limit as usize).clamp(1, MAX_ROWS);
     let step = if range.delimiter.is_some() { GROUPED_SCAN_ROWS } else { limit + 1 };
-    let mut page = Page { rows: Vec::new(), cut: None, floor, seal: 0 };
+    let mut page = Page { rows: Vec::new(), cut: None, resolved, delete_generation: 0 };
     let mut from = range.from.clone();
-    // The page ends where a hole begins, and the gateway asks other replicas for what follows.
+    // The page ends where a damaged range begins, and the gateway asks other replicas for what follows.
     let names = rows::names_with(&range.prefix, &from);
-    let hole = replica.state().first_hidden(&Key { name: names.start.clone(), ..*prefix }, names.end.clone());
-    let hole = hole.filter(|hole| *hole > names.start);
-    let end = hole.clone().unwrap_or(names.end);
-    page.cut = hole;
+    let damaged_range = replica.state().first_hidden(&Key { name: names.start.clone(), ..*prefix }, names.end.clone());
+    let damaged_range = damaged_range.filter(|damaged_range| *damaged_range > names.start);
+    let end = damaged_range.clone().unwrap_or(names.end);
+    page.cut = damaged_range;
     'scanning: loop {
         let rest = (&from).max(&names.start).clone()..end.clone();
         let scanned = rows::scan_heads_in(store, prefix.partition, rest, step).await?;
@@ -68,14 +76,14 @@ async fn page(replica: &Replica, prefix: &Key, range: &Range, floor: Stamp) -> R
                 _ => rows::successor(&name),
             };
             let (suffix, Head { stamp, head, .. }) = (name.slice(range.prefix.len()..), head);
-            page.rows.push(PageRow { suffix, stamp, head, vouches: vouches(stamp) });
+            page.rows.push(PageRow { suffix, stamp, head, reports_confirmed: reports_confirmed(stamp) });
         }
         if exhausted {
             break;
         }
     }
-    if let Some(seal) = prefix.seal() {
-        page.seal = attempt(rows::get::<Head>(store, rows::head_key(&seal)).await?.as_ref());
+    if let Some(delete_generation) = prefix.delete_generation() {
+        page.delete_generation = attempt(rows::get::<Head>(store, rows::head_key(&delete_generation)).await?.as_ref());
     }
     Ok(page)
 }

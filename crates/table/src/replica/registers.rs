@@ -6,12 +6,12 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use cobble_model::{Content, Entry, Key, Kind, NodeId, Stamp, probe::rule};
+use cobble_model::{Content, Entry, Key, Kind, NodeId, Stamp, mutation::rule};
 use cobble_peers::rpc::{Refusal, Router};
 
 use super::{
-    Haste, Txn,
-    calls::{Accept, At, Prepare, Register, Seat, Voted},
+    SyncPriority, Txn,
+    calls::{Accept, At, PartitionEpoch, Prepare, Register, Voted},
 };
 use crate::Table;
 
@@ -20,8 +20,8 @@ pub(super) fn routes(router: &mut Router<Table>) {
     router.on(accept);
 }
 
-fn keys(seat: Seat, name: &[u8]) -> [Key; 2] {
-    [Kind::PROMISE, Kind::REGISTER].map(|kind| Key::new(seat.partition, kind, &[name]))
+fn keys(partition_epoch: PartitionEpoch, name: &[u8]) -> [Key; 2] {
+    [Kind::PROMISE, Kind::REGISTER].map(|kind| Key::new(partition_epoch.partition, kind, &[name]))
 }
 
 fn promised(txn: &Txn, keys: &[Key; 2]) -> Stamp {
@@ -33,23 +33,31 @@ fn entry(ballot: Stamp, value: Bytes) -> Entry {
     Entry { stamp: ballot, content: Some(Content { head: value, body: Bytes::new() }) }
 }
 
-async fn prepare(table: Arc<Table>, from: NodeId, At(seat, call): At<Prepare>) -> Result<Voted<Register>, Refusal> {
-    let keys = keys(seat, &call.name);
+async fn prepare(
+    table: Arc<Table>,
+    from: NodeId,
+    At(partition_epoch, call): At<Prepare>,
+) -> Result<Voted<Register>, Refusal> {
+    let keys = keys(partition_epoch, &call.name);
     let used = keys.to_vec();
     let change = move |txn: &mut Txn| {
         let [promise, register] = &keys;
-        // Times alone are compared, so that the times of chosen ballots are distinct and can order the bulletin.
+        // Times alone are compared, so that the times of chosen ballots are distinct and can order the gossip map.
         if let Some(ballot) = call.ballot.filter(|ballot| ballot.time > promised(txn, &keys).time) {
             txn.merge(promise, &entry(ballot, Bytes::new()));
         }
         let accepted = txn.held(register).and_then(|held| Some((held.stamp, held.head.clone()?)));
         Ok(Register { promised: promised(txn, &keys), accepted })
     };
-    table.vote_writing(from, (seat, Haste::Now), used, change).await
+    table.vote_writing(from, (partition_epoch, SyncPriority::Now), used, change).await
 }
 
-async fn accept(table: Arc<Table>, from: NodeId, At(seat, call): At<Accept>) -> Result<Voted<Stamp>, Refusal> {
-    let keys = keys(seat, &call.name);
+async fn accept(
+    table: Arc<Table>,
+    from: NodeId,
+    At(partition_epoch, call): At<Accept>,
+) -> Result<Voted<Stamp>, Refusal> {
+    let keys = keys(partition_epoch, &call.name);
     let used = keys.to_vec();
     let change = move |txn: &mut Txn| {
         let [_, register] = &keys;
@@ -62,5 +70,5 @@ async fn accept(table: Arc<Table>, from: NodeId, At(seat, call): At<Accept>) -> 
         }
         Ok(promised(txn, &keys))
     };
-    table.vote_writing(from, (seat, Haste::Now), used, change).await
+    table.vote_writing(from, (partition_epoch, SyncPriority::Now), used, change).await
 }

@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use cobble_host::Room;
-use cobble_model::{Entry, Key, Kind, probe::rule};
+use cobble_model::{Entry, Key, Kind, mutation::rule};
 use cobble_peers::rpc::Refusal;
 use tokio::time::{Instant, sleep};
 

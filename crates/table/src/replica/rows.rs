@@ -8,7 +8,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use cobble_host::{DiskError, Row, Rows, Scan, disk::LARGE_TABLE};
-use cobble_model::{Content, Key, PartitionId, Stamp, damage::ALL_NAMES, offer::Past, verdict::Version};
+use cobble_model::{Content, Key, PartitionId, Stamp, damage::ALL_NAMES, fast_write::ReplacedStamps, verdict::Version};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 /// The first byte of a row's key. The values are part of the disk format.
@@ -19,10 +19,10 @@ pub enum Keyspace {
     Heads = b'e',
     /// Partition, stamp and name, to `Option<Content>`.
     Versions = LARGE_TABLE,
-    /// Partition, time and id of each entry's item in the hash tree, to its name if it is a tombstone.
+    /// Partition, time and id of each entry's item in the Merkle tree, to its name if it is a tombstone.
     Items = b'x',
-    /// Partition and name of each entry that is a grave, to nothing.
-    Graves = b'g',
+    /// Partition and name of each entry that is an expiry marker, to nothing.
+    ExpiryMarkers = b'g',
     Partitions = b'p',
     /// This disk's history, and its count of batches.
     Disk = b'd',
@@ -30,14 +30,15 @@ pub enum Keyspace {
     Witnessed = b'w',
     Layout = b'L',
     /// This node's vote on the next epoch.
-    Ledger = b'V',
-    Bulletin = b'b',
+    VoterState = b'V',
+    Gossip = b'b',
     Invitations = b'i',
     /// The key of a row that is [written twice](super::losses), to its value.
     Copies = b'z',
 }
 
-pub(super) const ENTRY_TABLES: [Keyspace; 4] = [Keyspace::Heads, Keyspace::Versions, Keyspace::Items, Keyspace::Graves];
+pub(super) const ENTRY_TABLES: [Keyspace; 4] =
+    [Keyspace::Heads, Keyspace::Versions, Keyspace::Items, Keyspace::ExpiryMarkers];
 /// The length of a table's byte and a partition's number.
 pub(super) const PREFIX: usize = 3;
 
@@ -59,7 +60,7 @@ pub struct Head {
     pub stamp: Stamp,
     /// `None` is a tombstone.
     pub head: Option<Bytes>,
-    pub past: Past,
+    pub past: ReplacedStamps,
 }
 
 impl Head {
@@ -83,8 +84,8 @@ pub(crate) fn version_key(key: &Key, stamp: Stamp) -> Bytes {
     Keyspace::Versions.key(&[&key.partition.0.to_be_bytes(), &<[u8; 16]>::from(stamp), &key.name])
 }
 
-pub(crate) fn grave_key(partition: PartitionId, name: &[u8]) -> Bytes {
-    Keyspace::Graves.key(&[&partition.0.to_be_bytes(), name])
+pub(crate) fn expiry_marker_key(partition: PartitionId, name: &[u8]) -> Bytes {
+    Keyspace::ExpiryMarkers.key(&[&partition.0.to_be_bytes(), name])
 }
 
 pub fn decode<T: DeserializeOwned>(value: &[u8]) -> Result<T, DiskError> {
@@ -130,8 +131,8 @@ pub(crate) async fn content(rows: &dyn Rows, key: &Key, head: &Head) -> Result<O
     content.map(Some).ok_or_else(|| DiskError::Corrupt("an entry has lost its body".into()))
 }
 
-/// The content of each live version, read together so that the store can go in the order of its disk. `None` for one that
-/// has been replaced.
+/// The content of each live version, read together so that the store can go in the order of its disk. `None` for one
+/// that has been replaced.
 pub async fn contents(rows: &dyn Rows, versions: &[(Key, Stamp)]) -> Result<Vec<Option<Content>>, DiskError> {
     let values = rows.get(versions.iter().map(|(key, stamp)| version_key(key, *stamp)).collect()).await?;
     values.into_iter().map(|value| value.map_or(Ok(None), |value| decode(&value))).collect()

@@ -5,10 +5,10 @@ use std::{sync::Arc, time::Duration};
 use cobble_host::{DiskError, Rows};
 use cobble_model::{
     Entry, Key, NodeId, Stamp,
-    marks::absence_kills,
-    offer::Standing,
-    probe::rule,
+    fast_write::FastWriteState,
+    mutation::rule,
     verdict::{Holding, Version},
+    watermarks::absence_kills,
 };
 use cobble_peers::{
     DiskReport,
@@ -20,8 +20,8 @@ use tokio::{
 };
 
 use super::{
-    Haste, Replica, Txn,
-    calls::{Ask, Asked, At, Held, Kept, Read, Seat, Source, Store, Stored, Voted},
+    Replica, SyncPriority, Txn,
+    calls::{Ask, Asked, At, Held, Kept, PartitionEpoch, Read, Source, Store, Stored, Voted},
     room,
     rows::{self, Head},
     state::PartitionState,
@@ -40,23 +40,25 @@ pub(super) fn routes(router: &mut Router<Table>) {
 }
 
 impl Table {
-    /// Votes with what `look` reads. The rows and the floor must be of one moment, so it looks again if the floor rose.
+    /// Votes with what `look` reads. The rows and the resolved watermark must be of one moment, so it looks again if
+    /// the resolved watermark rose.
     pub async fn vote_reading<A, F: Future<Output = Result<A, DiskError>>>(
         self: &Arc<Self>,
         gateway: NodeId,
-        seat: Seat,
+        partition_epoch: PartitionEpoch,
         look: impl Fn(&PartitionState) -> F,
     ) -> Result<Voted<A>, Refusal> {
-        self.reach_epoch(gateway, seat.since).await;
+        self.reach_epoch(gateway, partition_epoch.since).await;
         loop {
             let before = self.replica.state();
-            before.admit(seat)?;
-            let before = before.partition(seat.partition);
-            let answer = self.doubt_if_damaged(seat.partition, look(before).await)?;
+            before.admit(partition_epoch)?;
+            let before = before.partition(partition_epoch.partition);
+            let answer = self.doubt_if_damaged(partition_epoch.partition, look(before).await)?;
             let after = self.replica.state();
-            let incarnations = after.admit(seat)?;
-            let after = after.partition(seat.partition);
-            let is_one_moment = after.marks.floor == before.marks.floor || !rule("entry_and_marks_from_one_snapshot");
+            let incarnations = after.admit(partition_epoch)?;
+            let after = after.partition(partition_epoch.partition);
+            let is_one_moment = after.watermarks.resolved == before.watermarks.resolved
+                || !rule("entry_and_watermarks_from_one_snapshot");
             if is_one_moment && after.incarnations == before.incarnations {
                 return Ok(Voted { incarnations, position: None, disk: self.disk_report(Duration::ZERO), answer });
             }
@@ -66,7 +68,7 @@ impl Table {
     pub(super) fn asked(&self, held: Option<&Head>, state: &PartitionState) -> Asked {
         Asked {
             held: held.map(|held| held.stamp),
-            announced: state.marks.announced.time,
+            announced: state.watermarks.announced.time,
             past_unknown: state.past_of(held).unknown_until(),
             clock: self.peers.now(),
         }
@@ -76,14 +78,14 @@ impl Table {
     pub async fn vote_writing<A: Send + 'static>(
         self: &Arc<Self>,
         gateway: NodeId,
-        (seat, haste): (Seat, Haste),
+        (partition_epoch, priority): (PartitionEpoch, SyncPriority),
         keys: Vec<Key>,
         change: impl FnOnce(&mut Txn) -> Result<A, Refusal> + Send + 'static,
     ) -> Result<Voted<A>, Refusal> {
-        self.reach_epoch(gateway, seat.since).await;
-        let vote = move |txn: &mut Txn| Ok::<_, Refusal>((txn.state().admit(seat)?, change(txn)?));
+        self.reach_epoch(gateway, partition_epoch.since).await;
+        let vote = move |txn: &mut Txn| Ok::<_, Refusal>((txn.state().admit(partition_epoch)?, change(txn)?));
         let began = Instant::now();
-        let (incarnations, answer) = self.replica.update_with(haste, keys, vote).await??;
+        let (incarnations, answer) = self.replica.update_with(priority, keys, vote).await??;
         Ok(Voted {
             incarnations,
             position: Some(self.replica.position()),
@@ -97,35 +99,39 @@ impl Table {
     }
 }
 
-/// The number of the deletion attempt that a seal stands for, or 0.
-pub(super) fn attempt(seal: Option<&Head>) -> u64 {
-    seal.map_or(0, |seal| seal.stamp.time)
+/// The number of the deletion attempt that a delete generation stands for, or 0.
+pub(super) fn attempt(delete_generation: Option<&Head>) -> u64 {
+    delete_generation.map_or(0, |delete_generation| delete_generation.stamp.time)
 }
 
-pub(super) async fn read(table: Arc<Table>, gateway: NodeId, At(seat, read): At<Read>) -> Result<Voted<Held>, Refusal> {
-    let key = &seat.key(read.name);
+pub(super) async fn read(
+    table: Arc<Table>,
+    gateway: NodeId,
+    At(partition_epoch, read): At<Read>,
+) -> Result<Voted<Held>, Refusal> {
+    let key = &partition_epoch.key(read.name);
     let wanted = &|stamp: Stamp| {
-        let was_left_out = |first| table.replica.standings.left_out(stamp) == Some(first);
+        let was_left_out = |first| table.replica.fast_write_states.left_out(stamp) == Some(first);
         let stands_in = || read.first.is_some_and(was_left_out) && rule("holder_stands_in_for_the_left_out");
         Some(stamp) > read.cached && (read.want_content || stands_in())
     };
-    let Replica { store, standings, .. } = &table.replica;
-    if let Some(offer) = read.confirm {
-        standings.settle(offer, Standing::Confirmed);
+    let Replica { store, fast_write_states, .. } = &table.replica;
+    if let Some(fast_write) = read.confirm {
+        fast_write_states.settle(fast_write, FastWriteState::Confirmed);
     }
     let node = &table;
     let look = |state: &PartitionState| {
-        let (floor, vouches) = (state.floor_for(key), standings.voucher());
+        let (resolved, reports_confirmed) = (state.resolved_watermark_for(key), fast_write_states.confirmation_check());
         async move {
-            let whole = match held(&**store, key, floor, wanted).await {
+            let whole = match held(&**store, key, resolved, wanted).await {
                 // An overwrite between the two rows looks like damage, except in a snapshot.
-                Err(DiskError::Corrupt(_)) => held(&*store.snapshot(), key, floor, wanted).await,
+                Err(DiskError::Corrupt(_)) => held(&*store.snapshot(), key, resolved, wanted).await,
                 other => other,
             };
             let held = match node.doubt_if_news(key, whole) {
                 // The stamp is still a vote, and another replica may have the body.
                 Err(DiskError::Corrupt(_) | DiskError::BadValue(_)) => {
-                    Held { has_lost_body: true, ..held(&**store, key, floor, |_| false).await? }
+                    Held { has_lost_body: true, ..held(&**store, key, resolved, |_| false).await? }
                 }
                 other => other?,
             };
@@ -133,28 +139,35 @@ pub(super) async fn read(table: Arc<Table>, gateway: NodeId, At(seat, read): At<
             let is_in_flight = Some(stamp) > read.cached && node.peers.now().abs_diff(stamp.time) < IN_FLIGHT;
             let unasked = || rows::decode(&store.get_cached(&rows::version_key(key, stamp))?).ok()?;
             let content = held.content.or_else(|| is_in_flight.then(unasked)?);
-            let writers_seal = stamp.is_offered().then(|| standings.acknowledged(stamp, gateway)).flatten();
-            let seal = held.seal.max(writers_seal.unwrap_or(0));
-            Ok(Held { vouches: vouches(stamp), acknowledged: writers_seal.is_some(), seal, content, ..held })
+            let writers_delete_generation =
+                stamp.is_tentative().then(|| fast_write_states.acknowledged(stamp, gateway)).flatten();
+            let delete_generation = held.delete_generation.max(writers_delete_generation.unwrap_or(0));
+            Ok(Held {
+                reports_confirmed: reports_confirmed(stamp),
+                acknowledged: writers_delete_generation.is_some(),
+                delete_generation,
+                content,
+                ..held
+            })
         }
     };
     let began = Instant::now();
-    let voted = table.vote_reading(gateway, seat, look).await?;
+    let voted = table.vote_reading(gateway, partition_epoch, look).await?;
     Ok(if voted.answer.content.is_some() { Voted { disk: table.disk_report(began.elapsed()), ..voted } } else { voted })
 }
 
-async fn held(rows: &dyn Rows, key: &Key, floor: Stamp, wanted: impl Fn(Stamp) -> bool) -> Result<Held, DiskError> {
-    let seal_key = key.seal();
-    let mut heads = rows::heads(rows, [key].into_iter().chain(&seal_key)).await?.into_iter();
-    let (head, seal) = (heads.next().flatten(), attempt(heads.next().flatten().as_ref()));
+async fn held(rows: &dyn Rows, key: &Key, resolved: Stamp, wanted: impl Fn(Stamp) -> bool) -> Result<Held, DiskError> {
+    let delete_generation_key = key.delete_generation();
+    let mut heads = rows::heads(rows, [key].into_iter().chain(&delete_generation_key)).await?.into_iter();
+    let (head, delete_generation) = (heads.next().flatten(), attempt(heads.next().flatten().as_ref()));
     let Some(head) = head else {
         return Ok(Held {
-            holding: Holding::Nothing { floor },
+            holding: Holding::Nothing { resolved },
             content: None,
             has_lost_body: false,
-            vouches: false,
+            reports_confirmed: false,
             acknowledged: false,
-            seal,
+            delete_generation,
         });
     };
     let content = if wanted(head.stamp) { rows::content(rows, key, &head).await? } else { None };
@@ -162,24 +175,28 @@ async fn held(rows: &dyn Rows, key: &Key, floor: Stamp, wanted: impl Fn(Stamp) -
         holding: Holding::Version(head.version()),
         content,
         has_lost_body: false,
-        vouches: false,
+        reports_confirmed: false,
         acknowledged: false,
-        seal,
+        delete_generation,
     })
 }
 
-async fn ask(table: Arc<Table>, gateway: NodeId, At(seat, ask): At<Ask>) -> Result<Voted<Asked>, Refusal> {
-    let (key, table) = (&seat.key(ask.name), &table);
+async fn ask(table: Arc<Table>, gateway: NodeId, At(partition_epoch, ask): At<Ask>) -> Result<Voted<Asked>, Refusal> {
+    let (key, table) = (&partition_epoch.key(ask.name), &table);
     let look = |_: &PartitionState| async move {
         let head: Option<Head> = rows::get(&*table.replica.store, rows::head_key(key)).await?;
         Ok(table.asked(head.as_ref(), table.replica.state().partition(key.partition)))
     };
-    table.vote_reading(gateway, seat, look).await
+    table.vote_reading(gateway, partition_epoch, look).await
 }
 
-async fn store(table: Arc<Table>, gateway: NodeId, At(seat, store): At<Store>) -> Result<Voted<Stored>, Refusal> {
+async fn store(
+    table: Arc<Table>,
+    gateway: NodeId,
+    At(partition_epoch, store): At<Store>,
+) -> Result<Voted<Stored>, Refusal> {
     let Store { name, entry, source } = store;
-    let key = seat.key(name);
+    let key = partition_epoch.key(name);
     // A read cannot finish without its copy.
     if !matches!(source, Source::Copy { .. }) {
         room::admit(table.room(), &key, &entry)?;
@@ -187,66 +204,71 @@ async fn store(table: Arc<Table>, gateway: NodeId, At(seat, store): At<Store>) -
     if let Source::Copy { holder: Some(holder) } = source
         && rule("fenced_replica_fetches")
     {
-        fetch(&table, holder, seat, &key).await;
+        fetch(&table, holder, partition_epoch, &key).await;
     }
-    let (keys, node) = (key.and_seal(), table.clone());
+    let (keys, node) = (key.and_delete_generation(), table.clone());
     let change = move |txn: &mut Txn| {
-        if source == Source::Writer && is_fenced(txn, &key, entry.stamp) && rule("stalled_write_checks_for_edits") {
-            return Err(Refusal::Fenced);
+        if source == Source::Writer && is_closed(txn, &key, entry.stamp) && rule("stalled_write_checks_for_edits") {
+            return Err(Refusal::BelowWatermark);
         }
         match source {
             Source::Copy { .. } => node.expect_copy(txn, &key, entry.stamp),
-            // A writer that stores its offer has decided to keep the stamp.
-            Source::Writer | Source::Spare => _ = node.replica.standings.settle(entry.stamp, Standing::Confirmed),
+            // A writer that stores its fast write has decided to keep the stamp.
+            Source::Writer | Source::Spare => {
+                _ = node.replica.fast_write_states.settle(entry.stamp, FastWriteState::Confirmed)
+            }
         }
-        let seal = take(txn, &key, &entry)?;
+        let delete_generation = take(txn, &key, &entry)?;
         let is_held = txn.held(&key).is_some_and(|held| held.stamp == entry.stamp);
-        let vouches = node.replica.standings.voucher();
-        Ok(Stored { seal, kept: if is_held { Kept::held(vouches(entry.stamp)) } else { Kept::Superseded } })
+        let reports_confirmed = node.replica.fast_write_states.confirmation_check();
+        Ok(Stored {
+            delete_generation,
+            kept: if is_held { Kept::held(reports_confirmed(entry.stamp)) } else { Kept::Superseded },
+        })
     };
-    let haste = if source == Source::Spare { Haste::Soon } else { Haste::Now };
-    table.vote_writing(gateway, (seat, haste), keys, change).await
+    let priority = if source == Source::Spare { SyncPriority::Soon } else { SyncPriority::Now };
+    table.vote_writing(gateway, (partition_epoch, priority), keys, change).await
 }
 
-/// Merges an entry from a gateway, unless the fence keeps it out, and returns the seal.
+/// Merges an entry from a gateway, unless the closed watermark keeps it out, and returns the delete generation.
 pub(super) fn take(txn: &mut Txn, key: &Key, entry: &Entry) -> Result<u64, Refusal> {
-    if is_fenced(txn, key, entry.stamp) && entry.replaces(txn.held(key).map(|held| held.stamp)) {
-        return Err(Refusal::Fenced);
+    if is_closed(txn, key, entry.stamp) && entry.replaces(txn.held(key).map(|held| held.stamp)) {
+        return Err(Refusal::BelowWatermark);
     }
     txn.merge(key, entry);
-    Ok(seal_of(txn, key))
+    Ok(delete_generation_of(txn, key))
 }
 
-pub(super) fn is_fenced(txn: &Txn, key: &Key, stamp: Stamp) -> bool {
-    key.kind().is_collected() && !txn.state().partition(key.partition).marks.admits(stamp)
+pub(super) fn is_closed(txn: &Txn, key: &Key, stamp: Stamp) -> bool {
+    key.kind().is_collected() && !txn.state().partition(key.partition).watermarks.admits(stamp)
 }
 
 fn is_purged(txn: &Txn, key: &Key, stamp: Stamp) -> bool {
-    txn.held(key).is_none() && absence_kills(txn.state().partition(key.partition).floor_for(key), stamp)
+    txn.held(key).is_none() && absence_kills(txn.state().partition(key.partition).resolved_watermark_for(key), stamp)
 }
 
-pub(super) fn seal_of(txn: &Txn, key: &Key) -> u64 {
-    attempt(key.seal().and_then(|seal| txn.held(&seal)))
+pub(super) fn delete_generation_of(txn: &Txn, key: &Key) -> u64 {
+    attempt(key.delete_generation().and_then(|delete_generation| txn.held(&delete_generation)))
 }
 
-/// Takes what `holder` has for the key, past the fence. The gateway cannot hedge a wait that it does not see, so this
-/// returns as soon as the holder is late. What comes afterwards is there for the gateway's next attempt.
-pub(super) async fn fetch(table: &Arc<Table>, holder: NodeId, seat: Seat, key: &Key) {
-    let ((tell, told), pull) = (oneshot::channel(), pull(table.clone(), holder, seat, key.clone()));
+/// Takes what `holder` has for the key, past the closed watermark. The gateway cannot hedge a wait that it does not
+/// see, so this returns as soon as the holder is late. What comes afterwards is there for the gateway's next attempt.
+pub(super) async fn fetch(table: &Arc<Table>, holder: NodeId, partition_epoch: PartitionEpoch, key: &Key) {
+    let ((tell, told), pull) = (oneshot::channel(), pull(table.clone(), holder, partition_epoch, key.clone()));
     table.peers.spawn(async move { _ = tell.send(pull.await) });
     let limit = table.peers.health.round_trip(holder) * 2 + HOLDERS_LEEWAY;
     let _ = timeout(if rule("late_holder_is_not_waited_for") { limit } else { Duration::MAX }, told).await;
 }
 
 /// Only an entry from a replica in its current incarnation passes, and not one that was purged here meanwhile.
-async fn pull(table: Arc<Table>, holder: NodeId, seat: Seat, key: Key) -> Option<()> {
+async fn pull(table: Arc<Table>, holder: NodeId, partition_epoch: PartitionEpoch, key: Key) -> Option<()> {
     let read = Read { name: key.name.clone(), want_content: true, cached: None, confirm: None, first: None };
-    let Voted { incarnations, answer, .. } = table.peers.call(holder, &At(seat, read)).await.ok()?;
-    let index = table.layout()?.placement(seat.partition)?.voters().position(|node| node == holder)?;
+    let Voted { incarnations, answer, .. } = table.peers.call(holder, &At(partition_epoch, read)).await.ok()?;
+    let index = table.layout()?.placement(partition_epoch.partition)?.voters().position(|node| node == holder)?;
     let (entry, incarnation) = (answer.entry()?, *incarnations.get(index)?);
     let (keys, node) = (vec![key.clone()], table.clone());
     let change = move |txn: &mut Txn| {
-        txn.state().admit(seat).ok()?;
+        txn.state().admit(partition_epoch).ok()?;
         let is_current = incarnation >= txn.state().partition(key.partition).incarnation(holder);
         (is_current && !is_purged(txn, &key, entry.stamp)).then(|| {
             node.expect_copy(txn, &key, entry.stamp);

@@ -5,37 +5,37 @@ use std::{collections::BTreeMap, sync::Arc};
 use bytes::Bytes;
 use cobble_host::{DiskError, Rows};
 use cobble_model::{
-    Epoch, Key, Layout, Marks, NodeId, PartitionId, Placement, Stamp,
+    Epoch, Key, Layout, NodeId, PartitionId, Placement, Stamp, Watermarks,
     damage::Damage,
-    offer::Past,
-    position::{History, Position},
-    probe::rule,
+    fast_write::ReplacedStamps,
+    mutation::rule,
+    position::{History, LogPosition},
     ranges::Ranges,
 };
 use cobble_peers::rpc::Refusal;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    calls::Seat,
+    calls::PartitionEpoch,
     rows::{self, Head, Keyspace},
 };
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PartitionState {
-    pub marks: Marks,
+    pub watermarks: Watermarks,
     /// The latest incarnation known of each replica under this placement, this one included. If not listed, it is 0.
     pub incarnations: BTreeMap<NodeId, u32>,
     /// Whether this replica may have forgotten something that it acknowledged.
     pub joining: bool,
     /// It is joining only because its folder was copied, and the join has not begun.
     pub may_be_whole: bool,
-    /// For a move's newcomer: the placements under which it has taken the fence, and has finished pulling.
+    /// For a move's learner: the placements under which it has taken the closed watermark, and has finished pulling.
     pub entered: Epoch,
     pub joined: Epoch,
-    /// The greatest stamp taken during a join. The replica cannot say which offers up to it its seat has held.
+    /// The greatest stamp taken during a join. The replica cannot say which fast writes up to it its seat has held.
     pub past_unknown: Stamp,
     pub damage: Damage,
-    /// The names whose loss an operator has accepted. Until they are mended, leftovers count as copies there.
+    /// The names whose loss an operator has accepted. Until they are resynced, untrusted entries count as copies there.
     pub accepted_loss: Ranges,
     /// The names of references that may have been lost. No block may be freed before theirs have new ones.
     pub lost_references: Ranges,
@@ -52,22 +52,23 @@ impl PartitionState {
         }
     }
 
-    /// Stops counting and takes a new incarnation, which ends every pull under way. The floor's promise is void too.
+    /// Stops counting and takes a new incarnation, which ends every pull under way. The resolved watermark's promise is
+    /// void too.
     pub(crate) fn begin_joining(&mut self, own_id: NodeId) {
         self.hear_incarnation(own_id, self.incarnation(own_id).saturating_add(1));
         self.may_be_whole = false;
-        (self.joining, self.marks.floor, self.marks.cleared) = (true, Stamp::default(), Stamp::default());
+        (self.joining, self.watermarks.resolved, self.watermarks.cleared) = (true, Stamp::default(), Stamp::default());
     }
 
-    /// What this replica can say of the offers that it held for a key, given the key's row.
-    pub(crate) fn past_of(&self, held: Option<&Head>) -> Past {
+    /// What this replica can say of the fast writes that it held for a key, given the key's row.
+    pub(crate) fn past_of(&self, held: Option<&Head>) -> ReplacedStamps {
         let (stamp, past) = held.map(|held| (held.stamp, held.past.clone())).unzip();
-        past.unwrap_or_default().given(stamp, self.marks.floor, self.past_unknown)
+        past.unwrap_or_default().given(stamp, self.watermarks.resolved, self.past_unknown)
     }
 
-    /// The floor as it applies to this key.
-    pub fn floor_for(&self, key: &Key) -> Stamp {
-        if key.kind().is_collected() { self.marks.floor } else { Stamp::default() }
+    /// The resolved watermark as it applies to this key.
+    pub fn resolved_watermark_for(&self, key: &Key) -> Stamp {
+        if key.kind().is_collected() { self.watermarks.resolved } else { Stamp::default() }
     }
 }
 
@@ -84,7 +85,7 @@ pub struct DiskState {
 }
 
 impl DiskState {
-    pub(crate) fn forget(&mut self, exposed_by: Position) {
+    pub(crate) fn forget(&mut self, exposed_by: LogPosition) {
         self.history.begin_life(exposed_by);
         self.forgot = true;
     }
@@ -102,7 +103,7 @@ pub struct State {
     pub(super) partitions: BTreeMap<PartitionId, Arc<PartitionState>>,
     untouched: Arc<PartitionState>,
     pub disk: DiskState,
-    /// Whether other zones have had their say on this disk since the start.
+    /// Whether other sites have had their say on this disk since the start.
     pub confirmed: bool,
 }
 
@@ -116,7 +117,7 @@ impl State {
         let disk = disk.unwrap_or_else(|| {
             let mut disk = DiskState::default();
             if has_served && rule("old_disk_is_detected") {
-                disk.forget(Position::default());
+                disk.forget(LogPosition::default());
             }
             disk
         });
@@ -161,26 +162,26 @@ impl State {
         (self.confirmed || !rule("confirm_before_counting")) && !self.disk.forgot
     }
 
-    fn is_newcomer(&self, placement: &Placement) -> bool {
-        placement.newcomers().any(|node| node == self.id)
+    fn is_learner(&self, placement: &Placement) -> bool {
+        placement.learners().any(|node| node == self.id)
     }
 
     /// Whether this replica has no join to finish.
     pub fn has_joined(&self, partition: PartitionId) -> bool {
         let state = self.partition(partition);
-        let has_pulled = |placement: &Placement| !self.is_newcomer(placement) || state.joined == placement.since;
+        let has_pulled = |placement: &Placement| !self.is_learner(placement) || state.joined == placement.since;
         !state.joining && self.placement(partition).is_some_and(has_pulled)
     }
 
     /// This replica's seat, if it counts and has joined: only then does it pull and serve pulls.
-    pub fn whole_seat(&self, partition: PartitionId) -> Option<Seat> {
-        let seat = Seat { partition, since: self.placement(partition)?.since };
-        (self.counts(partition) && self.has_joined(partition)).then_some(seat)
+    pub fn whole_partition_epoch(&self, partition: PartitionId) -> Option<PartitionEpoch> {
+        let partition_epoch = PartitionEpoch { partition, since: self.placement(partition)?.since };
+        (self.counts(partition) && self.has_joined(partition)).then_some(partition_epoch)
     }
 
-    /// The other two replicas, if the marks may rise: this one is whole, and the partition is not moving.
+    /// The other two replicas, if the watermarks may rise: this one is whole, and the partition is not moving.
     pub(crate) fn other_settled_replicas(&self, partition: PartitionId) -> Option<[NodeId; 2]> {
-        self.whole_seat(partition)?;
+        self.whole_partition_epoch(partition)?;
         let placement = self.placement(partition).filter(|placement| placement.old.is_none())?;
         let mut others = placement.replicas.into_iter().filter(|&node| node != self.id);
         Some([others.next()?, others.next()?])
@@ -190,7 +191,7 @@ impl State {
         let state = self.partition(partition);
         let has_entered = |placement: &Placement| {
             placement.voters().any(|node| node == self.id)
-                && (!self.is_newcomer(placement) || state.entered == placement.since)
+                && (!self.is_learner(placement) || state.entered == placement.since)
         };
         let remembers = self.is_sound() && (!state.joining || !rule("joining_does_not_count"));
         remembers && self.placement(partition).is_some_and(has_entered)
@@ -209,11 +210,11 @@ impl State {
     }
 
     /// The partitions in which what this replica has forgotten no longer matters, since `next` gives them a placement
-    /// whose history others keep. Under that one it has cast no vote, and as a newcomer it starts from nothing.
+    /// whose history others keep. Under that one it has cast no vote, and as a learner it starts from nothing.
     pub(super) fn needless_joins(&self, next: &Layout) -> Vec<PartitionId> {
         let is_relieved = |&partition: &PartitionId| {
             let both = self.placement(partition).zip(next.placement(partition));
-            both.is_some_and(|(now, next)| next.since > now.since && !next.keepers().contains(&self.id))
+            both.is_some_and(|(now, next)| next.since > now.since && !next.owners().contains(&self.id))
         };
         let joining = self.partitions.iter().filter(|(_, state)| state.joining).map(|(&partition, _)| partition);
         joining.filter(is_relieved).filter(|_| rule("forgetting_ends_with_its_placement")).collect()
@@ -221,9 +222,9 @@ impl State {
 
     /// The partitions whose history `next` trusts this node with, although it never had that history.
     pub(super) fn unearned_partitions(&self, next: &Layout) -> Vec<PartitionId> {
-        let keeps = |placement: &Placement| placement.keepers().contains(&self.id);
+        let keeps = |placement: &Placement| placement.owners().contains(&self.id);
         let earned = |partition, next: &Placement| match self.placement(partition) {
-            Some(now) => keeps(now) || (self.is_newcomer(now) && self.partition(partition).joined == now.since),
+            Some(now) => keeps(now) || (self.is_learner(now) && self.partition(partition).joined == now.since),
             None => next.since <= Epoch::default().next() && self.disk.history.life() == 0,
         };
         let unearned = next.partitions().filter(|&(partition, next)| keeps(next) && !earned(partition, next));
@@ -231,23 +232,23 @@ impl State {
     }
 
     /// If this replica may vote in that seat, the incarnations that its vote must carry.
-    pub fn admit(&self, seat: Seat) -> Result<Vec<u32>, Refusal> {
-        let placement = self.placement(seat.partition).ok_or(Refusal::NotCounting)?;
-        if placement.since > seat.since {
+    pub fn admit(&self, partition_epoch: PartitionEpoch) -> Result<Vec<u32>, Refusal> {
+        let placement = self.placement(partition_epoch.partition).ok_or(Refusal::NotCounting)?;
+        if placement.since > partition_epoch.since {
             if !rule("same_placement") {
                 return Ok(Vec::new());
             }
             return Err(Refusal::NewerLayout(self.epoch()));
         }
-        let state = self.partition(seat.partition);
-        if placement.since < seat.since || !self.counts(seat.partition) {
+        let state = self.partition(partition_epoch.partition);
+        if placement.since < partition_epoch.since || !self.counts(partition_epoch.partition) {
             return Err(Refusal::NotCounting);
         }
         Ok(placement.voters().map(|node| state.incarnation(node)).collect())
     }
 }
 
-impl Seat {
+impl PartitionEpoch {
     pub(crate) fn key(self, name: Bytes) -> Key {
         Key { partition: self.partition, name }
     }

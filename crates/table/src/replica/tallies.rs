@@ -71,7 +71,7 @@ impl Sum for Tally {
 type Group = (PartitionId, Kind, BucketId);
 
 #[derive(Default)]
-struct Count {
+struct RunningCount {
     in_snapshot: OnceCell<Tally>,
     since_snapshot: Mutex<Tally>,
 }
@@ -95,7 +95,7 @@ impl Changes {
     }
 }
 
-pub(super) struct Tallies(Cache<Group, Arc<Count>>);
+pub(super) struct Tallies(Cache<Group, Arc<RunningCount>>);
 
 impl Default for Tallies {
     fn default() -> Self {
@@ -122,7 +122,7 @@ impl Replica {
     pub(crate) async fn tally(&self, group @ (partition, kind, bucket): Group) -> Result<Tally, DiskError> {
         let count = self.tallies.0.get_or_insert_with(&group, || Ok::<_, DiskError>(Arc::default()))?;
         let read = async || {
-            let between_commits = self.forest.gate.lock().await;
+            let between_commits = self.merkle_trees.gate.lock().await;
             let snapshot = self.store.snapshot();
             *count.since_snapshot.lock() = Tally::default();
             drop(between_commits);

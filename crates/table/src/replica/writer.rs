@@ -8,7 +8,9 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use cobble_host::{Batch, DiskError, Store};
-use cobble_model::{Entry, Key, Layout, PartitionId, Stamp, offer::Past, position::Position, probe::rule};
+use cobble_model::{
+    Entry, Key, Layout, PartitionId, Stamp, fast_write::ReplacedStamps, mutation::rule, position::LogPosition,
+};
 use cobble_peers::rpc::{Refusal, encode};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -19,7 +21,7 @@ use tokio::{
 
 use super::{
     Replica, index, losses,
-    merkle::{Forest, TreeChange},
+    merkle::{MerkleTrees, TreeChange},
     rows::{self, Head, Keyspace},
     state::{BATCHES_ROW, DISK_ROW, DiskState, PartitionState, State},
     tallies::{self, Tallies},
@@ -33,12 +35,12 @@ const MAX_BATCH: usize = 512;
 /// Whether a member is waiting for this very sync. Of a write's three, that is only the second to end. The others let
 /// the disk rest until it has to sync anyway, which saves its seeks and leaves it idle for the sync that matters.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Haste {
+pub enum SyncPriority {
     Now,
     Soon,
 }
 
-impl Haste {
+impl SyncPriority {
     /// How long the change may wait for company: less than the 20 ms after which a caller takes its packet for lost.
     pub(crate) const fn leeway(self) -> Duration {
         match self {
@@ -58,12 +60,12 @@ pub trait Observer: Send + Sync {
 }
 
 type Finish = Box<dyn FnOnce(Result<(), DiskError>) + Send>;
-type Change = Box<dyn FnOnce(Result<&mut Txn, DiskError>) -> Finish + Send>;
+type QueuedChange = Box<dyn FnOnce(Result<&mut Txn, DiskError>) -> Finish + Send>;
 
 pub(super) struct Job {
     keys: Vec<Key>,
-    change: Change,
-    haste: Haste,
+    change: QueuedChange,
+    priority: SyncPriority,
 }
 
 /// The replica as the changes so far in this batch have left it.
@@ -89,7 +91,7 @@ impl Txn {
         self.heads.get(key).expect("a change names the keys that it uses").as_ref()
     }
 
-    /// Keeps `entry` if it wins over what is held. The caller has checked the marks.
+    /// Keeps `entry` if it wins over what is held. The caller has checked the watermarks.
     pub fn merge(&mut self, key: &Key, entry: &Entry) {
         if entry.replaces(self.held(key).map(|held| held.stamp)) || self.is_restored_by(key, entry) {
             self.replace(key, Some(entry));
@@ -120,9 +122,9 @@ impl Txn {
             self.tree_changes.push((key.partition, TreeChange::Insert(item)));
             self.set_row(rows::version_key(key, entry.stamp), Some(encode(&entry.content)));
         }
-        let is_grave = entry.is_some_and(|entry| key.kind().is_grave(entry.version()));
-        if is_grave != self.held(key).is_some_and(|old| key.kind().is_grave(old.version())) {
-            self.set_row(rows::grave_key(key.partition, &key.name), is_grave.then(Bytes::new));
+        let is_expiry_marker = entry.is_some_and(|entry| key.kind().is_expiry_marker(entry.version()));
+        if is_expiry_marker != self.held(key).is_some_and(|old| key.kind().is_expiry_marker(old.version())) {
+            self.set_row(rows::expiry_marker_key(key.partition, &key.name), is_expiry_marker.then(Bytes::new));
         }
         let has_joined = self.state.has_joined(key.partition) && !self.state.hides(key);
         let is_in_doubt = self.state.partition(key.partition).past_unknown != Stamp::default();
@@ -132,8 +134,8 @@ impl Txn {
             past: match self.held(key) {
                 Some(old) if has_joined && old.stamp == entry.stamp => old.past.clone(),
                 Some(old) if has_joined => old.past.after(old.stamp, entry.stamp),
-                None if has_joined && is_in_doubt => Past::of_absent_key(),
-                _ => Past::default(),
+                None if has_joined && is_in_doubt => ReplacedStamps::of_absent_key(),
+                _ => ReplacedStamps::default(),
             },
         });
         self.set_head(key, head, has_joined);
@@ -183,8 +185,8 @@ impl Txn {
     pub fn change_partition(&mut self, partition: PartitionId, change: impl FnOnce(&mut PartitionState)) {
         let mut state = self.state.partition(partition).clone();
         change(&mut state);
-        // A head that is mended was counted before it was lost.
-        if state.damage.holes != self.state.partition(partition).damage.holes {
+        // A head that is resynced was counted before it was lost.
+        if state.damage.damaged_ranges != self.state.partition(partition).damage.damaged_ranges {
             self.tally_changes.erase(partition);
         }
         if state != *self.state.partition(partition) {
@@ -221,46 +223,46 @@ impl Replica {
         keys: Vec<Key>,
         change: impl FnOnce(&mut Txn) -> R + Send + 'static,
     ) -> Result<R, Refusal> {
-        self.update_with(Haste::Now, keys, change).await
+        self.update_with(SyncPriority::Now, keys, change).await
     }
 
-    /// Refuses a change that names a key in a hole.
+    /// Refuses a change that names a key in a damaged range.
     pub(crate) async fn update_with<R: Send + 'static>(
         &self,
-        haste: Haste,
+        priority: SyncPriority,
         keys: Vec<Key>,
         change: impl FnOnce(&mut Txn) -> R + Send + 'static,
     ) -> Result<R, Refusal> {
         let used = keys.clone();
         let guarded = move |txn: &mut Txn| (!used.iter().any(|key| txn.state.hides(key))).then(|| change(txn));
-        self.update_unguarded(haste, keys, guarded).await?.ok_or(Refusal::Damaged)
+        self.update_unguarded(priority, keys, guarded).await?.ok_or(Refusal::Damaged)
     }
 
-    /// Only for mending damage.
+    /// Only for resyncing damage.
     pub(crate) async fn update_unguarded<R: Send + 'static>(
         &self,
-        haste: Haste,
+        priority: SyncPriority,
         keys: Vec<Key>,
         change: impl FnOnce(&mut Txn) -> R + Send + 'static,
     ) -> Result<R, Refusal> {
         // The writer must not keep every other change waiting while it reads these.
         self.unguarded.preload(keys.iter().map(rows::head_key).collect()).await?;
         let (tell, told) = oneshot::channel();
-        let change: Change = Box::new(move |txn| {
+        let change: QueuedChange = Box::new(move |txn| {
             let outcome = txn.map(change);
             Box::new(move |committed| drop(tell.send(committed.and(outcome))))
         });
-        self.jobs.try_send(Job { keys, change, haste }).map_err(|_| Refusal::Busy)?;
+        self.jobs.try_send(Job { keys, change, priority }).map_err(|_| Refusal::Busy)?;
         Ok(told.await.map_err(|_| Refusal::Busy)??)
     }
 }
 
 pub(super) struct Writer {
     pub store: Arc<dyn Store>,
-    pub forest: Arc<Forest>,
+    pub merkle_trees: Arc<MerkleTrees>,
     pub tallies: Arc<Tallies>,
     pub state: watch::Sender<Arc<State>>,
-    pub position: Arc<Mutex<Position>>,
+    pub position: Arc<Mutex<LogPosition>>,
     /// The id of this start, until a batch has recorded it.
     pub start: Option<u32>,
     pub observer: Arc<dyn Observer>,
@@ -308,12 +310,12 @@ impl Writer {
             }
         }
         losses::add_copies(&mut txn.batch);
-        let _gate = self.forest.gate.lock().await;
+        let _gate = self.merkle_trees.gate.lock().await;
         if !txn.batch.rows.is_empty() {
             self.store.commit(txn.batch).await?;
         }
         self.start = self.start.filter(|_| !txn.counts);
-        self.forest.follow(txn.tree_changes);
+        self.merkle_trees.follow(txn.tree_changes);
         self.tallies.follow(txn.tally_changes);
         let position = txn.state.disk.history.position(batches);
         if !Arc::ptr_eq(&txn.state, &self.state.borrow()) {
@@ -329,7 +331,7 @@ impl Writer {
 async fn wait_for_company(queue: &mut mpsc::Receiver<Job>, jobs: &mut Vec<Job>, rest: Duration) {
     let began = Instant::now();
     while jobs.len() < MAX_BATCH {
-        let leeway = jobs.iter().map(|job| job.haste.leeway()).min().unwrap_or_default().max(rest);
+        let leeway = jobs.iter().map(|job| job.priority.leeway()).min().unwrap_or_default().max(rest);
         let room = MAX_BATCH - jobs.len();
         if leeway.is_zero() || !matches!(timeout_at(began + leeway, queue.recv_many(jobs, room)).await, Ok(1..)) {
             break;

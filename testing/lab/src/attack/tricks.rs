@@ -7,7 +7,8 @@ use bytes::Bytes;
 use data_encoding::HEXLOWER;
 use hyper::Method;
 
-/// The hostile member's buckets: an ordinary one, one full of documents, and a public one with as many shards as can be.
+/// The hostile member's buckets: an ordinary one, one full of documents, and a public one with as many shards as can
+/// be.
 pub const FAT: &str = "/mallory-fat";
 pub const OWN: &str = "/mallory";
 pub const WIDE: &str = "/mallory-wide";

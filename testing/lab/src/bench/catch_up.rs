@@ -1,7 +1,8 @@
 //! What it costs a site to catch up, from a thousand missed changes to as many as `--changes` says.
 //!
-//! Three sites of four nodes, so that every change is owed to the one that is cut off, over its one line. Requests could
-//! not bring 40 million changes in a reasonable time, so they are written straight into the stores of stopped nodes.
+//! Three sites of four nodes, so that every change is owed to the one that is cut off, over its one line. Requests
+//! could not bring 40 million changes in a reasonable time, so they are written straight into the stores of stopped
+//! nodes.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -34,7 +35,8 @@ const HOUR: u64 = 3_600_000_000;
 /// Long enough for every pair of nodes to have had its last exchange.
 const QUIET: Duration = Duration::from_secs(15);
 const LONGEST: Duration = Duration::from_secs(1200);
-/// Members' requests go on beside a catch-up of this size or more. Beside a smaller one, their bytes would hide its own.
+/// Members' requests go on beside a catch-up of this size or more. Beside a smaller one, their bytes would hide its
+/// own.
 const BUSY_FROM: u64 = 1_000_000;
 const MEMBERS: u64 = 8;
 const PHOTOS: u64 = 2000;
@@ -58,8 +60,8 @@ pub struct Point {
     pub members_p99_ms: Option<f64>,
 }
 
-/// Changes that fall evenly over six hours and over some partitions. While `stored` keys last, a quarter delete one and a
-/// quarter overwrite one. The rest make new keys.
+/// Changes that fall evenly over six hours and over some partitions. While `stored` keys last, a quarter delete one and
+/// a quarter overwrite one. The rest make new keys.
 #[derive(Clone, Copy)]
 struct Changes {
     stored: u64,
@@ -147,7 +149,7 @@ impl Trial<'_> {
         let has_trees = |node: &Arc<Node>| {
             node.ask_admin(self.cluster.rig, "/metrics").is_ok_and(|metrics| !metrics.contains("\ncobble_entries 0"))
         };
-        wait_for("the hash trees", || Ok(nodes.iter().all(has_trees).then_some(())))?;
+        wait_for("the Merkle trees", || Ok(nodes.iter().all(has_trees).then_some(())))?;
         std::thread::sleep(QUIET);
         Ok(changes)
     }
@@ -223,7 +225,7 @@ impl Trial<'_> {
         Ok(point)
     }
 
-    /// Kills one node, and times how long it takes to serve again, and then to have its hash trees back.
+    /// Kills one node, and times how long it takes to serve again, and then to have its Merkle trees back.
     fn restart(&self) -> Result<Vec<Figure>> {
         let (node, entries) = (&self.site(AWAY)[0], self.gauge(AWAY, "cobble_entries")?);
         self.cluster.inflict(&NodeFault::Kill { nodes: node.name.clone() })?;

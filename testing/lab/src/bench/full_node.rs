@@ -98,9 +98,9 @@ impl Trial<'_> {
         let ids = ids.collect::<Result<Vec<_>>>()?;
         nodes.iter().try_for_each(|node| node.stop(Signal::SIGTERM))?;
         let rows = |node: &Node| RocksStore::open(&node.dir().join("meta/rows"));
-        let bulletin = block_on(async { Ok(import::bulletin(&rows(&self.node)?).await?) })?;
-        let buckets = (0..BUCKETS).map(|number| Bucket::on_bulletin(&bulletin, &self.plan.bucket(number as u32)));
-        let buckets: Vec<Bucket> = buckets.collect::<Option<_>>().context("a bucket is not on the bulletin")?;
+        let gossip = block_on(async { Ok(import::gossip(&rows(&self.node)?).await?) })?;
+        let buckets = (0..BUCKETS).map(|number| Bucket::on_gossip(&gossip, &self.plan.bucket(number as u32)));
+        let buckets: Vec<Bucket> = buckets.collect::<Option<_>>().context("a bucket is not in the gossip map")?;
         let began = SystemTime::UNIX_EPOCH.elapsed()?.as_secs() * 1_000_000 - (self.objects + 3600) * STORED_EVERY;
         let upload = |n: u64| {
             let stamp = Stamp { time: began + n * STORED_EVERY, writer: Stamp::writer(scramble(n)) };
@@ -147,7 +147,7 @@ impl Trial<'_> {
     }
 
     fn until_it_has_trees(&self) -> Result<()> {
-        wait_for("the hash trees", || Ok((self.gauge("cobble_entries")? >= self.objects as f64).then_some(())))
+        wait_for("the Merkle trees", || Ok((self.gauge("cobble_entries")? >= self.objects as f64).then_some(())))
     }
 
     fn until_at_rest(&self) -> Result<()> {

@@ -252,10 +252,10 @@ impl<'a> Cluster<'a> {
         Ok(())
     }
 
-    /// ZONE, ADDRESS, PORT and FOLDER, as another store's script gets them.
+    /// SITE, ADDRESS, PORT and FOLDER, as another store's script gets them.
     fn describe(&self, node: &Node) -> [String; 4] {
-        let (zone, folder) = (self.rig.topology.names[node.site].clone(), node.dir().display().to_string());
-        [zone, node.listen.ip().to_string(), node.listen.port().to_string(), folder]
+        let (site, folder) = (self.rig.topology.names[node.site].clone(), node.dir().display().to_string());
+        [site, node.listen.ip().to_string(), node.listen.port().to_string(), folder]
     }
 
     fn serve(&self, node: &Node) -> Result<()> {
@@ -273,9 +273,9 @@ impl<'a> Cluster<'a> {
     }
 
     fn init(&self, node: &Node, more: &[&str]) -> Result<()> {
-        let (zone, listen, s3, admin) = (&self.rig.topology.names[node.site], node.listen, node.s3(), node.admin());
+        let (site, listen, s3, admin) = (&self.rig.topology.names[node.site], node.listen, node.s3(), node.admin());
         let size = self.capacities[node.site].round();
-        let init = format!("init --zone {zone} --capacity {size}GB --listen {listen} --s3 {s3} --admin {admin}");
+        let init = format!("init --zone {site} --capacity {size}GB --listen {listen} --s3 {s3} --admin {admin}");
         self.cobble(node, &init.split(' ').chain(more.iter().copied()).collect::<Vec<_>>())?;
         let mut settings = std::fs::File::options().append(true).open(node.dir().join("cobble.toml"))?;
         Ok(writeln!(settings, "\n{}", self.scenario.settings)?)

@@ -68,12 +68,12 @@ impl Usage {
 
 impl Node {
     pub(super) fn new(rig: &Rig, site: usize, number: usize) -> Self {
-        let zone = &rig.topology.names[site];
+        let site_name = &rig.topology.names[site];
         Self {
             site,
             number,
-            name: format!("{zone}/{number}"),
-            disk: rig.sandbox.scratch().join(format!("{zone}-{number}")),
+            name: format!("{site_name}/{number}"),
+            disk: rig.sandbox.scratch().join(format!("{site_name}-{number}")),
             listen: (rig.address(site), FIRST_PORT + PORTS_PER_NODE * number as u16).into(),
             desktop: None,
             process: Mutex::default(),

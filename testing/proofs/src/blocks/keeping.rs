@@ -5,7 +5,7 @@
 //! block, free it in two steps, lose their rows, and are replaced by a move. From the moment that a reference is
 //! acknowledged until it dies, the block must be on two disks.
 
-use cobble_model::probe;
+use cobble_model::mutation;
 use stateright::{Model, Property};
 
 const UPLOAD: usize = 0;
@@ -39,7 +39,7 @@ pub struct State {
     dead: [bool; 2],
     /// Whether the first replica has lost its rows or been replaced. It happens once.
     disturbed: bool,
-    former_has_block: bool,
+    draining_has_block: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -53,7 +53,7 @@ pub enum Action {
     EndFree(usize),
     LoseRows,
     Move,
-    DismissFormer,
+    DismissDraining,
 }
 
 pub struct Keeping {
@@ -68,7 +68,7 @@ impl Replica {
 
 impl State {
     fn copies(&self) -> usize {
-        self.replicas.iter().filter(|replica| replica.has_block).count() + usize::from(self.former_has_block)
+        self.replicas.iter().filter(|replica| replica.has_block).count() + usize::from(self.draining_has_block)
     }
 
     /// The first replica starts afresh. Its earlier votes are void, or were cast in an older placement.
@@ -93,17 +93,21 @@ impl Model for Keeping {
             }
             actions.extend([Action::Pull, Action::Fetch, Action::BeginFree, Action::EndFree].map(|of| of(at)));
         }
-        actions.extend(if state.disturbed { &[Action::DismissFormer][..] } else { &[Action::LoseRows, Action::Move] });
+        actions.extend(if state.disturbed {
+            &[Action::DismissDraining][..]
+        } else {
+            &[Action::LoseRows, Action::Move]
+        });
     }
 
     fn next_state(&self, before: &State, action: Action) -> Option<State> {
-        let _broken = self.without.map(probe::without);
+        let _broken = self.without.map(mutation::without);
         let mut state = before.clone();
-        let unlocked = !probe::rule("block_lock");
+        let unlocked = !mutation::rule("block_lock");
         match action {
             Action::BeginHold(at, reference) => {
                 let replica = &mut state.replicas[at];
-                let has_bytes = reference == UPLOAD || replica.has_block || !probe::rule("reference_needs_bytes");
+                let has_bytes = reference == UPLOAD || replica.has_block || !mutation::rule("reference_needs_bytes");
                 let wanted = !replica.voted[reference] && !before.dead[reference];
                 if wanted && has_bytes && !replica.joining && (!replica.freeing || unlocked) {
                     replica.has_block |= reference == UPLOAD;
@@ -133,7 +137,7 @@ impl Model for Keeping {
             }
             Action::BeginFree(at) => {
                 let replica = &mut state.replicas[at];
-                let knows_all = !replica.joining || !probe::rule("joiner_frees_nothing");
+                let knows_all = !replica.joining || !mutation::rule("joiner_frees_nothing");
                 let alone = !replica.holding.contains(&true) || unlocked;
                 replica.freeing |= replica.has_block && !replica.needs_block() && knows_all && alone;
             }
@@ -141,13 +145,14 @@ impl Model for Keeping {
             Action::LoseRows => state.restart_first(before.replicas[0].has_block),
             Action::Move => {
                 state.restart_first(false);
-                state.former_has_block = before.replicas[0].has_block;
+                state.draining_has_block = before.replicas[0].has_block;
             }
-            Action::DismissFormer => {
+            Action::DismissDraining => {
                 let complete = |replica: &Replica| replica.has_block || !replica.needs_block();
                 let joined = before.replicas.iter().all(|replica| !replica.joining);
-                let may_go = joined && (before.replicas.iter().all(complete) || !probe::rule("former_keeps_blocks"));
-                state.former_has_block &= !may_go;
+                let may_go =
+                    joined && (before.replicas.iter().all(complete) || !mutation::rule("draining_keeps_blocks"));
+                state.draining_has_block &= !may_go;
             }
         }
         // What was said about a dead reference no longer matters, nor does the order of the undisturbed replicas.

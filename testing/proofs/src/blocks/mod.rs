@@ -32,7 +32,9 @@ fn a_version_that_can_be_read_keeps_its_references() {
 
 #[test]
 fn every_rule_of_release_is_needed() {
-    for rule in ["release_waits_for_floors", "release_needs_quorum", "void_votes", "commit_within_deadline"] {
+    for rule in
+        ["release_waits_for_resolved_watermarks", "release_needs_quorum", "void_votes", "commit_within_deadline"]
+    {
         assert_broken(Release { deadline: 1, rival_time: 2, without: Some(rule) });
     }
 }
@@ -44,7 +46,7 @@ fn a_referenced_block_stays_on_two_disks() {
 
 #[test]
 fn every_rule_of_keeping_is_needed() {
-    for rule in ["block_lock", "reference_needs_bytes", "joiner_frees_nothing", "former_keeps_blocks"] {
+    for rule in ["block_lock", "reference_needs_bytes", "joiner_frees_nothing", "draining_keeps_blocks"] {
         assert_broken(Keeping { without: Some(rule) });
     }
 }

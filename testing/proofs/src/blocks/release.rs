@@ -1,11 +1,11 @@
 //! When may a reference be released?
 //!
 //! One object on three replicas. An upload claims its blocks until a deadline, may renew the claim, and may commit at
-//! any time or never. A rival overwrites the object, and may reach only one replica. Marks rise, replicas pull, disks
-//! are lost, and a collector asks the replicas one at a time. Whenever a read could return the upload's version, a
-//! claim that covers it must still stand.
+//! any time or never. A rival overwrites the object, and may reach only one replica. Watermarks rise, replicas pull,
+//! disks are lost, and a collector asks the replicas one at a time. Whenever a read could return the upload's version,
+//! a claim that covers it must still stand.
 
-use cobble_model::{Key, Kind, Marks, PartitionId, Stamp, probe, quorum::is_void, reference::Claim};
+use cobble_model::{Key, Kind, PartitionId, Stamp, Watermarks, mutation, quorum::is_void, reference::Claim};
 use stateright::{Model, Property};
 
 const UPLOAD: u64 = Stamp::writer(1);
@@ -18,7 +18,7 @@ const MAX_LOST_DISKS: u32 = 2;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 struct Replica {
     held: Option<Stamp>,
-    marks: Marks,
+    watermarks: Watermarks,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -38,8 +38,8 @@ pub enum Action {
     Commit(u64),
     Deliver(usize, Stamp),
     Pull { to: usize, from: usize },
-    RaiseFence(usize),
-    RaiseFloor(usize),
+    RaiseClosedWatermark(usize),
+    RaiseResolvedWatermark(usize),
     LoseDiskAndJoin(usize),
     Ask(usize),
     Release,
@@ -69,7 +69,8 @@ impl State {
 
     fn valid_votes(&self) -> usize {
         let known = || self.votes.iter().flatten().map(|known| &known[..]);
-        let is_valid = |voter: usize, own: [u32; 3]| !is_void(voter, own[voter], known()) || !probe::rule("void_votes");
+        let is_valid =
+            |voter: usize, own: [u32; 3]| !is_void(voter, own[voter], known()) || !mutation::rule("void_votes");
         (0..3).filter(|&voter| self.votes[voter].is_some_and(|own| is_valid(voter, own))).count()
     }
 }
@@ -90,35 +91,36 @@ impl Model for Release {
             actions.extend(writes.map(|stamp| Action::Deliver(to, stamp)));
             actions.extend([1, 2].map(|step| Action::Pull { to, from: (to + step) % 3 }));
             actions.extend(
-                [Action::RaiseFence, Action::RaiseFloor, Action::LoseDiskAndJoin, Action::Ask].map(|of| of(to)),
+                [Action::RaiseClosedWatermark, Action::RaiseResolvedWatermark, Action::LoseDiskAndJoin, Action::Ask]
+                    .map(|of| of(to)),
             );
         }
     }
 
     fn next_state(&self, before: &State, action: Action) -> Option<State> {
-        let _broken = self.without.map(probe::without);
+        let _broken = self.without.map(mutation::without);
         let mut state = before.clone();
-        let mark = Stamp::last_at(self.deadline);
+        let watermark = Stamp::last_at(self.deadline);
         match action {
             Action::Renew => state.renewed = true,
             Action::Commit(time) => {
                 let in_time = state.deadlines().iter().any(|&deadline| time <= deadline);
-                if state.committed.is_none() && (in_time || !probe::rule("commit_within_deadline")) {
+                if state.committed.is_none() && (in_time || !mutation::rule("commit_within_deadline")) {
                     state.committed = Some(Stamp { time, writer: UPLOAD });
                 }
             }
             Action::Deliver(to, stamp) => {
                 let replica = &mut state.replicas[to];
-                replica.held = replica.held.max(replica.marks.admits(stamp).then_some(stamp));
+                replica.held = replica.held.max(replica.watermarks.admits(stamp).then_some(stamp));
             }
             Action::Pull { to, from } => {
                 state.replicas[to].held = before.replicas[to].held.max(before.replicas[from].held)
             }
-            Action::RaiseFence(at) => state.replicas[at].marks.fence = mark,
-            Action::RaiseFloor(at) => {
-                if before.replicas.iter().all(|replica| replica.marks.fence == mark) {
+            Action::RaiseClosedWatermark(at) => state.replicas[at].watermarks.closed = watermark,
+            Action::RaiseResolvedWatermark(at) => {
+                if before.replicas.iter().all(|replica| replica.watermarks.closed == watermark) {
                     state.replicas[at].held = before.replicas.iter().filter_map(|replica| replica.held).max();
-                    state.replicas[at].marks.floor = mark;
+                    state.replicas[at].watermarks.resolved = watermark;
                 }
             }
             Action::LoseDiskAndJoin(at) => {
@@ -126,19 +128,20 @@ impl Model for Release {
                     let [one, other] = [1, 2].map(|step| before.replicas[(at + step) % 3]);
                     let replica = &mut state.replicas[at];
                     replica.held = one.held.max(other.held);
-                    replica.marks.fence = one.marks.fence.max(other.marks.fence);
-                    replica.marks.floor = one.marks.floor.max(other.marks.floor);
+                    replica.watermarks.closed = one.watermarks.closed.max(other.watermarks.closed);
+                    replica.watermarks.resolved = one.watermarks.resolved.max(other.watermarks.resolved);
                     state.incarnations[at] += 1;
                 }
             }
             Action::Ask(at) => {
-                let Replica { held, marks } = state.replicas[at];
+                let Replica { held, watermarks } = state.replicas[at];
                 let exists = state.deadlines().contains(&self.deadline);
-                let ruled_out = exists && !state.released && Self::claim(self.deadline).is_ruled_out(held, marks.floor);
+                let ruled_out =
+                    exists && !state.released && Self::claim(self.deadline).is_ruled_out(held, watermarks.resolved);
                 state.votes[at] = ruled_out.then_some(state.incarnations);
             }
             Action::Release => {
-                if state.valid_votes() >= if probe::rule("release_needs_quorum") { 2 } else { 1 } {
+                if state.valid_votes() >= if mutation::rule("release_needs_quorum") { 2 } else { 1 } {
                     (state.released, state.votes) = (true, [None; 3]);
                 }
             }

@@ -64,7 +64,7 @@ fn a_second_change_comes_during_or_after_the_first() {
 
 #[test]
 #[ignore = "millions of states"]
-fn a_former_replica_is_taken_back_while_tombstones_are_collected() {
+fn a_draining_replica_is_taken_back_while_tombstones_are_collected() {
     assert_safe(Moves::new(&[[A, B, D], [A, B, C]], None).collecting());
 }
 
@@ -85,18 +85,18 @@ fn a_frozen_gateway_that_is_served_finishes_on_old_replicas_alone() {
 
 #[test]
 fn a_move_that_finishes_early_loses_the_history() {
-    assert_broken(Moves::new(&[[A, B, D]], Some(Rule::WaitForNewcomers)));
+    assert_broken(Moves::new(&[[A, B, D]], Some(Rule::WaitForLearners)));
 }
 
 #[test]
-fn a_newcomer_without_a_fence_lets_a_late_put_in_below_a_floor() {
-    assert_broken(Moves::new(&[[A, B, D]], Some(Rule::NewcomerTakesFence)).collecting());
+fn a_learner_without_a_closed_watermark_lets_a_late_put_in_below_a_resolved_watermark() {
+    assert_broken(Moves::new(&[[A, B, D]], Some(Rule::LearnerTakesClosedWatermark)).collecting());
 }
 
 #[test]
 #[ignore = "millions of states"]
-fn a_former_replica_that_keeps_its_rows_brings_back_a_dead_put() {
-    assert_broken(Moves::new(&[[A, B, D], [A, B, C]], Some(Rule::NewcomerStartsEmpty)).collecting());
+fn a_draining_replica_that_keeps_its_rows_brings_back_a_dead_put() {
+    assert_broken(Moves::new(&[[A, B, D], [A, B, C]], Some(Rule::LearnerStartsEmpty)).collecting());
 }
 
 #[test]

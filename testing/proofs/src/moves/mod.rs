@@ -4,7 +4,7 @@
 //! was, and the put may arrive anywhere, at any time, long after its gateway gave up. In every state, every quorum
 //! that would answer a read must give an answer that a register could give.
 //!
-//! Left out: a pull and a read each happen at one instant, and there is one fence, above both stamps.
+//! Left out: a pull and a read each happen at one instant, and there is one closed watermark, above both stamps.
 
 mod checks;
 
@@ -27,13 +27,13 @@ enum Rule {
     NewQuorum,
     /// A replica serves a request or a pull only under the placement that it holds itself.
     SamePlacement,
-    /// A move finishes only when every newcomer has joined.
-    WaitForNewcomers,
-    /// A newcomer accepts no write before it has the fence of an old replica.
-    NewcomerTakesFence,
-    /// A newcomer starts from nothing, whatever it held as a replica before.
-    NewcomerStartsEmpty,
-    /// A node with a lost disk asks the zones for the latest layout before it joins.
+    /// A move finishes only when every learner has joined.
+    WaitForLearners,
+    /// A learner accepts no write before it has the closed watermark of an old replica.
+    LearnerTakesClosedWatermark,
+    /// A learner starts from nothing, whatever it held as a replica before.
+    LearnerStartsEmpty,
+    /// A node with a lost disk asks the sites for the latest layout before it joins.
     LatestLayoutFirst,
     /// A change during a move leaves the old replicas as they are.
     SecondChangeKeepsOld,
@@ -48,11 +48,11 @@ enum Version {
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
-enum Standing {
+enum FastWriteState {
     #[default]
     Counts,
     /// Added by a move. It votes, but takes no write yet.
-    AwaitsFence,
+    AwaitsClosedWatermark,
     /// Added by a move. It votes and takes writes, and still lacks the history.
     Catching,
     /// Has lost its disk, and does not vote.
@@ -89,13 +89,13 @@ impl Set {
 struct Node {
     /// The view that it has adopted.
     view: u8,
-    standing: Standing,
+    status: FastWriteState,
     holds: Version,
-    fence: bool,
-    floor: bool,
-    /// The sources of the join or the floor under way, and whether one of them had a floor.
+    closed: bool,
+    resolved: bool,
+    /// The sources of the join or the resolved watermark under way, and whether one of them had a resolved watermark.
     pulled: Set,
-    pulled_floor: bool,
+    pulled_resolved_watermark: bool,
     /// Whether it has heard that a disk was lost.
     knows_loss: bool,
 }
@@ -105,9 +105,9 @@ struct State {
     nodes: [Node; NODES],
     /// The newest agreed view.
     latest: u8,
-    /// The newcomers that have said that they joined under it.
+    /// The learners that have said that they joined under it.
     joined: Set,
-    /// Who has ever announced a floor.
+    /// Who has ever announced a resolved watermark.
     floored: Set,
     lost: Option<u8>,
     /// The write under way, the view that its gateway uses, and who has acknowledged it.
@@ -128,8 +128,8 @@ enum Action {
     Deliver { node: usize },
     DeliverLatePut { node: usize },
     ReadThePut,
-    Fence { node: usize },
-    TakeFence { node: usize, source: usize },
+    ClosedWatermark { node: usize },
+    TakeClosedWatermark { node: usize, source: usize },
     Pull { node: usize, source: usize },
     Purge { node: usize },
     LoseDisk { node: usize, view: u8 },
@@ -213,13 +213,13 @@ impl Moves {
         Set::of(self.view(view).placement.voters())
     }
 
-    fn keepers(&self, view: u8) -> Set {
-        Set::of(self.view(view).placement.keepers())
+    fn owners(&self, view: u8) -> Set {
+        Set::of(self.view(view).placement.owners())
     }
 
     fn serves(&self, state: &State, node: usize, view: u8) -> bool {
         let held = state.nodes[node].view;
-        state.nodes[node].standing != Standing::Forgot
+        state.nodes[node].status != FastWriteState::Forgot
             && self.voters(view).has(node)
             && (held == view || !self.obeys(Rule::SamePlacement))
     }
@@ -235,7 +235,7 @@ impl Moves {
     fn reads_are_right(&self, state: &State) -> bool {
         self.read_quorums(state).all(|quorum| {
             let replies = quorum.nodes().map(|node| state.nodes[node]);
-            let proves_dead = replies.clone().any(|reply| reply.holds == Version::Nothing && reply.floor);
+            let proves_dead = replies.clone().any(|reply| reply.holds == Version::Nothing && reply.resolved);
             if !proves_dead && replies.map(|reply| reply.holds).max() == Some(Version::Put) {
                 state.told != Version::Tombstone
             } else {
@@ -247,44 +247,48 @@ impl Moves {
     fn adopt(&self, state: &mut State, index: usize, view: u8) {
         let node = &mut state.nodes[index];
         let voted = self.voters(node.view).has(index);
-        *node = Node { view, pulled: Set(0), pulled_floor: false, ..*node };
-        if Set::of(self.view(view).placement.newcomers()).has(index) {
-            let holds = if self.obeys(Rule::NewcomerStartsEmpty) { Version::Nothing } else { node.holds };
-            let waits = self.collects && self.obeys(Rule::NewcomerTakesFence);
-            let standing = if waits { Standing::AwaitsFence } else { Standing::Catching };
-            *node = Node { standing, holds, fence: false, floor: false, ..*node };
+        *node = Node { view, pulled: Set(0), pulled_resolved_watermark: false, ..*node };
+        if Set::of(self.view(view).placement.learners()).has(index) {
+            let holds = if self.obeys(Rule::LearnerStartsEmpty) { Version::Nothing } else { node.holds };
+            let waits = self.collects && self.obeys(Rule::LearnerTakesClosedWatermark);
+            let status = if waits { FastWriteState::AwaitsClosedWatermark } else { FastWriteState::Catching };
+            *node = Node { status, holds, closed: false, resolved: false, ..*node };
         } else if !self.voters(view).has(index) {
-            *node = Node { standing: Standing::Counts, fence: false, floor: false, ..*node };
+            *node = Node { status: FastWriteState::Counts, closed: false, resolved: false, ..*node };
         } else if !voted {
-            node.standing = Standing::Forgot;
-        } else if node.standing != Standing::Forgot {
-            node.standing = Standing::Counts;
+            node.status = FastWriteState::Forgot;
+        } else if node.status != FastWriteState::Forgot {
+            node.status = FastWriteState::Counts;
         }
     }
 
     fn pull(&self, state: &mut State, index: usize, source: usize) {
         let (mut node, from) = (state.nodes[index], state.nodes[source]);
-        let joins = node.standing != Standing::Counts;
-        if node.holds != Version::Nothing || !node.floor {
+        let joins = node.status != FastWriteState::Counts;
+        if node.holds != Version::Nothing || !node.resolved {
             node.holds = node.holds.max(from.holds);
         }
-        if joins && from.holds == Version::Nothing && from.floor {
+        if joins && from.holds == Version::Nothing && from.resolved {
             node.holds = Version::Nothing;
         }
         if joins {
             state.nodes[source].knows_loss |= state.lost == Some(index as u8);
-            node = Node { pulled: node.pulled.with(source), pulled_floor: node.pulled_floor | from.floor, ..node };
-            node.fence |= from.fence;
-        } else if node.fence && from.fence && !node.floor && self.view(node.view).placement.old.is_none() {
+            node = Node {
+                pulled: node.pulled.with(source),
+                pulled_resolved_watermark: node.pulled_resolved_watermark | from.resolved,
+                ..node
+            };
+            node.closed |= from.closed;
+        } else if node.closed && from.closed && !node.resolved && self.view(node.view).placement.old.is_none() {
             node.pulled = node.pulled.with(source);
         }
         if node.pulled.nodes().count() == 2 {
-            node = Node { standing: Standing::Counts, floor: node.pulled_floor || !joins, ..node };
-            node = Node { pulled: Set(0), pulled_floor: false, ..node };
-            if node.floor {
+            node = Node { status: FastWriteState::Counts, resolved: node.pulled_resolved_watermark || !joins, ..node };
+            node = Node { pulled: Set(0), pulled_resolved_watermark: false, ..node };
+            if node.resolved {
                 state.floored = state.floored.with(index);
             }
-            if node.view == state.latest && Set::of(self.view(node.view).placement.newcomers()).has(index) {
+            if node.view == state.latest && Set::of(self.view(node.view).placement.learners()).has(index) {
                 state.joined = state.joined.with(index);
             }
         }
@@ -307,9 +311,9 @@ impl Moves {
 
     fn node_actions(&self, state: &State, node: usize, actions: &mut Vec<Action>) {
         let (me, past) = (state.nodes[node], &self.view(state.latest).past);
-        let is_member = |view: &u8| self.voters(*view).has(node);
+        let is_known_node = |view: &u8| self.voters(*view).has(node);
         let is_settled_voter = self.serves(state, node, me.view) && self.view(me.view).placement.old.is_none();
-        let later = past.iter().filter(|&&view| view > me.view && (is_member(&view) || is_member(&me.view)));
+        let later = past.iter().filter(|&&view| view > me.view && (is_known_node(&view) || is_known_node(&me.view)));
         actions.extend(later.map(|&view| Action::Adopt { node, view }));
         if state.writing > state.told && self.serves(state, node, state.gateway) {
             actions.push(Action::Deliver { node });
@@ -318,18 +322,22 @@ impl Moves {
             actions.push(Action::DeliverLatePut { node });
         }
         if self.collects && is_settled_voter {
-            actions.push(Action::Fence { node });
-            if me.holds == Version::Tombstone && me.floor && state.floored.covers(self.voters(me.view)) {
+            actions.push(Action::ClosedWatermark { node });
+            if me.holds == Version::Tombstone && me.resolved && state.floored.covers(self.voters(me.view)) {
                 actions.push(Action::Purge { node });
             }
         }
-        for source in self.keepers(me.view).nodes().filter(|&source| source != node && is_member(&me.view)) {
+        for source in self.owners(me.view).nodes().filter(|&source| source != node && is_known_node(&me.view)) {
             if self.serves(state, source, me.view) {
-                let waits = me.standing == Standing::AwaitsFence;
-                actions.push(if waits { Action::TakeFence { node, source } } else { Action::Pull { node, source } });
+                let waits = me.status == FastWriteState::AwaitsClosedWatermark;
+                actions.push(if waits {
+                    Action::TakeClosedWatermark { node, source }
+                } else {
+                    Action::Pull { node, source }
+                });
             }
         }
-        if self.loses_disk && state.lost.is_none() && past.iter().any(is_member) {
+        if self.loses_disk && state.lost.is_none() && past.iter().any(is_known_node) {
             let found = past.iter().filter(|&&view| view == state.latest || !self.obeys(Rule::LatestLayoutFirst));
             actions.extend(found.map(|&view| Action::LoseDisk { node, view }));
         }
@@ -337,10 +345,10 @@ impl Moves {
 }
 
 impl Node {
-    /// Takes a gateway's write, unless the fence refuses it.
+    /// Takes a gateway's write, unless the closed watermark refuses it.
     fn write(&mut self, version: Version) -> Option<()> {
-        let is_fenced = self.fence || self.standing == Standing::AwaitsFence;
-        (self.holds >= version || !is_fenced).then(|| self.holds = self.holds.max(version))
+        let is_closed = self.closed || self.status == FastWriteState::AwaitsClosedWatermark;
+        (self.holds >= version || !is_closed).then(|| self.holds = self.holds.max(version))
     }
 }
 
@@ -355,7 +363,7 @@ impl Model for Moves {
     fn actions(&self, state: &State, actions: &mut Vec<Action>) {
         let latest = self.view(state.latest);
         let may_finish =
-            state.joined.covers(Set::of(latest.placement.newcomers())) || !self.obeys(Rule::WaitForNewcomers);
+            state.joined.covers(Set::of(latest.placement.learners())) || !self.obeys(Rule::WaitForLearners);
         let next = latest.after_change.into_iter().chain(latest.after_finish.filter(|_| may_finish));
         actions.extend(next.map(|view| Action::Agree { view }));
         for version in [Version::Put, Version::Tombstone].into_iter().filter(|&version| version > state.told) {
@@ -380,16 +388,16 @@ impl Model for Moves {
             Action::Deliver { node } => self.deliver(&mut state, node)?,
             Action::DeliverLatePut { node } => state.nodes[node].write(Version::Put)?,
             Action::ReadThePut => state.told = Version::Put,
-            Action::Fence { node } => state.nodes[node].fence = true,
-            Action::TakeFence { node, source } => {
-                state.nodes[node].fence = state.nodes[source].fence;
-                state.nodes[node].standing = Standing::Catching;
+            Action::ClosedWatermark { node } => state.nodes[node].closed = true,
+            Action::TakeClosedWatermark { node, source } => {
+                state.nodes[node].closed = state.nodes[source].closed;
+                state.nodes[node].status = FastWriteState::Catching;
             }
             Action::Pull { node, source } => self.pull(&mut state, node, source),
             Action::Purge { node } => state.nodes[node].holds = Version::Nothing,
             Action::LoseDisk { node, view } => {
-                let standing = if self.voters(view).has(node) { Standing::Forgot } else { Standing::Counts };
-                state.nodes[node] = Node { view, standing, ..Node::default() };
+                let status = if self.voters(view).has(node) { FastWriteState::Forgot } else { FastWriteState::Counts };
+                state.nodes[node] = Node { view, status, ..Node::default() };
                 (state.lost, state.void_vote) = (Some(node as u8), state.votes.has(node));
             }
         }

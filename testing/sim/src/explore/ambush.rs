@@ -83,7 +83,8 @@ impl Ambush<'_> {
         world.net().heal();
     }
 
-    /// One site misses writes, a node that took them loses its disk, and they are read before repair has made up for it.
+    /// One site misses writes, a node that took them loses its disk, and they are read before repair has made up for
+    /// it.
     async fn forget_beside_a_stale_site(&self) {
         let Self { world, dice, bucket } = self;
         let stale = self.site_of(dice.pick(&world.nodes()));
@@ -119,11 +120,11 @@ impl Ambush<'_> {
     }
 
     fn lose_writes_to(&self, nodes: &[NodeId]) -> [Trap; 2] {
-        ["Offer", "Store"].map(|name| self.world.net().lose(calls_to(name, nodes)))
+        ["FastWrite", "Store"].map(|name| self.world.net().lose(calls_to(name, nodes)))
     }
 
     fn site_of(&self, node: NodeId) -> Vec<NodeId> {
-        let zone = self.world.zone_of(node);
-        self.world.nodes().into_iter().filter(|&other| self.world.zone_of(other) == zone).collect()
+        let site = self.world.site_of(node);
+        self.world.nodes().into_iter().filter(|&other| self.world.site_of(other) == site).collect()
     }
 }

@@ -32,7 +32,7 @@ impl<'a> Changes<'a> {
     /// Starts spare nodes, in old sites or a new one, and keeps them out of the layout for now.
     pub async fn new(world: &'a World, weather: &'a Weather<'a>, spares: usize) -> Self {
         for _ in 0..spares {
-            let spare = world.add_node(world.dice().within(0..=world.setup().zones)).await;
+            let spare = world.add_node(world.dice().within(0..=world.setup().sites)).await;
             world.until("the spare is ready", async || world.is_ready(spare)).await;
             world.stage(spare, spare, Staged::Remove).await.expect("nothing has failed yet");
         }

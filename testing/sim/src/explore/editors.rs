@@ -11,7 +11,8 @@ use super::{
 };
 use crate::{Edits, World};
 
-/// With how seldom each is replaced or expired. The last grows old, so that fences and floors pass it.
+/// With how seldom each is replaced or expired. The last grows old, so that closed watermarks and resolved watermarks
+/// pass it.
 const BUSY_KEYS: [(&str, u32); 2] = [("young", 1), ("old", 12)];
 /// Each of these is edited once. With no rival, that is owed a prompt answer.
 const QUIET_KEYS: usize = 16;

@@ -10,7 +10,7 @@ use std::{
     time::Duration,
 };
 
-use cobble_model::{NodeId, Zone};
+use cobble_model::{NodeId, Site};
 use futures::future::join_all;
 use tokio::time::sleep;
 use tracing::info;
@@ -109,7 +109,7 @@ pub struct Weather<'a> {
     /// The faults of this run. Leaving many out lets the rest meet more often.
     kinds: Vec<Fault>,
     /// When each site's trouble ended, or `MAX` while it lasts.
-    troubled_until: RefCell<BTreeMap<Zone, Duration>>,
+    troubled_until: RefCell<BTreeMap<Site, Duration>>,
     /// Copies of the disks, from before calm times.
     backups: RefCell<BTreeMap<NodeId, Vec<Image>>>,
     rush_ends: Cell<Duration>,
@@ -142,7 +142,7 @@ impl<'a> Weather<'a> {
 
     /// Whether a request through `node` that began at `start` and ends now was owed a prompt success.
     pub fn is_promised(&self, node: NodeId, start: Duration) -> bool {
-        let was_troubled = self.troubled_until.borrow().get(&self.world.zone_of(node)).is_some_and(|&end| end >= start);
+        let was_troubled = self.troubled_until.borrow().get(&self.world.site_of(node)).is_some_and(|&end| end >= start);
         !self.is_storm && !was_troubled
     }
 
@@ -182,11 +182,11 @@ impl<'a> Weather<'a> {
     }
 
     fn note_trouble(&self, site: Option<usize>, until: Duration) {
-        self.troubled_until.borrow_mut().extend(site.map(|site| (self.world.zone(site), until)));
+        self.troubled_until.borrow_mut().extend(site.map(|site| (self.world.site_name(site), until)));
     }
 
     fn any_site(&self) -> usize {
-        self.world.dice().within(0..=self.world.setup().zones - 1)
+        self.world.dice().within(0..=self.world.setup().sites - 1)
     }
 
     async fn recover(&self) {
@@ -243,7 +243,7 @@ impl<'a> Weather<'a> {
         let longest = dice.pick(self.mix.longest_fault);
         let a_while = async || sleep(dice.millis(1..=longest)).await;
         let reach =
-            if self.damages_all { Reach::OwnNames { site, sites: world.setup().zones } } else { Reach::Anything };
+            if self.damages_all { Reach::OwnNames { site, sites: world.setup().sites } } else { Reach::Anything };
         info!("{fault:?} strikes site{site}, at {node:?}");
         match fault {
             Fault::CutSite | Fault::CutPair | Fault::CutOneWay => {
@@ -265,9 +265,9 @@ impl<'a> Weather<'a> {
                 }
             }
             Fault::Choke => {
-                net.choke(&world.zone(site), Some(dice.within(2_000..=50_000)));
+                net.choke(&world.site_name(site), Some(dice.within(2_000..=50_000)));
                 a_while().await;
-                net.choke(&world.zone(site), None);
+                net.choke(&world.site_name(site), None);
             }
             Fault::Crash | Fault::CrashSite | Fault::Blackout => {
                 let nodes = match fault {

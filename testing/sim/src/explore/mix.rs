@@ -1,4 +1,4 @@
-//! What a seed draws from. The same seed tells another story in each mix.
+//! What a seed draws from. The same seed tells another scenario in each mix.
 
 use std::ops::RangeInclusive;
 
@@ -32,7 +32,7 @@ pub struct Mix {
 impl Mix {
     /// A little of everything.
     pub const BROAD: Self = Self {
-        // Short, so that offers meet each other and their readers far more often than in real life.
+        // Short, so that fast writes meet each other and their readers far more often than in real life.
         quiet_after: 200..=3_000,
         storms_every: 2,
         changes_every: 3,

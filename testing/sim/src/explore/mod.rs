@@ -20,7 +20,7 @@ mod register;
 use std::{collections::BTreeMap, fmt, time::Duration};
 
 use cobble_cluster::Tuning;
-use cobble_model::probe;
+use cobble_model::mutation;
 use futures::{future::OptionFuture, join};
 
 pub use self::mix::Mix;
@@ -37,7 +37,7 @@ pub struct Report {
     /// Requests that were required to succeed promptly, and did.
     pub promised_requests: u64,
     pub faults: BTreeMap<String, u64>,
-    /// How often each [`probe::reached`] was.
+    /// How often each [`mutation::reached`] was.
     pub branches: BTreeMap<String, u64>,
     /// Of every message sent, with its time.
     pub digest: u64,
@@ -98,21 +98,21 @@ pub fn run_in(mix: &Mix, seed: u64) -> Report {
     };
     let spares = if (seed / 2 + 1).is_multiple_of(mix.changes_every) { dice.within(1..=4) } else { 0 };
     if spares > 0 && dice.chance(0.5) {
-        (tuning.replace_node_after, tuning.replace_zone_after) =
+        (tuning.replace_node_after, tuning.replace_site_after) =
             (dice.millis(1_000..=9_000), dice.millis(3_000..=15_000));
     }
     let setup = Setup {
-        offers: true,
+        fast_writes: true,
         seed,
-        zones: dice.pick(&[3, 3, 4, 5]),
-        nodes_per_zone: dice.pick(&[1, 1, 2]),
+        sites: dice.pick(&[3, 3, 4, 5]),
+        nodes_per_site: dice.pick(&[1, 1, 2]),
         partitions: dice.pick(&[1, 2, 4, 8]),
         tuning,
         has_layout: true,
     };
-    probe::take_counts();
+    mutation::take_counts();
     let report = setup.run(async |world| tell(world, mix, is_storm, spares).await);
-    let branches = probe::take_counts().into_iter().map(|(name, count)| (name.into(), count)).collect();
+    let branches = mutation::take_counts().into_iter().map(|(name, count)| (name.into(), count)).collect();
     Report { branches, ..report }
 }
 

@@ -15,9 +15,9 @@ use std::{
 use bytes::Bytes;
 use cobble_host::{
     Class, NetError, Service, Transport,
-    net::{Leg, MAX_MESSAGE, MAX_STRANGER_MESSAGE, Path, Pressure},
+    net::{Congestion, Leg, MAX_MESSAGE, MAX_STRANGER_MESSAGE, Path},
 };
-use cobble_model::{NodeId, Zone};
+use cobble_model::{NodeId, Site};
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use tokio::{
@@ -50,32 +50,32 @@ pub struct Traffic {
 }
 
 struct Endpoint {
-    zone: Zone,
+    site: Site,
     process: Arc<Process>,
     service: Option<Arc<dyn Service>>,
-    pressure: Pressure,
+    congestion: Congestion,
     /// Since they were last taken.
     paths: BTreeMap<NodeId, Path>,
 }
 
 /// One direction of a choked site's line, for one class.
-type Queue = (Zone, bool, Class);
+type Queue = (Site, bool, Class);
 
 #[derive(Default)]
 struct State {
     endpoints: BTreeMap<NodeId, Endpoint>,
-    round_trips: BTreeMap<(Zone, Zone), Duration>,
+    round_trips: BTreeMap<(Site, Site), Duration>,
     /// What a round trip was before it was last set, and when that was.
-    former_round_trips: BTreeMap<(Zone, Zone), (Duration, Instant)>,
+    former_round_trips: BTreeMap<(Site, Site), (Duration, Instant)>,
     /// Each from a sender to a receiver.
     cuts: BTreeSet<(NodeId, NodeId)>,
-    bytes_per_second: BTreeMap<Zone, u64>,
+    bytes_per_second: BTreeMap<Site, u64>,
     busy_until: BTreeMap<Queue, Instant>,
     packet_loss: f64,
     breakage: f64,
     straggling: f64,
     snares: Vec<Arc<Snare>>,
-    traffic: BTreeMap<(Zone, Zone, &'static str), Traffic>,
+    traffic: BTreeMap<(Site, Site, &'static str), Traffic>,
     digest: DefaultHasher,
 }
 
@@ -87,7 +87,7 @@ pub struct Network {
     mended: Notify,
 }
 
-fn ordered(a: Zone, b: Zone) -> (Zone, Zone) {
+fn ordered(a: Site, b: Site) -> (Site, Site) {
     if a <= b { (a, b) } else { (b, a) }
 }
 
@@ -98,10 +98,10 @@ impl Network {
     }
 
     /// Plugs a process in, in place of any earlier one with this id.
-    pub fn attach(self: &Arc<Self>, id: NodeId, zone: Zone, process: Arc<Process>) -> Arc<dyn Transport> {
+    pub fn attach(self: &Arc<Self>, id: NodeId, site: Site, process: Arc<Process>) -> Arc<dyn Transport> {
         self.state.lock().endpoints.insert(
             id,
-            Endpoint { zone, process, service: None, pressure: Pressure::default(), paths: BTreeMap::new() },
+            Endpoint { site, process, service: None, congestion: Congestion::default(), paths: BTreeMap::new() },
         );
         self.mended.notify_waiters();
         Arc::new(Socket { network: self.clone(), id })
@@ -142,10 +142,10 @@ impl Network {
     }
 
     /// Limits a site's line in each direction, or with `None` lifts the limit. Classes queue apart.
-    pub fn choke(&self, zone: &Zone, bytes_per_second: Option<u64>) {
+    pub fn choke(&self, site: &Site, bytes_per_second: Option<u64>) {
         match bytes_per_second {
-            Some(rate) => self.state.lock().bytes_per_second.insert(zone.clone(), rate),
-            None => self.state.lock().bytes_per_second.remove(zone),
+            Some(rate) => self.state.lock().bytes_per_second.insert(site.clone(), rate),
+            None => self.state.lock().bytes_per_second.remove(site),
         };
     }
 
@@ -165,7 +165,7 @@ impl Network {
     }
 
     /// Replaces the round trip that would be drawn for these two sites.
-    pub fn set_round_trip(&self, a: &Zone, b: &Zone, round_trip: Duration) {
+    pub fn set_round_trip(&self, a: &Site, b: &Site, round_trip: Duration) {
         let (mut state, pair) = (self.state.lock(), ordered(a.clone(), b.clone()));
         if let Some(former) = state.round_trips.insert(pair.clone(), round_trip).filter(|&former| former != round_trip)
         {
@@ -191,8 +191,8 @@ impl Network {
         trap
     }
 
-    /// What has been sent so far, among the sending zones, receiving zones and names of calls that `counts` accepts.
-    pub fn traffic(&self, counts: impl Fn(&Zone, &Zone, &str) -> bool) -> Traffic {
+    /// What has been sent so far, among the sending sites, receiving sites and names of calls that `counts` accepts.
+    pub fn traffic(&self, counts: impl Fn(&Site, &Site, &str) -> bool) -> Traffic {
         let state = self.state.lock();
         let counted = state.traffic.iter().filter(|((from, to, name), _)| counts(from, to, name));
         counted.fold(Traffic::default(), |sum, (_, more)| Traffic {
@@ -216,8 +216,8 @@ impl Network {
         assert!(bytes.len() <= MAX_MESSAGE, "a {} of {} bytes is too large to send", message.name, bytes.len());
         let state = &mut *self.state.lock();
         let (sender, receiver) = message.ends();
-        let zone_of = |node| state.endpoints.get(&node).map(|endpoint| endpoint.zone.clone());
-        let (from, to) = zone_of(sender).zip(zone_of(receiver)).ok_or_else(|| unreachable("no such node"))?;
+        let site_of = |node| state.endpoints.get(&node).map(|endpoint| endpoint.site.clone());
+        let (from, to) = site_of(sender).zip(site_of(receiver)).ok_or_else(|| unreachable("no such node"))?;
 
         let (mut time, mut queued, mut lost) = (LAN_ROUND_TRIP / 2, Duration::ZERO, 0);
         if from != to {
@@ -258,10 +258,10 @@ impl Network {
     /// Notes what a message that has arrived shows: its own way, and for a reply that of its request.
     fn note_arrival(&self, message: Message, inward: Leg, outward: Leg) {
         let ((sender, receiver), mut state) = (message.ends(), self.state.lock());
-        let pressure = state.endpoints[&sender].pressure;
+        let congestion = state.endpoints[&sender].congestion;
         let Some(endpoint) = state.endpoints.get_mut(&receiver) else { return };
         let path = endpoint.paths.entry(sender).or_default();
-        path.pressure = pressure;
+        path.congestion = congestion;
         for (sum, leg) in [(&mut path.inward, inward), (&mut path.outward, outward)] {
             leg.queue.inspect(|&queue| sum.note_queue(queue));
             (sum.packets, sum.lost) = (sum.packets + leg.packets, sum.lost + leg.lost);
@@ -280,7 +280,7 @@ impl Network {
         }
         let (snares, breakage) = {
             let state = self.state.lock();
-            let is_wan = state.endpoints[&sender].zone != state.endpoints[&receiver].zone;
+            let is_wan = state.endpoints[&sender].site != state.endpoints[&receiver].site;
             (state.snares.clone(), if is_wan { state.breakage } else { 0.0 })
         };
         for snare in snares {
@@ -295,7 +295,7 @@ impl Network {
         Ok(())
     }
 
-    async fn exchange(&self, message: Message, request: Bytes) -> Result<Bytes, NetError> {
+    async fn anti_entropy(&self, message: Message, request: Bytes) -> Result<Bytes, NetError> {
         let (time, there) = self.send(message, &request)?;
         self.travel(message, time).await?;
         self.note_arrival(message, there, Leg::default());
@@ -354,8 +354,8 @@ impl Transport for Socket {
             Message { name: (network.name_of)(&request), class, caller: self.id, callee: peer, is_reply: false };
         Box::pin(async move {
             // A task of the world's and not of the caller's, since what has been sent cannot be called back.
-            let exchange = tokio::spawn(noting_panics(async move { network.exchange(message, request).await }));
-            exchange.await.ok().flatten().unwrap_or_else(|| Err(unreachable("the run has ended")))
+            let anti_entropy = tokio::spawn(noting_panics(async move { network.anti_entropy(message, request).await }));
+            anti_entropy.await.ok().flatten().unwrap_or_else(|| Err(unreachable("the run has ended")))
         })
     }
 
@@ -369,10 +369,10 @@ impl Transport for Socket {
 
     fn keep_warm(&self, _: NodeId) {}
 
-    fn measure(&self, own: Pressure) -> Vec<(NodeId, Path)> {
+    fn measure(&self, own: Congestion) -> Vec<(NodeId, Path)> {
         let mut state = self.network.state.lock();
         let Some(endpoint) = state.endpoints.get_mut(&self.id) else { return Vec::new() };
-        endpoint.pressure = own;
+        endpoint.congestion = own;
         std::mem::take(&mut endpoint.paths).into_iter().collect()
     }
 

@@ -28,18 +28,18 @@ thread_local! {
     static HAS_PANICKED: Cell<bool> = const { Cell::new(false) };
 }
 
-/// Wraps every task of a run, so that its panic fails the story.
+/// Wraps every task of a run, so that its panic fails the scenario.
 pub(super) async fn noting_panics<T>(task: impl Future<Output = T>) -> Option<T> {
     AssertUnwindSafe(task).catch_unwind().await.inspect_err(|_| HAS_PANICKED.set(true)).ok()
 }
 
-/// Runs a story, and fails it at its next step after any task has panicked.
-pub(crate) async fn until_a_task_panics<T>(story: impl Future<Output = T>) -> T {
+/// Runs a scenario, and fails it at its next step after any task has panicked.
+pub(crate) async fn until_a_task_panics<T>(scenario: impl Future<Output = T>) -> T {
     HAS_PANICKED.set(false);
-    let mut story = pin!(story);
+    let mut scenario = pin!(scenario);
     poll_fn(|context| {
         assert!(!HAS_PANICKED.get(), "a node panicked");
-        story.as_mut().poll(context)
+        scenario.as_mut().poll(context)
     })
     .await
 }

@@ -1,4 +1,5 @@
-//! Below a floor, holding nothing means "deleted". These stories are about applying that, and about keeping it true.
+//! Below a resolved watermark, holding nothing means "deleted". These scenarios are about applying that, and about
+//! keeping it true.
 
 use std::time::Duration;
 
@@ -7,8 +8,8 @@ use cobble_model::NodeId;
 use cobble_sim::{Calls, Setup, World, fake::Trap, needs_rule};
 
 use crate::staging::{
-    SEVERAL_COLLECTIONS, assert_held_nowhere, collecting, damage, lagging_fences, missing_writes, outsider, place,
-    put_unknown_to, recover, stop_exchanges, stop_pulls, unknown_to, until_purged, without, write_only_to,
+    SEVERAL_COLLECTIONS, assert_held_nowhere, collecting, damage, lagging_closed_watermarks, missing_writes, outsider,
+    place, put_unknown_to, recover, stop_anti_entropy, stop_pulls, unknown_to, until_purged, without, write_only_to,
 };
 
 /// Purges a tombstone in less time than a gateway waits for a replica.
@@ -21,11 +22,11 @@ async fn delete_only_at(w: &World, replica: NodeId, key: &str) {
     w.delete(replica, key).await.expect_err("one copy is no quorum");
 }
 
-/// The reader remembers a version whose deletion the last replica has missed. Fences have passed the tombstone, and it is
-/// purged within seconds of the trap's release.
+/// The reader remembers a version whose deletion the last replica has missed. Closed watermarks have passed the
+/// tombstone, and it is purged within seconds of the trap's release.
 async fn delete_behind_a_reader(w: &World, reader: NodeId) -> Trap {
     let [a, _, c] = w.replicas("k");
-    let repair = stop_exchanges(w);
+    let repair = stop_anti_entropy(w);
     w.wait(2).await;
     w.put(a, "k").await.unwrap();
     w.wait(1).await;
@@ -54,8 +55,8 @@ fn a_read_that_straddles_a_purge_takes_absence_for_the_deletion() {
 }
 
 #[test]
-fn a_replica_that_purges_while_it_reads_does_not_answer_with_its_earlier_floor() {
-    needs_rule("entry_and_marks_from_one_snapshot", || {
+fn a_replica_that_purges_while_it_reads_does_not_answer_with_its_earlier_resolved_watermark() {
+    needs_rule("entry_and_watermarks_from_one_snapshot", || {
         hurried().run(async |w| {
             let ([a, b, _], reader) = (w.replicas("k"), outsider(w, "k"));
             let repair = delete_behind_a_reader(w, reader).await;
@@ -67,7 +68,7 @@ fn a_replica_that_purges_while_it_reads_does_not_answer_with_its_earlier_floor()
             w.disk(b).lag_lookups(Duration::ZERO);
             repair.release();
             assert_eq!(read.await.unwrap(), None);
-            assert_eq!(w.held(b, "k").await, None, "the purge came too late for this story");
+            assert_eq!(w.held(b, "k").await, None, "the purge came too late for this scenario");
         })
     });
 }
@@ -77,7 +78,7 @@ fn a_write_back_that_fetched_its_version_before_a_purge_does_not_store_it_afterw
     needs_rule("absence", || {
         hurried().run(async |w| {
             let ([a, b, c], reader) = (w.replicas("k"), outsider(w, "k"));
-            let repair = stop_exchanges(w);
+            let repair = stop_anti_entropy(w);
             put_unknown_to(w, c, a).await;
             w.wait(SEVERAL_COLLECTIONS).await;
             let fetched = w.net().hold(Calls::named("Read").from(c).replies().first(1));
@@ -90,7 +91,7 @@ fn a_write_back_that_fetched_its_version_before_a_purge_does_not_store_it_afterw
             repair.release();
             w.delete(a, "k").await.unwrap();
             until_purged(w, "k").await;
-            let _repair = stop_exchanges(w);
+            let _repair = stop_anti_entropy(w);
             fetched.release();
             assert_held_nowhere(w, "k").await;
         })
@@ -98,21 +99,21 @@ fn a_write_back_that_fetched_its_version_before_a_purge_does_not_store_it_afterw
 }
 
 #[test]
-fn a_floor_waits_for_the_replicas_own_fence() {
-    needs_rule("floor_after_own_fence", || {
+fn a_resolved_watermark_waits_for_the_replicas_own_closed_watermark() {
+    needs_rule("resolved_watermark_after_own_closed_watermark", || {
         collecting().run(async |w| {
             let ([a, b, c], gateway) = (w.replicas("k"), outsider(w, "k"));
-            let _lagging = lagging_fences(w, &[c]).await;
+            let _lagging = lagging_closed_watermarks(w, &[c]).await;
             let frozen = w.net().hold(Calls::named("Store").from(gateway));
             drop(w.put(gateway, "k"));
             // It pulls from two replicas that have fenced the write off.
             w.wait(SEVERAL_COLLECTIONS).await;
             w.restart(c).await;
 
-            // A joiner takes over its floor, which must not have passed what it can still accept.
+            // A joiner takes over its resolved watermark, which must not have passed what it can still accept.
             w.wipe(a);
             recover(w, a).await;
-            let _repair = stop_exchanges(w);
+            let _repair = stop_anti_entropy(w);
             frozen.release();
             w.wait(1).await;
             assert!(w.held(c, "k").await.is_some());
@@ -123,9 +124,9 @@ fn a_floor_waits_for_the_replicas_own_fence() {
 }
 
 #[test]
-fn a_floor_waits_for_the_entries_above_the_fence_too() {
+fn a_resolved_watermark_waits_for_the_entries_above_the_closed_watermark_too() {
     needs_rule("pull_everything", || {
-        // Whether c's floor can rise at all depends on where in a round of collection the story begins.
+        // Whether c's resolved watermark can rise at all depends on where in a round of collection the scenario begins.
         // About one seed in three has such a moment.
         for (seed, delay) in (0..16).flat_map(|seed| (0..4).map(move |delay| (seed, delay))) {
             Setup { seed, ..collecting() }.run(async |w| {
@@ -168,7 +169,7 @@ fn a_joiner_drops_what_its_second_source_has_purged_since_it_copied_the_first() 
             w.wait(2).await;
             delete_only_at(w, b, "k").await;
             w.wait(SEVERAL_COLLECTIONS).await;
-            // The floors of a and b pass the tombstone. That of c only waits for a pull from b.
+            // The resolved watermarks of a and b pass the tombstone. That of c only waits for a pull from b.
             let c_misses_it = stop_pulls(w, c, a);
             w.wait(2).await;
             a_lags.release();
@@ -193,12 +194,12 @@ fn a_joiner_drops_what_its_second_source_has_purged_since_it_copied_the_first() 
 }
 
 #[test]
-fn a_newcomer_refuses_a_stalled_write_that_was_deleted_and_purged_before_the_move() {
-    needs_rule("newcomer_takes_fence", || {
+fn a_learner_refuses_a_stalled_write_that_was_deleted_and_purged_before_the_move() {
+    needs_rule("learner_takes_closed_watermark", || {
         hurried().run(async |w| {
             let ([a, b, c], gateway) = (w.replicas("k"), outsider(w, "k"));
             let site = (0..4).find(|&site| w.site(site) == [c]).unwrap();
-            let newcomer = w.add_node(site).await;
+            let learner = w.add_node(site).await;
             w.wait(5).await;
             let stalled = w.net().hold(Calls::named("Store").from(gateway).to(b).to(c));
             drop(w.put(gateway, "k"));
@@ -207,10 +208,10 @@ fn a_newcomer_refuses_a_stalled_write_that_was_deleted_and_purged_before_the_mov
             until_purged(w, "k").await;
 
             // The write lands when the last snapshot of the join has been taken.
-            let last_pull = w.net().hold(Calls::named("Open").from(newcomer).to(a).to(b).to(gateway).replies());
+            let last_pull = w.net().hold(Calls::named("Open").from(learner).to(a).to(b).to(gateway).replies());
             w.remove(a, &[c]).await.unwrap();
             last_pull.catches(1).await;
-            let sent_on = w.net().hold(Calls::named("Store").to(newcomer).replies());
+            let sent_on = w.net().hold(Calls::named("Store").to(learner).replies());
             stalled.release();
             sent_on.catches(1).await;
             last_pull.release();

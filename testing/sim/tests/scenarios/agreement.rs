@@ -1,4 +1,4 @@
-//! Agreeing on the layout: one for each version, from any node, and only with a majority of zones.
+//! Agreeing on the layout: one for each version, from any node, and only with a majority of sites.
 
 use std::collections::BTreeSet;
 
@@ -9,13 +9,13 @@ use futures::join;
 
 use crate::staging::outsider;
 
-fn zones(zones: usize) -> Setup {
-    Setup { zones, ..Setup::default() }
+fn sites(sites: usize) -> Setup {
+    Setup { sites, ..Setup::default() }
 }
 
-/// Stops the bulletin, so that each operator's staged changes stay on their own node.
+/// Stops the gossip map, so that each operator's staged changes stay on their own node.
 fn hush(w: &World) -> [Trap; 2] {
-    ["Post", "BranchSums"].map(|name| w.net().lose(Calls::named(name)))
+    ["PushRecords", "BranchSums"].map(|name| w.net().lose(Calls::named(name)))
 }
 
 async fn stage_in_secret(w: &World, through: NodeId, node: NodeId) {
@@ -36,7 +36,7 @@ pub fn refusal(outcome: Result<u32, Failure>) -> String {
 #[test]
 fn of_two_different_changes_at_once_one_wins_and_the_loser_is_told() {
     for seed in 0..20 {
-        Setup { seed, ..zones(5) }.run(async |w| {
+        Setup { seed, ..sites(5) }.run(async |w| {
             let [a, b, _, d, e] = w.nodes()[..] else { unreachable!() };
             let _hush = hush(w);
             join!(stage_in_secret(w, a, d), stage_in_secret(w, b, e));
@@ -60,30 +60,30 @@ fn of_two_different_changes_at_once_one_wins_and_the_loser_is_told() {
 }
 
 #[test]
-fn only_the_side_of_a_cut_with_most_zones_changes_the_layout_however_many_nodes_the_other_has() {
-    zones(5).run(async |w| {
+fn only_the_side_of_a_cut_with_most_sites_changes_the_layout_however_many_nodes_the_other_has() {
+    sites(5).run(async |w| {
         for site in [0, 0, 0, 1, 1, 1] {
             w.add_node(site).await;
         }
         w.apply_layout(w.nodes()[0]).await.unwrap();
-        let (few_zones, most_zones) = ([w.site(0), w.site(1)].concat(), [w.site(2), w.site(3), w.site(4)].concat());
-        w.isolate(&few_zones);
+        let (few_sites, most_sites) = ([w.site(0), w.site(1)].concat(), [w.site(2), w.site(3), w.site(4)].concat());
+        w.isolate(&few_sites);
         w.wait(10).await;
 
-        let (lost, won) = join!(w.remove(few_zones[0], &few_zones[1..2]), w.remove(most_zones[0], &few_zones[2..3]));
+        let (lost, won) = join!(w.remove(few_sites[0], &few_sites[1..2]), w.remove(most_sites[0], &few_sites[2..3]));
         assert_eq!(won.unwrap(), 3);
         let Err(Failure::Cluster(Error::NoQuorum { unreachable })) = lost else { panic!("{lost:?}") };
-        assert_eq!(unreachable, [2, 3, 4].map(|site| w.zone(site)));
+        assert_eq!(unreachable, [2, 3, 4].map(|site| w.site_name(site)));
         w.heal().await;
         w.settle().await;
-        assert_eq!(nodes_in_layout(w, few_zones[0]), w.nodes_except(&few_zones[2..3]).into_iter().collect());
+        assert_eq!(nodes_in_layout(w, few_sites[0]), w.nodes_except(&few_sites[2..3]).into_iter().collect());
     })
 }
 
 #[test]
-fn any_node_takes_the_command_with_any_one_zone_away() {
+fn any_node_takes_the_command_with_any_one_site_away() {
     for (away, through) in [(0, 1), (0, 2), (1, 0), (1, 2), (2, 0), (2, 1)] {
-        zones(3).run(async |w| {
+        sites(3).run(async |w| {
             let added = w.add_node(through).await;
             w.until("it is ready", async || w.is_ready(added)).await;
             w.isolate(&w.site(away));
@@ -100,7 +100,7 @@ async fn a_version_is_chosen_in_secret(w: &World) -> ([NodeId; 3], [Trap; 2]) {
     w.wait(5).await;
     let hush = hush(w);
     join!(stage_in_secret(w, a, spares[0]), stage_in_secret(w, c, spares[1]));
-    let unheard = [Calls::named("Canvass").to(c), Calls::named("Announce"), Calls::named("FetchLayout")];
+    let unheard = [Calls::named("RequestVote").to(c), Calls::named("Announce"), Calls::named("FetchLayout")];
     let _unheard = unheard.map(|calls| w.net().lose(calls));
     assert_eq!(w.apply_layout(a).await.unwrap(), 2);
     w.isolate(&[a]);
@@ -111,7 +111,7 @@ async fn a_version_is_chosen_in_secret(w: &World) -> ([NodeId; 3], [Trap; 2]) {
 #[test]
 fn a_version_that_only_its_proposer_knows_of_is_not_made_again() {
     needs_rule("adopt_pending_step", || {
-        zones(3).run(async |w| {
+        sites(3).run(async |w| {
             let ([a, _, c], _hush) = a_version_is_chosen_in_secret(w).await;
             assert_eq!(w.apply_layout(c).await.unwrap(), 3, "version 2 is {:?}", nodes_in_layout(w, a));
         })
@@ -119,16 +119,16 @@ fn a_version_that_only_its_proposer_knows_of_is_not_made_again() {
 }
 
 #[test]
-fn an_elector_with_an_empty_disk_has_no_vote_until_the_others_give_it_back() {
+fn a_voter_with_an_empty_disk_has_no_vote_until_the_others_give_it_back() {
     needs_rule("vote_dies_with_disk", || {
-        zones(3).run(async |w| {
+        sites(3).run(async |w| {
             let ([a, b, c], hush) = a_version_is_chosen_in_secret(w).await;
-            let secret = w.net().lose(Calls::named("Post"));
+            let secret = w.net().lose(Calls::named("PushRecords"));
             drop(hush);
             w.wipe(b);
             w.restart(b).await;
             w.wait(20).await;
-            w.apply_layout(c).await.expect_err("one zone is away and another has forgotten its vote");
+            w.apply_layout(c).await.expect_err("one site is away and another has forgotten its vote");
 
             secret.release();
             w.heal().await;
@@ -145,7 +145,7 @@ fn an_elector_with_an_empty_disk_has_no_vote_until_the_others_give_it_back() {
 #[test]
 fn two_groups_that_have_not_met_make_only_one_first_layout() {
     needs_rule("first_layout_needs_founder", || {
-        Setup { has_layout: false, ..zones(3) }.run(async |w| {
+        Setup { has_layout: false, ..sites(3) }.run(async |w| {
             let [_founder, b, c] = w.nodes()[..] else { unreachable!() };
             w.isolate(&[b, c]);
             let (_, _, f) = (w.add_node(3).await, w.add_node(4).await, w.add_node(5).await);
@@ -159,18 +159,18 @@ fn two_groups_that_have_not_met_make_only_one_first_layout() {
 }
 
 #[test]
-fn a_change_that_would_leave_two_zones_is_refused() {
-    zones(3).run(async |w| {
+fn a_change_that_would_leave_two_sites_is_refused() {
+    sites(3).run(async |w| {
         let [a, _, c] = w.nodes()[..] else { unreachable!() };
-        assert!(refusal(w.remove(a, &[c]).await).contains("three zones"));
+        assert!(refusal(w.remove(a, &[c]).await).contains("three sites"));
         w.stage(a, c, Staged::Restore).await.unwrap();
         assert_eq!(w.apply_layout(a).await.unwrap(), 1);
     })
 }
 
 #[test]
-fn an_elector_that_was_appointed_while_away_can_help_an_empty_disk_back() {
-    needs_rule("absent_electors_keep_their_life", || {
+fn a_voter_that_was_appointed_while_away_can_help_an_empty_disk_back() {
+    needs_rule("absent_voters_keep_their_life", || {
         Setup::default().run(async |w| {
             let [proposer, wiped, leaver] = [0, 1, 2].map(|site| w.site(site)[0]);
             let absent = w.add_node(2).await;
@@ -186,9 +186,9 @@ fn an_elector_that_was_appointed_while_away_can_help_an_empty_disk_back() {
 }
 
 #[test]
-fn an_elector_whose_empty_disk_was_also_full_does_not_lose_its_vote_a_second_time() {
+fn a_voter_whose_empty_disk_was_also_full_does_not_lose_its_vote_a_second_time() {
     needs_rule("nothing_synced_proves_nothing", || {
-        Setup { partitions: 1, ..zones(4) }.run(async |w| {
+        Setup { partitions: 1, ..sites(4) }.run(async |w| {
             // Nobody compares entries with it, so it hears what the others remember only when it starts.
             let ([replica, ..], idle) = (w.replicas("k"), outsider(w, "k"));
             w.wipe(idle);

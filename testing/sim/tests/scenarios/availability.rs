@@ -6,7 +6,7 @@ use cobble_cluster::{Error, Staged};
 use cobble_model::NodeId;
 use cobble_sim::{Calls, Failure, Setup, World, needs_rule};
 
-use crate::staging::{SEVERAL_COLLECTIONS, collecting, outsider, place, stop_exchanges, stop_pulls, write_only_to};
+use crate::staging::{SEVERAL_COLLECTIONS, collecting, outsider, place, stop_anti_entropy, stop_pulls, write_only_to};
 
 /// Three of the slowest round trips and a little more: a write's two, and one to notice that a replica is late.
 const WITHOUT_A_TIMEOUT: Duration = Duration::from_millis(1200);
@@ -16,8 +16,8 @@ async fn timed<T>(w: &World, request: impl Future<Output = T>) -> (T, Duration) 
     (request.await, w.elapsed() - start)
 }
 
-/// A node remembers the least round trip of each link for minutes. After those that the seed drew, a link that a story
-/// has made longer would look queued, and reads would be hedged otherwise than the story means them to be.
+/// A node remembers the least round trip of each link for minutes. After those that the seed drew, a link that a
+/// scenario has made longer would look queued, and reads would be hedged otherwise than the scenario means them to be.
 async fn forget_round_trips(w: &World, node: NodeId) {
     w.restart(node).await;
 }
@@ -67,7 +67,7 @@ fn a_cut_off_site_refuses_within_five_seconds_then_at_once_and_serves_as_soon_as
         for limit in [5, 1] {
             let (read, time) = timed(w, w.get(node, "k")).await;
             let Err(Failure::Cluster(Error::NoQuorum { unreachable })) = read else { panic!("{read:?}") };
-            assert_eq!(unreachable, [w.zone(1), w.zone(2)]);
+            assert_eq!(unreachable, [w.site_name(1), w.site_name(2)]);
             assert!(time < Duration::from_secs(limit), "{time:?}");
         }
         w.wait(600).await;
@@ -107,7 +107,7 @@ fn a_site_that_returns_with_a_burst_of_old_answers_and_goes_again_is_soon_a_susp
     Setup::default().run(async |w| {
         let victim = w.site(2);
         let gateway = w.site(0)[0];
-        w.net().set_round_trip(&w.zone(0), &w.zone(2), Duration::from_millis(300));
+        w.net().set_round_trip(&w.site_name(0), &w.site_name(2), Duration::from_millis(300));
         w.wait(30).await;
         let held_up = w.net().hold(Calls::any().to(victim[0]).replies());
         for _ in 0..15 {
@@ -126,13 +126,13 @@ fn a_site_that_returns_with_a_burst_of_old_answers_and_goes_again_is_soon_a_susp
 }
 
 #[test]
-fn a_write_back_that_a_newcomer_has_fenced_off_does_not_wait_for_a_dead_replica() {
-    needs_rule("fence_ends_the_wait", || {
-        Setup { zones: 3, ..collecting() }.run(async |w| {
+fn a_write_back_that_a_learner_has_fenced_off_does_not_wait_for_a_dead_replica() {
+    needs_rule("closed_watermark_ends_the_wait", || {
+        Setup { sites: 3, ..collecting() }.run(async |w| {
             let [gateway, leaver, dead] = [0, 1, 2].map(|site| w.site(site)[0]);
             let value = w.put(gateway, "k").await.unwrap();
             w.wait(SEVERAL_COLLECTIONS).await;
-            let _newcomer = w.add_node(1).await;
+            let _learner = w.add_node(1).await;
             w.wait(5).await;
             let _no_pulls = w.stop_repair();
             w.remove(gateway, &[leaver]).await.unwrap();
@@ -168,12 +168,13 @@ fn a_gateway_that_was_frozen_does_not_take_the_other_sites_for_silent() {
 }
 
 #[test]
-fn the_write_back_of_a_tombstone_that_a_newcomer_has_purged_does_not_wait_for_a_dead_replica() {
+fn the_write_back_of_a_tombstone_that_a_learner_has_purged_does_not_wait_for_a_dead_replica() {
     needs_rule("vain_fetch_ends_the_wait", || {
-        Setup { zones: 3, ..collecting() }.run(async |w| {
+        Setup { sites: 3, ..collecting() }.run(async |w| {
             let [gateway, leaver, dead] = [0, 1, 2].map(|site| w.site(site)[0]);
-            let newcomer = w.add_node(1).await;
-            // Only one replica learns that all floors have passed the tombstone, and the newcomer joins from it.
+            let learner = w.add_node(1).await;
+            // Only one replica learns that all resolved watermarks have passed the tombstone, and the learner joins
+            // from it.
             let dead_lags = stop_pulls(w, dead, gateway);
             w.delete(leaver, "k").await.unwrap();
             w.wait(SEVERAL_COLLECTIONS).await;
@@ -181,9 +182,9 @@ fn the_write_back_of_a_tombstone_that_a_newcomer_has_purged_does_not_wait_for_a_
             w.wait(2).await;
             dead_lags.release();
             w.wait(SEVERAL_COLLECTIONS).await;
-            let _no_source = w.net().lose(Calls::named("Enquire").from(newcomer).to(gateway));
+            let _no_source = w.net().lose(Calls::named("AskStatus").from(learner).to(gateway));
             let _unfinished = w.net().lose(Calls::named("AskProgress"));
-            let join = w.net().hold(Calls::named("Open").from(newcomer));
+            let join = w.net().hold(Calls::named("Open").from(learner));
             w.remove(leaver, &[leaver]).await.unwrap();
             join.catches(1).await;
 
@@ -206,12 +207,12 @@ fn the_write_back_of_a_tombstone_that_a_newcomer_has_purged_does_not_wait_for_a_
 #[test]
 fn the_write_back_of_a_tombstone_that_its_holder_has_purged_does_not_wait_for_a_dead_replica() {
     let begin_move_after = |pause| {
-        Setup { zones: 3, ..collecting() }.run(async |w| {
+        Setup { sites: 3, ..collecting() }.run(async |w| {
             let [gateway, leaver, dead] = [0, 1, 2].map(|site| w.site(site)[0]);
-            let newcomer = w.add_node(1).await;
+            let learner = w.add_node(1).await;
             w.stage(gateway, leaver, Staged::Remove).await.unwrap();
-            w.net().set_round_trip(&w.zone_of(gateway), &w.zone_of(leaver), Duration::from_millis(40));
-            let _unjoined = w.net().hold(Calls::named("Open").from(newcomer));
+            w.net().set_round_trip(&w.site_of(gateway), &w.site_of(leaver), Duration::from_millis(40));
+            let _unjoined = w.net().hold(Calls::named("Open").from(learner));
             w.delete(gateway, "k").await.unwrap();
             tokio::time::sleep(pause).await;
 
@@ -237,7 +238,7 @@ fn a_write_back_does_not_wait_for_a_holder_that_was_cut_off_after_it_was_read() 
             let ([holder, near, far], gateway) = (w.replicas("k"), outsider(w, "k"));
             place(w, gateway, holder, far);
             place(w, gateway, near, far);
-            let _repair = stop_exchanges(w);
+            let _repair = stop_anti_entropy(w);
             write_only_to(w, holder, "k").await;
             w.wait(SEVERAL_COLLECTIONS).await;
 
@@ -258,10 +259,10 @@ fn a_write_back_does_not_wait_for_a_holder_that_was_cut_off_after_it_was_read() 
 fn only_one_node_of_a_site_pays_for_finding_a_link_silent() {
     needs_rule("neighbours_are_warned", || {
         for seed in 0..8 {
-            Setup { seed, nodes_per_zone: 6, ..Setup::default() }.run(async |w| {
+            Setup { seed, nodes_per_site: 6, ..Setup::default() }.run(async |w| {
                 let (near, far) = (Duration::from_millis(150), Duration::from_millis(200));
-                w.net().set_round_trip(&w.zone(0), &w.zone(1), near);
-                w.net().set_round_trip(&w.zone(0), &w.zone(2), far);
+                w.net().set_round_trip(&w.site_name(0), &w.site_name(1), near);
+                w.net().set_round_trip(&w.site_name(0), &w.site_name(2), far);
                 for node in w.site(0) {
                     forget_round_trips(w, node).await;
                 }
@@ -283,7 +284,7 @@ fn only_one_node_of_a_site_pays_for_finding_a_link_silent() {
 #[test]
 fn one_late_call_does_not_alarm_the_whole_of_a_large_site() {
     needs_rule("only_a_few_are_warned", || {
-        Setup { nodes_per_zone: 30, ..Setup::default() }.run(async |w| {
+        Setup { nodes_per_site: 30, ..Setup::default() }.run(async |w| {
             let (gateway, warnings) = (outsider(w, "k"), || w.net().traffic(|_, _, name| name == "Warn").messages);
             w.wait(30).await;
             let (before, late) = (warnings(), w.net().hold(Calls::named("Read").from(gateway)));
@@ -291,7 +292,7 @@ fn one_late_call_does_not_alarm_the_whole_of_a_large_site() {
             w.wait(1).await;
             late.release();
             assert_eq!(get.await.unwrap(), None);
-            // A call and its reply, to nine neighbours, about each of two zones.
+            // A call and its reply, to nine neighbours, about each of two sites.
             assert!((1..=2 * 9 * 2).contains(&(warnings() - before)), "{}", warnings() - before);
         })
     });
@@ -301,9 +302,9 @@ fn one_late_call_does_not_alarm_the_whole_of_a_large_site() {
 fn a_near_site_is_preferred_again_soon_after_its_queue_has_gone() {
     Setup::default().run(async |w| {
         let (node, [near, far]) = (w.site(0)[0], [50, 250].map(Duration::from_millis));
-        w.net().set_round_trip(&w.zone(0), &w.zone(2), far);
+        w.net().set_round_trip(&w.site_name(0), &w.site_name(2), far);
         for (round_trip, expected) in [(near, near), (near * 16, far), (near, near)] {
-            w.net().set_round_trip(&w.zone(0), &w.zone(1), round_trip);
+            w.net().set_round_trip(&w.site_name(0), &w.site_name(1), round_trip);
             let start = w.elapsed();
             while w.elapsed() - start < Duration::from_secs(3) {
                 w.get(node, "k").await.unwrap();
@@ -317,11 +318,11 @@ fn a_near_site_is_preferred_again_soon_after_its_queue_has_gone() {
 #[test]
 fn a_read_loses_no_time_when_a_link_that_was_queued_goes_silent() {
     for seed in 0..20 {
-        Setup { seed, zones: 4, partitions: 1, ..Setup::default() }.run(async |w| {
+        Setup { seed, sites: 4, partitions: 1, ..Setup::default() }.run(async |w| {
             let ([a, b, c], gateway) = (w.replicas("k"), outsider(w, "k"));
             for queued in [40, 100] {
                 for (node, millis) in [(a, 50), (b, queued), (c, 200)] {
-                    w.net().set_round_trip(&w.zone_of(gateway), &w.zone_of(node), Duration::from_millis(millis));
+                    w.net().set_round_trip(&w.site_of(gateway), &w.site_of(node), Duration::from_millis(millis));
                 }
                 if queued == 40 {
                     forget_round_trips(w, gateway).await;
@@ -337,11 +338,11 @@ fn a_read_loses_no_time_when_a_link_that_was_queued_goes_silent() {
 }
 
 #[test]
-fn a_refusal_names_the_absent_zones_although_the_last_replica_is_late() {
-    needs_rule("absent_zones_are_named_first", || {
-        Setup { zones: 4, partitions: 1, ..Setup::default() }.run(async |w| {
+fn a_refusal_names_the_absent_sites_although_the_last_replica_is_late() {
+    needs_rule("absent_sites_are_named_first", || {
+        Setup { sites: 4, partitions: 1, ..Setup::default() }.run(async |w| {
             let ([a, b, c], gateway) = (w.replicas("k"), outsider(w, "k"));
-            w.net().set_round_trip(&w.zone_of(gateway), &w.zone_of(a), Duration::from_millis(40));
+            w.net().set_round_trip(&w.site_of(gateway), &w.site_of(a), Duration::from_millis(40));
             w.isolate(&[b, c]);
             w.wait(30).await;
             w.get(gateway, "k").await.unwrap_err();
@@ -349,7 +350,7 @@ fn a_refusal_names_the_absent_zones_although_the_last_replica_is_late() {
             let _late = w.net().hold(Calls::named("Read").to(a));
             let read = w.get(gateway, "k").await;
             let Err(Failure::Cluster(Error::NoQuorum { unreachable })) = read else { panic!("{read:?}") };
-            assert!([b, c].iter().all(|&node| unreachable.contains(&w.zone_of(node))), "{unreachable:?}");
+            assert!([b, c].iter().all(|&node| unreachable.contains(&w.site_of(node))), "{unreachable:?}");
         })
     });
 }
@@ -360,7 +361,7 @@ fn a_gateway_that_was_paused_in_a_write_hears_its_quorum_out_with_a_site_away() 
         let moments = (0..3).flat_map(|away| [1, 30, 100, 200].map(|millis| (away, millis)));
         let spells = [(1, 6), (1, 10), (1, 25), (1, 60), (10, 6), (10, 10), (10, 25), (10, 60)];
         for ((away, millis), (away_for, seconds)) in moments.flat_map(|moment| spells.map(|spell| (moment, spell))) {
-            Setup { offers: true, zones: 4, partitions: 1, ..Setup::default() }.run(async |w| {
+            Setup { fast_writes: true, sites: 4, partitions: 1, ..Setup::default() }.run(async |w| {
                 let (replicas, gateway) = (w.replicas("k"), outsider(w, "k"));
                 w.wait(10).await;
                 w.isolate(&[replicas[away]]);

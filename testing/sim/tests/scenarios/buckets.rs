@@ -8,16 +8,16 @@ use cobble_sim::{Calls, Failure, Setup, World, needs_rule};
 
 use crate::staging::{missing_writes, without};
 
-fn with_a_bucket(story: impl AsyncFnOnce(&World, &Arc<Bucket>, [NodeId; 3])) {
+fn with_a_bucket(scenario: impl AsyncFnOnce(&World, &Arc<Bucket>, [NodeId; 3])) {
     Setup { partitions: 1, ..Setup::default() }.run(async |w| {
         let bucket = w.create_bucket(w.nodes()[0], "photos").await.unwrap();
-        story(w, &bucket, w.replicas("")).await;
+        scenario(w, &bucket, w.replicas("")).await;
     });
 }
 
 #[test]
 fn a_put_through_a_gateway_that_missed_the_deletion_is_refused() {
-    needs_rule("seal_before_listing", || {
+    needs_rule("delete_generation_before_listing", || {
         with_a_bucket(async |w, bucket, [a, b, _]| {
             w.delete_bucket(a, bucket).await.unwrap();
             let put = w.put_object(b, bucket, "k").await;
@@ -27,11 +27,12 @@ fn a_put_through_a_gateway_that_missed_the_deletion_is_refused() {
 }
 
 #[test]
-fn a_put_that_one_replica_took_before_its_seal_and_an_unsealed_one_takes_later_keeps_the_bucket() {
+fn a_put_that_one_replica_took_before_its_delete_generation_and_an_unsealed_one_takes_later_keeps_the_bucket() {
     needs_rule("sealed_list_counts_one_copy", || {
         with_a_bucket(async |w, bucket, [a, b, c]| {
             let _repair = w.stop_repair();
-            // The deletion finds the bucket empty, and is held up before it seals anything. It never reaches b.
+            // The deletion finds the bucket empty, and is held up before it delete generations anything. It never
+            // reaches b.
             let _unsealed = w.net().lose(Calls::named("Range").to(b));
             let deciding = w.net().hold(Calls::named("Prepare").from(c));
             let deletion = w.delete_bucket(c, bucket);
@@ -55,7 +56,7 @@ fn a_put_that_one_replica_took_before_its_seal_and_an_unsealed_one_takes_later_k
 }
 
 #[test]
-fn a_put_that_meets_the_seal_of_a_deletion_that_stalled_keeps_the_bucket() {
+fn a_put_that_meets_the_delete_generation_of_a_deletion_that_stalled_keeps_the_bucket() {
     with_a_bucket(async |w, bucket, [a, b, _]| {
         let first_look = w.net().hold(Calls::named("Prepare").from(a));
         let deletion = w.delete_bucket(a, bucket);
@@ -83,7 +84,7 @@ fn a_bucket_that_is_made_again_shares_nothing_with_the_last_of_its_name() {
 
 #[test]
 fn a_node_that_has_not_heard_of_a_new_key_asks_a_quorum() {
-    Setup { zones: 4, ..Setup::default() }.run(async |w| {
+    Setup { sites: 4, ..Setup::default() }.run(async |w| {
         let (a, late) = (w.nodes()[0], w.nodes()[3]);
         let _no_gossip = w.net().lose(Calls::named("BranchSums"));
         let create = async || w.as_member(a, |objects| async move { objects.create_key("new").await }).await;
@@ -120,7 +121,7 @@ fn a_creation_that_tries_again_does_not_bring_back_the_bucket_that_it_had_made()
             let creation = w.create_bucket(slow, "photos");
             unheard.catches(2).await;
             let asking_again = w.net().hold(Calls::named("Accept").from(slow));
-            w.net().set_round_trip(&w.zone_of(other), &w.zone_of(third), Duration::from_millis(10));
+            w.net().set_round_trip(&w.site_of(other), &w.site_of(third), Duration::from_millis(10));
 
             // Others find the bucket, delete it, and make and delete another.
             let first = w.create_bucket(other, "photos").await.unwrap();
@@ -138,10 +139,11 @@ fn a_creation_that_tries_again_does_not_bring_back_the_bucket_that_it_had_made()
 
 #[test]
 fn a_read_that_straddles_the_deletion_shows_no_object_that_came_after_it() {
-    needs_rule("write_back_reports_seal", || {
+    needs_rule("write_back_reports_delete_generation", || {
         with_a_bucket(async |w, bucket, [a, b, c]| {
             let _repair = w.stop_repair();
-            // The read hears a before the seal, and b, which is never sealed, after a late PUT has reached it alone.
+            // The read hears a before the delete generation, and b, which is never sealed, after a late PUT has reached
+            // it alone.
             let _unheard = w.net().lose(Calls::named("Read").to(c));
             let second_reply = w.net().hold(Calls::named("Read").to(b));
             let get = w.get_object(a, bucket, "k");
@@ -162,9 +164,9 @@ fn a_read_that_straddles_the_deletion_shows_no_object_that_came_after_it() {
 }
 
 #[test]
-fn a_read_that_straddles_the_deletion_shows_no_offer_that_came_after_it() {
-    needs_rule("confirmation_reports_seal", || {
-        Setup { partitions: 1, offers: true, ..Setup::default() }.run(async |w| {
+fn a_read_that_straddles_the_deletion_shows_no_fast_write_that_came_after_it() {
+    needs_rule("confirmation_reports_delete_generation", || {
+        Setup { partitions: 1, fast_writes: true, ..Setup::default() }.run(async |w| {
             let [a, b, c] = w.replicas("");
             let bucket = &w.create_bucket(a, "photos").await.unwrap();
             w.wait(10).await;
@@ -174,12 +176,13 @@ fn a_read_that_straddles_the_deletion_shows_no_offer_that_came_after_it() {
             let get = w.get_object(a, bucket, "k");
             second_reply.catches(1).await;
 
-            // Only the writer learns of the seal, and it is held up before it can take its entry away again.
+            // Only the writer learns of the delete generation, and it is held up before it can take its entry away
+            // again.
             let _unsealed = w.net().lose(Calls::named("Range").to(b));
             w.delete_bucket(c, bucket).await.unwrap();
             let [_consulting, confirming] = ["Prepare", "Confirm"].map(|name| w.net().hold(Calls::named(name).from(b)));
             let (objects, stale) = (w.objects(b), bucket.clone());
-            let _put = w.on(b, |_| async move { objects.put(&stale, "k", "small enough to offer".into()).await });
+            let _put = w.on(b, |_| async move { objects.put(&stale, "k", "small enough to fast write".into()).await });
             confirming.catches(1).await;
             tokio::time::sleep(Duration::from_millis(50)).await;
 

@@ -7,7 +7,7 @@ use cobble_sim::{Calls, Failure, Setup, World, needs_rule};
 use futures::future::join_all;
 
 use crate::staging::{
-    BULK_ENTRY_BYTES, SEVERAL_COLLECTIONS, collecting, missing_writes, outsider, stop_exchanges, unknown_to,
+    BULK_ENTRY_BYTES, SEVERAL_COLLECTIONS, collecting, missing_writes, outsider, stop_anti_entropy, unknown_to,
     write_in_bulk, write_only_to,
 };
 
@@ -83,7 +83,7 @@ fn that_shortcut_finds_an_outage_although_newer_writes_have_arrived_since() {
 
 #[test]
 fn catching_up_over_a_thin_line_is_as_cheap() {
-    let choke = async |w: &World| w.net().choke(&w.zone_of(w.replicas("k")[2]), Some(20_000));
+    let choke = async |w: &World| w.net().choke(&w.site_of(w.replicas("k")[2]), Some(20_000));
     let cost = cost_of_missing(1000, 8000, choke);
     assert!(cost < 1.1, "{cost}");
 }
@@ -108,7 +108,7 @@ fn a_catch_up_that_is_interrupted_resumes() {
     let cost = cost_of_missing(10_000, 10_000, async |w| {
         let c = w.replicas("k")[2];
         let before = w.cluster(c).entry_backlog().pulled;
-        w.net().choke(&w.zone_of(c), Some(100_000));
+        w.net().choke(&w.site_of(c), Some(100_000));
         w.until("half is done", async || w.cluster(c).entry_backlog().pulled > before + 5000).await;
         let backlog = w.cluster(c).entry_backlog();
         assert!(backlog.missing > 0 && backlog.time_left.is_some() && w.cluster(c).recovering_partitions() > 0);
@@ -163,8 +163,8 @@ fn what_is_missed_just_after_a_link_has_returned_does_not_wait_for_the_ordinary_
 
 #[test]
 fn no_node_of_a_large_site_is_still_left_out_once_the_site_has_returned() {
-    needs_rule("return_of_a_zone_excuses_its_nodes", || {
-        Setup { nodes_per_zone: 30, ..Setup::default() }.run(async |w| {
+    needs_rule("return_of_a_site_excuses_its_nodes", || {
+        Setup { nodes_per_site: 30, ..Setup::default() }.run(async |w| {
             w.wait(10).await;
             w.isolate(&w.site(0));
             w.wait(60).await;
@@ -180,7 +180,7 @@ fn no_node_of_a_large_site_is_still_left_out_once_the_site_has_returned() {
 #[test]
 fn the_one_node_of_a_large_site_that_returns_is_found_by_its_calls() {
     needs_rule("absent_caller_is_probed", || {
-        Setup { nodes_per_zone: 30, ..Setup::default() }.run(async |w| {
+        Setup { nodes_per_site: 30, ..Setup::default() }.run(async |w| {
             let (site, survivor) = (w.site(0), w.site(0)[0]);
             w.wait(10).await;
             site.iter().for_each(|&node| w.crash(node));
@@ -197,7 +197,7 @@ fn a_replica_too_slow_for_the_load_holds_up_no_write_and_catches_up_later() {
     let troubles: [fn(&World, _); 3] = [
         |w, node| w.disk(node).slow_down(1000),
         |w, node| w.disk(node).hang(),
-        |w, node| w.net().choke(&w.zone_of(node), Some(2_000)),
+        |w, node| w.net().choke(&w.site_of(node), Some(2_000)),
     ];
     for trouble in troubles {
         Setup::default().run(async |w| {
@@ -223,9 +223,9 @@ fn a_partition_that_is_never_quiet_is_repaired_all_the_same() {
         collecting().run(async |w| {
             let ([a, b, c], gateway) = (w.replicas("k"), outsider(w, "k"));
             for (from, to) in [(a, b), (b, c), (c, a)] {
-                w.net().set_round_trip(&w.zone_of(from), &w.zone_of(to), Duration::from_millis(300));
+                w.net().set_round_trip(&w.site_of(from), &w.site_of(to), Duration::from_millis(300));
             }
-            let repair = stop_exchanges(w);
+            let repair = stop_anti_entropy(w);
             write_only_to(w, c, "stray").await;
             unknown_to(w, c, async || w.delete(a, "k").await.unwrap()).await;
             repair.release();
@@ -260,12 +260,12 @@ fn more_than_a_quorum_can_take_is_told_to_slow_down_and_the_rest_succeeds() {
 
 #[test]
 #[ignore = "simulates 120 nodes, for two minutes"]
-fn an_hours_round_of_marks_costs_an_idle_node_next_to_nothing() {
+fn an_hours_round_of_watermarks_costs_an_idle_node_next_to_nothing() {
     // A round costs the same whatever the delay, so a short one stands for the hour.
     const DELAY: u64 = 150;
     const HEADERS: u64 = 62;
     let tuning = Tuning { collection_delay: Duration::from_secs(DELAY), ..Tuning::default() };
-    Setup { zones: 12, nodes_per_zone: 10, partitions: 4096, tuning, ..Setup::default() }.run(async |w| {
+    Setup { sites: 12, nodes_per_site: 10, partitions: 4096, tuning, ..Setup::default() }.run(async |w| {
         let sent = || {
             let traffic = w.net().traffic(|_, _, name| REPAIR_CALLS.contains(&name));
             traffic.bytes + traffic.messages * HEADERS

@@ -10,9 +10,9 @@ use crate::staging::{
     SEVERAL_COLLECTIONS, YEAR, collecting, needs_rule_if_unaware, outsider, place, recover, set_clocks, until_purged,
 };
 
-/// All clocks are a year ahead for a while, and one replica's marks miss that. The others' are left in the future.
+/// All clocks are a year ahead for a while, and one replica's watermarks miss that. The others' are left in the future.
 async fn jump_ahead_without(w: &World, replica: NodeId) -> Trap {
-    let unaware = w.net().lose(Calls::named("Enquire").from(replica));
+    let unaware = w.net().lose(Calls::named("AskStatus").from(replica));
     w.wait(SEVERAL_COLLECTIONS).await;
     set_clocks(w, &w.nodes(), YEAR).await;
     w.wait(SEVERAL_COLLECTIONS).await;
@@ -21,12 +21,12 @@ async fn jump_ahead_without(w: &World, replica: NodeId) -> Trap {
 }
 
 #[test]
-fn an_offer_that_one_replica_has_taken_meets_no_fence_at_the_others() {
-    needs_rule_if_unaware("fence_waits_for_all_announcements", || {
-        Setup { offers: true, ..collecting() }.run(async |w| {
+fn a_fast_write_that_one_replica_has_taken_meets_no_closed_watermark_at_the_others() {
+    needs_rule_if_unaware("closed_watermark_waits_for_all_announcements", || {
+        Setup { fast_writes: true, ..collecting() }.run(async |w| {
             let [a, b, c] = w.replicas("k");
             let _unaware = jump_ahead_without(w, a).await;
-            let _unoffered = w.net().lose(Calls::named("Offer").to(c));
+            let _unoffered = w.net().lose(Calls::named("FastWrite").to(c));
             let value = w.put(a, "k").await.unwrap();
             assert_eq!(w.get(b, "k").await.unwrap(), Some(value));
         })
@@ -35,7 +35,7 @@ fn an_offer_that_one_replica_has_taken_meets_no_fence_at_the_others() {
 
 #[test]
 fn tombstones_that_are_stamped_in_the_future_are_purged_all_the_same() {
-    needs_rule("marks_go_on_ahead_of_the_clock", || {
+    needs_rule("watermarks_go_on_ahead_of_the_clock", || {
         collecting().run(async |w| {
             let [a, ..] = w.replicas("k");
             drop(jump_ahead_without(w, a).await);
@@ -46,7 +46,7 @@ fn tombstones_that_are_stamped_in_the_future_are_purged_all_the_same() {
 }
 
 #[test]
-fn the_time_catches_up_with_marks_that_are_ahead_of_it() {
+fn the_time_catches_up_with_watermarks_that_are_ahead_of_it() {
     collecting().run(async |w| {
         let [a, ..] = w.replicas("k");
         w.wait(SEVERAL_COLLECTIONS).await;
@@ -63,12 +63,12 @@ fn the_time_catches_up_with_marks_that_are_ahead_of_it() {
 }
 
 #[test]
-fn an_edit_is_not_outbid_for_ever_by_marks_that_are_ahead_of_the_clock() {
-    needs_rule("bid_runs_ahead_of_the_marks", || {
+fn an_edit_is_not_outbid_for_ever_by_watermarks_that_are_ahead_of_the_clock() {
+    needs_rule("ballot_runs_ahead_of_the_watermarks", || {
         let tuning = Tuning { collection_delay: Duration::from_millis(100), ..Tuning::default() };
         Setup { tuning, ..collecting() }.run(async |w| {
             let ([a, b, c], gateway, key) = (w.replicas("k"), outsider(w, "k"), w.key("k"));
-            // Several rounds of marks fit between two bids.
+            // Several rounds of watermarks fit between two bids.
             place(w, a, b, gateway);
             place(w, b, c, gateway);
             place(w, c, a, gateway);
@@ -83,7 +83,7 @@ fn an_edit_is_not_outbid_for_ever_by_marks_that_are_ahead_of_the_clock() {
 }
 
 async fn put_succeeds_with_one_late_answer(w: &World, gateway: NodeId, seconds: u64) {
-    let late = w.net().hold(Calls::named("Offer").replies().first(1));
+    let late = w.net().hold(Calls::named("FastWrite").replies().first(1));
     let put = w.put(gateway, "k");
     w.wait(seconds).await;
     late.release();
@@ -91,9 +91,9 @@ async fn put_succeeds_with_one_late_answer(w: &World, gateway: NodeId, seconds: 
 }
 
 #[test]
-fn an_offer_below_all_fences_is_given_up_although_one_refusal_comes_late() {
-    needs_rule_if_unaware("fenced_offer_awaits_every_refusal", || {
-        Setup { offers: true, ..collecting() }.run(async |w| {
+fn a_fast_write_below_all_closed_watermarks_is_given_up_although_one_refusal_comes_late() {
+    needs_rule_if_unaware("closed_out_fast_write_awaits_every_refusal", || {
+        Setup { fast_writes: true, ..collecting() }.run(async |w| {
             let gateway = outsider(w, "k");
             set_clocks(w, &w.nodes(), YEAR).await;
             w.wait(SEVERAL_COLLECTIONS).await;
@@ -106,11 +106,11 @@ fn an_offer_below_all_fences_is_given_up_although_one_refusal_comes_late() {
 
 #[test]
 fn so_is_one_that_is_below_them_because_its_gateways_time_is_behind() {
-    needs_rule("fence_is_judged_by_the_offer", || {
-        Setup { offers: true, ..collecting() }.run(async |w| {
+    needs_rule("closed_watermark_is_judged_by_the_fast_write", || {
+        Setup { fast_writes: true, ..collecting() }.run(async |w| {
             let gateway = outsider(w, "k");
             w.wait(10).await;
-            let _unaware = w.net().lose(Calls::named("Probe").from(gateway));
+            let _unaware = w.net().lose(Calls::named("Heartbeat").from(gateway));
             set_clocks(w, &w.nodes_except(&[gateway]), HOUR).await;
             w.wait(SEVERAL_COLLECTIONS).await;
 
@@ -122,8 +122,8 @@ fn so_is_one_that_is_below_them_because_its_gateways_time_is_behind() {
 #[test]
 fn the_first_write_after_the_clocks_went_back_needs_no_answer_from_a_site_just_cut_off() {
     for site in 0..4 {
-        needs_rule_if_unaware("no_offer_below_own_marks", || {
-            Setup { offers: true, partitions: 8, ..collecting() }.run(async |w| {
+        needs_rule_if_unaware("no_fast_write_below_own_watermarks", || {
+            Setup { fast_writes: true, partitions: 8, ..collecting() }.run(async |w| {
                 let gateway = w.site(site)[0];
                 let [near, far, other] = w.nodes_except(&[gateway])[..] else { unreachable!() };
                 [far, other].into_iter().for_each(|far| place(w, gateway, near, far));
@@ -138,10 +138,10 @@ fn the_first_write_after_the_clocks_went_back_needs_no_answer_from_a_site_just_c
     }
 }
 
-/// All clocks go from one error to another, in hours. The gateway has no marks of its own.
+/// All clocks go from one error to another, in hours. The gateway has no watermarks of its own.
 fn write_after_a_setback(collection_delay: Duration, hours: [i64; 2], meanwhile: impl AsyncFn(&World, NodeId)) {
     let tuning = Tuning { collection_delay, ..Tuning::default() };
-    Setup { offers: true, tuning, ..collecting() }.run(async |w| {
+    Setup { fast_writes: true, tuning, ..collecting() }.run(async |w| {
         let ([near, far, other], gateway) = (w.replicas("k"), outsider(w, "k"));
         [far, other].into_iter().for_each(|far| place(w, gateway, near, far));
         w.wait(10).await;
@@ -179,7 +179,7 @@ fn nor_when_that_gateway_has_restarted_since() {
 }
 
 #[test]
-fn nor_does_the_first_after_a_lull_in_which_the_fences_went_on() {
+fn nor_does_the_first_after_a_lull_in_which_the_closed_watermarks_went_on() {
     needs_rule("outlook_allows_for_half_pace", || {
         write_after_a_setback(MINUTE, [0, -1], async |w, gateway| {
             w.put(gateway, "before the lull").await.unwrap();
@@ -189,8 +189,8 @@ fn nor_does_the_first_after_a_lull_in_which_the_fences_went_on() {
 }
 
 #[test]
-fn offers_resume_after_a_setback_that_left_no_stamp_ahead() {
-    Setup { offers: true, partitions: 1, ..Setup::default() }.run(async |w| {
+fn fast_writes_resume_after_a_setback_that_left_no_stamp_ahead() {
+    Setup { fast_writes: true, partitions: 1, ..Setup::default() }.run(async |w| {
         let [a, ..] = w.replicas("k");
         set_clocks(w, &w.nodes(), HOUR).await;
         set_clocks(w, &w.nodes(), 0).await;
@@ -202,7 +202,7 @@ fn offers_resume_after_a_setback_that_left_no_stamp_ahead() {
 
 #[test]
 fn they_also_resume_once_clocks_that_went_back_are_set_right() {
-    Setup { offers: true, ..collecting() }.run(async |w| {
+    Setup { fast_writes: true, ..collecting() }.run(async |w| {
         let gateway = outsider(w, "k");
         w.wait(SEVERAL_COLLECTIONS).await;
         set_clocks(w, &w.nodes(), -YEAR).await;
@@ -256,8 +256,8 @@ fn the_steady_time_outlives_jumps_of_all_clocks_and_restarts_of_all_nodes() {
 
 #[test]
 fn a_few_wrong_clocks_that_are_first_back_from_a_blackout_leave_no_time_behind() {
-    needs_rule("steady_time_begins_with_most_zones", || {
-        Setup { zones: 5, partitions: 1, ..Setup::default() }.run(async |w| {
+    needs_rule("steady_time_begins_with_most_sites", || {
+        Setup { sites: 5, partitions: 1, ..Setup::default() }.run(async |w| {
             let (began, nodes) = (beginning(w), w.nodes());
             nodes.iter().for_each(|&node| w.crash(node));
             set_clocks(w, &nodes[..2], -HOUR).await;
@@ -386,7 +386,7 @@ fn a_node_that_restarts_beside_a_clock_that_has_crept_back_revives_nothing() {
 
 #[test]
 fn absent_wrong_clocks_do_not_count_once_those_that_are_left_agree() {
-    Setup { zones: 4, partitions: 1, ..Setup::default() }.run(async |w| {
+    Setup { sites: 4, partitions: 1, ..Setup::default() }.run(async |w| {
         let (began, nodes) = (beginning(w), w.nodes());
         w.wait(10).await;
         set_clocks(w, &nodes[1..], YEAR).await;

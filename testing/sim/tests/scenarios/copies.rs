@@ -7,7 +7,7 @@ use futures::future::join_all;
 use crate::staging::recover;
 
 fn three_sites() -> Setup {
-    Setup { zones: 3, partitions: 1, ..Setup::default() }
+    Setup { sites: 3, partitions: 1, ..Setup::default() }
 }
 
 /// Only a and b learn that "k" is deleted, and a is then restored from before that. Returns with b and c switched off.
@@ -73,7 +73,7 @@ fn a_restored_folder_is_exposed_although_its_witness_was_moved() {
 fn folders_that_are_moved_at_any_moments_under_load_lose_nothing_and_need_no_command() {
     needs_rule("copies_do_not_wait_for_each_other", || {
         for seed in 0..40 {
-            Setup { seed, zones: 4, partitions: 4, ..Setup::default() }.run(async |w| {
+            Setup { seed, sites: 4, partitions: 4, ..Setup::default() }.run(async |w| {
                 let pause = async || tokio::time::sleep(w.dice().millis(0..=1500)).await;
                 let keys = ["a", "b", "c", "d", "e"];
                 let mover = async |node| {

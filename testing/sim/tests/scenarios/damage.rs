@@ -4,17 +4,17 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use cobble_cluster::{Staged, Tuning};
-use cobble_model::{NodeId, probe, ranges::only};
+use cobble_model::{NodeId, mutation, ranges::only};
 use cobble_sim::{Calls, Setup, World, fake::Image, needs_rule};
 
 use crate::staging::{
     SEVERAL_COLLECTIONS, accept_loss, collecting, missing_writes, outsider, place, put_unknown_to, recover,
-    stop_exchanges, without, write_only_to,
+    stop_anti_entropy, without, write_only_to,
 };
 
 fn scrubbing() -> Setup {
     let tuning = Tuning { row_scrub_interval: Duration::from_secs(5), ..Tuning::default() };
-    Setup { zones: 4, partitions: 1, tuning, ..Setup::default() }
+    Setup { sites: 4, partitions: 1, tuning, ..Setup::default() }
 }
 
 /// The key's rows in these tables, of heads and of versions.
@@ -54,7 +54,7 @@ async fn lose_tables(w: &World, node: NodeId, tables: &[u8], earlier: &Image) {
     w.wait(3).await;
 }
 
-fn stop_mending(w: &World) -> cobble_sim::fake::Trap {
+fn stop_resyncing(w: &World) -> cobble_sim::fake::Trap {
     w.net().lose(Calls::named("ReadExcerpt"))
 }
 
@@ -63,7 +63,7 @@ fn is_unproven(w: &World, node: NodeId, key: &str) -> bool {
 }
 
 #[test]
-fn three_replicas_that_are_damaged_in_different_places_mend_themselves() {
+fn three_replicas_that_are_damaged_in_different_places_resync_themselves() {
     scrubbing().run(async |w| {
         let (replicas, mut values) = (w.replicas("k"), Vec::new());
         let keys = ["a", "b", "c", "d", "e", "f"];
@@ -71,7 +71,7 @@ fn three_replicas_that_are_damaged_in_different_places_mend_themselves() {
             values.push(w.put(replicas[0], key).await.unwrap());
         }
         w.converge().await;
-        let mending = (stop_mending(w), stop_exchanges(w));
+        let resyncing = (stop_resyncing(w), stop_anti_entropy(w));
         for (node, keys) in replicas.into_iter().zip(keys.chunks(2)) {
             spoil_body(w, node, keys[0]);
             lose_entry(w, node, keys[1]).await;
@@ -82,7 +82,7 @@ fn three_replicas_that_are_damaged_in_different_places_mend_themselves() {
         }
         assert_eq!(w.list(reader, "").await.unwrap(), keys);
 
-        drop(mending);
+        drop(resyncing);
         w.recover().await;
         w.converge().await;
         assert_eq!(w.entries(replicas[0], w.key("k").partition).await.len(), keys.len());
@@ -90,7 +90,7 @@ fn three_replicas_that_are_damaged_in_different_places_mend_themselves() {
 }
 
 #[test]
-fn a_lost_body_is_mended_from_one_peer_while_the_third_is_away() {
+fn a_lost_body_is_resynced_from_one_peer_while_the_third_is_away() {
     scrubbing().run(async |w| {
         let [a, b, c] = w.replicas("k");
         w.isolate(&[c]);
@@ -123,11 +123,11 @@ fn any_one_table_is_rebuilt_from_the_others_without_a_peer() {
 }
 
 #[test]
-fn a_hole_is_not_taken_for_absence() {
-    let story = || {
+fn a_damaged_range_is_not_taken_for_absence() {
+    let scenario = || {
         scrubbing().run(async |w| {
             let [a, b, c] = w.replicas("k");
-            let repair = stop_exchanges(w);
+            let repair = stop_anti_entropy(w);
             put_unknown_to(w, c, a).await;
             let other = w.put(a, "other").await.unwrap();
             w.crash(b);
@@ -145,17 +145,17 @@ fn a_hole_is_not_taken_for_absence() {
             drop(repair);
         })
     };
-    for rule in ["hole_abstains", "lost_rows_leave_a_hole", "hole_needs_two_sound_peers"] {
-        needs_rule(rule, story);
+    for rule in ["damaged_range_abstains", "lost_rows_leave_a_damaged_range", "damaged_range_needs_two_sound_peers"] {
+        needs_rule(rule, scenario);
     }
 }
 
 #[test]
-fn a_vote_from_before_a_hole_completes_no_quorum() {
-    needs_rule("hole_takes_a_new_incarnation", || {
+fn a_vote_from_before_a_damaged_range_completes_no_quorum() {
+    needs_rule("damaged_range_takes_a_new_incarnation", || {
         scrubbing().run(async |w| {
             let ([a, b, c], gateway) = (w.replicas("k"), outsider(w, "k"));
-            let (_repair, _missing) = (stop_exchanges(w), missing_writes(w, &[c]));
+            let (_repair, _missing) = (stop_anti_entropy(w), missing_writes(w, &[c]));
             [b, c].into_iter().for_each(|peer| place(w, a, peer, gateway));
             let on_its_way = w.net().hold(Calls::named("Store").to(b));
             let put = w.put(gateway, "k");
@@ -179,25 +179,25 @@ fn a_body_that_nobody_else_has_is_read_around_and_given_up() {
             let [a, ..] = w.replicas("k");
             let value = w.put(a, "k").await.unwrap();
             w.converge().await;
-            let (_repair, mending) = (stop_exchanges(w), stop_mending(w));
+            let (_repair, resyncing) = (stop_anti_entropy(w), stop_resyncing(w));
             write_only_to(w, a, "k").await;
             spoil_body(w, a, "k");
             assert_eq!(w.get(a, "k").await.unwrap(), Some(value));
-            drop(mending);
+            drop(resyncing);
             w.recover().await;
             w.converge().await;
-            assert!(probe::times("lost_body_is_given_up") > 0);
+            assert!(mutation::times("lost_body_is_given_up") > 0);
         })
     });
 }
 
 #[test]
-fn no_floor_passes_an_entry_that_its_only_holders_cannot_send() {
-    needs_rule("damage_holds_floors", || {
+fn no_resolved_watermark_passes_an_entry_that_its_only_holders_cannot_send() {
+    needs_rule("damage_holds_resolved_watermarks", || {
         let tuning = Tuning { row_scrub_interval: Duration::from_secs(2), ..collecting().tuning };
         Setup { tuning, ..collecting() }.run(async |w| {
             let [a, b, c] = w.replicas("k");
-            let repair = stop_exchanges(w);
+            let repair = stop_anti_entropy(w);
             put_unknown_to(w, c, a).await;
             [a, b].into_iter().for_each(|node| spoil_body(w, node, "k"));
             w.wait(10).await;
@@ -215,17 +215,17 @@ fn no_floor_passes_an_entry_that_its_only_holders_cannot_send() {
 }
 
 #[test]
-fn a_leftover_goes_nowhere() {
-    needs_rule("leftovers_are_not_pulled", || {
+fn an_untrusted_entry_goes_nowhere() {
+    needs_rule("untrusted_entries_are_not_pulled", || {
         scrubbing().run(async |w| {
             let [a, b, _] = w.replicas("k");
-            let repair = stop_exchanges(w);
+            let repair = stop_anti_entropy(w);
             write_only_to(w, a, "k").await;
             let with_the_stray_version = w.disk(a).image();
             w.wipe(a);
             recover(w, a).await;
 
-            let _mending = stop_mending(w);
+            let _resyncing = stop_resyncing(w);
             w.restore(a, with_the_stray_version);
             w.restart(a).await;
             drop(repair);
@@ -237,10 +237,10 @@ fn a_leftover_goes_nowhere() {
 
 #[test]
 fn a_join_goes_on_from_a_damaged_source_and_abstains_where_that_does() {
-    needs_rule("join_inherits_holes", || {
+    needs_rule("join_inherits_damaged_ranges", || {
         scrubbing().run(async |w| {
             let [a, b, c] = w.replicas("k");
-            let (_repair, _mending) = (stop_exchanges(w), stop_mending(w));
+            let (_repair, _resyncing) = (stop_anti_entropy(w), stop_resyncing(w));
             put_unknown_to(w, c, a).await;
             let other = w.put(a, "other").await.unwrap();
             lose_entry(w, b, "k").await;
@@ -255,7 +255,7 @@ fn a_join_goes_on_from_a_damaged_source_and_abstains_where_that_does() {
 
 #[test]
 fn an_empty_disk_refills_although_its_nearest_source_has_a_bad_body_that_nobody_has_met() {
-    Setup { zones: 4, partitions: 1, ..Setup::default() }.run(async |w| {
+    Setup { sites: 4, partitions: 1, ..Setup::default() }.run(async |w| {
         let [a, b, c] = w.replicas("k");
         w.put(a, "k").await.unwrap();
         w.converge().await;
@@ -275,13 +275,13 @@ fn an_old_disk_drops_nothing_that_a_source_has_merely_lost() {
             let [a, b, c] = w.replicas("k");
             let value = w.put(a, "k").await.unwrap();
             w.wait(SEVERAL_COLLECTIONS).await;
-            let (old, mending) = (w.disk(a).image(), stop_mending(w));
+            let (old, resyncing) = (w.disk(a).image(), stop_resyncing(w));
             lose_entry(w, b, "k").await;
             lose_entry(w, c, "k").await;
             w.restore(a, old);
             w.restart(a).await;
             w.wait(30).await;
-            drop(mending);
+            drop(resyncing);
             accept_loss(w, a, true).await.unwrap();
             w.recover().await;
             assert_eq!(w.get(b, "k").await.unwrap(), Some(value));
@@ -296,7 +296,7 @@ fn a_stray_on_an_old_disk_does_not_keep_out_the_version_below_it() {
             let [a, b, _] = w.replicas("k");
             w.put(a, "k").await.unwrap();
             w.converge().await;
-            let repair = stop_exchanges(w);
+            let repair = stop_anti_entropy(w);
             write_only_to(w, a, "k").await;
             let with_the_stray_version = w.disk(a).image();
             w.wipe(a);
@@ -304,7 +304,7 @@ fn a_stray_on_an_old_disk_does_not_keep_out_the_version_below_it() {
             drop(repair);
             w.wait(SEVERAL_COLLECTIONS).await;
 
-            let _repair = stop_exchanges(w);
+            let _repair = stop_anti_entropy(w);
             w.restore(a, with_the_stray_version);
             recover(w, a).await;
             assert_eq!(w.held(a, "k").await, w.held(b, "k").await);
@@ -313,18 +313,18 @@ fn a_stray_on_an_old_disk_does_not_keep_out_the_version_below_it() {
 }
 
 #[test]
-fn a_move_keeps_its_old_replicas_until_the_newcomers_are_mended() {
-    needs_rule("move_waits_for_mending", || {
-        Setup { zones: 3, ..scrubbing() }.run(async |w| {
+fn a_move_keeps_its_old_replicas_until_the_learners_are_resynced() {
+    needs_rule("move_waits_for_resyncing", || {
+        Setup { sites: 3, ..scrubbing() }.run(async |w| {
             let [a, b, c] = w.replicas("k");
-            let (_repair, mending) = (stop_exchanges(w), stop_mending(w));
+            let (_repair, resyncing) = (stop_anti_entropy(w), stop_resyncing(w));
             put_unknown_to(w, b, a).await;
             lose_entry(w, a, "k").await;
-            let deaf = w.net().lose(Calls::named("Enquire").to(c));
+            let deaf = w.net().lose(Calls::named("AskStatus").to(c));
             futures::future::join_all([0, 1, 2].map(|site| w.add_node(site))).await;
             w.remove(a, &[a, b, c]).await.unwrap();
             w.wait(60).await;
-            drop((mending, deaf));
+            drop((resyncing, deaf));
             w.settle().await;
             assert!(w.get(w.replicas("k")[0], "k").await.unwrap().is_some());
         })
@@ -350,15 +350,15 @@ fn a_replica_that_has_lost_both_copies_does_not_count_with_its_old_records() {
     needs_rule("lost_bookkeeping_means_an_old_disk", || {
         scrubbing().run(async |w| {
             let [a, b, c] = w.replicas("k");
-            let (earlier, _repair) = (w.disk(a).image(), stop_exchanges(w));
+            let (earlier, _repair) = (w.disk(a).image(), stop_anti_entropy(w));
             put_unknown_to(w, c, a).await;
             w.crash(b);
-            let _mending = stop_mending(w);
+            let _resyncing = stop_resyncing(w);
             lose_entry(w, a, "k").await;
 
-            // The record of the hole goes, and the count of batches stays.
-            let marks = [&b"p"[..], b"zp"].map(|table| Bytes::from(table)..[table, &[u8::MAX]].concat().into());
-            w.disk(a).tamper(|image| image.damage.unreadable.extend(marks));
+            // The record of the damaged range goes, and the count of batches stays.
+            let watermarks = [&b"p"[..], b"zp"].map(|table| Bytes::from(table)..[table, &[u8::MAX]].concat().into());
+            w.disk(a).tamper(|image| image.damage.unreadable.extend(watermarks));
             w.salvage(a, &earlier).await;
             w.wait(10).await;
             w.get(c, "k").await.unwrap_err();
@@ -369,7 +369,7 @@ fn a_replica_that_has_lost_both_copies_does_not_count_with_its_old_records() {
 /// Two replicas lose the second version of "k", and a still has the first. The third replica never had either.
 async fn lose_the_newest_version_twice(w: &World) -> [NodeId; 3] {
     let [a, b, c] = w.replicas("k");
-    let _mending = stop_mending(w);
+    let _resyncing = stop_resyncing(w);
     put_unknown_to(w, c, a).await;
     let earlier = w.disk(a).image();
     let _missing = missing_writes(w, &[c]);
@@ -383,9 +383,9 @@ async fn lose_the_newest_version_twice(w: &World) -> [NodeId; 3] {
 
 #[test]
 fn only_unproven_keys_fail_and_accepting_their_loss_keeps_what_is_readable() {
-    needs_rule("accepted_loss_keeps_leftovers", || {
+    needs_rule("accepted_loss_keeps_untrusted_entries", || {
         scrubbing().run(async |w| {
-            let repair = stop_exchanges(w);
+            let repair = stop_anti_entropy(w);
             let [a, b, c] = lose_the_newest_version_twice(w).await;
             drop(repair);
             w.wait(60).await;
@@ -404,7 +404,7 @@ fn only_unproven_keys_fail_and_accepting_their_loss_keeps_what_is_readable() {
 
 #[test]
 fn an_accepted_loss_waits_for_a_replica_that_is_only_away() {
-    needs_rule("forced_mending_hears_everybody", || {
+    needs_rule("forced_resyncing_hears_everybody", || {
         collecting().run(async |w| {
             let [a, b, c] = w.replicas("k");
             let value = w.put(a, "k").await.unwrap();
@@ -422,8 +422,8 @@ fn an_accepted_loss_waits_for_a_replica_that_is_only_away() {
 }
 
 #[test]
-fn a_hole_beside_a_dead_node_is_listed_and_can_be_accepted() {
-    Setup { zones: 3, ..scrubbing() }.run(async |w| {
+fn a_damaged_range_beside_a_dead_node_is_listed_and_can_be_accepted() {
+    Setup { sites: 3, ..scrubbing() }.run(async |w| {
         let [a, b, c] = w.replicas("k");
         let value = w.put(a, "k").await.unwrap();
         w.converge().await;
@@ -440,19 +440,19 @@ fn a_hole_beside_a_dead_node_is_listed_and_can_be_accepted() {
 }
 
 #[test]
-fn two_replicas_that_have_lost_the_same_heads_and_different_versions_mend_themselves() {
+fn two_replicas_that_have_lost_the_same_heads_and_different_versions_resync_themselves() {
     needs_rule("items_name_what_is_missing", || {
         scrubbing().run(async |w| {
             let [a, b, c] = w.replicas("k");
             let values = [w.put(a, "k").await.unwrap(), w.put(a, "l").await.unwrap()];
             w.converge().await;
-            let mending = stop_mending(w);
+            let resyncing = stop_resyncing(w);
             for (node, key) in [(a, "k"), (b, "l")] {
                 let version = rows_of(w, &w.disk(node).image(), key, b"v");
                 w.disk(node).tamper(|image| image.damage.unreadable.extend(version.iter().map(|row| only(row))));
                 lose_tables(w, node, b"e", &Image::default()).await;
             }
-            drop(mending);
+            drop(resyncing);
             w.recover().await;
             w.crash(c);
             assert_eq!([w.get(a, "k").await.unwrap(), w.get(b, "l").await.unwrap()], values.map(Some));
@@ -467,7 +467,7 @@ fn thousands_of_lost_bodies_are_all_on_record_and_hold_up_no_join() {
         let [a, b, c] = w.replicas("k");
         let value = w.put(a, "k").await.unwrap();
         w.converge().await;
-        let repair = stop_exchanges(w);
+        let repair = stop_anti_entropy(w);
         w.crash(c);
         for round in 0..45 {
             let keys: Vec<_> = (0..100).map(|number| w.key(&format!("lost{round}-{number}"))).collect();
@@ -491,7 +491,7 @@ fn thousands_of_lost_bodies_are_all_on_record_and_hold_up_no_join() {
 }
 
 #[test]
-fn a_node_keeps_no_hole_in_a_partition_that_it_does_not_hold() {
+fn a_node_keeps_no_damaged_range_in_a_partition_that_it_does_not_hold() {
     needs_rule("stray_damage_is_erased", || {
         // Its rebuild must still be under way when the node first looks for partitions that it has left.
         for slowness in [30, 100, 200, 300, 500, 1000] {

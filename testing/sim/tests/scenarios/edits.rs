@@ -10,9 +10,9 @@ use futures::{TryStreamExt, future::join_all};
 
 use crate::staging::collecting;
 
-/// Gives the story two gateways that are no replicas. Then reads the object's bytes, and returns its attributes.
-fn with_object(setup: Setup, size: usize, story: impl AsyncFnOnce(&World, &Arc<Bucket>, [NodeId; 2])) -> Attributes {
-    Setup { zones: 5, partitions: 1, ..setup }.run(async |w| {
+/// Gives the scenario two gateways that are no replicas. Then reads the object's bytes, and returns its attributes.
+fn with_object(setup: Setup, size: usize, scenario: impl AsyncFnOnce(&World, &Arc<Bucket>, [NodeId; 2])) -> Attributes {
+    Setup { sites: 5, partitions: 1, ..setup }.run(async |w| {
         let nodes = w.replicas("");
         let bucket = w.create_bucket(nodes[0], "photos").await.unwrap();
         let there = bucket.clone();
@@ -21,7 +21,7 @@ fn with_object(setup: Setup, size: usize, story: impl AsyncFnOnce(&World, &Arc<B
         put.await.unwrap();
         w.wait(5).await;
         let gateways = w.nodes_except(&nodes);
-        story(w, &bucket, [gateways[0], gateways[1]]).await;
+        scenario(w, &bucket, [gateways[0], gateways[1]]).await;
         let read = w.as_member(nodes[2], move |objects| async move {
             let object = objects.get(&bucket, "k").await?.unwrap();
             let pieces: Vec<Bytes> = objects.body(&object, 0..object.summary.size).try_collect().await?;
@@ -63,7 +63,7 @@ fn publish(attributes: &mut Attributes) {
 fn an_edit_that_outbids_another_finishes_it_first() {
     needs_rule("edit_finishes_a_pending_one", || {
         let attributes = with_object(Setup::default(), 3, async |w, bucket, [x, y]| {
-            let [lower, higher] = [x, y].map(|node| w.net().hold(Calls::named("Install").from(node)));
+            let [lower, higher] = [x, y].map(|node| w.net().hold(Calls::named("CommitEdit").from(node)));
             let first = edit(w, x, bucket, publish);
             lower.catches(3).await;
             let second = edit(w, y, bucket, tag(0));
@@ -83,7 +83,7 @@ fn an_edit_that_stalled_before_its_bid_finds_the_one_that_overtook_it() {
     // Which of the two ballots is the greater is a matter of chance.
     for seed in 0..16 {
         let attributes = with_object(Setup { seed, ..Setup::default() }, 3, async |w, bucket, [x, y]| {
-            let stalled = w.net().hold(Calls::named("Bid").from(y));
+            let stalled = w.net().hold(Calls::named("PrepareEdit").from(y));
             let second = edit(w, y, bucket, tag(0));
             stalled.catches(3).await;
             edit(w, x, bucket, publish).await.unwrap();
@@ -99,7 +99,7 @@ fn an_edit_takes_four_trips_whatever_the_size_and_the_age() {
     const TRIP: Duration = Duration::from_millis(200);
     for size in [3, 3 * BLOCK_SIZE] {
         with_object(collecting(), size, async |w, bucket, [x, _]| {
-            w.replicas("").iter().for_each(|&replica| w.net().set_round_trip(&w.zone_of(x), &w.zone_of(replica), TRIP));
+            w.replicas("").iter().for_each(|&replica| w.net().set_round_trip(&w.site_of(x), &w.site_of(replica), TRIP));
             w.wait(60).await;
             let began = w.elapsed();
             edit(w, x, bucket, publish).await.unwrap();
@@ -120,7 +120,7 @@ fn a_crowd_of_edits_of_an_old_object_loses_nothing_and_leaves_nothing_behind() {
 
             w.wait(600).await;
             let entries = w.entries(w.replicas("")[0], PartitionId(0)).await;
-            assert!(entries.iter().all(|(key, _)| ![Kind::BID, Kind::PROPOSAL].contains(&key.kind())));
+            assert!(entries.iter().all(|(key, _)| ![Kind::EDIT_PROMISE, Kind::PROPOSAL].contains(&key.kind())));
         });
         let is_kept = |name: &usize| has_tag(&attributes, *name);
         assert!(acknowledged.len() > 1 && acknowledged.iter().all(is_kept), "{acknowledged:?} left {attributes:?}");
@@ -133,7 +133,7 @@ fn in_a_crowd_over_long_links_every_edit_is_answered_in_time() {
         with_object(Setup::default(), 3, async |w, bucket, _| {
             let (nodes, began) = (w.nodes(), w.elapsed());
             for (site, other) in (0..nodes.len()).flat_map(|site| (0..site).map(move |other| (site, other))) {
-                w.net().set_round_trip(&w.zone(site), &w.zone(other), Duration::from_millis(300));
+                w.net().set_round_trip(&w.site_name(site), &w.site_name(other), Duration::from_millis(300));
             }
             let edits: Vec<_> = (0..20).map(|name| edit(w, nodes[name % nodes.len()], bucket, tag(name))).collect();
             assert!(join_all(edits).await.iter().any(Result::is_ok));
@@ -150,7 +150,7 @@ fn a_crowd_over_long_links_gets_some_edits_made_whatever_the_seed() {
             with_object(Setup { seed, ..Setup::default() }, 3, async |w, bucket, _| {
                 let nodes = w.nodes();
                 for (site, other) in (0..nodes.len()).flat_map(|site| (0..site).map(move |other| (site, other))) {
-                    w.net().set_round_trip(&w.zone(site), &w.zone(other), Duration::from_millis(300));
+                    w.net().set_round_trip(&w.site_name(site), &w.site_name(other), Duration::from_millis(300));
                 }
                 let edits = (0..20).map(|name| edit(w, nodes[name % nodes.len()], bucket, tag(name)));
                 made = join_all(edits).await.into_iter().flatten().count();
@@ -168,7 +168,7 @@ fn edit_amid_faults() {
     for seed in 0..40 {
         let mut acknowledged = Vec::new();
         let size = [3, INLINE_LIMIT + 1][seed as usize % 2];
-        let attributes = with_object(Setup { seed, offers: true, ..collecting() }, size, async |w, bucket, _| {
+        let attributes = with_object(Setup { seed, fast_writes: true, ..collecting() }, size, async |w, bucket, _| {
             let (nodes, mut edits) = (w.nodes(), Vec::new());
             let any_node = || nodes[w.dice().within(0..=nodes.len() - 1)];
             for name in 0..12 {

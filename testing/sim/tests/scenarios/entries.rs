@@ -7,7 +7,7 @@ use cobble_model::Content;
 use cobble_sim::{Calls, Setup, needs_rule};
 
 use crate::staging::{
-    collecting, lagging_fences, missing_writes, outsider, put_and_drop_what_is_unsynced, unknown_to, without,
+    collecting, lagging_closed_watermarks, missing_writes, outsider, put_and_drop_what_is_unsynced, unknown_to, without,
 };
 
 const CENTURY: i64 = 100 * 365 * 24 * 3600;
@@ -127,7 +127,7 @@ fn a_write_that_was_seen_and_deleted_does_not_come_back_when_its_gateway_gives_u
 
 #[test]
 fn a_read_does_not_share_the_answers_of_one_that_left_before_it_began() {
-    Setup { zones: 4, ..Setup::default() }.run(async |w| {
+    Setup { sites: 4, ..Setup::default() }.run(async |w| {
         let replicas = w.replicas("k");
         let gateway = w.nodes_except(&replicas)[0];
         let old = w.put(replicas[0], "k").await.unwrap();
@@ -190,7 +190,7 @@ fn a_put_that_stalled_while_the_version_before_it_expired_is_not_acknowledged() 
             let put = w.put(slow, "k");
             on_its_way.catches(3).await;
 
-            // Long enough for a fence to pass it, and not for its gateway to give up.
+            // Long enough for a closed watermark to pass it, and not for its gateway to give up.
             w.wait(12).await;
             let expired = w.on(a, |cluster| async move { cluster.edit(&key, seen, None).await }).await;
             assert_eq!(expired.unwrap(), Edited::Made);
@@ -203,12 +203,12 @@ fn a_put_that_stalled_while_the_version_before_it_expired_is_not_acknowledged() 
 #[test]
 fn a_read_of_a_busy_key_needs_no_write_back_and_misses_no_acknowledged_write() {
     needs_rule("median_of_three", || {
-        Setup { zones: 4, partitions: 1, ..Setup::default() }.run(async |w| {
+        Setup { sites: 4, partitions: 1, ..Setup::default() }.run(async |w| {
             let ([a, b, c], reader) = (w.replicas("k"), outsider(w, "k"));
             for (one, other) in [(a, b), (a, c), (b, c), (reader, a), (reader, b)] {
-                w.net().set_round_trip(&w.zone_of(one), &w.zone_of(other), Duration::from_millis(40));
+                w.net().set_round_trip(&w.site_of(one), &w.site_of(other), Duration::from_millis(40));
             }
-            w.net().set_round_trip(&w.zone_of(reader), &w.zone_of(c), Duration::from_millis(100));
+            w.net().set_round_trip(&w.site_of(reader), &w.site_of(c), Duration::from_millis(100));
             w.wait(120).await;
             let _repair = w.stop_repair();
             w.put(a, "k").await.unwrap();
@@ -223,20 +223,20 @@ fn a_read_of_a_busy_key_needs_no_write_back_and_misses_no_acknowledged_write() {
 }
 
 #[test]
-fn an_expiry_in_flight_does_not_beat_a_stalled_put_that_lagging_fences_let_through() {
-    needs_rule("expiry_above_a_floor", || {
+fn an_expiry_in_flight_does_not_beat_a_stalled_put_that_lagging_closed_watermarks_let_through() {
+    needs_rule("expiry_above_a_resolved_watermark", || {
         collecting().run(async |w| {
             let ([a, b, c], slow, key) = (w.replicas("k"), outsider(w, "k"), w.key("k"));
             w.put(a, "k").await.unwrap();
             let seen = w.held(a, "k").await.unwrap().stamp;
             let _repair = w.stop_repair();
-            let _lagging = lagging_fences(w, &[b, c]).await;
+            let _lagging = lagging_closed_watermarks(w, &[b, c]).await;
             let on_its_way = w.net().hold(Calls::named("Store").from(slow));
             let put = w.put(slow, "k");
             on_its_way.catches(3).await;
             w.wait(11).await;
 
-            let in_flight = w.net().hold(Calls::named("Install").from(a));
+            let in_flight = w.net().hold(Calls::named("CommitEdit").from(a));
             let expiry = w.on(a, |cluster| async move { cluster.edit(&key, seen, None).await });
             // It is either put off, or about to be installed.
             w.wait(2).await;

@@ -9,17 +9,18 @@ use cobble_sim::{Calls, Edits, Setup, World, fake::Trap, needs_rule};
 
 use crate::{
     moves::old_and_new,
-    staging::{SEVERAL_COLLECTIONS, collecting, missing_writes, place, recover, stop_exchanges, without},
+    staging::{SEVERAL_COLLECTIONS, collecting, missing_writes, place, recover, stop_anti_entropy, without},
 };
 
-/// Gives the story the object "k", which the marks have passed, its replicas, and two gateways that are no replicas.
-fn with_old_object(story: impl AsyncFnOnce(&World, &Edits, [NodeId; 3], [NodeId; 2])) {
-    Setup { zones: 5, ..collecting() }.run(async |w| {
+/// Gives the scenario the object "k", which the watermarks have passed, its replicas, and two gateways that are no
+/// replicas.
+fn with_old_object(scenario: impl AsyncFnOnce(&World, &Edits, [NodeId; 3], [NodeId; 2])) {
+    Setup { sites: 5, ..collecting() }.run(async |w| {
         let (edits, replicas) = (Edits::new(w).await, w.replicas(""));
         edits.put(replicas[0], "k").await.unwrap();
         w.wait(SEVERAL_COLLECTIONS).await;
         let gateways = w.nodes_except(&replicas);
-        story(w, &edits, replicas, [gateways[0], gateways[1]]).await;
+        scenario(w, &edits, replicas, [gateways[0], gateways[1]]).await;
         for node in w.nodes() {
             edits.get(node, "k").await.unwrap();
         }
@@ -30,8 +31,8 @@ async fn holds_no_object(w: &World, node: NodeId) -> bool {
     w.entries(node, PartitionId(0)).await.iter().all(|(key, _)| key.kind() != Kind::OBJECT)
 }
 
-async fn holds_a_grave(w: &World, node: NodeId) -> bool {
-    w.entries(node, PartitionId(0)).await.iter().any(|(key, entry)| key.kind().is_grave(entry.version()))
+async fn holds_a_expiry_marker(w: &World, node: NodeId) -> bool {
+    w.entries(node, PartitionId(0)).await.iter().any(|(key, entry)| key.kind().is_expiry_marker(entry.version()))
 }
 
 fn hold(w: &World, call: &'static str, gateway: NodeId) -> Trap {
@@ -41,12 +42,12 @@ fn hold(w: &World, call: &'static str, gateway: NodeId) -> Trap {
 #[test]
 fn an_object_that_expires_just_as_its_tags_change_does_not_come_back() {
     needs_rule("edit_finishes_a_pending_one", || {
-        Setup { zones: 5, partitions: 1, ..Setup::default() }.run(async |w| {
+        Setup { sites: 5, partitions: 1, ..Setup::default() }.run(async |w| {
             let (edits, replicas) = (Edits::new(w).await, w.replicas(""));
             let [x, y] = [0, 1].map(|index| w.nodes_except(&replicas)[index]);
             edits.put(x, "k").await.unwrap();
             w.wait(5).await;
-            let [first, second] = [x, y].map(|node| hold(w, "Install", node));
+            let [first, second] = [x, y].map(|node| hold(w, "CommitEdit", node));
             let expiry = edits.expire(x, "k");
             first.catches(3).await;
             let edit = edits.edit(y, "k");
@@ -64,7 +65,7 @@ fn an_object_that_expires_just_as_its_tags_change_does_not_come_back() {
 
 #[test]
 fn a_change_of_tags_that_is_acknowledged_stops_an_expiry_that_had_not_seen_it() {
-    for call in ["Bid", "Propose"] {
+    for call in ["PrepareEdit", "Propose"] {
         with_old_object(async |w, edits, _, [x, y]| {
             let (stalled, expiry) = loop {
                 let (stalled, expiry) = (hold(w, call, x), edits.expire(x, "k"));
@@ -94,9 +95,10 @@ fn a_change_of_tags_that_an_expiry_overtakes_learns_that_the_object_is_gone() {
     });
 }
 
-/// Lets the fences get ahead of the floors, and then takes a replica away, so that they stay there.
-async fn lose_a_site_between_fence_and_floor(w: &World, replica: NodeId) {
-    let _apart = stop_exchanges(w);
+/// Lets the closed watermarks get ahead of the resolved watermarks, and then takes a replica away, so that they stay
+/// there.
+async fn lose_a_site_between_closed_watermark_and_resolved_watermark(w: &World, replica: NodeId) {
+    let _apart = stop_anti_entropy(w);
     w.wait(SEVERAL_COLLECTIONS).await;
     w.crash(replica);
     w.wait(5).await;
@@ -105,10 +107,10 @@ async fn lose_a_site_between_fence_and_floor(w: &World, replica: NodeId) {
 #[test]
 fn a_change_of_tags_finishes_a_half_made_expiry_while_a_site_is_away() {
     with_old_object(async |w, edits, [_, _, c], [x, y]| {
-        let (lost, _expiry) = (w.net().lose(Calls::named("Install").from(x)), edits.expire(x, "k"));
+        let (lost, _expiry) = (w.net().lose(Calls::named("CommitEdit").from(x)), edits.expire(x, "k"));
         lost.catches(3).await;
         w.crash(x);
-        lose_a_site_between_fence_and_floor(w, c).await;
+        lose_a_site_between_closed_watermark_and_resolved_watermark(w, c).await;
 
         let began = w.elapsed();
         assert_eq!(edits.edit(y, "k").await.unwrap(), None);
@@ -119,18 +121,18 @@ fn a_change_of_tags_finishes_a_half_made_expiry_while_a_site_is_away() {
 }
 
 #[test]
-fn a_change_of_tags_that_finishes_an_expiry_is_not_sent_back_by_a_rising_fence() {
-    needs_rule("rivals_expiry_is_a_grave", || {
+fn a_change_of_tags_that_finishes_an_expiry_is_not_sent_back_by_a_rising_closed_watermark() {
+    needs_rule("rivals_expiry_is_an_expiry_marker", || {
         with_old_object(async |w, edits, _, [x, y]| {
-            // Halfway between two rounds the floors are level with the fences.
+            // Halfway between two rounds the resolved watermarks are level with the closed watermarks.
             w.wait(6 - w.cluster(x).now() / 1_000_000 % 4).await;
-            let (lost, _expiry) = (w.net().lose(Calls::named("Install").from(x)), edits.expire(x, "k"));
+            let (lost, _expiry) = (w.net().lose(Calls::named("CommitEdit").from(x)), edits.expire(x, "k"));
             lost.catches(3).await;
-            let (stalled, edit) = (hold(w, "Install", y), edits.edit(y, "k"));
+            let (stalled, edit) = (hold(w, "CommitEdit", y), edits.edit(y, "k"));
             stalled.catches(3).await;
             w.wait(3).await;
 
-            let (again, released) = (hold(w, "Bid", y), w.elapsed());
+            let (again, released) = (hold(w, "PrepareEdit", y), w.elapsed());
             stalled.release();
             assert_eq!(edit.await.unwrap(), None);
             assert!(again.caught() == 0 && w.elapsed() - released < Duration::from_secs(1));
@@ -140,11 +142,11 @@ fn a_change_of_tags_that_finishes_an_expiry_is_not_sent_back_by_a_rising_fence()
 
 #[test]
 fn an_object_that_expires_while_a_site_is_away_stays_gone_and_is_forgotten() {
-    needs_rule("grave_is_not_purged", || {
+    needs_rule("expiry_marker_is_not_purged", || {
         with_old_object(async |w, edits, replicas @ [.., c], [x, _]| {
-            lose_a_site_between_fence_and_floor(w, c).await;
+            lose_a_site_between_closed_watermark_and_resolved_watermark(w, c).await;
             assert_eq!(edits.expire(x, "k").await.unwrap(), Edited::Made);
-            assert!(holds_a_grave(w, replicas[0]).await);
+            assert!(holds_a_expiry_marker(w, replicas[0]).await);
             w.list_objects(x, &edits.bucket).await.unwrap();
             recover(w, c).await;
             for node in replicas {
@@ -155,17 +157,17 @@ fn an_object_that_expires_while_a_site_is_away_stays_gone_and_is_forgotten() {
 }
 
 #[test]
-fn a_grave_on_one_replica_buries_no_put_that_only_another_holds() {
+fn an_expiry_marker_on_one_replica_buries_no_put_that_only_another_holds() {
     with_old_object(async |w, edits, [a, b, c], [x, y]| {
-        let apart = stop_exchanges(w);
+        let apart = stop_anti_entropy(w);
         let missing = missing_writes(w, &[a, b]);
         edits.put(c, "k").await.unwrap_err();
         missing.release();
         w.wait(SEVERAL_COLLECTIONS).await;
         w.crash(c);
-        let lost = w.net().lose(Calls::named("Install").to(b));
+        let lost = w.net().lose(Calls::named("CommitEdit").to(b));
         edits.expire(x, "k").await.unwrap_err();
-        assert!(holds_a_grave(w, a).await);
+        assert!(holds_a_expiry_marker(w, a).await);
 
         drop((apart, lost));
         recover(w, c).await;
@@ -175,16 +177,16 @@ fn a_grave_on_one_replica_buries_no_put_that_only_another_holds() {
 }
 
 #[test]
-fn a_grave_is_carried_through_a_move_and_buried_after_it() {
-    Setup { zones: 3, ..collecting() }.run(async |w| {
+fn an_expiry_marker_is_carried_through_a_move_and_buried_after_it() {
+    Setup { sites: 3, ..collecting() }.run(async |w| {
         let edits = Edits::new(w).await;
         let (old, new) = old_and_new(w).await;
         edits.put(old[0], "k").await.unwrap();
         w.wait(SEVERAL_COLLECTIONS).await;
-        let (apart, lost) = (stop_exchanges(w), w.net().lose(Calls::named("Install").to(old[2])));
+        let (apart, lost) = (stop_anti_entropy(w), w.net().lose(Calls::named("CommitEdit").to(old[2])));
         w.wait(SEVERAL_COLLECTIONS).await;
         assert_eq!(edits.expire(old[0], "k").await.unwrap(), Edited::Made);
-        assert!(holds_a_grave(w, old[0]).await);
+        assert!(holds_a_expiry_marker(w, old[0]).await);
 
         w.remove(old[0], &old).await.unwrap();
         drop((apart, lost));
@@ -204,7 +206,7 @@ fn an_edit_that_a_rival_finished_is_not_made_a_second_time() {
             let first = edits.edit(x, "k");
             unaccepted.catches(2).await;
             w.wait(1).await;
-            let _hears_a = w.net().lose(Calls::named("Bid").from(y).to(c));
+            let _hears_a = w.net().lose(Calls::named("PrepareEdit").from(y).to(c));
             edits.edit(y, "k").await.unwrap();
             unaccepted.release();
             first.await.unwrap();
@@ -217,16 +219,16 @@ fn an_edit_that_a_rival_finished_is_not_made_a_second_time() {
 fn an_edit_brings_back_no_bytes_that_a_failed_put_was_seen_to_replace() {
     with_old_object(async |w, edits, [a, b, c], [_, y]| {
         let original = edits.get(c, "k").await.unwrap();
-        let _apart = stop_exchanges(w);
+        let _apart = stop_anti_entropy(w);
         let missing = missing_writes(w, &[a, b]);
         edits.put(c, "k").await.unwrap_err();
         missing.release();
-        // The fences pass the failed PUT, and then stand still.
+        // The closed watermarks pass the failed PUT, and then stand still.
         w.wait(SEVERAL_COLLECTIONS).await;
         w.net().cut(&[a], &[b, c]);
         w.wait(15).await;
 
-        let (unaware, stalled) = (w.net().lose(Calls::any().from(y).to(c)), hold(w, "Install", y));
+        let (unaware, stalled) = (w.net().lose(Calls::any().from(y).to(c)), hold(w, "CommitEdit", y));
         let edit = edits.edit(y, "k");
         stalled.catches(2).await;
         let replaced = without(w, a, async || edits.get(c, "k").await).await.unwrap();
@@ -243,12 +245,12 @@ fn an_edit_brings_back_no_bytes_that_a_failed_put_was_seen_to_replace() {
 fn an_edit_that_stalled_until_its_proposal_was_purged_undoes_no_other() {
     needs_rule("install_heeds_its_ballot", || {
         with_old_object(async |w, edits, [a, ..], [x, y]| {
-            let stalled = hold(w, "Install", x);
+            let stalled = hold(w, "CommitEdit", x);
             let first = edits.edit(x, "k");
             stalled.catches(3).await;
             w.pause(x);
             w.wait(SEVERAL_COLLECTIONS).await;
-            let overtaken = hold(w, "Install", y);
+            let overtaken = hold(w, "CommitEdit", y);
             let second = edits.edit(y, "k");
             overtaken.catches(3).await;
 
@@ -286,15 +288,15 @@ fn an_edit_that_comes_late_finds_the_one_whose_proposal_is_purged() {
 fn an_edit_that_stalled_until_a_deletion_was_purged_revives_nothing() {
     needs_rule("edit_revives_nothing", || {
         let tuning = Tuning { collection_delay: Duration::from_secs(60), ..Tuning::default() };
-        Setup { zones: 5, tuning, ..collecting() }.run(async |w| {
+        Setup { sites: 5, tuning, ..collecting() }.run(async |w| {
             let (edits, replicas) = (Edits::new(w).await, w.replicas(""));
             let [x, y] = [0, 1].map(|index| w.nodes_except(&replicas)[index]);
             edits.put(x, "k").await.unwrap();
-            // A fence comes to lie between the deletion's stamp and the edit's ballot.
+            // A closed watermark comes to lie between the deletion's stamp and the edit's ballot.
             w.wait(178 - w.cluster(x).now() / 1_000_000 % 60).await;
             let (undelivered, deletion) = (hold(w, "Store", y), edits.delete(y, "k"));
             w.wait(4).await;
-            let (stalled, edit) = (hold(w, "Install", x), edits.edit(x, "k"));
+            let (stalled, edit) = (hold(w, "CommitEdit", x), edits.edit(x, "k"));
             stalled.catches(3).await;
             undelivered.release();
             deletion.await.unwrap();
@@ -317,8 +319,8 @@ fn a_replica_that_joins_from_two_which_differ_by_an_edit_keeps_it() {
         for (holder, is_first) in [(0, false), (0, true), (1, false), (1, true)] {
             with_old_object(async |w, edits, replicas, [x, _]| {
                 let (lagging, c) = (replicas[1 - holder], replicas[2]);
-                let _apart = stop_exchanges(w);
-                let _missing = w.net().lose(Calls::named("Install").to(lagging));
+                let _apart = stop_anti_entropy(w);
+                let _missing = w.net().lose(Calls::named("CommitEdit").to(lagging));
                 let value = edits.edit(x, "k").await.unwrap();
                 let (near, far) = if is_first { (replicas[holder], lagging) } else { (lagging, replicas[holder]) };
                 place(w, c, near, far);
@@ -333,12 +335,12 @@ fn a_replica_that_joins_from_two_which_differ_by_an_edit_keeps_it() {
 
 #[test]
 fn an_edit_is_read_although_the_nearest_replica_missed_it_and_has_a_full_disk() {
-    needs_rule("fence_lets_the_third_answer", || {
+    needs_rule("closed_watermark_lets_the_third_answer", || {
         with_old_object(async |w, edits, [near, b, c], [x, y]| {
-            let _apart = stop_exchanges(w);
+            let _apart = stop_anti_entropy(w);
             place(w, y, near, b);
             place(w, y, near, c);
-            let _missing = w.net().lose(Calls::named("Install").to(near));
+            let _missing = w.net().lose(Calls::named("CommitEdit").to(near));
             let value = edits.edit(x, "k").await.unwrap();
             w.wait(60).await;
             w.disk(near).fill();
@@ -351,7 +353,7 @@ fn an_edit_is_read_although_the_nearest_replica_missed_it_and_has_a_full_disk() 
 
 /// Leaves an edit on the first replica alone, and keeps it there until the trap is released.
 async fn edit_one_replica(w: &World, edits: &Edits, [_, b, c]: [NodeId; 3], gateway: NodeId) -> Trap {
-    let (apart, _missing) = (stop_exchanges(w), w.net().lose(Calls::named("Install").to(b).to(c)));
+    let (apart, _missing) = (stop_anti_entropy(w), w.net().lose(Calls::named("CommitEdit").to(b).to(c)));
     edits.edit(gateway, "k").await.unwrap_err();
     apart
 }
@@ -402,8 +404,8 @@ fn an_old_disk_does_not_keep_a_lost_edit_for_the_one_that_got_its_stamp() {
 }
 
 #[test]
-fn an_old_object_can_be_edited_while_its_newcomers_hold_nothing() {
-    Setup { zones: 3, ..collecting() }.run(async |w| {
+fn an_old_object_can_be_edited_while_its_learners_hold_nothing() {
+    Setup { sites: 3, ..collecting() }.run(async |w| {
         let edits = Edits::new(w).await;
         let (old, new) = old_and_new(w).await;
         edits.put(old[0], "k").await.unwrap();
@@ -422,16 +424,16 @@ fn an_old_object_can_be_edited_while_its_newcomers_hold_nothing() {
 fn a_slow_reader_does_not_bring_back_an_expiry_that_was_buried_and_lost() {
     needs_rule("burial_waits_for_its_proposal", || {
         with_old_object(async |w, edits, replicas @ [a, b, c], [x, y]| {
-            let apart = stop_exchanges(w);
+            let apart = stop_anti_entropy(w);
             w.wait(SEVERAL_COLLECTIONS).await;
-            let lost = w.net().lose(Calls::named("Install").to(b).to(c));
+            let lost = w.net().lose(Calls::named("CommitEdit").to(b).to(c));
             edits.expire(x, "k").await.unwrap_err();
-            assert!(holds_a_grave(w, a).await);
+            assert!(holds_a_expiry_marker(w, a).await);
             drop(lost);
             w.wait(SEVERAL_COLLECTIONS).await;
 
-            // The rest happens between two rounds of fences.
-            let [still, _b, _c] = replicas.map(|node| hold_fences(w, node));
+            // The rest happens between two rounds of closed watermarks.
+            let [still, _b, _c] = replicas.map(|node| hold_closed_watermarks(w, node));
             w.wait(10).await;
             let unpulled = [b, c].map(|node| crate::staging::stop_pulls(w, node, a));
             drop(apart);
@@ -467,6 +469,6 @@ fn a_slow_reader_does_not_bring_back_an_expiry_that_was_buried_and_lost() {
     });
 }
 
-fn hold_fences(w: &World, node: NodeId) -> Trap {
-    w.net().lose(Calls::named("Enquire").from(node))
+fn hold_closed_watermarks(w: &World, node: NodeId) -> Trap {
+    w.net().lose(Calls::named("AskStatus").from(node))
 }

@@ -3,8 +3,8 @@
 use cobble_sim::{Calls, World, fake::Trap, needs_rule};
 
 use crate::staging::{
-    SEVERAL_COLLECTIONS, assert_held_nowhere, collecting, lagging_fences, outsider, put_unknown_to, recover,
-    stop_exchanges, stop_pulls, unknown_to, until_purged, without, write_in_bulk, write_only_to,
+    SEVERAL_COLLECTIONS, assert_held_nowhere, collecting, lagging_closed_watermarks, outsider, put_unknown_to, recover,
+    stop_anti_entropy, stop_pulls, unknown_to, until_purged, without, write_in_bulk, write_only_to,
 };
 
 /// The one table that may gain a row for each node.
@@ -13,7 +13,7 @@ const POSITIONS_OF_PEERS: u8 = b'w';
 /// A reader freezes while it writes a version back. The key is deleted and purged, and the write-back is still to come.
 async fn purge_behind_a_frozen_write_back(w: &World) -> Trap {
     let ([a, b, c], reader) = (w.replicas("k"), outsider(w, "k"));
-    let repair = stop_exchanges(w);
+    let repair = stop_anti_entropy(w);
     put_unknown_to(w, c, a).await;
     let frozen = w.net().hold(Calls::named("Store").from(reader));
     without(w, b, async || {
@@ -54,7 +54,7 @@ fn tombstones_that_one_replica_has_yet_to_purge_are_not_fetched_back() {
             let a_waits = [b, c].map(|source| stop_pulls(w, a, source));
             write_in_bulk(w, b, 0..100, false).await;
             w.wait(SEVERAL_COLLECTIONS).await;
-            // The last floor rises, but c does not hear of it.
+            // The last resolved watermark rises, but c does not hear of it.
             let _c_waits = [a, b].map(|source| stop_pulls(w, c, source));
             w.wait(2).await;
             drop(a_waits);
@@ -106,7 +106,7 @@ fn a_deleted_key_does_not_return_with_a_replica_that_was_away_while_others_worke
 
 #[test]
 fn a_tombstone_stays_until_the_replica_that_missed_it_has_pulled() {
-    needs_rule("purge_needs_all_floors", || {
+    needs_rule("purge_needs_all_resolved_watermarks", || {
         collecting().run(async |w| {
             let [a, b, c] = w.replicas("k");
             w.put(a, "k").await.unwrap();
@@ -126,7 +126,7 @@ fn a_tombstone_stays_until_the_replica_that_missed_it_has_pulled() {
 
 #[test]
 fn a_gateway_frozen_in_a_write_back_cannot_bring_a_purged_key_back() {
-    needs_rule("fence", || {
+    needs_rule("closed_watermark", || {
         collecting().run(async |w| {
             purge_behind_a_frozen_write_back(w).await.release();
             assert_held_nowhere(w, "k").await;
@@ -136,7 +136,7 @@ fn a_gateway_frozen_in_a_write_back_cannot_bring_a_purged_key_back() {
 
 #[test]
 fn nor_can_it_through_a_replica_that_has_lost_its_disk_since() {
-    needs_rule("join_inherits_marks", || {
+    needs_rule("join_inherits_watermarks", || {
         collecting().run(async |w| {
             let frozen = purge_behind_a_frozen_write_back(w).await;
             let c = w.replicas("k")[2];
@@ -149,11 +149,11 @@ fn nor_can_it_through_a_replica_that_has_lost_its_disk_since() {
 }
 
 #[test]
-fn a_version_below_the_fence_is_written_back_by_fetching_it_from_its_holder() {
+fn a_version_below_the_closed_watermark_is_written_back_by_fetching_it_from_its_holder() {
     needs_rule("fenced_replica_fetches", || {
         collecting().run(async |w| {
             let [a, b, c] = w.replicas("k");
-            let _repair = stop_exchanges(w);
+            let _repair = stop_anti_entropy(w);
             write_only_to(w, a, "k").await;
             w.wait(SEVERAL_COLLECTIONS).await;
 
@@ -164,8 +164,8 @@ fn a_version_below_the_fence_is_written_back_by_fetching_it_from_its_holder() {
 }
 
 #[test]
-fn a_floor_waits_for_a_pull_from_both_peers() {
-    needs_rule("floor_needs_both_pulls", || {
+fn a_resolved_watermark_waits_for_a_pull_from_both_peers() {
+    needs_rule("resolved_watermark_needs_both_pulls", || {
         collecting().run(async |w| {
             let [a, b, c] = w.replicas("k");
             let _unseen = [b, c].map(|puller| stop_pulls(w, puller, a));
@@ -173,7 +173,7 @@ fn a_floor_waits_for_a_pull_from_both_peers() {
             write_only_to(w, a, "k").await;
             w.wait(SEVERAL_COLLECTIONS).await;
 
-            let _repair = stop_exchanges(w);
+            let _repair = stop_anti_entropy(w);
             w.crash(b);
             assert!(w.get(c, "k").await.unwrap().is_some());
         })
@@ -181,16 +181,16 @@ fn a_floor_waits_for_a_pull_from_both_peers() {
 }
 
 #[test]
-fn a_floor_waits_until_the_peers_have_fenced_too() {
-    needs_rule("floor_after_source_fence", || {
+fn a_resolved_watermark_waits_until_the_peers_have_fenced_too() {
+    needs_rule("resolved_watermark_after_source_closed_watermark", || {
         collecting().run(async |w| {
             let ([a, b, c], gateway) = (w.replicas("k"), outsider(w, "k"));
-            let _lagging = lagging_fences(w, &[a, b]).await;
+            let _lagging = lagging_closed_watermarks(w, &[a, b]).await;
             let frozen = w.net().hold(Calls::named("Store").from(gateway));
             drop(w.put(gateway, "k"));
             w.wait(SEVERAL_COLLECTIONS).await;
 
-            let _repair = stop_exchanges(w);
+            let _repair = stop_anti_entropy(w);
             w.wait(2).await;
             frozen.release();
             w.wait(1).await;
@@ -202,7 +202,7 @@ fn a_floor_waits_until_the_peers_have_fenced_too() {
 }
 
 #[test]
-fn a_page_from_a_disk_that_has_been_lost_since_does_not_pass_the_fence() {
+fn a_page_from_a_disk_that_has_been_lost_since_does_not_pass_the_closed_watermark() {
     needs_rule("pull_from_current_incarnation", || {
         collecting().run(async |w| {
             let [a, b, c] = w.replicas("k");

@@ -22,17 +22,17 @@ async fn outlast_tombstones(w: &World) {
 }
 
 fn holds(w: &World, node: NodeId, bucket: &str) -> bool {
-    w.cluster(node).bulletin().get(format!("bucket/{bucket}").as_bytes()).is_some()
+    w.cluster(node).gossip().get(format!("bucket/{bucket}").as_bytes()).is_some()
 }
 
 #[test]
 fn documents_put_through_every_node_at_once_stay_within_their_owners_budget() {
     needs_rule("records_stay_within_a_budget", || {
-        Setup { zones: 4, nodes_per_zone: 3, ..Setup::default() }.run(async |w| {
+        Setup { sites: 4, nodes_per_site: 3, ..Setup::default() }.run(async |w| {
             let nodes = w.nodes();
             let making = (0..96).map(|number| w.create_bucket(nodes[0], &format!("fat-{number}")));
             let buckets: Vec<_> = join_all(making).await.into_iter().map(Result::unwrap).collect();
-            let before = w.cluster(nodes[0]).bulletin().size();
+            let before = w.cluster(nodes[0]).gossip().size();
             join_all(
                 buckets.iter().zip(nodes.iter().cycle()).map(|(bucket, &node)| put_policy(w, node, bucket, 20_000)),
             )
@@ -45,7 +45,7 @@ fn documents_put_through_every_node_at_once_stay_within_their_owners_budget() {
                     other => _ = other.unwrap(),
                 }
             }
-            let grown = w.cluster(nodes[0]).bulletin().size() - before;
+            let grown = w.cluster(nodes[0]).gossip().size() - before;
             assert!((BUDGET * 9 / 10..=BUDGET).contains(&grown), "{grown}");
 
             let fat = buckets.iter().find(|bucket| refused.iter().all(|other| other.id != bucket.id)).unwrap();
@@ -76,7 +76,7 @@ fn deleted_buckets_count_against_their_owner_until_they_have_left_every_node() {
     setup.tuning.collection_delay = Duration::from_secs(600);
     setup.run(async |w| {
         let node = w.nodes()[0];
-        let before = w.cluster(node).bulletin().size();
+        let before = w.cluster(node).gossip().size();
         // This leaves room for only some dozens of plain buckets.
         let fat = put_policy(w, node, &w.create_bucket(node, "fat").await.unwrap(), BUDGET as usize - 10_000).await;
         let mut made = 0;
@@ -94,7 +94,7 @@ fn deleted_buckets_count_against_their_owner_until_they_have_left_every_node() {
         }
         outlast_tombstones(w).await;
         w.restart(node).await;
-        let sizes: Vec<u64> = w.nodes().into_iter().map(|node| w.cluster(node).bulletin().size()).collect();
+        let sizes: Vec<u64> = w.nodes().into_iter().map(|node| w.cluster(node).gossip().size()).collect();
         assert!(sizes.iter().all(|&size| size == sizes[0] && size < before + 200), "{before}, then {sizes:?}");
 
         w.until("it is ready", async || w.is_ready(node)).await;
@@ -106,7 +106,7 @@ fn deleted_buckets_count_against_their_owner_until_they_have_left_every_node() {
 #[test]
 fn a_site_that_was_away_for_longer_than_a_tombstone_lasts_does_not_bring_its_bucket_back() {
     needs_rule("old_gossip_is_checked", || {
-        Setup { zones: 4, nodes_per_zone: 2, ..Setup::default() }.run(async |w| {
+        Setup { sites: 4, nodes_per_site: 2, ..Setup::default() }.run(async |w| {
             let (node, away) = (w.site(0)[0], w.site(3));
             let deleted = w.create_bucket(node, "deleted").await.unwrap();
             w.create_bucket(node, "kept").await.unwrap();
@@ -131,9 +131,10 @@ fn a_site_that_was_away_for_longer_than_a_tombstone_lasts_does_not_bring_its_buc
 
 #[test]
 fn a_node_whose_pulls_keep_failing_says_so_until_one_succeeds() {
-    Setup { zones: 4, ..Setup::default() }.run(async |w| {
+    Setup { sites: 4, ..Setup::default() }.run(async |w| {
         let (node, stuck) = (w.site(0)[0], w.site(3)[0]);
-        let traps = [Calls::named("Post").to(stuck), Calls::named("Missing").from(stuck)].map(|it| w.net().lose(it));
+        let traps =
+            [Calls::named("PushRecords").to(stuck), Calls::named("Missing").from(stuck)].map(|it| w.net().lose(it));
         w.create_bucket(node, "photos").await.unwrap();
         w.wait(90).await;
         assert!(w.cluster(stuck).gossip_stuck_for() > Duration::from_secs(60));
@@ -153,7 +154,7 @@ fn of_a_stored_register_only_the_version_is_gossiped() {
         let (put, other) = (value.clone(), w.nodes()[1]);
         w.on(w.nodes()[0], |cluster| async move { cluster.change(NAME, |_| Some(put.clone())).await }).await.unwrap();
         assert_eq!(w.on(other, |cluster| async move { cluster.lookup(NAME).await }).await.unwrap(), Some(value));
-        assert!(w.cluster(other).bulletin().version(NAME) > 0 && w.cluster(other).bulletin().size() < 1000);
+        assert!(w.cluster(other).gossip().version(NAME) > 0 && w.cluster(other).gossip().size() < 1000);
     });
 }
 
@@ -173,9 +174,9 @@ fn a_node_that_holds_many_records_fetches_the_few_that_it_missed() {
         w.isolate(&[away]);
         join_all([7, 4000, 9000].map(|number| publish(number, 2))).await;
         w.wait(60).await;
-        assert_eq!(w.cluster(away).bulletin().version(&7u32.to_be_bytes()), 1);
+        assert_eq!(w.cluster(away).gossip().version(&7u32.to_be_bytes()), 1);
         w.heal().await;
         w.wait(10).await;
-        assert_eq!(w.cluster(away).bulletin().digest(), w.cluster(node).bulletin().digest());
+        assert_eq!(w.cluster(away).gossip().digest(), w.cluster(node).gossip().digest());
     });
 }

@@ -12,15 +12,15 @@ use futures::TryStreamExt;
 
 use crate::staging::{YEAR, set_clocks};
 
-/// These stories expire objects behind the judge's back, so they make their requests without it.
-fn with_rule(rule: Rule, story: impl AsyncFnOnce(&World, &Arc<Bucket>, [NodeId; 3])) {
+/// These scenarios expire objects behind the judge's back, so they make their requests without it.
+fn with_rule(rule: Rule, scenario: impl AsyncFnOnce(&World, &Arc<Bucket>, [NodeId; 3])) {
     Setup { partitions: 1, ..Setup::default() }.run(async |w| {
         let nodes = w.replicas("");
         let bucket = w.create_bucket(nodes[0], "photos").await.unwrap();
         let configured = w.as_member(nodes[0], |objects| async move {
             objects.configure(&bucket, |settings| settings.lifecycle = vec![rule.clone()]).await
         });
-        story(w, &configured.await.unwrap(), nodes).await;
+        scenario(w, &configured.await.unwrap(), nodes).await;
     });
 }
 
@@ -86,7 +86,7 @@ fn objects_and_uploads_go_when_their_days_are_up_and_not_before() {
 }
 
 #[test]
-fn a_steward_expires_objects_unasked_while_a_site_is_away() {
+fn a_housekeeper_expires_objects_unasked_while_a_site_is_away() {
     with_rule(Rule { expiry: Some(Expiry::At(0)), ..Rule::default() }, async |w, bucket, [a, b, _]| {
         put(w, a, bucket, b"old".into()).await.unwrap();
         w.crash(a);
@@ -114,7 +114,7 @@ fn clocks_that_all_jump_ahead_expire_nothing_and_abort_no_upload() {
 #[test]
 fn an_expiry_loses_to_an_overwrite_that_it_did_not_see() {
     // The overwrite comes after the listing, and before each of the expiry's trips.
-    for held_up in ["Bid", "Propose", "Install"] {
+    for held_up in ["PrepareEdit", "Propose", "CommitEdit"] {
         with_rule(after_two_days(), async |w, bucket, [a, b, _]| {
             put(w, a, bucket, b"old".into()).await.unwrap();
             w.wait(1).await;
@@ -220,7 +220,7 @@ fn finding_a_key_a_bucket_and_room_under_a_quota_waits_for_no_trip() {
 
 #[test]
 fn what_a_node_heard_while_its_disk_was_full_outlasts_a_later_restart() {
-    needs_rule("bulletin_is_saved_later", || {
+    needs_rule("gossip_is_saved_later", || {
         Setup::default().run(async |w| {
             let node = w.site(2)[0];
             w.disk(node).fill();
@@ -231,7 +231,7 @@ fn what_a_node_heard_while_its_disk_was_full_outlasts_a_later_restart() {
 
             w.isolate(&[node]);
             w.restart(node).await;
-            assert!(w.cluster(node).members().iter().any(|member| member.id == added));
+            assert!(w.cluster(node).nodes().iter().any(|member| member.id == added));
         })
     });
 }

@@ -8,12 +8,12 @@ use cobble_model::NodeId;
 use cobble_sim::{Calls, Setup, World, fake::Image, needs_rule};
 
 use crate::staging::{
-    SEVERAL_COLLECTIONS, collecting, damage, missing_writes, outsider, place, put_unknown_to, recover, stop_exchanges,
-    without, write_in_bulk, write_only_to,
+    SEVERAL_COLLECTIONS, collecting, damage, missing_writes, outsider, place, put_unknown_to, recover,
+    stop_anti_entropy, without, write_in_bulk, write_only_to,
 };
 
 fn one_partition() -> Setup {
-    Setup { zones: 4, partitions: 1, ..Setup::default() }
+    Setup { sites: 4, partitions: 1, ..Setup::default() }
 }
 
 /// A write reaches a and b, and a forgets it. While it cannot join, a read that does not hear b must fail.
@@ -23,7 +23,7 @@ fn a_forgetful_replica_does_not_answer(disk: fn(Image) -> Image, witnesses_answe
         let (before, repair) = (w.disk(a).image(), w.stop_repair());
         put_unknown_to(w, c, b).await;
 
-        let silence = (!witnesses_answer).then(|| w.net().lose(Calls::named("Recall")));
+        let silence = (!witnesses_answer).then(|| w.net().lose(Calls::named("ComparePositions")));
         w.restore(a, disk(before));
         w.restart(a).await;
         w.wait(10).await;
@@ -108,7 +108,7 @@ fn an_intact_disk_counts_at_once_although_another_site_is_away() {
 fn with_two_disks_lost_a_partition_refuses_requests() {
     one_partition().run(async |w| {
         let [a, b, c] = w.replicas("k");
-        let _repair = stop_exchanges(w);
+        let _repair = stop_anti_entropy(w);
         put_unknown_to(w, c, a).await;
         w.wipe(a);
         w.wipe(b);
@@ -125,7 +125,7 @@ fn a_join_pulls_from_the_far_replica_too() {
     needs_rule("join_from_both", || {
         one_partition().run(async |w| {
             let [a, b, c] = w.replicas("k");
-            let _repair = stop_exchanges(w);
+            let _repair = stop_anti_entropy(w);
             place(w, a, c, b);
             put_unknown_to(w, c, a).await;
             w.wipe(a);
@@ -141,7 +141,7 @@ fn a_key_that_is_overwritten_during_a_join_is_not_missed() {
     needs_rule("pull_reads_one_snapshot", || {
         one_partition().run(async |w| {
             let [a, b, c] = w.replicas("k");
-            let _repair = stop_exchanges(w);
+            let _repair = stop_anti_entropy(w);
             place(w, a, c, b);
             put_unknown_to(w, c, a).await;
             write_in_bulk(w, a, 0..20, true).await;
@@ -163,10 +163,10 @@ fn a_key_that_is_overwritten_during_a_join_is_not_missed() {
 
 #[test]
 fn a_vote_from_before_a_disk_was_lost_completes_no_quorum() {
-    let story = || {
+    let scenario = || {
         one_partition().run(async |w| {
             let ([a, b, c], gateway) = (w.replicas("k"), outsider(w, "k"));
-            let (_repair, _missing) = (stop_exchanges(w), missing_writes(w, &[c]));
+            let (_repair, _missing) = (stop_anti_entropy(w), missing_writes(w, &[c]));
             let on_its_way = w.net().hold(Calls::named("Store").to(b));
             let put = w.put(gateway, "k");
             w.until("a has voted", async || w.held(a, "k").await.is_some()).await;
@@ -179,8 +179,8 @@ fn a_vote_from_before_a_disk_was_lost_completes_no_quorum() {
             assert_eq!(w.get(c, "k").await.unwrap(), Some(value));
         })
     };
-    needs_rule("incarnations", story);
-    needs_rule("source_notes_incarnation", story);
+    needs_rule("incarnations", scenario);
+    needs_rule("source_notes_incarnation", scenario);
 }
 
 #[test]
@@ -208,7 +208,7 @@ fn an_old_disk_keeps_nothing_that_its_peers_do_not_have() {
     needs_rule("join_keeps_no_strays", || {
         one_partition().run(async |w| {
             let [a, ..] = w.replicas("k");
-            let _repair = stop_exchanges(w);
+            let _repair = stop_anti_entropy(w);
             write_only_to(w, a, "k").await;
             let with_the_stray_version = w.disk(a).image();
             w.wipe(a);
@@ -221,7 +221,7 @@ fn an_old_disk_keeps_nothing_that_its_peers_do_not_have() {
     });
 }
 
-async fn until_mended(w: &World, node: NodeId, like: &Image) {
+async fn until_resynced(w: &World, node: NodeId, like: &Image) {
     let entry_rows = |image: &Image| -> Vec<(Bytes, Bytes)> {
         image.rows.clone().into_iter().filter(|(key, _)| b"evx".contains(&key[0])).collect()
     };
@@ -229,7 +229,7 @@ async fn until_mended(w: &World, node: NodeId, like: &Image) {
 }
 
 #[test]
-fn the_scrub_mends_any_row_that_is_lost_or_rotten() {
+fn the_scrub_resyncs_any_row_that_is_lost_or_rotten() {
     needs_rule("row_scrub", || {
         for (table, to) in [(b"e", None), (b"v", None), (b"x", None), (b"e", Some(&b"\xff"[..])), (b"v", Some(b"\xff"))]
         {
@@ -240,14 +240,14 @@ fn the_scrub_mends_any_row_that_is_lost_or_rotten() {
                 w.wait(30).await;
                 let sound = w.disk(a).image();
                 damage(w, a, table, to);
-                until_mended(w, a, &sound).await;
+                until_resynced(w, a, &sound).await;
             });
         }
     });
 }
 
 #[test]
-fn a_read_that_meets_a_lost_body_is_served_by_the_others_and_has_it_mended() {
+fn a_read_that_meets_a_lost_body_is_served_by_the_others_and_has_it_resynced() {
     one_partition().run(async |w| {
         let [a, b, _] = w.replicas("k");
         let (value, reader) = (w.put(b, "k").await.unwrap(), outsider(w, "k"));
@@ -256,12 +256,12 @@ fn a_read_that_meets_a_lost_body_is_served_by_the_others_and_has_it_mended() {
         let sound = w.disk(a).image();
         damage(w, a, b"v", None);
         assert_eq!(w.get(reader, "k").await.unwrap(), Some(value));
-        until_mended(w, a, &sound).await;
+        until_resynced(w, a, &sound).await;
     });
 }
 
 #[test]
-fn an_entry_lost_without_trace_below_the_floor_is_not_taken_for_deleted() {
+fn an_entry_lost_without_trace_below_the_resolved_watermark_is_not_taken_for_deleted() {
     collecting().run(async |w| {
         let [a, b, _] = w.replicas("k");
         let value = w.put(b, "k").await.unwrap();
@@ -273,13 +273,13 @@ fn an_entry_lost_without_trace_below_the_floor_is_not_taken_for_deleted() {
         for node in w.nodes() {
             assert_eq!(w.get(node, "k").await.unwrap(), Some(value));
         }
-        until_mended(w, a, &sound).await;
+        until_resynced(w, a, &sound).await;
     });
 }
 
 #[test]
 fn two_empty_disks_that_find_each_other_first_still_find_the_rest() {
-    Setup { nodes_per_zone: 2, ..Setup::default() }.run(async |w| {
+    Setup { nodes_per_site: 2, ..Setup::default() }.run(async |w| {
         let site = w.site(0);
         w.isolate(&site);
         for &node in &site {
@@ -288,7 +288,7 @@ fn two_empty_disks_that_find_each_other_first_still_find_the_rest() {
         for &node in &site {
             w.restart(node).await;
         }
-        w.until("they have met", async || site.iter().all(|&node| w.cluster(node).members().len() == 2)).await;
+        w.until("they have met", async || site.iter().all(|&node| w.cluster(node).nodes().len() == 2)).await;
         w.heal().await;
         w.recover().await;
     });

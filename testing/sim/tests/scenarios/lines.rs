@@ -1,10 +1,10 @@
-//! A site whose line is thin, or is offered more than it carries.
+//! A site whose line is thin, or is tentative more than it carries.
 
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use cobble_cluster::Error;
-use cobble_model::{Content, NodeId, probe};
+use cobble_model::{Content, NodeId, mutation};
 use cobble_objects::Bucket;
 use cobble_sim::{Calls, Failure, Setup, World, needs_rule};
 use futures::future::{join_all, try_join_all};
@@ -17,8 +17,8 @@ const ROUND_TRIP: Duration = Duration::from_millis(10);
 const SHORT_QUEUE: Duration = Duration::from_millis(20);
 const LONG_QUEUE: Duration = Duration::from_millis(100);
 
-fn sites(zones: usize) -> Setup {
-    Setup { zones, partitions: 64, offers: true, ..Setup::default() }
+fn sites(sites: usize) -> Setup {
+    Setup { sites, partitions: 64, fast_writes: true, ..Setup::default() }
 }
 
 fn noise(w: &World, size: usize) -> Bytes {
@@ -26,7 +26,13 @@ fn noise(w: &World, size: usize) -> Bytes {
 }
 
 /// Uploads through the first site at a steady rate. Returns, for each, its wait and whether it was refused.
-async fn offer(w: &World, bucket: &Arc<Bucket>, size: usize, per_second: u32, seconds: u32) -> Vec<(Duration, bool)> {
+async fn fast_write(
+    w: &World,
+    bucket: &Arc<Bucket>,
+    size: usize,
+    per_second: u32,
+    seconds: u32,
+) -> Vec<(Duration, bool)> {
     let mut uploads = Vec::new();
     for _ in 0..per_second * seconds {
         let (bucket, key, body) = (bucket.clone(), w.dice().within(0..=u64::MAX).to_string(), noise(w, size));
@@ -50,13 +56,13 @@ fn refusals(outcomes: &[(Duration, bool)]) -> impl Iterator<Item = Duration> {
 /// Puts `queue` on the first site's line, for long enough that everybody knows. Up to a long one, that site stays the
 /// nearest to every other.
 async fn press_first_site(w: &World, queue: Duration) {
-    let (zones, far) = (w.setup().zones, queue.clamp(SHORT_QUEUE, LONG_QUEUE) * 2);
-    for (a, b) in (0..zones).flat_map(|a| (0..a).map(move |b| (a, b))) {
-        w.net().set_round_trip(&w.zone(a), &w.zone(b), if b == 0 { ROUND_TRIP } else { far });
+    let (sites, far) = (w.setup().sites, queue.clamp(SHORT_QUEUE, LONG_QUEUE) * 2);
+    for (a, b) in (0..sites).flat_map(|a| (0..a).map(move |b| (a, b))) {
+        w.net().set_round_trip(&w.site_name(a), &w.site_name(b), if b == 0 { ROUND_TRIP } else { far });
     }
     w.wait(30).await;
-    for other in 1..zones {
-        w.net().set_round_trip(&w.zone(0), &w.zone(other), ROUND_TRIP + queue);
+    for other in 1..sites {
+        w.net().set_round_trip(&w.site_name(0), &w.site_name(other), ROUND_TRIP + queue);
     }
     for number in 0..60 {
         let reads = try_join_all(w.nodes().into_iter().map(|node| w.get(node, &format!("absent{number}"))));
@@ -86,7 +92,7 @@ async fn read(w: &World, node: NodeId, key: &str) -> Bytes {
 /// Counts the bodies that cross the first site's line in calls of these names from now on, outward or inward.
 fn count_bodies(w: &World, outward: bool, names: &[&str]) -> impl Fn() -> u64 {
     let bytes = move || {
-        let on_line = |from: &_, to: &_| from != to && *(if outward { from } else { to }) == w.zone(0);
+        let on_line = |from: &_, to: &_| from != to && *(if outward { from } else { to }) == w.site_name(0);
         w.net().traffic(|from, to, name| on_line(from, to) && names.contains(&name)).bytes
     };
     let before = bytes();
@@ -94,19 +100,19 @@ fn count_bodies(w: &World, outward: bool, names: &[&str]) -> impl Fn() -> u64 {
 }
 
 #[test]
-fn a_line_that_is_offered_twice_too_much_stays_at_work_refuses_the_rest_soon_and_recovers() {
+fn a_line_that_is_tentative_twice_too_much_stays_at_work_refuses_the_rest_soon_and_recovers() {
     needs_rule("full_line_refuses", || {
         sites(4).run(async |w| {
             let bucket = w.create_bucket(w.site(0)[0], "photos").await.unwrap();
             // An upload leaves once if its key has a replica here, and otherwise twice.
-            w.net().choke(&w.zone(0), Some(100 * BODY as u64 * 5 / 4));
-            let outcomes = offer(w, &bucket, BODY, 200, 20).await;
+            w.net().choke(&w.site_name(0), Some(100 * BODY as u64 * 5 / 4));
+            let outcomes = fast_write(w, &bucket, BODY, 200, 20).await;
             let done = outcomes.len() - refusals(&outcomes).count();
             assert!(done >= 80 * 20, "only {done} were done");
             let longest = outcomes.iter().map(|(wait, _)| *wait).max().unwrap();
             assert!(longest < Duration::from_secs(4) && refusals(&outcomes).max() < Some(Duration::from_secs(2)));
 
-            assert_eq!(refusals(&offer(w, &bucket, BODY, 30, 10).await[30..]).count(), 0);
+            assert_eq!(refusals(&fast_write(w, &bucket, BODY, 30, 10).await[30..]).count(), 0);
         })
     });
 }
@@ -116,9 +122,9 @@ fn requests_that_were_let_in_just_before_a_line_was_choked_do_not_hold_their_cli
     needs_rule("excess_requests_are_given_up", || {
         sites(4).run(async |w| {
             let bucket = w.create_bucket(w.site(0)[0], "photos").await.unwrap();
-            offer(w, &bucket, BODY, 200, 2).await;
-            w.net().choke(&w.zone(0), Some(50 * BODY as u64));
-            let outcomes = offer(w, &bucket, BODY, 200, 4).await;
+            fast_write(w, &bucket, BODY, 200, 2).await;
+            w.net().choke(&w.site_name(0), Some(50 * BODY as u64));
+            let outcomes = fast_write(w, &bucket, BODY, 200, 4).await;
             let held = outcomes.iter().filter(|(wait, _)| *wait > Duration::from_secs(3)).count();
             assert!(held < outcomes.len() / 8, "{held} clients were held");
         })
@@ -171,7 +177,7 @@ fn a_body_leaves_a_thin_site_once_and_a_holder_passes_it_on() {
         sites(4).run(async |w| {
             press_first_site(w, SHORT_QUEUE).await;
             let (sent, all) =
-                (count_bodies(w, true, &["Offer", "Store"]), || w.net().traffic(|_, _, it| it == "Store"));
+                (count_bodies(w, true, &["FastWrite", "Store"]), || w.net().traffic(|_, _, it| it == "Store"));
             let before = all().bytes;
             for key in keys(w, true) {
                 write(w, w.site(0)[0], &key).await;
@@ -201,7 +207,7 @@ fn a_full_line_is_sent_no_third_copies_and_repair_brings_them() {
         sites(4).run(async |w| {
             let received = count_bodies(w, false, &["Store"]);
             let stored = write_past_first_site(w).await;
-            assert!(received() == 0 && probe::times("third_copy_left_to_repair") > 0);
+            assert!(received() == 0 && mutation::times("third_copy_left_to_repair") > 0);
             w.converge().await;
             for (key, body) in stored {
                 assert_eq!(read(w, w.site(0)[0], &key).await, body);
@@ -215,7 +221,7 @@ fn a_write_takes_a_slightly_longer_trip_to_spare_a_full_line() {
     needs_rule("write_goes_around_a_full_line", || {
         sites(4).run(async |w| {
             press_first_site(w, LONG_QUEUE).await;
-            let received = count_bodies(w, false, &["Offer"]);
+            let received = count_bodies(w, false, &["FastWrite"]);
             for key in keys(w, true) {
                 write(w, *w.replicas(&key).iter().find(|node| !w.site(0).contains(node)).unwrap(), &key).await;
             }
@@ -260,7 +266,7 @@ fn a_reader_whose_own_replica_was_left_out_gets_the_body_in_its_first_trip() {
 #[test]
 fn a_thin_site_fetches_a_small_body_once_for_all_its_nodes_and_never_serves_it_stale() {
     needs_rule("site_shares_small_bodies", || {
-        Setup { nodes_per_zone: 3, ..sites(5) }.run(async |w| {
+        Setup { nodes_per_site: 3, ..sites(5) }.run(async |w| {
             press_first_site(w, SHORT_QUEUE / 2).await;
             let received = count_bodies(w, false, &["Read"]);
             for key in keys(w, false).take(4).flat_map(|key| [key.clone(), key]) {

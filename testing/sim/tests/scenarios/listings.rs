@@ -6,10 +6,10 @@ use futures::future::try_join_all;
 
 use crate::staging::{missing_writes, unknown_to, without};
 
-fn in_one_shard(story: impl AsyncFnOnce(&World, [NodeId; 3])) {
+fn in_one_shard(scenario: impl AsyncFnOnce(&World, [NodeId; 3])) {
     Setup { partitions: 1, ..Setup::default() }.run(async |w| {
         let _repair = w.stop_repair();
-        story(w, w.replicas("")).await;
+        scenario(w, w.replicas("")).await;
     });
 }
 

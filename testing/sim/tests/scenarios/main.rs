@@ -1,4 +1,4 @@
-//! One story for each way in which a store like this can go wrong. Every story's record is judged when it ends.
+//! One scenario for each way in which a store like this can go wrong. Every scenario's record is judged when it ends.
 
 mod absence;
 mod agreement;
@@ -12,6 +12,8 @@ mod damage;
 mod edits;
 mod entries;
 mod expiries;
+mod fast_writes;
+mod fast_writes_in_moves;
 mod forgetting;
 mod gossip;
 mod housekeeping;
@@ -21,8 +23,6 @@ mod listings;
 mod moves;
 mod moving_blocks;
 mod nonsense;
-mod offers;
-mod offers_in_moves;
 mod quotas;
 mod registers;
 mod replacement;

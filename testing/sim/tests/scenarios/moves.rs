@@ -2,7 +2,7 @@
 
 use cobble_cluster::Staged;
 use cobble_host::Class;
-use cobble_model::{NodeId, probe};
+use cobble_model::{NodeId, mutation};
 use cobble_sim::{Calls, Setup, World, needs_rule};
 use futures::future::{join_all, try_join_all};
 
@@ -21,7 +21,7 @@ fn keys() -> impl Iterator<Item = String> {
     (0..40).map(|number| format!("key/{number}"))
 }
 
-/// Writes every key and deletes every third. Any failure fails the story.
+/// Writes every key and deletes every third. Any failure fails the scenario.
 async fn write_all(w: &World, through: NodeId) {
     try_join_all(keys().map(|key| w.put(through, &key))).await.unwrap();
     try_join_all(keys().step_by(3).map(|key| w.delete(through, &key))).await.unwrap();
@@ -48,7 +48,7 @@ fn a_read_during_a_move_finds_what_only_the_old_replicas_hold() {
 }
 
 #[test]
-fn a_write_after_the_newcomers_have_joined_still_reaches_them() {
+fn a_write_after_the_learners_have_joined_still_reaches_them() {
     needs_rule("new_quorum", || {
         Setup::default().run(async |w| {
             let (old, new) = old_and_new(w).await;
@@ -69,8 +69,8 @@ fn a_write_after_the_newcomers_have_joined_still_reaches_them() {
 }
 
 #[test]
-fn a_move_does_not_finish_before_its_newcomers_have_joined() {
-    needs_rule("wait_for_newcomers", || {
+fn a_move_does_not_finish_before_its_learners_have_joined() {
+    needs_rule("wait_for_learners", || {
         Setup::default().run(async |w| {
             let (old, new) = old_and_new(w).await;
             let value = w.put(old[0], "k").await.unwrap();
@@ -91,7 +91,7 @@ fn a_gateway_frozen_through_a_whole_move_cannot_finish_on_the_old_replicas() {
             let (old, new) = old_and_new(w).await;
             let gateway = w.add_node(0).await;
             w.until("the gateway is ready", async || w.is_ready(gateway)).await;
-            let _uninformed = w.net().lose(Calls::named("Probe").from(gateway));
+            let _uninformed = w.net().lose(Calls::named("Heartbeat").from(gateway));
             w.pause(gateway);
             let untold = w.net().lose(Calls::any().to(gateway));
             w.remove(new[0], &[&old[..], &[gateway]].concat()).await.unwrap();
@@ -125,9 +125,9 @@ fn a_write_in_flight_from_before_a_move_until_after_it_is_not_lost() {
 }
 
 #[test]
-fn with_a_zone_away_requests_succeed_and_the_move_finishes_wherever_that_zone_gets_nothing_new() {
+fn with_a_site_away_requests_succeed_and_the_move_finishes_wherever_that_site_gets_nothing_new() {
     for away in 0..4 {
-        Setup { zones: 4, partitions: 32, ..Setup::default() }.run(async |w| {
+        Setup { sites: 4, partitions: 32, ..Setup::default() }.run(async |w| {
             write_all(w, w.nodes()[0]).await;
             join_all((0..4).map(|site| w.add_node(site))).await;
             w.wait(5).await;
@@ -137,7 +137,7 @@ fn with_a_zone_away_requests_succeed_and_the_move_finishes_wherever_that_zone_ge
             read_all(w, through).await;
             write_all(w, through).await;
 
-            let waits_for_absent = |at: &cobble_model::Placement| at.newcomers().any(|node| absent.contains(&node));
+            let waits_for_absent = |at: &cobble_model::Placement| at.learners().any(|node| absent.contains(&node));
             let is_as_far_as_it_can_be = |at: &cobble_model::Placement| at.old.is_none() || waits_for_absent(at);
             w.until("the rest has moved", async || w.layout().placements.iter().all(is_as_far_as_it_can_be)).await;
             assert!(w.layout().placements.iter().any(waits_for_absent));
@@ -195,7 +195,7 @@ fn an_old_or_a_new_replica_may_lose_its_disk_at_any_stage_of_a_move() {
 }
 
 #[test]
-fn a_newcomer_that_dies_is_replaced_in_mid_move() {
+fn a_learner_that_dies_is_replaced_in_mid_move() {
     Setup::default().run(async |w| {
         let (old, new) = old_and_new(w).await;
         write_all(w, old[0]).await;
@@ -231,7 +231,7 @@ fn a_move_can_be_called_off() {
 
 #[test]
 fn a_site_is_added_a_capacity_changes_and_another_site_is_removed_without_a_pause() {
-    Setup { nodes_per_zone: 2, partitions: 60, ..Setup::default() }.run(async |w| {
+    Setup { nodes_per_site: 2, partitions: 60, ..Setup::default() }.run(async |w| {
         let (through, grown, leaving) = (w.site(1)[0], w.site(2)[0], w.site(0));
         write_all(w, through).await;
         join_all([3, 3].map(|site| w.add_node(site))).await;
@@ -276,7 +276,7 @@ fn a_node_that_left_lost_its_disk_and_came_back_counts_beside_a_replica_that_rem
             refill().await;
 
             // It comes back by way of the two replicas that never met it.
-            let _unasked = w.net().lose(Calls::named("Enquire").to(stayer));
+            let _unasked = w.net().lose(Calls::named("AskStatus").to(stayer));
             let _unmended = w.net().lose(Calls::of_class(Class::Repair).from(returning).to(stayer));
             w.stage(stayer, returning, Staged::Restore).await.unwrap();
             w.remove(stayer, &successors[..1]).await.unwrap();
@@ -290,21 +290,21 @@ fn a_node_that_left_lost_its_disk_and_came_back_counts_beside_a_replica_that_rem
 
 /// Joins that took each other's snapshots away could start over for ever, if each needed several pages.
 #[test]
-fn the_joins_of_one_newcomer_do_not_break_each_other_off() {
-    needs_rule("newcomer_keeps_its_snapshots", || {
-        Setup { zones: 4, partitions: 32, ..Setup::default() }.run(async |w| {
+fn the_joins_of_one_learner_do_not_break_each_other_off() {
+    needs_rule("learner_keeps_its_snapshots", || {
+        Setup { sites: 4, partitions: 32, ..Setup::default() }.run(async |w| {
             let gateway = w.nodes()[0];
             write_in_bulk(w, gateway, 0..500, true).await;
-            let newcomer = w.add_node(0).await;
-            w.until("the new node is ready", async || w.is_ready(newcomer)).await;
+            let learner = w.add_node(0).await;
+            w.until("the new node is ready", async || w.is_ready(learner)).await;
 
             let (broken_off, slow) =
-                (probe::times("snapshot_is_gone"), w.net().hold(Calls::named("Fetch").from(newcomer)));
+                (mutation::times("snapshot_is_gone"), w.net().hold(Calls::named("Fetch").from(learner)));
             w.apply_layout(gateway).await.unwrap();
             w.wait(5).await;
             slow.release();
             w.until("nothing moves", async || w.cluster(gateway).moving_partitions() == 0).await;
-            assert_eq!(probe::times("snapshot_is_gone"), broken_off);
+            assert_eq!(mutation::times("snapshot_is_gone"), broken_off);
         })
     });
 }

@@ -43,7 +43,7 @@ fn stored(w: &World, node: NodeId) -> u64 {
 }
 
 #[test]
-fn former_replicas_keep_their_blocks_through_a_second_change_until_all_have_arrived() {
+fn draining_replicas_keep_their_blocks_through_a_second_change_until_all_have_arrived() {
     needs_rule("wait_for_blocks", || {
         Setup::default().run(async |w| {
             let (old, new) = old_and_new(w).await;
@@ -98,7 +98,7 @@ async fn one_tight_site(w: &World) -> [NodeId; 2] {
 
 #[test]
 fn a_removal_that_leaves_too_little_room_is_refused_with_the_figures() {
-    Setup { nodes_per_zone: 2, ..Setup::default() }.run(async |w| {
+    Setup { nodes_per_site: 2, ..Setup::default() }.run(async |w| {
         let [leaving, staying] = one_tight_site(w).await;
         assert!(refusal(w.remove(staying, &[leaving]).await).contains("room for"));
         w.add_node(0).await;

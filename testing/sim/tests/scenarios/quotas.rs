@@ -82,9 +82,10 @@ fn a_restart_gives_no_new_room_and_a_deletion_does() {
 #[test]
 fn through_many_nodes_in_turn_a_quota_is_passed_by_a_tenth_at_most() {
     needs_rule("counts_are_published", || {
-        // Small objects stay below each node's part of a step for long. Large ones each meet a node that is new to them.
+        // Small objects stay below each node's part of a step for long. Large ones each meet a node that is new to
+        // them.
         for size in [500, 16_000, 150_000] {
-            Setup { zones: 4, nodes_per_zone: 3, ..Setup::default() }.run(async |w| {
+            Setup { sites: 4, nodes_per_site: 3, ..Setup::default() }.run(async |w| {
                 let (nodes, bucket) = (w.nodes(), bucket_with(w, bytes(500_000)).await);
                 for (key, &node) in nodes.iter().cycle().enumerate().take(nodes.len() + 1_000_000 / size) {
                     fitted(put(w, node, &bucket, key, size).await);
@@ -100,7 +101,7 @@ fn through_many_nodes_in_turn_a_quota_is_passed_by_a_tenth_at_most() {
 
 #[test]
 fn a_put_under_a_roomy_quota_makes_no_count_and_one_under_a_small_quota_waits_for_none() {
-    Setup { zones: 4, ..Setup::default() }.run(async |w| {
+    Setup { sites: 4, ..Setup::default() }.run(async |w| {
         let counts = || w.net().traffic(|_, _, name| name == "Count").messages;
         let bucket = bucket_with(w, bytes(50_000_000_000)).await;
         w.wait(5).await;
@@ -188,7 +189,7 @@ fn tags_need_room_and_taking_them_away_does_not() {
 
 #[test]
 fn running_counts_match_a_listing_after_overwrites_deletions_a_refill_and_a_move() {
-    Setup { zones: 4, ..Setup::default() }.run(async |w| {
+    Setup { sites: 4, ..Setup::default() }.run(async |w| {
         let (nodes, bucket) = (w.nodes(), w.create_bucket(w.nodes()[0], "photos").await.unwrap());
         for round in 0..4 {
             let churn = (0..200).map(async |_| {

@@ -1,4 +1,4 @@
-//! Compare-and-set, and the bulletin that spreads its results.
+//! Compare-and-set, and the gossip map that spreads its results.
 
 use bytes::Bytes;
 use cobble_model::NodeId;
@@ -21,7 +21,7 @@ async fn lookup(w: &World, node: NodeId) -> Option<Bytes> {
 
 #[test]
 fn of_ten_gateways_that_claim_a_name_at_once_all_learn_the_same_winner() {
-    Setup { zones: 5, nodes_per_zone: 2, ..Setup::default() }.run(async |w| {
+    Setup { sites: 5, nodes_per_site: 2, ..Setup::default() }.run(async |w| {
         let claims = join_all(w.nodes().into_iter().map(|node| claim(w, node))).await;
         let winner = lookup(w, w.nodes()[0]).await;
         assert!(winner.is_some());
@@ -65,15 +65,15 @@ fn a_half_made_change_that_one_lookup_saw_is_seen_by_all_later_ones() {
 
 #[test]
 fn every_node_has_an_agreed_value_at_once_and_a_cut_off_one_soon_after_it_returns() {
-    Setup { zones: 4, nodes_per_zone: 3, ..Setup::default() }.run(async |w| {
+    Setup { sites: 4, nodes_per_site: 3, ..Setup::default() }.run(async |w| {
         let away = w.site(3);
         w.isolate(&away);
         let value = claim(w, w.site(0)[0]).await.unwrap();
-        w.nodes_except(&away).into_iter().for_each(|node| assert_eq!(w.cluster(node).bulletin().get(NAME), value));
+        w.nodes_except(&away).into_iter().for_each(|node| assert_eq!(w.cluster(node).gossip().get(NAME), value));
 
         w.wait(600).await;
         w.heal().await;
         w.wait(5).await;
-        away.into_iter().for_each(|node| assert_eq!(w.cluster(node).bulletin().get(NAME), value));
+        away.into_iter().for_each(|node| assert_eq!(w.cluster(node).gossip().get(NAME), value));
     });
 }

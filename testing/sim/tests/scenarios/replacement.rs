@@ -10,12 +10,12 @@ use futures::future::{join_all, try_join_all};
 use crate::staging::accept_loss;
 
 pub const NODE_DELAY: u64 = 60;
-const ZONE_DELAY: u64 = 200;
+const SITE_DELAY: u64 = 200;
 
-pub fn impatient(zones: usize) -> Setup {
-    let [replace_node_after, replace_zone_after] = [NODE_DELAY, ZONE_DELAY].map(Duration::from_secs);
-    let tuning = Tuning { replace_node_after, replace_zone_after, ..Tuning::default() };
-    Setup { zones, nodes_per_zone: 2, tuning, ..Setup::default() }
+pub fn impatient(sites: usize) -> Setup {
+    let [replace_node_after, replace_site_after] = [NODE_DELAY, SITE_DELAY].map(Duration::from_secs);
+    let tuning = Tuning { replace_node_after, replace_site_after, ..Tuning::default() };
+    Setup { sites, nodes_per_site: 2, tuning, ..Setup::default() }
 }
 
 pub fn retired(w: &World) -> Vec<NodeId> {
@@ -54,7 +54,7 @@ fn a_dead_node_is_replaced_does_no_harm_when_it_returns_and_can_be_taken_back() 
 fn a_whole_site_gets_longer_and_replaces_nobody_from_its_side_of_the_cut() {
     impatient(4).run(async |w| {
         w.isolate(&w.site(0));
-        w.wait(ZONE_DELAY - 5).await;
+        w.wait(SITE_DELAY - 5).await;
         assert_eq!(retired(w), []);
         w.wait(40).await;
         assert_eq!(retired(w), w.site(0));
@@ -67,11 +67,11 @@ fn a_whole_site_gets_longer_and_replaces_nobody_from_its_side_of_the_cut() {
 }
 
 #[test]
-fn nobody_is_replaced_while_two_zones_are_away() {
-    needs_rule("replace_with_one_zone_away", || {
+fn nobody_is_replaced_while_two_sites_are_away() {
+    needs_rule("replace_with_one_site_away", || {
         impatient(5).run(async |w| {
             w.isolate(&[w.site(0), w.site(1)].concat());
-            w.wait(2 * ZONE_DELAY).await;
+            w.wait(2 * SITE_DELAY).await;
             w.heal().await;
             w.wait(NODE_DELAY).await;
             assert_eq!(retired(w), []);
@@ -83,7 +83,7 @@ fn nobody_is_replaced_while_two_zones_are_away() {
 fn a_node_that_only_its_own_site_cannot_reach_is_not_replaced() {
     needs_rule("replace_needs_witnesses", || {
         impatient(3).run(async |w| {
-            let unheard = w.site(1).into_iter().find(|&node| w.layout().elector(node).is_none()).unwrap();
+            let unheard = w.site(1).into_iter().find(|&node| w.layout().voter(node).is_none()).unwrap();
             let mates = w.site(1).into_iter().fold(Calls::any().to(unheard), Calls::from);
             let _one_way = w.net().lose(mates);
             w.wait(3 * NODE_DELAY).await;
@@ -93,18 +93,18 @@ fn a_node_that_only_its_own_site_cannot_reach_is_not_replaced() {
 }
 
 #[test]
-fn a_third_zone_is_never_replaced() {
+fn a_third_site_is_never_replaced() {
     impatient(3).run(async |w| {
         w.isolate(&w.site(0));
-        w.wait(2 * ZONE_DELAY).await;
+        w.wait(2 * SITE_DELAY).await;
         assert_eq!(w.layout().version, 1);
     })
 }
 
 #[test]
 fn two_replicas_that_are_gone_for_good_stop_their_partitions_until_the_loss_is_accepted() {
-    for zones in [3, 4, 7] {
-        Setup { zones, ..Setup::default() }.run(async |w| {
+    for sites in [3, 4, 7] {
+        Setup { sites, ..Setup::default() }.run(async |w| {
             let [a, b, c] = w.replicas("k");
             let value = w.put(a, "k").await.unwrap();
             w.converge().await;
@@ -112,7 +112,7 @@ fn two_replicas_that_are_gone_for_good_stop_their_partitions_until_the_loss_is_a
             let on_both = layout.partitions().filter(|(_, at)| at.replicas.contains(&a) && at.replicas.contains(&b));
             let on_both: Vec<PartitionId> = on_both.map(|(partition, _)| partition).collect();
             [a, b].into_iter().for_each(|node| w.crash(node));
-            join_all([w.add_node(zones), w.add_node(zones + 1)]).await;
+            join_all([w.add_node(sites), w.add_node(sites + 1)]).await;
             w.wait(30).await;
             assert_eq!(accept_loss(w, c, true).await.unwrap(), [], "nobody has said that they are gone");
             w.get(c, "k").await.unwrap_err();

@@ -10,7 +10,7 @@ const CAPACITY: u64 = 50_000;
 const TOO_MANY: u64 = 2000;
 
 fn one_partition() -> Setup {
-    Setup { zones: 3, partitions: 1, ..Setup::default() }
+    Setup { sites: 3, partitions: 1, ..Setup::default() }
 }
 
 #[test]

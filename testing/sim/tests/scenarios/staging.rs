@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use cobble_cluster::Tuning;
 use cobble_judge::Value;
-use cobble_model::{Content, Key, Kind, NodeId, PartitionId, probe};
+use cobble_model::{Content, Key, Kind, NodeId, PartitionId, mutation};
 use cobble_sim::{Calls, Setup, Started, World, fake::Trap, needs_rule};
 use futures::{StreamExt, TryStreamExt};
 
@@ -87,19 +87,19 @@ pub async fn write_in_bulk(w: &World, node: NodeId, numbers: impl IntoIterator<I
 /// Three replicas of one partition that forget their tombstones within seconds, and a fourth node that holds nothing.
 pub fn collecting() -> Setup {
     let tuning = Tuning { collection_delay: Duration::from_secs(4), ..Tuning::default() };
-    Setup { zones: 4, partitions: 1, tuning, ..Setup::default() }
+    Setup { sites: 4, partitions: 1, tuning, ..Setup::default() }
 }
 
-/// In a world that is [`collecting`], this many seconds let every mark pass the present, if nothing holds it back.
+/// In a world that is [`collecting`], this many seconds let every watermark pass the present, if nothing holds it back.
 pub const SEVERAL_COLLECTIONS: u64 = 25;
 
-/// In a world that is [`collecting`], these replicas announce one more fence and never enforce it. So the others' fences
-/// pass a write that begins now, and theirs do not.
-pub async fn lagging_fences(w: &World, replicas: &[NodeId]) -> Trap {
+/// In a world that is [`collecting`], these replicas announce one more closed watermark and never enforce it. So the
+/// others' closed watermarks pass a write that begins now, and theirs do not.
+pub async fn lagging_closed_watermarks(w: &World, replicas: &[NodeId]) -> Trap {
     let delay = w.setup().tuning.collection_delay.as_micros() as u64;
     let until_next_round = delay - w.cluster(replicas[0]).now() % delay;
     tokio::time::sleep(Duration::from_micros(until_next_round + delay * 5 / 2)).await;
-    w.net().lose(replicas.iter().fold(Calls::named("Enquire"), |calls, &replica| calls.from(replica)))
+    w.net().lose(replicas.iter().fold(Calls::named("AskStatus"), |calls, &replica| calls.from(replica)))
 }
 
 /// A node that is no replica of this key.
@@ -108,7 +108,7 @@ pub fn outsider(w: &World, key: &str) -> NodeId {
 }
 
 /// Keeps replicas from comparing, but lets them join.
-pub fn stop_exchanges(w: &World) -> Trap {
+pub fn stop_anti_entropy(w: &World) -> Trap {
     w.net().lose(Calls::named("Compare"))
 }
 
@@ -139,7 +139,7 @@ pub fn stop_pulls(w: &World, puller: NodeId, source: NodeId) -> Trap {
 /// Makes `near` answer `node` before `far` does.
 pub fn place(w: &World, node: NodeId, near: NodeId, far: NodeId) {
     for (peer, millis) in [(near, 40), (far, 200)] {
-        w.net().set_round_trip(&w.zone_of(node), &w.zone_of(peer), Duration::from_millis(millis));
+        w.net().set_round_trip(&w.site_of(node), &w.site_of(peer), Duration::from_millis(millis));
     }
 }
 
@@ -165,16 +165,16 @@ pub async fn set_clocks(w: &World, nodes: &[NodeId], error: i64) {
     w.wait(10).await;
 }
 
-/// Gateways go on making offers after the clocks have gone back, as one does that never saw them ahead.
+/// Gateways go on making fast writes after the clocks have gone back, as one does that never saw them ahead.
 pub fn unaware_of_setbacks() -> impl Sized {
-    probe::without("first_write_after_a_setback_asks")
+    mutation::without("first_write_after_a_setback_asks")
 }
 
-/// The story must pass as the code stands, and shows the need for `rule` with gateways that missed the setback.
-pub fn needs_rule_if_unaware(rule: &str, story: impl Fn()) {
-    story();
-    let _offering = unaware_of_setbacks();
-    needs_rule(rule, story);
+/// The scenario must pass as the code stands, and shows the need for `rule` with gateways that missed the setback.
+pub fn needs_rule_if_unaware(rule: &str, scenario: impl Fn()) {
+    scenario();
+    let _fast_writing = unaware_of_setbacks();
+    needs_rule(rule, scenario);
 }
 
 pub fn accept_loss(w: &World, through: NodeId, confirm: bool) -> impl Started<Vec<PartitionId>> + use<> {

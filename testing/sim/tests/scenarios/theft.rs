@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use cobble_cluster::{Charter, Staged};
+use cobble_cluster::{Staged, TrustList};
 use cobble_host::Service;
 use cobble_model::{Epoch, Layout, NodeId, layout::Step};
 use cobble_sim::{Calls, Failure, Setup, World, needs_rule};
@@ -34,28 +34,28 @@ async fn expel(w: &World, by: NodeId, nodes: &[NodeId]) {
     w.wait(10).await;
 }
 
-fn draft(w: &World, on: NodeId, stolen: NodeId) -> Charter {
-    w.cluster(on).draft_charter(&[stolen], DAY).unwrap().charter
+fn draft(w: &World, on: NodeId, stolen: NodeId) -> TrustList {
+    w.cluster(on).draft_trust_list(&[stolen], DAY).unwrap().trust_list
 }
 
-fn ids(charter: &Charter) -> Vec<NodeId> {
-    let mut ids: Vec<_> = charter.nodes.iter().map(|node| node.id).collect();
+fn ids(trust_list: &TrustList) -> Vec<NodeId> {
+    let mut ids: Vec<_> = trust_list.nodes.iter().map(|node| node.id).collect();
     ids.sort();
     ids
 }
 
-async fn accept(w: &World, nodes: &[NodeId], charter: &Charter) {
-    join_all(nodes.iter().map(|&node| w.accept_charter(node, charter))).await;
+async fn accept(w: &World, nodes: &[NodeId], trust_list: &TrustList) {
+    join_all(nodes.iter().map(|&node| w.accept_trust_list(node, trust_list))).await;
 }
 
-async fn reclaim(w: &World, nodes: &[NodeId], charter: &Charter) {
-    accept(w, nodes, charter).await;
+async fn reclaim(w: &World, nodes: &[NodeId], trust_list: &TrustList) {
+    accept(w, nodes, trust_list).await;
     let is_in_force = async || nodes.iter().all(|&node| w.cluster(node).awaited_generation().is_none());
-    w.until("the charter is in force", is_in_force).await;
+    w.until("the trust list is in force", is_in_force).await;
 }
 
 fn members(w: &World, node: NodeId) -> Vec<NodeId> {
-    w.cluster(node).members().iter().map(|member| member.id).collect()
+    w.cluster(node).nodes().iter().map(|member| member.id).collect()
 }
 
 /// The last of three sites is stolen. The thief invites three sites of his own, and gives them everything.
@@ -79,13 +79,13 @@ fn two_sites_of_three_undo_a_thiefs_invitations_layout_and_expulsions_and_lose_n
             unfinished.release();
             assert!(!get_all(w, honest[0]).await);
 
-            let charter = draft(w, honest[0], stolen);
-            assert_eq!(ids(&charter), honest);
-            reclaim(w, &honest, &charter).await;
+            let trust_list = draft(w, honest[0], stolen);
+            assert_eq!(ids(&trust_list), honest);
+            reclaim(w, &honest, &trust_list).await;
             until_it_serves(w, honest[1]).await;
 
-            // He has read the charter, and goes on.
-            w.accept_charter(stolen, &charter).await;
+            // He has read the trust list, and goes on.
+            w.accept_trust_list(stolen, &trust_list).await;
             expel(w, stolen, &honest).await;
             assert!(w.put(stolen, "k0").await.is_err());
 
@@ -108,7 +108,7 @@ fn partitions_that_a_thief_has_moved_away_give_no_answer_until_the_loss_is_accep
         w.converge().await;
         let (honest, stolen) = begin_to_carry_off(w).await;
         w.entries_have_moved().await;
-        // The former replicas still hold their entries.
+        // The draining replicas still hold their entries.
         let unfinished = w.net().lose(Calls::named("AskProgress"));
         w.wait(5).await;
         expel(w, stolen, &honest).await;
@@ -127,18 +127,18 @@ fn partitions_that_a_thief_has_moved_away_give_no_answer_until_the_loss_is_accep
 }
 
 #[test]
-fn a_charter_needs_a_majority_of_its_sites_and_the_others_follow_later_with_every_answer_right() {
+fn a_trust_list_needs_a_majority_of_its_sites_and_the_others_follow_later_with_every_answer_right() {
     needs_rule("generations_do_not_mix", || {
         for seed in 0..4 {
-            Setup { seed, zones: 7, nodes_per_zone: 2, offers: true, ..Setup::default() }.run(async |w| {
+            Setup { seed, sites: 7, nodes_per_site: 2, fast_writes: true, ..Setup::default() }.run(async |w| {
                 let (stolen, founder) = (w.site(6)[1], w.site(0)[0]);
                 let honest = w.nodes_except(&[stolen]);
                 assert!(put_all(w, founder).await);
-                let charter = draft(w, founder, stolen);
+                let trust_list = draft(w, founder, stolen);
                 let operators = async {
                     for site in 0..7 {
                         let nodes: Vec<_> = w.site(site).into_iter().filter(|&node| node != stolen).collect();
-                        accept(w, &nodes, &charter).await;
+                        accept(w, &nodes, &trust_list).await;
                         w.wait(30).await;
                         assert_eq!(w.cluster(founder).awaited_generation().is_none(), site >= 3);
                         // The sites that have not acted yet still believe him.
@@ -168,8 +168,8 @@ fn a_charter_needs_a_majority_of_its_sites_and_the_others_follow_later_with_ever
 
 #[test]
 fn a_step_that_was_chosen_and_that_only_an_absent_site_has_adopted_is_kept() {
-    needs_rule("charter_takes_the_pending_step", || {
-        Setup { zones: 5, ..Setup::default() }.run(async |w| {
+    needs_rule("trust_list_takes_the_pending_step", || {
+        Setup { sites: 5, ..Setup::default() }.run(async |w| {
             let ([absent, stolen], added) = ([w.site(3)[0], w.site(4)[0]], w.add_node(0).await);
             w.wait(10).await;
             let unheard = ["Announce", "FetchLayout"].map(|name| w.net().lose(Calls::named(name)));
@@ -185,14 +185,14 @@ fn a_step_that_was_chosen_and_that_only_an_absent_site_has_adopted_is_kept() {
 }
 
 #[test]
-fn a_token_from_before_a_charter_admits_nobody() {
-    needs_rule("charter_voids_invitations", || {
+fn a_token_from_before_a_trust_list_admits_nobody() {
+    needs_rule("trust_list_voids_invitations", || {
         Setup::default().run(async |w| {
             let (honest, stolen) = ([w.site(0)[0], w.site(1)[0]], w.site(2)[0]);
             let mut token = w.on(honest[0], |cluster| async move { cluster.invite(9, DAY).await }).await.unwrap();
-            let charter = draft(w, honest[0], stolen);
-            reclaim(w, &honest, &charter).await;
-            token.generation = charter.generation();
+            let trust_list = draft(w, honest[0], stolen);
+            reclaim(w, &honest, &trust_list).await;
+            token.generation = trust_list.generation();
             w.join(3, token).await;
             w.wait(30).await;
             assert_eq!(members(w, honest[0]), honest);
@@ -201,14 +201,14 @@ fn a_token_from_before_a_charter_admits_nobody() {
 }
 
 #[test]
-fn a_forged_layout_with_the_greatest_numbers_does_not_outlast_a_charter() {
+fn a_forged_layout_with_the_greatest_numbers_does_not_outlast_a_trust_list() {
     const ANNOUNCE: u8 = 35;
-    Setup { zones: 4, ..Setup::default() }.run(async |w| {
+    Setup { sites: 4, ..Setup::default() }.run(async |w| {
         let (stolen, honest) = (w.site(3)[0], w.nodes_except(&w.site(3)));
         assert!(put_all(w, honest[0]).await);
         for epoch in [Epoch(u32::MAX), Epoch(Epoch::first_of(1).0 - 2)] {
             let base = w.layout();
-            let mut forged = Layout { version: u32::MAX, epoch, electors: Vec::new(), ..Layout::clone(&base) };
+            let mut forged = Layout { version: u32::MAX, epoch, voters: Vec::new(), ..Layout::clone(&base) };
             forged.placements.iter_mut().for_each(|placement| placement.since = Epoch(u32::MAX));
             let call = postcard::to_extend(&(base.epoch, Step::Version(Arc::new(forged)), false), vec![ANNOUNCE]);
             let answer = |cluster: Arc<cobble_cluster::Cluster>| cluster.answer(stolen, call.unwrap().into());
@@ -226,16 +226,16 @@ fn a_forged_layout_with_the_greatest_numbers_does_not_outlast_a_charter() {
 }
 
 #[test]
-fn an_emptied_disk_stays_under_its_charter_and_a_second_charter_mends_the_first() {
-    Setup { zones: 5, ..Setup::default() }.run(async |w| {
+fn an_emptied_disk_stays_under_its_trust_list_and_a_second_trust_list_resyncs_the_first() {
+    Setup { sites: 5, ..Setup::default() }.run(async |w| {
         let [a, b, c, blamed, stolen] = [0, 1, 2, 3, 4].map(|site| w.site(site)[0]);
         assert!(put_all(w, a).await);
         reclaim(w, &[a, b, c, stolen], &draft(w, a, blamed)).await;
 
-        let mut second = w.cluster(b).draft_charter(&[stolen], DAY).unwrap();
+        let mut second = w.cluster(b).draft_trust_list(&[stolen], DAY).unwrap();
         let (cleared, _) = second.left_out.into_iter().find(|(node, _)| node.id == blamed).unwrap();
-        second.charter.nodes.push(cleared);
-        reclaim(w, &[a, b, c, blamed], &second.charter).await;
+        second.trust_list.nodes.push(cleared);
+        reclaim(w, &[a, b, c, blamed], &second.trust_list).await;
         w.apply_layout(c).await.unwrap();
         w.crash(stolen);
         w.settle().await;
@@ -252,7 +252,7 @@ fn an_emptied_disk_stays_under_its_charter_and_a_second_charter_mends_the_first(
 
 #[test]
 fn a_node_that_has_lost_the_row_of_its_generation_expels_nobody_who_joined_since() {
-    needs_rule("charter_expels_only_once", || {
+    needs_rule("trust_list_expels_only_once", || {
         Setup::default().run(async |w| {
             let [a, b, stolen] = [0, 1, 2].map(|site| w.site(site)[0]);
             reclaim(w, &[a, b], &draft(w, a, stolen)).await;
@@ -269,7 +269,7 @@ fn a_node_that_has_lost_the_row_of_its_generation_expels_nobody_who_joined_since
 
 #[test]
 fn an_expulsion_can_be_lifted_by_others_and_not_by_its_subject() {
-    Setup { zones: 4, ..Setup::default() }.run(async |w| {
+    Setup { sites: 4, ..Setup::default() }.run(async |w| {
         let [a, b, c, _] = [0, 1, 2, 3].map(|site| w.site(site)[0]);
         let readmit = |on| w.on(on, move |cluster| async move { cluster.readmit(c).await });
         assert!(put_all(w, a).await);

@@ -184,7 +184,7 @@ fn a_pair_that_was_relayed_does_not_depend_on_its_relay_once_its_own_link_return
 fn a_peer_that_reads_its_packets_in_fits_is_not_sent_them_twice() {
     let (mut world, mut random) = (warm(2), StdRng::seed_from_u64(0));
     world.sent.clear();
-    let (mut uploads, photo) = (Vec::new(), request(1, 50 * PIECE, 0));
+    let (mut uploads, photo) = (Vec::new(), request(1, 50 * FRAGMENT, 0));
     for _ in 0..100 {
         uploads.push(world.start(0, 1, Class::Bulk, photo.clone()));
         world.stalled = Some((1, world.now + Duration::from_millis(random.random_range(0..400))));
@@ -192,13 +192,13 @@ fn a_peer_that_reads_its_packets_in_fits_is_not_sent_them_twice() {
         (0..10).for_each(|_| assert!(world.call(0, 1).is_ok()));
     }
     uploads.into_iter().for_each(|upload| assert!(world.finish(upload).is_ok()));
-    let pieces = world.sent.iter().filter(|(_, packet)| packet.len() > PIECE).count();
-    assert!(pieces < 100 * 50 * 11 / 10, "{pieces} pieces");
+    let fragments = world.sent.iter().filter(|(_, packet)| packet.len() > FRAGMENT).count();
+    assert!(fragments < 100 * 50 * 11 / 10, "{fragments} fragments");
 }
 
 /// How long a small upload takes if the link is cut one way, for a moment, as it leaves.
 fn upload_despite(world: &mut World, cut: (usize, usize)) -> Duration {
-    let (start, upload) = (world.now, world.start(0, 1, Class::Bulk, request(1, 20 * PIECE, 0)));
+    let (start, upload) = (world.now, world.start(0, 1, Class::Bulk, request(1, 20 * FRAGMENT, 0)));
     world.cuts.insert(cut);
     world.run(ROUND_TRIP * 3 / 2);
     world.cuts.clear();
@@ -207,7 +207,7 @@ fn upload_despite(world: &mut World, cut: (usize, usize)) -> Duration {
 }
 
 #[test]
-fn a_lost_receipt_does_not_make_the_next_loss_take_longer_to_notice() {
+fn a_lost_ack_does_not_make_the_next_loss_take_longer_to_notice() {
     let mut world = warm(2);
     upload_despite(&mut world, (1, 0));
     world.run(SECOND);
@@ -219,7 +219,7 @@ fn a_lost_receipt_does_not_make_the_next_loss_take_longer_to_notice() {
 fn nor_do_late_receipts_on_a_line_that_drops_packets() {
     let mut world = warm(2);
     for stall in [140, 165, 230, 400] {
-        let upload = world.start(0, 1, Class::Bulk, request(1, 20 * PIECE, 0));
+        let upload = world.start(0, 1, Class::Bulk, request(1, 20 * FRAGMENT, 0));
         world.stalled = Some((1, world.now + Duration::from_millis(stall)));
         world.finish(upload).unwrap();
         (0..30).for_each(|_| assert!(world.call(0, 1).is_ok()));

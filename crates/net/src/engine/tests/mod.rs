@@ -21,7 +21,7 @@ use super::{
 use crate::{
     NodeKey,
     crypto::{Greeting, Opening},
-    wire::{Formats, Frame, PIECE, Packet, Piece, SessionId},
+    wire::{FRAGMENT, Formats, Fragment, Frame, Packet, SessionId},
 };
 
 const ROUND_TRIP: Duration = ONE_WAY.saturating_mul(2);
@@ -35,7 +35,7 @@ fn warm(nodes: usize) -> World {
 
 #[test]
 fn every_request_arrives_once_and_whole_despite_loss_duplicates_and_disorder() {
-    let sizes = [8, 100, PIECE, PIECE + 1, 5000, 16 * PIECE, 16 * PIECE + 1, 200_000];
+    let sizes = [8, 100, FRAGMENT, FRAGMENT + 1, 5000, 16 * FRAGMENT, 16 * FRAGMENT + 1, 200_000];
     for seed in 0..20 {
         let (mut world, mut random) = (World::new(2, seed), StdRng::seed_from_u64(seed));
         (world.loss, world.duplication, world.jitter) = (0.1, 0.1, Duration::from_millis(30));
@@ -99,8 +99,8 @@ fn on_a_lossy_line_parity_spares_small_calls_the_second_round_trip() {
 #[test]
 fn a_stranger_may_only_ask_briefly_and_a_bad_request_is_refused() {
     let mut world = World::new(2, 0);
-    let mut call = |member, request| {
-        world.nodes[0].member = member;
+    let mut call = |node, request| {
+        world.nodes[0].node = node;
         let pending = world.start(0, 1, Class::Request, request);
         world.finish(pending).is_ok()
     };
@@ -137,17 +137,17 @@ fn nonsense_from_a_member_crashes_nobody() {
     let (mut world, mut random) = (warm(3), StdRng::seed_from_u64(0));
     let session = world.nodes[0].engine.best_session(world.now, world.id(1)).unwrap();
     let _in_progress = world.start(1, 0, Class::Bulk, request(1, MIB, MIB));
-    let numbers = [0, 1, 2, PIECE as u64, 5000, MAX_MESSAGE as u64, u32::MAX.into(), 1 << 32, u64::MAX];
+    let numbers = [0, 1, 2, FRAGMENT as u64, 5000, MAX_MESSAGE as u64, u32::MAX.into(), 1 << 32, u64::MAX];
     for _ in 0..20_000 {
         let [call, len, index, behind] = [(); 4].map(|()| *numbers.choose(&mut random).unwrap());
-        let piece = Piece { call, len: len as u32, index: index as u32 };
+        let fragment = Fragment { call, len: len as u32, index: index as u32 };
         let bytes: [u8; 48] = std::array::from_fn(|at| random.random_range(0..if at == 0 { 15 } else { 255 }));
         let frame = match random.random_range(0..3) {
-            0 => Frame::Request { piece, behind },
-            1 => Frame::Reply(piece),
+            0 => Frame::Request { fragment, behind },
+            1 => Frame::Reply(fragment),
             _ => postcard::from_bytes(&bytes).unwrap_or(Frame::Ask(call)),
         };
-        let payload = vec![0; *[0, 1, 2, PIECE].choose(&mut random).unwrap()];
+        let payload = vec![0; *[0, 1, 2, FRAGMENT].choose(&mut random).unwrap()];
         world.act(0, |engine, now, out| {
             engine.with_session(now, session, out, |to, out| to.send(now, frame, &payload, out))
         });

@@ -63,13 +63,13 @@ fn a_panic_on_the_reply_to_a_stranger_ends_only_its_session() {
 
 #[test]
 fn a_panic_on_an_alarm_that_a_stranger_has_set_ends_only_its_session() {
-    // The node will ask for the other piece.
-    let send_one_piece_of_two = |world: &mut World| {
+    // The node will ask for the other fragment.
+    let send_one_fragment_of_two = |world: &mut World| {
         world.loss = 1.0;
         drop(world.start(STRANGER, NODE, Class::Request, request(1, 2000, 8)));
         world.loss = 0.0;
-        let (_, piece) = world.sent.last().unwrap().clone();
-        world.deliver(STRANGER, NODE, &piece);
+        let (_, fragment) = world.sent.last().unwrap().clone();
+        world.deliver(STRANGER, NODE, &fragment);
     };
-    survives(send_one_piece_of_two, Traffic { sent: u64::MAX, received: 0 }, |_| {});
+    survives(send_one_fragment_of_two, Traffic { sent: u64::MAX, received: 0 }, |_| {});
 }

@@ -9,8 +9,8 @@ const QUEUE: Duration = Duration::from_millis(150);
 
 /// Every call from the first site waits for `queue` more than its link takes. Small reads go on, and show it.
 async fn queue_at_first_site(w: &World, queue: Duration) {
-    for other in 1..w.setup().zones {
-        w.net().set_round_trip(&w.zone(0), &w.zone(other), Duration::from_millis(50) + queue);
+    for other in 1..w.setup().sites {
+        w.net().set_round_trip(&w.site_name(0), &w.site_name(other), Duration::from_millis(50) + queue);
     }
     for number in 0..40 {
         w.get(w.site(0)[0], &format!("small{number}")).await.unwrap();
@@ -18,7 +18,7 @@ async fn queue_at_first_site(w: &World, queue: Duration) {
 }
 
 fn four_sites() -> Setup {
-    Setup { zones: 4, ..Setup::default() }
+    Setup { sites: 4, ..Setup::default() }
 }
 
 #[test]
@@ -67,14 +67,14 @@ fn a_third_copy_comes_from_the_holder_whose_line_is_free() {
             queue_at_first_site(w, QUEUE).await;
             held_up.release();
             tokio::join!(stored.settles(w), queue_at_first_site(w, QUEUE));
-            let served = w.net().traffic(|from, _, name| *from == w.zone(0) && name == "FetchBlock");
+            let served = w.net().traffic(|from, _, name| *from == w.site_name(0) && name == "FetchBlock");
             assert!(served.bytes < LARGE as u64, "{served:?}");
         })
     });
 }
 
 #[test]
-fn an_upload_that_has_ended_does_not_leave_its_zones_looking_silent() {
+fn an_upload_that_has_ended_does_not_leave_its_sites_looking_silent() {
     needs_rule("ended_transfer_leaves_no_silence", || {
         twelve_sites().run(async |w| {
             w.wait(30).await;
@@ -88,7 +88,7 @@ fn an_upload_that_has_ended_does_not_leave_its_zones_looking_silent() {
             drop(unanswered);
             w.wait(5).await;
 
-            let delayed = ["Read", "Probe"].map(|name| w.net().hold(Calls::named(name).from(node)));
+            let delayed = ["Read", "Heartbeat"].map(|name| w.net().hold(Calls::named(name).from(node)));
             let reads: Vec<_> = (0..20).map(|number| w.get(node, &format!("k{number}"))).collect();
             w.wait(2).await;
             drop(delayed);

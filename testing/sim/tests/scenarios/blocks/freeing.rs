@@ -1,17 +1,18 @@
 //! Blocks that must be freed, and blocks that look as if they could be.
 
-use cobble_model::{probe, ranges::only};
+use cobble_model::{mutation, ranges::only};
 use cobble_sim::{Calls, fake::Image, needs_rule};
 
 use super::*;
 use crate::staging::{YEAR, accept_loss, missing_writes, set_clocks};
 
-/// Long enough for leases to end, floors to pass them, and anything released to be freed, several times over.
+/// Long enough for leases to end, resolved watermarks to pass them, and anything released to be freed, several times
+/// over.
 const MANY_COLLECTIONS: u64 = 150;
 
 #[test]
 fn deleted_overwritten_and_abandoned_uploads_leave_nothing_behind() {
-    Setup { zones: 4, ..collecting() }.run(async |w| {
+    Setup { sites: 4, ..collecting() }.run(async |w| {
         let node = w.nodes()[0];
         let deleted = store(w, node, "deleted", noise(w, 10, SMALL)).await;
         let overwritten = store(w, node, "overwritten", noise(w, 10, SMALL)).await;
@@ -76,10 +77,10 @@ fn an_unacknowledged_delete_that_dies_with_its_replica_frees_nothing() {
 
 #[test]
 fn an_entry_that_is_long_on_its_way_still_finds_its_blocks() {
-    let story = || {
-        // With one of its replicas away, the fences of the object's partition stand still, and the entry is let in
-        // however late.
-        Setup { zones: 5, partitions: 64, ..collecting() }.run(async |w| {
+    let scenario = || {
+        // With one of its replicas away, the closed watermarks of the object's partition stand still, and the entry is
+        // let in however late.
+        Setup { sites: 5, partitions: 64, ..collecting() }.run(async |w| {
             let [first, second, away] = w.replicas("k");
             let gateway = w.nodes_except(&[first, second, away])[0];
             w.crash(away);
@@ -101,10 +102,10 @@ fn an_entry_that_is_long_on_its_way_still_finds_its_blocks() {
             stored.assert_readable(w, first).await;
         })
     };
-    story();
+    scenario();
     // Waiting for the absent replica would keep the blocks too.
-    let _quorum_alone = probe::without("release_waits_for_the_third");
-    needs_rule("release_waits_for_floors", story);
+    let _quorum_alone = mutation::without("release_waits_for_the_third");
+    needs_rule("release_waits_for_resolved_watermarks", scenario);
 }
 
 #[test]
@@ -211,7 +212,7 @@ fn a_replica_that_has_lost_its_rows_keeps_its_blocks() {
             stored.assert_copies(w, 3);
             slow_join.release();
             w.wait(MANY_COLLECTIONS).await;
-            assert_eq!(w.cluster(node).block_backlog().mended, 0);
+            assert_eq!(w.cluster(node).block_backlog().resynced, 0);
             stored.assert_copies(w, 3);
         })
     });
@@ -232,7 +233,7 @@ fn blocks_deleted_while_a_replica_was_away_are_freed_when_it_returns() {
 
 #[test]
 fn blocks_are_freed_after_the_clocks_have_been_set_back() {
-    for rule in ["far_deadlines_are_checked", "marks_go_on_ahead_of_the_clock"] {
+    for rule in ["far_deadlines_are_checked", "watermarks_go_on_ahead_of_the_clock"] {
         needs_rule(rule, || {
             collecting().run(async |w| {
                 w.wait(10).await;
@@ -252,7 +253,7 @@ fn an_upload_that_a_gateway_began_before_it_had_compared_clocks_leaves_nothing_b
             let gateway = w.nodes()[0];
             w.wait(10).await;
             set_clocks(w, &[gateway], YEAR).await;
-            let unread = w.net().lose(Calls::named("Probe"));
+            let unread = w.net().lose(Calls::named("Heartbeat"));
             w.restart(gateway).await;
             w.wait(2).await;
             let body = noise(w, 3, SMALL);
@@ -266,7 +267,7 @@ fn an_upload_that_a_gateway_began_before_it_had_compared_clocks_leaves_nothing_b
 #[test]
 fn an_accepted_loss_frees_no_block_whose_reference_it_took() {
     needs_rule("accepted_loss_keeps_blocks", || {
-        Setup { zones: 3, ..collecting() }.run(async |w| {
+        Setup { sites: 3, ..collecting() }.run(async |w| {
             let [a, b, c] = w.replicas("k");
             w.crash(c);
             let stored = store(w, a, "k", noise(w, 4, SMALL)).await;
@@ -287,7 +288,7 @@ fn an_accepted_loss_frees_no_block_whose_reference_it_took() {
 #[test]
 fn the_version_that_an_accepted_loss_brings_back_still_has_its_blocks() {
     needs_rule("release_waits_for_the_third", || {
-        Setup { zones: 3, ..collecting() }.run(async |w| {
+        Setup { sites: 3, ..collecting() }.run(async |w| {
             let [a, b, c] = w.replicas("k");
             let stored = store(w, a, "k", noise(w, 20, SMALL)).await;
             w.wait(MANY_COLLECTIONS).await;
@@ -315,19 +316,19 @@ async fn lose_references(w: &World, node: NodeId, block: &BlockRef) {
 }
 
 #[test]
-fn an_unproven_reference_stops_no_other_block_from_being_mended() {
-    needs_rule("audit_steps_over_holes", || {
-        Setup { zones: 3, partitions: 1, ..Setup::default() }.run(async |w| {
+fn an_unproven_reference_stops_no_other_block_from_being_resynced() {
+    needs_rule("audit_steps_over_damaged_ranges", || {
+        Setup { sites: 3, partitions: 1, ..Setup::default() }.run(async |w| {
             let [a, b, _] = w.replicas("k");
             let stored = store(w, a, "k", noise(w, 8, SMALL)).await;
             stored.settles(w).await;
-            let mending = w.net().lose(Calls::named("ReadExcerpt"));
+            let resyncing = w.net().lose(Calls::named("ReadExcerpt"));
             let mut blocks = stored.blocks.clone();
             blocks.sort_by_key(|block| block.hash);
             lose_references(w, b, &blocks[0]).await;
             w.disk(a).tamper(|image| _ = image.blocks.remove(&(blocks[7].partition, blocks[7].hash)));
             lose_references(w, a, &blocks[0]).await;
-            drop(mending);
+            drop(resyncing);
             w.wait(MANY_COLLECTIONS).await;
             stored.assert_copies(w, 3);
         })
@@ -337,7 +338,7 @@ fn an_unproven_reference_stops_no_other_block_from_being_mended() {
 #[test]
 fn a_replica_that_is_leaving_hands_on_the_blocks_whose_references_were_lost() {
     needs_rule("leaver_hands_on_what_it_keeps", || {
-        Setup { zones: 3, partitions: 1, ..collecting() }.run(async |w| {
+        Setup { sites: 3, partitions: 1, ..collecting() }.run(async |w| {
             let [a, b, c] = w.replicas("k");
             w.crash(c);
             let stored = store(w, a, "k", noise(w, 1, SMALL)).await;

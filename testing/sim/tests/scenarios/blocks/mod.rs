@@ -2,9 +2,9 @@
 
 mod crowding;
 mod freeing;
-mod mending;
 mod moving;
 mod placing;
+mod resyncing;
 mod safety;
 
 use std::{sync::Arc, time::Duration};
@@ -20,13 +20,13 @@ const SMALL: usize = 2 << 10;
 /// Large enough that the messages around a block hardly count beside it.
 const LARGE: usize = 200 << 10;
 
-/// Fences, floors and releases happen all the time.
+/// Closed watermarks, resolved watermarks and releases happen all the time.
 fn collecting() -> Setup {
     Setup { tuning: Tuning { collection_delay: Duration::from_secs(5), ..Tuning::default() }, ..Setup::default() }
 }
 
 fn twelve_sites() -> Setup {
-    Setup { zones: 12, partitions: 256, ..Setup::default() }
+    Setup { sites: 12, partitions: 256, ..Setup::default() }
 }
 
 /// New bytes that do not compress, as `count` blocks.
@@ -35,7 +35,7 @@ fn noise(w: &World, count: usize, size: usize) -> Vec<Bytes> {
     (0..count).map(block).collect()
 }
 
-/// An upload that a story takes through its steps one by one.
+/// An upload that a scenario takes through its steps one by one.
 struct Draft {
     w: World,
     node: NodeId,

@@ -14,7 +14,7 @@ async fn add_successors(w: &World) -> (Vec<NodeId>, Vec<NodeId>) {
     (old, new)
 }
 
-fn former_replicas_outlast_the_blocks_journey() {
+fn draining_replicas_outlast_the_blocks_journey() {
     collecting().run(async |w| {
         let stored = store(w, w.nodes()[0], "k", noise(w, 30, SMALL)).await;
         stored.settles(w).await;
@@ -37,17 +37,17 @@ fn former_replicas_outlast_the_blocks_journey() {
 }
 
 #[test]
-fn former_replicas_keep_and_serve_their_blocks() {
-    needs_rule("former_keeps_blocks", former_replicas_outlast_the_blocks_journey);
+fn draining_replicas_keep_and_serve_their_blocks() {
+    needs_rule("draining_keeps_blocks", draining_replicas_outlast_the_blocks_journey);
 }
 
 #[test]
 fn a_move_is_not_over_until_the_blocks_have_followed() {
-    needs_rule("wait_for_blocks", former_replicas_outlast_the_blocks_journey);
+    needs_rule("wait_for_blocks", draining_replicas_outlast_the_blocks_journey);
 }
 
 #[test]
-fn former_replicas_that_cannot_read_their_blocks_for_a_while_are_not_dismissed() {
+fn draining_replicas_that_cannot_read_their_blocks_for_a_while_are_not_dismissed() {
     needs_rule("unreadable_is_not_absent", || {
         collecting().run(async |w| {
             let stored = store(w, w.nodes()[0], "k", noise(w, 10, SMALL)).await;
@@ -106,7 +106,7 @@ fn uploads_and_copies_go_on_through_a_move_with_a_site_away() {
 
 #[test]
 fn a_dead_node_is_replaced_from_the_other_sites() {
-    Setup { zones: 4, ..Setup::default() }.run(async |w| {
+    Setup { sites: 4, ..Setup::default() }.run(async |w| {
         let stored = store(w, w.nodes()[0], "k", noise(w, 30, SMALL)).await;
         stored.settles(w).await;
         w.wipe(w.nodes()[3]);

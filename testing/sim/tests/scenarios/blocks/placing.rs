@@ -1,6 +1,6 @@
 //! Where an upload's blocks go, what that costs, and how they are read.
 
-use cobble_model::probe;
+use cobble_model::mutation;
 use cobble_sim::{Calls, Failure, needs_rule};
 
 use super::*;
@@ -10,7 +10,7 @@ const PROMPT: Duration = Duration::from_secs(3);
 
 #[test]
 fn an_acknowledged_block_survives_the_loss_of_the_gateways_site() {
-    needs_rule("block_in_two_zones", || {
+    needs_rule("block_in_two_sites", || {
         Setup::default().run(async |w| {
             let [gateway, other, _] = w.replicas("k");
             let body = noise(w, 8, SMALL);
@@ -33,14 +33,15 @@ fn an_upload_leaves_its_site_once_and_crosses_the_wan_twice() {
             w.wait(30).await;
             let copies = wan_bytes(w, &["HoldBlock", "FetchBlock"]) as f64 / stored.size();
             assert!((2.0..2.1).contains(&copies), "{copies} copies crossed the WAN");
-            let sent = w.net().traffic(|from, to, _| *from == w.zone(0) && from != to).bytes as f64 / stored.size();
+            let sent =
+                w.net().traffic(|from, to, _| *from == w.site_name(0) && from != to).bytes as f64 / stored.size();
             assert!(sent < 1.2, "{sent} copies left the gateway's site");
         })
     });
 }
 
 #[test]
-fn no_new_block_is_owed_to_a_site_that_is_cut_off() {
+fn no_new_block_is_hinted_to_a_site_that_is_cut_off() {
     needs_rule("steer_blocks", || {
         twelve_sites().run(async |w| {
             let away = w.site(5)[0];
@@ -90,7 +91,7 @@ fn upload_outlasts(fault: fn(&World, NodeId)) {
 #[test]
 fn an_upload_does_not_wait_for_a_site_that_goes_silent() {
     upload_outlasts(|w, node| w.isolate(&[node]));
-    assert!(probe::times("transfer_doubted") > 0);
+    assert!(mutation::times("transfer_doubted") > 0);
 }
 
 #[test]
@@ -100,7 +101,7 @@ fn an_upload_does_not_wait_for_a_hung_disk_on_a_node_that_answers() {
 
 #[test]
 fn an_upload_does_not_wait_for_a_choked_line() {
-    upload_outlasts(|w, node| w.net().choke(&w.zone_of(node), Some(1000)));
+    upload_outlasts(|w, node| w.net().choke(&w.site_of(node), Some(1000)));
 }
 
 #[test]
@@ -123,7 +124,7 @@ fn a_replica_that_failed_once_is_tried_again_when_the_one_in_its_place_is_slow()
     needs_rule("retry_beside_a_slow_replica", || {
         Setup::default().run(async |w| {
             for (site, millis) in [(1, 40), (2, 200)] {
-                w.net().set_round_trip(&w.zone(0), &w.zone(site), Duration::from_millis(millis));
+                w.net().set_round_trip(&w.site_name(0), &w.site_name(site), Duration::from_millis(millis));
             }
             w.wait(20).await;
             let broken = w.net().lose(Calls::named("HoldBlock").to(w.site(1)[0]));
@@ -155,7 +156,7 @@ fn an_upload_does_not_wait_for_its_own_nodes_hung_disk() {
 
 #[test]
 fn blocks_go_to_other_partitions_when_a_site_is_away_and_a_disk_hangs_in_another() {
-    Setup { nodes_per_zone: 3, partitions: 64, ..Setup::default() }.run(async |w| {
+    Setup { nodes_per_site: 3, partitions: 64, ..Setup::default() }.run(async |w| {
         w.wait(20).await;
         let hung = w.site(1)[0];
         w.isolate(&w.site(2));
@@ -163,7 +164,7 @@ fn blocks_go_to_other_partitions_when_a_site_is_away_and_a_disk_hangs_in_another
         let (draft, body, began) = (Draft::begin(w, w.site(0)[0], "k"), noise(w, 20, SMALL), w.elapsed());
         let blocks = draft.put(&body).await.unwrap();
         assert!(w.elapsed() - began < 2 * PROMPT);
-        assert!(probe::times("block_changed_partition") > 0);
+        assert!(mutation::times("block_changed_partition") > 0);
         Stored { body, blocks }.assert_copies(w, 2);
     });
 }
@@ -209,7 +210,7 @@ fn without_a_quorum_an_upload_is_refused_promptly_and_says_why() {
 #[test]
 fn a_hot_block_crosses_the_wan_once_for_each_site() {
     needs_rule("site_cache", || {
-        Setup { zones: 6, nodes_per_zone: 3, ..Setup::default() }.run(async |w| {
+        Setup { sites: 6, nodes_per_site: 3, ..Setup::default() }.run(async |w| {
             w.wait(20).await;
             let stored = store(w, w.nodes()[0], "k", noise(w, 1, LARGE)).await;
             stored.settles(w).await;
@@ -224,7 +225,7 @@ fn a_hot_block_crosses_the_wan_once_for_each_site() {
 
 #[test]
 fn a_read_does_not_wait_for_silent_holders_or_a_silent_cache() {
-    Setup { zones: 5, nodes_per_zone: 2, ..Setup::default() }.run(async |w| {
+    Setup { sites: 5, nodes_per_site: 2, ..Setup::default() }.run(async |w| {
         let stored = store(w, w.site(1)[0], "k", noise(w, 20, SMALL)).await;
         stored.settles(w).await;
         let [reader, mate] = w.site(0)[..] else { unreachable!() };
@@ -238,7 +239,7 @@ fn a_read_does_not_wait_for_silent_holders_or_a_silent_cache() {
 
 #[test]
 fn a_copy_moves_no_bytes_and_takes_one_call_for_each_node() {
-    Setup { zones: 4, partitions: 64, ..Setup::default() }.run(async |w| {
+    Setup { sites: 4, partitions: 64, ..Setup::default() }.run(async |w| {
         let stored = store(w, w.nodes()[0], "k", noise(w, 100, SMALL)).await;
         stored.settles(w).await;
         let moved = || wan_bytes(w, &["HoldBlock", "FetchBlock", "ReadBlock"]);
@@ -260,7 +261,7 @@ fn a_copy_moves_no_bytes_when_every_disk_is_slow() {
         w.wait(5).await;
         w.heal().await;
         adopted.await.unwrap();
-        assert_eq!(probe::times("adoption_moved_bytes"), 0);
+        assert_eq!(mutation::times("adoption_moved_bytes"), 0);
     });
 }
 

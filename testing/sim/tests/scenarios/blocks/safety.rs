@@ -46,7 +46,7 @@ async fn lose_a_site_if_told_so(w: &World) -> bool {
         objects.push(store(w, w.nodes()[0], &format!("large{number}"), noise(w, 1, SMALL)).await);
     }
     w.recover().await;
-    let _no_mending = w.net().lose(Calls::named("FetchBlock"));
+    let _no_resyncing = w.net().lose(Calls::named("FetchBlock"));
     for _ in 0..w.dice().within(1..=3) {
         ail(w, w.dice().pick(&w.nodes()), &objects).await;
     }
@@ -59,12 +59,12 @@ async fn lose_a_site_if_told_so(w: &World) -> bool {
 
     let seen = |node| {
         let up = w.is_running(node);
-        let ailments = if up { w.cluster(node).ailments() } else { Default::default() };
-        (node, Seen { zone: w.zone_of(node), up, ailments })
+        let problems = if up { w.cluster(node).problems() } else { Default::default() };
+        (node, Seen { site: w.site_of(node), up, problems })
     };
     let nodes: BTreeMap<_, _> = w.nodes().into_iter().map(seen).collect();
     let needed = assess(&w.layout(), &nodes).needed;
-    let spare: Vec<_> = (0..w.setup().zones).filter(|&site| !needed.contains(&w.zone(site))).collect();
+    let spare: Vec<_> = (0..w.setup().sites).filter(|&site| !needed.contains(&w.site_name(site))).collect();
     if spare.is_empty() {
         return false;
     }
@@ -78,14 +78,14 @@ async fn lose_a_site_if_told_so(w: &World) -> bool {
         w.put(gateway, &small).await.unwrap();
         upload(w, gateway, &format!("new{number}")).await.unwrap();
     }
-    nodes.values().any(|node| !node.up || node.ailments != Default::default())
+    nodes.values().any(|node| !node.up || node.problems != Default::default())
 }
 
 fn a_site_that_is_said_to_be_spare_is() {
     let trial = |seed| {
         let tuning = Tuning { block_scrub_interval: Duration::from_secs(20), ..Tuning::default() };
-        let zones = 3 + seed as usize % 4;
-        Setup { seed, zones, partitions: 2 + seed as u16 % 5, tuning, ..Setup::default() }.run(lose_a_site_if_told_so)
+        let sites = 3 + seed as usize % 4;
+        Setup { seed, sites, partitions: 2 + seed as u16 % 5, tuning, ..Setup::default() }.run(lose_a_site_if_told_so)
     };
     let put_to_the_test = (0..SEEDS).filter(|&seed| trial(seed)).count() as u64;
     assert!(put_to_the_test > SEEDS / 4, "only {put_to_the_test} runs lost a site beside another fault");

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use cobble_model::{
-    probe::rule,
+    mutation::rule,
     tree::{Fingerprint, Span},
 };
 
@@ -19,13 +19,13 @@ const CAUTIOUS_STEPS: usize = 8;
 
 /// A span as both sides see it.
 #[derive(Clone, Copy)]
-pub(super) struct Compared {
+pub(super) struct ComparedSpan {
     pub span: Span,
     pub theirs: Fingerprint,
     pub mine: Fingerprint,
 }
 
-impl Compared {
+impl ComparedSpan {
     /// At least this many entries are missing here.
     pub(super) fn missing(&self) -> u64 {
         self.theirs.count.saturating_sub(self.mine.count)
@@ -45,9 +45,9 @@ impl Compared {
 }
 
 #[derive(Default)]
-pub(super) struct Agenda {
-    first: BTreeMap<Span, Compared>,
-    later: BTreeMap<Span, Compared>,
+pub(super) struct SpanQueue {
+    first: BTreeMap<Span, ComparedSpan>,
+    later: BTreeMap<Span, ComparedSpan>,
     running: usize,
     running_first: usize,
     later_begun: usize,
@@ -55,14 +55,14 @@ pub(super) struct Agenda {
     pub missing: u64,
 }
 
-impl Agenda {
-    pub(super) fn add(&mut self, part: Compared) {
+impl SpanQueue {
+    pub(super) fn add(&mut self, part: ComparedSpan) {
         self.missing = self.missing.saturating_add(part.missing());
         (if part.goes_first() { &mut self.first } else { &mut self.later }).insert(part.span, part);
     }
 
     /// The next span to work on, unless it must wait for one to end.
-    pub(super) fn begin_next(&mut self) -> Option<Compared> {
+    pub(super) fn begin_next(&mut self) -> Option<ComparedSpan> {
         let is_time_for_later = self.running_first == 0 && (self.running == 0 || self.later_begun >= CAUTIOUS_STEPS);
         let (list, count) = match self.first.is_empty() {
             _ if self.running >= MAX_STEPS => return None,
@@ -76,7 +76,7 @@ impl Agenda {
         Some(part)
     }
 
-    pub(super) fn end(&mut self, part: Compared) {
+    pub(super) fn end(&mut self, part: ComparedSpan) {
         self.running -= 1;
         self.running_first -= usize::from(part.goes_first());
         self.missing = self.missing.saturating_sub(part.missing());

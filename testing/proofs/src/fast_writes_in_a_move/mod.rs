@@ -1,41 +1,41 @@
-//! One offer across one move: D replaces C, while a rival write or delete with a greater stamp goes round.
+//! One fast write across one move: D replaces C, while a rival write or delete with a greater stamp goes round.
 //!
 //! Nodes and the writer adopt the three placements late and in their own time, and the move may end the moment that D
-//! has joined. A replica may refuse the offer or lose its standing. Either entry may be copied anywhere at any time,
-//! which stands for the rival's second trip, write-backs, repair, and withdrawals that go unanswered. Readers are
+//! has joined. A replica may refuse the fast write or lose its standing. Either entry may be copied anywhere at any
+//! time, which stands for the rival's second trip, write-backs, repair, and aborts that go unanswered. Readers are
 //! everywhere: what a quorum has shown under one placement, each member at any time, counts as read.
 //!
 //! Each [`Case`] can go wrong in one way, and gives the writer and the readers more freedom than they really have
 //! wherever that saves states. In a longer check, one replica may also lose its disk and join again.
 //!
-//! Left out: marks, a second move or newcomer, and a rival that is an offer too.
+//! Left out: watermarks, a second move or learner, and a rival that is a fast write too.
 
 mod checks;
 mod replica;
 
 use cobble_model::{
     Stamp,
-    offer::{Next, Standing, Trace, Withdrawal, after_refusal, after_withdrawal, vouches},
-    probe::rule,
+    fast_write::{AbortAnswer, AbortOutcome, FastWriteState, Next, after_abort, after_refusal, reports_confirmed},
+    mutation::rule,
 };
 use replica::{A, B, C, D, NODES, Replica, STAGES, Stage};
 
 const OLD: Stamp = Stamp { time: 2, writer: 0 };
-const OFFER: Stamp = Stamp { time: 5, writer: 0 };
+const FAST_WRITE: Stamp = Stamp { time: 5, writer: 0 };
 const RIVAL: Stamp = Stamp { time: 8, writer: 0 };
 /// Of another key in the partition.
 const NEWEST: Stamp = Stamp { time: 10, writer: 0 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Hash)]
 enum Case {
-    /// The rival is not complete when the writer begins, so either stamp will do for the write, but not both. The offer
-    /// may reach anybody and be confirmed at any time, and the writer withdraws it whatever the answers were.
+    /// The rival is not complete when the writer begins, so either stamp will do for the write, but not both. The fast
+    /// write may reach anybody and be confirmed at any time, and the writer aborts it whatever the answers were.
     Concurrent,
-    /// The rival is complete when the writer begins, so the offered stamp must not stand. No quorum may even hold it,
+    /// The rival is complete when the writer begins, so the tentative stamp must not stand. No quorum may even hold it,
     /// which is what a confirmation takes.
     Behind,
-    /// As `Concurrent`, while the offer is fresh, and no replica forgets but one that the writer does without. Any two
-    /// others must be able to decide the withdrawal.
+    /// As `Concurrent`, while the fast write is fresh, and no replica forgets but one that the writer does without. Any
+    /// two others must be able to decide the abort.
     OneAway,
 }
 
@@ -51,16 +51,16 @@ enum Answer {
 enum Writer {
     AwaitingRival,
     Idle,
-    Offering([Option<Answer>; 4]),
-    Withdrawing(Withdrawing),
+    FastWriting([Option<Answer>; 4]),
+    Aborting(Aborting),
     Restamped,
     KeptStamp,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Hash)]
-struct Withdrawing {
+struct Aborting {
     is_not_alone: [bool; 4],
-    traces: [Option<Trace>; 4],
+    traces: [Option<AbortAnswer>; 4],
     holder: Option<usize>,
 }
 
@@ -68,19 +68,20 @@ struct Withdrawing {
 struct World {
     case: Case,
     replicas: [Replica; 4],
-    /// The old replica that the newcomer has pulled first.
+    /// The old replica that the learner has pulled first.
     first_source: Option<usize>,
     writer: Writer,
     /// The placement of the writer's votes.
     stage: Stage,
-    /// Who was sent a copy of the offer that none of those votes answers.
+    /// Who was sent a copy of the fast write that none of those votes answers.
     unanswered: [bool; 4],
-    /// Whether some replica has held the offer.
+    /// Whether some replica has held the fast write.
     is_out: bool,
-    /// Whether a quorum has shown the offer.
+    /// Whether a quorum has shown the fast write.
     is_read: bool,
     has_lost_a_disk: bool,
-    /// In [`Case::OneAway`]: whether the offer or the rival is older than the newcomer's join. The move outlasts such.
+    /// In [`Case::OneAway`]: whether the fast write or the rival is older than the learner's join. The move outlasts
+    /// such.
     precedes_join: bool,
 }
 
@@ -88,10 +89,10 @@ struct World {
 enum Step {
     CompleteRival(Stage, [bool; 4]),
     Begin(Stage),
-    Offer { node: usize, busy: bool },
+    FastWrite { node: usize, busy: bool },
     SendUnanswered(usize),
     ArriveLate(usize),
-    Withdraw(usize),
+    Abort(usize),
     Resend(Stage),
     Confirm(usize),
     Forget(usize),
@@ -143,69 +144,69 @@ impl World {
         Some(&mut self.replicas[node])
     }
 
-    /// As the gateway's `offer`. Its second look for the greater entry is left out, since no quorum can miss that.
-    fn offer(&mut self, node: usize, busy: bool) -> Option<()> {
-        let (Writer::Offering(mut answers), stage) = (self.writer, self.stage) else { return None };
+    /// As the gateway's `fast_write`. Its second look for the greater entry is left out, since no quorum can miss that.
+    fn fast_write(&mut self, node: usize, busy: bool) -> Option<()> {
+        let (Writer::FastWriting(mut answers), stage) = (self.writer, self.stage) else { return None };
         answers[node].is_none().then_some(())?;
         let replica = self.call(node, stage)?;
         if !busy {
-            replica.take_offer();
+            replica.take_fast_write();
         }
         answers[node] = Some(match replica.held {
-            Some(OFFER) => Answer::Taken,
+            Some(FAST_WRITE) => Answer::Taken,
             Some(RIVAL) => Answer::Outdone,
             _ => Answer::Busy,
         });
         let took_it = |node: usize| answers[node] == Some(Answer::Taken);
         let never_accepted = |node: usize| !self.unanswered[node] && !took_it(node);
         let is_not_alone = |node: usize| {
-            let keepers = stage.keepers();
+            let owners = stage.owners();
             let mut asked = NODES.iter().filter(|&&at| self.unanswered[at] || answers[at].is_some());
-            let came_from_a_keeper = never_accepted(node) && asked.all(|at| keepers.contains(at));
-            keepers.contains(&node) && (came_from_a_keeper || keepers.iter().any(|&at| at != node && took_it(at)))
+            let came_from_an_owner = never_accepted(node) && asked.all(|at| owners.contains(at));
+            owners.contains(&node) && (came_from_an_owner || owners.iter().any(|&at| at != node && took_it(at)))
         };
         self.writer = if stage.is_quorum(took_it) {
             Writer::KeptStamp
         } else if stage.is_quorum(|node| answers[node].is_some()) {
             let greatest = answers.contains(&Some(Answer::Outdone)).then_some(RIVAL);
-            match after_refusal(OFFER, greatest, !NODES.into_iter().all(never_accepted)) {
+            match after_refusal(FAST_WRITE, greatest, !NODES.into_iter().all(never_accepted)) {
                 Next::Restamp => Writer::Restamped,
                 Next::Spread => Writer::KeptStamp,
-                Next::Withdraw => {
-                    Writer::Withdrawing(Withdrawing { is_not_alone: NODES.map(is_not_alone), ..Withdrawing::default() })
+                Next::Abort => {
+                    Writer::Aborting(Aborting { is_not_alone: NODES.map(is_not_alone), ..Aborting::default() })
                 }
             }
         } else {
-            Writer::Offering(answers)
+            Writer::FastWriting(answers)
         };
         Some(())
     }
 
-    /// As the gateway's `withdraw`, but that a replica which could not say may be asked again.
-    fn withdraw(&mut self, node: usize) -> Option<()> {
-        let (Writer::Withdrawing(mut round), stage) = (self.writer, self.stage) else { return None };
+    /// As the gateway's `abort`, but that a replica which could not say may be asked again.
+    fn abort(&mut self, node: usize) -> Option<()> {
+        let (Writer::Aborting(mut round), stage) = (self.writer, self.stage) else { return None };
         (round.traces[node].is_none() && round.holder != Some(node)).then_some(())?;
-        let (trace, keepers) = (self.call(node, stage)?.withdraw(), stage.keepers());
-        // A newcomer's vote counts, and its trace is not looked at.
-        round.traces[node] = Some(if keepers.contains(&node) { trace } else { Trace::Unknown });
-        self.writer = Writer::Withdrawing(round);
+        let (trace, owners) = (self.call(node, stage)?.abort(), stage.owners());
+        // A learner's vote counts, and its trace is not looked at.
+        round.traces[node] = Some(if owners.contains(&node) { trace } else { AbortAnswer::Unknown });
+        self.writer = Writer::Aborting(round);
         if !stage.is_quorum(|node| round.traces[node].is_some()) {
             return Some(());
         }
-        let has_holder = round.holder.is_some_and(|holder| keepers.contains(&holder));
+        let has_holder = round.holder.is_some_and(|holder| owners.contains(&holder));
         let traces: Vec<_> =
-            keepers.iter().filter_map(|&at| Some((round.traces[at]?, has_holder || round.is_not_alone[at]))).collect();
-        self.writer = match after_withdrawal(&traces) {
-            Withdrawal::Done => Writer::Restamped,
-            Withdrawal::TooLate => Writer::KeptStamp,
-            Withdrawal::Undecided => {
+            owners.iter().filter_map(|&at| Some((round.traces[at]?, has_holder || round.is_not_alone[at]))).collect();
+        self.writer = match after_abort(&traces) {
+            AbortOutcome::Done => Writer::Restamped,
+            AbortOutcome::TooLate => Writer::KeptStamp,
+            AbortOutcome::Undecided => {
                 // A holder is only a reason to keep the stamp.
-                let held = keepers.into_iter().find(|&at| round.traces[at] == Some(Trace::Held));
+                let held = owners.into_iter().find(|&at| round.traces[at] == Some(AbortAnswer::Held));
                 round.holder = round.holder.or(held).filter(|_| self.case == Case::Behind);
-                for at in keepers {
-                    round.traces[at].take_if(|trace| !trace.denies_vouching());
+                for at in owners {
+                    round.traces[at].take_if(|trace| !trace.never_confirmed());
                 }
-                Writer::Withdrawing(round)
+                Writer::Aborting(round)
             }
         };
         Some(())
@@ -215,12 +216,12 @@ impl World {
     fn resend(&mut self, stage: Stage) -> Option<()> {
         (stage > self.stage && self.is_agreed(stage)).then_some(())?;
         match &mut self.writer {
-            Writer::Offering(answers) => {
+            Writer::FastWriting(answers) => {
                 self.unanswered = NODES.map(|node| answers[node].take().is_some() || self.unanswered[node]);
                 // A round begins by asking a whole quorum.
                 self.stage.is_quorum(|node| self.unanswered[node]).then_some(())?;
             }
-            Writer::Withdrawing(round) => round.traces = [None; 4],
+            Writer::Aborting(round) => round.traces = [None; 4],
             _ => return None,
         }
         self.stage = stage;
@@ -244,25 +245,25 @@ impl World {
     /// An empty disk learns the latest placement and pulls from both others. Its earlier votes are void from then on.
     fn rejoin(&mut self, node: usize, amid_other_keys: bool) -> Option<()> {
         let stage = self.replicas.iter().map(|replica| replica.stage).max()?;
-        (!self.has_lost_a_disk && stage.keepers().contains(&node)).then_some(())?;
+        (!self.has_lost_a_disk && stage.owners().contains(&node)).then_some(())?;
         let mut replica = Replica::empty(stage);
-        for source in stage.keepers().into_iter().filter(|&source| source != node) {
+        for source in stage.owners().into_iter().filter(|&source| source != node) {
             self.replicas[source].stage = stage;
             self.replicas[source].held.inspect(|&pulled| replica.merge(pulled));
         }
         replica.finish_join(amid_other_keys.then_some(NEWEST));
         (self.replicas[node], self.has_lost_a_disk) = (replica, true);
         match &mut self.writer {
-            Writer::Offering(answers) => self.unanswered[node] |= answers[node].take().is_some(),
-            Writer::Withdrawing(round) => round.traces[node] = None,
+            Writer::FastWriting(answers) => self.unanswered[node] |= answers[node].take().is_some(),
+            Writer::Aborting(round) => round.traces[node] = None,
             _ => {}
         }
         Some(())
     }
 
     fn step(&mut self, step: Step) -> Option<()> {
-        let is_offering = matches!(self.writer, Writer::Offering(_));
-        let holds_offer = |node: usize| self.replicas[node].held == Some(OFFER);
+        let is_fast_writing = matches!(self.writer, Writer::FastWriting(_));
+        let holds_fast_write = |node: usize| self.replicas[node].held == Some(FAST_WRITE);
         match step {
             Step::CompleteRival(stage, quorum) if self.writer == Writer::AwaitingRival => {
                 for node in NODES.into_iter().filter(|&node| quorum[node]) {
@@ -273,20 +274,20 @@ impl World {
             Step::Begin(stage) if self.writer == Writer::Idle && self.is_agreed(stage) => {
                 self.stage = stage;
                 (self.writer, self.unanswered) = match self.case {
-                    Case::Concurrent | Case::OneAway => (Writer::Withdrawing(Withdrawing::default()), [true; 4]),
-                    Case::Behind => (Writer::Offering([None; 4]), [false; 4]),
+                    Case::Concurrent | Case::OneAway => (Writer::Aborting(Aborting::default()), [true; 4]),
+                    Case::Behind => (Writer::FastWriting([None; 4]), [false; 4]),
                 };
             }
-            Step::Offer { node, busy } => self.offer(node, busy)?,
-            Step::SendUnanswered(node) if is_offering && self.stage.has_voter(node) => self.unanswered[node] = true,
-            Step::ArriveLate(node) if self.unanswered[node] => self.replicas[node].take_offer(),
-            Step::Withdraw(node) => self.withdraw(node)?,
+            Step::FastWrite { node, busy } => self.fast_write(node, busy)?,
+            Step::SendUnanswered(node) if is_fast_writing && self.stage.has_voter(node) => self.unanswered[node] = true,
+            Step::ArriveLate(node) if self.unanswered[node] => self.replicas[node].take_fast_write(),
+            Step::Abort(node) => self.abort(node)?,
             Step::Resend(stage) => self.resend(stage)?,
-            // Once the offer is overwritten, these two add nothing to their having happened just before.
-            Step::Confirm(node) if holds_offer(node) => {
-                self.replicas[node].settle(Standing::Confirmed);
+            // Once the fast write is overwritten, these two add nothing to their having happened just before.
+            Step::Confirm(node) if holds_fast_write(node) => {
+                self.replicas[node].settle(FastWriteState::Confirmed);
             }
-            Step::Forget(node) if holds_offer(node) => self.replicas[node].forget(),
+            Step::Forget(node) if holds_fast_write(node) => self.replicas[node].forget(),
             Step::Copy(stamp, node) if stamp == RIVAL || self.is_out => self.replicas[node].merge(stamp),
             Step::FreshCopy(node) if self.is_out => self.replicas[node].take_fresh_copy(),
             Step::Rejoin { node, amid_other_keys } => self.rejoin(node, amid_other_keys)?,
@@ -298,16 +299,16 @@ impl World {
     }
 
     fn read_everywhere(&mut self) {
-        for (node, replica) in self.replicas.iter_mut().enumerate().filter(|(_, at)| at.held == Some(OFFER)) {
+        for (node, replica) in self.replicas.iter_mut().enumerate().filter(|(_, at)| at.held == Some(FAST_WRITE)) {
             self.is_out = true;
-            if self.case == Case::Behind || vouches(replica.standing) {
+            if self.case == Case::Behind || reports_confirmed(replica.status) {
                 // A reader could have brought it the move's placement.
                 for stage in [replica.stage, replica.stage.max(Stage::Moving)] {
                     replica.has_shown[stage as usize] = stage.has_voter(node);
                 }
             }
         }
-        let is_written = self.replicas.iter().any(|replica| replica.held >= Some(OFFER));
+        let is_written = self.replicas.iter().any(|replica| replica.held >= Some(FAST_WRITE));
         self.precedes_join |= self.case == Case::OneAway && is_written && !self.replicas[D].has_joined;
         self.is_read |= STAGES.iter().any(|&at| at.is_quorum(|node| self.replicas[node].has_shown[at as usize]));
     }
@@ -321,11 +322,11 @@ impl World {
         let is_decided = matches!(self.writer, Writer::Restamped | Writer::KeptStamp);
         for (replica, unanswered) in self.replicas.iter_mut().zip(&mut self.unanswered) {
             replica.keep_only_its_trace(is_decided);
-            *unanswered &= matches!(self.writer, Writer::Offering(_)) || replica.held < Some(OFFER);
+            *unanswered &= matches!(self.writer, Writer::FastWriting(_)) || replica.held < Some(FAST_WRITE);
         }
         let rank = |node: usize| {
-            let Replica { held, stage, standing, has_shown, .. } = self.replicas[node];
-            (held, stage, standing.map(|standing| standing as u8), has_shown, self.unanswered[node])
+            let Replica { held, stage, status, has_shown, .. } = self.replicas[node];
+            (held, stage, status.map(|status| status as u8), has_shown, self.unanswered[node])
         };
         if rank(A) > rank(B) {
             self.swap_a_and_b();
@@ -339,8 +340,8 @@ impl World {
         self.unanswered.swap(A, B);
         self.first_source = self.first_source.map(other);
         match &mut self.writer {
-            Writer::Offering(answers) => answers.swap(A, B),
-            Writer::Withdrawing(round) => {
+            Writer::FastWriting(answers) => answers.swap(A, B),
+            Writer::Aborting(round) => {
                 round.is_not_alone.swap(A, B);
                 round.traces.swap(A, B);
                 round.holder = round.holder.map(other);

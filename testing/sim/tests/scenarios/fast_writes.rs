@@ -4,27 +4,27 @@ use std::time::Duration;
 
 use cobble_cluster::Edited;
 use cobble_judge::Value;
-use cobble_model::{NodeId, probe};
+use cobble_model::{NodeId, mutation};
 use cobble_sim::{Calls, Setup, Started, World, fake::Trap, needs_rule};
 use tokio::time::timeout;
 
 use crate::staging::{
-    YEAR, collecting, missing_writes, outsider, put_and_drop_what_is_unsynced, recover, set_clocks, stop_exchanges,
+    YEAR, collecting, missing_writes, outsider, put_and_drop_what_is_unsynced, recover, set_clocks, stop_anti_entropy,
     unaware_of_setbacks, until_purged, without,
 };
 
-fn with_offers(story: impl AsyncFnOnce(&World)) {
-    Setup { offers: true, ..Setup::default() }.run(async |w| {
+fn with_fast_writes(scenario: impl AsyncFnOnce(&World)) {
+    Setup { fast_writes: true, ..Setup::default() }.run(async |w| {
         w.wait(10).await;
-        story(w).await;
+        scenario(w).await;
     });
 }
 
 pub fn missing_everything(w: &World, replica: NodeId) -> [Trap; 3] {
-    ["Offer", "Store", "Withdraw"].map(|name| w.net().lose(Calls::named(name).to(replica)))
+    ["FastWrite", "Store", "Abort"].map(|name| w.net().lose(Calls::named(name).to(replica)))
 }
 
-/// Writes the key to all replicas but `stale`, and then sets every clock back, so that the next offer is too low.
+/// Writes the key to all replicas but `stale`, and then sets every clock back, so that the next fast write is too low.
 async fn write_and_turn_back_the_clocks(w: &World, gateway: NodeId, stale: NodeId) {
     let missing = missing_everything(w, stale);
     w.put(gateway, "k").await.unwrap();
@@ -35,7 +35,7 @@ async fn write_and_turn_back_the_clocks(w: &World, gateway: NodeId, stale: NodeI
 
 #[test]
 fn a_write_to_a_quiet_key_needs_no_second_trip_and_reaches_all_three() {
-    with_offers(async |w| {
+    with_fast_writes(async |w| {
         let [a, b, c] = w.replicas("k");
         let _repair = w.stop_repair();
         let second_trips = ["Ask", "Store", "Confirm"].map(|name| w.net().hold(Calls::named(name)));
@@ -51,10 +51,10 @@ fn a_write_to_a_quiet_key_needs_no_second_trip_and_reaches_all_three() {
 
 #[test]
 fn a_third_copy_goes_around_a_link_that_is_queued() {
-    Setup { offers: true, zones: 4, partitions: 1, ..Setup::default() }.run(async |w| {
+    Setup { fast_writes: true, sites: 4, partitions: 1, ..Setup::default() }.run(async |w| {
         let ([a, b, c], gateway) = (w.replicas("k"), outsider(w, "k"));
         let link =
-            |node, millis| w.net().set_round_trip(&w.zone_of(gateway), &w.zone_of(node), Duration::from_millis(millis));
+            |node, millis| w.net().set_round_trip(&w.site_of(gateway), &w.site_of(node), Duration::from_millis(millis));
         let _repair = w.stop_repair();
         for millis in [40, 400] {
             [(a, 100), (b, 120), (c, millis)].into_iter().for_each(|(node, millis)| link(node, millis));
@@ -68,8 +68,8 @@ fn a_third_copy_goes_around_a_link_that_is_queued() {
 }
 
 #[test]
-fn a_reader_confirms_the_offer_of_a_gateway_that_died() {
-    with_offers(async |w| {
+fn a_reader_confirms_the_fast_write_of_a_gateway_that_died() {
+    with_fast_writes(async |w| {
         let [a, b, _] = w.replicas("k");
         let _unconfirmed = w.net().lose(Calls::named("Confirm"));
         let value = w.put(a, "k").await.unwrap();
@@ -81,13 +81,13 @@ fn a_reader_confirms_the_offer_of_a_gateway_that_died() {
 }
 
 #[test]
-fn a_read_that_meets_an_offer_ends_on_its_writers_word_and_not_before() {
-    with_offers(async |w| {
+fn a_read_that_meets_a_fast_write_ends_on_its_writers_word_and_not_before() {
+    with_fast_writes(async |w| {
         let [a, b, c] = w.replicas("k");
         let _repair = w.stop_repair();
         w.disk(c).fill();
         let _deaf = w.net().lose(Calls::named("Read").to(b));
-        let unheard = w.net().hold(Calls::named("Offer").to(b).replies());
+        let unheard = w.net().hold(Calls::named("FastWrite").to(b).replies());
         let put = w.put(a, "k");
         unheard.catches(1).await;
 
@@ -102,34 +102,34 @@ fn a_read_that_meets_an_offer_ends_on_its_writers_word_and_not_before() {
 }
 
 #[test]
-fn an_offer_below_an_acknowledged_write_is_withdrawn_with_a_replica_down() {
-    let _offering = unaware_of_setbacks();
-    needs_rule("offer_yields_to_a_greater_stamp", || {
-        with_offers(async |w| {
+fn a_fast_write_below_an_acknowledged_write_is_aborted_with_a_replica_down() {
+    let _fast_writing = unaware_of_setbacks();
+    needs_rule("fast_write_yields_to_a_greater_stamp", || {
+        with_fast_writes(async |w| {
             let [a, b, c] = w.replicas("k");
             let _repair = w.stop_repair();
             write_and_turn_back_the_clocks(w, a, c).await;
             w.crash(b);
 
-            let withdrawn = probe::times("offer_withdrawn");
+            let aborted = mutation::times("fast_write_aborted");
             let value = w.put(c, "k").await.unwrap();
             assert_eq!(w.get(a, "k").await.unwrap(), Some(value));
-            assert!(probe::times("offer_withdrawn") > withdrawn);
+            assert!(mutation::times("fast_write_aborted") > aborted);
         })
     });
 }
 
-/// Two replicas take an offer, a reader returns it, and it is overwritten, all before its writer hears from a second
-/// replica. A new stamp would bring it back.
+/// Two replicas take a fast write, a reader returns it, and it is overwritten, all before its writer hears from a
+/// second replica. A new stamp would bring it back.
 #[test]
-fn an_offer_that_was_read_and_then_deleted_does_not_come_back() {
-    for rule in ["withdraw_before_restamping", "pending_offer_is_not_vouched_for", "offer_settles_once"] {
+fn a_fast_write_that_was_read_and_then_deleted_does_not_come_back() {
+    for rule in ["abort_before_restamping", "pending_fast_write_is_not_confirmed", "fast_write_settles_once"] {
         needs_rule(rule, || {
-            with_offers(async |w| {
+            with_fast_writes(async |w| {
                 let [a, b, c] = w.replicas("k");
                 let _repair = w.stop_repair();
-                let _unheard = w.net().lose(Calls::named("Offer").from(a).to(b).replies());
-                let late = w.net().hold(Calls::named("Offer").from(a).to(c));
+                let _unheard = w.net().lose(Calls::named("FastWrite").from(a).to(b).replies());
+                let late = w.net().hold(Calls::named("FastWrite").from(a).to(c));
                 let put = w.put(a, "k");
                 w.wait(2).await;
 
@@ -149,7 +149,7 @@ fn an_offer_that_was_read_and_then_deleted_does_not_come_back() {
 
 #[test]
 fn many_writers_of_one_new_key_all_succeed_with_a_replica_down() {
-    with_offers(async |w| {
+    with_fast_writes(async |w| {
         let [a, b, c] = w.replicas("k");
         w.crash(c);
         for round in 0..20 {
@@ -164,13 +164,13 @@ fn many_writers_of_one_new_key_all_succeed_with_a_replica_down() {
 }
 
 #[test]
-fn an_offer_that_only_its_gateways_site_has_is_not_acknowledged() {
-    with_offers(async |w| {
+fn a_fast_write_that_only_its_gateways_site_has_is_not_acknowledged() {
+    with_fast_writes(async |w| {
         let [a, b, c] = w.replicas("k");
         let _repair = w.stop_repair();
         let missing = [b, c].map(|replica| missing_everything(w, replica));
         w.put(a, "k").await.unwrap_err();
-        assert!(missing.iter().all(|[offers, ..]| offers.caught() > 0));
+        assert!(missing.iter().all(|[fast_writes, ..]| fast_writes.caught() > 0));
 
         w.crash(a);
         assert_eq!(w.get(b, "k").await.unwrap(), None);
@@ -178,13 +178,13 @@ fn an_offer_that_only_its_gateways_site_has_is_not_acknowledged() {
 }
 
 #[test]
-fn an_offer_that_is_not_yet_synced_counts_as_no_copy() {
+fn a_fast_write_that_is_not_yet_synced_counts_as_no_copy() {
     needs_rule("sync_before_reply", || {
-        with_offers(async |w| {
+        with_fast_writes(async |w| {
             let [a, b, c] = w.replicas("k");
             let _repair = w.stop_repair();
             let missing = missing_everything(w, c);
-            let acknowledged = put_and_drop_what_is_unsynced(w, a, b, "Offer").await;
+            let acknowledged = put_and_drop_what_is_unsynced(w, a, b, "FastWrite").await;
             w.crash(a);
             drop(missing);
             assert_eq!(w.get(c, "k").await.unwrap(), acknowledged);
@@ -193,17 +193,17 @@ fn an_offer_that_is_not_yet_synced_counts_as_no_copy() {
 }
 
 #[test]
-fn an_expiry_does_not_beat_an_offer_that_stalled_and_is_acknowledged() {
-    Setup { offers: true, ..collecting() }.run(async |w| {
+fn an_expiry_does_not_beat_a_fast_write_that_stalled_and_is_acknowledged() {
+    Setup { fast_writes: true, ..collecting() }.run(async |w| {
         let ([a, ..], slow, key) = (w.replicas("k"), outsider(w, "k"), w.key("k"));
         w.put(a, "k").await.unwrap();
         let seen = w.held(a, "k").await.unwrap().stamp;
         w.wait(60).await;
-        let on_its_way = w.net().hold(Calls::named("Offer").from(slow));
+        let on_its_way = w.net().hold(Calls::named("FastWrite").from(slow));
         let put = w.put(slow, "k");
         on_its_way.catches(2).await;
 
-        // Long enough for a fence to pass it, and not for its gateway to give up.
+        // Long enough for a closed watermark to pass it, and not for its gateway to give up.
         w.wait(12).await;
         let expired = w.on(a, |cluster| async move { cluster.edit(&key, seen, None).await }).await;
         assert_eq!(expired.unwrap(), Edited::Made);
@@ -215,10 +215,10 @@ fn an_expiry_does_not_beat_an_offer_that_stalled_and_is_acknowledged() {
     });
 }
 
-/// Begins a write through `taker`, whose offer it alone takes, since a rival's entry reaches the others first. The
-/// write goes on to its withdrawal when the trap is released.
-pub async fn offer_below_a_rival(w: &World, taker: NodeId, rival: NodeId) -> (impl Started<Value> + use<>, Trap) {
-    let late = w.net().hold(Calls::named("Offer").from(taker));
+/// Begins a write through `taker`, whose fast write it alone takes, since a rival's entry reaches the others first. The
+/// write goes on to its abort when the trap is released.
+pub async fn fast_write_below_a_rival(w: &World, taker: NodeId, rival: NodeId) -> (impl Started<Value> + use<>, Trap) {
+    let late = w.net().hold(Calls::named("FastWrite").from(taker));
     let put = w.put(taker, "k");
     late.catches(1).await;
     let _missing = missing_everything(w, taker);
@@ -228,9 +228,9 @@ pub async fn offer_below_a_rival(w: &World, taker: NodeId, rival: NodeId) -> (im
 
 #[test]
 fn a_join_that_brought_a_stamp_from_the_future_casts_no_doubt_on_new_keys() {
-    let _offering = unaware_of_setbacks();
+    let _fast_writing = unaware_of_setbacks();
     needs_rule("absent_key_has_no_past", || {
-        Setup { offers: true, partitions: 1, ..Setup::default() }.run(async |w| {
+        Setup { fast_writes: true, partitions: 1, ..Setup::default() }.run(async |w| {
             let [a, b, c] = w.replicas("k");
             set_clocks(w, &w.nodes(), YEAR).await;
             w.put(a, "other").await.unwrap();
@@ -242,7 +242,7 @@ fn a_join_that_brought_a_stamp_from_the_future_casts_no_doubt_on_new_keys() {
             w.wait(10).await;
 
             let _repair = w.stop_repair();
-            let (put, late) = offer_below_a_rival(w, a, b).await;
+            let (put, late) = fast_write_below_a_rival(w, a, b).await;
             late.release();
             put.await.unwrap();
         })
@@ -250,12 +250,12 @@ fn a_join_that_brought_a_stamp_from_the_future_casts_no_doubt_on_new_keys() {
 }
 
 #[test]
-fn an_offer_that_two_replicas_have_held_is_acknowledged_though_neither_remembers_taking_it() {
+fn a_fast_write_that_two_replicas_have_held_is_acknowledged_though_neither_remembers_taking_it() {
     needs_rule("two_holders_are_a_quorum", || {
-        Setup { offers: true, zones: 4, ..Setup::default() }.run(async |w| {
+        Setup { fast_writes: true, sites: 4, ..Setup::default() }.run(async |w| {
             w.wait(10).await;
             let ([a, b, c], gateway) = (w.replicas("k"), outsider(w, "k"));
-            let unheard = w.net().lose(Calls::named("Offer").from(gateway).replies());
+            let unheard = w.net().lose(Calls::named("FastWrite").from(gateway).replies());
             let put = w.put(gateway, "k");
             unheard.catches(3).await;
             w.delete(a, "k").await.unwrap();
@@ -270,19 +270,19 @@ fn an_offer_that_two_replicas_have_held_is_acknowledged_though_neither_remembers
     });
 }
 
-pub fn with_an_outsider(story: impl AsyncFnOnce(&World, [NodeId; 3], NodeId)) {
-    Setup { offers: true, zones: 4, partitions: 1, ..Setup::default() }.run(async |w| {
+pub fn with_an_outsider(scenario: impl AsyncFnOnce(&World, [NodeId; 3], NodeId)) {
+    Setup { fast_writes: true, sites: 4, partitions: 1, ..Setup::default() }.run(async |w| {
         w.wait(10).await;
-        let _repair = stop_exchanges(w);
-        story(w, w.replicas("k"), outsider(w, "k")).await;
+        let _repair = stop_anti_entropy(w);
+        scenario(w, w.replicas("k"), outsider(w, "k")).await;
     });
 }
 
-/// Two replicas take an offer, a reader returns it, and it is deleted. The writer hears nothing of the second ever, and
-/// nothing of the other two until the traps are released.
+/// Two replicas take a fast write, a reader returns it, and it is deleted. The writer hears nothing of the second ever,
+/// and nothing of the other two until the traps are released.
 pub async fn read_and_delete_behind_the_writer(w: &World, [a, b, c]: [NodeId; 3]) -> ([Trap; 2], Trap) {
-    let [unheard, never_heard] = [a, b].map(|replica| w.net().lose(Calls::named("Offer").to(replica).replies()));
-    let late = w.net().hold(Calls::named("Offer").to(c));
+    let [unheard, never_heard] = [a, b].map(|replica| w.net().lose(Calls::named("FastWrite").to(replica).replies()));
+    let late = w.net().hold(Calls::named("FastWrite").to(c));
     unheard.catches(1).await;
     never_heard.catches(1).await;
     assert!(without(w, c, async || w.get(a, "k").await.unwrap()).await.is_some());
@@ -291,8 +291,8 @@ pub async fn read_and_delete_behind_the_writer(w: &World, [a, b, c]: [NodeId; 3]
 }
 
 #[test]
-fn a_replica_that_has_restarted_still_knows_of_the_offer_that_a_deletion_replaced() {
-    needs_rule("remember_replaced_offers", || {
+fn a_replica_that_has_restarted_still_knows_of_the_fast_write_that_a_deletion_replaced() {
+    needs_rule("remember_replaced_fast_writes", || {
         with_an_outsider(async |w, [a, b, c], gateway| {
             let put = w.put(gateway, "k");
             let (stalled, _unheard) = read_and_delete_behind_the_writer(w, [a, b, c]).await;
@@ -306,17 +306,17 @@ fn a_replica_that_has_restarted_still_knows_of_the_offer_that_a_deletion_replace
 }
 
 #[test]
-fn an_offer_that_only_a_stale_replica_has_held_is_not_acknowledged() {
-    let _offering = unaware_of_setbacks();
+fn a_fast_write_that_only_a_stale_replica_has_held_is_not_acknowledged() {
+    let _fast_writing = unaware_of_setbacks();
     needs_rule("one_holder_proves_nothing", || {
         with_an_outsider(async |w, [a, b, c], gateway| {
             write_and_turn_back_the_clocks(w, a, c).await;
             let deaf = missing_everything(w, b);
-            let withdrawing = w.net().hold(Calls::named("Withdraw").to(c));
+            let aborting = w.net().hold(Calls::named("Abort").to(c));
             let put = w.put(gateway, "k");
-            withdrawing.catches(1).await;
+            aborting.catches(1).await;
             w.restart(c).await;
-            withdrawing.release();
+            aborting.release();
             w.wait(3).await;
 
             drop(deaf);
@@ -326,12 +326,13 @@ fn an_offer_that_only_a_stale_replica_has_held_is_not_acknowledged() {
     });
 }
 
-/// The first replica takes the offer and is cut off before it can say so, but a reader has copied it to the second.
-fn copy_overtakes_its_offer(before_the_read: impl AsyncFn(&World)) {
-    needs_rule("copy_of_an_offer_is_pending", || {
+/// The first replica takes the fast write and is cut off before it can say so, but a reader has copied it to the
+/// second.
+fn copy_overtakes_its_fast_write(before_the_read: impl AsyncFn(&World)) {
+    needs_rule("copy_of_a_fast_write_is_pending", || {
         with_an_outsider(async |w, [a, b, c], gateway| {
-            let unheard = w.net().lose(Calls::named("Offer").to(a).replies());
-            let late = w.net().hold(Calls::named("Offer").to(b).to(c));
+            let unheard = w.net().lose(Calls::named("FastWrite").to(a).replies());
+            let late = w.net().hold(Calls::named("FastWrite").to(b).to(c));
             let put = w.put(gateway, "k");
             unheard.catches(1).await;
             before_the_read(w).await;
@@ -350,23 +351,23 @@ fn copy_overtakes_its_offer(before_the_read: impl AsyncFn(&World)) {
 }
 
 #[test]
-fn an_offer_whose_copy_overtook_it_is_withdrawn_without_the_replica_that_took_it() {
-    copy_overtakes_its_offer(async |_| {});
+fn a_fast_write_whose_copy_overtook_it_is_aborted_without_the_replica_that_took_it() {
+    copy_overtakes_its_fast_write(async |_| {});
 }
 
 #[test]
 fn so_is_one_that_was_held_up_for_almost_as_long_as_its_writer_waits() {
-    copy_overtakes_its_offer(async |w| w.wait(15).await);
+    copy_overtakes_its_fast_write(async |w| w.wait(15).await);
 }
 
 #[test]
-fn an_offer_that_stays_pending_is_repaired_and_purged_like_any_entry() {
-    Setup { offers: true, ..collecting() }.run(async |w| {
+fn a_fast_write_that_stays_pending_is_repaired_and_purged_like_any_entry() {
+    Setup { fast_writes: true, ..collecting() }.run(async |w| {
         w.wait(10).await;
         let ([a, b, c], gateway) = (w.replicas("k"), outsider(w, "k"));
         let _missing = [b, c].map(|replica| missing_everything(w, replica));
         drop(w.delete(gateway, "k"));
-        w.until("one replica has the offer", async || w.held(a, "k").await.is_some()).await;
+        w.until("one replica has the fast write", async || w.held(a, "k").await.is_some()).await;
         w.crash(gateway);
 
         for replica in [b, c] {
@@ -376,10 +377,10 @@ fn an_offer_that_stays_pending_is_repaired_and_purged_like_any_entry() {
     });
 }
 
-/// Word of the first offer never comes, and the reader gets no further than meeting the second.
+/// Word of the first fast write never comes, and the reader gets no further than meeting the second.
 #[test]
-fn a_read_ends_on_the_writers_word_of_any_offer_that_it_has_met() {
-    needs_rule("read_listens_for_every_offer", || {
+fn a_read_ends_on_the_writers_word_of_any_fast_write_that_it_has_met() {
+    needs_rule("read_listens_for_every_fast_write", || {
         with_an_outsider(async |w, [.., c], reader| {
             let _deaf = missing_everything(w, c);
             let _unasked = w.net().lose(Calls::named("Read").to(c));
@@ -407,12 +408,12 @@ fn a_read_ends_on_the_writers_word_of_any_offer_that_it_has_met() {
 #[test]
 fn a_replica_whose_acceptance_was_not_heard_still_counts_as_a_holder() {
     needs_rule("taker_is_a_holder", || {
-        Setup { offers: true, zones: 4, partitions: 1, ..Setup::default() }.run(async |w| {
+        Setup { fast_writes: true, sites: 4, partitions: 1, ..Setup::default() }.run(async |w| {
             let ([a, b, c], gateway) = (w.replicas("k"), outsider(w, "k"));
             w.add_node(0).await;
             w.wait(10).await;
             let _repair = w.stop_repair();
-            let unheard = w.net().lose(Calls::named("Offer").from(gateway).replies());
+            let unheard = w.net().lose(Calls::named("FastWrite").from(gateway).replies());
             let put = w.put(gateway, "k");
             unheard.catches(3).await;
             w.delete(a, "k").await.unwrap();

@@ -40,7 +40,7 @@ impl Allowance {
 }
 
 #[derive(Default)]
-pub struct Rations {
+pub struct RateLimits {
     welcomes: Allowance,
     /// Only for hellos from where a peer lives, so that a flood from elsewhere keeps no member out.
     familiar_welcomes: Allowance,
@@ -54,7 +54,7 @@ pub struct Rations {
     stranger_relays: Allowance,
 }
 
-impl Rations {
+impl RateLimits {
     /// Notes where this node looks for a peer.
     pub fn expect_hellos(&mut self, routes: &[Route]) {
         if self.familiar.len() > MAX_FAMILIAR {

@@ -6,7 +6,7 @@ use axum::{
     Json,
     extract::{Path, Query, State},
 };
-use cobble_cluster::{Draft, Member, Staged};
+use cobble_cluster::{Draft, NodeRecord, Staged};
 use cobble_model::NodeId;
 use serde::Deserialize;
 use utoipa::IntoParams;
@@ -15,7 +15,7 @@ use utoipa_axum::routes;
 use super::{Answer, Refusal, Routes};
 use crate::{
     Admin,
-    api::{CharterDraft, CharterNode, Invitation, NewCharter, NewInvitation, Node},
+    api::{Invitation, NewInvitation, NewTrustList, Node, TrustListDraft, TrustListNode},
 };
 
 /// A slip of the finger must not name a node.
@@ -24,7 +24,7 @@ const MIN_ID_DIGITS: usize = 6;
 pub(super) fn routes() -> Routes {
     let nodes =
         Routes::new().routes(routes!(node)).routes(routes!(remove)).routes(routes!(restore)).routes(routes!(expel));
-    nodes.routes(routes!(invite)).routes(routes!(draft_charter))
+    nodes.routes(routes!(invite)).routes(routes!(draft_trust_list))
 }
 
 /// Makes a join token, which works while this node runs
@@ -83,29 +83,29 @@ async fn expel(State(admin): State<Arc<Admin>>, Path(id): Path<String>) -> Answe
 }
 
 /// Proposes the nodes to trust after a theft. Only a node's own operator can make it accept them
-#[utoipa::path(post, path = "/charter/draft", request_body = NewCharter, responses((status = OK, body = CharterDraft)))]
-async fn draft_charter(State(admin): State<Arc<Admin>>, Json(wanted): Json<NewCharter>) -> Answer<CharterDraft> {
+#[utoipa::path(post, path = "/trust-list/draft", request_body = NewTrustList, responses((status = OK, body = TrustListDraft)))]
+async fn draft_trust_list(State(admin): State<Arc<Admin>>, Json(wanted): Json<NewTrustList>) -> Answer<TrustListDraft> {
     let stolen = wanted.stolen.iter().map(|id| Ok(find(&admin, id)?.0)).collect::<Result<Vec<_>, Refusal>>()?;
-    let Draft { charter, left_out } =
-        admin.cluster.draft_charter(&stolen, Duration::from_secs(wanted.since_seconds))?;
+    let Draft { trust_list, left_out } =
+        admin.cluster.draft_trust_list(&stolen, Duration::from_secs(wanted.since_seconds))?;
     let left_out = left_out.into_iter().map(|(node, why)| (node, Some(why.to_owned())));
-    let describe = |(Member { id, zone, capacity, addresses }, left_out)| CharterNode {
+    let describe = |(NodeRecord { id, site, capacity, addresses }, left_out)| TrustListNode {
         id: id.to_string(),
-        zone: zone.to_string(),
+        site: site.to_string(),
         capacity,
         addresses,
         left_out,
     };
-    let nodes = charter.nodes.into_iter().map(|node| (node, None)).chain(left_out).map(describe).collect();
-    Ok(Json(CharterDraft { generation: charter.number, founder: charter.founder.to_string(), nodes }))
+    let nodes = trust_list.nodes.into_iter().map(|node| (node, None)).chain(left_out).map(describe).collect();
+    Ok(Json(TrustListDraft { generation: trust_list.number, founder: trust_list.founder.to_string(), nodes }))
 }
 
 fn find(admin: &Admin, start: &str) -> Result<(NodeId, Node), Refusal> {
-    let known = admin.cluster.known_nodes().into_iter().map(|node| (node.id, node.zone));
+    let known = admin.cluster.known_nodes().into_iter().map(|node| (node.id, node.site));
     let mut matching = known.filter(|(id, _)| id.to_string().starts_with(start));
     match (matching.next(), matching.next()) {
-        (Some((id, zone)), None) if start.len() >= MIN_ID_DIGITS => {
-            Ok((id, Node { id: id.to_string(), zone: zone.to_string() }))
+        (Some((id, site)), None) if start.len() >= MIN_ID_DIGITS => {
+            Ok((id, Node { id: id.to_string(), site: site.to_string() }))
         }
         (Some(_), _) => Err(Refusal::bad_request(format!("{start} is too little of a node's id: give more of it"))),
         (None, _) => Err(Refusal::not_found(format!("no node's id starts with {start}: `cobble status` lists them"))),

@@ -8,29 +8,31 @@ use std::{sync::Arc, time::Duration};
 
 use tokio::time::{Instant, sleep};
 
-use crate::{admission::CROWDED, call::Context};
+use crate::{admission::MAX_OVERLOAD_LIMIT, call::Context};
 
 const TICK: Duration = Duration::from_millis(100);
-/// A request waits for its turn about six times, so this much adds half a second. Up to that, slow is better than refused.
+/// A request waits for its turn about six times, so this much adds half a second. Up to that, slow is better than
+/// refused.
 const TOO_LONG: Duration = Duration::from_millis(80);
 /// Well before members are refused, repair is held back, unless too few requests are in progress for any to be refused.
 const REPAIR_YIELDS_AT: Duration = Duration::from_millis(25);
 /// For how much longer ticks must have been late than on time. One tick, however late, counts as half of it.
 const PERSISTENT: Duration = Duration::from_millis(600);
-/// A tick this late, out of the blue, shows that the node was frozen. It gets as long again to work off what has piled up.
+/// A tick this late, out of the blue, shows that the node was frozen. It gets as long again to work off what has piled
+/// up.
 const FROZEN: Duration = Duration::from_secs(3);
 /// However strained, a node takes this many requests: 850 a second in the busiest site, for 300 ms each.
-const LEAST_CROWDED: usize = 256;
+const MIN_OVERLOAD_LIMIT: usize = 256;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
-struct Strain {
+struct Overload {
     late_for: Duration,
-    crowded: usize,
+    limit: usize,
     thawing_for: Duration,
 }
 
-impl Strain {
-    const NONE: Self = Self { late_for: Duration::ZERO, crowded: CROWDED, thawing_for: Duration::ZERO };
+impl Overload {
+    const NONE: Self = Self { late_for: Duration::ZERO, limit: MAX_OVERLOAD_LIMIT, thawing_for: Duration::ZERO };
 
     fn after(self, lag: Duration, in_progress: usize) -> Self {
         if !self.thawing_for.is_zero() {
@@ -40,8 +42,8 @@ impl Strain {
             return Self { thawing_for: FROZEN, ..self };
         }
         if lag < TOO_LONG {
-            let crowded = (self.crowded + self.crowded / 16).min(CROWDED);
-            return Self { late_for: self.late_for.saturating_sub(TICK), crowded, ..self };
+            let limit = (self.limit + self.limit / 16).min(MAX_OVERLOAD_LIMIT);
+            return Self { late_for: self.late_for.saturating_sub(TICK), limit, ..self };
         }
         let late_for = (self.late_for + (TICK + lag).min(PERSISTENT / 2)).min(PERSISTENT);
         if late_for < PERSISTENT {
@@ -49,22 +51,26 @@ impl Strain {
         }
         // Ticks come seldom on a node that is far behind, so each must cut deeper.
         let share = TOO_LONG.div_duration_f64(lag).clamp(0.25, 0.875);
-        Self { late_for, crowded: ((self.crowded.min(in_progress) as f64 * share) as usize).max(LEAST_CROWDED), ..self }
+        Self {
+            late_for,
+            limit: ((self.limit.min(in_progress) as f64 * share) as usize).max(MIN_OVERLOAD_LIMIT),
+            ..self
+        }
     }
 }
 
 pub(crate) async fn watch(context: Arc<Context>) {
     let Context { admission, objects, .. } = &*context;
-    let mut strain = Strain::NONE;
+    let mut overload = Overload::NONE;
     loop {
         let due = Instant::now() + TICK;
         sleep(TICK).await;
         let (lag, in_progress) = (due.elapsed(), admission.in_progress());
-        if lag >= REPAIR_YIELDS_AT && in_progress >= LEAST_CROWDED / 2 {
-            objects.note_strain();
+        if lag >= REPAIR_YIELDS_AT && in_progress >= MIN_OVERLOAD_LIMIT / 2 {
+            objects.note_overload();
         }
-        strain = strain.after(lag, in_progress);
-        admission.set_crowded_turns(strain.crowded);
+        overload = overload.after(lag, in_progress);
+        admission.set_overload_permits(overload.limit);
     }
 }
 
@@ -72,26 +78,26 @@ pub(crate) async fn watch(context: Arc<Context>) {
 mod tests {
     use super::*;
 
-    fn after(strain: Strain, ticks: usize, lag: Duration) -> Strain {
-        (0..ticks).fold(strain, |strain, _| strain.after(lag, 1000))
+    fn after(overload: Overload, ticks: usize, lag: Duration) -> Overload {
+        (0..ticks).fold(overload, |overload, _| overload.after(lag, 1000))
     }
 
     #[test]
     fn a_pause_refuses_nobody() {
-        assert_eq!(after(Strain::NONE, 1, Duration::from_secs(60)).crowded, CROWDED);
+        assert_eq!(after(Overload::NONE, 1, Duration::from_secs(60)).limit, MAX_OVERLOAD_LIMIT);
     }
 
     #[test]
     fn nor_does_working_off_what_piled_up_in_it_unless_that_goes_on() {
-        let (thawed, lag) = (after(Strain::NONE, 1, Duration::from_secs(60)), Duration::from_millis(400));
-        assert_eq!(after(thawed, 4, lag).crowded, CROWDED);
-        assert_eq!(after(thawed, 10, lag).crowded, LEAST_CROWDED);
+        let (thawed, lag) = (after(Overload::NONE, 1, Duration::from_secs(60)), Duration::from_millis(400));
+        assert_eq!(after(thawed, 4, lag).limit, MAX_OVERLOAD_LIMIT);
+        assert_eq!(after(thawed, 10, lag).limit, MIN_OVERLOAD_LIMIT);
     }
 
     #[test]
-    fn lasting_strain_lets_fewer_in_until_it_ends() {
-        let strained = after(Strain::NONE, 50, TOO_LONG);
-        assert_eq!(strained.crowded, LEAST_CROWDED);
-        assert_eq!(after(strained, 100, Duration::ZERO), Strain::NONE);
+    fn lasting_overload_lets_fewer_in_until_it_ends() {
+        let overloaded = after(Overload::NONE, 50, TOO_LONG);
+        assert_eq!(overloaded.limit, MIN_OVERLOAD_LIMIT);
+        assert_eq!(after(overloaded, 100, Duration::ZERO), Overload::NONE);
     }
 }

@@ -1,21 +1,22 @@
-//! The pressure on one direction of a line: it rises fast while the line's queue is long, and falls slowly.
+//! The congestion level on one direction of a line: it rises fast while the line's queue is long, and falls slowly.
 //!
 //! The lower levels only send bodies other ways, which is free, so a short queue is enough to raise them. Each of the
 //! upper levels leaves a tenth of the third copies to repair. The nodes of a site see the same queue, and so agree.
 
 use std::time::Duration;
 
-use cobble_host::net::Pressure;
+use cobble_host::net::Congestion;
 
 use super::gauge::LONG_QUEUE;
 
 /// The highest level at which every third copy is sent.
-const STEERING: f64 = Pressure::BUSY as f64;
-const MOST: f64 = Pressure::MOST as f64;
+const STEERING: f64 = Congestion::BUSY as f64;
+const MOST: f64 = Congestion::MOST as f64;
 /// More than jitter. A thin line has it when it is about two thirds full.
 const SHORT_QUEUE: Duration = Duration::from_millis(4);
 
-/// In levels a second. Third copies are about a quarter of a line's load, so they come back at a fiftieth of it a second.
+/// In levels a second. Third copies are about a quarter of a line's load, so they come back at a fiftieth of it a
+/// second.
 const FAST_RISE: f64 = 10.0;
 const SLOW_RISE: f64 = 2.0;
 const FALL: f64 = 0.8;

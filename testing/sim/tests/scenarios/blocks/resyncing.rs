@@ -13,11 +13,11 @@ fn a_site_that_was_away_fetches_each_block_that_it_missed_once_and_says_how_far_
         let stored = store(w, w.site(0)[0], "k", noise(w, 50, LARGE)).await;
         w.wait(60).await;
         w.heal().await;
-        w.net().choke(&w.zone(2), Some(500_000));
+        w.net().choke(&w.site_name(2), Some(500_000));
 
         let backlog = || w.cluster(away).block_backlog();
-        w.until("it has an estimate", async || backlog().mended >= 20).await;
-        assert_eq!(backlog().missing + backlog().mended, 50);
+        w.until("it has an estimate", async || backlog().resynced >= 20).await;
+        assert_eq!(backlog().missing + backlog().resynced, 50);
         let (estimate, began) = (backlog().time_left.unwrap(), w.elapsed());
         stored.settles(w).await;
         let took = w.elapsed() - began;
@@ -34,7 +34,7 @@ fn every_estimate_of_a_refill_is_within_a_factor_of_two() {
         let emptied = w.site(2)[0];
         store(w, w.site(0)[0], "k", noise(w, 400, LARGE / 4)).await.settles(w).await;
         w.wipe(emptied);
-        w.net().choke(&w.zone(2), Some(200_000));
+        w.net().choke(&w.site_name(2), Some(200_000));
         w.restart(emptied).await;
         let mut estimates = Vec::new();
         while blocks_on(w, emptied) < 400 {
@@ -77,7 +77,7 @@ fn blocks_with_one_copy_are_fetched_before_those_with_two() {
             }
             w.crash(emptied);
             w.disk(emptied).tamper(|image| image.blocks.clear());
-            w.net().choke(&w.zone_of(emptied), Some(500_000));
+            w.net().choke(&w.site_of(emptied), Some(500_000));
             w.restart(emptied).await;
             w.until("it has a third of them", async || blocks_on(w, emptied) >= 20).await;
             assert!(endangered.iter().all(|block| copies(w, block).contains(&emptied)));
@@ -103,13 +103,13 @@ fn an_empty_disk_refills_with_blocks() {
 #[test]
 fn a_third_replica_that_was_never_told_finds_out_by_repair() {
     Setup::default().run(async |w| {
-        let _never_told = w.net().lose(Calls::named("OweBlock"));
+        let _never_told = w.net().lose(Calls::named("HintBlock"));
         store(w, w.nodes()[0], "k", noise(w, 10, SMALL)).await.settles(w).await;
     });
 }
 
 #[test]
-fn a_read_that_meets_rot_is_served_from_another_copy_and_the_rot_is_mended() {
+fn a_read_that_meets_rot_is_served_from_another_copy_and_the_rot_is_resynced() {
     needs_rule("verify_blocks", || {
         Setup::default().run(async |w| {
             let [reader, other, _] = w.replicas("k");
@@ -129,7 +129,7 @@ fn a_read_that_meets_rot_is_served_from_another_copy_and_the_rot_is_mended() {
 
 #[test]
 fn a_block_that_rots_just_after_its_upload_is_not_taken_to_be_on_its_way() {
-    Setup { zones: 3, ..Setup::default() }.run(async |w| {
+    Setup { sites: 3, ..Setup::default() }.run(async |w| {
         let reader = w.nodes()[0];
         let stored = store(w, reader, "k", noise(w, 1, SMALL)).await;
         w.wait(2).await;
@@ -152,7 +152,7 @@ fn a_block_that_is_rotten_everywhere_gives_an_error_and_no_bytes() {
 }
 
 #[test]
-fn the_scrub_mends_rotten_and_vanished_blocks_that_nobody_reads() {
+fn the_scrub_resyncs_rotten_and_vanished_blocks_that_nobody_reads() {
     let tuning = Tuning { block_scrub_interval: Duration::from_secs(120), ..Tuning::default() };
     Setup { tuning, ..Setup::default() }.run(async |w| {
         let node = w.nodes()[1];
@@ -171,7 +171,7 @@ fn the_scrub_mends_rotten_and_vanished_blocks_that_nobody_reads() {
 #[test]
 fn a_reference_left_by_an_abandoned_attempt_does_not_count_as_a_lost_block_for_ever() {
     needs_rule("seek_in_other_candidates", || {
-        Setup { nodes_per_zone: 3, partitions: 64, ..Setup::default() }.run(async |w| {
+        Setup { nodes_per_site: 3, partitions: 64, ..Setup::default() }.run(async |w| {
             w.wait(20).await;
             let refusing = [w.site(1)[0], w.site(1)[1], w.site(2)[0], w.site(2)[1]];
             let refusals = w.net().lose(refusing.iter().fold(Calls::named("HoldBlock"), |calls, &node| calls.to(node)));

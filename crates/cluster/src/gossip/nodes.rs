@@ -4,33 +4,33 @@ use bytes::Bytes;
 use cobble_model::NodeId;
 
 use super::names::{EXPELLED, MEMBER, name_of};
-use crate::{Cluster, Member};
+use crate::{Cluster, NodeRecord};
 
 impl Cluster {
-    /// Takes in the bulletin records of these names that are about members.
-    pub(crate) fn note_members(&self, names: &[Bytes]) {
+    /// Takes in the gossip map records of these names that are about members.
+    pub(crate) fn note_nodes(&self, names: &[Bytes]) {
         let ids = names.iter().filter_map(|name| name.strip_prefix(MEMBER).or(name.strip_prefix(EXPELLED)));
         for id in ids.filter_map(<[u8]>::first_chunk).copied().map(NodeId) {
             self.peers.set_expelled(id, !self.expulsions(id).is_empty());
             if id != self.id()
                 && !self.is_expelled(id)
-                && let Some(member) = self.published_record(id)
+                && let Some(node) = self.published_record(id)
             {
-                self.host.net.introduce(id, &member.addresses);
+                self.host.net.introduce(id, &node.addresses);
                 self.host.net.keep_warm(id);
-                self.peers.enrol(member);
+                self.peers.enrol(node);
             }
         }
     }
 
-    pub(crate) fn published_record(&self, id: NodeId) -> Option<Member> {
-        let record = self.bulletin.get(&name_of(MEMBER, id))?;
-        postcard::from_bytes::<Member>(&record).ok().filter(|member| member.id == id)
+    pub(crate) fn published_record(&self, id: NodeId) -> Option<NodeRecord> {
+        let record = self.gossip.get(&name_of(MEMBER, id))?;
+        postcard::from_bytes::<NodeRecord>(&record).ok().filter(|node| node.id == id)
     }
 
     pub(crate) fn expulsions(&self, node: NodeId) -> Vec<(Bytes, Bytes)> {
-        let mut records = self.bulletin.with_prefix(&name_of(EXPELLED, node));
-        records.retain(|(_, deed)| !deed.is_empty());
+        let mut records = self.gossip.with_prefix(&name_of(EXPELLED, node));
+        records.retain(|(_, audit_record)| !audit_record.is_empty());
         records
     }
 }

@@ -39,7 +39,7 @@ pub struct Expel {
 impl Expel {
     pub fn run(self, client: &Client) -> Result<()> {
         let node: Node = client.get(&format!("nodes/{}", self.node_id))?;
-        let name = format!("{} in {}", short(&node.id), node.zone);
+        let name = format!("{} in {}", short(&node.id), node.site);
         self.consent.ask(&format!("Shut node {name} out?"))?;
         client.post::<Node>(&format!("nodes/{}/expel", node.id), &())?;
         say(format!("Node {name} is shut out. Give its partitions to the others with `cobble layout apply`."))?;

@@ -38,23 +38,23 @@ pub fn reached(name: &'static str) {
 }
 
 /// Code that is wrong on purpose, for a test to switch in. It is compiled only where rules can be taken out.
-#[cfg(any(feature = "probe", feature = "plant"))]
+#[cfg(any(feature = "mutation", feature = "plant"))]
 #[macro_export]
 macro_rules! mutant {
     ($($code:tt)*) => { $($code)* };
 }
 
 /// Code that is wrong on purpose, for a test to switch in. This build leaves it out.
-#[cfg(not(any(feature = "probe", feature = "plant")))]
+#[cfg(not(any(feature = "mutation", feature = "plant")))]
 #[macro_export]
 macro_rules! mutant {
     ($($code:tt)*) => {};
 }
 
-#[cfg(feature = "probe")]
+#[cfg(feature = "mutation")]
 pub use switchboard::{Without, take_counts, times, without};
 
-#[cfg(not(feature = "probe"))]
+#[cfg(not(feature = "mutation"))]
 mod switchboard {
     #[inline]
     pub fn is_in_force(_: &'static str) -> bool {
@@ -65,7 +65,7 @@ mod switchboard {
     pub fn count(_: &'static str) {}
 }
 
-#[cfg(feature = "probe")]
+#[cfg(feature = "mutation")]
 mod switchboard {
     use std::{cell::RefCell, collections::BTreeMap, marker::PhantomData};
 

@@ -4,11 +4,11 @@ use std::sync::LazyLock;
 
 use cobble_model::{
     Epoch, NodeId, Placement, Stamp,
-    offer::{Past, Standing, Trace, copy_is_pending, trace},
+    fast_write::{AbortAnswer, FastWriteState, ReplacedStamps, copy_is_pending, trace},
     quorum,
 };
 
-use super::{OFFER, RIVAL};
+use super::{FAST_WRITE, RIVAL};
 
 pub const A: usize = 0;
 pub const B: usize = 1;
@@ -28,17 +28,17 @@ pub enum Stage {
 
 impl Stage {
     /// The replicas that have the partition's history.
-    pub fn keepers(self) -> [usize; 3] {
+    pub fn owners(self) -> [usize; 3] {
         if self == Self::After { [A, B, D] } else { [A, B, C] }
     }
 
     pub fn has_voter(self, node: usize) -> bool {
-        self == Self::Moving || self.keepers().contains(&node)
+        self == Self::Moving || self.owners().contains(&node)
     }
 
     pub fn is_quorum(self, voted: impl Fn(usize) -> bool) -> bool {
         static PLACEMENTS: LazyLock<[Placement; 3]> = LazyLock::new(|| {
-            let [old, new] = [Stage::Before, Stage::After].map(|at| at.keepers().map(|node| NodeId([node as u8; 32])));
+            let [old, new] = [Stage::Before, Stage::After].map(|at| at.owners().map(|node| NodeId([node as u8; 32])));
             let moving = Placement { old: Some(old), ..Placement::settled(Epoch(2), new) };
             [Placement::settled(Epoch(1), old), moving, Placement::settled(Epoch(3), new)]
         });
@@ -51,12 +51,12 @@ pub struct Replica {
     pub stage: Stage,
     pub has_joined: bool,
     pub held: Option<Stamp>,
-    past: Past,
+    past: ReplacedStamps,
     past_unknown: Stamp,
-    pub standing: Option<Standing>,
+    pub status: Option<FastWriteState>,
     /// Whether the standing dates from before the join.
     is_early: bool,
-    /// The placements under which a reader can have seen the offer here.
+    /// The placements under which a reader can have seen the fast write here.
     pub has_shown: [bool; 3],
 }
 
@@ -74,8 +74,8 @@ impl Replica {
         if Some(stamp) > self.held {
             self.past = match self.held {
                 Some(old) if self.has_joined => self.past.after(old, stamp),
-                None if self.has_joined && self.past_unknown != Stamp::default() => Past::of_absent_key(),
-                _ => Past::default(),
+                None if self.has_joined && self.past_unknown != Stamp::default() => ReplacedStamps::of_absent_key(),
+                _ => ReplacedStamps::default(),
             };
             self.held = Some(stamp);
             if !self.has_joined {
@@ -89,52 +89,52 @@ impl Replica {
         self.past_unknown = self.past_unknown.max(newest_of_other_keys.unwrap_or_default());
     }
 
-    fn past(&self) -> Past {
+    fn past(&self) -> ReplacedStamps {
         self.past.clone().given(self.held, Stamp::default(), self.past_unknown)
     }
 
-    pub fn take_offer(&mut self) {
-        if self.held < Some(OFFER) && OFFER.time > self.past().unknown_until() {
-            (self.standing, self.is_early) = (Some(Standing::Pending), !self.has_joined);
-            self.merge(OFFER);
+    pub fn take_fast_write(&mut self) {
+        if self.held < Some(FAST_WRITE) && FAST_WRITE.time > self.past().unknown_until() {
+            (self.status, self.is_early) = (Some(FastWriteState::Pending), !self.has_joined);
+            self.merge(FAST_WRITE);
         }
     }
 
     /// As the replica's `expect_copy`, and the merge that follows it.
     pub fn take_fresh_copy(&mut self) {
-        if self.has_joined && copy_is_pending(OFFER, self.held, &self.past()) {
-            (self.standing, self.is_early) = (Some(Standing::Pending), false);
+        if self.has_joined && copy_is_pending(FAST_WRITE, self.held, &self.past()) {
+            (self.status, self.is_early) = (Some(FastWriteState::Pending), false);
         }
-        self.merge(OFFER);
+        self.merge(FAST_WRITE);
     }
 
-    pub fn settle(&mut self, outcome: Standing) {
-        self.standing.iter_mut().for_each(|standing| standing.settle(outcome));
+    pub fn settle(&mut self, outcome: FastWriteState) {
+        self.status.iter_mut().for_each(|status| status.settle(outcome));
     }
 
     pub fn forget(&mut self) {
-        (self.standing, self.is_early) = (None, false);
+        (self.status, self.is_early) = (None, false);
     }
 
-    pub fn withdraw(&mut self) -> Trace {
-        self.settle(Standing::Withdrawn);
-        let trace = trace(OFFER, self.standing, self.held, &self.past()).given(self.is_early);
+    pub fn abort(&mut self) -> AbortAnswer {
+        self.settle(FastWriteState::Aborted);
+        let trace = trace(FAST_WRITE, self.status, self.held, &self.past()).given(self.is_early);
         self.merge(RIVAL);
         trace
     }
 
     pub fn may_show(&self, stage: Stage) -> bool {
-        self.has_shown[stage as usize] || (self.stage <= stage && self.held <= Some(OFFER))
+        self.has_shown[stage as usize] || (self.stage <= stage && self.held <= Some(FAST_WRITE))
     }
 
-    /// Once the rival is here, only a withdrawal looks at the rest, and none comes after the writer has decided.
+    /// Once the rival is here, only an abort looks at the rest, and none comes after the writer has decided.
     pub fn keep_only_its_trace(&mut self, is_decided: bool) {
         if self.held == Some(RIVAL) {
-            self.settle(Standing::Withdrawn);
+            self.settle(FastWriteState::Aborted);
             if is_decided {
                 self.forget();
             }
-            if is_decided || self.standing.is_some() {
+            if is_decided || self.status.is_some() {
                 (self.past, self.past_unknown) = Default::default();
             }
         }

@@ -1,0 +1,183 @@
+//! The nodes that belong to the cluster, as far as this one has heard.
+//!
+//! The set is passive: the crate above fills it from gossip, and nothing here decides who belongs.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use cobble_model::{LayoutNode, NodeId, Site};
+use parking_lot::RwLock;
+use serde::{Deserialize, Serialize};
+
+use crate::Peers;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeRecord {
+    pub id: NodeId,
+    pub site: Site,
+    /// In bytes.
+    pub capacity: u64,
+    pub addresses: Vec<String>,
+}
+
+impl From<&NodeRecord> for LayoutNode {
+    fn from(node: &NodeRecord) -> Self {
+        Self { id: node.id, site: node.site.clone(), capacity: node.capacity }
+    }
+}
+
+impl From<&NodeRecord> for Contact {
+    fn from(node: &NodeRecord) -> Self {
+        Self { id: node.id, addresses: node.addresses.clone() }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Contact {
+    pub id: NodeId,
+    pub addresses: Vec<String>,
+}
+
+/// How a site looks from this node.
+#[derive(Clone, Debug)]
+pub struct Link {
+    pub site: Site,
+    pub up: bool,
+    pub round_trip: Option<Duration>,
+}
+
+#[derive(Default)]
+pub struct Membership {
+    roll: RwLock<NodeTable>,
+}
+
+#[derive(Default)]
+struct NodeTable {
+    membership: BTreeMap<NodeId, NodeRecord>,
+    sites: BTreeMap<Site, BTreeSet<NodeId>>,
+    /// Nodes that are trusted although their records have not arrived, and may be asked for them.
+    contacts: BTreeMap<NodeId, Contact>,
+    expelled: BTreeSet<NodeId>,
+}
+
+impl NodeTable {
+    fn remove(&mut self, id: NodeId) {
+        self.contacts.remove(&id);
+        if self.membership.remove(&id).is_some() {
+            self.sites.retain(|_, nodes| {
+                nodes.remove(&id);
+                !nodes.is_empty()
+            });
+        }
+    }
+}
+
+impl Membership {
+    pub fn in_site(&self, site: &Site) -> Vec<NodeId> {
+        self.roll.read().sites.get(site).into_iter().flatten().copied().collect()
+    }
+
+    pub fn sites(&self) -> Vec<Site> {
+        self.roll.read().sites.keys().cloned().collect()
+    }
+}
+
+impl Peers {
+    /// This node and every node that has joined, by id.
+    pub fn nodes(&self) -> Vec<NodeRecord> {
+        self.membership.roll.read().membership.values().cloned().collect()
+    }
+
+    pub fn node_count(&self) -> usize {
+        self.membership.roll.read().membership.len()
+    }
+
+    /// What to remember outside the store, so that a node with an empty disk finds its cluster again.
+    pub fn contacts(&self) -> Vec<Contact> {
+        let roll = self.membership.roll.read();
+        let nodes = roll.membership.values().filter(|node| node.id != self.id());
+        nodes.map(Contact::from).chain(roll.contacts.values().cloned()).collect()
+    }
+
+    pub fn is_up(&self, node: NodeId) -> bool {
+        node == self.id() || self.health.is_up(node)
+    }
+
+    /// Every site, this node's own included.
+    pub fn links(&self) -> Vec<Link> {
+        self.membership.sites().into_iter().map(|site| self.health.link(site)).collect()
+    }
+
+    pub fn site_of(&self, node: NodeId) -> Option<Site> {
+        self.membership.roll.read().membership.get(&node).map(|record| record.site.clone())
+    }
+
+    /// The other nodes of this site.
+    pub fn site_mates(&self) -> Vec<NodeId> {
+        self.membership.in_site(self.site()).into_iter().filter(|&node| node != self.id()).collect()
+    }
+
+    /// The nodes through which to reach a site, the best first. The choice is stable, to keep connections few, and
+    /// differs between the nodes of one site, to spread the work.
+    pub fn relays(&self, site: &Site) -> Vec<NodeId> {
+        if site == self.site() {
+            return vec![self.id()];
+        }
+        let mut nodes = self.membership.in_site(site);
+        let rank = self.membership.in_site(self.site()).partition_point(|&node| node < self.id());
+        let first = rank.checked_rem(nodes.len()).unwrap_or(0);
+        nodes.rotate_left(first);
+        self.health.sort_by_silence(&mut nodes);
+        nodes
+    }
+
+    pub fn enrol(&self, node: NodeRecord) {
+        self.health.place(node.id, &node.site);
+        self.lines.place(node.id, &node.site);
+        let mut roll = self.membership.roll.write();
+        roll.remove(node.id);
+        roll.sites.entry(node.site.clone()).or_default().insert(node.id);
+        roll.membership.insert(node.id, node);
+    }
+
+    pub fn trust(&self, contact: &Contact) {
+        let mut roll = self.membership.roll.write();
+        if !roll.membership.contains_key(&contact.id) {
+            roll.contacts.insert(contact.id, contact.clone());
+            drop(roll);
+            self.net.introduce(contact.id, &contact.addresses);
+        }
+    }
+
+    /// Whether this node answers the calls of `peer`.
+    pub fn knows(&self, peer: NodeId) -> bool {
+        let roll = self.membership.roll.read();
+        peer == self.id() || roll.membership.contains_key(&peer) || roll.contacts.contains_key(&peer)
+    }
+
+    /// The trusted nodes whose records have yet to arrive.
+    pub fn unmet_contacts(&self) -> Vec<NodeId> {
+        self.membership.roll.read().contacts.keys().copied().collect()
+    }
+
+    pub fn is_expelled(&self, node: NodeId) -> bool {
+        self.membership.roll.read().expelled.contains(&node)
+    }
+
+    /// An expelled node becomes a stranger. Once that is lifted, it has to be [enrolled](Self::enrol) again.
+    pub fn set_expelled(&self, node: NodeId, is_expelled: bool) {
+        let mut roll = self.membership.roll.write();
+        if !is_expelled {
+            roll.expelled.remove(&node);
+            return;
+        }
+        roll.expelled.insert(node);
+        if node != self.id() {
+            roll.remove(node);
+            drop(roll);
+            self.net.introduce(node, &[]);
+        }
+    }
+}
