@@ -15,14 +15,15 @@ pub(super) const MAX_BATCH: usize = 256;
 /// How well a node could take a block now, by its own account.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Condition {
-    /// What its disks take for a block of late, or have taken so far for the oldest that is waiting.
+    /// How long its disks have lately taken for a block, or have taken so far for the oldest that is waiting.
     pub disk_time: Duration,
     pub full: bool,
     /// It is nearly full, or is falling behind with the third copies that it has to fetch.
     pub overloaded: bool,
 }
 
-/// Answered from memory, so it tells a busy link from a silent one, and a hung disk from both.
+/// Asks for a node's [`Condition`]. It is answered from memory, so it tells a busy link from a silent one, and a hung
+/// disk from both.
 #[derive(Serialize, Deserialize)]
 pub(super) struct CheckCondition;
 
@@ -31,7 +32,7 @@ impl Call for CheckCondition {
     type Reply = Condition;
 }
 
-/// A block and a reference to it. The vote says that both are synced.
+/// Stores a block and a reference to it. The vote says that both are synced.
 #[derive(Serialize, Deserialize)]
 pub(super) struct HoldBlock {
     pub block: BlockRef,
@@ -47,7 +48,8 @@ impl QuorumRequest for HoldBlock {
     type Answer = Condition;
 }
 
-/// A reference to a block that two others hold already, for the third replica, which fetches the block itself.
+/// Hinted handoff for the third replica: gives it a reference to a block that two others hold already. It fetches the
+/// block itself.
 #[derive(Serialize, Deserialize)]
 pub(super) struct HintBlock {
     pub block: BlockRef,
@@ -62,7 +64,7 @@ impl QuorumRequest for HintBlock {
     type Answer = Condition;
 }
 
-/// References to blocks of any partitions. There is a vote for each block whose bytes the replica has.
+/// Stores references to blocks of any partitions. There is a vote for each block whose bytes the replica has.
 #[derive(Serialize, Deserialize)]
 pub(super) struct AdoptBlocks {
     pub blocks: Vec<(PartitionEpoch, BlockRef)>,
@@ -75,7 +77,7 @@ impl Call for AdoptBlocks {
     type Reply = Vec<Option<Voted<()>>>;
 }
 
-/// A block from the node's own disks, for a member.
+/// Reads a block from the node's own disks, for a member.
 #[derive(Serialize, Deserialize)]
 pub(super) struct ReadBlock(pub BlockRef);
 
@@ -99,7 +101,7 @@ impl Call for FetchBlock {
     type Reply = Option<Bytes>;
 }
 
-/// A block from other sites, through the node that caches it for this one.
+/// Reads a block from other sites, through the node that caches it for this one.
 #[derive(Serialize, Deserialize)]
 pub(super) struct RelayBlock(pub BlockRef);
 
@@ -109,7 +111,7 @@ impl Call for RelayBlock {
     type Reply = Option<Bytes>;
 }
 
-/// The answer for a block is `None` if the node's disk cannot tell for now.
+/// Asks which of these blocks a node has. The answer for one is `None` if its disk cannot tell for now.
 #[derive(Serialize, Deserialize)]
 pub(super) struct HasBlocks(pub Vec<BlockRef>);
 
@@ -119,7 +121,8 @@ impl Call for HasBlocks {
     type Reply = Vec<Option<bool>>;
 }
 
-/// Which of these claims, on objects of any partitions, look ruled out to one replica. That is a hint and no proof.
+/// Asks one replica which of these claims, on objects of any partitions, look ruled out. That is a first filter and no
+/// proof.
 #[derive(Serialize, Deserialize)]
 pub(super) struct ScreenClaims(pub Vec<Claim>);
 
@@ -129,7 +132,7 @@ impl Call for ScreenClaims {
     type Reply = Vec<bool>;
 }
 
-/// Which of these claims, on objects of one partition, the replica rules out.
+/// Asks a replica to vote on which of these claims, on objects of one partition, are ruled out.
 #[derive(Serialize, Deserialize)]
 pub(super) struct RuleOutClaims(pub Vec<Claim>);
 

@@ -1,9 +1,10 @@
-//! Releasing the references of versions that are dead: deleted, overwritten, or never committed.
+//! Garbage collection of blocks: releasing the references of versions that were deleted, overwritten, or never
+//! committed.
 //!
-//! Nothing tells a block's replicas that an object has gone, so nothing can be lost on the way. Each of the three
-//! walks a third of the references that are past their deadlines, and asks one replica of each object about them, many
-//! at a time. Only for those that look dead does it gather the proof, from a quorum. It then writes the tombstone to
-//! its own disk, and repair spreads it.
+//! Nothing tells a block's replicas that an object has gone, so nothing can be lost on the way. Each of the three walks
+//! a third of the references that are past their deadlines, and asks one replica of each object about them, many at a
+//! time. Only for those that look dead does it gather the proof, from a quorum. It then writes the tombstone to its own
+//! disk, and repair spreads it.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
@@ -27,8 +28,9 @@ const PAGE: usize = 16_384;
 /// References that are asked about together. With 120 nodes, that is dozens for each.
 const MAX_IN_SWEEP: usize = 4096;
 const MAX_CALLS: usize = 32;
-/// A reference that turns out to be needed costs about 80 bytes of WAN, for nothing. This many in a collection delay of
-/// an hour are 2 kB/s, and take a node through its third of 5 million in 17 hours. Dead ones are not rationed.
+/// How many references that turn out to be needed are checked in a collection delay. Each costs about 80 bytes of WAN,
+/// for nothing. With a delay of an hour this is 2 kB/s, and takes a node through its third of 5 million in 17 hours.
+/// Dead ones are not limited.
 const LIVE_PER_DELAY: u32 = 100_000;
 /// Bounds on the pace, for a very short collection delay.
 const MIN_TIME_PER_LIVE: Duration = Duration::from_millis(1);
@@ -94,7 +96,7 @@ impl Blocks {
         due.sort_unstable_by_key(|(_, stamp)| *stamp);
         let contents = match rows::contents(store, &due).await {
             Ok(contents) => contents,
-            // A damaged body is for the scrub of rows to resync, and must not hold up the others.
+            // // A damaged body is for the scrub of rows to deal with, and must not hold up the others.
             Err(_) => {
                 let one = |index: usize| rows::contents(store, &due[index..=index]).map(|found| found.ok()?.pop()?);
                 join_all((0..due.len()).map(one)).await
@@ -104,7 +106,7 @@ impl Blocks {
         Ok(next)
     }
 
-    /// Returns how many of them stay.
+    /// Releases those of the references that a quorum proves dead. Returns how many stay.
     async fn release_dead(self: &Arc<Self>, references: Vec<Reference>) -> u32 {
         let count = references.len();
         let by_node = batches(references, |reference| self.nearest_replica(reference.claim.object.partition));
@@ -150,7 +152,7 @@ impl Blocks {
         (0..references.len()).filter(is_dead).map(|index| references[index].clone()).collect()
     }
 
-    /// What fails here is proved again by the next sweep.
+    /// Writes the references' tombstones. What fails here is proved again by the next sweep.
     async fn release(&self, keys: Vec<Key>) {
         let (now, writer) = (self.peers.now(), self.peers.random());
         let change = {

@@ -142,7 +142,8 @@ impl Blocks {
         }
     }
 
-    /// After moves, one site may have several holders. When one of them lags, so may its whole site.
+    /// Moves the other holders in the site of a lagging node to the end, since its whole site may lag. After moves, one
+    /// site may have several.
     fn put_off_its_site(&self, lagging: NodeId, sources: &mut VecDeque<BlockSource>) {
         if !self.is_in_site(lagging) && mutation::rule("next_holder_in_another_site") {
             let site = self.peers.site_of(lagging);
@@ -183,7 +184,7 @@ impl Blocks {
         Box::pin(async move { Ok(self.read_through_cache(block).await.ok()) })
     }
 
-    /// Bytes that do not match the hash count as none.
+    /// Makes a call that returns a block. Bytes that do not match the hash count as none.
     pub(super) fn receive_block<C: Call<Reply = Option<Bytes>>>(
         self: &Arc<Self>,
         node: NodeId,

@@ -86,7 +86,7 @@ async fn fetch(blocks: Arc<Blocks>, peer: NodeId, call: FetchBlock) -> Result<Op
     Ok(stored(blocks.serve_block(call.block).await?))
 }
 
-/// Nobody counts this vote.
+/// Takes a hint. Nobody counts this vote.
 async fn hint(blocks: Arc<Blocks>, gateway: NodeId, at: At<HintBlock>) -> Result<Voted<Condition>, Refusal> {
     let At(partition_epoch, HintBlock { block, claim, time, sources }) = at;
     require(block.partition == partition_epoch.partition && sources.len() <= MAX_BATCH)?;

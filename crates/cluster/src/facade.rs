@@ -1,4 +1,5 @@
-//! What the crates above use of the three parts below. Each method is documented where it is defined.
+//! The methods of `peers`, `table` and `blocks` that the crates above use, forwarded through [`Cluster`]. Each is
+//! documented where it is defined.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
@@ -193,7 +194,7 @@ impl Cluster {
         self.blocks.check_backlog_of_blocks(direction, len)
     }
 
-    /// This node's partitions that do not count yet, are damaged, are known to be behind, or wait for lost blocks.
+    /// How many of this node's partitions are still joining, damaged, known to be behind, or waiting for lost blocks.
     pub fn recovering_partitions(&self) -> usize {
         self.table.recovering_partitions(|partition| self.blocks.blocks_complete(partition))
     }

@@ -1,8 +1,8 @@
-//! Heartbeats: the only traffic of an idle cluster, and the same for a node whether there are 12 nodes or 1,000.
+//! Heartbeats: the only traffic of an idle cluster. A node sends as many whether there are 12 nodes or 1,000.
 //!
-//! A node heartbeats the nodes of its own site in turn, over the LAN, and one other site a second. The reply carries
-//! that site's view of its own nodes, its clocks, and enough to notice a newer layout or gossip map. Whoever is in
-//! doubt is probed at every tick, so that a link's return is seen at once.
+//! It calls the nodes of its own site in turn, over the LAN, and one other site each second. The reply says which nodes
+//! of that site are away, gives its clocks, and shows whether it has a newer layout or other gossip. A node or site
+//! that has stopped answering is called at every tick, so that its return is seen at once.
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
@@ -19,14 +19,14 @@ use crate::{Cluster, gossip};
 const TICK: Duration = Duration::from_millis(500);
 /// A tick that comes this late shows that the node was not running.
 const FROZEN_AFTER: Duration = Duration::from_secs(2);
-/// Another site is probed at every second tick: about 350 B/s each way.
+/// Another site gets a heartbeat at every second tick: about 350 B/s each way.
 const TICKS_PER_SITE: usize = 2;
 /// A heartbeat is given up after this, and the next one takes its place.
 const HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(6);
-/// Nodes in doubt that are probed in one tick, besides one in each site that is in doubt as a whole.
+/// How many silent nodes are called in one tick, besides one in each site that is silent as a whole.
 const MAX_RECHECKS: usize = 2;
-/// The heartbeats of such a site go round this many of its nodes, and move on by one in each round. Every node that is
-/// called during a cut is slower to reach after it.
+/// The heartbeats to a silent site rotate among this many of its nodes, and move on by one in each round. Calling all
+/// would be worse: every node that is called during a cut is slower to reach after it.
 const ROTA: usize = 10;
 
 #[derive(Serialize, Deserialize)]
@@ -61,7 +61,7 @@ pub(super) fn routes(router: &mut Router<Cluster>) {
 }
 
 pub(super) async fn run(cluster: Arc<Cluster>) {
-    // Nodes start at different points of the rota, so that they do not all heartbeat the same one.
+    // // Nodes start at different points of the rotation, so that they do not all call the same one.
     for tick in (cluster.random() as u16 as usize).. {
         cluster.peers.adjust_clock();
         for peer in heartbeat_targets(&cluster, tick) {

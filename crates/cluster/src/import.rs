@@ -12,8 +12,8 @@ use crate::{Gossip, Result, Tuning};
 
 const ENTRIES_PER_CHANGE: usize = 4096;
 
-/// Merges what `entries` gives for the partitions of which the node is a replica. It asks no quorum and heeds no closed
-/// watermark, so it is not for a cluster that holds anything of value.
+/// Merges what `entries` gives into the partitions of which the node is a replica. It asks no quorum and ignores the
+/// watermarks, so it is not for a cluster that holds anything of value.
 pub async fn entries<I: Iterator<Item = (Key, Entry)>>(
     store: Arc<dyn Store>,
     id: NodeId,

@@ -1,4 +1,4 @@
-//! What this node contributes to [the assessment of safety](cobble_model::safety).
+//! Collecting this node's own problems, for [the assessment of safety](cobble_model::safety).
 
 use std::time::Duration;
 

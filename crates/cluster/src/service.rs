@@ -1,4 +1,4 @@
-//! Calls between nodes on behalf of the crates above. Their bytes mean nothing here.
+//! Calls between nodes on behalf of the crates above. This crate only passes their bytes on.
 
 use std::sync::{Arc, OnceLock};
 
@@ -33,7 +33,7 @@ impl Cluster {
         self.service.get_or_init(|| Box::new(handler));
     }
 
-    /// `None` if the peer gives no answer.
+    /// Calls the handler that `peer` has set. `None` if it gives no answer.
     pub async fn call_service(self: &Arc<Self>, peer: NodeId, request: Bytes) -> Option<Bytes> {
         self.peers.call(peer, &ServiceCall(request)).await.ok()?
     }

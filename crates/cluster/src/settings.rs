@@ -13,11 +13,11 @@ pub struct Settings {
     /// In bytes.
     pub capacity: u64,
     pub origin: Origin,
-    /// The latest that this node's operator has accepted.
+    /// The latest trust list that this node's operator has accepted.
     pub trust_list: Option<TrustList>,
-    /// Members remembered outside the store, through whom a node with an empty disk finds its cluster again.
+    /// Nodes remembered outside the store, through which a node with an empty disk finds its cluster again.
     pub known: Vec<Contact>,
-    /// Stays the same from start to start, unless the node's folder has been copied or restored.
+    /// A number that stays the same from start to start, unless the node's folder has been copied or restored.
     pub lineage: u64,
     pub tuning: Tuning,
 }
@@ -57,7 +57,7 @@ pub struct Origin {
 }
 
 impl Origin {
-    /// That of the node's trust list, or else the one that it was invited into.
+    /// The generation of the node's trust list, or else the one that it was invited into.
     pub fn generation(&self, trust_list: Option<&TrustList>) -> Generation {
         trust_list.map(TrustList::generation).or(self.token.as_ref().map(|token| token.generation)).unwrap_or_default()
     }

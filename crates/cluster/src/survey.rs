@@ -1,6 +1,6 @@
-//! Asking every node in reach how it is, for operators.
+//! Surveys: asking every reachable node for a report, for `status`, `doctor` and the dashboard.
 //!
-//! A question crosses the WAN once for each site: one node there asks the others over the LAN, and shares their answers
+//! A survey crosses the WAN once for each site: one node there asks the others over the LAN, and shares their answers
 //! for a moment among all who ask. Nothing is sent while nobody asks. What a node reports is not this crate's business,
 //! and nothing that the cluster does depends on it.
 
@@ -37,7 +37,7 @@ pub enum Depth {
 
 type Reporter = Box<dyn Fn(Depth) -> Option<Bytes> + Send + Sync>;
 
-/// A node that is in neither list answered that it has nothing to report.
+/// The nodes' reports. A node that is in neither list answered that it has nothing to report.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Survey {
     pub reports: Vec<(NodeId, Bytes)>,

@@ -26,10 +26,11 @@ pub enum DiskError {
     Busy,
     #[error("stored data is damaged: {0}")]
     Corrupt(String),
-    /// With the row's key. A scan fails with the first such row that it would have returned.
+    /// One row's value is damaged, and this is its key. A scan fails with the first such row that it would have
+    /// returned.
     #[error("the value of a row is damaged")]
     BadValue(Bytes),
-    /// No store says this, but a replica that is mending earlier damage to these rows.
+    /// Damage to these rows is still being repaired. Only a replica returns this, never a store.
     #[error("stored data was damaged, and has yet to be mended")]
     Unproven,
     #[error("the disk failed: {0}")]
@@ -163,6 +164,7 @@ pub trait BlockStore: Send + Sync + 'static {
 
     fn space(&self) -> Space;
 
-    /// Rises whenever blocks may have left the lists, or entered them, without a call that says so.
+    /// A counter that rises whenever blocks may have vanished or appeared by themselves, as when a disk fails or
+    /// returns.
     fn surprises(&self) -> u64;
 }

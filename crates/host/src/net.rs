@@ -9,13 +9,13 @@ use futures::future::BoxFuture;
 /// The largest request or reply: a block or a page of entries, with room to spare.
 pub const MAX_MESSAGE: usize = 4 << 20;
 
-/// The largest request from a node that is not yet a member. It can only be asking to be let in.
+/// The largest request from a node that has not joined. It can only be asking to be let in.
 pub const MAX_STRANGER_MESSAGE: usize = 4 << 10;
 
 /// Who goes first on a shared line. A reply travels in its request's class.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Class {
-    /// Small messages that a member is waiting for, and probes. They never queue behind the other classes.
+    /// Small messages that a member is waiting for, and heartbeats. They never queue behind the other classes.
     Request,
     /// Blocks that a member is waiting for.
     Bulk,
@@ -33,8 +33,7 @@ pub enum NetError {
     Congested,
 }
 
-/// How hard a site's line is pressed in each direction, from 0 to [`Congestion::MOST`]. Every packet carries its
-/// sender's.
+/// How congested a site's line is in each direction, from 0 to [`Congestion::MOST`]. Every packet carries its sender's.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Congestion {
     pub up: u8,
@@ -47,7 +46,7 @@ impl Congestion {
     pub const BUSY: u8 = 5;
 }
 
-/// What packets have met in one direction between two nodes.
+/// The queueing and loss that packets have met in one direction between two nodes.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Leg {
     /// The least time that one of them spent in queues, if any was timed. Waiting for a processor does not count.
@@ -87,7 +86,7 @@ pub trait Transport: Send + Sync + 'static {
     /// Keeps a connection to this peer ready from now on, so that no request pays for a handshake.
     fn keep_warm(&self, peer: NodeId);
 
-    /// Announces `own` from now on. Returns what was measured since the last call, for each member that was heard.
+    /// Announces `own` from now on. Returns what was measured since the last call, for each known node that was heard.
     fn measure(&self, own: Congestion) -> Vec<(NodeId, Path)>;
 
     /// Where others may find this node, each as `HOST:PORT` or another form that the transport understands.
@@ -95,7 +94,7 @@ pub trait Transport: Send + Sync + 'static {
 }
 
 pub trait Service: Send + Sync + 'static {
-    /// Whether this peer is a member. Others get [`MAX_STRANGER_MESSAGE`], and few and short connections.
+    /// Whether this peer belongs to the cluster. Others get [`MAX_STRANGER_MESSAGE`], and few and short connections.
     fn knows(&self, peer: NodeId) -> bool;
 
     /// The reply, or `None` to drop a malformed or forbidden request, which the caller sees as unreachable. The

@@ -1,7 +1,7 @@
 //! What a node still has room for.
 //!
-//! Invariant: a node that is full refuses only what adds to members' data. It goes on reading, deleting and keeping
-//! its own books, out of the reserve that the disks leave.
+//! Invariant: a node that is full refuses only what adds to members' data. It goes on reading, deleting and writing its
+//! own records, in the reserve at the end of each disk.
 //!
 //! Blocks are refused first, since they can go to other nodes. An object's entry has nowhere else to go.
 
@@ -40,7 +40,8 @@ impl Room {
         self.for_blocks() >= BLOCK_SIZE as u64
     }
 
-    /// Entries keep their share even where the capacity was lowered under the blocks that are there.
+    /// Whether there is room for new objects. Entries keep their share even if blocks already fill more than the
+    /// capacity.
     pub fn takes_objects(self) -> bool {
         self.rows.free > 0 && self.rows.used + self.blocks.used.min(self.blocks_share()) < self.capacity
     }
@@ -51,7 +52,7 @@ impl Room {
 }
 
 impl Host {
-    /// Of a node that may use `capacity` bytes.
+    /// The room that is left on a node that may use `capacity` bytes.
     pub fn room(&self, capacity: u64) -> Room {
         let rows = Space { used: self.store.size(), free: self.store.free() };
         Room { capacity, rows, blocks: self.blocks.space() }

@@ -1,8 +1,8 @@
-//! Blocks: the pieces of a large body, and the partitions that may hold each.
+//! Blocks: the parts of a large body, and the partitions that may hold each.
 //!
-//! A block never changes, so it needs no fixed home. Its hash names a few candidate partitions, the gateway ranks
-//! them by what it knows of their replicas, and the object's entry records the choice. The ranking is coarse on
-//! purpose: while nothing is wrong, one site makes the same choice every time, and so stores a repeated block once.
+//! A block never changes, so it needs no fixed home. Its hash names a few candidate partitions, the gateway ranks them
+//! by what it knows of their replicas, and the object's entry records the choice. The ranking is coarse on purpose:
+//! while nothing is wrong, one site makes the same choice every time, and so stores a repeated block once.
 
 use serde::{Deserialize, Serialize};
 
@@ -52,19 +52,19 @@ pub enum Fitness {
     Fit,
     /// It would take the block, but its line or its disk is slow, or it has little room.
     Overloaded,
-    /// It is unreachable, or its disk is full or hung. A block given to it would be owed.
+    /// It is unreachable, or its disk is full or hung. It would have to fetch the block later.
     Unfit,
 }
 
-/// What speaks against a candidate. The least is the best, and the fields weigh in this order.
+/// The drawbacks of a candidate partition. The least is the best, and the fields are compared in this order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Rank {
-    /// With two, there is no quorum.
+    /// How many of its replicas are unfit. With two, there is no quorum.
     unfit: usize,
     /// Without a replica in the gateway's site, the block crosses the WAN three times and not twice.
     remote: bool,
     overloaded: usize,
-    /// A moving partition has more than three, and needs more copies.
+    /// How many replicas vote. A moving partition has more than three, and needs more copies.
     voters: usize,
 }
 

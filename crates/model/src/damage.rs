@@ -1,8 +1,8 @@
-//! What a replica has lost of one partition, and what may take its place.
+//! What a replica has lost of one partition, and the rules for restoring it.
 //!
-//! Invariant: outside its damaged ranges a replica holds all that it acknowledged, at least by stamp. Inside them it
-//! holds only **untrusted entries**, which may be missing, out of date or dead. They give no answer, and are kept until
-//! two other replicas have said what belongs there.
+//! Invariant: outside its **damaged ranges** a replica holds all that it acknowledged, at least by stamp. Inside them
+//! its entries are **untrusted**: they may be missing, out of date or deleted since. They answer no request, and are
+//! kept until two other replicas have said what belongs there.
 
 use std::{collections::BTreeSet, ops::Range};
 
@@ -22,7 +22,7 @@ pub const ALL_NAMES: Range<Bytes> = Bytes::new()..Bytes::from_static(&[u8::MAX])
 pub struct Damage {
     /// Set from a salvage of the store until the partition's tables have been rebuilt from each other.
     pub salvaged: Option<Salvaged>,
-    /// The names of which the replica may have forgotten something.
+    /// The names for which the replica may have lost an entry.
     pub damaged_ranges: Ranges,
     /// The names whose stamp and head are sound, and whose body cannot be read. They are left out of the Merkle tree.
     pub lost_bodies: BTreeSet<Bytes>,
@@ -31,9 +31,9 @@ pub struct Damage {
 /// Where a partition's rows may be missing or out of date.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Salvaged {
-    /// By name.
+    /// Ranges of the table of heads, by name.
     pub heads: Ranges,
-    /// By stamp and name.
+    /// Ranges of the table of versions, by stamp and name.
     pub versions: Ranges,
     pub items: bool,
     /// The replica joins again anyway, as an old disk does, so what it has lost needs no damaged range.
@@ -73,8 +73,8 @@ pub struct Copy<'a> {
     pub resolved: Option<Stamp>,
 }
 
-/// The newest of these copies, unless a resolved watermark proves it dead. Two sound ones are a read quorum, so that is
-/// the answer.
+/// The newest of these copies, unless a resolved watermark proves it dead. Two undamaged copies are a read quorum, so
+/// with those it is the right answer.
 pub fn newest<'a>(kind: Kind, copies: &[Copy<'a>]) -> (Verdict, Option<&'a Entry>) {
     // A replica whose resolved watermark has passed a write holds that one or a later one, unless no quorum ever did.
     let is_stray = |copy: &Copy| {

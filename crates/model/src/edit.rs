@@ -1,21 +1,23 @@
-//! The rules of an edit: replacing one version by another that is made from it, such as an object with other tags.
+//! The rules of an **edit**: a compare-and-set that replaces one version of an entry by another made from it, such as
+//! an object with other tags. An expiry is an edit to a tombstone.
 //!
 //! Invariant: a version has at most one edit, and no write is stamped between the two.
 //!
-//! **Which edit** is decided by Paxos, in two entries beside the key's own: the highest **bid**, and the **proposal**
-//! last accepted. Only a chosen proposal is **installed** as the key's entry, so readers need not look at those two.
-//! The watermarks collect bids and proposals like tombstones. That is safe because a replica heeds no ballot below its
-//! closed watermark: by the time a proposal is purged, it has been installed on all three replicas or never will be.
+//! **Which edit wins** is decided by Paxos. Its state is two entries beside the key's own: the highest ballot
+//! **promised**, and the **proposal** last accepted. Only a chosen proposal is **committed** as the key's entry, so
+//! readers need not look at those two. Both are purged like tombstones. That is safe because a replica refuses ballots
+//! below its closed watermark: by the time a proposal is purged, it has been committed on all three replicas or never
+//! will be.
 //!
-//! **Which stamp** follows from the version. An edit keeps its time and counts on in its writer, so it is the very next
-//! stamp. It passes the closed watermark of a replica that holds its write, since resolved watermarks need to know only
-//! of writes. An expiry is stamped just above a resolved watermark, below which no write is unknown, and is then a
-//! tombstone like any other.
+//! **Which stamp it gets** follows from the version. An edit keeps the time and adds one to the writer, so it is the
+//! very next stamp. A replica that holds the write accepts its edit even below the closed watermark, since resolved
+//! watermarks need to know only of writes. An expiry is stamped just above a resolved watermark, below which every
+//! write is known, and is then a tombstone like any other.
 //!
-//! While a closed watermark is ahead of the resolved watermarks there is no such stamp, and the expiry takes an edit's.
-//! That is an **expiry marker**: a tombstone of which resolved watermarks know nothing, and which therefore is never
-//! purged. A replica **buries** it once its own resolved watermark has reached its closed watermark, by putting the
-//! ordinary tombstone in its place. So any quorum can finish any proposal.
+//! While a closed watermark is ahead of the resolved ones there is no such stamp, and the expiry is stamped like an
+//! edit. The result is an **expiry marker**: a tombstone that resolved watermarks do not cover, and that is therefore
+//! never purged. A replica converts it to an ordinary tombstone once its own resolved watermark has reached its closed
+//! one. So any quorum can finish any proposal.
 
 use serde::{Deserialize, Serialize};
 
@@ -29,7 +31,7 @@ pub struct Proposal<C> {
     pub content: Option<C>,
 }
 
-/// A replica's answer to a bid.
+/// A replica's answer to a prepare.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Promise<C> {
     /// This is the bid's ballot if the replica will accept no lower one, and otherwise what a ballot has to pass.
@@ -67,16 +69,17 @@ pub fn pending<C>(promises: &[Promise<C>]) -> Option<&Proposal<C>> {
     latest.map(|(_, proposal)| proposal).filter(|_| rule("edit_finishes_a_pending_one"))
 }
 
-/// The proposal that a whole quorum has accepted under one ballot. No other edit of its version will be installed.
+/// The proposal that a whole quorum has accepted under one ballot. No other edit of its version will be committed.
 pub fn chosen<C>(promises: &[Promise<C>]) -> Option<&Proposal<C>> {
     let (ballot, proposal) = promises.first()?.accepted.as_ref()?;
     let has_accepted = |promise: &Promise<C>| promise.accepted.as_ref().is_some_and(|(other, _)| other == ballot);
     (promises.iter().all(has_accepted) && rule("edit_sees_that_it_lost")).then_some(proposal)
 }
 
-/// The stamp under which `proposal` is installed. An expiry is an expiry marker while the resolved watermarks have yet
-/// to reach the closed watermarks, since a write that nobody here has seen may lie between them. So is one that a rival
-/// finishes: that has a client waiting, and a closed watermark that rose meanwhile would send it back to the start.
+/// The stamp under which `proposal` is committed. An expiry becomes an expiry marker in two cases. One is that the
+/// resolved watermarks are still behind the closed ones, since a write that nobody here has seen may lie between them.
+/// The other is that a competing proposer finishes it: that one has a client waiting, and would have to start again if
+/// a closed watermark rose meanwhile.
 pub fn stamp<C>(proposal: &Proposal<C>, is_own: bool, promises: &[Promise<C>]) -> Stamp {
     let next = proposal.of.edited();
     if proposal.content.is_some() || (!is_own && rule("rivals_expiry_is_an_expiry_marker")) {
@@ -95,11 +98,11 @@ pub fn stamp<C>(proposal: &Proposal<C>, is_own: bool, promises: &[Promise<C>]) -
     if promises.iter().all(|promise| promise.watermarks.admits(stamp)) { stamp } else { next }
 }
 
-/// The stamp of the tombstone that a replica with these watermarks may put in the place of its expiry marker. No write
-/// lies between the two, or the replica would hold it. And no resolved watermark has passed the new one, since this
-/// replica's closed watermark has not.
+/// The stamp of the tombstone to which a replica with these watermarks may convert its expiry marker. No write lies
+/// between the two, or the replica would hold it. And no resolved watermark has passed the new stamp, since this
+/// replica's closed one has not.
 ///
-/// It waits while the replica holds the proposal. Until that is purged the expiry marker may be the only one, and a
+/// There is none while the replica holds the proposal. Until that is purged the marker may be the only one, and a
 /// tombstone that outlived both could come back from a slow reader and beat a later edit.
 pub fn tombstone_for_expiry(expiry_marker: Stamp, watermarks: &Watermarks, holds_proposal: bool) -> Option<Stamp> {
     if holds_proposal && rule("burial_waits_for_its_proposal") {
@@ -121,8 +124,9 @@ pub fn may_commit(ballot: Stamp, stamp: Stamp, held: Option<Stamp>, watermarks: 
     is_remembered && (watermarks.admits(stamp) || held >= Some(stamp) || has_the_write)
 }
 
-/// Whether a reader may return a version that it has written back, given whether a vote of a replica that showed it the
-/// version still counts. An edit whose only copy was lost is given up with its proposal, and another may get its stamp.
+/// Whether a reader may return a version that it has written back. `has_first_holder` says that the vote of a replica
+/// that showed it the version still counts. If an edit's only copy was lost, it is given up with its proposal, and
+/// another edit may get its stamp.
 pub fn may_return(stamp: Stamp, has_first_holder: bool) -> bool {
     stamp.edits() == 0 || has_first_holder || !rule("edit_is_read_from_a_holder")
 }

@@ -21,7 +21,8 @@ pub struct Stamp {
     pub writer: u64,
 }
 
-/// Enough for a month of edits without a pause. Two writes of one key in one microsecond tie once in 10^12 times.
+/// The bits of `writer` that count edits: enough for a month of them without a pause. The rest make two writes of one
+/// key in one microsecond tie once in 10^12 times.
 const EDIT_BITS: u32 = 24;
 const MAX_EDITS: u64 = (1 << EDIT_BITS) - 1;
 
@@ -66,7 +67,8 @@ impl Stamp {
         Self { time: now.max(heard.time.saturating_add(1)).saturating_add(1) & !1, writer }
     }
 
-    /// A stamp from the clock alone, for an [fast write](crate::fast_write). No other write has an odd time.
+    /// A stamp from the clock alone, for a [fast write](crate::fast_write). It is marked by an odd time, which no other
+    /// write has.
     pub fn tentative(now: u64, writer: u64) -> Self {
         Self { time: now | 1, writer }
     }
@@ -120,7 +122,8 @@ impl Kind {
     pub const DELETE_GENERATION: Self = Self(3);
     /// An upload's claim on a block.
     pub const REFERENCE: Self = Self(8);
-    /// The highest bid to [edit](crate::edit) the entry whose name follows: a tombstone, stamped with the ballot.
+    /// The highest ballot promised for an [edit](crate::edit) of the entry whose name follows: a tombstone, stamped
+    /// with the ballot.
     pub const EDIT_PROMISE: Self = Self(9);
     /// The edit last accepted for the entry whose name follows. Its stamp is the ballot.
     pub const PROPOSAL: Self = Self(10);
@@ -179,7 +182,7 @@ impl Key {
         self.bucket().map(|bucket| Self::new(self.partition, Kind::DELETE_GENERATION, &[&bucket.0]))
     }
 
-    /// The keys of the bid and the proposal by which this entry's edits are decided.
+    /// The keys of the promise and the proposal by which this entry's edits are decided.
     pub fn promise_and_proposal(&self) -> [Key; 2] {
         [Kind::EDIT_PROMISE, Kind::PROPOSAL].map(|kind| Self::new(self.partition, kind, &[&self.name]))
     }

@@ -1,25 +1,28 @@
-//! The rules of a write in one trip.
+//! The rules of a **fast write**: a write in one round trip.
 //!
-//! A gateway **fast writes** an entry, stamped from its clock, to a quorum. If each replica finds the stamp greater
-//! than its own, then it is greater than every write that finished before this one began, and the write is done.
-//! Otherwise the clock may be behind, and the write needs a new stamp.
+//! A gateway stamps an entry from its clock, and sends it to a quorum as **tentative**. If each replica finds the stamp
+//! greater than its own, then it is greater than every write that finished before this one began, and the write is
+//! done. Otherwise the clock may be behind, and the gateway must **abort** the attempt and write again under a new
+//! stamp.
 //!
-//! Invariant: a write is restamped only if no reader has returned, or ever will return, it under the tentative stamp.
-//! A reader returns a tentative entry only when a quorum **vouches** for it: holds exactly that entry, and is not still
-//! waiting to hear what became of the fast write. A writer restamps only when a quorum has never vouched for it and now
-//! holds something greater. The two quorums meet. Clocks decide how often one trip is enough, and nothing else.
+//! Invariant: a write is restamped only if no reader has returned it, or ever will, under the tentative stamp. A reader
+//! returns a tentative entry only when a quorum **reports it as confirmed**: each holds exactly that entry, and is not
+//! still waiting to hear the outcome. A writer restamps only when a quorum has never reported it so, and now holds
+//! something greater. The two quorums overlap. Clocks decide how often one trip is enough, and nothing else.
 //!
-//! A replica that gets a **copy** of a fresh fast write waits to hear of it just as one that was tentative it. So a
-//! replica vouches only for what it knows to stand, unless it has restarted, and any two others can decide an abort.
+//! A replica that gets a **copy** of a recent tentative entry, by repair or a write-back, waits for the outcome just as
+//! if the gateway had sent it. So unless it has restarted, a replica reports as confirmed only what it knows to be, and
+//! any two others can decide an abort.
 //!
-//! A writer that has acknowledged its fast write never restamps it, so word of that is as good as a quorum's vouching.
+//! A writer that has acknowledged its write never restamps it, so a message that says so is as good as a quorum's
+//! reports.
 
 use serde::{Deserialize, Serialize};
 
 use crate::{Stamp, mutation::rule};
 
-/// How many tentative stamps a [`ReplacedStamps`] lists. A key takes fast writes only when quiet, so at most three in
-/// each quiet time.
+/// How many tentative stamps a [`ReplacedStamps`] lists. A key takes fast writes only after a quiet time, so at most
+/// three in each.
 const MAX_REMEMBERED: usize = 32;
 /// In microseconds: how long after a fast write its writer may still ask about it.
 const REMEMBERED_FOR: u64 = 30_000_000;
@@ -42,7 +45,8 @@ impl FastWriteState {
     }
 }
 
-/// Whether a replica that holds a tentative entry vouches for it.
+/// Whether a replica that holds a tentative entry reports it as confirmed. It does unless it knows it to be pending or
+/// aborted.
 pub fn reports_confirmed(status: Option<FastWriteState>) -> bool {
     matches!(status, None | Some(FastWriteState::Confirmed)) || !rule("pending_fast_write_is_not_confirmed")
 }
@@ -54,14 +58,14 @@ pub fn is_fresh(stamp: Stamp, now: u64) -> bool {
     stamp.is_tentative() && stamp.time.abs_diff(now) < REMEMBERED_FOR
 }
 
-/// Whether a replica that has joined accepts the copy of a fresh fast write as if it were the fast write. It must be
-/// sure that its seat has never vouched for it.
+/// Whether a replica that has joined treats the copy of a recent tentative entry as pending. It must be sure that
+/// neither it nor the replica that it replaced has reported it as confirmed.
 pub fn copy_is_pending(copy: Stamp, held: Option<Stamp>, past: &ReplacedStamps) -> bool {
     Some(copy) > held && copy.time > past.unknown_up_to && rule("copy_of_a_fast_write_is_pending")
 }
 
-/// Whether a reader may return a tentative entry on this one replica's word. Another reader's confirmation will not do:
-/// the writer may yet abort the fast write from the other two.
+/// Whether this one replica's reply is enough for a reader to return a tentative entry. It is only if the writer has
+/// acknowledged it. Another reader's confirmation will not do: the writer may yet abort it at the other two.
 pub fn speaks_alone(status: FastWriteState, has_writers_word: bool) -> bool {
     has_writers_word || (status == FastWriteState::Confirmed && !rule("only_the_writers_word_is_final"))
 }
@@ -72,12 +76,12 @@ pub struct ReplacedStamps {
     /// The list may lack stamps up to this time.
     unknown_up_to: u64,
     tentative: Vec<Stamp>,
-    /// The time of the first stamp that was replaced. A join starts the past afresh.
+    /// The time of the first stamp that was replaced. A join starts the list afresh.
     first: Option<u64>,
 }
 
 impl ReplacedStamps {
-    /// The past of a key that a replica did not hold. Then no join brought it either, or a resolved watermark has
+    /// The list for a key that a replica did not hold. Then no join brought it either, or a resolved watermark has
     /// passed it since.
     pub fn of_absent_key() -> Self {
         Self { first: rule("absent_key_has_no_past").then_some(0), ..Self::default() }
@@ -91,12 +95,12 @@ impl ReplacedStamps {
         Self { unknown_up_to: self.unknown_up_to.max(resolved.time).max(brought), ..self }
     }
 
-    /// Of a fast write up to this time, the replica may be unable to say that it never held it.
+    /// The time up to which the replica may be unable to say that it never held a tentative entry.
     pub fn unknown_until(&self) -> u64 {
         self.unknown_up_to
     }
 
-    /// The past once `new` has replaced `old`.
+    /// The list once `new` has replaced `old`.
     pub fn after(&self, old: Stamp, new: Stamp) -> Self {
         let mut past = Self { first: self.first.or(Some(old.time)), ..self.clone() };
         past.tentative.extend(Some(old).filter(|old| old.is_tentative() && rule("remember_replaced_fast_writes")));
@@ -110,11 +114,11 @@ impl ReplacedStamps {
     }
 }
 
-/// A replica's answer to an abort: whether it can have vouched for the fast write.
+/// A replica's answer to an abort: whether it may have reported the tentative entry as confirmed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum AbortAnswer {
     Never,
-    /// It accepted the fast write, and has never vouched for it.
+    /// It accepted the fast write, and has never reported it as confirmed.
     Aborted,
     Confirmed,
     /// It has held the entry, and does not remember accepting it as a fast write.
@@ -127,14 +131,14 @@ impl AbortAnswer {
         matches!(self, Self::Never | Self::Aborted)
     }
 
-    /// Allows for a move's learner that accepted the fast write before it joined the partition. It can speak for
-    /// itself, but the replica whose seat it took may have vouched for the same fast write earlier.
+    /// Allows for a learner that accepted the fast write before it had joined the partition. It can speak for itself,
+    /// but the replica that it replaces may have reported the same entry as confirmed earlier.
     pub fn given(self, is_early: bool) -> Self {
         if self.never_confirmed() && is_early && rule("early_fast_write_has_no_past") { Self::Unknown } else { self }
     }
 }
 
-/// `status` is what the abort has left it at.
+/// A replica's answer to an abort. `status` is the fast write's state once the abort has been applied.
 pub fn trace(
     fast_write: Stamp,
     status: Option<FastWriteState>,
@@ -157,11 +161,12 @@ pub enum Next {
     Restamp,
     /// The stamp is the greatest, so it stays, and an ordinary second trip stores it.
     Spread,
-    /// A quorum must take the greater entry, and say whether it vouched for the fast write.
+    /// A quorum must store the greater entry, and say whether it has reported the tentative one as confirmed.
     Abort,
 }
 
-/// `is_out` is false only if every replica that was sent the fast write has refused it.
+/// Decides the next step. `is_out` says that some replica may hold the entry: it is false only if every one that was
+/// sent it has refused.
 pub fn after_refusal(fast_write: Stamp, greatest_held: Option<Stamp>, is_out: bool) -> Next {
     if !is_out {
         Next::Restamp
@@ -184,8 +189,8 @@ pub enum AbortOutcome {
     Undecided,
 }
 
-/// Judges the traces of a quorum. With each comes whether some other replica must have held the entry if this one has:
-/// because that one said so, or because this one never accepted the fast write. Then the two were a quorum.
+/// Decides an abort from a quorum's answers. The flag beside each says that if this replica held the entry, so did
+/// another: because that one said so, or because this one got it only as a copy. Then the two were a quorum.
 pub fn after_abort(traces: &[(AbortAnswer, bool)]) -> AbortOutcome {
     let proves = |&(trace, is_not_alone): &(AbortAnswer, bool)| {
         trace == AbortAnswer::Confirmed

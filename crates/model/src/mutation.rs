@@ -1,11 +1,11 @@
-//! Named places in the code that tests can watch or break.
+//! Mutation testing: named places in the code that tests can break or watch.
 //!
-//! A test that passes proves little unless it fails when the rule that it guards is gone, and unless it really reaches
-//! the branch that it is about. So each dangerous rule is wrapped in [`rule`], and each rare branch calls [`reached`].
+//! A test that passes proves little unless it fails when the safeguard that it is about is gone, and unless it really
+//! reaches the branch in question. So each safeguard is wrapped in [`rule`], and each rare branch calls [`reached`].
 //!
-//! Without the feature `probe` both are constants that the compiler removes. With it they consult a table that belongs
-//! to the calling thread, which suits the simulator: a whole cluster runs on one thread, and other tests see nothing.
-//! The feature `plant` is for real processes: the rule that `COBBLE_WITHOUT` names is out on every thread.
+//! Without the feature `mutation` both are constants that the compiler removes. With it they consult a table that
+//! belongs to the calling thread, which suits the simulator: a whole cluster runs on one thread, and other tests see
+//! nothing. The feature `plant` is for real processes: the rule that `COBBLE_WITHOUT` names is off on every thread.
 
 /// Whether the named rule is in force: always, unless a test has taken it out.
 #[inline]
@@ -18,7 +18,8 @@ pub fn rule(name: &'static str) -> bool {
     switchboard::is_in_force(name)
 }
 
-/// Says so the first time, so that a node's log shows whether a run came to the rule at all.
+/// Whether `COBBLE_WITHOUT` names this rule. It prints a line the first time, so that a node's log shows whether a run
+/// came to the rule at all.
 #[cfg(feature = "plant")]
 fn is_planted(name: &str) -> bool {
     use std::sync::{LazyLock, Once};

@@ -1,17 +1,17 @@
-//! Positions: how a node tells an old copy of its disk from the real one.
+//! Log positions: how a node tells an old copy of its disk from the current one.
 //!
 //! A disk cannot know that it is old, but its peers can. Each start draws a random id, each synced batch is counted,
-//! and peers remember the positions that they heard. A disk whose own history does not lead through one of those
-//! positions has forgotten something.
+//! and peers remember the positions that they heard. If a disk's own history does not include one of those positions,
+//! it has forgotten something.
 
 use serde::{Deserialize, Serialize};
 
 use crate::mutation::rule;
 
-/// Starts that a disk keeps. A peer that slept through more of them than this is no longer a witness.
+/// How many starts a disk keeps. A peer that was away for more of them can no longer show that the disk is old.
 const STARTS_KEPT: usize = 64;
 
-/// Starts that a peer remembers. An old disk's own start must not push out the one that exposes it.
+/// How many starts a peer remembers. An old disk's own start must not push out the one that shows it to be old.
 const STARTS_REMEMBERED: usize = 3;
 
 /// How far a node's disk had come when it said something.
@@ -25,7 +25,7 @@ pub struct LogPosition {
     pub start: u32,
 }
 
-/// The way that a disk has come.
+/// The starts that a disk has been through.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct History {
     life: u32,
@@ -40,7 +40,7 @@ impl History {
         self.starts.drain(..self.starts.len().saturating_sub(STARTS_KEPT));
     }
 
-    /// Begins a life later than this one and than `exposed_by`.
+    /// Begins a life later than this one, and than that of the position which showed the disk to be old.
     pub fn begin_life(&mut self, exposed_by: LogPosition) {
         self.life = self.life.max(exposed_by.life).saturating_add(1);
     }

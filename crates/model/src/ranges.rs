@@ -16,7 +16,7 @@ pub fn only(name: &[u8]) -> Range<Bytes> {
     Bytes::copy_from_slice(name)..[name, &[0]].concat().into()
 }
 
-/// What at least two of these sets hold.
+/// The strings that are in at least two of these sets.
 pub fn in_two(sets: impl IntoIterator<Item = Ranges>) -> Ranges {
     let add = |(once, twice): (Ranges, Ranges), set| (once.clone().union(&set), twice.union(&once.intersection(&set)));
     sets.into_iter().fold(Default::default(), add).1

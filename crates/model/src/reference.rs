@@ -1,10 +1,10 @@
-//! References: the entries that keep a block, and the proof that lets go of one.
+//! References: the entries that keep a block, and the proof that releases one.
 //!
 //! Invariant: a reference is released only on proof that no version which can still win needs it.
 //!
-//! A reference says "keep this block for the version of this object that this upload writes, if it is stamped by
-//! this deadline". All of that but the object is in its name, so a reference is written once and released once, and
-//! whatever proved it needless stays true. A long upload does not extend a reference, it takes another.
+//! A reference says "keep this block for the version of this object that this upload writes, if it is stamped by this
+//! deadline". All of that but the object is in its name, so a reference is written once and released once, and whatever
+//! proved it unneeded stays true. A long upload does not extend a reference, it takes another.
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};

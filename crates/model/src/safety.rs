@@ -15,16 +15,16 @@ use crate::{Layout, NodeId, PartitionId, Placement, Site, mutation::rule};
 /// What a node knows to be wrong with itself. The default is that nothing is.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Problems {
-    /// Partitions in whose quorums it does not count yet.
+    /// Partitions in which it does not vote yet.
     pub not_counting: BTreeSet<PartitionId>,
     /// Partitions in which it cannot vote on some keys.
     pub damaged: BTreeSet<PartitionId>,
     /// Partitions of which it may lack blocks, each with the nodes that were found to have those. To keep surveys
-    /// small, one is left out if those include both other replicas: any quorum has one of them.
+    /// small, a partition is left out if those include both other replicas: any quorum has one of them.
     pub lacking: BTreeMap<PartitionId, Vec<NodeId>>,
     /// Partitions of which it lacks so many blocks that it has looked for only some.
     pub lacking_many: BTreeSet<PartitionId>,
-    /// Missing blocks of which at most one copy was in reach.
+    /// Missing blocks of which at most one copy was reachable.
     pub blocks_endangered: u64,
     /// Its commits fail or hang.
     pub store_fails: bool,
@@ -129,7 +129,8 @@ impl Partition<'_> {
         self.placement.old.iter().chain([&self.placement.replicas])
     }
 
-    /// Spares the usual partition the rest. A node may have been carried to another replica's site.
+    /// Whether all replicas are well and in different sites, which spares the usual partition the other checks. A node
+    /// may have been carried to another replica's site.
     fn is_flawless(&self) -> bool {
         let site = |node| self.survivor(&node, None).filter(|it| it.problems == Problems::default()).map(|it| &it.site);
         self.trios().all(|trio| matches!(trio.map(site), [Some(a), Some(b), Some(c)] if a != b && b != c && c != a))
@@ -147,7 +148,8 @@ impl Partition<'_> {
         voting.filter(|nodes| nodes.len() == 2 && self.has_quorum(None, Seen::votes)).flatten().collect()
     }
 
-    /// Each block was saved on two replicas, so one of them survives. That one has it, or knows that it lacks it.
+    /// Whether every block survives the loss of this site. Each was saved on two replicas, so one of those is left, and
+    /// it has the block or knows that it lacks it.
     fn keeps_blocks(&self, lost: &Site) -> bool {
         let survivor = |node: &NodeId| self.survivor(node, Some(lost));
         let left = || self.placement.replicas.iter().filter_map(survivor).map(|node| &node.problems);

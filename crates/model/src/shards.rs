@@ -12,8 +12,8 @@ use rand_pcg::Pcg64Mcg;
 
 use crate::{Layout, NodeId, PartitionId, Site};
 
-/// Of the round trips to the nearest replica, which sends bodies; to the second, which completes a quorum; and to the
-/// third, which does while one of the others is away.
+/// The weights of the round trips to the nearest replica, which sends bodies; to the second, which completes a quorum;
+/// and to the third, which does while one of the others is away.
 const WEIGHTS: [f64; 3] = [0.3, 0.5, 0.2];
 /// Costs are in units of the home's mean round trip, but differences within a building must count for nothing.
 const SHORTEST_UNIT: Duration = Duration::from_millis(20);
@@ -50,10 +50,10 @@ impl Home {
     }
 }
 
-/// A site or a node.
+/// How many shards a site or a node has, beside its fair share.
 #[derive(Clone, Copy, Default)]
 struct ShardLoad {
-    /// Of all replicas in the layout.
+    /// Its share of all replicas in the layout.
     share: f64,
     /// The replicas that it has of all buckets' shards, and of the new bucket's.
     held: f64,

@@ -31,7 +31,7 @@ const SHORTEST_OUTAGE: u64 = 1_000_000;
 pub struct Item {
     pub time: u64,
     pub id: ItemId,
-    /// A tombstone or a proposal, which will be purged.
+    /// Whether it is a tombstone or a proposal, which will be purged.
     pub mortal: bool,
 }
 
@@ -54,7 +54,7 @@ impl Item {
     }
 }
 
-/// Stands for a set of items.
+/// A sum of hashes that identifies a set of items.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Fingerprint {
     pub count: u64,
@@ -142,7 +142,8 @@ impl Tree {
         self.root
     }
 
-    /// The sum of all times. Every merge raises it, so of two replicas the lighter one surely lacks something.
+    /// The sum of all stamps' times. Every merge raises it, so of two replicas the one with less surely lacks
+    /// something.
     pub fn weight(&self) -> u128 {
         self.weight
     }
@@ -273,7 +274,7 @@ pub fn split(span: Span, pieces: &[(Span, Fingerprint)], how: Split) -> Vec<(Spa
 }
 
 /// The spans of `recent` that hold none of `times` and look most like an outage, the likeliest first: those that are
-/// long for their age. The newest reaches to the end of time.
+/// long compared with their age. The newest has no end.
 pub fn likeliest_gaps(recent: Span, mut times: Vec<u64>, most: usize) -> Vec<Span> {
     times.retain(|&time| recent.contains(time));
     times.sort_unstable();

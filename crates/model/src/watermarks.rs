@@ -1,8 +1,12 @@
-//! The watermarks that let replicas forget tombstones without a grace period.
+//! The watermarks that let replicas purge tombstones without a grace period.
+//!
+//! Below its **closed** watermark a replica accepts no new write. Its **resolved** watermark follows once it has pulled
+//! all that the other two held when they had closed that far. A tombstone is purged once all three resolved watermarks
+//! have passed it.
 //!
 //! Invariant: a replica whose resolved watermark has passed a stamp holds that write or a later one, or has purged the
-//! later one. So where it holds nothing, every version at or below its resolved watermark is dead. `cobble-proofs`
-//! checks these rules together.
+//! later one. So where it holds nothing, every version at or below that watermark is dead. `cobble-proofs` checks these
+//! rules together.
 
 use serde::{Deserialize, Serialize};
 

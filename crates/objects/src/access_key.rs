@@ -10,7 +10,8 @@ use crate::{Error, Objects, Quota, Result, record::Registered};
 
 const ID_PREFIX: &str = "CK";
 const ID_LENGTH: usize = 20;
-/// Anybody can make up an id, so only this many at a time get to cost a quorum read. The others wait their turn.
+/// How many unknown keys are looked up at a time. Anybody can make up an id, and each costs a quorum read. The others
+/// wait.
 pub(crate) const MAX_LOOKUPS: usize = 8;
 
 #[derive(Clone, Serialize, Deserialize)]

@@ -71,7 +71,7 @@ pub struct Checksum {
 /// Drawn at random for each body that is encrypted.
 pub type Nonce = [u8; 16];
 
-/// Watermarks a body as encrypted with a key that only the member has.
+/// Marks a body as encrypted with a key that only the member has.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Encryption {
     pub nonce: Nonce,

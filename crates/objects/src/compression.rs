@@ -1,6 +1,6 @@
 //! A body that lives in its entry is compressed once, by its gateway, and stays so on every line and disk.
 //!
-//! No flag watermarks it: the entry's head has the body's size, and only a compressed body is shorter than that.
+//! No flag marks it: the entry's head has the body's size, and only a compressed body is shorter than that.
 
 use std::{borrow::Cow, cell::RefCell};
 

@@ -2,11 +2,11 @@
 //!
 //! **No write is acknowledged into a deleted bucket, and no bucket is deleted with an acknowledged object in it.**
 //!
-//! An attempt has a number. It sets the bucket's register to deleting, lists the shards on replicas that it has first
-//! sealed with that number, and then sets the register to deleted or back. A write's quorum shares a replica with the
-//! listing's. Either that replica had the write before its delete generation, and the listing shows it, or its answer
-//! to the write reports the delete generation. A gateway that is told of an attempt whose end it has not seen consults
-//! the register, where it and the attempt race to decide, and exactly one of them wins.
+//! Each attempt has a number, its **delete generation**. It sets the bucket's register to deleting, lists the shards on
+//! replicas that store that number first, and then sets the register to deleted or back. A write's quorum shares a
+//! replica with the listing's. Either that replica had the write before the number, and the listing shows it, or its
+//! answer to the write reports the number. A gateway that is told of an attempt whose end it has not seen consults the
+//! register, where it and the attempt race to decide, and exactly one of them wins.
 
 use cobble_model::Kind;
 use serde::{Deserialize, Serialize};

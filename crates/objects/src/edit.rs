@@ -1,7 +1,8 @@
 //! Changing an object's tags or ACL, and expiring it. The body and its blocks stay as they are.
 //!
-//! Invariant: a change takes effect at most once. A rival may finish it without its gateway's knowledge, so each
-//! version names the requests that made its latest edits, and a request looks for its own name before it tries again.
+//! Invariant: a change takes effect at most once. Another proposer may finish it without its gateway's knowledge, so
+//! each version names the requests that made its latest edits, and a request looks for its own name before it tries
+//! again.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
@@ -23,8 +24,8 @@ const MAX_EDITORS: usize = 32;
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Editors(Vec<u32>);
 
-/// The edits of one key through one gateway take turns. A crowd over long links would outbid each other until all gave
-/// up.
+/// Makes the edits of one key through one gateway run one after another. Many at once over long links would outbid each
+/// other until all gave up.
 #[derive(Default)]
 pub(crate) struct Queues(Mutex<BTreeMap<Key, Arc<tokio::sync::Mutex<()>>>>);
 
@@ -96,7 +97,7 @@ impl Objects {
                     current
                 }
                 Edited::NotMade | Edited::Unknown => {
-                    // An object that is gone has no rivals to make way for.
+                    // // An object that is gone has no competing edits to wait for.
                     let is_there = async { self.get(bucket, key).await?.ok_or(Error::NoSuchKey) };
                     try_join(self.cluster.back_off(began, losses).map(Ok), is_there).await?;
                     self.get(bucket, key).await?

@@ -34,7 +34,7 @@ pub(crate) async fn run(objects: Arc<Objects>) {
         let hour = objects.now() / HOUR;
         let first = done.map_or(hour, |done: u64| done + 1).max(hour.saturating_sub(23));
         let has_its_hour = |id: u64| (first..=hour).any(|hour| hour % 24 == id % 24);
-        // A deleted bucket is searched for untrusted entries every time, since its record soon leaves the gossip map.
+        // A deleted bucket is searched for what is left in it every time, since its record soon leaves the gossip map.
         let is_due = |bucket: &Bucket| !bucket.exists() || has_its_hour(u64::from_le_bytes(bucket.id.0));
         let due: Vec<_> =
             objects.all_cached().filter(|bucket| is_due(bucket) && objects.is_housekeeper(bucket)).collect();

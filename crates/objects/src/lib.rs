@@ -1,8 +1,8 @@
 //! Buckets, access keys, objects and multipart uploads, in terms of the cluster's entries and blocks.
 //!
-//! Buckets and access keys are compare-and-set registers that every node also keeps on its gossip map, so a request
-//! finds them without a trip. An object is one entry, with its body inside if it is small. So a small GET is one
-//! `read` and a small PUT is one `write`.
+//! Buckets and access keys are compare-and-set registers that every node also keeps in its gossip map, so a request
+//! finds them without a trip. An object is one entry, with its body inside if it is small. So a small GET is one `read`
+//! and a small PUT is one `write`.
 //!
 //! This crate knows nothing of HTTP and decides nobody's rights. It reaches clocks, randomness and tasks only through
 //! the cluster, so it runs unchanged in the simulator.
@@ -90,12 +90,12 @@ impl Objects {
         self.cluster.now()
     }
 
-    /// For what must be right even when most clocks jump.
+    /// The times by which to judge dates. They allow for a jump of most clocks.
     pub async fn times(&self) -> Result<Times> {
         Ok(self.cluster.heard_times().await?)
     }
 
-    /// Bytes that are unpredictable enough for secrets.
+    /// This node's id.
     pub fn node(&self) -> cobble_model::NodeId {
         self.cluster.id()
     }

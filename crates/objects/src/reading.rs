@@ -1,5 +1,5 @@
 //! A body on its way out. Blocks are fetched ahead of the reader and handed over in order. A block that cannot be had
-//! ends the stream with an error, so a reader never gets a body with a damaged range in it.
+//! ends the stream with an error, so a reader never gets a body with a gap in it.
 
 use std::{collections::VecDeque, ops::Range, sync::Arc};
 

@@ -15,7 +15,7 @@ pub(crate) fn decode_head<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
     postcard::from_bytes(bytes).map_err(|_| Error::Unreadable)
 }
 
-/// A record that lives in a compare-and-set register, and therefore on every node's gossip map.
+/// A record that lives in a compare-and-set register, and therefore in every node's gossip map.
 pub(crate) trait Registered: Serialize + DeserializeOwned {
     const PREFIX: &str;
     const RECORD: Record<Self>;

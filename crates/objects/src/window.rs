@@ -1,8 +1,7 @@
 //! How many blocks of one body are in flight at once.
 //!
 //! One transfer needs many to fill a long link, but a node cannot give that many to each of hundreds. So the transfers
-//! under way share a pool equally, and each keeps a resolved watermark that lets it move however many others are
-//! stalled.
+//! under way share a pool equally, and each keeps a minimum that lets it move however many others are stalled.
 
 use std::{
     collections::VecDeque,

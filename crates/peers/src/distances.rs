@@ -1,4 +1,4 @@
-//! How far a site is from the others, as it has measured that itself.
+//! The round trips from a site to the others, as that site has measured them.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 

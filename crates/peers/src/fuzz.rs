@@ -4,7 +4,7 @@ use crate::rpc::{Wire, encode};
 
 pub type Decoder = fn(&[u8]);
 
-/// Whatever a node accepts, it can pass on to another, and that changes it no further.
+/// Decodes `bytes`, and checks that the value survives being encoded and decoded again.
 pub fn decode<T: Wire>(bytes: &[u8]) {
     let Ok(value) = postcard::from_bytes::<T>(bytes) else { return };
     let passed_on = encode(&value);

@@ -34,7 +34,8 @@ pub use self::{
 };
 use self::{lines::Lines, rpc::Router};
 
-/// Rounds that have their quorum and still wait for a third replica: over ten seconds of a node's share of the peak.
+/// The most rounds that may have their quorum and still wait for a third replica: over ten seconds of a node's share of
+/// the peak.
 const MAX_STRAGGLERS: usize = 1024;
 
 /// The whole node of which [`Peers`] is a part. It answers the calls that the node makes to itself.
@@ -87,7 +88,7 @@ impl Peers {
         })
     }
 
-    /// Comes before any task starts. Only the first call counts.
+    /// Names the node that this is a part of. Call it before any task starts. Only the first call counts.
     pub fn belong_to(&self, node: &Arc<impl Node>) {
         self.node.get_or_init(|| Arc::downgrade(node) as Weak<dyn Node>);
     }

@@ -1,4 +1,4 @@
-//! Repair yields the processor to members' requests.
+//! Throttling repair while members' requests are short of CPU.
 //!
 //! A site that returns gets its members back and its whole backlog in the same second. On a machine with little to
 //! spare, taking both at once would make the node refuse members for the sake of work that nobody waits for.
@@ -8,9 +8,9 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
-/// How long after the last sign of strain repair is still held back.
+/// How long after the last sign of overload repair is still throttled.
 const THROTTLED_FOR: Duration = Duration::from_secs(1);
-/// Between two pages or blocks meanwhile. Repair never stops, however long the strain lasts.
+/// The pause between two pages or blocks meanwhile. Repair never stops, however long the overload lasts.
 const PAUSE: Duration = Duration::from_millis(20);
 
 #[derive(Default)]
@@ -28,7 +28,7 @@ impl CpuThrottle {
         self.overloaded_at.lock().is_some_and(|at| at.elapsed() < THROTTLED_FOR)
     }
 
-    /// Waits for leave to work on one page or block.
+    /// Waits until repair may work on one more page or block.
     pub async fn turn(&self) {
         if self.is_overloaded() {
             let _first = self.queue.lock().await;

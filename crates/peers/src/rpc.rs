@@ -23,7 +23,7 @@ pub trait Call: Wire {
     /// to 111, surveys 112 to 118, the crates above 119, and the site's cache of small bodies 120 and 121.
     const ID: u8;
     const CLASS: Class = Class::Request;
-    /// Whether a node that is not a member may make this call.
+    /// Whether a node that has not joined may make this call.
     const OPEN: bool = false;
     type Reply: Wire;
 }
@@ -39,7 +39,7 @@ pub enum Refusal {
     BelowWatermark,
     #[error("it is too busy")]
     Busy,
-    /// Unlike `Busy`, it says nothing against asking for what needs no seek.
+    /// The disk's queue is full. Unlike after `Busy`, calls that need no seek are still welcome.
     #[error("its disk has too many reads waiting")]
     DiskBusy,
     #[error("its disk is full")]

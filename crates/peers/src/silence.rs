@@ -1,4 +1,4 @@
-//! Acting on a peer's silence, and on its end.
+//! What a node does when a peer falls silent, and when it is heard again.
 
 use std::sync::Arc;
 
@@ -25,7 +25,7 @@ impl Call for Warn {
 }
 
 impl Peers {
-    /// Heartbeats a caller that was thought to be away. In a large site its turn might not come for minutes.
+    /// Sends a heartbeat to a caller that was thought to be away. In a large site its turn might not come for minutes.
     pub fn called_by(self: &Arc<Self>, node: NodeId) {
         if self.health.called_by(node)
             && rule("absent_caller_is_probed")

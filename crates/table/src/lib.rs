@@ -1,6 +1,6 @@
 //! A replicated table: linearizable keys, each on the three replicas that the layout gives its partition.
 //!
-//! It fast writes [`read`](Table::read), [`write`](Table::write), [`edit`](Table::edit), [`list`](Table::list) and
+//! It offers [`read`](Table::read), [`write`](Table::write), [`edit`](Table::edit), [`list`](Table::list) and
 //! [registers](Table::agree_on). Values are bytes to it, and it never decides a layout. Each folder uses only those
 //! before it:
 //!

@@ -1,8 +1,8 @@
-//! Comparing a partition's blocks with its references, and freeing the blocks that nothing needs.
+//! The **audit**: comparing a partition's blocks with its references, and freeing the blocks that nothing needs.
 //!
-//! Invariant: a replica frees a block only if it has every reference that was ever acknowledged to it, and none of
-//! them is live. One that it has not heard of yet was acknowledged by two others, who hold the bytes. A node that has
-//! left a partition frees nothing until the layout no longer lists it as a holder.
+//! Invariant: a replica frees a block only if it has every reference that was ever acknowledged to it, and none of them
+//! is live. One that it has not heard of yet was acknowledged by two others, who hold the bytes. A node that has left a
+//! partition frees nothing until the layout no longer lists it as a holder.
 
 use std::{sync::Arc, time::Duration};
 
@@ -123,7 +123,7 @@ impl Blocks {
         self.backlog.keep_released.checked_sub(age).filter(|_| mutation::rule("readers_get_a_delay"))
     }
 
-    /// Whether nothing is left to try again.
+    /// Frees these blocks. Returns whether nothing is left to try again.
     async fn free_all(self: &Arc<Self>, partition: PartitionId, duty: Duty, hashes: Vec<BlockHash>) -> bool {
         if duty.erases {
             // A node whose rows were lost or rolled back may have picked up a layout from before it became a holder.

@@ -260,8 +260,9 @@ impl Blocks {
         wanted
     }
 
-    /// A gateway that gave up on one candidate may have left a reference there, with one copy that has since been lost.
-    /// The block is then in the candidate where the gateway succeeded.
+    /// Looks for lost blocks in their other candidate partitions. A gateway that gave up on one candidate may have left
+    /// a reference there, with one copy that has since been lost. The block is then in the candidate where the gateway
+    /// succeeded.
     async fn look_in_other_candidates(self: &Arc<Self>, wanted: &mut [MissingBlock]) {
         let mut lost: Vec<_> = wanted.iter_mut().filter(|wanted| wanted.is_lost()).take(MAX_SOUGHT).collect();
         let mut aliases = Vec::new();
@@ -304,7 +305,7 @@ impl Blocks {
         (block.partition, fetched)
     }
 
-    /// Whether the block is here now.
+    /// Fetches a block. Returns whether it is here now.
     async fn fetch(self: &Arc<Self>, fetching: &Fetching<'_>, found_in: PartitionId, sources: Vec<NodeId>) -> bool {
         let block = fetching.block;
         let (holdings, began) = (&self.holdings, Instant::now());

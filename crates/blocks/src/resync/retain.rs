@@ -1,11 +1,11 @@
-//! Keeping blocks after an accepted loss.
+//! Retaining all blocks after an accepted loss of references.
 //!
-//! Invariant: a replica frees no block on the strength of references that may be incomplete.
+//! Invariant: a replica frees no block because of references that may be incomplete.
 //!
 //! An object's entry and the references to its blocks lie in different partitions, so a live object may have lost its
 //! references. Nothing says which blocks those are. So each replica takes a reference that never runs out to every
-//! block that it holds whose references lay among the lost names.
-//! Repair spreads these as any others, which also gives each such block its three copies back.
+//! block that it holds whose references lay among the lost names. Repair spreads these as any others, which also gives
+//! each such block its three copies back.
 
 use std::sync::Arc;
 
@@ -26,8 +26,8 @@ fn lasting_reference(partition: PartitionId, hash: BlockHash) -> Reference {
 }
 
 impl Blocks {
-    /// Nothing is freed in the partition until this has succeeded. A node that is leaving it may be gone before anybody
-    /// pulls from it, so it places each block as an upload does.
+    /// Takes a lasting reference to each block. Nothing is freed in the partition until this has succeeded. A node that
+    /// is leaving it may be gone before anybody pulls from it, so it places each block as an upload does.
     pub(super) async fn refer_to_all(
         self: &Arc<Self>,
         partition: PartitionId,

@@ -1,4 +1,4 @@
-//! Reading every block now and then, to find rot before a second copy has it too.
+//! The scrub, which reads every block now and then, to find damage before a second copy has it too.
 //!
 //! Each partition that the node holds gets an equal share of the scrub interval. The cluster's time says whose turn it
 //! is, so a node that restarts often still gets round to all of them.

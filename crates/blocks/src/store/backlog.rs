@@ -95,13 +95,13 @@ struct Notes {
     /// By the time of the reference's stamp.
     expected: BTreeSet<(u64, BlockRef)>,
     hinted: VecDeque<(BlockRef, Vec<NodeId>)>,
-    /// Blocks that are owed or being fetched, so that nothing fetches one twice.
+    /// Blocks that are hinted or being fetched, so that nothing fetches one twice.
     claimed: BTreeSet<BlockRef>,
     totals: BlockBacklog,
     last_damage: Option<Instant>,
     /// When the present stretch of resyncing began, the bytes fetched in it, and when the last of them came.
     stretch: Option<(Instant, u64, Instant)>,
-    /// Whether a partition had yet to be joined when the ledgers were last brought up to date.
+    /// Whether a partition had yet to be joined when the audit states were last brought up to date.
     was_joining: bool,
 }
 
@@ -137,7 +137,8 @@ impl Observer for Backlog {
         }
     }
 
-    /// Comes before the replica counts again, so that there is no moment in which it seems to have every block.
+    /// Notes that a partition was refilled. Call it before the replica votes again, so that there is no moment in which
+    /// it seems to have every block.
     fn partition_refilled(&self, partition: PartitionId) {
         self.ledger(partition, |ledger| (ledger.is_unchecked, ledger.refilled) = (true, Some(Instant::now())));
         self.audit_soon(partition);
@@ -174,7 +175,7 @@ impl Backlog {
         }
     }
 
-    /// The oldest third copy that is owed, and the nodes that hold the block.
+    /// The oldest hinted third copy, and the nodes that hold the block.
     pub(crate) async fn next_hinted(&self) -> (Fetching<'_>, Vec<NodeId>) {
         loop {
             let next = self.notes.lock().hinted.pop_front();

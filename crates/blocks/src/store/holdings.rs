@@ -156,7 +156,7 @@ impl Blocks {
         has.or((!mutation::rule("unreadable_is_not_absent")).then_some(false))
     }
 
-    /// The caller has pinned the block.
+    /// Stores a block. The caller has pinned it.
     pub(crate) async fn keep_block(&self, partition: PartitionId, block: &Verified) -> Result<(), Refusal> {
         if self.table.room().capacity_for_blocks() < block.stored.len() as u64 {
             return Err(Refusal::DiskFull);
@@ -166,7 +166,7 @@ impl Blocks {
         Ok(())
     }
 
-    /// The caller holds the block alone.
+    /// Deletes a block. The caller holds it alone.
     pub(crate) async fn discard_block(&self, partition: PartitionId, hash: BlockHash) -> Result<(), Refusal> {
         self.disk.remove(partition, hash).await?;
         self.holdings.damaged.lock().remove(&(partition, hash));

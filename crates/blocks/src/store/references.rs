@@ -3,8 +3,8 @@
 use cobble_model::{Entry, Stamp, id::short_hash, reference::Reference};
 use cobble_table::replica::Txn;
 
-/// A reference means the same under any stamp, and so does its tombstone. So one that comes too late for the closed
-/// watermark need not be refused: it is stamped again.
+/// Stores a reference. It means the same under any stamp, and so does its tombstone. So one that comes too late for the
+/// closed watermark need not be refused: it is stamped again.
 pub(crate) fn record(txn: &mut Txn, reference: &Reference, time: u64) {
     let key = reference.key();
     let watermarks = txn.state().partition(key.partition).watermarks;

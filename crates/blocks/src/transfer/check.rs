@@ -1,7 +1,7 @@
-//! The tiny question that is put to a peer while transfers wait for it.
+//! The **check**: a tiny call that shows whether a peer still answers, while transfers wait for it.
 //!
-//! All those transfers share one **check**. Were each to ask for itself, the slower the transfers went the more
-//! questions there would be, and nodes that are short of CPU would spend it on those.
+//! All those transfers share one check. If each made its own, then the slower the transfers went the more calls there
+//! would be, and nodes that are short of CPU would spend it on those.
 
 use std::{collections::BTreeMap, pin::pin, sync::Arc, time::Duration};
 
@@ -18,7 +18,7 @@ use crate::{
     calls::{CheckCondition, Condition},
 };
 
-/// The pause between one answer and the next question. Each check costs about 400 bytes.
+/// The pause between one check's answer and the next check. Each costs about 400 bytes.
 pub(super) const CHECK_EVERY: Duration = Duration::from_millis(200);
 /// Whatever a bad spell has made of a link's estimates, its peer is taken to be silent after this.
 const LONGEST_SILENCE: Duration = Duration::from_secs(1);
@@ -45,7 +45,7 @@ pub(super) struct Check<O = Shared<Asking>> {
 pub(crate) struct Checks(Mutex<BTreeMap<NodeId, Check<WeakShared<Asking>>>>);
 
 impl Check<WeakShared<Asking>> {
-    /// One that is overdue is not joined: it may date from a cut that has since ended.
+    /// Shares the check that is under way, unless it is overdue: it may then date from a cut that has since ended.
     fn join(&self, now: Instant) -> Option<Check> {
         let outcome = self.outcome.upgrade()?;
         let is_fresh = now < outcome.peek().map_or(self.silent_at, |outcome| outcome.next_check);
@@ -90,8 +90,8 @@ async fn ask(blocks: Arc<Blocks>, peer: NodeId, asked: Instant, silent_at: Insta
     Outcome { condition: reply.ok(), next_check: Instant::now() + CHECK_EVERY }
 }
 
-/// The transfers may end before the last question beside them is answered. Nobody hears that answer, and its site must
-/// not count as silent from then on.
+/// A check that may be dropped before its answer, because the transfers have ended. Its site must not count as silent
+/// for that.
 struct PendingCheck<'a>(Option<(&'a Blocks, NodeId)>);
 
 impl Drop for PendingCheck<'_> {

@@ -1,7 +1,8 @@
-//! Long calls to several peers, with early word of any that should no longer be relied on.
+//! Hedged requests for blocks: long calls to several peers, with an early warning of any peer that should no longer be
+//! relied on.
 //!
-//! A block may rightly take seconds, so its time alone says little. While a call is out, its peer is checked
-//! now and then. Silence, or word of a stalled disk, casts doubt on it within a few round trips.
+//! A block may rightly take seconds, so its time alone says little. While a call is out, its peer is checked now and
+//! then. If it is silent, or reports a stalled disk, the caller is warned within a few round trips.
 //!
 //! While this site's own line is full, every peer looks slow and now and then silent. Sending the block again would
 //! then fill the line further, until nothing arrives, so the warnings come later. Only a reader still hears of silence
@@ -25,7 +26,8 @@ use crate::Blocks;
 
 /// Whatever a bad spell has made of a link's estimates, it is taken to be no longer than this.
 const LONGEST_ROUND_TRIP: Duration = Duration::from_millis(300);
-/// While the own line is full: the silence that casts doubt, and how much longer a slow transfer is left alone.
+/// While this site's line is full: the silence that causes a warning, and how much longer a slow transfer is left
+/// alone.
 const SILENCE_ON_FULL_LINE: Duration = Duration::from_millis(2500);
 const SLOWNESS_ON_FULL_LINE: Duration = Duration::from_secs(20);
 const STRAGGLE_FOR: Duration = Duration::from_secs(20);
@@ -47,7 +49,7 @@ pub(crate) struct HedgedRequest<T> {
     warn: mpsc::UnboundedSender<Warning<T>>,
     /// At most two for each call.
     warnings: mpsc::UnboundedReceiver<Warning<T>>,
-    /// Held until the race is decided, and not for as long as its slow calls then drag on.
+    /// Held until the request is decided, and not for as long as its slow calls then drag on.
     hedges: Vec<OwnedSemaphorePermit>,
 }
 

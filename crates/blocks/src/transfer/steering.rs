@@ -227,7 +227,8 @@ impl Blocks {
         line.and_then(|line| self.steering.lines.lock().get(&line)?.pace()).unwrap_or(0.0)
     }
 
-    /// Bad news stands until the node itself says otherwise, so no member's block is spent on finding out.
+    /// A node's last known condition. Bad news stands until the node itself says otherwise, so no member's block is
+    /// spent on finding out.
     fn condition_of(self: &Arc<Self>, node: NodeId) -> Condition {
         if node == self.peers.id() {
             return self.condition();

@@ -1,4 +1,5 @@
-//! Taking references to blocks that are stored already: for a copy, a completed multipart upload, or a renewal.
+//! **Adopting** blocks that are stored already: taking references to them for a copy, a completed multipart upload, or
+//! a renewal.
 //!
 //! Each node gets one call for all the blocks that it should hold. A block for which that makes no quorum, because a
 //! holder is away and the third has no copy yet, or because its partition has just moved, is read and placed again.

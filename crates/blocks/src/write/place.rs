@@ -167,8 +167,8 @@ impl Attempt<'_> {
         }
     }
 
-    /// On a full line the own site's copy comes last. Or the other replicas would soon hear of it by repair, and each
-    /// fetch it over that line while it is still on its way.
+    /// Whether this site's copy is made last, as it is on a full line. Otherwise the other replicas would soon hear of
+    /// it by repair, and each fetch it over that line while it is still on its way.
     fn puts_off_own_site(&self) -> bool {
         self.votes.votes.is_empty() && self.blocks.was_line_full() && mutation::rule("own_site_comes_last")
     }

@@ -22,7 +22,7 @@ use tokio::{
 use super::adopt::BlockHome;
 use crate::{Blocks, store::format::Verified};
 
-/// References run for a collection delay, but no less than this, which is many times what one block should take.
+/// Held by the one block that waits for a permit to use the line, so that uploads share the permits equally.
 const MIN_LEASE: Duration = Duration::from_secs(20);
 
 /// Dropping an upload abandons it. Its blocks are freed once its references have run out.
@@ -157,7 +157,8 @@ impl Upload {
 }
 
 impl UploadClaims {
-    /// It grows with the upload's age, so that even a very long upload renews only a few times.
+    /// How long new references run. It grows with the upload's age, so that even a very long upload renews only a few
+    /// times.
     fn lease(&self) -> Duration {
         self.blocks.shortest_lease().max(self.began.elapsed())
     }

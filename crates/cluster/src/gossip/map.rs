@@ -1,7 +1,7 @@
 //! The records of the gossip map, with the two-level Merkle tree by which nodes compare them.
 //!
-//! Invariant: whatever is read from it for a peer has a bound that no choice of names or values can raise, and a node
-//! that has dropped a tombstone never again takes an older value of that name on a peer's word.
+//! Invariant: every reply to a peer has a size limit that no choice of names or values can raise. And once a node has
+//! dropped a tombstone, it never again accepts an older value of that name from a peer.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -22,11 +22,11 @@ const MAX_FINGERPRINTS: usize = 4096;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) enum RecordKind {
-    /// The gossip map is its only home.
+    /// A value that is stored only in the gossip map.
     Plain,
     /// A copy of a register's value. Its version is the time of the ballot.
     Register,
-    /// The same, of a value that says that the name is deleted.
+    /// A copy of a register's value that says that the name is deleted.
     Tombstone,
 }
 
@@ -78,11 +78,11 @@ pub(super) enum Merged {
 pub(super) struct Map {
     records: BTreeMap<Bytes, GossipRecord>,
     fingerprints: BTreeMap<RecordPlace, u64>,
-    /// By version.
+    /// The names of the tombstones, ordered by version.
     tombstones: BTreeSet<(u64, Bytes)>,
     leaf_sums: Vec<u64>,
     pub digest: u64,
-    /// Of all names and values.
+    /// The size of all names and values.
     pub bytes: u64,
     /// No tombstone with a later version has been dropped.
     pub dropped_through: u64,

@@ -1,9 +1,9 @@
-//! The gossip map: a small map that every node keeps whole, by gossip, so that nodes, buckets and access keys cost no
-//! trip.
+//! Gossip: a small map of which every node has a full copy, so that looking up a node, a bucket or an access key costs
+//! no round trip.
 //!
 //! The higher version of a name wins. A change is pushed at once to one node of each site, which passes it on over its
-//! LAN. Whoever missed it sees a different digest in a later heartbeat, and [pulls](pull) what it lacks. The gossip map
-//! is a cache and decides nothing: what must be agreed is agreed in a register first.
+//! LAN. A node that missed it sees a different digest in a later heartbeat, and [pulls](pull) what it lacks. The map is
+//! only a cache: whatever must be agreed is agreed in a register first.
 //!
 //! So a tombstone can be dropped after a while, however long some node has been away. A record that is older than a
 //! dropped tombstone is not taken from a peer, but read from its register, which never forgets.
@@ -54,7 +54,7 @@ pub struct Gossip {
     pulling: tokio::sync::Mutex<()>,
     /// Records that the disk has refused. No peer would send them again, since the digests agree.
     unsaved: Mutex<BTreeSet<Bytes>>,
-    /// The sites that have shown another digest, and since when no pull has got any further.
+    /// The sites whose digest differs from this node's, each with the time since which no pull has made progress.
     behind: Mutex<BTreeMap<Site, Instant>>,
 }
 
@@ -72,7 +72,7 @@ impl Gossip {
         self.map.read().get(name).map(|record| record.value.clone())
     }
 
-    /// 0 if there is no such name.
+    /// The version of a name's record, or 0 if there is none.
     pub fn version(&self, name: &[u8]) -> u64 {
         self.map.read().get(name).map_or(0, |record| record.version)
     }
@@ -114,7 +114,7 @@ pub(crate) fn routes(router: &mut Router<Cluster>) {
                 let _ = timeout(LAN_WAIT, join_all(mates.map(|mate| cluster.peers.call(mate, &post)))).await;
             }
         };
-        // What is in doubt is left to the next pull.
+        // // Records that may be older than a dropped tombstone are left to the next pull.
         cluster.remember(&records);
         futures::join!(cluster.save(records.iter().map(|(name, _)| name.clone()).collect()), passed_on).0
     });
@@ -184,7 +184,8 @@ impl Cluster {
         if spread { Ok(()) } else { Err(Error::NoQuorum { unreachable: others.collect() }) }
     }
 
-    /// Takes records from a peer. Returns the names of those that are new, and of those that are in doubt.
+    /// Takes records from a peer. Returns the names of those that are new, and of those that must be checked against
+    /// their registers.
     ///
     /// Memory comes before the disk, so that a node with a hung disk still learns of a revoked key.
     fn remember(&self, records: &GossipRecords) -> (Vec<Bytes>, Vec<Bytes>) {
@@ -213,7 +214,7 @@ impl Cluster {
         (news, doubtful)
     }
 
-    /// Makes the disk say of these names what the memory does.
+    /// Writes the present records of these names to disk.
     async fn save(self: &Arc<Self>, names: Vec<Bytes>) -> Result<(), Refusal> {
         let (cluster, wanted) = (self.clone(), names.clone());
         let write = move |txn: &mut Txn| {

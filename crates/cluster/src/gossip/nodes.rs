@@ -1,4 +1,4 @@
-//! Telling [`Peers`](cobble_peers::Peers) what the gossip says about who belongs to the cluster.
+//! Passing the gossiped records of the cluster's nodes on to [`Peers`](cobble_peers::Peers).
 
 use bytes::Bytes;
 use cobble_model::NodeId;
@@ -7,7 +7,7 @@ use super::names::{EXPELLED, MEMBER, name_of};
 use crate::{Cluster, NodeRecord};
 
 impl Cluster {
-    /// Takes in the gossip map records of these names that are about members.
+    /// Applies those of these gossip records that describe or expel a node.
     pub(crate) fn note_nodes(&self, names: &[Bytes]) {
         let ids = names.iter().filter_map(|name| name.strip_prefix(MEMBER).or(name.strip_prefix(EXPELLED)));
         for id in ids.filter_map(<[u8]>::first_chunk).copied().map(NodeId) {

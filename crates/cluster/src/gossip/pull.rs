@@ -18,9 +18,9 @@ use super::{
 };
 use crate::Cluster;
 
-/// How long one call may keep the turn from other peers: a page over a line of 400 kbit/s.
+/// How long one call may hold up pulls from other peers: the time of a page over a line of 400 kbit/s.
 const CALL_LIMIT: Duration = Duration::from_secs(6);
-/// Registers that are read at once, for records that are in doubt.
+/// How many registers are read at once, to check records that may have been deleted.
 const CHECKS_AT_ONCE: usize = 16;
 
 #[derive(Serialize, Deserialize)]
@@ -69,7 +69,7 @@ async fn ask<C: Call>(cluster: &Arc<Cluster>, peer: NodeId, call: &C) -> Result<
     timeout(CALL_LIMIT, cluster.peers.call(peer, call)).await.unwrap_or(Err(Failure::Unreachable))
 }
 
-/// Acts on the digest that a peer has shown.
+/// Starts a pull if the peer's digest differs from this node's.
 pub(crate) fn compare(cluster: &Arc<Cluster>, peer: NodeId, digest: u64) {
     let Some(site) = cluster.peers.site_of(peer) else { return };
     if digest == cluster.gossip.digest() {
@@ -80,7 +80,7 @@ pub(crate) fn compare(cluster: &Arc<Cluster>, peer: NodeId, digest: u64) {
     start_pull(cluster, peer);
 }
 
-/// A pull that fails is made up for after a later heartbeat.
+/// Pulls in the background. If that fails, a later heartbeat starts another pull.
 pub(crate) fn start_pull(cluster: &Arc<Cluster>, peer: NodeId) {
     let node = cluster.clone();
     cluster.spawn(async move { drop(pull(&node, peer).await) });
@@ -90,7 +90,7 @@ pub(crate) fn start_pull(cluster: &Arc<Cluster>, peer: NodeId) {
 async fn pull(cluster: &Arc<Cluster>, peer: NodeId) -> Result<(), Failure> {
     let gossip = &cluster.gossip;
     let TreeSums { sums, dropped_through } = ask(cluster, peer, &BranchSums).await?;
-    // Only a peer that answers gets the turn, or a silent one would keep an empty disk from finding the others.
+    // // Only a peer that has answered gets the lock, or a silent one would keep an empty disk from finding the others.
     let Ok(_alone) = gossip.pulling.try_lock() else { return Ok(()) };
     let branches = differing((0..FANOUT).zip(gossip.map.read().branch_sums()), sums);
     let mut leaves: BTreeSet<u16> = gossip.map.read().leaf_sums(&branches).map(|(leaf, _)| leaf).collect();
@@ -136,8 +136,9 @@ async fn check(cluster: &Arc<Cluster>, peer: NodeId, doubtful: Vec<Bytes>) -> Re
     Ok(())
 }
 
-/// For a node that holds all that some peer does. Any sooner, each old record that it still lacked would be in doubt.
-/// It takes over the peer's doubts, which so outlast the nodes that saw the deletions.
+/// Drops expired tombstones. Call it only once this node holds all that some peer does: any sooner, each old record
+/// that it still lacked would need a read of its register. It also adopts the peer's [`Map::dropped_through`], so that
+/// this outlasts the nodes that saw the deletions.
 fn drop_old_tombstones(cluster: &Arc<Cluster>, peer_dropped_through: u64) {
     // All nodes drop the same ones at the same moments, so that their digests stay equal.
     let period = (cluster.tombstone_lifetime().as_micros() as u64 / 2).max(1);

@@ -1,4 +1,4 @@
-//! Proposing the step to the next epoch, and telling everybody what was decided.
+//! The Paxos proposer for layouts: it proposes the step to the next epoch, and tells all nodes what was decided.
 
 use std::{sync::Arc, time::Duration};
 
@@ -65,7 +65,8 @@ pub(super) fn routes(router: &mut Router<Cluster>) {
 }
 
 impl Cluster {
-    /// Voters that are `struck` off have no say. That is safe only if they never vote again.
+    /// Starts the election of the step after `base`. Voters that are `struck` off are not asked, which is safe only if
+    /// they never vote again.
     pub(super) fn election<'a>(self: &'a Arc<Self>, base: Arc<Layout>, struck: &[NodeId]) -> Election<'a> {
         let voters = match base.version {
             0 => Voters::choose(&self.joined_nodes(), |node| node == self.founder()),
@@ -74,8 +75,8 @@ impl Cluster {
         Election { cluster: self, base, voters }
     }
 
-    /// Afterwards [`Self::layout`] is no older than any that a node held when this was called, and this node has its
-    /// vote back if it had lost it. So a disk that has recovered no longer weakens the electorate either.
+    /// Catches up with the layout. Afterwards [`Self::layout`] is no older than any that a node held when this was
+    /// called. If this node had lost its right to vote with its disk, it has that back too.
     pub(crate) async fn latest_layout(self: &Arc<Self>) -> Result<()> {
         loop {
             let election = self.election(self.layout().unwrap_or_default(), &[]);
@@ -92,7 +93,7 @@ impl Cluster {
 }
 
 impl Election<'_> {
-    /// Has a step decided and adopts it: one that may have been chosen already, and otherwise `proposal`.
+    /// Runs Paxos and adopts the decided step: one that may have been chosen already, and otherwise `proposal`.
     pub(super) async fn decide(&self, proposal: Option<Step>) -> Result<()> {
         let mut round = 1;
         for tries in 1..=MAX_BALLOTS {
@@ -125,13 +126,15 @@ impl Election<'_> {
             let is_new_founder = cluster.founder() == cluster.id() && cluster.contacts().is_empty();
             return if is_new_founder { Ok(ProposalOutcome::Quorum(Vec::new())) } else { Err(Error::NoLayout) };
         }
-        // Before the first layout no life is on record, so this node cannot tell whether it has forgotten a vote.
+        // // No voter's life is recorded before the first layout, so this node cannot tell whether it has forgotten a
+        // vote.
         let is_unheard = |voted: &[NodeId], node| !voted.contains(&node) || (is_first && node == cluster.id());
         let enough = |voted: &[NodeId]| !self.voters.is_quorum(|node| is_unheard(voted, node));
         self.gather(RequestVote { base: self.base.epoch, ballot: Ballot::default(), step: None }, enough).await
     }
 
-    /// Members that have not heard of each other yet have all heard of the founder, so a first layout needs its vote.
+    /// Whether these voters may decide. A first layout also needs the founder, the one node that all others have heard
+    /// of.
     fn is_quorum(&self, voted: &[NodeId]) -> bool {
         self.voters.is_quorum(|node| voted.contains(&node))
             && (self.base.version > 0

@@ -1,7 +1,7 @@
-//! An operator's changes: staging them, planning them and applying them.
+//! An operator's changes to the layout: staging, planning and applying them.
 //!
-//! What is wanted is every node that has joined, as it describes itself, less those staged for removal and those that
-//! were retired and not restored since. What is staged lies in the gossip map, so every node plans the same.
+//! The next layout has every node that has joined, except those that are staged for removal, or were removed earlier
+//! and not restored. What is staged lies in the gossip map, so every node makes the same plan.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -22,7 +22,7 @@ use crate::{
 
 /// Nodes asked how much they store. Ids are random, so the first few dozen tell about as much as all.
 const USAGE_SAMPLE: usize = 64;
-/// How often a change is planned again because an epoch of upkeep came first.
+/// How often a change is planned again because a move's progress made a new epoch first.
 const MAX_REPLANS: usize = 8;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -35,7 +35,7 @@ pub enum Staged {
 #[derive(Serialize, Deserialize)]
 struct WantedNodes {
     staged: Staged,
-    /// The version that the operator saw. A wish to restore a node does not undo its later replacement.
+    /// The layout version that the operator saw. Restoring a node does not undo a replacement that came later.
     version: u32,
 }
 
@@ -107,7 +107,7 @@ impl Cluster {
         let holders: BTreeSet<NodeId> = layout.placements.iter().flat_map(|placement| placement.holders()).collect();
         let sample = holders.into_iter().filter(|&node| self.is_up(node)).take(USAGE_SAMPLE);
         let used = BTreeMap::from_iter(self.poll(sample, &AskUsage).await);
-        // What the replicas of a moving partition still lack, its former ones have.
+        // // What the new replicas of a moving partition still lack, its old ones have.
         let owners = layout.placements.iter().flat_map(|placement| placement.owners());
         let replicas = owners.filter(|node| used.contains_key(node)).count() as u64;
         used.into_values().fold(0, u64::saturating_add).checked_div(replicas).unwrap_or(0)

@@ -26,7 +26,8 @@ use tokio::time::timeout;
 use super::POLL_LIMIT;
 use crate::{Cluster, Error, Result};
 
-/// A node that has just started on an empty disk may need several polls' time to find its cluster, past dead contacts.
+/// How often a node is told of the loss. One that has just started on an empty disk may need several tries to find its
+/// cluster.
 const MAX_TELLINGS: usize = 6;
 /// What a reply spends on naming damage.
 const MAX_DAMAGE_BYTES: usize = 512 << 10;
@@ -37,7 +38,7 @@ struct AskDamage;
 #[derive(Serialize, Deserialize)]
 struct DamageReport {
     life: u64,
-    /// `None` if it has forgotten everything.
+    /// The partitions that the node is joining, or `None` if it has forgotten everything.
     joining: Option<BTreeSet<PartitionId>>,
     names: BTreeMap<PartitionId, Ranges>,
 }
@@ -51,8 +52,8 @@ impl Call for AskDamage {
 struct AcceptLoss {
     epoch: Epoch,
     lost: BTreeMap<PartitionId, Lost>,
-    /// Nobody goes on before all know of the loss, or one could discard an untrusted entry on the word of another's
-    /// guess.
+    /// Whether all replicas have been told of the loss. None goes on before that, or it could discard an untrusted
+    /// entry because of another's guess.
     all_know: bool,
 }
 
@@ -150,13 +151,13 @@ impl DamageSurvey {
         self.layout.partitions().filter_map(lost).collect()
     }
 
-    /// The voters that answered in a life which the layout does not name.
+    /// The voters that answered with a life that the layout does not name, because their disks were replaced.
     fn reborn(&self) -> Vec<LayoutVoter> {
         let now = |named: &LayoutVoter| Some(LayoutVoter { life: self.answers.get(&named.node)?.life, ..*named });
         self.layout.voters.iter().filter_map(|named| now(named).filter(|now| now != named)).collect()
     }
 
-    /// The voters to do without: none, if the rest could make a quorum.
+    /// The voters that the election must do without: none, if the rest could make a quorum.
     fn struck(&self) -> Vec<NodeId> {
         let lost: Vec<NodeId> = self.reborn().iter().map(|voter| voter.node).chain(self.gone.clone()).collect();
         if self.layout.voters(&[]).is_quorum(|node| !lost.contains(&node)) { Vec::new() } else { lost }
@@ -164,9 +165,9 @@ impl DamageSurvey {
 }
 
 impl Cluster {
-    /// The partitions that have lost two replicas for good. With `confirm`, it also shuts out the nodes that are
-    /// gone, applies the staged changes by the votes of the sites that are left, and has those partitions go on with
-    /// what their third replica holds.
+    /// Returns the partitions that have lost two replicas for good. With `confirm` it also accepts the loss: it expels
+    /// the nodes that are gone, applies the staged changes by the votes of the sites that are left, and has those
+    /// partitions go on with what their third replica holds.
     pub async fn accept_loss(self: &Arc<Self>, confirm: bool) -> Result<Vec<PartitionId>> {
         let survey = DamageSurvey::take(self).await?;
         let lost = survey.lost();

@@ -2,8 +2,8 @@
 //!
 //! Invariant: there is one layout for each epoch. Any node may propose the next, and a majority of sites decides.
 //!
-//! An operator makes a [`change`], or the voters [`replace`] the dead. A partition then moves in three stages, which
-//! a [`rebalancer`] notes in further epochs: its learners join, the old replicas stop voting, and the former ones
+//! An operator makes a [`change`], or the voters [`replace`] dead nodes. A partition then moves in three stages, which
+//! a [`rebalancer`] notes in further epochs: its learners join, the old replicas stop voting, and those, now draining,
 //! [`leave`] once the blocks have followed. When two replicas are gone for good, an operator accepts the [`loss`].
 //! After a theft, the operators [`reclaim`] the layout.
 
@@ -30,7 +30,7 @@ use crate::{Cluster, Result};
 
 pub use self::change::Staged;
 
-/// How long a question to many nodes waits for the last of them.
+/// How long a poll of many nodes waits for the last of them.
 const POLL_LIMIT: Duration = Duration::from_secs(5);
 const POLL_PAUSE: Duration = Duration::from_millis(250);
 

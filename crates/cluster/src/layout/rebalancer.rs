@@ -1,8 +1,8 @@
-//! Seeing moves through.
+//! The rebalancer, which advances moving partitions from one stage to the next.
 //!
-//! Somebody has to notice that a partition's learners have joined, and later that its blocks have followed, and
-//! propose the epoch that says so. Any node could. To save messages the first voter that is up does it, and the next
-//! two look in now and then, in case it hangs. It keeps no state, so a move resumes after any restart.
+//! Somebody has to notice that a partition's learners have joined, and later that its blocks have followed, and propose
+//! the epoch that says so. Any node could. To save messages the first voter that is up does it, and the next two look
+//! in now and then, in case it hangs. It keeps no state, so a move resumes after any restart.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -22,10 +22,11 @@ use tokio::time::{Instant, sleep};
 use crate::{Cluster, Result};
 
 const TICK: Duration = Duration::from_millis(500);
-/// The rebalancer pauses for this part of a version's age. So a small move ends promptly, and a long one in few epochs.
+/// The rebalancer pauses for the layout version's age divided by this. So a small move ends promptly, and a long one
+/// takes few epochs.
 const AGE_PER_PAUSE: u32 = 8;
 const MAX_PAUSE: Duration = Duration::from_secs(20);
-/// The further pause of the rebalancer, and of each of its deputies.
+/// The extra pause of the rebalancer, and of each of the two voters that stand in for it.
 const TURNS: [Duration; 3] = [Duration::ZERO, Duration::from_secs(15), Duration::from_secs(45)];
 
 #[derive(Serialize, Deserialize)]
@@ -56,7 +57,7 @@ async fn progress(
     let (state, mut progress) = (cluster.table.replica.state(), MoveProgress::default());
     for (partition, placement) in state.own_partitions().filter(|(_, placement)| placement.is_moving()) {
         match (state.whole_partition_epoch(partition), placement.old) {
-            // Only the old replicas may be able to mend it.
+            // // Only the old replicas may have what it needs to resync.
             _ if cluster.table.is_damaged(partition) && mutation::rule("move_waits_for_resyncing") => {}
             (Some(_), Some(_)) if !cluster.table.has_just_joined(partition) => progress.joined.extend([partition]),
             (Some(_), None) if cluster.blocks_complete(partition) => progress.filled.extend([partition]),

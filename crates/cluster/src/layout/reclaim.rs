@@ -1,7 +1,8 @@
 //! Making the first layout under a [trust list](crate::TrustList).
 //!
 //! Invariant: it starts from the latest layout that the generation before can have agreed on. A node that has accepted
-//! the trust list never votes in that generation again, so a majority of the sites shows every step that was chosen.
+//! the trust list never votes in that generation again, so a majority of the sites still knows of every step that was
+//! chosen.
 //!
 //! Only the trust list's founder makes this layout, and only from a disk that has forgotten nothing, so there is one.
 //! If the founder is lost first, the operators draft another trust list.
@@ -66,7 +67,7 @@ async fn make_first_layout(cluster: &Arc<Cluster>, trust_list: &TrustList) -> Re
     }
     let last = cluster.peers.call(holder, &FetchLayout).await.ok().flatten().ok_or(Error::NoLayout)?;
 
-    // A site speaks through the voters that it had, since they alone know of a step that nobody has adopted yet.
+    // // Only the site's earlier voters know of a step that nobody has adopted yet, so one of them must answer.
     let has_voter = |site| trusted.iter().any(|node| node.site == site && last.voter(node.id).is_some());
     let speaks = |node: &&LayoutNode| last.voter(node.id).is_some() || !has_voter(node.site.clone());
     let (sites, has_answered) = (Voters::from_iter(trusted.iter().filter(speaks)), |id| answers.contains_key(&id));

@@ -1,8 +1,8 @@
 //! Replacing nodes that stay dead, with nobody on call.
 //!
-//! Every voter times how long each node has been silent. Its watch stands still while more than one site is away,
-//! since then the fault may as well be its own line's. Before it acts, a majority of sites must miss the node too.
-//! A wrong guess costs a move and nothing else: the node comes back as a draining replica.
+//! Every voter times how long each node has been silent. Its timers stop while more than one site is away, since the
+//! fault may then be its own line's. Before it acts, a majority of the sites must also fail to reach the node. A wrong
+//! guess costs only a move: the node comes back as a draining replica.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -23,14 +23,14 @@ use tokio::time::{sleep, timeout};
 use super::{POLL_LIMIT, voter::AskLife};
 use crate::{Cluster, Result};
 
-/// The watch looks this often in the time that a node may stay dead, within these bounds.
+/// How often nodes are checked within the time that one may stay dead. The interval keeps within the bounds below.
 const LOOKS_PER_DELAY: u32 = 20;
 const MIN_TICK: Duration = Duration::from_millis(500);
 const MAX_TICK: Duration = Duration::from_secs(60);
-/// The nodes that remain must have this part of what is stored to spare: they end at most ten elevenths full.
+/// The nodes that remain must have room for what is stored and a tenth more.
 const SPARE_DIVISOR: u64 = 10;
 
-/// Asks a witness which of these nodes do not answer it. It tries them itself, since what it has heard of a node in
+/// Asks another voter which of these nodes do not answer it. It calls them itself, since what it has heard of a node in
 /// another site is only what that site says.
 #[derive(Serialize, Deserialize)]
 struct AskMissing(Vec<NodeId>);

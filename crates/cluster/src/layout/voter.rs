@@ -1,7 +1,9 @@
-//! A node as a voter: the one vote that it keeps, and the life of the disk that keeps it.
+//! A node as a Paxos acceptor for layouts. It stores one vote, and its **life**: a random number that identifies this
+//! disk's memory.
 //!
-//! Invariant: every vote cast in one life is remembered. The life is drawn at random and lies in the same row as the
-//! vote, so an empty disk has a new one, and an old disk is given a new one before it votes again.
+//! Invariant: every vote cast in one life is remembered. The life lies in the same row as the vote, so an empty disk
+//! has a new one, and an old disk is given a new one before it votes again. The layout names each voter's life, so a
+//! voter that has forgotten its vote no longer counts.
 
 use std::{sync::Arc, time::Duration};
 
@@ -26,11 +28,11 @@ const CHECK_EVERY: Duration = Duration::from_secs(2);
 /// Stands for the life of a voter that could not be asked and has published none. It names its own when it returns.
 const UNKNOWN_LIFE: u64 = 0;
 
-/// The first two fields are also read by themselves.
+/// What a voter keeps on disk. The first two fields are also read without the rest.
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) struct VoterState {
     pub life: u64,
-    /// The life in this node's position, which rises when its disk turns out to be old.
+    /// The life in this node's log position, which rises when its disk turns out to be old.
     disk: u32,
     /// The vote is on the step that follows this epoch.
     base: Epoch,
@@ -97,7 +99,7 @@ impl Cluster {
         self.table.replica.state().disk.history.position(0).life
     }
 
-    /// The caller holds `voting`.
+    /// Reads the voter's state from disk. The caller holds `voting`.
     async fn voter_state(&self) -> Result<VoterState, Refusal> {
         let disk = self.disk_life();
         let saved: Option<VoterState> = rows::get(&*self.host.store, Keyspace::VoterState.key(&[])).await?;
@@ -138,8 +140,8 @@ impl Cluster {
         postcard::from_bytes(&self.gossip.get(&name_of(LIFE, node))?).ok()
     }
 
-    /// Lets this node be appointed while it is away. Without a life it would have no vote until the others gave it one,
-    /// and if one of them lost a disk first, they never could.
+    /// Gossips this node's life, so that it can be made a voter while it is away. Otherwise it would have no vote until
+    /// the others gave it one, and if one of them lost a disk first, they never could.
     async fn publish_life(self: &Arc<Self>) -> Result<()> {
         let (life, name) = (self.life().await?, name_of(LIFE, self.id()));
         if self.published_life(self.id()) == Some(life) {

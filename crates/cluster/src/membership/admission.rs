@@ -1,4 +1,4 @@
-//! How a node becomes a member: any member hands out a token, and admits whoever shows it.
+//! How a node joins the cluster: any node hands out a token, and admits whoever shows it.
 
 use std::{collections::BTreeSet, fmt, str::FromStr, sync::Arc, time::Duration};
 
@@ -86,12 +86,12 @@ pub(crate) fn routes(router: &mut Router<Cluster>) {
 }
 
 impl Cluster {
-    /// The one node that every member has heard of. It matters only until there is a layout.
+    /// The one node that all others have heard of. It matters only until there is a layout.
     pub(crate) fn founder(&self) -> NodeId {
         self.settings.origin.token.as_ref().map_or(self.id(), |token| token.founder)
     }
 
-    /// The token works while this node runs.
+    /// Makes a join token, which works while this node runs.
     pub async fn invite(&self, uses: u32, valid_for: Duration) -> Result<Token> {
         let secret = (u128::from(self.random()) << 64 | u128::from(self.random())).to_le_bytes();
         let expires = self.times().later().saturating_add(valid_for.as_micros().try_into().unwrap_or(u64::MAX));
@@ -144,14 +144,14 @@ async fn admit(cluster: Arc<Cluster>, from: NodeId, Admit { secret, node }: Admi
             )));
         }
         cluster.use_invitation(&secret, from).await?;
-        // Sites that cannot be reached now learn of the member when they return.
+        // // Sites that cannot be reached now learn of the new node when they return.
         let admitted = name_of(ADMITTED, from);
         let _ = futures::join!(cluster.publish_record(&node), cluster.publish(&admitted, 1, cluster.audit_record()));
     }
     Ok(())
 }
 
-/// Gets this node into its cluster, and then keeps its record true.
+/// Gets this node into its cluster, and then keeps its gossiped record up to date.
 pub(super) async fn stay_a_member(cluster: Arc<Cluster>) {
     let mut last_complaint = None;
     for turn in 0usize.. {
@@ -171,8 +171,8 @@ pub(super) async fn stay_a_member(cluster: Arc<Cluster>) {
     }
 }
 
-/// A new node shows its token. One with an empty disk asks its contacts until it has the records of them all, since the
-/// first that it meets may have an empty disk too.
+/// Makes contact with the cluster. A new node shows its token. One with an empty disk asks its contacts until it has
+/// the records of them all, since the first that it meets may have an empty disk too.
 async fn find_the_others(cluster: &Arc<Cluster>, own: &NodeRecord, turn: usize) -> Result<(), Failure> {
     let (contacts, is_alone) = (cluster.peers.unmet_contacts(), cluster.node_count() <= 1);
     let token = cluster.settings.origin.token.as_ref().filter(|_| is_alone);

@@ -38,7 +38,7 @@ impl Cluster {
         encode(&AuditRecord { by: self.id(), at: self.now() })
     }
 
-    /// Shuts a node out, as soon as the news reaches each member.
+    /// Shuts a node out. Each other node stops talking to it as soon as it hears of this.
     pub async fn expel(self: &Arc<Self>, node: NodeId) -> Result<()> {
         let name = [&name_of(EXPELLED, node)[..], &self.random().to_be_bytes()].concat();
         self.publish(&name, IN_FORCE, self.audit_record()).await

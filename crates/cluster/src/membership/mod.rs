@@ -1,7 +1,7 @@
 //! Who belongs to the cluster: admitting nodes, expelling them, and taking the cluster back from a stolen one.
 //!
-//! Each member keeps its own record in the gossip map. Being a member only lets a node talk to the others: what it
-//! holds is for the layout to say, and liveness never decides that either.
+//! Each node keeps its own record in the gossip map. That only lets it talk to the others. What it stores is decided by
+//! the layout alone.
 
 mod admission;
 mod expulsion;

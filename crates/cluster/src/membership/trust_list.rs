@@ -1,8 +1,8 @@
 //! Taking the cluster back from a stolen node.
 //!
-//! A **trust list** lists the nodes to trust. A node that starts with a new one begins a new **generation**: it forgets
-//! all that it knew of members, expulsions, invitations and staged changes, and answers only nodes with the same trust
-//! list.
+//! A **trust list** names the nodes to trust. A node that starts with a new one begins a new **generation**: it forgets
+//! all that it knew of other nodes, expulsions, invitations and staged changes, and answers only nodes with the same
+//! trust list.
 //!
 //! Invariant: no message can give a node a trust list. Only its own operator can, so a thief has nothing to forge or
 //! replay.
@@ -32,7 +32,7 @@ const GENERATION_ROW: &[u8] = b"generation";
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct TrustList {
-    /// Of the generation that it begins.
+    /// The number of the generation that this list begins.
     pub number: u8,
     /// The node that makes its first layout.
     pub founder: NodeId,
@@ -40,7 +40,8 @@ pub struct TrustList {
 }
 
 impl TrustList {
-    /// Addresses and capacities are only hints, so each site may correct them.
+    /// The generation that this list begins. Addresses and capacities do not count towards it, so each site may correct
+    /// them.
     pub fn generation(&self) -> Generation {
         let nodes: BTreeSet<_> = self.nodes.iter().map(|node| (node.id, &node.site)).collect();
         Generation { number: self.number, fingerprint: short_hash(&[&encode(&(self.number, self.founder, nodes))]) }
@@ -70,7 +71,7 @@ impl TrustList {
 /// A trust list for the operators to check.
 pub struct Draft {
     pub trust_list: TrustList,
-    /// With the reason for each.
+    /// The nodes that are not trusted, with the reason for each.
     pub left_out: Vec<(NodeRecord, &'static str)>,
 }
 
@@ -132,7 +133,8 @@ impl Cluster {
         by_id.into_values().collect()
     }
 
-    /// Proposes the nodes that would belong if the `stolen` ones had done nothing for this long.
+    /// Drafts a trust list: the nodes that would belong if the `stolen` ones had admitted and expelled nobody within
+    /// `since`.
     pub fn draft_trust_list(&self, stolen: &[NodeId], since: Duration) -> Result<Draft> {
         let since = self.now().saturating_sub(since.as_micros().try_into().unwrap_or(u64::MAX));
         let (mut nodes, layout) = (self.known_nodes(), self.layout().unwrap_or_default());

@@ -54,7 +54,8 @@ pub fn assign(shares: &[Share], before: &[[usize; 3]], seed: u64) -> Vec<[usize;
     assignment.fill(before)
 }
 
-/// Lays the sites end to end over three rows of slots, where none is long enough to meet itself, and then mixes them.
+/// Assigns sites to slots for a first layout. It lays the sites end to end over three rows of slots, where none is long
+/// enough to appear twice in one partition, and then mixes them.
 fn deal_sites(shares: &[Share], random: &mut Pcg64Mcg) -> Vec<[Slot; 3]> {
     let mut sites: Vec<usize> = shares.iter().flat_map(|share| vec![share.site; share.replicas]).collect();
     sites.sort_unstable();
@@ -102,7 +103,7 @@ impl<'a> Assignment<'a> {
         self.slots[partition][index].node.is_none_or(|node| self.node_surplus[node] > 0)
     }
 
-    /// Empties a slot and puts it in `zone`.
+    /// Empties a slot and puts it in `site`.
     fn vacate(&mut self, (partition, index): SlotIndex, site: usize) {
         let slot = std::mem::replace(&mut self.slots[partition][index], Slot { site, node: None });
         self.site_surplus[slot.site] -= 1;

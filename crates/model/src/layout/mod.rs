@@ -47,7 +47,7 @@ impl Epoch {
 pub struct LayoutNode {
     pub id: NodeId,
     pub site: Site,
-    /// In bytes: a weight and a ceiling.
+    /// In bytes. It sets the node's share of the partitions, and is the most that it stores.
     pub capacity: u64,
 }
 
@@ -59,7 +59,7 @@ pub struct Retired {
     pub version: u32,
 }
 
-/// A node that votes on the next epoch. The right belongs to one life of its disk, so a node that has forgotten its
+/// A node that votes on the next epoch. The right belongs to one `life` of its disk, so a node that has forgotten its
 /// votes has lost it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct LayoutVoter {

@@ -19,7 +19,7 @@ use crate::{NodeId, Site};
 const LAN_SPEED: u64 = 100_000_000;
 /// The part of an idle line that blocks get, after headers and the pauses between rounds of fetching.
 const LINE_SHARE: f64 = 0.8;
-/// What even the smallest move takes, for its epochs and its joins.
+/// What even the smallest move takes, to agree on its epochs and to join.
 const FORMALITIES: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

@@ -43,8 +43,8 @@ pub fn reclaim(last: &Layout, trusted: &[LayoutNode], partitions: u16, epoch: Ep
     layout
 }
 
-/// Gives a partition to trusted nodes, first to those that still hold some of it. A node knows whether it has kept the
-/// history, and otherwise does not count until an operator accepts the loss.
+/// Gives a partition to trusted nodes, first to those that still hold some of it. A node knows whether it has the whole
+/// history, and if not, does not vote until an operator accepts the loss.
 fn take_back(lost: Option<&Placement>, trusted: &BTreeMap<NodeId, &LayoutNode>, turn: usize) -> Placement {
     let holders = || lost.into_iter().flat_map(|at| at.owners().into_iter().chain(at.holders()));
     let everyone = trusted.keys().copied().cycle().skip(turn % trusted.len().max(1)).take(trusted.len());

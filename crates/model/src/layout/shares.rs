@@ -8,8 +8,8 @@ use std::collections::{BTreeMap, BinaryHeap};
 use super::LayoutNode;
 use crate::{Site, id::short_hash};
 
-/// The share of each of `nodes`, which must span three sites. No site gets more than one replica of each partition.
-/// Between equals, a node keeps what it has `held`.
+/// The number of partitions for each of `nodes`, which must span three sites. No site gets more than one replica of
+/// each partition. Between equals, a node keeps what it has `held`.
 pub fn shares(nodes: &[LayoutNode], held: &[usize], partitions: usize) -> Vec<usize> {
     let claim = |index: usize, share: usize| {
         let room = (u128::from(nodes[index].capacity) << u64::BITS) / (share as u128 + 1);

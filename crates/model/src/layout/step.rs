@@ -14,14 +14,14 @@ pub enum Step {
     MoveProgressStep(MoveProgressStep),
 }
 
-/// A step within one version. A move takes many of them, so they travel as differences.
+/// The progress of moves within one layout version. A move takes many such steps, so they travel as differences.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct MoveProgressStep {
     /// Partitions whose learners have all joined.
     pub moved: BTreeSet<PartitionId>,
-    /// Partitions whose replicas all hold every block, so that the former ones may let go.
+    /// Partitions whose replicas all hold every block, so that the draining ones may let go.
     pub filled: BTreeSet<PartitionId>,
-    /// Voters whose disks have begun new lives.
+    /// Voters whose disks were replaced, with their new lives.
     pub reborn: Vec<LayoutVoter>,
 }
 

@@ -1,4 +1,4 @@
-//! Holding members to their quotas, without a trip.
+//! Enforcing quotas, at no cost of a round trip.
 //!
 //! A write first **reserves** its room in this gateway's [`account`], which starts from the count in the gossip map.
 //! Once the gateway has added its small part of the quota it reads the replicas' running counts in the background, and

@@ -1,7 +1,7 @@
-//! How long other nodes' disks take, by their own account.
+//! How long other nodes' disks take, as they report it.
 //!
-//! It is kept apart from the round trip. Otherwise a spinning disk would pass for a queued link, and every seek for a
-//! late answer, which is hedged with a second seek.
+//! It is kept apart from the round trip. Otherwise a spinning disk would look like a congested link, and every seek
+//! like a late answer, which would be hedged with a second seek.
 
 use std::time::Duration;
 

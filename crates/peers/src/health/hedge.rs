@@ -40,7 +40,8 @@ impl PeerTrack<'_> {
         !is_silent(self.node) && !is_silent(&self.site.track) && !self.is_reported_away()
     }
 
-    /// A site that is away gets none: it is being probed.
+    /// Whether to ask this avoided node now, to see if it has recovered. Never in a site that is away, which heartbeats
+    /// check.
     fn take_second_chance(self) -> bool {
         if self.site.track.is_away(self.now) {
             return false;

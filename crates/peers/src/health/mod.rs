@@ -36,7 +36,7 @@ const MAX_TIMEOUT: Duration = Duration::from_secs(20);
 /// How often a suspect, or a node that used to be quicker, is asked although it is not needed.
 const SECOND_CHANCE: Duration = Duration::from_secs(1);
 
-/// The calls to one node, or to any node of one site.
+/// The record of calls to one node, or to any node of one site.
 #[derive(Default)]
 struct Track {
     rtt: Option<RttEstimate>,
@@ -94,7 +94,7 @@ struct Tracks {
 
 const OWN_SITE: usize = 0;
 
-/// One node's track, beside its site's.
+/// One node's record, beside its site's.
 struct PeerTrack<'a> {
     id: NodeId,
     node: &'a mut Track,
@@ -134,8 +134,8 @@ impl Tracks {
         !others.is_empty() && others.iter().all(|site| site.track.is_silent_for(time, now))
     }
 
-    /// A site's absence explains the silence of its nodes meanwhile. They stay suspects, but are no longer away, or in
-    /// a large site nothing might be sent to them for a quarter of an hour.
+    /// Notes that a site answers again. Its nodes stay suspects, but are no longer away, since the site's absence
+    /// explains their silence. Otherwise, in a large site, nothing might be sent to them for a quarter of an hour.
     fn note_return_of_site(&mut self, answered: NodeId, now: Instant) {
         let Some(&(_, index)) = self.nodes.get(&answered) else { return };
         let site = &self.sites[index].track;
@@ -239,7 +239,7 @@ impl Health {
         self.with(node, note).unwrap_or(false)
     }
 
-    /// Takes a neighbour's word that the site of `node` has fallen silent, unless this node knows better.
+    /// Acts on a neighbour's warning that the site of `node` has fallen silent, unless this node knows better.
     pub(super) fn warned_of(&self, node: NodeId) {
         self.with(node, |peer| {
             if peer.is_remote && peer.site.track.heard.is_none_or(|heard| peer.now - heard > peer.rtt().smooth) {
@@ -258,7 +258,7 @@ impl Health {
         });
     }
 
-    /// For a node that was frozen itself: the silence meanwhile says nothing about the others.
+    /// Forgets all silences. For a node that was frozen itself: the silence meanwhile says nothing about the others.
     pub fn forget_silences(&self) {
         let Tracks { sites, nodes, .. } = &mut *self.0.lock();
         for track in sites.iter_mut().map(|site| &mut site.track).chain(nodes.values_mut().map(|(track, _)| track)) {
@@ -294,7 +294,8 @@ impl Health {
         self.0.lock().hears_no_site_for(if is_under_way { AWAY_AFTER } else { CUT_OFF_AFTER }, Instant::now())
     }
 
-    /// A call shows that the link works one way, and so may be about to work both ways. Returns whether to find out.
+    /// Notes a call from `node`, which shows that the link works one way. Returns whether to check that it works both
+    /// ways.
     pub(super) fn called_by(&self, node: NodeId) -> bool {
         let (mut tracks, now) = (self.0.lock(), Instant::now());
         let Some(peer) = tracks.peer(node, now).filter(|peer| peer.is_remote) else { return false };
@@ -341,7 +342,7 @@ impl Health {
         nodes.sort_by_cached_key(|&node| self.with(node, |peer| peer.node.suspect || peer.is_reported_away()));
     }
 
-    /// Takes the word of `reporter` on which nodes of its own site are away.
+    /// Notes which nodes of its own site `reporter` says are away.
     pub fn report(&self, reporter: NodeId, away: BTreeSet<NodeId>) {
         let mut tracks = self.0.lock();
         let Some(&(_, index)) = tracks.nodes.get(&reporter).filter(|(_, index)| *index != OWN_SITE) else { return };

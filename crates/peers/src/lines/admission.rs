@@ -1,8 +1,9 @@
-//! Refusing what this site's line cannot carry, early, so that the rest gets through.
+//! Admission control for this site's line: refusing early what it cannot carry, so that the rest gets through.
 //!
-//! A small request leaves at once and has no window, so a line that is tentative too many drops packets of all of them.
-//! While the line overflows, each node therefore lowers a limit on its members' requests in progress. A request over
-//! the limit waits briefly for a permit, and is then refused. The limit grows back ever faster once the queue has gone.
+//! A small request leaves at once and has no congestion window, so a line that is given too many drops packets of all
+//! of them. While the line overflows, each node therefore lowers a limit on its members' requests in progress. A
+//! request over the limit waits briefly for a permit, and is then refused. The limit grows back ever faster once the
+//! queue has gone.
 
 use std::time::Duration;
 
@@ -16,20 +17,21 @@ use tokio::{
 use super::Reading;
 use crate::{Error, Result};
 
-/// So many about fill 2 Mbit/s. If the line overflows with fewer, small requests are not what fills it.
+/// The lowest limit, for a whole site. So many requests about fill 2 Mbit/s. If the line overflows with fewer, they are
+/// not what fills it.
 const LEAST_IN_SITE: f64 = 48.0;
 const LEAST_ON_NODE: f64 = 4.0;
-/// From here up it is no limit at all.
+/// The highest limit, which is as good as none.
 const MOST: f64 = 4096.0;
-/// A line that has just begun to overflow gets this many ticks, in which third copies and repair give way first.
+/// How many ticks of overflow pass before the limit falls. Third copies and repair give way first.
 const GRACE_TICKS: u32 = 10;
 const CUT: f64 = 0.85;
 const DEEP_CUT: f64 = 0.5;
-/// The longest round trip, behind a full queue: by then the last cut shows.
+/// The time between two cuts of the limit: the longest round trip behind a full queue, by when the last cut shows.
 const BETWEEN_CUTS: Duration = Duration::from_millis(400);
-/// In a tick, times the number of ticks in a row with a short queue.
+/// By what part the limit grows in a tick, times the number of ticks in a row with a short queue.
 const GROWTH: f64 = 0.01;
-/// A burst is waited out. While requests are being refused, waiting for long would only delay the refusal.
+/// How long a request waits for a permit: long enough for a burst, but briefly while others are being refused anyway.
 const TIMEOUT: Duration = Duration::from_millis(1200);
 const SHORT_TIMEOUT: Duration = Duration::from_millis(200);
 /// A request that was let in before the limit fell is given up at this age, while far too many are still in progress.
@@ -52,7 +54,7 @@ struct AdmissionState {
     calm_ticks: u32,
     /// Ticks of overflow since the last calm one.
     full_ticks: u32,
-    /// Of a small request.
+    /// When a small request was last refused.
     last_refusal: Option<Instant>,
 }
 
@@ -61,7 +63,8 @@ impl AdmissionState {
         self.limit.is_none_or(|limit| (self.in_progress as f64) < limit.round())
     }
 
-    /// A line that is only lossy overflows too, so requests are given up only where others are being turned away.
+    /// Whether requests in progress should be given up. A line that is only lossy overflows too, so only while others
+    /// are being refused.
     fn is_in_excess(&self) -> bool {
         self.calm_ticks == 0
             && self.limit.is_some_and(|limit| self.in_progress as f64 > limit * 2.0)
@@ -73,7 +76,7 @@ impl AdmissionState {
     }
 }
 
-/// Leave for one request to use the line, until it is dropped.
+/// Lets one request use the line, until it is dropped.
 struct Permit<'a>(&'a Admission);
 
 impl Drop for Permit<'_> {

@@ -1,7 +1,7 @@
 //! The congestion level on one direction of a line: it rises fast while the line's queue is long, and falls slowly.
 //!
-//! The lower levels only send bodies other ways, which is free, so a short queue is enough to raise them. Each of the
-//! upper levels leaves a tenth of the third copies to repair. The nodes of a site see the same queue, and so agree.
+//! The lower levels only route bodies around the line, which is free, so a short queue is enough to raise them. Each of
+//! the upper levels leaves a tenth of the third copies to repair. The nodes of a site see the same queue, and so agree.
 
 use std::time::Duration;
 

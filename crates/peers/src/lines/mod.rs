@@ -36,12 +36,12 @@ const ANNOUNCEMENT_LIFE: Duration = Duration::from_secs(15);
 /// A downlink that has been under this much congestion level is thin, and stays so when saving bytes has relieved it.
 const THIN_LEVEL: u8 = 3;
 const THIN_FOR: Duration = Duration::from_secs(600);
-/// What one step of congestion level is worth beside other waits.
+/// The wait that one congestion level counts as, when replicas are compared.
 const COST_PER_LEVEL: Duration = Duration::from_millis(4);
 /// The longer wait that a writer takes on to spare a downlink that has no room at all: the longest round trip.
 const COST_OF_A_FULL_DOWNLINK: Duration = Duration::from_millis(300);
 
-/// Of this site's line.
+/// A direction of this site's line.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Direction {
     Out,
@@ -129,7 +129,7 @@ impl Lines {
         self.state.lock().thin_until.is_some_and(|until| Instant::now() < until)
     }
 
-    /// On the line of the site of `node`, which may be this one.
+    /// The congestion on the line of the site of `node`, which may be this one.
     fn congestion(&self, node: NodeId) -> Congestion {
         let state = self.state.lock();
         match state.sites.get(&node) {
@@ -158,12 +158,12 @@ impl Lines {
         COST_OF_A_FULL_DOWNLINK.mul_f64(1.0 - room)
     }
 
-    /// What speaks against giving `to` a block that could go elsewhere. A line that is not thin takes its full share.
+    /// How much to avoid giving `to` a block that could go elsewhere. It is 0 for a line that is not thin.
     pub fn reluctance(&self, from: NodeId, to: NodeId) -> u32 {
         if self.share_a_site(from, to) { 0 } else { self.congestion(to).down.saturating_sub(THIN_LEVEL).into() }
     }
 
-    /// The share of the copies that nobody waits for which the two lines have room for.
+    /// The share of third copies, which nobody waits for, that the two lines have room for.
     pub fn room(&self, from: NodeId, to: NodeId) -> f64 {
         if self.share_a_site(from, to) {
             1.0

@@ -1,8 +1,8 @@
-//! A shorter way to finish a read that has met a write in one trip.
+//! A shorter way to finish a read that has found a tentative entry.
 //!
-//! By itself the reader needs up to two more trips, to spread the fast write and to confirm it. But the writer is about
-//! to acknowledge it, and from then on it is on a quorum and keeps its stamp. The replica that showed the fast write
-//! passes that word on as soon as it has it, and the reader takes whichever ends first.
+//! By itself the reader needs up to two more trips, to spread the entry and to confirm it. But the writer is about to
+//! acknowledge it, and from then on it is on a quorum and keeps its stamp. The replica that showed the entry tells the
+//! reader as soon as it hears of that, and the reader takes whichever way ends first.
 
 use std::collections::VecDeque;
 
@@ -17,11 +17,11 @@ use crate::{
     replica::calls::{Acknowledged, Confirm},
 };
 
-/// Word is of use for one round trip, if it overtakes the read's other reply. At the peak a gateway gets a few a
-/// second.
+/// How many acknowledgements are remembered. One is of use for a round trip, if it overtakes the read's other reply. At
+/// the peak a gateway gets a few a second.
 const MAX_REMEMBERED: usize = 64;
 
-/// The latest fast writes of which replicas have sent word, the newest first.
+/// The latest fast writes that replicas have reported as acknowledged, the newest first.
 pub(super) type RecentAcks = watch::Sender<VecDeque<Confirm>>;
 
 pub(crate) fn routes(router: &mut Router<Table>) {
@@ -35,8 +35,9 @@ pub(crate) fn routes(router: &mut Router<Table>) {
 }
 
 impl Table {
-    /// Any fast write that has won an attempt of a read will do for it. On a key that takes one fast write after
-    /// another, the first may be aborted and each later one overwritten before the reader can confirm it.
+    /// The first of the tentative entries that a read has `met` to be acknowledged. Any will do. On a key that takes
+    /// one fast write after another, the first may be aborted and each later one overwritten before the reader can
+    /// confirm it.
     pub(super) async fn first_acknowledged(&self, mut met: impl Stream<Item = Found> + Unpin) -> Option<Found> {
         // Most reads meet none, and should not pay for the rest.
         let met = stream::iter([met.next().await?]).chain(met);

@@ -1,4 +1,4 @@
-//! Editing or expiring one version of an entry, in three trips: bid, propose, install. The rules, and why they are
+//! Editing or expiring one version of an entry, in three trips: prepare, propose, commit. The rules, and why they are
 //! safe, are in [`cobble_model::edit`].
 //!
 //! Invariant: an edit takes effect directly after the version that it was made from, or not at all.
@@ -31,7 +31,7 @@ pub enum Edited {
     Made,
     /// Nobody will ever see it.
     NotMade,
-    /// The version has been replaced, perhaps by this very edit, which a rival may have finished.
+    /// The version has been replaced, perhaps by this very edit, which another proposer may have finished.
     Unknown,
 }
 

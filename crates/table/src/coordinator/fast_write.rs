@@ -1,9 +1,9 @@
-//! Writing an entry in one trip, where its key is quiet. The rules, and why they are safe, are in
-//! [`cobble_model::fast_write`].
+//! The gateway's side of a fast write: one trip, for a key that has not been written lately. The rules, and why they
+//! are safe, are in [`cobble_model::fast_write`].
 //!
-//! The fast write goes to the two nearest replicas only, so that the writer usually knows of every copy. The third
-//! replica gets its copy after the acknowledgement. A refused fast write has served as the first trip of an ordinary
-//! write.
+//! The entry goes to the two nearest replicas only, so that the writer usually knows of every copy. The third replica
+//! gets its copy after the acknowledgement. If the replicas refuse, the attempt has served as the first trip of an
+//! ordinary write.
 
 use std::{ops::ControlFlow, sync::Arc};
 
@@ -34,12 +34,12 @@ use crate::{
 /// What first trips have shown of the stamps in one partition.
 #[derive(Clone, Copy, Default)]
 pub(super) struct StampEstimate {
-    /// It gets no fast writes until the cluster's time has passed the highest stamp, and met the watermarks as they
-    /// were last seen.
+    /// The highest stamp seen. The partition gets no fast writes until the cluster's time has passed it, and has caught
+    /// up with the watermarks.
     stamps_ahead: u64,
     watermarks_met: u64,
-    /// How often that time had jumped back by the last of them. After one more jump, its closed watermarks may be
-    /// anywhere.
+    /// How often the cluster's time had jumped back when this was last updated. After one more jump, the partition's
+    /// closed watermarks may be anywhere.
     setbacks: u64,
 }
 
@@ -58,9 +58,9 @@ impl Table {
             && !self.has_watermarks_ahead(key, now)
     }
 
-    /// Once the clocks have gone back, a fast write is below the closed watermarks, and can be neither spread nor given
-    /// up unless every replica answers it. All partitions raise their watermarks together, so any that this node holds
-    /// will tell.
+    /// Whether the closed watermarks are in the future, as after the clocks have gone back. A fast write would then be
+    /// below them, and could be neither finished nor aborted unless every replica answered. All partitions raise their
+    /// watermarks together, so any that this node holds will tell.
     fn has_watermarks_ahead(&self, key: &Key, now: u64) -> bool {
         let state = self.replica.state();
         let is_ahead = |partition| state.partition(partition).watermarks.announced.time.saturating_sub(now) > FAR_AHEAD;
@@ -69,13 +69,13 @@ impl Table {
             && rule("no_fast_write_below_own_watermarks")
     }
 
-    /// Where wrong clocks have left stamps in the future, fast writes lose, and replicas may be unable to help abort
-    /// them.
+    /// Notes stamps that wrong clocks have left in the future. There fast writes lose, and replicas may be unable to
+    /// help abort them.
     pub(super) fn note_stamps_ahead(&self, votes: &Votes<Asked>) {
         let (setbacks, now) = (self.peers.clock.setbacks(), self.peers.now());
         let is_ahead = |time: &u64| time.saturating_sub(now) > FAR_AHEAD;
         let stamps = votes.answers().flat_map(|asked| [asked.held.unwrap_or_default().time, asked.past_unknown]);
-        // Watermarks that are ahead go on at half pace, so the time takes twice their lead to meet them.
+        // // Watermarks that are ahead advance at half speed, so the time takes twice their lead to catch up.
         let met = |watermark: u64| {
             if rule("outlook_allows_for_half_pace") { watermark.saturating_add(watermark - now) } else { watermark }
         };
@@ -123,7 +123,7 @@ impl Table {
         Ok(ControlFlow::Break(written))
     }
 
-    /// The nearest replica need not hurry if its vote would then wait for the next one's.
+    /// How urgent the nearest replica's sync is. It need not hurry if its vote would then wait for the next one's.
     fn priority_of_nearest(&self, placement: &Placement) -> SyncPriority {
         let ranked = self.peers.health.rank_for(placement.voters(), Some(DiskWork::Sync));
         let [(first, false), (second, _), ..] = ranked[..] else { return SyncPriority::Now };
@@ -163,7 +163,8 @@ impl Table {
         self.peers.straggle(calls.collect());
     }
 
-    /// This node, unless a holder has a freer line, or a freer link from here than `to` has.
+    /// The node to send the third copy to `to`: this one, unless a holder has a freer line, or a freer link from here
+    /// than `to` has.
     fn cheapest_sender(&self, holders: &Votes<Stored>, to: NodeId) -> NodeId {
         let holders = || holders.votes.iter().map(|vote| vote.node);
         let cost = |&from: &NodeId| self.peers.lines.cost_of_sending(from, to);
@@ -220,8 +221,8 @@ impl Table {
         }
     }
 
-    /// An entry above the fast write. If this quorum has none, the one that was heard of is not complete, and the fast
-    /// write stands.
+    /// Finds an entry above the tentative one. If this quorum has none, the write that was heard of is not complete,
+    /// and the fast write stands.
     async fn greater_entry(self: &Arc<Self>, key: &Key, fast_write: Stamp) -> Result<Option<Entry>> {
         let request = || Read {
             name: key.name.clone(),

@@ -24,21 +24,21 @@ use crate::{
     },
 };
 
-/// Reads at a time, for each shard, of names on which its replicas differ.
+/// How many names on which a shard's replicas differ are read at once.
 const SETTLING_READS: usize = 64;
 
 #[derive(Clone, Debug)]
 pub struct ListQuery {
     pub partitions: Vec<PartitionId>,
-    /// Of whole names, the kind included.
+    /// The prefix of whole names, the kind included.
     pub prefix: Bytes,
     /// The first name that may be shown.
     pub from: Bytes,
     /// Names that hold this after the prefix are rolled up into common prefixes.
     pub delimiter: Option<Bytes>,
     pub limit: usize,
-    /// The number of an attempt to delete the bucket. Each replica that answers is sealed with it first, so every write
-    /// is either shown by this listing or reports the delete generation.
+    /// The number of an attempt to delete the bucket. Each replica that answers stores it first, so every write is
+    /// either shown by this listing or learns of the attempt.
     pub delete_generation: Option<u64>,
 }
 
@@ -190,8 +190,8 @@ fn merge(votes: &Votes<Page>, range: &Range, cut: Option<&Bytes>) -> Vec<MergedR
             None => Holding::Nothing { resolved: page.resolved },
         };
         let heads = || votes.answers().filter_map(|page| find(page, suffix));
-        // Behind a delete generation, a write that one replica took counts: a read might miss it, and yet it may be
-        // acknowledged.
+        // // When listing for a bucket's deletion, a write that one replica took counts: a read might miss it, and yet
+        // it may be acknowledged.
         let is_settled = |winner: Version| {
             (winner.live && range.delete_generation.is_some() && rule("sealed_list_counts_one_copy"))
                 || votes.is_quorum_of(|vote| {

@@ -51,8 +51,8 @@ impl Table {
 }
 
 impl ThirdReply {
-    /// The middle entry of this reply and the two `votes`, if its stamp is final and its content is at hand; and the
-    /// delete generation.
+    /// The middle entry of this reply and the two `votes`, with the delete generation. `None` unless its stamp is final
+    /// and its content is at hand.
     pub(super) async fn median(self, mut votes: Votes<Held>, cached: Option<Entry>) -> Option<(Entry, u64)> {
         let is_new = votes.partition_epoch().since == self.partition_epoch.since
             && votes.votes.iter().all(|vote| vote.node != self.node);

@@ -78,7 +78,7 @@ struct QuorumRound<'a, Q: QuorumRequest> {
 }
 
 impl Table {
-    /// Puts the same question to the replicas of a partition until a quorum has answered.
+    /// Sends the same request to the replicas of a partition until a quorum has answered.
     pub async fn gather<Q: QuorumRequest>(
         self: &Arc<Self>,
         partition: PartitionId,
@@ -175,7 +175,8 @@ impl<'a, Q: QuorumRequest> QuorumRound<'a, Q> {
                 break;
             }
             self.note_lateness(now);
-            // Going another way is quicker than waiting for a third replica that is late, and may be dead.
+            // // Pulling from a holder or starting again is quicker than waiting for a third replica that is late, and
+            // may be dead.
             if self.has_met_a_closed_watermark()
                 && !self.expects_an_answer()
                 && !votes.votes.is_empty()
@@ -234,7 +235,7 @@ impl<'a, Q: QuorumRequest> QuorumRound<'a, Q> {
         self.voters.iter().any(|voter| voter.node == node && is_due(voter))
     }
 
-    /// A hedge costs a slow disk no seek, unless it is the content that is in doubt.
+    /// Asks a hedge for the stamp alone, so that it costs a slow disk no seek, unless it is the content that is late.
     fn leave_content_to_the_first(&mut self, hedge: NodeId, votes: &Votes<Q::Answer>, now: Instant) -> bool {
         let health = &self.table.peers.health;
         let is_sure = |&first: &NodeId| {
@@ -245,7 +246,8 @@ impl<'a, Q: QuorumRequest> QuorumRound<'a, Q> {
         self.sole_sender.is_some()
     }
 
-    /// While this node was paused its questions may not have left, and it read no answer. So its patience begins anew.
+    /// Restarts the timeouts if this node was paused, since its requests may not have left, and it read no answer
+    /// meanwhile.
     fn allow_for_own_pause(&mut self, wake: Instant) {
         let now = Instant::now();
         if now > wake + OVERSLEPT && self.pauses < MAX_PAUSES && rule("own_pause_is_no_silence") {
@@ -442,7 +444,8 @@ impl<'a, Q: QuorumRequest> QuorumRound<'a, Q> {
         }
     }
 
-    /// A late replica's answer is a write's third copy, or its chance to clear its name.
+    /// Lets the calls that are still out finish in the background. A late one makes a write's third copy, or shows that
+    /// its replica is no suspect after all.
     fn leave_stragglers(mut self) {
         if !self.pending.is_empty() {
             self.table.peers.straggle(std::mem::take(&mut self.pending).for_each(|_| async {}));

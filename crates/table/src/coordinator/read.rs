@@ -26,8 +26,8 @@ use crate::{
     replica::calls::{Held, Kept, Read},
 };
 
-/// A read starts again only after an event that cannot keep happening, such as a purge between two replies, or
-/// meeting a fast write, which takes two attempts and of which a quiet key has up to three at once.
+/// How often a read starts again. It does so only after an event that cannot keep happening: a purge between two
+/// replies, or a tentative entry, which takes two attempts and of which a quiet key has up to three at once.
 const MAX_ATTEMPTS: usize = 10;
 
 #[derive(Debug)]

@@ -77,7 +77,8 @@ impl Table {
         let Some(latest) = votes.answers().filter_map(|register| register.accepted.as_ref()).max() else {
             return Ok(None);
         };
-        // Repair may copy an accepted value past a later promise, so only replicas with no later promise vouch for it.
+        // // Repair may copy an accepted value past a later promise, so only replicas with no later promise count as
+        // having accepted it.
         let (ballot, value) = latest.clone();
         let is_chosen =
             votes.answers().all(|register| register.promised == ballot && register.accepted.as_ref() == Some(latest));

@@ -1,10 +1,10 @@
-//! Sharing small bodies within a site, so that each crosses a thin line once and not once for every node.
+//! The site's cache of small bodies, so that each crosses a thin line once and not once for every node.
 //!
-//! A key's hash picks the one node of the site that **keeps** its entry for the others. A reader asks that node over
-//! the LAN before it asks the replicas, who then send the body only if they have a newer one.
+//! A key's hash picks the one node of the site that caches its entry for the others. A reader asks that node over the
+//! LAN before it asks the replicas, who then send the body only if they have a newer one.
 //!
-//! Invariant: a kept entry is one that a request has returned or acknowledged, so it has reached a quorum. It is never
-//! an answer by itself: a quorum must still show its stamp to be the newest.
+//! Invariant: a cached entry is one that a request has returned or acknowledged, so it has reached a quorum. It is
+//! never an answer by itself: a quorum must still show its stamp to be the newest.
 
 use std::{sync::Arc, time::Duration};
 
@@ -21,10 +21,10 @@ use tokio::time::timeout;
 use super::is_short;
 use crate::Table;
 
-/// A read goes on without its keeper after this.
+/// A read goes on without the site's cache after this.
 const CACHE_TIMEOUT: Duration = Duration::from_millis(20);
 
-/// Asks for the keeper's entry, if it is newer than the caller's own.
+/// Asks for the cached entry, if it is newer than the caller's own.
 #[derive(Serialize, Deserialize)]
 struct LookUpCached(Key, Option<Stamp>);
 
@@ -55,7 +55,8 @@ pub(crate) fn routes(router: &mut Router<Table>) {
 }
 
 impl Table {
-    /// `None` where sharing is not worth its CPU: on a line with room, or for a key with a replica in this site.
+    /// The node that caches this key. `None` where that is not worth its CPU: on a line with room, or for a key with a
+    /// replica in this site.
     pub(super) fn cache_node_of(&self, key: &Key) -> Option<NodeId> {
         if !self.peers.lines.is_thin() || !rule("site_shares_small_bodies") {
             return None;
@@ -68,7 +69,8 @@ impl Table {
         self.peers.is_up(cache_node).then_some(cache_node)
     }
 
-    /// Gets the keeper's entry, if that is newer. Returns the stamp of the one that it has then.
+    /// Copies the cache node's entry into this node's own cache, if it is newer. Returns the stamp of the one that it
+    /// has then.
     pub(super) async fn borrow(self: &Arc<Self>, cache_node: NodeId, key: &Key) -> Option<Stamp> {
         let own = self.coordinator.settled.peek(key).map(|entry| entry.stamp);
         if cache_node == self.peers.id() {
@@ -85,8 +87,8 @@ impl Table {
         Some(stamp)
     }
 
-    /// Hands the keeper an entry that a request has just returned or acknowledged. One from a bucket that somebody has
-    /// tried to delete stays here, since a reader of it must hear of that `delete_generation`.
+    /// Hands the cache node an entry that a request has just returned or acknowledged. One from a bucket that somebody
+    /// has tried to delete stays here, since a reader of it must hear of that `delete_generation`.
     pub(super) fn lend(self: &Arc<Self>, cache_node: NodeId, key: &Key, entry: Entry, delete_generation: u64) {
         if delete_generation == 0 && !is_short(&entry) {
             self.peers.straggle(self.peers.call(cache_node, &CacheEntry(key.clone(), entry)).map(drop));

@@ -28,13 +28,13 @@ pub struct Votes<A> {
     layout: Arc<Layout>,
     partition: PartitionId,
     pub votes: Vec<Vote<A>>,
-    /// Every node that was sent the question, once for each time, under whatever placement.
+    /// Every node that was sent the request, once for each time, under whatever placement.
     pub asked: Vec<NodeId>,
     /// Nodes to treat as suspects, however well they answer.
     pub shunned: Vec<NodeId>,
     /// The hash of the key, if one replica is to be [chosen](super::source) to send its content.
     pub content_of: Option<u64>,
-    /// Whether a replica's disk has turned the question away.
+    /// Whether a replica's disk has turned the request away.
     pub were_disks_busy: bool,
     /// The replica to ask for the content instead, once the disks of others have turned the read away.
     pub last_resort: Option<NodeId>,
@@ -72,7 +72,7 @@ impl<A> Votes<A> {
         is_quorum(self.placement(), |node| self.votes.iter().any(|vote| vote.node == node && test(vote)))
     }
 
-    /// The votes that also count toward another question.
+    /// The votes that also count toward another request.
     pub(crate) fn carry<B>(&self, answer: impl Fn(&A) -> Option<B>) -> Votes<B> {
         let votes = self.votes.iter().filter_map(|vote| {
             Some(Vote { node: vote.node, incarnations: vote.incarnations.clone(), answer: answer(&vote.answer)? })

@@ -1,5 +1,5 @@
 //! Writing an entry, in two trips: ask a quorum for its stamps, then store under a greater one. Most writes are over
-//! after the first, by way of an [fast write](super::fast_write).
+//! after the first, by way of a [fast write](super::fast_write).
 //!
 //! A write that failed is never undone and never sent again under another stamp, since it may have landed.
 
@@ -64,7 +64,8 @@ impl Table {
         }
         let entry = Entry { stamp: heard.next_stamp(Stamp::writer(self.peers.random())), content };
         let written = self.store(key, entry.clone()).await?;
-        // Remembering a busy key spares the next write a fast write, and the next read the content.
+        // // Remembering a busy key spares the next write a fast write that would be refused, and the next read the
+        // content.
         if self.settings.quiet_after.is_some() && heard.held.is_some_and(|held| !self.is_quiet(held, heard.time)) {
             self.coordinator.settled.insert(key.clone(), entry);
         }

@@ -1,6 +1,6 @@
-//! Burying expiry markers: replacing each by an ordinary tombstone, which the watermarks then collect.
+//! Converting expiry markers to ordinary tombstones, which are then purged.
 //!
-//! Every replica buries its own, without asking anybody. The rule is [`edit::tombstone_for_expiry`].
+//! Every replica converts its own, without asking anybody. The rule is [`edit::tombstone_for_expiry`].
 
 use std::sync::Arc;
 
@@ -13,7 +13,7 @@ use crate::{
     replica::{Txn, rows},
 };
 
-/// Expiry markers that cannot be buried yet stay for the next time.
+/// Converts the markers of one partition. Those that cannot be converted yet stay for the next time.
 pub(super) async fn convert_expiry_markers(table: &Arc<Table>, partition: PartitionId) -> Result<(), PullError> {
     let start = rows::expiry_marker_key(partition, b"");
     let (mut from, until) = (start.clone(), rows::prefix_end(&start));

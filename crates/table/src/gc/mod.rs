@@ -1,6 +1,6 @@
 //! Raising closed watermarks, and purging the tombstones that all three resolved watermarks have passed.
 //!
-//! Resolved watermarks rise in [exchanges](crate::repair). The delay here only decides how long a gateway may be frozen
+//! Resolved watermarks rise in anti-entropy sessions. The delay here only decides how long a gateway may be frozen
 //! before its write is refused. Nothing is safe or unsafe because of it.
 
 mod convert_expiries;
@@ -40,7 +40,7 @@ struct Announcements {
 /// announces the next.
 ///
 /// Rounds fall on multiples of the delay in the cluster's time. So replicas raise the same closed watermarks at the
-/// same moment, and one exchange serves them all.
+/// same moment, and one anti-entropy session serves them all.
 pub(super) async fn raise_closed_watermarks(table: Arc<Table>) {
     let delay = delay_in_micros(&table);
     loop {
@@ -158,7 +158,7 @@ fn remove_cleared(txn: &mut Txn, partition: PartitionId, cleared: Stamp, mut key
 
 pub(crate) const HOUSEKEEPING_PAUSE: Duration = Duration::from_secs(2);
 
-/// Builds the trees, and then keeps them and the rows in trim whenever something has changed.
+/// Builds the Merkle trees. Then, whenever something has changed, it purges tombstones and splits overgrown leaves.
 pub(crate) async fn keep_house(table: Arc<Table>) {
     for unreadable in table.replica.load_trees(table.partitions()).await {
         table.resyncing.rebuild(unreadable);

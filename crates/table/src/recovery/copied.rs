@@ -1,10 +1,10 @@
 //! A node whose folder is a copy: it was restored from a backup, or only moved.
 //!
-//! Invariant: a copy counts in a partition only after both other replicas have had their say.
+//! Invariant: a copy votes in a partition only after both other replicas have answered it.
 //!
-//! The node cannot tell a stale copy from a faithful one, and its only witness may be away. So it joins each partition
-//! again, as an old disk does. Two copies would wait for each other for ever. They count as they are once each has
-//! asked both other replicas, and neither remembers it further along.
+//! The node cannot tell a stale copy from a current one, and the only peer that could tell may be away. So it joins
+//! each partition again, as an old disk does. Two copies would wait for each other for ever. They vote as they are once
+//! each has asked both other replicas, and neither remembers it at a later log position.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -35,9 +35,9 @@ struct AskAboutCopy;
 
 #[derive(Serialize, Deserialize)]
 struct CopyEvidence {
-    /// Of the asker.
+    /// The log positions of the asker that this node remembers.
     remembered: Memory,
-    /// Where the witness is a copy too, and has to join.
+    /// The partitions that this node has to join, because it is a copy too.
     joining: BTreeSet<PartitionId>,
 }
 
@@ -60,7 +60,7 @@ pub(super) fn routes(router: &mut Router<Table>) {
     });
 }
 
-/// Comes before the node counts. `lineage` is [`crate::Settings::lineage`].
+/// Checks whether the folder is a copy, before the node votes. `lineage` is [`crate::Settings::lineage`].
 pub(super) fn notice(txn: &mut Txn, lineage: u64) {
     if txn.state().disk.lineage.is_none_or(|recorded| recorded == lineage) || !rule("copied_folder_is_noticed") {
         return;

@@ -48,7 +48,7 @@ const GROUP: usize = 256;
 /// How long a join waits for an answer to its first trip.
 const ENQUIRY_LIMIT: Duration = Duration::from_secs(4);
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
-/// Time for the writes that were offered before a join ended to finish.
+/// Time for the fast writes that began before a join ended to finish.
 const OFFERS_SETTLE: Duration = Duration::from_secs(4);
 
 #[derive(Default)]
@@ -87,7 +87,8 @@ impl Join {
         self.strays = Some(self.strays.as_ref().map_or_else(|| extras.clone(), |earlier| earlier & &extras));
     }
 
-    /// A source's version must not be missing because a stray or an edit stood in its way, and was then dropped.
+    /// Marks as damaged the names at which a source's version was not taken, because a later one or an edit stood in
+    /// its way and was then dropped.
     async fn hide_missed(&mut self, table: &Table) -> Result<(), DiskError> {
         let (_, rows) = table.replica.unguarded_snapshot().await;
         for some in self.outranked.chunks(ENTRIES_PER_CHANGE) {
@@ -101,7 +102,8 @@ impl Join {
         Ok(())
     }
 
-    /// An old disk may hold a version that was never acknowledged, and that a resolved watermark is about to pass.
+    /// Marks as damaged the **strays**: versions that this disk holds and no source does. An old disk may hold one that
+    /// was never acknowledged, and that a resolved watermark is about to pass.
     async fn hide_strays(&mut self, table: &Table) -> Result<(), DiskError> {
         let (partition, strays) = (self.partition_epoch.partition, self.strays.take().unwrap_or_default());
         let (state, rows) = table.replica.unguarded_snapshot().await;
@@ -121,8 +123,8 @@ impl Join {
 }
 
 impl Table {
-    /// A learner cannot say what became of an offer from before its join. So its move must not yet take away the old
-    /// replica that can.
+    /// Whether the join ended only just now. A learner cannot say what became of a fast write from before its join, so
+    /// its move must not yet take away the old replica that can.
     pub fn has_just_joined(&self, partition: PartitionId) -> bool {
         let finished = self.joins.finished.lock().get(&partition).copied();
         finished.is_some_and(|at| at.elapsed() < OFFERS_SETTLE) && rule("move_outlasts_fast_writes")
@@ -207,8 +209,8 @@ async fn join_group(
     Ok(())
 }
 
-/// Finds two sources for each partition where it can: sound ones if there are, or one site's damage would spread to a
-/// second. One in this node's own site comes first, to spare the WAN.
+/// Finds two sources for each partition where it can: undamaged ones if there are, or one site's damage would spread to
+/// a second. One in this node's own site comes first, to spare the WAN.
 pub(crate) async fn find_sources(
     table: &Arc<Table>,
     candidates: Vec<NodeId>,

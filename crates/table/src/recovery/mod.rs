@@ -1,7 +1,7 @@
 //! Recovery of a replica that has lost something: its whole disk, its latest writes, or some rows.
 //!
-//! - The [`witness`]es of a node tell it when its disk is empty or old, and it notices when its folder was [`copied`].
-//!   It then has to [`join`], as the learners of a move do.
+//! - A node's peers, as its [`witness`]es, tell it when its disk is empty or old, and it notices when its folder was
+//!   [`copied`]. It then has to [`join`], as the learners of a move do.
 //! - A read or the [`scrub`] finds damage. What the replica cannot rebuild alone it [`resync`]s from peers'
 //!   [`excerpt`]s.
 

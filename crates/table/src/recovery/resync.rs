@@ -1,9 +1,9 @@
-//! Resyncing a replica's damaged ranges and lost bodies from its peers.
+//! Resync: restoring a replica's damaged ranges and lost bodies from its peers.
 //!
-//! Invariant: a damaged range closes only on the word of two other replicas that are sound there, and that have synced
-//! the incarnation with which it was opened. They are a read quorum, so they know of every write that this replica's
-//! earlier votes helped to acknowledge, and those votes can complete no other. Only an operator's `accept-loss` asks
-//! for less.
+//! Invariant: a damaged range is closed only with the answers of two other replicas that are undamaged there, and that
+//! have synced the incarnation with which it was opened. They are a read quorum, so they know of every write that this
+//! replica's earlier votes helped to acknowledge, and those votes can complete no other. Only an operator's
+//! `accept-loss` asks for less.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -37,7 +37,7 @@ use crate::{
     replica::{PartitionState, SyncPriority, Txn, calls::PartitionEpoch, index, rows},
 };
 
-/// The pause before another try, which doubles while tries resync nothing.
+/// The pause before another try, which doubles while tries restore nothing.
 const FIRST_PAUSE: Duration = Duration::from_millis(250);
 const LONGEST_PAUSE: Duration = Duration::from_secs(4);
 /// Partitions that are rebuilt or resynced at once. A rebuild holds a partition's heads in memory.
@@ -54,8 +54,8 @@ impl Table {
         self.resyncing.unproven.lock().clone()
     }
 
-    /// Has the names whose loss is accepted resynced with the newest that any replica can read, although later writes
-    /// may be lost.
+    /// Restores the names whose loss is accepted with the newest version that any replica can read, although later
+    /// writes may be lost.
     pub fn force_resyncing(&self, partition: PartitionId) {
         self.resyncing.forced.lock().insert(partition);
         self.resyncing.news.notify_one();
@@ -111,7 +111,7 @@ async fn try_once(table: &Arc<Table>, layouts: &impl Layouts, partition: Partiti
     has_changed
 }
 
-/// Asks for the entries of which only the item is left. An item names its entry, so any peer's word will do.
+/// Asks for the entries of which only the item is left. An item names its entry, so any one peer's answer will do.
 /// Returns false if it is too early, since no other site has been heard yet.
 async fn fetch_missing(table: &Arc<Table>, partition: PartitionId) -> bool {
     let missing = table.replica.missing_items(partition).await.unwrap_or_default();
@@ -146,7 +146,7 @@ async fn fetch_missing(table: &Arc<Table>, partition: PartitionId) -> bool {
     state.confirmed
 }
 
-/// An accepted loss covers no damage that comes after its own has been resynced.
+/// Ends an accepted loss once its damage has been restored, so that it covers no later damage.
 fn end_acceptance(txn: &mut Txn, partition: PartitionId) {
     if txn.state().whole_partition_epoch(partition).is_some() {
         let narrow =
@@ -161,7 +161,7 @@ struct Resync<'a> {
     partition_epoch: PartitionEpoch,
     incarnation: u32,
     damaged_ranges: Ranges,
-    /// Those that lie in no damaged range.
+    /// The lost bodies that lie in no damaged range.
     lost_bodies: Ranges,
     /// The other replicas that hold the partition's history.
     owners: Vec<NodeId>,
@@ -184,7 +184,8 @@ impl<'a> Resync<'a> {
         })
     }
 
-    /// Returns the names that no waiting will resync: two replicas are damaged there, or gone for good.
+    /// Restores what it can. Returns the names that waiting will not help: two replicas are damaged there, or gone for
+    /// good.
     async fn run(&self, layouts: &impl Layouts) -> Result<Ranges, PullError> {
         let table = self.table;
         let up: Vec<NodeId> = self.owners.iter().copied().filter(|&node| table.peers.is_up(node)).collect();
@@ -222,7 +223,7 @@ impl<'a> Resync<'a> {
         Ok(own.clone().without(&in_two(sound.chain(awaited))))
     }
 
-    /// Leaves out the peers that do not answer.
+    /// Asks the peers for their entries under these names, and leaves out those that do not answer.
     async fn ask(&self, peers: &[NodeId], names: Ranges) -> Vec<(Terms, Excerpt)> {
         let Self { table, partition_epoch, incarnation, .. } = *self;
         let call = &ReadExcerpt { partition_epoch, incarnation, names };
@@ -239,8 +240,8 @@ impl<'a> Resync<'a> {
         join_all(peers.iter().map(|&peer| ask(peer))).await.into_iter().flatten().collect()
     }
 
-    /// The stamp is known, so one peer will do. A version that two peers soundly lack was never acknowledged, but this
-    /// replica has voted with it, and can give it up only by way of a damaged range.
+    /// Fetches lost bodies. The stamp is known, so one peer will do. A version that two undamaged peers lack was never
+    /// acknowledged, but this replica has voted with it, and can give it up only by way of a damaged range.
     async fn resync_bodies(
         &self,
         names: &Ranges,
@@ -355,7 +356,7 @@ impl<'a> Resync<'a> {
     }
 }
 
-/// Those of `names` at which two of the peers are sound.
+/// Those of `names` at which two of the peers are undamaged.
 fn provable(names: &Ranges, excerpts: &[(Terms, Excerpt)]) -> Ranges {
     let sound = excerpts.iter().map(|(_, excerpt)| names.clone().without(&excerpt.damaged));
     in_two(sound.chain((!rule("damaged_range_needs_two_sound_peers")).then(|| names.clone())))

@@ -1,4 +1,4 @@
-//! Finding lost and rotten rows.
+//! The scrub, which reads all rows to find those that are lost or damaged.
 //!
 //! An entry is three rows and a share of a leaf, so each of them checks the others: all four must sum to the same
 //! fingerprint. A partition that fails is rebuilt and [resynced](super::resync).
@@ -31,7 +31,7 @@ const PAGE_BYTES: usize = 256 << 10;
 const PAGE_ROWS: usize = 1024;
 /// A routine scrub rests this many times as long as it reads, and so takes a tenth of a disk that is slow or busy.
 const REST: u32 = 9;
-/// The pause after each look at the partitions in doubt.
+/// The pause after each look at the partitions that readers have reported.
 const DOUBT_PAUSE: Duration = Duration::from_secs(2);
 
 pub(super) fn routes(router: &mut Router<Table>) {

@@ -1,7 +1,7 @@
-//! Remembering the positions of peers, and having this node's own confirmed.
+//! Checking at a start that this node's disk is not old, by asking **witnesses**: peers that remember its log position.
 //!
-//! Invariant: after a start a node counts in no quorum until another site has vouched for its disk. A disk that any
-//! peer remembers further along is old, and joins all its partitions again.
+//! Invariant: after a start a node counts in no quorum until a witness in another site has answered. If any peer
+//! remembers a later position than the disk has, the disk is old, and joins all its partitions again.
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
@@ -25,7 +25,8 @@ const ASKING_LIMIT: Duration = Duration::from_secs(3);
 /// The same for those that are asked once the node counts.
 const LATE_LIMIT: Duration = Duration::from_secs(10);
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
-/// Up to this many members are all asked. Of more, those that probe this node or share a partition with it are.
+/// In a cluster of up to this many nodes, all are asked. In a larger one, only those that send this node heartbeats or
+/// share a partition with it.
 const ASK_ALL_UP_TO: usize = 165;
 
 pub(super) fn routes(router: &mut Router<Table>) {
@@ -71,7 +72,7 @@ pub(crate) async fn run(table: Arc<Table>, layouts: Arc<impl Layouts>) {
     }
 }
 
-/// Returns whether another site answered.
+/// Asks the witnesses. Returns whether another site answered.
 async fn confirm(table: &Arc<Table>) -> Result<bool, Refusal> {
     let mut unheard = table.witnesses();
     let mut hearings: FuturesUnordered<_> = unheard.iter().map(|&node| hear(table, node)).collect();
@@ -108,7 +109,8 @@ async fn hear(table: &Arc<Table>, node: NodeId) -> Result<Option<(NodeId, Epoch)
     Ok(Some((node, epoch)))
 }
 
-/// The one witness that knows better may be away, and may share no partition with this node.
+/// Goes on asking the witnesses that have not answered. The one that knows better may be away, and may share no
+/// partition with this node.
 async fn hear_the_rest(table: Arc<Table>, mut unheard: BTreeSet<NodeId>) {
     while !unheard.is_empty() && rule("every_witness_is_heard") {
         let within_reach = unheard.iter().filter(|&&node| table.peers.is_up(node));
@@ -121,8 +123,7 @@ async fn hear_the_rest(table: Arc<Table>, mut unheard: BTreeSet<NodeId>) {
     }
 }
 
-/// Watermarks every partition of this node as joining. An old disk may hold an old layout, so the latest is fetched
-/// first.
+/// Marks every partition of this node as joining. An old disk may hold an old layout, so the latest is fetched first.
 async fn start_over(table: &Arc<Table>, layouts: &Arc<impl Layouts>) -> cobble_peers::Result<()> {
     let life = table.replica.position().life;
     layouts.fetch_latest().await?;

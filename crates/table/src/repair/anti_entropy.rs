@@ -1,8 +1,8 @@
-//! When to compare with a peer, and what to pull from it.
+//! Anti-entropy sessions: when to compare with a peer, and what to pull from it.
 //!
-//! There is no timer for its own sake. An exchange is due when the link to the peer returns, or when either side's
-//! digests have changed since the last one. So an idle cluster is silent, but for one round of watermarks in each
-//! collection delay.
+//! There is no fixed interval. A session is due when the link to the peer returns, or when either side's digests have
+//! changed since the last one. So an idle cluster is silent, except for one round of watermarks in each collection
+//! delay.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
@@ -21,14 +21,15 @@ use super::{
 use crate::{Table, replica::State};
 
 const TICK: Duration = Duration::from_millis(250);
-/// Under load every digest changes all the time, and an exchange fetches the writes that happen to be in flight. These
-/// keep that to a few percent of the traffic: a pause for each peer, within these bounds.
+/// The pause between two sessions with one peer is this for each peer that there is, within the bounds below. Under
+/// load every digest changes all the time, and a session fetches the writes that happen to be in flight. The pause
+/// keeps that to a few percent of the traffic.
 const PAUSE_PER_PEER: Duration = Duration::from_millis(250);
 const MIN_PAUSE: Duration = Duration::from_secs(10);
 const MAX_PAUSE: Duration = Duration::from_secs(30);
 /// Once a node has changed nothing for this long, no write is in flight, and a known difference need not wait.
 const CALM: Duration = Duration::from_secs(1);
-/// The pause after an exchange that left something undone. It doubles, up to the ordinary one.
+/// The pause after a session that left something undone. It doubles, up to the ordinary one.
 const FIRST_RETRY: Duration = Duration::from_millis(500);
 /// The first pause after a link has returned, which doubles likewise. Gateways notice the return at different moments,
 /// and until then go on leaving the replica out.
@@ -42,10 +43,10 @@ struct PeerSchedule {
     /// Whether the link has been down since gaps were last looked for.
     may_have_gaps: bool,
     running: bool,
-    /// Whether an exchange is due whatever this node's digests say.
+    /// Whether a session is due whatever this node's digests say.
     owed: bool,
     not_before: Instant,
-    /// Whether the latest comparison, by either side, found a difference, and when the last exchange went well.
+    /// Whether the latest comparison, by either side, found a difference, and when the last session went well.
     differs: bool,
     finished_at: Option<Instant>,
     retry: Duration,
@@ -54,7 +55,7 @@ struct PeerSchedule {
     sent: Digest,
     looked_at: u64,
     received: Digest,
-    /// By how much this node was the heavier in the partitions that the last exchange left alone.
+    /// By how much this node's trees outweighed the peer's, in the partitions that the last session left alone.
     lead: Option<u64>,
 }
 
@@ -97,7 +98,7 @@ impl AntiEntropy {
         self.peers.lock().keys().copied().collect()
     }
 
-    /// Whether to leave the partitions where the peer is behind for a later exchange. Until it has pulled, most of what
+    /// Whether to leave the partitions where the peer is behind for a later session. Until it has pulled, most of what
     /// differs there is out of date. It may have something new as well, so it is waited for only while it gains.
     fn lets_catch_up(&self, peer: NodeId, lead: u64) -> bool {
         let mut peers = self.peers.lock();
@@ -166,7 +167,8 @@ async fn compare(table: Arc<Table>, from: NodeId, Compare(theirs): Compare) -> R
         if is_of_use {
             peer.owed |= peer.received != theirs;
         } else {
-            // Asking the same question back would show nothing new, but after an outage it has the position checked.
+            // // Comparing in the other direction would show nothing new, but after an outage it has the log position
+            // checked.
             (peer.owed, peer.sent) = (peer.owed && peer.may_have_gaps, theirs);
             own.iter().for_each(|own| table.repair.backlog.caught_up(own.partition));
         }
@@ -259,7 +261,7 @@ async fn anti_entropy(table: Arc<Table>, id: NodeId, summaries: Vec<PartitionSum
     let Some(peer) = peers.get_mut(&id) else { return };
     let pause = if finished { pause.min(peer.follow_up) } else { pause };
     peer.follow_up = if finished { MAX_PAUSE.min(peer.follow_up * 2) } else { peer.follow_up };
-    // Jitter keeps the exchanges with all peers, which begin together, from staying together.
+    // Jitter keeps the sessions with all peers, which begin together, from staying together.
     let pause = if finished { pause - pause * (table.peers.random() % 64) as u32 / 256 } else { peer.retry.min(pause) };
     peer.finished_at = finished.then(Instant::now);
     peer.retry = if finished { FIRST_RETRY } else { pause * 2 };
@@ -277,7 +279,7 @@ async fn compare_with(
     Ok(difference)
 }
 
-/// Returns whether nothing was left undone.
+/// Runs one session. Returns whether nothing was left undone.
 async fn compare_and_pull(table: &Arc<Table>, peer: NodeId, mut own: Vec<PartitionSummary>) -> Result<bool, PullError> {
     let anti_entropy = &table.repair.anti_entropy;
     let mut difference = compare_with(table, peer, &own).await?;

@@ -79,8 +79,8 @@ impl RepairBacklog {
 }
 
 impl Table {
-    /// This node's partitions that do not count yet, are damaged, are known to be behind, or were refilled and are
-    /// not yet `complete` by the caller's account.
+    /// This node's partitions that do not vote yet, are damaged, are known to be behind, or were refilled and are not
+    /// yet `complete`.
     pub fn recovering_partitions(&self, complete: impl Fn(PartitionId) -> bool) -> usize {
         let state = self.replica.state();
         if state.layout.is_none() {

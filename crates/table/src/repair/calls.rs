@@ -43,7 +43,7 @@ pub fn fuzz_packed(bytes: &[u8]) {
     cobble_peers::fuzz::decode::<Vec<Option<SourceView>>>(bytes);
 }
 
-/// Stands for one or several partitions: their entries, placements, closed watermarks and resolved watermarks.
+/// A hash of one or several partitions: their entries, placements and watermarks.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Digest(#[serde(with = "postcard::fixint::le")] pub u64);
 
@@ -61,11 +61,11 @@ pub(super) struct Compared {
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct Difference {
-    /// Of all the shared partitions together.
+    /// The tree weight of all the shared partitions together.
     pub weight: u64,
     /// Whether the peer has yet to look for the gaps that an outage may have left.
     pub may_have_gaps: bool,
-    /// All of them, if they are so few that it would cost more to ask.
+    /// A summary of every shared partition, if they are so few that it would cost more to ask.
     pub partitions: Option<Vec<PartitionSummary>>,
 }
 
@@ -149,7 +149,7 @@ pub(super) struct SnapshotRequest {
 #[derive(Serialize, Deserialize)]
 pub(super) struct Opened {
     pub snapshot: u64,
-    /// One for each wish: `None` where the source may not serve it.
+    /// One for each request: `None` where the source may not serve it.
     pub source_views: Compressed<Vec<Option<SourceView>>>,
 }
 
@@ -166,7 +166,7 @@ pub(super) struct SourceView {
 pub(crate) struct SourceDamage {
     /// What it lacks here, it may have lost.
     pub names: Ranges,
-    /// What it holds here is only untrusted entries.
+    /// What it holds here is untrusted.
     pub damaged_ranges: Ranges,
 }
 

@@ -1,4 +1,5 @@
-//! A shortcut after an outage: asking a peer for whatever it holds where this replica's stamps fall silent.
+//! A shortcut after an outage: asking a peer for whatever it holds in the **gaps**, the spans of time in which this
+//! replica has no stamp.
 //!
 //! Walking a partition's tree costs hundreds of bytes, however few entries it lacks. But an outage leaves the same gap
 //! in every partition, and the replica can find that by itself. So one call names the gaps, and one page brings the
@@ -127,7 +128,7 @@ async fn fetch_page(table: &Arc<Table>, source: NodeId, bundle: &[Terms], gaps: 
     Ok(try_join_all(bundle.iter().zip(pages).map(take)).await?.len())
 }
 
-/// Stands for the placements, and the source's incarnations, under which the puller will take the entries.
+/// A hash of the placements, and the source's incarnations, under which the puller will take the entries.
 fn digest(terms: impl Iterator<Item = (PartitionEpoch, u32)>) -> Digest {
     let words = terms.flat_map(|(partition_epoch, incarnation)| {
         [partition_epoch.partition.0.into(), partition_epoch.since.0, incarnation]

@@ -35,11 +35,12 @@ use crate::{
     },
 };
 
-/// Up to this many held items are named to the source, since descending once more would cost as many bytes.
+/// If this replica holds at most this many items of a span, it lists them to the source. Descending once more would
+/// cost as many bytes.
 const FEW_ITEMS: u64 = 24;
-/// More are named, up to this many, if at least twice as many are missing.
+/// It lists up to this many if at least twice as many are missing.
 const MANY_ITEMS: u64 = 512;
-/// No request names more, even if they share one time and cannot be split.
+/// No request lists more, even if they share one time and cannot be split.
 const MAX_NAMED: usize = 100_000;
 /// A span with more entries than this is split even if all are missing, so that several pages can travel at once.
 const MAX_STREAM: u64 = 4096;
@@ -72,7 +73,7 @@ pub(crate) enum Mode {
     Join { earlier_resolved_watermark: Stamp },
 }
 
-/// What must still hold whenever a pull changes something.
+/// The placement and the source's incarnation, which must still hold whenever a pull changes something.
 #[derive(Clone, Copy)]
 pub(crate) struct Terms {
     pub partition_epoch: PartitionEpoch,
@@ -82,8 +83,8 @@ pub(crate) struct Terms {
 }
 
 impl Terms {
-    /// Pulled entries pass the closed watermark, so they may come only from a current replica in its current
-    /// incarnation.
+    /// Checks that the terms still hold. Pulled entries pass the closed watermark, so they may come only from a current
+    /// replica in its current incarnation.
     pub(crate) fn check(&self, state: &State) -> Result<(), PullError> {
         let partition = state.partition(self.partition_epoch.partition);
         let hold = state
@@ -323,9 +324,9 @@ impl Table {
         outcome.map(|()| outranked)
     }
 
-    /// A peer sent a live version that this replica's resolved watermark calls dead. Usually a purge overtook it. But
-    /// if a read that begins only now still finds it, the other two agree on it, and it is this replica that has lost
-    /// it.
+    /// Decides who is right when a peer sent a live version that this replica's resolved watermark calls dead. Usually
+    /// a purge overtook it. But if a read that begins only now still finds it, the other two agree on it, and it is
+    /// this replica that has lost it.
     pub(super) async fn settle_dispute(self: &Arc<Self>, key: &Key, stamp: Stamp) {
         let found = Box::pin(self.read(key)).await;
         if found.is_ok_and(|found| found.entry.is_some_and(|entry| entry.stamp == stamp)) {

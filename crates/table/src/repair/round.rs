@@ -44,7 +44,7 @@ impl BusyPartitions {
         self.claim(partition).try_lock_owned().ok()
     }
 
-    /// It is not worth waiting for a heavy partition, since there are others to get on with.
+    /// Takes a partition for one pull. It does not wait for a heavy one, since there are others to get on with.
     async fn take(&self, partition: PartitionId, is_heavy: bool) -> Option<OwnedMutexGuard<()>> {
         if is_heavy { self.try_take(partition) } else { Some(self.claim(partition).lock_owned().await) }
     }

@@ -81,7 +81,7 @@ pub(super) fn routes(router: &mut Router<Table>) {
     router.on(fetch);
 }
 
-/// This replica's standing, if it may serve that puller: it counts, and has all that it should have.
+/// This replica's status, if it may serve that puller: it votes, and has all that it should have.
 pub(crate) fn status(state: &State, partition_epoch: PartitionEpoch, puller: NodeId) -> Option<ReplicaStatus> {
     let incarnations = state.admit(partition_epoch).ok()?;
     let may_pull = state.placement(partition_epoch.partition)?.voters().any(|node| node == puller);
@@ -145,7 +145,8 @@ async fn open(table: Arc<Table>, puller: NodeId, Open { mut requests, is_for_joi
     Ok(Opened { snapshot: number, source_views: Compressed::new(&source_views)? })
 }
 
-/// From here on, this replica's votes void those that the puller cast before it forgot.
+/// Records the puller's new incarnations. From here on, this replica's votes void those that the puller cast before it
+/// forgot.
 pub(crate) async fn note_incarnations(
     table: &Table,
     puller: NodeId,

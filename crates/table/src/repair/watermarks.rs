@@ -1,4 +1,4 @@
-//! What finished pulls do for the watermarks.
+//! Raising the resolved watermarks after finished pulls.
 //!
 //! Invariant: a resolved watermark rises only as far as the latest pulls from both other replicas have covered.
 
@@ -106,7 +106,8 @@ fn raise_watermarks(table: &Table, txn: &mut Txn, partition: PartitionId) {
     });
 }
 
-/// A replica whose peer knows a later incarnation of it has had a life that it does not remember, and casts void votes.
+/// Acts on the incarnations that a peer knows. If it knows a later one of this replica, then this replica has forgotten
+/// something, and its votes are void.
 fn hear_incarnations(txn: &mut Txn, terms: Terms, incarnations: &[u32]) {
     let (id, partition) = (txn.state().id, terms.partition_epoch.partition);
     let voters: Vec<NodeId> =

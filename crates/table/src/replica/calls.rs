@@ -41,8 +41,8 @@ pub trait QuorumRequest: Wire {
         false
     }
 
-    /// Whether the gateway has another way to go if a replica refuses this as fenced off: to name a holder of the
-    /// entry, or to start again.
+    /// Whether the gateway has another way to go if a replica refuses this as below its closed watermark: to name a
+    /// holder of the entry, or to start again.
     fn yields_to_a_closed_watermark(&self) -> bool {
         false
     }
@@ -54,13 +54,13 @@ pub trait QuorumRequest: Wire {
     /// Leaves the content to the replica that was asked first.
     fn spare_the_disk(&mut self) {}
 
-    /// The question as it is put to a replica after `first` was asked.
+    /// The request as it is sent to a replica after `first` was asked.
     fn after(self, _first: Option<NodeId>) -> Self {
         self
     }
 }
 
-/// The partition that a question is about, and the placement under which the gateway counts the votes.
+/// The partition that a request is about, and the epoch of the placement under which the gateway counts the votes.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct PartitionEpoch {
     pub partition: PartitionId,
@@ -74,7 +74,7 @@ pub struct At<Q>(pub PartitionEpoch, pub Q);
 pub struct Voted<A> {
     /// The incarnations that the voter knows, in the order of the placement's voters.
     pub incarnations: Vec<u32>,
-    /// After a change: the position that covers it.
+    /// After a change: the log position that covers it.
     pub position: Option<LogPosition>,
     pub disk: DiskReport,
     pub answer: A,
@@ -89,7 +89,8 @@ impl<Q: QuorumRequest> Call for At<Q> {
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Read {
     pub name: Bytes,
-    /// Without it the content comes only if it is in memory, and so new that the other replica may lack it.
+    /// Whether to send the content. If not, it comes only if it is in memory, and so new that the other replica may
+    /// lack it.
     pub want_content: bool,
     /// A version whose content the gateway has already.
     pub cached: Option<Stamp>,
@@ -99,7 +100,8 @@ pub(crate) struct Read {
     pub first: Option<Hint>,
 }
 
-/// Tells the replicas of a partition apart, all but always. A mistake costs one body, or one trip.
+/// One byte of a node's id, which nearly always tells a partition's replicas apart. A mistake costs one body, or one
+/// trip.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Hint(u8);
 
@@ -114,7 +116,7 @@ pub(crate) struct Held {
     pub holding: Holding,
     pub content: Option<Content>,
     pub has_lost_body: bool,
-    /// False while the entry is a fast write whose fate the replica has yet to hear.
+    /// False while the entry is tentative, and the replica has yet to hear the outcome.
     pub reports_confirmed: bool,
     /// Whether the entry is a fast write that its writer has acknowledged. Then `delete_generation` covers the writer's
     /// too.
@@ -187,7 +189,7 @@ pub(crate) enum Source {
     /// The vote may acknowledge a write, so it is refused below the closed watermark whatever the replica holds: the
     /// greater entry could be the expiry of the version before.
     Writer,
-    /// A write-back. A replica that has fenced the entry off may pull it from the holder.
+    /// A write-back. A replica whose closed watermark has passed the entry may pull it from the holder.
     Copy { holder: Option<NodeId> },
     /// The third copy of a write that has been acknowledged.
     Spare,
@@ -212,7 +214,7 @@ pub(crate) struct Stored {
 pub(crate) enum Kept {
     /// The replica holds a greater entry.
     Superseded,
-    /// It holds this one, as a fast write whose fate it has yet to hear.
+    /// It holds this one as tentative, and has yet to hear the outcome.
     Pending,
     Confirmed,
 }
@@ -279,7 +281,7 @@ impl QuorumRequest for FastWrite {
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct Confirm {
     pub fast_write: Stamp,
-    /// The latest that the writer's quorum had seen.
+    /// The latest delete generation that the writer's quorum had seen.
     pub delete_generation: u64,
     /// The replica whose copy was left to repair, for lack of room on a line.
     pub left_out: Option<Hint>,
@@ -314,7 +316,8 @@ impl Call for PassOn {
     type Reply = ();
 }
 
-/// Makes sure that the replica never vouches for a fast write from now on, by giving it a greater entry.
+/// Aborts a fast write. By giving the replica a greater entry, it makes sure that it never reports the tentative one as
+/// confirmed from now on.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Abort {
     pub name: Bytes,
@@ -388,7 +391,8 @@ pub(crate) struct Range {
     pub from: Bytes,
     pub delimiter: Option<Bytes>,
     pub limit: u32,
-    /// An attempt to delete the bucket, with which the replica delete generations the shard before it looks.
+    /// An attempt to delete the bucket. The replica stores it as the shard's delete generation before it reads the
+    /// names.
     pub delete_generation: Option<u64>,
 }
 

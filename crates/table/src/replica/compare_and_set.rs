@@ -1,6 +1,7 @@
 //! A replica's side of an edit. The rules are in [`cobble_model::edit`].
 //!
-//! The bid and the proposal are entries, stamped with their ballots. So they travel with every repair, join and move.
+//! The promise and the proposal are entries, stamped with their ballots. So they travel with every repair, join and
+//! move.
 
 use std::sync::Arc;
 

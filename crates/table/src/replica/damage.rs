@@ -9,7 +9,7 @@ use tokio::{sync::Notify, time::Instant};
 
 use crate::Table;
 
-/// The partitions to look at before their turn.
+/// The partitions to scrub before their turn.
 #[derive(Default)]
 pub(crate) struct ScrubRequests {
     pub(crate) raised: Mutex<BTreeSet<PartitionId>>,

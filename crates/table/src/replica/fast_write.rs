@@ -26,9 +26,10 @@ use super::{
 };
 use crate::Table;
 
-/// Over a minute of a node's share of the peak, in under 2 MiB. A writer needs its fast write kept for a second or two.
+/// How many fast writes are remembered: over a minute of a node's share of the peak, in under 2 MiB. A writer needs its
+/// own kept for a second or two.
 const MAX_STANDINGS: usize = 16_384;
-/// Readers beyond these get no word of a fast write, and take their second trip.
+/// How many readers are told when a fast write is acknowledged. Any more take their second trip.
 const MAX_READERS: usize = 32;
 
 /// What has become of the fast writes that this replica accepted lately.
@@ -118,8 +119,8 @@ impl FastWriteStates {
         None
     }
 
-    /// Tells whether this replica vouches for a stamp. Take it before reading the row: by the time that a slow read
-    /// ends, its entry may have been aborted and the abort forgotten.
+    /// Returns a check of whether this replica reports a stamp as confirmed. Take it before reading the row: by the
+    /// time that a slow read ends, its entry may have been aborted and the abort forgotten.
     pub(super) fn confirmation_check(&self) -> impl Fn(Stamp) -> bool {
         let forgotten = self.0.lock().aborts_forgotten;
         move |stamp| {
@@ -133,7 +134,8 @@ impl FastWriteStates {
 }
 
 impl Table {
-    /// Comes before the merge of any entry that another replica has supplied, directly or through a gateway.
+    /// Marks the copy of a recent tentative entry as pending. Call it before merging any entry that another replica has
+    /// supplied, directly or through a gateway.
     pub(crate) fn expect_copy(&self, txn: &Txn, key: &Key, copy: Stamp) {
         if is_fresh(copy, self.peers.now()) && txn.state().has_joined(key.partition) && !is_closed(txn, key, copy) {
             let (held, state) = (txn.held(key), txn.state().partition(key.partition));
@@ -189,7 +191,8 @@ async fn fast_write(
     table.vote_writing(gateway, (partition_epoch, priority), keys, change).await
 }
 
-/// Whatever has replaced the fast write here has a third copy of its own on the way.
+/// Sends the third copy, unless the entry has been replaced here. What replaced it has a third copy of its own on the
+/// way.
 async fn pass_on(
     table: Arc<Table>,
     _: NodeId,

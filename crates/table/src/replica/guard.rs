@@ -1,7 +1,7 @@
-//! Keeping every reader out of the names that damage hides.
+//! A wrapper around the store that keeps every reader out of the damaged ranges.
 //!
-//! Invariant: a read that would depend on a hidden head fails. The rest of the node sees the store only through this,
-//! so no code can take a damaged range for absence by forgetting to ask.
+//! Invariant: a read that would depend on a head in a damaged range fails. The rest of the node sees the store only
+//! through this, so no code can take a damaged range for absence by forgetting to ask.
 
 use std::{sync::Arc, time::Duration};
 
@@ -21,7 +21,7 @@ use super::{
     rows::{self, Keyspace},
 };
 
-/// They are kept in the partition's state. Beyond this many, neighbours become one.
+/// How many damaged ranges a partition's state holds. Beyond this, neighbours are merged.
 const MAX_DAMAGED_RANGES: usize = 4096;
 
 impl State {
@@ -37,7 +37,8 @@ impl State {
 }
 
 impl Txn {
-    /// From here on the replica abstains for these names, and its earlier votes are void wherever a peer has heard so.
+    /// Marks these names as damaged. From here on the replica abstains for them, and its earlier votes are void
+    /// wherever a peer has heard so.
     pub(crate) fn open_damaged_ranges(&mut self, partition: PartitionId, names: &Ranges) {
         let id = self.state().id;
         self.change_partition(partition, |state| {
@@ -64,7 +65,7 @@ impl Txn {
 
 /// Rows of which the heads that `state` hides cannot be read.
 pub(super) struct Guarded<R: ?Sized> {
-    /// It is looked at before the rows, since a damaged range closes only after its rows have been resynced.
+    /// It is read before the rows, since a damaged range is closed only after its rows have been restored.
     pub state: watch::Receiver<Arc<State>>,
     pub rows: Arc<R>,
 }

@@ -1,5 +1,5 @@
-//! The layout that this node holds. Only agreed layouts travel, so the one with the higher epoch is always right.
-//! One of another generation is never taken.
+//! The layout that this node holds. Only agreed layouts travel, so the one with the higher epoch is always right. A
+//! layout of another generation is never taken.
 
 use std::{sync::Arc, time::Duration};
 

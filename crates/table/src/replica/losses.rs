@@ -37,7 +37,7 @@ fn erase(batch: &mut Batch, Range { start, end }: Range<Bytes>) {
     batch.erase.push((start, end));
 }
 
-/// Comes before anything else reads the store.
+/// Records what a salvage has lost. Call it before anything else reads the store.
 pub async fn take_in_losses(store: &dyn Store, partitions: u16) -> Result<(), DiskError> {
     if !store.may_have_losses() {
         return Ok(());

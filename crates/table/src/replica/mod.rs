@@ -46,7 +46,7 @@ pub use self::{
 };
 
 pub struct Replica {
-    /// It [guards](guard) the damaged ranges. Only the Merkle trees and the resyncing of damage look behind it.
+    /// The store, behind the [`guard`] of the damaged ranges. Only the Merkle trees and resync look past that.
     pub store: Arc<dyn Store>,
     unguarded: Arc<dyn Store>,
     merkle_trees: Arc<MerkleTrees>,

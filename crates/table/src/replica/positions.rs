@@ -1,4 +1,4 @@
-//! What this node remembers of how far its peers' disks had come, and what it does when they remember more of its own.
+//! The log positions that this node remembers of its peers, and what it does when they remember a later one of its own.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -48,7 +48,7 @@ impl Witness {
 }
 
 impl Table {
-    /// Stops this node from counting if a peer remembers more of its disk than the disk does.
+    /// Stops this node from voting if a peer remembers a later log position than its disk has.
     pub(crate) async fn check_position(&self, remembered: &Memory) -> Result<(), Refusal> {
         let (batches, state) = (self.replica.position().batches, self.replica.state());
         let ahead = remembered.positions().iter().filter(|&&position| state.disk.history.is_behind(batches, position));

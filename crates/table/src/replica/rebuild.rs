@@ -1,7 +1,7 @@
 //! Rebuilding a damaged partition's tables from each other, without any peer.
 //!
-//! An entry is a head, a version and an item. A row is trusted if it can be read and lies in no lost range, and one
-//! trusted row is enough to tell which version is current.
+//! An entry is three rows: a head, a version and an item. A row is trusted if it can be read and lies in no lost range,
+//! and one trusted row is enough to tell which version is current.
 //!
 //! Invariant: whatever this cannot prove ends up as a damaged range or a lost body, and keeps the newest version that
 //! is left.
@@ -28,7 +28,7 @@ use super::{
 
 const PAGE_BYTES: usize = 256 << 10;
 const FIXES_PER_CHANGE: usize = 1024;
-/// They are kept in the partition's state. Any more become damaged ranges.
+/// How many lost bodies a partition's state lists. Any more become damaged ranges.
 const MAX_LOST_BODIES: usize = 4096;
 
 /// A version, as one row tells of it.

@@ -24,7 +24,8 @@ impl Table {
     }
 }
 
-/// A store gives back the space of deleted rows as it takes new ones, which a full node does not.
+/// Has the store give back the space of deleted rows. It usually does that as it takes new ones, which a full node does
+/// not.
 pub async fn reclaim_while_full(table: Arc<Table>) {
     // The position before the last attempt, if that left nothing more to gain.
     let mut exhausted_at = None;

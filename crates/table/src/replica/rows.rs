@@ -26,7 +26,7 @@ pub enum Keyspace {
     Partitions = b'p',
     /// This disk's history, and its count of batches.
     Disk = b'd',
-    /// The positions remembered of each peer.
+    /// The log positions remembered of each peer.
     Witnessed = b'w',
     Layout = b'L',
     /// This node's vote on the next epoch.

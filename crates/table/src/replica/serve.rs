@@ -99,7 +99,7 @@ impl Table {
     }
 }
 
-/// The number of the deletion attempt that a delete generation stands for, or 0.
+/// The number of the deletion attempt in a delete generation's entry, or 0.
 pub(super) fn attempt(delete_generation: Option<&Head>) -> u64 {
     delete_generation.map_or(0, |delete_generation| delete_generation.stamp.time)
 }

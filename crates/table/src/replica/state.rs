@@ -32,10 +32,11 @@ pub struct PartitionState {
     /// For a move's learner: the placements under which it has taken the closed watermark, and has finished pulling.
     pub entered: Epoch,
     pub joined: Epoch,
-    /// The greatest stamp taken during a join. The replica cannot say which fast writes up to it its seat has held.
+    /// The greatest stamp taken during a join. Up to it, the replica cannot say which fast writes it or its predecessor
+    /// has held.
     pub past_unknown: Stamp,
     pub damage: Damage,
-    /// The names whose loss an operator has accepted. Until they are resynced, untrusted entries count as copies there.
+    /// The names whose loss an operator has accepted. Until they are restored, untrusted entries count as copies there.
     pub accepted_loss: Ranges,
     /// The names of references that may have been lost. No block may be freed before theirs have new ones.
     pub lost_references: Ranges,
@@ -52,8 +53,8 @@ impl PartitionState {
         }
     }
 
-    /// Stops counting and takes a new incarnation, which ends every pull under way. The resolved watermark's promise is
-    /// void too.
+    /// Stops voting and takes a new incarnation, which ends every pull under way. What the resolved watermark
+    /// guaranteed is void too.
     pub(crate) fn begin_joining(&mut self, own_id: NodeId) {
         self.hear_incarnation(own_id, self.incarnation(own_id).saturating_add(1));
         self.may_be_whole = false;
@@ -78,7 +79,7 @@ pub struct DiskState {
     pub history: History,
     /// The disk is empty or old, and its partitions have yet to be marked as joining.
     pub forgot: bool,
-    /// Of the folder in which these rows were last used.
+    /// The lineage of the folder in which these rows were last used.
     pub lineage: Option<u64>,
     /// The life in which the folder was last found to be a copy.
     pub copied_in_life: Option<u32>,
@@ -98,12 +99,12 @@ pub(super) const BATCHES_ROW: &[u8] = b"batches";
 pub struct State {
     pub id: NodeId,
     pub layout: Option<Arc<Layout>>,
-    /// Where `layout` makes this node a voter. Many tasks ask at every change, and few of all partitions are.
+    /// The partitions in which `layout` makes this node a voter. They are kept since many tasks ask at every change.
     own: Arc<[PartitionId]>,
     pub(super) partitions: BTreeMap<PartitionId, Arc<PartitionState>>,
     untouched: Arc<PartitionState>,
     pub disk: DiskState,
-    /// Whether other sites have had their say on this disk since the start.
+    /// Whether witnesses in other sites have answered since the start, without showing this disk to be old.
     pub confirmed: bool,
 }
 
@@ -173,7 +174,7 @@ impl State {
         !state.joining && self.placement(partition).is_some_and(has_pulled)
     }
 
-    /// This replica's seat, if it counts and has joined: only then does it pull and serve pulls.
+    /// The partition's epoch, if this replica votes and has joined: only then does it pull and serve pulls.
     pub fn whole_partition_epoch(&self, partition: PartitionId) -> Option<PartitionEpoch> {
         let partition_epoch = PartitionEpoch { partition, since: self.placement(partition)?.since };
         (self.counts(partition) && self.has_joined(partition)).then_some(partition_epoch)
@@ -231,7 +232,7 @@ impl State {
         unearned.map(|(partition, _)| partition).collect()
     }
 
-    /// If this replica may vote in that seat, the incarnations that its vote must carry.
+    /// If this replica may vote under that epoch, the incarnations that its vote must carry.
     pub fn admit(&self, partition_epoch: PartitionEpoch) -> Result<Vec<u32>, Refusal> {
         let placement = self.placement(partition_epoch.partition).ok_or(Refusal::NotCounting)?;
         if placement.since > partition_epoch.since {

@@ -23,7 +23,7 @@ const ROWS_PER_SCAN: usize = 4096;
 /// What an entry's stamps, its head and its place in the indices take on a disk, roughly.
 const BYTES_PER_ENTRY: u64 = 128;
 
-/// Of live entries only.
+/// A count of live entries.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Tally {
     pub entries: u64,

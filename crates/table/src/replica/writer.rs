@@ -32,8 +32,8 @@ pub(super) const MAX_WAITING: usize = 2048;
 /// Changes that share one sync.
 const MAX_BATCH: usize = 512;
 
-/// Whether a member is waiting for this very sync. Of a write's three, that is only the second to end. The others let
-/// the disk rest until it has to sync anyway, which saves its seeks and leaves it idle for the sync that matters.
+/// Whether a member is waiting for this very sync. Of a write's three syncs, that is only the second to end. The others
+/// wait until the disk has to sync anyway, which saves its seeks and leaves it idle for the sync that matters.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum SyncPriority {
     Now,
@@ -41,7 +41,8 @@ pub enum SyncPriority {
 }
 
 impl SyncPriority {
-    /// How long the change may wait for company: less than the 20 ms after which a caller takes its packet for lost.
+    /// How long the change may wait for others to share its sync: less than the 20 ms after which a caller takes its
+    /// packet for lost.
     pub(crate) const fn leeway(self) -> Duration {
         match self {
             Self::Now => Duration::ZERO,
@@ -77,7 +78,7 @@ pub struct Txn {
     newest_while_joining: BTreeMap<PartitionId, Stamp>,
     tree_changes: Vec<(PartitionId, TreeChange)>,
     tally_changes: tallies::Changes,
-    /// Whether the batch holds anything that this node must not forget, and so advances its position.
+    /// Whether the batch holds anything that this node must not forget, and so advances its log position.
     counts: bool,
     observer: Arc<dyn Observer>,
 }
@@ -185,7 +186,7 @@ impl Txn {
     pub fn change_partition(&mut self, partition: PartitionId, change: impl FnOnce(&mut PartitionState)) {
         let mut state = self.state.partition(partition).clone();
         change(&mut state);
-        // A head that is resynced was counted before it was lost.
+        // // A head that resync restores was counted before it was lost.
         if state.damage.damaged_ranges != self.state.partition(partition).damage.damaged_ranges {
             self.tally_changes.erase(partition);
         }
@@ -210,7 +211,8 @@ impl Txn {
         self.counts = true;
     }
 
-    /// For rows about other nodes' positions. If they advanced this node's own, two idle nodes would never rest.
+    /// Writes a row about another node's log position. If that advanced this node's own, two idle nodes would never
+    /// rest.
     pub(crate) fn note(&mut self, key: Bytes, value: Bytes) {
         self.batch.rows.push((key, Some(value)));
     }
@@ -238,7 +240,7 @@ impl Replica {
         self.update_unguarded(priority, keys, guarded).await?.ok_or(Refusal::Damaged)
     }
 
-    /// Only for resyncing damage.
+    /// As [`Self::update`], but it may touch damaged ranges. Only for resync.
     pub(crate) async fn update_unguarded<R: Send + 'static>(
         &self,
         priority: SyncPriority,
@@ -326,8 +328,8 @@ impl Writer {
     }
 }
 
-/// Adds to `jobs` for as long as the disk asks to rest, and then until one is in a hurry or the first has used up its
-/// leeway.
+/// Adds to `jobs` for as long as the disk asks to rest, and then until one is urgent or the first has waited long
+/// enough.
 async fn wait_for_company(queue: &mut mpsc::Receiver<Job>, jobs: &mut Vec<Job>, rest: Duration) {
     let began = Instant::now();
     while jobs.len() < MAX_BATCH {
