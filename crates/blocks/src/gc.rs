@@ -162,7 +162,7 @@ impl Blocks {
                     let Some(held) = txn.held(key).filter(|held| held.head.is_some()) else { continue };
                     if txn.state().whole_partition_epoch(key.partition).is_some() {
                         let watermarks = txn.state().partition(key.partition).watermarks;
-                        let above = held.stamp.max(watermarks.announced).max(watermarks.closed);
+                        let above = held.stamp.max(watermarks.announced.max(watermarks.closed).last_stamp());
                         txn.merge(key, &Entry { stamp: Stamp::after(above, now, writer ^ offset), content: None });
                     }
                 }

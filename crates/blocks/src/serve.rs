@@ -7,7 +7,7 @@ use std::{sync::Arc, time::Duration};
 use bytes::Bytes;
 use cobble_host::{DiskError, Rows};
 use cobble_model::{
-    Key, NodeId, Stamp, mutation,
+    Key, NodeId, Watermark, mutation,
     reference::{Claim, Reference},
 };
 use cobble_peers::rpc::{Refusal, Router};
@@ -149,7 +149,7 @@ async fn has(blocks: Arc<Blocks>, _: NodeId, HasBlocks(refs): HasBlocks) -> Resu
 async fn ruled_out(
     rows: &dyn Rows,
     claims: &[Claim],
-    resolved: impl Fn(&Key) -> Stamp,
+    resolved: impl Fn(&Key) -> Watermark,
 ) -> Result<Vec<bool>, DiskError> {
     let objects: Vec<Key> = claims.iter().map(|claim| claim.object.clone()).collect();
     let heads = rows::heads(rows, &objects).await?;

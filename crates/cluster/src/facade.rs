@@ -108,7 +108,7 @@ impl Cluster {
     }
 
     pub async fn back_off(&self, began: Instant, losses: u32) {
-        self.table.back_off(began, losses).await
+        self.peers.back_off(began, losses).await
     }
 
     pub async fn list(&self, query: ListQuery) -> Result<Listing> {

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Entry, Kind, Stamp,
+    Entry, Kind, Watermark,
     ranges::{Ranges, only},
     verdict::{Holding, Verdict, verdict},
 };
@@ -70,7 +70,7 @@ impl Damage {
 pub struct Copy<'a> {
     pub entry: Option<&'a Entry>,
     /// The resolved watermark, unless the replica is damaged at this name. Then having nothing proves nothing.
-    pub resolved: Option<Stamp>,
+    pub resolved: Option<Watermark>,
 }
 
 /// The newest of these copies, unless a resolved watermark proves it dead. Two undamaged copies are a read quorum, so
@@ -79,7 +79,8 @@ pub fn newest<'a>(kind: Kind, copies: &[Copy<'a>]) -> (Verdict, Option<&'a Entry
     // A replica whose resolved watermark has passed a write holds that one or a later one, unless no quorum ever did.
     let is_stray = |copy: &Copy| {
         let write = |copy: &Copy| copy.entry.map(|entry| entry.stamp.unedited());
-        let disproves = |sound: &Copy| write(sound) < write(copy) && write(copy) <= sound.resolved;
+        let disproves =
+            |sound: &Copy| write(sound) < write(copy) && write(copy) <= sound.resolved.map(Watermark::last_stamp);
         copy.resolved.is_none() && copies.iter().any(disproves)
     };
     let copies: Vec<Copy> = copies.iter().copied().filter(|copy| !is_stray(copy)).collect();
@@ -101,9 +102,10 @@ pub fn newest<'a>(kind: Kind, copies: &[Copy<'a>]) -> (Verdict, Option<&'a Entry
 
 #[test]
 fn an_untrusted_entry_wins_unless_the_resolved_watermark_of_a_sound_replica_has_passed_it() {
-    let [old, new] = [2, 5].map(|time| Entry { stamp: Stamp { time, writer: 0 }, content: Some(Default::default()) });
+    let [old, new] =
+        [2, 5].map(|time| Entry { stamp: crate::Stamp { time, writer: 0 }, content: Some(Default::default()) });
     let beside = |sound: Option<&Entry>, resolved| {
-        let sound = Copy { entry: sound, resolved: Some(Stamp::last_at(resolved)) };
+        let sound = Copy { entry: sound, resolved: Some(Watermark::at(resolved)) };
         newest(Kind::OBJECT, &[sound, Copy { entry: Some(&new), resolved: None }]).1.map(|entry| entry.stamp.time)
     };
     assert_eq!([beside(Some(&old), 4), beside(None, 4)], [Some(5), Some(5)]);

@@ -21,7 +21,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Stamp, Watermarks, mutation::rule, watermarks::absence_kills};
+use crate::{Ballot, Stamp, Watermark, Watermarks, mutation::rule, watermarks::absence_kills};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Proposal<C> {
@@ -35,9 +35,9 @@ pub struct Proposal<C> {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Promise<C> {
     /// This is the bid's ballot if the replica will accept no lower one, and otherwise what a ballot has to pass.
-    pub promised: Stamp,
+    pub promised: Ballot,
     /// With its ballot. One for an earlier version than the bid's is left out.
-    pub accepted: Option<(Stamp, Proposal<C>)>,
+    pub accepted: Option<(Ballot, Proposal<C>)>,
     /// The stamp of the key's own entry.
     pub held: Option<Stamp>,
     pub watermarks: Watermarks,
@@ -45,8 +45,8 @@ pub struct Promise<C> {
 
 /// What a ballot has to reach at a replica, given those of its bid and its proposal. `watermark` stands in for purged
 /// ones.
-pub fn promised(ballots: [Option<Stamp>; 2], watermark: Stamp) -> Stamp {
-    ballots.into_iter().flatten().fold(watermark, Stamp::max)
+pub fn promised(ballots: [Option<Ballot>; 2], watermark: Watermark) -> Ballot {
+    ballots.into_iter().flatten().fold(Ballot::last_below(watermark), Ballot::max)
 }
 
 /// Whether a later version than `seen` is already being edited. A proposal for `seen` would overwrite that one's.
@@ -118,8 +118,8 @@ pub fn tombstone_for_expiry(expiry_marker: Stamp, watermarks: &Watermarks, holds
 }
 
 /// Whether a replica that holds `held` votes for an entry that was chosen under `ballot`.
-pub fn may_commit(ballot: Stamp, stamp: Stamp, held: Option<Stamp>, watermarks: &Watermarks) -> bool {
-    let is_remembered = watermarks.admits(ballot) || !rule("install_heeds_its_ballot");
+pub fn may_commit(ballot: Ballot, stamp: Stamp, held: Option<Stamp>, watermarks: &Watermarks) -> bool {
+    let is_remembered = watermarks.admits(ballot.stamp()) || !rule("install_heeds_its_ballot");
     let has_the_write = held.is_some_and(|held| held.unedited() == stamp.unedited()) || !rule("edit_revives_nothing");
     is_remembered && (watermarks.admits(stamp) || held >= Some(stamp) || has_the_write)
 }

@@ -8,7 +8,7 @@ use std::fmt;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{BucketId, PartitionId, mutation::rule, verdict::Version};
+use crate::{BucketId, PartitionId, Watermark, mutation::rule, verdict::Version};
 
 /// Orders the versions of one key.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -58,7 +58,7 @@ impl Stamp {
     }
 
     /// A stamp above `watermark`, and below every write that is above it. Its origin is 0, since it is no edit of any.
-    pub fn just_above(watermark: Stamp) -> Self {
+    pub fn just_above(watermark: Watermark) -> Self {
         Self { time: watermark.time.saturating_add(1), writer: 0 }.edited()
     }
 
@@ -75,11 +75,6 @@ impl Stamp {
 
     pub fn is_tentative(self) -> bool {
         self.time & 1 == 1 && self.edits() == 0
-    }
-
-    /// The greatest stamp with this time. Watermarks and deadlines are of this form.
-    pub fn last_at(time: u64) -> Self {
-        Self { time, writer: u64::MAX }
     }
 }
 

@@ -19,7 +19,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Stamp, mutation::rule};
+use crate::{Stamp, Watermark, mutation::rule};
 
 /// How many tentative stamps a [`ReplacedStamps`] lists. A key takes fast writes only after a quiet time, so at most
 /// three in each.
@@ -90,7 +90,7 @@ impl ReplacedStamps {
     /// Allows for the pasts that went with purged tombstones, and with a lost disk. Whatever this seat vouched for
     /// before a join is no greater than what the join brought for the key, which is no greater than `joined` or than
     /// any stamp held since.
-    pub fn given(self, held: Option<Stamp>, resolved: Stamp, joined: Stamp) -> Self {
+    pub fn given(self, held: Option<Stamp>, resolved: Watermark, joined: Stamp) -> Self {
         let brought = self.first.or(held.map(|held| held.time)).map_or(0, |time| time.min(joined.time));
         Self { unknown_up_to: self.unknown_up_to.max(resolved.time).max(brought), ..self }
     }
@@ -219,8 +219,9 @@ mod tests {
     #[test]
     fn a_join_casts_doubt_only_on_fast_writes_below_what_it_brought_for_the_key() {
         let (at, fast_write) = (|time| Stamp { time, writer: 0 }, Stamp::tentative(5, 0));
-        let trace =
-            |past: ReplacedStamps| trace(fast_write, None, Some(at(8)), &past.given(Some(at(8)), at(0), at(100)));
+        let trace = |past: ReplacedStamps| {
+            trace(fast_write, None, Some(at(8)), &past.given(Some(at(8)), Watermark::at(0), at(100)))
+        };
         assert_eq!(trace(ReplacedStamps::default()), AbortAnswer::Unknown);
         assert_eq!(trace(ReplacedStamps::default().after(at(6), at(8))), AbortAnswer::Unknown);
         assert_eq!(trace(ReplacedStamps::default().after(at(4), at(8))), AbortAnswer::Never);

@@ -1,5 +1,6 @@
 //! Cobble's pure types and rules. Nothing here touches a clock, a socket or a disk.
 
+mod ballot;
 pub mod block;
 pub mod damage;
 pub mod edit;
@@ -19,9 +20,10 @@ pub mod tree;
 pub mod verdict;
 pub mod watermarks;
 
+pub use ballot::Ballot;
 pub use block::{BLOCK_SIZE, BlockRef, Salt};
 pub use entry::{Content, Entry, Key, Kind, Stamp};
 pub use format::Format;
 pub use id::{BlockHash, BucketId, NodeId, PartitionId, Site};
 pub use layout::{Epoch, Layout, LayoutNode, Placement};
-pub use watermarks::Watermarks;
+pub use watermarks::{Watermark, Watermarks};

@@ -9,7 +9,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{BlockHash, BlockRef, Content, Key, Kind, PartitionId, Stamp, mutation};
+use crate::{BlockHash, BlockRef, Content, Key, Kind, PartitionId, Stamp, Watermark, mutation};
 
 /// The version for which an upload keeps blocks.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -31,8 +31,8 @@ impl Claim {
     /// version.
     ///
     /// One such replica proves nothing: what it holds may be unacknowledged, and die with its disk. A quorum does.
-    pub fn is_ruled_out(&self, held: Option<Stamp>, resolved: Stamp) -> bool {
-        let deadline = Stamp::last_at(self.deadline);
+    pub fn is_ruled_out(&self, held: Option<Stamp>, resolved: Watermark) -> bool {
+        let deadline = Watermark::at(self.deadline);
         match held {
             Some(held) if self.covers(held) => false,
             Some(held) if held > deadline => true,
@@ -115,10 +115,10 @@ mod tests {
         fn a_replica_that_rules_a_version_out_neither_holds_it_nor_would_take_it(
             version in stamp(), held in prop::option::of(stamp()), resolved in 0..6u64, deadline in 0..6u64,
         ) {
-            let (claim, resolved) = (claim(version.writer, deadline), Stamp::last_at(resolved));
+            let (claim, resolved) = (claim(version.writer, deadline), Watermark::at(resolved));
             if claim.covers(version) && claim.is_ruled_out(held, resolved) {
                 prop_assert_ne!(held, Some(version));
-                prop_assert!(held > Some(version) || resolved >= version);
+                prop_assert!(held > Some(version) || version <= resolved);
             }
         }
     }

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Stamp, watermarks::absence_kills};
+use crate::{Stamp, Watermark, watermarks::absence_kills};
 
 /// An entry without its content.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -14,7 +14,7 @@ pub struct Version {
 /// What one replica has for the key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Holding {
-    Nothing { resolved: Stamp },
+    Nothing { resolved: Watermark },
     Version(Version),
 }
 
@@ -58,7 +58,7 @@ mod tests {
     }
 
     fn beside_resolved_watermark(resolved: u64, held: Version) -> Verdict {
-        verdict([Holding::Nothing { resolved: Stamp::last_at(resolved) }, Holding::Version(held)].into_iter())
+        verdict([Holding::Nothing { resolved: Watermark::at(resolved) }, Holding::Version(held)].into_iter())
     }
 
     #[test]

@@ -8,9 +8,41 @@
 //! later one. So where it holds nothing, every version at or below that watermark is dead. `cobble-proofs` checks these
 //! rules together.
 
+use std::cmp::Ordering;
+
 use serde::{Deserialize, Serialize};
 
 use crate::{Stamp, mutation::rule};
+
+/// A line between stamps: it has passed every stamp up to its time, whoever wrote it. It compares with stamps, and
+/// never equals one.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Watermark {
+    pub time: u64,
+}
+
+impl Watermark {
+    pub const fn at(time: u64) -> Self {
+        Self { time }
+    }
+
+    /// The greatest stamp that it has passed.
+    pub const fn last_stamp(self) -> Stamp {
+        Stamp { time: self.time, writer: u64::MAX }
+    }
+}
+
+impl PartialEq<Watermark> for Stamp {
+    fn eq(&self, _: &Watermark) -> bool {
+        false
+    }
+}
+
+impl PartialOrd<Watermark> for Stamp {
+    fn partial_cmp(&self, watermark: &Watermark) -> Option<Ordering> {
+        Some(if self.time <= watermark.time { Ordering::Less } else { Ordering::Greater })
+    }
+}
 
 /// One replica's durable watermarks for one partition. They only rise, and `cleared <= resolved <= closed <=
 /// announced`.
@@ -18,13 +50,13 @@ use crate::{Stamp, mutation::rule};
 pub struct Watermarks {
     /// The closed watermark to come. Gateways stamp above it, so only a frozen one ever meets the closed watermark
     /// itself.
-    pub announced: Stamp,
+    pub announced: Watermark,
     /// Gateways may add nothing at or below this stamp, but for [edits](crate::edit) of a write that is held.
-    pub closed: Stamp,
+    pub closed: Watermark,
     /// The replica has seen every write and tombstone that any replica will ever hold at or below this stamp.
-    pub resolved: Stamp,
+    pub resolved: Watermark,
     /// All three resolved watermarks have passed this stamp, so tombstones at or below it are purged.
-    pub cleared: Stamp,
+    pub cleared: Watermark,
 }
 
 impl Watermarks {
@@ -34,14 +66,14 @@ impl Watermarks {
     }
 
     /// Enforces `enforced`, as far as it was announced here, and announces `next`.
-    pub fn raise_closed_watermark(&mut self, enforced: Stamp, next: Stamp) {
+    pub fn raise_closed_watermark(&mut self, enforced: Watermark, next: Watermark) {
         self.closed = self.closed.max(enforced.min(self.announced));
         self.announced = self.announced.max(next);
     }
 
     /// The highest closed watermark that may be enforced, given what the other two replicas have announced. A write
     /// that was stamped above the announcement of any one replica is then refused by none.
-    pub fn enforceable(&self, [first, second]: [Stamp; 2]) -> Stamp {
+    pub fn enforceable(&self, [first, second]: [Watermark; 2]) -> Watermark {
         if rule("closed_watermark_waits_for_all_announcements") {
             self.announced.min(first).min(second)
         } else {
@@ -52,19 +84,19 @@ impl Watermarks {
     /// The closed watermark to announce next: at `now`, unless wrong clocks have left a replica's announcement in the
     /// future. Writes are stamped there too, so the watermarks follow, and go on by `step` until the time has caught up
     /// with them.
-    pub fn next_announcement(&self, [first, second]: [Stamp; 2], now: u64, step: u64) -> Stamp {
-        let ahead = Stamp::last_at(self.announced.time.saturating_add(step)).max(first).max(second);
-        Stamp::last_at(now).max(if rule("watermarks_go_on_ahead_of_the_clock") { ahead } else { self.announced })
+    pub fn next_announcement(&self, [first, second]: [Watermark; 2], now: u64, step: u64) -> Watermark {
+        let ahead = Watermark::at(self.announced.time.saturating_add(step)).max(first).max(second);
+        Watermark::at(now).max(if rule("watermarks_go_on_ahead_of_the_clock") { ahead } else { self.announced })
     }
 
     /// Raises the resolved watermark, given what a finished pull from each of the other two replicas has [`covered`].
-    pub fn raise_resolved_watermark(&mut self, [first, second]: [Stamp; 2]) {
+    pub fn raise_resolved_watermark(&mut self, [first, second]: [Watermark; 2]) {
         let covered = if rule("resolved_watermark_needs_both_pulls") { first.min(second) } else { first.max(second) };
         self.resolved = self.resolved.max(covered);
     }
 
     /// Raises the cleared watermark, given resolved watermarks that the other two replicas have had.
-    pub fn raise_cleared(&mut self, [first, second]: [Stamp; 2]) {
+    pub fn raise_cleared(&mut self, [first, second]: [Watermark; 2]) {
         let others = if rule("purge_needs_all_resolved_watermarks") { first.min(second) } else { self.resolved };
         self.cleared = self.cleared.max(self.resolved.min(others));
     }
@@ -82,13 +114,13 @@ impl Watermarks {
 
 /// Whether a replica that holds nothing for a key, and has this resolved watermark, proves the version with this stamp
 /// dead.
-pub fn absence_kills(resolved: Stamp, stamp: Stamp) -> bool {
+pub fn absence_kills(resolved: Watermark, stamp: Stamp) -> bool {
     stamp <= resolved && rule("absence")
 }
 
 /// How far a finished pull lets the puller's resolved watermark rise, given its own closed watermark before the source
 /// took its snapshot, and the source's closed watermark in that snapshot.
-pub fn covered(own_closed_watermark: Stamp, source_closed_watermark: Stamp) -> Stamp {
+pub fn covered(own_closed_watermark: Watermark, source_closed_watermark: Watermark) -> Watermark {
     match (
         rule("resolved_watermark_after_own_closed_watermark"),
         rule("resolved_watermark_after_source_closed_watermark"),
@@ -101,12 +133,12 @@ pub fn covered(own_closed_watermark: Stamp, source_closed_watermark: Stamp) -> S
 
 /// Whether a replica with this resolved watermark, which holds `held` for a key, takes the version that it pulled from
 /// a peer.
-pub fn takes_pulled(resolved: Stamp, held: Option<Stamp>, pulled: Stamp) -> bool {
+pub fn takes_pulled(resolved: Watermark, held: Option<Stamp>, pulled: Stamp) -> bool {
     held.map_or_else(|| !absence_kills(resolved, pulled), |held| pulled > held)
 }
 
 /// Whether a joining replica drops a version that a source with this resolved watermark does not hold.
-pub fn join_drops(source_resolved_watermark: Stamp, stamp: Stamp) -> bool {
+pub fn join_drops(source_resolved_watermark: Watermark, stamp: Stamp) -> bool {
     stamp <= source_resolved_watermark && rule("join_drops_the_dead")
 }
 
@@ -119,12 +151,12 @@ mod tests {
     fn watermarks() -> impl Strategy<Value = Watermarks> {
         prop::array::uniform4(0..6u64).prop_map(|mut times| {
             times.sort();
-            let [cleared, resolved, closed, announced] = times.map(Stamp::last_at);
+            let [cleared, resolved, closed, announced] = times.map(Watermark::at);
             Watermarks { announced, closed, resolved, cleared }
         })
     }
 
-    fn in_order(watermarks: &Watermarks) -> [Stamp; 4] {
+    fn in_order(watermarks: &Watermarks) -> [Watermark; 4] {
         [watermarks.cleared, watermarks.resolved, watermarks.closed, watermarks.announced]
     }
 

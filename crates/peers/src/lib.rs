@@ -14,6 +14,7 @@ mod health;
 pub mod lines;
 mod nodes;
 mod overload;
+pub mod paxos;
 pub mod rpc;
 mod silence;
 

@@ -4,7 +4,7 @@
 
 use std::sync::Arc;
 
-use cobble_model::{Entry, Key, Stamp, mutation::rule};
+use cobble_model::{Entry, Key, Stamp, Watermark, mutation::rule};
 use cobble_peers::Result;
 
 use crate::{
@@ -27,7 +27,7 @@ pub(crate) fn undo_if_failed(table: &Arc<Table>, key: &Key, failed: Stamp, store
 }
 
 /// What a grace period would purge: all that is older than two or three collection delays.
-pub(crate) fn cleared_by_timer(table: &Table) -> Option<Stamp> {
+pub(crate) fn cleared_by_timer(table: &Table) -> Option<Watermark> {
     let delay = table.settings.collection_delay.as_micros().max(1) as u64;
-    (!rule("purge_on_proof_alone")).then(|| Stamp::last_at((table.peers.now() / delay).saturating_sub(2) * delay))
+    (!rule("purge_on_proof_alone")).then(|| Watermark::at((table.peers.now() / delay).saturating_sub(2) * delay))
 }

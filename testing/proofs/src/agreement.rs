@@ -4,8 +4,8 @@
 //! layouts may ever be chosen.
 
 use cobble_model::{
-    LayoutNode, NodeId,
-    layout::{Ballot, Vote, Voters},
+    Ballot, LayoutNode, NodeId,
+    layout::{Vote, Voters},
 };
 use stateright::{Checker, Model, Property};
 

@@ -6,7 +6,7 @@
 //! readers return must be one history: each edit follows the version that it was made from, with nothing between them.
 
 use cobble_model::{
-    Kind, Stamp, Watermarks,
+    Ballot, Kind, Stamp, Watermark, Watermarks,
     edit::{self, Promise, Proposal},
     mutation, verdict,
     watermarks::takes_pulled,
@@ -41,8 +41,8 @@ impl Version {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 struct Replica {
     held: Option<Version>,
-    prepare: Option<Stamp>,
-    accepted: Option<(Stamp, Proposal<Edits>)>,
+    prepare: Option<Ballot>,
+    accepted: Option<(Ballot, Proposal<Edits>)>,
     earlier_closed_watermark: u64,
     is_closed: bool,
     has_resolved_watermark: bool,
@@ -55,13 +55,13 @@ struct Replica {
 impl Replica {
     fn watermarks(&self) -> Watermarks {
         let watermark =
-            |is_raised| Stamp::last_at(if is_raised { CLOSED_WATERMARK } else { self.earlier_closed_watermark });
+            |is_raised| Watermark::at(if is_raised { CLOSED_WATERMARK } else { self.earlier_closed_watermark });
         let closed = watermark(self.is_closed);
         Watermarks {
             announced: closed,
             closed,
             resolved: watermark(self.has_resolved_watermark),
-            cleared: Stamp::default(),
+            cleared: Watermark::default(),
         }
     }
 
@@ -69,7 +69,7 @@ impl Replica {
         self.held.map(|held| held.stamp)
     }
 
-    fn promised(&self) -> Stamp {
+    fn promised(&self) -> Ballot {
         edit::promised([self.prepare, self.accepted.map(|(ballot, _)| ballot)], self.watermarks().closed)
     }
 
@@ -78,8 +78,8 @@ impl Replica {
         if source.stamp().is_some_and(|stamp| takes_pulled(resolved, self.stamp(), stamp)) {
             self.held = source.held;
         }
-        let own = self.accepted.map(|(ballot, _)| ballot);
-        if source.accepted.is_some_and(|(ballot, _)| takes_pulled(resolved, own, ballot)) {
+        let own = self.accepted.map(|(ballot, _)| ballot.stamp());
+        if source.accepted.is_some_and(|(ballot, _)| takes_pulled(resolved, own, ballot.stamp())) {
             self.accepted = source.accepted;
         }
     }
@@ -155,7 +155,7 @@ impl State {
     }
 
     fn call(&mut self, attempt: usize, at: usize, expires: bool) -> Option<()> {
-        let (ballot, replica) = (Stamp { time: BALLOTS[attempt], writer: 0 }, &mut self.replicas[at]);
+        let (ballot, replica) = (Ballot { round: BALLOTS[attempt], random: 0 }, &mut self.replicas[at]);
         match self.attempts[attempt] {
             Attempt::Unborn | Attempt::Over => return None,
             Attempt::Bidding { seen, first } => {
@@ -328,8 +328,8 @@ impl Model for Scenario {
             Step::Purge(at) => {
                 let Replica { held, prepare, accepted, .. } = &mut state.replicas[at];
                 held.take_if(|held| Kind::OBJECT.is_mortal(held.outline()) && held.stamp.time <= CLOSED_WATERMARK);
-                prepare.take_if(|ballot| ballot.time <= CLOSED_WATERMARK);
-                state.has_purged |= accepted.take_if(|(ballot, _)| ballot.time <= CLOSED_WATERMARK).is_some();
+                prepare.take_if(|ballot| ballot.round <= CLOSED_WATERMARK);
+                state.has_purged |= accepted.take_if(|(ballot, _)| ballot.round <= CLOSED_WATERMARK).is_some();
             }
         }
         state.observe();

@@ -5,7 +5,7 @@
 //! what each quorum would answer.
 
 use cobble_model::{
-    Stamp, Watermarks,
+    Stamp, Watermark, Watermarks,
     mutation::{self, rule},
     quorum,
     watermarks::{self, absence_kills},
@@ -20,6 +20,10 @@ const UNLUCKY: usize = 0;
 
 fn stamp(time: Time) -> Stamp {
     Stamp { time: time.into(), writer: 0 }
+}
+
+fn watermark(time: Time) -> Watermark {
+    Watermark::at(time.into())
 }
 
 fn others(replica: usize) -> [usize; 2] {
@@ -39,7 +43,7 @@ struct Replica {
 
 impl Replica {
     fn watermarks(&self) -> Watermarks {
-        Watermarks { closed: stamp(self.closed), resolved: stamp(self.resolved), ..Watermarks::default() }
+        Watermarks { closed: watermark(self.closed), resolved: watermark(self.resolved), ..Watermarks::default() }
     }
 
     fn change_watermarks(&mut self, change: impl FnOnce(&mut Watermarks)) {
@@ -50,7 +54,11 @@ impl Replica {
 
     fn take(&mut self, pulled: Time) {
         if pulled > 0
-            && watermarks::takes_pulled(stamp(self.resolved), (self.held > 0).then(|| stamp(self.held)), stamp(pulled))
+            && watermarks::takes_pulled(
+                watermark(self.resolved),
+                (self.held > 0).then(|| stamp(self.held)),
+                stamp(pulled),
+            )
         {
             self.held = pulled;
         }
@@ -148,7 +156,7 @@ impl State {
 
     fn open(&self, puller: usize, source: usize) -> Pull {
         let from = self.replicas[source];
-        let covers = watermarks::covered(stamp(self.replicas[puller].closed), stamp(from.closed)).time as Time;
+        let covers = watermarks::covered(watermark(self.replicas[puller].closed), watermark(from.closed)).time as Time;
         let held = if from.held <= from.closed || rule("pull_everything") { from.held } else { 0 };
         Pull { puller, source, held, covers, incarnation: if source == UNLUCKY { from.incarnation } else { 0 } }
     }
@@ -164,7 +172,7 @@ impl State {
             puller.take(pull.held);
         }
         puller.covered[pull.source] = puller.covered[pull.source].max(pull.covers);
-        let covered = others(pull.puller).map(|source| stamp(puller.covered[source]));
+        let covered = others(pull.puller).map(|source| watermark(puller.covered[source]));
         puller.change_watermarks(|watermarks| watermarks.raise_resolved_watermark(covered));
     }
 
@@ -175,7 +183,7 @@ impl State {
         if pulled == [false; 3] && rule("join_keeps_no_strays") {
             joiner.held = from.held;
         }
-        if joiner.held != from.held && watermarks::join_drops(stamp(from.resolved), stamp(joiner.held)) {
+        if joiner.held != from.held && watermarks::join_drops(watermark(from.resolved), stamp(joiner.held)) {
             joiner.held = 0;
         }
         joiner.take(from.held);
@@ -194,7 +202,8 @@ impl Forgetting {
     /// The live version that two replies give a reader.
     fn read(&self, replies: [Replica; 2]) -> Option<Time> {
         let winner = replies[0].held.max(replies[1].held);
-        let dead = replies.iter().any(|reply| reply.held == 0 && absence_kills(stamp(reply.resolved), stamp(winner)));
+        let dead =
+            replies.iter().any(|reply| reply.held == 0 && absence_kills(watermark(reply.resolved), stamp(winner)));
         (winner > 0 && !dead && !self.is_tombstone(winner)).then_some(winner)
     }
 
@@ -312,7 +321,7 @@ impl Model for Forgetting {
                     replicas[peer].resolved.max(if peer == UNLUCKY { before.lost_resolved_watermark } else { 0 })
                 };
                 let mut watermarks = replicas[replica].watermarks();
-                watermarks.raise_cleared(others(replica).map(|peer| stamp(heard(peer))));
+                watermarks.raise_cleared(others(replica).map(|peer| watermark(heard(peer))));
                 if self.is_tombstone(replicas[replica].held) && stamp(replicas[replica].held) <= watermarks.cleared {
                     (replicas[replica].held, state.purged, state.acknowledged) = (0, true, 2);
                 }

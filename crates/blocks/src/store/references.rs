@@ -10,6 +10,7 @@ pub(crate) fn record(txn: &mut Txn, reference: &Reference, time: u64) {
     let watermarks = txn.state().partition(key.partition).watermarks;
     let writer = short_hash(&[&key.name]);
     let stamp = Some(Stamp { time, writer }).filter(|&stamp| watermarks.admits(stamp));
-    let stamp = stamp.unwrap_or_else(|| Stamp::after(watermarks.announced.max(watermarks.closed), time, writer));
+    let stamp =
+        stamp.unwrap_or_else(|| Stamp::after(watermarks.announced.max(watermarks.closed).last_stamp(), time, writer));
     txn.merge(&key, &Entry { stamp, content: Some(reference.content()) });
 }

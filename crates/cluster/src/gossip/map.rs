@@ -24,7 +24,7 @@ const MAX_FINGERPRINTS: usize = 4096;
 pub(crate) enum RecordKind {
     /// A value that is stored only in the gossip map.
     Plain,
-    /// A copy of a register's value. Its version is the time of the ballot.
+    /// A copy of a register's value. Its version is the round of the ballot.
     Register,
     /// A copy of a register's value that says that the name is deleted.
     Tombstone,

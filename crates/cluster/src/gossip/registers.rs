@@ -53,7 +53,7 @@ impl Cluster {
 
 fn record(Agreed { ballot, value, .. }: Agreed) -> GossipRecord {
     let kind = if value.starts_with(DELETED) { RecordKind::Tombstone } else { RecordKind::Register };
-    GossipRecord { version: ballot.time, kind, value }
+    GossipRecord { version: ballot.round, kind, value }
 }
 
 pub(crate) fn gossiped(name: &[u8], record: &GossipRecord) -> GossipRecord {

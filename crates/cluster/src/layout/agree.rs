@@ -3,23 +3,23 @@
 use std::{sync::Arc, time::Duration};
 
 use cobble_model::{
-    Epoch, Layout, NodeId,
-    layout::{Ballot, Step, Vote, Voters},
+    Ballot, Epoch, Layout, NodeId,
+    layout::{Step, Vote, Voters},
     mutation,
 };
-use cobble_peers::rpc::{Call, Failure, Refusal, Router};
+use cobble_peers::{
+    paxos::{Decision, Phase, Stop},
+    rpc::{Call, Failure, Refusal, Router},
+};
 use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, sleep, timeout, timeout_at};
+use tokio::time::{Instant, timeout, timeout_at};
 
 use super::voter::{RequestVote, VoterState};
 use crate::{Cluster, Error, Result};
 
 /// How long one round waits for its quorum: a layout of 1,000 nodes for each of 36 voters, over 5 Mbit/s.
 const ROUND_LIMIT: Duration = Duration::from_secs(8);
-/// Ballots tried against other proposers, with pauses of up to one more `BACK_OFF` after each.
-const MAX_BALLOTS: u64 = 10;
-const BACK_OFF: Duration = Duration::from_millis(300);
 /// How long a decision is held back from its proposer while it spreads. Heartbeats carry it to whoever misses it.
 const SPREAD_WAIT: Duration = Duration::from_secs(2);
 
@@ -29,13 +29,6 @@ pub(super) struct Election<'a> {
     /// Empty before the first layout.
     base: Arc<Layout>,
     voters: Voters,
-}
-
-enum ProposalOutcome {
-    Quorum(Vec<Vote<Step>>),
-    Outbid(Ballot),
-    /// This node now holds a later epoch than `base`.
-    Decided,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -80,7 +73,11 @@ impl Cluster {
     pub(crate) async fn latest_layout(self: &Arc<Self>) -> Result<()> {
         loop {
             let election = self.election(self.layout().unwrap_or_default(), &[]);
-            let ProposalOutcome::Quorum(votes) = election.look().await? else { continue };
+            let votes = match election.look().await {
+                Ok(votes) => votes,
+                Err(Stop::Failed(error)) => return Err(error),
+                Err(Stop::Done(()) | Stop::Outbid(_)) => continue,
+            };
             let rebirth = self.rebirth(&election.base).await?;
             if rebirth.is_some() || Vote::pending(votes).is_some() {
                 election.decide(rebirth).await?;
@@ -92,39 +89,48 @@ impl Cluster {
     }
 }
 
+struct Proposal<'a> {
+    election: &'a Election<'a>,
+    /// `None` only finishes what another node has begun.
+    step: Option<Step>,
+}
+
+impl Decision for Proposal<'_> {
+    type Value = Step;
+    type Outcome = ();
+
+    async fn prepare(&mut self, ballot: Ballot) -> Phase<Step, Self> {
+        let promises = self.election.canvass(ballot, None).await?;
+        let pending = Vote::pending(promises).filter(|_| mutation::rule("adopt_pending_step"));
+        pending.or(self.step.clone()).ok_or(Stop::Done(()))
+    }
+
+    async fn accept(&mut self, ballot: Ballot, step: &Step) -> Phase<(), Self> {
+        self.election.canvass(ballot, Some(step.clone())).await.map(drop)
+    }
+
+    async fn commit(&mut self, _: Ballot, step: Step) -> Phase<(), Self> {
+        Ok(self.election.announce(step).await?)
+    }
+}
+
 impl Election<'_> {
     /// Runs Paxos and adopts the decided step: one that may have been chosen already, and otherwise `proposal`.
     pub(super) async fn decide(&self, proposal: Option<Step>) -> Result<()> {
-        let mut round = 1;
-        for tries in 1..=MAX_BALLOTS {
-            let ballot = Ballot { round, random: self.cluster.random() };
-            let mut outcome = self.canvass(ballot, None).await?;
-            if let ProposalOutcome::Quorum(promises) = outcome {
-                let pending = Vote::pending(promises).filter(|_| mutation::rule("adopt_pending_step"));
-                let Some(step) = pending.or(proposal.clone()) else { return Ok(()) };
-                outcome = self.canvass(ballot, Some(step.clone())).await?;
-                if let ProposalOutcome::Quorum(_) = outcome {
-                    return self.announce(step).await;
-                }
-            }
-            let ProposalOutcome::Outbid(higher) = outcome else { return Ok(()) };
-            round = higher.round.saturating_add(1);
-            sleep(BACK_OFF * (self.cluster.random() % (16 * tries)) as u32 / 16).await;
-        }
-        Err(Error::Refused("other changes to the layout keep getting in the way; try again".into()))
+        self.cluster.peers.propose(Proposal { election: self, step: proposal }, Ballot::default()).await
     }
 
-    async fn canvass(&self, ballot: Ballot, step: Option<Step>) -> Result<ProposalOutcome> {
+    async fn canvass(&self, ballot: Ballot, step: Option<Step>) -> Result<Vec<Vote<Step>>, Stop<()>> {
         self.gather(RequestVote { base: self.base.epoch, ballot, step }, |voted| self.is_quorum(voted)).await
     }
 
     /// Reads enough votes to meet every quorum, and changes none.
-    async fn look(&self) -> Result<ProposalOutcome> {
+    async fn look(&self) -> Result<Vec<Vote<Step>>, Stop<()>> {
         let cluster = self.cluster;
         let is_first = self.base.version == 0;
         if is_first && cluster.nodes().len() == 1 {
             let is_new_founder = cluster.founder() == cluster.id() && cluster.contacts().is_empty();
-            return if is_new_founder { Ok(ProposalOutcome::Quorum(Vec::new())) } else { Err(Error::NoLayout) };
+            return if is_new_founder { Ok(Vec::new()) } else { Err(Error::NoLayout.into()) };
         }
         // // No voter's life is recorded before the first layout, so this node cannot tell whether it has forgotten a
         // vote.
@@ -147,7 +153,12 @@ impl Election<'_> {
             || !mutation::rule("vote_dies_with_disk")
     }
 
-    async fn gather(&self, canvass: RequestVote, enough: impl Fn(&[NodeId]) -> bool) -> Result<ProposalOutcome> {
+    /// It is done as soon as this node holds a later epoch than `base`.
+    async fn gather(
+        &self,
+        canvass: RequestVote,
+        enough: impl Fn(&[NodeId]) -> bool,
+    ) -> Result<Vec<Vote<Step>>, Stop<()>> {
         let cluster = self.cluster;
         let ask = |node| futures::FutureExt::map(cluster.peers.call(node, &canvass), move |reply| (node, reply));
         let mut replies: FuturesUnordered<_> = self.voters.nodes().map(ask).collect();
@@ -161,20 +172,20 @@ impl Election<'_> {
                 Ok(VoterState { vote, .. })
                     if canvass.ballot != Ballot::default() && vote.promised != canvass.ballot =>
                 {
-                    return Ok(ProposalOutcome::Outbid(vote.promised));
+                    return Err(Stop::Outbid(vote.promised));
                 }
                 Ok(VoterState { vote, .. }) => {
                     voted.push(node);
                     votes.push(vote);
                     if enough(&voted) {
-                        return Ok(ProposalOutcome::Quorum(votes));
+                        return Ok(votes);
                     }
                 }
                 Err(Failure::Refused(Refusal::NewerLayout(epoch))) => cluster.table.reach_epoch(node, epoch).await,
                 Err(_) => {}
             }
         }
-        if cluster.table.epoch() > self.base.epoch { Ok(ProposalOutcome::Decided) } else { Err(self.shortfall(&voted)) }
+        Err(if cluster.table.epoch() > self.base.epoch { Stop::Done(()) } else { self.shortfall(&voted).into() })
     }
 
     fn shortfall(&self, voted: &[NodeId]) -> Error {

@@ -8,8 +8,8 @@
 use std::{sync::Arc, time::Duration};
 
 use cobble_model::{
-    Epoch, LayoutNode, NodeId,
-    layout::{Ballot, Layout, LayoutVoter, MoveProgressStep, Step, Vote, Voters},
+    Ballot, Epoch, LayoutNode, NodeId,
+    layout::{Layout, LayoutVoter, MoveProgressStep, Step, Vote, Voters},
     mutation,
 };
 use cobble_peers::rpc::{Call, Refusal, Router, encode};

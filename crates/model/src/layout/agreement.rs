@@ -7,14 +7,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use super::{Layout, LayoutNode, LayoutVoter};
-use crate::{NodeId, Site, id::short_hash};
-
-/// Orders the attempts to decide one epoch. The random part tells apart those of the same round.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct Ballot {
-    pub round: u64,
-    pub random: u64,
-}
+use crate::{Ballot, NodeId, Site, id::short_hash};
 
 /// What one node has said about the next epoch. It is synced before the node answers.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

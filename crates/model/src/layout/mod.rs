@@ -16,7 +16,7 @@ mod tests;
 
 use std::collections::BTreeMap;
 
-pub use agreement::{Ballot, Vote, Voters};
+pub use agreement::{Vote, Voters};
 pub use plan::{Plan, Refusal, Transfer, plan};
 pub use reclaim::reclaim;
 use serde::{Deserialize, Serialize};

@@ -3,15 +3,17 @@
 //!
 //! Invariant: an edit takes effect directly after the version that it was made from, or not at all.
 
-use std::{ops::ControlFlow, sync::Arc};
+use std::sync::Arc;
 
 use cobble_model::{
-    Content, Entry, Key, Stamp,
+    Ballot, Content, Entry, Key, Stamp, Watermark,
     edit::{self, Promise, Proposal},
     mutation::{reached, rule},
 };
-use cobble_peers::{Error, Result};
-use tokio::time::Instant;
+use cobble_peers::{
+    Error, Result,
+    paxos::{Decision, Phase, Stop, require_promises},
+};
 
 use super::quorum::Fanout;
 use crate::{
@@ -19,8 +21,6 @@ use crate::{
     replica::calls::{CommitEdit, PrepareEdit, Propose},
 };
 
-/// With the pauses between them, these outlast a crowd of rivals.
-const MAX_BALLOTS: u32 = 10;
 /// In microseconds: more than the watermarks rise in the longest pause between two ballots.
 const HEAD_START: u64 = 10_000_000;
 
@@ -41,8 +41,6 @@ struct EditProposer<'a> {
     key: &'a Key,
     own: Proposal<Content>,
     has_proposed: bool,
-    /// What the next ballot has to pass.
-    highest: Stamp,
 }
 
 impl Table {
@@ -54,65 +52,65 @@ impl Table {
             return Err(Error::Refused("this version has been edited too often; copy it onto itself first".into()));
         }
         let own = Proposal { of: seen, content };
-        let mut proposer = EditProposer { table: self, key, own, has_proposed: false, highest: seen };
-        for losses in 0..MAX_BALLOTS {
-            let began = Instant::now();
-            if let ControlFlow::Break(edited) = proposer.ballot().await? {
-                return Ok(edited);
-            }
-            self.back_off(began, losses).await;
-        }
-        Err(Error::Overloaded)
+        self.peers.propose(EditProposer { table: self, key, own, has_proposed: false }, Ballot::stored_as(seen)).await
     }
 }
 
 /// Watermarks that are ahead of the clock keep rising, so a bid just above them could be too low again at every
 /// attempt.
-fn to_outbid(Promise { promised, watermarks, .. }: &Promise<Content>) -> Stamp {
-    let is_by_watermarks = *promised == watermarks.announced && rule("ballot_runs_ahead_of_the_watermarks");
-    if is_by_watermarks { Stamp::last_at(promised.time.saturating_add(HEAD_START)) } else { *promised }
+fn to_outbid(Promise { promised, watermarks, .. }: &Promise<Content>) -> Ballot {
+    let is_by_watermarks =
+        *promised == Ballot::last_below(watermarks.announced) && rule("ballot_runs_ahead_of_the_watermarks");
+    if is_by_watermarks {
+        Ballot::last_below(Watermark::at(promised.round.saturating_add(HEAD_START)))
+    } else {
+        *promised
+    }
 }
 
-impl EditProposer<'_> {
-    async fn ballot(&mut self) -> Result<ControlFlow<Edited>> {
-        let Self { table, key, .. } = *self;
-        let ballot = Stamp::after(self.highest, table.peers.now(), table.peers.random());
-        let prepare = || PrepareEdit { name: key.name.clone(), of: self.own.of, ballot };
-        let votes = table.gather(key.partition, Fanout::All, prepare).await?;
+impl Decision for EditProposer<'_> {
+    /// With the stamp under which it is installed.
+    type Value = (Proposal<Content>, Stamp);
+    type Outcome = Edited;
+
+    async fn prepare(&mut self, ballot: Ballot) -> Phase<Self::Value, Self> {
+        let prepare = || PrepareEdit { name: self.key.name.clone(), of: self.own.of, ballot };
+        let votes = self.table.gather(self.key.partition, Fanout::All, prepare).await?;
         let promises: Vec<_> = votes.answers().cloned().collect();
-        self.highest = promises.iter().map(to_outbid).fold(ballot, Stamp::max);
         if self.is_too_late(&promises).await? {
             let has_lost =
                 edit::chosen(&promises).is_some_and(|chosen| chosen.of == self.own.of && *chosen != self.own);
-            let may_be_made = self.has_proposed && !has_lost;
-            return Ok(ControlFlow::Break(if may_be_made { Edited::Unknown } else { Edited::NotMade }));
-        } else if promises.iter().any(|promise| promise.promised != ballot) {
-            return Ok(ControlFlow::Continue(()));
+            return Err(Stop::Done(if self.has_proposed && !has_lost { Edited::Unknown } else { Edited::NotMade }));
         }
-
+        require_promises(ballot, promises.iter().map(to_outbid))?;
         let proposal = edit::pending(&promises).unwrap_or(&self.own);
-        let is_own = *proposal == self.own;
-        self.has_proposed |= is_own;
-        let propose = || Propose { name: key.name.clone(), ballot, proposal: proposal.clone() };
-        let votes = table.gather(key.partition, Fanout::All, propose).await?;
-        self.highest = votes.answers().copied().fold(ballot, Stamp::max);
-        if self.highest != ballot {
-            return Ok(ControlFlow::Continue(()));
-        }
-
-        let entry = Entry { stamp: edit::stamp(proposal, is_own, &promises), content: proposal.content.clone() };
-        let commit_edit = |holder| CommitEdit { name: key.name.clone(), ballot, entry: entry.clone(), holder };
-        match table.complete_past_closed_watermarks(&mut table.no_votes(key.partition)?, commit_edit).await {
-            Ok(()) if is_own => Ok(ControlFlow::Break(Edited::Made)),
-            Ok(()) => {
-                reached("edit_finished_by_a_rival");
-                Ok(ControlFlow::Break(Edited::NotMade))
-            }
-            Err(Error::Expired) => Ok(ControlFlow::Continue(())),
-            Err(error) => Err(error),
-        }
+        Ok((proposal.clone(), edit::stamp(proposal, *proposal == self.own, &promises)))
     }
 
+    async fn accept(&mut self, ballot: Ballot, (proposal, _): &Self::Value) -> Phase<(), Self> {
+        self.has_proposed |= *proposal == self.own;
+        let propose = || Propose { name: self.key.name.clone(), ballot, proposal: proposal.clone() };
+        require_promises(ballot, self.table.gather(self.key.partition, Fanout::All, propose).await?.answers().copied())
+    }
+
+    async fn commit(&mut self, ballot: Ballot, (proposal, stamp): Self::Value) -> Phase<Edited, Self> {
+        let (Self { table, key, .. }, is_own) = (&*self, proposal == self.own);
+        let entry = Entry { stamp, content: proposal.content };
+        let commit_edit = |holder| CommitEdit { name: key.name.clone(), ballot, entry: entry.clone(), holder };
+        match table.complete_past_closed_watermarks(&mut table.no_votes(key.partition)?, commit_edit).await {
+            Ok(()) if is_own => Ok(Edited::Made),
+            Ok(()) => {
+                reached("edit_finished_by_a_rival");
+                Ok(Edited::NotMade)
+            }
+            // A closed watermark has passed the ballot or the stamp.
+            Err(Error::Expired) => Err(Stop::Outbid(ballot)),
+            Err(error) => Err(error.into()),
+        }
+    }
+}
+
+impl EditProposer<'_> {
     /// Whether the version is no longer the latest.
     async fn is_too_late(&self, promises: &[Promise<Content>]) -> Result<bool> {
         let seen = self.own.of;

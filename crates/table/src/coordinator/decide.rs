@@ -79,7 +79,7 @@ pub(super) fn decide(votes: &Votes<Held>, settled: Option<&Entry>) -> Decision {
 mod tests {
     use std::sync::Arc;
 
-    use cobble_model::{Content, Epoch, Layout, PartitionId, Placement, Stamp};
+    use cobble_model::{Content, Epoch, Layout, PartitionId, Placement, Stamp, Watermark};
 
     use super::*;
     use crate::replica::calls::Voted;
@@ -104,7 +104,7 @@ mod tests {
     }
 
     fn nothing(resolved: u64) -> Held {
-        Held { holding: Holding::Nothing { resolved: Stamp::last_at(resolved) }, content: None, ..holds(0) }
+        Held { holding: Holding::Nothing { resolved: Watermark::at(resolved) }, content: None, ..holds(0) }
     }
 
     fn votes(replies: [Held; 2]) -> Votes<Held> {

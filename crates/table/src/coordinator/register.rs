@@ -2,12 +2,14 @@
 //!
 //! They decide what two gateways must never both win, such as a bucket's name.
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
 use bytes::Bytes;
-use cobble_model::{PartitionId, Stamp, mutation::rule};
-use cobble_peers::{Error, Result};
-use tokio::time::Instant;
+use cobble_model::{Ballot, PartitionId, mutation::rule};
+use cobble_peers::{
+    Result,
+    paxos::{Decision, Phase, Stop, require_promises},
+};
 
 use super::quorum::Fanout;
 use crate::{
@@ -15,15 +17,10 @@ use crate::{
     replica::calls::{Accept, Prepare},
 };
 
-/// How long a gateway keeps losing to others before it gives up.
-const CONTEST_LIMIT: Duration = Duration::from_secs(30);
-/// The least that rivals back off by, however short a round is.
-const MIN_BACKOFF: Duration = Duration::from_millis(5);
-
-/// A register's value, and the ballot that chose it. A later choice has a ballot with a later time.
+/// A register's value, and the ballot that chose it. A later choice has a ballot of a later round.
 #[derive(Clone, Debug)]
 pub struct Agreed {
-    pub ballot: Stamp,
+    pub ballot: Ballot,
     pub value: Bytes,
     /// Whether it was this call that had the value chosen under this ballot.
     pub is_new: bool,
@@ -35,39 +32,10 @@ impl Table {
     pub async fn agree_on(
         self: &Arc<Self>,
         name: &[u8],
-        mut change: impl FnMut(Option<&Bytes>) -> Option<Bytes> + Send,
+        change: impl FnMut(Option<&Bytes>) -> Option<Bytes> + Send,
     ) -> Result<Option<Agreed>> {
         let (name, partition) = (Bytes::copy_from_slice(name), PartitionId::of(name, self.partitions()));
-        let give_up = Instant::now() + CONTEST_LIMIT;
-        let mut highest = Stamp::default();
-        let mut losses = 0;
-        while Instant::now() < give_up {
-            let began = Instant::now();
-            let ballot = Stamp::after(highest, self.peers.now(), self.peers.random());
-            let prepare = || Prepare { name: name.clone(), ballot: Some(ballot) };
-            let promises = self.gather(partition, Fanout::All, prepare).await?;
-            highest = promises.answers().map(|register| register.promised).fold(ballot, Stamp::max);
-            if promises.answers().all(|register| register.promised == ballot) {
-                let current = promises.answers().filter_map(|register| register.accepted.as_ref()).max();
-                let current = current.map(|(_, value)| value);
-                let Some(value) = change(current).or_else(|| current.cloned()) else { return Ok(None) };
-                let accept = || Accept { name: name.clone(), ballot, value: value.clone() };
-                highest =
-                    self.gather(partition, Fanout::All, accept).await?.answers().copied().fold(ballot, Stamp::max);
-                if highest == ballot {
-                    return Ok(Some(Agreed { ballot, value, is_new: true }));
-                }
-            }
-            losses += 1;
-            self.back_off(began, losses).await;
-        }
-        Err(Error::Overloaded)
-    }
-
-    /// Waits after losing a contest that began at `began`, at random so that the rivals do not meet again.
-    pub async fn back_off(&self, began: Instant, losses: u32) {
-        let window = began.elapsed().max(MIN_BACKOFF) * (1 << losses.min(4));
-        tokio::time::sleep(window.mul_f64(self.peers.random() as f64 / u64::MAX as f64)).await;
+        self.peers.propose(Change { table: self, name, partition, change }, Ballot::default()).await
     }
 
     /// A register's value, by quorum. It finishes a change that it finds half made.
@@ -86,5 +54,37 @@ impl Table {
             return self.agree_on(name, |_| None).await;
         }
         Ok(Some(Agreed { ballot, value, is_new: false }))
+    }
+}
+
+struct Change<'a, F> {
+    table: &'a Arc<Table>,
+    name: Bytes,
+    partition: PartitionId,
+    change: F,
+}
+
+impl<F: FnMut(Option<&Bytes>) -> Option<Bytes> + Send> Decision for Change<'_, F> {
+    type Value = Bytes;
+    type Outcome = Option<Agreed>;
+
+    async fn prepare(&mut self, ballot: Ballot) -> Phase<Bytes, Self> {
+        let name = &self.name;
+        let prepare = || Prepare { name: name.clone(), ballot: Some(ballot) };
+        let promises = self.table.gather(self.partition, Fanout::All, prepare).await?;
+        require_promises(ballot, promises.answers().map(|register| register.promised))?;
+        let current = promises.answers().filter_map(|register| register.accepted.as_ref()).max();
+        let current = current.map(|(_, value)| value);
+        (self.change)(current).or_else(|| current.cloned()).ok_or(Stop::Done(None))
+    }
+
+    async fn accept(&mut self, ballot: Ballot, value: &Bytes) -> Phase<(), Self> {
+        let name = &self.name;
+        let accept = || Accept { name: name.clone(), ballot, value: value.clone() };
+        require_promises(ballot, self.table.gather(self.partition, Fanout::All, accept).await?.answers().copied())
+    }
+
+    async fn commit(&mut self, ballot: Ballot, value: Bytes) -> Phase<Option<Agreed>, Self> {
+        Ok(Some(Agreed { ballot, value, is_new: true }))
     }
 }

@@ -5,7 +5,7 @@
 
 use std::{ops::ControlFlow, sync::Arc};
 
-use cobble_model::{Content, Entry, Key, NodeId, Stamp, mutant, mutation::rule};
+use cobble_model::{Content, Entry, Key, NodeId, Stamp, Watermark, mutant, mutation::rule};
 use cobble_peers::{Error, Result};
 use tokio::time::Instant;
 
@@ -26,7 +26,7 @@ pub struct Written {
 #[derive(Clone, Copy, Debug)]
 pub struct Heard {
     pub held: Option<Stamp>,
-    pub announced: Stamp,
+    pub announced: Watermark,
     /// The median of the clocks, so that one dead battery stamps nothing in the year 2100.
     pub time: u64,
     pub asked_at: Instant,
@@ -36,7 +36,7 @@ impl Heard {
     /// A stamp above every write that was acknowledged before the first trip began.
     pub fn next_stamp(&self, writer: u64) -> Stamp {
         let held = self.held.filter(|_| rule("stamp_above_what_was_heard")).unwrap_or_default();
-        Stamp::after(self.announced.max(held), self.time, writer)
+        Stamp::after(self.announced.last_stamp().max(held), self.time, writer)
     }
 }
 
@@ -86,7 +86,7 @@ impl Table {
         self.note_stamps_ahead(votes);
         Heard {
             held: votes.answers().filter_map(|asked| asked.held).max(),
-            announced: Stamp::last_at(votes.answers().map(|asked| asked.announced).max().unwrap_or(0)),
+            announced: Watermark::at(votes.answers().map(|asked| asked.announced).max().unwrap_or(0)),
             time: clocks[(clocks.len() - 1) / 2],
             asked_at,
         }

@@ -8,7 +8,7 @@ mod convert_expiries;
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use cobble_model::{
-    Key, NodeId, PartitionId, Stamp, Watermarks, mutant,
+    Key, NodeId, PartitionId, Watermark, Watermarks, mutant,
     mutation::{reached, rule},
 };
 use futures::{StreamExt, stream};
@@ -33,7 +33,7 @@ const LEAST_LAG: u64 = 3_000_000;
 struct Announcements {
     partition_epoch: PartitionEpoch,
     own: Watermarks,
-    others: [Stamp; 2],
+    others: [Watermark; 2],
 }
 
 /// Once in each collection delay, enforces the closed watermark that all replicas announced in the last round, and
@@ -67,7 +67,7 @@ pub(super) async fn raise_closed_watermarks(table: Arc<Table>) {
                     .is_some_and(|held| held.since == partition_epoch.since)
                 {
                     txn.change_partition(partition_epoch.partition, |state| {
-                        state.watermarks.raise_closed_watermark(Stamp::last_at(enforced), next)
+                        state.watermarks.raise_closed_watermark(Watermark::at(enforced), next)
                     });
                 }
             }
@@ -105,7 +105,7 @@ async fn hear_announcements(table: &Arc<Table>) -> Vec<Announcements> {
 
 /// The cleared watermark up to which each partition has been purged since the start.
 #[derive(Default)]
-pub(super) struct Purged(BTreeMap<PartitionId, Stamp>);
+pub(super) struct Purged(BTreeMap<PartitionId, Watermark>);
 
 impl Purged {
     pub(super) async fn catch_up(&mut self, table: &Arc<Table>) {
@@ -124,7 +124,7 @@ fn delay_in_micros(table: &Table) -> u64 {
     u64::try_from(table.settings.collection_delay.as_micros()).unwrap_or(u64::MAX).clamp(1, u64::MAX / 4)
 }
 
-async fn purge(table: &Arc<Table>, partition: PartitionId, cleared: Stamp) -> Result<(), PullError> {
+async fn purge(table: &Arc<Table>, partition: PartitionId, cleared: Watermark) -> Result<(), PullError> {
     convert_expiry_markers(table, partition).await?;
     let next = |from: u64| table.replica.tree(partition)?.next_to_purge(from, cleared.time);
     let (rows, mut span, mut keys) = (table.replica.store.background(), next(0), Vec::new());
@@ -146,7 +146,12 @@ async fn purge(table: &Arc<Table>, partition: PartitionId, cleared: Stamp) -> Re
 }
 
 /// Returns how many of the keys held a tombstone at or below `cleared`.
-fn remove_cleared(txn: &mut Txn, partition: PartitionId, cleared: Stamp, mut keys: Vec<Key>) -> Result<u64, PullError> {
+fn remove_cleared(
+    txn: &mut Txn,
+    partition: PartitionId,
+    cleared: Watermark,
+    mut keys: Vec<Key>,
+) -> Result<u64, PullError> {
     if txn.state().partition(partition).watermarks.cleared < cleared && rule("purge_on_proof_alone") {
         return Err(PullError::Overtaken);
     }

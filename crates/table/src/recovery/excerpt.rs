@@ -8,7 +8,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use bytes::Bytes;
 use cobble_host::Class;
 use cobble_model::{
-    Entry, NodeId, PartitionId, Stamp,
+    Entry, NodeId, PartitionId, Stamp, Watermark,
     ranges::{Ranges, only},
     tree::{ItemId, Span},
 };
@@ -44,7 +44,7 @@ pub(super) struct ReadExcerpt {
 pub(super) struct Excerpt {
     /// The source's own.
     pub incarnation: u32,
-    pub resolved: Stamp,
+    pub resolved: Watermark,
     /// Among the names asked for, or in the whole partition if none were. The entries there are only untrusted entries.
     pub damaged: Ranges,
     pub entries: BTreeMap<Bytes, Entry>,

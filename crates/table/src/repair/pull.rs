@@ -6,7 +6,7 @@ use std::{collections::BTreeSet, sync::Arc};
 
 use cobble_host::DiskError;
 use cobble_model::{
-    Entry, Key, NodeId, Stamp,
+    Entry, Key, NodeId, Stamp, Watermark,
     damage::ALL_NAMES,
     mutation::{reached, rule},
     tree::{Fingerprint, Item, Span},
@@ -70,7 +70,7 @@ pub(crate) enum Mode {
     Merge,
     /// Also drops what the source's resolved watermark proves dead, and takes nothing that the resolved watermark of an
     /// earlier source does.
-    Join { earlier_resolved_watermark: Stamp },
+    Join { earlier_resolved_watermark: Watermark },
 }
 
 /// The placement and the source's incarnation, which must still hold whenever a pull changes something.

@@ -5,7 +5,7 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use cobble_model::{
-    Epoch, NodeId, PartitionId, Stamp,
+    Epoch, NodeId, PartitionId, Watermark,
     mutation::{reached, rule},
     watermarks::covered,
 };
@@ -23,8 +23,8 @@ use crate::{
 struct Pulled {
     since: Epoch,
     own_incarnation: u32,
-    covered: Stamp,
-    source_resolved_watermark: Stamp,
+    covered: Watermark,
+    source_resolved_watermark: Watermark,
 }
 
 #[derive(Default)]

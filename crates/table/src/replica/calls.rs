@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use cobble_host::Class;
 use cobble_model::{
-    Content, Entry, Epoch, NodeId, PartitionId, Stamp,
+    Ballot, Content, Entry, Epoch, NodeId, PartitionId, Stamp, Watermark,
     edit::{Promise, Proposal},
     fast_write::AbortAnswer,
     mutation::rule,
@@ -344,7 +344,7 @@ pub(crate) struct Aborted {
 pub(crate) struct PrepareEdit {
     pub name: Bytes,
     pub of: Stamp,
-    pub ballot: Stamp,
+    pub ballot: Ballot,
 }
 
 impl QuorumRequest for PrepareEdit {
@@ -355,21 +355,21 @@ impl QuorumRequest for PrepareEdit {
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Propose {
     pub name: Bytes,
-    pub ballot: Stamp,
+    pub ballot: Ballot,
     pub proposal: Proposal<Content>,
 }
 
 impl QuorumRequest for Propose {
     const ID: u8 = 29;
     /// This ballot if the proposal was accepted, and otherwise what a ballot has to pass.
-    type Answer = Stamp;
+    type Answer = Ballot;
 }
 
 /// Stores an edit that was chosen under `ballot`. The vote says that this entry or a greater one is synced.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct CommitEdit {
     pub name: Bytes,
-    pub ballot: Stamp,
+    pub ballot: Ballot,
     pub entry: Entry,
     /// As in [`Source::Copy`].
     pub holder: Option<NodeId>,
@@ -420,7 +420,7 @@ pub(crate) struct Page {
     pub rows: Vec<PageRow>,
     /// The name at which the reply was cut short.
     pub cut: Option<Bytes>,
-    pub resolved: Stamp,
+    pub resolved: Watermark,
     pub delete_generation: u64,
 }
 
@@ -434,14 +434,14 @@ impl QuorumRequest for Range {
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Prepare {
     pub name: Bytes,
-    pub ballot: Option<Stamp>,
+    pub ballot: Option<Ballot>,
 }
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Register {
     /// The highest ballot promised or accepted.
-    pub promised: Stamp,
-    pub accepted: Option<(Stamp, Bytes)>,
+    pub promised: Ballot,
+    pub accepted: Option<(Ballot, Bytes)>,
 }
 
 impl QuorumRequest for Prepare {
@@ -452,12 +452,12 @@ impl QuorumRequest for Prepare {
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Accept {
     pub name: Bytes,
-    pub ballot: Stamp,
+    pub ballot: Ballot,
     pub value: Bytes,
 }
 
 impl QuorumRequest for Accept {
     const ID: u8 = 21;
     /// The highest ballot promised or accepted, which is this one if it was accepted.
-    type Answer = Stamp;
+    type Answer = Ballot;
 }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use cobble_model::{
-    Content, Entry, Key, NodeId, Stamp,
+    Ballot, Content, Entry, Key, NodeId,
     edit::{self, Promise, Proposal},
 };
 use cobble_peers::rpc::{Refusal, Router, encode};
@@ -26,8 +26,8 @@ pub(super) fn routes(router: &mut Router<Table>) {
     router.on(commit_edit);
 }
 
-fn ballots(txn: &Txn, key: &Key) -> [Option<Stamp>; 2] {
-    key.promise_and_proposal().map(|key| txn.held(&key).map(|held| held.stamp))
+fn ballots(txn: &Txn, key: &Key) -> [Option<Ballot>; 2] {
+    key.promise_and_proposal().map(|key| txn.held(&key).map(|held| Ballot::stored_as(held.stamp)))
 }
 
 async fn prepare(
@@ -43,9 +43,9 @@ async fn prepare(
         let watermarks = txn.state().partition(key.partition).watermarks;
         let promised = edit::promised(ballots(txn, &key), watermarks.announced).max(ballot);
         if promised == ballot {
-            txn.merge(&prepare, &Entry { stamp: ballot, content: None });
+            txn.merge(&prepare, &Entry { stamp: ballot.stamp(), content: None });
         }
-        let accepted = txn.held(&proposal).and_then(|held| Some((held.stamp, held.head.as_ref()?)));
+        let accepted = txn.held(&proposal).and_then(|held| Some((Ballot::stored_as(held.stamp), held.head.as_ref()?)));
         let accepted =
             accepted.map(|(ballot, head)| rows::decode(head).map(|proposal| (ballot, proposal))).transpose()?;
         let accepted = accepted.filter(|(_, proposal): &(_, Proposal<Content>)| proposal.of >= of);
@@ -58,7 +58,7 @@ async fn propose(
     table: Arc<Table>,
     from: NodeId,
     At(partition_epoch, call): At<Propose>,
-) -> Result<Voted<Stamp>, Refusal> {
+) -> Result<Voted<Ballot>, Refusal> {
     let Propose { name, ballot, proposal } = call;
     // It goes in the head, which is all that a change can read.
     let content = Some(Content { head: encode(&proposal), body: Bytes::new() });
@@ -70,7 +70,7 @@ async fn propose(
         let closed = txn.state().partition(key.partition).watermarks.closed;
         let promised = edit::promised(ballots(txn, &key), closed).max(ballot);
         if promised == ballot {
-            txn.merge(proposal, &Entry { stamp: ballot, content });
+            txn.merge(proposal, &Entry { stamp: ballot.stamp(), content });
         }
         Ok(promised)
     };

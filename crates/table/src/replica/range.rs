@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use cobble_host::DiskError;
-use cobble_model::{Content, Entry, Key, NodeId, Stamp, mutation::rule};
+use cobble_model::{Content, Entry, Key, NodeId, Stamp, Watermark, mutation::rule};
 use cobble_peers::rpc::{Refusal, Router};
 
 use super::{
@@ -47,7 +47,7 @@ async fn range(
         .await
 }
 
-async fn page(replica: &Replica, prefix: &Key, range: &Range, resolved: Stamp) -> Result<Page, DiskError> {
+async fn page(replica: &Replica, prefix: &Key, range: &Range, resolved: Watermark) -> Result<Page, DiskError> {
     let (store, reports_confirmed) = (&*replica.store, replica.fast_write_states.confirmation_check());
     let limit = (range.limit as usize).clamp(1, MAX_ROWS);
     let step = if range.delimiter.is_some() { GROUPED_SCAN_ROWS } else { limit + 1 };

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use cobble_model::{Content, Entry, Key, Kind, NodeId, Stamp, mutation::rule};
+use cobble_model::{Ballot, Content, Entry, Key, Kind, NodeId, mutation::rule};
 use cobble_peers::rpc::{Refusal, Router};
 
 use super::{
@@ -24,13 +24,13 @@ fn keys(partition_epoch: PartitionEpoch, name: &[u8]) -> [Key; 2] {
     [Kind::PROMISE, Kind::REGISTER].map(|kind| Key::new(partition_epoch.partition, kind, &[name]))
 }
 
-fn promised(txn: &Txn, keys: &[Key; 2]) -> Stamp {
-    keys.iter().filter_map(|key| txn.held(key)).map(|held| held.stamp).max().unwrap_or_default()
+fn promised(txn: &Txn, keys: &[Key; 2]) -> Ballot {
+    keys.iter().filter_map(|key| txn.held(key)).map(|held| Ballot::stored_as(held.stamp)).max().unwrap_or_default()
 }
 
 /// The value goes in the head, which a change reads anyway.
-fn entry(ballot: Stamp, value: Bytes) -> Entry {
-    Entry { stamp: ballot, content: Some(Content { head: value, body: Bytes::new() }) }
+fn entry(ballot: Ballot, value: Bytes) -> Entry {
+    Entry { stamp: ballot.stamp(), content: Some(Content { head: value, body: Bytes::new() }) }
 }
 
 async fn prepare(
@@ -42,11 +42,11 @@ async fn prepare(
     let used = keys.to_vec();
     let change = move |txn: &mut Txn| {
         let [promise, register] = &keys;
-        // Times alone are compared, so that the times of chosen ballots are distinct and can order the gossip map.
-        if let Some(ballot) = call.ballot.filter(|ballot| ballot.time > promised(txn, &keys).time) {
+        // Rounds alone are compared, so that the rounds of chosen ballots are distinct and can order the gossip map.
+        if let Some(ballot) = call.ballot.filter(|ballot| ballot.round > promised(txn, &keys).round) {
             txn.merge(promise, &entry(ballot, Bytes::new()));
         }
-        let accepted = txn.held(register).and_then(|held| Some((held.stamp, held.head.clone()?)));
+        let accepted = txn.held(register).and_then(|held| Some((Ballot::stored_as(held.stamp), held.head.clone()?)));
         Ok(Register { promised: promised(txn, &keys), accepted })
     };
     table.vote_writing(from, (partition_epoch, SyncPriority::Now), used, change).await
@@ -56,7 +56,7 @@ async fn accept(
     table: Arc<Table>,
     from: NodeId,
     At(partition_epoch, call): At<Accept>,
-) -> Result<Voted<Stamp>, Refusal> {
+) -> Result<Voted<Ballot>, Refusal> {
     let keys = keys(partition_epoch, &call.name);
     let used = keys.to_vec();
     let change = move |txn: &mut Txn| {

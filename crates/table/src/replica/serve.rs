@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use cobble_host::{DiskError, Rows};
 use cobble_model::{
-    Entry, Key, NodeId, Stamp,
+    Entry, Key, NodeId, Stamp, Watermark,
     fast_write::FastWriteState,
     mutation::rule,
     verdict::{Holding, Version},
@@ -156,7 +156,12 @@ pub(super) async fn read(
     Ok(if voted.answer.content.is_some() { Voted { disk: table.disk_report(began.elapsed()), ..voted } } else { voted })
 }
 
-async fn held(rows: &dyn Rows, key: &Key, resolved: Stamp, wanted: impl Fn(Stamp) -> bool) -> Result<Held, DiskError> {
+async fn held(
+    rows: &dyn Rows,
+    key: &Key,
+    resolved: Watermark,
+    wanted: impl Fn(Stamp) -> bool,
+) -> Result<Held, DiskError> {
     let delete_generation_key = key.delete_generation();
     let mut heads = rows::heads(rows, [key].into_iter().chain(&delete_generation_key)).await?.into_iter();
     let (head, delete_generation) = (heads.next().flatten(), attempt(heads.next().flatten().as_ref()));

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use bytes::Bytes;
 use cobble_host::{DiskError, Rows};
 use cobble_model::{
-    Epoch, Key, Layout, NodeId, PartitionId, Placement, Stamp, Watermarks,
+    Epoch, Key, Layout, NodeId, PartitionId, Placement, Stamp, Watermark, Watermarks,
     damage::Damage,
     fast_write::ReplacedStamps,
     mutation::rule,
@@ -58,7 +58,8 @@ impl PartitionState {
     pub(crate) fn begin_joining(&mut self, own_id: NodeId) {
         self.hear_incarnation(own_id, self.incarnation(own_id).saturating_add(1));
         self.may_be_whole = false;
-        (self.joining, self.watermarks.resolved, self.watermarks.cleared) = (true, Stamp::default(), Stamp::default());
+        (self.joining, self.watermarks.resolved, self.watermarks.cleared) =
+            (true, Watermark::default(), Watermark::default());
     }
 
     /// What this replica can say of the fast writes that it held for a key, given the key's row.
@@ -68,8 +69,8 @@ impl PartitionState {
     }
 
     /// The resolved watermark as it applies to this key.
-    pub fn resolved_watermark_for(&self, key: &Key) -> Stamp {
-        if key.kind().is_collected() { self.watermarks.resolved } else { Stamp::default() }
+    pub fn resolved_watermark_for(&self, key: &Key) -> Watermark {
+        if key.kind().is_collected() { self.watermarks.resolved } else { Watermark::default() }
     }
 }
 

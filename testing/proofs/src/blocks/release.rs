@@ -5,7 +5,7 @@
 //! disks are lost, and a collector asks the replicas one at a time. Whenever a read could return the upload's version,
 //! a claim that covers it must still stand.
 
-use cobble_model::{Key, Kind, PartitionId, Stamp, Watermarks, mutation, quorum::is_void, reference::Claim};
+use cobble_model::{Key, Kind, PartitionId, Stamp, Watermark, Watermarks, mutation, quorum::is_void, reference::Claim};
 use stateright::{Model, Property};
 
 const UPLOAD: u64 = Stamp::writer(1);
@@ -100,7 +100,7 @@ impl Model for Release {
     fn next_state(&self, before: &State, action: Action) -> Option<State> {
         let _broken = self.without.map(mutation::without);
         let mut state = before.clone();
-        let watermark = Stamp::last_at(self.deadline);
+        let watermark = Watermark::at(self.deadline);
         match action {
             Action::Renew => state.renewed = true,
             Action::Commit(time) => {

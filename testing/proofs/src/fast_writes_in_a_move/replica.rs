@@ -3,7 +3,7 @@
 use std::sync::LazyLock;
 
 use cobble_model::{
-    Epoch, NodeId, Placement, Stamp,
+    Epoch, NodeId, Placement, Stamp, Watermark,
     fast_write::{AbortAnswer, FastWriteState, ReplacedStamps, copy_is_pending, trace},
     quorum,
 };
@@ -90,7 +90,7 @@ impl Replica {
     }
 
     fn past(&self) -> ReplacedStamps {
-        self.past.clone().given(self.held, Stamp::default(), self.past_unknown)
+        self.past.clone().given(self.held, Watermark::default(), self.past_unknown)
     }
 
     pub fn take_fast_write(&mut self) {
