@@ -14,17 +14,18 @@ pub mod words;
 
 use std::{sync::Arc, time::Duration};
 
-pub use alerts::Webhook;
-pub use client::{Client, ClientError};
 use cobble_cluster::Cluster;
 use cobble_model::NodeId;
 use cobble_objects::Objects;
-pub use front::Front;
 use parking_lot::Mutex;
-use prometheus_client::registry::Registry;
+use prometheus_client::{encoding::text, registry::Registry};
 use tokio::net::TcpListener;
 
 use crate::health::{Progress, Sampled, Verdict};
+
+pub use alerts::Webhook;
+pub use client::{Client, ClientError};
+pub use front::Front;
 
 /// What only the real node can tell: the cluster knows its disks and network through narrower interfaces.
 pub trait Machine: Send + Sync + 'static {
@@ -93,5 +94,12 @@ impl Admin {
     pub async fn serve(self: Arc<Self>, listener: TcpListener, token: String) -> std::io::Result<()> {
         // As a service, the routes are built once. A bare router builds them again for each connection.
         axum::serve(listener, routes::router(self, &token).into_make_service()).await
+    }
+
+    /// What the other crates have registered, in Prometheus's text format.
+    fn registered_metrics(&self) -> String {
+        let mut metrics = String::new();
+        text::encode_registry(&mut metrics, &self.registry).expect("a string takes any text");
+        metrics
     }
 }

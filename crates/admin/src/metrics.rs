@@ -16,13 +16,6 @@ use crate::{
 };
 
 impl Admin {
-    /// What the other crates have registered, in Prometheus's text format.
-    pub(crate) fn registered_metrics(&self) -> String {
-        let mut metrics = String::new();
-        text::encode_registry(&mut metrics, &self.registry).expect("a string takes any text");
-        metrics
-    }
-
     pub(crate) async fn all_metrics(self: Arc<Self>) -> String {
         let verdict = self.recent_verdict().await;
         let (mut metrics, mut own) = (self.registered_metrics(), Registry::with_prefix("cobble"));

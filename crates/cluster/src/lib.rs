@@ -62,7 +62,8 @@ impl Cluster {
     /// Loads this node's state and starts serving. Joining and catching up go on in the background.
     pub async fn start(mut host: Host, settings: Settings) -> Result<Arc<Self>, DiskError> {
         replica::take_in_losses(&*host.store, settings.origin.partitions).await?;
-        let generation = membership::enter_generation(&*host.store, &settings).await?;
+        let generation =
+            membership::enter_generation(&*host.store, settings.generation(), settings.trust_list.as_ref()).await?;
         let gossip = Gossip::load(&*host.store).await?;
 
         let peers = Peers::new(host.runtime.clone(), host.net.clone(), settings.id, settings.site.clone(), generation);

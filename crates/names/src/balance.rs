@@ -14,7 +14,7 @@ use std::{
 };
 
 use cobble_cluster::Cluster;
-use cobble_model::NodeId;
+use cobble_model::{NodeId, record};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::{
@@ -119,7 +119,7 @@ impl Balancer {
         let known = self.nodes.lock().get(&node)?.receiver;
         let receiver: Receiver = match known {
             Some(receiver) => receiver,
-            None => calls::ask(&self.cluster, node, &NameCall::Handover, calls::RECEIVER).await?,
+            None => calls::ask(&self.cluster, node, &NameCall::Handover, RECEIVER).await?,
         };
         self.nodes.lock().get_mut(&node)?.receiver = Some(receiver);
         let ip = Some(receiver.address.ip()).filter(|ip| !ip.is_unspecified()).or_else(|| (self.locate)(node))?;
@@ -162,3 +162,5 @@ async fn relay(client: &mut TcpStream, neighbour: &mut TcpStream) {
     let _ = to_client.shutdown().await;
     let _ = timeout(LINGER, copy(&mut from_client, &mut tokio::io::sink())).await;
 }
+
+record!(pub(crate) const RECEIVER: Receiver = "receiver of connections");

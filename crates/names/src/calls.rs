@@ -6,11 +6,7 @@ use cobble_cluster::Cluster;
 use cobble_model::{NodeId, format::Record, record};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-use crate::{balance::Receiver, sites::Verdicts};
-
 record!(pub(crate) const QUESTION: NameCall = "question about the name");
-record!(pub(crate) const VERDICTS: Verdicts = "check of a site's addresses");
-record!(pub(crate) const RECEIVER: Receiver = "receiver of connections");
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum NameCall {

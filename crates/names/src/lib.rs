@@ -37,6 +37,8 @@ use futures::FutureExt;
 use parking_lot::{Mutex, RwLock};
 use tokio::time::{Instant, sleep};
 
+use self::{calls::NameCall, ports::Listeners, sites::Sites};
+
 #[cfg(any(test, feature = "fuzz"))]
 pub use self::dns::fuzz;
 pub use self::{
@@ -47,7 +49,9 @@ pub use self::{
     settings::{InvalidSetting, Settings, SiteSettings, Stored, label},
     sites::{Condition, Endpoint, HEALTH_PATH, healthy_body},
 };
-use self::{calls::NameCall, ports::Listeners, sites::Sites};
+
+/// After running out of file descriptors, for instance.
+const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
 
 record!(const SETTINGS: Stored = "cluster settings");
 record!(const TEXTS: Vec<(String, String)> = "TXT records");
@@ -217,8 +221,8 @@ impl Names {
     async fn answer(self: Arc<Self>, call: Bytes) -> Option<Bytes> {
         match calls::QUESTION.decode(&call).ok()? {
             NameCall::Check(site) if site == self.site() => None,
-            NameCall::Check(site) => Some(calls::VERDICTS.encode(&self.sites.check(&site, &self.settings()).await)),
-            NameCall::Handover => Some(calls::RECEIVER.encode(&self.balancer.own)),
+            NameCall::Check(site) => Some(sites::VERDICTS.encode(&self.sites.check(&site, &self.settings()).await)),
+            NameCall::Handover => Some(balance::RECEIVER.encode(&self.balancer.own)),
         }
     }
 

@@ -8,7 +8,6 @@ use std::{
     io,
     net::{IpAddr, SocketAddr},
     sync::Arc,
-    time::Duration,
 };
 
 use serde::{Deserialize, Serialize};
@@ -19,10 +18,8 @@ use tokio::{
     time::sleep,
 };
 
-use crate::{Names, Settings, dns};
+use crate::{ACCEPT_PAUSE, Names, Settings, dns};
 
-/// After running out of file descriptors, for instance.
-pub(crate) const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
 /// Room for a burst of new clients while the node is busy.
 const BACKLOG: u32 = 4096;
 

@@ -13,9 +13,10 @@ use cobble_objects::{Acl, Bucket, Error, INLINE_LIMIT, Object};
 use crate::{
     call::Call,
     error::{Refusal, Result},
-    ops::object::MAX_KEY_BYTES,
     rules::policy::{AccessRequest, Effect, Policy},
 };
+
+pub(crate) const MAX_KEY_BYTES: usize = 1024;
 
 const EXPECTED_OWNER: &str = "x-amz-expected-bucket-owner";
 

@@ -9,10 +9,10 @@ use percent_encoding::percent_decode;
 use s3s::{dto, header as amz};
 
 use crate::{
-    call::{header_name, header_value, text},
     dates::http_date,
     error::Result,
-    strict::xml,
+    headers::{header_name, header_value, text},
+    xml_text,
 };
 
 const USER_PREFIX: &str = "x-amz-meta-";
@@ -94,7 +94,7 @@ fn checked_tags(mut tags: Vec<Tag>, most: usize) -> Result<Vec<Tag>> {
     require!(tags.windows(2).all(|pair| pair[0].key != pair[1].key), InvalidTag, "Two tags have the same key.");
     let fits = |tag: &Tag| (1..=128).contains(&tag.key.chars().count()) && tag.value.chars().count() <= 256;
     require!(tags.iter().all(fits), InvalidTag, "A tag's key has 1 to 128 characters, and its value at most 256.");
-    let is_text = |tag: &Tag| xml::can_carry(&tag.key) && xml::can_carry(&tag.value);
+    let is_text = |tag: &Tag| xml_text::can_carry(&tag.key) && xml_text::can_carry(&tag.value);
     require!(tags.iter().all(is_text), InvalidTag, "A tag cannot hold control characters.");
     Ok(tags)
 }

@@ -13,6 +13,7 @@ use s3s::TrailingHeaders;
 use crate::{
     admission::{Admission, COST_OF_LOOKUP, Payer, Permit},
     error::Result,
+    headers::{header_name, header_value, text},
     rules::Rules,
 };
 
@@ -103,20 +104,6 @@ impl<'a> Call<'a> {
     pub(crate) fn signer(&self) -> Result<&str> {
         self.caller().ok_or_else(|| refusal!(AccessDenied, "This request must be signed."))
     }
-}
-
-/// A header's value. One that is not UTF-8 reads as a replacement character, so that it is refused and not overlooked.
-pub(crate) fn text(headers: &HeaderMap, name: impl AsHeaderName) -> Option<&str> {
-    headers.get(name).map(|value| str::from_utf8(value.as_bytes()).unwrap_or("\u{fffd}"))
-}
-
-pub(crate) fn header_value(value: impl AsRef<[u8]>) -> Result<HeaderValue> {
-    HeaderValue::from_bytes(value.as_ref())
-        .map_err(|_| refusal!(InvalidArgument, "A value cannot be sent as a header."))
-}
-
-pub(crate) fn header_name(name: &str) -> Result<HeaderName> {
-    name.try_into().map_err(|_| refusal!(InvalidArgument, "A name cannot be sent as a header."))
 }
 
 /// A query string, decoded, and sorted by name as the signature functions of `s3s` need it.

@@ -7,8 +7,8 @@ use hyper::{HeaderMap, header::HeaderValue};
 use s3s::{crypto, dto, header::X_AMZ_CHECKSUM_TYPE};
 
 use crate::{
-    call::{header_value, text},
     error::Result,
+    headers::{header_value, text},
 };
 
 const HEADER_PREFIX: &str = "x-amz-checksum-";

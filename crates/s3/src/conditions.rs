@@ -4,8 +4,8 @@ use cobble_objects::Summary;
 use hyper::HeaderMap;
 
 use crate::{
-    call::text,
     dates::{SECOND, parse_http_date},
+    headers::text,
 };
 
 #[derive(Debug, PartialEq, Eq)]

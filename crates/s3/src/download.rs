@@ -4,7 +4,10 @@ use std::{ops::Range, sync::Arc};
 
 use bytes::Bytes;
 use cobble_objects::{Bucket, Checksum, Object, Segment};
-use futures::{StreamExt, TryStreamExt, stream, stream::BoxStream};
+use futures::{
+    StreamExt, TryStreamExt,
+    stream::{self, BoxStream},
+};
 use hyper::{
     HeaderMap, StatusCode,
     header::{self, HeaderValue},
@@ -17,12 +20,13 @@ use sync_wrapper::SyncStream;
 
 use crate::{
     attributes,
-    call::{Call, header_value},
+    call::Call,
     checksum,
     conditions::{self, Outcome},
     dates::http_date,
     encryption::{self, CustomerKey},
     error::{Refusal, Result},
+    headers::header_value,
 };
 
 /// Enough for most responses, so that the map is allocated once.

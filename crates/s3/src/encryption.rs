@@ -17,8 +17,8 @@ use s3s::crypto::{Checksum, Md5};
 use subtle::ConstantTimeEq;
 
 use crate::{
-    call::{header_value, text},
     error::Result,
+    headers::{header_value, text},
 };
 
 /// The names of the three headers: algorithm, key, and the key's MD5.

@@ -5,7 +5,7 @@ use cobble_objects::Error;
 use hyper::StatusCode;
 use s3s::{S3Error, S3ErrorCode};
 
-use crate::strict::xml;
+use crate::xml_text;
 
 pub(crate) type Result<T, E = Refusal> = std::result::Result<T, E>;
 
@@ -44,8 +44,8 @@ impl Refusal {
 impl From<Refusal> for S3Error {
     /// A message may quote the request, and must still be fit for XML.
     fn from(Refusal(mut error): Refusal) -> Self {
-        if let Some(message) = error.message().filter(|message| !xml::can_carry(message)) {
-            error.set_message(message.replace(|char| !xml::can_write(char), "\u{fffd}"));
+        if let Some(message) = error.message().filter(|message| !xml_text::can_carry(message)) {
+            error.set_message(message.replace(|char| !xml_text::can_write(char), "\u{fffd}"));
         }
         error
     }

@@ -18,10 +18,11 @@ use s3s::{
 use s3s_sigv4::AmzContentSha256;
 
 use crate::{
-    call::{Call, text},
+    call::Call,
     checksum::{self, Hasher},
     encryption::{Cipher, CustomerKey},
     error::{Refusal, Result},
+    headers::text,
 };
 
 /// The most that one request may store. S3 allows 5 GiB.

@@ -5,7 +5,7 @@
 //! 1. `http` accepts connections and verifies signatures, and `admission` bounds what a client can cost. `http` serves
 //!    CORS preflights, websites and browser forms itself.
 //! 2. If the request changes anything, `strict` refuses it unless every part of it is understood.
-//! 3. The `s3s` library parses the rest, and `api` hands each operation to a function in `ops`.
+//! 3. The `s3s` library parses the rest, and `http::api` hands each operation to a function in `ops`.
 //! 4. An operation gets its bucket only from `access`, which decides whether the caller may, and then calls
 //!    `cobble_objects`.
 //!
@@ -17,7 +17,6 @@ mod error;
 
 mod access;
 mod admission;
-mod api;
 mod attributes;
 mod call;
 #[macro_use]
@@ -28,14 +27,17 @@ mod download;
 mod encryption;
 #[cfg(feature = "fuzz")]
 pub mod fuzz;
+mod headers;
 mod http;
 mod intake;
+mod json;
 mod ops;
 mod overload;
 mod rules;
 mod settings;
 mod strict;
 mod unsupported;
+mod xml_text;
 
 pub use http::Server;
 pub use settings::Settings;

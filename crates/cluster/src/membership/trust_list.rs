@@ -20,7 +20,7 @@ use cobble_table::replica::rows::{self, Keyspace};
 
 use super::expulsion::{self, AuditRecord, IN_FORCE};
 use crate::{
-    Cluster, Error, Generation, NodeRecord, Result, Settings,
+    Cluster, Error, Generation, NodeRecord, Result,
     gossip::{
         GossipRecord, RecordKind,
         names::{ADMITTED, EXPELLED, LIFE, MEMBER, STAGED, name_of},
@@ -75,9 +75,13 @@ pub struct Draft {
     pub left_out: Vec<(NodeRecord, &'static str)>,
 }
 
-/// Brings the store into the generation that the settings name, before anything is loaded from it. It never goes back.
-pub(crate) async fn enter_generation(store: &dyn Store, settings: &Settings) -> Result<Generation, DiskError> {
-    let (row, wanted) = (Keyspace::Disk.key(&[GENERATION_ROW]), settings.generation());
+/// Brings the store into the `wanted` generation, before anything is loaded from it. It never goes back.
+pub(crate) async fn enter_generation(
+    store: &dyn Store,
+    wanted: Generation,
+    trust_list: Option<&TrustList>,
+) -> Result<Generation, DiskError> {
+    let row = Keyspace::Disk.key(&[GENERATION_ROW]);
     let held: Generation = rows::get(store, row.clone()).await?.unwrap_or_default();
     if wanted.number <= held.number {
         return Ok(held);
@@ -85,7 +89,7 @@ pub(crate) async fn enter_generation(store: &dyn Store, settings: &Settings) -> 
     let mut changes = BTreeMap::from([(row, Some(encode(&wanted)))]);
     let records = rows::whole_table(store, Keyspace::Gossip).await?;
     // An empty disk may start long after the trust list was made. It learns from its peers who belongs by now.
-    if let Some(trust_list) = settings.trust_list.as_ref().filter(|_| !records.is_empty()) {
+    if let Some(trust_list) = trust_list.filter(|_| !records.is_empty()) {
         let layout: Option<Layout> = rows::get(store, Keyspace::Layout.key(&[])).await?;
         let mut known: BTreeSet<NodeId> = layout.iter().flat_map(|it| &it.nodes).map(|node| node.id).collect();
         for (key, _) in records {

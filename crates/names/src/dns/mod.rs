@@ -23,7 +23,7 @@ use self::{
     limit::Limiter,
     zone::{DnsHost, DnsZone, MAX_DATAGRAM},
 };
-use crate::{Names, ports::ACCEPT_PAUSE};
+use crate::{ACCEPT_PAUSE, Names};
 
 /// One more ends the oldest, so that idle connections cannot keep a resolver out.
 const MAX_CONNECTIONS: usize = 256;

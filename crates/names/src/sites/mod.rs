@@ -16,20 +16,22 @@ use std::{
 };
 
 use cobble_cluster::Cluster;
+use cobble_model::record;
 use futures::future::join_all;
 use parking_lot::{Mutex, RwLock};
 use tokio::time::{Instant, timeout};
 
 use self::check::{History, TIME_LIMIT};
-pub(crate) use self::choice::{Preference, by_site, choose};
-pub use self::{
-    check::{HEALTH_PATH, healthy_body},
-    choice::{Condition, Endpoint},
-};
 use crate::{
     Locator, Settings,
     calls::{self, NameCall},
     label,
+};
+
+pub(crate) use self::choice::{Preference, by_site, choose};
+pub use self::{
+    check::{HEALTH_PATH, healthy_body},
+    choice::{Condition, Endpoint},
 };
 
 /// A dead site leaves the answers within this, the time limit of a check and the lifetime of an answer: 9 seconds.
@@ -123,7 +125,7 @@ impl Sites {
         let links = self.cluster.links().into_iter().filter(|link| link.up && link.site != *self.cluster.site());
         let nearest = links.min_by_key(|link| (!is_good(label(&link.site.0)), link.round_trip))?;
         let peer = self.cluster.nodes().into_iter().find(|it| it.site == nearest.site && self.cluster.is_up(it.id))?;
-        timeout(TIME_LIMIT * 2, calls::ask(&self.cluster, peer.id, &NameCall::Check(site.into()), calls::VERDICTS))
+        timeout(TIME_LIMIT * 2, calls::ask(&self.cluster, peer.id, &NameCall::Check(site.into()), VERDICTS))
             .await
             .ok()?
     }
@@ -171,3 +173,5 @@ impl Sites {
         *self.endpoints.write() = endpoints.into();
     }
 }
+
+record!(pub(crate) const VERDICTS: Verdicts = "check of a site's addresses");

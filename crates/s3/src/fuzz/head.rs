@@ -50,7 +50,7 @@ fn effect(bytes: &[u8]) -> Option<String> {
     let (bucket, _) = names::target(&keys.0.s3_domains, &head).ok()?;
     let path = percent_decode_str(head.uri.path()).decode_utf8_lossy();
     let in_host =
-        names::bucket_in_host(crate::call::text(&head.headers, "host").unwrap_or_default(), &keys.0.s3_domains);
+        names::bucket_in_host(crate::headers::text(&head.headers, "host").unwrap_or_default(), &keys.0.s3_domains);
     let key = path.splitn(if in_host.is_some() { 2 } else { 3 }, '/').nth(if in_host.is_some() { 1 } else { 2 });
     // A hash that is added can only make the request fail, and signatures do not count spaces.
     let headers = head.headers.iter().filter(|(name, _)| name.as_str().starts_with("x-amz-"));

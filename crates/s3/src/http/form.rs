@@ -8,12 +8,14 @@ use std::{collections::BTreeMap, fmt::Display};
 
 use bytes::Bytes;
 use data_encoding::BASE64;
-use futures::{Stream, StreamExt, TryStreamExt, stream, stream::BoxStream};
+use futures::{
+    Stream, StreamExt, TryStreamExt,
+    stream::{self, BoxStream},
+};
 use hyper::{
     HeaderMap, Method, StatusCode,
     header::{CONTENT_TYPE, HeaderValue, LOCATION},
 };
-
 use s3s::{
     Body,
     dto::{PostResponse, Tagging},
@@ -23,19 +25,22 @@ use s3s_multipart::{Boundary, Multipart, parse_content_disposition};
 use s3s_sigv4::{AmzDate, CredentialV4};
 
 use super::{
-    Client, Exchange, Request, Response, identify, location, names, response,
+    Client, Exchange, Request, Response, identify, names, response,
     signature::{Keyring, Keys, V4_ALGORITHM, check_match, check_v2_is_on},
 };
 use crate::{
+    access::MAX_KEY_BYTES,
     admission::Payer,
     attributes::{MAX_OBJECT_TAGS, tags_from_xml},
-    call::{Call, Context, Query, header_name, header_value, text},
+    call::{Call, Context, Query},
     dates::from_timestamp,
     error::{Refusal, Result},
+    headers::{header_name, header_value, location, text},
     intake::Claims,
-    ops::object::{Destination, MAX_KEY_BYTES},
+    json,
+    ops::object::Destination,
     rules::{from_xml, to_xml},
-    strict::{grammar, json, operations, xml},
+    strict::{grammar, operations, xml},
     unsupported,
 };
 

@@ -34,7 +34,7 @@ use tokio_rustls::server::TlsStream;
 use super::{
     Client, Response, Shared, connection::DEAF_TIMEOUT, names::site_host, response, steering::MAX_AGE, website,
 };
-use crate::call::header_value;
+use crate::headers::header_value;
 
 const MAX_STREAMS: u32 = 16;
 /// Of a request's head, and of what a stream has waiting to be sent.

@@ -1,5 +1,6 @@
 //! The HTTP server. One port serves S3, browser forms and websites, told apart by the Host header and the method.
 
+mod api;
 mod connection;
 mod exchange;
 pub(crate) mod form;
@@ -32,20 +33,17 @@ use tokio::time::Instant;
 use tracing::Instrument;
 
 use self::{connection::Client, exchange::RequestBody, metrics::Metrics, request_id::RequestIds, signature::Keyring};
-pub(crate) use self::{
-    exchange::Exchange,
-    names::{bucket_in_host, encode_path, location},
-    signature::is_chunked,
-};
 use crate::{
     admission::{Admission, COST_OF_UNSIGNED, Payer},
-    api,
-    call::{Call, Context, Query, Sender, text},
+    call::{Call, Context, Query, Sender},
     error::{Refusal, Result},
+    headers::{FORWARDED_SCHEME, text},
     rules::{Rules, cors},
     strict::{self, operations::Payload},
     unsupported,
 };
+
+pub(crate) use self::{exchange::Exchange, names::bucket_in_host};
 
 type Request = hyper::Request<Body>;
 type Response = hyper::Response<Body>;
@@ -212,13 +210,6 @@ fn confine(response: &mut HeaderMap) {
         response.insert(CONTENT_SECURITY_POLICY, HeaderValue::from_static("sandbox"));
     }
     response.insert(X_CONTENT_TYPE_OPTIONS, HeaderValue::from_static("nosniff"));
-}
-
-/// Set by a proxy that ends TLS, or by this server when it does. It only ever shapes URLs in responses.
-const FORWARDED_SCHEME: &str = "x-forwarded-proto";
-
-fn scheme(request: &HeaderMap) -> &'static str {
-    if text(request, FORWARDED_SCHEME) == Some("https") { "https" } else { "http" }
 }
 
 /// `s3s` would refuse a list of ETags, several ranges or a date that it cannot read. Browsers and caches send them all.

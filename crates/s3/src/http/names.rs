@@ -2,30 +2,12 @@
 
 use std::net::Ipv4Addr;
 
-use hyper::{HeaderMap, header::HOST, http::request::Parts};
-use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_decode_str, utf8_percent_encode};
+use hyper::{header::HOST, http::request::Parts};
+use percent_encoding::percent_decode_str;
 use s3s::path::{ParseS3PathError, S3Path, parse_virtual_hosted_style};
 
 use super::Request;
-use crate::{
-    call::{Context, text},
-    error::Result,
-    strict::operations::Target,
-};
-
-const ESCAPED_IN_PATH: &AsciiSet = &NON_ALPHANUMERIC.remove(b'/').remove(b'-').remove(b'_').remove(b'.').remove(b'~');
-
-pub(crate) fn encode_path(path: &str) -> String {
-    utf8_percent_encode(path, ESCAPED_IN_PATH).to_string()
-}
-
-/// The URL of an object, as the client that sent `request` reaches it.
-pub(crate) fn location(request: &HeaderMap, bucket: &str, key: &str) -> String {
-    let (host, key) = (text(request, HOST).unwrap_or_default(), encode_path(key));
-    let names_bucket = host.strip_prefix(bucket).is_some_and(|rest| rest.starts_with('.'));
-    let scheme = super::scheme(request);
-    if names_bucket { format!("{scheme}://{host}/{key}") } else { format!("{scheme}://{host}/{bucket}/{key}") }
-}
+use crate::{call::Context, error::Result, headers::text, strict::operations::Target};
 
 fn without_port(host: &str) -> &str {
     host.split_once(':').map_or(host, |(name, _)| name).trim_end_matches('.')

@@ -24,9 +24,10 @@ use subtle::ConstantTimeEq;
 use super::bucket_in_host;
 use crate::{
     admission::Payer,
-    call::{Context, Query, text},
+    call::{Context, Query},
     dates::{self, SECOND},
     error::{Refusal, Result},
+    headers::{encode_path, is_chunked, text},
 };
 
 pub(super) const V4_ALGORITHM: &str = "AWS4-HMAC-SHA256";
@@ -35,7 +36,6 @@ const MAX_PRESIGNED_SECONDS: u32 = 7 * 24 * 60 * 60;
 
 const V4_PARAMETER: &str = "X-Amz-Signature";
 const V2_PARAMETER: &str = "Signature";
-const CHUNKED_PAYLOAD: &str = "STREAMING-";
 
 /// The cluster's time. Its two readings differ only after most clocks have jumped.
 #[derive(Clone, Copy)]
@@ -109,10 +109,6 @@ pub(crate) async fn authenticate(keys: &impl Keys, request: &mut Parts, query: &
         request.headers.remove(AUTHORIZATION);
     }
     Ok(id)
-}
-
-pub(crate) fn is_chunked(headers: &HeaderMap) -> bool {
-    text(headers, X_AMZ_CONTENT_SHA256).is_some_and(|hash| hash.starts_with(CHUNKED_PAYLOAD))
 }
 
 fn needs_v4_header() -> Refusal {
@@ -201,7 +197,7 @@ impl V4<'_> {
         // Clients sign the path as they send it, but a proxy or a browser may have encoded it differently since.
         check(canonical(sent_path)).or_else(|_| {
             let path = percent_decode_str(sent_path).decode_utf8().map_err(|_| refusal!(InvalidURI))?;
-            check(canonical(&super::encode_path(&path)))
+            check(canonical(&encode_path(&path)))
         })?;
         Ok(access_key_id.to_owned())
     }

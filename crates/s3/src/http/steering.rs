@@ -13,8 +13,8 @@ use hyper::{
 use s3s::Body;
 use tokio::time::{Instant, sleep_until};
 
-use super::{Client, Response, Shared, bucket_in_host, names::site_host, response, scheme, website};
-use crate::call::{header_value, text};
+use super::{Client, Response, Shared, bucket_in_host, names::site_host, response, website};
+use crate::headers::{header_value, scheme, text};
 
 /// A connection to a public port ends with the first response after this. So a busy client leaves a site whose line
 /// has filled up, and returns to its home when that is back.

@@ -13,12 +13,12 @@ use s3s::{Body, dto::WebsiteConfiguration};
 
 use super::{Client, Exchange, Request, Response, bucket_in_host, identify, response};
 use crate::{
-    access::Action,
+    access::{Action, MAX_KEY_BYTES},
     admission::Payer,
-    call::{Call, Context, header_value},
+    call::{Call, Context},
     download::{Download, Wanted},
     error::{Refusal, Result},
-    ops::object::MAX_KEY_BYTES,
+    headers::header_value,
     rules::website::{Origin, redirect},
 };
 
@@ -77,8 +77,10 @@ struct Visit<'a> {
 
 impl Visit<'_> {
     async fn answer(&self, path: &str) -> Result<Response> {
-        let origin =
-            Origin { scheme: super::scheme(&self.call.headers), host: self.call.header(HOST).unwrap_or_default() };
+        let origin = Origin {
+            scheme: crate::headers::scheme(&self.call.headers),
+            host: self.call.header(HOST).unwrap_or_default(),
+        };
         if let Some((status, url)) = redirect(self.site, &origin, path, None) {
             return self.redirect(status, url);
         }

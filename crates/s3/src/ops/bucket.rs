@@ -9,7 +9,7 @@ use crate::{
     admission::COST_OF_LOOKUP,
     call::{Call, cost_of_documents},
     dates::timestamp,
-    strict::xml,
+    xml_text,
 };
 
 const REGION: &str = "us-east-1";
@@ -55,7 +55,7 @@ pub(crate) async fn list_buckets(call: &Call<'_>, input: ListBucketsInput) -> Re
     let limit = input.max_buckets.map_or(usize::MAX, |limit| limit.try_into().unwrap_or(0));
     require!(limit > 0, InvalidArgument, "max-buckets must be at least 1.");
     let (prefix, after) = (input.prefix.as_deref().unwrap_or_default(), input.continuation_token.unwrap_or_default());
-    require!(xml::can_carry(prefix), InvalidArgument, "The prefix holds a control character, which no name does.");
+    require!(xml_text::can_carry(prefix), InvalidArgument, "The prefix holds a control character, which no name does.");
     // How many there are is not known beforehand, so the next request waits for what this one has cost.
     let admission = &call.context.admission;
     admission.charge(&call.payer, COST_OF_LOOKUP).await?;

@@ -10,9 +10,15 @@ use s3s::dto::{
     MultipartUpload, Object, ObjectStorageClass, ObjectVersion, ObjectVersionStorageClass, Owner, StorageClass,
 };
 
-use super::{Reply, STORAGE_CLASS, etag, multipart, object::MAX_KEY_BYTES, page_size, reply, size};
+use super::{Reply, STORAGE_CLASS, etag, multipart, page_size, reply, size};
 use crate::{
-    access::Action, admission::Permit, call::Call, dates::timestamp, error::Result, http::encode_path, strict::xml,
+    access::{Action, MAX_KEY_BYTES},
+    admission::Permit,
+    call::Call,
+    dates::timestamp,
+    error::Result,
+    headers::encode_path,
+    xml_text,
 };
 
 const NULL_VERSION: &str = "null";
@@ -55,7 +61,7 @@ impl Listing {
         require!(is_short, InvalidArgument, "A prefix, delimiter or marker cannot be longer than a key.");
         // The answer repeats them, and a marker is always encoded if that is asked for.
         let is_encoded = |name| encoding.is_some() && matches!(name, "marker" | "key-marker" | "start-after");
-        let can_be_shown = call.query.pairs().all(|(name, value)| xml::can_carry(value) || is_encoded(name));
+        let can_be_shown = call.query.pairs().all(|(name, value)| xml_text::can_carry(value) || is_encoded(name));
         require!(can_be_shown, InvalidArgument, "A parameter holds a control character, which no key does.");
         let bucket = call.bucket(bucket, action, None).await?;
 

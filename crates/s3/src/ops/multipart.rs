@@ -274,7 +274,7 @@ pub(crate) async fn complete_multipart_upload(
     let kind =
         attributes.checksum.as_ref().map(|checksum| ChecksumType::from_static(checksum::kind(checksum.composite)));
     let output = CompleteMultipartUploadOutput {
-        location: Some(crate::http::location(&call.headers, &input.bucket, key)),
+        location: Some(crate::headers::location(&call.headers, &input.bucket, key)),
         bucket: Some(input.bucket),
         key: Some(input.key),
         e_tag: etag(summary.etag),

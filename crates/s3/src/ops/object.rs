@@ -10,21 +10,20 @@ use s3s::{S3Response, dto::*};
 
 use super::{Reply, STORAGE_CLASS, etag, page_size, reply, size};
 use crate::{
-    access::{Action, denied},
+    access::{Action, MAX_KEY_BYTES, denied},
     attributes,
-    call::{Call, header_name, header_value},
+    call::Call,
     checksum,
     dates::timestamp,
     download::{Download, Wanted, etag_header},
     encryption::{self, CustomerKey},
     error::Result,
+    headers::{header_name, header_value},
     intake::{self, Claims, Intake},
-    strict::xml,
-    unsupported,
+    strict::grammar::MAX_BATCH,
+    unsupported, xml_text,
 };
 
-pub(crate) const MAX_KEY_BYTES: usize = 1024;
-pub(crate) const MAX_BATCH: usize = 1000;
 /// A batch goes all at once, and takes a trip or two. Beside as much other work it goes this many at a time, which
 /// takes a trip more and lets a client send eight batches side by side before the node is crowded.
 const DELETES_WHEN_BUSY: usize = MAX_BATCH / 2;
@@ -46,7 +45,7 @@ impl<'a> Destination<'a> {
     pub(crate) async fn new(call: &Call<'_>, bucket: &str, key: &'a str) -> Result<Self> {
         require!(key.len() <= MAX_KEY_BYTES, KeyTooLongError, "A key may have {MAX_KEY_BYTES} bytes.");
         require!(
-            xml::can_carry(key),
+            xml_text::can_carry(key),
             InvalidArgument,
             "A key cannot hold control characters, which no listing can show."
         );

@@ -5,8 +5,8 @@ use hyper::{HeaderMap, header::*};
 use s3s::dto::{CORSConfiguration, CORSRule};
 
 use crate::{
-    call::{header_value, text},
     error::Result,
+    headers::{header_value, text},
 };
 
 const MAX_RULES: usize = 100;

@@ -10,7 +10,7 @@ use wildmatch::WildMatch;
 
 use crate::{
     error::{Refusal, Result},
-    strict::json::check_no_repeats,
+    json::check_no_repeats,
 };
 
 const RESOURCE_PREFIX: &str = "arn:aws:s3:::";

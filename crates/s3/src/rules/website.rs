@@ -3,7 +3,7 @@
 use hyper::StatusCode;
 use s3s::dto::{Protocol, RoutingRule, WebsiteConfiguration};
 
-use crate::{error::Result, http::encode_path};
+use crate::{error::Result, headers::encode_path};
 
 const MAX_RULES: usize = 50;
 

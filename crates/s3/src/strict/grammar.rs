@@ -2,7 +2,7 @@
 
 use cobble_objects::MAX_PARTS;
 
-use crate::ops::object::MAX_BATCH;
+pub(crate) const MAX_BATCH: usize = 1000;
 
 pub(crate) struct Element {
     pub name: &'static str,

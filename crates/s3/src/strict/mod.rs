@@ -7,7 +7,7 @@
 //! it.
 
 pub(crate) mod grammar;
-pub(crate) mod json;
+
 pub(crate) mod operations;
 pub(crate) mod xml;
 
@@ -24,9 +24,9 @@ use s3s::{Body, header::X_AMZ_COPY_SOURCE};
 use self::operations::{Operation, Payload};
 use crate::{
     admission::Permit,
-    call::{Call, header_value},
+    call::Call,
     error::Result,
-    http::is_chunked,
+    headers::{header_value, is_chunked},
     intake::{Claims, LONGEST_PIECE_IN_PLACE},
 };
 

@@ -12,7 +12,10 @@ use quick_xml::{
 };
 
 use super::grammar::{Content, Element, GRANTEE};
-use crate::error::{Refusal, Result};
+use crate::{
+    error::{Refusal, Result},
+    xml_text::{can_carry, can_write},
+};
 
 /// What `s3s` and an operation build for one item of a list, such as a part, besides its text.
 const BYTES_PER_ITEM: usize = 1024;
@@ -30,15 +33,6 @@ impl Plain {
     pub(super) fn parsed_size(&self) -> usize {
         2 * self.text.len() + self.items * BYTES_PER_ITEM
     }
-}
-
-/// Whether XML has a way to write this character. It has none for most control characters.
-pub(crate) fn can_write(char: char) -> bool {
-    matches!(char, '\t' | '\n' | '\r' | ' '..='\u{fffd}' | '\u{10000}'..)
-}
-
-pub(crate) fn can_carry(text: &str) -> bool {
-    text.chars().all(can_write)
 }
 
 fn malformed(error: impl Display) -> Refusal {
