@@ -33,6 +33,9 @@ pub const PAGE: usize = 4096;
 /// A new file is a sixteenth of the store, within these bounds. A small store then takes little room, and in a large
 /// one each of a node's hundred partitions has a stretch of some 400 kB in every file.
 const SMALLEST_FILE: u64 = 1 << 20;
+/// But up to this size it is as large as the whole store. Each log costs a flush of the index, which a young store
+/// would otherwise have every second.
+const USUAL_FILE: u64 = 8 << 20;
 pub const LARGEST_FILE: u64 = 64 << 20;
 const FILE_SHARE: u64 = 16;
 /// A disk passes over this much in an eighth of the time of a seek.
@@ -218,7 +221,8 @@ impl Files {
 
     /// How large a new file should be.
     pub fn target_size(&self) -> u64 {
-        (self.size() / FILE_SHARE).clamp(SMALLEST_FILE, LARGEST_FILE).next_multiple_of(CHUNK as u64)
+        let size = self.size();
+        (size / FILE_SHARE).max(size.min(USUAL_FILE)).clamp(SMALLEST_FILE, LARGEST_FILE).next_multiple_of(CHUNK as u64)
     }
 
     pub fn is_suspect(&self, number: u32) -> bool {
