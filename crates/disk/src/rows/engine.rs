@@ -34,6 +34,7 @@ use super::{
     files::Files,
     is_large,
     log::{Log, Spare},
+    lookups::LookupCache,
     options,
     parity::{self, Outcome, Parity},
     receipt::Receipt,
@@ -78,6 +79,8 @@ pub struct Engine {
     pub room: Reserve,
     pub disk: Arc<Scheduler>,
     pub values: ValueCache,
+    /// Only for small rows, which nothing but a commit changes once the store is open.
+    pub lookups: LookupCache,
     index_cache: Mutex<Cache>,
     cache_size: AtomicU64,
     /// Held for the whole of a commit.
@@ -131,6 +134,7 @@ impl Engine {
             room: Reserve::open(dir),
             disk: Scheduler::of(dir),
             values: ValueCache::new(SMALLEST_CACHES - SMALLEST_INDEX_CACHE),
+            lookups: LookupCache::new(),
             index_cache: index_cache.into(),
             cache_size: SMALLEST_CACHES.into(),
             log: Log::new(checkpoint, upkeep).into(),
@@ -244,7 +248,8 @@ impl Engine {
             removed += u64::from(is_large(key) && value.is_none());
         }
         let _alone = self.changing_index.lock();
-        self.write_index(with_checkpoint(changes, checkpoint))?;
+        let keys = commit.erase.is_empty().then(|| commit.rows.iter().map(|(key, _)| key));
+        self.lookups.around(keys, || self.write_index(with_checkpoint(changes, checkpoint)))?;
         self.removed.fetch_add(removed, Relaxed);
         Ok(())
     }

@@ -10,6 +10,7 @@ mod compaction;
 mod engine;
 mod files;
 mod log;
+mod lookups;
 pub(crate) mod options;
 mod parity;
 mod patrol;
@@ -136,7 +137,7 @@ impl Store for RocksStore {
     }
 
     fn get_cached(&self, key: &[u8]) -> Option<Bytes> {
-        self.view.get_cached(key)
+        self.view.get_from_memory(key)?
     }
 
     fn preload(&self, keys: Vec<Bytes>) -> DiskFuture<()> {

@@ -8,7 +8,10 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
 use cobble_host::{DiskError, Row, Rows, Scan, disk::DiskFuture};
-use futures::{FutureExt, future::try_join_all};
+use futures::{
+    FutureExt,
+    future::{ready, try_join_all},
+};
 use rust_rocksdb::{ReadOptions, ReadTier, Snapshot};
 
 use super::{
@@ -89,28 +92,54 @@ impl View {
         self.engine().disk.run(if self.is_background { for_background } else { for_members }, move || read(&view))
     }
 
-    pub fn get_cached(&self, key: &[u8]) -> Option<Bytes> {
-        let found = self.engine().db.get_pinned_opt(key, &self.options(ReadTier::BlockCache)).ok()??;
-        if is_large(key) {
-            self.engine().values.get(Place::decode(&found).ok()?)
-        } else {
-            Some(Bytes::copy_from_slice(&found))
+    /// What the index has for the key.
+    fn look_up(&self, key: &[u8], tier: ReadTier) -> Result<Option<Bytes>, rust_rocksdb::Error> {
+        let in_index = || {
+            let value = self.engine().db.get_pinned_opt(key, &self.options(tier))?;
+            Ok(value.map(|value| Bytes::copy_from_slice(&value)))
+        };
+        let is_cached = self.at.borrow_dependent().is_none() && !self.is_background && !is_large(key);
+        if is_cached { self.engine().lookups.get_or(key, in_index) } else { in_index() }
+    }
+
+    /// The row, unless it would take the disk to tell.
+    pub fn get_from_memory(&self, key: &[u8]) -> Option<Option<Bytes>> {
+        match self.look_up(key, ReadTier::BlockCache).ok()? {
+            Some(place) if is_large(key) => self.engine().values.get(Place::decode(&place).ok()?).map(Some),
+            other => Some(other),
         }
     }
 
-    /// Appends to `found` what the index has for the keys that it does not cover yet, up to the first failure.
-    fn look_up(
-        &self,
-        keys: &[Bytes],
-        found: &mut Vec<Option<Bytes>>,
-        tier: ReadTier,
-    ) -> Result<(), rust_rocksdb::Error> {
-        let options = self.options(tier);
-        for key in &keys[found.len()..] {
-            let value = self.engine().db.get_pinned_opt(key, &options)?;
-            found.push(value.map(|value| Bytes::copy_from_slice(&value)));
+    async fn get_from_disk(self, keys: Vec<Bytes>) -> Result<Vec<Option<Bytes>>, DiskError> {
+        let (view, files) = keys.iter().any(|key| is_large(key)).then(|| self.for_large_rows()).unzip();
+        let view = view.unwrap_or(self);
+        let look_up = |view: &Self, keys: &[Bytes], tier| -> Result<Vec<_>, _> {
+            keys.iter().map(|key| view.look_up(key, tier)).collect()
+        };
+        let in_memory = (keys.len() <= MAX_INLINE_KEYS).then(|| look_up(&view, &keys, ReadTier::BlockCache));
+        let (keys, mut found) = match in_memory {
+            Some(Ok(found)) => (keys, found),
+            _ => {
+                let on_disk = move |view: &Self| {
+                    let found = look_up(view, &keys, ReadTier::All).map_err(|error| view.engine().error(error))?;
+                    Ok((keys, found))
+                };
+                view.schedule(LOOKUPS, on_disk).await?
+            }
+        };
+        let Some(files) = files else { return Ok(found) };
+        let large = keys.into_iter().zip(&mut found).filter(|(key, _)| is_large(key));
+        let large: Vec<_> = large.filter_map(|(key, found)| Some((key, found.as_mut()?))).collect();
+        if view.is_background {
+            let places = large.iter().map(|(key, place)| (key.clone(), (*place).clone())).collect();
+            let values = BTreeMap::from_iter(view.read_values(files, places).await?);
+            large.into_iter().for_each(|(key, found)| *found = values[&key].clone());
+        } else {
+            for (key, found) in large {
+                *found = view.read_value(files.clone(), key, Place::decode(found)?).await?;
+            }
         }
-        Ok(())
+        Ok(found)
     }
 
     /// For a member, through the cache.
@@ -171,33 +200,11 @@ const SEEKS: [Lane; 2] = [Lane::Seek, Lane::BackgroundSeek];
 
 impl Rows for View {
     fn get(&self, keys: Vec<Bytes>) -> DiskFuture<Vec<Option<Bytes>>> {
-        let (view, files) = keys.iter().any(|key| is_large(key)).then(|| self.for_large_rows()).unzip();
-        let view = view.unwrap_or_else(|| self.clone());
-        let mut found = Vec::with_capacity(keys.len());
-        let is_found = keys.len() <= MAX_INLINE_KEYS && view.look_up(&keys, &mut found, ReadTier::BlockCache).is_ok();
-        Box::pin(async move {
-            let look_up_rest = |view: &Self, keys: Vec<Bytes>, mut found| {
-                view.look_up(&keys, &mut found, ReadTier::All).map_err(|error| view.engine().error(error))?;
-                Ok((keys, found))
-            };
-            let (keys, mut found) = match is_found {
-                true => (keys, found),
-                false => view.schedule(LOOKUPS, move |view| look_up_rest(view, keys, found)).await?,
-            };
-            let Some(files) = files else { return Ok(found) };
-            let large = keys.into_iter().zip(&mut found).filter(|(key, _)| is_large(key));
-            let large: Vec<_> = large.filter_map(|(key, found)| Some((key, found.as_mut()?))).collect();
-            if view.is_background {
-                let places = large.iter().map(|(key, place)| (key.clone(), (*place).clone())).collect();
-                let values = BTreeMap::from_iter(view.read_values(files, places).await?);
-                large.into_iter().for_each(|(key, found)| *found = values[&key].clone());
-            } else {
-                for (key, found) in large {
-                    *found = view.read_value(files.clone(), key, Place::decode(found)?).await?;
-                }
-            }
-            Ok(found)
-        })
+        let is_tried = !self.is_background && keys.len() <= MAX_INLINE_KEYS;
+        match is_tried.then(|| keys.iter().map(|key| self.get_from_memory(key)).collect()).flatten() {
+            Some(found) => ready(Ok(found)).boxed(),
+            None => self.clone().get_from_disk(keys).boxed(),
+        }
     }
 
     fn scan(&self, scan: Scan) -> DiskFuture<Vec<Row>> {
