@@ -7,6 +7,7 @@ pub(crate) mod form;
 mod http2;
 mod metrics;
 pub(crate) mod names;
+mod plain_read;
 mod request_id;
 pub(crate) mod signature;
 mod steering;
@@ -32,7 +33,10 @@ use s3s::{Body, S3Error, service::S3Service};
 use tokio::time::Instant;
 use tracing::Instrument;
 
-use self::{connection::Client, exchange::RequestBody, metrics::Metrics, request_id::RequestIds, signature::Keyring};
+use self::{
+    connection::Client, exchange::RequestBody, metrics::Metrics, plain_read::PlainRead, request_id::RequestIds,
+    signature::Keyring,
+};
 use crate::{
     admission::{Admission, COST_OF_UNSIGNED, Payer},
     call::{Call, Context, Query, Sender},
@@ -97,8 +101,7 @@ impl Shared {
         let (started, exchange) = (Instant::now(), Arc::new(Exchange::default()));
         // hyper sends no "100 Continue" for an empty body, and boto3 then misreads the connection's next response.
         let is_last = request.headers().contains_key(EXPECT) && request.body().is_end_stream();
-        let mut request = request.map(|body| RequestBody::wrap(body, &exchange));
-        request.extensions_mut().insert(exchange.clone());
+        let request = request.map(|body| RequestBody::wrap(body, &exchange));
         let came_by_name = names::is_name(text(request.headers(), HOST).unwrap_or_default());
 
         let id = self.request_ids.next();
@@ -112,7 +115,7 @@ impl Shared {
         response
     }
 
-    async fn route(&self, request: Request, client: &Client, exchange: &Exchange) -> Response {
+    async fn route(&self, request: Request, client: &Client, exchange: &Arc<Exchange>) -> Response {
         let context = &*self.context;
         let site = match names::site_host(text(request.headers(), HOST).unwrap_or_default()) {
             Some(host) => Box::pin(website::find(context, &client.address, &host)).await,
@@ -150,7 +153,7 @@ impl Shared {
         response
     }
 
-    async fn call_api(&self, client: &Client, request: Request, exchange: &Exchange) -> Result<Response> {
+    async fn call_api(&self, client: &Client, request: Request, exchange: &Arc<Exchange>) -> Result<Response> {
         let (mut head, mut body) = request.into_parts();
         let query = Query::parse(head.uri.query());
         let signer = signature::authenticate(&Keyring(&self.context, &client.address), &mut head, &query).await;
@@ -158,6 +161,11 @@ impl Shared {
         // The length is the one that HTTP enforces, and not one that the request merely claims.
         exchange.hold(self.context.admission.admit(&payer, body.size_hint().exact())).await?;
         unsupported::check(&head.method, &head.headers, &query)?;
+        if let Some(read) = PlainRead::recognise(&self.context, &head, &query) {
+            let mut response = read.serve(Call::plain(&self.context, payer, head.headers), exchange).await?;
+            confine(response.headers_mut());
+            return Ok(response);
+        }
         let mut sender = Sender { payer, query, withheld: Vec::new(), change: None };
         let mut _parsed = None;
         if !head.method.is_safe() {
@@ -174,6 +182,7 @@ impl Shared {
             .withheld
             .extend(READ_BY_HTTP_RULES.iter().filter_map(|name| Some((name.clone(), head.headers.remove(name)?))));
         head.extensions.insert(sender);
+        head.extensions.insert(exchange.clone());
         let request = Request::from_parts(head, body);
         let mut response = self.api.call(request).await.map_err(|error| refusal!(InternalError, "{error}"))?;
         confine(response.headers_mut());

@@ -42,17 +42,23 @@ pub(super) fn split<'r>(context: &Context, request: &'r Request) -> Option<(Stri
     s3s::path::check_bucket_name(&bucket).then_some((bucket, rest))
 }
 
-/// The bucket that a change is for, and whether the path goes on to a key. It reads the path as `s3s` will.
-pub(crate) fn target(domains: &[String], request: &Parts) -> Result<(String, Target)> {
+/// What a request names. It reads the path as `s3s` does.
+pub(super) fn path(domains: &[String], request: &Parts) -> Result<S3Path> {
     let in_host = bucket_in_host(text(&request.headers, HOST).unwrap_or_default(), domains);
     let path = percent_decode_str(request.uri.path()).decode_utf8().map_err(|_| refusal!(InvalidURI))?;
-    match parse_virtual_hosted_style(in_host.as_deref(), &path) {
-        Ok(S3Path::Bucket { bucket }) => Ok((bucket.into(), Target::Bucket)),
-        Ok(S3Path::Object { bucket, .. }) => Ok((bucket.into(), Target::Object)),
-        Ok(S3Path::Root) => Err(refusal!(NotImplemented, "The request names no bucket; put it first in the path.")),
-        Err(ParseS3PathError::InvalidPath) => Err(refusal!(InvalidURI)),
-        Err(ParseS3PathError::InvalidBucketName) => Err(refusal!(InvalidBucketName)),
-        Err(ParseS3PathError::KeyTooLong) => Err(refusal!(KeyTooLongError)),
+    parse_virtual_hosted_style(in_host.as_deref(), &path).map_err(|error| match error {
+        ParseS3PathError::InvalidPath => refusal!(InvalidURI),
+        ParseS3PathError::InvalidBucketName => refusal!(InvalidBucketName),
+        ParseS3PathError::KeyTooLong => refusal!(KeyTooLongError),
+    })
+}
+
+/// The bucket that a change is for, and whether the path goes on to a key.
+pub(crate) fn target(domains: &[String], request: &Parts) -> Result<(String, Target)> {
+    match path(domains, request)? {
+        S3Path::Bucket { bucket } => Ok((bucket.into(), Target::Bucket)),
+        S3Path::Object { bucket, .. } => Ok((bucket.into(), Target::Object)),
+        S3Path::Root => Err(refusal!(NotImplemented, "The request names no bucket; put it first in the path.")),
     }
 }
 
