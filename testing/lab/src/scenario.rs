@@ -11,7 +11,7 @@ use crate::fault::{Fault, LinkFault};
 use crate::load::{Micros, SECOND, Stream, Workload};
 use crate::wan::{Links, Topology};
 
-const BUILT_IN: [(&str, &str); 23] = [
+const BUILT_IN: [(&str, &str); 24] = [
     ("peak", include_str!("../scenarios/peak.toml")),
     ("lines", include_str!("../scenarios/lines.toml")),
     ("homes", include_str!("../scenarios/homes.toml")),
@@ -23,6 +23,7 @@ const BUILT_IN: [(&str, &str); 23] = [
     ("all-faults", include_str!("../scenarios/all-faults.toml")),
     ("grow", include_str!("../scenarios/grow.toml")),
     ("grow-faults", include_str!("../scenarios/grow-faults.toml")),
+    ("grow-homes", include_str!("../scenarios/grow-homes.toml")),
     ("reshape", include_str!("../scenarios/reshape.toml")),
     ("operators", include_str!("../scenarios/operators.toml")),
     ("relocate", include_str!("../scenarios/relocate.toml")),
@@ -114,8 +115,8 @@ pub struct Absence {
 #[derive(Clone, Debug, Default, clap::Args)]
 pub struct Choice {
     /// A file, or one of: peak, lines, homes, surge, photos, overhead, idle, short-faults, all-faults, grow,
-    /// grow-faults, reshape, operators, relocate, long-cuts, clocks-back, slow-disks, stale-site, full-line, refill,
-    /// old-desktops, hostile, training.
+    /// grow-faults, grow-homes, reshape, operators, relocate, long-cuts, clocks-back, slow-disks, stale-site,
+    /// full-line, refill, old-desktops, hostile, training.
     pub scenario: PathBuf,
     /// Multiplies the rates of small requests, and the number of keys.
     #[arg(long)]

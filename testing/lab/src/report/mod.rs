@@ -25,7 +25,7 @@ pub use self::disks::DiskCosts;
 pub use self::sites::Site;
 pub use self::text::{millis, table};
 pub use self::waits::{Apart, Class, Waits, percentile};
-use self::waits::{due_in, p99};
+use self::waits::{Writes, due_in, p99};
 use crate::cluster::Convergence;
 use crate::desktop::Reading;
 use crate::load::{Answer, Micros, Plan, Record, SECOND};
@@ -157,6 +157,7 @@ impl Report {
         let (apart, counted): (Vec<&Record>, Vec<&Record>) =
             sorted.iter().partition(|record| evidence.is_apart(record));
         let reported: Vec<_> = plan.scenario.spans().filter(|(phase, _)| !phase.preparation).collect();
+        let writes = Writes::new(&sorted);
         let describe = |(phase, span): &(&Phase, Range<Micros>)| {
             let mut by_class = BTreeMap::<Class, Vec<&Record>>::new();
             due_in(&counted, span.clone())
@@ -167,7 +168,7 @@ impl Report {
                 name: phase.name.clone(),
                 waits: by_class
                     .into_iter()
-                    .map(|(class, records)| (class, Waits::new(evidence, &records, span.clone())))
+                    .map(|(class, records)| (class, Waits::new(evidence, &writes, &records, span.clone())))
                     .collect(),
                 apart: (!apart.is_empty()).then(|| Apart::new(apart, span.clone())),
                 costs: Costs::new(evidence, due_in(&sorted, span.clone()).len(), span),

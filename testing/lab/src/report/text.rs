@@ -4,7 +4,7 @@ use std::fmt;
 
 use comfy_table::{CellAlignment, Table};
 
-use super::Report;
+use super::{Class, Report};
 
 const FULLEST: usize = 4;
 
@@ -60,6 +60,20 @@ impl Report {
                 row.extend([waits.p50, waits.p99, waits.p999, waits.worst_5s_p99].map(millis));
                 row.push(format!("{} {}", waits.worst_site, millis(waits.worst_site_p99)));
                 row.extend([millis(waits.trip), number(waits.p99 / waits.trip, 2)]);
+                row
+            }));
+        }
+        rows
+    }
+
+    pub(super) fn rewritten_rows(&self) -> Rows {
+        let mut rows = vec![header("phase|request|of keys being rewritten, %|their p99|p99 of the others")];
+        for phase in &self.phases {
+            let small = phase.waits.range(..=Class::SmallPut).filter(|(_, waits)| waits.rewritten > 0);
+            rows.extend(small.map(|(class, waits)| {
+                let mut row = vec![phase.name.clone(), class.label().into()];
+                row.push(number(100.0 * waits.rewritten as f64 / waits.requests as f64, 1));
+                row.extend([waits.rewritten_p99, waits.quiet_p99].map(|p99| number(p99 / waits.trip, 2)));
                 row
             }));
         }
@@ -184,6 +198,7 @@ impl fmt::Display for Report {
         writeln!(f, "{}: {}", self.scenario.name, self.setting())?;
         let tables = [
             ("Waits at connected sites, ms", self.wait_rows(), 2),
+            ("Keys that were being rewritten, in trips", self.rewritten_rows(), 2),
             ("Clients of a site or node that was away, ms", self.apart_rows(), 1),
             ("The fullest lines, and their sites' clients", self.site_rows(), 2),
             ("Costs", self.cost_rows(), 1),

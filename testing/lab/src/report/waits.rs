@@ -1,6 +1,6 @@
 //! How long requests waited, and how long physics made them wait.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 use std::ops::Range;
 use std::time::Duration;
 
@@ -8,9 +8,11 @@ use serde::Serialize;
 
 use super::Evidence;
 use crate::load::body::scramble;
-use crate::load::{Micros, Record, Request, SECOND};
+use crate::load::{Key, Micros, Record, Request, SECOND};
 
 const SMALL_BYTES: u64 = 16_000;
+/// A key is being rewritten if two of its writes are due within this time of a request, the request itself included.
+const REWRITTEN_WITHIN: Micros = 2 * SECOND;
 const WINDOW: Micros = 5 * SECOND;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
@@ -75,11 +77,35 @@ pub struct Waits {
     pub worst_5s_p99: f64,
     /// The p99, over the same requests, of the round trip to the second-nearest reachable of three random sites.
     pub trip: f64,
+    /// How many of the requests were for a key that was being rewritten, their p99, and that of the others.
+    pub rewritten: usize,
+    pub rewritten_p99: f64,
+    pub quiet_p99: f64,
+}
+
+/// When each key's writes were due, in order.
+pub struct Writes(HashMap<Key, Vec<Micros>>);
+
+impl Writes {
+    /// `records` are sorted by when they were due.
+    pub fn new(records: &[&Record]) -> Self {
+        let mut writes = HashMap::<Key, Vec<Micros>>::new();
+        for record in records.iter().filter(|record| matches!(record.request, Request::Put { .. } | Request::Delete)) {
+            writes.entry(record.key).or_default().push(record.due);
+        }
+        Self(writes)
+    }
+
+    fn is_being_rewritten(&self, record: &Record) -> bool {
+        let times = self.0.get(&record.key).map_or(&[][..], Vec::as_slice);
+        let first = times.partition_point(|&time| time + REWRITTEN_WITHIN < record.due);
+        times.get(first + 1).is_some_and(|&second| second <= record.due + REWRITTEN_WITHIN)
+    }
 }
 
 impl Waits {
     /// `records` are sorted by when they were due.
-    pub fn new(evidence: &Evidence, records: &[&Record], span: Range<Micros>) -> Self {
+    pub fn new(evidence: &Evidence, writes: &Writes, records: &[&Record], span: Range<Micros>) -> Self {
         let mut by_site = BTreeMap::<usize, Vec<&Record>>::new();
         records.iter().for_each(|&record| by_site.entry(record.site).or_default().push(record));
         let by_site = by_site.into_iter().map(|(site, records)| (site, p99(records)));
@@ -90,7 +116,11 @@ impl Waits {
         let failures = records.iter().filter(|record| record.failed());
         let mut failures: Vec<_> = failures.map(|record| record.end.saturating_sub(record.due) as f64 / 1e3).collect();
         let trips = records.iter().filter_map(|record| trip(evidence, record));
+        let (rewritten, quiet): (Vec<&Record>, Vec<_>) = records.iter().partition(|it| writes.is_being_rewritten(it));
         Self {
+            rewritten: rewritten.len(),
+            rewritten_p99: p99(rewritten),
+            quiet_p99: p99(quiet),
             requests: records.len(),
             failed: failures.len(),
             failed_after: percentile(&mut failures, 99.0),
