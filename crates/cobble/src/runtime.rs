@@ -7,16 +7,22 @@
 //!
 //! Where the thread has to queue for a core each time it wakes, the machine is short of CPU and members wait anyway.
 //! The naps then grow, which makes each request cheaper, until the queue is short again.
+//!
+//! While the node uses most of a core, that thread keeps the sockets and hands each new request to a few extra threads.
 
 use std::{
+    convert::Infallible,
     io,
     num::NonZeroUsize,
     sync::Arc,
+    thread,
     time::{Duration, Instant},
 };
 
 use cobble_cluster::Cluster;
+use cobble_host::runtime::set_extra_threads;
 use parking_lot::Mutex;
+use rustix::time::{ClockId, clock_gettime};
 use tokio::runtime::{Builder, Runtime};
 
 /// A GET meets three naps and a PUT four, each half over on average, so this adds under 2% to a trip.
@@ -32,6 +38,13 @@ const MAX_STRETCH: u32 = 10;
 /// Each nap moves that mean by one part in this many.
 const SMOOTHING: u32 = 32;
 const ADJUST_EVERY: Duration = Duration::from_secs(2);
+
+/// Beyond this share of a core, bursts begin to queue for one thread.
+const BUSY: f64 = 0.6;
+const BUSY_CHECKED_EVERY: Duration = Duration::from_millis(250);
+/// The sockets are over a quarter of the work, so the first thread could keep no more than these busy.
+const MOST_EXTRA_THREADS: usize = 3;
+const SHUTDOWN_TIME: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Default)]
 pub struct Nap(Arc<Mutex<Napping>>);
@@ -57,7 +70,7 @@ impl Napping {
 impl Nap {
     fn take(&self) {
         let (length, start) = (self.0.lock().length(), Instant::now());
-        std::thread::sleep(length);
+        thread::sleep(length);
         self.0.lock().woke(start.elapsed().saturating_sub(length));
     }
 
@@ -74,12 +87,57 @@ impl Nap {
     }
 }
 
-/// More than one thread suits a node with a fast line that is short of CPU, and such a node takes no naps.
-pub fn build(threads: Option<NonZeroUsize>, nap: Nap) -> io::Result<Runtime> {
-    match threads.map_or(1, usize::from) {
-        1 => Builder::new_current_thread().on_thread_park(move || nap.take()).enable_all().build(),
-        threads => Builder::new_multi_thread().worker_threads(threads).enable_all().build(),
+/// Runs the node to its end: on `threads` if that is given, and otherwise on as many as it needs at each moment.
+pub fn run<T>(threads: Option<NonZeroUsize>, nap: Nap, node: impl Future<Output = T>) -> io::Result<T> {
+    let first = Builder::new_current_thread().on_thread_park(move || nap.take()).enable_all().build()?;
+    let cores = thread::available_parallelism().map_or(1, usize::from);
+    let count = threads.map_or((cores - 1).min(MOST_EXTRA_THREADS), |threads| threads.get() - 1);
+    let mut extra = ExtraThreads { count, runtime: None };
+    extra.switch(threads.is_some());
+    let outcome = first.block_on(async {
+        tokio::select! {
+            outcome = node => outcome,
+            never = extra.follow_load(), if threads.is_none() => match never {},
+        }
+    });
+    extra.switch(false);
+    extra.runtime.into_iter().chain([first]).for_each(|runtime| runtime.shutdown_timeout(SHUTDOWN_TIME));
+    Ok(outcome)
+}
+
+struct ExtraThreads {
+    count: usize,
+    /// Started when it is first needed, which for most nodes is never.
+    runtime: Option<Runtime>,
+}
+
+impl ExtraThreads {
+    fn switch(&mut self, is_on: bool) {
+        if is_on && self.count > 0 && self.runtime.is_none() {
+            let mut builder = Builder::new_multi_thread();
+            self.runtime = builder.worker_threads(self.count).thread_name("extra").enable_all().build().ok();
+        }
+        set_extra_threads(self.runtime.as_ref().filter(|_| is_on).map(|runtime| runtime.handle().clone()));
     }
+
+    /// It goes by time on a core. A node that only waits for one would gain nothing from more threads.
+    async fn follow_load(&mut self) -> Infallible {
+        let used = || Duration::try_from(clock_gettime(ClockId::ProcessCPUTime)).unwrap_or_default();
+        loop {
+            let (before, since) = (used(), Instant::now());
+            tokio::time::sleep(BUSY_CHECKED_EVERY).await;
+            self.switch(used().saturating_sub(before) > since.elapsed().mul_f64(BUSY));
+        }
+    }
+}
+
+#[test]
+fn a_node_takes_extra_threads_when_it_is_told_to() {
+    use cobble_host::runtime::extra_threads;
+
+    let told = |threads| run(NonZeroUsize::new(threads), Nap::default(), async { extra_threads().is_some() }).unwrap();
+    assert_eq!([told(1), told(2)], [false, true]);
+    assert!(extra_threads().is_none());
 }
 
 #[test]

@@ -66,9 +66,8 @@ impl Serve {
         rlimit::increase_nofile_limit(u64::MAX).context("cannot raise the limit on open files")?;
 
         let nap = Nap::default();
-        let runtime = runtime::build(self.threads.or(settings.threads), nap.clone())?;
-        let outcome = runtime.block_on(self.serve(folder, settings, nap));
-        runtime.shutdown_timeout(Duration::from_secs(1));
+        let threads = self.threads.or(settings.threads);
+        let outcome = runtime::run(threads, nap.clone(), self.serve(folder, settings, nap))?;
         if outcome.as_ref().is_err_and(|error| error.is::<NewTrustList>()) {
             tracing::warn!("{NewTrustList}, and starts again");
             return Err(memory::this_command()?.exec()).context("cannot start again");

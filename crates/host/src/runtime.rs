@@ -2,10 +2,12 @@
 
 use std::{
     panic::{AssertUnwindSafe, catch_unwind},
+    sync::RwLock,
     time::{SystemTime, UNIX_EPOCH},
 };
 
 use futures::future::BoxFuture;
+use tokio::runtime::Handle;
 
 pub trait Runtime: Send + Sync + 'static {
     /// Runs a task until it ends or the node stops.
@@ -40,6 +42,17 @@ impl Runtime for RealRuntime {
     fn random(&self) -> u64 {
         rand::random()
     }
+}
+
+static EXTRA_THREADS: RwLock<Option<Handle>> = RwLock::new(None);
+
+/// Where to run a new request, of a client or of another node, while one thread is not enough for them all.
+pub fn extra_threads() -> Option<Handle> {
+    EXTRA_THREADS.read().ok()?.clone()
+}
+
+pub fn set_extra_threads(threads: Option<Handle>) {
+    let _ = EXTRA_THREADS.write().map(|mut current| *current = threads);
 }
 
 tokio::task_local! {

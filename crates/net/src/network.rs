@@ -17,7 +17,7 @@ use bytes::Bytes;
 use cobble_host::{
     Class, NetError, Service, Transport,
     net::{Congestion, MAX_MESSAGE, Path},
-    runtime::expendable,
+    runtime::{expendable, extra_threads},
 };
 use cobble_model::NodeId;
 use futures::{
@@ -27,6 +27,7 @@ use futures::{
 use if_addrs::IfAddr;
 use parking_lot::Mutex;
 use tokio::{
+    runtime::Handle,
     sync::{Semaphore, oneshot},
     task::JoinSet,
 };
@@ -231,7 +232,7 @@ impl Shared {
         let is_known_node = service.knows(from);
         let work = async move { answer.set(service.answer(from, request).await) };
         if is_known_node {
-            tokio::spawn(work);
+            extra_threads().unwrap_or_else(Handle::current).spawn(work);
         } else if let Ok(permit) = self.strangers.clone().try_acquire_owned() {
             tokio::spawn(expendable(work.map(move |()| drop(permit))));
         }

@@ -65,6 +65,9 @@ pub(crate) async fn watch(context: Arc<Context>) {
     loop {
         let due = Instant::now() + TICK;
         sleep(TICK).await;
+        if let Some(threads) = cobble_host::runtime::extra_threads() {
+            let _ = threads.spawn(async {}).await;
+        }
         let (lag, in_progress) = (due.elapsed(), admission.in_progress());
         if lag >= REPAIR_YIELDS_AT && in_progress >= MIN_OVERLOAD_LIMIT / 2 {
             objects.note_overload();

@@ -2,17 +2,20 @@
 
 use std::{convert::Infallible, io, net::IpAddr, pin::pin, sync::Arc, time::Duration};
 
+use cobble_host::runtime::{expendable, extra_threads};
 use cobble_names::{Arrivals, HANDOVER};
-use hyper::{server::conn::http1, service::service_fn};
+use futures::{FutureExt, future::RemoteHandle};
+use hyper::{body::Incoming, server::conn::http1, service::service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use tokio::{
     io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt},
     net::{TcpListener, TcpStream},
+    runtime::Handle,
     sync::watch,
     time::{Instant, sleep, timeout},
 };
 
-use super::{Server, Shared, tls::HTTP2};
+use super::{Response, Server, Shared, tls::HTTP2};
 use crate::admission::{Payer, Slot};
 
 /// How long a connection may wait for a whole request head, idle time included. Clients keep idle connections for up
@@ -88,7 +91,7 @@ impl Server {
                 match accepted {
                     Ok((stream, from)) => {
                         let (shared, stopping) = (self.0.clone(), stopping.clone());
-                        tokio::spawn(cobble_host::runtime::expendable(async move {
+                        tokio::spawn(expendable(async move {
                             if let Err(error) = shared.connect(stream, from.ip(), is_public, stopping.clone()).await {
                                 tracing::debug!(%error, "a client's connection failed");
                             }
@@ -168,15 +171,33 @@ impl Shared {
         }
     }
 
+    /// The work ends if the result is dropped, and its panic is that of whoever waits for the result.
+    fn respond_on(
+        self: &Arc<Self>,
+        threads: &Handle,
+        request: hyper::Request<Incoming>,
+        client: &Arc<Client>,
+        secure: bool,
+    ) -> RemoteHandle<Response> {
+        let (shared, client) = (self.clone(), client.clone());
+        let (work, response) = async move { shared.respond(request, &client, secure).await }.boxed().remote_handle();
+        threads.spawn(expendable(work));
+        response
+    }
+
     async fn converse(
-        &self,
+        self: &Arc<Self>,
         mut stream: impl AsyncRead + AsyncWrite + Unpin,
-        client: &Client,
+        client: &Arc<Client>,
         secure: bool,
         mut stopping: watch::Receiver<()>,
     ) -> io::Result<()> {
-        let service =
-            service_fn(|request| async move { Ok::<_, Infallible>(self.respond(request, client, secure).await) });
+        let service = service_fn(|request| async move {
+            Ok::<_, Infallible>(match extra_threads() {
+                Some(threads) => self.respond_on(&threads, request, client, secure).await,
+                None => self.respond(request, client, secure).await,
+            })
+        });
         let mut builder = http1::Builder::new();
         builder.timer(TokioTimer::new()).header_read_timeout(HEAD_TIMEOUT).max_buf_size(MAX_BUFFER).half_close(true);
         {
