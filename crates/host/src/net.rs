@@ -76,6 +76,10 @@ pub trait Transport: Send + Sync + 'static {
     /// pending for long: callers set their own deadlines, and drop it to give up.
     fn call(&self, peer: NodeId, class: Class, request: Bytes) -> BoxFuture<'static, Result<Bytes, NetError>>;
 
+    /// Sends a request of up to a kilobyte in one packet, and wants no reply. It arrives at most once, and may well be
+    /// lost.
+    fn tell(&self, peer: NodeId, request: Bytes);
+
     /// Starts handing requests to `service`. Called once.
     fn serve(&self, service: Arc<dyn Service>);
 

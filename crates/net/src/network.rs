@@ -152,6 +152,10 @@ impl Transport for Network {
             .boxed()
     }
 
+    fn tell(&self, peer: NodeId, request: Bytes) {
+        self.shared.act(|engine, now, out| engine.tell(now, peer, &request, out));
+    }
+
     fn serve(&self, service: Arc<dyn Service>) {
         self.shared.service.get_or_init(|| service);
     }
@@ -226,7 +230,7 @@ impl Shared {
         self.act(|engine, now, out| engine.receive(now, (route, waited), packet, node, out));
     }
 
-    fn answer(self: &Arc<Self>, from: NodeId, ticket: Ticket, request: Bytes) {
+    fn answer(self: &Arc<Self>, from: NodeId, ticket: Option<Ticket>, request: Bytes) {
         let mut answer = Answer { shared: Arc::downgrade(self), ticket, reply: None };
         let Some(service) = self.service.get().cloned() else { return };
         let is_known_node = service.knows(from);
@@ -284,7 +288,7 @@ impl Shared {
 /// Sends the reply when it is dropped, so that a service which panics leaves no caller waiting.
 struct Answer {
     shared: Weak<Shared>,
-    ticket: Ticket,
+    ticket: Option<Ticket>,
     reply: Option<Bytes>,
 }
 
@@ -296,8 +300,8 @@ impl Answer {
 
 impl Drop for Answer {
     fn drop(&mut self) {
-        if let Some(shared) = self.shared.upgrade() {
-            shared.act(|engine, now, out| engine.reply(now, self.ticket, self.reply.take(), out));
+        if let Some((shared, ticket)) = self.shared.upgrade().zip(self.ticket) {
+            shared.act(|engine, now, out| engine.reply(now, ticket, self.reply.take(), out));
         }
     }
 }

@@ -41,8 +41,8 @@ pub struct Outbox {
     /// The packets to send, end to end.
     pub bytes: Vec<u8>,
     pub packets: Vec<(Route, Range<usize>)>,
-    /// Requests that have arrived whole.
-    pub requests: Vec<(NodeId, Ticket, Bytes)>,
+    /// Requests that have arrived whole, with a ticket if they want a reply.
+    pub requests: Vec<(NodeId, Option<Ticket>, Bytes)>,
     /// Packets that a relay has brought, to be received in their turn.
     pub unwrapped: Vec<(Route, Vec<u8>)>,
     /// Peers' host names to look up.

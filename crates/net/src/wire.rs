@@ -247,6 +247,8 @@ pub enum Frame {
     Goodbye,
     /// The sender has heard nothing for long, and asks for a ping. This is no sign that packets reach it.
     Knock,
+    /// The payload is a whole request that wants no reply. Neither end remembers it, and it is never sent again.
+    Tell,
 }
 
 /// Which of the latest packets have arrived.

@@ -102,17 +102,29 @@ fn time_limit(class: Class) -> Duration {
 }
 
 impl Peers {
+    fn request<C: Call>(&self, call: &C) -> Bytes {
+        let mut request = Vec::with_capacity(128);
+        request.push(C::ID);
+        let mut request = Vec::from(encode_after(request, call));
+        request.extend(self.generation.trailer());
+        request.into()
+    }
+
+    /// Sends a short call in one packet, and wants no reply. Only for what saves time if it arrives, and may be lost.
+    pub fn tell<C: Call<Reply = ()>>(self: &Arc<Self>, peer: NodeId, call: &C) {
+        if peer == self.id() {
+            self.straggle(self.call(peer, call).map(drop));
+        } else if self.knows(peer) {
+            self.net.tell(peer, self.request(call));
+        }
+    }
+
     pub fn call<C: Call>(
         self: &Arc<Self>,
         peer: NodeId,
         call: &C,
     ) -> impl Future<Output = Result<C::Reply, Failure>> + Send + 'static + use<C> {
-        let mut request = Vec::with_capacity(128);
-        request.push(C::ID);
-        let mut request = Vec::from(encode_after(request, call));
-        request.extend(self.generation.trailer());
-        let request = Bytes::from(request);
-        let peers = self.clone();
+        let (request, peers) = (self.request(call), self.clone());
         async move {
             let anti_entropy = async {
                 if peer == peers.id() {

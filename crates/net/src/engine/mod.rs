@@ -150,6 +150,12 @@ impl Engine {
         }
     }
 
+    pub fn tell(&mut self, now: Instant, peer: NodeId, request: &[u8], out: &mut Outbox) {
+        if let Some(id) = self.answering_session(now, peer).map(|session| session.id) {
+            self.with_session(now, id, out, |session, out| session.send(now, Frame::Tell, request, out));
+        }
+    }
+
     pub fn reply(&mut self, now: Instant, Ticket(id, call): Ticket, reply: Option<Bytes>, out: &mut Outbox) {
         self.contain(now, Some(id), out, |engine, out| {
             engine.with_session(now, id, out, |session, out| session.reply(now, call, reply, out));

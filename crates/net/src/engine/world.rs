@@ -229,9 +229,12 @@ impl World {
             self.transmit(node, route.remote().unwrap(), Bytes::copy_from_slice(&out.bytes[range]));
         }
         for (_, ticket, request) in out.requests {
-            match &mut self.nodes[node].held {
-                Some(held) => held.push(ticket),
-                None => self.act(node, |engine, now, out| engine.reply(now, ticket, reply_to(&request), out)),
+            match (ticket, &mut self.nodes[node].held) {
+                (None, _) => {}
+                (Some(ticket), Some(held)) => held.push(ticket),
+                (Some(ticket), None) => {
+                    self.act(node, |engine, now, out| engine.reply(now, ticket, reply_to(&request), out))
+                }
             }
             self.nodes[node].served.push(request);
         }

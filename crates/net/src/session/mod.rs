@@ -123,9 +123,10 @@ impl Session {
                 acknowledge = !is_short(class, fragment.len as usize);
                 self.callee.raise_floor(class, fragment.call.saturating_sub(behind), flow);
                 if let Some(request) = self.callee.on_request((fragment, class, payload), self.node, sender) {
-                    sender.out.requests.push((self.peer, Ticket(self.id, fragment.call), request));
+                    sender.out.requests.push((self.peer, Some(Ticket(self.id, fragment.call)), request));
                 }
             }
+            Frame::Tell if self.node => sender.out.requests.push((self.peer, None, Bytes::copy_from_slice(payload))),
             Frame::Reply(fragment) => acknowledge = self.caller.on_reply(fragment, payload, flow, sender),
             Frame::RequestLacks(call, lacks) => self.caller.on_request_lacks(call, lacks, sender),
             Frame::ReplyLacks(call, lacks) => self.callee.on_reply_lacks(call, lacks, sender),

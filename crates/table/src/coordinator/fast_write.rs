@@ -158,7 +158,7 @@ impl Table {
         let delete_generation =
             if rule("confirmation_reports_delete_generation") { holders.delete_generation() } else { 0 };
         for node in holders.placement().voters().filter(|node| tentative.asked.contains(node)) {
-            calls.push(self.peers.call(node, &Confirm { fast_write, delete_generation, left_out }).map(drop).boxed());
+            self.peers.tell(node, &Confirm { fast_write, delete_generation, left_out });
         }
         self.peers.straggle(calls.collect());
     }

@@ -158,7 +158,7 @@ pub(super) fn routes(router: &mut Router<Table>) {
     router.on(pass_on);
     router.on(|table, _, confirm: Confirm| async move {
         for reader in table.replica.fast_write_states.acknowledge(confirm).unwrap_or_default() {
-            table.peers.straggle(table.peers.call(reader, &Acknowledged(confirm)).map(drop));
+            table.peers.tell(reader, &Acknowledged(confirm));
         }
         Ok(())
     });

@@ -359,6 +359,17 @@ impl Transport for Socket {
         })
     }
 
+    fn tell(&self, peer: NodeId, request: Bytes) {
+        let (network, name) = (self.network.clone(), (self.network.name_of)(&request));
+        let message = Message { name, class: Class::Request, caller: self.id, callee: peer, is_reply: false };
+        tokio::spawn(noting_panics(async move {
+            let (time, there) = network.send(message, &request).ok().filter(|(_, there)| there.lost == 0)?;
+            network.travel(message, time).await.ok()?;
+            network.note_arrival(message, there, Leg::default());
+            network.answer(message, request).await
+        }));
+    }
+
     fn serve(&self, service: Arc<dyn Service>) {
         if let Some(endpoint) = self.network.state.lock().endpoints.get_mut(&self.id) {
             endpoint.service = Some(service);

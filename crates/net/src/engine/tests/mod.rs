@@ -34,6 +34,20 @@ fn warm(nodes: usize) -> World {
 }
 
 #[test]
+fn a_request_that_wants_no_reply_is_one_packet_that_counts_once_and_only_from_a_node_of_the_cluster() {
+    let mut world = warm(2);
+    let (to, before) = (world.id(1), world.sent.len());
+    world.duplication = 1.0;
+    for (name, is_known) in [(1, true), (2, false)] {
+        world.nodes[0].node = is_known;
+        world.act(0, |engine, now, out| engine.tell(now, to, &request(name, 50, 0), out));
+        world.run(5 * SECOND);
+    }
+    assert_eq!(world.nodes[1].served, [request(1, 50, 0)]);
+    assert_eq!(world.sent.len() - before, 2);
+}
+
+#[test]
 fn every_request_arrives_once_and_whole_despite_loss_duplicates_and_disorder() {
     let sizes = [8, 100, FRAGMENT, FRAGMENT + 1, 5000, 16 * FRAGMENT, 16 * FRAGMENT + 1, 200_000];
     for seed in 0..20 {
