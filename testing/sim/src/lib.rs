@@ -12,7 +12,6 @@ mod client;
 mod convergence;
 mod edits;
 pub mod explore;
-pub mod fake;
 mod member;
 mod operator;
 mod record;
@@ -20,6 +19,7 @@ mod setup;
 mod world;
 
 pub use client::{Failure, Page, Started};
+pub use cobble_fakes as fake;
 pub use edits::Edits;
 pub use fake::Calls;
 pub use setup::{Setup, needs_rule};

@@ -34,7 +34,7 @@ pub(super) async fn noting_panics<T>(task: impl Future<Output = T>) -> Option<T>
 }
 
 /// Runs a scenario, and fails it at its next step after any task has panicked.
-pub(crate) async fn until_a_task_panics<T>(scenario: impl Future<Output = T>) -> T {
+pub async fn until_a_task_panics<T>(scenario: impl Future<Output = T>) -> T {
     HAS_PANICKED.set(false);
     let mut scenario = pin!(scenario);
     poll_fn(|context| {

@@ -199,7 +199,7 @@ impl Disk {
     }
 
     /// Whether any of its rows has ever been made unreadable.
-    pub(crate) fn has_had_damage(&self) -> bool {
+    pub fn has_had_damage(&self) -> bool {
         self.state.lock().has_had_damage
     }
 

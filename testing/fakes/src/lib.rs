@@ -13,7 +13,7 @@ pub use calls::{Calls, Trap};
 pub use disk::{Disk, Image};
 pub use net::{Network, Traffic};
 use parking_lot::Mutex;
-pub(crate) use process::until_a_task_panics;
+pub use process::until_a_task_panics;
 pub use process::{Clock, Process};
 use rand::{Rng, SeedableRng, distr::uniform::SampleUniform, rngs::SmallRng};
 
