@@ -33,6 +33,7 @@ Figures hold for the commit and the machine that each file names. Current ones a
 
 - [repair.md](repair.md): a hash tree ordered by time, and who pulls first
 - [forgetting.md](forgetting.md): purging tombstones without a grace period, and what a joining replica may keep
+- [index-parity.md](index-parity.md): why a bad sector in the index costs no row, and how a torn write is told from damage
 - [damaged-rows.md](damaged-rows.md): mending only what a bad sector touched, on all three replicas at once
 - [restored-folders.md](restored-folders.md): noticing, with no witness, that a folder came from a backup
 - [full-disks.md](full-disks.md): a full node that still starts, reads and deletes

@@ -65,7 +65,7 @@ takes a permanent reference to each block that it holds, and frees nothing until
 |---|---|---|
 | What damage costs | The store; the partition; the rows | The rows. With either of the others, two flipped bits on two nodes stop requests for keys that all three can read |
 | Getting rows out of a damaged index | `RepairDB`; parsing its files ourselves; iterating from both sides | Iterating. `RepairDB` drops a whole file for one block and does not say which keys went, so it only supplies leftovers. In `tests/salvage.rs`, two bad blocks put under 300 of some 5,400 rows in doubt |
-| A last log record that fails its checksum | Damage; a torn write | Damage if the receipt (`rows/receipt.rs`) says that it was synced, and otherwise a torn write, or one power cut in two sites would need an operator. The receipt survives a killed process, and perhaps not a power cut. An empty commit follows two seconds of rest, so the doubt is that short |
+| A last log record that fails its checksum | Damage; a torn write | Damage if the receipt (`rows/receipt.rs`) says that it was synced, and otherwise a torn write, or one power cut in two sites would need an operator. The receipt may not survive a power cut, so [a flaw without a sector of zeros](index-parity.md#telling-a-torn-write-from-damage) is damage too |
 | When a reference is released | A quorum of the object's replicas is done with the version; all three are | All three. Otherwise `accept-loss` brings back a version whose blocks are gone. The price: deleted objects keep their blocks while one of their replicas is away, as their tombstones do |
 | Where faults are injected | In the stores' code; at the system calls | At the system calls (`tests/faults/injector.c`). The engine was replaced while this was written, and the injector never knew |
 
@@ -108,7 +108,7 @@ damaged `meta/lineage` for a copy, so neither counted. That file now has a check
 
 80 trials then ran on `5fec35e`, with 177,766 requests and no wrong answer. 78 mended themselves and one needed `accept-loss`.
 **One failed** (seed 1006, lasting damage on all three): no partition had a quorum, although only one node had lost its bookkeeping.
-Another had taken its folder for a copy while its disk gave read errors. That is not mended.
+Another had taken its folder for a copy while its disk gave read errors. That has been [mended](index-parity.md#what-we-got-wrong).
 
 In the simulator (`cobble-sim --damage`), about one seed in 80 found that a lost range can leave a hole in a partition which
 the node does not hold, where nothing closed it. It is now erased, and 3,200 seeds then passed.
@@ -138,16 +138,18 @@ zeros for its next log and on compacting its index. All eight are mended. The ch
 those that spare the reserve, the key of the value cache, a race that called a sound value damaged, and staged blocks that were
 never deleted.
 
+[Parity for the index](index-parity.md) then took away most occasions for a salvage. Two more faults were mended with it.
+
+- **Recovery never ended** if a block had no readable copy, since a holder with a bad sector says "cannot tell" and not "no". `doctor` now names such objects.
+- **A newcomer whose move was redirected erased its entries,** which beside a dead replica and a damaged one were the last copy of a write. It now keeps them
+  and joins as an old disk does. Our first version did so only beside a damaged source, and the scenario showed that `accept-loss` makes that source look sound first.
+
 ## What is still open
 
-- When every index of all three nodes is ruined, `accept-loss` goes on without their buckets and access keys, and does not say so.
-  Blocks with no copy left then keep a partition "recovering".
-- After a **power cut**, damage to the very last commit still passes for a torn write, until a peer that remembers more answers.
-- Blocks that can be read in a damaged file of the index are given up if another file's footer, or the manifest, is bad too.
-- A file of the index whose footer is bad is lost whole, and so are the values that only it named, though their bytes are sound.
-  Two replicas that lose their bookkeeping at once need `accept-loss`, even if nothing else is missing.
+All of these need damage on two nodes at once, and of their indexes more than parity repairs.
+
+- A file of the index whose footer is bad is lost whole, and so are the values that only it named, though their bytes are sound. So are the
+  readable blocks of other damaged files. If every index is ruined, `accept-loss` goes on without buckets and access keys, and warns of that.
 - A hole closes only on the word of both other replicas. If the items are lost too, or the missing entry has been overwritten
   meanwhile, the hole covers the whole lost range of heads, and two such holes that overlap need `accept-loss`.
-- A newcomer whose move is redirected still erases what it holds. With one old replica gone and another damaged at the same
-  key, that may be the last copy of a write.
 - A leftover that `accept-loss` keeps may have been overwritten on all three replicas before, and then lacks its blocks.

@@ -205,6 +205,9 @@ That repair yields on the line is the transport's work, and is tested in `crates
 | None makes an old disk | `lost_bookkeeping_means_an_old_disk` | `a_replica_that_has_lost_both_copies_does_not_count_with_its_old_records` |
 | A damaged range stops no repair of other blocks | `audit_steps_over_damaged_ranges` | `an_unproven_reference_stops_no_other_block_from_being_resynced` |
 | An accepted loss keeps what is readable | `accepted_loss_keeps_untrusted_entries`, `forced_resyncing_hears_everybody` | `only_unproven_keys_fail_and_accepting_their_loss_keeps_what_is_readable`, `an_accepted_loss_waits_for_a_replica_that_is_only_away` |
+| A redirected learner keeps what may be the last copy | `learner_erases_only_what_two_hold` | `a_learner_that_is_redirected_keeps_the_last_copy_of_a_write` |
+| A refilled disk counts its newest blocks as missing | `refilled_disk_has_lost_its_newest_blocks` | `an_operator_who_follows_the_assessment_loses_nothing_under_load` |
+| A block that nobody can read holds up no recovery | `recovery_ends_without_unreadable_blocks` | `a_block_that_no_node_can_read_names_its_object_and_holds_up_no_recovery` |
 | It frees no live block | `accepted_loss_keeps_blocks`, `leaver_hands_on_what_it_keeps` | `an_accepted_loss_frees_no_block_whose_reference_it_took`, `a_replica_that_is_leaving_hands_on_the_blocks_whose_references_were_lost` |
 | What it brings back has its blocks | `release_waits_for_the_third` | `the_version_that_an_accepted_loss_brings_back_still_has_its_blocks` |
 

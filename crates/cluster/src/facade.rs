@@ -1,7 +1,11 @@
 //! The methods of `peers`, `table` and `blocks` that the crates above use, forwarded through [`Cluster`]. Each is
 //! documented where it is defined.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use bytes::Bytes;
 use cobble_model::{
@@ -153,6 +157,10 @@ impl Cluster {
         self.blocks.block_backlog()
     }
 
+    pub fn lost_objects(&self) -> BTreeSet<Key> {
+        self.blocks.lost_objects()
+    }
+
     pub fn blocks_complete(&self, partition: PartitionId) -> bool {
         self.blocks.blocks_complete(partition)
     }
@@ -196,7 +204,7 @@ impl Cluster {
 
     /// How many of this node's partitions are still joining, damaged, known to be behind, or waiting for lost blocks.
     pub fn recovering_partitions(&self) -> usize {
-        self.table.recovering_partitions(|partition| self.blocks.blocks_complete(partition))
+        self.table.recovering_partitions(|partition| self.blocks.has_all_readable(partition))
     }
 
     /// Members' requests are waiting for the processor, so repair goes slowly for a moment.

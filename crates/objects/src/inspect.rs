@@ -68,6 +68,11 @@ impl Objects {
         ranges.take(limit).map(describe).collect()
     }
 
+    /// Some of the objects with a block that no node can read, in words.
+    pub fn lost(&self, limit: usize) -> Vec<String> {
+        self.cluster.lost_objects().iter().take(limit).map(|key| self.describe(key)).collect()
+    }
+
     fn describe(&self, key: &Key) -> String {
         let Some((&kind, rest)) = key.name.split_first() else { return "the first key".into() };
         let bucket = rest.split_first_chunk().map(|(id, rest)| (self.bucket_name(BucketId(*id)), rest));

@@ -157,6 +157,8 @@ pub struct Vitals {
     pub partitions_damaged: Option<usize>,
     /// The first of the keys, or ranges of keys, that are damaged here and on another replica, and so get 503.
     pub unproven: Vec<String>,
+    /// Some of the objects with a block that no node can read.
+    pub lost_objects: Vec<String>,
     /// Bytes that blocks and entries take.
     pub used: u64,
     /// The folder of the entries, then those of the blocks.

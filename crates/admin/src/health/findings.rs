@@ -261,6 +261,16 @@ impl Findings {
                  `cobble layout accept-loss`, which keeps the newest version that can still be read.",
             );
         }
+        let lost: BTreeSet<_> = vitals.values().flat_map(|vitals| &vitals.lost_objects).collect();
+        if !lost.is_empty() {
+            self.add(
+                Severity::Critical,
+                "objects_lost",
+                format!("No node can read a block that was uploaded for these: {}.", listed(lost)),
+                "If a disk only has a loose cable, mend that and restart its node. Otherwise have their owners upload \
+                 or delete those that cannot be downloaded. This clears some hours later, and may then name others.",
+            );
+        }
         let full: Vec<_> =
             answered().filter(|(node, vitals)| node.in_layout && is_nearly_full(vitals.used, node.capacity)).collect();
         if !full.is_empty() {

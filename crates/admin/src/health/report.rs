@@ -77,6 +77,7 @@ impl Admin {
         Vitals {
             partitions_damaged: (damaged > 0 || has_met_damage).then_some(damaged),
             unproven: self.objects.unproven(UNPROVEN_SHOWN),
+            lost_objects: self.objects.lost(UNPROVEN_SHOWN),
             release: RELEASE.into(),
             clock_offset_ms: wall_clock - (self.cluster.now() / 1000) as i64,
             sync_ms: self.machine.sync_time().as_secs_f64() * 1000.0,

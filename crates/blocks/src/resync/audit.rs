@@ -21,6 +21,8 @@ use crate::{
 const PAGE: usize = 1024;
 /// The missing blocks that one audit names. Fetching them takes far longer than the next audit.
 const MAX_NAMED: usize = 256;
+/// The objects with a lost block that one partition names for the operators.
+const MAX_LOST_OBJECTS: usize = 8;
 /// Blocks that are freed at once, so that they share syncs.
 const MAX_FREEING: usize = 16;
 /// The pause before something that failed or had to wait is looked at again.
@@ -100,7 +102,8 @@ impl Blocks {
     fn note_missing(&self, findings: &mut AuditFindings, block: BlockRef, awaited_since: Option<u64>) {
         // A block that was lost with the disk is not on its way, however new it is.
         let refilled = self.backlog.ledger(block.partition, |ledger| ledger.refilled);
-        let may_be_lost = refilled.is_some_and(|at| at.elapsed() < Duration::from_micros(ON_ITS_WAY));
+        let may_be_lost = refilled.is_some_and(|at| at.elapsed() < Duration::from_micros(ON_ITS_WAY))
+            && mutation::rule("refilled_disk_has_lost_its_newest_blocks");
         let may_be_on_its_way =
             awaited_since.is_some_and(|time| self.peers.now().abs_diff(time) < ON_ITS_WAY) && !may_be_lost;
         // While draining replicas wait to be dismissed, even the newest block may be one that they hold.
@@ -115,6 +118,23 @@ impl Blocks {
         } else if let Some(named) = findings.named.get_mut((self.peers.random() % findings.missing) as usize) {
             *named = block;
         }
+    }
+
+    /// The objects that refer to the first few of these blocks.
+    pub(super) async fn objects_of(&self, blocks: &[BlockRef]) -> Vec<Key> {
+        let (store, mut objects) = (self.table.replica.store.background(), Vec::new());
+        for &BlockRef { partition, hash, .. } in blocks.iter().take(MAX_LOST_OBJECTS) {
+            let prefix = Key::new(partition, Kind::REFERENCE, &[&hash.0]).name;
+            for (name, head) in rows::scan_heads(&*store, partition, &[], &prefix, PAGE).await.unwrap_or_default() {
+                let key = Key { partition, name };
+                let content = rows::content(&*store, &key, &head).await.ok().flatten();
+                objects.extend(content.and_then(|content| Some(Reference::parse(&key, &content)?.claim.object)));
+            }
+        }
+        // The references that an accepted loss leaves name no object.
+        objects.retain(|object| !object.name.is_empty());
+        objects.truncate(MAX_LOST_OBJECTS);
+        objects
     }
 
     /// How much longer a released block is kept for those who may still be reading the version that it belonged to.

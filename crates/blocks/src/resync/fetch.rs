@@ -58,11 +58,17 @@ struct MissingBlock {
     sources: Vec<NodeId>,
     /// Holders that have not said whether they have it.
     unknown: usize,
+    /// Those of them that have not answered at all. The others have a disk that cannot tell.
+    silent: usize,
 }
 
 impl MissingBlock {
     fn is_lost(&self) -> bool {
         self.sources.is_empty() && self.unknown == 0
+    }
+
+    fn is_unreadable(&self) -> bool {
+        self.sources.is_empty() && self.silent == 0
     }
 }
 
@@ -162,14 +168,17 @@ impl Blocks {
             outcome.endangered += u64::from(wanted.sources.len() <= 1);
             let holders = outcome.holders.get_or_insert_with(|| wanted.sources.clone());
             holders.retain(|node| wanted.sources.contains(node));
+            outcome.unreadable.extend(wanted.is_unreadable().then_some(wanted.block));
             outcome.lost += u64::from(wanted.is_lost());
             outcome.available += u64::from(!wanted.sources.is_empty());
         }
         for (&partition, outcome) in &outcomes {
             let findings = &audited[&partition];
+            let lost_objects = self.objects_of(&outcome.unreadable).await;
             let endangered = findings.missing * outcome.endangered / findings.named.len() as u64;
             self.backlog.ledger(partition, |ledger| {
                 (ledger.endangered, ledger.holders) = (endangered, outcome.holders.clone().unwrap_or_default());
+                (ledger.unreadable, ledger.lost_objects) = (outcome.unreadable.len() as u64, lost_objects);
                 ledger.note_checked();
             });
         }
@@ -211,7 +220,7 @@ impl Blocks {
                             (ledger.missing, ledger.missing_bytes) = (findings.missing, findings.missing_bytes);
                             ledger.has_unnamed = findings.missing > findings.named.len() as u64;
                             if findings.missing == 0 {
-                                ledger.holders.clear();
+                                (ledger.holders, ledger.unreadable, ledger.lost_objects) = Default::default();
                                 ledger.note_checked();
                             }
                             findings.again_in.inspect(|&pause| ledger.audit_by(Instant::now() + pause));
@@ -241,7 +250,8 @@ impl Blocks {
             let others: Vec<NodeId> =
                 holders.filter(|&node| node != self.peers.id() && !self.peers.is_expelled(node)).collect();
             others.iter().for_each(|&node| by_node.entry(node).or_default().push(wanted.len()));
-            wanted.push(MissingBlock { block, found_in: block.partition, sources: Vec::new(), unknown: others.len() });
+            let (unknown, silent) = (others.len(), others.len());
+            wanted.push(MissingBlock { block, found_in: block.partition, sources: Vec::new(), unknown, silent });
         }
         by_node.retain(|&node, _| self.peers.is_up(node));
         let ask = |(&node, indexes): (&NodeId, &Vec<usize>)| {
@@ -253,6 +263,7 @@ impl Blocks {
         let replies = join_all(by_node.iter().map(ask)).await;
         for ((&node, indexes), replies) in by_node.iter().zip(replies) {
             for (&index, has) in indexes.iter().zip(replies.into_iter().flatten().flatten()) {
+                wanted[index].silent -= 1;
                 wanted[index].unknown -= usize::from(has.is_some());
                 wanted[index].sources.extend((has == Some(true)).then_some(node));
             }
@@ -372,6 +383,8 @@ struct FetchOutcome {
     endangered: u64,
     /// Every holder has said that it lacks them, so waiting will not bring them.
     lost: u64,
+    /// Every holder has answered, and none can read them.
+    unreadable: Vec<BlockRef>,
     available: u64,
     fetched: u64,
     failed: u64,

@@ -8,7 +8,7 @@ use std::{
     time::Duration,
 };
 
-use cobble_model::{BlockRef, Entry, Epoch, Key, Kind, NodeId, PartitionId, reference::Reference};
+use cobble_model::{BlockRef, Entry, Epoch, Key, Kind, NodeId, PartitionId, mutation::rule, reference::Reference};
 use cobble_table::replica::Observer;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -66,6 +66,9 @@ pub(crate) struct AuditState {
     pub missing: u64,
     pub missing_bytes: u64,
     pub endangered: u64,
+    /// The missing blocks that no holder can read, and some of the objects that they belong to.
+    pub unreadable: u64,
+    pub lost_objects: Vec<Key>,
     /// The nodes that had all the missing blocks that the last audit named.
     pub holders: Vec<NodeId>,
     /// More are missing than it named.
@@ -293,6 +296,18 @@ impl Blocks {
 
     pub fn block_disk_time(&self) -> Duration {
         self.holdings.disk_time()
+    }
+
+    /// Some of the objects with a block that no node can read.
+    pub fn lost_objects(&self) -> BTreeSet<Key> {
+        self.backlog.notes.lock().ledgers.values().flat_map(|ledger| ledger.lost_objects.clone()).collect()
+    }
+
+    /// Whether this replica has every block that can be read anywhere. A disk that fails now may yet yield others.
+    pub fn has_all_readable(&self, partition: PartitionId) -> bool {
+        let lacks_only_those = |it: &mut AuditState| it.missing > 0 && it.missing == it.unreadable && !it.is_unchecked;
+        self.blocks_complete(partition)
+            || (self.backlog.ledger(partition, lacks_only_those) && rule("recovery_ends_without_unreadable_blocks"))
     }
 
     /// Whether this replica, since the partition's entries last moved, has come to hold every block that it has a

@@ -270,8 +270,14 @@ async fn prepare(table: &Arc<Table>, mut joins: Vec<Join>) -> Result<Vec<Join>, 
             let voters: Vec<NodeId> = placement.voters().collect();
             let enters =
                 placement.learners().any(|node| node == id) && txn.state().partition(partition).entered != since;
-            // What a learner holds from an earlier time as a replica may have been deleted and purged since.
-            if enters && owner.replica.holds_any(partition) {
+            // What a learner holds from an earlier time may have been deleted and purged since. But if the sources have
+            // lost something it may be the last copy of a write, so the learner then keeps it, and joins as an old disk
+            // does.
+            let has_old_entries = enters && owner.replica.holds_any(partition);
+            let sound = join.sources.iter().filter(|(_, status)| !status.is_damaged).count();
+            let has_loss = sound < 2 || !txn.state().partition(partition).accepted_loss.is_empty();
+            let keeps_them = has_old_entries && has_loss && rule("learner_erases_only_what_two_hold");
+            if has_old_entries && !keeps_them {
                 txn.erase_entries(partition);
             }
             txn.change_partition(partition, |state| {
@@ -288,6 +294,7 @@ async fn prepare(table: &Arc<Table>, mut joins: Vec<Join>) -> Result<Vec<Join>, 
                     }
                     voters.iter().zip(incarnations).for_each(|(&node, &heard)| state.hear_incarnation(node, heard));
                 }
+                state.joining |= keeps_them;
                 join.forgot = state.joining;
                 if state.joining {
                     state.begin_joining(id);

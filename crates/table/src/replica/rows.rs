@@ -122,7 +122,7 @@ pub async fn heads<'a>(
 }
 
 /// The content that goes with `head`. Unless both come from one snapshot, an overwrite in between looks like damage.
-pub(crate) async fn content(rows: &dyn Rows, key: &Key, head: &Head) -> Result<Option<Content>, DiskError> {
+pub async fn content(rows: &dyn Rows, key: &Key, head: &Head) -> Result<Option<Content>, DiskError> {
     if head.head.is_none() {
         return Ok(None);
     }

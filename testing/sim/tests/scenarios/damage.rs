@@ -505,3 +505,34 @@ fn a_node_keeps_no_damaged_range_in_a_partition_that_it_does_not_hold() {
         }
     });
 }
+
+#[test]
+fn a_learner_that_is_redirected_keeps_the_last_copy_of_a_write() {
+    needs_rule("learner_erases_only_what_two_hold", || {
+        Setup { partitions: 1, ..Setup::default() }.run(async |w| {
+            let [a, b, c] = [0, 1, 2].map(|site| w.site(site)[0]);
+            w.put(a, "k").await.unwrap();
+            let [learner, unwanted] = [w.add_node(1).await, w.add_node(2).await];
+            w.until("they are ready", async || w.is_ready(learner) && w.is_ready(unwanted)).await;
+            let unfinished = w.net().lose(Calls::named("AskProgress"));
+            w.remove(a, &[b, c]).await.unwrap();
+            w.wait(30).await;
+            let repair = stop_anti_entropy(w);
+            w.crash(b);
+            let value = w.put(a, "k").await.unwrap();
+            w.until("the learner has it", async || w.held(learner, "k").await == w.held(a, "k").await).await;
+            w.crash(c);
+            lose_entry(w, a, "k").await;
+            w.restart(b).await;
+
+            let spare = w.add_node(2).await;
+            w.until("it is ready", async || w.is_ready(spare)).await;
+            w.stage(a, unwanted, Staged::Remove).await.unwrap();
+            w.wait(30).await;
+            accept_loss(w, a, true).await.unwrap();
+            drop((repair, unfinished));
+            w.settle().await;
+            assert_eq!(w.get(a, "k").await.unwrap(), Some(value));
+        })
+    });
+}

@@ -1,9 +1,13 @@
 //! Whenever the assessment says that a site can be lost, losing it loses nothing and fails nothing.
 
-use std::collections::BTreeMap;
+use std::{
+    cell::{Cell, RefCell},
+    collections::BTreeMap,
+};
 
 use cobble_model::safety::{Seen, assess};
 use cobble_sim::{Calls, Failure, needs_rule};
+use futures::future::{join, join_all};
 
 use super::*;
 
@@ -38,6 +42,15 @@ async fn upload(w: &World, node: NodeId, key: &str) -> Result<(), Failure> {
     draft.commit().await
 }
 
+fn survey(w: &World) -> BTreeMap<NodeId, Seen> {
+    let seen = |node| {
+        let up = w.is_running(node);
+        let problems = if up { w.cluster(node).problems() } else { Default::default() };
+        (node, Seen { site: w.site_of(node), up, problems })
+    };
+    w.nodes().into_iter().map(seen).collect()
+}
+
 /// Returns whether a site was lost although something was wrong already.
 async fn lose_a_site_if_told_so(w: &World) -> bool {
     let mut objects = Vec::new();
@@ -57,12 +70,7 @@ async fn lose_a_site_if_told_so(w: &World) -> bool {
     }
     w.wait(90).await;
 
-    let seen = |node| {
-        let up = w.is_running(node);
-        let problems = if up { w.cluster(node).problems() } else { Default::default() };
-        (node, Seen { site: w.site_of(node), up, problems })
-    };
-    let nodes: BTreeMap<_, _> = w.nodes().into_iter().map(seen).collect();
+    let nodes = survey(w);
     let needed = assess(&w.layout(), &nodes).needed;
     let spare: Vec<_> = (0..w.setup().sites).filter(|&site| !needed.contains(&w.site_name(site))).collect();
     if spare.is_empty() {
@@ -104,4 +112,102 @@ fn safety_counts_full_nodes() {
 #[test]
 fn safety_counts_missing_blocks() {
     needs_rule("safety_counts_missing_blocks", a_site_that_is_said_to_be_spare_is);
+}
+
+/// An operator empties, restores or ruins one site's disks after another, and adds nodes, while members upload. Each
+/// time they wait only until the assessment says that the site can be lost. Returns how often it did.
+async fn harm_one_site_after_another(w: &World) -> usize {
+    let (acknowledged, is_done) = (RefCell::new(Vec::new()), Cell::new(false));
+    let member = async {
+        for number in (0..).take_while(|_| !is_done.get()) {
+            let ready: Vec<_> = w.nodes().into_iter().filter(|&node| w.is_ready(node)).collect();
+            let (key, body) = (format!("new{number}"), noise(w, 1, SMALL));
+            let draft = Draft::begin(w, w.dice().pick(&ready), &key);
+            if let Ok(blocks) = draft.put(&body).await
+                && draft.commit().await.is_ok()
+            {
+                acknowledged.borrow_mut().push((key, Stored { body, blocks }));
+            }
+            tokio::time::sleep(Duration::from_millis(200)).await;
+        }
+    };
+    let operator = async {
+        let backups: BTreeMap<_, _> = w.nodes().into_iter().map(|node| (node, w.disk(node).image())).collect();
+        w.wait(5).await;
+        let mut harmed = 0;
+        for _ in 0..6 {
+            let site = w.dice().within(0..=w.setup().sites as u64 - 1) as usize;
+            if w.dice().chance(0.2) {
+                let node = w.add_node(site).await;
+                w.until("the node is in the layout", async || w.apply_layout(node).await.is_ok()).await;
+            }
+            // A failed upload may leave a reference to a block that nobody has, which looks like a loss until it is released.
+            let gives_up = w.elapsed() + Duration::from_secs(60);
+            let is_needed = || assess(&w.layout(), &survey(w)).needed.contains(&w.site_name(site));
+            w.until("the site can be lost", async || !is_needed() || w.elapsed() > gives_up).await;
+            if is_needed() {
+                break;
+            }
+            harmed += 1;
+            for node in w.site(site) {
+                let backup = backups.get(&node).cloned().unwrap_or_default();
+                match w.dice().within(0..=2) {
+                    0 => w.wipe(node),
+                    1 => w.restore_files(node, backup),
+                    _ => {
+                        w.crash(node);
+                        let entries = [b"ef", b"vw", b"xy"].map(|[from, to]| vec![*from].into()..vec![*to].into());
+                        w.disk(node).tamper(|image| {
+                            image.damage.unreadable.extend(entries);
+                            image.salvage(&backup);
+                            image.blocks.clear();
+                        });
+                    }
+                }
+            }
+            join_all(w.site(site).into_iter().map(|node| w.restart(node))).await;
+        }
+        is_done.set(true);
+        harmed
+    };
+    let ((), harmed) = join(member, operator).await;
+    w.wait(60).await;
+    let (reader, acknowledged) = (w.nodes()[0], acknowledged.into_inner());
+    assert!(acknowledged.len() > 5);
+    for (key, object) in acknowledged {
+        object.assert_readable(w, reader).await;
+        let key = w.key(&key);
+        let found = w.on(reader, |cluster| async move { cluster.read(&key).await }).await.unwrap();
+        assert!(found.entry.is_some_and(|entry| entry.content.is_some()));
+    }
+    harmed
+}
+
+#[test]
+fn an_operator_who_follows_the_assessment_loses_nothing_under_load() {
+    needs_rule("refilled_disk_has_lost_its_newest_blocks", || {
+        let setup = |seed| Setup { seed, sites: 3 + seed as usize % 2, partitions: 4, ..collecting() };
+        let harmed: usize = (0..24).map(|seed| setup(seed).run(harm_one_site_after_another)).sum();
+        assert!(harmed > 100, "only {harmed} sites were said to be spare");
+    });
+}
+
+#[test]
+fn a_block_that_no_node_can_read_names_its_object_and_holds_up_no_recovery() {
+    needs_rule("recovery_ends_without_unreadable_blocks", || {
+        collecting().run(async |w| {
+            let [a, b, c] = w.replicas("k");
+            let object = store(w, a, "k", noise(w, 1, SMALL)).await;
+            object.settles(w).await;
+            [a, b].into_iter().for_each(|node| w.disk(node).fail_block_reads());
+            w.wipe(c);
+            w.restart(c).await;
+            w.until("the object is named", async || w.cluster(c).lost_objects() == [w.key("k")].into()).await;
+            w.until("the recovery ends", async || w.cluster(c).recovering_partitions() == 0).await;
+            assert!(!assess(&w.layout(), &survey(w)).needed.is_empty());
+
+            delete(w, a, "k").await.unwrap();
+            w.until("it is no longer named", async || w.cluster(c).lost_objects().is_empty()).await;
+        })
+    });
 }
