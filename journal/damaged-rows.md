@@ -138,11 +138,13 @@ zeros for its next log and on compacting its index. All eight are mended. The ch
 those that spare the reserve, the key of the value cache, a race that called a sound value damaged, and staged blocks that were
 never deleted.
 
-[Parity for the index](index-parity.md) then took away most occasions for a salvage. Two more faults were mended with it.
+[Parity for the index](index-parity.md) then took away most occasions for a salvage. Three more faults were mended with it.
 
 - **Recovery never ended** if a block had no readable copy, since a holder with a bad sector says "cannot tell" and not "no". `doctor` now names such objects.
 - **A newcomer whose move was redirected erased its entries,** which beside a dead replica and a damaged one were the last copy of a write. It now keeps them
   and joins as an old disk does. Our first version did so only beside a damaged source, and the scenario showed that `accept-loss` makes that source look sound first.
+- **`status` could still lead an operator to lose objects.** We had mended that for an emptied disk alone. The property test now has load, damaged rows and moves,
+  and its third seed lost a block: a node that had lost its blocks together with some rows took the newest to be on their way. Every start, change of disk and closed hole now puts all blocks in doubt.
 
 ## What is still open
 
@@ -153,3 +155,5 @@ All of these need damage on two nodes at once, and of their indexes more than pa
 - A hole closes only on the word of both other replicas. If the items are lost too, or the missing entry has been overwritten
   meanwhile, the hole covers the whole lost range of heads, and two such holes that overlap need `accept-loss`.
 - A leftover that `accept-loss` keeps may have been overwritten on all three replicas before, and then lacks its blocks.
+
+One more needs only a lost disk. An upload that failed may leave a reference to a block that only that disk had. `status` takes it for a lost block until the reference is released.

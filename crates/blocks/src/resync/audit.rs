@@ -101,8 +101,8 @@ impl Blocks {
     /// `awaited_since` is the time of its reference, unless the block has arrived before and is damaged.
     fn note_missing(&self, findings: &mut AuditFindings, block: BlockRef, awaited_since: Option<u64>) {
         // A block that was lost with the disk is not on its way, however new it is.
-        let refilled = self.backlog.ledger(block.partition, |ledger| ledger.refilled);
-        let may_be_lost = refilled.is_some_and(|at| at.elapsed() < Duration::from_micros(ON_ITS_WAY))
+        let doubted = self.backlog.ledger(block.partition, |ledger| ledger.doubted);
+        let may_be_lost = doubted.is_some_and(|at| at.elapsed() < Duration::from_micros(ON_ITS_WAY))
             && mutation::rule("refilled_disk_has_lost_its_newest_blocks");
         let may_be_on_its_way =
             awaited_since.is_some_and(|time| self.peers.now().abs_diff(time) < ON_ITS_WAY) && !may_be_lost;

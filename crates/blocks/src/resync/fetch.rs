@@ -127,7 +127,9 @@ impl AuditTrigger {
                     let stays = before.is_some_and(|before| before.has_joined);
                     backlog.ledger(partition, |ledger| {
                         ledger.complete_since = None;
-                        ledger.is_unchecked |= duty.resyncs && !stays;
+                        if duty.resyncs && !stays {
+                            ledger.doubt_all();
+                        }
                     });
                     backlog.audit_soon(partition);
                     backlog.forget_rate();

@@ -75,13 +75,18 @@ pub(crate) struct AuditState {
     pub has_unnamed: bool,
     /// Blocks may have gone missing since the last audit.
     pub is_unchecked: bool,
-    /// When this replica last pulled back references that it had forgotten.
-    pub refilled: Option<Instant>,
+    /// When [`Self::doubt_all`] was last called.
+    pub doubted: Option<Instant>,
     /// The placement under which this replica was found to lack nothing that any holder could give it.
     pub complete_since: Option<Epoch>,
 }
 
 impl AuditState {
+    /// Any block may be missing, however new: the node has started, a disk has changed, or references have come back.
+    pub(crate) fn doubt_all(&mut self) {
+        (self.is_unchecked, self.doubted) = (true, Some(Instant::now()));
+    }
+
     /// An audit has ended. Whatever happened while it ran has made another one due.
     pub(crate) fn note_checked(&mut self) {
         self.is_unchecked &= self.due.is_some_and(|due| due <= Instant::now());
@@ -143,7 +148,7 @@ impl Observer for Backlog {
     /// Notes that a partition was refilled. Call it before the replica votes again, so that there is no moment in which
     /// it seems to have every block.
     fn partition_refilled(&self, partition: PartitionId) {
-        self.ledger(partition, |ledger| (ledger.is_unchecked, ledger.refilled) = (true, Some(Instant::now())));
+        self.ledger(partition, AuditState::doubt_all);
         self.audit_soon(partition);
     }
 }

@@ -324,6 +324,7 @@ impl<'a> Resync<'a> {
             return Ok(());
         }
         reached("damaged_range_is_closed");
+        self.table.observer.partition_refilled(partition);
         let close = move |txn: &mut Txn| {
             txn.change_partition(partition, |state| {
                 state.damage.damaged_ranges = state.damage.damaged_ranges.clone().without(&names)
