@@ -132,6 +132,27 @@ expiries wait while one of two clocks is behind. Both err on the side that can b
 **A wrong guess** was that the first option changed nothing but what the node had believed a moment before. The median also feeds the steady time, which
 lasts far longer.
 
+## Taking rules out again
+
+By then the clock had seven named rules, four flags and counters beside two locks, and a section of the S3 guide on which no operator could act. We set
+out to remove whatever the scenarios do not need.
+
+**That was less than we had hoped.** Each of the seven has a scenario that fails without it, by construction, and so do the rules for the first write after a setback. To drop one
+would be to drop a promise, and four of them guard against early expiry or revived URLs.
+
+| What went | In its place | What it costs |
+|---|---|---|
+| **Borrowed** steady times: a flag in every heartbeat's reply, and two classes of vote | A node that has just started takes a steady time that differs from the median only once all sites have answered, or have had 2 s to. It already waited that long before it judged a date | Three faults at once, below |
+| The separate locks, flags and counters, and the function for ties | One state under one lock, which one function works out from top to bottom | Nothing that we know of |
+| The guide's table of which time decides what, and its six exceptions | A table of what an operator sees, and what to do. The rules are [above](#which-time-decides-what) | |
+
+The three faults: of three sites, one has a wrong steady time because its machine was suspended, a second restarts, and the third is away for those 2 s. The first two
+then outvote the third when it returns, for up to a day. Presigned URLs of version 4 last longer meanwhile, by the time of the suspension, and expiries wait as long. Nothing is deleted early.
+The test for which the flag was added, in which the third site answers in time, passes without it.
+
+We also considered having no vote on the steady time at all, and taking any that matches the median. But one node that began a wrong one would then end every node's
+day of grace, and objects would expire early.
+
 ## The first write after a setback
 
 A gateway whose own marks did not show it learned that a partition's fences were in the future from its first offer there. If that

@@ -1,24 +1,17 @@
-//! The cluster's time: the median of the sites' clocks, so that one wrong clock refuses no request.
+//! The cluster's time: the median of the sites' wall clocks, so that one wrong clock refuses no request.
 //!
-//! No entry is safe or unsafe because of it. It dates objects, judges signatures, and keeps stamps near the truth.
+//! It dates objects, judges signatures and expiries, and keeps stamps near the truth. No write is safe or unsafe
+//! because of it.
 //!
-//! Most clocks can also jump at once, and nobody here can tell whether they broke or were set right. So beside the
-//! median runs the **steady** time: what the clocks once agreed on, carried forward by monotonic clocks and passed on
-//! in heartbeats. It follows the median's drift and not its jumps. For a day after one, both [`Times`] may be the true
-//! one.
+//! Most clocks can also jump at once, and nobody here can tell whether they broke or were corrected. So there is a
+//! second time, the **steady** one. It equals the median until that jumps. It then runs on by the monotonic clock for
+//! a day, and heartbeats carry it to nodes that restart. Meanwhile each use takes whichever of the two [`Times`] does
+//! less harm if it is the wrong one. `journal/wrong-clocks.md` has the cases.
 
-use std::{
-    collections::BTreeMap,
-    mem::replace,
-    sync::{
-        OnceLock,
-        atomic::{AtomicBool, AtomicU64, Ordering},
-    },
-    time::Duration,
-};
+use std::{collections::BTreeMap, time::Duration};
 
 use cobble_model::{Site, mutation::rule};
-use parking_lot::{Mutex, RwLock};
+use parking_lot::RwLock;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
@@ -30,37 +23,37 @@ const MAX_AGE: Duration = Duration::from_secs(120);
 /// After a start, the sites that can answer have done so this long after the first.
 const LAST_ANSWER: Duration = Duration::from_secs(2);
 /// How long a request waits for other clocks after a start. It keeps a refusal within five seconds.
-const HEARING: Duration = Duration::from_secs(4);
-const LISTEN_EVERY: Duration = Duration::from_millis(20);
+const START_TIMEOUT: Duration = Duration::from_secs(4);
+const POLL_EVERY: Duration = Duration::from_millis(20);
 
 /// In microseconds: how close to the median a clock must be to agree with it.
 const AGREEMENT: u64 = 1_000_000;
-/// In microseconds: a difference from here on is a jump. It is well within the 15 minutes that a signature may be off.
+/// In microseconds: the least difference that is a jump. It is well within the 15 minutes that a signature may be off.
 const JUMP: u64 = 60_000_000;
 /// In microseconds: how long the steady time outlives a jump. Then the clocks are taken to be right.
-const DOUBT: u64 = 24 * 3600 * 1_000_000;
+const STEADY_LIFE: u64 = 24 * 3600 * 1_000_000;
 
 /// What the time may be, in microseconds since 1970. The two are the same unless most clocks have jumped.
 #[derive(Clone, Copy, Debug)]
 pub struct Times {
     pub median: u64,
     pub steady: u64,
-    /// What most of the clocks in reach have passed.
+    /// The latest time that more than half of the reachable clocks have passed.
     passed: u64,
 }
 
 impl Times {
-    /// For removing what has grown old. That cannot be undone, so of two clocks that differ it waits for both.
+    /// The time by which to delete what has expired. That cannot be undone, so of two clocks it waits for both.
     pub fn earliest(self) -> u64 {
         self.earlier().min(if rule("removal_waits_for_most_clocks") { self.passed } else { u64::MAX })
     }
 
-    /// For reckoning when something is to run out.
+    /// The time from which to count a new lifetime.
     pub fn earlier(self) -> u64 {
         self.median.min(self.steady)
     }
 
-    /// For refusing what has run out.
+    /// The time by which to refuse a URL or a key that has run out.
     pub fn later(self) -> u64 {
         self.median.max(self.steady)
     }
@@ -76,26 +69,17 @@ pub struct Clocks {
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 struct Steady {
     micros: u64,
-    /// What it read when the median last bore it out.
+    /// What it read when it last matched the median.
     confirmed: u64,
-    /// Whether it rests on one other site's word. Beside that word it must not count as a second.
-    is_borrowed: bool,
 }
 
 impl Steady {
     fn is_in_force(&self) -> bool {
-        self.micros.saturating_sub(self.confirmed) < DOUBT
+        self.micros.saturating_sub(self.confirmed) < STEADY_LIFE
     }
 
-    fn is_near(self, other: Self) -> bool {
-        self.micros.abs_diff(other.micros) < JUMP
-    }
-}
-
-impl Clocks {
-    fn after(self, span: Duration) -> Self {
-        let on = |micros: u64| micros.saturating_add(span.as_micros() as u64);
-        Self { wall: on(self.wall), steady: self.steady.map(|steady| Steady { micros: on(steady.micros), ..steady }) }
+    fn matches(self, time: u64) -> bool {
+        self.micros.abs_diff(time) < JUMP
     }
 }
 
@@ -116,180 +100,164 @@ impl Reading {
     }
 }
 
-#[derive(Clone, Copy)]
-struct Verdict {
-    /// Its wall clock is the median.
-    reading: Reading,
-    /// In microseconds: a jump that has lost its majority only because a site went away. It may have set the clocks
-    /// right, so [`Times`] still show it. Nothing else heeds it, since nobody can correct an absent clock.
-    orphaned_jump: i64,
-    /// In microseconds: how far the median is ahead of the lower one of two middle clocks.
-    disputed: u64,
+impl Clocks {
+    fn after(self, span: Duration) -> Self {
+        let on = |micros: u64| micros.saturating_add(span.as_micros() as u64);
+        Self { wall: on(self.wall), steady: self.steady.map(|steady| Steady { micros: on(steady.micros), ..steady }) }
+    }
 }
 
-pub struct ClusterClock {
-    verdict: RwLock<Verdict>,
-    agreed: AtomicBool,
-    /// Whether the median has gainsaid the steady time since most clocks last agreed with it.
-    has_jumped: AtomicBool,
-    /// Whether enough others have been heard since the start that the own clock is not all there is to go by.
-    heard: AtomicBool,
-    first_answer: OnceLock<Instant>,
-    setbacks: AtomicU64,
-    sites: Mutex<BTreeMap<Site, Reading>>,
+pub struct ClusterClock(RwLock<ClockState>);
+
+struct ClockState {
+    /// The latest reading from each other site.
+    sites: BTreeMap<Site, Reading>,
+    first_answer: Option<Instant>,
+    /// The median as its wall clock, and this node's steady time.
+    reading: Reading,
+    /// In microseconds: how far the median is ahead of the lower one of two middle clocks.
+    disputed: u64,
+    /// In microseconds: a jump that has lost its majority only because a site went away. It may have been a correction,
+    /// so [`Times`] still show it. Stamps do not follow it, since nobody can correct an absent clock.
+    orphaned_jump: i64,
+    /// Whether the median has left the steady time, and most clocks have not agreed with that since.
+    has_jumped: bool,
+    is_agreed: bool,
+    has_heard: bool,
+    setbacks: u64,
 }
 
 impl ClusterClock {
     pub(crate) fn new(own: u64) -> Self {
-        let verdict = RwLock::new(Verdict {
+        Self(RwLock::new(ClockState {
+            sites: BTreeMap::new(),
+            first_answer: None,
             reading: Reading::new(Clocks { wall: own, steady: None }),
-            orphaned_jump: 0,
             disputed: 0,
-        });
-        let [agreed, has_jumped, heard] = Default::default();
-        Self {
-            verdict,
-            agreed,
-            has_jumped,
-            heard,
-            first_answer: OnceLock::new(),
-            setbacks: AtomicU64::new(0),
-            sites: Mutex::default(),
-        }
+            orphaned_jump: 0,
+            has_jumped: false,
+            is_agreed: false,
+            has_heard: false,
+            setbacks: 0,
+        }))
     }
 
     /// What a node whose wall clock reads `own` tells the others.
     pub fn show(&self, own: u64) -> Clocks {
-        Clocks { wall: own, ..self.verdict.read().reading.now() }
+        Clocks { wall: own, ..self.0.read().reading.now() }
     }
 
     pub fn observe(&self, site: Site, clocks: Clocks, round_trip: Duration) {
-        self.first_answer.get_or_init(Instant::now);
-        self.sites.lock().insert(site, Reading::new(clocks.after(round_trip / 2)));
+        let mut state = self.0.write();
+        state.first_answer.get_or_insert_with(Instant::now);
+        state.sites.insert(site, Reading::new(clocks.after(round_trip / 2)));
     }
 
-    /// `all_sites` counts those not heard too.
-    pub(super) fn adjust(&self, own: u64, all_sites: usize) {
-        let mut sites = self.sites.lock();
-        let has_jumped = self.has_jumped.load(Ordering::Relaxed) && rule("absence_undoes_no_jump");
-        let life = if has_jumped { Duration::from_micros(DOUBT) } else { MAX_AGE };
-        sites.retain(|_, reading| reading.at.elapsed() < life);
-        let fresh = sites.values().filter(|reading| reading.at.elapsed() < MAX_AGE && rule("median_clock"));
-        let readings: Vec<Clocks> = [self.show(own)].into_iter().chain(fresh.map(|reading| reading.now())).collect();
-        let mut walls: Vec<u64> = readings.iter().map(|clocks| clocks.wall).collect();
-        let [low, high] = middles(&mut walls).unwrap_or([own; 2]);
-        let median = self.break_tie(readings[0], [low, high]);
-        let agreeing = walls.iter().filter(|wall| wall.abs_diff(median) < AGREEMENT).count();
-        let is_most_of = |count: usize| agreeing >= 2 && agreeing * 2 > count;
-        self.agreed.store(is_most_of(walls.len()), Ordering::Relaxed);
+    /// Works out both times again. `all_sites` also counts those that have not been heard.
+    fn adjust(&self, own: u64, all_sites: usize) {
+        let state = &mut *self.0.write();
+        let before = state.reading.now();
+        let counts_absent = state.has_jumped && rule("absence_undoes_no_jump");
+        let life = if counts_absent { Duration::from_micros(STEADY_LIFE) } else { MAX_AGE };
+        state.sites.retain(|_, reading| reading.at.elapsed() < life);
+        let fresh = state.sites.values().filter(|reading| reading.at.elapsed() < MAX_AGE && rule("median_clock"));
+        let readings: Vec<_> = [Clocks { wall: own, ..before }].into_iter().chain(fresh.map(|it| it.now())).collect();
 
-        // The first to answer may have just started too, and the last may have a steady time.
-        let has_all = self.first_answer.get().is_some_and(|at| walls.len() >= all_sites || at.elapsed() > LAST_ANSWER);
+        // The median. Of two middle clocks it is the one that the steady time matches, or else the one nearer to this
+        // node's. After a jump the steady time may be the wrong one, and going back to it would revive expired URLs.
+        let [low, high] = middles(readings.iter().map(|clocks| clocks.wall)).unwrap_or([own; 2]);
+        let nearer = own.clamp(low, high);
+        let breaks_ties = !(state.has_jumped && rule("tie_undoes_no_jump")) && rule("steady_time_breaks_a_tie");
+        let matched = |steady: Steady| [nearer, low, high].into_iter().find(|&wall| steady.matches(wall));
+        let median = before.steady.filter(|it| it.is_in_force() && breaks_ties).and_then(matched).unwrap_or(nearer);
+        let agreeing = readings.iter().filter(|clocks| clocks.wall.abs_diff(median) < AGREEMENT).count();
+        let is_most_of = |count: usize| agreeing >= 2 && agreeing * 2 > count;
+
+        // The steady time. A node that has just started waits for all sites before it begins one, or takes one that
+        // differs from the median: the first to answer may have just started too, or have been suspended.
+        let has_all = state.first_answer.is_some_and(|at| readings.len() >= all_sites || at.elapsed() > LAST_ANSWER);
         let carried = carried(&readings, median).filter(|_| rule("steady_time"));
-        let may_begin =
-            has_all && is_most_of(if rule("steady_time_begins_with_most_sites") { all_sites } else { walls.len() });
-        let is_borne_out = carried.map_or(may_begin, |steady| steady.micros.abs_diff(median) < JUMP);
-        let afresh = Steady { micros: median, confirmed: median, is_borrowed: false };
-        let steady = if is_borne_out { Some(afresh) } else { carried };
-        let with_absent = sites.values().map(|reading| reading.now().wall).chain([own]);
-        let orphaned_jump = if is_borne_out && has_jumped { jump_of_most(with_absent, median).unwrap_or(0) } else { 0 };
-        let reading = Reading::new(Clocks { wall: median, steady });
-        let verdict = Verdict { reading, orphaned_jump, disputed: median - low };
-        let before = replace(&mut *self.verdict.write(), verdict).reading.now();
+        let voters = if rule("steady_time_begins_with_most_sites") { all_sites } else { readings.len() };
+        let is_confirmed = carried.map_or(has_all && is_most_of(voters), |steady| steady.matches(median));
+        state.has_heard |= is_confirmed || has_all;
+        let steady = if is_confirmed { Some(Steady { micros: median, confirmed: median }) } else { carried };
+        let steady = steady.filter(|_| state.has_heard);
+
+        state.reading = Reading::new(Clocks { wall: median, steady });
+        state.disputed = median - low;
+        state.is_agreed = is_most_of(readings.len());
+        state.has_jumped = (steady.is_some() && !is_confirmed) || (state.has_jumped && !state.is_agreed);
+        let with_absent = state.sites.values().map(|reading| reading.now().wall).chain([own]);
+        state.orphaned_jump = if is_confirmed && counts_absent { jump_of_most(with_absent, median) } else { 0 };
         // A node that has just started learns from the steady time where the median has been.
         let learned = steady.filter(|_| before.steady.is_none()).map_or(0, |steady| steady.micros);
-        if before.wall.max(learned).saturating_sub(median) >= JUMP {
-            self.setbacks.fetch_add(1, Ordering::Release);
-        }
-        let is_gainsaid = carried.is_some() && !is_borne_out;
-        if is_gainsaid || self.is_agreed() {
-            self.has_jumped.store(is_gainsaid, Ordering::Relaxed);
-        }
-        // At a start the median of two readings is the own one. If the steady time gainsays it, the next site may
-        // settle that.
-        self.heard.fetch_or(is_borne_out || has_all, Ordering::Release);
-    }
-
-    /// Of two middle readings, takes the one nearer to the own clock, unless the own steady time bears out only the
-    /// other. That could revive what has run out if the steady time were wrong, so it has no say once the median has
-    /// gainsaid it.
-    fn break_tie(&self, own: Clocks, [low, high]: [u64; 2]) -> u64 {
-        let nearer = own.wall.clamp(low, high);
-        let has_a_say = |steady: &Steady| {
-            steady.is_in_force()
-                && !(self.has_jumped.load(Ordering::Relaxed) && rule("tie_undoes_no_jump"))
-                && rule("steady_time_breaks_a_tie")
-        };
-        let borne_out =
-            |steady: Steady| [nearer, low, high].into_iter().find(|wall| wall.abs_diff(steady.micros) < JUMP);
-        own.steady.filter(has_a_say).and_then(borne_out).unwrap_or(nearer)
+        state.setbacks += u64::from(before.wall.max(learned).saturating_sub(median) >= JUMP);
     }
 
     fn times(&self) -> Times {
-        let Verdict { reading, orphaned_jump, disputed } = *self.verdict.read();
-        let Clocks { wall, steady } = reading.now();
+        let state = self.0.read();
+        let Clocks { wall, steady } = state.reading.now();
         Times {
-            median: wall.saturating_add_signed(orphaned_jump),
+            median: wall.saturating_add_signed(state.orphaned_jump),
             steady: steady.map_or(wall, |steady| steady.micros),
-            passed: wall - disputed,
+            passed: wall - state.disputed,
         }
     }
 
+    /// Whether enough sites have answered since the start that this node need not go by its own clock alone.
     pub fn has_heard(&self) -> bool {
-        self.heard.load(Ordering::Acquire)
+        self.0.read().has_heard
     }
 
     /// How often the cluster's time has jumped back.
     pub fn setbacks(&self) -> u64 {
-        self.setbacks.load(Ordering::Acquire)
+        self.0.read().setbacks
     }
 
-    /// Whether most clocks, and at least two, bear out the cluster's time.
+    /// Whether most clocks, and at least two, agree with the cluster's time.
     pub fn is_agreed(&self) -> bool {
-        self.agreed.load(Ordering::Relaxed)
+        self.0.read().is_agreed
     }
 }
 
 /// The lower and the upper middle value, which are the same of an odd number.
-fn middles<T: Copy + Ord>(values: &mut [T]) -> Option<[T; 2]> {
+fn middles<T: Copy + Ord>(values: impl Iterator<Item = T>) -> Option<[T; 2]> {
+    let mut values: Vec<T> = values.collect();
     values.sort_unstable();
     Some([values[values.len().checked_sub(1)? / 2], values[values.len() / 2]])
 }
 
-/// How far most of `walls` are ahead of `median`, or behind it, if that is a jump.
-fn jump_of_most(walls: impl Iterator<Item = u64>, median: u64) -> Option<i64> {
-    let [low, high] = middles(&mut walls.collect::<Vec<_>>())?;
-    median.clamp(low, high).checked_signed_diff(median).filter(|jump| jump.unsigned_abs() >= JUMP)
+/// How far most of `walls` are ahead of `median`, or behind it. It is 0 unless that is a jump.
+fn jump_of_most(walls: impl Iterator<Item = u64>, median: u64) -> i64 {
+    let difference = middles(walls).and_then(|[low, high]| median.clamp(low, high).checked_signed_diff(median));
+    difference.filter(|jump| jump.unsigned_abs() >= JUMP).unwrap_or(0)
 }
 
-/// The steady time that most of those who have one carry. A node that has restarted learns it again this way, and one
-/// whose monotonic clock stood still, in a suspended machine, is outvoted. A node's own reading comes first.
+/// The middle one of the sites' steady times, with this node's first in `readings`. A node that has restarted learns it
+/// again this way, and one whose monotonic clock stood still, in a suspended machine, is outvoted.
 fn carried(readings: &[Clocks], median: u64) -> Option<Steady> {
     let in_force = |clocks: &Clocks| clocks.steady.filter(Steady::is_in_force);
-    let (firm, borrowed): (Vec<_>, Vec<_>) = readings.iter().filter_map(in_force).partition(|it| !it.is_borrowed);
-    let mut all = if firm.is_empty() { borrowed } else { firm };
-    let common = middles(&mut all)?.into_iter().min_by_key(|steady| steady.micros.abs_diff(median))?;
+    let middle = middles(readings.iter().filter_map(in_force))?;
+    let common = middle.into_iter().min_by_key(|steady| steady.micros.abs_diff(median))?;
     // Taking over each other's readings at every tick would add up the errors of their round trips.
-    let own = in_force(readings.first()?).filter(|own| own.is_near(common));
-    let has_two_words = all.iter().filter(|it| !it.is_borrowed && it.is_near(common)).count() >= 2;
-    Some(Steady { is_borrowed: !has_two_words && own.is_none_or(|own| own.is_borrowed), ..own.unwrap_or(common) })
+    in_force(readings.first()?).filter(|own| own.matches(common.micros)).or(Some(common))
 }
 
 impl Peers {
     /// The cluster's time, in microseconds since 1970.
     pub fn now(&self) -> u64 {
-        self.clock.verdict.read().reading.now().wall
+        self.clock.0.read().reading.now().wall
     }
 
-    /// For judging a date. A node that has just started knows only its own clock, and first waits to hear others.
+    /// The times by which to judge a date. A node that has just started knows only its own clock, and waits for others.
     pub async fn heard_times(&self) -> Result<Times> {
         let began = Instant::now();
         while !self.clock.has_heard() && self.membership.sites().len() > 1 && rule("dates_wait_for_other_clocks") {
-            if self.health.is_cut_off(false) || began.elapsed() > HEARING {
+            if self.health.is_cut_off(false) || began.elapsed() > START_TIMEOUT {
                 let silent = self.links().into_iter().filter(|link| !link.up);
                 return Err(Error::NoQuorum { unreachable: silent.map(|link| link.site).collect() });
             }
-            sleep(LISTEN_EVERY).await;
+            sleep(POLL_EVERY).await;
         }
         Ok(self.times())
     }
@@ -309,7 +277,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn clocks_that_have_jumped_are_believed_after_a_day() {
-        const HOUR: u64 = DOUBT / 24;
+        const HOUR: u64 = STEADY_LIFE / 24;
         let nodes = ["lyon", "gent", "porto"].map(|site| (Site(site.into()), ClusterClock::new(0)));
         for hour in 0..30 {
             let wall = (hour + if hour < 3 { 0 } else { 100 }) * HOUR;
@@ -330,7 +298,7 @@ mod tests {
         const MINUTE: u64 = 60_000_000;
         let nodes = ["right", "wrong", "lost"].map(|site| (Site(site.into()), ClusterClock::new(0)));
         for minute in 0..30 * 60 {
-            let (truth, jump) = (minute * MINUTE, if minute < 5 { 0 } else { 365 * DOUBT });
+            let (truth, jump) = (minute * MINUTE, if minute < 5 { 0 } else { 365 * STEADY_LIFE });
             let wall = |site: &Site| if *site == nodes[0].0 { truth } else { truth + jump };
             let present = &nodes[..if minute < 10 { 3 } else { 2 }];
             for (own, clock) in present {
@@ -350,7 +318,7 @@ mod tests {
     fn a_node_that_was_suspended_takes_the_others_steady_time_and_gives_them_none() {
         let at = |hours: u64| {
             let micros = hours * 3600 * 1_000_000;
-            Clocks { wall: micros, steady: Some(Steady { micros, confirmed: micros, is_borrowed: false }) }
+            Clocks { wall: micros, steady: Some(Steady { micros, confirmed: micros }) }
         };
         let (asleep, awake) = (at(1), at(5));
         for readings in [&[asleep, awake, awake][..], &[asleep, awake], &[awake, asleep]] {
@@ -360,10 +328,9 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_restart_does_not_give_one_wrong_steady_time_a_second_vote() {
-        const HOUR: u64 = DOUBT / 24;
+        const HOUR: u64 = STEADY_LIFE / 24;
         let (now, z) = (100 * HOUR, |name: &str| Site(name.into()));
-        let wrong =
-            Clocks { wall: now, steady: Some(Steady { micros: 95 * HOUR, confirmed: 95 * HOUR, is_borrowed: false }) };
+        let wrong = Clocks { wall: now, steady: Some(Steady { micros: 95 * HOUR, confirmed: 95 * HOUR }) };
         let (right, restarted) = (ClusterClock::new(now), ClusterClock::new(now));
         right.observe(z("restarted"), restarted.show(now), Duration::ZERO);
         tokio::time::advance(LAST_ANSWER * 2).await;
@@ -384,9 +351,8 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn restarts_together_or_in_turn_keep_the_steady_time() {
-        let (truth, jumped) = (DOUBT, 9 * DOUBT);
-        let survivor =
-            Clocks { wall: jumped, steady: Some(Steady { micros: truth, confirmed: truth, is_borrowed: false }) };
+        let (truth, jumped) = (STEADY_LIFE, 9 * STEADY_LIFE);
+        let survivor = Clocks { wall: jumped, steady: Some(Steady { micros: truth, confirmed: truth }) };
         let hear = |clock: &ClusterClock, site: &str, clocks| {
             clock.observe(Site(site.into()), clocks, Duration::ZERO);
             clock.adjust(jumped, 3);
