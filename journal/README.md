@@ -4,6 +4,8 @@ One file for each design decision: the problem, the options with their numbers, 
 Figures hold for the commit and the machine that each file names. Current ones are in
 [docs/benchmarks.md](../docs/benchmarks.md).
 
+Older entries use words that the code has since dropped. [words.md](words.md) translates them, and tells why.
+
 ## Where we started
 
 - [prior-art.md](prior-art.md): what Dynamo, Riak, Cassandra and Garage taught us
