@@ -113,7 +113,7 @@ None of these guards an answer, only a wait or a line's bytes.
 
 | Must hold | Rule | Scenario |
 |---|---|---|
-| An overflowing line refuses the excess | `full_line_refuses` | `a_line_that_is_tentative_twice_too_much_stays_at_work_refuses_the_rest_soon_and_recovers` |
+| An overflowing line refuses the excess | `full_line_refuses` | `a_line_that_is_offered_twice_too_much_stays_at_work_refuses_the_rest_soon_and_recovers` |
 | Also what it has let in already | `excess_requests_are_given_up` | `requests_that_were_let_in_just_before_a_line_was_choked_do_not_hold_their_clients` |
 | And transfers, behind a backlog | `backlog_refuses_transfers` | `a_line_that_is_far_behind_with_its_blocks_refuses_new_transfers_at_once` |
 | A thin uplink is spared reads | `body_comes_from_the_freer_line` | `a_thin_site_is_not_asked_for_a_body_that_another_has` |

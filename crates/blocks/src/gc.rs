@@ -96,7 +96,7 @@ impl Blocks {
         due.sort_unstable_by_key(|(_, stamp)| *stamp);
         let contents = match rows::contents(store, &due).await {
             Ok(contents) => contents,
-            // // A damaged body is for the scrub of rows to deal with, and must not hold up the others.
+            // A damaged body is for the scrub of rows to deal with, and must not hold up the others.
             Err(_) => {
                 let one = |index: usize| rows::contents(store, &due[index..=index]).map(|found| found.ok()?.pop()?);
                 join_all((0..due.len()).map(one)).await

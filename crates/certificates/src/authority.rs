@@ -1,7 +1,7 @@
 //! One order from an ACME authority, and the cluster's account there.
 //!
-//! The cluster proves its own names by TXT records in its site. It proves a member's domain over HTTP, where any node
-//! can answer from the account's thumbprint alone, so nothing is sent to the other nodes for it.
+//! The cluster proves its own names by TXT records in its DNS zone. It proves a member's domain over HTTP, where any
+//! node can answer from the account's thumbprint alone, so nothing is sent to the other nodes for it.
 
 use std::time::Duration;
 

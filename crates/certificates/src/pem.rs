@@ -38,7 +38,7 @@ impl Validity {
         self.until.saturating_sub(self.from)
     }
 
-    /// Of 90 days, this leaves 30 for sites to return and for mistakes to be mended.
+    /// Of 90 days, this leaves 30 for sites to return and for mistakes to be corrected.
     pub(crate) fn renewal(self) -> u64 {
         self.until - self.lifetime() / 3
     }

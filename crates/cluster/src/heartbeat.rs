@@ -61,7 +61,7 @@ pub(super) fn routes(router: &mut Router<Cluster>) {
 }
 
 pub(super) async fn run(cluster: Arc<Cluster>) {
-    // // Nodes start at different points of the rotation, so that they do not all call the same one.
+    // Nodes start at different points of the rotation, so that they do not all call the same one.
     for tick in (cluster.random() as u16 as usize).. {
         cluster.peers.adjust_clock();
         for peer in heartbeat_targets(&cluster, tick) {

@@ -18,7 +18,8 @@ pub struct Init {
     /// The site that this node is in. Nodes that share a building or an internet connection are one site
     #[arg(long = "zone")]
     pub site: String,
-    /// How much this node may store, such as 100GB or 4TB. It is a weight and a ceiling; nothing is reserved
+    /// How much this node may store, such as 100GB or 4TB. It also sets the node's share of the data. Nothing is
+    /// reserved
     #[arg(long)]
     pub capacity: ByteSize,
     /// The one port between nodes

@@ -1,4 +1,4 @@
-//! Telling a node's own `meta/` from a copy of it.
+//! Noticing that `meta/` has been copied or restored from a backup.
 //!
 //! The kernel sets a file's inode number and its time of change, and no tool that copies or restores can. So `meta/`
 //! holds an empty **anchor** file, and a record of what the kernel said of it. While they agree, the folder keeps its

@@ -63,7 +63,7 @@ enum Command {
     Invite(On<nodes::Invite>),
     /// Shut a stolen or lost node out of the cluster
     Expel(On<nodes::Expel>),
-    /// Take the cluster back from a stolen node that has expelled, invited or moved
+    /// Take the cluster back from a stolen node that has expelled or invited nodes, or changed the layout
     Reclaim(On<reclaim::Reclaim>),
     /// Show or change which nodes hold the data
     Layout(On<layout::Layout>),

@@ -40,8 +40,8 @@ pub async fn keep_saved(folder: Folder, store: Arc<dyn Store>, cluster: Arc<Clus
     }
 }
 
-/// Puts the copy where a salvage found no row. The row stays listed as lost, so the node trusts it no more than a
-/// leftover.
+/// Puts the copy where a salvage found no row. The row stays listed as lost, so the node trusts it no more than any
+/// other row in a lost range.
 pub async fn restore_if_lost(folder: &Folder, store: &dyn Store) -> Result<(), DiskError> {
     let (from, until) = (vec![LOST_TABLE].into(), vec![LOST_TABLE + 1].into());
     let losses = store.scan(Scan { from, until, max_rows: usize::MAX, max_bytes: usize::MAX }).await?;

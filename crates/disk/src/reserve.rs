@@ -31,7 +31,7 @@ pub struct Reserve {
 }
 
 impl Reserve {
-    /// Comes before anything else in `folder` is opened, which may need the ballast's room.
+    /// Opens the reserve. Call it before anything else in `folder` is opened, which may need the ballast's room.
     pub fn open(folder: &Path) -> Self {
         let ballast = fs::metadata(folder.join(BALLAST)).map_or(0, |file| file.len()).into();
         let (size, available, changing_ballast) = Default::default();
@@ -50,7 +50,7 @@ impl Reserve {
         (self.disk_size() / 50).clamp(MIN_RESERVE.min(self.disk_size() / 4), MAX_RESERVE)
     }
 
-    /// With the reserve.
+    /// The free bytes, the reserve included.
     pub fn available(&self) -> u64 {
         self.available.load(Relaxed)
     }

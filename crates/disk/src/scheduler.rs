@@ -47,7 +47,8 @@ const OVERLOAD_WAIT: Duration = Duration::from_millis(250);
 /// Each read moves the mean time of its lane by one part in this many.
 const SMOOTHING: u32 = 32;
 
-/// Lookups read an index, which is nearly always in the page cache, and must not wait behind seeks.
+/// The queues of reads. Lookups read an index, which is nearly always in the page cache, and must not wait behind
+/// seeks.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Lane {
     Lookup,

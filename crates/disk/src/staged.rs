@@ -1,4 +1,4 @@
-//! Lets small blocks share the rows' syncs.
+//! Staging small blocks as rows, so that they share the rows' syncs.
 //!
 //! A sync of a pack costs a spinning disk four operations or more, whatever it carries, and at the peak a node takes a
 //! dozen small blocks a second. So such a block first becomes a row, in a commit that was due anyway, and stays in

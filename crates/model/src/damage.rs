@@ -69,7 +69,7 @@ impl Damage {
 #[derive(Clone, Copy)]
 pub struct Copy<'a> {
     pub entry: Option<&'a Entry>,
-    /// The resolved watermark, unless the replica is damaged at this name. Then having nothing proves nothing.
+    /// The replica's resolved watermark, or `None` if it is damaged at this name. Then having no entry proves nothing.
     pub resolved: Option<Watermark>,
 }
 

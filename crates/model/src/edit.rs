@@ -34,17 +34,17 @@ pub struct Proposal<C> {
 /// A replica's answer to a prepare.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Promise<C> {
-    /// This is the bid's ballot if the replica will accept no lower one, and otherwise what a ballot has to pass.
+    /// The prepare's own ballot if the replica has promised it, and otherwise what a ballot has to exceed.
     pub promised: Ballot,
-    /// With its ballot. One for an earlier version than the bid's is left out.
+    /// The proposal last accepted, with its ballot. One for an earlier version than the prepare's is left out.
     pub accepted: Option<(Ballot, Proposal<C>)>,
     /// The stamp of the key's own entry.
     pub held: Option<Stamp>,
     pub watermarks: Watermarks,
 }
 
-/// What a ballot has to reach at a replica, given those of its bid and its proposal. `watermark` stands in for purged
-/// ones.
+/// The lowest ballot that a replica accepts, given those of its promise and its proposal. `watermark` stands in for
+/// purged ones.
 pub fn promised(ballots: [Option<Ballot>; 2], watermark: Watermark) -> Ballot {
     ballots.into_iter().flatten().fold(Ballot::last_below(watermark), Ballot::max)
 }

@@ -87,9 +87,9 @@ impl ReplacedStamps {
         Self { first: rule("absent_key_has_no_past").then_some(0), ..Self::default() }
     }
 
-    /// Allows for the pasts that went with purged tombstones, and with a lost disk. Whatever this seat vouched for
-    /// before a join is no greater than what the join brought for the key, which is no greater than `joined` or than
-    /// any stamp held since.
+    /// Allows for the lists that were lost with purged tombstones, or with a disk. Whatever this replica or its
+    /// predecessor reported as confirmed before a join is no greater than what the join brought for the key. That in
+    /// turn is no greater than `joined`, or than any stamp held since.
     pub fn given(self, held: Option<Stamp>, resolved: Watermark, joined: Stamp) -> Self {
         let brought = self.first.or(held.map(|held| held.time)).map_or(0, |time| time.min(joined.time));
         Self { unknown_up_to: self.unknown_up_to.max(resolved.time).max(brought), ..self }

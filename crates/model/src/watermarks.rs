@@ -48,10 +48,9 @@ impl PartialOrd<Watermark> for Stamp {
 /// announced`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Watermarks {
-    /// The closed watermark to come. Gateways stamp above it, so only a frozen one ever meets the closed watermark
-    /// itself.
+    /// The next closed watermark. Gateways stamp above it, so only one that was frozen is ever refused.
     pub announced: Watermark,
-    /// Gateways may add nothing at or below this stamp, but for [edits](crate::edit) of a write that is held.
+    /// Gateways may add nothing at or below this stamp, except [edits](crate::edit) of a write that the replica holds.
     pub closed: Watermark,
     /// The replica has seen every write and tombstone that any replica will ever hold at or below this stamp.
     pub resolved: Watermark,
@@ -81,9 +80,9 @@ impl Watermarks {
         }
     }
 
-    /// The closed watermark to announce next: at `now`, unless wrong clocks have left a replica's announcement in the
-    /// future. Writes are stamped there too, so the watermarks follow, and go on by `step` until the time has caught up
-    /// with them.
+    /// The closed watermark to announce next: `now`, unless wrong clocks have left a replica's announcement in the
+    /// future. Writes are then stamped in the future too, so the watermarks follow, and advance by `step` until the
+    /// time has caught up with them.
     pub fn next_announcement(&self, [first, second]: [Watermark; 2], now: u64, step: u64) -> Watermark {
         let ahead = Watermark::at(self.announced.time.saturating_add(step)).max(first).max(second);
         Watermark::at(now).max(if rule("watermarks_go_on_ahead_of_the_clock") { ahead } else { self.announced })

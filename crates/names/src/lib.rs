@@ -146,7 +146,7 @@ impl Names {
         Ok(stored)
     }
 
-    /// Replaces the site's TXT records. When it returns, every name server that answers serves them.
+    /// Replaces the DNS zone's TXT records. When it returns, every name server that answers serves them.
     pub async fn publish_texts(&self, texts: Vec<(String, String)>) -> cobble_cluster::Result<()> {
         self.texts.change(|_| Some(texts.clone())).await.map(drop)
     }

@@ -1,7 +1,8 @@
-//! Who is at the other end, and that nobody else reads or changes a packet.
+//! Authentication and encryption: who is at the other end, and that nobody else reads or changes a packet.
 //!
-//! The handshake is Noise IK, as in WireGuard: one round trip, with both nodes' identity keys and fresh ones. A hello
-//! can be replayed, so the node that welcomes it believes nothing until a sealed packet arrives.
+//! The handshake is Noise IK, as in WireGuard: one round trip, a **hello** and a **welcome**, with both nodes' identity
+//! keys and fresh ones. A hello can be replayed, so the node that welcomes it believes nothing until an encrypted
+//! (**sealed**) packet arrives.
 
 use cobble_model::{NodeId, fixture};
 use ed25519_dalek::VerifyingKey;
@@ -26,7 +27,7 @@ const REPLAY_WINDOW: u32 = 1024;
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Greeting {
     pub session: SessionId,
-    /// Drawn when the process starts. A new one means that all earlier sessions are gone.
+    /// A number drawn when the process starts. A new one means that all earlier sessions are gone.
     pub life: u64,
 }
 

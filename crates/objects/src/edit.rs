@@ -15,9 +15,10 @@ use tokio::time::{Instant, timeout};
 
 use crate::{Attributes, Bucket, Error, Object, Objects, Result, Usage, object::Head};
 
-/// How long a request waits for its turn: several rivals' turns over the longest links, and less than clients wait.
+/// How long a request waits for competing edits: several of them over the longest links, and less than clients wait.
 const CONTEST_LIMIT: Duration = Duration::from_secs(10);
-/// More edits than fit into the longest pause of a request that was outbid. They add 160 bytes to a listing's row.
+/// How many edits a version remembers: more than fit into the longest pause of a request that lost a ballot. They add
+/// 160 bytes to a listing's row.
 const MAX_EDITORS: usize = 32;
 
 /// A random number for each of a version's latest edits, the last one first.
@@ -97,7 +98,7 @@ impl Objects {
                     current
                 }
                 Edited::NotMade | Edited::Unknown => {
-                    // // An object that is gone has no competing edits to wait for.
+                    // An object that is gone has no competing edits to wait for.
                     let is_there = async { self.get(bucket, key).await?.ok_or(Error::NoSuchKey) };
                     try_join(self.cluster.back_off(began, losses).map(Ok), is_there).await?;
                     self.get(bucket, key).await?

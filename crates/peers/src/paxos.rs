@@ -14,7 +14,7 @@ use crate::{Error, Peers, Result};
 const CONTEST_LIMIT: Duration = Duration::from_secs(30);
 /// It tries this many ballots even so, in case the time went on a pause of its own.
 const MIN_BALLOTS: u32 = 3;
-/// The least that rivals back off by, however short a ballot is.
+/// The least that competing proposers back off by, however short a ballot is.
 const MIN_BACKOFF: Duration = Duration::from_millis(5);
 
 /// Why a ballot goes no further.
@@ -75,7 +75,7 @@ impl Peers {
         Err(Error::Overloaded)
     }
 
-    /// Waits after losing a contest that began at `began`, at random so that the rivals do not meet again.
+    /// Waits after losing a contest that began at `began`, at random so that the proposers do not collide again.
     pub async fn back_off(&self, began: Instant, losses: u32) {
         let window = began.elapsed().max(MIN_BACKOFF) * (1 << losses.min(4));
         sleep(window.mul_f64(self.random() as f64 / u64::MAX as f64)).await;

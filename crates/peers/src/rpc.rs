@@ -126,7 +126,7 @@ impl Peers {
     ) -> impl Future<Output = Result<C::Reply, Failure>> + Send + 'static + use<C> {
         let (request, peers) = (self.request(call), self.clone());
         async move {
-            let anti_entropy = async {
+            let exchange = async {
                 if peer == peers.id() {
                     let node = peers.node().ok_or(Failure::Unreachable)?;
                     return node.answer(peer, request).await.ok_or(Failure::Unreachable);
@@ -140,7 +140,7 @@ impl Peers {
                 })
             };
             let reply =
-                tokio::time::timeout(time_limit(C::CLASS), anti_entropy).await.map_err(|_| Failure::Unreachable)??;
+                tokio::time::timeout(time_limit(C::CLASS), exchange).await.map_err(|_| Failure::Unreachable)??;
             Ok(postcard::from_bytes::<Result<C::Reply, Refusal>>(&reply).map_err(|_| Failure::Unreachable)??)
         }
     }

@@ -2,7 +2,7 @@
 //!
 //! A node that is behind answers its peers late too. They hedge, resend and at last take it for dead, which makes more
 //! work for all and ends with less done than before. So when its tasks have waited too long for their turn, for long
-//! enough that it is no hiccup, the node counts as crowded sooner, until they no longer wait.
+//! enough that it is no hiccup, the node lowers its limit on requests in progress, until they no longer wait.
 
 use std::{sync::Arc, time::Duration};
 

@@ -295,7 +295,7 @@ impl Network {
         Ok(())
     }
 
-    async fn anti_entropy(&self, message: Message, request: Bytes) -> Result<Bytes, NetError> {
+    async fn exchange(&self, message: Message, request: Bytes) -> Result<Bytes, NetError> {
         let (time, there) = self.send(message, &request)?;
         self.travel(message, time).await?;
         self.note_arrival(message, there, Leg::default());
@@ -354,8 +354,8 @@ impl Transport for Socket {
             Message { name: (network.name_of)(&request), class, caller: self.id, callee: peer, is_reply: false };
         Box::pin(async move {
             // A task of the world's and not of the caller's, since what has been sent cannot be called back.
-            let anti_entropy = tokio::spawn(noting_panics(async move { network.anti_entropy(message, request).await }));
-            anti_entropy.await.ok().flatten().unwrap_or_else(|| Err(unreachable("the run has ended")))
+            let exchange = tokio::spawn(noting_panics(async move { network.anti_entropy(message, request).await }));
+            exchange.await.ok().flatten().unwrap_or_else(|| Err(unreachable("the run has ended")))
         })
     }
 

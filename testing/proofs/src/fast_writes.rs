@@ -1,6 +1,6 @@
 //! Writes in one trip: three replicas, one key, two writers whose clocks say anything, and a reader that never stops.
 //!
-//! A replica may refuse any fast write, may forget any standing, and may never be heard from again; repair copies
+//! A replica may refuse any fast write, may forget what became of any, and may never be heard from again; repair copies
 //! entries at any moment. A history is linearizable in stamp order if each write takes effect under one stamp, greater
 //! than all that were complete when it began, and each read returns at least what was complete when it began.
 

@@ -1,8 +1,8 @@
-//! Closed watermarks, resolved watermarks, purging and joins: three replicas, one key, two writes, one lost disk.
+//! Watermarks, purging and joins: three replicas, one key, two writes, one lost disk.
 //!
-//! Gateways may be frozen for any time, so either write may reach any replica at any step. One vote and one pull may
-//! be in flight while everything else goes on. The model keeps no history of reads. It asks instead, in every state,
-//! what each quorum would answer.
+//! Gateways may be frozen for any time, so either write may reach any replica at any step. One vote and one pull may be
+//! in flight while everything else goes on. The model keeps no history of reads. It asks instead, in every state, what
+//! each quorum would answer.
 
 use cobble_model::{
     Stamp, Watermark, Watermarks,
@@ -118,7 +118,7 @@ enum Action {
     Acknowledge(usize),
     BeginTornReply(usize),
     ClosedWatermark(usize),
-    /// A fenced replica fetches the key from a holder.
+    /// A replica that has closed fetches the key from a holder.
     Fetch {
         puller: usize,
         source: usize,

@@ -182,7 +182,7 @@ impl Edits {
         self.visit(node, key, |visit| async move { visit.expire().await })
     }
 
-    /// Begins an expiry and leaves it after a while, as a steward does that dies.
+    /// Begins an expiry and leaves it after a while, as a housekeeper does that dies.
     pub fn half_expire(&self, node: NodeId, key: &str, after: Duration) -> impl Started<()> + use<> {
         self.visit(node, key, move |visit| async move {
             let _ = timeout(after, visit.expire()).await;

@@ -2,9 +2,9 @@
 //! and clocks. Time passes only when every task waits, so minutes of trouble take a fraction of a second, and a seed
 //! replays a run message for message.
 //!
-//! There are two ways to use it. A **scenario** (`tests/scenarios`) tells one scenario in a [`World`], holding or
-//! losing particular messages to stage it, and proves with [`needs_rule`] that it would notice the rule's absence. An
-//! **exploration** ([`explore`]) draws a cluster, a load and faults from a seed, and checks every promise.
+//! There are two ways to use it. A **scenario** (`tests/scenarios`) plays one sequence of events in a [`World`],
+//! holding or losing particular messages to stage it, and proves with [`needs_rule`] that it would notice the rule's
+//! absence. An **exploration** ([`explore`]) draws a cluster, a load and faults from a seed, and checks every promise.
 //!
 //! It leaves out what sits behind `cobble_host`: RocksDB, sockets and real threads. The lab covers those.
 

@@ -59,7 +59,7 @@ impl World {
     /// What an operator does on the first day.
     pub(crate) async fn found(&self) {
         let origin = Origin { cluster: self.dice.within(0..=u64::MAX), partitions: self.setup.partitions, token: None };
-        let founder = self.commit_edit(0, origin);
+        let founder = self.install(0, origin);
         self.restart(founder).await;
         let sites = (0..self.setup.sites).flat_map(|site| vec![site; self.setup.nodes_per_site]);
         futures::future::join_all(sites.skip(1).map(|site| self.add_node(site))).await;
@@ -72,7 +72,7 @@ impl World {
         self.until("every node is ready", async || self.nodes().into_iter().all(|node| self.is_ready(node))).await;
     }
 
-    fn commit_edit(&self, site: usize, origin: Origin) -> NodeId {
+    fn install(&self, site: usize, origin: Origin) -> NodeId {
         let mut machines = self.machines.lock();
         let mut id = NodeId(std::array::from_fn(|_| self.dice.within(0..=u8::MAX)));
         id.0[..4].copy_from_slice(&(machines.len() as u32).to_be_bytes());
@@ -115,7 +115,7 @@ impl World {
     /// Starts a new node, whether or not its token lets it in.
     pub async fn join(&self, site: usize, token: Token) -> NodeId {
         let node =
-            self.commit_edit(site, Origin { cluster: token.cluster, partitions: token.partitions, token: Some(token) });
+            self.install(site, Origin { cluster: token.cluster, partitions: token.partitions, token: Some(token) });
         self.restart(node).await;
         node
     }

@@ -18,7 +18,7 @@ pub enum Safety {
     Exposed,
     /// Every partition has a quorum, but full or damaged replicas may refuse some requests.
     Degraded,
-    /// Some blocks have one copy or none in reach.
+    /// Some blocks have only one reachable copy, or none.
     Endangered,
     /// Some partitions have no quorum.
     Unavailable,
@@ -109,7 +109,7 @@ pub struct Behind {
     pub seconds_left: Option<u64>,
 }
 
-/// The status, and what every node in reach says about itself.
+/// The status, and what every reachable node says about itself.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Overview {
     pub status: Status,
@@ -197,7 +197,7 @@ pub struct Link {
 pub enum Severity {
     /// Needs a person.
     Critical,
-    /// Cobble copes, and may mend it by itself.
+    /// Cobble copes, and may repair it by itself.
     Warning,
 }
 

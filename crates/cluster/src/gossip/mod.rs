@@ -114,7 +114,7 @@ pub(crate) fn routes(router: &mut Router<Cluster>) {
                 let _ = timeout(LAN_WAIT, join_all(mates.map(|mate| cluster.peers.call(mate, &post)))).await;
             }
         };
-        // // Records that may be older than a dropped tombstone are left to the next pull.
+        // Records that may be older than a dropped tombstone are left to the next pull.
         cluster.remember(&records);
         futures::join!(cluster.save(records.iter().map(|(name, _)| name.clone()).collect()), passed_on).0
     });

@@ -90,7 +90,7 @@ pub(crate) fn start_pull(cluster: &Arc<Cluster>, peer: NodeId) {
 async fn pull(cluster: &Arc<Cluster>, peer: NodeId) -> Result<(), Failure> {
     let gossip = &cluster.gossip;
     let TreeSums { sums, dropped_through } = ask(cluster, peer, &BranchSums).await?;
-    // // Only a peer that has answered gets the lock, or a silent one would keep an empty disk from finding the others.
+    // Only a peer that has answered gets the lock, or a silent one would keep an empty disk from finding the others.
     let Ok(_alone) = gossip.pulling.try_lock() else { return Ok(()) };
     let branches = differing((0..FANOUT).zip(gossip.map.read().branch_sums()), sums);
     let mut leaves: BTreeSet<u16> = gossip.map.read().leaf_sums(&branches).map(|(leaf, _)| leaf).collect();

@@ -20,7 +20,7 @@ use crate::{Cluster, Error, Result};
 
 /// How long one round waits for its quorum: a layout of 1,000 nodes for each of 36 voters, over 5 Mbit/s.
 const ROUND_LIMIT: Duration = Duration::from_secs(8);
-/// How long a decision is held back from its proposer while it spreads. Heartbeats carry it to whoever misses it.
+/// How long the proposer waits for its decision to spread before it returns. Heartbeats carry it to whoever misses it.
 const SPREAD_WAIT: Duration = Duration::from_secs(2);
 
 /// The decision on the step that follows `base`.
@@ -132,7 +132,7 @@ impl Election<'_> {
             let is_new_founder = cluster.founder() == cluster.id() && cluster.contacts().is_empty();
             return if is_new_founder { Ok(Vec::new()) } else { Err(Error::NoLayout.into()) };
         }
-        // // No voter's life is recorded before the first layout, so this node cannot tell whether it has forgotten a
+        // No voter's life is recorded before the first layout, so this node cannot tell whether it has forgotten a
         // vote.
         let is_unheard = |voted: &[NodeId], node| !voted.contains(&node) || (is_first && node == cluster.id());
         let enough = |voted: &[NodeId]| !self.voters.is_quorum(|node| is_unheard(voted, node));

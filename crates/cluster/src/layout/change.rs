@@ -107,7 +107,7 @@ impl Cluster {
         let holders: BTreeSet<NodeId> = layout.placements.iter().flat_map(|placement| placement.holders()).collect();
         let sample = holders.into_iter().filter(|&node| self.is_up(node)).take(USAGE_SAMPLE);
         let used = BTreeMap::from_iter(self.poll(sample, &AskUsage).await);
-        // // What the new replicas of a moving partition still lack, its old ones have.
+        // What the new replicas of a moving partition still lack, its old ones have.
         let owners = layout.placements.iter().flat_map(|placement| placement.owners());
         let replicas = owners.filter(|node| used.contains_key(node)).count() as u64;
         used.into_values().fold(0, u64::saturating_add).checked_div(replicas).unwrap_or(0)

@@ -57,7 +57,7 @@ async fn progress(
     let (state, mut progress) = (cluster.table.replica.state(), MoveProgress::default());
     for (partition, placement) in state.own_partitions().filter(|(_, placement)| placement.is_moving()) {
         match (state.whole_partition_epoch(partition), placement.old) {
-            // // Only the old replicas may have what it needs to resync.
+            // Only the old replicas may have what it needs to resync.
             _ if cluster.table.is_damaged(partition) && mutation::rule("move_waits_for_resyncing") => {}
             (Some(_), Some(_)) if !cluster.table.has_just_joined(partition) => progress.joined.extend([partition]),
             (Some(_), None) if cluster.blocks_complete(partition) => progress.filled.extend([partition]),

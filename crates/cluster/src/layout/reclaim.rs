@@ -67,7 +67,7 @@ async fn make_first_layout(cluster: &Arc<Cluster>, trust_list: &TrustList) -> Re
     }
     let last = cluster.peers.call(holder, &FetchLayout).await.ok().flatten().ok_or(Error::NoLayout)?;
 
-    // // Only the site's earlier voters know of a step that nobody has adopted yet, so one of them must answer.
+    // Only the site's earlier voters know of a step that nobody has adopted yet, so one of them must answer.
     let has_voter = |site| trusted.iter().any(|node| node.site == site && last.voter(node.id).is_some());
     let speaks = |node: &&LayoutNode| last.voter(node.id).is_some() || !has_voter(node.site.clone());
     let (sites, has_answered) = (Voters::from_iter(trusted.iter().filter(speaks)), |id| answers.contains_key(&id));

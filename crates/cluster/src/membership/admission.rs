@@ -144,7 +144,7 @@ async fn admit(cluster: Arc<Cluster>, from: NodeId, Admit { secret, node }: Admi
             )));
         }
         cluster.use_invitation(&secret, from).await?;
-        // // Sites that cannot be reached now learn of the new node when they return.
+        // Sites that cannot be reached now learn of the new node when they return.
         let admitted = name_of(ADMITTED, from);
         let _ = futures::join!(cluster.publish_record(&node), cluster.publish(&admitted, 1, cluster.audit_record()));
     }

@@ -24,7 +24,7 @@ enum Action {
         /// The ids of the stolen nodes, or enough of their start
         #[arg(required = true)]
         stolen: Vec<String>,
-        /// Undo whom they admitted and expelled in this much time, such as 3d
+        /// Undo the invitations and expulsions that they made within this time, such as 3d
         #[arg(long, default_value = "30d", value_parser = humantime::parse_duration)]
         since: Duration,
     },

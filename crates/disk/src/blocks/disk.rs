@@ -66,7 +66,7 @@ pub struct Disk {
     shelf: RwLock<Option<Shelf>>,
     closed: Mutex<Option<DiskError>>,
     set_aside: Mutex<Option<DiskError>>,
-    /// How often the index has failed since it was last made.
+    /// How often the index has failed since it was last rebuilt.
     index_failures: AtomicU64,
     /// How often the shelf has been opened.
     openings: AtomicU64,
@@ -272,8 +272,8 @@ impl Disk {
         }
     }
 
-    /// Making an index again takes hours, so one that is not known to be damaged gets a second chance. It is also kept
-    /// while the disk takes no writes, since it still serves reads.
+    /// Opens the index. Rebuilding one takes hours, so one that is not known to be damaged gets a second chance. It is
+    /// also kept while the disk takes no writes, since it still serves reads.
     fn open_index(&self, mut trouble: Option<Trouble>) -> io::Result<Index> {
         let path = self.path.join(INDEX);
         fs::create_dir_all(&self.path)?;

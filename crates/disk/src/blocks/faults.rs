@@ -9,7 +9,7 @@ use std::{
 
 use parking_lot::Mutex;
 
-/// Errors are mended within minutes, so they are shown for long enough that somebody may see them.
+/// How long an error is shown. Its damage is repaired within minutes, and somebody should still see it.
 const SHOWN_FOR: Duration = Duration::from_secs(24 * 3600);
 
 pub struct Faults {

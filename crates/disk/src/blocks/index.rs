@@ -41,7 +41,7 @@ pub struct Index {
 /// Why an index has to be opened again, the gravest last.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Trouble {
-    /// Nothing speaks against its files.
+    /// Nothing suggests that its files are damaged.
     Other,
     Unreadable,
     Damaged,

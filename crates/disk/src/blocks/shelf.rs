@@ -1,11 +1,11 @@
-//! The blocks of one disk: appended to packs, and found through an index.
+//! A **shelf** is the blocks of one disk: appended to packs, and found through an index.
 //!
 //! Invariant: the index names only records that are synced, and a record is punched out only once the index has durably
 //! forgotten it. A pack is deleted only after all of it has been read without an error, and held no record.
 //!
 //! Concurrent writers share one append and one sync, which on a spinning disk is one seek for all of them. The index is
-//! not synced with them: it remembers how far it has got, and opening the shelf reads the packs on from there. A
-//! pack that may hold more than the index knows is **unread**, and is read again and again until that succeeds.
+//! not synced with them: it remembers how far it has got, and opening the shelf reads the packs on from there. A pack
+//! that may hold more than the index knows is **unread**, and is read again and again until that succeeds.
 
 use std::{
     cmp::Ordering,

@@ -1,4 +1,4 @@
-//! Moving live values out of logs and out of wasteful files, into new files in the order of their keys.
+//! Compaction: moving live values out of logs and out of wasteful files, into new files in the order of their keys.
 //!
 //! Invariant: a file is deleted only once the index on disk names no place in it. A value that cannot be read keeps its
 //! row and its file, until the row is written again or deleted.
@@ -124,7 +124,7 @@ pub fn survey(engine: &Engine, tolerance: u64) -> Result<Survey, DiskError> {
     Ok(Survey { jobs, large_rows, is_partial })
 }
 
-/// It gives up, and leaves all as it was, as soon as `go_on` says no.
+/// Empties a job's files into a new one. It gives up, and leaves all as it was, as soon as `go_on` says no.
 pub fn compact(engine: &Engine, mut job: Job, go_on: &impl Fn() -> io::Result<()>) -> Result<(), DiskError> {
     let current = engine.files.current();
     job.files.retain(|file| current.contains_key(&file.number));
@@ -160,7 +160,8 @@ pub fn compact(engine: &Engine, mut job: Job, go_on: &impl Fn() -> io::Result<()
     Ok(())
 }
 
-/// It fills the cache, so that a second look at the same keys needs no disk, however short the page cache is.
+/// Looks up where these keys' values lie. It fills the cache, so that a second look at the same keys needs no disk,
+/// however short the page cache is.
 fn places<'a>(engine: &Engine, keys: impl IntoIterator<Item = &'a Bytes>) -> Result<Vec<Option<Place>>, DiskError> {
     let place = |key| {
         let found = engine.db.get_pinned(key).map_err(|error| engine.error(error))?;

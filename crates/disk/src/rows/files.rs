@@ -233,7 +233,7 @@ impl Files {
         self.overlooked.store(true, Relaxed);
     }
 
-    /// Whoever is told so must make one.
+    /// Whether compaction should survey the files. It says so only once, so the caller must then do it.
     pub fn need_survey(&self) -> bool {
         self.overlooked.swap(false, Relaxed) || !self.suspects.lock().is_empty()
     }

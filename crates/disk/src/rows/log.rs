@@ -147,7 +147,7 @@ impl Spare {
         taken
     }
 
-    /// Only one thread may call this. It gives up as soon as `go_on` says no.
+    /// Fills the next log with zeros. Only one thread may call this. It gives up as soon as `go_on` says no.
     pub fn prepare(&self, size: u64, disk: &Scheduler, go_on: impl Fn() -> io::Result<()>) -> io::Result<()> {
         // A new buffer would cost a page fault for each of its pages.
         static ZEROS: LazyLock<Vec<u8>> = LazyLock::new(|| vec![0; CHUNK]);

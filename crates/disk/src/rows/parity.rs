@@ -138,13 +138,14 @@ fn replace(path: &Path, fill: impl FnOnce(&mut File) -> io::Result<()>) -> io::R
     written.and_then(|()| fs::rename(&draft, path)).inspect_err(|_| _ = fs::remove_file(&draft))
 }
 
-/// Of an index that is not open.
+/// Repairs the table files of an index that is not open.
 pub fn repair_tables(index: &Path) -> Outcome {
     let Ok(tables) = tables(index) else { return Outcome::BeyondRepair };
     tables.iter().map(|table| repair_file(table).unwrap_or(Outcome::BeyondRepair)).max().unwrap_or(Outcome::Sound)
 }
 
-/// Comes before every opening, since RocksDB may take damage to its manifest for a torn write, and say nothing.
+/// Repairs the manifest. Call it before every opening, since RocksDB may take damage to its manifest for a torn write,
+/// and say nothing.
 pub fn repair_manifest(index: &Path) -> io::Result<Outcome> {
     let names = fs::read_dir(index)?.filter_map(|file| file.ok()?.file_name().into_string().ok());
     let newest = names.filter(|name| name.starts_with("MANIFEST-")).max_by_key(|name| (name.len(), name.clone()));
@@ -186,7 +187,7 @@ pub struct Parity {
 }
 
 impl Parity {
-    /// Cheap if nothing has changed.
+    /// Brings the parity up to date. It is cheap if nothing has changed.
     pub fn update(&mut self, engine: &Engine) -> io::Result<()> {
         let (index, size_of_tables) = (&engine.index_folder, engine.index_size());
         let manifest = index.join(fs::read_to_string(index.join("CURRENT"))?.trim_end());

@@ -1,4 +1,5 @@
-//! Reading the index's files through, again and again, to keep them in the page cache and to notice damage.
+//! Patrol reads: reading the index's files through, again and again, to keep them in the page cache and to notice
+//! damage.
 //!
 //! After a start this replaces a seek for each of their pages. Later it keeps the pages that are seldom used from being
 //! pushed out by what is used only once. But a cached file hides the disk under it, so each round takes one file from
@@ -35,7 +36,7 @@ pub struct Patrol {
 }
 
 impl Patrol {
-    /// It gives up as soon as `go_on` says no.
+    /// Reads all the files if that is due. It gives up as soon as `go_on` says no.
     pub fn go_round_if_due(&mut self, engine: &Engine, go_on: impl Fn() -> bool) {
         if self.next.is_some_and(|next| Instant::now() < next) {
             return;

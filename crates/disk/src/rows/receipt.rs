@@ -1,4 +1,4 @@
-//! A small file that names the last commit to have been synced.
+//! The **receipt**: a small file that names the last commit to have been synced.
 //!
 //! Without it, damage to the end of the log would pass for a write that a crash has torn, and the node would forget a
 //! write that it has acknowledged. It is not synced itself, so after a power cut it may name an earlier commit, or

@@ -1,4 +1,4 @@
-//! Making a new index from all that can be read of one that its [parity] cannot repair.
+//! A **salvage**: making a new index from all that can be read of one that its [parity] cannot repair.
 //!
 //! RocksDB can neither drop a bad block nor compact past it. So the rows are copied out, from both sides of each bad
 //! spot up to the last row that can be read. What lies between is a lost range, and is filled from the index's sound
@@ -61,7 +61,7 @@ pub fn tidy(index: &Path) -> io::Result<()> {
     [new, old, sound].iter().filter(|folder| folder.exists()).try_for_each(fs::remove_dir_all)
 }
 
-/// After an error the index is as it was.
+/// Salvages the index. After an error it is as it was.
 pub fn salvage(index: &Path) -> Result<(), DiskError> {
     let [new, old, sound] = work_folders(index);
     let replaced = copy_index(index, &new, &sound).and_then(|lost| {

@@ -122,7 +122,8 @@ impl Worker {
         if self.stop.load(Relaxed) { Err(io::Error::other("the store is closing")) } else { Ok(()) }
     }
 
-    /// RocksDB recovers from a full disk. Any other error it takes as final, even a quota or a lack of descriptors.
+    /// Notices an index that takes no more writes. RocksDB recovers from a full disk, but takes any other error as
+    /// final, even a quota or a lack of descriptors.
     fn notice_if_stuck(&mut self) {
         let trial = self.engine.files.folder.join("trial");
         let takes_writes = || {

@@ -1,7 +1,7 @@
-//! Getting a session: hellos to every place where the peer may be, until the first welcome.
+//! Dialling a peer: sending hellos to every place where the peer may be, until the first welcome.
 //!
-//! A call always starts the hellos at once, however long the peer has been away, so a link that returns is in use
-//! again within one interval and a round trip. Only warming, which nobody waits for, slows down.
+//! A call always starts the hellos at once, however long the peer has been away, so a link that returns is in use again
+//! within one interval and a round trip. Only **warming**, which opens sessions before any call needs them, backs off.
 //!
 //! When a site returns, every node that was dialling it gets through in the same moment. So where the keys of a silent
 //! session are still good, most attempts are only a **knock** on that session, which costs neither end a handshake.
@@ -42,7 +42,7 @@ const MAX_SESSIONS: usize = 8;
 /// Two sessions that open within this time, one from each end, have crossed.
 const CROSSING_TIME: Duration = Duration::from_secs(1);
 
-/// What a welcome answered, and was. A hello that comes again, or by another route, costs no second handshake.
+/// A hello that was answered, with its welcome. If it comes again, or by another route, it costs no second handshake.
 pub struct Unproven {
     pub life: u64,
     hello: Vec<u8>,

@@ -1,7 +1,7 @@
 //! The fuzz targets for the engine. An input is a list of steps that an attacker takes against one node, the victim.
 //!
 //! Besides not panicking, the victim must hand over only requests that were made, and each at most once; send no
-//! oversized packet; still serve an honest member afterwards; and in the end keep nothing of the attacker's.
+//! oversized packet; still serve an honest node afterwards; and in the end keep nothing of the attacker's.
 
 use std::{collections::HashSet, time::Duration};
 
@@ -183,7 +183,8 @@ pub fn handshake(bytes: &[u8]) {
     siege.end();
 }
 
-/// After the handshake: anything at all under a session's keys. The first byte says whether the sender is a member.
+/// After the handshake: anything at all under a session's keys. The first byte says whether the sender belongs to the
+/// cluster.
 pub fn session(bytes: &[u8]) {
     let Some((first, bytes)) = bytes.split_first() else { return };
     let (mut siege, record) = (Siege::new(3), first % 2 == 1);

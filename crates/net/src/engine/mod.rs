@@ -52,7 +52,7 @@ const MAX_SESSION_PACKETS: u32 = 1 << 30;
 /// They are forgotten after this long even if no handshake has succeeded, or the peer still uses them.
 const KEY_LIFE: Duration = Duration::from_secs(7 * 3600);
 
-/// The most sessions that are not known to be a member's. The oldest makes way for a new one.
+/// The most sessions with peers that are not known to belong to the cluster. The oldest makes way for a new one.
 const MAX_STRANGER_SESSIONS: usize = 2048;
 
 /// A longer run of lost packets was a cut, and counts as no more than this.
@@ -109,7 +109,7 @@ pub struct Engine {
     life: u64,
     sessions: HashMap<SessionId, Box<Slot>>,
     peers: HashMap<NodeId, Peer>,
-    /// How many of them are no strangers.
+    /// How many of the peers belong to the cluster.
     introduced_peers: usize,
     /// Whom each hello that waits for its welcome was sent to.
     openings: HashMap<SessionId, NodeId>,

@@ -1,4 +1,4 @@
-//! Bounds on the work that packets can cause before anybody is known to be a member.
+//! Rate limits on the work that packets can cause before their sender is known to belong to the cluster.
 
 use std::{
     collections::HashSet,
@@ -42,10 +42,10 @@ impl Allowance {
 #[derive(Default)]
 pub struct RateLimits {
     welcomes: Allowance,
-    /// Only for hellos from where a peer lives, so that a flood from elsewhere keeps no member out.
+    /// Only for hellos from a known peer's address, so that a flood from elsewhere keeps no node out.
     familiar_welcomes: Allowance,
     familiar: HashSet<IpAddr>,
-    /// Only for those that repeat a cookie, so that forging such an address keeps no member out either.
+    /// Only for those that repeat a cookie, so that forging such an address keeps no node out either.
     proven_welcomes: Allowance,
     cookie_key: Option<(Instant, [u8; 32])>,
     searches: Allowance,

@@ -1,11 +1,11 @@
-//! Reaching nodes behind home routers, with no help from outside the cluster.
+//! NAT traversal: reaching nodes behind home routers, with no help from outside the cluster.
 //!
 //! Peers tell each other where their packets come from. A node that is seen at an address not its own is **hidden**
-//! behind a router. It keeps sessions with a few nodes in the open, its **relays**, and names them among its
-//! addresses. A dial that gets no direct answer goes through those, or through any node in the open, which also joins
-//! two sites that cannot reach each other. Over the relayed session the two ends **meet**: both send hellos at once,
-//! so that each router takes the other's for a reply, and a direct session takes over. If the routers do not allow
-//! that, the relayed session stays.
+//! behind a router. It keeps sessions with a few nodes that can be reached from outside, its **relays**, and names them
+//! among its addresses. A dial that gets no direct answer goes through those, or through any reachable node, which also
+//! joins two sites that cannot reach each other. Over the relayed session the two ends **meet**, by hole punching: both
+//! send hellos at once, so that each router takes the other's for a reply, and a direct session takes over. If the
+//! routers do not allow that, the relayed session stays.
 
 use std::{
     collections::BTreeSet,
@@ -250,7 +250,7 @@ impl Engine {
     ) {
         let Some(session) = self.sessions.get_mut(&id).map(|slot| &mut slot.session) else { return };
         let (peer, route) = (session.peer, session.link.route);
-        // A node that is joining knows no members yet, but it has been introduced to some.
+        // A node that is joining knows no other node's record yet, but it has been introduced to some.
         let known = self.peers.get_mut(&peer).map(|peer| &mut peer.reach);
         let trusted = session.node || known.as_ref().is_some_and(|reach| reach.is_introduced());
         match (frame, known) {

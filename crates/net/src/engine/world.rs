@@ -132,7 +132,7 @@ impl World {
         self.run(3 * SECOND);
     }
 
-    /// The others take this node for no member, as they would after it was expelled.
+    /// The others take this node for a stranger, as they would after it was expelled.
     pub fn estrange(&mut self, stranger: usize) {
         let id = self.id(stranger);
         self.nodes[stranger].node = false;

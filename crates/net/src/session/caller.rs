@@ -1,8 +1,8 @@
 //! The calls that this end of a session makes.
 //!
-//! A short call is two packets: the reply acknowledges the request, and later requests acknowledge the reply. It is
-//! the caller that notices a loss in either direction, since it knows when the reply is due, and it then sends a
-//! **probe**. So a lost packet costs its own call one more round trip, and no other call anything.
+//! A short call is two packets: the reply acknowledges the request, and later requests acknowledge the reply. It is the
+//! caller that notices a loss in either direction, since it knows when the reply is due, and it then sends a
+//! retransmission **probe**. So a lost packet costs its own call one more round trip, and no other call anything.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -25,8 +25,9 @@ use crate::wire::{CLASSES, CallId, Fragment, Frame, calls_of};
 pub const MAX_CALLS: usize = 8192;
 pub const MAX_CALL_BYTES: usize = 32 << 20;
 
-/// The time allowed for serving a request, which is learnt: about one probe in fifty is needless. So an
-/// overloaded peer is not burdened with probes, and once it answers promptly again the allowance falls fast.
+/// How long a callee may take to serve a request before it is probed. That is learnt, from this minimum up, so that
+/// about one probe in fifty is needless. So an overloaded peer is not burdened with probes, and once it answers
+/// promptly again the timeout falls fast.
 const MIN_TIMEOUT: Duration = Duration::from_millis(20);
 const MAX_TIMEOUT: Duration = Duration::from_secs(2);
 const TIMEOUT_RISE: f64 = 1.25;

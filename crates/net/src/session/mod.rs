@@ -59,7 +59,7 @@ pub struct Session {
     pub id: SessionId,
     pub peer: NodeId,
     pub link: Link,
-    /// What the service last said of the peer.
+    /// Whether the peer belongs to the cluster, as the service last said.
     pub node: bool,
     pub heard: Instant,
     caller: Caller,

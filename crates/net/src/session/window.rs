@@ -1,8 +1,8 @@
-//! How much of one class may be on its way to one peer.
+//! Congestion control: how much of one class may be on its way to one peer.
 //!
 //! The window follows the delay in queues, not loss. That keeps a home line's queue short for the small requests of
-//! every node behind it, since all of them see the same queue, and it fills a long link that drops packets at random.
-//! A class with a lower target backs off sooner, which is how repair yields to members, on other nodes too.
+//! every node behind it, since all of them see the same queue, and it fills a long link that drops packets at random. A
+//! class with a lower target backs off sooner, which is how repair yields to members, on other nodes too.
 
 use std::time::{Duration, Instant};
 
@@ -29,7 +29,7 @@ const MIN_LOSSES: f64 = 4.0;
 const FRAGMENTS_PER_LOSS: f64 = 8.0;
 const LOSS_CUT: f64 = 0.7;
 /// Such loss takes a window below its class's least, down to this. A site can have hundreds of flows on its one line,
-/// and their least windows together would drown it.
+/// and their least windows together would saturate it.
 const LEAST_AFTER_LOSS: f64 = 1.0;
 /// Down there a round adds only this.
 const TIMID_GROWTH: f64 = 0.5;

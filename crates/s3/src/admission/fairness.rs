@@ -1,8 +1,8 @@
 //! Keeping one payer's flood from starving the others.
 //!
-//! Every request in progress holds a **turn**, weighted by the memory that it can tie up. A payer may hold as much as
+//! Every request in progress holds a **permit**, weighted by the memory that it can tie up. A payer may hold as much as
 //! is still free (dynamic thresholds, as in a switch's shared buffer). So a lone one gets half of the room, and a flood
-//! always leaves some for a newcomer. While the node is short of CPU, turns are counted too, and whoever holds more
+//! always leaves some for a newcomer. While the node is short of CPU, permits are counted too, and whoever holds more
 //! than an equal share is refused. S3 clients then slow down by themselves. Nothing waits here, so there is no queue.
 
 use std::{
@@ -57,7 +57,7 @@ impl Fairness {
         self.held.lock().permits
     }
 
-    /// Of all the turns that are held.
+    /// Of all the permits that are held.
     pub(super) fn weight(&self) -> usize {
         self.held.lock().total
     }
@@ -92,7 +92,7 @@ impl HeldPermits {
 }
 
 impl Permit {
-    /// Keeps the turn until the last of these bytes has been sent, so that a client who reads nothing pays for them.
+    /// Keeps the permit until the last of these bytes has been sent, so that a client who reads nothing pays for them.
     pub(crate) fn attach(self: &Arc<Self>, bytes: Bytes) -> Bytes {
         struct Charged(Bytes, #[expect(dead_code, reason = "it is only held")] Arc<Permit>);
         impl AsRef<[u8]> for Charged {

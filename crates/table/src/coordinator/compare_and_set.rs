@@ -56,8 +56,8 @@ impl Table {
     }
 }
 
-/// Watermarks that are ahead of the clock keep rising, so a bid just above them could be too low again at every
-/// attempt.
+/// What the next ballot must exceed to be promised. Watermarks that are ahead of the clock keep rising, so a ballot
+/// just above them could be too low again at every attempt.
 fn to_outbid(Promise { promised, watermarks, .. }: &Promise<Content>) -> Ballot {
     let is_by_watermarks =
         *promised == Ballot::last_below(watermarks.announced) && rule("ballot_runs_ahead_of_the_watermarks");

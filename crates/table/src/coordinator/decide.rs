@@ -37,7 +37,7 @@ impl Winner {
         !self.is_acknowledged && !self.holders.is_quorum() && rule("write_back")
     }
 
-    /// A fast write that a quorum does not vouch for may yet come back under a new stamp. Any other stamp is final.
+    /// Until a quorum reports it as confirmed, a tentative entry may come back under a new stamp. Any other is final.
     pub(super) fn is_in_doubt(&self) -> bool {
         self.entry.stamp.is_tentative()
             && !self.is_acknowledged

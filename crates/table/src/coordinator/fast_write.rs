@@ -75,7 +75,7 @@ impl Table {
         let (setbacks, now) = (self.peers.clock.setbacks(), self.peers.now());
         let is_ahead = |time: &u64| time.saturating_sub(now) > FAR_AHEAD;
         let stamps = votes.answers().flat_map(|asked| [asked.held.unwrap_or_default().time, asked.past_unknown]);
-        // // Watermarks that are ahead advance at half speed, so the time takes twice their lead to catch up.
+        // Watermarks that are ahead advance at half speed, so the time takes twice their lead to catch up.
         let met = |watermark: u64| {
             if rule("outlook_allows_for_half_pace") { watermark.saturating_add(watermark - now) } else { watermark }
         };

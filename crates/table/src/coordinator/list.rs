@@ -190,7 +190,7 @@ fn merge(votes: &Votes<Page>, range: &Range, cut: Option<&Bytes>) -> Vec<MergedR
             None => Holding::Nothing { resolved: page.resolved },
         };
         let heads = || votes.answers().filter_map(|page| find(page, suffix));
-        // // When listing for a bucket's deletion, a write that one replica took counts: a read might miss it, and yet
+        // When listing for a bucket's deletion, a write that one replica took counts: a read might miss it, and yet
         // it may be acknowledged.
         let is_settled = |winner: Version| {
             (winner.live && range.delete_generation.is_some() && rule("sealed_list_counts_one_copy"))

@@ -175,7 +175,7 @@ impl<'a, Q: QuorumRequest> QuorumRound<'a, Q> {
                 break;
             }
             self.note_lateness(now);
-            // // Pulling from a holder or starting again is quicker than waiting for a third replica that is late, and
+            // Pulling from a holder or starting again is quicker than waiting for a third replica that is late, and
             // may be dead.
             if self.has_met_a_closed_watermark()
                 && !self.expects_an_answer()

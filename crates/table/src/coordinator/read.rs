@@ -185,7 +185,7 @@ impl<'a> Reader<'a> {
             self.shunned = holders.placement().voters().filter(lags).collect();
             return Ok(None);
         }
-        // A replica that answered before it was sealed may have taken the write-back afterwards.
+        // A replica that answered before it heard of the deletion may have taken the write-back afterwards.
         let delete_generation = if rule("write_back_reports_delete_generation") {
             delete_generation.max(holders.delete_generation())
         } else {

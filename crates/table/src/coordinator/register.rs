@@ -45,7 +45,7 @@ impl Table {
         let Some(latest) = votes.answers().filter_map(|register| register.accepted.as_ref()).max() else {
             return Ok(None);
         };
-        // // Repair may copy an accepted value past a later promise, so only replicas with no later promise count as
+        // Repair may copy an accepted value past a later promise, so only replicas with no later promise count as
         // having accepted it.
         let (ballot, value) = latest.clone();
         let is_chosen =

@@ -64,7 +64,7 @@ impl Table {
         }
         let entry = Entry { stamp: heard.next_stamp(Stamp::writer(self.peers.random())), content };
         let written = self.store(key, entry.clone()).await?;
-        // // Remembering a busy key spares the next write a fast write that would be refused, and the next read the
+        // Remembering a busy key spares the next write a fast write that would be refused, and the next read the
         // content.
         if self.settings.quiet_after.is_some() && heard.held.is_some_and(|held| !self.is_quiet(held, heard.time)) {
             self.coordinator.settled.insert(key.clone(), entry);

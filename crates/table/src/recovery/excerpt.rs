@@ -45,7 +45,8 @@ pub(super) struct Excerpt {
     /// The source's own.
     pub incarnation: u32,
     pub resolved: Watermark,
-    /// Among the names asked for, or in the whole partition if none were. The entries there are only untrusted entries.
+    /// The damaged ranges among the names asked for, or in the whole partition if none were. The entries there are
+    /// untrusted.
     pub damaged: Ranges,
     pub entries: BTreeMap<Bytes, Entry>,
     /// The first name that is not covered, unless all are.

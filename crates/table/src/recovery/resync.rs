@@ -311,14 +311,14 @@ impl<'a> Resync<'a> {
         while !resynced.is_empty() {
             let some = resynced.split_off(resynced.len().saturating_sub(ENTRIES_PER_CHANGE));
             let keys = some.iter().map(|(key, ..)| key.clone()).collect();
-            let commit_edit = move |txn: &mut Txn| {
+            let restore = move |txn: &mut Txn| {
                 for (key, entry, lacks_item) in some {
                     if txn.state().partition(partition).damage.hides(&key.name) {
                         txn.replace_held(&key, entry.as_ref(), !lacks_item);
                     }
                 }
             };
-            self.change(keys, excerpts, commit_edit).await?;
+            self.change(keys, excerpts, restore).await?;
         }
         if names.is_empty() {
             return Ok(());

@@ -167,7 +167,7 @@ async fn compare(table: Arc<Table>, from: NodeId, Compare(theirs): Compare) -> R
         if is_of_use {
             peer.owed |= peer.received != theirs;
         } else {
-            // // Comparing in the other direction would show nothing new, but after an outage it has the log position
+            // Comparing in the other direction would show nothing new, but after an outage it has the log position
             // checked.
             (peer.owed, peer.sent) = (peer.owed && peer.may_have_gaps, theirs);
             own.iter().for_each(|own| table.repair.backlog.caught_up(own.partition));

@@ -28,7 +28,7 @@ fn promised(txn: &Txn, keys: &[Key; 2]) -> Ballot {
     keys.iter().filter_map(|key| txn.held(key)).map(|held| Ballot::stored_as(held.stamp)).max().unwrap_or_default()
 }
 
-/// The value goes in the head, which a change reads anyway.
+/// A register's entry. The value goes in the head, which a change reads anyway.
 fn entry(ballot: Ballot, value: Bytes) -> Entry {
     Entry { stamp: ballot.stamp(), content: Some(Content { head: value, body: Bytes::new() }) }
 }

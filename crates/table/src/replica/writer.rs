@@ -186,7 +186,7 @@ impl Txn {
     pub fn change_partition(&mut self, partition: PartitionId, change: impl FnOnce(&mut PartitionState)) {
         let mut state = self.state.partition(partition).clone();
         change(&mut state);
-        // // A head that resync restores was counted before it was lost.
+        // A head that resync restores was counted before it was lost.
         if state.damage.damaged_ranges != self.state.partition(partition).damage.damaged_ranges {
             self.tally_changes.erase(partition);
         }

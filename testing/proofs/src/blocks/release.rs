@@ -1,9 +1,9 @@
 //! When may a reference be released?
 //!
 //! One object on three replicas. An upload claims its blocks until a deadline, may renew the claim, and may commit at
-//! any time or never. A rival overwrites the object, and may reach only one replica. Watermarks rise, replicas pull,
-//! disks are lost, and a collector asks the replicas one at a time. Whenever a read could return the upload's version,
-//! a claim that covers it must still stand.
+//! any time or never. Another writer overwrites the object, and may reach only one replica. Watermarks rise, replicas
+//! pull, disks are lost, and a collector asks the replicas one at a time. Whenever a read could return the upload's
+//! version, a claim that covers it must still stand.
 
 use cobble_model::{Key, Kind, PartitionId, Stamp, Watermark, Watermarks, mutation, quorum::is_void, reference::Claim};
 use stateright::{Model, Property};

@@ -1,9 +1,9 @@
-//! One fast write across one move: D replaces C, while a rival write or delete with a greater stamp goes round.
+//! One fast write across one move: D replaces C, while a competing write or delete with a greater stamp goes round.
 //!
 //! Nodes and the writer adopt the three placements late and in their own time, and the move may end the moment that D
-//! has joined. A replica may refuse the fast write or lose its standing. Either entry may be copied anywhere at any
-//! time, which stands for the rival's second trip, write-backs, repair, and aborts that go unanswered. Readers are
-//! everywhere: what a quorum has shown under one placement, each member at any time, counts as read.
+//! has joined. A replica may refuse the fast write or forget what became of it. Either entry may be copied anywhere at
+//! any time, which stands for the other write's second trip, write-backs, repair, and aborts that go unanswered.
+//! Readers are everywhere: what a quorum has shown under one placement, each member at any time, counts as read.
 //!
 //! Each [`Case`] can go wrong in one way, and gives the writer and the readers more freedom than they really have
 //! wherever that saves states. In a longer check, one replica may also lose its disk and join again.

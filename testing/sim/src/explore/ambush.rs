@@ -1,4 +1,4 @@
-//! Faults that must be aimed, on keys that are written only once.
+//! **Ambushes**: faults that must be aimed, on keys that are written only once.
 //!
 //! Busy keys hide some bugs, because the next write replaces the damage. And some faults must follow each other
 //! closely, or last longer than a block's reference runs, which chance alone seldom arranges. An ambush comes last and

@@ -1,4 +1,4 @@
-//! Operators who keep changing the layout through any node, whatever the weather, and at times both at once.
+//! Operators who keep changing the layout through any node, whatever faults there are, and at times both at once.
 
 use std::{
     cell::{Cell, RefCell},

@@ -1,7 +1,7 @@
 //! Drawing damage to rows.
 //!
 //! Where one site suffers, it may be anything. Where all do, each loses only names of its own, so that every entry can
-//! still be read on all its other replicas. The cluster must then mend itself.
+//! still be read on all its other replicas. The cluster must then repair itself.
 
 use std::ops::Range;
 

@@ -1,4 +1,4 @@
-//! What a seed draws from. The same seed tells another scenario in each mix.
+//! What a seed draws from. The same seed gives another run in each mix.
 
 use std::ops::RangeInclusive;
 

@@ -106,7 +106,7 @@ fn a_resolved_watermark_waits_for_the_replicas_own_closed_watermark() {
             let _lagging = lagging_closed_watermarks(w, &[c]).await;
             let frozen = w.net().hold(Calls::named("Store").from(gateway));
             drop(w.put(gateway, "k"));
-            // It pulls from two replicas that have fenced the write off.
+            // It pulls from two replicas whose closed watermarks have passed the write.
             w.wait(SEVERAL_COLLECTIONS).await;
             w.restart(c).await;
 

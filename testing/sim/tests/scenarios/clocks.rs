@@ -68,7 +68,7 @@ fn an_edit_is_not_outbid_for_ever_by_watermarks_that_are_ahead_of_the_clock() {
         let tuning = Tuning { collection_delay: Duration::from_millis(100), ..Tuning::default() };
         Setup { tuning, ..collecting() }.run(async |w| {
             let ([a, b, c], gateway, key) = (w.replicas("k"), outsider(w, "k"), w.key("k"));
-            // Several rounds of watermarks fit between two bids.
+            // Several rounds of watermarks fit between two prepares.
             place(w, a, b, gateway);
             place(w, b, c, gateway);
             place(w, c, a, gateway);

@@ -33,7 +33,7 @@ fn a_fast_write_from_just_before_a_move_is_aborted_with_a_replica_down() {
     });
 }
 
-/// The learner takes the fast write as if it were new, and so cannot know that the replica it replaces has vouched for
+/// The learner takes the fast write as if it were new, and so cannot know that the replica it replaces has confirmed
 /// it.
 #[test]
 fn a_fast_write_that_was_read_and_deleted_before_a_move_does_not_come_back_after_it() {
@@ -73,7 +73,7 @@ enum Third {
 }
 
 /// In a move that never ends, the learner begins a write. A reader copies its fast write from the learner to the other
-/// replicas but the leaver, and a rival overwrites it before any of them is tentative it.
+/// replicas but the leaver, and a rival overwrites it before any of them is sent it.
 fn overwritten_after_spreading_from_a_learner(trouble: Third) {
     Setup { fast_writes: true, partitions: 1, ..Setup::default() }.run(async |w| {
         let [reader, leaver, third] = [0, 1, 2].map(|site| w.site(site)[0]);

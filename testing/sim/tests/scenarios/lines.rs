@@ -100,7 +100,7 @@ fn count_bodies(w: &World, outward: bool, names: &[&str]) -> impl Fn() -> u64 {
 }
 
 #[test]
-fn a_line_that_is_tentative_twice_too_much_stays_at_work_refuses_the_rest_soon_and_recovers() {
+fn a_line_that_is_offered_twice_too_much_stays_at_work_refuses_the_rest_soon_and_recovers() {
     needs_rule("full_line_refuses", || {
         sites(4).run(async |w| {
             let bucket = w.create_bucket(w.site(0)[0], "photos").await.unwrap();

@@ -226,7 +226,7 @@ fn a_forged_layout_with_the_greatest_numbers_does_not_outlast_a_trust_list() {
 }
 
 #[test]
-fn an_emptied_disk_stays_under_its_trust_list_and_a_second_trust_list_resyncs_the_first() {
+fn an_emptied_disk_stays_under_its_trust_list_and_a_second_trust_list_corrects_the_first() {
     Setup { sites: 5, ..Setup::default() }.run(async |w| {
         let [a, b, c, blamed, stolen] = [0, 1, 2, 3, 4].map(|site| w.site(site)[0]);
         assert!(put_all(w, a).await);

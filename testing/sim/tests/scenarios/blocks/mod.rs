@@ -1,4 +1,4 @@
-//! Bodies that live in blocks: placing and reading them, mending them, freeing them, and moving them.
+//! Bodies that live in blocks: placing and reading them, resyncing them, freeing them, and moving them.
 
 mod crowding;
 mod freeing;
