@@ -67,7 +67,7 @@ writes succeed with one zone away, and two of 240,000 random runs met it with ev
 | Option | Why not, or what it costs |
 |---|---|
 | Let the change overrule the expiry | The replica that is away may have installed it. The tag would be acknowledged, and the object still go |
-| Finish it above the fence, like a DELETE | Buries a PUT that the expiry never saw. The model shows it, without `expiry_above_a_floor` |
+| Finish it above the fence, like a DELETE | Buries a PUT that the expiry never saw. The model shows it, without `expiry_above_a_resolved_watermark` |
 | Keep the stamp in the proposal, and let it pass the fence | Floors have passed it, so one replica purges it before another has it. The model shows that too |
 | Hold the floors back while an expiry is pending | Proposals are purged by those floors |
 | A live edit that says "expired" | Every reader, listing, quota and bucket deletion would have to look inside, and somebody to come back for it |

@@ -122,7 +122,7 @@ took only a first refusal as a reason to go another way, waited for the dead rep
 
 At first the refusal ended the wait at once. Then a near replica with a full disk, which can never fetch, ended every attempt
 before the healthy third could answer. Our sweeps missed that, and others found it (seed 50000938 of `--expiries`). The third
-now gets its usual time (`fence_lets_the_third_answer`).
+now gets its usual time (`closed_watermark_lets_the_third_answer`).
 
 The wrong guess was a real bug too, and needed no move. A fetch waited twenty seconds for a silent holder, inside a call that
 the gateway could not hedge. Now the replica votes after two round trips and 400 ms, and the gateway's next attempt avoids

@@ -24,8 +24,8 @@ or fail.
 
 | Option | Why not, or why |
 |---|---|
-| Guess: always restamp | Case 2. The model finds it (`withdraw_before_restamping`) |
-| Guess: never restamp | Case 1 (`offer_yields_to_a_greater_stamp`) |
+| Guess: always restamp | Case 2. The model finds it (`abort_before_restamping`) |
+| Guess: never restamp | Case 1 (`fast_write_yields_to_a_greater_stamp`) |
 | Fail the write when in doubt | Safe, but two clients that race for one new key while a site is away would get errors, which breaks a promise |
 | Bound the clocks, and wait out the bound | Old desktops have dead batteries and get suspended. The invariant forbids it |
 | Decide each doubtful write by Paxos | Leaves a register behind for ever, and a read would not know when it must look |
@@ -111,11 +111,11 @@ meanwhile. Instead the newcomer remembers that the offer came early, and answers
 ## A model of an offer across a move
 
 That bug lay exactly in what the first model leaves out, and the rules of withdrawal changed twice more after it. So
-`testing/proofs/src/offers_in_a_move` has one offer, one rival with a greater stamp, and readers, while D replaces C. It
+`testing/proofs/src/fast_writes_in_a_move` has one offer, one rival with a greater stamp, and readers, while D replaces C. It
 calls the product's rules for traces, pasts, withdrawals and quorums, and copies the gateway's and the replica's steps
 around them by hand. It checks 5.1 million states, in 16 s on four cores of a busy machine, and finds nothing wrong.
 
-Without `early_offer_has_no_past` it finds the resurrection in nine steps. It also finds a lost write, which we had not
+Without `early_fast_write_has_no_past` it finds the resurrection in nine steps. It also finds a lost write, which we had not
 seen: the rival is complete on A and C, and B and the empty D take the offer. After the move B, which has restarted, says
 that it held the offer, and D that it took it. They pass for a quorum, and the write is acknowledged under a stamp that
 has lost. So `taker_is_a_holder` is safe only beside that rule. Six other rules each give a wrong history when taken out.
@@ -172,7 +172,7 @@ four steps. Safety holds with the new step, also if one replica loses its disk a
 `--run-ignored all`), and in the first model with copies fresh or old (8.2 million).
 
 - **Wrong guess: that this takes a move.** A copy can overtake the offer, and the replica that took it can be cut off before it
-  answers. `an_offer_whose_copy_overtook_it_is_withdrawn_without_the_replica_that_took_it` failed with three replicas at rest.
+  answers. `a_fast_write_whose_copy_overtook_it_is_aborted_without_the_replica_that_took_it` failed with three replicas at rest.
 - **A story that proved nothing.** Our first staging stalled the third replica's syncs, as the seed had. It failed without the
   new rule, and yet passed on the old code, where the reader got to confirm the offer. Running each new story against the old
   commit caught that.
@@ -190,7 +190,7 @@ four steps. Safety holds with the new step, also if one replica loses its disk a
 
 A key that is written ten times a second stays quiet enough for one offer after another, if the quiet time is as short as
 random runs draw it. A far reader met ten in a row and gave up, though several were acknowledged meanwhile: it listened for
-the writer's word of the first alone. Now it listens for each (`read_listens_for_every_offer`).
+the writer's word of the first alone. Now it listens for each (`read_listens_for_every_fast_write`).
 
 
 ## An offer below the fences, and a site just cut off

@@ -17,10 +17,10 @@ Four kinds of check can use the switch: a **story** in `testing/sim/tests/scenar
 | Stamp from the clock alone | `stamp_above_what_was_heard` | `a_later_write_wins_although_every_clock_has_jumped_back` | none |
 | Skip the write-back | `write_back` | `a_version_that_one_read_returned_is_returned_by_every_later_read` | none |
 | Filter tombstones before merging a LIST | `list_merges_tombstones` | `a_listing_hides_a_key_whose_deletion_one_replica_missed` | none |
-| Purge on a timer | `purge_on_proof_alone` | `a_deleted_key_does_not_return_with_a_replica_that_was_away_while_others_worked` | none has a clock; `forgetting` catches the milder `purge_needs_all_floors` |
+| Purge on a timer | `purge_on_proof_alone` | `a_deleted_key_does_not_return_with_a_replica_that_was_away_while_others_worked` | none has a clock; `forgetting` catches the milder `purge_needs_all_resolved_watermarks` |
 | Let an empty disk vote | `joining_does_not_count` | `an_empty_disk_does_not_count_until_it_has_joined` | `forgetting` |
 | Write to the new layout only | `old_quorum` | `a_read_during_a_move_finds_what_only_the_old_replicas_hold` | `moves` |
-| Free a block early | `release_waits_for_floors` | `an_entry_that_is_long_on_its_way_still_finds_its_blocks` | `blocks::release` |
+| Free a block early | `release_waits_for_resolved_watermarks` | `an_entry_that_is_long_on_its_way_still_finds_its_blocks` | `blocks::release` |
 | Undo a failed overwrite | `never_undo` | `an_overwrite_that_fails_leaves_the_old_version_or_the_new` | none |
 
 "None" means that no model has that switch. Without `old_quorum`, neither reads nor writes wait for the old replicas.
@@ -40,7 +40,7 @@ every rule in force, all 400 seeds pass. A seed counts under the first check tha
 | `purge_on_proof_alone` | 50 | 3 | 47 clusters that never converge or recover |
 | `joining_does_not_count` | **1** | 1 | |
 | `old_quorum` | 8 | 8 | |
-| `release_waits_for_floors` | **0** | | |
+| `release_waits_for_resolved_watermarks` | **0** | | |
 | `never_undo` | 5 | 5 | |
 
 Four of their relatives, each with a story too:
@@ -48,7 +48,7 @@ Four of their relatives, each with a story too:
 | Rule | Seeds that fail | By the judge | The others |
 |---|---|---|---|
 | `old_disk_is_detected` | 14 | 2 | 11 that never converge, 1 refused PUT |
-| `purge_needs_all_floors` | 2 | 0 | 2 that never converge |
+| `purge_needs_all_resolved_watermarks` | 2 | 0 | 2 that never converge |
 | `release_needs_quorum` | **0** | | |
 | `never_restamp` | **0** | | |
 
@@ -74,7 +74,7 @@ faults, with random timing, on keys that are written once. It has dice of its ow
 | Seeds of 400 that fail | Before | First ambushes | Sharpened |
 |---|---|---|---|
 | `joining_does_not_count` | 1 | 2 | **101** |
-| `release_waits_for_floors` | 0 | 16 | **35** |
+| `release_waits_for_resolved_watermarks` | 0 | 16 | **35** |
 | `release_needs_quorum` | 0 | | **20** |
 
 The first ambush for the empty disk cut a site off for a second, and was useless: a short cut only delays the third

@@ -103,18 +103,18 @@ that fails without its rule.
 | What happened | Seeds | Cause, and wrong guesses | Fix, and its rule |
 |---|---|---|---|
 | No further layout could be agreed | 20040593 | An empty disk that was also full told its peers a position with no start in it. Much later it compared entries with one of them, was shown that position, and took itself for old. That cost an intact elector its vote just when a second one had really lost its disk. We had suspected the appointing of electors | A position with nothing synced proves nothing: `nothing_synced_proves_nothing` |
-| A restarted node knew one member of three | the story for the row above | What it had heard while its disk was full stayed in memory, and no peer sent it again | It is saved when the disk takes it: `bulletin_is_saved_later` |
-| A PUT was refused as stalled | 20007013 | Two fences in the future: [wrong-clocks.md](wrong-clocks.md) | `fence_waits_for_all_announcements` |
-| A reference was never released | 20048115, 21166725 | A deadline in the future, or a floor held in the past: the same page | `deadline_from_agreed_clock`, `far_deadlines_are_checked`, `marks_go_on_ahead_of_the_clock` |
-| A write failed, or waited for a dead replica | 20026966, 21146770; at `f079ad7` 10016320, 10031266, 10036312, 10096354 | A whole move fitted between an offer and its withdrawal. The newcomer cannot say what the replica before it vouched for | A move ends no sooner than four seconds after its joins: `move_outlasts_offers` |
+| A restarted node knew one member of three | the story for the row above | What it had heard while its disk was full stayed in memory, and no peer sent it again | It is saved when the disk takes it: `gossip_is_saved_later` |
+| A PUT was refused as stalled | 20007013 | Two fences in the future: [wrong-clocks.md](wrong-clocks.md) | `closed_watermark_waits_for_all_announcements` |
+| A reference was never released | 20048115, 21166725 | A deadline in the future, or a floor held in the past: the same page | `deadline_from_agreed_clock`, `far_deadlines_are_checked`, `watermarks_go_on_ahead_of_the_clock` |
+| A write failed, or waited for a dead replica | 20026966, 21146770; at `f079ad7` 10016320, 10031266, 10036312, 10096354 | A whole move fitted between an offer and its withdrawal. The newcomer cannot say what the replica before it vouched for | A move ends no sooner than four seconds after its joins: `move_outlasts_fast_writes` |
 | A PUT failed with every node well | 21153830, and by its traces 10077442 | Two replicas had joined while one stamp of the partition was in the future. Each took a rival's write to a new key for something that the join might have brought | A row says when its key was absent: `absent_key_has_no_past` |
 | A LIST waited for a dead replica | 20002486 | A newcomer finished joining between a read and its write-back, and refused a tombstone that it had purged. We first blamed a round that did not notice a new layout, and built a cure for that before the trace showed that the placement had never changed | Its absence counts as a copy of that tombstone: `absence_stands_for_its_tombstone`, since replaced by `vain_fetch_ends_the_wait` |
 | A PUT failed although two replicas had held its offer | 23286748, at `210c989` | Each holder counted only if the writer knew of a second one, and it did not count the other's answer as that | `two_holders_are_a_quorum` |
 | Nobody pulled from a replica for as long as the load lasted | a story; the seed was not kept | A replica compared the source's snapshot with what it held a round trip later. In a busy partition that made the source look behind, so it was left to pull first, and floors stood still. We had blamed wrong clocks, and the story needs none | It compares with what it held before: `later_writes_are_no_lead` |
 | A GET of a block took over 4 s | 24324916, just before `abbdf29` | After several moves three of its holders were in the site that had just died, and each was given its second | `next_holder_in_another_site` |
-| A change of tags lost ten ballots with no rival | 24281329, the same | Our own cure for marks in the future: they now keep rising, and each new bid was only just above where they had been | `bid_runs_ahead_of_the_marks` |
-| A PUT was refused as stalled, again | 25284921, just before `526a57d`; 26246013 and 26310149, at it | All three fences were in the future. Two refusals were a quorum while the third was late, so the offer had to be spread, in case that one had taken it | The late answer is waited for: `fenced_offer_awaits_every_refusal` |
-| A PUT failed in a move, with every node well | 26288920, at `526a57d`; 28261498, 28301860 and 28307998, at `025b995` | Offers had just been allowed during moves. This one spread from the newcomer to two old replicas, whose answers came in different rounds. With one of them down it could not have been decided at all | `first_holder_is_remembered`, and no offer in a move while an old replica is suspect: `offer_in_a_move_needs_all_three`, since replaced by `copy_of_an_offer_is_pending` |
+| A change of tags lost ten ballots with no rival | 24281329, the same | Our own cure for marks in the future: they now keep rising, and each new bid was only just above where they had been | `ballot_runs_ahead_of_the_watermarks` |
+| A PUT was refused as stalled, again | 25284921, just before `526a57d`; 26246013 and 26310149, at it | All three fences were in the future. Two refusals were a quorum while the third was late, so the offer had to be spread, in case that one had taken it | The late answer is waited for: `closed_out_fast_write_awaits_every_refusal` |
+| A PUT failed in a move, with every node well | 26288920, at `526a57d`; 28261498, 28301860 and 28307998, at `025b995` | Offers had just been allowed during moves. This one spread from the newcomer to two old replicas, whose answers came in different rounds. With one of them down it could not have been decided at all | `first_holder_is_remembered`, and no offer in a move while an old replica is suspect: `offer_in_a_move_needs_all_three`, since replaced by `copy_of_a_fast_write_is_pending` |
 | A DELETE waited for a dead replica | 28243210, at `025b995` | One replica had taken the offer and another had held it, which is a quorum. But the first one's vote went with a change of placement, and its answer to the withdrawal only said "never vouched" | It now says that it took the offer: `taker_is_a_holder` |
 | A LIST took over 4 s | 40003138, at `85b8416` | A node had left a partition before it refilled. Taken back much later, it still counted as forgetful, so it did not vote as a newcomer should. The model had this right, and the code did not. It looked like a join stuck on a dead source, which was only why it lasted | `forgetting_ends_with_its_placement` |
 
@@ -183,7 +183,7 @@ later one change of tags, which is owed a prompt answer. None of the failures be
 | `2fa8908` | 120000000, in ranges | 32,000 | 1 (121001638): a slow GET beside a full disk. It looks like 50000938 above, which we did not confirm |
 | About `83e1407` | 130000000 and 140000000 | 11,500 | 1 (140001370): a slow PUT in a move. One newcomer had refused its block for a moment, and was not asked again while a slow one might still do: `retry_beside_a_slow_replica` |
 | `ee001fe` | 150000000 and on, in ranges | 101,000, and 2,000 `--moves` and 3,000 `--expiries` | 0 |
-| `a619e0d` | 360000000 and on, in ranges | 100,000 | 1 (3120000613): a PUT refused as stalled. Its gateway's time was behind the fences, but the replicas' was not, so it did not wait for the third refusal: `fence_is_judged_by_the_offer` |
+| `a619e0d` | 360000000 and on, in ranges | 100,000 | 1 (3120000613): a PUT refused as stalled. Its gateway's time was behind the fences, but the replicas' was not, so it did not wait for the third refusal: `closed_watermark_is_judged_by_the_fast_write` |
 | `9c4d071` | 460000000 and on, in ranges | 100,000 | 0 |
 | `50c6f1e` | 593000000 and on, in ranges | 100,000 | 0 |
 | `e097973`, broken off for the next change | 7000000000 | 25,000 | 0 |

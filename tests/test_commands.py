@@ -42,7 +42,7 @@ def test_a_cluster_from_a_lone_founder_to_its_first_key(new_cluster):
     ]
     assert founder.health() == 503
     assert "layout apply" in complaint(founder.cli("key", "create", "early", "--json", check=False))
-    assert "three zones" in complaint(founder.cli("layout", "apply", "--yes", check=False))
+    assert "three sites" in complaint(founder.cli("layout", "apply", "--yes", check=False))
 
     (token,) = founder.cli("invite", "--uses", 3).stdout.split()
     assert not token.startswith("-")

@@ -146,10 +146,10 @@ function nodes(overview) {
     return make(`button.stone.${tone}`, { title: `${short(node.id)}: ${state}`, "aria-pressed": chosenNode === node.id, style: { "--full": full }, onclick });
   };
   fill("nodes", status.zones.map(({ zone }) => {
-    const members = status.nodes.filter((node) => node.zone === zone);
-    const used = members.some((node) => vitals[node.id]) ? bytes(sum(members, (node) => vitals[node.id]?.used)) : "?";
-    const room = make("span.muted", `${used} of ${bytes(sum(members, (node) => node.capacity))}`);
-    return make("div.site", make("p", make("b", zone), room), make("div.stones", members.map(stone)));
+    const inSite = status.nodes.filter((node) => node.zone === zone);
+    const used = inSite.some((node) => vitals[node.id]) ? bytes(sum(inSite, (node) => vitals[node.id]?.used)) : "?";
+    const room = make("span.muted", `${used} of ${bytes(sum(inSite, (node) => node.capacity))}`);
+    return make("div.site", make("p", make("b", zone), room), make("div.stones", inSite.map(stone)));
   }));
   const chosen = status.nodes.find((node) => node.id === chosenNode);
   fill("node", chosen ? details(chosen, vitals[chosen.id]) :

@@ -354,7 +354,7 @@ impl Transport for Socket {
             Message { name: (network.name_of)(&request), class, caller: self.id, callee: peer, is_reply: false };
         Box::pin(async move {
             // A task of the world's and not of the caller's, since what has been sent cannot be called back.
-            let exchange = tokio::spawn(noting_panics(async move { network.anti_entropy(message, request).await }));
+            let exchange = tokio::spawn(noting_panics(async move { network.exchange(message, request).await }));
             exchange.await.ok().flatten().unwrap_or_else(|| Err(unreachable("the run has ended")))
         })
     }
