@@ -38,6 +38,8 @@ pub enum NetError {
 pub struct Congestion {
     pub up: u8,
     pub down: u8,
+    /// The line overflows although all that can give way has, so the site is refusing its own members.
+    pub is_saturated: bool,
 }
 
 impl Congestion {
@@ -49,7 +51,8 @@ impl Congestion {
 /// The queueing and loss that packets have met in one direction between two nodes.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Leg {
-    /// The least time that one of them spent in queues, if any was timed. Waiting for a processor does not count.
+    /// The least time that one of them spent in queues, if any was timed. Jitter and waiting for a processor do not
+    /// count.
     pub queue: Option<Duration>,
     /// The lost ones included.
     pub packets: u32,
@@ -67,6 +70,8 @@ impl Leg {
 pub struct Path {
     pub outward: Leg,
     pub inward: Leg,
+    /// The latest, with its queues, and without the time that either node took.
+    pub round_trip: Option<Duration>,
     /// As the peer last announced it.
     pub congestion: Congestion,
 }

@@ -173,12 +173,13 @@ pub struct Notice {
 impl Notice {
     pub fn to_bytes(self) -> [u8; 2] {
         let [up, down] = [self.congestion.up, self.congestion.down].map(|level| level.min(Congestion::MOST));
-        [self.lost.min(u8::MAX >> 1) << 1 | u8::from(self.lossy), up << 4 | down]
+        let flags = u8::from(self.congestion.is_saturated) << 1 | u8::from(self.lossy);
+        [self.lost.min(u8::MAX >> 2) << 2 | flags, up << 4 | down]
     }
 
     pub fn from_bytes([losses, levels]: [u8; 2]) -> Self {
-        let congestion = Congestion { up: levels >> 4, down: levels & Congestion::MOST };
-        Self { lossy: losses & 1 == 1, lost: losses >> 1, congestion }
+        let congestion = Congestion { up: levels >> 4, down: levels & Congestion::MOST, is_saturated: losses & 2 != 0 };
+        Self { lossy: losses & 1 == 1, lost: losses >> 2, congestion }
     }
 }
 

@@ -211,8 +211,8 @@ impl Network {
         self.state.lock().digest.finish()
     }
 
-    /// Accounts for a message, and says how long it will take, and what it meets on its way.
-    fn send(&self, message: Message, bytes: &[u8]) -> Result<(Duration, Leg), NetError> {
+    /// Accounts for a message, and says how long it will take, how long one packet would, and what it meets on its way.
+    fn send(&self, message: Message, bytes: &[u8]) -> Result<(Duration, Duration, Leg), NetError> {
         assert!(bytes.len() <= MAX_MESSAGE, "a {} of {} bytes is too large to send", message.name, bytes.len());
         let state = &mut *self.state.lock();
         let (sender, receiver) = message.ends();
@@ -220,10 +220,12 @@ impl Network {
         let (from, to) = site_of(sender).zip(site_of(receiver)).ok_or_else(|| unreachable("no such node"))?;
 
         let (mut time, mut queued, mut lost) = (LAN_ROUND_TRIP / 2, Duration::ZERO, 0);
+        let mut packet_time = time;
         if from != to {
             let drawn = || self.dice.millis(WAN_ROUND_TRIP_MILLIS);
             let round_trip = *state.round_trips.entry(ordered(from.clone(), to.clone())).or_insert_with(drawn);
             time = round_trip.mul_f64(self.dice.within(0.5..=0.55));
+            packet_time = time;
             while self.dice.chance(state.packet_loss) {
                 (time, lost) = (time + round_trip, lost + 1);
             }
@@ -236,7 +238,8 @@ impl Network {
                 let now = Instant::now();
                 // The real transport keeps long messages out of the line's queue.
                 let of_requests = state.busy_until.get(&(queue.0.clone(), queue.1, Class::Request));
-                queued += of_requests.map_or(Duration::ZERO, |&until| until - now);
+                let wait = of_requests.map_or(Duration::ZERO, |&until| until - now);
+                (queued, packet_time) = (queued + wait, packet_time + wait);
                 let busy_until = state.busy_until.entry(queue).or_insert(now);
                 if *busy_until > now + MAX_QUEUE && !message.is_reply {
                     return Err(NetError::Congested);
@@ -252,16 +255,16 @@ impl Network {
         let traffic = state.traffic.entry((from, to, message.name)).or_default();
         traffic.messages += 1;
         traffic.bytes += bytes.len() as u64;
-        Ok((time, Leg { queue: Some(queued), packets: 1 + lost, lost }))
+        Ok((time, packet_time, Leg { queue: Some(queued), packets: 1 + lost, lost }))
     }
 
     /// Notes what a message that has arrived shows: its own way, and for a reply that of its request.
-    fn note_arrival(&self, message: Message, inward: Leg, outward: Leg) {
+    fn note_arrival(&self, message: Message, inward: Leg, outward: Leg, round_trip: Option<Duration>) {
         let ((sender, receiver), mut state) = (message.ends(), self.state.lock());
         let congestion = state.endpoints[&sender].congestion;
         let Some(endpoint) = state.endpoints.get_mut(&receiver) else { return };
         let path = endpoint.paths.entry(sender).or_default();
-        path.congestion = congestion;
+        (path.congestion, path.round_trip) = (congestion, round_trip.or(path.round_trip));
         for (sum, leg) in [(&mut path.inward, inward), (&mut path.outward, outward)] {
             leg.queue.inspect(|&queue| sum.note_queue(queue));
             (sum.packets, sum.lost) = (sum.packets + leg.packets, sum.lost + leg.lost);
@@ -295,18 +298,18 @@ impl Network {
         Ok(())
     }
 
-    async fn exchange(&self, message: Message, request: Bytes) -> Result<Bytes, NetError> {
-        let (time, there) = self.send(message, &request)?;
+    async fn anti_entropy(&self, message: Message, request: Bytes) -> Result<Bytes, NetError> {
+        let (time, out, there) = self.send(message, &request)?;
         self.travel(message, time).await?;
-        self.note_arrival(message, there, Leg::default());
+        self.note_arrival(message, there, Leg::default(), None);
         let Some(reply) = self.answer(message, request).await else {
             self.miss(message.callee).await;
             return Err(unreachable("the node is down"));
         };
         let message = Message { is_reply: true, ..message };
-        let (time, back) = self.send(message, reply.as_deref().unwrap_or_default())?;
+        let (time, home, back) = self.send(message, reply.as_deref().unwrap_or_default())?;
         self.travel(message, time).await?;
-        self.note_arrival(message, back, there);
+        self.note_arrival(message, back, there, Some(out + home));
         reply.ok_or_else(|| unreachable("the request was dropped"))
     }
 

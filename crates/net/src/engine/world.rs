@@ -31,6 +31,8 @@ pub struct World {
     pub loss: f64,
     pub duplication: f64,
     pub jitter: Duration,
+    /// While this is there jitter reorders nothing. It has when each node's last packet arrives.
+    pub in_order: Option<BTreeMap<usize, Instant>>,
     pub one_way: Duration,
     /// The time that a byte takes on the one line that all of the first nodes' packets share, and which nodes those
     /// are.
@@ -94,6 +96,7 @@ impl World {
             loss: 0.0,
             duplication: 0.0,
             jitter: Duration::ZERO,
+            in_order: None,
             one_way: ONE_WAY,
             line: None,
             longest_queue: Duration::MAX,
@@ -254,7 +257,10 @@ impl World {
         }
         for copy in 0..1 + u8::from(self.random.random_bool(self.duplication)) {
             if !self.random.random_bool(self.loss) {
-                let arrives = leaves + self.one_way + self.jitter.mul_f64(self.random.random());
+                let mut arrives = leaves + self.one_way + self.jitter.mul_f64(self.random.random());
+                if let Some(last) = &mut self.in_order {
+                    arrives = *last.entry(from).and_modify(|last| *last = arrives.max(*last)).or_insert(arrives);
+                }
                 self.on_the_way.insert((arrives, self.sent.len(), copy), (from, to, packet.clone()));
             }
         }

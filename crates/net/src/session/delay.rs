@@ -4,12 +4,15 @@
 //! difference on its next packet. A difference is the one-way delay plus the offset between the clocks. So the two
 //! directions' differences add up to the round trip, free of any time spent serving, and one direction's difference
 //! less its minimum, the **base**, is the time spent in queues on the way there, whatever is queued on the way back.
-//! A packet is timed when it reaches the machine, so a node that is short of CPU is not taken for a full line.
+//! A packet is timed when it reaches the machine, so a node that is short of CPU is not taken for a full line, and
+//! what [`Jitter`] explains does not count either.
 
 use std::{
     collections::VecDeque,
     time::{Duration, Instant},
 };
+
+use super::jitter::Jitter;
 
 /// Sixteen bits of these tell apart delays of up to eight seconds.
 const TICK: Duration = Duration::from_micros(250);
@@ -47,6 +50,18 @@ pub struct Delay {
     variation: Duration,
     outward: OneWay,
     inward: OneWay,
+    jitter: Jitter,
+    /// The sender's time on the last packet, its difference, and when it came.
+    last: Option<(u16, u16, Instant)>,
+}
+
+/// What one packet shows.
+pub struct Sample {
+    /// The time that it spent in queues.
+    pub inward: Duration,
+    /// The same for the packet that it echoes, and the round trip of the two.
+    pub outward: Option<Duration>,
+    pub round_trip: Option<Duration>,
 }
 
 /// The differences of one direction.
@@ -71,6 +86,8 @@ impl Delay {
             variation: Duration::ZERO,
             outward: OneWay::new(now),
             inward: OneWay::new(now),
+            jitter: Jitter::new(now),
+            last: None,
         }
     }
 
@@ -85,11 +102,11 @@ impl Delay {
 
     /// The time that packets now spend in queues on their way to the peer.
     pub fn queue(&self) -> Duration {
-        self.outward.queue()
+        self.outward.queue().saturating_sub(self.jitter.allowance())
     }
 
     pub fn inward_queue(&self) -> Duration {
-        self.inward.queue()
+        self.inward.queue().saturating_sub(self.jitter.allowance())
     }
 
     pub fn stamp(&mut self, now: Instant) -> Stamps {
@@ -98,15 +115,14 @@ impl Delay {
         (u32::from(self.ticks(now)) << 16 | u32::from(echo)).to_be_bytes()
     }
 
-    /// Takes a packet that has `waited` in the socket. Returns the time in queues of the one that it echoes, and its
-    /// own.
+    /// Takes a packet that has `waited` in the socket.
     pub fn observe(
         &mut self,
         now: Instant,
         waited: Duration,
         [time @ .., echo_high, echo_low]: Stamps,
         is_losing: bool,
-    ) -> (Option<Duration>, Duration) {
+    ) -> Sample {
         let arrived = self.ticks(now).wrapping_sub((waited.as_micros() / TICK.as_micros()) as u16);
         let difference = arrived.wrapping_sub(u16::from_be_bytes(time));
         let least = match self.echo {
@@ -114,13 +130,23 @@ impl Delay {
             _ => difference,
         };
         (self.echo, self.echoed) = (Some((least, now)), false);
+        self.note_jitter(now, u16::from_be_bytes(time), difference);
 
-        let echo = u16::from_be_bytes([echo_high, echo_low]);
-        let outward = (echo != 0).then(|| {
-            self.sample_round_trip(TICK * (difference.wrapping_add(echo) as i16).max(1) as u32);
-            self.outward.sample(now, echo, is_losing)
-        });
-        (outward, self.inward.sample(now, difference, is_losing))
+        let echo = Some(u16::from_be_bytes([echo_high, echo_low])).filter(|&echo| echo != 0);
+        let round_trip = echo.map(|echo| TICK * (difference.wrapping_add(echo) as i16).max(1) as u32);
+        round_trip.inspect(|&sample| self.sample_round_trip(sample));
+        let jitter = self.jitter.allowance();
+        Sample {
+            inward: self.inward.sample(now, difference, is_losing).saturating_sub(jitter),
+            outward: echo.map(|echo| self.outward.sample(now, echo, is_losing).saturating_sub(jitter)),
+            round_trip,
+        }
+    }
+
+    fn note_jitter(&mut self, now: Instant, sent: u16, difference: u16) {
+        let last = self.last.replace((sent, difference, now)).filter(|(.., at)| now - *at < ECHO_LIFE);
+        let jump = |(was_sent, was, _)| between(was, difference).abs() - between(was_sent, sent).abs();
+        self.jitter.note(now, TICK * last.map_or(0, jump).max(0) as u32);
     }
 
     pub fn sample_round_trip(&mut self, sample: Duration) {

@@ -7,7 +7,10 @@ use cobble_host::{
     net::{Congestion, Path},
 };
 
-use super::{delay::Delay, message::Message};
+use super::{
+    delay::{Delay, Sample},
+    message::Message,
+};
 use crate::{
     Traffic,
     crypto::Cipher,
@@ -96,9 +99,10 @@ impl Link {
     ) -> Option<(Frame, &'a [u8])> {
         let (stamps, rest) = self.cipher.open(counter, sealed, plain)?.split_first_chunk()?;
         let is_losing = self.line.lossy || self.peer_is_lossy || self.loss > 1.0 / LOSS_PACKETS / 2.0;
-        let (outward, inward) = self.delay.observe(now, waited, *stamps, is_losing);
+        let Sample { inward, outward, round_trip } = self.delay.observe(now, waited, *stamps, is_losing);
         self.path.inward.note_queue(inward);
         outward.inspect(|&queue| self.path.outward.note_queue(queue));
+        self.path.round_trip = round_trip.or(self.path.round_trip);
         self.traffic.received += HEADERS + (size_of::<SessionId>() + size_of_val(&counter) + sealed.len()) as u64;
         let ((notice, frame), payload) = postcard::take_from_bytes(rest).ok()?;
         let Notice { lossy, lost, congestion } = Notice::from_bytes(notice);

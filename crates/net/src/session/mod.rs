@@ -7,6 +7,7 @@ mod callee;
 mod caller;
 mod delay;
 mod flow;
+mod jitter;
 mod link;
 mod message;
 mod slack;

@@ -68,7 +68,7 @@ struct LinesState {
 impl LinesState {
     fn own_congestion(&self) -> Congestion {
         let [up, down] = self.levels.map(Level::announced);
-        Congestion { up, down }
+        Congestion { up, down, is_saturated: false }
     }
 }
 
@@ -95,7 +95,10 @@ impl Lines {
                 let sum: usize = paths.iter().map(|path| usize::from(of(&path.congestion))).sum();
                 ((sum + paths.len() / 2) / paths.len()) as u8
             };
-            state.announced.insert(site.clone(), (Congestion { up: mean(|it| it.up), down: mean(|it| it.down) }, now));
+            state.announced.insert(
+                site.clone(),
+                (Congestion { up: mean(|it| it.up), down: mean(|it| it.down), is_saturated: false }, now),
+            );
             state.gauges[Direction::Out as usize].note(site, paths.iter().map(|path| path.outward), now);
             state.gauges[Direction::In as usize].note(site, paths.iter().map(|path| path.inward), now);
         }

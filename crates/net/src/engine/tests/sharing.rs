@@ -35,6 +35,20 @@ fn an_upload_fills_a_long_lossy_line() {
 }
 
 #[test]
+fn jitter_is_not_taken_for_a_queue() {
+    for (millis, keeps_order, class) in
+        [(40, true, Class::Bulk), (150, true, Class::Bulk), (75, true, Class::Repair), (75, false, Class::Repair)]
+    {
+        let (mut world, jitter) = (warm(2), Duration::from_millis(millis));
+        (world.jitter, world.in_order) = (jitter, keeps_order.then(Default::default));
+        let (shares, waits) = share_a_line(&mut world, &[class]);
+        // A transfer that takes it for one gets 0 to 14%.
+        assert!(shares[0] > 0.33, "{shares:?} with {jitter:?}");
+        assert!(waits[waits.len() * 9 / 10] < ROUND_TRIP + jitter * 3, "{waits:?} with {jitter:?}");
+    }
+}
+
+#[test]
 fn uploads_from_many_nodes_leave_small_calls_their_speed() {
     let (shares, waits) = share_a_line(&mut warm(9), &[Class::Bulk; 8]);
     assert!(shares.iter().sum::<f64>() > 0.8, "{shares:?}");
