@@ -165,12 +165,7 @@ impl Blocks {
         match (source, node == self.peers.id()) {
             (BlockSource::Holder(_), true) => hedged.start(node, async move { Ok(blocks.serve_block(block).await?) }),
             (BlockSource::Holder(_), false) => {
-                hedged.start_transfer(
-                    node,
-                    size,
-                    Option::is_some,
-                    self.receive_block(node, block.hash, ReadBlock(block)),
-                );
+                hedged.start_transfer(node, size, self.receive_block(node, block.hash, ReadBlock(block)));
             }
             (BlockSource::Relay(_), true) => hedged.start_relay(node, blocks.relay_to_self(block)),
             (BlockSource::Relay(_), false) => {

@@ -91,11 +91,11 @@ fn heartbeat_targets(cluster: &Cluster, tick: usize) -> BTreeSet<NodeId> {
             peers.extend(relays.first());
             // Otherwise a node that was missed once would be listed as down until a request happened to need it.
             let missed: Vec<NodeId> =
-                relays.into_iter().filter(|&node| cluster.peers.health.is_suspect(node)).collect();
+                relays.into_iter().filter(|&node| cluster.peers.health.status(node).is_suspect()).collect();
             peers.extend((0..MAX_RECHECKS).filter_map(|n| in_turn(&missed, cluster.random() as u16 as usize + n)));
         }
     }
-    suspects.retain(|&mate| cluster.peers.health.is_suspect(mate));
+    suspects.retain(|&mate| cluster.peers.health.status(mate).is_suspect());
     peers.extend((0..MAX_RECHECKS).filter_map(|n| in_turn(&suspects, tick * MAX_RECHECKS + n)));
     peers
 }

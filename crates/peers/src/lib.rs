@@ -12,6 +12,7 @@ pub mod fuzz;
 mod generation;
 mod health;
 pub mod lines;
+mod links;
 mod nodes;
 mod overload;
 pub mod paxos;
@@ -28,7 +29,7 @@ pub use self::{
     clock::{Clocks, ClusterClock, Times},
     error::{Error, Result},
     generation::Generation,
-    health::{DiskReport, DiskWork, Health},
+    health::{DiskReport, DiskWork, Health, Status},
     lines::Direction,
     nodes::{Contact, Link, Membership, NodeRecord},
     overload::CpuThrottle,

@@ -102,7 +102,12 @@ impl Peers {
     }
 
     pub fn is_up(&self, node: NodeId) -> bool {
-        node == self.id() || self.health.is_up(node)
+        node == self.id() || self.health.status(node).is_up()
+    }
+
+    /// See [`Status::Away`](crate::Status::Away).
+    pub fn is_away(&self, node: NodeId) -> bool {
+        self.health.status(node) == crate::Status::Away
     }
 
     /// Every site, this node's own included.

@@ -95,16 +95,16 @@ impl<T: Send + 'static> HedgedRequest<T> {
         self.calls.push(watched.boxed());
     }
 
-    /// Starts a call that moves `len` bytes for a member. `moved` says whether a reply shows that they really went.
+    /// Starts a call that moves `len` bytes for a member.
     pub(crate) fn start_transfer(
         &mut self,
         peer: NodeId,
         (direction, len): (Direction, usize),
-        moved: fn(&T) -> bool,
+
         call: impl Future<Output = Result<T, Failure>> + Send + 'static,
     ) {
         let (blocks, warn) = (self.blocks.clone(), self.warn.clone());
-        let mut transfer = blocks.begin_transfer(peer, direction, len);
+        let transfer = blocks.begin_transfer(peer, direction, len);
         self.start_watching(peer, (direction, STALLED_DISK), async move {
             let hedge = async {
                 while let Some(pause) = transfer.time_until_slow() {
@@ -118,14 +118,11 @@ impl<T: Send + 'static> HedgedRequest<T> {
                 drop(warn.send((Event::Slow(peer), permit.ok())));
                 std::future::pending().await
             };
-            let outcome = tokio::select! {
+            tokio::select! {
                 biased;
                 outcome = call => outcome,
                 never = hedge => never,
-            };
-            transfer.completed = outcome.as_ref().is_ok_and(moved);
-            drop(transfer);
-            outcome
+            }
         });
     }
 

@@ -1,16 +1,17 @@
-//! What this node has learned from moving blocks: how fast each line is, and how each node says it is doing.
+//! Choosing peers and partitions for blocks, by the links, by what is under way on them, and by how each node says it
+//! is doing.
 //!
 //! It only orders choices. A wrong belief costs time, never an answer.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use cobble_model::{
-    BLOCK_SIZE, BlockHash, NodeId, PartitionId, Site,
+    BlockHash, NodeId, PartitionId, Site,
     block::{Fitness, Rank},
     mutation,
 };
 use cobble_peers::{
-    Direction,
+    Direction, Status,
     rpc::{Failure, Refusal},
 };
 use parking_lot::Mutex;
@@ -21,17 +22,13 @@ use crate::{
     calls::{CheckCondition, Condition},
 };
 
-/// In seconds for each byte: 50 Mbit/s is assumed of a line until it is measured.
-const UNKNOWN_PACE: f64 = 8.0 / 50e6;
-/// The slowest line that is expected.
+/// In seconds for each byte: that of a typical line, 50 Mbit/s, and of the slowest that is expected.
+const TYPICAL_PACE: f64 = 8.0 / 50e6;
 const SLOWEST_PACE: f64 = 8.0 / 20e6;
-/// A line is choked if it is slower than this, and than several times the median line.
-const CHOKED_PACE: f64 = 2.0 * SLOWEST_PACE;
-const CHOKED_FACTOR: f64 = 4.0;
+/// A transfer is slow once it has taken this many times what a typical line would.
+const SLOW_FACTOR: f64 = 4.0;
 /// What any transfer is allowed besides its bytes' time, for a cold link and a disk.
 const SLOW_AFTER: Duration = Duration::from_secs(1);
-/// A line that has not been measured for this long is tried again.
-const PACE_LIFE: Duration = Duration::from_secs(30);
 /// A disk that takes this long for a block is slow, and one that takes the longer time may be hung.
 const SLOW_DISK: Duration = Duration::from_millis(400);
 pub(super) const STALLED_DISK: Duration = Duration::from_secs(1);
@@ -42,35 +39,9 @@ const MAX_SLOW_HEDGES: usize = 4;
 /// Blocks still being sent to a third replica after two have answered. Beyond it, the third fetches its copy later.
 const MAX_STRAGGLERS: usize = 16;
 
-/// One direction between this node and another site.
-#[derive(Default)]
-struct LinkEstimate {
-    bytes_under_way: usize,
-    /// Decaying sums over recent transfers: the time that each took, and the bytes that shared the line with it.
-    seconds: f64,
-    bytes: f64,
-    measured: Option<Instant>,
-}
-
-impl LinkEstimate {
-    fn pace(&self) -> Option<f64> {
-        self.measured.filter(|at| at.elapsed() < PACE_LIFE).map(|_| self.seconds / self.bytes)
-    }
-
-    /// A fresh estimate starts from half a block at the assumed pace, so that one small transfer cannot swing it.
-    fn measure(&mut self, seconds: f64, bytes: f64) {
-        if self.pace().is_none() {
-            self.bytes = BLOCK_SIZE as f64 / 2.0;
-            self.seconds = self.bytes * UNKNOWN_PACE;
-        }
-        let kept = 1.0 - (bytes / BLOCK_SIZE as f64).min(1.0) / 4.0;
-        (self.seconds, self.bytes) = (self.seconds * kept + seconds, self.bytes * kept + bytes);
-        self.measured = Some(Instant::now());
-    }
-}
-
 pub(crate) struct Steering {
-    lines: Mutex<BTreeMap<(Direction, Site), LinkEstimate>>,
+    /// In bytes, to and from each other site.
+    under_way: Mutex<BTreeMap<(Direction, Site), usize>>,
     /// With the time at which each was last heard or asked for.
     conditions: Mutex<BTreeMap<NodeId, (Condition, Instant)>>,
     pub slow_hedges: Arc<Semaphore>,
@@ -80,7 +51,7 @@ pub(crate) struct Steering {
 impl Default for Steering {
     fn default() -> Self {
         Self {
-            lines: Mutex::default(),
+            under_way: Mutex::default(),
             conditions: Mutex::default(),
             slow_hedges: Arc::new(Semaphore::new(MAX_SLOW_HEDGES)),
             stragglers: Arc::new(Semaphore::new(MAX_STRAGGLERS)),
@@ -101,37 +72,27 @@ impl Steering {
     }
 
     fn bytes_under_way(&self, direction: Direction) -> usize {
-        self.lines.lock().iter().filter(|((of, _), _)| *of == direction).map(|(_, line)| line.bytes_under_way).sum()
-    }
-
-    fn median_pace(&self, direction: Direction) -> f64 {
-        let lines = self.lines.lock();
-        let lines = lines.iter().filter(|((of, _), _)| *of == direction);
-        let mut paces: Vec<f64> = lines.filter_map(|(_, line)| line.pace()).collect();
-        paces.sort_by(f64::total_cmp);
-        paces.get(paces.len().saturating_sub(1) / 2).copied().unwrap_or(UNKNOWN_PACE)
+        self.under_way.lock().iter().filter(|((of, _), _)| *of == direction).map(|(_, bytes)| bytes).sum()
     }
 }
 
-/// A block on a line. Dropping it measures the line.
+/// A block on a link, until it is dropped.
 pub(super) struct Transfer {
     blocks: Arc<Blocks>,
     line: Option<(Direction, Site)>,
     len: usize,
-    /// The bytes on the line when it began, its own included.
+    /// The bytes on the link when it began, its own included.
     shared_with: usize,
     due: Instant,
-    pub completed: bool,
 }
 
 impl Transfer {
-    /// How much longer it may take before its peer is to blame. It must have taken several times what a typical line of
-    /// this node's would, and longer than this site's own line could need for all that is on it.
+    /// How much longer it may take before its peer is to blame. It must have taken several times what a typical line
+    /// would, and longer than this site's own line could need for all that is on it.
     pub(super) fn time_until_slow(&self) -> Option<Duration> {
         let allowed = self.line.as_ref().map_or(0.0, |(direction, _)| {
-            let steering = &self.blocks.steering;
-            let typical = self.shared_with as f64 * steering.median_pace(*direction);
-            (typical * CHOKED_FACTOR).max(steering.bytes_under_way(*direction) as f64 * SLOWEST_PACE)
+            let on_own_line = self.blocks.steering.bytes_under_way(*direction);
+            (self.shared_with as f64 * TYPICAL_PACE * SLOW_FACTOR).max(on_own_line as f64 * SLOWEST_PACE)
         });
         (self.due + SLOW_AFTER + Duration::from_secs_f64(allowed))
             .checked_duration_since(Instant::now())
@@ -141,13 +102,8 @@ impl Transfer {
 
 impl Drop for Transfer {
     fn drop(&mut self) {
-        let mut lines = self.blocks.steering.lines.lock();
-        let Some(line) = self.line.as_ref().and_then(|line| lines.get_mut(line)) else { return };
-        let (seconds, bytes) = (self.due.elapsed().as_secs_f64(), self.shared_with.max(line.bytes_under_way) as f64);
-        line.bytes_under_way -= self.len;
-        // One that was given up shows only that the line is no faster than this.
-        if self.completed || seconds > SLOW_AFTER.as_secs_f64().max(bytes * line.pace().unwrap_or(UNKNOWN_PACE)) {
-            line.measure(seconds, bytes);
+        if let Some(line) = self.line.take() {
+            self.blocks.steering.under_way.lock().entry(line).and_modify(|bytes| *bytes -= self.len);
         }
     }
 }
@@ -163,14 +119,10 @@ impl Blocks {
 
     pub(super) fn begin_transfer(self: &Arc<Self>, node: NodeId, direction: Direction, len: usize) -> Transfer {
         let line = self.line_with(node, direction);
-        let shared_with = line.clone().map_or(0, |line| {
-            let mut lines = self.steering.lines.lock();
-            let line = lines.entry(line).or_default();
-            line.bytes_under_way += len;
-            line.bytes_under_way
-        });
+        let add = |line| *self.steering.under_way.lock().entry(line).and_modify(|bytes| *bytes += len).or_insert(len);
+        let shared_with = line.clone().map_or(0, add);
         let due = Instant::now() + self.peers.health.round_trip(node).min(SLOW_AFTER);
-        Transfer { blocks: self.clone(), line, len, shared_with, due, completed: false }
+        Transfer { blocks: self.clone(), line, len, shared_with, due }
     }
 
     /// The nodes, those with which a block is likely to be exchanged soonest coming first.
@@ -181,11 +133,9 @@ impl Blocks {
         len: usize,
     ) -> Vec<NodeId> {
         let mut ranked = self.peers.health.rank(nodes);
-        ranked.sort_by_cached_key(|&(node, suspect)| {
+        ranked.sort_by_cached_key(|&(node, status)| {
             let on_line = self.line_with(node, direction).map_or(0.0, |line| {
-                let mut lines = self.steering.lines.lock();
-                let line = lines.entry(line).or_default();
-                (line.bytes_under_way + len) as f64 * line.pace().unwrap_or(UNKNOWN_PACE)
+                (self.steering.under_way.lock().get(&line).unwrap_or(&0) + len) as f64 * TYPICAL_PACE
             });
             let condition = self.condition_of(node);
             let refuses = direction == Direction::Out && condition.full;
@@ -193,7 +143,7 @@ impl Blocks {
             if direction == Direction::In {
                 time += self.peers.lines.cost_of_sending(node, self.peers.id());
             }
-            (refuses || !self.peers.is_up(node), suspect && node != self.peers.id(), time)
+            (refuses || !self.peers.is_up(node), status >= Status::Saturated && node != self.peers.id(), time)
         });
         ranked.into_iter().map(|(node, _)| node).collect()
     }
@@ -202,12 +152,10 @@ impl Blocks {
     pub(crate) fn rank_candidates(self: &Arc<Self>, hash: BlockHash) -> Vec<PartitionId> {
         let mut candidates = hash.candidates(self.table.partitions());
         if let Some(layout) = self.table.layout().filter(|_| mutation::rule("steer_blocks")) {
-            let choked = CHOKED_PACE.max(CHOKED_FACTOR * self.steering.median_pace(Direction::Out));
             candidates.sort_by_cached_key(|&partition| {
                 let voters = || layout.placement(partition).into_iter().flat_map(|placement| placement.voters());
-                let rank = Rank::of(self.peers.health.rank(voters()).into_iter().map(|(node, suspect)| {
-                    let is_overloaded = suspect || self.peers.health.is_degraded(node) || self.pace_to(node) > choked;
-                    let of_link = if is_overloaded { Fitness::Overloaded } else { Fitness::Fit };
+                let rank = Rank::of(self.peers.health.rank(voters()).into_iter().map(|(node, status)| {
+                    let of_link = if status > Status::Up { Fitness::Overloaded } else { Fitness::Fit };
                     (self.fitness(node).max(of_link), self.is_in_site(node))
                 }));
                 let reluctance: u32 = voters().map(|node| self.peers.lines.reluctance(self.peers.id(), node)).sum();
@@ -222,13 +170,7 @@ impl Blocks {
         if self.peers.is_up(node) { self.condition_of(node).fitness() } else { Fitness::Unfit }
     }
 
-    fn pace_to(&self, node: NodeId) -> f64 {
-        let line = self.line_with(node, Direction::Out);
-        line.and_then(|line| self.steering.lines.lock().get(&line)?.pace()).unwrap_or(0.0)
-    }
-
-    /// A node's last known condition. Bad news stands until the node itself says otherwise, so no member's block is
-    /// spent on finding out.
+    /// Bad news stands until the node itself says otherwise, so no member's block is spent on finding out.
     fn condition_of(self: &Arc<Self>, node: NodeId) -> Condition {
         if node == self.peers.id() {
             return self.condition();

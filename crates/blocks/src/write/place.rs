@@ -178,7 +178,7 @@ impl Attempt<'_> {
             HoldBlock { block: self.block, claim: self.claim.clone(), time: self.time, stored: self.stored.clone() };
         let (blocks, hold) = (self.blocks.clone(), At(self.votes.partition_epoch(), hold));
         self.standings.insert(node, CopyState::Awaited);
-        self.hedged.start_transfer(node, (Direction::Out, self.stored.len()), |_| true, async move {
+        self.hedged.start_transfer(node, (Direction::Out, self.stored.len()), async move {
             if !after.is_zero() {
                 sleep(after).await;
             }

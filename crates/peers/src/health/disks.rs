@@ -9,7 +9,7 @@ use cobble_model::NodeId;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
-use super::{Health, PeerTrack, RTT_LIFE, RttEstimate};
+use super::{DELAY_LIFE, Delay, Health, PeerTrack};
 
 /// What a call waits for on a disk.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -43,10 +43,10 @@ impl DiskReport {
 
 impl PeerTrack<'_> {
     /// For a node that has not been heard lately, the others in its site stand in.
-    pub(super) fn disk(&self, work: Option<DiskWork>) -> RttEstimate {
-        let fresh = |rtt: Option<RttEstimate>| rtt.filter(|rtt| self.now - rtt.at < RTT_LIFE);
+    pub(super) fn disk(&self, work: Option<DiskWork>) -> Delay {
+        let fresh = |delay: Option<Delay>| delay.filter(|delay| self.now - delay.at < DELAY_LIFE);
         work.and_then(|work| fresh(self.node.disk[work as usize]).or(fresh(self.site.track.disk[work as usize])))
-            .unwrap_or(RttEstimate::assumed(Duration::ZERO, self.now))
+            .unwrap_or(Delay::none(Duration::ZERO, self.now))
     }
 }
 
@@ -54,8 +54,13 @@ impl Health {
     pub fn note_disk(&self, node: NodeId, work: DiskWork, time: Duration) {
         self.with(node, |peer| {
             for track in [peer.node, &mut peer.site.track] {
-                let rtt = &mut track.disk[work as usize];
-                *rtt = Some(RttEstimate::after(rtt.filter(|rtt| peer.now - rtt.at < RTT_LIFE), time, peer.now));
+                let delay = &mut track.disk[work as usize];
+                *delay = Some(Delay::after(
+                    delay.filter(|delay| peer.now - delay.at < DELAY_LIFE),
+                    Duration::ZERO,
+                    time,
+                    peer.now,
+                ));
             }
         });
     }
@@ -69,7 +74,7 @@ impl Health {
         let note = |peer: PeerTrack<'_>| {
             peer.node.unanswered_since.get_or_insert(now);
             peer.site.track.unanswered_since.get_or_insert(now);
-            peer.rtt().late_with(peer.disk(work))
+            peer.late_after(work)
         };
         self.0.lock().peer(node, now).map_or(super::UNKNOWN_ROUND_TRIP, note)
     }

@@ -1,18 +1,18 @@
 //! When to ask a third replica from the start.
 //!
-//! A link that answers but is queued or often late is **degraded**: it is relied on only with a **hedge**, a call to
-//! the third replica at the same time. A replica that is avoided gets a second chance now and then.
+//! A link that answers but is queued or often late is degraded: it is relied on only with a **hedge**, a call to the
+//! third replica at the same time. A replica that is avoided gets a second chance now and then.
 
 use std::time::Duration;
 
 use cobble_model::NodeId;
 use tokio::time::Instant;
 
-use super::{Health, PeerTrack, RttEstimate, SECOND_CHANCE, SLACK, SiteHealth, Track};
+use super::{Health, PeerTrack, SECOND_CHANCE, SLACK, SiteHealth, Status, Track, Tracks};
 
 /// A site is degraded while two of about its last sixteen calls were late.
 const LATENESS_CALLS: f32 = 16.0;
-const DEGRADED: f32 = 1.25 / LATENESS_CALLS;
+const OFTEN_LATE: f32 = 1.25 / LATENESS_CALLS;
 /// One round in four may be hedged from its start, which covers all that one troubled site in twelve takes part in. The
 /// bound keeps a cluster that is late because it is overloaded from making that much worse.
 const ROUNDS_PER_HEDGE: u32 = 4;
@@ -23,17 +23,21 @@ impl SiteHealth {
         self.lateness += (1.0 - self.lateness) / LATENESS_CALLS;
     }
 
+    pub(super) fn is_often_late(&self) -> bool {
+        self.lateness > OFTEN_LATE
+    }
+
+    /// Whether its link or its nodes have lately taken longer than they can.
+    fn is_slow(&self) -> bool {
+        self.link.queue() + self.track.delay.map_or(Duration::ZERO, |delay| delay.likely()) > SLACK
+    }
+
     pub(super) fn note_answered_call(&mut self) {
         self.lateness -= self.lateness / LATENESS_CALLS;
     }
 }
 
 impl PeerTrack<'_> {
-    /// Whether it answers, but may well be late with the next call.
-    fn is_degraded(&self) -> bool {
-        self.is_remote && (self.site.lateness > DEGRADED || self.rtt().is_queued())
-    }
-
     /// Whether it is a suspect only for a late answer or two, which a lost packet would explain.
     fn is_barely_suspect(&self) -> bool {
         let is_silent = |track: &Track| track.is_silent_for(SECOND_CHANCE, self.now);
@@ -46,17 +50,20 @@ impl PeerTrack<'_> {
         if self.site.track.is_away(self.now) {
             return false;
         }
-        let is_own_fault = !self.site.track.suspect && !self.site.track.rtt.is_some_and(RttEstimate::is_queued);
+        let is_own_fault = !self.site.track.suspect && !self.site.link.is_queued();
         (if is_own_fault { self.node } else { &mut self.site.track }).take_second_chance(self.now)
     }
 }
 
-impl Health {
-    /// Whether the way to a node in another site is queued, or often late.
-    pub fn is_degraded(&self, node: NodeId) -> bool {
-        self.with(node, |peer| peer.is_degraded()).unwrap_or(false)
+impl Tracks {
+    /// Then it is CPU that is short, or this site's own line, and one more call would only add to that.
+    fn is_slow_everywhere(&self) -> bool {
+        self.sites.iter().filter(|site| site.is_slow()).count() > self.sites.len() / 2
+            && cobble_model::mutation::rule("x_slow_everywhere")
     }
+}
 
+impl Health {
     /// Whether a round that relies on `chosen` should ask `third` as well: because it may well answer before one of
     /// them, or because it is time to find out whether it has recovered.
     pub fn is_worth_asking(&self, third: NodeId, chosen: impl Iterator<Item = NodeId>) -> bool {
@@ -64,26 +71,27 @@ impl Health {
         let (mut slowest, mut is_risky) = (Duration::ZERO, false);
         for node in chosen {
             if let Some(peer) = tracks.peer(node, now) {
-                (slowest, is_risky) = (slowest.max(peer.rtt().smooth), is_risky || peer.is_degraded());
+                (slowest, is_risky) = (slowest.max(peer.usual()), is_risky || peer.status() > Status::Up);
             }
         }
         let credit = MAX_HEDGE_CREDIT.min(tracks.hedge_credit + 1);
         tracks.hedge_credit = credit;
         let Some(peer) = tracks.peer(third, now) else { return false };
-        let (rtt, is_suspect) = (peer.rtt(), peer.is_suspect());
-        // During a move, a quick replica may be left out only because no quorum needs it.
-        if !is_suspect && rtt.likely() < slowest {
-            return false;
-        }
-        let may_help = match is_suspect {
-            true => peer.is_barely_suspect() && rtt.smooth + SLACK < slowest,
-            false => (is_risky && !peer.is_degraded()) || rtt.smooth + SLACK < slowest,
+        let (status, is_nearer) = (peer.status(), peer.usual() + SLACK < slowest);
+        let could_be_nearer = peer.link_round_trip() + SLACK < slowest + peer.site.link.queue();
+        let may_help = match status {
+            Status::Saturated => return false,
+            // During a move, a quick replica may be left out only because no quorum needs it.
+            Status::Up | Status::Degraded if peer.likely() < slowest => return false,
+            Status::Up => is_risky || is_nearer,
+            Status::Degraded => is_nearer,
+            _ => is_nearer && peer.is_barely_suspect() && cobble_model::mutation::rule("x_barely_suspect"),
         };
         if may_help && credit >= ROUNDS_PER_HEDGE && !tracks.is_slow_everywhere() {
             tracks.hedge_credit -= ROUNDS_PER_HEDGE;
             return true;
         }
-        (is_suspect || rtt.least + SLACK < slowest)
+        (status.is_suspect() || could_be_nearer && cobble_model::mutation::rule("x_second_chance"))
             && tracks.peer(third, now).is_some_and(PeerTrack::take_second_chance)
     }
 }

@@ -1,13 +1,13 @@
-//! How fast each node and site answers, as seen from here.
+//! Whether each node answers, and how soon, as seen from here. [`Status`] sums it up.
 //!
 //! A gateway cannot know in advance that a link has gone silent. So a node that is late once becomes a suspect, and is
 //! not relied on until it answers again; a site from which nothing has come since makes all its nodes suspects, here
-//! and on this node's neighbours. The same answers show which [`line`](mod@line) is queued, and when to [`hedge`].
+//! and on this node's neighbours. An answer is expected after the [link](crate::links)'s round trip, plus the node's
+//! own [`delay`], plus that of its [`disks`]. From these follows when to [`hedge`].
 
+mod delay;
 mod disks;
 mod hedge;
-mod line;
-mod round_trip;
 
 use std::{collections::BTreeSet, time::Duration};
 
@@ -16,16 +16,20 @@ use foldhash::HashMap;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-use self::{
-    hedge::MAX_HEDGE_CREDIT,
-    round_trip::{RttEstimate, SLACK, UNKNOWN_ROUND_TRIP},
-};
-use crate::Link;
-
 pub use self::disks::{DiskReport, DiskWork};
+use self::{delay::Delay, hedge::MAX_HEDGE_CREDIT};
+use crate::{
+    Link,
+    links::{LinkEstimate, SLACK, UNKNOWN_ROUND_TRIP},
+};
 
-/// A node's own pace is trusted for this long. After that its site's stands in, so that a bad spell is forgotten.
-const RTT_LIFE: Duration = Duration::from_secs(5);
+/// A node's own delay is trusted for this long. After that its site's stands in, so that a bad spell is forgotten.
+const DELAY_LIFE: Duration = Duration::from_secs(5);
+/// An answer is late after this whatever the estimates. When a cut ends, everything that it held up arrives at once and
+/// looks like a delay of many seconds, which must not be waited out if the link goes silent again.
+const ALWAYS_LATE: Duration = Duration::from_secs(1);
+/// A disk that takes this many times its mean is merely in a burst. A hedge would add a seek where all disks are busy.
+const DISK_TAIL: u32 = 6;
 /// A site or node is away once it has left calls unanswered for this long. It keeps a refusal within five seconds.
 const AWAY_AFTER: Duration = Duration::from_secs(4);
 /// When all other sites are silent at once, new requests are refused after this. Each that waits holds a connection.
@@ -36,12 +40,44 @@ const MAX_TIMEOUT: Duration = Duration::from_secs(20);
 /// How often a suspect, or a node that used to be quicker, is asked although it is not needed.
 const SECOND_CHANCE: Duration = Duration::from_secs(1);
 
-/// The record of calls to one node, or to any node of one site.
+/// How far a node can be relied on, from best to worst.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Status {
+    Up,
+    /// Its link is queued or often late. It is relied on only with a hedged request.
+    Degraded,
+    /// Its site's line cannot even carry that site's own members. It is asked only if no other node will do.
+    Saturated,
+    /// Its last answer was late, or its whole site's. It is asked if need be, but never relied on.
+    Suspect,
+    /// Its site has not answered since this node started.
+    Unheard,
+    /// It has been silent for so long that nothing optional is sent to it.
+    Away,
+}
+
+impl Status {
+    pub fn is_suspect(self) -> bool {
+        self >= Self::Suspect
+    }
+
+    /// Among nodes of one tier, the nearest is asked first.
+    pub fn tier(self) -> Self {
+        self.clamp(Self::Degraded, Self::Suspect)
+    }
+
+    /// What operators are shown, and background work goes by.
+    pub fn is_up(self) -> bool {
+        self <= Self::Suspect
+    }
+}
+
+/// The calls to one node, or to any node of one site.
 #[derive(Default)]
 struct Track {
-    rtt: Option<RttEstimate>,
+    delay: Option<Delay>,
     /// For each kind of [`DiskWork`].
-    disk: [Option<RttEstimate>; 2],
+    disk: [Option<Delay>; 2],
     heard: Option<Instant>,
     /// When the first call since the last answer left.
     unanswered_since: Option<Instant>,
@@ -74,6 +110,7 @@ impl Track {
 struct SiteHealth {
     name: Site,
     track: Track,
+    link: LinkEstimate,
     /// The share of its latest calls that were late.
     lateness: f32,
     /// The nodes that a node of that site last said were away.
@@ -104,22 +141,48 @@ struct PeerTrack<'a> {
 }
 
 impl PeerTrack<'_> {
-    fn rtt(&self) -> RttEstimate {
-        let own = self.node.rtt.filter(|rtt| self.now - rtt.at < RTT_LIFE);
-        let assumed = if self.is_remote { UNKNOWN_ROUND_TRIP } else { Duration::ZERO };
-        own.or(self.site.track.rtt).unwrap_or(RttEstimate::assumed(assumed, self.now))
+    fn link_round_trip(&self) -> Duration {
+        self.site.link.round_trip().unwrap_or(if self.is_remote { UNKNOWN_ROUND_TRIP } else { Duration::ZERO })
     }
 
-    fn is_suspect(&self) -> bool {
-        self.node.suspect || self.site.track.suspect || self.is_reported_away()
+    fn delay(&self) -> Delay {
+        let own = self.node.delay.filter(|delay| self.now - delay.at < DELAY_LIFE);
+        own.or(self.site.track.delay).unwrap_or(Delay::none(self.link_round_trip(), self.now))
+    }
+
+    fn usual(&self) -> Duration {
+        self.link_round_trip() + self.delay().smooth
+    }
+
+    fn likely(&self) -> Duration {
+        self.link_round_trip() + self.delay().likely()
+    }
+
+    /// A disk's times have a far longer tail than a link's.
+    fn late_after(&self, work: Option<DiskWork>) -> Duration {
+        let disk = self.disk(work);
+        (self.usual() + disk.smooth * DISK_TAIL + (self.delay().spread + disk.spread) * 4 + SLACK).min(ALWAYS_LATE)
+    }
+
+    fn status(&self) -> Status {
+        let (site, now) = (&self.site, self.now);
+        if self.node.is_away(now) || site.track.is_away(now) || self.is_reported_away() {
+            Status::Away
+        } else if self.is_remote && site.track.heard.is_none() {
+            Status::Unheard
+        } else if self.node.suspect || site.track.suspect {
+            Status::Suspect
+        } else if self.is_remote && site.link.congestion(now).is_saturated && rule("saturated_site_is_spared") {
+            Status::Saturated
+        } else if self.is_remote && (site.is_often_late() || site.link.is_queued()) {
+            Status::Degraded
+        } else {
+            Status::Up
+        }
     }
 
     fn is_reported_away(&self) -> bool {
         self.site.reported_away.contains(&self.id) && self.node.heard.is_none_or(|heard| self.now - heard > AWAY_AFTER)
-    }
-
-    fn is_away(&self) -> bool {
-        self.node.is_away(self.now) || self.site.track.is_away(self.now) || self.is_reported_away()
     }
 }
 
@@ -127,6 +190,12 @@ impl Tracks {
     fn peer(&mut self, id: NodeId, now: Instant) -> Option<PeerTrack<'_>> {
         let (node, site) = self.nodes.get_mut(&id)?;
         Some(PeerTrack { id, node, site: &mut self.sites[*site], is_remote: *site != OWN_SITE, now })
+    }
+
+    /// Whether this site's own line works but is full, which would explain any one site's silence.
+    fn is_saturated(&self, now: Instant) -> bool {
+        let answers = |site: &SiteHealth| site.track.heard.is_some_and(|heard| now - heard < SECOND_CHANCE);
+        self.is_line_full && self.sites[OWN_SITE + 1..].iter().any(answers)
     }
 
     fn hears_no_site_for(&self, time: Duration, now: Instant) -> bool {
@@ -151,6 +220,7 @@ impl Tracks {
             self.sites.push(SiteHealth {
                 name: name.clone(),
                 track: Track::default(),
+                link: LinkEstimate::default(),
                 lateness: 0.0,
                 reported_away: BTreeSet::new(),
             });
@@ -184,24 +254,41 @@ impl Health {
         self.0.lock().peer(node, Instant::now()).map(look)
     }
 
-    /// The nodes, those likely to answer first coming first, and whether each is a suspect.
-    pub fn rank(&self, nodes: impl Iterator<Item = NodeId>) -> Vec<(NodeId, bool)> {
+    /// Takes the latest estimates of the links, and whether this site's own line is full.
+    pub(crate) fn follow<'a>(&self, links: impl Iterator<Item = (&'a Site, &'a LinkEstimate)>, is_line_full: bool) {
+        let mut tracks = self.0.lock();
+        tracks.is_line_full = is_line_full;
+        for (site, link) in links {
+            let index = tracks.site_index(site);
+            tracks.sites[index].link = *link;
+        }
+    }
+
+    pub fn status(&self, node: NodeId) -> Status {
+        self.with(node, |peer| peer.status()).unwrap_or(Status::Unheard)
+    }
+
+    /// The nodes, those to ask first coming first. That is by how soon they should answer, unless they are saturated or
+    /// worse.
+    pub fn rank(&self, nodes: impl Iterator<Item = NodeId>) -> Vec<(NodeId, Status)> {
         self.rank_for(nodes, None)
     }
 
     /// The same for a call that waits for their disks.
-    pub fn rank_for(&self, nodes: impl Iterator<Item = NodeId>, work: Option<DiskWork>) -> Vec<(NodeId, bool)> {
+    pub fn rank_for(&self, nodes: impl Iterator<Item = NodeId>, work: Option<DiskWork>) -> Vec<(NodeId, Status)> {
         let (mut tracks, now) = (self.0.lock(), Instant::now());
-        let standing = |peer: PeerTrack<'_>| (peer.is_suspect(), peer.rtt().likely() + peer.disk(work).likely());
-        let mut ranked: Vec<_> =
-            nodes.map(|node| (tracks.peer(node, now).map_or((true, Duration::MAX), standing), node)).collect();
+        let standing = |peer: PeerTrack<'_>| (peer.status(), peer.likely() + peer.disk(work).likely());
+        let mut ranked: Vec<_> = nodes
+            .map(|node| (tracks.peer(node, now).map_or((Status::Unheard, Duration::MAX), standing), node))
+            .collect();
         drop(tracks);
-        ranked.sort_unstable();
-        ranked.into_iter().map(|((suspect, _), node)| (node, suspect)).collect()
+        ranked.sort_unstable_by_key(|&((status, time), node)| (status.tier(), time, node));
+        ranked.into_iter().map(|((status, _), node)| (node, status)).collect()
     }
 
+    /// What a call usually takes, if it waits for no disk.
     pub fn round_trip(&self, node: NodeId) -> Duration {
-        self.with(node, |peer| peer.rtt().smooth).unwrap_or(UNKNOWN_ROUND_TRIP)
+        self.with(node, |peer| peer.usual()).unwrap_or(UNKNOWN_ROUND_TRIP)
     }
 
     /// Notes that a call is leaving, and returns the wait after which its answer is late.
@@ -209,15 +296,15 @@ impl Health {
         self.asking_for(node, None, now)
     }
 
-    /// `round_trip` is given if the call's time measures the link.
-    pub fn answered(&self, node: NodeId, round_trip: Option<Duration>) {
+    /// `took` is given if the call should have taken the node next to no time.
+    pub fn answered(&self, node: NodeId, took: Option<Duration>) {
         let (mut tracks, now) = (self.0.lock(), Instant::now());
         tracks.note_return_of_site(node, now);
         if let Some(peer) = tracks.peer(node, now) {
-            if let Some(sample) = round_trip {
-                let known = peer.site.track.rtt.map(|_| peer.rtt());
-                peer.node.rtt = Some(RttEstimate::after(known, sample, peer.now));
-                peer.site.track.rtt = Some(RttEstimate::after(peer.site.track.rtt, sample, peer.now));
+            if let Some((took, base)) = took.zip(peer.site.link.round_trip()) {
+                let (sample, known) = (took.saturating_sub(base), peer.site.track.delay.map(|_| peer.delay()));
+                peer.node.delay = Some(Delay::after(known, base, sample, peer.now));
+                peer.site.track.delay = Some(Delay::after(peer.site.track.delay, base, sample, peer.now));
             }
             peer.site.note_answered_call();
             peer.node.answered(peer.now);
@@ -233,7 +320,7 @@ impl Health {
                 peer.site.note_late_call();
             }
             let silence = peer.site.track.unanswered_since.map(|since| peer.now - since);
-            let site_is_late = silence.is_some_and(|silence| silence >= peer.rtt().smooth);
+            let site_is_late = silence.is_some_and(|silence| silence >= peer.usual());
             peer.is_remote && site_is_late && !std::mem::replace(&mut peer.site.track.suspect, true)
         };
         self.with(node, note).unwrap_or(false)
@@ -242,7 +329,7 @@ impl Health {
     /// Acts on a neighbour's warning that the site of `node` has fallen silent, unless this node knows better.
     pub(super) fn warned_of(&self, node: NodeId) {
         self.with(node, |peer| {
-            if peer.is_remote && peer.site.track.heard.is_none_or(|heard| peer.now - heard > peer.rtt().smooth) {
+            if peer.is_remote && peer.site.track.heard.is_none_or(|heard| peer.now - heard > peer.usual()) {
                 peer.site.note_late_call();
                 peer.site.track.suspect = true;
             }
@@ -273,7 +360,7 @@ impl Health {
         let timeout = |peer: PeerTrack<'_>| {
             let for_node =
                 (peer.node.heard.map_or(asked, |heard| heard.max(asked)) + NODE_TIMEOUT).min(asked + MAX_TIMEOUT);
-            let two_trips = peer.rtt().late().min(UNKNOWN_ROUND_TRIP) * 2 + SLACK * 8;
+            let two_trips = peer.late_after(None).min(UNKNOWN_ROUND_TRIP) * 2 + SLACK * 8;
             let last_chance = asked + if is_saturated { AWAY_AFTER } else { two_trips };
             let silent_since = peer.site.track.unanswered_since.filter(|_| peer.is_remote);
             silent_since.map_or(for_node, |since| for_node.min(last_chance.max(since + AWAY_AFTER)))
@@ -299,27 +386,9 @@ impl Health {
     pub(super) fn called_by(&self, node: NodeId) -> bool {
         let (mut tracks, now) = (self.0.lock(), Instant::now());
         let Some(peer) = tracks.peer(node, now).filter(|peer| peer.is_remote) else { return false };
-        let is_worth_a_probe = peer.is_away() && peer.site.track.take_second_chance(now);
+        let is_worth_a_probe = peer.status() == Status::Away && peer.site.track.take_second_chance(now);
         tracks.last_refusal = None;
         is_worth_a_probe
-    }
-
-    /// Whether the node has been silent for long enough that nothing optional should be sent to it.
-    pub fn is_away(&self, node: NodeId) -> bool {
-        self.with(node, |peer| peer.is_away()).unwrap_or(false)
-    }
-
-    pub fn has_just_answered(&self, node: NodeId) -> bool {
-        self.with(node, |peer| peer.node.heard.is_some_and(|heard| peer.now - heard < AWAY_AFTER * 3 / 4))
-            .unwrap_or(false)
-    }
-
-    pub(super) fn is_up(&self, node: NodeId) -> bool {
-        self.with(node, |peer| !peer.is_away() && (!peer.is_remote || peer.site.track.heard.is_some())).unwrap_or(false)
-    }
-
-    pub fn is_suspect(&self, node: NodeId) -> bool {
-        self.with(node, |peer| peer.node.suspect).unwrap_or(false)
     }
 
     /// Whether a site is a suspect, or has never answered.
@@ -334,7 +403,7 @@ impl Health {
         let index = tracks.site_index(&site);
         let track = &tracks.sites[index].track;
         let up = index == OWN_SITE || (track.heard.is_some() && !track.is_away(Instant::now()));
-        Link { site, up, round_trip: track.rtt.map(|rtt| rtt.smooth) }
+        Link { site, up, round_trip: tracks.sites[index].link.round_trip() }
     }
 
     /// Moves the nodes that have left calls unanswered to the end, and otherwise keeps the order.
@@ -367,7 +436,7 @@ async fn a_site_that_is_away_gets_two_trips_unless_the_own_line_is_full() {
     tokio::time::advance(AWAY_AFTER * 2).await;
     let timeout_after = |is_line_full| {
         nodes[1..].iter().cycle().take(4).for_each(|&node| health.answered(node, Some(trip)));
-        health.note_own_line(is_line_full);
+        health.follow(std::iter::empty(), is_line_full);
         health.timeout(silent, Instant::now()) - Instant::now()
     };
     assert!(timeout_after(false) < SECOND_CHANCE);

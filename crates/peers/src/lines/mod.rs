@@ -22,7 +22,10 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
 use self::{admission::Admission, congestion::Level, gauge::Gauge};
-use crate::{Peers, Result};
+use crate::{
+    Peers, Result,
+    links::{LinkEstimate, SLACK},
+};
 
 pub use self::gauge::Reading;
 
@@ -31,8 +34,6 @@ const TICK: Duration = Duration::from_millis(100);
 const IDLE_TICK: Duration = Duration::from_millis(500);
 const IDLE_PEERS: usize = 3;
 const LONGEST_ALLOWANCE: Duration = Duration::from_millis(500);
-/// A site that has said nothing for this long is taken to have a free line.
-const ANNOUNCEMENT_LIFE: Duration = Duration::from_secs(15);
 /// A downlink that has been under this much congestion level is thin, and stays so when saving bytes has relieved it.
 const THIN_LEVEL: u8 = 3;
 const THIN_FOR: Duration = Duration::from_secs(600);
@@ -57,7 +58,7 @@ pub struct Lines {
 #[derive(Default)]
 struct LinesState {
     sites: HashMap<NodeId, Site>,
-    announced: BTreeMap<Site, (Congestion, Instant)>,
+    links: BTreeMap<Site, LinkEstimate>,
     /// Each by [`Direction`].
     gauges: [Gauge; 2],
     readings: [Reading; 2],
@@ -86,19 +87,15 @@ impl Lines {
         let (state, now) = (&mut *self.state.lock(), Instant::now());
         let mut by_site = BTreeMap::<&Site, Vec<&Path>>::new();
         for (node, path) in paths {
-            if let Some(site) = state.sites.get(node).filter(|site| **site != self.own_site) {
+            if let Some(site) = state.sites.get(node) {
                 by_site.entry(site).or_default().push(path);
             }
         }
         for (&site, paths) in &by_site {
-            let mean = |of: fn(&Congestion) -> u8| {
-                let sum: usize = paths.iter().map(|path| usize::from(of(&path.congestion))).sum();
-                ((sum + paths.len() / 2) / paths.len()) as u8
-            };
-            state.announced.insert(
-                site.clone(),
-                (Congestion { up: mean(|it| it.up), down: mean(|it| it.down), is_saturated: false }, now),
-            );
+            state.links.entry(site.clone()).or_default().note(paths, now);
+            if *site == self.own_site {
+                continue;
+            }
             state.gauges[Direction::Out as usize].note(site, paths.iter().map(|path| path.outward), now);
             state.gauges[Direction::In as usize].note(site, paths.iter().map(|path| path.inward), now);
         }
@@ -123,7 +120,8 @@ impl Lines {
     /// How much later than usual an answer may come. On a full line all are late, and asking others would fill it more.
     pub fn allowance(&self, own: NodeId, peer: NodeId) -> Duration {
         let readings @ [outward, inward] = self.state.lock().readings;
-        let applies = Reading::is_full(readings) && !self.share_a_site(own, peer);
+        let applies =
+            Reading::is_full(readings) && !self.share_a_site(own, peer) && cobble_model::mutation::rule("x_allowance");
         if applies { LONGEST_ALLOWANCE.min(outward.queue + inward.queue) } else { Duration::ZERO }
     }
 
@@ -138,8 +136,7 @@ impl Lines {
         match state.sites.get(&node) {
             Some(site) if *site == self.own_site => state.own_congestion(),
             site => {
-                let announced = site.and_then(|site| state.announced.get(site));
-                announced.filter(|(_, at)| at.elapsed() < ANNOUNCEMENT_LIFE).map(|(it, _)| *it).unwrap_or_default()
+                site.and_then(|site| state.links.get(site)).map(|it| it.congestion(Instant::now())).unwrap_or_default()
             }
         }
     }
@@ -149,9 +146,23 @@ impl Lines {
         state.sites.get(&a) == state.sites.get(&b)
     }
 
-    /// The wait that it is worth to spare the uplink of `from` a body for `to`.
+    /// The wait that it is worth to spare the uplink of `from` a body for `to`, and their link if one of them is here.
     pub fn cost_of_sending(&self, from: NodeId, to: NodeId) -> Duration {
-        if self.share_a_site(from, to) { Duration::ZERO } else { COST_PER_LEVEL * self.congestion(from).up.into() }
+        if self.share_a_site(from, to) {
+            return Duration::ZERO;
+        }
+        let queue = {
+            let state = self.state.lock();
+            let link = |here, there| {
+                let is_here = state.sites.get(here) == Some(&self.own_site);
+                state.sites.get(there).filter(|_| is_here).and_then(|site| state.links.get(site))
+            };
+            // Of a queue on the own line, all links have the same.
+            let common = state.readings.iter().map(|reading| reading.queue).sum::<Duration>() + SLACK;
+            link(&from, &to).or(link(&to, &from)).map_or(Duration::ZERO, |link| link.queue().saturating_sub(common))
+        };
+        let queue = if cobble_model::mutation::rule("x_freer_link") { queue } else { Duration::ZERO };
+        COST_PER_LEVEL * self.congestion(from).up.into() + queue
     }
 
     /// The same for the downlink of `to`. It is free until that turns third copies away, as this body would then be
@@ -191,7 +202,8 @@ pub async fn run(peers: Arc<Peers>, on_tick: impl Fn(Duration)) {
         peers.lines.update(&paths, tick);
         let readings = peers.lines.state.lock().readings;
         peers.lines.admission.follow(readings, peers.membership.in_site(peers.site()).len());
-        peers.health.note_own_line(peers.lines.is_full());
+        let is_full = peers.lines.is_full();
+        peers.health.follow(peers.lines.state.lock().links.iter(), is_full);
         on_tick(tick);
         let is_idle = paths.len() <= IDLE_PEERS && own == Congestion::default() && !peers.lines.admission.is_limiting();
         tick = if is_idle { IDLE_TICK } else { TICK };

@@ -12,7 +12,7 @@ use cobble_model::{
     fast_write::{AbortAnswer, AbortOutcome, Next, after_abort, after_refusal},
     mutation::{reached, rule},
 };
-use cobble_peers::{DiskWork, Error, Result};
+use cobble_peers::{DiskWork, Error, Result, Status};
 use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 use tokio::time::Instant;
 
@@ -126,7 +126,7 @@ impl Table {
     /// How urgent the nearest replica's sync is. It need not hurry if its vote would then wait for the next one's.
     fn priority_of_nearest(&self, placement: &Placement) -> SyncPriority {
         let ranked = self.peers.health.rank_for(placement.voters(), Some(DiskWork::Sync));
-        let [(first, false), (second, _), ..] = ranked[..] else { return SyncPriority::Now };
+        let [(first, Status::Up | Status::Degraded), (second, _), ..] = ranked[..] else { return SyncPriority::Now };
         let time = |node| self.peers.health.round_trip(node) + self.peers.health.disk_time(node, DiskWork::Sync);
         let lead = time(second).saturating_sub(time(first));
         if lead > 2 * SyncPriority::Soon.leeway() { SyncPriority::Soon } else { SyncPriority::Now }
@@ -138,9 +138,10 @@ impl Table {
         let store = At(partition_epoch, Store { name: key.name.clone(), entry, source: Source::Spare });
         let (calls, mut left_out) = (FuturesUnordered::new(), None);
         let lacks = |node: &NodeId| !tentative.asked.contains(node) && !holders.asked.contains(node);
-        for to in holders.placement().voters().filter(|node| lacks(node) && !self.peers.health.is_away(*node)) {
+        for to in holders.placement().voters().filter(|node| lacks(node) && !self.peers.is_away(*node)) {
             let from = if is_short { self.peers.id() } else { self.cheapest_sender(holders, to) };
-            let room = if is_short || !rule("third_copy_yields") { 1.0 } else { self.peers.lines.room(from, to) };
+            let yields = (!is_short || self.peers.health.status(to) == Status::Saturated) && rule("third_copy_yields");
+            let room = if yields { self.peers.lines.room(from, to) } else { 1.0 };
             if room < 1.0 && self.peers.random() as f64 >= room * u64::MAX as f64 {
                 reached("third_copy_left_to_repair");
                 left_out = Some(to.into());
@@ -166,13 +167,10 @@ impl Table {
     /// The node to send the third copy to `to`: this one, unless a holder has a freer line, or a freer link from here
     /// than `to` has.
     fn cheapest_sender(&self, holders: &Votes<Stored>, to: NodeId) -> NodeId {
-        let holders = || holders.votes.iter().map(|vote| vote.node);
+        let holders = holders.votes.iter().map(|vote| vote.node);
         let cost = |&from: &NodeId| self.peers.lines.cost_of_sending(from, to);
-        let cheaper = holders().min_by_key(cost).filter(|from| cost(from) < cost(&self.peers.id()));
-        let cheaper = cheaper.filter(|_| rule("freer_line_passes_on"));
-        cheaper
-            .or_else(|| holders().find(|&holder| self.peers.health.has_freer_link(holder, to)))
-            .unwrap_or(self.peers.id())
+        let cheaper = holders.min_by_key(cost).filter(|from| cost(from) < cost(&self.peers.id()));
+        cheaper.filter(|_| rule("freer_line_passes_on")).unwrap_or(self.peers.id())
     }
 
     async fn abort(

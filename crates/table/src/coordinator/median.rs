@@ -39,7 +39,12 @@ impl Table {
         if self.peers.now().abs_diff(cached.stamp.time) > BUSY || votes.placement().old.is_some() {
             return None;
         }
-        let (node, _) = self.peers.health.rank(votes.placement().voters()).pop().filter(|(_, suspect)| !suspect)?;
+        let (node, _) = self
+            .peers
+            .health
+            .rank(votes.placement().voters())
+            .pop()
+            .filter(|(_, status)| *status < cobble_peers::Status::Saturated)?;
         let (call, (tell, reply)) = (self.peers.call(node, &At(votes.partition_epoch(), read())), oneshot::channel());
         self.peers.straggle(async move {
             if let Ok(voted) = call.await {

@@ -11,7 +11,7 @@ use cobble_model::{
     quorum::{complete, is_quorum},
 };
 use cobble_peers::{
-    DiskWork, Error, Result,
+    DiskWork, Error, Result, Status,
     rpc::{Failure, Refusal},
 };
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
@@ -42,7 +42,7 @@ const MAX_PAUSES: u8 = 2;
 pub enum Fanout {
     /// Just enough for a quorum.
     Nearest,
-    /// Every replica that is not known to be away.
+    /// Every replica that is neither away nor saturated.
     All,
 }
 
@@ -113,10 +113,11 @@ impl Table {
     }
 
     /// Puts a replica whose downlink is full behind those that are not much further away.
-    fn spare_full_downlinks(&self, ranked: &mut [(NodeId, bool)]) {
+    fn spare_full_downlinks(&self, ranked: &mut [(NodeId, Status)]) {
         let cost = |node| self.peers.lines.cost_of_receiving(self.peers.id(), node);
         if ranked.iter().any(|&(node, _)| !cost(node).is_zero()) && rule("write_goes_around_a_full_line") {
-            ranked.sort_by_cached_key(|&(node, suspect)| (suspect, self.peers.health.round_trip(node) + cost(node)));
+            ranked
+                .sort_by_cached_key(|&(node, status)| (status.tier(), self.peers.health.round_trip(node) + cost(node)));
         }
     }
 }
@@ -127,26 +128,27 @@ impl<'a, Q: QuorumRequest> QuorumRound<'a, Q> {
         // Only one of them will seek.
         let mut ranked = table.peers.health.rank_for(nodes, Q::DISK.filter(|&work| work == DiskWork::Sync));
         if let Some(key) = votes.content_of.filter(|_| votes.placement().old.is_none()) {
-            let candidate = |&(node, _): &(NodeId, bool)| Candidate {
+            let candidate = |&(node, status): &(NodeId, Status)| Candidate {
                 node,
                 round_trip: table.peers.health.round_trip(node),
                 seek: table.peers.health.disk_time(node, DiskWork::Seek),
                 line: table.peers.lines.cost_of_sending(node, table.peers.id()),
-                is_degraded: table.peers.health.is_degraded(node),
+                is_degraded: status > Status::Up,
             };
-            let candidates: Vec<_> = ranked.iter().filter(|(_, suspect)| !suspect).map(candidate).collect();
+            let candidates: Vec<_> =
+                ranked.iter().filter(|(_, status)| *status < Status::Saturated).map(candidate).collect();
             let named = ranked.iter().position(|&(node, _)| Some(node) == votes.last_resort);
             ranked[..=named.unwrap_or_else(|| sender_of_content(key, &candidates))].rotate_right(1);
         }
         if Q::CARRIES_CONTENT {
             table.spare_full_downlinks(&mut ranked);
         }
-        let voters = ranked.into_iter().map(|(node, suspect)| {
+        let voters = ranked.into_iter().map(|(node, status)| {
             let shunned = votes.shunned.contains(&node);
             let voted = votes.votes.iter().any(|vote| vote.node == node);
             RoundVoter {
                 node,
-                suspect: suspect || shunned,
+                suspect: status.is_suspect() || shunned,
                 shunned,
                 first_asked: None,
                 status: if voted { CallState::Voted } else { CallState::Unasked },
@@ -239,7 +241,8 @@ impl<'a, Q: QuorumRequest> QuorumRound<'a, Q> {
     fn leave_content_to_the_first(&mut self, hedge: NodeId, votes: &Votes<Q::Answer>, now: Instant) -> bool {
         let health = &self.table.peers.health;
         let is_sure = |&first: &NodeId| {
-            votes.votes.iter().any(|vote| vote.node == first) || self.is_due(first, now) && !health.is_degraded(first)
+            votes.votes.iter().any(|vote| vote.node == first)
+                || self.is_due(first, now) && health.status(first) == Status::Up
         };
         let is_slow = health.disk_time(hedge, DiskWork::Seek) > CHEAP_SEEK;
         self.sole_sender = votes.asked.first().copied().filter(is_sure).filter(|_| is_slow);
@@ -322,7 +325,8 @@ impl<'a, Q: QuorumRequest> QuorumRound<'a, Q> {
             }
             (CallState::Unasked, Some(chosen)) => {
                 chosen.contains(&voter.node)
-                    || (self.fanout == Fanout::All && !health.is_away(voter.node))
+                    || (self.fanout == Fanout::All
+                        && !matches!(health.status(voter.node), Status::Saturated | Status::Away))
                     || (is_first
                         && !voter.shunned
                         && has_room(voter.node)
@@ -330,17 +334,7 @@ impl<'a, Q: QuorumRequest> QuorumRound<'a, Q> {
             }
             _ => false,
         };
-        let mut wanted: Vec<usize> = (0..self.voters.len()).filter(|&index| wanted(&self.voters[index])).collect();
-        // Both answers are needed, so the one with the content may as well take the freer link.
-        if let [first, second, ..] = wanted[..]
-            && is_first
-            && Q::FIRST_SENDS_CONTENT
-            && !self.voters[second].suspect
-            && health.has_freer_link(self.voters[second].node, self.voters[first].node)
-        {
-            wanted.swap(0, 1);
-        }
-        wanted
+        (0..self.voters.len()).filter(|&index| wanted(&self.voters[index])).collect()
     }
 
     fn ask(&mut self, index: usize, request: At<Q>, now: Instant) {
@@ -416,13 +410,13 @@ impl<'a, Q: QuorumRequest> QuorumRound<'a, Q> {
             let refused = Failure::Refused(telling.clone());
             let refused =
                 |voter: &RoundVoter| matches!(&voter.status, CallState::Failed { failure, .. } if *failure == refused);
-            if missing().any(|voter| refused(voter) && !self.table.peers.health.is_away(voter.node)) {
+            if missing().any(|voter| refused(voter) && !self.table.peers.is_away(voter.node)) {
                 return telling.into();
             }
         }
         // A replica that answers probes and other calls, but has left this one waiting, is busy too. That is not the
         // cause if the others are too few for a quorum anyway.
-        let answers = |node| self.table.peers.health.has_just_answered(node);
+        let answers = |node| self.table.peers.is_up(node);
         let is_there = |node| answers(node) || missing().all(|voter| voter.node != node);
         if missing().any(|voter| matches!(voter.status, CallState::Late) && answers(voter.node))
             && (is_quorum(placement, is_there) || !rule("absent_sites_are_named_first"))

@@ -164,7 +164,7 @@ fn start_joins(table: &Arc<Table>, state: &State) -> bool {
         waiting = true;
         // Until a move has finished, the old replicas alone are sure to hold the whole history.
         let mut candidates = placement.owners().to_vec();
-        candidates.retain(|&node| node != state.id && !table.peers.health.is_away(node));
+        candidates.retain(|&node| node != state.id && !table.peers.is_away(node));
         candidates.sort_unstable();
         let may_start = candidates.len() >= table.joins.sources_needed(partition);
         if may_start && table.joins.running.lock().insert((partition, placement.since)) {

@@ -122,7 +122,7 @@ async fn fetch_missing(table: &Arc<Table>, partition: PartitionId) -> bool {
     let peers: Vec<NodeId> = state.placement(partition).into_iter().flat_map(|at| at.voters()).collect();
     for wanted in missing.chunks(MAX_ITEMS).filter(|_| state.confirmed) {
         let mut found = BTreeMap::new();
-        for &peer in peers.iter().filter(|&&peer| peer != state.id && !table.peers.health.is_away(peer)) {
+        for &peer in peers.iter().filter(|&&peer| peer != state.id && !table.peers.is_away(peer)) {
             let items = wanted.iter().filter(|item| !found.contains_key(*item)).map(|item| (item.time, item.id));
             let call = ReadItems { partition, items: items.collect() };
             let Ok(Ok(entries)) = timeout(LONGEST_PAUSE, table.peers.call(peer, &call)).await else { continue };

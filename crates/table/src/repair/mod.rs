@@ -102,7 +102,7 @@ impl Table {
         let mut looks = 0;
         while looks < AWAY_LOOKS {
             sleep(Duration::from_secs(1)).await;
-            looks = if self.peers.health.is_away(peer) { looks + 1 } else { 0 };
+            looks = if self.peers.is_away(peer) { looks + 1 } else { 0 };
         }
     }
 

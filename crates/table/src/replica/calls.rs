@@ -30,8 +30,6 @@ pub trait QuorumRequest: Wire {
     const QUICK: bool = false;
     /// What an answer may wait for on the replica's disk.
     const DISK: Option<DiskWork> = Some(DiskWork::Sync);
-    /// Whether the replica that is asked first answers with an entry's content, and the next with only its stamp.
-    const FIRST_SENDS_CONTENT: bool = false;
     /// Whether it brings a body to the replicas that are asked first, and perhaps to no other.
     const CARRIES_CONTENT: bool = false;
     type Answer: Wire;
@@ -136,7 +134,7 @@ impl QuorumRequest for Read {
     const ID: u8 = 16;
     const QUICK: bool = true;
     const DISK: Option<DiskWork> = Some(DiskWork::Seek);
-    const FIRST_SENDS_CONTENT: bool = true;
+
     type Answer = Held;
 
     /// The replica has lost the body, and one that is still to answer may have it.
