@@ -29,11 +29,6 @@ use cobble_table::Table;
 
 #[cfg(feature = "fuzz")]
 pub use self::store::format::decode as decode_block;
-use self::{
-    resync::concurrency::ConcurrencyLimit,
-    store::holdings::Holdings,
-    transfer::{admission::LineAdmission, check::Checks, steering::Steering, throttle::Throttle},
-};
 pub use self::{
     serve::routes,
     store::{
@@ -41,6 +36,10 @@ pub use self::{
         format::{Verified, encode as encode_block},
     },
     write::upload::Upload,
+};
+use self::{
+    store::holdings::Holdings,
+    transfer::{check::Checks, steering::Steering},
 };
 
 #[derive(Clone, Debug)]
@@ -59,12 +58,9 @@ pub struct Blocks {
     backlog: Arc<Backlog>,
     cache: read::SiteCache,
     checks: Checks,
-    admission: LineAdmission,
     holdings: Holdings,
     steering: Steering,
-    /// Of repair, by [`cobble_peers::Direction`].
-    throttles: [Throttle; 2],
-    concurrency: ConcurrencyLimit,
+    fetch_limits: resync::fetch::Limits,
 }
 
 impl Blocks {
@@ -78,17 +74,14 @@ impl Blocks {
             backlog,
             cache: Default::default(),
             checks: Default::default(),
-            admission: Default::default(),
             holdings: Default::default(),
             steering: Default::default(),
-            throttles: Default::default(),
-            concurrency: Default::default(),
+            fetch_limits: Default::default(),
         })
     }
 
     /// Starts the background tasks.
     pub fn start(self: &Arc<Self>) {
-        self.peers.spawn(transfer::admission::run(self.clone()));
         self.peers.spawn(resync::fetch::third_copies(self.clone()));
         self.peers.spawn(resync::fetch::missing_blocks(self.clone()));
         self.peers.spawn(gc::run(self.clone()));

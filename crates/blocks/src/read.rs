@@ -89,7 +89,7 @@ impl Blocks {
     /// Fetches the block from other sites, once for all who ask at the same time or soon after.
     pub(super) async fn read_through_cache(self: &Arc<Self>, block: BlockRef) -> Result<Verified> {
         let fetch = async {
-            let _turn = self.line_permit(Direction::In, block.len as usize).await?;
+            let _turn = self.peers.lines.admit_block(Direction::In, block.len as usize).await?;
             let far = self.holders(block)?.into_iter().filter(|&node| !self.is_in_site(node) && self.peers.is_up(node));
             self.read_from(block, far.map(BlockSource::Holder).collect()).await
         };

@@ -80,7 +80,7 @@ async fn hold(blocks: Arc<Blocks>, gateway: NodeId, at: At<HoldBlock>) -> Result
 }
 
 async fn fetch(blocks: Arc<Blocks>, peer: NodeId, call: FetchBlock) -> Result<Option<Bytes>, Refusal> {
-    if !blocks.has_room_to_serve(peer, call.block.len, call.has_choice) {
+    if !blocks.peers.lines.admits_repair_to(peer, call.block.len, call.has_choice) {
         return Err(Refusal::Busy);
     }
     Ok(stored(blocks.serve_block(call.block).await?))

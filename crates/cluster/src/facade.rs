@@ -38,7 +38,7 @@ impl Cluster {
     }
 
     pub async fn admit<T>(&self, request: impl Future<Output = Result<T>>) -> Result<T> {
-        self.peers.admit(request).await
+        self.peers.lines.admit(request).await
     }
 
     pub fn now(&self) -> u64 {
@@ -190,7 +190,7 @@ impl Cluster {
     }
 
     pub fn was_line_full(&self) -> bool {
-        self.blocks.was_line_full()
+        self.peers.lines.was_full()
     }
 
     // From several.
@@ -198,8 +198,7 @@ impl Cluster {
     /// Waits until a body in blocks, of which the first has `len` bytes, may cross this site's line. Once begun, it is
     /// not refused.
     pub async fn admit_transfer(&self, direction: Direction, len: usize) -> Result<()> {
-        self.peers.admit_transfer().await?;
-        self.blocks.check_backlog_of_blocks(direction, len)
+        self.peers.lines.admit_transfer(direction, len).await
     }
 
     /// How many of this node's partitions are still joining, damaged, known to be behind, or waiting for lost blocks.

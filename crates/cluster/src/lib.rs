@@ -76,7 +76,7 @@ impl Cluster {
         let cluster = Arc::new(Self {
             peers: peers.clone(),
             table: table.clone(),
-            blocks: blocks.clone(),
+            blocks,
             host,
             settings,
             gossip,
@@ -89,7 +89,7 @@ impl Cluster {
 
         membership::start(&cluster);
         peers.spawn(heartbeat::run(cluster.clone()));
-        peers.spawn(lines::run(peers.clone(), move |elapsed| blocks.pace_repair(elapsed)));
+        peers.spawn(lines::run(peers.clone()));
         layout::start(&cluster);
         table.start(cluster.clone());
         cluster.blocks.start();

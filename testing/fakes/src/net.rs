@@ -259,12 +259,12 @@ impl Network {
     }
 
     /// Notes what a message that has arrived shows: its own way, and for a reply that of its request.
-    fn note_arrival(&self, message: Message, inward: Leg, outward: Leg, round_trip: Option<Duration>) {
+    fn note_arrival(&self, message: Message, inward: Leg, outward: Leg, round_trip: Duration) {
         let ((sender, receiver), mut state) = (message.ends(), self.state.lock());
         let congestion = state.endpoints[&sender].congestion;
         let Some(endpoint) = state.endpoints.get_mut(&receiver) else { return };
         let path = endpoint.paths.entry(sender).or_default();
-        (path.congestion, path.round_trip) = (congestion, round_trip.or(path.round_trip));
+        (path.congestion, path.round_trip) = (congestion, Some(round_trip));
         for (sum, leg) in [(&mut path.inward, inward), (&mut path.outward, outward)] {
             leg.queue.inspect(|&queue| sum.note_queue(queue));
             (sum.packets, sum.lost) = (sum.packets + leg.packets, sum.lost + leg.lost);
@@ -301,7 +301,7 @@ impl Network {
     async fn anti_entropy(&self, message: Message, request: Bytes) -> Result<Bytes, NetError> {
         let (time, out, there) = self.send(message, &request)?;
         self.travel(message, time).await?;
-        self.note_arrival(message, there, Leg::default(), None);
+        self.note_arrival(message, there, Leg::default(), out * 2);
         let Some(reply) = self.answer(message, request).await else {
             self.miss(message.callee).await;
             return Err(unreachable("the node is down"));
@@ -309,7 +309,7 @@ impl Network {
         let message = Message { is_reply: true, ..message };
         let (time, home, back) = self.send(message, reply.as_deref().unwrap_or_default())?;
         self.travel(message, time).await?;
-        self.note_arrival(message, back, there, Some(out + home));
+        self.note_arrival(message, back, there, out + home);
         reply.ok_or_else(|| unreachable("the request was dropped"))
     }
 

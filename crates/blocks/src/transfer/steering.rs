@@ -110,7 +110,7 @@ impl Drop for Transfer {
 
 impl Blocks {
     pub(crate) fn is_in_site(&self, node: NodeId) -> bool {
-        self.peers.site_of(node).is_some_and(|site| site == *self.peers.site())
+        self.peers.lines.is_in_site(node)
     }
 
     fn line_with(&self, node: NodeId, direction: Direction) -> Option<(Direction, Site)> {

@@ -91,15 +91,10 @@ impl Blocks {
                 self.peers.call(node, &AdoptBlocks { blocks, claim: claim.clone(), time })
             };
             let (calls, indexes): (Vec<_>, _) = (indexes.chunks(MAX_BATCH).map(call).collect(), indexes.clone());
-            hedged.start_transfer(
-                node,
-                (Direction::Out, indexes.len() * size_of::<BlockRef>()),
-                |_| false,
-                async move {
-                    let replies = futures::future::try_join_all(calls).await?;
-                    Ok(indexes.into_iter().zip(replies.into_iter().flatten()).collect())
-                },
-            );
+            hedged.start_transfer(node, (Direction::Out, indexes.len() * size_of::<BlockRef>()), async move {
+                let replies = futures::future::try_join_all(calls).await?;
+                Ok(indexes.into_iter().zip(replies.into_iter().flatten()).collect())
+            });
         }
         let (mut awaited, mut lagging): (BTreeSet<_>, _) = (by_node.into_keys().collect(), BTreeSet::new());
         while votes.iter().any(|votes| is_worth_waiting(votes, &awaited, &lagging))

@@ -170,7 +170,7 @@ impl Attempt<'_> {
     /// Whether this site's copy is made last, as it is on a full line. Otherwise the other replicas would soon hear of
     /// it by repair, and each fetch it over that line while it is still on its way.
     fn puts_off_own_site(&self) -> bool {
-        self.votes.votes.is_empty() && self.blocks.was_line_full() && mutation::rule("own_site_comes_last")
+        self.votes.votes.is_empty() && self.blocks.peers.lines.was_full() && mutation::rule("own_site_comes_last")
     }
 
     fn send(&mut self, node: NodeId, after: Duration) {

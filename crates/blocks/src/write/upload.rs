@@ -113,7 +113,7 @@ impl Upload {
         let blocks = &self.claims.blocks;
         let _turn = {
             let _only_one = self.queueing.lock().await;
-            blocks.line_permit(Direction::Out, block.plain.len()).await?
+            blocks.peers.lines.admit_block(Direction::Out, block.plain.len()).await?
         };
         let claim = self.claim().await?;
         let placed = blocks.place(block, &claim, &blocks.rank_candidates(block.hash)).await?;

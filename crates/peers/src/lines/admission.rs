@@ -56,6 +56,8 @@ struct AdmissionState {
     full_ticks: u32,
     /// When a small request was last refused.
     last_refusal: Option<Instant>,
+    /// From when the line overflows with the limit at its least, until nobody is refused any more.
+    is_saturated: bool,
 }
 
 impl AdmissionState {
@@ -103,11 +105,21 @@ impl Admission {
             let least = LEAST_ON_NODE.max(LEAST_IN_SITE / nodes_in_site.max(1) as f64);
             state.limit = Some((used * if any(Reading::is_ruinous) { DEEP_CUT } else { CUT }).max(least));
             state.last_cut = Some(Instant::now());
+            state.is_saturated |= any(Reading::is_ruinous) || (state.is_refusing() && used <= least);
         }
+        state.is_saturated &= any(Reading::overflows) || state.is_refusing();
     }
 
     pub(super) fn is_limiting(&self) -> bool {
         self.state.lock().limit.is_some()
+    }
+
+    pub(super) fn is_saturated(&self) -> bool {
+        self.state.lock().is_saturated
+    }
+
+    pub(super) fn has_waiters(&self) -> bool {
+        self.queue.try_lock().is_err() || self.state.lock().is_refusing()
     }
 
     fn try_permit(&self) -> Option<Permit<'_>> {
@@ -157,7 +169,8 @@ impl Admission {
         permit.inspect_err(|_| self.state.lock().last_refusal = Some(Instant::now()))
     }
 
-    /// Waits until no small request does. It holds no permit, since a transfer follows the queue by itself.
+    /// Waits until no small request does, and is refused only while those are. It holds no permit, since a transfer
+    /// follows the queue by itself.
     pub(super) async fn large(&self) -> Result<()> {
         if self.spare_permit().is_some() {
             return Ok(());
@@ -167,7 +180,9 @@ impl Admission {
                 sleep(LOOK_EVERY).await;
             }
         };
-        Box::pin(self.within_timeout(last)).await
+        Box::pin(self.within_timeout(last))
+            .await
+            .or_else(|refusal| if self.state.lock().is_refusing() { Err(refusal) } else { Ok(()) })
     }
 
     async fn within_timeout<T>(&self, wait: impl Future<Output = T>) -> Result<T> {

@@ -36,6 +36,11 @@ impl Level {
         };
     }
 
+    /// Whether third copies are being turned away.
+    pub(super) fn is_shedding(self) -> bool {
+        self.announced() > Congestion::BUSY
+    }
+
     pub(super) fn announced(self) -> u8 {
         self.0.round() as u8
     }

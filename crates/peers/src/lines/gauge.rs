@@ -2,8 +2,13 @@
 //!
 //! A packet waits on two lines, its sender's and its receiver's. What the packets of most other sites have in common
 //! cannot be one site's trouble, so it is taken for this site's. That takes two other sites to tell.
+//!
+//! Jitter delays most packets, and a queue delays them all. So a queue counts as long only if even the quickest met it.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
 
 use cobble_host::net::Leg;
 use cobble_model::Site;
@@ -11,6 +16,8 @@ use tokio::time::Instant;
 
 /// How long a site's packets say something about this line.
 const MEMORY: Duration = Duration::from_secs(2);
+/// The quickest is looked for among this many packets of each site.
+const SAMPLES: usize = 4;
 const LOSS_HALF_LIFE: Duration = Duration::from_millis(500);
 /// Loss is judged over at least this many packets, so that a few lost ones are no overflow.
 const FEWEST_PACKETS: f64 = 64.0;
@@ -26,22 +33,22 @@ const ENDLESS_QUEUE: Duration = Duration::from_millis(500);
 const RUINOUS_LOSS: f64 = 0.25;
 
 #[derive(Clone, Copy, Debug, Default)]
-pub struct Reading {
+pub(super) struct Reading {
     pub queue: Duration,
     /// A share of the packets.
     pub loss: f64,
 }
 
 impl Reading {
-    pub fn is_busy(self) -> bool {
+    pub(super) fn is_busy(self) -> bool {
         self.queue > LONG_QUEUE / 3 || self.overflows()
     }
 
-    pub fn is_long(self) -> bool {
+    pub(super) fn is_long(self) -> bool {
         self.queue > LONG_QUEUE
     }
 
-    pub(crate) fn overflows(self) -> bool {
+    pub(super) fn overflows(self) -> bool {
         (self.is_long() && self.loss > OVERFLOW_LOSS) || self.is_ruinous()
     }
 
@@ -57,6 +64,8 @@ impl Reading {
 #[derive(Default)]
 struct SiteDelays {
     queue: Option<(Duration, Instant)>,
+    /// The newest first.
+    samples: VecDeque<(Duration, Instant)>,
     /// Decaying sums.
     packets: f64,
     lost: f64,
@@ -73,14 +82,19 @@ impl Gauge {
         for Leg { queue, packets, lost } in legs {
             (site.packets, site.lost) = (site.packets + f64::from(packets), site.lost + f64::from(lost));
             (sum, timed) = queue.map_or((sum, timed), |queue| (sum + queue, timed + 1));
+            // Each is the quickest of its packets already.
+            for queue in queue.into_iter().cycle().take((packets as usize).clamp(1, SAMPLES)) {
+                site.samples.push_front((queue, now));
+            }
         }
+        site.samples.truncate(SAMPLES);
         site.queue = sum.checked_div(timed).map(|mean| (mean, now)).or(site.queue);
     }
 
     pub(super) fn read(&mut self, elapsed: Duration, now: Instant) -> Reading {
-        let recent = |site: &SiteDelays| site.queue.filter(|(_, at)| now - *at < MEMORY).map(|(queue, _)| queue);
-        let mut queues: Vec<Duration> = self.0.values().filter_map(recent).collect();
-        queues.sort_unstable();
+        let recent = |&(queue, at): &(Duration, Instant)| (now - at < MEMORY).then_some(queue);
+        let typical = median(self.0.values().filter_map(|site| site.queue.as_ref().and_then(recent)));
+        let quickest = median(self.0.values().filter_map(|site| site.samples.iter().filter_map(recent).min()));
         let worst = self.0.iter().max_by(|(_, a), (_, b)| a.lost.total_cmp(&b.lost)).map(|(name, _)| name.clone());
         let (mut packets, mut lost) = (0.0, 0.0);
         let kept = 0.5_f64.powf(elapsed.div_duration_f64(LOSS_HALF_LIFE));
@@ -90,11 +104,23 @@ impl Gauge {
             }
             (site.packets, site.lost) = (site.packets * kept, site.lost * kept);
         }
-        match queues.len() {
-            ..2 => Reading::default(),
-            sites => Reading { queue: queues[(sites - 1) / 2], loss: lost / f64::max(packets, FEWEST_PACKETS) },
-        }
+        let reading = |(typical, quickest): (Duration, Duration)| Reading {
+            queue: if cobble_model::mutation::rule("x_quickest") {
+                typical.min(quickest.max(LONG_QUEUE))
+            } else {
+                typical
+            },
+            loss: lost / f64::max(packets, FEWEST_PACKETS),
+        };
+        typical.zip(quickest).map(reading).unwrap_or_default()
     }
+}
+
+/// The lower one, of at least two.
+fn median(queues: impl Iterator<Item = Duration>) -> Option<Duration> {
+    let mut queues: Vec<_> = queues.collect();
+    queues.sort_unstable();
+    (queues.len() >= 2).then(|| queues[(queues.len() - 1) / 2])
 }
 
 #[cfg(test)]
@@ -116,6 +142,17 @@ mod tests {
         for sites in [&[(400, 60)][..], &[(400, 60), (0, 0)], &[(400, 60), (1, 0), (2, 1)]] {
             assert!(!read(sites).is_long() && !read(sites).overflows(), "{sites:?}");
         }
+    }
+
+    #[test]
+    fn jitter_is_no_long_queue() {
+        let (mut gauge, now) = (Gauge::default(), Instant::now());
+        for (number, millis) in [70, 20, 45, 60, 10, 75, 50, 65, 55, 40, 25, 70].into_iter().enumerate() {
+            let leg = Leg { queue: Some(Duration::from_millis(millis)), packets: 1, lost: 0 };
+            gauge.note(&Site((number / 4).to_string().into()), [leg].into_iter(), now);
+        }
+        let reading = gauge.read(Duration::ZERO, now);
+        assert!(reading.is_busy() && !reading.is_long() && !Reading::is_full([reading; 2]));
     }
 
     #[test]

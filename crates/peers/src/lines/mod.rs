@@ -1,33 +1,47 @@
-//! How full each site's line is, and what gives way when one is too full.
+//! How full each site's line is, and who may use this site's. Nothing else decides that.
 //!
-//! The transport times every packet. From that, a [`gauge`] finds the queue on this site's own line, which sets its
-//! [`congestion`] in each direction. Every packet announces that congestion level, so all sites know each other's.
+//! The transport times every packet. From that, a `gauge` finds the queue on this site's own line, which sets its
+//! `congestion` in each direction. Every packet announces that congestion level, so all sites know each other's.
 //!
-//! As the congestion level on a line rises, what costs nobody anything comes first: bodies are sent by other sites, and
-//! the site fetches a small body once for all its nodes. Next, third copies and repair wait. Only when the line
-//! overflows even so does [`admission`] refuse some of the site's own members.
+//! As the congestion level on a line rises, things give way in this order:
+//!
+//! 1. What costs nobody anything: bodies are sent by other sites, and the site fetches a small body once for all nodes.
+//! 2. Third copies, and repair, whose `pages` and blocks pass one `throttle`.
+//! 3. Members' `transfers` of blocks, which take turns.
+//! 4. Members' small requests: `admission` holds them briefly, and refuses the rest.
+//! 5. If the line overflows even so it is **saturated**, and other sites ask this one only what they must.
 //!
 //! Invariant: all of this only chooses among ways that are each correct. A wrong belief costs time, or a refusal.
 
 mod admission;
 mod congestion;
 mod gauge;
+mod pages;
+mod throttle;
+mod transfers;
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use cobble_host::net::{Congestion, Path};
-use cobble_model::{NodeId, Site};
+use cobble_model::{NodeId, Site, mutation::rule};
 use foldhash::HashMap;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
-use self::{admission::Admission, congestion::Level, gauge::Gauge};
+use self::{
+    admission::Admission,
+    congestion::Level,
+    gauge::{Gauge, Reading},
+    pages::Pacer,
+    throttle::Throttle,
+    transfers::Crowd,
+};
 use crate::{
     Peers, Result,
     links::{LinkEstimate, SLACK},
 };
 
-pub use self::gauge::Reading;
+pub use self::pages::MAX_PAGE;
 
 const TICK: Duration = Duration::from_millis(100);
 /// While so few peers are heard that no line can be in trouble.
@@ -53,6 +67,10 @@ pub struct Lines {
     own_site: Site,
     state: Mutex<LinesState>,
     admission: Admission,
+    crowd: Crowd,
+    /// By [`Direction`].
+    throttles: [Throttle; 2],
+    pacer: Pacer,
 }
 
 #[derive(Default)]
@@ -64,18 +82,26 @@ struct LinesState {
     readings: [Reading; 2],
     levels: [Level; 2],
     thin_until: Option<Instant>,
+    is_saturated: bool,
 }
 
 impl LinesState {
     fn own_congestion(&self) -> Congestion {
         let [up, down] = self.levels.map(Level::announced);
-        Congestion { up, down, is_saturated: false }
+        Congestion { up, down, is_saturated: self.is_saturated }
     }
 }
 
 impl Lines {
     pub(crate) fn new(own_site: Site) -> Self {
-        Self { own_site, state: Mutex::default(), admission: Admission::default() }
+        Self {
+            own_site,
+            state: Mutex::default(),
+            admission: Admission::default(),
+            crowd: Crowd::default(),
+            throttles: Default::default(),
+            pacer: Pacer::default(),
+        }
     }
 
     pub(crate) fn place(&self, node: NodeId, site: &Site) {
@@ -83,7 +109,7 @@ impl Lines {
     }
 
     /// Takes what the transport has measured in the last `elapsed`.
-    fn update(&self, paths: &[(NodeId, Path)], elapsed: Duration) {
+    fn update(&self, paths: &[(NodeId, Path)], elapsed: Duration, nodes_in_site: usize) {
         let (state, now) = (&mut *self.state.lock(), Instant::now());
         let mut by_site = BTreeMap::<&Site, Vec<&Path>>::new();
         for (node, path) in paths {
@@ -99,16 +125,22 @@ impl Lines {
             state.gauges[Direction::Out as usize].note(site, paths.iter().map(|path| path.outward), now);
             state.gauges[Direction::In as usize].note(site, paths.iter().map(|path| path.inward), now);
         }
-        for ((gauge, reading), level) in state.gauges.iter_mut().zip(&mut state.readings).zip(&mut state.levels) {
-            *reading = gauge.read(elapsed, now);
-            level.follow(reading.queue, elapsed);
+        state.readings = state.gauges.each_mut().map(|gauge| gauge.read(elapsed, now));
+        self.admission.follow(state.readings, nodes_in_site);
+        state.is_saturated = self.admission.is_saturated();
+        let members_wait = self.admission.has_waiters() && rule("members_wait_last");
+        for ((reading, level), throttle) in state.readings.iter().zip(&mut state.levels).zip(&self.throttles) {
+            // Holding members back shortens the queue, which must not be taken for room.
+            let is_short_of_room = members_wait && level.is_shedding();
+            level.follow(if is_short_of_room { Duration::MAX } else { reading.queue }, elapsed);
+            throttle.tick(elapsed, is_short_of_room || reading.is_long());
         }
         if state.own_congestion().down >= THIN_LEVEL {
             state.thin_until = Some(now + THIN_FOR);
         }
     }
 
-    pub fn reading(&self, direction: Direction) -> Reading {
+    fn reading(&self, direction: Direction) -> Reading {
         self.state.lock().readings[direction as usize]
     }
 
@@ -139,6 +171,10 @@ impl Lines {
                 site.and_then(|site| state.links.get(site)).map(|it| it.congestion(Instant::now())).unwrap_or_default()
             }
         }
+    }
+
+    pub fn is_in_site(&self, node: NodeId) -> bool {
+        self.state.lock().sites.get(&node) == Some(&self.own_site)
     }
 
     fn share_a_site(&self, a: NodeId, b: NodeId) -> bool {
@@ -186,38 +222,32 @@ impl Lines {
         }
     }
 
-    /// Whether the downlink of the site of `node` is turning third copies away.
-    pub fn is_shedding(&self, node: NodeId) -> bool {
-        congestion::room(self.congestion(node).down) < 1.0
+    /// Whether this site's downlink is turning third copies away.
+    pub fn is_shedding(&self) -> bool {
+        self.state.lock().levels[Direction::In as usize].is_shedding()
     }
-}
 
-/// Reads the transport's measurements for ever. After each reading, `on_tick` is told the time since the last.
-pub async fn run(peers: Arc<Peers>, on_tick: impl Fn(Duration)) {
-    let mut tick = IDLE_TICK;
-    loop {
-        sleep(tick).await;
-        let own = peers.lines.state.lock().own_congestion();
-        let paths = peers.net.measure(own);
-        peers.lines.update(&paths, tick);
-        let readings = peers.lines.state.lock().readings;
-        peers.lines.admission.follow(readings, peers.membership.in_site(peers.site()).len());
-        let is_full = peers.lines.is_full();
-        peers.health.follow(peers.lines.state.lock().links.iter(), is_full);
-        on_tick(tick);
-        let is_idle = paths.len() <= IDLE_PEERS && own == Congestion::default() && !peers.lines.admission.is_limiting();
-        tick = if is_idle { IDLE_TICK } else { TICK };
-    }
-}
-
-impl Peers {
     /// Runs a member's small request if this site's line has room for it. It may be dropped before its end.
     pub async fn admit<T>(&self, request: impl Future<Output = Result<T>>) -> Result<T> {
-        self.lines.admission.small(request).await
+        self.admission.small(request).await
     }
+}
 
-    /// Waits until a large transfer may begin. Once begun, it is not refused.
-    pub async fn admit_transfer(&self) -> Result<()> {
-        self.lines.admission.large().await
+/// Reads the transport's measurements for ever, and acts on them.
+pub async fn run(peers: Arc<Peers>) {
+    let (lines, mut tick, mut adjusted) = (&peers.lines, IDLE_TICK, Instant::now());
+    loop {
+        sleep(tick).await;
+        let own = lines.state.lock().own_congestion();
+        let paths = peers.net.measure(own);
+        lines.update(&paths, tick, peers.membership.in_site(peers.site()).len());
+        let is_full = lines.is_full();
+        peers.health.follow(lines.state.lock().links.iter(), is_full);
+        if adjusted.elapsed() >= transfers::ADJUST_EVERY {
+            adjusted = Instant::now();
+            lines.crowd.adjust(is_full);
+        }
+        let is_idle = paths.len() <= IDLE_PEERS && own == Congestion::default() && !lines.admission.is_limiting();
+        tick = if is_idle { IDLE_TICK } else { TICK };
     }
 }

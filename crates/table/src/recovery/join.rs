@@ -29,9 +29,8 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::{
     Table,
     repair::{
-        ENTRIES_PER_CHANGE,
+        ENTRIES_PER_CHANGE, MAX_PAGE,
         calls::{AskStatus, ReplicaStatus},
-        pacer::MAX_PAGE,
         pull::{Mode, Pull, PullError, Surplus},
         round::{PullOrder, pull_all},
     },

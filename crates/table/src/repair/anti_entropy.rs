@@ -218,7 +218,8 @@ fn start_due_sessions(table: &Arc<Table>, batches: u64, is_calm: bool) {
     // A line that turns third copies away has no room to fetch them either, so it pulls from one peer at a time: the
     // one that has waited longest.
     let running = peers.values().any(|peer| peer.running);
-    let mut room = if table.peers.lines.is_shedding(table.peers.id()) { usize::from(!running) } else { usize::MAX };
+    let mut room =
+        if table.peers.lines.is_shedding() && rule("x_one_peer") { usize::from(!running) } else { usize::MAX };
     let mut peers: Vec<_> = peers.iter_mut().collect();
     if room == 1 {
         peers.sort_by_key(|(_, peer)| peer.not_before);

@@ -26,8 +26,8 @@ use futures::{
 use tokio::{sync::watch, time::timeout};
 
 use super::{
+    MAX_PAGE,
     calls::{Compressed, Digest, EntryPage, Fill, PartitionList},
-    pacer::MAX_PAGE,
     pull::{Mode, PullError, Terms},
     source::status,
 };
@@ -108,7 +108,7 @@ async fn find_gaps(table: &Table, bundle: &[Terms]) -> Result<Vec<Span>, PullErr
 
 /// Returns how many of the partitions the page covered: at least one.
 async fn fetch_page(table: &Arc<Table>, source: NodeId, bundle: &[Terms], gaps: &[Span]) -> Result<usize, PullError> {
-    let mut turn = table.repair.pacer.turn(source, MAX_PAGE).await;
+    let mut turn = table.peers.lines.admit_page(source, MAX_PAGE).await;
     let call = Fill {
         partitions: PartitionList::new(bundle.iter().map(|terms| terms.partition_epoch.partition)),
         terms: digest(bundle.iter().map(|terms| (terms.partition_epoch, terms.source_incarnation))),

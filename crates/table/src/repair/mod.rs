@@ -4,7 +4,7 @@
 //! them, at its own pace, and nobody keeps anything for it meanwhile.
 //!
 //! - An [`anti_entropy`] session with a peer finds the shared partitions that differ. A [`round`] then has that
-//!   [`source`] take a snapshot, and makes one [`pull`] for each partition, as fast as the [`pacer`] allows.
+//!   [`source`] take a snapshot, and makes one [`pull`] for each partition, as fast as the line allows.
 //! - After an outage, filling the [`gaps`] comes first, and leaves little for that to find.
 //! - Finished pulls raise the [`watermarks`], below which tombstones are purged.
 
@@ -12,7 +12,6 @@ pub(crate) mod anti_entropy;
 mod backlog;
 pub(crate) mod calls;
 mod gaps;
-pub(crate) mod pacer;
 pub(crate) mod pull;
 pub(crate) mod round;
 pub(crate) mod source;
@@ -22,6 +21,7 @@ mod watermarks;
 use std::time::Duration;
 
 use cobble_model::{Key, NodeId};
+pub(crate) use cobble_peers::lines::MAX_PAGE;
 use cobble_peers::rpc::{Refusal, Router};
 use tokio::{sync::Semaphore, time::sleep};
 
@@ -41,7 +41,7 @@ const WAITING_ENTRIES: usize = 2 * ENTRIES_PER_CHANGE;
 /// A smaller change counts as this many, so that repair takes at most 128 places in the writer's queue.
 const SMALLEST_CHANGE: usize = 16;
 /// A page takes several times the memory once it is unpacked, so it stays packed until the writer is nearly ready.
-const UNPACKED_BYTES: usize = 4 * pacer::MAX_PAGE;
+const UNPACKED_BYTES: usize = 4 * MAX_PAGE;
 /// Each page that is being packed or unpacked takes a thread, which keeps a megabyte or so for as long as it lives.
 const PAGES_AT_WORK: usize = 4;
 /// A pull is given up once its source has been away at this many looks in a row, a second apart.
@@ -53,7 +53,7 @@ pub(crate) struct Repair {
     claims: round::BusyPartitions,
     resolved_watermarks: watermarks::ResolvedWatermarks,
     fills: gaps::Fills,
-    pacer: pacer::Pacer,
+
     pub(crate) backlog: backlog::RepairBacklog,
     writer_turns: Semaphore,
     unpacked_bytes: Semaphore,
@@ -68,7 +68,6 @@ impl Repair {
             claims: Default::default(),
             resolved_watermarks: Default::default(),
             fills: Default::default(),
-            pacer: Default::default(),
             backlog: Default::default(),
             writer_turns: Semaphore::new(WAITING_ENTRIES),
             unpacked_bytes: Semaphore::new(UNPACKED_BYTES),

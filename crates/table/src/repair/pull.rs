@@ -17,12 +17,11 @@ use futures::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
 
 use super::{
-    ENTRIES_PER_CHANGE,
+    ENTRIES_PER_CHANGE, MAX_PAGE,
     calls::{
         Compressed, Descend, EntryPage, Fetch, Outline, ReplicaStatus, ReportBadTree, SnapshotSpan, SourceDamage,
         SourceView,
     },
-    pacer::MAX_PAGE,
     span_queue::{ComparedSpan, SpanQueue},
 };
 use crate::{
@@ -239,7 +238,7 @@ impl Pull {
         let (mut seen, mut bookmark) = (Fingerprint::default(), None);
         let mut wanted_bytes = usize::try_from(theirs.count).unwrap_or(usize::MAX).saturating_mul(ENTRY_BYTES);
         loop {
-            let mut turn = table.repair.pacer.turn(source, wanted_bytes).await;
+            let mut turn = table.peers.lines.admit_page(source, wanted_bytes).await;
             let have = unmatched.iter().take(MAX_NAMED).map(|item| item.id).collect();
             let call = Fetch { place: self.place(span), bookmark, have, max_bytes: turn.bytes as u32 };
             let fetched = table.peers.call(source, &call).await?;

@@ -16,11 +16,11 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use super::{
+    MAX_PAGE,
     calls::{
         AskStatus, Compressed, Descend, EntryPage, Fetch, FetchedPage, Open, Opened, Outline, Parts, ReplicaStatus,
         SnapshotRequest, SnapshotSpan, SourceDamage, SourceView,
     },
-    pacer::MAX_PAGE,
     round::MAX_PARTITIONS,
 };
 use crate::{

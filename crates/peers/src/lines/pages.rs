@@ -1,4 +1,4 @@
-//! How much a replica asks of a source at once.
+//! How many bytes of entries a replica asks of a source at once.
 //!
 //! The transport sends repair only as fast as the line's queue stays short, so members come first there. What is left
 //! to do here is to ask for enough to fill a long, fast line, but never for more than a choked line or a slow disk
@@ -13,7 +13,9 @@ use tokio::{
     time::Instant,
 };
 
-pub(crate) const MAX_PAGE: usize = 256 << 10;
+use super::Lines;
+
+pub const MAX_PAGE: usize = 256 << 10;
 const MIN_PAGE: usize = 16 << 10;
 /// Pages in a window, where they are not at their largest or smallest.
 const PAGES_IN_FLIGHT: usize = 8;
@@ -28,13 +30,13 @@ const STALE: Duration = Duration::from_secs(10);
 
 /// The bytes that may be on their way from one source.
 #[derive(Clone, Copy, Debug)]
-struct FetchWindow {
+struct Window {
     bytes: usize,
     in_flight: usize,
     fastest: Duration,
 }
 
-impl FetchWindow {
+impl Window {
     const FIRST: Self = Self { bytes: FIRST_WINDOW, in_flight: 0, fastest: Duration::MAX };
 
     fn page(&self) -> usize {
@@ -58,16 +60,16 @@ impl FetchWindow {
     }
 }
 
-struct SourceWindow {
+struct Source {
     /// With the time of its last use.
-    window: Mutex<(FetchWindow, Instant)>,
+    window: Mutex<(Window, Instant)>,
     /// Fetches wait here in order of arrival, and the first of them for `room`.
     queue: tokio::sync::Mutex<()>,
     room: Notify,
 }
 
 pub(super) struct Pacer {
-    lines: Mutex<BTreeMap<NodeId, Arc<SourceWindow>>>,
+    lines: Mutex<BTreeMap<NodeId, Arc<Source>>>,
     unapplied: Semaphore,
 }
 
@@ -78,16 +80,16 @@ impl Default for Pacer {
 }
 
 /// Leave to fetch a page. Keep it until the page is on disk.
-pub(super) struct FetchPermit<'a> {
+pub struct Page<'a> {
     pub bytes: usize,
     began: Instant,
     /// Until the page has arrived.
-    line: Option<Arc<SourceWindow>>,
+    line: Option<Arc<Source>>,
     memory: Option<SemaphorePermit<'a>>,
 }
 
-impl FetchPermit<'_> {
-    pub(super) fn arrived(&mut self) {
+impl Page<'_> {
+    pub fn arrived(&mut self) {
         if let Some(line) = &self.line {
             line.window.lock().0.arrived(self.bytes, self.began.elapsed());
         }
@@ -103,15 +105,26 @@ impl FetchPermit<'_> {
     }
 }
 
-impl Drop for FetchPermit<'_> {
+impl Drop for Page<'_> {
     fn drop(&mut self) {
         self.leave_line();
     }
 }
 
-impl Pacer {
+impl Lines {
     /// Waits until a page of at most `wanted` bytes may be fetched from `source`.
-    pub(super) async fn turn(&self, source: NodeId, wanted: usize) -> FetchPermit<'_> {
+    pub async fn admit_page(&self, source: NodeId, wanted: usize) -> Page<'_> {
+        let mut page = self.pacer.turn(source, wanted).await;
+        if self.is_shedding() && cobble_model::mutation::rule("x_pages_throttled") {
+            self.admit_repair_from(source, page.bytes as u32).await;
+            page.began = Instant::now();
+        }
+        page
+    }
+}
+
+impl Pacer {
+    async fn turn(&self, source: NodeId, wanted: usize) -> Page<'_> {
         let line = self.line_to(source);
         let _first = line.queue.lock().await;
         let bytes = loop {
@@ -124,17 +137,17 @@ impl Pacer {
                 None => line.room.notified().await,
             }
         };
-        let mut turn = FetchPermit { bytes, began: Instant::now(), line: Some(line.clone()), memory: None };
+        let mut turn = Page { bytes, began: Instant::now(), line: Some(line.clone()), memory: None };
         turn.memory = self.unapplied.acquire_many(bytes as u32).await.ok();
         turn.began = Instant::now();
         turn
     }
 
-    fn line_to(&self, source: NodeId) -> Arc<SourceWindow> {
+    fn line_to(&self, source: NodeId) -> Arc<Source> {
         let mut lines = self.lines.lock();
         lines.retain(|_, line| Arc::strong_count(line) > 1 || line.window.lock().1.elapsed() < STALE);
-        let new = || SourceWindow {
-            window: Mutex::new((FetchWindow::FIRST, Instant::now())),
+        let new = || Source {
+            window: Mutex::new((Window::FIRST, Instant::now())),
             queue: <_>::default(),
             room: Notify::new(),
         };
@@ -153,7 +166,7 @@ mod tests {
     /// Fetches for a minute over a line of this many bytes a second. Returns the share of the line that was used, and
     /// the seconds that the slowest page took.
     fn fetch_over(rate: f64) -> (f64, f64) {
-        let (mut window, mut pages) = (FetchWindow::FIRST, VecDeque::new());
+        let (mut window, mut pages) = (Window::FIRST, VecDeque::new());
         let (mut now, mut busy_until, mut fetched, mut slowest) = (0.0, 0.0f64, 0, 0.0f64);
         while now < 60.0 {
             while let Some(bytes) = Some(window.page()).filter(|&bytes| window.try_ask(bytes)) {

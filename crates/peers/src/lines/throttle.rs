@@ -1,4 +1,4 @@
-//! The rate at which repair's blocks may begin to cross this site's line.
+//! The rate at which repair's blocks and pages of entries may begin to cross this site's line.
 //!
 //! The transport makes each long transfer yield to members. But many at their slowest still fill a thin line, and a
 //! small block is over before it has learnt anything. So while the line's queue is long, repair gets less than it has
@@ -7,28 +7,32 @@
 use std::time::Duration;
 
 use cobble_model::{BLOCK_SIZE, NodeId, mutation::rule};
-use cobble_peers::Direction;
-use parking_lot::Mutex;
-use tokio::time::{sleep, timeout};
 
-use crate::Blocks;
+use parking_lot::Mutex;
+use tokio::time::sleep;
+
+use super::{Direction, Lines};
 
 /// In bytes a second. At the least, ten nodes take a quarter of the thinnest line. The most is over twice the fastest.
 const LEAST: f64 = BLOCK_SIZE as f64 / 15.0;
 const MOST: f64 = 64e6;
+/// On a saturated line, a byte counts as this many.
+const COST_WHEN_SATURATED: u32 = 8;
 /// In a second. So repair keeps its rate unless the queue is long for over half of the time.
 const CUT: f64 = 0.5;
 const GROWTH: f64 = 2.0;
 /// This much of the rate may begin at once, and what repair uses is averaged over about this long.
 const BURST: Duration = Duration::from_millis(250);
 const USE_TIME: Duration = Duration::from_secs(2);
-/// The round of resyncing that waits has other work too.
-const LONGEST_WAIT: Duration = Duration::from_secs(15);
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 
-pub(crate) struct Throttle(Mutex<TokenBucket>);
+pub(super) struct Throttle {
+    bucket: Mutex<Bucket>,
+    /// Fetches wait here in order of arrival.
+    queue: tokio::sync::Mutex<()>,
+}
 
-struct TokenBucket {
+struct Bucket {
     rate: f64,
     /// In bytes. A block pays afterwards, so that small ones cannot keep a large one out.
     credit: f64,
@@ -38,13 +42,14 @@ struct TokenBucket {
 
 impl Default for Throttle {
     fn default() -> Self {
-        Self(Mutex::new(TokenBucket { rate: MOST, credit: MOST * BURST.as_secs_f64(), used: 0.0 }))
+        let bucket = Bucket { rate: MOST, credit: MOST * BURST.as_secs_f64(), used: 0.0 };
+        Self { bucket: Mutex::new(bucket), queue: Default::default() }
     }
 }
 
 impl Throttle {
-    fn tick(&self, elapsed: Duration, is_queue_long: bool) {
-        let (TokenBucket { rate, credit, used }, seconds) = (&mut *self.0.lock(), elapsed.as_secs_f64());
+    pub(super) fn tick(&self, elapsed: Duration, is_queue_long: bool) {
+        let (Bucket { rate, credit, used }, seconds) = (&mut *self.bucket.lock(), elapsed.as_secs_f64());
         // A rate far above what is in use falls faster, since cutting it would not be felt.
         let changed = if is_queue_long {
             rate.min(*used * 2.0).max(*rate / 2.0) * CUT.powf(seconds)
@@ -57,7 +62,7 @@ impl Throttle {
     }
 
     fn admits(&self, len: u32) -> bool {
-        let bucket = &mut *self.0.lock();
+        let bucket = &mut *self.bucket.lock();
         let is_due = bucket.credit > 0.0;
         if is_due {
             bucket.credit -= f64::from(len);
@@ -67,31 +72,29 @@ impl Throttle {
     }
 }
 
-impl Blocks {
-    pub fn pace_repair(&self, elapsed: Duration) {
-        for direction in [Direction::Out, Direction::In] {
-            let reading = self.peers.lines.reading(direction);
-            self.throttles[direction as usize].tick(elapsed, reading.is_long());
-        }
+impl Lines {
+    fn repair_may_begin(&self, direction: Direction, len: u32) -> bool {
+        let weight = if self.admission.is_saturated() { COST_WHEN_SATURATED } else { 1 };
+        self.throttles[direction as usize].admits(len.saturating_mul(weight))
     }
 
     /// Whether to send `peer` a block for repair. One that has a choice of holders is spared even a busy line.
-    pub(crate) fn has_room_to_serve(&self, peer: NodeId, len: u32, has_choice: bool) -> bool {
+    pub fn admits_repair_to(&self, peer: NodeId, len: u32, has_choice: bool) -> bool {
         if self.is_in_site(peer) || !rule("repair_keeps_off_a_full_line") {
             return true;
         }
-        let is_spared = has_choice && self.peers.lines.reading(Direction::Out).is_busy();
-        !is_spared && self.throttles[Direction::Out as usize].admits(len)
+        let is_spared = has_choice && self.reading(Direction::Out).is_busy();
+        !is_spared && self.repair_may_begin(Direction::Out, len)
     }
 
-    /// Whether a block may be fetched from another site for repair.
-    pub(crate) async fn has_room_to_fetch(&self, len: u32) -> bool {
-        let room = async {
-            while !self.throttles[Direction::In as usize].admits(len) {
+    /// Waits until `len` bytes may be fetched from `source` for repair.
+    pub async fn admit_repair_from(&self, source: NodeId, len: u32) {
+        if !self.is_in_site(source) {
+            let _first = self.throttles[Direction::In as usize].queue.lock().await;
+            while !self.repair_may_begin(Direction::In, len) {
                 sleep(LOOK_EVERY).await;
             }
-        };
-        timeout(LONGEST_WAIT, room).await.is_ok()
+        }
     }
 }
 

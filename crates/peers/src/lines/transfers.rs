@@ -6,25 +6,23 @@
 //! now and then holds nothing back for long. Once most blocks have waited for many seconds, new transfers are refused.
 
 use std::{
-    sync::{
-        Arc,
-        atomic::{AtomicU32, Ordering::Relaxed},
-    },
+    sync::atomic::{AtomicU32, Ordering::Relaxed},
     time::Duration,
 };
 
 use cobble_model::{BLOCK_SIZE, mutation::rule};
-use cobble_peers::{Direction, Error, Result};
+
 use parking_lot::Mutex;
 use tokio::{
     sync::Notify,
-    time::{Instant, sleep, timeout},
+    time::{Instant, timeout},
 };
 
-use crate::Blocks;
+use super::{Direction, Lines};
+use crate::{Error, Result};
 
 /// Long enough for the last change to show.
-const ADJUST_EVERY: Duration = Duration::from_secs(1);
+pub(super) const ADJUST_EVERY: Duration = Duration::from_secs(1);
 const GROWTH: f64 = 1.5;
 
 /// The bytes under way in one queue at which a block waits. Ten nodes' least still fill 200 Mbit/s at a round trip of
@@ -43,7 +41,7 @@ const BACKLOG_TIME: Duration = Duration::from_secs(20);
 const LONGEST_RECOVERY: u32 = 16;
 
 #[derive(Default)]
-pub(crate) struct LineAdmission {
+pub(super) struct Crowd {
     /// By [`Direction`].
     ways: [Way; 2],
     recovering_for: AtomicU32,
@@ -53,39 +51,39 @@ pub(crate) struct LineAdmission {
 #[derive(Default)]
 struct Way {
     /// Whole blocks are parts of something long, and the others mostly photos, which should not wait for them.
-    whole: PermitQueue,
-    short: PermitQueue,
+    whole: Queue,
+    short: Queue,
 }
 
 #[derive(Default)]
-struct PermitQueue {
-    room: Mutex<AdmissionLimit>,
+struct Queue {
+    room: Mutex<Room>,
     waiting: tokio::sync::Mutex<()>,
     freed: Notify,
 }
 
-struct AdmissionLimit {
+struct Room {
     bytes: usize,
     taken: usize,
     /// When each block that waits or moves asked for its turn, the oldest first.
     asked: Vec<Instant>,
 }
 
-impl Default for AdmissionLimit {
+impl Default for Room {
     fn default() -> Self {
         Self { bytes: MOST_ROOM, taken: 0, asked: Vec::new() }
     }
 }
 
 /// Leave for one block to cross the line, until it is dropped.
-pub(crate) struct LinePermit<'a> {
-    queue: &'a PermitQueue,
+pub struct Turn<'a> {
+    queue: &'a Queue,
     asked: Instant,
     /// Zero while it waits.
     len: usize,
 }
 
-impl Drop for LinePermit<'_> {
+impl Drop for Turn<'_> {
     fn drop(&mut self) {
         let room = &mut *self.queue.room.lock();
         room.taken -= self.len;
@@ -94,7 +92,7 @@ impl Drop for LinePermit<'_> {
     }
 }
 
-impl PermitQueue {
+impl Queue {
     fn adjust(&self, is_line_full: bool) {
         let mut room = self.room.lock();
         let bytes = if is_line_full { room.bytes.min(room.taken) / 2 } else { (room.bytes as f64 * GROWTH) as usize };
@@ -102,11 +100,11 @@ impl PermitQueue {
         self.freed.notify_one();
     }
 
-    async fn turn(&self, len: usize) -> LinePermit<'_> {
+    async fn turn(&self, len: usize) -> Turn<'_> {
         let mut turn = {
             let (mut room, asked) = (self.room.lock(), Instant::now());
             room.asked.push(asked);
-            LinePermit { queue: self, asked, len: 0 }
+            Turn { queue: self, asked, len: 0 }
         };
         let _first = self.waiting.lock().await;
         while !self.try_take(len) {
@@ -134,39 +132,40 @@ impl Way {
         self.short.adjust(is_line_full);
     }
 
-    fn queue_for(&self, len: usize) -> &PermitQueue {
+    fn queue_for(&self, len: usize) -> &Queue {
         if len >= BLOCK_SIZE { &self.whole } else { &self.short }
     }
 }
 
-pub(crate) async fn run(blocks: Arc<Blocks>) {
-    loop {
-        sleep(ADJUST_EVERY).await;
-        let (LineAdmission { ways, recovering_for }, is_full) = (&blocks.admission, blocks.peers.lines.is_full());
-        ways.iter().for_each(|way| way.adjust(is_full));
-        let left = recovering_for.load(Relaxed);
-        recovering_for.store(if is_full { LONGEST_RECOVERY.min(left + 2) } else { left.saturating_sub(1) }, Relaxed);
+impl Crowd {
+    pub(super) fn adjust(&self, is_full: bool) {
+        self.ways.iter().for_each(|way| way.adjust(is_full));
+        let left = self.recovering_for.load(Relaxed);
+        let left = if is_full { LONGEST_RECOVERY.min(left + 2) } else { left.saturating_sub(1) };
+        self.recovering_for.store(left, Relaxed);
     }
 }
 
-impl Blocks {
+impl Lines {
     /// Whether this site's line has been full since it last had time to recover.
-    pub fn was_line_full(&self) -> bool {
-        self.admission.recovering_for.load(Relaxed) > 0
+    pub fn was_full(&self) -> bool {
+        self.crowd.recovering_for.load(Relaxed) > 0
     }
 
     /// Waits until a member's block may cross this site's line.
-    pub(crate) async fn line_permit(&self, direction: Direction, len: usize) -> Result<LinePermit<'_>> {
-        let queue = self.admission.ways[direction as usize].queue_for(len);
+    pub async fn admit_block(&self, direction: Direction, len: usize) -> Result<Turn<'_>> {
+        let queue = self.crowd.ways[direction as usize].queue_for(len);
         timeout(LONGEST_WAIT, queue.turn(len)).await.map_err(|_| Error::Overloaded)
     }
 
-    /// Fails if the line is busy, and a new block of this size would wait for long. Blocks that wait beside a free line
-    /// are held up by their peers, and a new one may go elsewhere.
-    pub fn check_backlog_of_blocks(&self, direction: Direction, len: usize) -> Result<()> {
-        let queue = self.admission.ways[direction as usize].queue_for(len);
+    /// Waits until a body in blocks, of which the first has `len` bytes, may begin to cross this site's line. It fails
+    /// if the line is busy and that block would wait for long. Blocks that wait beside a free line are held up by their
+    /// peers, and a new one may go elsewhere.
+    pub async fn admit_transfer(&self, direction: Direction, len: usize) -> Result<()> {
+        self.admission.large().await?;
+        let queue = self.crowd.ways[direction as usize].queue_for(len);
         let is_behind = queue.has_waited(BACKLOG_TIME * if len >= BLOCK_SIZE { 2 } else { 1 });
-        let refuses = is_behind && self.peers.lines.reading(direction).is_busy() && rule("backlog_refuses_transfers");
+        let refuses = is_behind && self.reading(direction).is_busy() && rule("backlog_refuses_transfers");
         if refuses { Err(Error::Overloaded) } else { Ok(()) }
     }
 }
