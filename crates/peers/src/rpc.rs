@@ -20,7 +20,8 @@ impl<T: Serialize + DeserializeOwned + Send + Sync + 'static> Wire for T {}
 
 pub trait Call: Wire {
     /// Part of the wire format. Membership has 1 to 15, entries 16 to 31, layout 32 to 47, repair 48 to 79, blocks 80
-    /// to 111, surveys 112 to 118, the crates above 119, and the site's cache of small bodies 120 and 121.
+    /// to 111, surveys 112 to 118, the crates above 119, and the site's cache of small bodies 120 and 121, and relayed
+    /// bodies 122.
     const ID: u8;
     const CLASS: Class = Class::Request;
     /// Whether a node that has not joined may make this call.
@@ -50,6 +51,8 @@ pub enum Refusal {
     DiskFailed(String),
     #[error("{0}")]
     Denied(String),
+    #[error("the body that another replica was to relay has not come")]
+    NoBody,
 }
 
 impl From<DiskError> for Refusal {

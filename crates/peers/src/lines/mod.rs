@@ -208,7 +208,14 @@ impl Lines {
         COST_OF_A_FULL_DOWNLINK.mul_f64(1.0 - room)
     }
 
-    /// How much to avoid giving `to` a block that could go elsewhere. It is 0 for a line that is not thin.
+    /// Whether a body for two other sites should go to `to` by way of `from`: this site's uplink has a long queue, and
+    /// that of `from` has not.
+    pub fn should_relay(&self, from: NodeId, to: NodeId) -> bool {
+        let is_full = self.state.lock().levels[Direction::Out as usize].is_shedding();
+        is_full && !self.is_in_site(from) && !self.is_in_site(to) && self.congestion(from).up <= Congestion::BUSY
+    }
+
+    /// What speaks against giving `to` a block that could go elsewhere. A line that is not thin takes its full share.
     pub fn reluctance(&self, from: NodeId, to: NodeId) -> u32 {
         if self.share_a_site(from, to) { 0 } else { self.congestion(to).down.saturating_sub(THIN_LEVEL).into() }
     }

@@ -26,7 +26,8 @@ use crate::{
     replica::{
         SyncPriority,
         calls::{
-            Abort, Asked, At, Confirm, FAR_AHEAD, FastWrite, FastWriteVote, Held, PassOn, Read, Source, Store, Stored,
+            Abort, Asked, At, BodyRoute, Confirm, FAR_AHEAD, FastWrite, FastWriteVote, Held, PassOn, Read, Source,
+            Store, Stored,
         },
     },
 };
@@ -99,8 +100,12 @@ impl Table {
         let mut votes = self.no_votes(key.partition)?;
         let first_priority = self.priority_of_nearest(votes.placement());
         let priority = |asked_before| if asked_before == 0 { first_priority } else { SyncPriority::Now };
-        let request =
-            |asked_before| FastWrite { name: key.name.clone(), entry: entry.clone(), priority: priority(asked_before) };
+        let request = |asked_before| FastWrite {
+            name: key.name.clone(),
+            entry: entry.clone(),
+            priority: priority(asked_before),
+            route: BodyRoute::Direct,
+        };
         self.complete_quorum(&mut votes, Fanout::Nearest, &[], request).await?;
         let mut holders = votes.carry(FastWriteVote::stored);
         if !holders.is_quorum() {

@@ -23,7 +23,7 @@ use super::{
 };
 use crate::{
     Table,
-    replica::calls::{At, QuorumRequest, Voted},
+    replica::calls::{At, BodyRoute, QuorumRequest, Voted},
 };
 
 /// The pause before a replica that failed is asked again, when no other can take its place.
@@ -187,7 +187,9 @@ impl<'a, Q: QuorumRequest> QuorumRound<'a, Q> {
             {
                 return Err(Error::Expired);
             }
-            for index in self.whom_to_ask(votes.placement(), now) {
+            let wanted = self.whom_to_ask(votes.placement(), now);
+            let relay = if Q::CARRIES_CONTENT && votes.asked.is_empty() { self.relay(&wanted) } else { None };
+            for index in wanted {
                 let first = votes.asked.first().copied();
                 let asked_before = self.voters.iter().filter(|voter| voter.first_asked.is_some()).count();
                 let (node, mut request) = (self.voters[index].node, request(asked_before).after(first));
@@ -198,8 +200,13 @@ impl<'a, Q: QuorumRequest> QuorumRound<'a, Q> {
                 {
                     request.spare_the_disk();
                 }
+                let mut detour = Duration::ZERO;
+                if let Some((from, to)) = relay.filter(|_| request.has_long_body()) {
+                    request.route_body(if node == from { BodyRoute::RelayTo(to) } else { BodyRoute::Relayed });
+                    detour = if node == to { self.table.peers.health.round_trip(from) } else { detour };
+                }
                 votes.asked.push(node);
-                self.ask(index, At(partition_epoch, request), now);
+                self.ask(index, At(partition_epoch, request), detour, now);
             }
             let wake = self.next_wake(votes.placement(), now)?;
             let reply = async {
@@ -230,6 +237,15 @@ impl<'a, Q: QuorumRequest> QuorumRound<'a, Q> {
             }
         }
         Ok(())
+    }
+
+    /// The replica that is to send the body on to the other, if both are in other sites and this one's uplink is full.
+    fn relay(&self, wanted: &[usize]) -> Option<(NodeId, NodeId)> {
+        let (&[first, second], peers) = (wanted, &self.table.peers) else { return None };
+        let (from, to) = (self.voters[first].node, self.voters[second].node);
+        let is_sound = |node| peers.health.status(node) < Status::Saturated;
+        (peers.lines.should_relay(from, to) && is_sound(from) && is_sound(to) && rule("body_leaves_a_full_line_once"))
+            .then_some((from, to))
     }
 
     fn is_due(&self, node: NodeId, now: Instant) -> bool {
@@ -337,7 +353,8 @@ impl<'a, Q: QuorumRequest> QuorumRound<'a, Q> {
         (0..self.voters.len()).filter(|&index| wanted(&self.voters[index])).collect()
     }
 
-    fn ask(&mut self, index: usize, request: At<Q>, now: Instant) {
+    /// `detour` is the most that relaying may add to its time.
+    fn ask(&mut self, index: usize, request: At<Q>, detour: Duration, now: Instant) {
         let voter = &mut self.voters[index];
         let (node, table) = (voter.node, self.table.clone());
         voter.first_asked.get_or_insert(now);
@@ -345,6 +362,7 @@ impl<'a, Q: QuorumRequest> QuorumRound<'a, Q> {
         let late_at = now
             + table.peers.health.asking_for(node, Q::DISK, now)
             + leeway
+            + detour
             + table.peers.lines.allowance(table.peers.id(), node);
         voter.status = CallState::Awaited { late_at };
         let call = table.peers.call(node, &request);
@@ -355,7 +373,8 @@ impl<'a, Q: QuorumRequest> QuorumRound<'a, Q> {
             }
             match reply {
                 Ok(Voted { disk, position, .. }) => {
-                    table.peers.health.answered(node, Q::QUICK.then(|| now.elapsed().saturating_sub(disk.spent())));
+                    let is_timed = Q::QUICK && detour.is_zero();
+                    table.peers.health.answered(node, is_timed.then(|| now.elapsed().saturating_sub(disk.spent())));
                     let sought = if position.is_none() { disk.spent() } else { Duration::ZERO };
                     table.peers.health.note_disk(node, DiskWork::Seek, disk.wait().max(sought));
                     if position.is_some() && leeway.is_zero() {
@@ -364,7 +383,11 @@ impl<'a, Q: QuorumRequest> QuorumRound<'a, Q> {
                 }
                 Err(Failure::Refused(Refusal::NewerLayout(epoch))) => Box::pin(table.reach_epoch(node, epoch)).await,
                 Err(Failure::Refused(
-                    Refusal::BelowWatermark | Refusal::DiskFull | Refusal::DiskBusy | Refusal::Damaged,
+                    Refusal::BelowWatermark
+                    | Refusal::DiskFull
+                    | Refusal::DiskBusy
+                    | Refusal::Damaged
+                    | Refusal::NoBody,
                 )) => table.peers.health.answered(node, None),
                 Err(_) => table.peers.missed(node),
             }

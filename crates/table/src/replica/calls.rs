@@ -21,6 +21,9 @@ use super::SyncPriority;
 /// In microseconds: more than a concurrent write's stamp can be ahead, between clocks that agree.
 pub(crate) const FAR_AHEAD: u64 = 2_000_000;
 
+/// In bytes. Relaying a body takes one more call.
+const WORTH_A_DETOUR: usize = 1024;
+
 /// A call whose replies are votes toward a quorum.
 pub trait QuorumRequest: Wire {
     const ID: u8;
@@ -52,7 +55,15 @@ pub trait QuorumRequest: Wire {
     /// Leaves the content to the replica that was asked first.
     fn spare_the_disk(&mut self) {}
 
-    /// The request as it is sent to a replica after `first` was asked.
+    /// Changes how the body reaches the replica, if the question [carries](Self::CARRIES_CONTENT) one.
+    fn route_body(&mut self, _: BodyRoute) {}
+
+    /// Whether its body is large enough to be worth a detour.
+    fn has_long_body(&self) -> bool {
+        false
+    }
+
+    /// The question as it is put to a replica after `first` was asked.
     fn after(self, _first: Option<NodeId>) -> Self {
         self
     }
@@ -229,6 +240,26 @@ pub(crate) struct FastWrite {
     pub name: Bytes,
     pub entry: Entry,
     pub priority: SyncPriority,
+    pub route: BodyRoute,
+}
+
+/// How the body of a fast write reaches a replica.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum BodyRoute {
+    Direct,
+    /// Likewise, and the replica sends it on to this other one, to spare the gateway's uplink a second copy.
+    RelayTo(NodeId),
+    /// It is left out, and comes from another replica as a [`RelayedBody`].
+    Relayed,
+}
+
+/// The body of the fast write with this stamp.
+#[derive(Serialize, Deserialize)]
+pub struct RelayedBody(pub Stamp, pub Bytes);
+
+impl Call for RelayedBody {
+    const ID: u8 = 122;
+    type Reply = ();
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -271,6 +302,17 @@ impl QuorumRequest for FastWrite {
 
     fn priority(&self) -> SyncPriority {
         self.priority
+    }
+
+    fn route_body(&mut self, route: BodyRoute) {
+        self.route = route;
+        if let Some(content) = self.entry.content.as_mut().filter(|_| route == BodyRoute::Relayed) {
+            content.body.clear();
+        }
+    }
+
+    fn has_long_body(&self) -> bool {
+        self.entry.content.as_ref().is_some_and(|content| content.body.len() >= WORTH_A_DETOUR)
     }
 }
 

@@ -19,7 +19,8 @@ use parking_lot::Mutex;
 use super::{
     SyncPriority, Txn,
     calls::{
-        Abort, Aborted, Acknowledged, At, Confirm, FastWrite, FastWriteVote, Hint, PassOn, Read, Source, Store, Voted,
+        Abort, Aborted, Acknowledged, At, BodyRoute, Confirm, FastWrite, FastWriteVote, Hint, PassOn, Read, Source,
+        Store, Voted,
     },
     room,
     serve::{delete_generation_of, is_closed, read, take},
@@ -169,7 +170,10 @@ async fn fast_write(
     gateway: NodeId,
     At(partition_epoch, fast_write): At<FastWrite>,
 ) -> Result<Voted<FastWriteVote>, Refusal> {
-    let FastWrite { name, entry, priority } = fast_write;
+    let FastWrite { name, mut entry, priority, route } = fast_write;
+    if route != BodyRoute::Direct {
+        Box::pin(super::relay::follow(&table, &mut entry, route)).await?;
+    }
     let (key, node) = (partition_epoch.key(name), table.clone());
     room::admit(table.room(), &key, &entry)?;
     let keys = key.and_delete_generation();

@@ -16,6 +16,7 @@ pub(crate) mod positions;
 mod range;
 mod rebuild;
 mod registers;
+mod relay;
 pub(crate) mod room;
 pub mod rows;
 mod serve;
@@ -55,6 +56,7 @@ pub struct Replica {
     state: watch::Receiver<Arc<State>>,
     jobs: mpsc::Sender<writer::Job>,
     fast_write_states: fast_write::FastWriteStates,
+    relayed: relay::Bodies,
 }
 
 impl Replica {
@@ -92,6 +94,7 @@ impl Replica {
             state,
             jobs,
             fast_write_states: fast_write::FastWriteStates::default(),
+            relayed: Default::default(),
         })
     }
 
@@ -116,6 +119,7 @@ pub(crate) fn routes(router: &mut Router<Table>) {
     fast_write::routes(router);
     range::routes(router);
     registers::routes(router);
+    relay::routes(router);
     serve::routes(router);
 }
 
