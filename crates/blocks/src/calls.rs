@@ -20,6 +20,8 @@ pub(super) struct Condition {
     pub full: bool,
     /// It is nearly full, or is falling behind with the third copies that it has to fetch.
     pub overloaded: bool,
+    /// How full it is, in percent.
+    pub fill: u8,
 }
 
 /// Asks for a node's [`Condition`]. It is answered from memory, so it tells a busy link from a silent one, and a hung

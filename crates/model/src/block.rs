@@ -11,8 +11,9 @@ use crate::{BlockHash, PartitionId};
 /// The most bytes in one block, before compression.
 pub const BLOCK_SIZE: usize = 1 << 20;
 
-/// With 12 sites a partition has a replica in the gateway's site one time in four, so one of 16 has, 99 times in 100.
-pub const CANDIDATES: usize = 16;
+/// With 12 sites a partition has replicas in two given ones, the gateway's and a near one, one time in 22. So one of 64
+/// has, 95 times in 100.
+pub const CANDIDATES: usize = 64;
 
 /// Keys the hashes of one owner's blocks, so that deduplication tells nobody what another member stores.
 pub type Salt = [u8; 32];

@@ -5,7 +5,7 @@ use std::{mem, sync::Arc};
 
 use bytes::Bytes;
 use cobble_cluster::{Direction, Upload, Written};
-use cobble_model::{BLOCK_SIZE, BlockRef, Key};
+use cobble_model::{BLOCK_SIZE, BlockRef, Key, Site};
 
 use crate::{
     Attributes, Bucket, Error, Etag, Objects, Result, Summary, Usage,
@@ -64,8 +64,15 @@ impl Draft {
         self.room.cover(Usage::of_entry(&self.key, size, 0)).await
     }
 
+    fn near_home(&self, upload: Upload) -> Upload {
+        match &self.bucket.home {
+            Some(home) => upload.near(Site(home.as_str().into()), self.bucket.shards.iter().copied()),
+            None => upload,
+        }
+    }
+
     fn begin_transfer(&self) -> Transfer {
-        let upload = Arc::new(self.objects.cluster.begin_upload(self.key.clone(), self.bucket.salt()));
+        let upload = Arc::new(self.near_home(self.objects.cluster.begin_upload(self.key.clone(), self.bucket.salt())));
         Transfer {
             upload,
             window: Window::new(self.objects.clone()),

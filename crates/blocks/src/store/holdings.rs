@@ -136,6 +136,7 @@ impl Blocks {
         Condition {
             disk_time: self.holdings.disk_time(),
             full: !room.takes_blocks(),
+            fill: (room.used() / ((room.used() + room.for_blocks()) / 100).max(1)).min(100) as u8,
             overloaded: room.for_blocks() < room.blocks.used / 20 || self.backlog.is_behind(),
         }
     }

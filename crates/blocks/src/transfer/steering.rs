@@ -3,7 +3,11 @@
 //!
 //! It only orders choices. A wrong belief costs time, never an answer.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use cobble_model::{
     BlockHash, NodeId, PartitionId, Site,
@@ -34,16 +38,43 @@ const SLOW_DISK: Duration = Duration::from_millis(400);
 pub(super) const STALLED_DISK: Duration = Duration::from_secs(1);
 /// A node in a bad condition is asked this often whether it has recovered, for as long as blocks might go there.
 const RECHECK_AFTER: Duration = Duration::from_secs(2);
+/// And any other this often, since one that is fuller than the rest gets no block with whose answer to say otherwise.
+const RECHECK_FILL_AFTER: Duration = Duration::from_secs(600);
+/// In percent. A node that is this much fuller than the mean gets blocks last, or central sites would fill up first.
+const FILL_MARGIN: u8 = 3;
 /// Transfers that are hedged only for being slow. If this site's own line is the cause, more would make it worse.
 const MAX_SLOW_HEDGES: usize = 4;
 /// Blocks still being sent to a third replica after two have answered. Beyond it, the third fetches its copy later.
 const MAX_STRAGGLERS: usize = 16;
 
+/// Where an object's blocks should lie, as far as lines and disks allow.
+#[derive(Clone, Default)]
+pub(crate) struct Near {
+    /// Of its bucket.
+    pub home: Option<Site>,
+    /// The site whose replica is to take its entry, if that is to travel with the block.
+    pub companion: Option<Site>,
+    /// Those that hold its bucket's shards.
+    pub sites: BTreeSet<Site>,
+}
+
+/// One node, as a place for a block.
+#[derive(Clone, Copy)]
+struct Appraisal {
+    fitness: Fitness,
+    is_in_site: bool,
+    reluctance: u32,
+    is_fuller: bool,
+    is_at_home: bool,
+    is_companion: bool,
+    is_far: bool,
+}
+
 pub(crate) struct Steering {
     /// In bytes, to and from each other site.
     under_way: Mutex<BTreeMap<(Direction, Site), usize>>,
     /// With the time at which each was last heard or asked for.
-    conditions: Mutex<BTreeMap<NodeId, (Condition, Instant)>>,
+    conditions: Mutex<BTreeMap<NodeId, (Condition, Option<Instant>)>>,
     pub slow_hedges: Arc<Semaphore>,
     pub stragglers: Arc<Semaphore>,
 }
@@ -61,14 +92,21 @@ impl Default for Steering {
 
 impl Steering {
     pub(crate) fn heard(&self, node: NodeId, condition: Condition) {
-        self.conditions.lock().insert(node, (condition, Instant::now()));
+        self.conditions.lock().insert(node, (condition, Some(Instant::now())));
     }
 
     /// Learns what a refusal says about the node's disks.
     pub(crate) fn refused(&self, node: NodeId, failure: &Failure) {
         if matches!(failure, Failure::Refused(Refusal::DiskFull | Refusal::DiskFailed(_))) {
-            self.heard(node, Condition { full: true, ..Condition::default() });
+            self.heard(node, Condition { full: true, fill: 100, ..Condition::default() });
         }
+    }
+
+    /// Of the nodes that blocks might have gone to.
+    fn mean_fill(&self) -> u8 {
+        let conditions = self.conditions.lock();
+        let sum: usize = conditions.values().map(|(condition, _)| usize::from(condition.fill)).sum();
+        sum.checked_div(conditions.len()).map_or(100, |mean| mean.min(100) as u8)
     }
 
     fn bytes_under_way(&self, direction: Direction) -> usize {
@@ -148,21 +186,41 @@ impl Blocks {
         ranked.into_iter().map(|(node, _)| node).collect()
     }
 
-    /// The partitions that may hold the block, the best first.
-    pub(crate) fn rank_candidates(self: &Arc<Self>, hash: BlockHash) -> Vec<PartitionId> {
+    /// The partitions that may hold the block, the best first: by their replicas' fitness, then by room on lines and
+    /// disks, and only then by how near they are.
+    pub(crate) fn rank_candidates(self: &Arc<Self>, hash: BlockHash, near: &Near) -> Vec<PartitionId> {
         let mut candidates = hash.candidates(self.table.partitions());
-        if let Some(layout) = self.table.layout().filter(|_| mutation::rule("steer_blocks")) {
-            candidates.sort_by_cached_key(|&partition| {
-                let voters = || layout.placement(partition).into_iter().flat_map(|placement| placement.voters());
-                let rank = Rank::of(self.peers.health.rank(voters()).into_iter().map(|(node, status)| {
-                    let of_link = if status > Status::Up { Fitness::Overloaded } else { Fitness::Fit };
-                    (self.fitness(node).max(of_link), self.is_in_site(node))
-                }));
-                let reluctance: u32 = voters().map(|node| self.peers.lines.reluctance(self.peers.id(), node)).sum();
-                (rank, if reluctance > 0 && mutation::rule("blocks_spare_a_thin_line") { reluctance } else { 0 })
-            });
-        }
+        let Some(layout) = self.table.layout().filter(|_| mutation::rule("steer_blocks")) else { return candidates };
+        let (mut known, fullest) = (BTreeMap::new(), self.steering.mean_fill() + FILL_MARGIN);
+        candidates.sort_by_cached_key(|&partition| {
+            let voters = layout.placement(partition).into_iter().flat_map(|placement| placement.voters());
+            let look = |node| *known.entry(node).or_insert_with(|| self.appraise(node, near, fullest));
+            let voters: Vec<Appraisal> = voters.map(look).collect();
+            let count = |test: fn(&&Appraisal) -> bool| voters.iter().filter(test).count();
+            (
+                Rank::of(voters.iter().map(|it| (it.fitness, it.is_in_site))),
+                voters.iter().map(|it| it.reluctance).sum::<u32>(),
+                count(|it| it.is_fuller),
+                [count(|it| it.is_at_home), count(|it| it.is_companion)].map(|found| found == 0),
+                count(|it| it.is_far),
+            )
+        });
         candidates
+    }
+
+    fn appraise(self: &Arc<Self>, node: NodeId, near: &Near, fullest: u8) -> Appraisal {
+        let (peers, is_in_site, site) = (&self.peers, self.is_in_site(node), self.peers.site_of(node));
+        let is_degraded = node != peers.id() && peers.health.status(node) > Status::Up;
+        let reluctance = peers.lines.reluctance(peers.id(), node);
+        Appraisal {
+            fitness: self.fitness(node).max(if is_degraded { Fitness::Overloaded } else { Fitness::Fit }),
+            is_in_site,
+            reluctance: if reluctance > 0 && mutation::rule("blocks_spare_a_thin_line") { reluctance } else { 0 },
+            is_fuller: self.condition_of(node).fill > fullest && mutation::rule("blocks_spare_a_fuller_disk"),
+            is_at_home: site == near.home,
+            is_companion: site == near.companion,
+            is_far: !is_in_site && site.is_none_or(|site| !near.sites.contains(&site)),
+        }
     }
 
     /// Leaves the link aside, unless it is down.
@@ -176,9 +234,10 @@ impl Blocks {
             return self.condition();
         }
         let mut conditions = self.steering.conditions.lock();
-        let Some((condition, at)) = conditions.get_mut(&node) else { return Condition::default() };
-        if condition.fitness() != Fitness::Fit && at.elapsed() >= RECHECK_AFTER {
-            *at = Instant::now();
+        let (condition, at) = conditions.entry(node).or_default();
+        let life = if condition.fitness() == Fitness::Fit { RECHECK_FILL_AFTER } else { RECHECK_AFTER };
+        if at.is_none_or(|at| at.elapsed() >= life) {
+            *at = Some(Instant::now());
             let blocks = self.clone();
             self.peers.spawn(async move {
                 if let Ok(condition) = blocks.peers.call(node, &CheckCondition).await {

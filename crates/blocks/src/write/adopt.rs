@@ -69,7 +69,7 @@ impl Blocks {
         mutation::reached("adoption_moved_bytes");
         let candidates = match home {
             BlockHome::Same => vec![block.partition],
-            BlockHome::AnyCandidate => self.rank_candidates(block.hash),
+            BlockHome::AnyCandidate => self.rank_candidates(block.hash, &Default::default()),
         };
         self.place(&self.read_verified(block).await?, claim, &candidates).await
     }

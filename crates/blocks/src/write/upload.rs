@@ -6,7 +6,9 @@
 use std::{collections::BTreeMap, ops::RangeInclusive, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use cobble_model::{BLOCK_SIZE, BlockRef, Content, Entry, Key, Salt, Stamp, mutation, reference::Claim};
+use cobble_model::{
+    BLOCK_SIZE, BlockRef, Content, Entry, Key, PartitionId, Salt, Site, Stamp, mutation, reference::Claim,
+};
 use cobble_peers::{Direction, Error, Result};
 use cobble_table::coordinator::{Heard, Written};
 use futures::{
@@ -20,7 +22,7 @@ use tokio::{
 };
 
 use super::adopt::BlockHome;
-use crate::{Blocks, store::format::Verified};
+use crate::{Blocks, store::format::Verified, transfer::steering::Near};
 
 /// Held by the one block that waits for a permit to use the line, so that uploads share the permits equally.
 const MIN_LEASE: Duration = Duration::from_secs(20);
@@ -29,6 +31,7 @@ const MIN_LEASE: Duration = Duration::from_secs(20);
 pub struct Upload {
     claims: Arc<UploadClaims>,
     salt: Salt,
+    near: Near,
     first_trip: Shared<BoxFuture<'static, Result<Heard>>>,
     /// Held by the one block that waits for a turn on the line, so that uploads share the turns equally.
     queueing: tokio::sync::Mutex<()>,
@@ -62,7 +65,14 @@ impl Blocks {
         let (stops_renewing, stopped) = oneshot::channel();
         let background = futures::future::join(first_trip.clone(), keep_renewing(claims.clone()));
         self.peers.spawn(futures::future::select(stopped, background.boxed()).map(drop));
-        Upload { claims, salt, first_trip, queueing: Default::default(), _stops_renewing: stops_renewing }
+        Upload {
+            claims,
+            salt,
+            near: Near::default(),
+            first_trip,
+            queueing: Default::default(),
+            _stops_renewing: stops_renewing,
+        }
     }
 
     /// About how long the blocks of a failed upload stay. Its lease, the closed watermark, the sweep of references and
@@ -84,6 +94,16 @@ impl Blocks {
 }
 
 impl Upload {
+    /// Has its blocks lie in a bucket's `home`, and in the sites that hold its `shards`.
+    #[must_use]
+    pub fn near(mut self, home: Site, shards: impl IntoIterator<Item = PartitionId>) -> Self {
+        let Blocks { table, peers, .. } = &*self.claims.blocks;
+        if let Some(layout) = table.layout().filter(|_| mutation::rule("blocks_lie_near_their_home")) {
+            let nodes = shards.into_iter().filter_map(|shard| layout.placement(shard)).flat_map(|it| it.replicas);
+            (self.near.home, self.near.sites) = (Some(home), nodes.filter_map(|node| peers.site_of(node)).collect());
+        }
+        self
+    }
     /// A clock that no others bear out may be years ahead, and the references of a failed upload would stay that long.
     /// The deadline is then reckoned from the object's announced closed watermark, which the resolved watermarks are
     /// sure to pass.
@@ -116,7 +136,7 @@ impl Upload {
             blocks.peers.lines.admit_block(Direction::Out, block.plain.len()).await?
         };
         let claim = self.claim().await?;
-        let placed = blocks.place(block, &claim, &blocks.rank_candidates(block.hash)).await?;
+        let placed = blocks.place(block, &claim, &blocks.rank_candidates(block.hash, &self.near)).await?;
         self.claims.note(&[placed], &claim);
         Ok(placed)
     }
