@@ -6,7 +6,7 @@ use bytes::Bytes;
 use cobble_host::Class;
 use cobble_model::{BlockRef, NodeId, reference::Claim};
 use cobble_peers::rpc::Call;
-use cobble_table::replica::calls::{PartitionEpoch, QuorumRequest, Voted};
+use cobble_table::replica::calls::{At, FastWrite, PartitionEpoch, QuorumRequest, Tentative, Voted};
 use serde::{Deserialize, Serialize};
 
 /// The most blocks or claims that one call names: 12 to 20 kB.
@@ -42,12 +42,31 @@ pub(super) struct HoldBlock {
     /// The time of the reference's stamp.
     pub time: u64,
     pub stored: Bytes,
+    pub then: Option<Forward>,
+}
+
+/// The entry that names a block. The replica fast writes it on the gateway's behalf, if its own vote completes a
+/// quorum.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Forward {
+    /// The block's first vote, from the gateway's site.
+    pub first: (NodeId, Voted<()>),
+    /// The entry's replica in this site.
+    pub to: NodeId,
+    pub fast_write: At<FastWrite>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Holding {
+    pub condition: Condition,
+    /// The answer to the forwarded fast write. Without one, the fast write may have been taken all the same.
+    pub tentative: Option<Voted<Tentative>>,
 }
 
 impl QuorumRequest for HoldBlock {
     const ID: u8 = 81;
     const CLASS: Class = Class::Bulk;
-    type Answer = Condition;
+    type Answer = Holding;
 }
 
 /// Hinted handoff for the third replica: gives it a reference to a block that two others hold already. It fetches the

@@ -21,8 +21,8 @@ use futures::future::join_all;
 use crate::{
     Blocks,
     calls::{
-        AdoptBlocks, CheckCondition, Condition, FetchBlock, HasBlocks, HintBlock, HoldBlock, MAX_BATCH, ReadBlock,
-        RelayBlock, RuleOutClaims, ScreenClaims,
+        AdoptBlocks, CheckCondition, Condition, FetchBlock, Forward, HasBlocks, HintBlock, HoldBlock, Holding,
+        MAX_BATCH, ReadBlock, RelayBlock, RuleOutClaims, ScreenClaims,
     },
     store::{format::Verified, references::record},
 };
@@ -65,8 +65,27 @@ impl Blocks {
     }
 }
 
-async fn hold(blocks: Arc<Blocks>, gateway: NodeId, at: At<HoldBlock>) -> Result<Voted<Condition>, Refusal> {
-    let At(partition_epoch, HoldBlock { block, claim, time, stored }) = at;
+async fn hold(
+    blocks: Arc<Blocks>,
+    gateway: NodeId,
+    At(partition_epoch, mut call): At<HoldBlock>,
+) -> Result<Voted<Holding>, Refusal> {
+    let mut then = call.then.take();
+    if let Some(Forward { to, fast_write, .. }) = then.take_if(|_| !mutation::rule("entry_follows_the_second_copy")) {
+        drop(blocks.peers.call(to, &fast_write).await);
+    }
+    let Voted { incarnations, position, disk, answer: condition } =
+        store(&blocks, gateway, At(partition_epoch, call)).await?;
+    let own = Voted { incarnations: incarnations.clone(), position, disk, answer: () };
+    let tentative = match then {
+        Some(forward) => Box::pin(blocks.forward_entry(partition_epoch, own, forward)).await,
+        None => None,
+    };
+    Ok(Voted { incarnations, position, disk, answer: Holding { condition, tentative } })
+}
+
+async fn store(blocks: &Arc<Blocks>, gateway: NodeId, at: At<HoldBlock>) -> Result<Voted<Condition>, Refusal> {
+    let At(partition_epoch, HoldBlock { block, claim, time, stored, .. }) = at;
     require(block.partition == partition_epoch.partition)?;
     // Saving a newer layout waits for a disk too.
     let _turn = blocks.holdings.take_turn(stored.len())?;

@@ -185,6 +185,10 @@ impl Cluster {
         self.blocks.begin_upload(key, salt)
     }
 
+    pub fn begin_short_upload(&self, key: Key, salt: Salt) -> Upload {
+        self.blocks.begin_short_upload(key, salt)
+    }
+
     pub fn abandoned_block_lifetime(&self) -> Duration {
         self.blocks.abandoned_block_lifetime()
     }

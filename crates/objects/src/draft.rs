@@ -27,7 +27,7 @@ pub struct Draft {
     pub(crate) room: Reservation,
     /// The bytes since the last whole block.
     buffer: Vec<u8>,
-    /// Begun as soon as the body is too long for its entry.
+    /// Begun as soon as the body fills a block.
     transfer: Option<Transfer>,
 }
 
@@ -85,7 +85,7 @@ impl Draft {
     pub async fn write(&mut self, mut bytes: &[u8]) -> Result<()> {
         self.size += bytes.len() as u64;
         self.reserve(self.size).await?;
-        if self.transfer.is_none() && self.size > INLINE_LIMIT as u64 {
+        if self.transfer.is_none() && self.size >= BLOCK_SIZE as u64 {
             self.transfer = Some(self.begin_transfer());
         }
         while let Some(transfer) = &mut self.transfer
@@ -120,14 +120,28 @@ impl Draft {
     pub async fn commit(mut self, etag: Etag, attributes: &Attributes) -> Result<Summary> {
         let head = Head::new(self.size, etag, attributes);
         self.room.cover(Usage::of_entry(&self.key, head.size, head.metadata)).await?;
-        let written = if self.transfer.is_none() {
+        let written = if self.size <= INLINE_LIMIT as u64 {
             let content = Data::Inline(mem::take(&mut self.buffer).into()).content(&head, attributes);
             let cluster = &self.objects.cluster;
             cluster.admit(self.room.spend(cluster.write(&self.key, Some(content)))).await?
+        } else if self.transfer.is_none() {
+            Box::pin(self.commit_one_block(&head, attributes)).await?
         } else {
             Box::pin(self.commit_blocks(&head, attributes)).await?
         };
         self.objects.conclude(&self.bucket, &self.key, &head, written).await
+    }
+
+    async fn commit_one_block(&mut self, head: &Head, attributes: &Attributes) -> Result<Written> {
+        let cluster = &self.objects.cluster;
+        cluster.admit_transfer(Direction::Out, self.buffer.len()).await?;
+        let upload = self.near_home(cluster.begin_short_upload(self.key.clone(), self.bucket.salt()));
+        let content = |block| {
+            Data::Blocks(Arc::new(Manifest { blocks: Table::Rows(vec![block]), assembly: None }))
+                .content(head, attributes)
+        };
+        self.room.in_blocks = self.size;
+        Ok(self.room.spend(upload.put_and_commit(mem::take(&mut self.buffer).into(), content)).await?)
     }
 
     async fn commit_blocks(&mut self, head: &Head, attributes: &Attributes) -> Result<Written> {

@@ -1,8 +1,9 @@
 //! Storing blocks.
 //!
 //! An [`upload`] has each block [`place`]d on two replicas of the best candidate partition, or [`adopt`]s blocks that
-//! are there already.
+//! are there already. The entry of an object of one block may travel with it, in [`one_trip`].
 
 pub(crate) mod adopt;
+mod one_trip;
 pub(crate) mod place;
 pub(crate) mod upload;

@@ -25,9 +25,10 @@ use cobble_table::{
 };
 use tokio::time::{Instant, sleep};
 
+use super::one_trip::Rider;
 use crate::{
     Blocks,
-    calls::{Condition, HintBlock, HoldBlock},
+    calls::{Forward, HintBlock, HoldBlock, Holding},
     store::format::Verified,
     transfer::hedged::{Event, HedgedRequest},
 };
@@ -48,18 +49,23 @@ enum CopyState {
 }
 
 /// One attempt, on one partition under one placement.
-struct Attempt<'a> {
+struct Attempt<'a, 'r> {
     blocks: &'a Arc<Blocks>,
     block: BlockRef,
     stored: &'a Bytes,
     claim: &'a Claim,
     time: u64,
     began: Instant,
-    votes: Votes<Condition>,
+    votes: Votes<()>,
     standings: BTreeMap<NodeId, CopyState>,
     /// Nodes that were slow or in doubt in an earlier attempt. They are not relied on a second time.
     lagged_before: Vec<NodeId>,
-    hedged: HedgedRequest<Voted<Condition>>,
+    hedged: HedgedRequest<Voted<Holding>>,
+    rider: Option<&'a mut Rider<'r>>,
+    /// The node that it left with.
+    carrier: Option<NodeId>,
+    /// The first vote, which goes with it.
+    first: Option<(NodeId, Voted<()>)>,
 }
 
 impl Blocks {
@@ -69,6 +75,17 @@ impl Blocks {
         block: &Verified,
         claim: &Claim,
         candidates: &[PartitionId],
+    ) -> Result<BlockRef> {
+        self.place_with(block, claim, candidates, None).await
+    }
+
+    /// The same, and takes the `rider` along if it can.
+    pub(super) async fn place_with(
+        self: &Arc<Self>,
+        block: &Verified,
+        claim: &Claim,
+        candidates: &[PartitionId],
+        mut rider: Option<&mut Rider<'_>>,
     ) -> Result<BlockRef> {
         let (mut troubled, mut lagging) = (Vec::new(), Vec::new());
         let mut partition = *candidates.first().ok_or(Error::NoLayout)?;
@@ -84,6 +101,9 @@ impl Blocks {
                 standings: BTreeMap::new(),
                 lagged_before: lagging.clone(),
                 hedged: HedgedRequest::new(self),
+                rider: rider.as_deref_mut(),
+                carrier: None,
+                first: None,
             };
             match attempt.run(candidates, &mut troubled).await? {
                 Some(instead) => partition = instead,
@@ -94,7 +114,7 @@ impl Blocks {
     }
 }
 
-impl Attempt<'_> {
+impl Attempt<'_, '_> {
     /// Returns with a quorum, or with the partition in which to start again.
     async fn run(&mut self, candidates: &[PartitionId], troubled: &mut Vec<NodeId>) -> Result<Option<PartitionId>> {
         while !self.has_enough() {
@@ -103,8 +123,11 @@ impl Attempt<'_> {
             {
                 return Ok(Some(self.block.partition));
             }
-            self.send_to_enough();
+            if !self.send_with_entry() {
+                self.send_to_enough();
+            }
             if !is_quorum(self.votes.placement(), |node| !troubled.contains(&node))
+                && !self.is_named_by_an_entry()
                 && let Some(instead) = self.alternative(candidates, troubled)
             {
                 mutation::reached("block_changed_partition");
@@ -117,8 +140,21 @@ impl Attempt<'_> {
                     (node, CopyState::InDoubt)
                 }
                 Event::Slow(_) | Event::Doubt(_) => continue,
-                Event::Done(node, Err(failure)) => (node, CopyState::Failed(failure)),
-                Event::Done(node, Ok(voted)) => {
+                Event::Done(node, Err(failure)) => {
+                    // A replica refuses before it forwards anything.
+                    let has_refused =
+                        self.carrier.take_if(|carrier| *carrier == node).is_some() && failure != Failure::Unreachable;
+                    self.rider.iter_mut().filter(|_| has_refused).for_each(|rider| rider.write = None);
+                    (node, CopyState::Failed(failure))
+                }
+                Event::Done(node, Ok(Voted { incarnations, position, disk, answer })) => {
+                    let voted = Voted { incarnations, position, disk, answer: () };
+                    if let Some((rider, tentative)) = self.rider.as_mut().zip(answer.tentative) {
+                        rider.hear(self.blocks, tentative);
+                    }
+                    if self.rider.is_some() && self.votes.votes.is_empty() {
+                        self.first = Some((node, voted.clone()));
+                    }
                     self.standings.insert(node, CopyState::Voted);
                     voted.position.inspect(|&position| self.blocks.table.witness.hear(node, position));
                     for void in self.votes.add(node, voted) {
@@ -148,12 +184,45 @@ impl Attempt<'_> {
         self.votes.placement().voters().filter(|node| !self.standings.contains_key(node))
     }
 
+    fn is_named_by_an_entry(&self) -> bool {
+        self.rider.as_ref().is_some_and(|rider| rider.write.is_some()) && mutation::rule("named_block_stays_put")
+    }
+
+    /// Takes the next step of a write in [one trip](super::one_trip), or returns false if there is none.
+    fn send_with_entry(&mut self) -> bool {
+        let (blocks, placement) = (self.blocks, self.votes.placement());
+        let Some(to) = self.rider.as_ref().filter(|rider| rider.is_waiting()).map(|rider| rider.to) else {
+            return false;
+        };
+        let fit_in = |site| {
+            placement.voters().find(|&node| blocks.peers.site_of(node) == site && blocks.fitness(node) == Fitness::Fit)
+        };
+        let pair = fit_in(Some(blocks.peers.site().clone())).zip(fit_in(blocks.peers.site_of(to)));
+        let Some((own, carrier)) = pair.filter(|_| placement.old.is_none() && !blocks.peers.lines.was_full()) else {
+            return false;
+        };
+        if self.standings.keys().any(|&node| node != own) {
+            return false;
+        }
+        match (self.standings.get(&own), self.first.take()) {
+            (None, _) => self.send(own, Duration::ZERO, None),
+            (Some(CopyState::Awaited), _) => {}
+            (Some(CopyState::Voted), Some(first)) => {
+                let then = self.rider.as_mut().and_then(|rider| rider.leave(blocks, (self.block, self.claim), first));
+                self.carrier = Some(carrier);
+                self.send(carrier, Duration::ZERO, then);
+            }
+            _ => return false,
+        }
+        true
+    }
+
     fn send_to_enough(&mut self) {
         let blocks = self.blocks;
         let costs_nothing = |&node: &NodeId| blocks.is_in_site(node) && blocks.fitness(node) != Fitness::Unfit;
         let mut near: Vec<_> = self.unasked().filter(costs_nothing).collect();
         if !self.puts_off_own_site() {
-            near.drain(..).for_each(|node| self.send(node, Duration::ZERO));
+            near.drain(..).for_each(|node| self.send(node, Duration::ZERO, None));
         }
         let is_reliable = |node: &NodeId| !self.lagged_before.contains(node) && blocks.fitness(*node) != Fitness::Unfit;
         let awaited = self.nodes(|standing| *standing == CopyState::Awaited).into_iter().filter(is_reliable);
@@ -163,7 +232,7 @@ impl Attempt<'_> {
         let unasked = blocks.soonest_first(far, Direction::Out, self.stored.len());
         let reliable: Vec<_> = unasked.iter().copied().filter(is_reliable).collect();
         for node in complete(self.votes.placement(), &relied_on, &reliable).unwrap_or(unasked) {
-            self.send(node, Duration::ZERO);
+            self.send(node, Duration::ZERO, None);
         }
     }
 
@@ -173,9 +242,14 @@ impl Attempt<'_> {
         self.votes.votes.is_empty() && self.blocks.peers.lines.was_full() && mutation::rule("own_site_comes_last")
     }
 
-    fn send(&mut self, node: NodeId, after: Duration) {
-        let hold =
-            HoldBlock { block: self.block, claim: self.claim.clone(), time: self.time, stored: self.stored.clone() };
+    fn send(&mut self, node: NodeId, after: Duration, then: Option<Forward>) {
+        let hold = HoldBlock {
+            block: self.block,
+            claim: self.claim.clone(),
+            time: self.time,
+            stored: self.stored.clone(),
+            then,
+        };
         let (blocks, hold) = (self.blocks.clone(), At(self.votes.partition_epoch(), hold));
         self.standings.insert(node, CopyState::Awaited);
         self.hedged.start_transfer(node, (Direction::Out, self.stored.len()), async move {
@@ -184,7 +258,7 @@ impl Attempt<'_> {
             }
             let reply = blocks.peers.call(node, &hold).await;
             match &reply {
-                Ok(voted) => blocks.steering.heard(node, voted.answer),
+                Ok(voted) => blocks.steering.heard(node, voted.answer.condition),
                 Err(Failure::Refused(Refusal::NewerLayout(epoch))) => blocks.table.reach_epoch(node, *epoch).await,
                 Err(Failure::Unreachable) => blocks.peers.missed(node),
                 Err(failure) => blocks.steering.refused(node, failure),
@@ -230,7 +304,7 @@ impl Attempt<'_> {
         if !is_quorum(placement, |node| !hopeless.contains(&node)) {
             return Err(self.shortfall());
         }
-        again.into_iter().for_each(|node| self.send(node, RETRY_PAUSE));
+        again.into_iter().for_each(|node| self.send(node, RETRY_PAUSE, None));
         Ok(())
     }
 

@@ -3,7 +3,12 @@
 //! Invariant: the entry is sent only when, for each block, a quorum holds the bytes and a reference whose deadline is
 //! at or after the entry's stamp.
 
-use std::{collections::BTreeMap, ops::RangeInclusive, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeMap,
+    ops::{ControlFlow, RangeInclusive},
+    sync::Arc,
+    time::Duration,
+};
 
 use bytes::Bytes;
 use cobble_model::{
@@ -13,7 +18,7 @@ use cobble_peers::{Direction, Error, Result};
 use cobble_table::coordinator::{Heard, Written};
 use futures::{
     FutureExt,
-    future::{BoxFuture, Shared},
+    future::{BoxFuture, OptionFuture, Shared},
 };
 use parking_lot::Mutex;
 use tokio::{
@@ -21,7 +26,7 @@ use tokio::{
     time::{Instant, sleep},
 };
 
-use super::adopt::BlockHome;
+use super::{adopt::BlockHome, one_trip::Rider};
 use crate::{Blocks, store::format::Verified, transfer::steering::Near};
 
 /// Held by the one block that waits for a permit to use the line, so that uploads share the permits equally.
@@ -52,6 +57,15 @@ struct UploadClaims {
 impl Blocks {
     /// The write's first trip runs beside the blocks. `salt` is that of the bucket's owner.
     pub fn begin_upload(self: &Arc<Self>, key: Key, salt: Salt) -> Upload {
+        self.begin(key, salt, true)
+    }
+
+    /// For [`Upload::put_and_commit`], which may need no first trip.
+    pub fn begin_short_upload(self: &Arc<Self>, key: Key, salt: Salt) -> Upload {
+        self.begin(key, salt, false)
+    }
+
+    fn begin(self: &Arc<Self>, key: Key, salt: Salt, asks_at_once: bool) -> Upload {
         let (asker, asked) = (self.clone(), key.clone());
         let first_trip = async move { asker.table.ask(&asked).await }.boxed().shared();
         let claims = Arc::new(UploadClaims {
@@ -63,7 +77,10 @@ impl Blocks {
             placed: Mutex::default(),
         });
         let (stops_renewing, stopped) = oneshot::channel();
-        let background = futures::future::join(first_trip.clone(), keep_renewing(claims.clone()));
+        let background = futures::future::join(
+            OptionFuture::from(asks_at_once.then(|| first_trip.clone())),
+            keep_renewing(claims.clone()),
+        );
         self.peers.spawn(futures::future::select(stopped, background.boxed()).map(drop));
         Upload {
             claims,
@@ -119,24 +136,60 @@ impl Upload {
 
     /// Stores up to [`BLOCK_SIZE`] bytes. Resolves when they are synced in two sites. Many may run at once.
     pub async fn put(&self, bytes: Bytes) -> Result<BlockRef> {
-        assert!(bytes.len() <= BLOCK_SIZE, "a block of {} bytes is too large", bytes.len());
-        let blocks = &self.claims.blocks;
-        let block = blocks.encode_block(self.salt, bytes).await.ok_or(Error::Overloaded)?;
-        tokio::select! {
-            biased;
-            placed = self.place_in_turn(&block) => placed,
-            error = self.until_cut_off(), if mutation::rule("cut_off_upload_gives_up") => Err(error),
+        self.put_with(bytes, None, self.until_cut_off()).await
+    }
+
+    /// Stores the one block of an object, and then its entry. On a quiet key the two may take [one
+    /// trip](super::one_trip).
+    pub async fn put_and_commit(
+        mut self,
+        bytes: Bytes,
+        content: impl Fn(BlockRef) -> Content + Sync,
+    ) -> Result<Written> {
+        let claims = self.claims.clone();
+        let UploadClaims { blocks, key, id, .. } = &*claims;
+        if !blocks.table.should_write_fast(key) {
+            let block = self.put(bytes).await?;
+            return self.commit(content(block)).await;
+        }
+        let partner = blocks.table.partner_of_own_site(key).filter(|_| mutation::rule("entry_travels_with_its_block"));
+        self.near.companion = partner.and_then(|node| blocks.peers.site_of(node));
+        let mut rider = partner.map(|to| Rider::new(to, &content));
+        let block = self.put_with(bytes, rider.as_mut(), blocks.until_cut_off(false)).await?;
+        let write = match rider.and_then(|rider| rider.write) {
+            Some(write) => write,
+            None => blocks.table.begin_fast_write(key, Some(content(block)), *id)?,
+        };
+        claims.renew_through(write.stamp().time).await?;
+        match blocks.table.fast_write(write).await? {
+            ControlFlow::Break(written) => Ok(written),
+            ControlFlow::Continue(heard) => self.commit_after(Some(heard), content(block)).await,
         }
     }
 
-    async fn place_in_turn(&self, block: &Verified) -> Result<BlockRef> {
+    async fn put_with(
+        &self,
+        bytes: Bytes,
+        rider: Option<&mut Rider<'_>>,
+        cut_off: impl Future<Output = Error>,
+    ) -> Result<BlockRef> {
+        assert!(bytes.len() <= BLOCK_SIZE, "a block of {} bytes is too large", bytes.len());
+        let block = self.claims.blocks.encode_block(self.salt, bytes).await.ok_or(Error::Overloaded)?;
+        tokio::select! {
+            biased;
+            placed = self.place_in_turn(&block, rider) => placed,
+            error = cut_off, if mutation::rule("cut_off_upload_gives_up") => Err(error),
+        }
+    }
+
+    async fn place_in_turn(&self, block: &Verified, rider: Option<&mut Rider<'_>>) -> Result<BlockRef> {
         let blocks = &self.claims.blocks;
         let _turn = {
             let _only_one = self.queueing.lock().await;
             blocks.peers.lines.admit_block(Direction::Out, block.plain.len()).await?
         };
         let claim = self.claim().await?;
-        let placed = blocks.place(block, &claim, &blocks.rank_candidates(block.hash, &self.near)).await?;
+        let placed = blocks.place_with(block, &claim, &blocks.rank_candidates(block.hash, &self.near), rider).await?;
         self.claims.note(&[placed], &claim);
         Ok(placed)
     }
@@ -156,9 +209,13 @@ impl Upload {
 
     /// Writes the entry, which may name any block that [`Self::put`] or [`Self::adopt`] has returned.
     pub async fn commit(&self, content: Content) -> Result<Written> {
+        self.commit_after(self.first_trip.clone().await.ok(), content).await
+    }
+
+    async fn commit_after(&self, heard: Option<Heard>, content: Content) -> Result<Written> {
         let UploadClaims { blocks, key, id, .. } = &*self.claims;
-        let mut heard = match self.first_trip.clone().await {
-            Ok(heard) if !blocks.table.has_grown_old(&heard) => heard,
+        let mut heard = match heard {
+            Some(heard) if !blocks.table.has_grown_old(&heard) => heard,
             _ => blocks.table.ask(key).await?,
         };
         // As in S3, of two uploads that overlap the one that ends last wins, so the stamp has the time of the end.

@@ -27,7 +27,7 @@ use crate::{
         SyncPriority,
         calls::{
             Abort, Asked, At, BodyRoute, Confirm, FAR_AHEAD, FastWrite, FastWriteVote, Held, PassOn, Read, Source,
-            Store, Stored,
+            Store, Stored, Voted,
         },
     },
 };
@@ -44,9 +44,38 @@ pub(super) struct StampEstimate {
     setbacks: u64,
 }
 
+/// An entry that is about to be tentative. Another node may deliver the fast write to one replica first.
+pub struct FastWrite {
+    key: Key,
+    entry: Entry,
+    votes: Votes<FastWriteVote>,
+    asked_at: Instant,
+}
+
+impl FastWrite {
+    pub fn stamp(&self) -> Stamp {
+        self.entry.stamp
+    }
+
+    /// The call for `replica`, which from now on may have taken the fast write.
+    pub fn call_for(&mut self, replica: NodeId) -> At<FastWrite> {
+        self.votes.asked.push(replica);
+        let (name, entry) = (self.key.name.clone(), self.entry.clone());
+        At(
+            self.votes.partition_epoch(),
+            FastWrite { name, entry, priority: SyncPriority::Now, route: BodyRoute::Direct },
+        )
+    }
+
+    /// Takes the answer to that call.
+    pub fn add_vote(&mut self, replica: NodeId, voted: Voted<FastWriteVote>) {
+        self.votes.add(replica, voted);
+    }
+}
+
 impl Table {
     /// Whether a fast write is likely to be taken.
-    pub(super) fn should_write_fast(&self, key: &Key) -> bool {
+    pub fn should_write_fast(&self, key: &Key) -> bool {
         let last_written = self.coordinator.settled.peek(key).map(|entry| entry.stamp).unwrap_or_default();
         let (now, estimate) = (
             self.peers.now(),
@@ -87,18 +116,30 @@ impl Table {
         *estimate = StampEstimate { stamps_ahead, watermarks_met, setbacks };
     }
 
+    /// Stamps the content from the clock. `writer` makes the stamp unique.
+    pub fn begin_fast_write(&self, key: &Key, content: Option<Content>, writer: u64) -> Result<FastWrite> {
+        let entry = Entry { stamp: Stamp::tentative(self.peers.now(), writer), content };
+        Ok(FastWrite { key: key.clone(), entry, votes: self.no_votes(key.partition)?, asked_at: Instant::now() })
+    }
+
+    /// The replica in another site whose vote would make a quorum with that of one in this site, if both are well.
+    pub fn partner_of_own_site(&self, key: &Key) -> Option<NodeId> {
+        let layout = self.layout()?;
+        let placement = layout.placement(key.partition).filter(|placement| placement.old.is_none())?;
+        let mut ranked = self.peers.health.rank_for(placement.voters(), Some(DiskWork::Sync));
+        ranked.sort_by_key(|&(node, _)| !self.peers.lines.is_in_site(node));
+        let ([(own, Status::Up)], others) = ranked.split_at_mut_checked(1)? else { return None };
+        self.spare_full_downlinks(others);
+        let &(partner, status) = others.first()?;
+        (self.peers.lines.is_in_site(*own) && status <= Status::Degraded).then_some(partner)
+    }
+
     /// Finishes the write, or returns what a first trip would have heard, once no reader can ever see the fast write.
-    pub(super) async fn fast_write(
-        self: &Arc<Self>,
-        key: &Key,
-        content: Option<Content>,
-    ) -> Result<ControlFlow<Written, Heard>> {
-        let (asked_at, entry) = (
-            Instant::now(),
-            Entry { stamp: Stamp::tentative(self.peers.now(), Stamp::writer(self.peers.random())), content },
-        );
-        let mut votes = self.no_votes(key.partition)?;
-        let first_priority = self.priority_of_nearest(votes.placement());
+    pub async fn fast_write(self: &Arc<Self>, write: FastWrite) -> Result<ControlFlow<Written, Heard>> {
+        let FastWrite { key, entry, mut votes, asked_at } = write;
+        let key = &key;
+        let first_priority =
+            if votes.asked.is_empty() { self.priority_of_nearest(votes.placement()) } else { SyncPriority::Now };
         let priority = |asked_before| if asked_before == 0 { first_priority } else { SyncPriority::Now };
         let request = |asked_before| FastWrite {
             name: key.name.clone(),

@@ -113,7 +113,7 @@ impl Table {
     }
 
     /// Puts a replica whose downlink is full behind those that are not much further away.
-    fn spare_full_downlinks(&self, ranked: &mut [(NodeId, Status)]) {
+    pub(super) fn spare_full_downlinks(&self, ranked: &mut [(NodeId, Status)]) {
         let cost = |node| self.peers.lines.cost_of_receiving(self.peers.id(), node);
         if ranked.iter().any(|&(node, _)| !cost(node).is_zero()) && rule("write_goes_around_a_full_line") {
             ranked

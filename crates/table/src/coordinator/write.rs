@@ -52,7 +52,10 @@ impl Table {
 
     async fn write_once(self: &Arc<Self>, key: &Key, content: Option<Content>) -> Result<Written> {
         let mut heard = if self.should_write_fast(key) {
-            match self.fast_write(key, content.clone()).await? {
+            match self
+                .fast_write(self.begin_fast_write(key, content.clone(), Stamp::writer(self.peers.random()))?)
+                .await?
+            {
                 ControlFlow::Break(written) => return Ok(written),
                 ControlFlow::Continue(heard) => heard,
             }

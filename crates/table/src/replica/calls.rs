@@ -79,7 +79,7 @@ pub struct PartitionEpoch {
 #[derive(Serialize, Deserialize)]
 pub struct At<Q>(pub PartitionEpoch, pub Q);
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Voted<A> {
     /// The incarnations that the voter knows, in the order of the placement's voters.
     pub incarnations: Vec<u32>,
@@ -169,7 +169,7 @@ pub(crate) struct Ask {
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
-pub(crate) struct Asked {
+pub struct Asked {
     pub held: Option<Stamp>,
     /// The time of the announced closed watermark.
     pub announced: u64,
@@ -236,7 +236,7 @@ impl Kept {
 
 /// A write's first trip, with the entry already stamped from the gateway's clock.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct FastWrite {
+pub struct FastWrite {
     pub name: Bytes,
     pub entry: Entry,
     pub priority: SyncPriority,
@@ -263,7 +263,7 @@ impl Call for RelayedBody {
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
-pub(crate) enum FastWriteVote {
+pub enum FastWriteVote {
     /// The replica has synced the entry, and holds nothing greater.
     Taken {
         delete_generation: u64,
