@@ -282,3 +282,62 @@ fn a_thin_site_fetches_a_small_body_once_for_all_its_nodes_and_never_serves_it_s
         })
     });
 }
+
+#[test]
+fn a_body_leaves_a_full_line_once_although_its_key_has_no_replica_there() {
+    needs_rule("body_leaves_a_full_line_once", || {
+        sites(5).run(async |w| {
+            press_first_site(w, LONG_QUEUE).await;
+            let sent = count_bodies(w, true, &["FastWrite", "Store"]);
+            let mut stored = Vec::new();
+            for key in keys(w, false) {
+                stored.push((write(w, w.site(0)[0], &key).await, key));
+            }
+            w.wait(1).await;
+            assert!(sent() <= 12 && mutation::times("body_relayed") >= 8, "{} were sent", sent());
+            for (body, key) in stored {
+                for node in w.replicas(&key) {
+                    assert_eq!(read(w, node, &key).await, body);
+                }
+            }
+        })
+    });
+}
+
+#[test]
+fn a_replica_whose_relayed_body_is_lost_stores_nothing_until_the_gateway_sends_it() {
+    sites(5).run(async |w| {
+        let key = keys(w, false).next().unwrap();
+        press_first_site(w, LONG_QUEUE).await;
+        let lost = w.net().lose(Calls::named("RelayedBody"));
+        let _third_is_silent = w.net().hold(Calls::named("FastWrite").to(w.replicas(&key)[2]));
+        let body = write(w, w.site(0)[0], &key).await;
+        assert!(lost.caught() > 0);
+        for node in w.replicas(&key) {
+            assert!(w.held(node, &key).await.is_none_or(|entry| entry.content.unwrap().body == body));
+        }
+    });
+}
+
+#[test]
+fn other_sites_leave_a_saturated_line_to_its_own_members() {
+    needs_rule("saturated_site_is_spared", || {
+        sites(4).run(async |w| {
+            press_first_site(w, Duration::ZERO).await;
+            let bucket = w.create_bucket(w.site(0)[0], "photos").await.unwrap();
+            w.net().choke(&w.site_name(0), Some(50 * BODY as u64));
+            let others = async {
+                w.wait(8).await;
+                let asked = || w.net().traffic(|_, to, name| *to == w.site_name(0) && name == "Read").messages;
+                let before = asked();
+                // Another site is further still.
+                w.net().set_round_trip(&w.site_name(1), &w.site_name(2), Duration::from_secs(1));
+                w.net().set_round_trip(&w.site_name(1), &w.site_name(3), Duration::from_secs(1));
+                w.wait(5).await;
+                try_join_all(keys(w, true).map(|key| w.get(w.site(1)[0], &key))).await.unwrap();
+                asked() - before
+            };
+            assert_eq!(tokio::join!(fast_write(w, &bucket, BODY, 400, 16), others).1, 0);
+        })
+    });
+}

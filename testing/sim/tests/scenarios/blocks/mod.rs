@@ -3,6 +3,7 @@
 mod crowding;
 mod freeing;
 mod moving;
+mod one_trip;
 mod placing;
 mod resyncing;
 mod safety;
