@@ -194,6 +194,13 @@ impl Caller {
                 self.finish(id, Err(NetError::Unreachable(String::new())), flow, sender);
                 continue;
             }
+            // What was sent before either line was known to be saturated is many times what it carries. Sending all of
+            // it again and again would keep it so, and callers have mostly gone elsewhere by now.
+            let is_sending = call.request.class == Class::Request || flow.holds(call.request.id);
+            if is_sending && sender.link.saturated_since.is_some_and(|since| call.started < since) {
+                self.finish(id, Err(NetError::Unreachable("a line is saturated".into())), flow, sender);
+                continue;
+            }
             if !flow.holds(call.request.id) {
                 sender.expect_answer();
                 let Some(credit) = self.probe_credit.checked_sub(1) else {

@@ -50,6 +50,10 @@ pub struct Link {
     pub line: LineState,
     /// Since it was last taken.
     pub path: Path,
+    /// Since when either end's line has been saturated.
+    pub saturated_since: Option<Instant>,
+    /// Whether neither line is under any congestion level on the way to the peer.
+    pub is_free: bool,
     peer_is_lossy: bool,
     loss: f64,
     /// The peer's packets that went missing since the last one to it.
@@ -67,6 +71,8 @@ impl Link {
             floors: CLASSES.map(|class| calls_of(class).start),
             awaited: None,
             line: LineState::default(),
+            saturated_since: None,
+            is_free: false,
             peer_is_lossy: false,
             loss: 0.0,
             path: Path::default(),
@@ -107,6 +113,9 @@ impl Link {
         let ((notice, frame), payload) = postcard::take_from_bytes(rest).ok()?;
         let Notice { lossy, lost, congestion } = Notice::from_bytes(notice);
         (self.peer_is_lossy, self.path.congestion) = (lossy, congestion);
+        let is_saturated = congestion.is_saturated || self.line.congestion.is_saturated;
+        self.saturated_since = is_saturated.then(|| self.saturated_since.unwrap_or(now));
+        self.is_free = self.line.congestion.up == 0 && congestion.down == 0 && !is_saturated;
         self.path.outward.lost = self.path.outward.lost.saturating_add(lost.into());
         Some((frame, payload))
     }

@@ -42,6 +42,12 @@ const PAUSE_TARGETS: u32 = 4;
 /// The window halves for each of these in which it is not used, down to where it began.
 const IDLE_HALF_LIFE: Duration = Duration::from_secs(1);
 
+/// In fragments a second: 20 Mbit/s, the thinnest line. Where both lines are free, a member's block starts at this
+/// rate, or a photo would take several round trips on any line.
+const FREE_START: f64 = 1800.0;
+/// Unless the window was cut within this time: something between the two lines may be thinner.
+const CUT_MEMORY: Duration = Duration::from_secs(10);
+
 /// The pace is a little above a window for each round trip, so that the window is what binds.
 const PACE: f64 = 1.1;
 
@@ -110,6 +116,15 @@ impl Window {
     /// When the next fragment may leave, or `None` if an earlier one must first be accounted for.
     pub fn ready_at(&self) -> Option<Instant> {
         (f64::from(self.in_flight) < self.fragments).then_some(self.next_send)
+    }
+
+    /// Opens an idle window for a path on which neither line has lately had any queue.
+    pub fn start_freely(&mut self, now: Instant, round_trip: Duration) {
+        if self.in_flight == 0 && now - self.last_cut > CUT_MEMORY {
+            self.cool((now - self.next_send).saturating_sub(round_trip));
+            (self.fragments, self.next_send) =
+                (self.fragments.max(FREE_START * round_trip.as_secs_f64()), self.next_send.max(now));
+        }
     }
 
     /// Counts a fragment as sent, if it may leave now.

@@ -2,6 +2,8 @@
 
 use std::num::NonZeroU64;
 
+use cobble_host::net::Congestion;
+
 use super::*;
 use crate::Cap;
 
@@ -46,6 +48,33 @@ fn jitter_is_not_taken_for_a_queue() {
         assert!(shares[0] > 0.33, "{shares:?} with {jitter:?}");
         assert!(waits[waits.len() * 9 / 10] < ROUND_TRIP + jitter * 3, "{waits:?} with {jitter:?}");
     }
+}
+
+#[test]
+fn a_photo_takes_one_round_trip_and_its_time_on_the_thinnest_line_unless_a_line_is_under_congestion() {
+    let time = |down| {
+        let mut world = warm(2);
+        world.nodes[1].engine.measure(Congestion { down, ..Congestion::default() });
+        world.run(30 * SECOND);
+        world.call(0, 1).unwrap();
+        let (start, photo) = (world.now, world.start(0, 1, Class::Bulk, request(1, 250_000, 0)));
+        world.finish(photo).unwrap();
+        world.now - start
+    };
+    let on_the_line = Duration::from_millis(100);
+    assert!(time(0) <= ROUND_TRIP + on_the_line && time(1) > ROUND_TRIP * 5 / 2, "{:?}, {:?}", time(0), time(1));
+}
+
+#[test]
+fn calls_that_were_under_way_when_a_line_became_saturated_fail_and_later_ones_get_through() {
+    let mut world = warm(2);
+    world.nodes[1].held = Some(Vec::new());
+    let before = world.start(0, 1, Class::Request, request(1, 5000, 0));
+    world.run(SECOND);
+    world.nodes[1].engine.measure(Congestion { is_saturated: true, ..Congestion::default() });
+    assert!(matches!(world.finish(before), Err(NetError::Unreachable(_))));
+    (world.nodes[1].held, world.loss) = (None, 0.2);
+    (0..20).for_each(|_| _ = world.call(0, 1).unwrap());
 }
 
 #[test]
