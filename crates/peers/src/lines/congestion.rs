@@ -11,6 +11,8 @@ use super::gauge::LONG_QUEUE;
 
 /// The highest level at which every third copy is sent.
 const STEERING: f64 = Congestion::BUSY as f64;
+/// The level at which none is. Above it, writes go further to spare the line their first two copies.
+const SHEDDING: f64 = 11.0;
 const MOST: f64 = Congestion::MOST as f64;
 /// More than jitter. A thin line has it when it is about two thirds full.
 const SHORT_QUEUE: Duration = Duration::from_millis(4);
@@ -30,7 +32,8 @@ impl Level {
         let by = |rate: f64| self.0 + rate * elapsed.as_secs_f64();
         self.0 = match queue {
             _ if queue > LONG_QUEUE => by(FAST_RISE * queue.div_duration_f64(LONG_QUEUE).min(2.0)).min(MOST),
-            _ if self.0 > STEERING => by(if queue > SHORT_QUEUE { -SLOW_FALL } else { -FALL }),
+            _ if self.0 > STEERING => by(if queue > SHORT_QUEUE { -SLOW_FALL } else { -FALL }
+                * if self.0 > SHEDDING && cobble_model::mutation::rule("x_fast_fall") { 3.0 } else { 1.0 }),
             _ if queue > SHORT_QUEUE => by(SLOW_RISE).min(STEERING),
             _ => by(-SLOW_FALL).max(0.0),
         };
@@ -48,7 +51,14 @@ impl Level {
 
 /// The share of third copies that a line at this level takes.
 pub(super) fn room(level: u8) -> f64 {
-    ((MOST - f64::from(level)) / (MOST - STEERING)).clamp(0.0, 1.0)
+    let none = if cobble_model::mutation::rule("x_late_detour") { SHEDDING } else { MOST };
+    ((none - f64::from(level)) / (none - STEERING)).clamp(0.0, 1.0)
+}
+
+/// How far writers go out of their way for a downlink at this level, from 0 to 1.
+pub(super) fn detour(level: u8) -> f64 {
+    let from = if cobble_model::mutation::rule("x_late_detour") { SHEDDING } else { STEERING };
+    ((f64::from(level) - from) / (MOST - from)).clamp(0.0, 1.0)
 }
 
 #[test]

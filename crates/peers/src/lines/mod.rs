@@ -201,11 +201,10 @@ impl Lines {
         COST_PER_LEVEL * self.congestion(from).up.into() + queue
     }
 
-    /// The same for the downlink of `to`. It is free until that turns third copies away, as this body would then be
-    /// one.
+    /// The same for the downlink of `to`. It is free until turning all third copies away is not enough.
     pub fn cost_of_receiving(&self, from: NodeId, to: NodeId) -> Duration {
-        let room = if self.share_a_site(from, to) { 1.0 } else { congestion::room(self.congestion(to).down) };
-        COST_OF_A_FULL_DOWNLINK.mul_f64(1.0 - room)
+        let detour = if self.share_a_site(from, to) { 0.0 } else { congestion::detour(self.congestion(to).down) };
+        COST_OF_A_FULL_DOWNLINK.mul_f64(detour)
     }
 
     /// Whether a body for two other sites should go to `to` by way of `from`: this site's uplink has a long queue, and
