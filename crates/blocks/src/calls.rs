@@ -6,7 +6,7 @@ use bytes::Bytes;
 use cobble_host::Class;
 use cobble_model::{BlockRef, NodeId, reference::Claim};
 use cobble_peers::rpc::Call;
-use cobble_table::replica::calls::{At, FastWrite, PartitionEpoch, QuorumRequest, Tentative, Voted};
+use cobble_table::replica::calls::{At, FastWrite, FastWriteVote, PartitionEpoch, QuorumRequest, Voted};
 use serde::{Deserialize, Serialize};
 
 /// The most blocks or claims that one call names: 12 to 20 kB.
@@ -59,8 +59,15 @@ pub(crate) struct Forward {
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Holding {
     pub condition: Condition,
-    /// The answer to the forwarded fast write. Without one, the fast write may have been taken all the same.
-    pub tentative: Option<Voted<Tentative>>,
+    pub forwarded: Forwarded,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Forwarded {
+    No,
+    /// The fast write may have been taken all the same.
+    Unanswered,
+    Answered(Voted<FastWriteVote>),
 }
 
 impl QuorumRequest for HoldBlock {

@@ -21,8 +21,8 @@ use futures::future::join_all;
 use crate::{
     Blocks,
     calls::{
-        AdoptBlocks, CheckCondition, Condition, FetchBlock, Forward, HasBlocks, HintBlock, HoldBlock, Holding,
-        MAX_BATCH, ReadBlock, RelayBlock, RuleOutClaims, ScreenClaims,
+        AdoptBlocks, CheckCondition, Condition, FetchBlock, Forward, Forwarded, HasBlocks, HintBlock, HoldBlock,
+        Holding, MAX_BATCH, ReadBlock, RelayBlock, RuleOutClaims, ScreenClaims,
     },
     store::{format::Verified, references::record},
 };
@@ -77,11 +77,11 @@ async fn hold(
     let Voted { incarnations, position, disk, answer: condition } =
         store(&blocks, gateway, At(partition_epoch, call)).await?;
     let own = Voted { incarnations: incarnations.clone(), position, disk, answer: () };
-    let tentative = match then {
-        Some(forward) => Box::pin(blocks.forward_entry(partition_epoch, own, forward)).await,
-        None => None,
+    let forwarded = match then {
+        Some(forward) => Box::pin(blocks.forward_entry((gateway, partition_epoch), own, forward)).await,
+        None => Forwarded::No,
     };
-    Ok(Voted { incarnations, position, disk, answer: Holding { condition, tentative } })
+    Ok(Voted { incarnations, position, disk, answer: Holding { condition, forwarded } })
 }
 
 async fn store(blocks: &Arc<Blocks>, gateway: NodeId, at: At<HoldBlock>) -> Result<Voted<Condition>, Refusal> {

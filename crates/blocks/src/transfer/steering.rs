@@ -163,6 +163,13 @@ impl Blocks {
         Transfer { blocks: self.clone(), line, len, shared_with, due }
     }
 
+    /// Whether what is on its way to the site of `node` would take a thin line about a second.
+    pub(crate) fn has_blocks_queued_for(&self, node: NodeId) -> bool {
+        let under_way =
+            self.line_with(node, Direction::Out).and_then(|line| self.steering.under_way.lock().get(&line).copied());
+        under_way.unwrap_or(0) as f64 * SLOWEST_PACE > SLOW_AFTER.as_secs_f64()
+    }
+
     /// The nodes, those with which a block is likely to be exchanged soonest coming first.
     pub(crate) fn soonest_first(
         self: &Arc<Self>,

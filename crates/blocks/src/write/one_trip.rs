@@ -1,7 +1,7 @@
 //! Writing an object of one block in one trip, where both its block and its entry have a replica in the gateway's site.
 //!
 //! The gateway syncs the block in its own site first. It then sends the block to a second site together with that vote
-//! and with the entry, as a [fast write](FastWrite). The block's replica there syncs it, checks as the gateway would
+//! and with the entry, as a [fast write](PendingWrite). The block's replica there syncs it, checks as the gateway would
 //! that the two votes are a quorum, and only then hands the entry to its replica in the same site. When the answer is
 //! back, the gateway finishes the fast write on its own LAN.
 //!
@@ -10,29 +10,38 @@
 
 use std::{sync::Arc, time::Duration};
 
-use cobble_model::{BlockRef, Content, NodeId, mutation::reached, reference::Claim};
+use cobble_model::{
+    BlockRef, Content, NodeId,
+    mutation::{reached, rule},
+    reference::Claim,
+};
+use cobble_peers::DiskWork;
 use cobble_table::{
-    coordinator::FastWrite,
-    replica::calls::{PartitionEpoch, Tentative, Voted},
+    coordinator::PendingWrite,
+    replica::calls::{PartitionEpoch, Voted},
 };
 use tokio::time::timeout;
 
-use crate::{Blocks, calls::Forward};
+use crate::{
+    Blocks,
+    calls::{Forward, Forwarded},
+};
 
-/// The block's vote waits this long for the entry's: a LAN, and a sync on a busy disk.
-const LONGEST_WAIT: Duration = Duration::from_millis(250);
+/// The block's vote waits this long for the entry's, and several of that disk's syncs more.
+const LONGEST_WAIT: Duration = Duration::from_millis(400);
+const SYNCS: u32 = 8;
 
 /// An entry that is to travel with its block.
-pub(super) struct Rider<'a> {
+pub(super) struct Piggyback<'a> {
     /// Its replica in another site.
     pub to: NodeId,
     content: &'a (dyn Fn(BlockRef) -> Content + Sync),
     has_left: bool,
     /// Present for as long as that replica may have taken it.
-    pub write: Option<FastWrite>,
+    pub write: Option<PendingWrite>,
 }
 
-impl<'a> Rider<'a> {
+impl<'a> Piggyback<'a> {
     pub(super) fn new(to: NodeId, content: &'a (dyn Fn(BlockRef) -> Content + Sync)) -> Self {
         Self { to, content, has_left: false, write: None }
     }
@@ -49,16 +58,21 @@ impl<'a> Rider<'a> {
         first: (NodeId, Voted<()>),
     ) -> Option<Forward> {
         self.has_left = true;
-        let write = blocks.table.begin_fast_write(&claim.object, Some((self.content)(block)), claim.upload).ok();
+        let write = blocks.table.begin_fast_write(&claim.object, Some((self.content)(block)), claim.upload);
         self.write = write.filter(|write| claim.covers(write.stamp()));
         Some(Forward { first, to: self.to, fast_write: self.write.as_mut()?.call_for(self.to) })
     }
 
-    pub(super) fn hear(&mut self, blocks: &Blocks, voted: Voted<Tentative>) {
-        if let Some(write) = &mut self.write {
-            reached("entry_travelled_with_its_block");
-            voted.position.inspect(|&position| blocks.table.witness.hear(self.to, position));
-            write.add_vote(self.to, voted);
+    /// Takes the word of the node that it left with.
+    pub(super) fn hear(&mut self, blocks: &Blocks, forwarded: Forwarded) {
+        match (forwarded, &mut self.write) {
+            (Forwarded::No, _) => self.write = None,
+            (Forwarded::Answered(voted), Some(write)) => {
+                reached("entry_travelled_with_its_block");
+                voted.position.inspect(|&position| blocks.table.witness.hear(self.to, position));
+                write.add_vote(self.to, voted);
+            }
+            _ => {}
         }
     }
 }
@@ -67,21 +81,24 @@ impl Blocks {
     /// The second site's part. `own` is this node's vote for the block.
     pub(crate) async fn forward_entry(
         self: &Arc<Self>,
-        partition_epoch: PartitionEpoch,
+        (gateway, epoch): (NodeId, PartitionEpoch),
         own: Voted<()>,
         Forward { first: (node, first), to, fast_write }: Forward,
-    ) -> Option<Voted<Tentative>> {
-        let mut votes = self
-            .table
-            .no_votes(partition_epoch.partition)
-            .ok()
-            .filter(|votes| votes.partition_epoch().since == partition_epoch.since)?;
-        first.position.inspect(|&position| self.table.witness.hear(node, position));
+    ) -> Forwarded {
+        let (peers, table) = (&self.peers, &self.table);
+        table.reach_epoch(gateway, fast_write.0.since).await;
+        let votes = table.no_votes(epoch.partition).ok().filter(|votes| votes.partition_epoch().since == epoch.since);
+        let Some(mut votes) = votes else { return Forwarded::No };
+        first.position.inspect(|&position| table.witness.hear(node, position));
         votes.add(node, first);
-        votes.add(self.peers.id(), own);
-        if !votes.is_quorum() {
-            return None;
+        votes.add(peers.id(), own);
+        if !votes.is_quorum() && rule("entry_is_forwarded_on_a_quorum") {
+            return Forwarded::No;
         }
-        timeout(LONGEST_WAIT, self.peers.call(to, &fast_write)).await.ok()?.ok()
+        let longest_wait = LONGEST_WAIT + peers.health.disk_time(to, DiskWork::Sync) * SYNCS;
+        match timeout(longest_wait, peers.call(to, &fast_write)).await {
+            Ok(Ok(voted)) => Forwarded::Answered(voted),
+            _ => Forwarded::Unanswered,
+        }
     }
 }

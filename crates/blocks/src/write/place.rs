@@ -25,10 +25,10 @@ use cobble_table::{
 };
 use tokio::time::{Instant, sleep};
 
-use super::one_trip::Rider;
+use super::one_trip::Piggyback;
 use crate::{
     Blocks,
-    calls::{Forward, HintBlock, HoldBlock, Holding},
+    calls::{Forward, Forwarded, HintBlock, HoldBlock, Holding},
     store::format::Verified,
     transfer::hedged::{Event, HedgedRequest},
 };
@@ -61,7 +61,7 @@ struct Attempt<'a, 'r> {
     /// Nodes that were slow or in doubt in an earlier attempt. They are not relied on a second time.
     lagged_before: Vec<NodeId>,
     hedged: HedgedRequest<Voted<Holding>>,
-    rider: Option<&'a mut Rider<'r>>,
+    piggyback: Option<&'a mut Piggyback<'r>>,
     /// The node that it left with.
     carrier: Option<NodeId>,
     /// The first vote, which goes with it.
@@ -79,13 +79,13 @@ impl Blocks {
         self.place_with(block, claim, candidates, None).await
     }
 
-    /// The same, and takes the `rider` along if it can.
+    /// The same, and takes the `piggyback` along if it can.
     pub(super) async fn place_with(
         self: &Arc<Self>,
         block: &Verified,
         claim: &Claim,
         candidates: &[PartitionId],
-        mut rider: Option<&mut Rider<'_>>,
+        mut piggyback: Option<&mut Piggyback<'_>>,
     ) -> Result<BlockRef> {
         let (mut troubled, mut lagging) = (Vec::new(), Vec::new());
         let mut partition = *candidates.first().ok_or(Error::NoLayout)?;
@@ -101,7 +101,7 @@ impl Blocks {
                 standings: BTreeMap::new(),
                 lagged_before: lagging.clone(),
                 hedged: HedgedRequest::new(self),
-                rider: rider.as_deref_mut(),
+                piggyback: piggyback.as_deref_mut(),
                 carrier: None,
                 first: None,
             };
@@ -142,17 +142,16 @@ impl Attempt<'_, '_> {
                 Event::Slow(_) | Event::Doubt(_) => continue,
                 Event::Done(node, Err(failure)) => {
                     // A replica refuses before it forwards anything.
-                    let has_refused =
-                        self.carrier.take_if(|carrier| *carrier == node).is_some() && failure != Failure::Unreachable;
-                    self.rider.iter_mut().filter(|_| has_refused).for_each(|rider| rider.write = None);
+                    self.hear_carrier(
+                        node,
+                        if failure == Failure::Unreachable { Forwarded::Unanswered } else { Forwarded::No },
+                    );
                     (node, CopyState::Failed(failure))
                 }
                 Event::Done(node, Ok(Voted { incarnations, position, disk, answer })) => {
                     let voted = Voted { incarnations, position, disk, answer: () };
-                    if let Some((rider, tentative)) = self.rider.as_mut().zip(answer.tentative) {
-                        rider.hear(self.blocks, tentative);
-                    }
-                    if self.rider.is_some() && self.votes.votes.is_empty() {
+                    self.hear_carrier(node, answer.forwarded);
+                    if self.piggyback.is_some() && self.votes.votes.is_empty() {
                         self.first = Some((node, voted.clone()));
                     }
                     self.standings.insert(node, CopyState::Voted);
@@ -184,23 +183,35 @@ impl Attempt<'_, '_> {
         self.votes.placement().voters().filter(|node| !self.standings.contains_key(node))
     }
 
+    /// Only its first answer is to the call that had the entry.
+    fn hear_carrier(&mut self, node: NodeId, forwarded: Forwarded) {
+        if let (Some(_), Some(piggyback)) = (self.carrier.take_if(|carrier| *carrier == node), &mut self.piggyback) {
+            piggyback.hear(self.blocks, forwarded);
+        }
+    }
+
     fn is_named_by_an_entry(&self) -> bool {
-        self.rider.as_ref().is_some_and(|rider| rider.write.is_some()) && mutation::rule("named_block_stays_put")
+        self.piggyback.as_ref().is_some_and(|piggyback| piggyback.write.is_some())
+            && mutation::rule("named_block_stays_put")
     }
 
     /// Takes the next step of a write in [one trip](super::one_trip), or returns false if there is none.
     fn send_with_entry(&mut self) -> bool {
         let (blocks, placement) = (self.blocks, self.votes.placement());
-        let Some(to) = self.rider.as_ref().filter(|rider| rider.is_waiting()).map(|rider| rider.to) else {
+        let Some(to) = self.piggyback.as_ref().filter(|piggyback| piggyback.is_waiting()).map(|piggyback| piggyback.to)
+        else {
             return false;
         };
-        let fit_in = |site| {
-            placement.voters().find(|&node| blocks.peers.site_of(node) == site && blocks.fitness(node) == Fitness::Fit)
+        let voter_in = |site| placement.voters().find(|&node| blocks.peers.site_of(node) == site);
+        let pair = voter_in(Some(blocks.peers.site().clone())).zip(voter_in(blocks.peers.site_of(to)));
+        // The third replica will be the only way on, and the entry's stamp must not grow old in a queue.
+        let is_smooth = |&(_, carrier): &(NodeId, NodeId)| {
+            placement.old.is_none()
+                && placement.voters().all(|node| blocks.fitness(node) == Fitness::Fit)
+                && !blocks.peers.lines.was_full()
+                && !blocks.has_blocks_queued_for(carrier)
         };
-        let pair = fit_in(Some(blocks.peers.site().clone())).zip(fit_in(blocks.peers.site_of(to)));
-        let Some((own, carrier)) = pair.filter(|_| placement.old.is_none() && !blocks.peers.lines.was_full()) else {
-            return false;
-        };
+        let Some((own, carrier)) = pair.filter(is_smooth) else { return false };
         if self.standings.keys().any(|&node| node != own) {
             return false;
         }
@@ -208,7 +219,10 @@ impl Attempt<'_, '_> {
             (None, _) => self.send(own, Duration::ZERO, None),
             (Some(CopyState::Awaited), _) => {}
             (Some(CopyState::Voted), Some(first)) => {
-                let then = self.rider.as_mut().and_then(|rider| rider.leave(blocks, (self.block, self.claim), first));
+                let then = self
+                    .piggyback
+                    .as_mut()
+                    .and_then(|piggyback| piggyback.leave(blocks, (self.block, self.claim), first));
                 self.carrier = Some(carrier);
                 self.send(carrier, Duration::ZERO, then);
             }
@@ -313,7 +327,7 @@ impl Attempt<'_, '_> {
             let refused = CopyState::Failed(refusal.clone().into());
             self.standings.values().any(|standing| *standing == refused)
         };
-        match [Refusal::DiskFull, Refusal::Busy].into_iter().find(refused) {
+        match [Refusal::DiskFull, Refusal::Busy].into_iter().find(refused).filter(|_| !self.is_named_by_an_entry()) {
             Some(refusal) => refusal.into(),
             None => self.blocks.unreachable(self.nodes(|standing| *standing != CopyState::Voted).into_iter()),
         }

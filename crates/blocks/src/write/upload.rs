@@ -26,7 +26,7 @@ use tokio::{
     time::{Instant, sleep},
 };
 
-use super::{adopt::BlockHome, one_trip::Rider};
+use super::{adopt::BlockHome, one_trip::Piggyback};
 use crate::{Blocks, store::format::Verified, transfer::steering::Near};
 
 /// Held by the one block that waits for a permit to use the line, so that uploads share the permits equally.
@@ -154,11 +154,13 @@ impl Upload {
         }
         let partner = blocks.table.partner_of_own_site(key).filter(|_| mutation::rule("entry_travels_with_its_block"));
         self.near.companion = partner.and_then(|node| blocks.peers.site_of(node));
-        let mut rider = partner.map(|to| Rider::new(to, &content));
-        let block = self.put_with(bytes, rider.as_mut(), blocks.until_cut_off(false)).await?;
-        let write = match rider.and_then(|rider| rider.write) {
-            Some(write) => write,
-            None => blocks.table.begin_fast_write(key, Some(content(block)), *id)?,
+        let mut piggyback = partner.map(|to| Piggyback::new(to, &content));
+        let block = self
+            .put_with(bytes, piggyback.as_mut(), blocks.until_cut_off(!blocks.peers.health.is_cut_off(false)))
+            .await?;
+        let write = piggyback.and_then(|piggyback| piggyback.write);
+        let Some(write) = write.or_else(|| blocks.table.begin_fast_write(key, Some(content(block)), *id)) else {
+            return self.commit(content(block)).await;
         };
         claims.renew_through(write.stamp().time).await?;
         match blocks.table.fast_write(write).await? {
@@ -170,26 +172,27 @@ impl Upload {
     async fn put_with(
         &self,
         bytes: Bytes,
-        rider: Option<&mut Rider<'_>>,
+        piggyback: Option<&mut Piggyback<'_>>,
         cut_off: impl Future<Output = Error>,
     ) -> Result<BlockRef> {
         assert!(bytes.len() <= BLOCK_SIZE, "a block of {} bytes is too large", bytes.len());
         let block = self.claims.blocks.encode_block(self.salt, bytes).await.ok_or(Error::Overloaded)?;
         tokio::select! {
             biased;
-            placed = self.place_in_turn(&block, rider) => placed,
+            placed = self.place_in_turn(&block, piggyback) => placed,
             error = cut_off, if mutation::rule("cut_off_upload_gives_up") => Err(error),
         }
     }
 
-    async fn place_in_turn(&self, block: &Verified, rider: Option<&mut Rider<'_>>) -> Result<BlockRef> {
+    async fn place_in_turn(&self, block: &Verified, piggyback: Option<&mut Piggyback<'_>>) -> Result<BlockRef> {
         let blocks = &self.claims.blocks;
         let _turn = {
             let _only_one = self.queueing.lock().await;
             blocks.peers.lines.admit_block(Direction::Out, block.plain.len()).await?
         };
         let claim = self.claim().await?;
-        let placed = blocks.place_with(block, &claim, &blocks.rank_candidates(block.hash, &self.near), rider).await?;
+        let placed =
+            blocks.place_with(block, &claim, &blocks.rank_candidates(block.hash, &self.near), piggyback).await?;
         self.claims.note(&[placed], &claim);
         Ok(placed)
     }
@@ -229,7 +232,7 @@ impl Upload {
         }
         let stamp = stamp(heard);
         self.claims.renew_through(stamp.time).await?;
-        blocks.table.store(key, Entry { stamp, content: Some(content) }).await
+        blocks.table.store_after(&heard, key, Entry { stamp, content: Some(content) }).await
     }
 }
 

@@ -130,7 +130,7 @@ impl Flow {
                 if index == 0
                     && message.class == Class::Bulk
                     && sender.link.is_free
-                    && cobble_model::probe::rule("x_free_start")
+                    && cobble_model::mutation::rule("x_free_start")
                 {
                     lane.window.start_freely(now, round_trip);
                 }

@@ -44,15 +44,15 @@ pub(super) struct StampEstimate {
     setbacks: u64,
 }
 
-/// An entry that is about to be tentative. Another node may deliver the fast write to one replica first.
-pub struct FastWrite {
+/// A fast write that has its stamp. Another node may deliver it to one replica first.
+pub struct PendingWrite {
     key: Key,
     entry: Entry,
     votes: Votes<FastWriteVote>,
     asked_at: Instant,
 }
 
-impl FastWrite {
+impl PendingWrite {
     pub fn stamp(&self) -> Stamp {
         self.entry.stamp
     }
@@ -116,10 +116,11 @@ impl Table {
         *estimate = StampEstimate { stamps_ahead, watermarks_met, setbacks };
     }
 
-    /// Stamps the content from the clock. `writer` makes the stamp unique.
-    pub fn begin_fast_write(&self, key: &Key, content: Option<Content>, writer: u64) -> Result<FastWrite> {
+    /// Stamps the content from the clock, unless the write had better take two trips. `writer` makes the stamp unique.
+    pub fn begin_fast_write(&self, key: &Key, content: Option<Content>, writer: u64) -> Option<PendingWrite> {
+        let votes = self.no_votes(key.partition).ok().filter(|_| self.should_write_fast(key))?;
         let entry = Entry { stamp: Stamp::tentative(self.peers.now(), writer), content };
-        Ok(FastWrite { key: key.clone(), entry, votes: self.no_votes(key.partition)?, asked_at: Instant::now() })
+        Some(PendingWrite { key: key.clone(), entry, votes, asked_at: Instant::now() })
     }
 
     /// The replica in another site whose vote would make a quorum with that of one in this site, if both are well.
@@ -135,8 +136,8 @@ impl Table {
     }
 
     /// Finishes the write, or returns what a first trip would have heard, once no reader can ever see the fast write.
-    pub async fn fast_write(self: &Arc<Self>, write: FastWrite) -> Result<ControlFlow<Written, Heard>> {
-        let FastWrite { key, entry, mut votes, asked_at } = write;
+    pub async fn fast_write(self: &Arc<Self>, write: PendingWrite) -> Result<ControlFlow<Written, Heard>> {
+        let PendingWrite { key, entry, mut votes, asked_at } = write;
         let key = &key;
         let first_priority =
             if votes.asked.is_empty() { self.priority_of_nearest(votes.placement()) } else { SyncPriority::Now };

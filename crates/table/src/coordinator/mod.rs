@@ -28,7 +28,7 @@ use crate::Table;
 
 pub use self::{
     compare_and_set::Edited,
-    fast_write::FastWrite,
+    fast_write::PendingWrite,
     list::{ListQuery, Listed, Listing},
     quorum::Fanout,
     read::Found,

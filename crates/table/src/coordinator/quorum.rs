@@ -23,7 +23,7 @@ use super::{
 };
 use crate::{
     Table,
-    replica::calls::{At, BodyRoute, QuorumRequest, Voted},
+    replica::calls::{At, QuorumRequest, RelayedBody, Voted},
 };
 
 /// The pause before a replica that failed is asked again, when no other can take its place.
@@ -75,6 +75,8 @@ struct QuorumRound<'a, Q: QuorumRequest> {
     pauses: u8,
     /// The replica that was chosen to send the content, once a hedge has left that to it.
     sole_sender: Option<NodeId>,
+    /// A body that the first replica is to send on to the second.
+    relayed: Option<(NodeId, NodeId, RelayedBody)>,
 }
 
 impl Table {
@@ -162,6 +164,7 @@ impl<'a, Q: QuorumRequest> QuorumRound<'a, Q> {
             last_request: None,
             pauses: 0,
             sole_sender: None,
+            relayed: None,
         }
     }
 
@@ -202,8 +205,12 @@ impl<'a, Q: QuorumRequest> QuorumRound<'a, Q> {
                 }
                 let mut detour = Duration::ZERO;
                 if let Some((from, to)) = relay.filter(|_| request.has_long_body()) {
-                    request.route_body(if node == from { BodyRoute::RelayTo(to) } else { BodyRoute::Relayed });
-                    detour = if node == to { self.table.peers.health.round_trip(from) } else { detour };
+                    if node == from {
+                        request.relay_to(to);
+                    } else {
+                        self.relayed = request.take_body().map(|body| (from, to, body));
+                        detour = self.table.peers.health.round_trip(from);
+                    }
                 }
                 votes.asked.push(node);
                 self.ask(index, At(partition_epoch, request), detour, now);
@@ -312,10 +319,23 @@ impl<'a, Q: QuorumRequest> QuorumRound<'a, Q> {
         for voter in &mut self.voters {
             if matches!(voter.status, CallState::Awaited { late_at } if late_at <= now) {
                 voter.status = CallState::Late;
-                if Q::QUICK {
+                if Q::QUICK && self.relayed.as_ref().is_none_or(|(_, to, _)| *to != voter.node) {
                     self.table.peers.missed(voter.node);
                 }
             }
+        }
+        self.send_body_if_relay_lags(now);
+    }
+
+    /// The second replica must not go on waiting for a first one that may be gone.
+    fn send_body_if_relay_lags(&mut self, now: Instant) {
+        let Some(&(from, to, _)) = self.relayed.as_ref() else { return };
+        let has_voted =
+            |node| self.voters.iter().any(|voter| voter.node == node && matches!(voter.status, CallState::Voted));
+        if [from, to].into_iter().any(|node| !self.is_due(node, now) && !has_voted(node))
+            && let Some((_, _, body)) = self.relayed.take()
+        {
+            self.table.peers.straggle(self.table.peers.call(to, &body).map(drop));
         }
     }
 

@@ -51,11 +51,10 @@ impl Table {
     }
 
     async fn write_once(self: &Arc<Self>, key: &Key, content: Option<Content>) -> Result<Written> {
-        let mut heard = if self.should_write_fast(key) {
-            match self
-                .fast_write(self.begin_fast_write(key, content.clone(), Stamp::writer(self.peers.random()))?)
-                .await?
-            {
+        let writer = || Stamp::writer(self.peers.random());
+        let fast = self.should_write_fast(key).then(|| self.begin_fast_write(key, content.clone(), writer())).flatten();
+        let mut heard = if let Some(write) = fast {
+            match self.fast_write(write).await? {
                 ControlFlow::Break(written) => return Ok(written),
                 ControlFlow::Continue(heard) => heard,
             }
@@ -65,7 +64,11 @@ impl Table {
         if self.has_grown_old(&heard) {
             heard = Box::pin(self.ask(key)).await?;
         }
-        let entry = Entry { stamp: heard.next_stamp(Stamp::writer(self.peers.random())), content };
+        self.store_after(&heard, key, Entry { stamp: heard.next_stamp(writer()), content }).await
+    }
+
+    /// A write's second trip, after a first that learned `heard`.
+    pub async fn store_after(self: &Arc<Self>, heard: &Heard, key: &Key, entry: Entry) -> Result<Written> {
         let written = self.store(key, entry.clone()).await?;
         // Remembering a busy key spares the next write a fast write that would be refused, and the next read the
         // content.

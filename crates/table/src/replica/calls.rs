@@ -6,6 +6,7 @@ use cobble_model::{
     Ballot, Content, Entry, Epoch, NodeId, PartitionId, Stamp, Watermark,
     edit::{Promise, Proposal},
     fast_write::AbortAnswer,
+    id::short_hash,
     mutation::rule,
     position::LogPosition,
     verdict::{Holding, Version},
@@ -55,8 +56,13 @@ pub trait QuorumRequest: Wire {
     /// Leaves the content to the replica that was asked first.
     fn spare_the_disk(&mut self) {}
 
-    /// Changes how the body reaches the replica, if the question [carries](Self::CARRIES_CONTENT) one.
-    fn route_body(&mut self, _: BodyRoute) {}
+    /// Has the replica send the body on to another.
+    fn relay_to(&mut self, _: NodeId) {}
+
+    /// Leaves the body out, for another replica to relay.
+    fn take_body(&mut self) -> Option<RelayedBody> {
+        None
+    }
 
     /// Whether its body is large enough to be worth a detour.
     fn has_long_body(&self) -> bool {
@@ -249,8 +255,8 @@ pub enum BodyRoute {
     Direct,
     /// Likewise, and the replica sends it on to this other one, to spare the gateway's uplink a second copy.
     RelayTo(NodeId),
-    /// It is left out, and comes from another replica as a [`RelayedBody`].
-    Relayed,
+    /// It is left out, and comes from another replica as a [`RelayedBody`] with this hash.
+    Relayed(u64),
 }
 
 /// The body of the fast write with this stamp.
@@ -304,11 +310,14 @@ impl QuorumRequest for FastWrite {
         self.priority
     }
 
-    fn route_body(&mut self, route: BodyRoute) {
-        self.route = route;
-        if let Some(content) = self.entry.content.as_mut().filter(|_| route == BodyRoute::Relayed) {
-            content.body.clear();
-        }
+    fn relay_to(&mut self, other: NodeId) {
+        self.route = BodyRoute::RelayTo(other);
+    }
+
+    fn take_body(&mut self) -> Option<RelayedBody> {
+        let body = std::mem::take(&mut self.entry.content.as_mut()?.body);
+        self.route = BodyRoute::Relayed(short_hash(&[&body]));
+        Some(RelayedBody(self.entry.stamp, body))
     }
 
     fn has_long_body(&self) -> bool {

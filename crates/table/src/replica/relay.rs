@@ -6,7 +6,7 @@
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use cobble_model::{Entry, Stamp, mutation::reached};
+use cobble_model::{Entry, Stamp, id::short_hash, mutation::reached};
 use cobble_peers::rpc::{Refusal, Router};
 use futures::FutureExt;
 use tokio::{sync::watch, time::timeout};
@@ -40,10 +40,14 @@ pub(super) async fn follow(table: &Arc<Table>, entry: &mut Entry, route: BodyRou
         BodyRoute::RelayTo(to) => {
             table.peers.straggle(table.peers.call(to, &RelayedBody(stamp, content.body.clone())).map(drop));
         }
-        BodyRoute::Relayed => {
+        BodyRoute::Relayed(hash) => {
             let mut bodies = table.replica.relayed.subscribe();
-            let find =
-                |bodies: &VecDeque<(Stamp, Bytes)>| bodies.iter().find(|it| it.0 == stamp).map(|it| it.1.clone());
+            let find = |bodies: &VecDeque<(Stamp, Bytes)>| {
+                bodies
+                    .iter()
+                    .find(|(of, body)| *of == stamp && short_hash(&[body]) == hash)
+                    .map(|(_, body)| body.clone())
+            };
             let arrival = async { find(&*bodies.wait_for(|bodies| find(bodies).is_some()).await.ok()?) };
             content.body = timeout(LONGEST_WAIT, arrival).await.ok().flatten().ok_or(Refusal::NoBody)?;
             reached("body_relayed");

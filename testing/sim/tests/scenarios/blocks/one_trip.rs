@@ -1,6 +1,6 @@
 //! Objects of one block: where they lie, and how their entry travels with the block.
 
-use cobble_model::{BLOCK_SIZE, Site, mutation};
+use cobble_model::{BLOCK_SIZE, BlockHash, Site, mutation};
 use cobble_objects::Bucket;
 use cobble_sim::{Calls, needs_rule};
 use futures::StreamExt;
@@ -97,6 +97,59 @@ fn no_replica_has_the_entry_while_the_second_copy_of_its_block_waits_for_a_disk(
             }
             assert!(mutation::times("entry_travelled_with_its_block") > 0);
         })
+    });
+}
+
+#[test]
+fn the_entry_is_not_forwarded_on_the_vote_of_a_disk_that_has_been_emptied_since() {
+    needs_rule("entry_is_forwarded_on_a_quorum", || {
+        run(3, 3, async |w, node| {
+            for (key, bytes) in noise(w, 6, THUMBNAIL).into_iter().enumerate() {
+                let (key, hash) = (key.to_string(), BlockHash::of(&SALT, &bytes));
+                let mut doors: Vec<_> = w
+                    .nodes_except(&w.site(0))
+                    .into_iter()
+                    .map(|to| (to, w.net().hold(Calls::named("HoldBlock").to(to))))
+                    .collect();
+                let write = put(w, node, &key, bytes);
+                sleep(ROUND_TRIP).await;
+                let has_it = |it: &NodeId| w.disk(*it).image().blocks.keys().any(|&(_, held)| held == hash);
+                let first = w.site(0).into_iter().find(has_it).unwrap();
+                let carrier = doors.iter().position(|(_, door)| door.caught() > 0).unwrap();
+                if first != node {
+                    let no_repair = w.net().lose(Calls::named("FetchBlock"));
+                    w.pause(node);
+                    w.wipe(first);
+                    w.restart(first).await;
+                    w.wait(60).await;
+                    drop(doors.remove(carrier));
+                    w.wait(2).await;
+                    w.resume(node);
+                    assert_no_entry_before_two_copies(w, &key).await;
+                    drop(no_repair);
+                }
+                drop(doors);
+                let _ = write.await;
+                w.wait(120).await;
+            }
+        })
+    });
+}
+
+#[test]
+fn a_write_whose_forwarded_entry_was_read_and_overwritten_before_it_heard_of_it_does_not_come_back() {
+    run(3, 1, async |w, node| {
+        let unheard = w.net().hold(Calls::named("HoldBlock").replies());
+        let write = put(w, node, "k", noise(w, 1, THUMBNAIL).remove(0));
+        sleep(ROUND_TRIP).await;
+        let (rival, key) = (w.site(1)[0], w.key("k"));
+        let seen = w.on(rival, |cluster| async move { cluster.read(&key).await }).await.unwrap();
+        assert!(seen.entry.is_some());
+        delete(w, rival, "k").await.unwrap();
+        drop(unheard);
+        let _ = write.await;
+        w.converge().await;
+        assert_eq!(named_blocks(w, "k").await, []);
     });
 }
 
