@@ -160,6 +160,8 @@ fn an_object_that_expires_while_a_site_is_away_stays_gone_and_is_forgotten() {
 fn an_expiry_marker_on_one_replica_buries_no_put_that_only_another_holds() {
     with_old_object(async |w, edits, [a, b, c], [x, y]| {
         let apart = stop_anti_entropy(w);
+        // A session that has begun already could still carry the PUT to another replica.
+        w.wait(3).await;
         let missing = missing_writes(w, &[a, b]);
         edits.put(c, "k").await.unwrap_err();
         missing.release();
@@ -220,6 +222,8 @@ fn an_edit_brings_back_no_bytes_that_a_failed_put_was_seen_to_replace() {
     with_old_object(async |w, edits, [a, b, c], [_, y]| {
         let original = edits.get(c, "k").await.unwrap();
         let _apart = stop_anti_entropy(w);
+        // A session that has begun already could still carry the PUT to another replica.
+        w.wait(3).await;
         let missing = missing_writes(w, &[a, b]);
         edits.put(c, "k").await.unwrap_err();
         missing.release();
