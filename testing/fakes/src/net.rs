@@ -366,9 +366,9 @@ impl Transport for Socket {
         let (network, name) = (self.network.clone(), (self.network.name_of)(&request));
         let message = Message { name, class: Class::Request, caller: self.id, callee: peer, is_reply: false };
         tokio::spawn(noting_panics(async move {
-            let (time, there) = network.send(message, &request).ok().filter(|(_, there)| there.lost == 0)?;
+            let (time, out, there) = network.send(message, &request).ok().filter(|(.., there)| there.lost == 0)?;
             network.travel(message, time).await.ok()?;
-            network.note_arrival(message, there, Leg::default());
+            network.note_arrival(message, there, Leg::default(), out * 2);
             network.answer(message, request).await
         }));
     }
