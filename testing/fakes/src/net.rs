@@ -298,7 +298,7 @@ impl Network {
         Ok(())
     }
 
-    async fn anti_entropy(&self, message: Message, request: Bytes) -> Result<Bytes, NetError> {
+    async fn exchange(&self, message: Message, request: Bytes) -> Result<Bytes, NetError> {
         let (time, out, there) = self.send(message, &request)?;
         self.travel(message, time).await?;
         self.note_arrival(message, there, Leg::default(), out * 2);

@@ -172,7 +172,7 @@ impl PeerTrack<'_> {
             Status::Unheard
         } else if self.node.suspect || site.track.suspect {
             Status::Suspect
-        } else if self.is_remote && site.link.congestion(now).is_saturated && rule("saturated_site_is_spared") {
+        } else if self.is_remote && site.link.congestion(now).is_saturated && rule("x_saturated") {
             Status::Saturated
         } else if self.is_remote && (site.is_often_late() || site.link.is_queued()) {
             Status::Degraded
@@ -441,4 +441,26 @@ async fn a_site_that_is_away_gets_two_trips_unless_the_own_line_is_full() {
     };
     assert!(timeout_after(false) < SECOND_CHANCE);
     assert_eq!(timeout_after(true), AWAY_AFTER);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_saturated_site_is_asked_last_however_near_and_gets_no_hedged_request() {
+    use cobble_host::net::{Congestion, Path};
+    let health = Health::new(Site("own".into()));
+    let nodes @ [near, second, far] = [1, 2, 3].map(|number| NodeId([number; 32]));
+    let order_with = |is_saturated: bool| {
+        for (node, millis) in nodes.into_iter().zip([40, 100, 200]) {
+            let congestion = Congestion { is_saturated: is_saturated && node == near, ..Congestion::default() };
+            let path = Path { round_trip: Some(Duration::from_millis(millis)), congestion, ..Path::default() };
+            let (site, mut link) = (Site(node.to_string().into()), LinkEstimate::default());
+            link.note(&[&path], Instant::now());
+            health.place(node, &site);
+            health.follow([(&site, &link)].into_iter(), false);
+            health.answered(node, None);
+        }
+        health.rank(nodes.into_iter()).into_iter().map(|(node, _)| node).collect::<Vec<_>>()
+    };
+    assert_eq!(order_with(false), [near, second, far]);
+    assert_eq!(order_with(true), [second, far, near]);
+    assert!(!health.is_worth_asking(near, [second, far].into_iter()));
 }

@@ -318,27 +318,3 @@ fn a_replica_whose_relayed_body_is_lost_stores_nothing_until_the_gateway_sends_i
         }
     });
 }
-
-#[test]
-fn other_sites_leave_a_saturated_line_to_its_own_members() {
-    needs_rule("saturated_site_is_spared", || {
-        sites(4).run(async |w| {
-            press_first_site(w, Duration::ZERO).await;
-            let bucket = w.create_bucket(w.site(0)[0], "photos").await.unwrap();
-            w.net().choke(&w.site_name(0), Some(50 * BODY as u64));
-            let others = async {
-                w.wait(8).await;
-                let asked = || w.net().traffic(|_, to, name| *to == w.site_name(0) && name == "Read").messages;
-                let before = asked();
-                // Another site is further still.
-                w.net().set_round_trip(&w.site_name(1), &w.site_name(2), Duration::from_secs(1));
-                w.net().set_round_trip(&w.site_name(1), &w.site_name(3), Duration::from_secs(1));
-                w.wait(5).await;
-                try_join_all(keys(w, true).map(|key| w.get(w.site(1)[0], &key))).await.unwrap();
-                asked() - before
-            };
-            // A read that is late may still be hedged there.
-            assert!(tokio::join!(fast_write(w, &bucket, BODY, 400, 16), others).1 <= 2);
-        })
-    });
-}
