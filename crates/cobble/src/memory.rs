@@ -21,7 +21,7 @@ pub fn keep_lean() {
 }
 
 /// What a node needs besides the caches of its row store: the program, write buffers, other caches and requests.
-const BESIDES_CACHES: u64 = 192 << 20;
+const BESIDES_CACHES: u64 = 256 << 20;
 /// Caches shrink before other programs, or other nodes, are left with less than this fraction of the machine.
 const LEFT_TO_OTHERS: u64 = 8;
 
@@ -52,8 +52,7 @@ fn for_caches_under(root: &Path) -> u64 {
     // This sum does not change when the node itself grows or shrinks.
     let unclaimed = bytes_in(root, "proc/self/status", "RssAnon:") + available;
     let share = (limit_under(root) / 2).min(unclaimed.saturating_sub(total / LEFT_TO_OTHERS));
-    // The allocator rounds each value up, by an eighth at most.
-    share.saturating_sub(BESIDES_CACHES) / 8 * 7
+    share.saturating_sub(BESIDES_CACHES)
 }
 
 fn bytes_in(root: &Path, file: &str, field: &str) -> u64 {

@@ -157,9 +157,7 @@ impl View {
         };
         let value = self.schedule(SEEKS, read).await?;
         if !self.is_background {
-            // A copy made here lies in this thread's heap. In those of a hundred blocking threads, most gaps stay
-            // unused.
-            self.engine().values.was_read(place, Bytes::copy_from_slice(&value));
+            self.engine().values.was_read(place, &value);
         }
         Ok(value)
     }
