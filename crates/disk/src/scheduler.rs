@@ -6,7 +6,7 @@
 //!
 //! Syncs do not queue. The scheduler sees how long they take, and on a disk that cannot keep up it spaces them out, so
 //! that each carries more changes. That spacing is its one measure of how slow the disk is: background work rests in
-//! proportion to it, and on a fast disk nothing rests at all.
+//! proportion to it, and on a fast disk nothing rests at all. Repair's reads also take whatever time members leave.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -35,7 +35,7 @@ const LONGEST_SYNC_INTERVAL: Duration = Duration::from_millis(60);
 /// So the interval stays long while more than one sync in fifty is slow, and a fast disk's rare hiccup hardly shows.
 const INTERVAL_GROWTH: u32 = 8;
 const INTERVAL_DECAY: u32 = 512;
-/// Background work rests for this many sync intervals after each operation: at worst it gets 8 operations a second.
+/// Background work rests for this many sync intervals after each operation, so it gets at least 8 operations a second.
 const BACKGROUND_REST: u32 = 2;
 /// Background work does not rest on a disk that nobody else has used for this long.
 const IDLE_AFTER: Duration = Duration::from_secs(1);
@@ -102,13 +102,16 @@ struct Pace {
     last_sync: Option<Instant>,
     last_use: Option<Instant>,
     syncs_under_way: u32,
+    /// The threads that are working off members' seeks.
+    seekers: u32,
 }
 
 #[derive(Default)]
 pub struct Scheduler {
     queues: [Mutex<Queue>; 4],
     pace: Mutex<Pace>,
-    synced: Condvar,
+    /// A sync has ended, or the last of members' seeks.
+    freed: Condvar,
 }
 
 impl Scheduler {
@@ -142,7 +145,8 @@ impl Scheduler {
     }
 
     fn work_off(&self, lane: Lane) {
-        let mut took = None;
+        let (mut took, seekers) = (None, u32::from(lane == Lane::Seek));
+        self.pace.lock().seekers += seekers;
         while let Some(job) = self.next_job(lane, took) {
             let (ran, time) = timed(|| match lane {
                 Lane::Lookup => job(),
@@ -151,17 +155,19 @@ impl Scheduler {
                     self.let_syncs_pass();
                     job()
                 }
-                Lane::BackgroundLookup | Lane::BackgroundSeek => self.in_background(job),
+                Lane::BackgroundLookup | Lane::BackgroundSeek => self.with_rest(job, |rest| self.rest_until_idle(rest)),
             });
             took = ran.then_some(time);
         }
+        self.pace.lock().seekers -= seekers;
+        self.freed.notify_all();
     }
 
     /// A sync is a write and then a flush. Reads that slipped in between would make it queue twice.
     fn let_syncs_pass(&self) {
         let mut pace = self.pace.lock();
         if let Some(interval) = pace.interval() {
-            self.synced.wait_while_for(&mut pace, |pace| pace.syncs_under_way > 0, interval);
+            self.freed.wait_while_for(&mut pace, |pace| pace.syncs_under_way > 0, interval);
         }
     }
 
@@ -190,11 +196,22 @@ impl Scheduler {
 
     /// Does a step of background work on this thread, and then rests for as much of it as reached the disk.
     pub fn in_background<T>(&self, step: impl FnOnce() -> T) -> T {
+        self.with_rest(step, thread::sleep)
+    }
+
+    /// A member who comes next waits for one read more. This is not for writes, which return before the disk has done
+    /// them.
+    fn rest_until_idle(&self, longest: Duration) {
+        let is_wanted = |pace: &mut Pace| pace.seekers + pace.syncs_under_way > 0;
+        self.freed.wait_while_for(&mut self.pace.lock(), is_wanted, longest);
+    }
+
+    fn with_rest<T>(&self, step: impl FnOnce() -> T, rest_for: impl FnOnce(Duration)) -> T {
         let Some(rest) = self.background_rest() else { return step() };
         self.let_syncs_pass();
         let (outcome, bytes) = with_bytes_moved(step);
         if bytes > 0 {
-            thread::sleep(rest.mul_f64((bytes as f64 / CHUNK as f64).max(1.0)));
+            rest_for(rest.mul_f64((bytes as f64 / CHUNK as f64).max(1.0)));
         }
         outcome
     }
@@ -206,7 +223,7 @@ impl Scheduler {
         let (outcome, took) = MutexGuard::unlocked(&mut pace, || timed(write));
         pace.syncs_under_way -= 1;
         pace.learn(bytes, took);
-        self.synced.notify_all();
+        self.freed.notify_all();
         outcome
     }
 
@@ -300,6 +317,17 @@ mod tests {
         assert!(outcomes[..10].iter().all(Result::is_ok));
         assert!(matches!(outcomes[99], Err(DiskError::Busy)));
         scheduler.run(Lane::Seek, || Ok(())).await.unwrap();
+    }
+
+    #[tokio::test]
+    async fn a_background_read_rests_only_while_members_want_the_disk() {
+        let (scheduler, barrier, _holders) = occupied();
+        let resting = scheduler.clone();
+        let rest = thread::spawn(move || resting.rest_until_idle(Duration::from_secs(3600)));
+        thread::sleep(Duration::from_millis(50));
+        assert!(!rest.is_finished());
+        barrier.wait();
+        rest.join().unwrap();
     }
 
     #[test]
