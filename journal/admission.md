@@ -20,7 +20,7 @@ has the figures. Only the options in bold were built.
 | Connections | Refuse new ones when full; **close the oldest of whoever has most** | Who is behind a new connection is not known, so a refusal could meet a member |
 | Requests in progress | A fixed cap for each; equal shares; **as much as is still free** | A cap wastes an idle node, and equal shares can be claimed only once somebody finishes. This always leaves room for a newcomer, with no queue |
 | Traffic between sites | Count requests; **count bytes, and make the payer wait** | One LIST costs 3 kB or 1 MB. A wait slows a sync tool without failing it |
-| Refusals | At once; **after two seconds** | A flood that is refused at once comes back at once |
+| Refusals | At once; **after two seconds, but for the first 1,000 a second of members** | A flood that is refused at once comes back at once. Delaying all of them made [an overloaded disk](old-desktops.md) cost connections too |
 
 ## What we first missed
 

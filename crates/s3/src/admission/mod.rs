@@ -54,7 +54,10 @@ pub(crate) const COST_OF_UNSIGNED: u64 = 256;
 pub(crate) const COST_OF_LOOKUP: u64 = 1024;
 
 /// A flood that is refused at once comes back at once, and the refusals then take the processor from everybody else.
-pub(crate) const REFUSAL_DELAY: Duration = Duration::from_secs(2);
+const REFUSAL_DELAY: Duration = Duration::from_secs(2);
+/// All members together are refused without that delay this many times a second, which takes a twentieth of a core. It
+/// is three times a node's share of the peak, so an overload that is no flood holds no connections open.
+const PROMPT_REFUSALS: u64 = 1000;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(crate) enum Payer {
@@ -100,6 +103,7 @@ impl Share {
 pub(crate) struct Admission {
     members: Share,
     strangers: Share,
+    prompt_refusals: RateLimit,
 }
 
 fn slow_down() -> Refusal {
@@ -113,6 +117,7 @@ impl Admission {
         Self {
             members: Share::new(bytes / 2, bytes / 4, RATE_OF_A_MEMBER),
             strangers: Share::new(bytes / 8, bytes / 8, RATE_OF_A_STRANGER),
+            prompt_refusals: RateLimit::new(PROMPT_REFUSALS, 1),
         }
     }
 
@@ -129,6 +134,16 @@ impl Admission {
         if signer.member().is_some() {
             connection.move_to(&self.members.connections, signer);
         }
+    }
+
+    /// As [`Admission::admit`], for a request that has just arrived. A flood waits for its refusals.
+    pub(crate) async fn enter(&self, payer: &Payer, bytes: Option<u64>) -> Result<Permit> {
+        let turn = self.admit(payer, bytes);
+        let is_prompt = || self.prompt_refusals.reserve(payer, 1, Instant::now()) == Some(Duration::ZERO);
+        if turn.is_err() && !(payer.member().is_some() && is_prompt()) {
+            Box::pin(sleep(REFUSAL_DELAY)).await;
+        }
+        turn
     }
 
     /// For a request that moves a body. Its length is `None` if it is not known.
@@ -190,6 +205,26 @@ mod tests {
             (strangers.len(), flood(Payer::Member("ada".into())).len()),
             (MAX_OVERLOAD_LIMIT, MAX_OVERLOAD_LIMIT)
         );
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_member_is_refused_at_once_unless_it_floods_and_a_stranger_never_is() {
+        let admission = Admission::new(0);
+        let (member, stranger) = (Payer::Member("ada".into()), Payer::at([192, 0, 2, 1].into()));
+        let fill = |payer| std::iter::from_fn(|| admission.admit(payer, Some(0)).ok()).collect::<Vec<_>>();
+        let _turns = [&member, &stranger].map(fill);
+        let refusals_in_ten_seconds = async |payer, pause| {
+            let (began, mut refusals) = (Instant::now(), 0);
+            while began.elapsed() < Duration::from_secs(10) {
+                assert!(admission.enter(payer, Some(0)).await.is_err());
+                refusals += 1;
+                tokio::time::advance(pause).await;
+            }
+            refusals
+        };
+        assert_eq!(refusals_in_ten_seconds(&member, Duration::from_millis(2)).await, 5000);
+        assert!(refusals_in_ten_seconds(&member, Duration::ZERO).await < 13 * PROMPT_REFUSALS);
+        assert_eq!(refusals_in_ten_seconds(&stranger, Duration::ZERO).await, 5);
     }
 
     #[test]

@@ -14,10 +14,10 @@ use hyper::{
 };
 use parking_lot::Mutex;
 use s3s::StdError;
-use tokio::time::{Instant, Sleep, sleep, sleep_until};
+use tokio::time::{Instant, Sleep, sleep_until};
 
 use crate::{
-    admission::{Permit, REFUSAL_DELAY},
+    admission::Permit,
     error::{Refusal, Result},
 };
 
@@ -53,12 +53,9 @@ impl Exchange {
         self.operation.get_or_init(|| operation);
     }
 
-    /// Holds the request's turn until the response has begun, or lets it wait for its refusal.
-    pub(super) async fn hold(&self, turn: Result<Permit>) -> Result<()> {
-        if turn.is_err() {
-            Box::pin(sleep(REFUSAL_DELAY)).await;
-        }
-        turn.map(|turn| *self.turn.lock() = Some(turn))
+    /// Holds the request's turn until the response has begun.
+    pub(super) fn hold(&self, turn: Permit) {
+        *self.turn.lock() = Some(turn);
     }
 
     /// Ends the request's turn, unless its response is too long to be handed to the kernel at once.

@@ -280,13 +280,13 @@ pub(super) async fn upload(
     let (request, body) = request.into_parts();
     exchange.name("PostObject");
     let length = hyper::body::Body::size_hint(&body).exact();
-    exchange.hold(context.admission.admit(&stranger, Some(2 * MAX_PREAMBLE as u64))).await?;
+    exchange.hold(context.admission.enter(&stranger, Some(2 * MAX_PREAMBLE as u64)).await?);
     let content_type = text(&request.headers, CONTENT_TYPE).unwrap_or_default();
     let Form { signer, key, headers, file, fields } =
         Form::read(body, content_type, &bucket, &Keyring(context, &stranger)).await?;
     let payer = signer.map_or(stranger, Payer::Member);
     context.admission.note_signer(&client.slot, &payer);
-    exchange.hold(context.admission.admit(&payer, length)).await?;
+    exchange.hold(context.admission.enter(&payer, length).await?);
 
     let call = Call::plain(context, payer, headers);
     unsupported::check(&Method::POST, &call.headers, &Query::default())?;

@@ -159,7 +159,7 @@ impl Shared {
         let signer = signature::authenticate(&Keyring(&self.context, &client.address), &mut head, &query).await;
         let payer = identify(&self.context, client, signer).await?;
         // The length is the one that HTTP enforces, and not one that the request merely claims.
-        exchange.hold(self.context.admission.admit(&payer, body.size_hint().exact())).await?;
+        exchange.hold(self.context.admission.enter(&payer, body.size_hint().exact()).await?);
         unsupported::check(&head.method, &head.headers, &query)?;
         if let Some(read) = PlainRead::recognise(&self.context, &head, &query) {
             let mut response = read.serve(Call::plain(&self.context, payer, head.headers), exchange).await?;

@@ -50,7 +50,7 @@ pub(super) async fn serve(
     let serve = async {
         let payer = identify(context, client, Ok(None)).await?;
         let bucket = site?;
-        exchange.hold(context.admission.admit(&payer, Some(0))).await?;
+        exchange.hold(context.admission.enter(&payer, Some(0)).await?);
         require!(matches!(request.method, Method::GET | Method::HEAD), MethodNotAllowed);
         let site = context.rules.website(&bucket)?.ok_or_else(|| refusal!(NoSuchWebsiteConfiguration))?;
         let path = request.uri.path().strip_prefix('/').and_then(|path| percent_decode_str(path).decode_utf8().ok());
