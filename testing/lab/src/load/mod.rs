@@ -136,7 +136,8 @@ pub enum Stage {
     Buckets,
     /// Writes this site's share of the shared keys, if the plan has them prefilled.
     Fill,
-    /// After `fill`: reads them as the load will, but as fast as it can. Repeat it until the disks' reads stop falling.
+    /// After `fill`: reads them as the load will, but five times as fast. Repeat it until the disks' reads stop
+    /// falling.
     Warm,
     /// After `fill`: changes for a site to miss, as fast as it can. It deletes half of the idle keys, overwrites the
     /// others, and adds as many new ones.

@@ -1,7 +1,7 @@
 //! A store that is full, and warm, before the timetable starts.
 //!
-//! These stages go as fast as the store lets them, try again what fails, and leave no records. The first version of
-//! each shared key follows from the plan, so the judge can tell what was written.
+//! These stages try again what fails, and leave no records. All but warming go as fast as the store lets them. The
+//! first version of each shared key follows from the plan, so the judge can tell what was written.
 
 use std::cell::Cell;
 use std::collections::HashMap;
@@ -9,8 +9,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use futures::{StreamExt, TryStreamExt, stream};
-use tokio::time::{Instant, sleep, timeout};
+use futures::{FutureExt, Stream, StreamExt, TryStreamExt, stream};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::body::{Body, scramble};
 use super::schedule::Schedule;
@@ -22,6 +22,9 @@ const SMALL_BYTES: u64 = 16_000;
 const AT_ONCE: [usize; 2] = [1000, 200];
 /// In one round of warming. More reads of one key would change no cache.
 const MOST_READS_OF_A_KEY: u32 = 3;
+/// Warming reads this many times as fast as the load. A flood would make links look degraded, so that reads went to
+/// other replicas than the load's will, and warmed the wrong caches.
+const WARMING_SPEED: f64 = 5.0;
 
 fn idle_keys(count: u32) -> impl Iterator<Item = Key> {
     (0..count).map(|number| Key { family: Family::Idle, number })
@@ -60,21 +63,39 @@ impl Members {
         self.flood(ours.into_iter(), change).await
     }
 
-    /// One round: all sites together draw as many keys as there are, as the load would.
+    /// One round: all sites together draw as many keys as there are, as the load would, and read them at an even rate.
     pub(super) async fn warm(self: Arc<Self>) -> Result<()> {
         let (plan, site, mut reads) = (&self.plan, self.sender.site, HashMap::<Key, u32>::new());
         let draws = f64::from(plan.scenario.load.shared_keys) * plan.topology.clients[site];
         let keys = Schedule::new(plan).popular_keys(site).take(draws as usize);
         let keys =
             keys.filter(|&key| *reads.entry(key).and_modify(|reads| *reads += 1).or_insert(1) <= MOST_READS_OF_A_KEY);
-        self.flood(keys, async |client, key| client.get(&plan.path_of(key)).await.map(Some)).await
+        let per_s = plan.scenario.load.gets_per_s * WARMING_SPEED * plan.topology.clients[site];
+        let (began, gap) = (Instant::now(), self.sender.parts as f64 / per_s);
+        let when_due = |(turn, key)| sleep_until(began + Duration::from_secs_f64(gap * turn as f64)).map(move |()| key);
+        let keys = stream::iter(self.sender.turns(keys).enumerate()).then(when_due);
+        self.insist(keys, AT_ONCE[0], async |client, key| client.get(&plan.path_of(key)).await.map(Some)).await
+    }
+
+    async fn flood(
+        &self,
+        keys: impl Iterator<Item = Key>,
+        send: impl AsyncFn(&Client, Key) -> Result<Option<Answer>>,
+    ) -> Result<()> {
+        let (small, large): (Vec<_>, _) =
+            self.sender.turns(keys).partition(|&key| self.plan.scenario.load.size_of(key) <= SMALL_BYTES);
+        for (keys, at_once) in [small, large].into_iter().zip(AT_ONCE) {
+            self.insist(stream::iter(keys), at_once, &send).await?;
+        }
+        Ok(())
     }
 
     /// Sends a request for each key until it succeeds, and gives up only once none has for a long time. `send` returns
     /// the answer to a read.
-    async fn flood(
+    async fn insist(
         &self,
-        keys: impl Iterator<Item = Key>,
+        keys: impl Stream<Item = Key>,
+        at_once: usize,
         send: impl AsyncFn(&Client, Key) -> Result<Option<Answer>>,
     ) -> Result<()> {
         let succeeded = Cell::new(Instant::now());
@@ -93,11 +114,6 @@ impl Members {
                 }
             }
         };
-        let (small, large): (Vec<_>, _) =
-            self.sender.turns(keys).partition(|&key| self.plan.scenario.load.size_of(key) <= SMALL_BYTES);
-        for (keys, at_once) in [small, large].into_iter().zip(AT_ONCE) {
-            stream::iter(keys).map(Ok).try_for_each_concurrent(at_once, &insist).await?;
-        }
-        Ok(())
+        keys.map(Ok).try_for_each_concurrent(at_once, insist).await
     }
 }
