@@ -107,6 +107,12 @@ pub trait Service: Send + Sync + 'static {
     fn knows(&self, peer: NodeId) -> bool;
 
     /// The reply, or `None` to drop a malformed or forbidden request, which the caller sees as unreachable. The
-    /// transport runs the future to its end even if the caller gives up.
+    /// transport runs the future to its end even if the caller gives up, unless the request only reads.
     fn answer(self: Arc<Self>, from: NodeId, request: Bytes) -> BoxFuture<'static, Option<Bytes>>;
+
+    /// Whether the reply is all that this request is good for. It may then be dropped once its caller has given up, and
+    /// so leaves the disk's queue.
+    fn only_reads(&self, _request: &[u8]) -> bool {
+        false
+    }
 }

@@ -35,7 +35,7 @@ use tokio::{
 use crate::{
     Cap, NodeKey, Settings, Traffic,
     engine::Engine,
-    outbox::{Outbox, Route, Ticket},
+    outbox::{Outbox, Request, Route, Ticket},
     session::Order,
     socket::{Inbox, Socket},
 };
@@ -209,8 +209,8 @@ impl Shared {
     }
 
     fn follow_up(self: &Arc<Self>, out: Outbox) {
-        for (from, ticket, request) in out.requests {
-            self.answer(from, ticket, request);
+        for request in out.requests {
+            self.answer(request);
         }
         for (route, packet) in out.unwrapped {
             self.receive(route, Duration::ZERO, &packet);
@@ -230,11 +230,18 @@ impl Shared {
         self.act(|engine, now, out| engine.receive(now, (route, waited), packet, node, out));
     }
 
-    fn answer(self: &Arc<Self>, from: NodeId, ticket: Option<Ticket>, request: Bytes) {
+    fn answer(self: &Arc<Self>, Request { from, ticket, bytes, abandoned }: Request) {
         let mut answer = Answer { shared: Arc::downgrade(self), ticket, reply: None };
         let Some(service) = self.service.get().cloned() else { return };
         let is_known_node = service.knows(from);
-        let work = async move { answer.set(service.answer(from, request).await) };
+        let work = async move {
+            let only_reads = service.only_reads(&bytes);
+            tokio::select! {
+                biased;
+                reply = service.answer(from, bytes) => answer.set(reply),
+                _ = abandoned, if only_reads => {}
+            }
+        };
         if is_known_node {
             extra_threads().unwrap_or_else(Handle::current).spawn(work);
         } else if let Ok(permit) = self.strangers.clone().try_acquire_owned() {

@@ -7,6 +7,7 @@ use std::{
 
 use bytes::Bytes;
 use cobble_model::NodeId;
+use tokio::sync::oneshot;
 
 use crate::wire::{CallId, SessionId};
 
@@ -36,13 +37,22 @@ impl Route {
 #[derive(Clone, Copy, Debug)]
 pub struct Ticket(pub SessionId, pub CallId);
 
+/// A request that has arrived whole.
+pub struct Request {
+    pub from: NodeId,
+    /// If it wants a reply.
+    pub ticket: Option<Ticket>,
+    pub bytes: Bytes,
+    /// Resolves once no reply can reach the caller any more.
+    pub abandoned: oneshot::Receiver<()>,
+}
+
 #[derive(Default)]
 pub struct Outbox {
     /// The packets to send, end to end.
     pub bytes: Vec<u8>,
     pub packets: Vec<(Route, Range<usize>)>,
-    /// Requests that have arrived whole, with a ticket if they want a reply.
-    pub requests: Vec<(NodeId, Option<Ticket>, Bytes)>,
+    pub requests: Vec<Request>,
     /// Packets that a relay has brought, to be received in their turn.
     pub unwrapped: Vec<(Route, Vec<u8>)>,
     /// Peers' host names to look up.

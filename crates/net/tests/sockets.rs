@@ -7,6 +7,7 @@ use std::{
         Arc,
         atomic::{AtomicUsize, Ordering::SeqCst},
     },
+    time::Duration,
 };
 
 use bytes::Bytes;
@@ -17,6 +18,7 @@ use futures::{
     FutureExt, StreamExt,
     future::{BoxFuture, try_join_all},
 };
+use tokio::sync::watch;
 
 /// Replies with the caller's id and the request.
 struct Echo;
@@ -77,6 +79,45 @@ async fn a_service_that_panics_or_closes_leaves_no_caller_waiting() {
     callee.close().await;
     assert!(caller.call(callee_id, Class::Request, "hello".into()).await.is_err());
     assert!(callee.call(caller_id, Class::Request, "hello".into()).await.is_err());
+}
+
+/// Never answers. Each request holds a receiver for as long as it is worked on.
+struct Stuck {
+    reads: watch::Sender<()>,
+    writes: watch::Sender<()>,
+}
+
+impl Service for Stuck {
+    fn knows(&self, _: NodeId) -> bool {
+        true
+    }
+
+    fn answer(self: Arc<Self>, _: NodeId, request: Bytes) -> BoxFuture<'static, Option<Bytes>> {
+        let held = if self.only_reads(&request) { &self.reads } else { &self.writes }.subscribe();
+        std::future::pending().inspect(move |_| drop(held)).boxed()
+    }
+
+    fn only_reads(&self, request: &[u8]) -> bool {
+        request == b"read"
+    }
+}
+
+#[tokio::test]
+async fn a_read_is_dropped_when_its_caller_gives_up_and_a_write_is_not() {
+    let (key, stuck) = (NodeKey::generate(), Arc::new(Stuck { reads: <_>::default(), writes: <_>::default() }));
+    let callee = Network::bind(&key, Settings::new("127.0.0.1:0".parse().unwrap())).await.unwrap();
+    callee.serve(stuck.clone());
+    let (_, caller) = node("127.0.0.1:0").await;
+    caller.introduce(key.id(), &callee.addresses());
+    for (request, at_work) in [("write", &stuck.writes), ("read", &stuck.reads)] {
+        let call = tokio::spawn(caller.call(key.id(), Class::Request, request.into()));
+        while at_work.is_closed() {
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+        call.abort();
+    }
+    tokio::time::timeout(Duration::from_secs(60), stuck.reads.closed()).await.unwrap();
+    assert!(!stuck.writes.is_closed());
 }
 
 /// Knows nobody. It says whether the node would survive its panic, or else never answers.

@@ -231,7 +231,7 @@ impl World {
         for (route, range) in out.packets {
             self.transmit(node, route.remote().unwrap(), Bytes::copy_from_slice(&out.bytes[range]));
         }
-        for (_, ticket, request) in out.requests {
+        for crate::outbox::Request { ticket, bytes: request, .. } in out.requests {
             match (ticket, &mut self.nodes[node].held) {
                 (None, _) => {}
                 (Some(ticket), Some(held)) => held.push(ticket),

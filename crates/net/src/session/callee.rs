@@ -13,6 +13,7 @@ use cobble_host::{
     net::{MAX_MESSAGE, MAX_STRANGER_MESSAGE},
 };
 use rangemap::RangeSet;
+use tokio::sync::oneshot;
 
 use super::{
     GAP_TIME,
@@ -44,7 +45,8 @@ enum Stage {
         request: Assembly,
         lacks_told: bool,
     },
-    Working,
+    /// The service has it, and hears when this is dropped.
+    Working(#[expect(dead_code, reason = "it is only held")] oneshot::Sender<()>),
     /// A short reply, kept in case it is lost.
     Replied {
         reply: Message,
@@ -89,13 +91,13 @@ impl Callee {
         }
     }
 
-    /// Returns the request when this fragment completes it.
+    /// Returns the request when this fragment completes it, and what tells that the call has been forgotten.
     pub fn on_request(
         &mut self,
         (fragment, class, payload): (Fragment, Class, &[u8]),
         node: bool,
         sender: &mut Sender,
-    ) -> Option<Bytes> {
+    ) -> Option<(Bytes, oneshot::Receiver<()>)> {
         let (id, len) = (fragment.call, fragment.len as usize);
         if !self.seen.contains(&id) && self.seen.len() < if node { MAX_CALLS } else { MAX_STRANGER_CALLS } {
             self.seen.insert(id..id + 1);
@@ -113,11 +115,12 @@ impl Callee {
         };
         let short = is_short(class, len);
         *lacks_told = !short;
-        let request = request.add(fragment, payload);
-        if request.is_some() {
+        let request = request.add(fragment, payload).map(|request| {
+            let (held, dropped) = oneshot::channel();
             self.working += 1;
-            self.advance(id, Stage::Working, len);
-        }
+            self.advance(id, Stage::Working(held), len);
+            (request, dropped)
+        });
         self.reschedule(id, sender.now + if short && request.is_none() { GAP_TIME } else { KEEP_TIME });
         request
     }
@@ -154,7 +157,7 @@ impl Callee {
     /// Takes the service's answer to a request that [`Callee::on_request`] returned.
     pub fn reply(&mut self, id: CallId, reply: Option<Bytes>, flow: &mut Flow, sender: &mut Sender) {
         self.working = self.working.saturating_sub(1);
-        let Some(&Served { class, stage: Stage::Working, .. }) = self.served.get(&id) else { return };
+        let Some(&Served { class, stage: Stage::Working(_), .. }) = self.served.get(&id) else { return };
         let Some(bytes) = reply.filter(|reply| reply.len() <= MAX_MESSAGE) else {
             self.forget(id, flow);
             return sender.send(Frame::Refused(id));

@@ -191,6 +191,11 @@ impl Caller {
         while let Some(&(_, id)) = self.due.first().filter(|(at, _)| *at <= sender.now) {
             let Some(call) = self.calls.get_mut(&id) else { break };
             if call.outcome.is_closed() {
+                // The callee has said that it is working on it. It would otherwise learn only from a later call's
+                // floor.
+                if call.delivered {
+                    sender.send(Frame::Abandon(id));
+                }
                 self.finish(id, Err(NetError::Unreachable(String::new())), flow, sender);
                 continue;
             }

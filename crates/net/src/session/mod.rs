@@ -18,6 +18,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use cobble_host::NetError;
 use cobble_model::NodeId;
+use tokio::sync::oneshot;
 
 use self::{
     callee::Callee,
@@ -31,7 +32,7 @@ pub use self::{
     link::{LineState, Link},
 };
 use crate::{
-    outbox::{Outbox, Ticket},
+    outbox::{Outbox, Request, Ticket},
     wire::{CallId, Frame, SessionId, Sighting, class_of},
 };
 
@@ -123,11 +124,16 @@ impl Session {
                 let Some(class) = class_of(fragment.call) else { return };
                 acknowledge = !is_short(class, fragment.len as usize);
                 self.callee.raise_floor(class, fragment.call.saturating_sub(behind), flow);
-                if let Some(request) = self.callee.on_request((fragment, class, payload), self.node, sender) {
-                    sender.out.requests.push((self.peer, Some(Ticket(self.id, fragment.call)), request));
+                if let Some((bytes, abandoned)) = self.callee.on_request((fragment, class, payload), self.node, sender)
+                {
+                    let ticket = Some(Ticket(self.id, fragment.call));
+                    sender.out.requests.push(Request { from: self.peer, ticket, bytes, abandoned });
                 }
             }
-            Frame::Tell if self.node => sender.out.requests.push((self.peer, None, Bytes::copy_from_slice(payload))),
+            Frame::Tell if self.node => {
+                let (bytes, (_, abandoned)) = (Bytes::copy_from_slice(payload), oneshot::channel());
+                sender.out.requests.push(Request { from: self.peer, ticket: None, bytes, abandoned });
+            }
             Frame::Reply(fragment) => acknowledge = self.caller.on_reply(fragment, payload, flow, sender),
             Frame::RequestLacks(call, lacks) => self.caller.on_request_lacks(call, lacks, sender),
             Frame::ReplyLacks(call, lacks) => self.callee.on_reply_lacks(call, lacks, sender),
