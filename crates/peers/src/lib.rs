@@ -29,7 +29,7 @@ pub use self::{
     clock::{Clocks, ClusterClock, Times},
     error::{Error, Result},
     generation::Generation,
-    health::{DiskReport, DiskWork, Health, Status},
+    health::{CHEAP_SEEK, DiskReport, DiskWork, Health, Status},
     lines::Direction,
     nodes::{Contact, Link, Membership, NodeRecord},
     overload::CpuThrottle,

@@ -16,7 +16,7 @@ use foldhash::HashMap;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-pub use self::disks::{DiskReport, DiskWork};
+pub use self::disks::{CHEAP_SEEK, DiskReport, DiskWork};
 use self::{delay::Delay, hedge::MAX_HEDGE_CREDIT};
 use crate::{
     Link,

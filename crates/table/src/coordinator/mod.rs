@@ -19,7 +19,7 @@ mod write;
 
 use std::collections::BTreeMap;
 
-use cobble_model::{Entry, Key, PartitionId};
+use cobble_model::{Entry, Key, NodeId, PartitionId};
 use cobble_peers::rpc::Router;
 use parking_lot::Mutex;
 use quick_cache::{Weighter, sync::Cache};
@@ -46,12 +46,14 @@ pub(crate) struct Coordinator {
 
     stamp_estimates: Mutex<BTreeMap<PartitionId, fast_write::StampEstimate>>,
     acknowledged: acknowledged::RecentAcks,
+    /// What each replica with a slow disk last said that it holds, in bytes.
+    sizes: Mutex<BTreeMap<NodeId, f64>>,
 }
 
 impl Coordinator {
     pub(crate) fn new() -> Self {
         let settled = Cache::with_weighter((CACHE_BYTES / 4096) as usize, CACHE_BYTES, EntryBytes);
-        Self { settled, stamp_estimates: Mutex::default(), acknowledged: Default::default() }
+        Self { settled, stamp_estimates: Mutex::default(), acknowledged: Default::default(), sizes: Mutex::default() }
     }
 }
 

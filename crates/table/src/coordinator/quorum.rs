@@ -11,7 +11,7 @@ use cobble_model::{
     quorum::{complete, is_quorum},
 };
 use cobble_peers::{
-    DiskWork, Error, Result, Status,
+    CHEAP_SEEK, DiskWork, Error, Result, Status,
     rpc::{Failure, Refusal},
 };
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
@@ -19,7 +19,7 @@ use tokio::time::{Instant, timeout_at};
 
 use super::{
     Votes,
-    source::{CHEAP_SEEK, Candidate, sender_of_content},
+    source::{Candidate, sender_of_content},
 };
 use crate::{
     Table,
@@ -134,6 +134,7 @@ impl<'a, Q: QuorumRequest> QuorumRound<'a, Q> {
                 node,
                 round_trip: table.peers.health.round_trip(node),
                 seek: table.peers.health.disk_time(node, DiskWork::Seek),
+                size: table.coordinator.sizes.lock().get(&node).copied(),
                 line: table.peers.lines.cost_of_sending(node, table.peers.id()),
                 is_degraded: status > Status::Up,
             };
@@ -397,6 +398,9 @@ impl<'a, Q: QuorumRequest> QuorumRound<'a, Q> {
                     table.peers.health.answered(node, is_timed.then(|| now.elapsed().saturating_sub(disk.spent())));
                     let sought = if position.is_none() { disk.spent() } else { Duration::ZERO };
                     table.peers.health.note_disk(node, DiskWork::Seek, disk.wait().max(sought));
+                    if let Some(size) = disk.size() {
+                        table.coordinator.sizes.lock().insert(node, size);
+                    }
                     if position.is_some() && leeway.is_zero() {
                         table.peers.health.note_disk(node, DiskWork::Sync, disk.spent());
                     }

@@ -5,13 +5,14 @@
 //! second and third for more than one on the first. So replicas cache different bodies, and the longer the disks'
 //! queues are, the further a read goes for the replica that is likely to have it. On fast disks it is the nearest,
 //! unless that one's uplink is under congestion level.
+//!
+//! Buckets stay near their homes, so nodes in a crowded region hold more than others, with no more disks to seek on. A
+//! replica that holds more therefore comes first for a smaller share of its keys (weighted rendezvous hashing).
 
 use std::time::Duration;
 
 use cobble_model::{NodeId, id::short_hash, mutation::rule};
-
-/// A seek that is quicker than this is not worth avoiding.
-pub(super) const CHEAP_SEEK: Duration = Duration::from_millis(3);
+use cobble_peers::CHEAP_SEEK;
 
 /// How many more seeks a read counts for, with each step down a key's ranking. It is less likely to find the key in the
 /// cache there, and what it brings into that cache pushes out a key that only this replica would have kept.
@@ -23,6 +24,8 @@ pub(super) struct Candidate {
     pub round_trip: Duration,
     /// What a seek takes there, with its time in the queue.
     pub seek: Duration,
+    /// The bytes that it holds, if they are known.
+    pub size: Option<f64>,
     /// The wait that it is worth to spare its uplink the content.
     pub line: Duration,
     /// Relying on it for the content would take a hedge, and so a second seek.
@@ -33,13 +36,20 @@ pub(super) struct Candidate {
 pub(super) fn sender_of_content(key: u64, candidates: &[Candidate]) -> usize {
     let [first, second, ..] = candidates else { return 0 };
     let waited_anyway = first.round_trip.max(second.round_trip);
-    let draw = |candidate: &Candidate| short_hash(&[&key.to_be_bytes(), &candidate.node.0]);
+    let knows_sizes = candidates.iter().all(|candidate| candidate.size.is_some());
+    let draw = |candidate: &Candidate| {
+        let hash = short_hash(&[&key.to_be_bytes(), &candidate.node.0]) as f64 / u64::MAX as f64;
+        // Of three, a replica's share changes by only two thirds as much as its weight. Hence the square.
+        hash.ln() * candidate.size.filter(|_| knows_sizes).map_or(1.0, |size| size * size)
+    };
     let cost = |candidate: &Candidate| {
-        let warmer = candidates.iter().filter(|other| draw(other) > draw(candidate)).count() as u32;
+        let avoidable_seek = candidate.seek.saturating_sub(CHEAP_SEEK);
+        let is_warmer = |other: &&Candidate| !avoidable_seek.is_zero() && draw(other) > draw(candidate);
+        let warmer = candidates.iter().filter(is_warmer).count() as u32;
         let line = Some(candidate.line).filter(|line| !line.is_zero() && rule("body_comes_from_the_freer_line"));
         candidate.round_trip.saturating_sub(waited_anyway)
             + line.unwrap_or_default()
-            + candidate.seek.saturating_sub(CHEAP_SEEK) * (1 + MISS_WEIGHT * warmer)
+            + avoidable_seek * (1 + MISS_WEIGHT * warmer)
     };
     (0..candidates.len()).min_by_key(|&index| (candidates[index].is_degraded, cost(&candidates[index]))).unwrap_or(0)
 }
@@ -54,6 +64,7 @@ mod tests {
             node: NodeId([n as u8; 32]),
             round_trip: Duration::from_millis(replicas[n].0),
             seek: Duration::from_millis(replicas[n].1),
+            size: None,
             line: Duration::ZERO,
             is_degraded: false,
         };
@@ -64,6 +75,27 @@ mod tests {
     fn content_comes_from_the_nearest_disk_that_is_fast() {
         assert_eq!(shares([(0, 1), (80, 0), (200, 0)]), [300, 0, 0]);
         assert_eq!(shares([(0, 20), (80, 0), (200, 0)]), [0, 300, 0]);
+    }
+
+    #[test]
+    fn a_replica_that_holds_more_sends_no_more() {
+        // Three near sites share a fifth of the keys. The others lie on any three of six.
+        let triples = (0..64u8).filter(|set| set.count_ones() == 3).chain([0b111; 5]);
+        let placements: Vec<Vec<usize>> = triples.map(|set| (0..6).filter(|n| set >> n & 1 == 1).collect()).collect();
+        let candidate = |&n: &usize| Candidate {
+            node: NodeId([n as u8; 32]),
+            round_trip: Duration::ZERO,
+            seek: Duration::from_millis(20),
+            size: Some(placements.iter().filter(|nodes| nodes.contains(&n)).count() as f64),
+            line: Duration::ZERO,
+            is_degraded: false,
+        };
+        let mut sent = [0; 6];
+        for (key, nodes) in (0..60_000).zip(placements.iter().cycle()) {
+            sent[nodes[sender_of_content(key, &nodes.iter().map(candidate).collect::<Vec<_>>())]] += 1;
+        }
+        // Unweighted, the near ones would send 12,000 each and the others 8,000.
+        assert!(sent.iter().all(|sent| (9_500..10_500).contains(sent)), "{sent:?}");
     }
 
     #[test]

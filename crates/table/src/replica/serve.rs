@@ -11,7 +11,7 @@ use cobble_model::{
     watermarks::absence_kills,
 };
 use cobble_peers::{
-    DiskReport,
+    CHEAP_SEEK, DiskReport,
     rpc::{Refusal, Router},
 };
 use tokio::{
@@ -95,7 +95,9 @@ impl Table {
     }
 
     pub fn disk_report(&self, spent: Duration) -> DiskReport {
-        DiskReport::new(spent, self.replica.store.wait().max(self.settings.least_read_time))
+        let wait = self.replica.store.wait().max(self.settings.least_read_time);
+        let report = DiskReport::new(spent, wait);
+        if wait > CHEAP_SEEK { report.with_size(self.replica.store.size()) } else { report }
     }
 }
 
