@@ -26,6 +26,8 @@ use crate::{
 const CACHE_BYTES: u64 = 64 * BLOCK_SIZE as u64;
 /// The mean block is about half the largest, and the cache should also remember the names of those that it dropped.
 const CACHE_ITEMS: usize = 1024;
+/// A block of this size costs a line less time than it costs a disk. It comes from another site if that is sooner.
+const SMALL_BLOCK: u32 = 64 << 10;
 /// How long a site that has just been cut off tries all sources together. It keeps a refusal within five seconds.
 const CUT_OFF_TIMEOUT: Duration = Duration::from_secs(4);
 
@@ -73,11 +75,14 @@ impl Blocks {
         if let Some(cached) = self.cache.0.get(&block.hash) {
             return Ok(cached);
         }
-        let (near, far): (Vec<_>, Vec<_>) = self.holders(block)?.into_iter().partition(|&node| self.is_in_site(node));
-        let (near, near_but_down): (Vec<_>, Vec<_>) = near.into_iter().partition(|&node| self.peers.is_up(node));
+        let holders = self.holders(block)?;
+        let leaves_site = block.len <= SMALL_BLOCK && holders.first().is_some_and(|&node| !self.is_in_site(node));
+        let (near, far): (Vec<_>, Vec<_>) = holders.into_iter().partition(|&node| self.is_in_site(node));
+        let (near, near_but_late): (Vec<_>, Vec<_>) =
+            near.into_iter().partition(|&node| self.peers.is_up(node) && !leaves_site);
         let relay = self.relay_for(block.hash).filter(|_| mutation::rule("site_cache"));
         let sources = near.into_iter().map(BlockSource::Holder).chain(relay.map(BlockSource::Relay));
-        let sources = sources.chain(far.into_iter().chain(near_but_down).map(BlockSource::Holder));
+        let sources = sources.chain(far.into_iter().chain(near_but_late).map(BlockSource::Holder));
         let (epoch, found) = (self.table.epoch(), self.read_from(block, sources.collect()).await);
         if found.is_err() && self.table.epoch() != epoch {
             // The block may have moved on while it was being looked for.
