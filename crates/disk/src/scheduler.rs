@@ -41,9 +41,10 @@ const BACKGROUND_REST: u32 = 2;
 const IDLE_AFTER: Duration = Duration::from_secs(1);
 
 /// A burst, such as a page of thumbnails, may queue this long. A queue that has not been empty for as long is overload,
-/// which waiting does not cure, and it is kept short. The idea is that of CoDel.
+/// which waiting does not cure, and it is kept shorter. The idea is that of CoDel. But a disk at nine tenths of its
+/// capacity has 25 reads waiting for 7% of the time, and 60 for 0.2%, and that is no reason to refuse a member.
 const BURST_WAIT: Duration = Duration::from_millis(1500);
-const OVERLOAD_WAIT: Duration = Duration::from_millis(250);
+const OVERLOAD_WAIT: Duration = Duration::from_millis(600);
 /// Each read moves the mean time of its lane by one part in this many.
 const SMOOTHING: u32 = 32;
 
