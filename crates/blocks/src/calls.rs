@@ -112,6 +112,7 @@ pub(super) struct ReadBlock(pub BlockRef);
 impl Call for ReadBlock {
     const ID: u8 = 84;
     const CLASS: Class = Class::Bulk;
+    const ONLY_READS: bool = true;
     type Reply = Option<Bytes>;
 }
 

@@ -133,6 +133,10 @@ impl Service for Cluster {
     fn answer(self: Arc<Self>, from: NodeId, request: Bytes) -> BoxFuture<'static, Option<Bytes>> {
         ROUTER.answer(&self, &self.peers, from, &request)
     }
+
+    fn only_reads(&self, request: &[u8]) -> bool {
+        ROUTER.only_reads(request)
+    }
 }
 
 impl Node for Cluster {

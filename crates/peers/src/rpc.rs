@@ -26,6 +26,8 @@ pub trait Call: Wire {
     const CLASS: Class = Class::Request;
     /// Whether a node that has not joined may make this call.
     const OPEN: bool = false;
+    /// Whether the work may be dropped once the caller has given up. It is set where a disk's queue is at stake.
+    const ONLY_READS: bool = false;
     type Reply: Wire;
 }
 
@@ -156,6 +158,7 @@ type Handler<N> = Box<dyn Fn(&Arc<N>, Generation, NodeId, &[u8]) -> Option<Answe
 struct Route<N> {
     name: &'static str,
     open: bool,
+    only_reads: bool,
     handler: Handler<N>,
     /// Of the call, and of its reply.
     #[cfg(feature = "fuzz")]
@@ -188,6 +191,7 @@ impl<N: 'static> Router<N> {
         let route = Route {
             name,
             open: C::OPEN,
+            only_reads: C::ONLY_READS,
             handler,
             #[cfg(feature = "fuzz")]
             decoders: [crate::fuzz::decode::<C>, crate::fuzz::decode::<Result<C::Reply, Refusal>>],
@@ -202,6 +206,7 @@ impl<N: 'static> Router<N> {
             let route = Route {
                 name: inner.name,
                 open: inner.open,
+                only_reads: inner.only_reads,
                 handler: Box::new(move |node: &Arc<N>, generation, from, call| {
                     handle(part(node), generation, from, call)
                 }),
@@ -224,6 +229,11 @@ impl<N: 'static> Router<N> {
             (route.handler)(node, peers.generation, from, call)
         });
         answer.unwrap_or_else(|| futures::future::ready(None).boxed())
+    }
+
+    /// For [`Service::only_reads`](cobble_host::Service::only_reads).
+    pub fn only_reads(&self, request: &[u8]) -> bool {
+        request.first().and_then(|id| self.0.get(id)).is_some_and(|route| route.only_reads)
     }
 
     /// The name of the call in an encoded request.

@@ -12,7 +12,7 @@ use cobble_model::{
 };
 use cobble_peers::{
     CHEAP_SEEK, DiskWork, Error, Result, Status,
-    rpc::{Failure, Refusal},
+    rpc::{Call, Failure, Refusal},
 };
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
 use tokio::time::{Instant, timeout_at};
@@ -108,7 +108,10 @@ impl Table {
             if outcome.is_ok() && round.last_request.as_ref().is_some_and(is_incomplete) {
                 Box::pin(round.hear_the_rest(votes)).await;
             }
-            round.leave_stragglers();
+            // Reads that are still queued somewhere would only add to the overload.
+            if !(At::<Q>::ONLY_READS && matches!(outcome, Err(Error::Overloaded))) {
+                round.leave_stragglers();
+            }
             outcome?;
         }
         Ok(())

@@ -98,6 +98,7 @@ pub struct Voted<A> {
 impl<Q: QuorumRequest> Call for At<Q> {
     const ID: u8 = Q::ID;
     const CLASS: Class = Q::CLASS;
+    const ONLY_READS: bool = matches!(Q::DISK, Some(DiskWork::Seek));
     type Reply = Voted<Q::Answer>;
 }
 
