@@ -45,6 +45,9 @@ const BUSY_CHECKED_EVERY: Duration = Duration::from_millis(250);
 /// The sockets are over a quarter of the work, so the first thread could keep no more than these busy.
 const MOST_EXTRA_THREADS: usize = 3;
 const SHUTDOWN_TIME: Duration = Duration::from_secs(1);
+/// Threads that wait for disks take their jobs in turn, so with a longer life all that one burst has started would stay
+/// for ever. Each keeps megabytes that only it can allocate from.
+const IDLE_THREAD_LIFE: Duration = Duration::from_millis(50);
 
 #[derive(Clone, Default)]
 pub struct Nap(Arc<Mutex<Napping>>);
@@ -89,7 +92,7 @@ impl Nap {
 
 /// Runs the node to its end: on `threads` if that is given, and otherwise on as many as it needs at each moment.
 pub fn run<T>(threads: Option<NonZeroUsize>, nap: Nap, node: impl Future<Output = T>) -> io::Result<T> {
-    let first = Builder::new_current_thread().on_thread_park(move || nap.take()).enable_all().build()?;
+    let first = build(Builder::new_current_thread().on_thread_park(move || nap.take()))?;
     let cores = thread::available_parallelism().map_or(1, usize::from);
     let count = threads.map_or((cores - 1).min(MOST_EXTRA_THREADS), |threads| threads.get() - 1);
     let mut extra = ExtraThreads { count, runtime: None };
@@ -105,6 +108,10 @@ pub fn run<T>(threads: Option<NonZeroUsize>, nap: Nap, node: impl Future<Output 
     Ok(outcome)
 }
 
+fn build(builder: &mut Builder) -> io::Result<Runtime> {
+    builder.thread_keep_alive(IDLE_THREAD_LIFE).enable_all().build()
+}
+
 struct ExtraThreads {
     count: usize,
     /// Started when it is first needed, which for most nodes is never.
@@ -114,8 +121,7 @@ struct ExtraThreads {
 impl ExtraThreads {
     fn switch(&mut self, is_on: bool) {
         if is_on && self.count > 0 && self.runtime.is_none() {
-            let mut builder = Builder::new_multi_thread();
-            self.runtime = builder.worker_threads(self.count).thread_name("extra").enable_all().build().ok();
+            self.runtime = build(Builder::new_multi_thread().worker_threads(self.count).thread_name("extra")).ok();
         }
         set_extra_threads(self.runtime.as_ref().filter(|_| is_on).map(|runtime| runtime.handle().clone()));
     }
