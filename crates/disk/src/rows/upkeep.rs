@@ -1,6 +1,7 @@
 //! The store's one background thread: it prepares the next log, compacts, and protects and patrols the index.
 
 use std::{
+    cell::Cell,
     fs::{self, File},
     io::{self, Write},
     sync::{
@@ -137,16 +138,29 @@ impl Worker {
 
     fn prepare_log(&self) -> Result<(), DiskError> {
         let Engine { spare, files, disk, room, .. } = &*self.engine;
+        if spare.is_ready() {
+            return Ok(());
+        }
+        room.measure();
         // On a full disk the log grows instead, and leaves the reserve to deletions and compaction.
-        if spare.is_ready() || room.free_for_rows() < files.target_size() {
+        if room.free_for_rows() < files.target_size() {
             return Ok(());
         }
         spare.prepare(files.target_size(), disk, || self.go_on()).map_err(file_error)
     }
 
+    /// The next log comes first, since each sync of a log that has to grow costs twice as much.
+    fn compact(&self, job: Job) -> Result<(), DiskError> {
+        let has_failed = Cell::new(false);
+        compact(&self.engine, job, &|| {
+            has_failed.set(has_failed.get() || self.prepare_log().is_err());
+            self.go_on()
+        })
+    }
+
     fn perform(&mut self, task: Task) -> Result<(), DiskError> {
         match task {
-            Task::Compact(job) => compact(&self.engine, job, &|| self.go_on()).inspect_err(|_| self.large_rows = None),
+            Task::Compact(job) => self.compact(job).inspect_err(|_| self.large_rows = None),
             Task::Reclaim(tell) => {
                 self.engine.log.lock().seal(&self.engine.files);
                 let outcome = self.survey(TOLERANCE_WHEN_FULL);
@@ -177,10 +191,7 @@ impl Worker {
         self.next_survey = Instant::now() + (began.elapsed() * REST).max(TICK * 2);
         let found = found?;
         for job in found.jobs {
-            // A long survey must not leave commits without a prepared log.
-            self.engine.room.measure();
-            let _ = self.prepare_log();
-            compact(&self.engine, job, &|| self.go_on())?;
+            self.compact(job)?;
         }
         if found.is_partial {
             // Until its log is sorted, each value costs repair a seek.
