@@ -193,6 +193,9 @@ That repair yields on the line is the transport's work, and is tested in `crates
 | A replica abstains where it may have forgotten, until two sound peers have spoken | `damaged_range_abstains`, `lost_rows_leave_a_damaged_range`, `damaged_range_needs_two_sound_peers` | `a_damaged_range_is_not_taken_for_absence` |
 | Its earlier votes are void | `damaged_range_takes_a_new_incarnation` | `a_vote_from_before_a_damaged_range_completes_no_quorum` |
 | Different damage on two replicas needs no command | `items_name_what_is_missing` | `two_replicas_that_have_lost_the_same_heads_and_different_versions_resync_themselves` |
+| Scattered gaps are fetched hundreds of entries at a time | `scattered_gaps_are_one_fetch` | `gaps_that_are_scattered_through_a_partition_take_few_calls` |
+| A read is refused only when no replica has time | `third_disk_is_tried` | `a_read_succeeds_while_any_one_disk_has_time` |
+| A small block does not wait for a slow local disk | `small_block_comes_from_the_sooner_site` | `a_small_block_comes_from_another_site_while_the_local_disk_is_slow` |
 | A lost body fails no read that others can serve | `read_goes_around_a_lost_body` | `a_body_that_nobody_else_has_is_read_around_and_given_up` |
 | No resolved watermark passes what a replica could not send | `damage_holds_resolved_watermarks` | `no_resolved_watermark_passes_an_entry_that_its_only_holders_cannot_send` |
 | Untrusted entries do not spread | `untrusted_entries_are_not_pulled` | `an_untrusted_entry_goes_nowhere` |

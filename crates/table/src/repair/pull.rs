@@ -224,7 +224,10 @@ impl Pull {
             let parts = self.table.peers.call(self.terms.source, &Descend(self.place(span))).await?;
             let parts = parts.within(span).ok_or(PullError::Inconsistent)?;
             if parts.len() > 1 {
-                return self.compare(&parts).await;
+                let differing = self.compare(&parts).await?;
+                if !(are_gaps_everywhere(&differing, theirs, mine) && rule("scattered_gaps_are_one_fetch")) {
+                    return Ok(differing);
+                }
             }
         }
         self.fetch(span, theirs).await?;
@@ -370,6 +373,15 @@ impl Table {
         }
         Ok(removed)
     }
+}
+
+/// Dropped third copies leave such gaps. Descending would end in naming nearly every item anyway, with dozens of trips.
+fn are_gaps_everywhere(differing: &[ComparedSpan], theirs: Fingerprint, mine: Fingerprint) -> bool {
+    let lacking = || differing.iter().filter(|part| part.missing() > 0);
+    lacking().map(|part| part.theirs.count).sum::<u64>() == theirs.count
+        && lacking().map(ComparedSpan::missing).sum::<u64>() * FEW_ITEMS >= mine.count
+        && mine.count <= MANY_ITEMS
+        && theirs.count <= MAX_STREAM
 }
 
 fn unpack(partition_epoch: PartitionEpoch, packed: &Compressed<EntryPage>) -> Option<(Vec<(Key, Entry)>, Fingerprint)> {

@@ -42,6 +42,9 @@ const FEW_LEAVES: usize = 2;
 /// What one reply spends on naming damage. Further damaged partitions are left for the next time.
 const MAX_DAMAGE_BYTES: usize = 1 << 20;
 
+/// Bounds the time that one page takes a slow disk.
+const MAX_READS_PER_PAGE: usize = 8;
+
 struct Snapshot {
     used: Instant,
     is_for_join: bool,
@@ -227,15 +230,26 @@ async fn fetch(table: Arc<Table>, puller: NodeId, call: Fetch) -> Result<Fetched
     if let Some(bookmark) = &call.bookmark {
         entries.resume(bookmark);
     }
-    let found = entries.page(&*view.rows, (call.max_bytes as usize).clamp(1, MAX_PAGE)).await;
     let have: BTreeMap<_, u32> = call.have.into_iter().zip(0..).collect();
     let (mut page, mut shared) = (EntryPage::new(), Vec::new());
-    for (key, entry) in table.doubt_if_damaged(view.partition, found)? {
-        let item = index::item(&key, entry.stamp, entry.head());
-        match have.get(&item.id) {
-            _ if !item.is_compared(cleared) => {}
-            Some(&position) => shared.push(position),
-            None => page.push((key.name, entry)),
+    let mut room = (call.max_bytes as usize).clamp(1, MAX_PAGE);
+    // What the puller has takes no room on the line, so as much again is read in its place.
+    for _ in 0..MAX_READS_PER_PAGE {
+        let found = table.doubt_if_damaged(view.partition, entries.page(&*view.rows, room).await)?;
+        room = 0;
+        for (key, entry) in found {
+            let item = index::item(&key, entry.stamp, entry.head());
+            match have.get(&item.id) {
+                _ if !item.is_compared(cleared) => {}
+                Some(&position) => {
+                    shared.push(position);
+                    room += key.name.len() + entry.content.map_or(0, |it| it.head.len() + it.body.len());
+                }
+                None => page.push((key.name, entry)),
+            }
+        }
+        if room == 0 || entries.bookmark().is_none() {
+            break;
         }
     }
     let page = table.work_on_page(move || Compressed::new(&page)).await.ok_or(Refusal::Busy)??;

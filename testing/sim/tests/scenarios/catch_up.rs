@@ -82,6 +82,29 @@ fn that_shortcut_finds_an_outage_although_newer_writes_have_arrived_since() {
 }
 
 #[test]
+fn gaps_that_are_scattered_through_a_partition_take_few_calls() {
+    needs_rule("scattered_gaps_are_one_fetch", || {
+        Setup { partitions: 1, ..Setup::default() }.run(async |w| {
+            let ([a, _, c], stopped) = (w.replicas("k"), w.stop_repair());
+            for first in (0..4000).step_by(10) {
+                write_in_bulk(w, a, first..first + 9, true).await;
+                w.wait(1).await;
+                let _dropped = (missing_writes(w, &[c]), w.net().lose(Calls::named("FastWrite").to(c)));
+                write_in_bulk(w, a, [first + 9], true).await;
+                w.wait(1).await;
+            }
+            assert_eq!(w.cluster(c).entry_backlog().held + 400, w.cluster(a).entry_backlog().held);
+            drop(stopped);
+            w.until("it has caught up", async || w.cluster(c).entry_backlog().pulled >= 400).await;
+            let calls = w.net().traffic(|_, _, name| ["Descend", "Fetch"].contains(&name)).messages / 2;
+            let cost = repair_bytes(w) as f64 / (400 * BULK_ENTRY_BYTES) as f64;
+            println!("{calls} calls, and {cost:.2} times the entries missed");
+            assert!(calls < 100, "{calls}");
+        })
+    });
+}
+
+#[test]
 fn catching_up_over_a_thin_line_is_as_cheap() {
     let choke = async |w: &World| w.net().choke(&w.site_of(w.replicas("k")[2]), Some(20_000));
     let cost = cost_of_missing(1000, 8000, choke);
