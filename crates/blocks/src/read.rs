@@ -77,6 +77,7 @@ impl Blocks {
         }
         let holders = self.holders(block)?;
         let leaves_site = block.len <= SMALL_BLOCK && holders.first().is_some_and(|&node| !self.is_in_site(node));
+        let leaves_site = leaves_site && mutation::rule("small_block_comes_from_the_sooner_site");
         let (near, far): (Vec<_>, Vec<_>) = holders.into_iter().partition(|&node| self.is_in_site(node));
         let (near, near_but_late): (Vec<_>, Vec<_>) =
             near.into_iter().partition(|&node| self.peers.is_up(node) && !leaves_site);

@@ -101,6 +101,7 @@ struct Arm {
     seek: Duration,
     free_at: Instant,
     seeks: u64,
+    refuses: bool,
 }
 
 impl Arm {
@@ -110,7 +111,7 @@ impl Arm {
 
     /// Returns when the seek ends.
     fn seek(&mut self) -> Result<Instant, DiskError> {
-        if self.queue() > LONGEST_QUEUE {
+        if self.refuses || self.queue() > LONGEST_QUEUE {
             return Err(DiskError::Busy);
         }
         (self.free_at, self.seeks) = (self.free_at.max(Instant::now()) + self.seek, self.seeks + 1);
@@ -143,7 +144,12 @@ impl Disk {
 
     /// From now on, members' reads of large rows take turns, and each takes this long.
     pub fn spin(&self, seek: Duration) {
-        self.state.lock().arm = Some(Arm { seek, free_at: Instant::now(), seeks: 0 });
+        self.state.lock().arm = Some(Arm { seek, free_at: Instant::now(), seeks: 0, refuses: false });
+    }
+
+    /// It spins, and refuses every seek, although it reports no queue. So it is when a queue has only just grown.
+    pub fn refuse_seeks(&self) {
+        self.state.lock().arm = Some(Arm { seek: Duration::ZERO, free_at: Instant::now(), seeks: 0, refuses: true });
     }
 
     /// Since it began to [spin](Disk::spin).

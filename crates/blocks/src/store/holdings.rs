@@ -221,3 +221,17 @@ impl Blocks {
         Ok(found)
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_queue_of_blocks_is_long_only_if_many_wait_and_have_done_so_for_a_while() {
+    let holdings = Holdings::default();
+    let mut turns: Vec<_> = (0..LONG_QUEUE.0).map(|_| holdings.take_turn(20_000).unwrap()).collect();
+    assert!(!holdings.has_long_queue(), "a burst may queue");
+    tokio::time::advance(LONG_QUEUE.1 * 2).await;
+    assert!(holdings.has_long_queue());
+    turns.pop();
+    assert!(!holdings.has_long_queue(), "a few slow ones are no queue");
+    assert_eq!(holdings.take_turn(MAX_WAITING_BYTES).err(), Some(Refusal::Busy));
+    turns.clear();
+    assert!(holdings.take_turn(MAX_WAITING_BYTES).is_ok());
+}

@@ -141,7 +141,8 @@ impl<'a> Reader<'a> {
         match table.complete_quorum(&mut votes, Fanout::Nearest, &self.doubted, request).await {
             // Those that have no time for the content still give a stamp, and the one that gave a stamp may have time.
             Err(Error::Overloaded) if attempt == 0 && votes.content_of.is_some() && votes.were_disks_busy => {
-                self.last_resort = Some(votes.votes.first().ok_or(Error::Overloaded)?.node);
+                let gave_a_stamp = votes.votes.first().filter(|_| rule("third_disk_is_tried"));
+                self.last_resort = Some(gave_a_stamp.ok_or(Error::Overloaded)?.node);
                 Ok(None)
             }
             gathered => gathered.map(|()| Some((votes, third))),

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use cobble_cluster::Error;
-use cobble_sim::{Failure, Setup, World};
+use cobble_sim::{Failure, Setup, World, needs_rule};
 use futures::future::join_all;
 use tokio::time::sleep;
 
@@ -52,6 +52,19 @@ fn one_slow_disk_of_three_is_not_asked_for_bodies() {
             assert!(seeks(w) < 30, "{}", seeks(w));
         });
     }
+}
+
+#[test]
+fn a_read_succeeds_while_any_one_disk_has_time() {
+    needs_rule("third_disk_is_tried", || {
+        for free in 0..3 {
+            Setup::default().run(async |w| {
+                fill(w, 60).await;
+                w.nodes_except(&[w.nodes()[free]]).into_iter().for_each(|node| w.disk(node).refuse_seeks());
+                assert_eq!(read(w, 0..60, 20).await, []);
+            });
+        }
+    });
 }
 
 #[test]

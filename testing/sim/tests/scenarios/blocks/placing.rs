@@ -224,6 +224,25 @@ fn a_hot_block_crosses_the_wan_once_for_each_site() {
 }
 
 #[test]
+fn a_small_block_comes_from_another_site_while_the_local_disk_is_slow() {
+    needs_rule("small_block_comes_from_the_sooner_site", || {
+        Setup::default().run(async |w| {
+            let node = w.nodes()[0];
+            let stored = store(w, node, "k", noise(w, 20, SMALL)).await;
+            stored.settles(w).await;
+            stored.assert_readable(w, node).await;
+            assert_eq!(wan_bytes(w, &["ReadBlock"]), 0);
+
+            w.disk(node).slow_down(100);
+            for block in &stored.blocks {
+                read(w, node, std::slice::from_ref(block)).await.unwrap();
+            }
+            assert!(wan_bytes(w, &["ReadBlock"]) as f64 > stored.size() / 2.0);
+        })
+    });
+}
+
+#[test]
 fn a_read_does_not_wait_for_silent_holders_or_a_silent_cache() {
     Setup { sites: 5, nodes_per_site: 2, ..Setup::default() }.run(async |w| {
         let stored = store(w, w.site(1)[0], "k", noise(w, 20, SMALL)).await;
