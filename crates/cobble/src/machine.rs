@@ -39,11 +39,10 @@ impl RealMachine {
         };
         let network = Network::bind(key, network).await.with_context(|| port_advice(settings.listen, "listen"))?;
         let reserve = Arc::new(Reserve::open(&folder.meta()));
-        let store = RocksStore::open(&folder.rows()).with_context(|| {
-            format!("cannot open {}: check its disk, and that it has room", folder.rows().display())
-        })?;
-        // The store is about to read as much of its index as the caches' size allows.
-        store.set_cache_size(memory::for_caches(memory::limit()));
+        let store =
+            RocksStore::open_with_caches(&folder.rows(), memory::for_caches(memory::limit())).with_context(|| {
+                format!("cannot open {}: check its disk, and that it has room", folder.rows().display())
+            })?;
         let disks: Vec<_> = iter::once(folder.blocks())
             .chain(settings.data_disks.iter().map(|disk| folder.path().join(disk)))
             .collect();

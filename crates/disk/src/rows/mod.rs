@@ -61,6 +61,11 @@ pub struct RocksStore {
 impl RocksStore {
     /// Opens the store in `dir`, which is made, readable by its owner alone, if it is not there.
     pub fn open(dir: &Path) -> Result<Self, DiskError> {
+        Self::open_with_caches(dir, 0)
+    }
+
+    /// The store at once begins to read as much of its index into memory as `cache_size` allows.
+    pub fn open_with_caches(dir: &Path, cache_size: u64) -> Result<Self, DiskError> {
         check_format(dir)?;
         let (ask, tasks) = upkeep::channel();
         let engine = Arc::new(match Engine::open(dir, ask.clone()) {
@@ -68,6 +73,7 @@ impl RocksStore {
             Err(DiskError::Corrupt(_)) => Engine::open(dir, ask.clone())?,
             opened => opened?,
         });
+        engine.set_cache_size(cache_size);
         let upkeep = Upkeep::start(engine.clone(), ask, tasks).map_err(file_error)?;
         Ok(Self { upkeep, view: View::live(engine.clone()), engine })
     }

@@ -108,3 +108,25 @@ fn damage_to_the_index_is_noticed_although_the_caches_hide_it() {
     File::options().write(true).open(table).unwrap().write_all_at(b"damage", 0).unwrap();
     assert!(finds_damage());
 }
+
+#[test]
+fn the_first_round_reads_as_much_of_the_index_as_the_caches_size_allows() {
+    let dir = tempfile::tempdir().unwrap();
+    let engine = Engine::open(dir.path(), super::upkeep::channel().0).unwrap();
+    let mut value = vec![0; 64 << 10];
+    for number in 0..1000 {
+        let mut row = rust_rocksdb::WriteBatch::default();
+        rand::fill(&mut value[..]);
+        row.put(format!("e{number:04}"), &value);
+        engine.write_index(row).unwrap();
+    }
+    engine.db.compact_range(None::<&[u8]>, None::<&[u8]>);
+    let unread_with = |cache_size| {
+        let mut patrol = Patrol::default();
+        engine.set_cache_size(cache_size);
+        patrol.go_round_if_due(&engine, || true);
+        engine.db.live_files().unwrap().len() - patrol.checksums.len()
+    };
+    assert!(unread_with(0) > 0);
+    assert_eq!(unread_with(1 << 30), 0);
+}
