@@ -99,7 +99,7 @@ fn gaps_that_are_scattered_through_a_partition_take_few_calls() {
             let calls = w.net().traffic(|_, _, name| ["Descend", "Fetch"].contains(&name)).messages / 2;
             let cost = repair_bytes(w) as f64 / (400 * BULK_ENTRY_BYTES) as f64;
             println!("{calls} calls, and {cost:.2} times the entries missed");
-            assert!(calls < 100, "{calls}");
+            assert!(calls < 100 && cost < 1.7);
         })
     });
 }

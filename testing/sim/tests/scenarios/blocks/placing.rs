@@ -228,16 +228,19 @@ fn a_small_block_comes_from_another_site_while_the_local_disk_is_slow() {
     needs_rule("small_block_comes_from_the_sooner_site", || {
         Setup::default().run(async |w| {
             let node = w.nodes()[0];
+            w.net().set_round_trip(&w.site_name(0), &w.site_name(1), Duration::from_millis(40));
+            w.wait(60).await;
             let stored = store(w, node, "k", noise(w, 20, SMALL)).await;
             stored.settles(w).await;
             stored.assert_readable(w, node).await;
             assert_eq!(wan_bytes(w, &["ReadBlock"]), 0);
 
-            w.disk(node).slow_down(100);
+            w.disk(node).slow_down(400);
             for block in &stored.blocks {
                 read(w, node, std::slice::from_ref(block)).await.unwrap();
             }
-            assert!(wan_bytes(w, &["ReadBlock"]) as f64 > stored.size() / 2.0);
+            let share = wan_bytes(w, &["ReadBlock"]) as f64 / stored.size();
+            assert!(share > 0.5, "{share}");
         })
     });
 }
