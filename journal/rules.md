@@ -194,6 +194,7 @@ That repair yields on the line is the transport's work, and is tested in `crates
 | Its earlier votes are void | `damaged_range_takes_a_new_incarnation` | `a_vote_from_before_a_damaged_range_completes_no_quorum` |
 | Different damage on two replicas needs no command | `items_name_what_is_missing` | `two_replicas_that_have_lost_the_same_heads_and_different_versions_resync_themselves` |
 | Scattered gaps are fetched hundreds of entries at a time | `scattered_gaps_are_one_fetch` | `gaps_that_are_scattered_through_a_partition_take_few_calls` |
+| A bucket without rules or parts costs no scans | `bucket_without_rules_is_not_scanned` | `a_bucket_without_rules_is_scanned_only_if_it_has_parts` |
 | A read is refused only when no replica has time | `third_disk_is_tried` | `a_read_succeeds_while_any_one_disk_has_time` |
 | A small block does not wait for a slow local disk | `small_block_comes_from_the_sooner_site` | `a_small_block_comes_from_another_site_while_the_local_disk_is_slow` |
 | A lost body fails no read that others can serve | `read_goes_around_a_lost_body` | `a_body_that_nobody_else_has_is_read_around_and_given_up` |

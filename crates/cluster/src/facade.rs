@@ -147,6 +147,10 @@ impl Cluster {
         self.table.local_entries(partition, from, limit).await
     }
 
+    pub async fn local_prefixes(&self, partition: PartitionId, kind: Kind, len: usize) -> Result<Vec<Bytes>> {
+        self.table.local_prefixes(partition, kind, len).await
+    }
+
     pub async fn next_local_partition(&self, from: PartitionId) -> Result<Option<PartitionId>> {
         self.table.next_local_partition(from).await
     }

@@ -3,17 +3,18 @@
 //! Each bucket is tidied once a day, in an hour that its id picks, by its **steward**: the first reachable replica of
 //! its first shard. Two nodes may both think that they are the steward, which only wastes work. An expiry is an
 //! edit of the version that was examined, so it removes no other. One that is not made is tried again the next day.
+//! A bucket without rules is not scanned unless a partition's housekeeper, in its own hour, finds parts of it on its disk.
 //! When most clocks have jumped, ages are judged by the earlier of the two times.
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
-use cobble_model::Kind;
+use cobble_model::{Kind, PartitionId, mutation::rule};
 use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::{
     Bucket, DAY, MultipartId, Object, Objects, Result, Summary,
     listing::Row,
-    names::{self, MULTIPART, PART},
+    names::{self, BUCKET_PREFIX, MULTIPART, PART},
 };
 
 const HOUR: u64 = DAY / 24;
@@ -45,15 +46,25 @@ pub(crate) async fn run(objects: Arc<Objects>) {
                 tracing::info!(bucket = bucket.name, %error, "housekeeping will try this bucket again");
             }
         }
+        let partitions = (0..objects.cluster.partitions()).filter(|&number| has_its_hour(number.into()));
+        for partition in partitions.map(PartitionId).filter(|&partition| objects.is_housekeeper_of(partition)) {
+            if let Err(error) = objects.tidy_parts_in(partition).await {
+                tracing::info!(partition = partition.0, %error, "housekeeping will try this partition again");
+            }
+        }
         done = Some(hour);
     }
 }
 
 impl Objects {
     fn is_housekeeper(&self, bucket: &Bucket) -> bool {
+        bucket.shards.first().is_some_and(|&shard| self.is_housekeeper_of(shard))
+    }
+
+    fn is_housekeeper_of(&self, partition: PartitionId) -> bool {
         let me = self.cluster.id();
         let housekeeper = self.cluster.layout().and_then(|layout| {
-            let replicas = layout.placement(*bucket.shards.first()?)?.replicas;
+            let replicas = layout.placement(partition)?.replicas;
             replicas.into_iter().find(|&node| node == me || self.cluster.is_up(node))
         });
         housekeeper == Some(me)
@@ -78,7 +89,9 @@ impl Objects {
     /// Does everything that is due in this bucket at the time `now`.
     pub async fn tidy(&self, bucket: &Bucket, now: u64) -> Result<()> {
         let bucket = self.current(bucket).await?;
-        self.tidy_uploads(&bucket, now).await?;
+        if !bucket.settings.lifecycle.is_empty() || !rule("bucket_without_rules_is_not_scanned") {
+            self.tidy_uploads(&bucket, now).await?;
+        }
         let rules = bucket.settings.lifecycle.iter().filter(|rule| rule.expiry.is_some());
         let prefixes: BTreeSet<_> = rules.map(|rule| rule.prefix.as_str()).collect();
         for &prefix in &prefixes {
@@ -112,6 +125,20 @@ impl Objects {
         }
         if due {
             self.expire(bucket, &key, row.stamp).await?;
+        }
+        Ok(())
+    }
+
+    /// A bucket without rules can only have parts that came too late. Few have any parts, and this node can tell which.
+    async fn tidy_parts_in(&self, partition: PartitionId) -> Result<()> {
+        let prefixes = self.cluster.local_prefixes(partition, PART, BUCKET_PREFIX).await?;
+        if prefixes.is_empty() {
+            return Ok(());
+        }
+        let has_parts = |bucket: &Bucket| prefixes.contains(&bucket.prefix(PART, b"").into());
+        let is_due = |bucket: &Bucket| bucket.exists() && bucket.settings.lifecycle.is_empty() && has_parts(bucket);
+        for bucket in self.all_cached().filter(|bucket| is_due(bucket)).collect::<Vec<_>>() {
+            self.tidy_uploads(&self.current(&bucket).await?, self.times().await?.earliest()).await?;
         }
         Ok(())
     }

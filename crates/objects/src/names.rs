@@ -18,7 +18,7 @@ pub(crate) const MULTIPART: Kind = Kind(17);
 pub(crate) const PART: Kind = Kind(18);
 
 /// The kind and the bucket id.
-const BUCKET_PREFIX: usize = 1 + 8;
+pub(crate) const BUCKET_PREFIX: usize = 1 + 8;
 
 /// No UTF-8 text holds this byte, so it sorts after everything that a key can continue with.
 pub(crate) const AFTER_ALL_TEXT: u8 = 0xff;

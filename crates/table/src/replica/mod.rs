@@ -28,7 +28,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use cobble_host::{DiskError, Runtime, Store};
-use cobble_model::{Entry, Key, NodeId, PartitionId, position::LogPosition};
+use cobble_model::{Entry, Key, Kind, NodeId, PartitionId, position::LogPosition};
 use cobble_peers::{Result, rpc::Router};
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, watch};
@@ -139,5 +139,24 @@ impl Table {
     /// The first partition from `from` on in which this node's disk holds any entry, whatever the layout says.
     pub async fn next_local_partition(&self, from: PartitionId) -> Result<Option<PartitionId>> {
         Ok(rows::next_partition(&*self.replica.store, rows::Keyspace::Heads, from).await?)
+    }
+
+    /// The different beginnings, `len` bytes long, of the names of the live entries of one kind that this node holds in a
+    /// partition. It asks no other replica, so it may be out of date.
+    pub async fn local_prefixes(&self, partition: PartitionId, kind: Kind, len: usize) -> Result<Vec<Bytes>> {
+        const ROWS_PER_SCAN: usize = 256;
+        let (store, mut from, mut prefixes) = (self.replica.store.background(), Bytes::new(), Vec::new());
+        loop {
+            let heads = rows::scan_heads(&*store, partition, &from, &[kind.0], ROWS_PER_SCAN).await?;
+            from = match (heads.iter().find(|(_, head)| head.head.is_some()), heads.last()) {
+                (Some((live, _)), _) => {
+                    let prefix = live.slice(..len.min(live.len()));
+                    prefixes.push(prefix.clone());
+                    rows::prefix_end(&prefix)
+                }
+                (None, Some((last, _))) => rows::successor(last),
+                (None, None) => return Ok(prefixes),
+            };
+        }
     }
 }

@@ -172,6 +172,40 @@ fn a_part_that_arrives_after_its_upload_ended_is_removed_and_other_uploads_are_s
 }
 
 #[test]
+fn a_bucket_without_rules_is_scanned_only_if_it_has_parts() {
+    needs_rule("bucket_without_rules_is_not_scanned", || {
+        Setup { partitions: 4, ..Setup::default() }.run(async |w| {
+            let a = w.nodes()[0];
+            let let_pass = async |days: i64| {
+                w.nodes().into_iter().for_each(|node| w.clock(node).set_error(days * 24 * 60 * 60));
+                w.wait(30 * 60).await;
+            };
+            let scans = || w.net().traffic(|_, _, name| name == "Range").messages;
+            let bucket = &w.create_bucket(a, "photos").await.unwrap();
+            put(w, a, bucket, b"old".into()).await.unwrap();
+            let_pass(0).await;
+            let before = scans();
+            let_pass(1).await;
+            assert_eq!(scans(), before);
+
+            let (ended, bucket_there) = (half_an_upload(w, a, bucket).await, bucket.clone());
+            let late = w.as_member(a, move |objects| async move {
+                let upload = objects.multipart(&bucket_there, "k", ended).await?;
+                let mut part = objects.draft_part(&upload, 2);
+                objects.end_multipart(upload).await?;
+                tokio::time::sleep(std::time::Duration::from_secs(10)).await;
+                part.body.write(&[7; 5]).await?;
+                part.commit(Default::default(), None, None).await
+            });
+            late.await.unwrap();
+            assert_eq!(usage(w, a, bucket).await.0, 8);
+            let_pass(2).await;
+            assert_eq!(usage(w, a, bucket).await.0, 3);
+        })
+    });
+}
+
+#[test]
 fn a_request_that_an_uploads_end_overtakes_does_not_take_its_parts_for_missing() {
     needs_rule("missing_parts_need_their_upload", || {
         with_rule(Rule::default(), async |w, bucket, [a, ..]| {
