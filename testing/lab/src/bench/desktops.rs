@@ -9,15 +9,18 @@ use crate::scenario::{Choice, Scenario};
 
 const NODES: u64 = 6;
 const FULL_OBJECTS: u64 = 1_200_000;
-/// Of the scratch folder, for an object on one node, with room for the stores to compact.
-const DISK_PER_OBJECT: u64 = 8_000;
+/// Of the scratch folder, for an object on one node. A disk's image never shrinks, so it keeps what compaction has freed.
+const DISK_PER_OBJECT: u64 = 12_000;
+/// What the load then writes on each node.
+const DISK_FOR_THE_LOAD: u64 = 1_200_000_000;
 /// What a node is promised, however little it stores.
 const LEAST_MEMORY_MIB: u64 = 512;
 /// A quarter of an object of 5 kB.
 const MEMORY_PER_OBJECT: u64 = 1_250;
 
 pub fn old_desktops(bench: &Bench) -> Result<Vec<Figure>> {
-    let objects = bench.asked_objects.unwrap_or(FULL_OBJECTS.min(bench.room / NODES / DISK_PER_OBJECT));
+    let room = (bench.room / NODES).saturating_sub(DISK_FOR_THE_LOAD);
+    let objects = bench.asked_objects.unwrap_or(FULL_OBJECTS.min(room / DISK_PER_OBJECT));
     let run = |name: &str, change: &str| {
         let memory = ((objects * MEMORY_PER_OBJECT) >> 20).max(LEAST_MEMORY_MIB);
         let set =

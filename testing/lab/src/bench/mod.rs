@@ -146,7 +146,7 @@ pub struct Request {
     #[arg(long)]
     changes: Option<u64>,
     /// The objects on a full node, each two entries and a block. Each million takes up to 6 GB of disk [default: 5
-    /// million, as far as the disk has room]. For `old-desktops`, the objects on each: a million take 48 GB in all
+    /// million, as far as the disk has room]. For `old-desktops`, the objects on each: a million take 80 GB in all
     /// [default: 1.2 million, likewise].
     #[arg(long)]
     objects: Option<u64>,
