@@ -88,7 +88,7 @@ async fn store(blocks: &Arc<Blocks>, gateway: NodeId, at: At<HoldBlock>) -> Resu
     let At(partition_epoch, HoldBlock { block, claim, time, stored, .. }) = at;
     require(block.partition == partition_epoch.partition)?;
     // Saving a newer layout waits for a disk too.
-    let _turn = blocks.holdings.take_turn(stored.len())?;
+    let _turn = blocks.holdings.take_permit(stored.len())?;
     blocks.table.reach_epoch(gateway, partition_epoch.since).await;
     blocks.table.replica.state().admit(partition_epoch)?;
     let verified = blocks.verify_block(block.hash, stored).await;
@@ -122,7 +122,7 @@ async fn adopt(blocks: Arc<Blocks>, gateway: NodeId, call: AdoptBlocks) -> Resul
         refs.len() <= MAX_BATCH
             && refs.iter().all(|(partition_epoch, block)| partition_epoch.partition == block.partition),
     )?;
-    let _turn = blocks.holdings.take_turn(size_of_val(&refs[..]))?;
+    let _turn = blocks.holdings.take_permit(size_of_val(&refs[..]))?;
     blocks
         .table
         .reach_epoch(gateway, refs.iter().map(|(partition_epoch, _)| partition_epoch.since).max().unwrap_or_default())

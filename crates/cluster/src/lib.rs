@@ -55,7 +55,7 @@ pub struct Cluster {
     admitting: Mutex<()>,
     layouts: layout::Layouts,
     surveys: survey::Surveys,
-    service: service::Handler,
+    service: service::ServiceHandler,
 }
 
 impl Cluster {
@@ -83,7 +83,7 @@ impl Cluster {
             admitting: Mutex::default(),
             layouts: layout::Layouts::default(),
             surveys: survey::Surveys::default(),
-            service: service::Handler::new(),
+            service: service::ServiceHandler::new(),
         });
         peers.belong_to(&cluster);
 

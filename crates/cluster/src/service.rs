@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::Cluster;
 
-pub(crate) type Handler = OnceLock<Box<dyn Fn(Bytes) -> BoxFuture<'static, Option<Bytes>> + Send + Sync>>;
+pub(crate) type ServiceHandler = OnceLock<Box<dyn Fn(Bytes) -> BoxFuture<'static, Option<Bytes>> + Send + Sync>>;
 
 #[derive(Serialize, Deserialize)]
 struct ServiceCall(Bytes);

@@ -44,16 +44,16 @@ pub struct Dev {
 }
 
 /// A running node. It stops when its standard input closes, so it cannot outlive this process, however that ends.
-struct Node {
+struct DevNode {
     folder: Folder,
     process: Child,
 }
 
 /// Dropping it stops every node, and waits for them.
 #[derive(Default)]
-struct Nodes(Vec<Node>);
+struct DevNodes(Vec<DevNode>);
 
-impl Drop for Nodes {
+impl Drop for DevNodes {
     fn drop(&mut self) {
         self.0.iter_mut().for_each(|node| drop(node.process.stdin.take()));
         self.0.iter_mut().for_each(|node| drop(node.process.wait()));
@@ -70,7 +70,7 @@ impl Dev {
             self.dir.display()
         );
         let progress = spinner("Starting the nodes");
-        let mut nodes = Nodes::default();
+        let mut nodes = DevNodes::default();
         for folder in self.existing()? {
             nodes.start(folder)?;
         }
@@ -119,7 +119,7 @@ impl Dev {
         Ok(paths.into_iter().map(Folder::new).filter(Folder::exists).collect())
     }
 
-    fn add_missing(&self, nodes: &mut Nodes) -> Result<()> {
+    fn add_missing(&self, nodes: &mut DevNodes) -> Result<()> {
         let mut ports = (self.port..u16::MAX).map(|port| SocketAddr::from((Ipv4Addr::LOCALHOST, port))).filter(is_free);
         let mut next_port = || ports.next().context("no free port is left: try a lower --port");
         for (site, index) in (0..self.sites).flat_map(|site| (0..self.nodes).map(move |index| (site, index))) {
@@ -127,7 +127,7 @@ impl Dev {
             if folder.exists() {
                 continue;
             }
-            let invite = |sponsor: &Node| {
+            let invite = |sponsor: &DevNode| {
                 let wanted = NewInvitation { uses: 1, valid_seconds: TIMEOUT.as_secs() };
                 anyhow::Ok(sponsor.folder.client()?.post::<Invitation>("invitations", &wanted)?.token.parse()?)
             };
@@ -151,9 +151,9 @@ impl Dev {
         self.dir.join(format!("{}-{}", site_name(site), index + 1))
     }
 
-    fn welcome(&self, nodes: &Nodes, key: &SecretKey) -> Result<()> {
+    fn welcome(&self, nodes: &DevNodes, key: &SecretKey) -> Result<()> {
         println!("{} {} nodes, each its own process:\n", style("Cobble is running.").green().bold(), nodes.0.len());
-        for Node { folder, process } in &nodes.0 {
+        for DevNode { folder, process } in &nodes.0 {
             println!(
                 "  {:<24} http://{}  (pid {})",
                 folder.path().display(),
@@ -177,13 +177,13 @@ impl Dev {
     }
 }
 
-impl Nodes {
+impl DevNodes {
     fn start(&mut self, folder: Folder) -> Result<()> {
         let log = fs::File::options().create(true).append(true).open(log_path(folder.path()))?;
         let mut command = Command::new(std::env::current_exe()?);
         command.args(["serve", "--supervised", "--dir"]).arg(folder.path());
         let process = command.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(log).spawn()?;
-        let mut node = Node { folder, process };
+        let mut node = DevNode { folder, process };
         let listening = node.wait_for("start", |folder| folder.client().is_ok_and(|client| client.status().is_ok()));
         self.0.push(node);
         listening
@@ -194,7 +194,7 @@ impl Nodes {
     }
 }
 
-impl Node {
+impl DevNode {
     fn wait_for(&mut self, step: &str, done: impl Fn(&Folder) -> bool) -> Result<()> {
         let (start, log) = (Instant::now(), log_path(self.folder.path()));
         loop {

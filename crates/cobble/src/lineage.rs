@@ -24,17 +24,17 @@ const RECORD: &str = "lineage";
 const SPARE: &str = "lineage-spare";
 
 #[derive(Serialize, Deserialize)]
-struct Record {
+struct LineageRecord {
     lineage: u64,
     /// The name of the file.
     anchor: String,
-    fingerprint: Fingerprint,
+    fingerprint: FileIdentity,
 }
 
 /// The inode, and the time of change.
-type Fingerprint = (u64, i64, u32);
+type FileIdentity = (u64, i64, u32);
 
-fn fingerprint(file: &Path) -> Result<Fingerprint> {
+fn fingerprint(file: &Path) -> Result<FileIdentity> {
     let stat = statx(CWD, file, AtFlags::empty(), StatxFlags::INO | StatxFlags::CTIME)?;
     Ok((stat.stx_ino, stat.stx_ctime.tv_sec, stat.stx_ctime.tv_nsec))
 }
@@ -42,7 +42,7 @@ fn fingerprint(file: &Path) -> Result<Fingerprint> {
 /// `None` unless the folder is known to be the one that was used last.
 fn recorded(meta: &Path) -> Option<u64> {
     let spare = || read_checked(&meta.join(SPARE)).filter(|_| meta.join(RECORD).exists());
-    let record: Record = read_checked(&meta.join(RECORD)).or_else(spare)?;
+    let record: LineageRecord = read_checked(&meta.join(RECORD)).or_else(spare)?;
     fingerprint(&meta.join(&record.anchor)).is_ok_and(|found| found == record.fingerprint).then_some(record.lineage)
 }
 
@@ -69,7 +69,7 @@ fn record_anew(meta: &Path, lineage: u64) -> Result<()> {
     let earlier: Vec<String> = names.filter(|name| name.starts_with(ANCHOR)).collect();
     let anchor = format!("{ANCHOR}{:08x}", rand::random::<u32>());
     File::create_new(meta.join(&anchor))?.sync_all()?;
-    let record = Record { lineage, fingerprint: fingerprint(&meta.join(&anchor))?, anchor };
+    let record = LineageRecord { lineage, fingerprint: fingerprint(&meta.join(&anchor))?, anchor };
     [RECORD, SPARE].into_iter().try_for_each(|name| write_checked(&meta.join(name), &record))?;
     Ok(earlier.into_iter().try_for_each(|name| fs::remove_file(meta.join(name)))?)
 }

@@ -74,11 +74,11 @@ impl Lane {
 }
 
 /// Returns whether it ran, which it does not if its caller has gone.
-type Job = Box<dyn FnOnce() -> bool + Send>;
+type QueuedRead = Box<dyn FnOnce() -> bool + Send>;
 
 #[derive(Default)]
 struct Queue {
-    waiting: VecDeque<Job>,
+    waiting: VecDeque<QueuedRead>,
     running: u32,
     mean_time: Duration,
     /// Since when every thread has been taken.
@@ -172,7 +172,7 @@ impl Scheduler {
         }
     }
 
-    fn next_job(&self, lane: Lane, last_took: Option<Duration>) -> Option<Job> {
+    fn next_job(&self, lane: Lane, last_took: Option<Duration>) -> Option<QueuedRead> {
         let mut queue = self.queues[lane as usize].lock();
         if let Some(took) = last_took {
             queue.mean_time = (queue.mean_time * (SMOOTHING - 1) + took) / SMOOTHING;

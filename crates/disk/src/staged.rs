@@ -26,25 +26,25 @@ const LARGEST: usize = 64 << 10;
 const MAX_BYTES: usize = 8 << 20;
 const MOVE_EVERY: Duration = Duration::from_secs(2);
 
-type Name = (PartitionId, BlockHash);
+type StagedName = (PartitionId, BlockHash);
 
 #[derive(Clone)]
 pub struct StagedBlocks {
     rows: Arc<RocksStore>,
     packs: Arc<BlockDisks>,
     /// Those whose rows are synced, with the sum of their lengths.
-    staged: Arc<Mutex<(BTreeMap<Name, Bytes>, usize)>>,
+    staged: Arc<Mutex<(BTreeMap<StagedName, Bytes>, usize)>>,
     /// Shared by puts. Whoever deletes rows holds it alone, so that it cannot delete one that was just written again.
     deleting_rows: Arc<RwLock<()>>,
     /// Held from copying a staged block into a pack until it is unstaged, and by whoever removes a staged block.
     moving: Arc<tokio::sync::Mutex<()>>,
 }
 
-fn row_key((partition, hash): Name) -> Bytes {
+fn row_key((partition, hash): StagedName) -> Bytes {
     [&[STAGED_TABLE], &partition.0.to_be_bytes()[..], &hash.0].concat().into()
 }
 
-fn name_in(key: &[u8]) -> Option<Name> {
+fn name_in(key: &[u8]) -> Option<StagedName> {
     let (partition, hash) = key.get(1..)?.split_first_chunk()?;
     Some((PartitionId(u16::from_be_bytes(*partition)), BlockHash(hash.try_into().ok()?)))
 }
@@ -91,7 +91,7 @@ impl StagedBlocks {
     }
 
     /// Forgets those of the blocks that have not been replaced since.
-    async fn unstage(&self, mut blocks: Vec<(Name, Bytes)>) -> Result<(), DiskError> {
+    async fn unstage(&self, mut blocks: Vec<(StagedName, Bytes)>) -> Result<(), DiskError> {
         if blocks.is_empty() {
             return Ok(());
         }
@@ -108,11 +108,11 @@ impl StagedBlocks {
         })
     }
 
-    fn held(&self, name: Name) -> Option<Bytes> {
+    fn held(&self, name: StagedName) -> Option<Bytes> {
         self.staged.lock().0.get(&name).cloned()
     }
 
-    fn set(&self, name: Name, bytes: Option<Bytes>) {
+    fn set(&self, name: StagedName, bytes: Option<Bytes>) {
         let (blocks, total) = &mut *self.staged.lock();
         *total += bytes.as_ref().map_or(0, Bytes::len);
         let before = match bytes {
@@ -122,7 +122,7 @@ impl StagedBlocks {
         *total -= before.map_or(0, |before| before.len());
     }
 
-    async fn stage(&self, name: Name, bytes: &Bytes) -> bool {
+    async fn stage(&self, name: StagedName, bytes: &Bytes) -> bool {
         let total = self.staged.lock().1 + bytes.len();
         if bytes.len() > LARGEST || total > MAX_BYTES || total as u64 > self.packs.space().free {
             return false;
@@ -138,7 +138,7 @@ impl StagedBlocks {
     }
 
     /// For a change to the packs that a staged copy would hide.
-    async fn without_staged(self, name: Name, change: DiskFuture<()>) -> Result<(), DiskError> {
+    async fn without_staged(self, name: StagedName, change: DiskFuture<()>) -> Result<(), DiskError> {
         let Some(staged) = self.held(name) else { return change.await };
         let _moving = self.moving.lock().await;
         change.await?;

@@ -16,7 +16,7 @@ use tokio::time::{Instant, timeout};
 use crate::{Attributes, Bucket, Error, Object, Objects, Result, Usage, object::Head};
 
 /// How long a request waits for competing edits: several of them over the longest links, and less than clients wait.
-const CONTEST_LIMIT: Duration = Duration::from_secs(10);
+const CONTENTION_TIMEOUT: Duration = Duration::from_secs(10);
 /// How many edits a version remembers: more than fit into the longest pause of a request that lost a ballot. They add
 /// 160 bytes to a listing's row.
 const MAX_EDITORS: usize = 32;
@@ -57,7 +57,7 @@ impl Objects {
         change: impl Fn(&mut Attributes),
     ) -> Result<()> {
         // Giving up at any point is as safe as dying there.
-        let limit = if rule("edit_gives_up_in_time") { CONTEST_LIMIT } else { Duration::MAX };
+        let limit = if rule("edit_gives_up_in_time") { CONTENTION_TIMEOUT } else { Duration::MAX };
         timeout(limit, self.edit_in_turn(bucket, key, object, change)).await.unwrap_or(Err(Error::Contended))
     }
 

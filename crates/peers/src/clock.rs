@@ -85,12 +85,12 @@ impl Steady {
 
 /// Clocks that were read, carried forward by the monotonic clock.
 #[derive(Clone, Copy)]
-struct Reading {
+struct ClockReading {
     clocks: Clocks,
     at: Instant,
 }
 
-impl Reading {
+impl ClockReading {
     fn new(clocks: Clocks) -> Self {
         Self { clocks, at: Instant::now() }
     }
@@ -111,10 +111,10 @@ pub struct ClusterClock(RwLock<ClockState>);
 
 struct ClockState {
     /// The latest reading from each other site.
-    sites: BTreeMap<Site, Reading>,
+    sites: BTreeMap<Site, ClockReading>,
     first_answer: Option<Instant>,
     /// The median as its wall clock, and this node's steady time.
-    reading: Reading,
+    reading: ClockReading,
     /// In microseconds: how far the median is ahead of the lower one of two middle clocks.
     disputed: u64,
     /// In microseconds: a jump that has lost its majority only because a site went away. It may have been a correction,
@@ -132,7 +132,7 @@ impl ClusterClock {
         Self(RwLock::new(ClockState {
             sites: BTreeMap::new(),
             first_answer: None,
-            reading: Reading::new(Clocks { wall: own, steady: None }),
+            reading: ClockReading::new(Clocks { wall: own, steady: None }),
             disputed: 0,
             orphaned_jump: 0,
             has_jumped: false,
@@ -150,7 +150,7 @@ impl ClusterClock {
     pub fn observe(&self, site: Site, clocks: Clocks, round_trip: Duration) {
         let mut state = self.0.write();
         state.first_answer.get_or_insert_with(Instant::now);
-        state.sites.insert(site, Reading::new(clocks.after(round_trip / 2)));
+        state.sites.insert(site, ClockReading::new(clocks.after(round_trip / 2)));
     }
 
     /// Works out both times again. `all_sites` also counts those that have not been heard.
@@ -183,7 +183,7 @@ impl ClusterClock {
         let steady = if is_confirmed { Some(Steady { micros: median, confirmed: median }) } else { carried };
         let steady = steady.filter(|_| state.has_heard);
 
-        state.reading = Reading::new(Clocks { wall: median, steady });
+        state.reading = ClockReading::new(Clocks { wall: median, steady });
         state.disputed = median - low;
         state.is_agreed = is_most_of(readings.len());
         state.has_jumped = (steady.is_some() && !is_confirmed) || (state.has_jumped && !state.is_agreed);

@@ -11,7 +11,7 @@ use tokio::time::{Instant, sleep};
 use crate::{Error, Peers, Result};
 
 /// How long a proposer keeps losing to others before it gives up.
-const CONTEST_LIMIT: Duration = Duration::from_secs(30);
+const CONTENTION_TIMEOUT: Duration = Duration::from_secs(30);
 /// It tries this many ballots even so, in case the time went on a pause of its own.
 const MIN_BALLOTS: u32 = 3;
 /// The least that competing proposers back off by, however short a ballot is.
@@ -61,7 +61,7 @@ impl Peers {
     /// Tries ballots above `highest` until one ends the decision. After [`Error::Overloaded`], as after any error, a
     /// value that was proposed may still be chosen.
     pub async fn propose<D: Decision>(&self, mut decision: D, mut highest: Ballot) -> Result<D::Outcome> {
-        let (give_up, mut losses) = (Instant::now() + CONTEST_LIMIT, 0);
+        let (give_up, mut losses) = (Instant::now() + CONTENTION_TIMEOUT, 0);
         while losses < MIN_BALLOTS || Instant::now() < give_up {
             let (began, ballot) = (Instant::now(), Ballot::after(highest, self.now(), self.random()));
             highest = match try_ballot(&mut decision, ballot).await {

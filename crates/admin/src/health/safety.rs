@@ -85,7 +85,7 @@ fn agreeing<'a>(number: u64, one: &'a str, many: &'a str) -> &'a str {
 }
 
 /// The gravest thing that is wrong with a node that is up.
-fn ailment(problems: &Problems) -> Option<&'static str> {
+fn gravest_problem(problems: &Problems) -> Option<&'static str> {
     let worst_first = [
         (problems.store_fails, "unable to write"),
         (!problems.not_counting.is_empty(), "recovering"),
@@ -106,7 +106,7 @@ fn cause(layout: &Layout, nodes: &BTreeMap<NodeId, Seen>) -> String {
     let (mut away, mut ailing) = (BTreeSet::new(), BTreeMap::<&str, Vec<&Site>>::new());
     for (&id, node) in known() {
         let has_moved = layout.node(id).is_some_and(|planned| planned.site != node.site);
-        let state = if node.up { ailment(&node.problems) } else { Some("out of reach") };
+        let state = if node.up { gravest_problem(&node.problems) } else { Some("out of reach") };
         if !sites_up.contains(&node.site) {
             away.insert(&node.site);
         } else if let Some(state) = state.or(has_moved.then_some("in another site than the layout says")) {

@@ -77,7 +77,7 @@ impl Holdings {
         self.damaged.lock().contains_key(&(partition, hash))
     }
 
-    pub(crate) fn take_turn(&self, bytes: usize) -> Result<DiskPermit<'_>, Refusal> {
+    pub(crate) fn take_permit(&self, bytes: usize) -> Result<DiskPermit<'_>, Refusal> {
         let mut load = self.load.lock();
         if load.bytes.saturating_add(bytes) > MAX_WAITING_BYTES {
             return Err(Refusal::Busy);
@@ -213,7 +213,7 @@ impl Blocks {
         if self.holdings.has_long_queue() {
             return Err(Refusal::Busy);
         }
-        let _turn = self.holdings.take_turn(block.len as usize)?;
+        let _turn = self.holdings.take_permit(block.len as usize)?;
         let found = self.read_own(block.partition, block.hash).await;
         if found.is_none() {
             self.backlog.expect(block, self.peers.now());
@@ -225,13 +225,13 @@ impl Blocks {
 #[tokio::test(start_paused = true)]
 async fn a_queue_of_blocks_is_long_only_if_many_wait_and_have_done_so_for_a_while() {
     let holdings = Holdings::default();
-    let mut turns: Vec<_> = (0..LONG_QUEUE.0).map(|_| holdings.take_turn(20_000).unwrap()).collect();
+    let mut turns: Vec<_> = (0..LONG_QUEUE.0).map(|_| holdings.take_permit(20_000).unwrap()).collect();
     assert!(!holdings.has_long_queue(), "a burst may queue");
     tokio::time::advance(LONG_QUEUE.1 * 2).await;
     assert!(holdings.has_long_queue());
     turns.pop();
     assert!(!holdings.has_long_queue(), "a few slow ones are no queue");
-    assert_eq!(holdings.take_turn(MAX_WAITING_BYTES).err(), Some(Refusal::Busy));
+    assert_eq!(holdings.take_permit(MAX_WAITING_BYTES).err(), Some(Refusal::Busy));
     turns.clear();
-    assert!(holdings.take_turn(MAX_WAITING_BYTES).is_ok());
+    assert!(holdings.take_permit(MAX_WAITING_BYTES).is_ok());
 }

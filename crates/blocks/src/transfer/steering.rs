@@ -235,7 +235,8 @@ impl Blocks {
         if self.peers.is_up(node) { self.condition_of(node).fitness() } else { Fitness::Unfit }
     }
 
-    /// Bad news stands until the node itself says otherwise, so no member's block is spent on finding out.
+    /// A node's last known condition. Bad news stands until the node itself says otherwise, so no member's block is
+    /// spent on finding out.
     fn condition_of(self: &Arc<Self>, node: NodeId) -> Condition {
         if node == self.peers.id() {
             return self.condition();

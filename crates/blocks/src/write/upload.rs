@@ -121,9 +121,9 @@ impl Upload {
         }
         self
     }
-    /// A clock that no others bear out may be years ahead, and the references of a failed upload would stay that long.
-    /// The deadline is then reckoned from the object's announced closed watermark, which the resolved watermarks are
-    /// sure to pass.
+    /// The claim with which an upload begins. A clock that no others agree with may be years ahead, and the references
+    /// of a failed upload would stay that long. The deadline is then counted from the object's announced closed
+    /// watermark, which the resolved watermarks are sure to pass.
     async fn claim(&self) -> Result<Claim> {
         let blocks = &self.claims.blocks;
         let is_trusted = blocks.peers.clock.is_agreed() || !mutation::rule("deadline_from_agreed_clock");

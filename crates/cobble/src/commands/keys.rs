@@ -15,11 +15,11 @@ use super::{Output, say, spinner, table};
 #[derive(clap::Args)]
 pub struct Key {
     #[command(subcommand)]
-    action: Action,
+    action: KeyAction,
 }
 
 #[derive(clap::Subcommand)]
-enum Action {
+enum KeyAction {
     /// Make a key. It may create buckets, and owns those that it creates
     Create {
         /// A label, such as the member's name
@@ -59,36 +59,36 @@ enum Action {
 impl Key {
     pub fn run(self, client: &Client) -> Result<()> {
         match self.action {
-            Action::Create { name, output } => {
+            KeyAction::Create { name, output } => {
                 output.print(&client.post("keys", &NewKey { name })?, |key: &SecretKey| {
                     eprintln!("Give these to the member now. The secret is not shown again.");
                     format!("AWS_ACCESS_KEY_ID={}\nAWS_SECRET_ACCESS_KEY={}", key.access_key_id, key.secret_access_key)
                 })
             }
-            Action::List(output) => output.print(&client.get::<Page<api::Key>>("keys")?.items, |keys| {
+            KeyAction::List(output) => output.print(&client.get::<Page<api::Key>>("keys")?.items, |keys| {
                 let row = |key: &api::Key| {
                     [&key.access_key_id, &key.name, &key.state, &key.created, key.expires.as_deref().unwrap_or("never")]
                         .map(str::to_owned)
                 };
                 table(["ACCESS KEY", "NAME", "STATE", "MADE", "EXPIRES"], keys.iter().map(row))
             }),
-            Action::Show { access_key_id, output } => {
+            KeyAction::Show { access_key_id, output } => {
                 let progress = spinner("Counting its objects");
                 let details = client.get(&format!("keys/{access_key_id}"))?;
                 drop(progress);
                 output.print(&details, describe)
             }
-            Action::Quota { access_key_id, quota } => {
+            KeyAction::Quota { access_key_id, quota } => {
                 let key: api::Key = client.post(&format!("keys/{access_key_id}/quota"), &quota.amount())?;
                 say(format!("The key of {} may hold {}.", key.name, amounts(quota.amount())))
             }
-            Action::Expire { access_key_id, after, never: _ } => {
+            KeyAction::Expire { access_key_id, after, never: _ } => {
                 let expiry = Expiry { in_seconds: after.map(|after| after.as_secs()) };
                 let key: api::Key = client.post(&format!("keys/{access_key_id}/expire"), &expiry)?;
                 let when = key.expires.map_or("never expires".into(), |time| format!("expires at {time}"));
                 say(format!("The key of {} {when}.", key.name))
             }
-            Action::Revoke { access_key_id } => {
+            KeyAction::Revoke { access_key_id } => {
                 let key: api::Key = client.post(&format!("keys/{access_key_id}/revoke"), &())?;
                 say(format!("The key of {} is revoked.", key.name))
             }

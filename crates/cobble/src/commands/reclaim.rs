@@ -14,11 +14,11 @@ use crate::{folder::Folder, trust_list};
 #[derive(clap::Args)]
 pub struct Reclaim {
     #[command(subcommand)]
-    action: Action,
+    action: ReclaimAction,
 }
 
 #[derive(clap::Subcommand)]
-enum Action {
+enum ReclaimAction {
     /// Print a trust list: the nodes to trust from now on. This changes nothing
     Draft {
         /// The ids of the stolen nodes, or enough of their start
@@ -40,11 +40,11 @@ enum Action {
 impl Reclaim {
     pub fn run(self, folder: &Folder) -> Result<()> {
         match self.action {
-            Action::Draft { stolen, since } => {
+            ReclaimAction::Draft { stolen, since } => {
                 let wanted = NewTrustList { stolen, since_seconds: since.as_secs() };
                 say(trust_list::print(&folder.client()?.post::<TrustListDraft>("trust-list/draft", &wanted)?))
             }
-            Action::Accept { trust_list, consent } => {
+            ReclaimAction::Accept { trust_list, consent } => {
                 let text =
                     fs::read_to_string(&trust_list).with_context(|| format!("cannot read {}", trust_list.display()))?;
                 accept(folder, &text, &consent)

@@ -105,11 +105,13 @@ impl Engine {
     pub fn open(dir: &Path, upkeep: SyncSender<Task>) -> Result<Self, DiskError> {
         let (index_folder, index_cache) = (dir.join("index"), Cache::new_lru_cache(SMALLEST_INDEX_CACHE as usize));
         let room_to_start = dir.join("room-to-start");
-        let opened = match Index::open(&index_folder, &index_cache) {
-            Err(DiskError::Full) if fs::remove_file(&room_to_start).is_ok() => Index::open(&index_folder, &index_cache),
+        let opened = match OpenedIndex::open(&index_folder, &index_cache) {
+            Err(DiskError::Full) if fs::remove_file(&room_to_start).is_ok() => {
+                OpenedIndex::open(&index_folder, &index_cache)
+            }
             opened => opened,
         };
-        let (Index { db, checkpoint: found, mut losses }, salvage_has_failed) = opened?;
+        let (OpenedIndex { db, checkpoint: found, mut losses }, salvage_has_failed) = opened?;
         // On a full disk this takes as much as there is.
         let _ = File::options().create(true).append(true).open(room_to_start).map(|file| {
             (1..=ROOM_TO_START / ROOM_STEP)
@@ -344,13 +346,13 @@ pub fn decode<T: DeserializeOwned>(encoded: &[u8]) -> Result<T, DiskError> {
 }
 
 /// The index as a start finds it.
-struct Index {
+struct OpenedIndex {
     db: DB,
     checkpoint: Option<Checkpoint>,
     losses: Ranges,
 }
 
-impl Index {
+impl OpenedIndex {
     /// If it is damaged, repairs it from its parity first, or else salvages it. Also returns whether that has failed.
     fn open(folder: &Path, cache: &Cache) -> Result<(Self, bool), DiskError> {
         salvage::tidy(folder).and_then(|()| fs::create_dir_all(folder)).map_err(file_error)?;

@@ -35,7 +35,7 @@ const STRIPE: usize = 4 << 20;
 const SHARD_UNIT: usize = 64;
 
 #[derive(Serialize, Deserialize)]
-struct Record {
+struct ParityRecord {
     /// How much of the file is covered. The manifest may have grown since.
     covered: usize,
     stripe: usize,
@@ -69,7 +69,7 @@ fn encode(covered: usize, stripe: usize, bytes: &[u8]) -> io::Result<Vec<u8>> {
     let parity = reed_solomon_simd::encode(checksums.len(), PARITY_SHARDS, shards).map_err(io::Error::other)?;
     let mut pages = Vec::new();
     for (number, shard) in parity.into_iter().enumerate() {
-        let record = Record { covered, stripe, checksums: checksums.clone(), number, shard: shard.into() };
+        let record = ParityRecord { covered, stripe, checksums: checksums.clone(), number, shard: shard.into() };
         let record = postcard::to_stdvec(&record).map_err(io::Error::other)?;
         pages = postcard::to_extend(&(checksum(&[&record]), Bytes::from(record)), pages).map_err(io::Error::other)?;
         pages.resize(pages.len().next_multiple_of(PAGE), 0);
@@ -78,7 +78,7 @@ fn encode(covered: usize, stripe: usize, bytes: &[u8]) -> io::Result<Vec<u8>> {
 }
 
 /// The records of a file's parity that are sound.
-fn records_of(file: &Path) -> Vec<Record> {
+fn records_of(file: &Path) -> Vec<ParityRecord> {
     let pages = File::open(parity_of(file)).map(|parity| read_what_is_readable(&parity, 0).0).unwrap_or_default();
     let record_at = |offset: usize| {
         let (sum, record): (u32, &[u8]) = postcard::from_bytes(&pages[offset..]).ok()?;
@@ -88,7 +88,7 @@ fn records_of(file: &Path) -> Vec<Record> {
 }
 
 /// Puts the stripe's bad shards right. `None` if there are too many.
-fn repair_stripe(bytes: &mut [u8], records: &[&Record]) -> Option<()> {
+fn repair_stripe(bytes: &mut [u8], records: &[&ParityRecord]) -> Option<()> {
     let (size, checksums) = (shard_size(bytes.len()), &records.first()?.checksums);
     let sound = bytes.chunks(size).enumerate().filter(|(at, shard)| checksums.get(*at) == Some(&checksum(&[shard])));
     let sound = sound.map(|(at, shard)| (at, padded(shard, size)));

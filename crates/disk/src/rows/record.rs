@@ -92,7 +92,7 @@ fn header(salt: u64, (file, offset): Address, fields: [u32; 3]) -> Vec<u8> {
 }
 
 /// What lies at the start of a page.
-enum Page {
+enum PageStart {
     /// With its commits, the repeated one first, and its length.
     Record(Vec<Commit>, usize),
     /// A record whose write did not finish, or nothing.
@@ -111,11 +111,11 @@ fn is_blank(bytes: &[u8]) -> bool {
     bytes.iter().all(|&byte| byte == 0)
 }
 
-fn parse(bytes: &[u8], salt: u64, at: Address) -> Page {
-    let Some((found, rest)) = bytes.split_first_chunk::<HEADER>() else { return Page::Torn };
+fn parse(bytes: &[u8], salt: u64, at: Address) -> PageStart {
+    let Some((found, rest)) = bytes.split_first_chunk::<HEADER>() else { return PageStart::Torn };
     let fields = [0, 1, 2].map(|index| u32::from_be_bytes(found.as_chunks().0[index]));
     if header(salt, at, fields) != found {
-        return if is_blank(&rest[..rest.len().min(SECTOR - HEADER)]) { Page::Torn } else { Page::Garbage };
+        return if is_blank(&rest[..rest.len().min(SECTOR - HEADER)]) { PageStart::Torn } else { PageStart::Garbage };
     }
     let start = HEADER + fields[0] as usize;
     let end = start + fields[1] as usize;
@@ -123,10 +123,10 @@ fn parse(bytes: &[u8], salt: u64, at: Address) -> Page {
     match changes.and_then(|changes| postcard::from_bytes::<[&[u8]; 2]>(changes).ok()) {
         Some(commits) => {
             let commits = commits.into_iter().filter_map(|commit| postcard::from_bytes(commit).ok());
-            Page::Record(commits.collect(), end.next_multiple_of(PAGE))
+            PageStart::Record(commits.collect(), end.next_multiple_of(PAGE))
         }
-        None if has_unwritten_sector(bytes, start..end) || bytes[end - 1] == 0 => Page::Torn,
-        None => Page::Garbage,
+        None if has_unwritten_sector(bytes, start..end) || bytes[end - 1] == 0 => PageStart::Torn,
+        None => PageStart::Garbage,
     }
 }
 
@@ -147,12 +147,12 @@ pub fn replay(files: &FileSet, checkpoint: Checkpoint, synced: Address) -> Repla
         while offset < bytes.len() {
             let at = (log.number, (start + offset) as u32);
             let (commits, len) = match parse(&bytes[offset..], checkpoint.salt, at) {
-                Page::Record(commits, len) => {
+                PageStart::Record(commits, len) => {
                     (is_past_end, end_is_damaged) = (false, false);
                     (commits, len)
                 }
                 page => {
-                    let is_damaged = matches!(page, Page::Garbage) || unreadable.contains(&(start + offset));
+                    let is_damaged = matches!(page, PageStart::Garbage) || unreadable.contains(&(start + offset));
                     // The index already holds the checkpoint's own record.
                     if at != checkpoint.last {
                         is_past_end |= !is_damaged;

@@ -72,7 +72,7 @@ impl Status {
     }
 }
 
-/// The calls to one node, or to any node of one site.
+/// The record of calls to one node, or to any node of one site.
 #[derive(Default)]
 struct Track {
     delay: Option<Delay>,

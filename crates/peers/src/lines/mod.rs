@@ -48,7 +48,7 @@ const TICK: Duration = Duration::from_millis(100);
 const IDLE_TICK: Duration = Duration::from_millis(500);
 const IDLE_PEERS: usize = 3;
 const LONGEST_ALLOWANCE: Duration = Duration::from_millis(500);
-/// A downlink that has been under this much congestion level is thin, and stays so when saving bytes has relieved it.
+/// A downlink that has reached this congestion level counts as thin, even after saving bytes has relieved it.
 const THIN_LEVEL: u8 = 3;
 const THIN_FOR: Duration = Duration::from_secs(600);
 /// The wait that one congestion level counts as, when replicas are compared.
@@ -214,7 +214,7 @@ impl Lines {
         is_full && !self.is_in_site(from) && !self.is_in_site(to) && self.congestion(from).up <= Congestion::BUSY
     }
 
-    /// What speaks against giving `to` a block that could go elsewhere. A line that is not thin takes its full share.
+    /// How much to avoid giving `to` a block that could go elsewhere. It is 0 for a line that is not thin.
     pub fn reluctance(&self, from: NodeId, to: NodeId) -> u32 {
         if self.share_a_site(from, to) { 0 } else { self.congestion(to).down.saturating_sub(THIN_LEVEL).into() }
     }

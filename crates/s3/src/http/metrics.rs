@@ -14,19 +14,19 @@ use prometheus_client::{
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, EncodeLabelSet)]
-struct Outcome {
+struct OutcomeLabels {
     operation: &'static str,
     status: u16,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, EncodeLabelSet)]
-struct Operation {
+struct OperationLabel {
     operation: &'static str,
 }
 
 pub(super) struct Metrics {
-    requests: Family<Outcome, Counter>,
-    waits: Family<Operation, Histogram>,
+    requests: Family<OutcomeLabels, Counter>,
+    waits: Family<OperationLabel, Histogram>,
 }
 
 impl Metrics {
@@ -41,7 +41,7 @@ impl Metrics {
     }
 
     pub(super) fn record(&self, operation: &'static str, status: StatusCode, wait: Duration) {
-        self.requests.get_or_create(&Outcome { operation, status: status.as_u16() }).inc();
-        self.waits.get_or_create(&Operation { operation }).observe(wait.as_secs_f64());
+        self.requests.get_or_create(&OutcomeLabels { operation, status: status.as_u16() }).inc();
+        self.waits.get_or_create(&OperationLabel { operation }).observe(wait.as_secs_f64());
     }
 }

@@ -464,8 +464,8 @@ impl<'a, Q: QuorumRequest> QuorumRound<'a, Q> {
                 return telling.into();
             }
         }
-        // A replica that answers probes and other calls, but has left this one waiting, is busy too. That is not the
-        // cause if the others are too few for a quorum anyway.
+        // A replica that answers heartbeats and other calls, but has left this one waiting, is busy too. That is not
+        // the cause if the others are too few for a quorum anyway.
         let answers = |node| self.table.peers.is_up(node);
         let is_there = |node| answers(node) || missing().all(|voter| voter.node != node);
         if missing().any(|voter| matches!(voter.status, CallState::Late) && answers(voter.node))

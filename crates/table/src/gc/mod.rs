@@ -23,7 +23,7 @@ use crate::{
 };
 
 /// Pairs of replicas that are asked for their announcements at once.
-const MAX_ENQUIRIES: usize = 32;
+const MAX_STATUS_CALLS: usize = 32;
 
 /// In microseconds. However short the delay, a closed watermark stays this far behind, so that an ordinary write is
 /// never refused.
@@ -100,7 +100,7 @@ async fn hear_announcements(table: &Arc<Table>) -> Vec<Announcements> {
         });
         heard.collect::<Vec<_>>()
     };
-    stream::iter(by_others).map(ask).buffer_unordered(MAX_ENQUIRIES).concat().await
+    stream::iter(by_others).map(ask).buffer_unordered(MAX_STATUS_CALLS).concat().await
 }
 
 /// The cleared watermark up to which each partition has been purged since the start.

@@ -48,7 +48,7 @@ const GROUP: usize = 256;
 const ENQUIRY_LIMIT: Duration = Duration::from_secs(4);
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
 /// Time for the fast writes that began before a join ended to finish.
-const OFFERS_SETTLE: Duration = Duration::from_secs(4);
+const FAST_WRITES_SETTLE: Duration = Duration::from_secs(4);
 
 #[derive(Default)]
 pub(crate) struct Joins {
@@ -126,7 +126,7 @@ impl Table {
     /// its move must not yet take away the old replica that can.
     pub fn has_just_joined(&self, partition: PartitionId) -> bool {
         let finished = self.joins.finished.lock().get(&partition).copied();
-        finished.is_some_and(|at| at.elapsed() < OFFERS_SETTLE) && rule("move_outlasts_fast_writes")
+        finished.is_some_and(|at| at.elapsed() < FAST_WRITES_SETTLE) && rule("move_outlasts_fast_writes")
     }
 
     /// Has a partition that is waiting to join do so from the replicas that are `left`, although acknowledged writes

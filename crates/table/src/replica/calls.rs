@@ -69,7 +69,7 @@ pub trait QuorumRequest: Wire {
         false
     }
 
-    /// The question as it is put to a replica after `first` was asked.
+    /// The request as it is sent to a replica after `first` was asked.
     fn after(self, _first: Option<NodeId>) -> Self {
         self
     }

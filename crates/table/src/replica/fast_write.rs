@@ -29,7 +29,7 @@ use crate::Table;
 
 /// How many fast writes are remembered: over a minute of a node's share of the peak, in under 2 MiB. A writer needs its
 /// own kept for a second or two.
-const MAX_STANDINGS: usize = 16_384;
+const MAX_STATES: usize = 16_384;
 /// How many readers are told when a fast write is acknowledged. Any more take their second trip.
 const MAX_READERS: usize = 32;
 
@@ -69,7 +69,7 @@ impl FastWriteStates {
             },
         );
         recent.oldest_first.push_back(fast_write);
-        if recent.oldest_first.len() > MAX_STANDINGS
+        if recent.oldest_first.len() > MAX_STATES
             && let Some(oldest) = recent.oldest_first.pop_front()
             && recent
                 .fast_write_states

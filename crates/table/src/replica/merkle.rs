@@ -37,14 +37,14 @@ struct Trees {
     /// Whether the trees have been read since the start. From then on, a partition that is not listed is empty.
     loaded: bool,
     /// `None` if the partition's index could not be read, or is being rebuilt.
-    grown: BTreeMap<PartitionId, Option<Arc<Tree>>>,
+    by_partition: BTreeMap<PartitionId, Option<Arc<Tree>>>,
     /// While trees are built from a snapshot: the changes since.
     log: Option<Vec<(PartitionId, TreeChange)>>,
 }
 
 impl Trees {
     fn get(&self, partition: PartitionId) -> Option<Arc<Tree>> {
-        self.grown.get(&partition).cloned().unwrap_or_else(|| self.loaded.then(Arc::default))
+        self.by_partition.get(&partition).cloned().unwrap_or_else(|| self.loaded.then(Arc::default))
     }
 }
 
@@ -62,7 +62,7 @@ impl MerkleTrees {
     pub(super) fn follow(&self, changes: Vec<(PartitionId, TreeChange)>) {
         let mut trees = self.trees.lock();
         if trees.loaded {
-            changes.iter().for_each(|(partition, change)| apply(&mut trees.grown, *partition, change));
+            changes.iter().for_each(|(partition, change)| apply(&mut trees.by_partition, *partition, change));
         }
         if let Some(log) = &mut trees.log {
             log.extend(changes);
@@ -71,7 +71,7 @@ impl MerkleTrees {
 
     pub(super) async fn withhold(&self, partition: PartitionId) {
         let _alone = self.building.lock().await;
-        self.trees.lock().grown.insert(partition, None);
+        self.trees.lock().by_partition.insert(partition, None);
     }
 
     /// Brings trees that were built from the snapshot up to date, and puts them in place.
@@ -82,7 +82,7 @@ impl MerkleTrees {
                 apply(&mut built, partition, &change);
             }
         }
-        trees.grown.extend(built);
+        trees.by_partition.extend(built);
         trees.loaded = true;
     }
 }
@@ -183,7 +183,7 @@ impl Replica {
         let _between_commits = self.merkle_trees.gate.lock().await;
         let mut trees = self.merkle_trees.trees.lock();
         trees.log = Some(Vec::new());
-        (self.unguarded.snapshot().background(), trees.grown.clone())
+        (self.unguarded.snapshot().background(), trees.by_partition.clone())
     }
 
     /// Reads all trees from the index, and returns the partitions where it is damaged.
@@ -206,7 +206,7 @@ impl Replica {
     }
 
     /// Reads one tree from the index again.
-    pub(super) async fn regrow(&self, partition: PartitionId) -> Result<(), DiskError> {
+    pub(super) async fn reload_tree(&self, partition: PartitionId) -> Result<(), DiskError> {
         let _alone = self.merkle_trees.building.lock().await;
         let (rows, _) = self.begin_building().await;
         let tree = build(&*rows, partition, Span::ALL).await.map(Arc::new);
@@ -218,7 +218,7 @@ impl Replica {
     pub(crate) async fn split_overgrown_leaves(&self) {
         let is_overgrown =
             |tree: &Option<Arc<Tree>>| tree.as_ref().is_some_and(|tree| tree.overgrown().next().is_some());
-        if !self.merkle_trees.trees.lock().grown.values().any(is_overgrown) {
+        if !self.merkle_trees.trees.lock().by_partition.values().any(is_overgrown) {
             return;
         }
         let _alone = self.merkle_trees.building.lock().await;

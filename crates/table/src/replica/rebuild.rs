@@ -278,6 +278,6 @@ impl Replica {
         }
         let finish = move |txn: &mut Txn| txn.change_partition(partition, |state| state.damage.salvaged = None);
         self.update(Vec::new(), finish).await?;
-        Ok(self.regrow(partition).await?)
+        Ok(self.reload_tree(partition).await?)
     }
 }
