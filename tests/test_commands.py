@@ -1,6 +1,7 @@
 """The commands that scripts rely on, and what they say when something is wrong."""
 
 import os
+import re
 import socket
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -242,7 +243,7 @@ def test_a_node_that_cannot_start_says_what_to_do(new_cluster):
         return line
 
     assert "unknown field `capacty`" in refuses("cobble.toml", "capacity =", "capacty =")
-    assert "disk format 93, and this release reads only" in refuses("meta/label.toml", "format = ", "format = 9")
+    assert re.search(r"disk format 9\d, and this release reads only", refuses("meta/label.toml", "format = ", "format = 9"))
     assert "belongs to node" in refuses("meta/label.toml", node.id, "0" * 64)
     node.start()
     assert http(f"{node.admin_url}/metrics")[0] == 200

@@ -43,6 +43,8 @@ impl Collector for NodeMetrics {
         let sites = sites.iter().map(|(site, &can_be_lost)| (site, u8::from(can_be_lost).into()));
         gauges.by("site", "site_can_be_lost", "Whether losing a site would lose nothing and fail nothing", sites)?;
         gauges.by("release", "release_info", "The release that this node runs", [(&vitals.release, 1.0)])?;
+        gauges.one("format", "The format in force here", cluster.format().0.into())?;
+        gauges.one("format_newest", "The newest format that this node reads", cluster.newest_format().0.into())?;
         gauges.by("site", "site_info", "The site that this node is in", [(cluster.site(), 1.0)])?;
         gauges.one("layout_version", "The layout in force here, or 0", layout.version.into())?;
         let states =

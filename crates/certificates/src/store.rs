@@ -5,7 +5,6 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use cobble_cluster::{Cluster, ListQuery, Listed, Result};
-use cobble_host::DiskError;
 use cobble_model::{Content, Key, Kind, PartitionId};
 
 use crate::{PEM, STATUS, Status, pem::Pem};
@@ -31,7 +30,7 @@ impl Store {
         else {
             return Ok((Status::new(name), None));
         };
-        Ok((STATUS.decode(&head).map_err(DiskError::from)?, PEM.decode(&body).map_err(DiskError::from)?))
+        Ok((STATUS.decode(&head)?, PEM.decode(&body)?))
     }
 
     pub(crate) async fn put(&self, status: &Status, pem: &Option<Pem>) -> Result<()> {

@@ -5,7 +5,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use cobble_blocks::{Backlog, encode_block};
 use cobble_host::{RealRuntime, Store};
-use cobble_model::{BlockHash, Entry, Key, NodeId, PartitionId, Salt};
+use cobble_model::{BlockHash, Entry, Format, Key, NodeId, PartitionId, Salt};
+use cobble_peers::Formats;
 use cobble_table::replica::Replica;
 
 use crate::{Gossip, Result, Tuning};
@@ -20,7 +21,8 @@ pub async fn entries<I: Iterator<Item = (Key, Entry)>>(
     entries: impl FnOnce(Vec<PartitionId>) -> I,
 ) -> Result<()> {
     let blocks = Arc::new(Backlog::new(Tuning::default().collection_delay));
-    let replica = Replica::open(&RealRuntime, store, id, false, blocks).await?;
+    let formats = Arc::new(Formats::new(Format::OLDEST, Format::NEWEST));
+    let replica = Replica::open(&RealRuntime, store, id, false, blocks, formats).await?;
     let mut entries = entries(replica.state().own_partitions().map(|(partition, _)| partition).collect()).peekable();
     while entries.peek().is_some() {
         let some: Vec<(Key, Entry)> = entries.by_ref().take(ENTRIES_PER_CHANGE).collect();

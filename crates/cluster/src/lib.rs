@@ -25,8 +25,8 @@ pub use cobble_blocks::{BlockBacklog, Upload};
 pub use cobble_host::Room;
 use cobble_host::{DiskError, Host, Service};
 use cobble_model::NodeId;
-pub use cobble_peers::{Contact, Direction, Error, Generation, Link, NodeRecord, Result, Times};
-use cobble_peers::{Node, Peers, lines, rpc::Router};
+pub use cobble_peers::{Contact, Direction, Error, Generation, Link, NodeRecord, Release, Result, Times};
+use cobble_peers::{Formats, Node, Peers, lines, rpc::Router};
 pub use cobble_table::{
     EntryBacklog,
     coordinator::{Edited, Found, ListQuery, Listed, Listing, Written},
@@ -66,7 +66,9 @@ impl Cluster {
             membership::enter_generation(&*host.store, settings.generation(), settings.trust_list.as_ref()).await?;
         let gossip = Gossip::load(&*host.store).await?;
 
-        let peers = Peers::new(host.runtime.clone(), host.net.clone(), settings.id, settings.site.clone(), generation);
+        let formats = Arc::new(Formats::new(settings.labelled_format, settings.tuning.newest_format()));
+        let peers =
+            Peers::new(host.runtime.clone(), host.net.clone(), settings.id, settings.site.clone(), generation, formats);
         let backlog = Arc::new(Backlog::new(settings.tuning.collection_delay));
         let (disks, capacity) = (host.clone(), settings.capacity);
         let room = move || disks.room(capacity);
@@ -123,6 +125,11 @@ static ROUTER: LazyLock<Router<Cluster>> = LazyLock::new(|| {
 /// The name of the call in an encoded request, for traces and scenarios.
 pub fn message_name(request: &[u8]) -> &'static str {
     ROUTER.name(request).unwrap_or("unknown")
+}
+
+#[cfg(feature = "fixtures")]
+pub fn fixtures_of_calls() -> Vec<(String, Vec<cobble_model::format::fixtures::Sample>)> {
+    ROUTER.fixtures()
 }
 
 impl Service for Cluster {

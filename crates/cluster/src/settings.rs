@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use cobble_model::{NodeId, Site};
+use cobble_model::{Format, NodeId, Site};
 
 use crate::{Contact, Generation, Token, TrustList};
 
@@ -19,6 +19,8 @@ pub struct Settings {
     pub known: Vec<Contact>,
     /// A number that stays the same from start to start, unless the node's folder has been copied or restored.
     pub lineage: u64,
+    /// The format on the folder's label. The store has no older one, whatever damage it has met.
+    pub labelled_format: Format,
     pub tuning: Tuning,
 }
 
@@ -86,6 +88,17 @@ pub struct Tuning {
     /// the replicas' caches as for a spinning disk, which the lab needs while it warms them on a disk that it has sped
     /// up.
     pub least_read_time: Duration,
+    /// How long every node must have run a release before the cluster switches to its format.
+    pub switch_format_after: Duration,
+    /// Makes this node behave as a release that reads no newer format, which holds the switch back.
+    pub newest_format: Format,
+}
+
+impl Tuning {
+    /// The setting, within what this release can do.
+    pub fn newest_format(&self) -> Format {
+        self.newest_format.clamp(Format::OLDEST, Format::NEWEST)
+    }
 }
 
 impl Default for Tuning {
@@ -98,6 +111,8 @@ impl Default for Tuning {
             row_scrub_interval: 7 * DAY,
             block_scrub_interval: 30 * DAY,
             least_read_time: Duration::ZERO,
+            switch_format_after: DAY,
+            newest_format: Format::NEWEST,
         }
     }
 }

@@ -14,15 +14,13 @@ use std::{
 use anyhow::{Context, Result, bail, ensure};
 use cobble_admin::Client;
 use cobble_cluster::{Contact, Generation, TrustList};
-use cobble_model::id::short_hash;
+use cobble_model::{Format, id::short_hash};
 use cobble_net::NodeKey;
 use data_encoding::HEXLOWER;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::{settings::Settings, trust_list};
 
-/// The version of everything under `meta/` and `blocks/`. Raise it when an older release could misread them.
-const DISK_FORMAT: u32 = 3;
 /// The folder that the package makes and its service runs from.
 pub const SERVICE_FOLDER: &str = "/var/lib/cobble";
 /// What `init` makes. Each holds secrets or members' data.
@@ -37,6 +35,9 @@ pub struct Folder {
 }
 
 /// What `meta/label.toml` says about the data beside it. Later formats may add fields, but keep these.
+///
+/// It is read before anything else, so the other files under `meta/` and `blocks/` may take a new form only once it
+/// names the format that brought that form.
 #[derive(Clone, Serialize, Deserialize)]
 struct Label {
     format: u32,
@@ -153,40 +154,57 @@ impl Folder {
     }
 
     /// Readies the folder for serving, and keeps other processes out for as long as the returned file is open.
-    pub fn claim(&self, key: &NodeKey) -> Result<File> {
+    /// Also returns the format on its label.
+    pub fn claim(&self, key: &NodeKey, newest: Format) -> Result<(File, Format)> {
         let lock = File::open(&self.path)?;
         ensure!(lock.try_lock().is_ok(), "a node already runs from {}: stop it first", self.path.display());
         for folder in [self.meta(), self.blocks()] {
             create_private(&folder)?;
         }
-        let (file, node) = (self.meta().join("label.toml"), key.id().to_string());
+        let (file, node) = (self.label_file(), key.id().to_string());
         let label = match fs::read_to_string(&file) {
             Err(error) if error.kind() == io::ErrorKind::PermissionDenied => bail!("cannot read {}", file.display()),
             text => text.ok().and_then(|text| toml::from_str::<Label>(&text).ok()),
         };
         // A damaged label is no reason to give up the data beside it.
-        let own = Label { format: DISK_FORMAT, node: node.clone(), copy: None };
-        let is_own = |label: &Label| (label.format, &label.node) == (DISK_FORMAT, &node);
-        let is_damaged = |label: &Label| label.copy.as_ref().is_some_and(|copy| is_own(copy) != is_own(label));
+        let format_of = |label: &Label| u8::try_from(label.format).map(Format).ok();
+        let is_own = |label: &Label| format_of(label).is_some_and(Format::is_supported) && label.node == node;
+        let is_damaged = |label: &Label| {
+            let differs = |copy: &&Label| (copy.format, &copy.node) != (label.format, &label.node);
+            label.copy.as_deref().filter(differs).is_some_and(|copy| is_own(copy) || is_own(label))
+        };
         let Some(label) = label.filter(|label| !is_damaged(label)) else {
-            write_private(&file, &toml::to_string(&Label { copy: Some(own.clone().into()), ..own })?)?;
-            return Ok(lock);
+            return self.write_label(node, Format::OLDEST).map(|()| (lock, Format::OLDEST));
         };
         let start_empty = "delete meta/ and blocks/, and the node refills from the cluster";
-        ensure!(
-            label.format == DISK_FORMAT,
-            "the data in {} has disk format {}, and this release reads only format {DISK_FORMAT}: \
-             install the release that wrote it",
-            self.path.display(),
-            label.format
-        );
+        let Some(format) = format_of(&label).filter(|format| (Format::OLDEST..=newest).contains(format)) else {
+            let advice = match label.format < Format::OLDEST.0.into() {
+                true => "install the releases one at a time, and let the cluster switch its format after each",
+                false => "the cluster has switched to it, so install the newer release again",
+            };
+            bail!(
+                "the data in {} has disk format {}, and this release reads only formats {} to {newest}: {advice}",
+                self.path.display(),
+                label.format,
+                Format::OLDEST
+            );
+        };
         ensure!(
             label.node == node,
             "{} belongs to node {}: restore its node.key, or {start_empty}",
             self.meta().display(),
             label.node
         );
-        Ok(lock)
+        Ok((lock, format))
+    }
+
+    fn label_file(&self) -> PathBuf {
+        self.meta().join("label.toml")
+    }
+
+    pub fn write_label(&self, node: String, format: Format) -> Result<()> {
+        let label = Label { format: format.0.into(), node, copy: None };
+        write_private(&self.label_file(), &toml::to_string(&Label { copy: Some(label.clone().into()), ..label })?)
     }
 
     fn trust_list_file(&self) -> PathBuf {

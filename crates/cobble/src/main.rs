@@ -16,19 +16,23 @@ mod spare_layout;
 mod timed_store;
 mod trust_list;
 
-use std::{io, process::ExitCode};
+use std::{io, process::ExitCode, sync::LazyLock};
 
 use anyhow::Result;
 use clap::{CommandFactory, Parser, Subcommand, error::ErrorKind};
+use cobble_model::Format;
 
 use crate::{
-    commands::{buckets, health, inspect, keys, layout, name, nodes, reclaim, say},
+    commands::{buckets, health, inspect, keys, layout, name, nodes, reclaim, say, upgrade},
     folder::Folder,
 };
 
+static VERSION: LazyLock<String> =
+    LazyLock::new(|| format!("{} (formats {} to {})", env!("CARGO_PKG_VERSION"), Format::OLDEST, Format::NEWEST));
+
 /// An S3 store for old desktops in many homes
 #[derive(Parser)]
-#[command(name = "cobble", version, after_help = "To try it on this machine, run `cobble dev`.")]
+#[command(name = "cobble", version = VERSION.as_str(), after_help = "To try it on this machine, run `cobble dev`.")]
 struct Arguments {
     #[command(subcommand)]
     command: Command,
@@ -67,6 +71,8 @@ enum Command {
     Reclaim(On<reclaim::Reclaim>),
     /// Show or change which nodes hold the data
     Layout(On<layout::Layout>),
+    /// Finish an upgrade, once the nodes run the new release
+    Upgrade(On<upgrade::Upgrade>),
     /// Make, limit and revoke members' access keys
     Key(On<keys::Key>),
     /// See, limit and share members' buckets
@@ -99,6 +105,7 @@ impl Command {
             Self::Expel(On { command, folder }) => command.run(&folder.client()?),
             Self::Reclaim(On { command, folder }) => command.run(&folder),
             Self::Layout(On { command, folder }) => command.run(&folder.client()?),
+            Self::Upgrade(On { command, folder }) => command.run(&folder.client()?),
             Self::Key(On { command, folder }) => command.run(&folder.client()?),
             Self::Bucket(On { command, folder }) => command.run(&folder.client()?),
             Self::Settings(On { command, folder }) => command.run(&folder.client()?),

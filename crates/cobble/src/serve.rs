@@ -8,6 +8,7 @@ use anyhow::{Context, Result};
 use cobble_admin::{Admin, Front, Webhook};
 use cobble_certificates::Certificates;
 use cobble_cluster::{Cluster, TrustList};
+use cobble_model::Format;
 use cobble_names::{Local, Names};
 use cobble_net::Cap;
 use cobble_objects::Objects;
@@ -32,6 +33,7 @@ use crate::{
 const DRAIN_TIME: Duration = Duration::from_secs(5);
 /// The `peers` file is checked after this long for each line in it: at once when new, and seldom when large.
 const PEERS_PAUSE: Duration = Duration::from_millis(25);
+const LABEL_CHECK_EVERY: Duration = Duration::from_secs(1);
 const TRUST_LIST_CHECK_EVERY: Duration = Duration::from_secs(1);
 /// Longer than a reboot.
 const DEFAULT_WEBHOOK_DELAY: Duration = Duration::from_secs(600);
@@ -78,7 +80,7 @@ impl Serve {
     async fn serve(&self, folder: &Folder, settings: Settings, nap: Nap) -> Result<()> {
         let stop = stop_requested(self.supervised)?.shared();
         let key = folder.key()?;
-        let _claim = folder.claim(&key)?;
+        let (_claim, labelled_format) = folder.claim(&key, settings.tuning.newest_format())?;
         let s3_port = listen(settings.s3_listen, "s3_listen")?;
         let admin_port = listen(settings.admin_listen, "admin_listen")?;
 
@@ -92,6 +94,7 @@ impl Serve {
             known: folder.peers(),
             trust_list: trust_list.clone(),
             lineage: lineage::at_start(&folder.meta()),
+            labelled_format,
             tuning: settings.tuning.clone(),
         };
         let cluster = Cluster::start(machine.host(), identity)
@@ -99,6 +102,7 @@ impl Serve {
             .map_err(|error| rot::diagnose(error, machine.rows().has_asked_for_salvage()))
             .with_context(|| format!("cannot start from {}", folder.meta().display()))?;
         tokio::spawn(crate::spare_layout::keep_saved(folder.clone(), machine.host().store, cluster.clone()));
+        tokio::spawn(keep_label(cluster.clone(), folder.clone(), labelled_format));
         tokio::spawn(nap.follow_round_trips(cluster.clone()));
         tokio::spawn(remember_peers(cluster.clone(), folder.clone(), trust_list.clone()));
         if settings.cap() != Cap::default() {
@@ -176,6 +180,18 @@ async fn until_another_trust_list(folder: &Folder, held: Option<TrustList>) {
             && held.as_ref().is_none_or(|held| found.number > held.number)
         {
             return;
+        }
+    }
+}
+
+/// Raises the folder's label to the format of its store.
+async fn keep_label(cluster: Arc<Cluster>, folder: Folder, mut labelled: Format) {
+    while labelled < cluster.newest_format() {
+        tokio::time::sleep(LABEL_CHECK_EVERY).await;
+        let Some(format) = cluster.saved_format().filter(|&saved| saved > labelled) else { continue };
+        let (folder, node) = (folder.clone(), cluster.id().to_string());
+        if let Ok(Ok(())) = tokio::task::spawn_blocking(move || folder.write_label(node, format)).await {
+            labelled = format;
         }
     }
 }

@@ -30,7 +30,7 @@ pub fn parse(text: &str) -> Result<TrustList> {
     let id = |id: &str| id.parse().with_context(|| format!("the trust list names a node {id}"));
     let record = |node: Node| {
         let (site, capacity) = (node.site.as_str().into(), node.capacity.0);
-        Ok(NodeRecord { id: id(&node.id)?, site, capacity, addresses: node.addresses })
+        Ok(NodeRecord { id: id(&node.id)?, site, capacity, addresses: node.addresses, release: None })
     };
     let nodes = file.nodes.into_iter().map(record).collect::<Result<_>>()?;
     Ok(TrustList { number: file.generation, founder: id(&file.founder)?, nodes })

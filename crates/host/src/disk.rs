@@ -14,7 +14,7 @@
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use cobble_model::{BlockHash, PartitionId, format::Undecodable};
+use cobble_model::{BlockHash, Format, PartitionId, format::Undecodable};
 use futures::future::BoxFuture;
 
 #[derive(Clone, Debug, thiserror::Error)]
@@ -33,6 +33,9 @@ pub enum DiskError {
     /// Damage to these rows is still being repaired. Only a replica returns this, never a store.
     #[error("stored data was damaged, and has yet to be mended")]
     Unproven,
+    /// No store says this either, but a node that finds at its start that a newer release has used the store.
+    #[error("the data has format {0}, which this node cannot read: install the newer release again")]
+    NewerFormat(Format),
     #[error("the disk failed: {0}")]
     Io(String),
 }

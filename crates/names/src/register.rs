@@ -5,7 +5,6 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use cobble_cluster::{Cluster, Result};
-use cobble_host::DiskError;
 use cobble_model::format::{Record, Undecodable};
 use serde::{Serialize, de::DeserializeOwned};
 
@@ -35,7 +34,7 @@ impl<T: Default + Serialize + DeserializeOwned> Register<T> {
     /// site that answers has it. `edit` may run several times, and may meet its own earlier result.
     pub async fn change(&self, mut edit: impl FnMut(T) -> Option<T> + Send) -> Result<T> {
         let edit = |held: Option<&Bytes>| Some(self.record.encode(&edit(self.decode(held).ok()?)?));
-        Ok(self.decode(self.cluster.change(self.name.as_bytes(), edit).await?.as_ref()).map_err(DiskError::from)?)
+        Ok(self.decode(self.cluster.change(self.name.as_bytes(), edit).await?.as_ref())?)
     }
 
     fn decode(&self, bytes: Option<&Bytes>) -> Result<T, Undecodable> {

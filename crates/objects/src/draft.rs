@@ -121,7 +121,11 @@ impl Draft {
         let head = Head::new(self.size, etag, attributes);
         self.room.cover(Usage::of_entry(&self.key, head.size, head.metadata)).await?;
         let written = if self.size <= INLINE_LIMIT as u64 {
-            let content = Data::Inline(mem::take(&mut self.buffer).into()).content(&head, attributes);
+            let content = Data::Inline(mem::take(&mut self.buffer).into()).content(
+                &head,
+                attributes,
+                self.objects.cluster.format(),
+            );
             let cluster = &self.objects.cluster;
             cluster.admit(self.room.spend(cluster.write(&self.key, Some(content)))).await?
         } else if self.transfer.is_none() {
@@ -137,8 +141,11 @@ impl Draft {
         cluster.admit_transfer(Direction::Out, self.buffer.len()).await?;
         let upload = self.near_home(cluster.begin_short_upload(self.key.clone(), self.bucket.salt()));
         let content = |block| {
-            Data::Blocks(Arc::new(Manifest { blocks: Table::Rows(vec![block]), assembly: None }))
-                .content(head, attributes)
+            Data::Blocks(Arc::new(Manifest { blocks: Table::Rows(vec![block]), assembly: None })).content(
+                head,
+                attributes,
+                self.objects.cluster.format(),
+            )
         };
         self.room.in_blocks = self.size;
         Ok(self.room.spend(upload.put_and_commit(mem::take(&mut self.buffer).into(), content)).await?)
@@ -147,7 +154,7 @@ impl Draft {
     async fn commit_blocks(&mut self, head: &Head, attributes: &Attributes) -> Result<Written> {
         let (upload, blocks) = self.flush().await?;
         let data = Data::Blocks(Arc::new(Manifest { blocks, assembly: None }));
-        Ok(self.room.spend(upload.commit(data.content(head, attributes))).await?)
+        Ok(self.room.spend(upload.commit(data.content(head, attributes, self.objects.cluster.format()))).await?)
     }
 }
 

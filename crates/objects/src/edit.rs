@@ -86,7 +86,7 @@ impl Objects {
             let editors = Editors([editor].into_iter().chain(editors.0).take(MAX_EDITORS).collect());
             let head = Head { editors, ..Head::new(summary.size, summary.etag, &attributes) };
             room.cover(Usage { metadata: head.metadata.saturating_sub(had), ..Usage::default() }).await?;
-            let content = data.content(&head, &attributes);
+            let content = data.content(&head, &attributes, self.cluster.format());
             let current = match room.spend(self.cluster.edit(&entry_key, stamp, Some(content))).await? {
                 Edited::Made => return Ok(()),
                 Edited::Unknown if rule("edit_looks_for_itself") => {

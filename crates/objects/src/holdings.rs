@@ -17,10 +17,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
-use crate::{
-    Bucket, BucketSettings, Error, Objects, Result, names,
-    record::{self, Registered},
-};
+use crate::{Bucket, BucketSettings, Error, Objects, Result, names, record::Registered};
 
 /// A thousand buckets with a policy of 700 bytes each, or eight whose documents all have the largest size.
 const BUDGET: u64 = 1 << 20;
@@ -38,9 +35,11 @@ struct Holding {
     until: Option<u64>,
 }
 
+cobble_model::record!(const HOLDING: Holding = "holding");
+
 impl Holding {
     fn content(&self) -> Option<Content> {
-        Some(Content { head: record::encode_head(self), ..Content::default() })
+        Some(Content { head: HOLDING.encode(self), ..Content::default() })
     }
 }
 
@@ -71,7 +70,7 @@ impl Objects {
     /// The holdings whose names start like `start`.
     async fn holdings_at(&self, start: Key) -> Result<Vec<(Key, Holding)>> {
         let rows = self.scan(vec![start.partition], start.name).all().await?;
-        rows.into_iter().map(|row| Ok((row.key, record::decode_head(&row.head)?))).collect()
+        rows.into_iter().map(|row| Ok((row.key, HOLDING.decode(&row.head)?))).collect()
     }
 
     /// The names of all buckets that a key owns, and perhaps of some that it once did or tried to.

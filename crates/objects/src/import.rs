@@ -33,7 +33,11 @@ impl Bucket {
         let block = BlockRef { hash, partition: hash.candidates(partitions)[0], len: len as u32 };
         let etag = Etag { digest: hash.0.first_chunk().copied().unwrap_or_default(), parts: 0 };
         let data = Data::Blocks(Manifest { blocks: Table::Rows(vec![block]), assembly: None }.into());
-        let content = data.content(&Head::new(len as u64, etag, &Attributes::default()), &Attributes::default());
+        let content = data.content(
+            &Head::new(len as u64, etag, &Attributes::default()),
+            &Attributes::default(),
+            cobble_model::Format::OLDEST,
+        );
         let claim = Claim { object: object.clone(), upload: stamp.writer, deadline: stamp.time };
         let reference = Reference { block, claim };
         let entries = [(object, content), (reference.key(), reference.content())];

@@ -6,7 +6,7 @@ use std::{fmt, str::FromStr, sync::Arc};
 use cobble_model::{BlockRef, Content, Key, Stamp, format::encoded_len, mutation::rule};
 use data_encoding::HEXLOWER;
 use futures::{StreamExt, TryStreamExt, stream};
-use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use serde::{Deserialize, Serialize};
 
 use crate::{
     Algorithm, Attributes, Bucket, Checksum, Draft, Error, Etag, ListRequest, Nonce, Objects, Page, Result, Segment,
@@ -15,7 +15,6 @@ use crate::{
     listing::Scan,
     names::{self, AFTER_ALL_TEXT, MULTIPART, PART},
     object::{Data, Head, Manifest},
-    record,
     table::{self, Table},
 };
 
@@ -99,9 +98,8 @@ struct Counted<T> {
     head: T,
 }
 
-fn decode_counted<T: DeserializeOwned>(head: &[u8]) -> Result<T> {
-    Ok(record::decode_head::<Counted<T>>(head)?.head)
-}
+cobble_model::record!(const UPLOAD_HEAD: Counted<UploadSummary> = "head of a multipart upload");
+cobble_model::record!(const PART_HEAD: Counted<(Segment, Etag)> = "head of a part");
 
 #[derive(Clone, Debug)]
 pub struct Part {
@@ -114,7 +112,7 @@ pub struct Part {
 
 impl Part {
     fn decode_head(head: &[u8], stamp: Stamp) -> Result<Self> {
-        let (segment, etag) = decode_counted(head)?;
+        let (segment, etag) = PART_HEAD.decode(head)?.head;
         Ok(Self { segment, etag, modified: stamp.time, blocks: None })
     }
 }
@@ -131,7 +129,7 @@ impl PartDraft {
         body.reserve(body.size).await?;
         let (upload, blocks) = body.flush().await?;
         let segment = Segment { size: body.size, number, checksum, nonce };
-        let head = record::encode_head(&Counted { size: body.size, metadata: 0, head: (&segment, etag) });
+        let head = PART_HEAD.encode(&Counted { size: body.size, metadata: 0, head: (segment.clone(), etag) });
         let written = body.room.spend(upload.commit(Content { head, body: BLOCKS.encode(&blocks) })).await?;
         body.objects.keep(&body.bucket, &body.key, written.delete_generation, Shows::NoObject).await?;
         Ok(Part { segment, etag, modified: written.stamp.time, blocks: Some(blocks) })
@@ -150,7 +148,7 @@ impl Objects {
         let id = MultipartId(Stamp { time: self.times().await?.later(), writer: self.cluster.random() }.into());
         let (key, metadata) = (bucket.multipart_key(key, id), encoded_len(attributes));
         let mut room = self.reserve(bucket, Usage::of_entry(&key, 0, metadata)).await?;
-        let head = record::encode_head(&Counted { size: 0, metadata, head: UploadSummary { id, initiator, checksum } });
+        let head = UPLOAD_HEAD.encode(&Counted { size: 0, metadata, head: UploadSummary { id, initiator, checksum } });
         let content = Content { head, body: ATTRIBUTES.encode(attributes) };
         let written = room.spend(self.cluster.write(&key, Some(content))).await?;
         self.keep(bucket, &key, written.delete_generation, Shows::NoObject).await?;
@@ -162,7 +160,7 @@ impl Objects {
         let found = self.cluster.read(&bucket.multipart_key(key, id)).await?;
         self.confirm(bucket, found.delete_generation, Shows::NoObject).await?;
         let content = found.entry.and_then(|entry| entry.content).ok_or(Error::NoSuchUpload)?;
-        let (summary, attributes) = (decode_counted(&content.head)?, ATTRIBUTES.decode(&content.body)?);
+        let (summary, attributes) = (UPLOAD_HEAD.decode(&content.head)?.head, ATTRIBUTES.decode(&content.body)?);
         Ok(Multipart { bucket: bucket.clone(), key: key.to_owned(), summary, attributes })
     }
 
@@ -221,7 +219,7 @@ impl Objects {
         let (blocks, segments) =
             futures::try_join!(table::store(&references, blocks), table::store(&references, segments))?;
         let data = Data::Blocks(Arc::new(Manifest { blocks, assembly: Some((upload.summary.id, segments)) }));
-        let written = references.commit(data.content(&head, &upload.attributes)).await?;
+        let written = references.commit(data.content(&head, &upload.attributes, self.cluster.format())).await?;
         let summary = self.conclude(&upload.bucket, &key, &head, written).await?;
         self.end_multipart(upload).await?;
         Ok(summary)
@@ -280,7 +278,7 @@ impl Objects {
                     scan.skip_to(past_prefix(common));
                     page.prefixes.push(common.to_owned());
                 } else {
-                    page.items.push((key, decode_counted(&row.head)?));
+                    page.items.push((key, UPLOAD_HEAD.decode(&row.head)?.head));
                 }
             }
         }

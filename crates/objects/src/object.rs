@@ -4,12 +4,12 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use cobble_model::{BlockRef, Content, Entry, Stamp, format::encoded_len};
+use cobble_model::{BlockRef, Content, Entry, Format, Stamp, format::encoded_len};
 use serde::{Deserialize, Serialize};
 
 use crate::{
     Attributes, Bucket, Checksum, Etag, MultipartId, Nonce, Objects, Result, Usage, body, compression, deletion::Shows,
-    edit::Editors, record, table::Table,
+    edit::Editors, table::Table,
 };
 
 /// What a listing shows of an object.
@@ -30,6 +30,8 @@ pub(crate) struct Head {
     pub editors: Editors,
 }
 
+cobble_model::record!(const HEAD: Head = "head of an object");
+
 impl Head {
     pub(crate) fn new(size: u64, etag: Etag, attributes: &Attributes) -> Self {
         Self { size, metadata: encoded_len(attributes), etag, editors: Editors::default() }
@@ -42,7 +44,7 @@ impl Head {
 
 impl Summary {
     pub(crate) fn decode(head: &[u8], stamp: Stamp) -> Result<Self> {
-        Ok(record::decode_head::<Head>(head)?.summary(stamp))
+        Ok(HEAD.decode(head)?.summary(stamp))
     }
 }
 
@@ -69,12 +71,12 @@ pub(crate) enum Data {
 }
 
 impl Data {
-    pub(crate) fn content(&self, head: &Head, attributes: &Attributes) -> Content {
+    pub(crate) fn content(&self, head: &Head, attributes: &Attributes, format: Format) -> Content {
         let (manifest, tail) = match self {
             Self::Inline(bytes) => (None, compression::compress(bytes)),
             Self::Blocks(manifest) => (Some(manifest.clone()), Default::default()),
         };
-        Content { head: record::encode_head(head), body: body::encode(attributes, manifest, &tail) }
+        Content { head: HEAD.encode(head), body: body::encode(attributes, manifest, &tail, format) }
     }
 }
 
@@ -92,7 +94,7 @@ impl Object {
     /// `None` for a tombstone.
     pub(crate) fn decode(entry: Entry) -> Result<Option<Self>> {
         let Some(content) = entry.content else { return Ok(None) };
-        let head: Head = record::decode_head(&content.head)?;
+        let head = HEAD.decode(&content.head)?;
         let summary = head.summary(entry.stamp);
         let (attributes, manifest, tail) = body::decode(&content.body)?;
         let data = match manifest {
@@ -149,13 +151,13 @@ impl Objects {
         let mut room = self.reserve(bucket, Usage::of_entry(&key, size, head.metadata)).await?;
         let written = match &source.data {
             Data::Inline(_) => {
-                let content = source.data.content(&head, attributes);
+                let content = source.data.content(&head, attributes, self.cluster.format());
                 self.cluster.admit(room.spend(self.cluster.write(&key, Some(content)))).await?
             }
             Data::Blocks(manifest) => {
                 let upload = self.cluster.begin_upload(key.clone(), bucket.salt());
                 let data = self.adopt(&upload, manifest).await?;
-                room.spend(upload.commit(data.content(&head, attributes))).await?
+                room.spend(upload.commit(data.content(&head, attributes, self.cluster.format()))).await?
             }
         };
         self.conclude(bucket, &key, &head, written).await
@@ -168,7 +170,7 @@ mod tests {
     use crate::{Error, Field};
 
     fn entry(data: &Data, size: u64, attributes: &Attributes) -> Entry {
-        let content = data.content(&Head::new(size, Etag::default(), attributes), attributes);
+        let content = data.content(&Head::new(size, Etag::default(), attributes), attributes, Format::NEWEST);
         Entry { stamp: Stamp { time: 99, writer: 1 }, content: Some(content) }
     }
 
@@ -179,7 +181,7 @@ mod tests {
         blake3::Hasher::new().finalize_xof().fill(&mut photo);
         let entry = entry(&Data::Inline(photo.to_vec().into()), 5000, &attributes);
         let content = entry.content.clone().unwrap();
-        assert_eq!((content.head.len(), content.body.len() - 5000), (21, 18));
+        assert_eq!((content.head.len(), content.body.len() - 5000), (22, 8));
 
         let object = Object::decode(entry).unwrap().unwrap();
         assert_eq!((object.summary.modified, &object.attributes), (99, &attributes));

@@ -5,15 +5,7 @@ use cobble_cluster::DELETED;
 use cobble_model::format::Record;
 use serde::{Serialize, de::DeserializeOwned};
 
-use crate::{Error, Objects, Result};
-
-pub(crate) fn encode_head(head: &impl Serialize) -> Bytes {
-    postcard::to_stdvec(head).expect("heads hold only types that postcard can write").into()
-}
-
-pub(crate) fn decode_head<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
-    postcard::from_bytes(bytes).map_err(|_| Error::Unreadable)
-}
+use crate::{Objects, Result};
 
 /// A record that lives in a compare-and-set register, and therefore in every node's gossip map.
 pub(crate) trait Registered: Serialize + DeserializeOwned {
@@ -77,7 +69,7 @@ mod tests {
     use proptest::prelude::*;
 
     use super::*;
-    use crate::{AccessKey, Bucket, multipart::ATTRIBUTES};
+    use crate::{AccessKey, Bucket, Error, multipart::ATTRIBUTES};
 
     proptest! {
         #[test]

@@ -1,7 +1,7 @@
 //! Why a request to the cluster failed.
 
 use cobble_host::DiskError;
-use cobble_model::{Site, layout};
+use cobble_model::{Site, format::Undecodable, layout};
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
@@ -32,6 +32,12 @@ fn unreachable_sites(sites: &[Site]) -> String {
         [] => "the replicas cannot settle on an answer yet".to_owned(),
         [name] => format!("site {name} is unreachable"),
         _ => format!("sites {} are unreachable", names.join(", ")),
+    }
+}
+
+impl From<Undecodable> for Error {
+    fn from(error: Undecodable) -> Self {
+        Self::Refused(error.to_string())
     }
 }
 

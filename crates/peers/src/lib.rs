@@ -7,6 +7,7 @@
 mod clock;
 mod distances;
 mod error;
+mod formats;
 #[cfg(feature = "fuzz")]
 pub mod fuzz;
 mod generation;
@@ -28,10 +29,11 @@ use tokio::sync::{Semaphore, oneshot};
 pub use self::{
     clock::{Clocks, ClusterClock, Times},
     error::{Error, Result},
+    formats::{FormatNote, Formats},
     generation::Generation,
     health::{CHEAP_SEEK, DiskReport, DiskWork, Health, Status},
     lines::Direction,
-    nodes::{Contact, Link, Membership, NodeRecord},
+    nodes::{Contact, Link, Membership, NodeRecord, Release},
     overload::CpuThrottle,
 };
 use self::{lines::Lines, rpc::Router};
@@ -50,6 +52,7 @@ pub struct Peers {
     id: NodeId,
     site: Site,
     pub generation: Generation,
+    pub formats: Arc<Formats>,
     pub runtime: Arc<dyn Runtime>,
     net: Arc<dyn Transport>,
     node: OnceLock<Weak<dyn Node>>,
@@ -73,6 +76,7 @@ impl Peers {
         id: NodeId,
         site: Site,
         generation: Generation,
+        formats: Arc<Formats>,
     ) -> Arc<Self> {
         Arc::new(Self {
             membership: Membership::default(),
@@ -85,6 +89,7 @@ impl Peers {
             id,
             site,
             generation,
+            formats,
             runtime,
             net,
         })

@@ -7,7 +7,7 @@ use std::{
     time::Duration,
 };
 
-use cobble_model::{LayoutNode, NodeId, Site};
+use cobble_model::{Format, LayoutNode, NodeId, Site};
 use parking_lot::RwLock;
 use serde::{Deserialize, Serialize};
 
@@ -20,6 +20,14 @@ pub struct NodeRecord {
     /// In bytes.
     pub capacity: u64,
     pub addresses: Vec<String>,
+    /// What it ran when it last said so. Only operators go by this.
+    pub release: Option<Release>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Release {
+    pub version: String,
+    pub newest_format: Format,
 }
 
 impl From<&NodeRecord> for LayoutNode {

@@ -1,18 +1,28 @@
 //! Typed calls between nodes.
 //!
-//! A request is one byte that says which call it is, then the call in postcard, then the fingerprint of the trust list
-//! if the cluster has one. Every call may be sent twice, so
-//! handlers are idempotent. A node calls itself the same way, without the network.
+//! A request is the call's id, the sender's [`FormatState`] and the newest format that it reads, in a byte each. Then
+//! comes the call in postcard, and the fingerprint of the trust list if the cluster has one. A reply is a `Result` in
+//! postcard and then its sender's format state, or that byte alone if the formats do not match.
+//!
+//! A format state is read after its message was encoded, so it is only an upper bound, and no decoder may depend on it.
+//! A call that changes takes a new id. Every call may be sent twice, so handlers are idempotent. A node calls itself
+//! the same way, without the network.
 
 use std::{any::type_name, collections::BTreeMap, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use cobble_host::{Class, DiskError, NetError};
-use cobble_model::{Epoch, NodeId, mutation::rule};
+#[cfg(feature = "fixtures")]
+use cobble_model::format::fixtures::{Sample, samples_of};
+use cobble_model::{
+    Epoch, Format, NodeId,
+    format::{FormatState, Undecodable},
+    mutation::rule,
+};
 use futures::{FutureExt, future::BoxFuture};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-use crate::{Error, Generation, Peers};
+use crate::{Error, Formats, Peers};
 
 /// What can cross the network or lie on a disk.
 pub trait Wire: Serialize + DeserializeOwned + Send + Sync + 'static {}
@@ -55,6 +65,17 @@ pub enum Refusal {
     Denied(String),
     #[error("the body that another replica was to relay has not come")]
     NoBody,
+    /// The caller puts in the name.
+    #[error("its release does not have the call {0}")]
+    UnknownCall(String),
+}
+
+cobble_model::fixture!("refusal", type Result<(), Refusal>);
+
+impl From<Undecodable> for Refusal {
+    fn from(error: Undecodable) -> Self {
+        DiskError::from(error).into()
+    }
 }
 
 impl From<DiskError> for Refusal {
@@ -90,12 +111,12 @@ pub enum Failure {
     Refused(#[from] Refusal),
 }
 
-pub fn encode<T: Serialize>(value: &T) -> Bytes {
-    encode_after(Vec::with_capacity(64), value)
+fn encode_after<T: Serialize>(start: Vec<u8>, value: &T) -> Vec<u8> {
+    postcard::to_extend(value, start).expect("our own types always encode")
 }
 
-fn encode_after<T: Serialize>(start: Vec<u8>, value: &T) -> Bytes {
-    postcard::to_extend(value, start).expect("our own types always encode").into()
+fn name_of<C>() -> &'static str {
+    type_name::<C>().trim_end_matches('>').rsplit("::").next().unwrap_or_default()
 }
 
 /// How long a call may stay unanswered. Nothing that a member waits for depends on these: lateness moves it on sooner.
@@ -109,8 +130,9 @@ fn time_limit(class: Class) -> Duration {
 impl Peers {
     fn request<C: Call>(&self, call: &C) -> Bytes {
         let mut request = Vec::with_capacity(128);
-        request.push(C::ID);
-        let mut request = Vec::from(encode_after(request, call));
+        request.extend([C::ID, 0, self.formats.newest.0]);
+        let mut request = encode_after(request, call);
+        request[1] = self.formats.state().to_byte();
         request.extend(self.generation.trailer());
         request.into()
     }
@@ -146,14 +168,26 @@ impl Peers {
             };
             let reply =
                 tokio::time::timeout(time_limit(C::CLASS), exchange).await.map_err(|_| Failure::Unreachable)??;
-            Ok(postcard::from_bytes::<Result<C::Reply, Refusal>>(&reply).map_err(|_| Failure::Unreachable)??)
+            // Whatever is wrong with the reply, the peer may have acted.
+            let (&format, reply) = reply.split_last().ok_or(Failure::Unreachable)?;
+            let reply = Some(reply).filter(|_| peers.formats.hear(peer, FormatState::from_byte(format)));
+            match reply.and_then(|reply| postcard::from_bytes(reply).ok()).ok_or(Failure::Unreachable)? {
+                Err(Refusal::UnknownCall(_)) => Err(Refusal::UnknownCall(name_of::<C>().into()).into()),
+                reply => Ok(reply?),
+            }
         }
     }
 }
 
+fn reply<T: Serialize>(formats: &Formats, outcome: &Result<T, Refusal>) -> Option<Bytes> {
+    let mut reply = encode_after(Vec::with_capacity(64), outcome);
+    reply.push(formats.state().to_byte());
+    Some(reply.into())
+}
+
 type Answer = BoxFuture<'static, Option<Bytes>>;
-/// Takes a request without its first byte. `None` if it is malformed, or of another generation than the one given.
-type Handler<N> = Box<dyn Fn(&Arc<N>, Generation, NodeId, &[u8]) -> Option<Answer> + Send + Sync>;
+/// Takes a request without its first three bytes. `None` if it is malformed, or of another generation than this node's.
+type Handler<N> = Box<dyn Fn(&Arc<N>, &Peers, NodeId, &[u8]) -> Option<Answer> + Send + Sync>;
 
 struct Route<N> {
     name: &'static str,
@@ -163,6 +197,9 @@ struct Route<N> {
     /// Of the call, and of its reply.
     #[cfg(feature = "fuzz")]
     decoders: [crate::fuzz::Decoder; 2],
+    /// Likewise.
+    #[cfg(feature = "fixtures")]
+    samples: [fn() -> Vec<Sample>; 2],
 }
 
 /// The calls that an `N` answers, by id. Each crate has a function `routes` that registers its own.
@@ -180,21 +217,23 @@ impl<N: 'static> Router<N> {
     where
         F: Future<Output = Result<C::Reply, Refusal>> + Send + 'static,
     {
-        let handler: Handler<N> = Box::new(move |node, generation, from, request| {
+        let handler: Handler<N> = Box::new(move |node, peers, from, request| {
             let (call, trailer) = postcard::take_from_bytes(request).ok()?;
-            if !generation.is_named_by(trailer) && rule("generations_do_not_mix") {
+            if !peers.generation.is_named_by(trailer) && rule("generations_do_not_mix") {
                 return None;
             }
-            Some(handle(node.clone(), from, call).map(|reply| Some(encode(&reply))).boxed())
+            let formats = peers.formats.clone();
+            Some(handle(node.clone(), from, call).map(move |outcome| reply(&formats, &outcome)).boxed())
         });
-        let name = type_name::<C>().trim_end_matches('>').rsplit("::").next().unwrap_or_default();
         let route = Route {
-            name,
+            name: name_of::<C>(),
             open: C::OPEN,
             only_reads: C::ONLY_READS,
             handler,
             #[cfg(feature = "fuzz")]
             decoders: [crate::fuzz::decode::<C>, crate::fuzz::decode::<Result<C::Reply, Refusal>>],
+            #[cfg(feature = "fixtures")]
+            samples: [samples_of::<C>, samples_of::<C::Reply>],
         };
         self.insert(C::ID, route);
     }
@@ -207,11 +246,11 @@ impl<N: 'static> Router<N> {
                 name: inner.name,
                 open: inner.open,
                 only_reads: inner.only_reads,
-                handler: Box::new(move |node: &Arc<N>, generation, from, call| {
-                    handle(part(node), generation, from, call)
-                }),
+                handler: Box::new(move |node: &Arc<N>, peers, from, call| handle(part(node), peers, from, call)),
                 #[cfg(feature = "fuzz")]
                 decoders: inner.decoders,
+                #[cfg(feature = "fixtures")]
+                samples: inner.samples,
             };
             self.insert(id, route);
         }
@@ -224,11 +263,33 @@ impl<N: 'static> Router<N> {
 
     /// For [`Service::answer`](cobble_host::Service::answer).
     pub fn answer(&self, node: &Arc<N>, peers: &Peers, from: NodeId, request: &[u8]) -> Answer {
-        let answer = request.split_first().and_then(|(id, call)| {
-            let route = self.0.get(id).filter(|route| route.open || peers.knows(from))?;
-            (route.handler)(node, peers.generation, from, call)
-        });
-        answer.unwrap_or_else(|| futures::future::ready(None).boxed())
+        let at_once = |reply| futures::future::ready(reply).boxed();
+        let &[id, format, newest, ref call @ ..] = request else { return at_once(None) };
+        let (route, is_known, formats) = (self.0.get(&id), peers.knows(from), &peers.formats);
+        if !is_known && !route.is_some_and(|route| route.open) {
+            return at_once(None);
+        }
+        // A stranger may only be asking to be let in, and raises no format.
+        let theirs = FormatState::from_byte(format);
+        let is_readable = if is_known { formats.hear(from, theirs) } else { theirs.format <= formats.state().format };
+        let own = formats.state();
+        if !is_readable || (Format(newest) < own.format && rule("old_release_has_no_effect")) {
+            return at_once(Some(vec![own.to_byte()].into()));
+        }
+        match route {
+            Some(route) => (route.handler)(node, peers, from, call).unwrap_or_else(|| at_once(None)),
+            None => at_once(reply::<()>(formats, &Err(Refusal::UnknownCall(String::new())))),
+        }
+    }
+
+    /// The name and the samples of every call and reply.
+    #[cfg(feature = "fixtures")]
+    pub fn fixtures(&self) -> Vec<(String, Vec<Sample>)> {
+        let both = |(id, route): (&u8, &Route<N>)| {
+            let [call, reply] = route.samples.map(|samples| samples());
+            [(format!("call {id}"), call), (format!("call {id} reply"), reply)]
+        };
+        self.0.iter().flat_map(both).collect()
     }
 
     /// For [`Service::only_reads`](cobble_host::Service::only_reads).

@@ -85,7 +85,15 @@ impl Table {
         room: impl Fn() -> Room + Send + Sync + 'static,
         observer: Arc<dyn Observer>,
     ) -> Result<Arc<Self>, DiskError> {
-        let replica = Replica::open(&*peers.runtime, store, peers.id(), settings.has_served, observer.clone()).await?;
+        let replica = Replica::open(
+            &*peers.runtime,
+            store,
+            peers.id(),
+            settings.has_served,
+            observer.clone(),
+            peers.formats.clone(),
+        )
+        .await?;
         Ok(Arc::new(Self {
             witness: Witness::load(&*replica.store).await?,
             room: Box::new(room),

@@ -18,6 +18,10 @@ use rig::{FixedLayout, NODES, Rig, until};
 struct Nobody;
 
 impl Observer for Nobody {
+    fn watches(&self, _: &Key) -> bool {
+        false
+    }
+
     fn entry_changed(&self, _: &Key, _: Option<&Entry>) {}
 
     fn partition_refilled(&self, _: PartitionId) {}

@@ -1,7 +1,11 @@
 //! Compares the bytes of every call and record with the committed fixtures. `README.md` says what to do when this
 //! fails.
 
-use std::{collections::BTreeSet, fs, path::PathBuf};
+use std::{
+    collections::BTreeSet,
+    fs,
+    path::{Path, PathBuf},
+};
 
 use cobble_model::{Format, format::fixtures};
 use data_encoding::HEXLOWER;
@@ -13,9 +17,10 @@ type Lines = BTreeSet<String>;
 
 fn lines_of_the_code() -> Lines {
     let (mut lines, mut names) = (Lines::new(), BTreeSet::new());
-    for fixtures::Fixture { name, samples } in fixtures::declared() {
-        assert!(names.insert(name), "two fixtures have the name `{name}`");
-        lines.extend(samples().iter().map(|it| format!("{name} | {} | {}", it.shape, HEXLOWER.encode(&it.bytes))));
+    let declared = fixtures::declared().map(|fixture| (fixture.name.to_owned(), (fixture.samples)()));
+    for (name, samples) in declared.chain(cobble_cluster::fixtures_of_calls()) {
+        lines.extend(samples.iter().map(|it| format!("{name} | {} | {}", it.shape, HEXLOWER.encode(&it.bytes))));
+        assert!(names.insert(name.clone()), "two fixtures have the name `{name}`");
     }
     lines
 }
@@ -145,4 +150,22 @@ fn what_is_released_can_only_be_added_to_and_only_in_a_new_format() {
 
     folder.write("released/0.2.0.txt", [call.into(), changed.into()]);
     fails(&[call, changed], five, six, "was changed");
+}
+
+/// Whatever else encodes by itself would have no fixture.
+#[test]
+fn only_records_calls_and_the_lowest_layers_use_postcard() {
+    const ALLOWED: [&str; 5] = ["model/", "net/", "disk/src/rows/", "peers/src/rpc.rs", "peers/src/fuzz.rs"];
+    fn sources(folder: &Path) -> Vec<PathBuf> {
+        let paths = fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path());
+        paths.flat_map(|path| if path.is_dir() { sources(&path) } else { vec![path] }).collect()
+    }
+    let crates = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../crates");
+    let mut strays = sources(&crates);
+    strays.retain(|path| {
+        let (name, text) = (path.strip_prefix(&crates).unwrap().to_string_lossy(), fs::read_to_string(path));
+        let uses_it = text.is_ok_and(|text| text.replace("postcard::fixint", "").contains("postcard::"));
+        uses_it && !ALLOWED.iter().any(|allowed| name.starts_with(allowed))
+    });
+    assert!(strays.is_empty(), "declare what these files encode with `record!`: {strays:#?}");
 }

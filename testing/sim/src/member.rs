@@ -101,10 +101,20 @@ impl World {
 
     /// Like the other requests here, it trusts the record of the bucket that it is given, as a stale cache would.
     pub fn put_object(&self, node: NodeId, bucket: &Arc<Bucket>, key: &str) -> impl Started<Value> + use<> {
+        self.put_object_with(node, bucket, key, Attributes::default())
+    }
+
+    pub fn put_object_with(
+        &self,
+        node: NodeId,
+        bucket: &Arc<Bucket>,
+        key: &str,
+        attributes: Attributes,
+    ) -> impl Started<Value> + use<> {
         let (request, bucket, key) = (self.request_in(node, bucket), bucket.clone(), key.to_owned());
         let value = self.record.lock().new_value();
         self.as_member(node, move |objects| async move {
-            request.write(&key, Some(value), upload(&objects, &bucket, &key, value, &Attributes::default())).await?;
+            request.write(&key, Some(value), upload(&objects, &bucket, &key, value, &attributes)).await?;
             Ok(value)
         })
     }

@@ -1,10 +1,10 @@
 //! The machines of a simulated cluster, and what can happen to them.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, ops::RangeInclusive, sync::Arc, time::Duration};
 
-use cobble_cluster::{Cluster, Contact, Origin, Settings, Token, TrustList};
+use cobble_cluster::{Cluster, Contact, Origin, Settings, Token, TrustList, Tuning};
 use cobble_host::{Class, Host};
-use cobble_model::{NodeId, Site};
+use cobble_model::{Format, NodeId, Site};
 use cobble_objects::Objects;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
@@ -29,6 +29,8 @@ struct Machine {
     /// What the node keeps beside its data folders, so that an empty disk finds its cluster.
     known: Vec<Contact>,
     lineage: u64,
+    /// The formats that its release reads.
+    formats: RangeInclusive<Format>,
     disk: Arc<Disk>,
     clock: Arc<Clock>,
     process: Option<Arc<Process>>,
@@ -87,6 +89,7 @@ impl World {
                 trust_list: None,
                 known: Vec::new(),
                 lineage: 0,
+                formats: Format::OLDEST..=self.setup.tuning.newest_format,
                 disk,
                 clock,
                 process: None,
@@ -131,6 +134,12 @@ impl World {
     /// Edits the node's settings and restarts it.
     pub async fn set_capacity(&self, node: NodeId, capacity: u64) {
         self.machine(node, |machine| machine.capacity = capacity);
+        self.restart(node).await;
+    }
+
+    /// Restarts the node with a release that reads these formats. It stays down if that refuses its disk.
+    pub async fn install_release(&self, node: NodeId, formats: RangeInclusive<Format>) {
+        self.machine(node, |machine| machine.formats = formats);
         self.restart(node).await;
     }
 
@@ -243,7 +252,8 @@ impl World {
                 trust_list: machine.trust_list.clone(),
                 known: machine.known.clone(),
                 lineage: machine.lineage,
-                tuning: self.setup.tuning.clone(),
+                labelled_format: *machine.formats.start(),
+                tuning: Tuning { newest_format: *machine.formats.end(), ..self.setup.tuning.clone() },
             };
             (process, host, settings)
         });

@@ -36,6 +36,10 @@ pub struct Status {
     #[serde(rename = "zone")]
     pub site: String,
     pub release: String,
+    /// The format in force, of what nodes send and store.
+    pub format: u8,
+    /// Why this node's release cannot work with the cluster, and what to do.
+    pub format_mismatch: Option<String>,
     /// 0 until there is a layout.
     pub layout_version: u32,
     pub partitions: Partitions,
@@ -52,6 +56,11 @@ pub struct Status {
 }
 
 impl Status {
+    /// Whether a node was passed over by a forced switch, and stays shut out until it is upgraded.
+    pub fn must_be_upgraded(&self, node: &NodeStatus) -> bool {
+        node.newest_format.is_some_and(|newest| newest < self.format)
+    }
+
     /// In a sentence, if there was one.
     pub fn clock_jump(&self) -> Option<String> {
         let (size, way) =
@@ -89,6 +98,10 @@ pub struct NodeStatus {
     pub in_layout: bool,
     /// The node was removed, and holds nothing that the cluster still needs.
     pub safe_to_stop: bool,
+    /// What it ran when it last said so.
+    pub release: Option<String>,
+    /// The newest format that it reads.
+    pub newest_format: Option<u8>,
     pub capacity: u64,
     /// Of how many partitions it is a replica.
     pub partitions: u32,

@@ -119,3 +119,17 @@ pub struct Loss {
     /// Buckets that keep entries there. Large objects of any bucket may have blocks there.
     pub buckets: Vec<String>,
 }
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct FinishUpgrade {
+    /// Whether to pass over nodes that do not answer.
+    pub force: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Switched {
+    /// The format in force.
+    pub format: u8,
+    /// The ids of the nodes that did not answer.
+    pub passed_over: Vec<String>,
+}

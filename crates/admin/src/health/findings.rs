@@ -23,6 +23,7 @@ const LAN_ROUND_TRIP_MS: f64 = 5.0;
 /// The gravest come first.
 pub fn diagnose(status: &Status, vitals: &BTreeMap<String, Vitals>, links: &[Link]) -> Vec<Finding> {
     let mut found = Findings::default();
+    found.of_formats(status);
     found.of_safety(status);
     if status.safety != Safety::CutOff {
         found.of_sites(status, vitals, links);
@@ -49,6 +50,18 @@ impl Findings {
         advice: impl Into<String>,
     ) {
         self.0.push(Finding { name: name.into(), severity, problem: problem.into(), advice: advice.into() });
+    }
+
+    fn of_formats(&mut self, status: &Status) {
+        if let Some(advice) = &status.format_mismatch {
+            self.add(Severity::Critical, "wrong_release", "This node's release cannot work with the cluster.", advice);
+        }
+        let left_behind = status.nodes.iter().filter(|node| node.in_layout && status.must_be_upgraded(node));
+        let sites: BTreeSet<_> = left_behind.map(|node| &node.site).collect();
+        if !sites.is_empty() {
+            let problem = format!("Nodes in {} cannot read format {}, and are shut out.", listed(sites), status.format);
+            self.add(Severity::Warning, "left_behind", problem, "Install the newer release there. They lose nothing.");
+        }
     }
 
     fn of_safety(&mut self, status: &Status) {
@@ -331,6 +344,8 @@ mod tests {
             |site_name| SiteStatus { site: site_name, nodes: 1, nodes_up: 1, can_be_lost: true, round_trip_ms: None };
         let node = |site_name: String| NodeStatus {
             quorums_needing_it: 0,
+            release: None,
+            newest_format: None,
             id: site_name.clone(),
             site: site_name,
             up: true,
@@ -348,6 +363,8 @@ mod tests {
             node_id: "lyon".into(),
             site: "lyon".into(),
             release: String::new(),
+            format: 0,
+            format_mismatch: None,
             layout_version: 1,
             partitions: Partitions::default(),
             moving_partitions: 0,

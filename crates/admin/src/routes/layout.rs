@@ -16,7 +16,7 @@ use utoipa_axum::routes;
 use super::{Answer, Refusal, Routes};
 use crate::{
     Admin,
-    api::{AcceptLoss, Applied, Change, LayoutNode, LayoutReport, Loss, Transfer},
+    api::{AcceptLoss, Applied, Change, FinishUpgrade, LayoutNode, LayoutReport, Loss, Switched, Transfer},
     words::listed,
 };
 
@@ -24,7 +24,11 @@ use crate::{
 const DEFAULT_LINE_MBIT: u32 = 50;
 
 pub(super) fn routes() -> Routes {
-    Routes::new().routes(routes!(show)).routes(routes!(apply)).routes(routes!(accept_loss))
+    Routes::new()
+        .routes(routes!(show))
+        .routes(routes!(apply))
+        .routes(routes!(accept_loss))
+        .routes(routes!(finish_upgrade))
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -109,4 +113,11 @@ async fn accept_loss(State(admin): State<Arc<Admin>>, Json(asked): Json<AcceptLo
         admin.objects.buckets().into_iter().filter(|bucket| bucket.shards().iter().any(|shard| lost.contains(shard)));
     let buckets = affected.map(|bucket| bucket.name.clone()).collect();
     Ok(Json(Loss { partitions: lost.iter().map(|partition| partition.0).collect(), buckets }))
+}
+
+/// Switches the cluster to this node's newest format now. No node can go back afterwards
+#[utoipa::path(post, path = "/upgrade/finish", request_body = FinishUpgrade, responses((status = OK, body = Switched)))]
+async fn finish_upgrade(State(admin): State<Arc<Admin>>, Json(asked): Json<FinishUpgrade>) -> Answer<Switched> {
+    let passed_over = admin.cluster.finish_upgrade(asked.force).await?.iter().map(ToString::to_string).collect();
+    Ok(Json(Switched { format: admin.cluster.format().0, passed_over }))
 }

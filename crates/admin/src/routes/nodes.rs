@@ -89,7 +89,7 @@ async fn draft_trust_list(State(admin): State<Arc<Admin>>, Json(wanted): Json<Ne
     let Draft { trust_list, left_out } =
         admin.cluster.draft_trust_list(&stolen, Duration::from_secs(wanted.since_seconds))?;
     let left_out = left_out.into_iter().map(|(node, why)| (node, Some(why.to_owned())));
-    let describe = |(NodeRecord { id, site, capacity, addresses }, left_out)| TrustListNode {
+    let describe = |(NodeRecord { id, site, capacity, addresses, .. }, left_out)| TrustListNode {
         id: id.to_string(),
         site: site.to_string(),
         capacity,

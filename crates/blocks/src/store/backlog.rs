@@ -133,10 +133,11 @@ impl Drop for Fetching<'_> {
 }
 
 impl Observer for Backlog {
+    fn watches(&self, key: &Key) -> bool {
+        key.kind() == Kind::REFERENCE
+    }
+
     fn entry_changed(&self, key: &Key, entry: Option<&Entry>) {
-        if key.kind() != Kind::REFERENCE {
-            return;
-        }
         let live =
             entry.and_then(|entry| Some((Reference::block_of(key, &entry.content.as_ref()?.head)?, entry.stamp)));
         match live {

@@ -50,6 +50,11 @@ fn fingerprint(name: &[u8], record: &GossipRecord) -> u64 {
     short_hash(&[name, &record.version.to_le_bytes(), &[record.kind as u8], &record.value])
 }
 
+cobble_model::fixture!("leaf and fingerprint of gossip", bytes {
+    let record = GossipRecord { version: 7, kind: RecordKind::Register, value: "value".into() };
+    [place(&"name".into()).0.into(), fingerprint(b"name", &record)].map(u64::to_be_bytes).concat()
+});
+
 /// Asks for the records of some leaves that lie in a range, except those that the sender has.
 #[derive(Serialize, Deserialize)]
 pub(super) struct Missing {
@@ -228,7 +233,7 @@ impl Map {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use cobble_peers::rpc::encode;
+    use cobble_model::format::encoded_len;
 
     fn record(version: u64, kind: RecordKind, size: usize) -> GossipRecord {
         GossipRecord { version, kind, value: vec![7; size].into() }
@@ -250,9 +255,9 @@ mod tests {
         let (leaves, mut sizes, mut next) = (leaves.collect(), Vec::new(), Some(RecordPlace::default()));
         while let Some(from) = next {
             let request = ours.missing(&leaves, from);
-            sizes.push(encode(&request).len());
+            sizes.push(encoded_len(&request) as usize);
             let page = theirs.page(request);
-            sizes.push(encode(&page).len());
+            sizes.push(encoded_len(&page) as usize);
             page.records.iter().for_each(|(name, record)| _ = ours.merge(name, record));
             next = page.next;
         }

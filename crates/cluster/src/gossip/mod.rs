@@ -23,7 +23,7 @@ use std::{
 use bytes::Bytes;
 use cobble_host::{DiskError, Rows};
 use cobble_model::{Site, mutation::rule};
-use cobble_peers::rpc::{Call, Refusal, Router, encode};
+use cobble_peers::rpc::{Call, Refusal, Router};
 use cobble_table::replica::{
     Txn,
     rows::{self, Keyspace},
@@ -49,6 +49,9 @@ const SPREAD_WAIT: Duration = Duration::from_secs(4);
 /// The row of [`Map::dropped_through`], in [`Keyspace::Disk`].
 const DROPPED_ROW: &[u8] = b"dropped gossip";
 
+cobble_model::record!(const DROPPED: u64 = "newest dropped gossip");
+cobble_model::record!(pub(crate) const GOSSIPED: GossipRecord = "gossip");
+
 pub struct Gossip {
     map: RwLock<Map>,
     pulling: tokio::sync::Mutex<()>,
@@ -60,9 +63,9 @@ pub struct Gossip {
 
 impl Gossip {
     pub(crate) async fn load(store: &dyn Rows) -> Result<Self, DiskError> {
-        let mut map = Map::new(rows::get(store, Keyspace::Disk.key(&[DROPPED_ROW])).await?.unwrap_or(0));
+        let mut map = Map::new(rows::get(store, Keyspace::Disk.key(&[DROPPED_ROW]), DROPPED).await?.unwrap_or(0));
         for (key, value) in rows::whole_table(store, Keyspace::Gossip).await? {
-            map.insert(&key[1..], &rows::decode(&value)?);
+            map.insert(&key[1..], &GOSSIPED.decode(&value)?);
         }
         let (pulling, unsaved, behind) = Default::default();
         Ok(Self { map: RwLock::new(map), pulling, unsaved, behind })
@@ -219,8 +222,10 @@ impl Cluster {
         let (cluster, wanted) = (self.clone(), names.clone());
         let write = move |txn: &mut Txn| {
             let map = cluster.gossip.map.read();
-            txn.set_row(Keyspace::Disk.key(&[DROPPED_ROW]), Some(encode(&map.dropped_through)));
-            wanted.iter().for_each(|name| txn.set_row(Keyspace::Gossip.key(&[name]), map.get(name).map(encode)));
+            txn.set_row(Keyspace::Disk.key(&[DROPPED_ROW]), Some(DROPPED.encode(&map.dropped_through)));
+            wanted.iter().for_each(|name| {
+                txn.set_row(Keyspace::Gossip.key(&[name]), map.get(name).map(|it| GOSSIPED.encode(it)))
+            });
         };
         self.table.replica.update(Vec::new(), write).await.inspect_err(|_| self.gossip.unsaved.lock().extend(names))
     }

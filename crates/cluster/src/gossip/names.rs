@@ -1,6 +1,8 @@
 //! The names under which this crate gossips. Each is followed by a node's id.
 
-use cobble_model::NodeId;
+use cobble_model::{NodeId, record};
+
+record!(pub(crate) const NODE_RECORD: crate::NodeRecord = "node");
 
 pub(crate) const MEMBER: &[u8] = b"member/";
 

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use cobble_model::NodeId;
 
-use super::names::{EXPELLED, MEMBER, name_of};
+use super::names::{EXPELLED, MEMBER, NODE_RECORD, name_of};
 use crate::{Cluster, NodeRecord};
 
 impl Cluster {
@@ -25,7 +25,7 @@ impl Cluster {
 
     pub(crate) fn published_record(&self, id: NodeId) -> Option<NodeRecord> {
         let record = self.gossip.get(&name_of(MEMBER, id))?;
-        postcard::from_bytes::<NodeRecord>(&record).ok().filter(|node| node.id == id)
+        NODE_RECORD.decode(&record).ok().filter(|node| node.id == id)
     }
 
     pub(crate) fn expulsions(&self, node: NodeId) -> Vec<(Bytes, Bytes)> {

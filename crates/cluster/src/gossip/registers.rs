@@ -9,7 +9,7 @@ use super::{GossipRecord, RecordKind};
 use crate::{Cluster, Result};
 
 /// A value that starts with this leaves the gossip map after [`Cluster::tombstone_lifetime`]. Its register keeps it.
-pub const DELETED: &[u8] = b"\0deleted";
+pub const DELETED: &[u8] = b"\xffdeleted";
 
 /// Of a register whose name starts with this, the gossip map holds only the version. For values that are large and
 /// many.

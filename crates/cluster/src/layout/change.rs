@@ -12,7 +12,7 @@ use cobble_model::{
     Layout, LayoutNode, NodeId,
     layout::{self, Plan},
 };
-use cobble_peers::rpc::{Call, Router, encode};
+use cobble_peers::rpc::{Call, Router};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -39,6 +39,8 @@ struct WantedNodes {
     version: u32,
 }
 
+cobble_model::record!(const WISH: WantedNodes = "staged change");
+
 #[derive(Serialize, Deserialize)]
 struct AskUsage;
 
@@ -59,7 +61,7 @@ impl Cluster {
             return Err(Error::Refused(format!("there is no node {node}; `cobble status` lists the nodes")));
         }
         let name = name_of(STAGED, node);
-        let wanted = encode(&WantedNodes { staged, version: layout.version });
+        let wanted = WISH.encode(&WantedNodes { staged, version: layout.version });
         self.publish(&name, self.gossip.version(&name).saturating_add(1), wanted).await
     }
 
@@ -133,7 +135,7 @@ impl Cluster {
 
     pub(crate) fn is_wanted(&self, base: &Layout, node: NodeId) -> bool {
         let retired_in = base.retired.iter().find(|retired| retired.node.id == node).map(|retired| retired.version);
-        let wanted = self.gossip.get(&name_of(STAGED, node)).and_then(|wanted| postcard::from_bytes(&wanted).ok());
+        let wanted = self.gossip.get(&name_of(STAGED, node)).and_then(|wanted| WISH.decode(&wanted).ok());
         !self.is_expelled(node)
             && match wanted {
                 Some(WantedNodes { staged: Staged::Remove, .. }) => false,

@@ -14,6 +14,7 @@ mod loss;
 mod rebalancer;
 mod reclaim;
 mod replace;
+mod upgrade;
 mod voter;
 
 use std::{sync::Arc, time::Duration};
@@ -49,6 +50,7 @@ pub(crate) fn routes(router: &mut Router<Cluster>) {
     reclaim::routes(router);
     replace::routes(router);
     rebalancer::routes(router);
+    upgrade::routes(router);
 }
 
 pub(crate) fn start(cluster: &Arc<Cluster>) {
@@ -57,6 +59,7 @@ pub(crate) fn start(cluster: &Arc<Cluster>) {
     cluster.spawn(reclaim::run(cluster.clone()));
     cluster.spawn(replace::run(cluster.clone()));
     cluster.spawn(rebalancer::run(cluster.clone()));
+    cluster.spawn(upgrade::run(cluster.clone()));
 }
 
 impl Cluster {

@@ -9,10 +9,11 @@ use std::{sync::Arc, time::Duration};
 
 use cobble_model::{
     Ballot, Epoch, LayoutNode, NodeId,
+    format::leading_fields,
     layout::{Layout, LayoutVoter, MoveProgressStep, Step, Vote, Voters},
-    mutation,
+    mutation, record,
 };
-use cobble_peers::rpc::{Call, Refusal, Router, encode};
+use cobble_peers::rpc::{Call, Refusal, Router};
 use cobble_table::replica::rows::{self, Keyspace};
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
@@ -38,6 +39,9 @@ pub(super) struct VoterState {
     base: Epoch,
     pub vote: Vote<Step>,
 }
+
+record!(const LEDGER: VoterState = "vote on the next epoch");
+record!(const PUBLISHED_LIFE: u64 = "life of a voter");
 
 /// Asks for a promise, or with a `step` for its acceptance. The reply shows the ballot that is promised now.
 #[derive(Serialize, Deserialize)]
@@ -102,7 +106,7 @@ impl Cluster {
     /// Reads the voter's state from disk. The caller holds `voting`.
     async fn voter_state(&self) -> Result<VoterState, Refusal> {
         let disk = self.disk_life();
-        let saved: Option<VoterState> = rows::get(&*self.host.store, Keyspace::VoterState.key(&[])).await?;
+        let saved = rows::get(&*self.host.store, Keyspace::VoterState.key(&[]), LEDGER).await?;
         if let Some(voter_state) = saved.filter(|voter_state| voter_state.disk == disk) {
             return Ok(voter_state);
         }
@@ -122,22 +126,22 @@ impl Cluster {
     }
 
     async fn save_ledger(&self, voter_state: &VoterState) -> Result<(), Refusal> {
-        let row = encode(voter_state);
+        let row = LEDGER.encode(voter_state);
         self.table.replica.update(Vec::new(), |txn| txn.set_row(Keyspace::VoterState.key(&[]), Some(row))).await
     }
 
     pub(super) async fn life(&self) -> Result<u64, Refusal> {
         let _alone = self.layouts.voting.lock().await;
         // This is asked every few seconds, and the rest of the ledger can be a whole layout.
-        let start: Option<(u64, u32)> = rows::get(&*self.host.store, Keyspace::VoterState.key(&[])).await?;
-        match start {
+        let row = self.host.store.get(vec![Keyspace::VoterState.key(&[])]).await?.pop().flatten();
+        match row.and_then(|row| leading_fields::<(u64, u32)>(&row)) {
             Some((life, disk)) if disk == self.disk_life() => Ok(life),
             _ => Ok(self.voter_state().await?.life),
         }
     }
 
     fn published_life(&self, node: NodeId) -> Option<u64> {
-        postcard::from_bytes(&self.gossip.get(&name_of(LIFE, node))?).ok()
+        PUBLISHED_LIFE.decode(&self.gossip.get(&name_of(LIFE, node))?).ok()
     }
 
     /// Gossips this node's life, so that it can be made a voter while it is away. Otherwise it would have no vote until
@@ -147,7 +151,7 @@ impl Cluster {
         if self.published_life(self.id()) == Some(life) {
             return Ok(());
         }
-        self.publish(&name, self.gossip.version(&name).saturating_add(1), encode(&life)).await
+        self.publish(&name, self.gossip.version(&name).saturating_add(1), PUBLISHED_LIFE.encode(&life)).await
     }
 
     /// The step that gives this node its vote back, if the layout names it as a voter in another life.

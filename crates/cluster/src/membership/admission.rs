@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, fmt, str::FromStr, sync::Arc, time::Duration};
 
 use cobble_model::NodeId;
-use cobble_peers::rpc::{Call, Failure, Refusal, Router, encode};
+use cobble_peers::rpc::{Call, Failure, Refusal, Router};
 use cobble_table::replica::rows::{self, Keyspace};
 use data_encoding::BASE32_NOPAD;
 use serde::{Deserialize, Serialize};
@@ -35,7 +35,7 @@ pub struct Token {
 
 impl fmt::Display for Token {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{TOKEN_PREFIX}{}", BASE32_NOPAD.encode(&encode(self)).to_lowercase())
+        write!(f, "{TOKEN_PREFIX}{}", BASE32_NOPAD.encode(&TOKEN.encode(self)).to_lowercase())
     }
 }
 
@@ -52,7 +52,7 @@ impl FromStr for Token {
     fn from_str(text: &str) -> Result<Self> {
         let bytes =
             text.strip_prefix(TOKEN_PREFIX).and_then(|text| BASE32_NOPAD.decode(text.to_uppercase().as_bytes()).ok());
-        bytes.and_then(|bytes| postcard::from_bytes(&bytes).ok()).ok_or_else(|| {
+        bytes.and_then(|bytes| TOKEN.decode(&bytes).ok()).ok_or_else(|| {
             Error::Refused("that is not a join token; copy the whole word that `cobble invite` printed".into())
         })
     }
@@ -64,6 +64,9 @@ struct Invitation {
     expires: u64,
     admitted: BTreeSet<NodeId>,
 }
+
+cobble_model::record!(const TOKEN: Token = "join token");
+cobble_model::record!(const INVITATION: Invitation = "invitation");
 
 fn invitation_key(secret: &[u8; 16]) -> bytes::Bytes {
     Keyspace::Invitations.key(&[blake3::hash(secret).as_bytes()])
@@ -95,7 +98,7 @@ impl Cluster {
     pub async fn invite(&self, uses: u32, valid_for: Duration) -> Result<Token> {
         let secret = (u128::from(self.random()) << 64 | u128::from(self.random())).to_le_bytes();
         let expires = self.times().later().saturating_add(valid_for.as_micros().try_into().unwrap_or(u64::MAX));
-        let invitation = encode(&Invitation { uses, expires, admitted: BTreeSet::new() });
+        let invitation = INVITATION.encode(&Invitation { uses, expires, admitted: BTreeSet::new() });
         self.table
             .replica
             .update(Vec::new(), move |txn| txn.set_row(invitation_key(&secret), Some(invitation)))
@@ -115,7 +118,7 @@ impl Cluster {
         let denied = |why: &str| Refusal::Denied(format!("{why}; get a new token from `cobble invite`"));
         let _alone = self.admitting.lock().await;
         let key = invitation_key(secret);
-        let invitation: Option<Invitation> = rows::get(&*self.host.store, key.clone()).await?;
+        let invitation = rows::get(&*self.host.store, key.clone(), INVITATION).await?;
         let mut invitation = invitation.ok_or_else(|| denied("the inviting node does not know this token"))?;
         if !invitation.admitted.insert(node) {
             return Ok(());
@@ -126,7 +129,7 @@ impl Cluster {
         if invitation.admitted.len() > invitation.uses as usize {
             return Err(denied("the token is used up"));
         }
-        self.table.replica.update(Vec::new(), move |txn| txn.set_row(key, Some(encode(&invitation)))).await
+        self.table.replica.update(Vec::new(), move |txn| txn.set_row(key, Some(INVITATION.encode(&invitation)))).await
     }
 }
 

@@ -8,7 +8,6 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use cobble_model::NodeId;
-use cobble_peers::rpc::encode;
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 
@@ -30,12 +29,12 @@ pub(super) struct AuditRecord {
 
 /// The expulsion of a node that a trust list does not list. It is the same record whichever node makes it.
 pub(super) fn by_trust_list(node: NodeId, founder: NodeId) -> (Bytes, Bytes) {
-    (name_of(EXPELLED, node).into(), encode(&AuditRecord { by: founder, at: 0 }))
+    (name_of(EXPELLED, node).into(), DEED.encode(&AuditRecord { by: founder, at: 0 }))
 }
 
 impl Cluster {
     pub(super) fn audit_record(&self) -> Bytes {
-        encode(&AuditRecord { by: self.id(), at: self.now() })
+        DEED.encode(&AuditRecord { by: self.id(), at: self.now() })
     }
 
     /// Shuts a node out. Each other node stops talking to it as soon as it hears of this.
@@ -61,3 +60,5 @@ impl Cluster {
         }
     }
 }
+
+cobble_model::record!(pub(super) const DEED: AuditRecord = "who admitted or expelled a node");

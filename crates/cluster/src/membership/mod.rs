@@ -9,11 +9,9 @@ mod trust_list;
 
 use std::sync::Arc;
 
-use cobble_peers::rpc::encode;
-
 use crate::{
-    Cluster, NodeRecord, Result,
-    gossip::names::{EXPELLED, MEMBER, name_of},
+    Cluster, NodeRecord, Release, Result,
+    gossip::names::{EXPELLED, MEMBER, NODE_RECORD, name_of},
 };
 
 pub use self::{
@@ -35,11 +33,12 @@ pub(crate) fn start(cluster: &Arc<Cluster>) {
 impl Cluster {
     async fn publish_record(self: &Arc<Self>, node: &NodeRecord) -> Result<()> {
         let name = name_of(MEMBER, node.id);
-        self.publish(&name, self.gossip.version(&name).saturating_add(1), encode(node)).await
+        self.publish(&name, self.gossip.version(&name).saturating_add(1), NODE_RECORD.encode(node)).await
     }
 
     fn own_record(&self) -> NodeRecord {
         let addresses = self.host.net.addresses();
-        NodeRecord { id: self.id(), site: self.site().clone(), capacity: self.settings.capacity, addresses }
+        let release = Some(Release { version: env!("CARGO_PKG_VERSION").into(), newest_format: self.newest_format() });
+        NodeRecord { id: self.id(), site: self.site().clone(), capacity: self.settings.capacity, addresses, release }
     }
 }

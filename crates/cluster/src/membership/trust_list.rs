@@ -14,8 +14,7 @@ use std::{
 
 use bytes::Bytes;
 use cobble_host::{Batch, DiskError, Store};
-use cobble_model::{Layout, NodeId, id::short_hash, mutation::rule};
-use cobble_peers::rpc::encode;
+use cobble_model::{NodeId, format::digest_of, mutation::rule};
 use cobble_table::replica::rows::{self, Keyspace};
 
 use super::expulsion::{self, AuditRecord, IN_FORCE};
@@ -23,7 +22,7 @@ use crate::{
     Cluster, Error, Generation, NodeRecord, Result,
     gossip::{
         GossipRecord, RecordKind,
-        names::{ADMITTED, EXPELLED, LIFE, MEMBER, STAGED, name_of},
+        names::{ADMITTED, EXPELLED, LIFE, MEMBER, NODE_RECORD, STAGED, name_of},
     },
 };
 
@@ -44,7 +43,7 @@ impl TrustList {
     /// them.
     pub fn generation(&self) -> Generation {
         let nodes: BTreeSet<_> = self.nodes.iter().map(|node| (node.id, &node.site)).collect();
-        Generation { number: self.number, fingerprint: short_hash(&[&encode(&(self.number, self.founder, nodes))]) }
+        Generation { number: self.number, fingerprint: digest_of(&(self.number, self.founder, nodes)) }
     }
 
     pub fn trusts(&self, id: NodeId) -> bool {
@@ -68,6 +67,8 @@ impl TrustList {
     }
 }
 
+cobble_model::record!(const GENERATION: Generation = "generation");
+
 /// A trust list for the operators to check.
 pub struct Draft {
     pub trust_list: TrustList,
@@ -82,15 +83,15 @@ pub(crate) async fn enter_generation(
     trust_list: Option<&TrustList>,
 ) -> Result<Generation, DiskError> {
     let row = Keyspace::Disk.key(&[GENERATION_ROW]);
-    let held: Generation = rows::get(store, row.clone()).await?.unwrap_or_default();
+    let held: Generation = rows::get(store, row.clone(), GENERATION).await?.unwrap_or_default();
     if wanted.number <= held.number {
         return Ok(held);
     }
-    let mut changes = BTreeMap::from([(row, Some(encode(&wanted)))]);
+    let mut changes = BTreeMap::from([(row, Some(GENERATION.encode(&wanted)))]);
     let records = rows::whole_table(store, Keyspace::Gossip).await?;
     // An empty disk may start long after the trust list was made. It learns from its peers who belongs by now.
     if let Some(trust_list) = trust_list.filter(|_| !records.is_empty()) {
-        let layout: Option<Layout> = rows::get(store, Keyspace::Layout.key(&[])).await?;
+        let layout = rows::get(store, Keyspace::Layout.key(&[]), rows::LAYOUT).await?;
         let mut known: BTreeSet<NodeId> = layout.iter().flat_map(|it| &it.nodes).map(|node| node.id).collect();
         for (key, _) in records {
             known.extend(key[1..].strip_prefix(MEMBER).and_then(<[u8]>::first_chunk).copied().map(NodeId));
@@ -101,14 +102,15 @@ pub(crate) async fn enter_generation(
         let invitations = rows::whole_table(store, Keyspace::Invitations).await?.into_iter();
         changes.extend(invitations.filter(|_| rule("trust_list_voids_invitations")).map(|(key, _)| (key, None)));
 
-        let nodes = trust_list.nodes.iter().map(|node| (Bytes::from(name_of(MEMBER, node.id)), encode(node)));
+        let nodes =
+            trust_list.nodes.iter().map(|node| (Bytes::from(name_of(MEMBER, node.id)), NODE_RECORD.encode(node)));
         // If damage has only taken the row of the generation, those that the trust list lacks have joined since.
         let is_from_before = layout.is_some_and(|layout| layout.epoch.generation() < wanted.number);
         let may_expel = is_from_before || !rule("trust_list_expels_only_once");
         let others = known.into_iter().filter(|&id| may_expel && !trust_list.trusts(id));
         for (name, value) in nodes.chain(others.map(|id| expulsion::by_trust_list(id, trust_list.founder))) {
             let record = GossipRecord { version: IN_FORCE, kind: RecordKind::Plain, value };
-            changes.insert(Keyspace::Gossip.key(&[&name]), Some(encode(&record)));
+            changes.insert(Keyspace::Gossip.key(&[&name]), Some(crate::gossip::GOSSIPED.encode(&record)));
         }
     }
     let mut batch = Batch { rows: changes.into_iter().collect(), ..Batch::default() };
@@ -131,8 +133,9 @@ impl Cluster {
             site: node.site.clone(),
             capacity: node.capacity,
             addresses: Vec::new(),
+            release: None,
         });
-        let recorded = self.gossip.with_prefix(MEMBER).into_iter().flat_map(|(_, it)| postcard::from_bytes(&it));
+        let recorded = self.gossip.with_prefix(MEMBER).into_iter().flat_map(|(_, it)| NODE_RECORD.decode(&it));
         let by_id: BTreeMap<_, _> = placed.chain(recorded).chain(self.nodes()).map(|node| (node.id, node)).collect();
         by_id.into_values().collect()
     }
@@ -144,7 +147,9 @@ impl Cluster {
         let (mut nodes, layout) = (self.known_nodes(), self.layout().unwrap_or_default());
         nodes.sort_by(|a, b| a.site.cmp(&b.site));
         let is_thiefs = |thieves: &BTreeSet<NodeId>, audit_record: &Bytes| {
-            postcard::from_bytes(audit_record).is_ok_and(|AuditRecord { by, at }| thieves.contains(&by) && at >= since)
+            expulsion::DEED
+                .decode(audit_record)
+                .is_ok_and(|AuditRecord { by, at }| thieves.contains(&by) && at >= since)
         };
         let mut thieves = BTreeSet::from_iter(stolen.iter().copied());
         let admission = |node: &NodeRecord| self.gossip.get(&name_of(ADMITTED, node.id)).unwrap_or_default();

@@ -58,6 +58,10 @@ impl Status {
                 here += &format!("\n{} {what}. Follow it with `cobble wait`.", counted(number, "partition"));
             }
         }
+        here += &format!("\n{}", describe_releases(status));
+        if let Some(advice) = &status.format_mismatch {
+            here += &format!("\n{}", style(advice).red());
+        }
         if let Some(jump) = status.clock_jump() {
             here += &format!("\n{} `cobble doctor` says what to do.", style(jump).yellow());
         }
@@ -71,8 +75,8 @@ impl Status {
         let shown: Vec<_> =
             status.nodes.iter().filter(|node| all || !node.up || !node.in_layout || node.behind.is_some()).collect();
         if !shown.is_empty() {
-            paragraphs
-                .push(table(["NODE", "SITE", "CAPACITY", "PARTITIONS", "STATE"], shown.iter().copied().map(node_row)));
+            let rows = shown.iter().map(|node| node_row(node, status));
+            paragraphs.push(table(["NODE", "SITE", "RELEASE", "CAPACITY", "PARTITIONS", "STATE"], rows));
         }
         if shown.len() < status.nodes.len() {
             paragraphs.push(format!(
@@ -82,6 +86,24 @@ impl Status {
         }
         paragraphs.join("\n\n")
     }
+}
+
+/// How far an upgrade has come.
+fn describe_releases(status: &api::Status) -> String {
+    let mut releases = BTreeMap::<&str, usize>::new();
+    status.nodes.iter().filter_map(|node| node.release.as_deref()).for_each(|it| *releases.entry(it).or_default() += 1);
+    let releases =
+        listed(releases.into_iter().map(|(release, nodes)| format!("{release} on {}", counted(nodes, "node"))));
+    let mut text = format!("Release {releases}. Format {} is in force.", status.format);
+    let newest = status.nodes.iter().filter_map(|node| node.newest_format).max().filter(|&it| it > status.format);
+    if let Some(newest) = newest {
+        let ready = status.nodes.iter().filter(|node| node.newest_format == Some(newest)).count();
+        text += &format!(
+            " {ready} of {} can read format {newest}. Until it is in force, any node can go back.",
+            counted(status.nodes.len(), "node")
+        );
+    }
+    text
 }
 
 fn site_row(site: &SiteStatus, status: &api::Status) -> [String; 4] {
@@ -105,16 +127,25 @@ fn describe_lag(Behind { entries, blocks, seconds_left }: Behind) -> String {
     format!("{} behind{left}", listed(lacking.map(|(count, what)| counted(count, what))))
 }
 
-fn node_row(node: &NodeStatus) -> [String; 5] {
+fn node_row(node: &NodeStatus, status: &api::Status) -> [String; 6] {
     let behind = node.behind.map(describe_lag).unwrap_or_default();
     let state = match node {
+        NodeStatus { up: false, .. } if status.must_be_upgraded(node) => style("shut out until it is upgraded").red(),
         NodeStatus { up: false, .. } => style("out of reach").red(),
         NodeStatus { safe_to_stop: true, .. } => style("removed, and safe to stop").green(),
         NodeStatus { in_layout: false, .. } => style("up, not in the layout: keep it running").yellow(),
         NodeStatus { behind: Some(_), .. } => style(&*behind).yellow(),
         _ => style("up"),
     };
-    [short(&node.id).into(), node.site.clone(), size(node.capacity), node.partitions.to_string(), state.to_string()]
+    let release = node.release.clone().unwrap_or("-".into());
+    [
+        short(&node.id).into(),
+        node.site.clone(),
+        release,
+        size(node.capacity),
+        node.partitions.to_string(),
+        state.to_string(),
+    ]
 }
 
 #[derive(clap::Args)]

@@ -10,6 +10,7 @@ pub mod layout;
 pub mod name;
 pub mod nodes;
 pub mod reclaim;
+pub mod upgrade;
 
 use std::{
     fmt::Display,

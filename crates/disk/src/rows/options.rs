@@ -71,6 +71,8 @@ fn database(mut options: Options) -> Options {
 
 fn family(cache: &Cache) -> Options {
     let mut table = BlockBasedOptions::default();
+    // A newer RocksDB would otherwise write tables that the release before cannot read.
+    table.set_format_version(7);
     table.set_block_cache(cache);
     table.set_bloom_filter(10.0, false);
     table.set_index_type(BlockBasedIndexType::TwoLevelIndexSearch);

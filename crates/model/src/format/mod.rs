@@ -8,11 +8,13 @@ pub mod fixtures;
 mod record;
 #[cfg(feature = "fixtures")]
 mod sampler;
+mod state;
 
 use std::fmt;
 
-pub use record::{Record, Undecodable, Versions, digest_of, encoded_len};
+pub use record::{Record, Undecodable, Versions, digest_of, encoded_len, leading_fields};
 use serde::{Deserialize, Serialize};
+pub use state::{FormatState, Mismatch};
 
 /// A version of all calls between nodes and all stored records together.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -81,6 +81,11 @@ impl<T: DeserializeOwned> Record<T> {
     }
 }
 
+/// The fields with which every version of a record begins, for a reader that needs no more and writes nothing back.
+pub fn leading_fields<T: DeserializeOwned>(record: &[u8]) -> Option<T> {
+    postcard::from_bytes::<(u32, T)>(record).ok().map(|(_version, fields)| fields)
+}
+
 /// How many bytes a value takes within a record.
 pub fn encoded_len(value: &impl Serialize) -> u64 {
     postcard::serialize_with_flavor(value, postcard::ser_flavors::Size::default()).unwrap_or_default() as u64

@@ -6,8 +6,8 @@ use std::{sync::Arc, time::Duration};
 use bytes::Bytes;
 use cobble_fakes::{Clock, Dice, Disk, Network, Process};
 use cobble_host::{Host, Service};
-use cobble_model::{NodeId, Site};
-use cobble_peers::{Generation, Node, NodeRecord, Peers, rpc::Router};
+use cobble_model::{Format, NodeId, Site};
+use cobble_peers::{Formats, Generation, Node, NodeRecord, Peers, rpc::Router};
 use futures::future::BoxFuture;
 use tokio::time::Instant;
 
@@ -15,7 +15,7 @@ pub const NODES: [NodeId; 3] = [NodeId([0; 32]), NodeId([1; 32]), NodeId([2; 32]
 
 pub fn record(id: NodeId) -> NodeRecord {
     let site = Site::from(format!("site{}", id.0[0]).as_str());
-    NodeRecord { id, site, capacity: 1 << 40, addresses: Vec::new() }
+    NodeRecord { id, site, capacity: 1 << 40, addresses: Vec::new(), release: None }
 }
 
 pub struct Rig {
@@ -34,7 +34,8 @@ impl Rig {
         let process = Process::new(self.dice.clone(), Arc::new(Clock::new(Instant::now())), tracing::Span::none());
         let disk = Disk::new(self.dice.clone()).mount(process.clone());
         let net = self.net.attach(id, record(id).site, process.clone());
-        let peers = Peers::new(process.clone(), net.clone(), id, record(id).site, generation);
+        let formats = Arc::new(Formats::new(Format::OLDEST, Format::NEWEST));
+        let peers = Peers::new(process.clone(), net.clone(), id, record(id).site, generation, formats);
         for node in NODES {
             peers.enrol(record(node));
             peers.health.answered(node, Some(Duration::from_millis(if node == id { 0 } else { 300 })));

@@ -19,7 +19,6 @@ use cobble_model::{
     ranges::{Ranges, in_two, only},
     verdict::Verdict,
 };
-use cobble_peers::rpc::encode;
 use futures::{StreamExt, future::join_all, stream};
 use tokio::time::timeout;
 
@@ -135,7 +134,7 @@ async fn fetch_missing(table: &Arc<Table>, partition: PartitionId) -> bool {
         let keep = move |txn: &mut Txn| {
             for (key, entry) in found.into_values() {
                 if txn.state().hides(&key) {
-                    txn.set_row(rows::version_key(&key, entry.stamp), Some(encode(&entry.content)));
+                    txn.set_row(rows::version_key(&key, entry.stamp), Some(rows::CONTENT.encode(&entry.content)));
                 }
             }
         };

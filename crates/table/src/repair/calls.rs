@@ -7,11 +7,13 @@ use cobble_host::{Class, net::MAX_MESSAGE};
 use cobble_model::{
     Entry, Epoch, PartitionId, Watermarks,
     damage::Damage,
+    format::Record,
     position::{LogPosition, Memory},
     ranges::Ranges,
+    record,
     tree::{Fingerprint, ItemId, Span},
 };
-use cobble_peers::rpc::{Call, Refusal, Wire, encode};
+use cobble_peers::rpc::{Call, Refusal, Wire};
 use serde::{Deserialize, Serialize};
 
 use crate::replica::calls::PartitionEpoch;
@@ -22,16 +24,37 @@ const FASTEST_COMPRESSION: i32 = 1;
 #[derive(Serialize, Deserialize)]
 pub(super) struct Compressed<T>(Bytes, PhantomData<fn() -> T>);
 
-impl<T: Wire> Compressed<T> {
+/// What travels [`Compressed`].
+pub(super) trait Packable: Wire {
+    const RECORD: Record<Self>;
+}
+
+record!(const PAGE: EntryPage = "packed page");
+record!(const PAGES: Vec<EntryPage> = "packed pages");
+record!(const OFFERS: Vec<Option<SourceView>> = "packed summaries of partitions");
+
+impl Packable for EntryPage {
+    const RECORD: Record<Self> = PAGE;
+}
+
+impl Packable for Vec<EntryPage> {
+    const RECORD: Record<Self> = PAGES;
+}
+
+impl Packable for Vec<Option<SourceView>> {
+    const RECORD: Record<Self> = OFFERS;
+}
+
+impl<T: Packable> Compressed<T> {
     pub(super) fn new(value: &T) -> Result<Self, Refusal> {
-        let packed = zstd::bulk::compress(&encode(value), FASTEST_COMPRESSION).map_err(|_| Refusal::Busy)?;
+        let packed = zstd::bulk::compress(&T::RECORD.encode(value), FASTEST_COMPRESSION).map_err(|_| Refusal::Busy)?;
         Ok(Self(packed.into(), PhantomData))
     }
 
     pub(super) fn unpack(&self) -> Option<T> {
         let size = zstd::zstd_safe::get_frame_content_size(&self.0).ok()??;
         let size = usize::try_from(size).ok().filter(|&size| size <= MAX_MESSAGE)?;
-        postcard::from_bytes(&zstd::bulk::decompress(&self.0, size).ok()?).ok()
+        T::RECORD.decode(&zstd::bulk::decompress(&self.0, size).ok()?).ok()
     }
 }
 

@@ -10,15 +10,16 @@ use cobble_model::{
     Ballot, Content, Entry, Key, NodeId,
     edit::{self, Promise, Proposal},
 };
-use cobble_peers::rpc::{Refusal, Router, encode};
+use cobble_peers::rpc::{Refusal, Router};
 
 use super::{
     SyncPriority, Txn,
     calls::{At, CommitEdit, PrepareEdit, Propose, Voted},
-    rows,
     serve::fetch,
 };
 use crate::Table;
+
+cobble_model::record!(const PROPOSAL: Proposal<Content> = "proposed edit");
 
 pub(super) fn routes(router: &mut Router<Table>) {
     router.on(prepare);
@@ -47,7 +48,7 @@ async fn prepare(
         }
         let accepted = txn.held(&proposal).and_then(|held| Some((Ballot::stored_as(held.stamp), held.head.as_ref()?)));
         let accepted =
-            accepted.map(|(ballot, head)| rows::decode(head).map(|proposal| (ballot, proposal))).transpose()?;
+            accepted.map(|(ballot, head)| PROPOSAL.decode(head).map(|proposal| (ballot, proposal))).transpose()?;
         let accepted = accepted.filter(|(_, proposal): &(_, Proposal<Content>)| proposal.of >= of);
         Ok(Promise { promised, accepted, held: txn.held(&key).map(|held| held.stamp), watermarks })
     };
@@ -61,7 +62,7 @@ async fn propose(
 ) -> Result<Voted<Ballot>, Refusal> {
     let Propose { name, ballot, proposal } = call;
     // It goes in the head, which is all that a change can read.
-    let content = Some(Content { head: encode(&proposal), body: Bytes::new() });
+    let content = Some(Content { head: PROPOSAL.encode(&proposal), body: Bytes::new() });
     let key = partition_epoch.key(name);
     let keys = key.promise_and_proposal();
     let used = keys.to_vec();

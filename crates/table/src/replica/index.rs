@@ -30,6 +30,11 @@ pub(super) fn item_key(partition: PartitionId, item: Item) -> Bytes {
     Keyspace::Items.key(&[&partition.0.to_be_bytes(), &item.time.to_be_bytes(), &item.id.0.to_be_bytes()])
 }
 
+cobble_model::fixture!("item of a Merkle tree", bytes {
+    let key = Key::new(PartitionId(258), cobble_model::Kind::OBJECT, &[b"a bucket and a key"]);
+    item_key(key.partition, item(&key, [7; 16].into(), Some(&"head".into())))
+});
+
 pub(super) fn item_row(key: &Key, item: Item) -> Row {
     (item_key(key.partition, item), if item.mortal { key.name.clone() } else { Bytes::new() })
 }
@@ -138,7 +143,7 @@ impl Entries {
         let mut page = Vec::with_capacity(found.len());
         for (row, value) in found {
             let (key, stamp) = self.parse(&row)?;
-            match rows::decode(&value) {
+            match rows::CONTENT.decode(&value) {
                 Ok(content) => page.push((key, Entry { stamp, content })),
                 Err(_) => self.unreadable.push((key, stamp)),
             }

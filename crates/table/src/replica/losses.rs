@@ -6,7 +6,7 @@
 //! whole replica would have to join again are written twice, far apart, and are restored from the other copy. Gossip
 //! and peers' positions come back by themselves.
 
-use std::{collections::BTreeMap, ops::Range};
+use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
 use bytes::Bytes;
 use cobble_host::{Batch, DiskError, Scan, Store, disk::LOST_TABLE};
@@ -17,11 +17,10 @@ use cobble_model::{
     position::LogPosition,
     ranges::Ranges,
 };
-use cobble_peers::rpc::encode;
 
 use super::{
     rows::{self, Keyspace, all_with},
-    state::{DISK_ROW, DiskState, PartitionState},
+    state::{DISK, DISK_ROW, DiskState, PARTITION},
 };
 
 const WRITTEN_TWICE: [Keyspace; 4] = [Keyspace::Disk, Keyspace::Layout, Keyspace::VoterState, Keyspace::Partitions];
@@ -62,14 +61,13 @@ pub async fn take_in_losses(store: &dyn Store, partitions: u16) -> Result<(), Di
             continue;
         }
         let key = Keyspace::Partitions.key(&[&partition.0.to_be_bytes()]);
-        let (_, mut state): (PartitionId, PartitionState) =
-            rows::get(store, key.clone()).await?.unwrap_or((partition, PartitionState::default()));
-        let salvaged = state.damage.salvaged.get_or_insert_default();
+        let mut state = rows::get(store, key.clone(), PARTITION).await?.unwrap_or((partition, Arc::default())).1;
+        let salvaged = Arc::make_mut(&mut state).damage.salvaged.get_or_insert_default();
         salvaged.heads.extend(heads.iter());
         salvaged.versions.extend(versions.iter());
         salvaged.items |= !items.is_empty();
         salvaged.will_join |= has_forgotten;
-        batch.rows.push((key, Some(encode(&(partition, state)))));
+        batch.rows.push((key, Some(PARTITION.encode(&(partition, state)))));
     }
     // A used invitation must not come back.
     lost.within(all_with(Keyspace::Invitations.key(&[]))).for_each(|range| erase(&mut batch, range));
@@ -128,9 +126,9 @@ async fn restore_bookkeeping(store: &dyn Store, lost: &Ranges, has_forgotten: bo
         tracing::error!("damage has reached this node's own records; it keeps its entries, and joins again");
         let key = Keyspace::Disk.key(&[DISK_ROW]);
         let saved = batch.rows.iter().find(|(found, _)| *found == key).and_then(|(_, value)| value.as_ref());
-        let mut disk: DiskState = saved.map(|value| rows::decode(value)).transpose()?.unwrap_or_default();
+        let mut disk: DiskState = saved.map(|value| DISK.decode(value)).transpose()?.unwrap_or_default();
         disk.forget(LogPosition::default());
-        batch.rows.push((key, Some(encode(&disk))));
+        batch.rows.push((key, Some(DISK.encode(&disk))));
     }
     add_copies(&mut batch);
     Ok(batch)

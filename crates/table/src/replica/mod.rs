@@ -28,8 +28,13 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use cobble_host::{DiskError, Runtime, Store};
-use cobble_model::{Entry, Key, Kind, NodeId, PartitionId, position::LogPosition};
-use cobble_peers::{Result, rpc::Router};
+use cobble_model::{
+    Entry, Key, Kind, NodeId, PartitionId,
+    format::{FormatState, leading_fields},
+    mutation::rule,
+    position::LogPosition,
+};
+use cobble_peers::{Formats, Result, rpc::Router};
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, watch};
 
@@ -66,9 +71,10 @@ impl Replica {
         id: NodeId,
         has_served: bool,
         observer: Arc<dyn Observer>,
+        formats: Arc<Formats>,
     ) -> Result<Self, DiskError> {
         let state = State::load(&*store, id, has_served).await?;
-        let batches = rows::get(&*store, Keyspace::Disk.key(&[state::BATCHES_ROW])).await?.unwrap_or(0);
+        let batches = load_batches(&*store, &formats).await?;
         let position = Arc::new(Mutex::new(state.disk.history.position(batches)));
         let (publish, state) = watch::channel(Arc::new(state));
         let (jobs, queue) = mpsc::channel(writer::MAX_WAITING);
@@ -82,6 +88,7 @@ impl Replica {
             position: position.clone(),
             start,
             observer,
+            formats,
         };
         runtime.spawn(Box::pin(writer.run(queue)));
         let (unguarded, store) = (store.clone(), Arc::new(Guarded { state: state.clone(), rows: store }));
@@ -159,4 +166,18 @@ impl Table {
             };
         }
     }
+}
+
+/// Also takes up the store's format, or refuses it.
+async fn load_batches(store: &dyn Store, formats: &Formats) -> Result<u64, DiskError> {
+    let Some(row) = store.get(vec![Keyspace::Disk.key(&[state::BATCHES_ROW])]).await?.pop().flatten() else {
+        return Ok(0);
+    };
+    let newer = leading_fields(&row).filter(|saved: &FormatState| saved.format > formats.newest);
+    if let Some(saved) = newer.filter(|_| rule("newer_disk_is_refused")) {
+        return Err(DiskError::NewerFormat(saved.format));
+    }
+    let (note, batches) = state::BATCHES.decode(&row)?;
+    formats.resume(note);
+    Ok(batches)
 }

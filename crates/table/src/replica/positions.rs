@@ -11,7 +11,7 @@ use cobble_model::{
     mutation::{reached, rule},
     position::{LogPosition, Memory},
 };
-use cobble_peers::rpc::{Refusal, encode};
+use cobble_peers::rpc::Refusal;
 use parking_lot::Mutex;
 
 use super::{
@@ -19,6 +19,8 @@ use super::{
     rows::{self, Keyspace},
 };
 use crate::Table;
+
+cobble_model::record!(const MEMORY: (NodeId, Memory) = "memory of a peer's log position");
 
 #[derive(Default)]
 struct Memories {
@@ -31,7 +33,7 @@ pub struct Witness(Mutex<Memories>);
 impl Witness {
     pub(crate) async fn load(store: &dyn Rows) -> Result<Self, DiskError> {
         let saved = rows::whole_table(store, Keyspace::Witnessed).await?;
-        let of = saved.iter().map(|(_, value)| rows::decode(value)).collect::<Result<_, _>>()?;
+        let of = saved.iter().map(|(_, value)| MEMORY.decode(value)).collect::<Result<_, _>>()?;
         Ok(Self(Mutex::new(Memories { of, unsaved: BTreeSet::new() })))
     }
 
@@ -76,7 +78,7 @@ pub(crate) async fn save(table: Arc<Table>) {
     let (owner, peers) = (table.clone(), unsaved.clone());
     let note = move |txn: &mut Txn| {
         for peer in peers {
-            txn.note(Keyspace::Witnessed.key(&[&peer.0]), encode(&(peer, owner.witness.memory_of(peer))));
+            txn.note(Keyspace::Witnessed.key(&[&peer.0]), MEMORY.encode(&(peer, owner.witness.memory_of(peer))));
         }
     };
     if table.replica.update(Vec::new(), note).await.is_err() {

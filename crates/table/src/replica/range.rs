@@ -83,7 +83,8 @@ async fn page(replica: &Replica, prefix: &Key, range: &Range, resolved: Watermar
         }
     }
     if let Some(delete_generation) = prefix.delete_generation() {
-        page.delete_generation = attempt(rows::get::<Head>(store, rows::head_key(&delete_generation)).await?.as_ref());
+        page.delete_generation =
+            attempt(rows::get(store, rows::head_key(&delete_generation), rows::HEAD).await?.as_ref());
     }
     Ok(page)
 }

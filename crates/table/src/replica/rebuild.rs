@@ -11,14 +11,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use cobble_host::{DiskError, Rows};
 use cobble_model::{
-    Content, Key, PartitionId, Stamp,
+    Key, PartitionId, Stamp,
     damage::{ALL_NAMES, Damage, Salvaged},
     fast_write::ReplacedStamps,
     mutation::{reached, rule},
     ranges::{Ranges, only},
     tree::{Item, ItemId, Span},
 };
-use cobble_peers::rpc::{Refusal, encode};
+use cobble_peers::rpc::Refusal;
 
 use super::{
     Replica, SyncPriority, Txn,
@@ -90,7 +90,7 @@ impl Inventory {
     async fn take(rows: &dyn Rows, partition: PartitionId, damage: Damage) -> Result<Self, DiskError> {
         let (mut names, mut items) = (BTreeMap::<Bytes, RowsOfName>::new(), BTreeMap::new());
         for (name, value) in rows::all_of_partition(rows, Keyspace::Heads, partition).await? {
-            let head = rows::decode(&value).ok().map(|Head { stamp, head, .. }| Version { stamp, head });
+            let head = rows::HEAD.decode(&value).ok().map(|Head { stamp, head, .. }| Version { stamp, head });
             names.insert(name, RowsOfName { head_is_garbled: head.is_none(), head, ..RowsOfName::default() });
         }
         for (name, _) in rows::all_of_partition(rows, Keyspace::ExpiryMarkers, partition).await? {
@@ -225,7 +225,7 @@ impl Fix {
         let Some(current) = current else { return };
         let is_lost = current.head.is_some() && !found.has_body(&current);
         if current.head.is_none() {
-            txn.set_row(rows::version_key(&key, current.stamp), Some(encode(&None::<Content>)));
+            txn.set_row(rows::version_key(&key, current.stamp), Some(rows::CONTENT.encode(&None)));
         } else if is_lost && found.versions.get(&current.stamp).is_some_and(Option::is_some) {
             // It is of another edit with the same stamp.
             txn.set_row(rows::version_key(&key, current.stamp), None);

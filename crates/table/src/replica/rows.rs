@@ -8,7 +8,10 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use cobble_host::{DiskError, Row, Rows, Scan, disk::LARGE_TABLE};
-use cobble_model::{Content, Key, PartitionId, Stamp, damage::ALL_NAMES, fast_write::ReplacedStamps, verdict::Version};
+use cobble_model::{
+    Content, Key, Layout, PartitionId, Stamp, damage::ALL_NAMES, fast_write::ReplacedStamps, fixture, format::Record,
+    record, verdict::Version,
+};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 /// The first byte of a row's key. The values are part of the disk format.
@@ -54,6 +57,16 @@ impl Keyspace {
     }
 }
 
+record!(pub(crate) const HEAD: Head = "head of an entry");
+record!(pub(crate) const CONTENT: Option<Content> = "content of an entry");
+record!(pub const LAYOUT: std::sync::Arc<Layout> = "layout");
+fixture!("keys of rows", bytes {
+    let key = Key { partition: PartitionId(258), name: "name".into() };
+    let own = [Keyspace::Partitions, Keyspace::Witnessed, Keyspace::Layout, Keyspace::VoterState, Keyspace::Gossip, Keyspace::Invitations, Keyspace::Copies];
+    let of_entries = [head_key(&key), version_key(&key, [7; 16].into()), expiry_marker_key(key.partition, &key.name)];
+    [of_entries.concat(), own.map(|keyspace| keyspace as u8).into()].concat()
+});
+
 /// An entry without its body.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Head {
@@ -88,10 +101,6 @@ pub(crate) fn expiry_marker_key(partition: PartitionId, name: &[u8]) -> Bytes {
     Keyspace::ExpiryMarkers.key(&[&partition.0.to_be_bytes(), name])
 }
 
-pub fn decode<T: DeserializeOwned>(value: &[u8]) -> Result<T, DiskError> {
-    postcard::from_bytes(value).map_err(|error| DiskError::Corrupt(format!("a row does not decode: {error}")))
-}
-
 /// The first name after `name`.
 pub fn successor(name: &[u8]) -> Bytes {
     [name, &[0]].concat().into()
@@ -109,8 +118,8 @@ pub(crate) fn prefix_end(prefix: &[u8]) -> Bytes {
     end.into()
 }
 
-pub async fn get<T: DeserializeOwned>(rows: &dyn Rows, key: Bytes) -> Result<Option<T>, DiskError> {
-    rows.get(vec![key]).await?.pop().flatten().map(|value| decode(&value)).transpose()
+pub async fn get<T: DeserializeOwned>(rows: &dyn Rows, key: Bytes, record: Record<T>) -> Result<Option<T>, DiskError> {
+    Ok(rows.get(vec![key]).await?.pop().flatten().map(|value| record.decode(&value)).transpose()?)
 }
 
 pub async fn heads<'a>(
@@ -118,7 +127,7 @@ pub async fn heads<'a>(
     keys: impl IntoIterator<Item = &'a Key>,
 ) -> Result<Vec<Option<Head>>, DiskError> {
     let values = rows.get(keys.into_iter().map(head_key).collect());
-    values.await?.into_iter().map(|value| value.map(|value| decode(&value)).transpose()).collect()
+    values.await?.into_iter().map(|value| Ok(value.map(|value| HEAD.decode(&value)).transpose()?)).collect()
 }
 
 /// The content that goes with `head`. Unless both come from one snapshot, an overwrite in between looks like damage.
@@ -126,7 +135,7 @@ pub async fn content(rows: &dyn Rows, key: &Key, head: &Head) -> Result<Option<C
     if head.head.is_none() {
         return Ok(None);
     }
-    let content: Option<Content> = get(rows, version_key(key, head.stamp)).await?.flatten();
+    let content: Option<Content> = get(rows, version_key(key, head.stamp), CONTENT).await?.flatten();
     let content = content.filter(|content| Some(&content.head) == head.head.as_ref());
     content.map(Some).ok_or_else(|| DiskError::Corrupt("an entry has lost its body".into()))
 }
@@ -135,7 +144,7 @@ pub async fn content(rows: &dyn Rows, key: &Key, head: &Head) -> Result<Option<C
 /// that has been replaced.
 pub async fn contents(rows: &dyn Rows, versions: &[(Key, Stamp)]) -> Result<Vec<Option<Content>>, DiskError> {
     let values = rows.get(versions.iter().map(|(key, stamp)| version_key(key, *stamp)).collect()).await?;
-    values.into_iter().map(|value| value.map_or(Ok(None), |value| decode(&value))).collect()
+    values.into_iter().map(|value| value.map_or(Ok(None), |value| Ok(CONTENT.decode(&value)?))).collect()
 }
 
 /// Up to `limit` names that start with `prefix` and are not below `from`.
@@ -166,7 +175,7 @@ pub async fn scan_heads_in(
     }
     let [from, until] = [names.start, names.end].map(|name| head_key(&Key { partition, name }));
     let found = rows.scan(Scan { from, until, max_rows: limit, max_bytes: usize::MAX }).await?;
-    found.into_iter().map(|(key, value)| Ok((key.slice(PREFIX..), decode(&value)?))).collect()
+    found.into_iter().map(|(key, value)| Ok((key.slice(PREFIX..), HEAD.decode(&value)?))).collect()
 }
 
 /// The first partition from `from` on that has a row in `table`.

@@ -139,7 +139,7 @@ pub(super) async fn read(
             };
             let Holding::Version(Version { stamp, .. }) = held.holding else { return Ok(held) };
             let is_in_flight = Some(stamp) > read.cached && node.peers.now().abs_diff(stamp.time) < IN_FLIGHT;
-            let unasked = || rows::decode(&store.get_cached(&rows::version_key(key, stamp))?).ok()?;
+            let unasked = || rows::CONTENT.decode(&store.get_cached(&rows::version_key(key, stamp))?).ok()?;
             let content = held.content.or_else(|| is_in_flight.then(unasked)?);
             let writers_delete_generation =
                 stamp.is_tentative().then(|| fast_write_states.acknowledged(stamp, gateway)).flatten();
@@ -191,7 +191,7 @@ async fn held(
 async fn ask(table: Arc<Table>, gateway: NodeId, At(partition_epoch, ask): At<Ask>) -> Result<Voted<Asked>, Refusal> {
     let (key, table) = (&partition_epoch.key(ask.name), &table);
     let look = |_: &PartitionState| async move {
-        let head: Option<Head> = rows::get(&*table.replica.store, rows::head_key(key)).await?;
+        let head: Option<Head> = rows::get(&*table.replica.store, rows::head_key(key), rows::HEAD).await?;
         Ok(table.asked(head.as_ref(), table.replica.state().partition(key.partition)))
     };
     table.vote_reading(gateway, partition_epoch, look).await

@@ -11,6 +11,7 @@ use cobble_model::{
     mutation::rule,
     position::{History, LogPosition},
     ranges::Ranges,
+    record,
 };
 use cobble_peers::rpc::Refusal;
 use serde::{Deserialize, Serialize};
@@ -93,6 +94,10 @@ impl DiskState {
     }
 }
 
+record!(pub(super) const PARTITION: (PartitionId, Arc<PartitionState>) = "state of a partition");
+record!(pub(super) const DISK: DiskState = "state of a disk");
+record!(pub(super) const BATCHES: (cobble_peers::FormatNote, u64) = "format and count of batches");
+
 pub(super) const DISK_ROW: &[u8] = b"state";
 pub(super) const BATCHES_ROW: &[u8] = b"batches";
 
@@ -112,10 +117,10 @@ pub struct State {
 impl State {
     /// A node that `has_served` before and has no history has lost its disk.
     pub(super) async fn load(store: &dyn Rows, id: NodeId, has_served: bool) -> Result<Self, DiskError> {
-        let layout = rows::get(store, Keyspace::Layout.key(&[])).await?;
+        let layout = rows::get(store, Keyspace::Layout.key(&[]), rows::LAYOUT).await?;
         let partitions = rows::whole_table(store, Keyspace::Partitions).await?;
-        let partitions = partitions.iter().map(|(_, value)| rows::decode(value)).collect::<Result<_, _>>()?;
-        let disk = rows::get(store, Keyspace::Disk.key(&[DISK_ROW])).await?;
+        let partitions = partitions.iter().map(|(_, value)| PARTITION.decode(value)).collect::<Result<_, _>>()?;
+        let disk = rows::get(store, Keyspace::Disk.key(&[DISK_ROW]), DISK).await?;
         let disk = disk.unwrap_or_else(|| {
             let mut disk = DiskState::default();
             if has_served && rule("old_disk_is_detected") {

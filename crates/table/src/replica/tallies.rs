@@ -3,13 +3,14 @@
 //! Invariant: a count equals the sum of the synced rows. It lives only in memory. It is read from the rows when it is
 //! first asked for, and the writer keeps it current from then on, so a write reads and stores nothing for it.
 //!
-//! This is the one place where replicas look inside a head: a counted one begins with two numbers, see [`Tally`].
+//! This is the one place where replicas look inside a head: a counted one is a record that begins with two numbers, see
+//! [`Tally`].
 
 use std::{iter::Sum, ops::Add, sync::Arc};
 
 use bytes::Bytes;
 use cobble_host::DiskError;
-use cobble_model::{BucketId, Key, Kind, PartitionId};
+use cobble_model::{BucketId, Key, Kind, PartitionId, format::leading_fields};
 use parking_lot::Mutex;
 use quick_cache::sync::Cache;
 use serde::{Deserialize, Serialize};
@@ -39,7 +40,7 @@ impl Tally {
     }
 
     fn of_head(name: &[u8], head: Option<&Bytes>) -> Self {
-        let numbers = head.map(|head| postcard::from_bytes(head).unwrap_or_default());
+        let numbers = head.map(|head| leading_fields(head).unwrap_or_default());
         numbers.map(|(bytes, metadata)| Self::of_entry(name, bytes, metadata)).unwrap_or_default()
     }
 

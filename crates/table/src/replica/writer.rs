@@ -11,7 +11,7 @@ use cobble_host::{Batch, DiskError, Store};
 use cobble_model::{
     Entry, Key, Layout, PartitionId, Stamp, fast_write::ReplacedStamps, mutation::rule, position::LogPosition,
 };
-use cobble_peers::rpc::{Refusal, encode};
+use cobble_peers::{Formats, rpc::Refusal};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::{
@@ -23,7 +23,7 @@ use super::{
     Replica, index, losses,
     merkle::{MerkleTrees, TreeChange},
     rows::{self, Head, Keyspace},
-    state::{BATCHES_ROW, DISK_ROW, DiskState, PartitionState, State},
+    state::{BATCHES, BATCHES_ROW, DISK, DISK_ROW, DiskState, PARTITION, PartitionState, State},
     tallies::{self, Tallies},
 };
 
@@ -53,7 +53,9 @@ impl SyncPriority {
 
 /// For whoever keeps something that depends on the entries. It is called on the writer's task, and must be quick.
 pub trait Observer: Send + Sync {
-    /// The replica is about to sync this entry, whoever sent it. `None` if the key's entry is purged.
+    fn watches(&self, key: &Key) -> bool;
+
+    /// The replica has synced this watched entry, whoever sent it, and reads now find it. `None` if it was purged.
     fn entry_changed(&self, key: &Key, entry: Option<&Entry>);
 
     /// The replica has pulled back what it had forgotten of a partition, and is about to count there again.
@@ -81,6 +83,7 @@ pub struct Txn {
     /// Whether the batch holds anything that this node must not forget, and so advances its log position.
     counts: bool,
     observer: Arc<dyn Observer>,
+    watched_changes: Vec<(Key, Option<Entry>)>,
 }
 
 impl Txn {
@@ -121,7 +124,7 @@ impl Txn {
             let (item_key, item_value) = index::item_row(key, item);
             self.set_row(item_key, Some(item_value));
             self.tree_changes.push((key.partition, TreeChange::Insert(item)));
-            self.set_row(rows::version_key(key, entry.stamp), Some(encode(&entry.content)));
+            self.set_row(rows::version_key(key, entry.stamp), Some(rows::CONTENT.encode(&entry.content)));
         }
         let is_expiry_marker = entry.is_some_and(|entry| key.kind().is_expiry_marker(entry.version()));
         if is_expiry_marker != self.held(key).is_some_and(|old| key.kind().is_expiry_marker(old.version())) {
@@ -140,7 +143,9 @@ impl Txn {
             },
         });
         self.set_head(key, head, has_joined);
-        self.observer.entry_changed(key, entry);
+        if self.observer.watches(key) {
+            self.watched_changes.push((key.clone(), entry.cloned()));
+        }
     }
 
     pub(super) fn set_head(&mut self, key: &Key, head: Option<Head>, knows_past: bool) {
@@ -148,7 +153,7 @@ impl Txn {
             let newest = self.newest_while_joining.entry(key.partition).or_default();
             *newest = head.stamp.max(*newest);
         }
-        self.set_row(rows::head_key(key), head.as_ref().map(encode));
+        self.set_row(rows::head_key(key), head.as_ref().map(|head| rows::HEAD.encode(head)));
         let new = head.as_ref().and_then(|head| head.head.clone());
         let old = self.heads.insert(key.clone(), head).flatten().and_then(|old| old.head);
         self.tally_changes.replace(key, old.as_ref(), new.as_ref());
@@ -156,7 +161,7 @@ impl Txn {
 
     pub(crate) fn adopt_layout(&mut self, layout: Arc<Layout>) {
         if layout.epoch > self.state.epoch() {
-            self.set_row(Keyspace::Layout.key(&[]), Some(encode(&layout)));
+            self.set_row(Keyspace::Layout.key(&[]), Some(rows::LAYOUT.encode(&layout)));
             let id = self.state.id;
             for partition in self.state.outdated_incarnations(&layout) {
                 self.change_partition(partition, |state| state.incarnations.clear());
@@ -191,14 +196,18 @@ impl Txn {
             self.tally_changes.erase(partition);
         }
         if state != *self.state.partition(partition) {
-            self.set_row(Keyspace::Partitions.key(&[&partition.0.to_be_bytes()]), Some(encode(&(partition, &state))));
-            Arc::make_mut(&mut self.state).partitions.insert(partition, Arc::new(state));
+            let state = Arc::new(state);
+            self.set_row(
+                Keyspace::Partitions.key(&[&partition.0.to_be_bytes()]),
+                Some(PARTITION.encode(&(partition, state.clone()))),
+            );
+            Arc::make_mut(&mut self.state).partitions.insert(partition, state);
         }
     }
 
     pub(crate) fn change_disk(&mut self, change: impl FnOnce(&mut DiskState)) {
         change(&mut Arc::make_mut(&mut self.state).disk);
-        self.set_row(Keyspace::Disk.key(&[DISK_ROW]), Some(encode(&self.state.disk)));
+        self.set_row(Keyspace::Disk.key(&[DISK_ROW]), Some(DISK.encode(&self.state.disk)));
     }
 
     pub(crate) fn confirm(&mut self) {
@@ -215,6 +224,11 @@ impl Txn {
     /// rest.
     pub(crate) fn note(&mut self, key: Bytes, value: Bytes) {
         self.batch.rows.push((key, Some(value)));
+    }
+
+    /// Has this batch committed even if it is empty, and with it the [`FormatNote`](cobble_peers::FormatNote).
+    pub fn force_commit(&mut self) {
+        self.counts = true;
     }
 }
 
@@ -268,6 +282,7 @@ pub(super) struct Writer {
     /// The id of this start, until a batch has recorded it.
     pub start: Option<u32>,
     pub observer: Arc<dyn Observer>,
+    pub formats: Arc<Formats>,
 }
 
 impl Writer {
@@ -285,6 +300,7 @@ impl Writer {
                 newest_while_joining: BTreeMap::new(),
                 counts: false,
                 observer: self.observer.clone(),
+                watched_changes: Vec::new(),
             };
             let keys: Vec<Key> = jobs.iter_mut().flat_map(|job| std::mem::take(&mut job.keys)).collect();
             let read = rows::heads(&*self.store, &keys).await;
@@ -305,20 +321,26 @@ impl Writer {
             txn.change_partition(partition, |state| state.past_unknown = state.past_unknown.max(newest));
         }
         let batches = self.position.lock().batches + u64::from(txn.counts);
-        if txn.counts {
-            txn.set_row(Keyspace::Disk.key(&[BATCHES_ROW]), Some(encode(&batches)));
-            if let Some(id) = self.start {
-                txn.change_disk(|disk| disk.history.start(id, batches));
-            }
+        // The store says which format it has no later than it holds a row in that format.
+        let saved = *self.formats.saved.lock();
+        let note = saved.filter(|_| !rule("format_is_saved_with_its_first_row")).unwrap_or(self.formats.note());
+        let is_noted = txn.counts || (saved != Some(note) && !txn.batch.rows.is_empty());
+        if is_noted {
+            txn.note(Keyspace::Disk.key(&[BATCHES_ROW]), BATCHES.encode(&(note, batches)));
+        }
+        if let Some(id) = self.start.filter(|_| txn.counts) {
+            txn.change_disk(|disk| disk.history.start(id, batches));
         }
         losses::add_copies(&mut txn.batch);
         let _gate = self.merkle_trees.gate.lock().await;
         if !txn.batch.rows.is_empty() {
             self.store.commit(txn.batch).await?;
         }
+        *self.formats.saved.lock() = if is_noted { Some(note) } else { saved };
         self.start = self.start.filter(|_| !txn.counts);
         self.merkle_trees.follow(txn.tree_changes);
         self.tallies.follow(txn.tally_changes);
+        txn.watched_changes.iter().for_each(|(key, entry)| self.observer.entry_changed(key, entry.as_ref()));
         let position = txn.state.disk.history.position(batches);
         if !Arc::ptr_eq(&txn.state, &self.state.borrow()) {
             self.state.send_replace(txn.state);

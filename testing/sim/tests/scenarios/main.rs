@@ -30,3 +30,4 @@ mod room;
 mod spinning;
 mod staging;
 mod theft;
+mod upgrades;

@@ -26,7 +26,7 @@ fn nonsense(w: &World, id: u8) -> Vec<u8> {
         14 => nodes[dice.within(0..=nodes.len() - 1)].0.to_vec(),
         _ => [vec![9, dice.within(0..=18)], b"simulate".to_vec()].concat(),
     };
-    [id].into_iter().chain((0..40).flat_map(value)).collect()
+    crate::staging::start_of_request(id).into_iter().chain((0..40).flat_map(value)).collect()
 }
 
 /// Returns whether any of the calls was carried out.

@@ -5,9 +5,14 @@ use std::time::Duration;
 use bytes::Bytes;
 use cobble_cluster::Tuning;
 use cobble_judge::Value;
-use cobble_model::{Content, Key, Kind, NodeId, PartitionId, mutation};
+use cobble_model::{Content, Format, Key, Kind, NodeId, PartitionId, format::FormatState, mutation};
 use cobble_sim::{Calls, Setup, Started, World, fake::Trap, needs_rule};
 use futures::{StreamExt, TryStreamExt};
+
+/// The bytes with which a request for this call begins.
+pub fn start_of_request(id: u8) -> Vec<u8> {
+    vec![id, FormatState::confirmed(Format::OLDEST).to_byte(), Format::NEWEST.0]
+}
 
 /// These replicas miss every write and write-back until the trap is released.
 pub fn missing_writes(w: &World, replicas: &[NodeId]) -> Trap {

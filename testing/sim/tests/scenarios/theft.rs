@@ -210,7 +210,10 @@ fn a_forged_layout_with_the_greatest_numbers_does_not_outlast_a_trust_list() {
             let base = w.layout();
             let mut forged = Layout { version: u32::MAX, epoch, voters: Vec::new(), ..Layout::clone(&base) };
             forged.placements.iter_mut().for_each(|placement| placement.since = Epoch(u32::MAX));
-            let call = postcard::to_extend(&(base.epoch, Step::Version(Arc::new(forged)), false), vec![ANNOUNCE]);
+            let call = postcard::to_extend(
+                &(base.epoch, Step::Version(Arc::new(forged)), false),
+                crate::staging::start_of_request(ANNOUNCE),
+            );
             let answer = |cluster: Arc<cobble_cluster::Cluster>| cluster.answer(stolen, call.unwrap().into());
             w.on(honest[0], |cluster| futures::FutureExt::map(answer(cluster), Ok::<_, Failure>)).await.unwrap();
             w.wait(10).await;

@@ -1,0 +1,42 @@
+//! Switching to a new release's format without waiting for the cluster to do it.
+
+use anyhow::Result;
+use cobble_admin::{
+    Client,
+    api::{FinishUpgrade, Switched},
+    words::{listed, short},
+};
+
+use super::{Consent, say};
+
+#[derive(clap::Args)]
+pub struct Upgrade {
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    /// Switch to the newest format now, instead of a day after the last node was upgraded
+    Finish {
+        /// Pass over nodes that do not answer. They are shut out until they are upgraded, and keep their data
+        #[arg(long)]
+        force: bool,
+        #[command(flatten)]
+        consent: Consent,
+    },
+}
+
+impl Upgrade {
+    pub fn run(self, client: &Client) -> Result<()> {
+        let Command::Finish { force, consent } = self.command;
+        consent.ask("No node can go back to the earlier release afterwards. Switch?")?;
+        let Switched { format, passed_over } = client.post("upgrade/finish", &FinishUpgrade { force })?;
+        say(format!("Format {format} is in force."))?;
+        if passed_over.is_empty() {
+            return Ok(());
+        }
+        let nodes = listed(passed_over.iter().map(|id| short(id)));
+        say(format!("These did not answer, and must run the new release when they return: {nodes}."))
+    }
+}
