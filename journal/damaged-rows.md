@@ -138,13 +138,15 @@ zeros for its next log and on compacting its index. All eight are mended. The ch
 those that spare the reserve, the key of the value cache, a race that called a sound value damaged, and staged blocks that were
 never deleted.
 
-[Parity for the index](index-parity.md) then took away most occasions for a salvage. Three more faults were mended with it.
+[Parity for the index](index-parity.md) then took away most occasions for a salvage. Four more faults were mended with it.
 
 - **Recovery never ended** if a block had no readable copy, since a holder with a bad sector says "cannot tell" and not "no". `doctor` now names such objects.
 - **A newcomer whose move was redirected erased its entries,** which beside a dead replica and a damaged one were the last copy of a write. It now keeps them
   and joins as an old disk does. Our first version did so only beside a damaged source, and the scenario showed that `accept-loss` makes that source look sound first.
 - **`status` could still lead an operator to lose objects.** We had mended that for an emptied disk alone. The property test now has load, damaged rows and moves,
   and its third seed lost a block: a node that had lost its blocks together with some rows took the newest to be on their way. Every start, change of disk and closed hole now puts all blocks in doubt.
+- **A folder that was only moved joined from a damaged replica,** took on its damaged range, and the two waited for each other. It now votes as it is once both others have answered.
+  That rests on what the damaged replica remembers of it, so that memory is now written twice.
 
 ## What is still open
 

@@ -212,6 +212,7 @@ That repair yields on the line is the transport's work, and is tested in `crates
 | A redirected learner keeps what may be the last copy | `learner_erases_only_what_two_hold` | `a_learner_that_is_redirected_keeps_the_last_copy_of_a_write` |
 | A refilled disk counts its newest blocks as missing | `refilled_disk_has_lost_its_newest_blocks` | `an_operator_who_follows_the_assessment_loses_nothing_under_load` |
 | A block that nobody can read holds up no recovery | `recovery_ends_without_unreadable_blocks` | `a_block_that_no_node_can_read_names_its_object_and_holds_up_no_recovery` |
+| A copied folder takes on no damage | `copy_inherits_no_damage` | `a_folder_that_is_moved_beside_a_damaged_replica_needs_no_command` |
 | It frees no live block | `accepted_loss_keeps_blocks`, `leaver_hands_on_what_it_keeps` | `an_accepted_loss_frees_no_block_whose_reference_it_took`, `a_replica_that_is_leaving_hands_on_the_blocks_whose_references_were_lost` |
 | What it brings back has its blocks | `release_waits_for_the_third` | `the_version_that_an_accepted_loss_brings_back_still_has_its_blocks` |
 

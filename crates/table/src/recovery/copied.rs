@@ -3,8 +3,9 @@
 //! Invariant: a copy votes in a partition only after both other replicas have answered it.
 //!
 //! The node cannot tell a stale copy from a current one, and the only peer that could tell may be away. So it joins
-//! each partition again, as an old disk does. Two copies would wait for each other for ever. They vote as they are once
-//! each has asked both other replicas, and neither remembers it at a later log position.
+//! each partition again, as an old disk does. Two copies would wait for each other for ever, and one that joined from a
+//! damaged replica would share its damage. Then a copy votes as it is, once it has asked both other replicas and neither
+//! remembers it at a later log position.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -37,8 +38,8 @@ struct AskAboutCopy;
 struct CopyEvidence {
     /// The log positions of the asker that this node remembers.
     remembered: Memory,
-    /// The partitions that this node has to join, because it is a copy too.
-    joining: BTreeSet<PartitionId>,
+    /// The partitions in which this node is a copy too, or is damaged.
+    is_no_source: BTreeSet<PartitionId>,
 }
 
 impl Call for AskAboutCopy {
@@ -49,14 +50,15 @@ impl Call for AskAboutCopy {
 pub(super) fn routes(router: &mut Router<Table>) {
     router.on(|table, from, AskAboutCopy| async move {
         let state = table.replica.state();
-        let own = state.own_partitions().map(|(partition, _)| partition);
-        let joining: BTreeSet<_> = own.filter(|&partition| state.partition(partition).joining).collect();
+        let own = || state.own_partitions().map(|(partition, _)| partition);
+        let joining: BTreeSet<_> = own().filter(|&partition| state.partition(partition).joining).collect();
+        let damaged = own().filter(|&partition| !state.partition(partition).damage.names().is_empty());
         // A disk that is known to be empty or old has lost its memory of the asker too.
         let remembers = joining.is_empty() || state.disk.copied_in_life == Some(state.disk.history.life());
         if !state.is_sound() || (!remembers && rule("emptied_disk_is_no_witness")) {
             return Err(Refusal::NotCounting);
         }
-        Ok(CopyEvidence { remembered: table.witness.memory_of(from), joining })
+        Ok(CopyEvidence { remembered: table.witness.memory_of(from), is_no_source: damaged.chain(joining).collect() })
     });
 }
 
@@ -86,7 +88,7 @@ fn waiting(state: &State) -> BTreeMap<PartitionId, Vec<NodeId>> {
     own.map(|(partition, at)| (partition, at.owners().into_iter().filter(|&node| node != state.id).collect())).collect()
 }
 
-/// Lets those partitions count that cannot join because another replica is a copy too.
+/// Lets those partitions count that cannot join because another replica is a copy too, or is damaged.
 pub(super) async fn break_ties(table: Arc<Table>) {
     while !waiting(&table.replica.state()).is_empty() && rule("copies_do_not_wait_for_each_other") {
         if let Err(error) = ask_and_release(&table).await {
@@ -107,7 +109,7 @@ async fn ask_and_release(table: &Arc<Table>) -> Result<(), Refusal> {
     }
     asked_about.retain(|partition, others| {
         let all: Option<Vec<&CopyEvidence>> = others.iter().map(|node| heard.get(node)).collect();
-        all.is_some_and(|all| all.iter().filter(|testimony| !testimony.joining.contains(partition)).count() < 2)
+        all.is_some_and(|all| all.iter().filter(|testimony| !testimony.is_no_source.contains(partition)).count() < 2)
     });
     let release = move |txn: &mut Txn| {
         for (partition, others) in waiting(txn.state()) {

@@ -195,6 +195,12 @@ async fn join_group(
 ) -> Result<(), PullError> {
     let mut joins = enquire(table, candidates, partition_epochs).await;
     joins.retain(|join| join.sources.len() >= table.joins.sources_needed(join.partition_epoch.partition));
+    // A folder that is only a copy has a way to vote without taking on its sources' damage.
+    let state = table.replica.state();
+    joins.retain(|Join { partition_epoch: PartitionEpoch { partition, .. }, sources, .. }| {
+        let has_choice = state.partition(*partition).may_be_whole && !table.joins.forced.lock().contains_key(partition);
+        !(has_choice && sources.iter().any(|(_, status)| status.is_damaged) && rule("copy_inherits_no_damage"))
+    });
     let mut by_sources = BTreeMap::<Vec<NodeId>, Vec<Join>>::new();
     for join in prepare(table, joins).await? {
         by_sources.entry(join.sources.iter().map(|&(node, _)| node).collect()).or_default().push(join);

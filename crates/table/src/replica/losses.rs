@@ -3,8 +3,8 @@
 //! Invariant: the store's list of lost ranges is deleted only together with the record of what each range means.
 //!
 //! A range of entries' rows is noted in its partitions, for a [rebuild](super::rebuild). The tables without which the
-//! whole replica would have to join again are written twice, far apart, and are restored from the other copy. Gossip
-//! and peers' positions come back by themselves.
+//! whole replica would have to join again are written twice, far apart, and are restored from the other copy. So are the
+//! peers' log positions, which expose an old disk. Gossip comes back by itself.
 
 use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
@@ -23,7 +23,8 @@ use super::{
     state::{DISK, DISK_ROW, DiskState, PARTITION},
 };
 
-const WRITTEN_TWICE: [Keyspace; 4] = [Keyspace::Disk, Keyspace::Layout, Keyspace::VoterState, Keyspace::Partitions];
+const WRITTEN_TWICE: [Keyspace; 5] =
+    [Keyspace::Disk, Keyspace::Layout, Keyspace::VoterState, Keyspace::Partitions, Keyspace::Witnessed];
 
 pub fn add_copies(batch: &mut Batch) {
     let is_written_twice = |key: &Bytes| WRITTEN_TWICE.iter().any(|&table| key.first() == Some(&(table as u8)));
@@ -116,7 +117,7 @@ async fn restore_bookkeeping(store: &dyn Store, lost: &Ranges, has_forgotten: bo
         }
         // An old layout and history are what any old disk has. Watermarks and ballots from another time would not fit
         // them.
-        if !has_forgotten || matches!(table, Keyspace::Layout | Keyspace::Disk) {
+        if !has_forgotten || matches!(table, Keyspace::Layout | Keyspace::Disk | Keyspace::Witnessed) {
             batch.rows.extend(kept.into_iter().map(|(key, value)| (key, Some(value))));
         }
         [original, copy].into_iter().for_each(|place| erase(&mut batch, place));

@@ -536,3 +536,42 @@ fn a_learner_that_is_redirected_keeps_the_last_copy_of_a_write() {
         })
     });
 }
+
+#[test]
+fn a_folder_that_is_moved_beside_a_damaged_replica_needs_no_command() {
+    needs_rule("copy_inherits_no_damage", || {
+        scrubbing().run(async |w| {
+            let [a, b, _] = w.replicas("k");
+            let value = w.put(a, "k").await.unwrap();
+            w.converge().await;
+            let resyncing = (stop_resyncing(w), w.net().lose(Calls::named("AskAboutCopy")));
+            lose_entry(w, a, "k").await;
+            w.move_folder(b);
+            w.restart(b).await;
+            w.wait(10).await;
+            drop(resyncing);
+            w.recover().await;
+            assert_eq!(w.get(a, "k").await.unwrap(), Some(value));
+        })
+    });
+}
+
+#[test]
+fn a_damaged_replica_still_knows_that_a_restored_folder_is_old() {
+    scrubbing().run(async |w| {
+        let [a, b, c] = w.replicas("k");
+        w.put(a, "k").await.unwrap();
+        w.converge().await;
+        let (backup, _repair) = (w.disk(b).image(), stop_anti_entropy(w));
+        w.crash(c);
+        w.put(a, "k").await.unwrap();
+        w.wait(60).await;
+        w.restore_files(b, backup);
+        lose_entry(w, a, "k").await;
+        lose_tables(w, a, b"w", &Image::default()).await;
+        w.restart(c).await;
+        w.restart(b).await;
+        w.wait(60).await;
+        w.get(c, "k").await.unwrap_err();
+    });
+}

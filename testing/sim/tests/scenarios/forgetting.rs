@@ -34,7 +34,9 @@ fn writing_and_deleting_leaves_nothing_behind() {
     collecting().run(async |w| {
         let [a, ..] = w.replicas("k");
         w.wait(SEVERAL_COLLECTIONS).await;
-        let rows = || w.disk(a).image().rows.keys().filter(|key| key[0] != POSITIONS_OF_PEERS).count();
+        // Each position is written twice. The copy's key starts with a `z`.
+        let is_position = |key: &[u8]| matches!(key, [POSITIONS_OF_PEERS, ..] | [b'z', POSITIONS_OF_PEERS, ..]);
+        let rows = || w.disk(a).image().rows.keys().filter(|key| !is_position(key)).count();
         let before = rows();
         for round in 0..3 {
             write_in_bulk(w, a, round * 600..(round + 1) * 600, true).await;
