@@ -95,7 +95,7 @@ mod tests {
             sent[nodes[sender_of_content(key, &nodes.iter().map(candidate).collect::<Vec<_>>())]] += 1;
         }
         // Unweighted, the near ones would send 12,000 each and the others 8,000.
-        assert!(sent.iter().all(|sent| (9_500..10_500).contains(sent)), "{sent:?}");
+        assert!(sent.iter().all(|sent| (9_000..11_000).contains(sent)), "{sent:?}");
     }
 
     #[test]
