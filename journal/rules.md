@@ -50,6 +50,7 @@ to take out, because the wrong way would be code that we do not have. The scenar
 | A listing merges tombstones before it drops them | `list_merges_tombstones` | `a_listing_hides_a_key_whose_deletion_one_replica_missed` |
 | It shows nothing past the lowest cut of any reply | `list_stops_at_lowest_cut` | `a_listing_skips_no_key_behind_tombstones_that_fill_one_replicas_page` |
 | It shows a common prefix only for a live key | `list_merges_tombstones` | `a_common_prefix_is_not_shown_for_a_deleted_key` |
+| A proposer that keeps losing goes before younger ones | `oldest_proposer_goes_first` | `six_gateways_that_change_one_register_without_a_pause_all_get_their_turns` |
 | A register keeps its promises | `promises_are_kept` | `a_claim_that_was_overtaken_between_its_two_trips_loses` |
 | Uploads that begin together share one quota | `uploads_reserve_their_room` | `through_one_node_a_quota_holds_however_many_uploads_begin_together` |
 | A restart gives no new room | `last_room_needs_a_count` | `a_restart_gives_no_new_room_and_a_deletion_does` |

@@ -2,16 +2,26 @@
 //!
 //! Invariant: a value is committed only after a quorum has promised a ballot and a quorum has accepted the value under
 //! that same ballot. Each new ballot is above every one that this proposer has heard of.
+//!
+//! Proposers that compete take turns by age. A ballot's round is a time, and one that has been losing for long sets it a
+//! little in the future. Younger ballots are then refused without disturbing it, and their proposers wait for that time
+//! to pass. Otherwise a site far from the acceptors could lose to the near ones for ever. Wrong clocks only spoil the order.
 
 use std::time::Duration;
 
-use cobble_model::Ballot;
+use cobble_model::{Ballot, mutation::rule};
 use tokio::time::{Instant, sleep};
 
 use crate::{Error, Peers, Result};
 
-/// How long a proposer keeps losing to others before it gives up.
-const CONTENTION_TIMEOUT: Duration = Duration::from_secs(30);
+/// How long a proposer keeps losing to others before it gives up. Clients usually wait for 30 s.
+const CONTENTION_TIMEOUT: Duration = Duration::from_secs(20);
+/// A ballot runs ahead of the clock by one part in this many of the time for which its proposer has been trying.
+const AGE_PER_LEAD: u32 = 8;
+/// Several times what a ballot takes from the furthest site. One that is further ahead is not waited for.
+const MAX_LEAD: Duration = Duration::from_secs(2);
+/// With turns to keep them apart, proposers need to back off only this far.
+const MAX_DOUBLINGS: u32 = 2;
 /// It tries this many ballots even so, in case the time went on a pause of its own.
 const MIN_BALLOTS: u32 = 3;
 /// The least that competing proposers back off by, however short a ballot is.
@@ -61,15 +71,20 @@ impl Peers {
     /// Tries ballots above `highest` until one ends the decision. After [`Error::Overloaded`], as after any error, a
     /// value that was proposed may still be chosen.
     pub async fn propose<D: Decision>(&self, mut decision: D, mut highest: Ballot) -> Result<D::Outcome> {
-        let (give_up, mut losses) = (Instant::now() + CONTENTION_TIMEOUT, 0);
-        while losses < MIN_BALLOTS || Instant::now() < give_up {
-            let (began, ballot) = (Instant::now(), Ballot::after(highest, self.now(), self.random()));
+        let (born, mut losses) = (Instant::now(), 0);
+        while losses < MIN_BALLOTS || born.elapsed() < CONTENTION_TIMEOUT {
+            let (began, is_senior) = (Instant::now(), losses > 0 && rule("oldest_proposer_goes_first"));
+            let lead = if is_senior { MAX_LEAD.min((began - born) / AGE_PER_LEAD) } else { Duration::ZERO };
+            let ballot = Ballot::after(highest, self.now().saturating_add(lead.as_micros() as u64), self.random());
             highest = match try_ballot(&mut decision, ballot).await {
                 Ok(outcome) | Err(Stop::Done(outcome)) => return Ok(outcome),
                 Err(Stop::Failed(error)) => return Err(error),
                 Err(Stop::Outbid(other)) => other.max(ballot),
             };
-            self.back_off(began, losses).await;
+            let rivals_lead = Duration::from_micros(highest.round.saturating_sub(self.now()));
+            let rivals_turn = if highest > ballot && rivals_lead <= MAX_LEAD { rivals_lead } else { Duration::ZERO };
+            self.back_off(began, losses.min(MAX_DOUBLINGS)).await;
+            sleep(rivals_turn).await;
             losses += 1;
         }
         Err(Error::Overloaded)

@@ -30,6 +30,25 @@ fn of_ten_gateways_that_claim_a_name_at_once_all_learn_the_same_winner() {
 }
 
 #[test]
+fn six_gateways_that_change_one_register_without_a_pause_all_get_their_turns() {
+    needs_rule("oldest_proposer_goes_first", || {
+        for seed in 0..4 {
+            Setup { seed, sites: 6, partitions: 1, ..Setup::default() }.run(async |w| {
+                let keep_changing = async |node| {
+                    let began = tokio::time::Instant::now();
+                    while began.elapsed().as_secs() < 120 {
+                        let change =
+                            w.on(node, |cluster| async move { cluster.change(NAME, |_| Some("x".into())).await });
+                        change.await.unwrap();
+                    }
+                };
+                join_all(w.nodes().into_iter().map(keep_changing)).await;
+            });
+        }
+    });
+}
+
+#[test]
 fn a_claim_that_was_overtaken_between_its_two_trips_loses() {
     needs_rule("promises_are_kept", || {
         Setup::default().run(async |w| {
