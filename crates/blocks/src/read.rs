@@ -10,6 +10,7 @@ use bytes::Bytes;
 use cobble_model::{BLOCK_SIZE, BlockHash, BlockRef, Layout, NodeId, id::short_hash, mutation};
 use cobble_peers::{
     Direction, Error, Result,
+    quorum::Event,
     rpc::{Call, Failure, Refusal},
 };
 use futures::FutureExt;
@@ -20,7 +21,7 @@ use crate::{
     Blocks,
     calls::{ReadBlock, RelayBlock},
     store::format::Verified,
-    transfer::hedged::{Event, HedgedRequest},
+    transfer::hedged::HedgedRequest,
 };
 
 const CACHE_BYTES: u64 = 64 * BLOCK_SIZE as u64;
@@ -123,7 +124,7 @@ impl Blocks {
             }
             let event = tokio::select! {
                 biased;
-                event = hedged.next() => event,
+                event = hedged.calls.next(None) => event,
                 error = &mut cut_off, if mutation::rule("cut_off_download_gives_up") => return Err(error),
             };
             let node = match event {
@@ -133,7 +134,7 @@ impl Blocks {
                     node
                 }
                 Some(Event::Done(node, Ok(None))) => node,
-                Some(Event::Slow(node) | Event::Doubt(node)) => {
+                Some(Event::Late(node) | Event::Doubt(node)) => {
                     self.put_off_its_site(node, &mut sources);
                     node
                 }
@@ -141,7 +142,7 @@ impl Blocks {
                 None if failures.iter().any(|(_, failure)| *failure == Refusal::Busy.into()) => {
                     return Err(Error::Overloaded);
                 }
-                None => return Err(self.unreachable(failures.into_iter().map(|(node, _)| node))),
+                None => return Err(self.peers.unreachable(failures.into_iter().map(|(node, _)| node))),
             };
             tracing::debug!(?block, ?node, "a source of a block is not relied on");
             newest = newest.filter(|&newest| newest != node);

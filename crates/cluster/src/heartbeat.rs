@@ -6,9 +6,9 @@
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
-use cobble_model::{Epoch, NodeId, mutation::rule, position::LogPosition};
+use cobble_model::{Epoch, NodeId, position::LogPosition};
 use cobble_peers::{
-    Clocks,
+    Clocks, TICK,
     rpc::{Call, Router},
 };
 use serde::{Deserialize, Serialize};
@@ -16,9 +16,6 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::{Cluster, gossip};
 
-const TICK: Duration = Duration::from_millis(500);
-/// A tick that comes this late shows that the node was not running.
-const FROZEN_AFTER: Duration = Duration::from_secs(2);
 /// Another site gets a heartbeat at every second tick: about 350 B/s each way.
 const TICKS_PER_SITE: usize = 2;
 /// A heartbeat is given up after this, and the next one takes its place.
@@ -67,11 +64,8 @@ pub(super) async fn run(cluster: Arc<Cluster>) {
         for peer in heartbeat_targets(&cluster, tick) {
             cluster.spawn(heartbeat(cluster.clone(), peer));
         }
-        let due = Instant::now() + TICK;
         sleep(TICK).await;
-        if due.elapsed() > FROZEN_AFTER && rule("own_freeze_is_no_silence") {
-            cluster.peers.health.forget_silences();
-        }
+        cluster.peers.health.note_running();
     }
 }
 

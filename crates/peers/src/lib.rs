@@ -17,6 +17,7 @@ mod links;
 mod nodes;
 mod overload;
 pub mod paxos;
+pub mod quorum;
 pub mod rpc;
 mod silence;
 
@@ -31,7 +32,7 @@ pub use self::{
     error::{Error, Result},
     formats::{FormatNote, Formats},
     generation::Generation,
-    health::{CHEAP_SEEK, DiskReport, DiskWork, Health, Status},
+    health::{CHEAP_SEEK, DiskReport, DiskWork, Health, Status, TICK},
     lines::Direction,
     nodes::{Contact, Link, Membership, NodeRecord, Release},
     overload::CpuThrottle,

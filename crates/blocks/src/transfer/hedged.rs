@@ -11,12 +11,12 @@
 use std::{sync::Arc, time::Duration};
 
 use cobble_model::{NodeId, mutation};
-use cobble_peers::{Direction, Error, rpc::Failure};
-use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
-use tokio::{
-    sync::{OwnedSemaphorePermit, mpsc},
-    time::{Instant, sleep, sleep_until, timeout, timeout_at},
+use cobble_peers::{
+    Direction, Error,
+    quorum::{Calls, Event},
+    rpc::Failure,
 };
+use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
 use super::{
     check::{CHECK_EVERY, Check, Outcome},
@@ -33,34 +33,14 @@ const SLOWNESS_ON_FULL_LINE: Duration = Duration::from_secs(20);
 const STRAGGLE_FOR: Duration = Duration::from_secs(20);
 const LOOK_UP_EVERY: Duration = Duration::from_secs(1);
 
-pub(crate) enum Event<T> {
-    /// The peer answers, but the transfer takes far longer than others do.
-    Slow(NodeId),
-    /// The peer has gone silent, or its disk has stalled. The call stays out.
-    Doubt(NodeId),
-    Done(NodeId, Result<T, Failure>),
-}
-
-type Warning<T> = (Event<T>, Option<OwnedSemaphorePermit>);
-
 pub(crate) struct HedgedRequest<T> {
     blocks: Arc<Blocks>,
-    calls: FuturesUnordered<BoxFuture<'static, Event<T>>>,
-    warn: mpsc::UnboundedSender<Warning<T>>,
-    /// At most two for each call.
-    warnings: mpsc::UnboundedReceiver<Warning<T>>,
-    /// Held until the request is decided, and not for as long as its slow calls then drag on.
-    hedges: Vec<OwnedSemaphorePermit>,
+    pub calls: Calls<T>,
 }
 
 impl<T: Send + 'static> HedgedRequest<T> {
     pub(crate) fn new(blocks: &Arc<Blocks>) -> Self {
-        let (warn, warnings) = mpsc::unbounded_channel();
-        Self { blocks: blocks.clone(), calls: FuturesUnordered::new(), warn, warnings, hedges: Vec::new() }
-    }
-
-    pub(crate) fn is_empty(&self) -> bool {
-        self.calls.is_empty()
+        Self { blocks: blocks.clone(), calls: Calls::default() }
     }
 
     pub(crate) fn start(&mut self, peer: NodeId, call: impl Future<Output = Result<T, Failure>> + Send + 'static) {
@@ -82,17 +62,15 @@ impl<T: Send + 'static> HedgedRequest<T> {
         (direction, disk_limit): (Direction, Duration),
         call: impl Future<Output = Result<T, Failure>> + Send + 'static,
     ) {
-        let (blocks, warn) = (self.blocks.clone(), self.warn.clone());
+        let (blocks, warn) = (self.blocks.clone(), self.calls.warner());
         let doubt = move || drop(warn.send((Event::Doubt(peer), None)));
-        let watched = async move {
-            let outcome = tokio::select! {
+        self.calls.start(peer, None, async move {
+            tokio::select! {
                 biased;
                 outcome = call => outcome,
                 () = watch(&blocks, peer, (direction, disk_limit), doubt) => Err(Failure::Unreachable),
-            };
-            Event::Done(peer, outcome)
-        };
-        self.calls.push(watched.boxed());
+            }
+        });
     }
 
     /// Starts a call that moves `len` bytes for a member.
@@ -103,7 +81,7 @@ impl<T: Send + 'static> HedgedRequest<T> {
 
         call: impl Future<Output = Result<T, Failure>> + Send + 'static,
     ) {
-        let (blocks, warn) = (self.blocks.clone(), self.warn.clone());
+        let (blocks, warn) = (self.blocks.clone(), self.calls.warner());
         let transfer = blocks.begin_transfer(peer, direction, len);
         self.start_watching(peer, (direction, STALLED_DISK), async move {
             let hedge = async {
@@ -115,7 +93,7 @@ impl<T: Send + 'static> HedgedRequest<T> {
                     sleep(CHECK_EVERY).await;
                 }
                 let permit = blocks.steering.slow_hedges.clone().acquire_owned().await;
-                drop(warn.send((Event::Slow(peer), permit.ok())));
+                drop(warn.send((Event::Late(peer), permit.ok())));
                 std::future::pending().await
             };
             tokio::select! {
@@ -126,23 +104,12 @@ impl<T: Send + 'static> HedgedRequest<T> {
         });
     }
 
-    /// `None` once no call is out.
-    pub(crate) async fn next(&mut self) -> Option<Event<T>> {
-        tokio::select! {
-            biased;
-            done = self.calls.next() => done,
-            warning = self.warnings.recv() => warning.map(|(event, hedge)| {
-                self.hedges.extend(hedge);
-                event
-            }),
-        }
-    }
-
     /// Lets the calls that are out finish by themselves, within reason, and then drops `budget`.
     pub(crate) fn leave_running(self, budget: impl Send + 'static) {
-        let Self { blocks, calls, .. } = self;
+        let Self { blocks, mut calls } = self;
+        let stragglers = calls.stragglers();
         blocks.peers.spawn(async move {
-            let _ = timeout(STRAGGLE_FOR, calls.count()).await;
+            let _ = timeout(STRAGGLE_FOR, stragglers).await;
             drop(budget);
         });
     }
@@ -221,12 +188,5 @@ impl Blocks {
         }
         let others = self.peers.links().into_iter().map(|link| link.site).filter(|site| site != self.peers.site());
         Error::NoQuorum { unreachable: others.collect() }
-    }
-
-    pub(crate) fn unreachable(&self, nodes: impl Iterator<Item = NodeId>) -> Error {
-        let mut unreachable: Vec<_> = nodes.filter_map(|node| self.peers.site_of(node)).collect();
-        unreachable.sort();
-        unreachable.dedup();
-        Error::NoQuorum { unreachable }
     }
 }

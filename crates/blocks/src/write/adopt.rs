@@ -4,20 +4,20 @@
 //! Each node gets one call for all the blocks that it should hold. A block for which that makes no quorum, because a
 //! holder is away and the third has no copy yet, or because its partition has just moved, is read and placed again.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::Arc,
-};
+use std::{collections::BTreeMap, sync::Arc};
 
 use cobble_model::{BlockRef, NodeId, mutation, quorum::is_quorum, reference::Claim};
-use cobble_peers::{Direction, Result};
+use cobble_peers::{
+    Direction, Error, Result,
+    quorum::{CallState, Calls, Event, Plan, Round, gather},
+};
 use cobble_table::{coordinator::Votes, replica::calls::Voted};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 
 use crate::{
     Blocks,
     calls::{AdoptBlocks, MAX_BATCH},
-    transfer::hedged::{Event, HedgedRequest},
+    transfer::hedged::HedgedRequest,
 };
 
 /// Blocks that are adopted in one trip: 4 GiB of body.
@@ -34,16 +34,7 @@ pub(super) enum BlockHome {
 }
 
 /// The votes of one node, with the positions of the blocks that they are for.
-type Ballots = Vec<(usize, Option<Voted<()>>)>;
-
-/// A block waits for a lagging node only if placing it again would need such a node too. So when every disk is merely
-/// slow, a long body is not sent all over again.
-fn is_worth_waiting(votes: &Votes<()>, awaited: &BTreeSet<NodeId>, lagging: &BTreeSet<NodeId>) -> bool {
-    let has_voted = |node| votes.votes.iter().any(|vote| vote.node == node);
-    let needs_laggards = !is_quorum(votes.placement(), |node| !lagging.contains(&node));
-    let may_vote = |node| has_voted(node) || (awaited.contains(&node) && (needs_laggards || !lagging.contains(&node)));
-    !votes.is_quorum() && is_quorum(votes.placement(), may_vote)
-}
+type NodeVotes = Vec<(usize, Option<Voted<()>>)>;
 
 impl Blocks {
     /// Returns the blocks as the claim now keeps them, in the same order.
@@ -76,7 +67,7 @@ impl Blocks {
 
     /// For each block, whether a quorum holds both it and the new reference.
     async fn refer_to(self: &Arc<Self>, blocks: &[BlockRef], claim: &Claim) -> Result<Vec<bool>> {
-        let mut votes: Vec<Votes<()>> =
+        let votes: Vec<Votes<()>> =
             blocks.iter().map(|block| self.table.no_votes(block.partition)).collect::<Result<_>>()?;
         let mut by_node = BTreeMap::<NodeId, Vec<usize>>::new();
         for (index, votes) in votes.iter().enumerate() {
@@ -84,7 +75,7 @@ impl Blocks {
         }
         by_node.retain(|&node, _| self.peers.is_up(node));
 
-        let (mut hedged, time) = (HedgedRequest::<Ballots>::new(self), self.peers.now());
+        let (mut hedged, time) = (HedgedRequest::<NodeVotes>::new(self), self.peers.now());
         for (&node, indexes) in &by_node {
             let call = |indexes: &[usize]| {
                 let blocks = indexes.iter().map(|&index| (votes[index].partition_epoch(), blocks[index])).collect();
@@ -96,22 +87,53 @@ impl Blocks {
                 Ok(indexes.into_iter().zip(replies.into_iter().flatten()).collect())
             });
         }
-        let (mut awaited, mut lagging): (BTreeSet<_>, _) = (by_node.into_keys().collect(), BTreeSet::new());
-        while votes.iter().any(|votes| is_worth_waiting(votes, &awaited, &lagging))
-            && let Some(event) = hedged.next().await
-        {
-            match event {
-                Event::Slow(node) | Event::Doubt(node) => lagging.extend(awaited.get(&node)),
-                Event::Done(node, _) => drop((awaited.remove(&node), lagging.remove(&node))),
-            }
-            if let Event::Done(node, Ok(ballots)) = event {
-                for (index, voted) in ballots.into_iter().filter_map(|(index, voted)| Some((index, voted?))) {
-                    voted.position.inspect(|&position| self.table.witness.hear(node, position));
-                    votes[index].add(node, voted);
-                }
-            }
+        let mut adoption = Adoption { blocks: self, votes, hedged };
+        gather(&mut adoption).await?;
+        adoption.hedged.leave_running(());
+        Ok(adoption.votes.iter().map(Votes::is_quorum).collect())
+    }
+}
+
+/// Many blocks' quorums, gathered with one call to each node.
+struct Adoption<'a> {
+    blocks: &'a Blocks,
+    votes: Vec<Votes<()>>,
+    hedged: HedgedRequest<NodeVotes>,
+}
+
+impl Adoption<'_> {
+    /// A block waits for a lagging node only if placing it again would need such a node too. So when every disk is merely
+    /// slow, a long body is not sent all over again.
+    fn is_worth_waiting(&self, votes: &Votes<()>) -> bool {
+        let state = |node| self.hedged.calls.state(node);
+        let has_voted = |node| votes.votes.iter().any(|vote| vote.node == node);
+        let needs_laggards = !is_quorum(votes.placement(), |node| !state(node).is_lagging());
+        let is_awaited = |node| *state(node) == CallState::Awaited || (needs_laggards && state(node).is_lagging());
+        !votes.is_quorum() && is_quorum(votes.placement(), |node| has_voted(node) || is_awaited(node))
+    }
+}
+
+impl Round for Adoption<'_> {
+    type Vote = NodeVotes;
+    type Outcome = ();
+
+    fn calls(&mut self) -> &mut Calls<NodeVotes> {
+        &mut self.hedged.calls
+    }
+
+    fn plan(&mut self) -> Result<Plan<()>> {
+        Ok(if self.votes.iter().any(|votes| self.is_worth_waiting(votes)) { Plan::Wait(None) } else { Plan::Done(()) })
+    }
+
+    fn hear(&mut self, event: Event<NodeVotes>) {
+        let Event::Done(node, Ok(votes)) = event else { return };
+        for (index, voted) in votes.into_iter().filter_map(|(index, voted)| Some((index, voted?))) {
+            voted.position.inspect(|&position| self.blocks.table.witness.hear(node, position));
+            self.votes[index].add(node, voted);
         }
-        hedged.leave_running(());
-        Ok(votes.iter().map(Votes::is_quorum).collect())
+    }
+
+    fn shortfall(&self) -> Error {
+        self.blocks.peers.unreachable(self.hedged.calls.nodes(|state| *state != CallState::Answered))
     }
 }

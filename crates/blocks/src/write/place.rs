@@ -5,7 +5,7 @@
 //! gateway's line once, and nothing is held in memory for a slow third. It gets the bytes from the gateway only in
 //! place of a replica that fails or lags.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use cobble_model::{
@@ -17,6 +17,7 @@ use cobble_model::{
 };
 use cobble_peers::{
     Direction, Error, Result,
+    quorum::{CallState, Calls, Event, Plan, Round, gather},
     rpc::{Failure, Refusal},
 };
 use cobble_table::{
@@ -30,7 +31,7 @@ use crate::{
     Blocks,
     calls::{Forward, Forwarded, HintBlock, HoldBlock, Holding},
     store::format::Verified,
-    transfer::hedged::{Event, HedgedRequest},
+    transfer::hedged::HedgedRequest,
 };
 
 /// The pause before a block is sent again to a replica that failed, when no other can take its place.
@@ -38,15 +39,6 @@ const RETRY_PAUSE: Duration = Duration::from_millis(400);
 /// How long that goes on: long enough for a restart's first moments, and longer for a replica that is only busy.
 const RETRY_FOR: Duration = Duration::from_secs(4);
 const RETRY_BUSY_FOR: Duration = Duration::from_secs(20);
-
-#[derive(Debug, PartialEq, Eq)]
-enum CopyState {
-    Awaited,
-    Slow,
-    InDoubt,
-    Failed(Failure),
-    Voted,
-}
 
 /// One attempt, on one partition under one placement.
 struct Attempt<'a, 'r> {
@@ -57,7 +49,9 @@ struct Attempt<'a, 'r> {
     time: u64,
     began: Instant,
     votes: Votes<()>,
-    standings: BTreeMap<NodeId, CopyState>,
+    candidates: &'a [PartitionId],
+    /// Nodes that have failed or been in doubt, in this attempt or an earlier one.
+    troubled: &'a mut Vec<NodeId>,
     /// Nodes that were slow or in doubt in an earlier attempt. They are not relied on a second time.
     lagged_before: Vec<NodeId>,
     hedged: HedgedRequest<Voted<Holding>>,
@@ -98,89 +92,111 @@ impl Blocks {
                 time: self.peers.now(),
                 began: Instant::now(),
                 votes: self.table.no_votes(partition)?,
-                standings: BTreeMap::new(),
+                candidates,
+                troubled: &mut troubled,
                 lagged_before: lagging.clone(),
                 hedged: HedgedRequest::new(self),
                 piggyback: piggyback.as_deref_mut(),
                 carrier: None,
                 first: None,
             };
-            match attempt.run(candidates, &mut troubled).await? {
+            match gather(&mut attempt).await? {
                 Some(instead) => partition = instead,
                 None => return Ok(attempt.finish()),
             }
-            lagging.extend(attempt.nodes(|standing| matches!(standing, CopyState::Slow | CopyState::InDoubt)));
+            lagging.extend(attempt.nodes(CallState::is_lagging));
+        }
+    }
+}
+
+impl Round for Attempt<'_, '_> {
+    type Vote = Voted<Holding>;
+    /// `None` with a quorum, and otherwise the partition in which to start again.
+    type Outcome = Option<PartitionId>;
+
+    fn calls(&mut self) -> &mut Calls<Self::Vote> {
+        &mut self.hedged.calls
+    }
+
+    fn plan(&mut self) -> Result<Plan<Self::Outcome>> {
+        if self.has_enough() {
+            return Ok(Plan::Done(None));
+        }
+        if self.blocks.table.no_votes::<()>(self.block.partition)?.placement().since != self.votes.placement().since {
+            return Ok(Plan::Done(Some(self.block.partition)));
+        }
+        if !self.send_with_entry() {
+            self.send_to_enough();
+        }
+        if !is_quorum(self.votes.placement(), |node| !self.troubled.contains(&node))
+            && !self.is_named_by_an_entry()
+            && let Some(instead) = self.alternative()
+        {
+            mutation::reached("block_changed_partition");
+            return Ok(Plan::Done(Some(instead)));
+        }
+        self.retry_if_needed().map(|()| Plan::Wait(None))
+    }
+
+    fn hear(&mut self, event: Event<Self::Vote>) {
+        let node = match event {
+            Event::Done(node, Ok(voted)) => return self.count(node, voted),
+            Event::Done(node, Err(failure)) => {
+                // A replica refuses before it forwards anything.
+                self.hear_carrier(
+                    node,
+                    if failure == Failure::Unreachable { Forwarded::Unanswered } else { Forwarded::No },
+                );
+                node
+            }
+            Event::Doubt(node) if *self.state(node) == CallState::InDoubt => node,
+            Event::Late(_) | Event::Doubt(_) => return,
+        };
+        tracing::debug!(?node, state = ?self.state(node), after = ?self.began.elapsed(), "a block's replica is not relied on");
+        if !self.troubled.contains(&node) {
+            self.troubled.push(node);
+        }
+    }
+
+    fn shortfall(&self) -> Error {
+        let refused = |refusal: &Refusal| {
+            let refused = CallState::Failed(refusal.clone().into());
+            !self.nodes(|state| *state == refused).is_empty()
+        };
+        match [Refusal::DiskFull, Refusal::Busy].into_iter().find(refused).filter(|_| !self.is_named_by_an_entry()) {
+            Some(refusal) => refusal.into(),
+            None => self.blocks.peers.unreachable(self.nodes(|state| *state != CallState::Answered).into_iter()),
         }
     }
 }
 
 impl Attempt<'_, '_> {
-    /// Returns with a quorum, or with the partition in which to start again.
-    async fn run(&mut self, candidates: &[PartitionId], troubled: &mut Vec<NodeId>) -> Result<Option<PartitionId>> {
-        while !self.has_enough() {
-            if self.blocks.table.no_votes::<()>(self.block.partition)?.partition_epoch().since
-                != self.votes.partition_epoch().since
-            {
-                return Ok(Some(self.block.partition));
-            }
-            if !self.send_with_entry() {
-                self.send_to_enough();
-            }
-            if !is_quorum(self.votes.placement(), |node| !troubled.contains(&node))
-                && !self.is_named_by_an_entry()
-                && let Some(instead) = self.alternative(candidates, troubled)
-            {
-                mutation::reached("block_changed_partition");
-                return Ok(Some(instead));
-            }
-            self.retry_if_needed()?;
-            let (node, standing) = match self.hedged.next().await.ok_or_else(|| self.shortfall())? {
-                Event::Slow(node) if self.standings[&node] == CopyState::Awaited => (node, CopyState::Slow),
-                Event::Doubt(node) if matches!(self.standings[&node], CopyState::Awaited | CopyState::Slow) => {
-                    (node, CopyState::InDoubt)
-                }
-                Event::Slow(_) | Event::Doubt(_) => continue,
-                Event::Done(node, Err(failure)) => {
-                    // A replica refuses before it forwards anything.
-                    self.hear_carrier(
-                        node,
-                        if failure == Failure::Unreachable { Forwarded::Unanswered } else { Forwarded::No },
-                    );
-                    (node, CopyState::Failed(failure))
-                }
-                Event::Done(node, Ok(Voted { incarnations, position, disk, answer })) => {
-                    let voted = Voted { incarnations, position, disk, answer: () };
-                    self.hear_carrier(node, answer.forwarded);
-                    if self.piggyback.is_some() && self.votes.votes.is_empty() {
-                        self.first = Some((node, voted.clone()));
-                    }
-                    self.standings.insert(node, CopyState::Voted);
-                    voted.position.inspect(|&position| self.blocks.table.witness.hear(node, position));
-                    for void in self.votes.add(node, voted) {
-                        self.standings.insert(void, CopyState::Failed(Refusal::NotCounting.into()));
-                    }
-                    continue;
-                }
-            };
-            tracing::debug!(?node, ?standing, after = ?self.began.elapsed(), "a block's replica is not relied on");
-            if standing != CopyState::Slow && !troubled.contains(&node) {
-                troubled.push(node);
-            }
-            self.standings.insert(node, standing);
+    fn count(&mut self, node: NodeId, Voted { incarnations, position, disk, answer }: Voted<Holding>) {
+        let voted = Voted { incarnations, position, disk, answer: () };
+        self.hear_carrier(node, answer.forwarded);
+        if self.piggyback.is_some() && self.votes.votes.is_empty() {
+            self.first = Some((node, voted.clone()));
         }
-        Ok(None)
+        voted.position.inspect(|&position| self.blocks.table.witness.hear(node, position));
+        for void in self.votes.add(node, voted) {
+            self.hedged.calls.set(void, CallState::Failed(Refusal::NotCounting.into()));
+        }
+    }
+
+    fn state(&self, node: NodeId) -> &CallState {
+        self.hedged.calls.state(node)
+    }
+
+    fn nodes(&self, test: impl Fn(&CallState) -> bool) -> Vec<NodeId> {
+        self.hedged.calls.nodes(test).collect()
     }
 
     fn has_enough(&self) -> bool {
         if mutation::rule("block_in_two_sites") { self.votes.is_quorum() } else { !self.votes.votes.is_empty() }
     }
 
-    fn nodes(&self, test: impl Fn(&CopyState) -> bool) -> Vec<NodeId> {
-        self.standings.iter().filter(|(_, standing)| test(standing)).map(|(&node, _)| node).collect()
-    }
-
     fn unasked(&self) -> impl Iterator<Item = NodeId> {
-        self.votes.placement().voters().filter(|node| !self.standings.contains_key(node))
+        self.votes.placement().voters().filter(|node| *self.state(*node) == CallState::Unasked)
     }
 
     /// Only its first answer is to the call that had the entry.
@@ -212,13 +228,13 @@ impl Attempt<'_, '_> {
                 && !blocks.has_blocks_queued_for(carrier)
         };
         let Some((own, carrier)) = pair.filter(is_smooth) else { return false };
-        if self.standings.keys().any(|&node| node != own) {
+        if self.hedged.calls.nodes(|_| true).any(|node| node != own) {
             return false;
         }
-        match (self.standings.get(&own), self.first.take()) {
-            (None, _) => self.send(own, Duration::ZERO, None),
-            (Some(CopyState::Awaited), _) => {}
-            (Some(CopyState::Voted), Some(first)) => {
+        match (self.hedged.calls.state(own), self.first.take()) {
+            (CallState::Unasked, _) => self.send(own, Duration::ZERO, None),
+            (CallState::Awaited, _) => {}
+            (CallState::Answered, Some(first)) => {
                 let then = self
                     .piggyback
                     .as_mut()
@@ -239,8 +255,8 @@ impl Attempt<'_, '_> {
             near.drain(..).for_each(|node| self.send(node, Duration::ZERO, None));
         }
         let is_reliable = |node: &NodeId| !self.lagged_before.contains(node) && blocks.fitness(*node) != Fitness::Unfit;
-        let awaited = self.nodes(|standing| *standing == CopyState::Awaited).into_iter().filter(is_reliable);
-        let voted = self.nodes(|standing| *standing == CopyState::Voted);
+        let awaited = self.nodes(|state| *state == CallState::Awaited).into_iter().filter(is_reliable);
+        let voted = self.nodes(|state| *state == CallState::Answered);
         let relied_on: Vec<_> = awaited.chain(voted).chain(near.iter().copied()).collect();
         let far = self.unasked().filter(|node| !near.contains(node));
         let unasked = blocks.soonest_first(far, Direction::Out, self.stored.len());
@@ -265,7 +281,7 @@ impl Attempt<'_, '_> {
             then,
         };
         let (blocks, hold) = (self.blocks.clone(), At(self.votes.partition_epoch(), hold));
-        self.standings.insert(node, CopyState::Awaited);
+
         self.hedged.start_transfer(node, (Direction::Out, self.stored.len()), async move {
             if !after.is_zero() {
                 sleep(after).await;
@@ -282,20 +298,20 @@ impl Attempt<'_, '_> {
     }
 
     /// The best candidate that needs no node which has given trouble. Trouble only grows, so this cannot go in circles.
-    fn alternative(&self, candidates: &[PartitionId], troubled: &[NodeId]) -> Option<PartitionId> {
+    fn alternative(&self) -> Option<PartitionId> {
         let layout = self.blocks.table.layout()?;
-        let is_sound = |node| !troubled.contains(&node) && self.blocks.fitness(node) != Fitness::Unfit;
+        let is_sound = |node| !self.troubled.contains(&node) && self.blocks.fitness(node) != Fitness::Unfit;
         let has_quorum =
             |&partition: &PartitionId| layout.placement(partition).is_some_and(|it| is_quorum(it, is_sound));
-        candidates.iter().copied().find(has_quorum)
+        self.candidates.iter().copied().find(has_quorum)
     }
 
     fn retry_if_needed(&mut self) -> Result<()> {
         let placement = self.votes.placement();
-        let is_promising = |node| !matches!(self.standings.get(&node), Some(CopyState::Failed(_) | CopyState::InDoubt));
-        let lags = |node| match self.standings.get(&node) {
-            Some(CopyState::Awaited) => self.lagged_before.contains(&node),
-            standing => standing == Some(&CopyState::Slow),
+        let is_promising = |node| !matches!(self.state(node), CallState::Failed(_) | CallState::InDoubt);
+        let lags = |node| match self.state(node) {
+            CallState::Awaited => self.lagged_before.contains(&node),
+            state => *state == CallState::Late,
         };
         if is_quorum(placement, |node| {
             is_promising(node) && !(lags(node) && mutation::rule("retry_beside_a_slow_replica"))
@@ -304,17 +320,17 @@ impl Attempt<'_, '_> {
         }
         // A busy replica is left alone for as long as a slow one may do.
         let has_no_other_hope = !is_quorum(placement, is_promising);
-        let may_retry = |node: &NodeId| match &self.standings[node] {
-            CopyState::Failed(Failure::Refused(Refusal::Busy)) => {
+        let may_retry = |node: &NodeId| match self.state(*node) {
+            CallState::Failed(Failure::Refused(Refusal::Busy)) => {
                 has_no_other_hope && self.began.elapsed() < RETRY_BUSY_FOR
             }
-            CopyState::Failed(Failure::Refused(Refusal::NotCounting) | Failure::Unreachable) => {
+            CallState::Failed(Failure::Refused(Refusal::NotCounting) | Failure::Unreachable) => {
                 self.began.elapsed() < RETRY_FOR && self.blocks.peers.is_up(*node)
             }
             _ => false,
         };
         let (again, hopeless): (Vec<_>, Vec<_>) =
-            self.nodes(|standing| matches!(standing, CopyState::Failed(_))).into_iter().partition(may_retry);
+            self.nodes(|state| matches!(state, CallState::Failed(_))).into_iter().partition(may_retry);
         if !is_quorum(placement, |node| !hopeless.contains(&node)) {
             return Err(self.shortfall());
         }
@@ -322,28 +338,17 @@ impl Attempt<'_, '_> {
         Ok(())
     }
 
-    fn shortfall(&self) -> Error {
-        let refused = |refusal: &Refusal| {
-            let refused = CopyState::Failed(refusal.clone().into());
-            self.standings.values().any(|standing| *standing == refused)
-        };
-        match [Refusal::DiskFull, Refusal::Busy].into_iter().find(refused).filter(|_| !self.is_named_by_an_entry()) {
-            Some(refusal) => refusal.into(),
-            None => self.blocks.unreachable(self.nodes(|standing| *standing != CopyState::Voted).into_iter()),
-        }
-    }
-
     /// Sees to the third copy without waiting for it. Whatever fails here, repair makes up for.
     fn finish(self) -> BlockRef {
         let blocks = self.blocks;
-        tracing::debug!(block = ?self.block, standings = ?self.standings, took = ?self.began.elapsed(), "placed");
+        tracing::debug!(block = ?self.block, voters = ?self.nodes(|state| *state == CallState::Answered), took = ?self.began.elapsed(), "placed");
         let budget = blocks.steering.stragglers.clone().try_acquire_owned().ok();
         let budget = budget.filter(|_| !blocks.peers.lines.is_full());
         let mut owing: Vec<_> = self.unasked().collect();
         if budget.is_none() {
-            owing.extend(self.nodes(|standing| matches!(standing, CopyState::Awaited | CopyState::Slow)));
+            owing.extend(self.nodes(|state| matches!(state, CallState::Awaited | CallState::Late)));
         }
-        let mut sources = self.nodes(|standing| *standing == CopyState::Voted);
+        let mut sources = self.nodes(|state| *state == CallState::Answered);
         sources.sort_by_key(|&node| blocks.is_in_site(node));
         let hint = At(
             self.votes.partition_epoch(),
@@ -358,7 +363,7 @@ impl Attempt<'_, '_> {
             });
         }
         if let Some(budget) = budget
-            && !self.hedged.is_empty()
+            && !self.hedged.calls.is_idle()
         {
             self.hedged.leave_running(budget);
         }

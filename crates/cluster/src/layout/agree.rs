@@ -1,6 +1,6 @@
 //! The Paxos proposer for layouts: it proposes the step to the next epoch, and tells all nodes what was decided.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use cobble_model::{
     Ballot, Epoch, Layout, NodeId,
@@ -8,12 +8,13 @@ use cobble_model::{
     mutation,
 };
 use cobble_peers::{
-    paxos::{Decision, Phase, Stop},
+    paxos::{Decision, Phase, Stop, require_promises},
+    quorum::{Calls, Event, Plan, Round, gather},
     rpc::{Call, Failure, Refusal, Router},
 };
-use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
+use futures::future::join_all;
 use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, timeout, timeout_at};
+use tokio::time::{Instant, timeout};
 
 use super::voter::{RequestVote, VoterState};
 use crate::{Cluster, Error, Result};
@@ -89,6 +90,53 @@ impl Cluster {
     }
 }
 
+/// One request to all voters.
+struct Canvass<'a, F> {
+    election: &'a Election<'a>,
+    ballot: Ballot,
+    enough: F,
+    deadline: Instant,
+    calls: Calls<VoterState>,
+    votes: BTreeMap<NodeId, Vote<Step>>,
+}
+
+impl<F: Fn(&[NodeId]) -> bool> Round for Canvass<'_, F> {
+    type Vote = VoterState;
+    type Outcome = Result<Vec<Vote<Step>>, Stop<()>>;
+
+    fn calls(&mut self) -> &mut Calls<VoterState> {
+        &mut self.calls
+    }
+
+    fn plan(&mut self) -> Result<Plan<Self::Outcome>> {
+        let promised = self.votes.values().map(|vote| vote.promised).filter(|_| self.ballot != Ballot::default());
+        let outcome = if let Err(outbid) = require_promises(self.ballot, promised) {
+            Err(outbid)
+        } else if !self.votes.is_empty() && (self.enough)(&Vec::from_iter(self.votes.keys().copied())) {
+            Ok(std::mem::take(&mut self.votes).into_values().collect())
+        } else if self.election.cluster.table.epoch() > self.election.base.epoch {
+            Err(Stop::Done(()))
+        } else if self.calls.is_idle() || Instant::now() >= self.deadline {
+            return Err(self.shortfall());
+        } else {
+            return Ok(Plan::Wait(Some(self.deadline)));
+        };
+        Ok(Plan::Done(outcome))
+    }
+
+    fn hear(&mut self, event: Event<VoterState>) {
+        if let Event::Done(node, Ok(state)) = event
+            && self.election.counts(node, &state)
+        {
+            self.votes.insert(node, state.vote);
+        }
+    }
+
+    fn shortfall(&self) -> Error {
+        self.election.shortfall(&Vec::from_iter(self.votes.keys().copied()))
+    }
+}
+
 struct Proposal<'a> {
     election: &'a Election<'a>,
     /// `None` only finishes what another node has begun.
@@ -139,6 +187,27 @@ impl Election<'_> {
         self.gather(RequestVote { base: self.base.epoch, ballot: Ballot::default(), step: None }, enough).await
     }
 
+    /// It is done as soon as this node holds a later epoch than `base`.
+    async fn gather(
+        &self,
+        request: RequestVote,
+        enough: impl Fn(&[NodeId]) -> bool,
+    ) -> Result<Vec<Vote<Step>>, Stop<()>> {
+        let mut calls = Calls::default();
+        for node in self.voters.nodes() {
+            let (table, call) = (self.cluster.table.clone(), self.cluster.peers.call(node, &request));
+            calls.start(node, None, async move {
+                let reply = call.await;
+                if let Err(Failure::Refused(Refusal::NewerLayout(epoch))) = reply {
+                    table.reach_epoch(node, epoch).await;
+                }
+                reply
+            });
+        }
+        let (ballot, deadline, votes) = (request.ballot, Instant::now() + ROUND_LIMIT, BTreeMap::new());
+        gather(&mut Canvass { election: self, ballot, enough, deadline, calls, votes }).await?
+    }
+
     /// Whether these voters may decide. A first layout also needs the founder, the one node that all others have heard
     /// of.
     fn is_quorum(&self, voted: &[NodeId]) -> bool {
@@ -151,41 +220,6 @@ impl Election<'_> {
     fn counts(&self, node: NodeId, voter_state: &VoterState) -> bool {
         self.base.voter(node).is_none_or(|voter| voter.life == voter_state.life)
             || !mutation::rule("vote_dies_with_disk")
-    }
-
-    /// It is done as soon as this node holds a later epoch than `base`.
-    async fn gather(
-        &self,
-        canvass: RequestVote,
-        enough: impl Fn(&[NodeId]) -> bool,
-    ) -> Result<Vec<Vote<Step>>, Stop<()>> {
-        let cluster = self.cluster;
-        let ask = |node| futures::FutureExt::map(cluster.peers.call(node, &canvass), move |reply| (node, reply));
-        let mut replies: FuturesUnordered<_> = self.voters.nodes().map(ask).collect();
-        let (mut voted, mut votes) = (Vec::new(), Vec::new());
-        let deadline = Instant::now() + ROUND_LIMIT;
-        while cluster.table.epoch() == self.base.epoch
-            && let Ok(Some((node, reply))) = timeout_at(deadline, replies.next()).await
-        {
-            match reply {
-                Ok(voter_state) if !self.counts(node, &voter_state) => {}
-                Ok(VoterState { vote, .. })
-                    if canvass.ballot != Ballot::default() && vote.promised != canvass.ballot =>
-                {
-                    return Err(Stop::Outbid(vote.promised));
-                }
-                Ok(VoterState { vote, .. }) => {
-                    voted.push(node);
-                    votes.push(vote);
-                    if enough(&voted) {
-                        return Ok(votes);
-                    }
-                }
-                Err(Failure::Refused(Refusal::NewerLayout(epoch))) => cluster.table.reach_epoch(node, epoch).await,
-                Err(_) => {}
-            }
-        }
-        Err(if cluster.table.epoch() > self.base.epoch { Stop::Done(()) } else { self.shortfall(&voted).into() })
     }
 
     fn shortfall(&self, voted: &[NodeId]) -> Error {

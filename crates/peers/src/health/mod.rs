@@ -8,6 +8,7 @@
 mod delay;
 mod disks;
 mod hedge;
+mod pause;
 
 use std::{collections::BTreeSet, time::Duration};
 
@@ -17,6 +18,7 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 
 pub use self::disks::{CHEAP_SEEK, DiskReport, DiskWork};
+pub use self::pause::TICK;
 use self::{delay::Delay, hedge::MAX_HEDGE_CREDIT};
 use crate::{
     Link,
@@ -127,6 +129,7 @@ struct Tracks {
     /// In rounds.
     hedge_credit: u32,
     is_line_full: bool,
+    pauses: pause::Pauses,
 }
 
 const OWN_SITE: usize = 0;
@@ -239,6 +242,7 @@ impl Health {
             last_refusal: None,
             hedge_credit: MAX_HEDGE_CREDIT,
             is_line_full: false,
+            pauses: Default::default(),
         };
         tracks.site_index(&own_site);
         Self(Mutex::new(tracks))
@@ -345,17 +349,10 @@ impl Health {
         });
     }
 
-    /// Forgets all silences. For a node that was frozen itself: the silence meanwhile says nothing about the others.
-    pub fn forget_silences(&self) {
-        let Tracks { sites, nodes, .. } = &mut *self.0.lock();
-        for track in sites.iter_mut().map(|site| &mut site.track).chain(nodes.values_mut().map(|(track, _)| track)) {
-            track.unanswered_since = None;
-        }
-    }
-
     /// Until when an answer to a call made at `asked` is worth waiting for. A site that is already away gets only two
     /// round trips, in case it has just returned, unless this site's own line may be to blame.
     pub fn timeout(&self, node: NodeId, asked: Instant) -> Instant {
+        let asked = self.running_since(asked);
         let is_saturated = self.0.lock().is_saturated(Instant::now());
         let timeout = |peer: PeerTrack<'_>| {
             let for_node =

@@ -6,16 +6,17 @@
 use std::{sync::Arc, time::Duration};
 
 use cobble_model::{
-    NodeId, PartitionId, Placement,
+    NodeId, PartitionId,
     mutation::rule,
     quorum::{complete, is_quorum},
 };
 use cobble_peers::{
     CHEAP_SEEK, DiskWork, Error, Result, Status,
+    quorum::{CallRecord, CallState, Calls, Event, Plan, Round, gather},
     rpc::{Call, Failure, Refusal},
 };
-use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
-use tokio::time::{Instant, timeout_at};
+use futures::FutureExt;
+use tokio::time::Instant;
 
 use super::{
     Votes,
@@ -32,10 +33,6 @@ const RETRY_PAUSE: Duration = Duration::from_millis(100);
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(8);
 /// How long a round that has its quorum waits for the other answers, where they matter.
 const LAST_ANSWERS: Duration = Duration::from_secs(2);
-/// A round that wakes this much later than it meant to has not been running.
-const OVERSLEPT: Duration = Duration::from_secs(1);
-/// It allows for that only so often, or a node that always runs late would never give up.
-const MAX_PAUSES: u8 = 2;
 
 /// Whom a round asks at first.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -46,33 +43,27 @@ pub enum Fanout {
     All,
 }
 
-enum CallState {
-    Unasked,
-    Awaited { late_at: Instant },
-    Late,
-    Failed { retry_at: Option<Instant>, failure: Failure },
-    Voted,
-}
-
 struct RoundVoter {
     node: NodeId,
     /// Whether it has lately failed to answer in time. It is asked if need be, but never relied on.
     suspect: bool,
     shunned: bool,
-    first_asked: Option<Instant>,
-    status: CallState,
 }
 
-type Reply<A> = (NodeId, Result<Voted<A>, Failure>);
-
-struct QuorumRound<'a, Q: QuorumRequest> {
+struct QuorumRound<'a, Q: QuorumRequest, F> {
     table: &'a Arc<Table>,
+    votes: &'a mut Votes<Q::Answer>,
+    request: &'a F,
     fanout: Fanout,
     /// The likeliest to answer first comes first.
     voters: Vec<RoundVoter>,
-    pending: FuturesUnordered<BoxFuture<'static, Reply<Q::Answer>>>,
+    calls: Calls<Voted<Q::Answer>>,
+    /// How many different replicas have been asked.
+    asked: usize,
+    /// Whether a call has failed since the placement was last looked at.
+    has_failed: bool,
     last_request: Option<Q>,
-    pauses: u8,
+
     /// The replica that was chosen to send the content, once a hedge has left that to it.
     sole_sender: Option<NodeId>,
     /// A body that the first replica is to send on to the second.
@@ -102,15 +93,18 @@ impl Table {
         request: impl Fn(usize) -> Q,
     ) -> Result<()> {
         while !votes.suffice::<Q>() {
-            let mut round = QuorumRound::<Q>::new(self, fanout, votes, excluded);
-            let outcome = round.run(votes, &request).await;
-            let is_incomplete = |asked: &Q| votes.answers().any(|answer| asked.calls_for_every_answer(answer));
+            let mut round = QuorumRound::new(self, fanout, votes, excluded, &request);
+            let outcome =
+                if self.peers.health.refuses_at_once() { Err(round.shortfall()) } else { gather(&mut round).await };
+            let is_incomplete = |asked: &Q| round.votes.answers().any(|answer| asked.calls_for_every_answer(answer));
             if outcome.is_ok() && round.last_request.as_ref().is_some_and(is_incomplete) {
-                Box::pin(round.hear_the_rest(votes)).await;
+                Box::pin(round.hear_the_rest()).await;
             }
-            // Reads that are still queued somewhere would only add to the overload.
-            if !(At::<Q>::ONLY_READS && matches!(outcome, Err(Error::Overloaded))) {
-                round.leave_stragglers();
+            // A late call makes a write's third copy, or shows that its replica is no suspect after all. But reads that are
+            // still queued somewhere would only add to an overload.
+            let adds_to_overload = At::<Q>::ONLY_READS && matches!(outcome, Err(Error::Overloaded));
+            if !round.calls.is_idle() && !adds_to_overload {
+                self.peers.straggle(round.calls.stragglers());
             }
             outcome?;
         }
@@ -127,8 +121,95 @@ impl Table {
     }
 }
 
-impl<'a, Q: QuorumRequest> QuorumRound<'a, Q> {
-    fn new(table: &'a Arc<Table>, fanout: Fanout, votes: &Votes<Q::Answer>, excluded: &[NodeId]) -> Self {
+impl<Q: QuorumRequest, F: Fn(usize) -> Q> Round for QuorumRound<'_, Q, F> {
+    type Vote = Voted<Q::Answer>;
+    /// There is a quorum, or there are no votes and a newer placement.
+    type Outcome = ();
+
+    fn calls(&mut self) -> &mut Calls<Self::Vote> {
+        &mut self.calls
+    }
+
+    fn plan(&mut self) -> Result<Plan<()>> {
+        if std::mem::take(&mut self.has_failed) {
+            let fresh = self.table.no_votes(self.votes.partition_epoch().partition)?;
+            if fresh.placement().since != self.votes.placement().since {
+                self.votes.asked = std::mem::replace(self.votes, fresh).asked;
+                return Ok(Plan::Done(()));
+            }
+        }
+        if self.votes.suffice::<Q>() && !self.sole_sender.is_some_and(|node| self.is_due(node)) {
+            return Ok(Plan::Done(()));
+        }
+        self.send_body_if_relay_lags();
+        // Pulling from a holder or starting again is quicker than waiting for a third replica that is late, and may be
+        // dead.
+        if self.has_met_a_closed_watermark()
+            && !self.expects_an_answer()
+            && !self.votes.votes.is_empty()
+            && self.last_request.as_ref().is_some_and(Q::yields_to_a_closed_watermark)
+            && rule("closed_watermark_ends_the_wait")
+        {
+            return Err(Error::Expired);
+        }
+        let now = Instant::now();
+        self.ask_all(self.whom_to_ask(now), now);
+        self.next_wake(now).map(Plan::Wait)
+    }
+
+    fn hear(&mut self, event: Event<Self::Vote>) {
+        match event {
+            Event::Late(node) if Q::QUICK && self.relayed.as_ref().is_none_or(|(_, to, _)| *to != node) => {
+                self.table.peers.missed(node);
+            }
+            Event::Late(_) | Event::Doubt(_) => {}
+            Event::Done(node, Ok(voted)) => {
+                for void in self.votes.add(node, voted) {
+                    self.calls.set(void, CallState::Failed(Refusal::NotCounting.into()));
+                }
+            }
+            Event::Done(_, Err(failure)) => {
+                self.has_failed = true;
+                self.votes.were_disks_busy |= failure == Refusal::DiskBusy.into();
+            }
+        }
+    }
+
+    fn shortfall(&self) -> Error {
+        let is_missing = |voter: &&RoundVoter| match self.calls.state(voter.node) {
+            CallState::Answered => false,
+            CallState::Unasked => voter.suspect && !voter.shunned,
+            _ => true,
+        };
+        let missing = || self.voters.iter().filter(is_missing);
+        for telling in [Refusal::BelowWatermark, Refusal::DiskFull, Refusal::Busy, Refusal::DiskBusy] {
+            let refused = CallState::Failed(telling.clone().into());
+            if missing().any(|voter| *self.calls.state(voter.node) == refused && !self.table.peers.is_away(voter.node))
+            {
+                return telling.into();
+            }
+        }
+        // A replica that answers heartbeats and other calls, but has left this one waiting, is busy too. That is not
+        // the cause if the others are too few for a quorum anyway.
+        let answers = |node| self.table.peers.is_up(node);
+        let is_there = |node| answers(node) || missing().all(|voter| voter.node != node);
+        if missing().any(|voter| self.calls.state(voter.node).is_lagging() && answers(voter.node))
+            && (is_quorum(self.votes.placement(), is_there) || !rule("absent_sites_are_named_first"))
+        {
+            return Error::Overloaded;
+        }
+        self.table.peers.unreachable(missing().map(|voter| voter.node))
+    }
+}
+
+impl<'a, Q: QuorumRequest, F: Fn(usize) -> Q> QuorumRound<'a, Q, F> {
+    fn new(
+        table: &'a Arc<Table>,
+        fanout: Fanout,
+        votes: &'a mut Votes<Q::Answer>,
+        excluded: &[NodeId],
+        request: &'a F,
+    ) -> Self {
         let nodes = votes.placement().voters().filter(|node| !excluded.contains(node));
         // Only one of them will seek.
         let mut ranked = table.peers.health.rank_for(nodes, Q::DISK.filter(|&work| work == DiskWork::Sync));
@@ -151,103 +232,107 @@ impl<'a, Q: QuorumRequest> QuorumRound<'a, Q> {
         }
         let voters = ranked.into_iter().map(|(node, status)| {
             let shunned = votes.shunned.contains(&node);
-            let voted = votes.votes.iter().any(|vote| vote.node == node);
-            RoundVoter {
-                node,
-                suspect: status.is_suspect() || shunned,
-                shunned,
-                first_asked: None,
-                status: if voted { CallState::Voted } else { CallState::Unasked },
-            }
+            RoundVoter { node, suspect: status.is_suspect() || shunned, shunned }
         });
+        let (voters, mut calls) = (voters.collect(), Calls::default());
+        votes.votes.iter().for_each(|vote| _ = calls.set(vote.node, CallState::Answered));
         Self {
             table,
+            votes,
+            request,
             fanout,
-            voters: voters.collect(),
-            pending: FuturesUnordered::new(),
+            voters,
+            calls,
+            asked: 0,
+            has_failed: false,
             last_request: None,
-            pauses: 0,
             sole_sender: None,
             relayed: None,
         }
     }
 
-    /// Returns with a quorum, or with no votes and a newer placement.
-    async fn run(&mut self, votes: &mut Votes<Q::Answer>, request: &impl Fn(usize) -> Q) -> Result<()> {
-        let partition_epoch = votes.partition_epoch();
-        if self.table.peers.health.refuses_at_once() {
-            return Err(self.shortfall(votes.placement()));
-        }
-        loop {
-            let now = Instant::now();
-            if votes.suffice::<Q>() && !self.sole_sender.is_some_and(|node| self.is_due(node, now)) {
-                break;
-            }
-            self.note_lateness(now);
-            // Pulling from a holder or starting again is quicker than waiting for a third replica that is late, and
-            // may be dead.
-            if self.has_met_a_closed_watermark()
-                && !self.expects_an_answer()
-                && !votes.votes.is_empty()
-                && self.last_request.as_ref().is_some_and(Q::yields_to_a_closed_watermark)
-                && rule("closed_watermark_ends_the_wait")
+    fn ask_all(&mut self, wanted: Vec<usize>, now: Instant) {
+        let relay = if Q::CARRIES_CONTENT && self.votes.asked.is_empty() { self.relay(&wanted) } else { None };
+        for index in wanted {
+            let first = self.votes.asked.first().copied();
+            let (node, mut request) = (self.voters[index].node, (self.request)(self.asked).after(first));
+            if self.asked >= 2
+                && self.votes.content_of.is_some()
+                && self.votes.placement().old.is_none()
+                && self.leave_content_to_the_first(node)
             {
-                return Err(Error::Expired);
+                request.spare_the_disk();
             }
-            let wanted = self.whom_to_ask(votes.placement(), now);
-            let relay = if Q::CARRIES_CONTENT && votes.asked.is_empty() { self.relay(&wanted) } else { None };
-            for index in wanted {
-                let first = votes.asked.first().copied();
-                let asked_before = self.voters.iter().filter(|voter| voter.first_asked.is_some()).count();
-                let (node, mut request) = (self.voters[index].node, request(asked_before).after(first));
-                if asked_before >= 2
-                    && votes.content_of.is_some()
-                    && votes.placement().old.is_none()
-                    && self.leave_content_to_the_first(node, votes, now)
-                {
-                    request.spare_the_disk();
+            let mut detour = Duration::ZERO;
+            if let Some((from, to)) = relay.filter(|_| request.has_long_body()) {
+                if node == from {
+                    request.relay_to(to);
+                } else {
+                    self.relayed = request.take_body().map(|body| (from, to, body));
+                    detour = self.table.peers.health.round_trip(from);
                 }
-                let mut detour = Duration::ZERO;
-                if let Some((from, to)) = relay.filter(|_| request.has_long_body()) {
-                    if node == from {
-                        request.relay_to(to);
-                    } else {
-                        self.relayed = request.take_body().map(|body| (from, to, body));
-                        detour = self.table.peers.health.round_trip(from);
-                    }
-                }
-                votes.asked.push(node);
-                self.ask(index, At(partition_epoch, request), detour, now);
             }
-            let wake = self.next_wake(votes.placement(), now)?;
-            let reply = async {
-                match self.pending.next().await {
-                    Some(reply) => reply,
-                    None => std::future::pending().await,
+            self.asked += usize::from(*self.calls.state(node) == CallState::Unasked);
+            self.votes.asked.push(node);
+            self.ask(node, At(self.votes.partition_epoch(), request), detour, now);
+        }
+    }
+
+    fn is_due(&self, node: NodeId) -> bool {
+        *self.calls.state(node) == CallState::Awaited
+    }
+
+    fn has_met_a_closed_watermark(&self) -> bool {
+        self.calls.nodes(|state| *state == CallState::Failed(Refusal::BelowWatermark.into())).next().is_some()
+    }
+
+    /// Until when a node that is late, or has failed, is worth waiting for. `None` if that time has passed.
+    fn timeout(&self, call: &CallRecord, now: Instant) -> Option<Instant> {
+        Some(self.table.peers.health.timeout(call.node, call.first_asked)).filter(|&until| until > now)
+    }
+
+    /// When a node that has failed may be asked again. `None` if asking again would not help.
+    fn retry_at(&self, call: &CallRecord, now: Instant) -> Option<Instant> {
+        let CallState::Failed(failure) = &call.state else { return None };
+        let is_lasting = match failure {
+            Failure::Refused(
+                Refusal::BelowWatermark | Refusal::DiskFull | Refusal::Busy | Refusal::DiskBusy | Refusal::Denied(_),
+            ) => true,
+            Failure::Refused(Refusal::NotCounting) => {
+                call.since > self.table.peers.health.running_since(call.first_asked) + RECOVERY_TIMEOUT
+            }
+            _ => false,
+        };
+        (!is_lasting && self.timeout(call, now).is_some()).then_some(call.since + RETRY_PAUSE)
+    }
+
+    /// When there is next something to do unless a call ends, or the error if no quorum can be hoped for any more.
+    fn next_wake(&self, now: Instant) -> Result<Option<Instant>> {
+        let (mut wake, mut hopeless) = (None::<Instant>, Vec::new());
+        for call in self.voters.iter().filter_map(|voter| self.calls.record(voter.node)) {
+            let next = match call.state {
+                CallState::Unasked | CallState::Awaited | CallState::Answered => continue,
+                CallState::Late | CallState::InDoubt => self.timeout(call, now),
+                CallState::Failed(_) => {
+                    self.retry_at(call, now).map(|at| if at > now { at } else { now + RETRY_PAUSE })
                 }
             };
-            let reply = timeout_at(wake, reply).await;
-            self.allow_for_own_pause(wake);
-            match reply {
-                Ok((node, Ok(voted))) => {
-                    self.set(node, CallState::Voted);
-                    for void in votes.add(node, voted) {
-                        self.fail(void, Refusal::NotCounting.into());
-                    }
-                }
-                Ok((node, Err(failure))) => {
-                    let fresh = self.table.no_votes(partition_epoch.partition)?;
-                    if fresh.placement().since != partition_epoch.since {
-                        votes.asked = std::mem::replace(votes, fresh).asked;
-                        break;
-                    }
-                    votes.were_disks_busy |= failure == Refusal::DiskBusy.into();
-                    self.fail(node, failure);
-                }
-                Err(_) => {}
+            hopeless.extend(next.is_none().then_some(call.node));
+            wake = wake.into_iter().chain(next).min();
+        }
+        let hopeful = |node| self.voters.iter().any(|voter| voter.node == node) && !hopeless.contains(&node);
+        if is_quorum(self.votes.placement(), hopeful) { Ok(wake) } else { Err(self.shortfall()) }
+    }
+
+    async fn hear_the_rest(&mut self) {
+        let until = Instant::now() + LAST_ANSWERS;
+        while !self.calls.is_idle()
+            && let Some(event) = self.calls.next(Some(until)).await
+        {
+            if let Event::Done(node, Ok(voted)) = event {
+                self.votes.add(node, voted);
             }
         }
-        Ok(())
     }
 
     /// The replica that is to send the body on to the other, if both are in other sites and this one's uplink is full.
@@ -259,109 +344,56 @@ impl<'a, Q: QuorumRequest> QuorumRound<'a, Q> {
             .then_some((from, to))
     }
 
-    fn is_due(&self, node: NodeId, now: Instant) -> bool {
-        let is_due = |voter: &RoundVoter| matches!(voter.status, CallState::Awaited { late_at } if late_at > now);
-        self.voters.iter().any(|voter| voter.node == node && is_due(voter))
-    }
-
     /// Asks a hedge for the stamp alone, so that it costs a slow disk no seek, unless it is the content that is late.
-    fn leave_content_to_the_first(&mut self, hedge: NodeId, votes: &Votes<Q::Answer>, now: Instant) -> bool {
-        let health = &self.table.peers.health;
+    fn leave_content_to_the_first(&mut self, hedge: NodeId) -> bool {
+        let (health, votes) = (&self.table.peers.health, &*self.votes);
         let is_sure = |&first: &NodeId| {
             votes.votes.iter().any(|vote| vote.node == first)
-                || self.is_due(first, now) && health.status(first) == Status::Up
+                || self.is_due(first) && health.status(first) == Status::Up
         };
         let is_slow = health.disk_time(hedge, DiskWork::Seek) > CHEAP_SEEK;
         self.sole_sender = votes.asked.first().copied().filter(is_sure).filter(|_| is_slow);
         self.sole_sender.is_some()
     }
 
-    /// Restarts the timeouts if this node was paused, since its requests may not have left, and it read no answer
-    /// meanwhile.
-    fn allow_for_own_pause(&mut self, wake: Instant) {
-        let now = Instant::now();
-        if now > wake + OVERSLEPT && self.pauses < MAX_PAUSES && rule("own_pause_is_no_silence") {
-            self.pauses += 1;
-            self.voters.iter_mut().filter_map(|voter| voter.first_asked.as_mut()).for_each(|asked| *asked = now);
-        }
-    }
-
-    fn set(&mut self, node: NodeId, status: CallState) {
-        if let Some(voter) = self.voters.iter_mut().find(|voter| voter.node == node) {
-            voter.status = status;
-        }
-    }
-
-    fn fail(&mut self, node: NodeId, failure: Failure) {
-        let lasting = matches!(
-            failure,
-            Failure::Refused(
-                Refusal::BelowWatermark | Refusal::DiskFull | Refusal::Busy | Refusal::DiskBusy | Refusal::Denied(_)
-            )
-        );
-        let first_asked = self.voters.iter().find(|voter| voter.node == node).and_then(|voter| voter.first_asked);
-        let is_still_recovering = failure == Failure::Refused(Refusal::NotCounting)
-            && first_asked.is_some_and(|asked| asked.elapsed() > RECOVERY_TIMEOUT);
-        let lasting = lasting || is_still_recovering;
-        self.set(node, CallState::Failed { retry_at: (!lasting).then(|| Instant::now() + RETRY_PAUSE), failure });
-    }
-
-    fn has_met_a_closed_watermark(&self) -> bool {
-        let is_closed = Failure::Refused(Refusal::BelowWatermark);
-        self.voters
-            .iter()
-            .any(|voter| matches!(&voter.status, CallState::Failed { failure, .. } if *failure == is_closed))
-    }
-
     fn expects_an_answer(&self) -> bool {
-        let is_due =
-            |voter: &RoundVoter| matches!(voter.status, CallState::Awaited { .. }) && (!voter.suspect || voter.shunned);
+        let is_due = |voter: &RoundVoter| self.is_due(voter.node) && (!voter.suspect || voter.shunned);
         self.voters.iter().any(is_due) && rule("closed_watermark_lets_the_third_answer")
     }
 
-    fn note_lateness(&mut self, now: Instant) {
-        for voter in &mut self.voters {
-            if matches!(voter.status, CallState::Awaited { late_at } if late_at <= now) {
-                voter.status = CallState::Late;
-                if Q::QUICK && self.relayed.as_ref().is_none_or(|(_, to, _)| *to != voter.node) {
-                    self.table.peers.missed(voter.node);
-                }
-            }
-        }
-        self.send_body_if_relay_lags(now);
-    }
-
     /// The second replica must not go on waiting for a first one that may be gone.
-    fn send_body_if_relay_lags(&mut self, now: Instant) {
+    fn send_body_if_relay_lags(&mut self) {
         let Some(&(from, to, _)) = self.relayed.as_ref() else { return };
-        let has_voted =
-            |node| self.voters.iter().any(|voter| voter.node == node && matches!(voter.status, CallState::Voted));
-        if [from, to].into_iter().any(|node| !self.is_due(node, now) && !has_voted(node))
+        let has_voted = |node| *self.calls.state(node) == CallState::Answered;
+        if [from, to].into_iter().any(|node| !self.is_due(node) && !has_voted(node))
             && let Some((_, _, body)) = self.relayed.take()
         {
             self.table.peers.straggle(self.table.peers.call(to, &body).map(drop));
         }
     }
 
-    fn whom_to_ask(&self, placement: &Placement, now: Instant) -> Vec<usize> {
-        let nodes = |test: fn(&RoundVoter) -> bool| -> Vec<NodeId> {
-            self.voters.iter().filter(|voter| test(voter)).map(|voter| voter.node).collect()
+    fn whom_to_ask(&self, now: Instant) -> Vec<usize> {
+        let nodes = |test: fn(&RoundVoter, &CallState) -> bool| -> Vec<NodeId> {
+            self.voters
+                .iter()
+                .filter(|voter| test(voter, self.calls.state(voter.node)))
+                .map(|voter| voter.node)
+                .collect()
         };
-        let relied_on = nodes(|voter| match voter.status {
-            CallState::Voted => true,
-            CallState::Awaited { .. } => !voter.suspect,
+        let relied_on = nodes(|voter, state| match state {
+            CallState::Answered => true,
+            CallState::Awaited => !voter.suspect,
             _ => false,
         });
-        let fresh = nodes(|voter| matches!(voter.status, CallState::Unasked) && !voter.suspect);
-        let chosen = complete(placement, &relied_on, &fresh);
+        let fresh = nodes(|voter, state| *state == CallState::Unasked && !voter.suspect);
+        let chosen = complete(self.votes.placement(), &relied_on, &fresh);
         let health = &self.table.peers.health;
-        let is_first = self.voters.iter().all(|voter| voter.first_asked.is_none());
+        let is_first = self.asked == 0;
         let has_room = |node| !Q::CARRIES_CONTENT || self.table.peers.lines.room(self.table.peers.id(), node) == 1.0;
-        let wanted = |voter: &RoundVoter| match (&voter.status, &chosen) {
+        let wanted = |voter: &RoundVoter| match (self.calls.state(voter.node), &chosen) {
             (CallState::Unasked, None) => true,
-            (CallState::Failed { retry_at, .. }, None) => {
-                retry_at.is_some_and(|at| at <= now)
-                    && health.timeout(voter.node, voter.first_asked.unwrap_or(now)) > now
+            (CallState::Failed(_), None) => {
+                self.calls.record(voter.node).and_then(|call| self.retry_at(call, now)).is_some_and(|at| at <= now)
             }
             (CallState::Unasked, Some(chosen)) => {
                 chosen.contains(&voter.node)
@@ -378,17 +410,15 @@ impl<'a, Q: QuorumRequest> QuorumRound<'a, Q> {
     }
 
     /// `detour` is the most that relaying may add to its time.
-    fn ask(&mut self, index: usize, request: At<Q>, detour: Duration, now: Instant) {
-        let voter = &mut self.voters[index];
-        let (node, table) = (voter.node, self.table.clone());
-        voter.first_asked.get_or_insert(now);
+    fn ask(&mut self, node: NodeId, request: At<Q>, detour: Duration, now: Instant) {
+        let table = self.table.clone();
         let leeway = request.1.priority().leeway();
         let late_at = now
             + table.peers.health.asking_for(node, Q::DISK, now)
             + leeway
             + detour
             + table.peers.lines.allowance(table.peers.id(), node);
-        voter.status = CallState::Awaited { late_at };
+
         let call = table.peers.call(node, &request);
         let reply = async move {
             let reply = call.await;
@@ -418,90 +448,17 @@ impl<'a, Q: QuorumRequest> QuorumRound<'a, Q> {
                 )) => table.peers.health.answered(node, None),
                 Err(_) => table.peers.missed(node),
             }
-            (node, reply)
+            reply
         };
-        self.pending.push(reply.boxed());
+        self.calls.start(node, Some(late_at), reply);
         self.last_request = Some(request.1);
-    }
-
-    /// When there is next something to do, or the error if no quorum can be hoped for any more.
-    fn next_wake(&self, placement: &Placement, now: Instant) -> Result<Instant> {
-        let mut wake = None::<Instant>;
-        let mut hopeless = Vec::new();
-        for voter in &self.voters {
-            let timeout = || self.table.peers.health.timeout(voter.node, voter.first_asked.unwrap_or(now));
-            let next = match voter.status {
-                CallState::Unasked | CallState::Voted => continue,
-                CallState::Awaited { late_at } => Some(late_at),
-                CallState::Late => Some(timeout()).filter(|&until| until > now),
-                CallState::Failed { retry_at, .. } => {
-                    retry_at.filter(|_| timeout() > now).map(|at| if at > now { at } else { now + RETRY_PAUSE })
-                }
-            };
-            match next {
-                Some(next) => wake = Some(wake.map_or(next, |wake| wake.min(next))),
-                None => hopeless.push(voter),
-            }
-        }
-        let hopeful = |node| {
-            self.voters.iter().any(|voter| voter.node == node) && !hopeless.iter().any(|voter| voter.node == node)
-        };
-        wake.filter(|_| is_quorum(placement, hopeful)).ok_or_else(|| self.shortfall(placement))
-    }
-
-    fn shortfall(&self, placement: &Placement) -> Error {
-        let is_missing = |voter: &&RoundVoter| match voter.status {
-            CallState::Voted => false,
-            CallState::Unasked => voter.suspect && !voter.shunned,
-            _ => true,
-        };
-        let missing = || self.voters.iter().filter(is_missing);
-        for telling in [Refusal::BelowWatermark, Refusal::DiskFull, Refusal::Busy, Refusal::DiskBusy] {
-            let refused = Failure::Refused(telling.clone());
-            let refused =
-                |voter: &RoundVoter| matches!(&voter.status, CallState::Failed { failure, .. } if *failure == refused);
-            if missing().any(|voter| refused(voter) && !self.table.peers.is_away(voter.node)) {
-                return telling.into();
-            }
-        }
-        // A replica that answers heartbeats and other calls, but has left this one waiting, is busy too. That is not
-        // the cause if the others are too few for a quorum anyway.
-        let answers = |node| self.table.peers.is_up(node);
-        let is_there = |node| answers(node) || missing().all(|voter| voter.node != node);
-        if missing().any(|voter| matches!(voter.status, CallState::Late) && answers(voter.node))
-            && (is_quorum(placement, is_there) || !rule("absent_sites_are_named_first"))
-        {
-            return Error::Overloaded;
-        }
-        let mut unreachable: Vec<_> = missing().filter_map(|voter| self.table.peers.site_of(voter.node)).collect();
-        unreachable.sort();
-        unreachable.dedup();
-        Error::NoQuorum { unreachable }
-    }
-
-    async fn hear_the_rest(&mut self, votes: &mut Votes<Q::Answer>) {
-        let until = Instant::now() + LAST_ANSWERS;
-        while let Ok(Some((node, reply))) = timeout_at(until, self.pending.next()).await {
-            if let Ok(voted) = reply {
-                votes.add(node, voted);
-            }
-        }
-    }
-
-    /// Lets the calls that are still out finish in the background. A late one makes a write's third copy, or shows that
-    /// its replica is no suspect after all.
-    fn leave_stragglers(mut self) {
-        if !self.pending.is_empty() {
-            self.table.peers.straggle(std::mem::take(&mut self.pending).for_each(|_| async {}));
-        }
     }
 }
 
-impl<Q: QuorumRequest> Drop for QuorumRound<'_, Q> {
+impl<Q: QuorumRequest, F> Drop for QuorumRound<'_, Q, F> {
     /// A round is dropped with its calls when its request has found a shorter way, or its client has gone.
     fn drop(&mut self) {
-        let is_dropped =
-            |voter: &&RoundVoter| !self.pending.is_empty() && matches!(voter.status, CallState::Awaited { .. });
-        self.voters.iter().filter(is_dropped).for_each(|voter| self.table.peers.health.abandoned(voter.node));
+        let dropped = self.calls.nodes(|state| !self.calls.is_idle() && *state == CallState::Awaited);
+        dropped.for_each(|node| self.table.peers.health.abandoned(node));
     }
 }

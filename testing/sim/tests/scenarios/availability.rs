@@ -146,6 +146,26 @@ fn a_write_back_that_a_learner_has_fenced_off_does_not_wait_for_a_dead_replica()
     });
 }
 
+/// A real node's timers may fire before it has read the packets that came while it was paused.
+#[test]
+fn a_gateway_that_was_paused_waits_for_answers_that_it_reads_only_a_moment_later() {
+    needs_rule("own_pause_is_no_silence", || {
+        Setup { sites: 4, partitions: 1, ..Setup::default() }.run(async |w| {
+            let gateway = outsider(w, "k");
+            let value = w.put(gateway, "k").await.unwrap();
+            let unsent = w.net().hold(Calls::any().from(gateway));
+            let get = w.get(gateway, "k");
+            w.wait(1).await;
+            w.pause(gateway);
+            w.wait(15).await;
+            w.resume(gateway);
+            tokio::time::sleep(Duration::from_millis(50)).await;
+            unsent.release();
+            assert_eq!(get.await.unwrap(), Some(value));
+        })
+    });
+}
+
 #[test]
 fn a_gateway_that_was_frozen_does_not_take_the_other_sites_for_silent() {
     needs_rule("own_freeze_is_no_silence", || {
