@@ -10,6 +10,7 @@ Older entries use words that the code has since dropped. [words.md](words.md) tr
 
 - [prior-art.md](prior-art.md): what Dynamo, Riak, Cassandra and Garage taught us
 - [baseline.md](baseline.md): the commit that later versions are measured against
+- [shape.md](shape.md): splitting replication into four crates, with one Paxos proposer and one quorum loop
 
 ## Reading and writing
 

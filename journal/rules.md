@@ -33,7 +33,7 @@ to take out, because the wrong way would be code that we do not have. The scenar
 | Also when they answer in turn | `first_holder_is_remembered` | `an_abort_that_hears_of_two_holders_one_after_the_other_ends_the_write` |
 | Or when one of them took it | `taker_is_a_holder` | `a_replica_whose_acceptance_was_not_heard_still_counts_as_a_holder` |
 | The copy of a fresh fast write is pending too | `copy_of_a_fast_write_is_pending` | `a_write_in_a_move_does_not_come_to_need_a_replica_that_falls_silent` |
-| A gateway does not take its own pause for the replicas' silence | `own_pause_is_no_silence` | `a_gateway_that_was_paused_in_a_write_hears_its_quorum_out_with_a_site_away` |
+| A gateway does not take its own pause for the replicas' silence | `own_pause_is_no_silence` | `a_gateway_that_was_paused_in_a_write_hears_its_quorum_out_with_a_site_away`, `a_gateway_that_was_paused_waits_for_answers_that_it_reads_only_a_moment_later` |
 | A read takes the writer's word of any fast write that it has met | `read_listens_for_every_fast_write` | `a_read_ends_on_the_writers_word_of_any_fast_write_that_it_has_met` |
 | A gateway whose own watermarks are ahead makes none | `no_fast_write_below_own_watermarks` | `the_first_write_after_the_clocks_went_back_needs_no_answer_from_a_site_just_cut_off` |
 | Nor does one whose time has jumped back, until it has asked that partition | `first_write_after_a_setback_asks` | `nor_does_it_when_its_gateway_holds_no_partition`, `nor_when_that_gateway_has_restarted_since` |
