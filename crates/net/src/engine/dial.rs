@@ -312,7 +312,7 @@ impl Engine {
     /// `unproven` is for a session that the peer opened.
     fn open_session(&mut self, now: Instant, id: SessionId, peer: NodeId, link: Link, unproven: Option<Unproven>) {
         let (session, dialled, unproven) =
-            (Session::new(now, id, peer, link), unproven.is_none(), unproven.map(Box::new));
+            (Session::new(now, id, peer, link, self.service_time.clone()), unproven.is_none(), unproven.map(Box::new));
         self.sessions.insert(id, Box::new(Slot { session, opened: now, dialled, unproven, alarm: None }));
     }
 

@@ -34,7 +34,7 @@ use self::{
 use crate::{
     NodeKey, Traffic,
     outbox::{Outbox, Route, Ticket},
-    session::{Health, Order, Session},
+    session::{Health, Order, ServiceTime, Session},
     wire::{Frame, MAX_PACKET, Packet, SessionId},
 };
 
@@ -121,6 +121,7 @@ pub struct Engine {
     reach: Reach,
     line: Line,
     alarms: Alarms,
+    service_time: ServiceTime,
 }
 
 impl Engine {
@@ -139,6 +140,7 @@ impl Engine {
             reach: Reach::default(),
             line: Line::default(),
             alarms: Alarms::default(),
+            service_time: ServiceTime::new(),
         }
     }
 

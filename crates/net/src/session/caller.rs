@@ -18,21 +18,13 @@ use super::{
     flow::Flow,
     link::Sender,
     message::{Assembly, Message, MessageId, is_parity, is_short},
+    service_time::{self, ServiceTime},
 };
 use crate::wire::{CLASSES, CallId, Fragment, Frame, calls_of};
 
 /// The most that may wait for one peer in one class.
 pub const MAX_CALLS: usize = 8192;
 pub const MAX_CALL_BYTES: usize = 32 << 20;
-
-/// How long a callee may take to serve a request before it is probed. That is learnt, from this minimum up, so that
-/// about one probe in fifty is needless. So an overloaded peer is not burdened with probes, and once it answers
-/// promptly again the timeout falls fast.
-const MIN_TIMEOUT: Duration = Duration::from_millis(20);
-const MAX_TIMEOUT: Duration = Duration::from_secs(2);
-const TIMEOUT_RISE: f64 = 1.25;
-const TIMEOUT_FALL: f64 = 0.995;
-const TIMEOUT_FAST_FALL: f64 = 0.95;
 
 /// Probes for one call slow down, but only to this.
 const MAX_PROBE_INTERVAL: Duration = Duration::from_secs(1);
@@ -64,6 +56,7 @@ struct Call {
     started: Instant,
     due: Instant,
     probes: u32,
+    last_probe: Option<Instant>,
 }
 
 pub struct Caller {
@@ -73,19 +66,19 @@ pub struct Caller {
     due: BTreeSet<(Instant, CallId)>,
     /// Calls and their bytes, by class.
     load: [(usize, usize); 3],
-    timeout: Duration,
+    service_time: ServiceTime,
     probe_credit: u32,
 }
 
 impl Caller {
-    pub fn new() -> Self {
+    pub fn new(service_time: ServiceTime) -> Self {
         let (calls, due) = Default::default();
         Self {
             calls,
             next: CLASSES.map(|class| calls_of(class).start),
             due,
             load: [(0, 0); 3],
-            timeout: MIN_TIMEOUT,
+            service_time,
             probe_credit: MAX_PROBE_CREDIT,
         }
     }
@@ -112,8 +105,19 @@ impl Caller {
         }
         let due = self.reply_due(sender, 0);
         self.due.insert((due, id));
-        self.calls
-            .insert(id, Call { request, delivered: false, reply: None, outcome, started: sender.now, due, probes: 0 });
+        self.calls.insert(
+            id,
+            Call {
+                request,
+                delivered: false,
+                reply: None,
+                outcome,
+                started: sender.now,
+                due,
+                probes: 0,
+                last_probe: None,
+            },
+        );
     }
 
     pub fn heard(&mut self) {
@@ -151,7 +155,7 @@ impl Caller {
         // The reply may have overtaken this frame, which shows just as well that the probe was needless.
         let call = self.calls.get_mut(&id);
         if call.as_ref().is_none_or(|call| call.probes == 1 && call.request.class == Class::Request) {
-            self.timeout = self.timeout.mul_f64(TIMEOUT_RISE).min(MAX_TIMEOUT);
+            self.service_time.probe_was_needless();
         }
         if let Some(call) = call {
             call.delivered = true;
@@ -162,7 +166,7 @@ impl Caller {
     pub fn on_delivered(&mut self, id: CallId, sender: &mut Sender) {
         if let Some(call) = self.calls.get_mut(&id) {
             call.delivered = true;
-            self.reschedule(id, sender.now + self.timeout);
+            self.reschedule(id, sender.now + self.service_time.allowance());
         }
     }
 
@@ -173,8 +177,13 @@ impl Caller {
         let class = call.request.class;
         let (calls, bytes) = &mut self.load[class as usize];
         (*calls, *bytes) = (*calls - 1, *bytes - call.request.bytes.len());
-        let prompt = sender.now - call.started < sender.link.delay.round_trip() + self.timeout / 8;
-        self.timeout = self.timeout.mul_f64(if prompt { TIMEOUT_FAST_FALL } else { TIMEOUT_FALL }).max(MIN_TIMEOUT);
+        let round_trip = sender.link.delay.round_trip();
+        // The callee cannot tell a probe that left just before the reply came from a real one, and will not say `Working`.
+        let is_recent = |at| sender.now - at <= round_trip / 4;
+        if outcome.is_ok() && class == Class::Request && call.last_probe.is_some_and(is_recent) {
+            self.service_time.probe_was_needless();
+        }
+        self.service_time.call_has_ended((sender.now - call.started).saturating_sub(round_trip));
         let oldest = self.calls.range(calls_of(class)).next();
         sender.link.floors[class as usize] = oldest.map_or(self.next[class as usize], |(oldest, _)| *oldest);
         // The caller may have given up.
@@ -210,7 +219,7 @@ impl Caller {
                 sender.expect_answer();
                 let Some(credit) = self.probe_credit.checked_sub(1) else {
                     // By then the others' probes have been answered, and this call is ahead of them.
-                    self.reschedule(id, sender.now + sender.link.delay.round_trip() + MIN_TIMEOUT / 2);
+                    self.reschedule(id, sender.now + sender.link.delay.round_trip() + service_time::LEAST / 2);
                     continue;
                 };
                 self.probe_credit = credit;
@@ -222,7 +231,7 @@ impl Caller {
     }
 
     fn reply_due(&self, sender: &Sender, probes: u32) -> Instant {
-        let wait = sender.link.delay.overdue() + self.timeout;
+        let wait = sender.link.delay.overdue() + self.service_time.allowance();
         sender.now + wait.max((wait * (1 << probes.saturating_sub(1).min(8))).min(MAX_PROBE_INTERVAL))
     }
 
@@ -236,7 +245,7 @@ impl Caller {
 
 impl Call {
     fn probe(&mut self, id: CallId, sender: &mut Sender) {
-        self.probes += 1;
+        (self.probes, self.last_probe) = (self.probes + 1, Some(sender.now));
         match &self.reply {
             Some((reply, true)) => sender.send(Frame::ReplyLacks(id, reply.lacks())),
             _ if self.delivered => sender.send(Frame::Ask(id)),

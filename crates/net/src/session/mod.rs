@@ -10,6 +10,7 @@ mod flow;
 mod jitter;
 mod link;
 mod message;
+mod service_time;
 mod slack;
 mod window;
 
@@ -30,6 +31,7 @@ use self::{
 pub use self::{
     caller::{MAX_CALL_BYTES, MAX_CALLS, Order},
     link::{LineState, Link},
+    service_time::ServiceTime,
 };
 use crate::{
     outbox::{Outbox, Request, Ticket},
@@ -74,8 +76,8 @@ pub struct Session {
 }
 
 impl Session {
-    pub fn new(now: Instant, id: SessionId, peer: NodeId, link: Link) -> Self {
-        let (caller, callee, flow) = (Caller::new(), Callee::default(), Flow::new(now));
+    pub fn new(now: Instant, id: SessionId, peer: NodeId, link: Link, service_time: ServiceTime) -> Self {
+        let (caller, callee, flow) = (Caller::new(service_time), Callee::default(), Flow::new(now));
         Self { id, peer, link, node: false, heard: now, caller, callee, flow, owed_ack: None, unanswered: None }
     }
 

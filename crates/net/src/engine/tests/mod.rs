@@ -47,6 +47,52 @@ fn a_request_that_wants_no_reply_is_one_packet_that_counts_once_and_only_from_a_
     assert_eq!(world.sent.len() - before, 2);
 }
 
+/// The packets that each of these calls takes, if its callee serves it for that long.
+fn packets_per_call(world: &mut World, callees: impl Iterator<Item = usize>, serving: Duration) -> Vec<usize> {
+    let call = |callee: usize| {
+        let before = world.sent.len();
+        world.nodes[callee].held = Some(Vec::new());
+        let pending = world.start(0, callee, Class::Request, request(0, 50, 50));
+        world.run(ONE_WAY + serving);
+        for ticket in world.nodes[callee].held.take().unwrap() {
+            world.act(callee, |engine, now, out| engine.reply(now, ticket, Some(Bytes::new()), out));
+        }
+        world.finish(pending).unwrap();
+        world.run(ROUND_TRIP);
+        world.sent.len() - before
+    };
+    callees.map(call).collect()
+}
+
+#[test]
+fn a_node_whose_peers_are_all_slow_stops_probing_them_although_it_calls_each_only_twice() {
+    let mut world = warm(50);
+    let packets = packets_per_call(&mut world, (1..50).chain(1..50), Duration::from_millis(120));
+    assert!(packets[0] > 2 && packets[78..].iter().filter(|&&packets| packets > 2).count() <= 4, "{packets:?}");
+}
+
+#[test]
+fn a_peer_that_is_always_a_little_late_is_soon_left_alone() {
+    for millis in [30, 50, 100, 200, 400] {
+        let packets = packets_per_call(&mut warm(2), [1; 60].into_iter(), Duration::from_millis(millis));
+        assert!(packets[20..].iter().filter(|&&packets| packets > 2).count() <= 3, "{millis} ms: {packets:?}");
+    }
+}
+
+#[test]
+fn one_slow_peer_does_not_delay_the_probe_for_a_packet_that_was_lost_on_the_way_to_another() {
+    let mut world = warm(12);
+    for _ in 0..20 {
+        packets_per_call(&mut world, [1].into_iter(), SECOND);
+        packets_per_call(&mut world, 2..12, Duration::ZERO);
+    }
+    world.cuts.insert((0, 2));
+    let (began, pending) = (world.now, world.start(0, 2, Class::Request, request(0, 50, 50)));
+    world.cuts.clear();
+    world.finish(pending).unwrap();
+    assert!(world.now - began < 2 * ROUND_TRIP + Duration::from_millis(50), "{:?}", world.now - began);
+}
+
 #[test]
 fn every_request_arrives_once_and_whole_despite_loss_duplicates_and_disorder() {
     let sizes = [8, 100, FRAGMENT, FRAGMENT + 1, 5000, 16 * FRAGMENT, 16 * FRAGMENT + 1, 200_000];
