@@ -3,7 +3,6 @@
 use std::sync::Arc;
 
 use cobble_model::{NodeId, mutation::rule};
-use futures::{FutureExt, future::join_all};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -43,7 +42,7 @@ impl Peers {
             mates.rotate_left(next);
             let most = if rule("only_a_few_are_warned") { MAX_WARNED } else { mates.len() };
             let mates = mates.into_iter().filter(|&mate| self.is_up(mate)).take(most);
-            self.straggle(join_all(mates.map(|mate| self.call(mate, &Warn(node)))).map(drop));
+            mates.for_each(|mate| self.tell(mate, &Warn(node)));
         }
     }
 }

@@ -312,8 +312,8 @@ fn one_late_call_does_not_alarm_the_whole_of_a_large_site() {
             w.wait(1).await;
             late.release();
             assert_eq!(get.await.unwrap(), None);
-            // A call and its reply, to nine neighbours, about each of two sites.
-            assert!((1..=2 * 9 * 2).contains(&(warnings() - before)), "{}", warnings() - before);
+            // To nine neighbours, about each of two sites.
+            assert!((1..=9 * 2).contains(&(warnings() - before)), "{}", warnings() - before);
         })
     });
 }
