@@ -114,7 +114,8 @@ impl Admin {
 
     async fn status_given(&self, reports: &Reports) -> Status {
         let layout = self.cluster.layout();
-        let Verdict { safety, summary, partitions, sites, quorums_needing } = self.verdict(layout.as_deref(), reports);
+        let Verdict { safety, summary, partitions, sites, quorums_needing, .. } =
+            self.verdict(layout.as_deref(), reports);
         let nodes = self.nodes(layout.as_deref().unwrap_or(&Layout::default()), reports, &quorums_needing).await;
         let site = |link: cobble_cluster::Link| {
             let here: Vec<_> = nodes.iter().filter(|node| node.site == *link.site.0).collect();

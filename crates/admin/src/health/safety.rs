@@ -18,6 +18,8 @@ use crate::{
 pub struct Verdict {
     pub safety: Safety,
     pub summary: String,
+    /// What is wrong with the replicas, unless all is well.
+    pub cause: Option<String>,
     pub partitions: Partitions,
     /// Every site, and whether it could be lost.
     pub sites: BTreeMap<Site, bool>,
@@ -40,6 +42,7 @@ pub fn verdict(layout: Option<&Layout>, nodes: &BTreeMap<NodeId, Seen>, cut_off:
         return Verdict {
             safety,
             summary: summary.into(),
+            cause: None,
             partitions: Partitions::default(),
             sites,
             quorums_needing: BTreeMap::new(),
@@ -77,7 +80,8 @@ pub fn verdict(layout: Option<&Layout>, nodes: &BTreeMap<NodeId, Seen>, cut_off:
     };
     let partitions = Partitions { whole: found.whole, exposed: found.exposed, unavailable: found.unavailable };
     let sites = sites().map(|site| (site.clone(), !found.needed.contains(&site))).collect();
-    Verdict { safety, summary, partitions, sites, quorums_needing: found.quorums_needing }
+    let cause = (safety != Safety::Safe).then(why);
+    Verdict { safety, summary, cause, partitions, sites, quorums_needing: found.quorums_needing }
 }
 
 fn agreeing<'a>(number: u64, one: &'a str, many: &'a str) -> &'a str {

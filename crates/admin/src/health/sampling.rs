@@ -60,7 +60,7 @@ pub(crate) async fn keep_sampling(admin: Arc<Admin>) {
     let mut safety = Safety::Safe;
     loop {
         sleep(SAMPLE_EVERY).await;
-        safety = log_change(&admin, safety).await;
+        safety = log_change(&admin, safety);
         let now = Reading::take(&admin);
         let seconds = (now.at - before.at).as_secs_f64();
         let rate = |(site, sent): (&Site, &u64)| {
@@ -76,15 +76,16 @@ pub(crate) async fn keep_sampling(admin: Arc<Admin>) {
     }
 }
 
-async fn log_change(admin: &Admin, before: Safety) -> Safety {
+/// It asks nobody. Every node sees a cut at the same time, and a thousand surveys would be a million reports.
+fn log_change(admin: &Admin, before: Safety) -> Safety {
     let now = admin.verdict_alone();
     match now.safety {
         Safety::NoLayout => return before,
         same if same == before => {}
         Safety::Safe => tracing::info!("every replica answers again"),
         _ => {
-            let summary = admin.status().await.summary;
-            tracing::warn!("{summary}");
+            let cause = now.cause.unwrap_or(now.summary);
+            tracing::warn!("as seen from this node, {cause}; `cobble status` says whether data is safe");
         }
     }
     now.safety
