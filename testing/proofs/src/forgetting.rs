@@ -401,7 +401,7 @@ mod without {
     }
 
     broken! {
-        closed: PUT_THEN_DELETE => RIGHT_ANSWERS,
+        closed_watermark: PUT_THEN_DELETE => RIGHT_ANSWERS,
         absence: Forgetting { loses_disk: false, ..PUT_THEN_DELETE } => RIGHT_ANSWERS,
         entry_and_watermarks_from_one_snapshot: CLOSED_WATERMARK_ABOVE_PUTS => RIGHT_ANSWERS,
         resolved_watermark_after_own_closed_watermark: CLOSED_WATERMARK_ABOVE_PUTS => TRUE_RESOLVED_WATERMARKS,
