@@ -32,9 +32,9 @@ pub use self::{
     error::{Error, Result},
     formats::{FormatNote, Formats},
     generation::Generation,
-    health::{CHEAP_SEEK, DiskReport, DiskWork, Health, Status, TICK},
+    health::{CHEAP_SEEK, DiskReport, DiskWork, Health, Link, Status, TICK},
     lines::Direction,
-    nodes::{Contact, Link, Membership, NodeRecord, Release},
+    nodes::{Contact, Membership, NodeRecord, Release},
     overload::CpuThrottle,
 };
 use self::{lines::Lines, rpc::Router};

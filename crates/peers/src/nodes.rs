@@ -2,16 +2,13 @@
 //!
 //! The set is passive: the crate above fills it from gossip, and nothing here decides who belongs.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    time::Duration,
-};
+use std::collections::{BTreeMap, BTreeSet};
 
 use cobble_model::{Format, LayoutNode, NodeId, Site};
 use parking_lot::RwLock;
 use serde::{Deserialize, Serialize};
 
-use crate::Peers;
+use crate::{Link, Peers};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NodeRecord {
@@ -46,14 +43,6 @@ impl From<&NodeRecord> for Contact {
 pub struct Contact {
     pub id: NodeId,
     pub addresses: Vec<String>,
-}
-
-/// How a site looks from this node.
-#[derive(Clone, Debug)]
-pub struct Link {
-    pub site: Site,
-    pub up: bool,
-    pub round_trip: Option<Duration>,
 }
 
 #[derive(Default)]

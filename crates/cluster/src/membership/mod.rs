@@ -38,7 +38,10 @@ impl Cluster {
 
     fn own_record(&self) -> NodeRecord {
         let addresses = self.host.net.addresses();
-        let release = Some(Release { version: env!("CARGO_PKG_VERSION").into(), newest_format: self.newest_format() });
+        let release = Some(Release {
+            version: env!("CARGO_PKG_VERSION").into(),
+            newest_format: self.settings.tuning.newest_format(),
+        });
         NodeRecord { id: self.id(), site: self.site().clone(), capacity: self.settings.capacity, addresses, release }
     }
 }

@@ -17,13 +17,11 @@ use foldhash::HashMap;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
+use self::{delay::Delay, hedge::MAX_HEDGE_CREDIT};
+use crate::links::{LinkEstimate, SLACK, UNKNOWN_ROUND_TRIP};
+
 pub use self::disks::{CHEAP_SEEK, DiskReport, DiskWork};
 pub use self::pause::TICK;
-use self::{delay::Delay, hedge::MAX_HEDGE_CREDIT};
-use crate::{
-    Link,
-    links::{LinkEstimate, SLACK, UNKNOWN_ROUND_TRIP},
-};
 
 /// A node's own delay is trusted for this long. After that its site's stands in, so that a bad spell is forgotten.
 const DELAY_LIFE: Duration = Duration::from_secs(5);
@@ -41,6 +39,14 @@ const NODE_TIMEOUT: Duration = Duration::from_secs(8);
 const MAX_TIMEOUT: Duration = Duration::from_secs(20);
 /// How often a suspect, or a node that used to be quicker, is asked although it is not needed.
 const SECOND_CHANCE: Duration = Duration::from_secs(1);
+
+/// How a site looks from this node.
+#[derive(Clone, Debug)]
+pub struct Link {
+    pub site: Site,
+    pub up: bool,
+    pub round_trip: Option<Duration>,
+}
 
 /// How far a node can be relied on, from best to worst.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
