@@ -102,7 +102,7 @@ class Client:
         if reply.status >= 300 or (method != "GET" and b"<Error>" in data):
             self.refusal = text = data.decode(errors="replace")
             raise Refusal(reply.status, ": ".join(tags("Code", text) + tags("Message", text)))
-        self.modified = reply.getheader("last-modified", "")
+        self.modified, self.media_type = reply.getheader("last-modified", ""), reply.getheader("content-type")
         return reply.getheader("etag", "").strip('"'), data
 
     def record(self, verb, key, action, **sent):

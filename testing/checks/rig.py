@@ -102,7 +102,7 @@ class Node:
 
 
 class Rig:
-    node_class, settings = Node, SETTINGS
+    node_class, client_class, settings = Node, Editor, SETTINGS
     past_repair = False  # Set by a scenario that damages more than can be mended, and judges its own end.
 
     def __init__(self, cobble, out, false_clocks):
@@ -114,7 +114,7 @@ class Rig:
         self.add_all(sites)
         self.apply(self.nodes[0])
         self.recover()
-        self.load = Load(json.loads(self.nodes[0].cli("key", "create", "checks", "--json")), crew, Editor)
+        self.load = Load(json.loads(self.nodes[0].cli("key", "create", "checks", "--json")), crew, self.client_class)
         self.load.create_bucket(self.nodes[0].endpoint)
         for node in self.nodes:
             self.load.start(node.endpoint)
