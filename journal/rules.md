@@ -239,6 +239,22 @@ Smaller rules, which grew out of the code, are not listed, and have scenarios of
 taken out: `edit_yields_to_later_proposals`, `resolved_watermark_of_a_holder` and `only_the_writers_word_is_final`. `disk_syncs` needs
 [a real power cut](planted-bugs.md).
 
+## Upgrades
+
+| Must hold | Rule | Scenario |
+|---|---|---|
+| A node follows the format of every message | `format_spreads_with_every_message` | `a_site_that_was_forced_past_is_told_and_loses_nothing` |
+| Or refuses the message | `newer_formats_are_refused` | `an_old_node_takes_in_nothing_after_the_switch` |
+| What an old release sends is refused too | `old_release_has_no_effect` | `a_write_through_an_old_node_has_no_effect_after_the_switch` |
+| No record is newer than the format in force | `new_records_wait_for_their_format` | `until_the_switch_no_record_is_newer_than_the_old_release` |
+| A disk says which format it holds | `format_is_saved_with_its_first_row` | `a_disk_says_which_format_it_holds` |
+| And an older release leaves it alone | `newer_disk_is_refused` | `an_old_release_refuses_a_newer_disk` |
+| Nobody follows an empty disk | `empty_disk_raises_no_format` | `an_empty_disk_does_not_switch_the_cluster_whatever_its_release` |
+| The switch waits for a day | `switch_waits_a_day`, `going_back_voids_the_trial` | `the_format_switches_a_day_after_the_last_upgrade`, `a_node_that_went_back_has_a_whole_day_again` |
+| And for every node's answer | `absent_node_holds_the_switch_back` | `an_absent_site_holds_the_switch_back_even_if_it_was_upgraded` |
+| Forcing it leaves every quorum | `force_leaves_every_quorum` | `force_passes_over_neither_a_node_that_answers_nor_a_quorum` |
+| A planned restart fails no request | `requests_wait_for_a_planned_restart` | `with_a_site_away_requests_wait_for_a_planned_restart` |
+
 ## A stolen node
 
 | Invariant or trap | Rule | Scenario |

@@ -16,6 +16,9 @@ GUIDE = (ROOT / "docs/operators.md").read_text()
 STAND_IN = re.compile(r"\w{6,}…")
 ONLY_LOOKS = ("cobble status", "cobble layout show")
 
+# The test has one release. Held to its oldest format, it stands for the release before.
+OLDER_RELEASE = "\n[tuning]\nnewest_format = 0\n"
+
 
 def steps(section):
     """Each is a machine, a command, and the lines shown under it."""
@@ -50,6 +53,12 @@ class Operator:
             wait_for(f"`{command}` to show {shown}", shows)
         else:
             assert shows(), f"`{command}` did not show {shown}"
+        if command.startswith("cobble init") and machine == "porto":
+            self.install(node, OLDER_RELEASE)
+
+    def install(self, node, release):
+        settings = node.dir / "cobble.toml"
+        settings.write_text(settings.read_text().replace(OLDER_RELEASE, "") + release)
 
     def is_printed(self, line, output):
         stand_in = STAND_IN.search(line)
@@ -65,6 +74,8 @@ class Operator:
             return node.kill()
         if was_running:
             node.stop()
+        if was_running and command.startswith("apt install"):
+            self.install(node, OLDER_RELEASE if "--allow-downgrades" in command else "")
         if re.match("systemctl (enable --now|start|restart) cobble", command) or (
             was_running and command.startswith("apt install")
         ):

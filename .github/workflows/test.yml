@@ -20,6 +20,9 @@ jobs:
     steps:
       - run: apt-get update && apt-get install -y --no-install-recommends ca-certificates git nodejs zstd
       - uses: actions/checkout@v4
+        with:
+          # The test of upgrades builds the last release.
+          fetch-depth: 0
       # Above all this keeps RocksDB, which takes 40 minutes of one core to compile.
       - uses: actions/cache@v4
         with:

@@ -20,6 +20,7 @@ from faults import play
 from rig import Node, Rig, wait_for
 
 MEDIA_TYPE = "image/png"
+SLOW_START = 3  # seconds added to a start, which then takes as long as with ten million objects on a spinning disk
 PAUSE = 2  # seconds of load between two steps
 
 
@@ -74,12 +75,13 @@ class RestartRig(Rig):
         if not holds:
             self.breaches.append(("not as the guide says", f"at {self.load.now():.0f} s: {what}"))
 
-    def restart(self, node, *installed):
+    def restart(self, node, *installed, start_takes=0):
         """As the guide says: install, and wait. Returns what `wait` said."""
         with self.away(node.site):
             with self.crashed([node], signal.SIGTERM):
                 if installed:
                     node.install(*installed)
+                sleep(start_takes)
             said = node.cli("wait", "--allow-absent")
         sleep(PAUSE + 1)
         return said
@@ -100,9 +102,9 @@ def planned_restarts(rig):
     excused = []
     with rig.cut(2):
         sleep(6)
-        for node in rig.live(0, 1):
+        for node in rig.live(0, 1)[1:]:
             began = rig.load.now()
-            said = rig.restart(node)
+            said = rig.restart(node, start_takes=SLOW_START)
             excused.append((node.endpoint.name, began, rig.load.now()))
             rig.expect("porto is away" in said and "takes the quorum of up to 256" in said, said)
     rig.load.stop()

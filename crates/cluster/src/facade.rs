@@ -41,6 +41,10 @@ impl Cluster {
         self.peers.lines.admit(request).await
     }
 
+    pub async fn announce_stop(&self) {
+        self.peers.announce_stop().await
+    }
+
     pub fn now(&self) -> u64 {
         self.peers.now()
     }

@@ -141,6 +141,7 @@ impl Serve {
                 tracing::warn!("breaking off the requests still in flight");
             }
         }
+        cluster.announce_stop().await;
         machine.close().await;
         lineage::at_stop(&folder.meta());
         tracing::info!("stopped");

@@ -48,6 +48,14 @@ pub struct Reference {
     pub claim: Claim,
 }
 
+crate::fixture!("reference to a block", bytes {
+    let block = BlockRef { hash: BlockHash::of(&[1; 32], b"block"), partition: PartitionId::of(b"block", 4096), len: 5 };
+    let object = Key::new(block.hash.candidates(4096)[0], Kind::OBJECT, &[b"a bucket and a key"]);
+    let reference = Reference { block, claim: Claim { object, upload: 6, deadline: 7 } };
+    let (key, Content { head, body }) = (reference.key(), reference.content());
+    [&key.partition.0.to_be_bytes()[..], &key.name, &head, &body].concat()
+});
+
 impl Reference {
     pub fn key(&self) -> Key {
         let Self { block, claim } = self;

@@ -46,6 +46,15 @@ async fn a_call_is_answered_refused_or_lost_and_one_to_oneself_needs_no_network(
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_call_that_the_peer_does_not_have_is_refused_by_name() {
+    let (rig, [a, b, _]) = (Rig::new(), NODES);
+    let (host, older) = rig.machine(b, Generation::default());
+    rig::serve(&host, &older, older.clone(), cobble_peers::routes);
+    let failure = start(&rig, a, Generation::default()).call(b, &Greet(None)).await.unwrap_err();
+    assert_eq!(failure.to_string(), "refused: its release does not have the call Greet");
+}
+
+#[tokio::test(start_paused = true)]
 async fn strangers_the_expelled_and_other_generations_get_no_answer() {
     let (rig, [a, b, c]) = (Rig::new(), NODES);
     let [callee, member, stranger] = [a, b, NodeId([9; 32])].map(|id| start(&rig, id, Generation::default()));

@@ -45,6 +45,8 @@ pub fn encode(salt: &Salt, plain: Bytes) -> Verified {
     Verified { hash, plain: stored.slice(stored.len() - plain.len()..), stored }
 }
 
+cobble_model::fixture!("block", bytes encode(&[1; 32], "plain".into()).stored);
+
 /// `None` unless it saves a sixteenth.
 fn compress(plain: &[u8]) -> Option<Vec<u8>> {
     zstd::bulk::compress(plain, ZSTD_LEVEL).ok().filter(|compressed| compressed.len() < plain.len() - plain.len() / 16)

@@ -232,6 +232,11 @@ impl Upload {
         }
         let stamp = stamp(heard);
         self.claims.renew_through(stamp.time).await?;
+        let is_covered = self.claims.placed.lock().values().all(|&deadline| stamp.time <= deadline);
+        assert!(
+            is_covered || !mutation::rule("commit_within_deadline"),
+            "an entry outlasts the references to its blocks"
+        );
         blocks.table.store_after(&heard, key, Entry { stamp, content: Some(content) }).await
     }
 }

@@ -81,6 +81,8 @@ fn header(name: &Name, bytes: &[u8]) -> Vec<u8> {
     header
 }
 
+cobble_model::fixture!("header in a pack", bytes header(&name(PartitionId(258), BlockHash([3; 32])), b"block"));
+
 pub fn write(file: &File, place: Place, name: &Name, bytes: &[u8]) -> io::Result<()> {
     file.write_all_at(&header(name, bytes), place.offset.into())?;
     file.write_all_at(bytes, place.body())

@@ -48,6 +48,10 @@ pub struct Commit {
     pub rows: Vec<(Bytes, Option<Bytes>)>,
 }
 
+cobble_model::fixture!("checkpoint of the log", type Checkpoint);
+cobble_model::fixture!("commit in the log", type Commit);
+cobble_model::fixture!("header in the log", bytes header(1, (2, 3), [4, 5, 6]));
+
 impl Commit {
     fn places(&self) -> impl Iterator<Item = (&Bytes, Place)> {
         let large = self.rows.iter().filter(|(key, _)| is_large(key));

@@ -89,6 +89,8 @@ struct Track {
     heard: Option<Instant>,
     /// When the first call since the last answer left.
     unanswered_since: Option<Instant>,
+    /// Until then its silence is that of a planned restart.
+    excused_until: Option<Instant>,
     suspect: bool,
     second_chance: Option<Instant>,
 }
@@ -107,7 +109,8 @@ impl Track {
     }
 
     fn is_silent_for(&self, time: Duration, now: Instant) -> bool {
-        self.suspect && self.unanswered_since.is_some_and(|since| since + time <= now)
+        let is_excused = self.excused_until.is_some_and(|until| now < until);
+        self.suspect && !is_excused && self.unanswered_since.is_some_and(|since| since + time <= now)
     }
 
     fn is_away(&self, now: Instant) -> bool {
@@ -355,6 +358,14 @@ impl Health {
         });
     }
 
+    /// Notes that a node is stopping. Its silence, and its site's, count for nothing until it has had time to restart.
+    pub(super) fn excuse(&self, node: NodeId) {
+        self.with(node, |peer| {
+            let until = Some(peer.now + NODE_TIMEOUT);
+            (peer.node.excused_until, peer.site.track.excused_until) = (until, until);
+        });
+    }
+
     /// Until when an answer to a call made at `asked` is worth waiting for. A site that is already away gets only two
     /// round trips, in case it has just returned, unless this site's own line may be to blame.
     pub fn timeout(&self, node: NodeId, asked: Instant) -> Instant {
@@ -366,7 +377,8 @@ impl Health {
             let two_trips = peer.late_after(None).min(UNKNOWN_ROUND_TRIP) * 2 + SLACK * 8;
             let last_chance = asked + if is_saturated { AWAY_AFTER } else { two_trips };
             let silent_since = peer.site.track.unanswered_since.filter(|_| peer.is_remote);
-            silent_since.map_or(for_node, |since| for_node.min(last_chance.max(since + AWAY_AFTER)))
+            let until = silent_since.map_or(for_node, |since| for_node.min(last_chance.max(since + AWAY_AFTER)));
+            until.max(peer.node.excused_until.unwrap_or(until))
         };
         self.with(node, timeout).unwrap_or(asked + AWAY_AFTER)
     }

@@ -108,6 +108,7 @@ impl Table {
     pub async fn store(self: &Arc<Self>, key: &Key, entry: Entry) -> Result<Written> {
         let mut holders = self.no_votes(key.partition)?;
         self.store_fresh(&mut holders, key, &entry).await?;
+        assert!(holders.is_quorum() || !rule("two_copies"), "a write is acknowledged before a quorum has it");
         Ok(Written { stamp: entry.stamp, delete_generation: holders.delete_generation() })
     }
 

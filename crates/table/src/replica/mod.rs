@@ -9,6 +9,7 @@ pub(crate) mod damage;
 mod fast_write;
 mod guard;
 pub(crate) mod index;
+mod invariants;
 mod layout;
 mod losses;
 mod merkle;

@@ -20,7 +20,7 @@ use tokio::{
 };
 
 use super::{
-    Replica, index, losses,
+    Replica, index, invariants, losses,
     merkle::{MerkleTrees, TreeChange},
     rows::{self, Head, Keyspace},
     state::{BATCHES, BATCHES_ROW, DISK, DISK_ROW, DiskState, PARTITION, PartitionState, State},
@@ -103,6 +103,7 @@ impl Txn {
     }
 
     pub(crate) fn replace(&mut self, key: &Key, entry: Option<&Entry>) {
+        invariants::check_entry(self.held(key).map(|held| held.stamp), entry.map(|entry| entry.stamp));
         self.replace_held(key, entry, !self.has_lost_body(key));
     }
 
@@ -191,6 +192,7 @@ impl Txn {
     pub fn change_partition(&mut self, partition: PartitionId, change: impl FnOnce(&mut PartitionState)) {
         let mut state = self.state.partition(partition).clone();
         change(&mut state);
+        invariants::check_partition(self.state.partition(partition), &state);
         // A head that resync restores was counted before it was lost.
         if state.damage.damaged_ranges != self.state.partition(partition).damage.damaged_ranges {
             self.tally_changes.erase(partition);
@@ -331,6 +333,7 @@ impl Writer {
         if let Some(id) = self.start.filter(|_| txn.counts) {
             txn.change_disk(|disk| disk.history.start(id, batches));
         }
+        invariants::check_state(&self.state.borrow(), &txn.state);
         losses::add_copies(&mut txn.batch);
         let _gate = self.merkle_trees.gate.lock().await;
         if !txn.batch.rows.is_empty() {

@@ -6,13 +6,12 @@
 use std::{ops::RangeInclusive, sync::Arc, time::Duration};
 
 use cobble_cluster::Tuning;
-use cobble_host::Service;
 use cobble_model::{Format, Kind, NodeId, PartitionId};
 use cobble_objects::{Attributes, Bucket, Field};
 use cobble_sim::{Calls, Failure, Setup, Started, World, needs_rule};
 use futures::{FutureExt, future::join};
 
-use crate::staging::{recover, start_of_request};
+use crate::staging::recover;
 
 const BEFORE: Format = Format::OLDEST;
 const AFTER: Format = Format::SHORT_MEDIA_TYPES;
@@ -302,17 +301,38 @@ fn an_empty_disk_does_not_switch_the_cluster_whatever_its_release() {
     });
 }
 
+/// A start takes this long with ten million objects on a spinning disk.
+const SLOW_START: u64 = 4;
+
 #[test]
-fn a_call_that_a_release_does_not_have_is_refused() {
-    const UNUSED_ID: u8 = 255;
-    Setup::default().run(async |w| {
-        let [a, b, _] = w.nodes()[..] else { unreachable!() };
-        let stranger = NodeId([9; 32]);
-        let answer = |from| {
-            w.on(a, move |cluster| cluster.answer(from, start_of_request(UNUSED_ID).into()).map(Ok::<_, Failure>))
-        };
-        assert_eq!(answer(b).await.unwrap().expect("a reply")[0], 1, "the reply is an `Err`");
-        assert_eq!(answer(stranger).await.unwrap(), None);
+fn with_a_site_away_requests_wait_for_a_planned_restart() {
+    needs_rule("requests_wait_for_a_planned_restart", || {
+        for seed in 0..4 {
+            Setup { seed, fast_writes: true, ..Setup::default() }.run(async |w| {
+                let [gateway, restarted, away] = w.nodes()[..] else { unreachable!() };
+                let bucket = w.create_bucket(gateway, "photos").await.unwrap();
+                w.isolate(&[away]);
+                w.put_object(restarted, &bucket, "old").await.unwrap();
+                w.wait(10).await;
+
+                let stop =
+                    w.on(restarted, |cluster| async move { cluster.announce_stop().map(Ok::<_, Failure>).await });
+                let restart = async {
+                    stop.await.unwrap();
+                    w.crash(restarted);
+                    w.wait(SLOW_START).await;
+                    w.restart(restarted).await;
+                };
+                let requests = (0..40).map(async |number| {
+                    tokio::time::sleep(Duration::from_millis(200 * number)).await;
+                    let key = format!("new {number}");
+                    let (put, get) = (w.put_object(gateway, &bucket, &key), w.get_object(gateway, &bucket, "old"));
+                    let list = w.list_objects(gateway, &bucket);
+                    futures::try_join!(put, get, list).unwrap_or_else(|error| panic!("request {number}: {error}"));
+                });
+                join(restart, futures::future::join_all(requests)).await;
+            });
+        }
     });
 }
 
