@@ -3,6 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use cobble_model::{NodeId, mutation::rule};
+use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 
 use crate::{

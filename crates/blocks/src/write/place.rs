@@ -325,7 +325,8 @@ impl Attempt<'_, '_> {
                 has_no_other_hope && self.began.elapsed() < RETRY_BUSY_FOR
             }
             CallState::Failed(Failure::Refused(Refusal::NotCounting) | Failure::Unreachable) => {
-                self.began.elapsed() < RETRY_FOR && self.blocks.peers.is_up(*node)
+                let peers = &self.blocks.peers;
+                (self.began.elapsed() < RETRY_FOR || peers.health.is_restarting(*node)) && peers.is_up(*node)
             }
             _ => false,
         };

@@ -108,9 +108,12 @@ impl Track {
         due
     }
 
+    fn is_excused(&self, now: Instant) -> bool {
+        self.excused_until.is_some_and(|until| now < until)
+    }
+
     fn is_silent_for(&self, time: Duration, now: Instant) -> bool {
-        let is_excused = self.excused_until.is_some_and(|until| now < until);
-        self.suspect && !is_excused && self.unanswered_since.is_some_and(|since| since + time <= now)
+        self.suspect && !self.is_excused(now) && self.unanswered_since.is_some_and(|since| since + time <= now)
     }
 
     fn is_away(&self, now: Instant) -> bool {
@@ -364,6 +367,11 @@ impl Health {
             let until = Some(peer.now + NODE_TIMEOUT);
             (peer.node.excused_until, peer.site.track.excused_until) = (until, until);
         });
+    }
+
+    /// Whether the node has said that it stops, and is still being waited for.
+    pub fn is_restarting(&self, node: NodeId) -> bool {
+        self.with(node, |peer| peer.node.is_excused(peer.now)).unwrap_or(false)
     }
 
     /// Until when an answer to a call made at `asked` is worth waiting for. A site that is already away gets only two

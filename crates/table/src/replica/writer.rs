@@ -144,8 +144,10 @@ impl Txn {
             },
         });
         self.set_head(key, head, has_joined);
-        if self.observer.watches(key) {
-            self.watched_changes.push((key.clone(), entry.cloned()));
+        match self.observer.watches(key) {
+            true if rule("observer_hears_after_the_sync") => self.watched_changes.push((key.clone(), entry.cloned())),
+            true => self.observer.entry_changed(key, entry),
+            false => {}
         }
     }
 
