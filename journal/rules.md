@@ -107,6 +107,7 @@ to take out, because the wrong way would be code that we do not have. The scenar
 | A copy may race with the freeing of its source | `block_lock` | `a_copy_that_races_with_the_freeing_of_its_source_either_fails_or_keeps_the_block` |
 | A reference is acknowledged only with the bytes | `reference_needs_bytes` | `a_copy_moves_the_bytes_where_only_one_reachable_replica_has_them` |
 | A reader of a replaced version gets a delay | `readers_get_a_delay` | `a_reader_of_a_deleted_version_has_the_collection_delay_to_finish` |
+| A reference is noticed only once an audit can read it | `observer_hears_after_the_sync` | `a_block_whose_reference_comes_late_and_syncs_slowly_gets_its_third_copy` |
 
 ## Thin lines
 

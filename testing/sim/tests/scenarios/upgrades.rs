@@ -301,27 +301,6 @@ fn an_empty_disk_does_not_switch_the_cluster_whatever_its_release() {
     });
 }
 
-#[test]
-fn a_block_whose_reference_comes_late_to_a_slow_disk_gets_its_third_copy() {
-    needs_rule("observer_hears_after_the_sync", || {
-        Setup::default().run(async |w| {
-            let [a, _, c] = w.nodes()[..] else { unreachable!() };
-            let bucket = w.create_bucket(a, "photos").await.unwrap();
-            w.wait(60).await;
-            w.isolate(&[c]);
-            for key in 0..4 {
-                w.put_object(a, &bucket, &key.to_string()).await.unwrap();
-            }
-            w.wait(120).await;
-            w.disk(c).slow_down(50);
-            w.net().heal();
-            w.wait(120).await;
-            w.heal().await;
-            w.recover().await;
-        });
-    });
-}
-
 /// A start takes this long with ten million objects on a spinning disk.
 const SLOW_START: u64 = 4;
 

@@ -189,3 +189,27 @@ fn a_reference_left_by_an_abandoned_attempt_does_not_count_as_a_lost_block_for_e
         })
     });
 }
+
+#[test]
+fn a_block_whose_reference_comes_late_and_syncs_slowly_gets_its_third_copy() {
+    needs_rule("observer_hears_after_the_sync", || {
+        // With one partition, the reference is in the first commit that the pull makes.
+        Setup { partitions: 1, ..Setup::default() }.run(async |w| {
+            let [a, _, c] = w.nodes()[..] else { unreachable!() };
+            let bucket = w.create_bucket(a, "photos").await.unwrap();
+            w.wait(60).await;
+            let missed = w.net().lose(Calls::any().to(c));
+            let apart = w.stop_repair();
+            w.put_object(a, &bucket, "large").await.unwrap();
+            w.wait(30).await;
+            drop(missed);
+            w.wait(120).await;
+
+            w.disk(c).stall_syncs();
+            apart.release();
+            w.wait(15).await;
+            w.heal().await;
+            w.recover().await;
+        });
+    });
+}
