@@ -44,3 +44,15 @@ A review of the first version found these, by reading.
 
 We also blamed the *start* for the injector's seed 1006. By reading, it was more likely the *stop*: a node that restarts because its disk gives
 read errors could not read its lineage, drew a new one, and wrote that down.
+
+## What it changed
+
+Both on `4827b17`, on an overloaded machine.
+
+| | Before (`5fec35e` and later) | With parity |
+|---|---|---|
+| The injector, seeds 1000 to 1079 | 78 mended themselves, one needed `accept-loss`, one lost its quorum | all 80 mended themselves. No wrong answer in 112,329 requests |
+| `rot_on_two`: keys that could not be read | 763, until `accept-loss` | 0, with no command |
+| `rot_on_three` | 801, and recovery never ended | 1, whose block no node could read. `doctor` named it |
+
+The check spreads its damage over all files, so the parity files now take some of what the index took before.

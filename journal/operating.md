@@ -95,7 +95,7 @@ its scrapes now share one brief survey for five seconds, which bounds what a str
 
 - The package's unit under a real systemd, booted in a namespace: it serves as `cobble` with its system call filter,
   starts again after SIGKILL, and stops cleanly. `systemd-analyze security` rates its exposure 1.6. The test installs
-  the package and runs the unit's command as its user, but without systemd.
+  the package and runs the unit's command as its user. Another boots systemd on a machine of 1 GiB, and shows that the unit's memory limit holds and is the one that the node reports.
 - Prometheus 2.42 scrapes `/metrics`, and `promtool` accepts the alert rules. On made-up series, the rules for a lost
   quorum, a site away and a stalled repair fired, and a cut-off site alone raised no lost quorum. The test checks only
   that every metric that the rules name exists.
