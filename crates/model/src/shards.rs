@@ -10,17 +10,17 @@ use std::{collections::BTreeMap, time::Duration};
 use rand::{SeedableRng, seq::SliceRandom};
 use rand_pcg::Pcg64Mcg;
 
-use crate::{Layout, NodeId, PartitionId, Site};
+use crate::{Layout, NodeId, PartitionId, Site, layout::SHORTEST_UNIT};
 
 /// The weights of the round trips to the nearest replica, which sends bodies; to the second, which completes a quorum;
 /// and to the third, which does while one of the others is away.
 const WEIGHTS: [f64; 3] = [0.3, 0.5, 0.2];
-/// Costs are in units of the home's mean round trip, but differences within a building must count for nothing.
-const SHORTEST_UNIT: Duration = Duration::from_millis(20);
 /// What a site costs when it has its share of all shards. The price goes with the square of that.
 const SITE_PRICE: f64 = 0.1;
 /// What a node costs when it has its share of all shards, and again for each shard that it has of this bucket.
 const NODE_PRICE: f64 = 0.05;
+/// What a partition costs that two sites which fail together would take away: more than any distance.
+const EXPOSED_PRICE: f64 = 10.0;
 /// Shards that are taken to be spread evenly already. Otherwise a young cluster's first bucket would overfill any home.
 const IMAGINED_SHARDS: f64 = 64.0;
 /// Bounds the work in a cluster of very many partitions.
@@ -98,22 +98,30 @@ pub fn choose(
     candidates.shuffle(&mut Pcg64Mcg::seed_from_u64(seed));
     candidates.truncate(MAX_CANDIDATES);
     let distances = home.map_or_else(|| vec![0.0; sites.len()], |home| home.distances(&site_names));
+    let exposed = layout.exposed_partitions();
+    let home_site = site_names.iter().position(|&site| home.is_some_and(|home| home.site == *site));
     let with_distance = |(id, replicas): (PartitionId, [usize; 3])| {
         let mut nearest_first = replicas.map(|node| distances[site_of[node]]);
         nearest_first.sort_by(f64::total_cmp);
-        (id, replicas, nearest_first.iter().zip(WEIGHTS).map(|(distance, weight)| distance * weight).sum::<f64>())
+        let distance: f64 = nearest_first.iter().zip(WEIGHTS).map(|(distance, weight)| distance * weight).sum();
+        (id, replicas, distance + if exposed.contains(&id) { EXPOSED_PRICE } else { 0.0 })
     };
     let mut candidates: Vec<_> = candidates.into_iter().map(with_distance).collect();
 
     let mut shards = Vec::new();
     while shards.len() < wanted {
+        // Spreading a bucket over the nodes of its home must not push it out of there.
+        let at_home = nodes.iter().zip(&site_of).filter(|&(node, &site)| Some(site) == home_site && node.share > 0.0);
+        let least_at_home = at_home.map(|(node, _)| node.chosen).fold(f64::MAX, f64::min);
         let price = |(node, &site): (&ShardLoad, &usize)| {
             let ShardLoad { share, held, .. } = sites[site];
             let fullness = (held / share + 3.0 * IMAGINED_SHARDS) / total;
             // A small site is on a thin line, which it needs for its own members' buckets.
-            let is_home = home.is_some_and(|home| home.site == *site_names[site]);
-            let size = if is_home { 1.0 } else { share * sites.len() as f64 };
-            SITE_PRICE * fullness.powi(2) / size + NODE_PRICE * (node.held / node.share / total + node.chosen)
+            let (size, chosen) = match Some(site) == home_site {
+                true => (1.0, node.chosen - least_at_home),
+                false => (share * sites.len() as f64, node.chosen),
+            };
+            SITE_PRICE * fullness.powi(2) / size + NODE_PRICE * (node.held / node.share / total + chosen)
         };
         let prices: Vec<f64> = nodes.iter().zip(&site_of).map(price).collect();
         let costs = candidates
@@ -194,6 +202,11 @@ mod tests {
         let mut nodes: Vec<_> = shards.iter().flat_map(|&shard| layout.placement(shard).unwrap().replicas).collect();
         nodes.sort_unstable();
         assert!(nodes.chunk_by(|a, b| a == b).all(|same| same.len() <= 3));
+    }
+
+    #[test]
+    fn a_home_with_one_node_gets_every_shard_of_its_first_bucket() {
+        assert_eq!(held(&make(&layout(&[1; 5], 128), [Some(0)].into_iter()), 0), 1.0);
     }
 
     #[test]

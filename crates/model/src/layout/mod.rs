@@ -7,6 +7,7 @@
 mod agreement;
 mod assign;
 mod encoding;
+mod geography;
 mod plan;
 mod reclaim;
 mod shares;
@@ -14,10 +15,12 @@ mod step;
 #[cfg(test)]
 mod tests;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 pub use agreement::{Vote, Voters};
-pub use plan::{Plan, Refusal, Transfer, plan};
+pub(crate) use geography::SHORTEST_UNIT;
+pub use geography::{Geography, SitePair, site_pair};
+pub use plan::{Plan, Refusal, Transfer, plan, plan_with};
 pub use reclaim::reclaim;
 use serde::{Deserialize, Serialize};
 pub use step::{MoveProgressStep, Step};
@@ -142,6 +145,8 @@ pub struct Layout {
     pub retired: Vec<Retired>,
     /// Who decides the next epoch.
     pub voters: Vec<LayoutVoter>,
+    /// The sites that were kept from sharing partitions, as far as their capacities allowed.
+    pub fail_together: BTreeSet<SitePair>,
     /// One for each partition, in order.
     #[serde(with = "encoding")]
     pub placements: Vec<Placement>,
@@ -163,6 +168,15 @@ impl Layout {
 
     pub fn moving_partitions(&self) -> usize {
         self.placements.iter().filter(|placement| placement.is_moving()).count()
+    }
+
+    /// The partitions that have two replicas in sites that fail together.
+    pub fn exposed_partitions(&self) -> BTreeSet<PartitionId> {
+        let exposed = self.fail_together.iter().flat_map(|pair| {
+            let nodes = BTreeSet::from_iter(self.nodes.iter().filter(|it| pair.contains(&it.site)).map(|it| it.id));
+            self.partitions().filter(move |(_, it)| it.replicas.iter().filter(|&id| nodes.contains(id)).count() > 1)
+        });
+        exposed.map(|(partition, _)| partition).collect()
     }
 
     /// Of how many partitions each node is a replica.

@@ -6,10 +6,12 @@ use std::{
 };
 
 use bytesize::ByteSize;
+use rand::SeedableRng;
+use rand_pcg::Pcg64Mcg;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Layout, LayoutNode, Placement, Retired,
+    Geography, Layout, LayoutNode, Placement, Retired,
     assign::{Share, assign},
     shares::shares,
 };
@@ -52,11 +54,24 @@ pub struct Plan {
     pub removed: Vec<LayoutNode>,
     /// Nodes with another capacity or site, as they would be.
     pub resized: Vec<LayoutNode>,
+    /// Whether other sites are now said to fail together.
+    pub regroups_sites: bool,
     pub transfers: Vec<Transfer>,
 }
 
-/// Plans the layout of `nodes` that follows `current`, in a cluster whose members have `stored` this many bytes.
+/// [`plan_with`] no knowledge of the sites.
 pub fn plan(current: Option<&Layout>, nodes: &[LayoutNode], partitions: u16, stored: u64) -> Result<Plan, Refusal> {
+    plan_with(&Geography::default(), current, nodes, partitions, stored)
+}
+
+/// Plans the layout of `nodes` that follows `current`, in a cluster whose members have `stored` this many bytes.
+pub fn plan_with(
+    geography: &Geography,
+    current: Option<&Layout>,
+    nodes: &[LayoutNode],
+    partitions: u16,
+    stored: u64,
+) -> Result<Plan, Refusal> {
     let nothing = Layout::default();
     let current = current.unwrap_or(&nothing);
     let by_id: BTreeMap<NodeId, &LayoutNode> = nodes.iter().map(|node| (node.id, node)).collect();
@@ -69,7 +84,8 @@ pub fn plan(current: Option<&Layout>, nodes: &[LayoutNode], partitions: u16, sto
     if sites.len() < 3 {
         return Err(Refusal::TooFewSites(sites.len()));
     }
-    if nodes == current.nodes {
+    let regroups_sites = geography.fail_together != current.fail_together;
+    if nodes == current.nodes && !regroups_sites {
         return Ok(Plan { layout: current.clone(), ..Plan::default() });
     }
 
@@ -78,9 +94,10 @@ pub fn plan(current: Option<&Layout>, nodes: &[LayoutNode], partitions: u16, sto
     let removed: Vec<_> = current.nodes.iter().filter(|node| !by_id.contains_key(&node.id)).cloned().collect();
 
     let mut layout = Layout { version: current.version + 1, epoch: current.epoch.next(), nodes, ..current.clone() };
+    layout.fail_together.clone_from(&geography.fail_together);
     layout.retired.retain(|retired| !by_id.contains_key(&retired.node.id));
     layout.retired.extend(removed.iter().map(|node| Retired { node: node.clone(), version: layout.version }));
-    for (partition, target) in targets(current, &layout.nodes, partitions.into()).into_iter().enumerate() {
+    for (partition, target) in targets(geography, current, &layout.nodes, partitions.into()).into_iter().enumerate() {
         match layout.placements.get_mut(partition) {
             Some(placement) => placement.move_to(target, layout.epoch),
             None => layout.placements.push(Placement::settled(layout.epoch, target)),
@@ -92,11 +109,11 @@ pub fn plan(current: Option<&Layout>, nodes: &[LayoutNode], partitions: u16, sto
     if usable < stored && usable < current.usable_capacity() {
         return Err(Refusal::TooLittleRoom { usable, stored });
     }
-    Ok(Plan { transfers: transfers(current, &layout), layout, added, removed, resized })
+    Ok(Plan { transfers: transfers(current, &layout), layout, added, removed, resized, regroups_sites })
 }
 
 /// Where each partition should be. A node that has changed its site counts as one that leaves and one that comes.
-fn targets(current: &Layout, nodes: &[LayoutNode], partitions: usize) -> Vec<[NodeId; 3]> {
+fn targets(geography: &Geography, current: &Layout, nodes: &[LayoutNode], partitions: usize) -> Vec<[NodeId; 3]> {
     let mut everyone: Vec<&LayoutNode> = nodes.iter().collect();
     let mut index_before = BTreeMap::new();
     for node in &current.nodes {
@@ -116,7 +133,9 @@ fn targets(current: &Layout, nodes: &[LayoutNode], partitions: usize) -> Vec<[No
         replicas,
     };
     let shares: Vec<Share> = everyone.iter().zip(due).map(share).collect();
-    assign(&shares, &before, current.version.into()).iter().map(|trio| trio.map(|index| everyone[index].id)).collect()
+    let mut trios = assign(&shares, &before, current.version.into());
+    geography.arrange(&sites, &shares, &before, &mut trios, &mut Pcg64Mcg::seed_from_u64(!u64::from(current.version)));
+    trios.iter().map(|trio| trio.map(|index| everyone[index].id)).collect()
 }
 
 /// Pairs each replica that comes with one that goes: the one in its own site, if there is one.
@@ -142,7 +161,7 @@ fn transfers(before: &Layout, after: &Layout) -> Vec<Transfer> {
 impl Plan {
     /// Whether the layout in force is already the one that is wanted.
     pub fn is_empty(&self) -> bool {
-        self.added.is_empty() && self.removed.is_empty() && self.resized.is_empty()
+        self.added.is_empty() && self.removed.is_empty() && self.resized.is_empty() && !self.regroups_sites
     }
 
     /// How many replicas move.

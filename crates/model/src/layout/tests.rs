@@ -1,4 +1,4 @@
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, time::Duration};
 
 use proptest::prelude::*;
 
@@ -87,6 +87,61 @@ fn every_three_sites_have_partitions_in_common() {
     assert_eq!(trios.len(), 12 * 11 * 10 / 6);
 }
 
+/// Twelve sites in a ring, 40 ms apart, of which these pairs fail together.
+fn ring(fail_together: &[(usize, usize)]) -> Geography {
+    let pair = |(a, b): (usize, usize)| site_pair(&node(0, a, 0).site, &node(0, b, 0).site);
+    let round_trip = |a: usize, b: usize| Duration::from_millis(40 * (a - b).min(12 - (a - b)) as u64);
+    Geography {
+        round_trips: (0..12).flat_map(|a| (0..a).map(move |b| (pair((a, b)), round_trip(a, b)))).collect(),
+        fail_together: fail_together.iter().copied().map(pair).collect(),
+    }
+}
+
+/// The mean round trip between a partition's sites, in milliseconds.
+fn spread(layout: &Layout) -> f64 {
+    let (ring, sites) = (ring(&[]), |placement| Vec::from_iter(sites_of(layout, placement)));
+    let pairs = layout.placements.iter().map(sites).flat_map(|it| [(it[0], it[1]), (it[0], it[2]), (it[1], it[2])]);
+    pairs.map(|(a, b)| ring.round_trips[&site_pair(a, b)].as_millis() as f64).sum::<f64>() / (3.0 * PARTITIONS as f64)
+}
+
+#[test]
+fn partitions_stay_in_near_sites_through_changes_that_move_no_more_than_otherwise() {
+    let sites = |count| Vec::from_iter(desktops(120, 12).into_iter().zip((0..12).cycle()).filter(|it| it.1 < count));
+    let nodes = |count| Vec::from_iter(sites(count).into_iter().map(|(node, _)| node));
+    let mut layout = plan_with(&ring(&[]), None, &nodes(8), PARTITIONS, 0).unwrap().layout;
+    let within = |plan: &Plan| plan.transfers.iter().filter(|it| it.from == it.to).map(|it| it.replicas).sum::<u32>();
+    for wanted in [nodes(10), nodes(12), desktops(140, 12), nodes(11)] {
+        let (near, blind) =
+            (plan_with(&ring(&[]), Some(&layout), &wanted, PARTITIONS, 0).unwrap(), next(&layout, &wanted));
+        assert!(near.moved() <= blind.moved() && within(&near) + blind.moved() >= within(&blind) + near.moved());
+        assert_eq!(near.layout.replicas_held(), blind.layout.replicas_held());
+        assert!(spread(&near.layout) < 0.9 * spread(&first(&wanted)), "{}", spread(&near.layout));
+        layout = near.layout;
+    }
+}
+
+#[test]
+fn sites_that_fail_together_share_no_partition_where_there_is_room() {
+    let (nodes, pairs) = (desktops(120, 12), [(0, 1), (1, 2), (0, 2), (7, 8)]);
+    let fresh = plan_with(&ring(&pairs), None, &nodes, PARTITIONS, 0).unwrap().layout;
+    assert!(fresh.exposed_partitions().is_empty());
+
+    let before = plan_with(&ring(&[]), None, &nodes, PARTITIONS, 0).unwrap().layout;
+    let exposed = Layout { fail_together: ring(&pairs).fail_together, ..before.clone() }.exposed_partitions().len();
+    let parted = plan_with(&ring(&pairs), Some(&before), &nodes, PARTITIONS, 0).unwrap();
+    assert!(!parted.is_empty() && parted.layout.exposed_partitions().is_empty());
+    assert!(parted.moved() as usize <= exposed * 5 / 2, "{} moves for {exposed}", parted.moved());
+    assert_eq!(parted.layout.replicas_held(), before.replicas_held());
+    for wanted in [desktops(140, 12), nodes[12..].to_vec()] {
+        let changed = plan_with(&ring(&pairs), Some(&parted.layout), &wanted, PARTITIONS, 0).unwrap();
+        assert!(changed.layout.exposed_partitions().is_empty());
+    }
+
+    // Two of four equal sites hold six of every twelve replicas, and there are four partitions for them.
+    let tight = plan_with(&ring(&[(0, 1)]), None, &desktops(4, 4), PARTITIONS, 0).unwrap().layout;
+    assert_eq!(tight.exposed_partitions().len(), usize::from(PARTITIONS) / 2);
+}
+
 #[test]
 fn two_spellings_of_one_site_are_refused() {
     let with = |names: [&str; 2]| {
@@ -161,16 +216,17 @@ fn any_nodes() -> impl Strategy<Value = Vec<LayoutNode>> {
 proptest! {
     #[test]
     fn any_series_of_changes_keeps_three_sites_and_wastes_no_capacity(
-        series in prop::collection::vec(any_nodes(), 1..5), partitions in 1..200u16,
+        series in prop::collection::vec(any_nodes(), 1..5), partitions in 1..200u16, knows_sites: bool,
     ) {
+        let geography = if knows_sites { ring(&[(0, 1)]) } else { Geography::default() };
         let mut current: Option<Layout> = None;
         for nodes in series {
-            let layout = plan(current.as_ref(), &nodes, partitions, 0).unwrap().layout;
+            let layout = plan_with(&geography, current.as_ref(), &nodes, partitions, 0).unwrap().layout;
             prop_assert_eq!(layout.placements.len(), usize::from(partitions));
             prop_assert!(layout.placements.iter().all(|placement| sites_of(&layout, placement).len() == 3));
             let fresh = plan(None, &nodes, partitions, 0).unwrap().layout;
             prop_assert_eq!(layout.usable_capacity(), fresh.usable_capacity());
-            prop_assert!(next(&layout, &nodes).is_empty());
+            prop_assert!(plan_with(&geography, Some(&layout), &nodes, partitions, 0).unwrap().is_empty());
             for (was, is) in current.iter().flat_map(|current| current.placements.iter().zip(&layout.placements)) {
                 prop_assert_eq!(is.owners(), was.owners());
                 prop_assert!(was.holders().all(|node| is.holders().any(|holder| holder == node)));
