@@ -15,6 +15,7 @@ pub mod quorum;
 pub mod ranges;
 pub mod reference;
 pub mod safety;
+pub mod shard_move;
 pub mod shards;
 pub mod tree;
 pub mod verdict;

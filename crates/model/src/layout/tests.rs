@@ -129,7 +129,7 @@ fn sites_that_fail_together_share_no_partition_where_there_is_room() {
     let before = plan_with(&ring(&[]), None, &nodes, PARTITIONS, 0).unwrap().layout;
     let exposed = Layout { fail_together: ring(&pairs).fail_together, ..before.clone() }.exposed_partitions().len();
     let parted = plan_with(&ring(&pairs), Some(&before), &nodes, PARTITIONS, 0).unwrap();
-    assert!(!parted.is_empty() && parted.layout.exposed_partitions().is_empty());
+    assert_eq!((parted.is_empty(), parted.layout.exposed_partitions().len()), (false, 0));
     assert!(parted.moved() as usize <= exposed * 5 / 2, "{} moves for {exposed}", parted.moved());
     assert_eq!(parted.layout.replicas_held(), before.replicas_held());
     for wanted in [desktops(140, 12), nodes[12..].to_vec()] {

@@ -1,0 +1,389 @@
+//! A key stays a linearizable register while its bucket moves to a new set of shards.
+//!
+//! The old shard has three replicas, which start with one version. The new shard is one register with a closed
+//! watermark and a resolved watermark: other models show that its quorums behave so. One writer has the record from
+//! before the move, and writes in one trip or in two. Another has the new record, and puts or deletes. A reader reads
+//! again and again, with any record. A copy may arrive again and again. Everybody may stall at any point, for any time.
+//! Lost disks and changes of layout are left to the simulator.
+
+use cobble_model::{
+    Stamp,
+    mutation::{self, rule},
+    shard_move::{self as rules, Access, Stage},
+};
+use stateright::{Checker, HasDiscoveries, Model, Property};
+
+const BASE: u64 = 4;
+
+/// In the order of their stamps in the old shard.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+enum Value {
+    First,
+    Stale,
+    Fresh,
+    Deleted,
+}
+
+/// One way to order the requests so far: the register's value, which writes have taken effect, and what the read saw.
+type Order = (Value, [bool; 2], Option<Value>);
+
+/// A set of them, one bit each.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+struct Orders(u128);
+
+impl Orders {
+    fn iter(self) -> impl Iterator<Item = Order> {
+        const VALUES: [Value; 4] = [Value::First, Value::Stale, Value::Fresh, Value::Deleted];
+        let rests = std::iter::successors(Some(self.0), |rest| Some(rest & rest.wrapping_sub(1)));
+        let bits = rests.take_while(|&rest| rest != 0).map(|rest| rest.trailing_zeros() as usize);
+        bits.map(|bit| (VALUES[bit % 4], [bit & 4 != 0, bit & 8 != 0], VALUES.get(bit / 16).copied()))
+    }
+
+    fn of(orders: impl IntoIterator<Item = Order>) -> Self {
+        let bit = |(value, [first, second], seen): Order| {
+            value as usize + 4 * first as usize + 8 * second as usize + 16 * seen.map_or(4, |seen| seen as usize)
+        };
+        Self(orders.into_iter().fold(0, |set, order| set | 1 << bit(order)))
+    }
+
+    fn extend(&mut self, order: Option<Order>) {
+        self.0 |= Self::of(order).0;
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+enum Writer {
+    Idle,
+    /// Its first trip asks replicas 0 and 1 in turn. Those that took its fast write are among the holders.
+    Asking {
+        next: usize,
+        delete_generation: u64,
+        holders: [bool; 3],
+    },
+    Storing {
+        delete_generation: u64,
+        holders: [bool; 3],
+    },
+    LookingAtNew,
+    WritingNew,
+    Acknowledging,
+    Ended,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+struct Read {
+    /// The number in the reader's record, if that has both sets.
+    known: Option<u64>,
+    old: Option<Value>,
+    /// `None` within lets the old shard's value show.
+    new: Option<Option<Value>>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+struct State {
+    stage: Stage,
+    number: u64,
+    old: [(Value, u64); 3],
+    new: Option<(u64, Value)>,
+    is_held: bool,
+    /// The new shard's closed watermark and resolved watermark, which pass the base and every write so far in one step.
+    resolved: u64,
+    compared: [Option<Value>; 3],
+    copy: Option<Value>,
+    is_copied: bool,
+    writers: [Writer; 2],
+    read: Option<Read>,
+    orders: Orders,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Action {
+    Advance,
+    Reopen,
+    DeleteGeneration(usize),
+    Compare(usize),
+    ReadToCopy(usize),
+    Copy,
+    Clear,
+    Collect,
+    Repair(usize),
+    Write(usize),
+    Store(usize),
+    BeginRead { is_stale: bool },
+    ReadOld(usize),
+    ReadNew,
+    EndRead,
+}
+
+struct Move {
+    fast_writes: bool,
+    /// What the second writer writes, if there is one.
+    fresh: Option<Value>,
+    reopens: bool,
+    without: Option<&'static str>,
+}
+
+impl State {
+    fn is_sealed(&self, least: u64) -> bool {
+        self.old.iter().filter(|(_, delete_generation)| *delete_generation >= least).count() >= 2
+    }
+
+    fn may_use_new(&self) -> bool {
+        self.is_sealed(Access::Draining.delete_generation(0)) || !rule("new_set_waits_for_the_delete_generation")
+    }
+
+    fn is_retired(&self) -> bool {
+        self.stage == Stage::Clearing && self.is_sealed(Access::Closed.delete_generation(self.number))
+    }
+
+    /// A quorum read of this replica and the next, with its write-back.
+    fn read_old(&mut self, first: usize) -> (Value, u64) {
+        let [a, b] = [first, (first + 1) % 3];
+        let value = self.old[a].0.max(self.old[b].0);
+        (self.old[a].0, self.old[b].0) = (value, value);
+        (value, self.old[a].1.max(self.old[b].1))
+    }
+
+    /// Under one stamp, two different copies would each stay on some replica.
+    fn store_new(&mut self, time: u64, value: Value) {
+        if time > self.resolved && self.new.is_none_or(|(held, _)| held <= time) {
+            self.new = Some((time, value));
+        }
+    }
+
+    fn step(&mut self, stage: Stage) {
+        (self.stage, self.number, self.compared) = (stage, self.number + 1, [None; 3]);
+    }
+}
+
+impl Move {
+    fn advance(&self, state: &mut State) -> Option<()> {
+        let compared: Vec<Value> = state.compared.iter().flatten().copied().collect();
+        match state.stage {
+            Stage::Preparing => state.step(Stage::Draining),
+            Stage::Draining => state.step(Stage::Closing),
+            Stage::Closing if compared.len() >= 2 && rules::is_final(&compared) => state.step(Stage::Copying),
+            Stage::Copying if state.is_copied => state.step(Stage::Clearing),
+            Stage::Clearing if state.is_retired() => state.is_held = false,
+            _ => return None,
+        }
+        Some(())
+    }
+
+    fn write(&self, state: &mut State, who: usize) -> Option<()> {
+        let (value, resolved) = ([Some(Value::Stale), self.fresh][who]?, Stamp::last_at(state.resolved));
+        let next = match state.writers[who] {
+            Writer::Idle if who == 0 => Writer::Asking { next: 0, delete_generation: 0, holders: [false; 3] },
+            Writer::Idle if state.stage >= Stage::Draining => Writer::WritingNew,
+            Writer::Asking { next: 2, delete_generation, holders }
+                if rules::turns_writes_away(delete_generation) && holders == [false; 3] =>
+            {
+                Writer::WritingNew
+            }
+            Writer::Asking { next: 2, delete_generation, holders } => Writer::Storing { delete_generation, holders },
+            Writer::Asking { next, delete_generation, mut holders } => {
+                let (held, met) = &mut state.old[next];
+                if self.fast_writes && !rules::refuses_fast_writes(*met) {
+                    (*held, holders[next]) = (value.max(*held), true);
+                }
+                // Only a refusal shows that the delete generation was there before the fast write.
+                let is_told = !holders[next] && Access::of(*met) != Access::Open;
+                Writer::Asking {
+                    next: next + 1,
+                    delete_generation: if is_told { Access::Draining.delete_generation(0) } else { delete_generation },
+                    holders,
+                }
+            }
+            Writer::Storing { delete_generation, holders } if holders.iter().filter(|&&holds| holds).count() >= 2 => {
+                if rules::turns_writes_away(delete_generation) {
+                    Writer::LookingAtNew
+                } else {
+                    Writer::Acknowledging
+                }
+            }
+            Writer::LookingAtNew => {
+                let held = state.new.map(|(time, _)| Stamp { time, writer: 0 });
+                if rules::is_still_in_time(held, resolved, BASE) { Writer::Acknowledging } else { return None }
+            }
+            Writer::WritingNew => {
+                let held = state.new.map_or(0, |(time, _)| time);
+                state.store_new(held.max(state.resolved).max(rules::above_base(BASE).time) + 1, value);
+                Writer::Acknowledging
+            }
+            Writer::Acknowledging if state.new.is_none() || state.may_use_new() => {
+                state.orders = Orders::of(state.orders.iter().filter(|(_, done, _)| done[who]));
+                Writer::Ended
+            }
+            _ => return None,
+        };
+        state.writers[who] = next;
+        Some(())
+    }
+
+    /// Takes one of a read's two replies. An attempt that starts again is as good as a read that never began.
+    fn read(&self, state: &mut State, old_replica: Option<usize>) -> Option<()> {
+        let mut read = state.read?;
+        match old_replica {
+            Some(at) if read.old.is_none() => {
+                let (value, delete_generation) = state.read_old(at);
+                let is_newer = read.known.map_or(Access::of(delete_generation) != Access::Open, |known| {
+                    rules::number(delete_generation) > known
+                });
+                read.old = Some(Some(value).filter(|_| !is_newer || !rule("read_heeds_a_newer_delete_generation"))?);
+            }
+            None if read.new.is_none() => {
+                let is_hidden = !rules::shows_through(Stamp::last_at(state.resolved), BASE);
+                read.new = Some(state.new.map(|(_, value)| value).or(is_hidden.then_some(Value::Deleted)));
+            }
+            _ => return None,
+        }
+        state.read = Some(read);
+        Some(())
+    }
+
+    fn end_read(&self, state: &mut State) -> Option<()> {
+        let Read { old, new, .. } = state.read.take().filter(|read| read.known.is_none() || state.may_use_new())?;
+        let answer = new?.unwrap_or(old?);
+        let fits = state.orders.iter().filter(|(.., seen)| *seen == Some(answer));
+        state.orders = Orders::of(fits.map(|(value, done, _)| (value, done, None)));
+        Some(())
+    }
+
+    /// Lets every request in progress take effect, in every order.
+    fn widen(&self, state: &mut State) {
+        for _ in 0..3 {
+            for (value, done, seen) in state.orders.iter() {
+                state.orders.extend(state.read.map(|_| (value, done, seen.or(Some(value)))));
+                for who in (0..2).filter(|&who| !done[who] && state.writers[who] != Writer::Idle) {
+                    let done = [done[0] || who == 0, done[1] || who == 1];
+                    state.orders.extend([Some(Value::Stale), self.fresh][who].map(|value| (value, done, seen)));
+                }
+            }
+        }
+    }
+}
+
+impl Model for Move {
+    type State = State;
+    type Action = Action;
+
+    fn init_states(&self) -> Vec<State> {
+        vec![State {
+            stage: Stage::Preparing,
+            number: 0,
+            old: [(Value::First, 0); 3],
+            new: None,
+            is_held: true,
+            resolved: 0,
+            compared: [None; 3],
+            copy: None,
+            is_copied: false,
+            writers: [Writer::Idle; 2],
+            read: None,
+            orders: Orders::of([(Value::First, [false; 2], None)]),
+        }]
+    }
+
+    fn actions(&self, _: &State, actions: &mut Vec<Action>) {
+        use Action::*;
+        actions.extend([Advance, Reopen, Collect, ReadNew, EndRead, Write(0), Write(1), Copy, Clear]);
+        actions.extend([true, false].map(|is_stale| BeginRead { is_stale }));
+        for at in 0..3 {
+            actions.extend([DeleteGeneration, Compare, ReadToCopy, Repair, Store, ReadOld].map(|action| action(at)));
+        }
+    }
+
+    fn next_state(&self, before: &State, action: Action) -> Option<State> {
+        let _broken = self.without.map(mutation::without);
+        let mut state = before.clone();
+        let delete_generation = before.stage.access().delete_generation(before.number);
+        match action {
+            Action::Advance => self.advance(&mut state)?,
+            Action::Reopen if self.reopens && state.stage == Stage::Closing && state.number == 2 => {
+                state.step(Stage::Draining)
+            }
+            Action::DeleteGeneration(at) if !matches!(state.stage, Stage::Preparing | Stage::Copying) => {
+                state.old[at].1 = delete_generation
+            }
+            Action::Compare(at) if state.stage == Stage::Closing && state.old[at].1 == delete_generation => {
+                state.compared[at].get_or_insert(before.old[at].0);
+            }
+            Action::ReadToCopy(at) if state.stage == Stage::Copying && state.copy.is_none() => {
+                state.copy = Some(state.read_old(at).0);
+            }
+            Action::Copy => {
+                state.store_new(BASE, before.copy?);
+                state.is_copied = true;
+            }
+            Action::Clear if state.is_retired() => {
+                state.old = before.old.map(|(_, delete_generation)| (Value::Deleted, delete_generation))
+            }
+            Action::Collect if state.resolved == 0 && !(state.is_held && rule("move_holds_the_closed_watermark")) => {
+                state.resolved = state.new.map_or(BASE, |(time, _)| time.max(BASE));
+                state.new = state.new.filter(|(_, value)| *value != Value::Deleted);
+            }
+            Action::Repair(at) => state.old[at].0 = before.old.map(|(value, _)| value).into_iter().max()?,
+            Action::Write(who) => self.write(&mut state, who)?,
+            Action::Store(at) if !rules::refuses_writes(state.old[at].1) => {
+                let Writer::Storing { holders, .. } = &mut state.writers[0] else { return None };
+                (state.old[at].0, holders[at]) = (before.old[at].0.max(Value::Stale), true);
+            }
+            Action::BeginRead { is_stale } if state.read.is_none() && (is_stale || state.stage.uses_both()) => {
+                let (known, new) = if is_stale { (None, Some(None)) } else { (Some(state.number), None) };
+                state.read = Some(Read { known, old: None, new });
+            }
+            Action::ReadOld(at) => self.read(&mut state, Some(at))?,
+            Action::ReadNew => self.read(&mut state, None)?,
+            Action::EndRead => self.end_read(&mut state)?,
+            _ => return None,
+        }
+        self.widen(&mut state);
+        Some(state)
+    }
+
+    fn properties(&self) -> Vec<Property<Self>> {
+        let is_explained = |_: &Self, state: &State| {
+            // After the move, the new shard alone must give a right answer.
+            let held = state.new.map_or(Value::Deleted, |(_, value)| value);
+            state.orders.iter().any(|(value, ..)| state.stage != Stage::Clearing || value == held)
+        };
+        vec![
+            Property::always("the requests have an order", is_explained),
+            Property::sometimes("a move ends", |_, state: &State| {
+                state.resolved > 0 && state.writers[0] == Writer::Ended
+            }),
+        ]
+    }
+}
+
+#[test]
+fn a_key_is_linearizable_while_its_bucket_moves() {
+    for (fast_writes, fresh) in [(true, None), (true, Some(Value::Deleted)), (false, Some(Value::Fresh))] {
+        let checker = Move { fast_writes, fresh, reopens: fresh.is_none(), without: None }.checker().spawn_bfs().join();
+        println!("{} states", checker.unique_state_count());
+        checker.assert_properties();
+    }
+}
+
+#[test]
+fn every_rule_of_a_shard_move_is_needed() {
+    for rule in [
+        "new_set_waits_for_the_delete_generation",
+        "first_trip_reports_the_move",
+        "draining_shard_refuses_fast_writes",
+        "late_write_looks_at_the_new_set",
+        "closed_shard_refuses_writes",
+        "copy_waits_for_all_three",
+        "move_holds_the_closed_watermark",
+        "writes_stay_above_the_base",
+        "read_heeds_a_newer_delete_generation",
+        "resolved_watermark_hides_the_old_set",
+    ] {
+        let (model, invariant) = (
+            Move { fast_writes: true, fresh: Some(Value::Deleted), reopens: false, without: Some(rule) },
+            "the requests have an order",
+        );
+        let checker = model.checker().finish_when(HasDiscoveries::AnyOf([invariant].into())).spawn_bfs().join();
+        println!("{rule}: {:?}", checker.assert_any_discovery(invariant).into_actions());
+    }
+}
