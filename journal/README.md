@@ -21,6 +21,7 @@ Older entries use words that the code has since dropped. [words.md](words.md) tr
 - [inline-size.md](inline-size.md): how large a body lives in its entry
 - [blocks.md](blocks.md): where blocks go, and when they may be freed
 - [homes.md](homes.md): putting a bucket near its members, before anybody knows who will use it
+- [moving-shards.md](moving-shards.md): moving and splitting a bucket while it is in use
 - [objects.md](objects.md): buckets and objects in terms of entries
 - [edits.md](edits.md): changing tags, and expiring an object, without a wrong answer
 - [gossip.md](gossip.md): bounding what one member's buckets cost every node, and forgetting deleted ones

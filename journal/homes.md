@@ -10,7 +10,7 @@ from, and the planner, the quorums and the promises stay as they are.
 
 **The difficulty.** When a bucket is made, nobody knows whether it will be used from its home, as in `homes`, or from
 everywhere, as in `lines`. If the busiest bucket of `lines` lies wholly behind a thin line, that line carries a quarter
-of the cluster's writes. Shards cannot move yet, so the first choice has to be good for both.
+of the cluster's writes. A [move](moving-shards.md) takes time and copies every entry, so the first choice has to be good for both.
 
 ## The options, by arithmetic
 
@@ -65,12 +65,52 @@ are not steered to near sites. With every site up, the fullest link of `peak` we
 - **Balance.** With 480 buckets the busiest node gets 1.4 to 1.5 times the mean of the requests, and central sites get the
   most. That is entries and small bodies only. Blocks, which fill the disks, are placed as before.
 - **A bucket that is busy from everywhere** loads its home's links more than random shards would: by half in the last
-  column. `LocationConstraint` `none` spreads such a bucket evenly, but only when it is made.
-- **Not every shard is at home.** In a young cluster of few sites, 83 to 89% of a bucket's keys had a replica there, although all had room.
-- **Near sites fail together more often than far ones.** Nothing lets an operator say which.
+  column. `LocationConstraint` `none` spreads such a bucket evenly, and so does `cobble bucket move --home none` later.
 - A member who makes hundreds of empty buckets raises the price of their site, and so pushes others' new buckets away.
 
-## Not built
+## Shards that were not at home
 
-Shards do not move or split, so a home cannot be changed. The planner does not know of homes: a change of layout that
-takes a partition out of a site takes its shards along.
+In a young cluster of five sites, only 83 to 89% of a bucket's keys had a replica at its home, although all had room. The price that
+spreads a bucket over many nodes rose with each shard on the home's only node, until a partition elsewhere was cheaper. Within the home that price is now
+counted from its least used node. It still spreads the shards there, and no longer pushes them out.
+
+## Compact triples
+
+The planner used to mix sites at random. It now swaps replicas between partitions by the Metropolis method, with the three round trips of a
+partition as its energy (`model/src/layout/geography.rs`). A swap keeps every node's share, so disks fill exactly as evenly as before. In a change of
+layout it may add no move, and only chooses which of the slots that are due go where. A pair of sites that [fails together](../docs/operators.md#sites-that-fail-together)
+is the one cost that outweighs a move.
+
+By arithmetic as above, but with the real planner and the real choice of shards. Means of three layouts of 120 nodes, Gdansk cut. *Far* are
+the requests that come through another site than the bucket's home. A block takes the best of its 16 candidates for its gateway.
+
+| World map / continent | Random triples | Temperature 0.5 | **1, as built** | 0.25 |
+|---|---|---|---|---|
+| `homes`: small p50, ms | 83 / 56 | 79 / 56 | 79 / 56 | 79 / 56 |
+| small p99, trips | 0.84 / 0.67 | 0.83 / 0.67 | 0.83 / 0.67 | 0.83 / 0.67 |
+| far members' p50, ms | 150 / 70 | 150 / 70 | 150 / 70 | 151 / 70 |
+| far members' p99, trips | 1.00 / 0.92 | 1.00 / 0.94 | 1.00 / 0.92 | 0.93 / 0.92 |
+| busiest node, over the mean | 1.36 / 1.67 | 1.33 / 1.65 | 1.34 / 1.68 | 1.33 / 1.72 |
+| a block's second replica, p50, ms | 91 / 56 | 64 / 55 | 79 / 55 | 79 / 53 |
+| blocks with no replica in their gateway's site | 4% / 4% | 5% / 5% | 4% / 4% | 7% / 5% |
+| `lines`: small p99, trips | 1.00 / 0.76 | 0.91 / 0.76 | 0.97 / 0.76 | 0.91 / 0.76 |
+| `peak`: small p99, trips | 0.93 / 0.83 | 0.92 / 0.83 | 0.92 / 0.83 | 0.92 / 0.83 |
+| busiest pair of sites, over its link | 0.98 / 0.68 | 1.16 / 0.66 | **1.12** / 0.65 | 1.15 / 0.68 |
+
+**A wrong guess: they do next to nothing for small requests.** Sixteen shards are picked from 4,096 partitions, and random triples already offer the best
+ones. Blocks have only 16 to pick from, and gain. The price is that the fullest link of `peak` carries a seventh more on the world map. We first chose 0.5. But then distant
+sites share so few partitions that, in a scenario, only 27 of 40 blocks which came through a far site got a replica in their bucket's home.
+
+So the p99 of `homes` will stay about where it was measured, at 0.92 trips against a bar of 0.9. It is set by the 15% of requests that go to others' buckets: Perth and Osaka alone send over
+3% of all requests that way. We also tried charging a partition for its distance from all sites, by the sixth power. A small
+charge gave 0.81 trips with 120 nodes and nothing with 48, for 8% more on the busiest line. Three times that charge raised the median by half. It was not kept.
+
+## Coming back
+
+The planner does not know which buckets lie where. With 40,000 buckets every partition serves several homes, so it could not spare them all anyway. Instead each bucket is
+looked at once a day, and moved if a fresh choice would bring an eighth of its shards more to its home.
+
+## Where requests come from
+
+Each gateway counts its requests for each bucket in memory, as a moving average over an hour. `cobble bucket show` asks one node of each site, which asks the others over
+the LAN. Nothing is sent otherwise. The count starts from zero when a node restarts.

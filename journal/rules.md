@@ -44,7 +44,7 @@ to take out, because the wrong way would be code that we do not have. The scenar
 | Also after a replica has restarted | `remember_replaced_fast_writes` | `a_replica_that_has_restarted_still_knows_of_the_fast_write_that_a_deletion_replaced` |
 | Also when a learner has taken the fast write as new | `early_fast_write_has_no_past` | `a_fast_write_that_was_read_and_deleted_before_a_move_does_not_come_back_after_it` |
 | One replica's word ends a read only if it is the writer's | `only_the_writers_word_is_final` | the model in `testing/proofs/src/fast_writes.rs` |
-| That word carries the delete generation that the writer met | `confirmation_reports_delete_generation` | `a_read_that_straddles_the_deletion_shows_no_fast_write_that_came_after_it` |
+| That word carries the seal that the writer met | `confirmation_reports_seal` | `a_read_that_straddles_the_deletion_shows_no_fast_write_that_came_after_it` |
 | † The entry and the resolved watermark in a reply are of one moment | `entry_and_watermarks_from_one_snapshot` | `a_replica_that_purges_while_it_reads_does_not_answer_with_its_earlier_resolved_watermark` |
 | A read never joins a query that left before it | - | `a_read_does_not_share_the_answers_of_one_that_left_before_it_began` |
 | A listing merges tombstones before it drops them | `list_merges_tombstones` | `a_listing_hides_a_key_whose_deletion_one_replica_missed` |
@@ -59,8 +59,8 @@ to take out, because the wrong way would be code that we do not have. The scenar
 | Keys and buckets cost no trip, and a miss asks a quorum | - | `finding_a_key_a_bucket_and_room_under_a_quota_waits_for_no_trip`, `a_node_that_has_not_heard_of_a_new_key_asks_a_quorum` |
 | A record older than a dropped tombstone is read from its register | `old_gossip_is_checked` | `a_site_that_was_away_for_longer_than_a_tombstone_lasts_does_not_bring_its_bucket_back` |
 | One member's bucket records stay within a budget | `records_stay_within_a_budget` | `documents_put_through_every_node_at_once_stay_within_their_owners_budget` |
-| No PUT is acknowledged into a deleted bucket | `delete_generation_before_listing` | `a_put_through_a_gateway_that_missed_the_deletion_is_refused` |
-| A gateway that meets a delete generation finishes the deletion | - | `a_put_that_meets_the_delete_generation_of_a_deletion_that_stalled_keeps_the_bucket` |
+| No PUT is acknowledged into a deleted bucket | `seal_before_listing` | `a_put_through_a_gateway_that_missed_the_deletion_is_refused` |
+| A gateway that meets a seal finishes the deletion | - | `a_put_that_meets_the_seal_of_a_deletion_that_stalled_keeps_the_bucket` |
 
 ## Edits
 
@@ -239,6 +239,32 @@ A draining replica erases its watermarks and its entries in one batch, so there 
 Smaller rules, which grew out of the code, are not listed, and have scenarios of their own. Three fail only in a model when
 taken out: `edit_yields_to_later_proposals`, `resolved_watermark_of_a_holder` and `only_the_writers_word_is_final`. `disk_syncs` needs
 [a real power cut](planted-bugs.md).
+
+## Moving a bucket
+
+The scenarios are in `shard_moves.rs`. So is the model, in `testing/proofs`.
+
+| Must hold | Rule | Scenario |
+|---|---|---|
+| † No replica takes fast writes once the new set is in use | `move_begins_behind_three_seals` | the model |
+| The old shard is sealed before an answer rests on the new set | `new_set_waits_for_the_seal` | `a_write_to_the_new_shards_is_seen_at_once_by_a_gateway_that_has_not_heard_of_the_move` |
+| A gateway with an old record is told | `read_heeds_a_newer_seal`, `shard_that_is_left_refuses_fast_writes`, `first_trip_reports_the_move` | `a_gateway_that_missed_the_whole_move_reads_and_writes_the_new_shards` |
+| A write is never sent to both sets | `doubtful_fast_write_is_not_spread` | `a_fast_write_that_a_silent_replica_may_have_taken_is_acknowledged_only_if_no_newer_write_hides_it` |
+| A slow request does not come to that | `write_takes_the_latest_record` | `a_request_that_held_its_record_through_a_whole_move_is_served_while_a_replica_is_silent` |
+| A frozen shard never changes | `frozen_shard_refuses_writes` | `a_write_that_stalled_until_its_key_was_copied_is_not_acknowledged` |
+| | `frozen_shard_takes_no_edit` | `an_edit_of_a_version_that_was_read_before_the_move_is_made_in_the_new_shards` |
+| | `copy_waits_for_all_three` | `a_move_waits_for_a_replica_that_is_away_and_everything_works_meanwhile` |
+| | `learner_takes_seals` | `a_new_replica_takes_no_write_for_a_shard_that_its_bucket_has_left` |
+| A tombstone in the new set hides the old entry for good | `move_holds_the_closed_watermark` | `a_deletion_in_the_new_shards_outlasts_any_number_of_collections` |
+| | `resolved_watermark_hides_the_old_set` | the model |
+| | `listing_lays_tombstones_over` | `a_listing_in_mid_move_shows_exactly_what_is_there_with_any_delimiter_and_page_size` |
+| A copy buries no write | `writes_stay_above_the_copies` | `a_write_under_clocks_that_went_back_still_beats_the_copy` |
+| Blocks are claimed for the new key | `copy_claims_its_blocks` | `objects_keep_their_blocks_and_dates_and_the_old_shards_keep_nothing` |
+| | `upload_claims_again` | `uploads_that_began_before_the_move_end_after_it` |
+| No node is needed | `moves_are_resumed` | `another_node_finishes_a_move_whose_node_died_in_any_stage` |
+| | `frozen_set_reopens` | `tags_can_be_changed_in_every_stage` |
+| No hold stays without need | `move_waits_for_its_replicas` | `a_move_that_cannot_begin_holds_up_nobodys_garbage` |
+| | `orphaned_holds_are_lifted` | `a_bucket_can_be_deleted_in_mid_move_only_if_both_sets_together_are_empty` |
 
 ## Upgrades
 

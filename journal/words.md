@@ -18,7 +18,7 @@ The entries of this journal from before the change keep their words and their na
 | marks | watermarks | forest, hash tree | Merkle trees |
 | fence, floor | closed, resolved watermark | exchange | anti-entropy session |
 | grave, bury | expiry marker, convert | mend, owe | resync, hint |
-| seal | delete generation | hole, leftovers | damaged range, untrusted entries |
+| seal | seal | hole, leftovers | damaged range, untrusted entries |
 | seat, question | partition epoch, quorum request | ailments | problems |
 | elector, newcomer, former | voter, learner, draining replica | charter | trust list |
 | keepers | owners | crowd, turn, width | admission, permit, concurrency limit |

@@ -49,18 +49,11 @@ impl Store {
         let (mut statuses, mut next) = (Vec::new(), Some(prefix.clone()));
         while let Some(from) = next {
             let partitions = (0..self.shards()).map(PartitionId).collect();
-            let query = ListQuery {
-                partitions,
-                prefix: prefix.clone(),
-                from,
-                delimiter: None,
-                limit: PAGE,
-                delete_generation: None,
-            };
+            let query = ListQuery { partitions, prefix: prefix.clone(), from, limit: PAGE, ..ListQuery::default() };
             let page = self.0.list(query).await?;
             statuses.extend(page.items.into_iter().filter_map(|item| match item {
                 Listed::Entry { head, .. } => STATUS.decode(&head).ok(),
-                Listed::Prefix(_) => None,
+                Listed::Prefix(_) | Listed::Deleted(_) => None,
             }));
             next = page.next;
         }

@@ -9,7 +9,8 @@ use std::{
 
 use bytes::Bytes;
 use cobble_model::{
-    BlockRef, BucketId, Content, Entry, Key, Kind, Layout, NodeId, PartitionId, Salt, Site, Stamp, ranges::Ranges,
+    BlockRef, BucketId, Content, Entry, Key, Kind, Layout, NodeId, PartitionId, Salt, Site, Stamp, Watermark,
+    ranges::Ranges,
 };
 use tokio::time::Instant;
 
@@ -107,12 +108,62 @@ impl Cluster {
         self.table.read(key).await
     }
 
-    pub async fn tally(&self, shard: PartitionId, bucket: BucketId, kinds: [Kind; 3]) -> Result<([Tally; 3], bool)> {
+    pub async fn tally(
+        &self,
+        shard: PartitionId,
+        bucket: BucketId,
+        kinds: [Kind; 3],
+    ) -> Result<([Tally; 3], bool, u64)> {
         self.table.tally(shard, bucket, kinds).await
     }
 
     pub async fn write(&self, key: &Key, content: Option<Content>) -> Result<Written> {
         self.table.write(key, content).await
+    }
+
+    pub async fn write_above(&self, key: &Key, content: Option<Content>, least: Watermark) -> Result<Written> {
+        self.table.write_above(key, content, least).await
+    }
+
+    pub async fn erase(&self, key: &Key) -> Result<()> {
+        self.table.erase(key).await
+    }
+
+    pub async fn seal_shard(&self, shard: PartitionId, prefix: BucketId, seal: u64) -> Result<()> {
+        self.table.seal_shard(shard, prefix, seal).await
+    }
+
+    pub async fn seal_all(&self, shard: PartitionId, prefix: BucketId, seal: u64, limit: Duration) -> Result<bool> {
+        self.table.seal_all(shard, prefix, seal, limit).await
+    }
+
+    pub async fn seal_all_and_compare(
+        &self,
+        shard: PartitionId,
+        prefix: BucketId,
+        seal: u64,
+        kinds: [Kind; 3],
+        limit: Duration,
+    ) -> Result<bool> {
+        self.table.seal_all_and_compare(shard, prefix, seal, kinds, limit).await
+    }
+
+    pub async fn hold(&self, shard: PartitionId, prefix: BucketId, label: Bytes) -> Result<Watermark> {
+        self.table.hold(shard, prefix, label).await
+    }
+
+    pub async fn lift_hold(&self, shard: PartitionId, prefix: BucketId) -> Result<()> {
+        self.table.lift_hold(shard, prefix).await
+    }
+
+    /// Those that this node can read, each with its label.
+    pub async fn local_holds(&self) -> Vec<(PartitionId, BucketId, Bytes)> {
+        let (state, mut all) = (self.table.replica.state(), Vec::new());
+        for (shard, _) in state.own_partitions() {
+            let holds = self.table.replica.holds(shard).await.unwrap_or_default();
+            all.extend(holds.into_iter().map(|(prefix, label)| (shard, prefix, label)));
+        }
+        all
     }
 
     pub async fn back_off(&self, began: Instant, losses: u32) {
@@ -195,6 +246,10 @@ impl Cluster {
 
     pub fn begin_short_upload(&self, key: Key, salt: Salt) -> Upload {
         self.blocks.begin_short_upload(key, salt)
+    }
+
+    pub async fn store_copy(&self, key: &Key, entry: Entry, blocks: &[BlockRef]) -> Result<Written> {
+        self.blocks.store_copy(key, entry, blocks).await
     }
 
     pub fn abandoned_block_lifetime(&self) -> Duration {

@@ -16,6 +16,7 @@ mod problems;
 mod service;
 mod settings;
 mod survey;
+mod traffic;
 
 use std::sync::{Arc, LazyLock};
 
@@ -55,6 +56,7 @@ pub struct Cluster {
     admitting: Mutex<()>,
     layouts: layout::Layouts,
     surveys: survey::Surveys,
+    meters: traffic::Meters,
     service: service::ServiceHandler,
 }
 
@@ -85,6 +87,7 @@ impl Cluster {
             admitting: Mutex::default(),
             layouts: layout::Layouts::default(),
             surveys: survey::Surveys::default(),
+            meters: traffic::Meters::default(),
             service: service::ServiceHandler::new(),
         });
         peers.belong_to(&cluster);
@@ -92,6 +95,7 @@ impl Cluster {
         membership::start(&cluster);
         peers.spawn(heartbeat::run(cluster.clone()));
         peers.spawn(lines::run(peers.clone()));
+        peers.spawn(traffic::run(cluster.clone()));
         layout::start(&cluster);
         table.start(cluster.clone());
         cluster.blocks.start();
@@ -119,6 +123,7 @@ static ROUTER: LazyLock<Router<Cluster>> = LazyLock::new(|| {
         membership::routes(router);
         service::routes(router);
         survey::routes(router);
+        traffic::routes(router);
     })
 });
 

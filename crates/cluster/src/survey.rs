@@ -24,9 +24,9 @@ use crate::Cluster;
 
 /// How long a site's answers are shared.
 const FRESH_FOR: Duration = Duration::from_millis(500);
-const LAN_TIMEOUT: Duration = Duration::from_millis(500);
+pub(crate) const LAN_TIMEOUT: Duration = Duration::from_millis(500);
 /// The LAN's wait, a handshake and two of the longest round trips.
-const WAN_TIMEOUT: Duration = Duration::from_secs(2);
+pub(crate) const WAN_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Depth {

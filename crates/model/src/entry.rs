@@ -6,6 +6,8 @@
 use std::fmt;
 
 use bytes::Bytes;
+use rand::{RngCore, SeedableRng};
+use rand_pcg::Pcg64Mcg;
 use serde::{Deserialize, Serialize};
 
 use crate::{BucketId, PartitionId, Watermark, mutation::rule, verdict::Version};
@@ -76,6 +78,12 @@ impl Stamp {
     pub fn is_tentative(self) -> bool {
         self.time & 1 == 1 && self.edits() == 0
     }
+
+    /// For sums that tell two sets of stamps apart. It is cheap enough for every write.
+    pub fn digest(self) -> u64 {
+        let mix = |seed| Pcg64Mcg::seed_from_u64(seed).next_u64();
+        mix(mix(self.time) ^ self.writer)
+    }
 }
 
 /// The bytes sort as the stamps do.
@@ -113,8 +121,11 @@ impl Kind {
     pub const REGISTER: Self = Self(1);
     /// The highest ballot that a register has promised.
     pub const PROMISE: Self = Self(2);
-    /// The latest attempt to delete a bucket, in one of its shards. The stamp's time is the attempt's number.
-    pub const DELETE_GENERATION: Self = Self(3);
+    /// The latest attempt to delete a bucket or to [leave](crate::shard_move) one of its shards, as the stamp's time.
+    pub const SEAL: Self = Self(3);
+    /// While it is live, the partition's closed watermark stands still, because a bucket is [moving](crate::shard_move)
+    /// there.
+    pub const HOLD: Self = Self(4);
     /// An upload's claim on a block.
     pub const REFERENCE: Self = Self(8);
     /// The highest ballot promised for an [edit](crate::edit) of the entry whose name follows: a tombstone, stamped
@@ -172,9 +183,9 @@ impl Key {
         (self.kind().0 >= Kind::OBJECT.0).then_some(BucketId(*id))
     }
 
-    /// The key of the delete generation that covers this entry.
-    pub fn delete_generation(&self) -> Option<Key> {
-        self.bucket().map(|bucket| Self::new(self.partition, Kind::DELETE_GENERATION, &[&bucket.0]))
+    /// The key of the seal that covers this entry.
+    pub fn seal(&self) -> Option<Key> {
+        self.bucket().map(|bucket| Self::new(self.partition, Kind::SEAL, &[&bucket.0]))
     }
 
     /// The keys of the promise and the proposal by which this entry's edits are decided.
@@ -182,9 +193,9 @@ impl Key {
         [Kind::EDIT_PROMISE, Kind::PROPOSAL].map(|kind| Self::new(self.partition, kind, &[&self.name]))
     }
 
-    /// This key, and its delete generation's if it has one.
-    pub fn and_delete_generation(&self) -> Vec<Key> {
-        [self.clone()].into_iter().chain(self.delete_generation()).collect()
+    /// This key, and its seal's if it has one.
+    pub fn and_seal(&self) -> Vec<Key> {
+        [self.clone()].into_iter().chain(self.seal()).collect()
     }
 }
 
@@ -206,6 +217,11 @@ pub struct Entry {
 }
 
 impl Entry {
+    /// For the key of a [seal](Kind::SEAL).
+    pub fn seal(seal: u64) -> Self {
+        Self { stamp: Stamp { time: seal, writer: 0 }, content: Some(Content::default()) }
+    }
+
     /// `None` for a tombstone.
     pub fn head(&self) -> Option<&Bytes> {
         self.content.as_ref().map(|content| &content.head)

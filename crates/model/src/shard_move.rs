@@ -9,17 +9,17 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Key, Stamp, id::short_hash, mutation::rule};
+use crate::{Key, Stamp, Watermark, id::short_hash, mutation::rule};
 
 /// How far a move has come. It is in the bucket's record.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Stage {
-    /// Requests use the old set, while the new one's closed watermarks are being stopped.
+    /// Requests use the old set, while the new one's closed watermarks are stopped, and then the old one's fast writes.
     Preparing,
     /// Requests use both. Writes that began before may still end in the old set.
     Draining,
     /// The old set's replicas stop taking writes, and are compared. If that fails, it drains again.
-    Closing,
+    Freezing,
     /// The old set will never change.
     Copying,
     /// Requests use the new set, while the old one's entries are deleted.
@@ -32,99 +32,107 @@ impl Stage {
         (Self::Draining..=Self::Copying).contains(&self)
     }
 
-    /// What a delete generation may make of the old set in this stage.
+    /// What a seal may make of the old set in this stage.
     pub fn access(self) -> Access {
         match self {
-            Self::Preparing => Access::Open,
+            Self::Preparing => Access::NoFastWrites,
             Self::Draining => Access::Draining,
-            Self::Closing | Self::Copying | Self::Clearing => Access::Closed,
+            Self::Freezing | Self::Copying | Self::Clearing => Access::Frozen,
         }
     }
 }
 
 /// What a replica takes for a bucket's shard.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Access {
     Open,
+    /// Every write takes two trips, so that none is stored before its gateway has heard a quorum's seals.
+    NoFastWrites,
     /// No write begins here. One that has begun may end.
     Draining,
     /// Nothing from a gateway, as if the closed watermark were above every stamp.
-    Closed,
+    Frozen,
 }
 
-/// Set in the delete generations of a shard that its bucket is leaving, which never opens again.
+/// Set in the seals of a shard that its bucket is leaving, which never opens again.
 const LEAVING: u64 = 1 << 62;
 
 impl Access {
-    /// The delete generation for a step with this number. Steps of moves and attempts to delete the bucket share one
-    /// count, so of two delete generations the later is the greater.
-    pub const fn delete_generation(self, number: u64) -> u64 {
-        match self {
-            Self::Open => number,
-            Self::Draining => LEAVING | number << 1,
-            Self::Closed => LEAVING | number << 1 | 1,
-        }
+    /// The seal for a step with this number. Steps of moves and attempts to delete the bucket share one
+    /// count, so of two seals the later is the greater.
+    pub const fn seal(self, number: u64) -> u64 {
+        if matches!(self, Self::Open) { number } else { LEAVING | number << 2 | self as u64 }
     }
 
-    pub fn of(delete_generation: u64) -> Self {
-        match (delete_generation & LEAVING, delete_generation & 1) {
+    pub fn of(seal: u64) -> Self {
+        match (seal & LEAVING, seal & 3) {
             (0, _) => Self::Open,
-            (_, 0) => Self::Draining,
-            _ => Self::Closed,
+            (_, 0 | 1) => Self::NoFastWrites,
+            (_, 2) => Self::Draining,
+            _ => Self::Frozen,
         }
     }
 }
 
-/// The number of the step that left this delete generation.
-pub fn number(delete_generation: u64) -> u64 {
-    if delete_generation & LEAVING == 0 { delete_generation } else { (delete_generation & !LEAVING) >> 1 }
+/// The number of the step that left this seal.
+pub fn number(seal: u64) -> u64 {
+    if seal & LEAVING == 0 { seal } else { (seal & !LEAVING) >> 2 }
 }
 
-/// Whether a write whose first trip met this delete generation may have begun after one to the new set, and so must go
+/// Whether a write whose first trip met this seal may have begun after one to the new set, and so must go
 /// there too.
-pub fn turns_writes_away(delete_generation: u64) -> bool {
-    Access::of(delete_generation) != Access::Open && rule("first_trip_reports_the_move")
+pub fn turns_writes_away(seal: u64) -> bool {
+    Access::of(seal) >= Access::Draining && rule("first_trip_reports_the_move")
 }
 
-pub fn refuses_fast_writes(delete_generation: u64) -> bool {
-    Access::of(delete_generation) != Access::Open && rule("draining_shard_refuses_fast_writes")
+pub fn refuses_fast_writes(seal: u64) -> bool {
+    Access::of(seal) != Access::Open && rule("shard_that_is_left_refuses_fast_writes")
 }
 
-pub fn refuses_writes(delete_generation: u64) -> bool {
-    Access::of(delete_generation) == Access::Closed && rule("closed_shard_refuses_writes")
+/// Whether the new set may be used, given how many of an old shard's replicas refuse fast writes. One that did not
+/// could take a fast write that began after a write to the new set, and a slow reader could return the two in the wrong
+/// order.
+pub fn may_begin(refusing: usize) -> bool {
+    refusing == 3 || !rule("move_begins_behind_three_seals")
 }
 
-/// Whether a shard will never change again, given what its three closed replicas hold.
+pub fn refuses_writes(seal: u64) -> bool {
+    Access::of(seal) == Access::Frozen && rule("frozen_shard_refuses_writes")
+}
+
+/// Whether a shard will never change again, given what its three frozen replicas hold.
 pub fn is_final<T: PartialEq>(held: &[T]) -> bool {
     (held.len() == 3 && held.iter().all(|it| *it == held[0])) || !rule("copy_waits_for_all_three")
 }
 
 /// The base, given the highest closed watermark that the new shards had announced when they were held.
-pub fn base_above(announced: Stamp) -> u64 {
-    Stamp::after(announced, 0, 0).time
+pub fn base_above(announced: Watermark) -> u64 {
+    Stamp::after(announced.last_stamp(), 0, 0).time
 }
 
-/// The stamp of the copy that is stored under `key`. Its writer names the claims on its blocks, and so differs by key.
-pub fn base_stamp(base: u64, key: &Key) -> Stamp {
-    Stamp { time: base, writer: Stamp::writer(short_hash(&[&key.name]) | 1) }
+/// In microseconds. Copies are spread over this time after the base, since the Merkle tree divides entries by their
+/// time.
+const COPIES_SPAN: u64 = 1 << 20;
+
+/// The stamp of the copy that is stored under `key`. It names the claims on the copy's blocks, and so differs by key.
+pub fn copy_stamp(base: u64, key: &Key) -> Stamp {
+    let hash = short_hash(&[&key.name]);
+    Stamp { time: base.saturating_add(((hash >> 40) % COPIES_SPAN) & !1), writer: Stamp::writer(hash | 1) }
 }
 
 /// The stamp that members' writes to the new set must pass.
-pub fn above_base(base: u64) -> Stamp {
-    if rule("writes_stay_above_the_base") { Stamp::last_at(base) } else { Stamp::default() }
+pub fn above_copies(base: u64) -> Watermark {
+    if rule("writes_stay_above_the_copies") {
+        Watermark::at(base.saturating_add(COPIES_SPAN))
+    } else {
+        Watermark::default()
+    }
 }
 
-/// Whether the old set's entry counts for a key of which a quorum of the new shard, with this resolved watermark, holds
-/// nothing. A resolved watermark passes the base only after the move, and a tombstone may have been purged since.
-pub fn shows_through(resolved: Stamp, base: u64) -> bool {
-    resolved.time < base || !rule("resolved_watermark_hides_the_old_set")
-}
-
-/// Whether a write may be acknowledged that ended in the old set, although its first trip met a delete generation,
-/// given the stamp that the new set holds afterwards. A member's write there may have ended before this one began, and
-/// hides it.
-pub fn is_still_in_time(held: Option<Stamp>, resolved: Stamp, base: u64) -> bool {
-    held.map_or(shows_through(resolved, base), |held| held.time <= base) || !rule("late_write_looks_at_the_new_set")
+/// Whether this resolved watermark of a new shard shows that the move is over. A tombstone may have been purged there
+/// since, so the old set's entry must not show in its place.
+pub fn is_over(resolved: Watermark, base: u64) -> bool {
+    resolved.time >= base && rule("resolved_watermark_hides_the_old_set")
 }
 
 #[cfg(test)]
@@ -135,10 +143,10 @@ mod tests {
 
     proptest! {
         #[test]
-        fn a_delete_generation_tells_its_step_and_later_steps_win(step in 0..1u64 << 40, later in 1..9u64) {
-            for access in [Access::Open, Access::Draining, Access::Closed] {
-                prop_assert_eq!((Access::of(access.delete_generation(step)), number(access.delete_generation(step))), (access, step));
-                prop_assert!(Access::Draining.delete_generation(step + later) > access.delete_generation(step));
+        fn a_seal_tells_its_step_and_later_steps_win(step in 0..1u64 << 40, later in 1..9u64) {
+            for access in [Access::Open, Access::NoFastWrites, Access::Draining, Access::Frozen] {
+                prop_assert_eq!((Access::of(access.seal(step)), number(access.seal(step))), (access, step));
+                prop_assert!(Access::Draining.seal(step + later) > access.seal(step));
             }
         }
     }

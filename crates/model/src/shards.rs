@@ -9,6 +9,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use rand::{SeedableRng, seq::SliceRandom};
 use rand_pcg::Pcg64Mcg;
+use serde::{Deserialize, Serialize};
 
 use crate::{Layout, NodeId, PartitionId, Site, layout::SHORTEST_UNIT};
 
@@ -140,6 +141,58 @@ pub fn choose(
     shards
 }
 
+/// Whether so many more of `fresh` than of `shards` are in the home, and safe from sites that fail together, that
+/// moving the whole bucket is worth it.
+pub fn have_strayed(layout: &Layout, home: Option<&Site>, shards: &[PartitionId], fresh: &[PartitionId]) -> bool {
+    let is_home = |id| layout.node(id).is_some_and(|node| Some(&node.site) == home);
+    let exposed = layout.exposed_partitions();
+    let is_astray = |shard: &&PartitionId| {
+        let is_at_home = layout.placement(**shard).is_some_and(|it| it.replicas.into_iter().any(is_home));
+        exposed.contains(shard) || (home.is_some() && !is_at_home)
+    };
+    let [now, afterwards] = [shards, fresh].map(|shards| shards.iter().filter(is_astray).count());
+    now >= afterwards + shards.len().div_ceil(8)
+}
+
+/// What a bucket starts with: enough for a load that comes at once, which no move could overtake.
+pub const FIRST_SHARDS: u16 = 16;
+/// A LIST asks every shard, so more would make it dear.
+pub const MAX_SHARDS: u16 = 256;
+
+/// Requests a second.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Traffic {
+    /// In the last seconds.
+    pub now: f32,
+    /// In the last hour or so.
+    pub lately: f32,
+}
+
+impl std::iter::Sum for Traffic {
+    fn sum<I: Iterator<Item = Self>>(parts: I) -> Self {
+        parts.fold(Self::default(), |sum, part| Self { now: sum.now + part.now, lately: sum.lately + part.lately })
+    }
+}
+
+/// How many shards a bucket should have that has `shards` now. The limits for growing are far from those for shrinking.
+pub fn wanted(shards: u16, entries: u64, traffic: Traffic) -> u16 {
+    /// One page of a listing.
+    const LITTLE: u64 = 1_000;
+    /// A tenth of a node's share of the peak.
+    const BUSY: f32 = 30.0;
+    /// For each shard: a fortieth of a node's entries, and its whole share of the peak.
+    const FULL: (u64, f32) = (250_000, 300.0);
+    if entries <= LITTLE && traffic.now.max(traffic.lately) < BUSY / 100.0 {
+        1
+    } else if shards < FIRST_SHARDS {
+        if entries > 10 * LITTLE || traffic.now > BUSY { FIRST_SHARDS } else { shards }
+    } else if entries > FULL.0 * u64::from(shards) || traffic.lately > FULL.1 * f32::from(shards) {
+        shards.saturating_mul(4).min(MAX_SHARDS)
+    } else {
+        shards
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use proptest::prelude::*;
@@ -220,6 +273,16 @@ mod tests {
     fn buckets_without_a_home_are_spread_evenly() {
         let buckets = make(&layout(&[10; 12], 4096), [None; 3].into_iter());
         assert!((0..12).all(|site| (0.2..0.3).contains(&held(&buckets, site))));
+    }
+
+    #[test]
+    fn a_burst_spreads_a_narrow_bucket_and_only_lasting_load_a_wide_one() {
+        let (quiet, burst) = (Traffic::default(), Traffic { now: 10_000.0, lately: 100.0 });
+        assert_eq!([1, 16].map(|shards| wanted(shards, 10, quiet)), [1, 1]);
+        assert_eq!([1, 16].map(|shards| wanted(shards, 5_000, quiet)), [1, 16]);
+        assert_eq!([1, 16].map(|shards| wanted(shards, 10, burst)), [16, 16]);
+        assert_eq!(wanted(16, 10, Traffic { lately: 10_000.0, ..burst }), 64);
+        assert_eq!([1, 16, 64, 256].map(|shards| wanted(shards, 1 << 30, quiet)), [16, 64, 256, 256]);
     }
 
     proptest! {

@@ -18,6 +18,13 @@ pub enum Holding {
     Version(Version),
 }
 
+impl Holding {
+    /// That of a replica which holds nothing.
+    pub fn resolved(self) -> Option<Watermark> {
+        if let Self::Nothing { resolved } = self { Some(resolved) } else { None }
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Verdict {
     /// Never written, or deleted so long ago that every replica knows it.

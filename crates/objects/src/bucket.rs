@@ -1,6 +1,6 @@
 //! Buckets: a register for each name, which says who owns it, where its shards are and how it is set up.
 //!
-//! Entries are named by the bucket's random id, so a later bucket of the same name starts empty whatever is left over.
+//! Entries are named by a random prefix, so a later bucket of the same name starts empty whatever is left over.
 
 use std::{
     collections::BTreeMap,
@@ -12,17 +12,17 @@ use cobble_model::{
     BucketId, PartitionId, Site,
     format::Record,
     mutation::rule,
-    shards::{self, Home},
+    shards::{self, FIRST_SHARDS, Home, MAX_SHARDS},
 };
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 
-use crate::{Acl, Error, Objects, Quota, Result, Rule, deletion::State, record::Registered};
-
-const DEFAULT_SHARDS: u16 = 16;
-
-/// A LIST asks every shard, so more would make it dear.
-pub const MAX_SHARDS: u16 = 256;
+use crate::{
+    Acl, Error, Objects, Quota, Result, Rule,
+    deletion::State,
+    record::Registered,
+    shards::{Move, ShardSet},
+};
 
 const NO_HOME: &str = "none";
 
@@ -40,8 +40,11 @@ pub struct Bucket {
     pub created: u64,
     /// The site where its members are, unless they are everywhere. Its host names lead there, and its shards lie near.
     pub home: Option<String>,
-    /// Never empty.
-    pub(crate) shards: Vec<PartitionId>,
+    /// Those that take its writes.
+    pub(crate) shards: ShardSet,
+    /// Whether their number was asked for. Otherwise it follows the bucket's size and traffic.
+    pub has_fixed_shards: bool,
+    pub(crate) moving: Option<Move>,
     pub(crate) state: State,
     /// How large this record may be: what its owner's [holdings](crate::holdings) cover.
     #[serde(with = "postcard::fixint::le")]
@@ -82,17 +85,13 @@ pub enum Document {
     Website,
 }
 
+#[derive(Default)]
 pub struct NewBucket {
-    pub shards: u16,
+    /// A number to keep. Otherwise it follows the bucket's size and traffic.
+    pub shards: Option<u16>,
     /// Its home, or `none`. Otherwise, as for any name of an Amazon region, its home is the site of this node.
     pub location: Option<String>,
     pub settings: BucketSettings,
-}
-
-impl Default for NewBucket {
-    fn default() -> Self {
-        Self { shards: DEFAULT_SHARDS, location: None, settings: BucketSettings::default() }
-    }
 }
 
 cobble_model::record!(const BUCKET: Bucket = "bucket");
@@ -107,11 +106,6 @@ impl Registered for Bucket {
 }
 
 impl Bucket {
-    /// The partitions that hold its entries.
-    pub fn shards(&self) -> &[PartitionId] {
-        &self.shards
-    }
-
     pub(crate) fn exists(&self) -> bool {
         !matches!(self.state, State::Deleted { .. })
     }
@@ -129,7 +123,9 @@ impl Bucket {
             owner: "CKEXAMPLE".into(),
             created: 0,
             home: None,
-            shards: (0..4).map(PartitionId).collect(),
+            shards: ShardSet { prefix: BucketId(id), partitions: (0..4).map(PartitionId).collect() },
+            has_fixed_shards: false,
+            moving: None,
             state: State::default(),
             held_bytes: 0,
             settings: BucketSettings::default(),
@@ -181,14 +177,19 @@ impl Objects {
         if let Some(bucket) = self.lookup(name).await?.filter(Bucket::exists) {
             return owned(bucket);
         }
-        let home = self.home_named(new.location);
+        let (home, id) = (self.home_named(new.location), BucketId(self.random()));
         let mut bucket = Bucket {
             name: name.to_owned(),
-            id: BucketId(self.random()),
+            id,
             owner: owner.to_owned(),
             created: self.now(),
             home: home.as_ref().map(Site::to_string),
-            shards: self.choose_shards(home, new.shards).await?,
+            shards: ShardSet {
+                prefix: id,
+                partitions: self.choose_shards(home, new.shards.unwrap_or(FIRST_SHARDS)).await?,
+            },
+            has_fixed_shards: new.shards.is_some(),
+            moving: None,
             state: State::default(),
             held_bytes: 0,
             settings: new.settings,
@@ -215,19 +216,20 @@ impl Objects {
         owned(made)
     }
 
-    fn home_named(&self, location: Option<String>) -> Option<Site> {
+    pub(crate) fn home_named(&self, location: Option<String>) -> Option<Site> {
         let named =
             self.cluster.links().into_iter().map(|link| link.site).find(|site| location.as_deref() == Some(&site.0));
         named.or_else(|| (location.as_deref() != Some(NO_HOME)).then(|| self.cluster.site().clone()))
     }
 
-    async fn choose_shards(&self, home: Option<Site>, wanted: u16) -> Result<Vec<PartitionId>> {
+    pub(crate) async fn choose_shards(&self, home: Option<Site>, wanted: u16) -> Result<Vec<PartitionId>> {
         let home = match home {
             Some(site) => Some(Home { round_trips: self.cluster.round_trips_from(&site).await, site }),
             None => None,
         };
         let layout = self.cluster.layout().ok_or(cobble_cluster::Error::NoLayout)?;
-        let existing = self.sample_cached(SAMPLED_BUCKETS).filter(Bucket::exists).flat_map(|bucket| bucket.shards);
+        let existing =
+            self.sample_cached(SAMPLED_BUCKETS).filter(Bucket::exists).flat_map(|bucket| bucket.shards.partitions);
         let wanted = wanted.clamp(1, MAX_SHARDS).into();
         Ok(shards::choose(&layout, home.as_ref(), existing, wanted, self.cluster.random()))
     }

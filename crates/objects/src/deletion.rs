@@ -2,7 +2,7 @@
 //!
 //! **No write is acknowledged into a deleted bucket, and no bucket is deleted with an acknowledged object in it.**
 //!
-//! Each attempt has a number, its **delete generation**. It sets the bucket's register to deleting, lists the shards on
+//! Each attempt has a number, its **seal**. It sets the bucket's register to deleting, lists the shards on
 //! replicas that store that number first, and then sets the register to deleted or back. A write's quorum shares a
 //! replica with the listing's. Either that replica had the write before the number, and the listing shows it, or its
 //! answer to the write reports the number. A gateway that is told of an attempt whose end it has not seen consults the
@@ -15,37 +15,59 @@ use crate::{Bucket, Error, Objects, Result, bucket::same_bucket};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum State {
-    Alive { failed_attempts: u64 },
-    Deleting { attempt: u64 },
-    Deleted { at: u64 },
+    /// Counts the failed attempts and the steps of moves, whose seals are numbered in one series.
+    Alive {
+        steps: u64,
+    },
+    Deleting {
+        attempt: u64,
+    },
+    Deleted {
+        at: u64,
+    },
 }
 
 impl Default for State {
     fn default() -> Self {
-        Self::Alive { failed_attempts: 0 }
+        Self::Alive { steps: 0 }
     }
 }
 
 impl State {
-    /// Whether the attempt that left this delete generation is known to have failed. No delete generation at all is
+    /// Whether the attempt that left this seal is known to have failed. No seal at all is
     /// attempt 0.
-    fn has_outlived(self, delete_generation: u64) -> bool {
+    fn has_outlived(self, seal: u64) -> bool {
         match self {
-            Self::Alive { failed_attempts } => delete_generation <= failed_attempts,
-            Self::Deleting { attempt } => delete_generation < attempt,
+            Self::Alive { steps } => seal <= steps,
+            Self::Deleting { attempt } => seal < attempt,
             Self::Deleted { .. } => false,
         }
     }
 
-    /// Starts an attempt, or joins the one that is under way.
-    fn begin(&mut self) {
-        if let Self::Alive { failed_attempts } = *self {
-            *self = Self::Deleting { attempt: failed_attempts + 1 };
+    /// The number of the latest attempt or step.
+    pub(crate) fn step(self) -> u64 {
+        match self {
+            Self::Alive { steps: number } | Self::Deleting { attempt: number } => number,
+            Self::Deleted { .. } => u64::MAX,
         }
     }
 
-    fn fail(&mut self, attempt: u64) {
-        self.end(attempt, Self::Alive { failed_attempts: attempt });
+    /// Counts a step of a move, unless an attempt is under way: the shards that it has sealed must stay the bucket's.
+    pub(crate) fn take_step(&mut self) -> bool {
+        let Self::Alive { steps } = self else { return false };
+        *steps += 1;
+        true
+    }
+
+    /// Starts an attempt, or joins the one that is under way.
+    fn begin(&mut self) {
+        if let Self::Alive { steps } = *self {
+            *self = Self::Deleting { attempt: steps + 1 };
+        }
+    }
+
+    pub(crate) fn fail(&mut self, attempt: u64) {
+        self.end(attempt, Self::Alive { steps: attempt });
     }
 
     fn end(&mut self, attempt: u64, outcome: Self) {
@@ -72,14 +94,14 @@ impl Shows {
 impl Objects {
     /// Deletes a bucket if it holds no object. Its unfinished uploads go with it.
     pub async fn delete_bucket(&self, bucket: &Bucket) -> Result<()> {
-        // Most refusals are found here, before any delete generation makes other gateways consult the register.
+        // Most refusals are found here, before any seal makes other gateways consult the register.
         if self.holds_objects(bucket, None).await? {
             return self.current(bucket).await.and(Err(Error::BucketNotEmpty));
         }
         let begun = self.change_bucket(bucket, |held| held.state.begin()).await?;
         let State::Deleting { attempt } = begun.state else { return Err(Error::NoSuchBucket) };
-        let outcome = match self.holds_objects(bucket, Some(attempt)).await? {
-            true => State::Alive { failed_attempts: attempt },
+        let outcome = match self.holds_objects(&begun, Some(attempt)).await? {
+            true => State::Alive { steps: attempt },
             false => State::Deleted { at: self.now() },
         };
         let ended = self.change_bucket(bucket, |held| {
@@ -93,14 +115,14 @@ impl Objects {
             Ok(_) | Err(Error::BucketReplaced | Error::NoSuchBucket) => {}
             Err(error) => return Err(error),
         }
-        if let Err(error) = self.clear_deleted(bucket).await {
+        if let Err(error) = self.clear_deleted(&begun).await {
             tracing::debug!(bucket = bucket.name, %error, "left a deleted bucket's uploads to housekeeping");
         }
         Ok(())
     }
 
-    async fn holds_objects(&self, bucket: &Bucket, delete_generation: Option<u64>) -> Result<bool> {
-        let mut scan = self.scan_bucket(bucket, Kind::OBJECT, b"").sealing(delete_generation);
+    async fn holds_objects(&self, bucket: &Bucket, seal: Option<u64>) -> Result<bool> {
+        let mut scan = self.scan_bucket(bucket, Kind::OBJECT, b"").sealing(seal);
         Ok(!scan.take(1).await?.is_empty())
     }
 
@@ -110,16 +132,16 @@ impl Objects {
         if current.exists() { Ok(current) } else { Err(Error::NoSuchBucket) }
     }
 
-    /// Checks that an answer from replicas which reported `delete_generation` may be given. It nearly always may,
+    /// Checks that an answer from replicas whose seal has this number may be given. It nearly always may,
     /// without a trip.
-    pub(crate) async fn confirm(&self, bucket: &Bucket, delete_generation: u64, shows: Shows) -> Result<()> {
-        if bucket.state.has_outlived(delete_generation) {
+    pub(crate) async fn confirm(&self, bucket: &Bucket, seal: u64, shows: Shows) -> Result<()> {
+        if bucket.state.has_outlived(seal) {
             return Ok(());
         }
         let consult = async {
-            let mut current = self.current(bucket).await?;
-            if shows == Shows::AnObject && !current.state.has_outlived(delete_generation) {
-                current = self.change_bucket(bucket, |held| held.state.fail(delete_generation)).await?;
+            let mut current = self.record_that(bucket, |newer| newer.state.has_outlived(seal)).await?;
+            if shows == Shows::AnObject && !current.state.has_outlived(seal) {
+                current = self.change_bucket(bucket, |held| held.state.fail(seal)).await?;
             }
             if current.exists() { Ok(()) } else { Err(Error::NoSuchBucket) }
         };
@@ -135,13 +157,13 @@ mod tests {
     const DELETED: State = State::Deleted { at: 7 };
 
     #[test]
-    fn a_write_that_meets_the_delete_generation_first_makes_the_attempt_fail() {
+    fn a_write_that_meets_the_seal_first_makes_the_attempt_fail() {
         let mut state = State::default();
         state.begin();
         assert!(state.has_outlived(0) && !state.has_outlived(1));
         state.fail(1);
         state.end(1, DELETED);
-        assert_eq!(state, State::Alive { failed_attempts: 1 });
+        assert_eq!(state, State::Alive { steps: 1 });
         assert!(state.has_outlived(1));
     }
 

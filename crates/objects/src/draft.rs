@@ -4,12 +4,11 @@
 use std::{mem, sync::Arc};
 
 use bytes::Bytes;
-use cobble_cluster::{Direction, Upload, Written};
-use cobble_model::{BLOCK_SIZE, BlockRef, Key, Site};
+use cobble_cluster::{Direction, Upload};
+use cobble_model::{BLOCK_SIZE, BlockRef, Key, Site, Stamp};
 
 use crate::{
-    Attributes, Bucket, Error, Etag, Objects, Result, Summary, Usage,
-    deletion::Shows,
+    Attributes, Bucket, Etag, Objects, Result, Summary, Usage,
     object::{Data, Head, Manifest},
     quota::Reservation,
     table::{self, Table},
@@ -55,6 +54,7 @@ impl Transfer {
 
 impl Draft {
     pub(crate) fn new(objects: &Arc<Objects>, bucket: &Arc<Bucket>, key: Key) -> Self {
+        objects.note_request(bucket);
         let (objects, bucket, room) = (objects.clone(), bucket.clone(), objects.reservation(bucket));
         Self { objects, bucket, key, size: 0, room, buffer: Vec::new(), transfer: None }
     }
@@ -66,7 +66,7 @@ impl Draft {
 
     fn near_home(&self, upload: Upload) -> Upload {
         match &self.bucket.home {
-            Some(home) => upload.near(Site(home.as_str().into()), self.bucket.shards.iter().copied()),
+            Some(home) => upload.near(Site(home.as_str().into()), self.bucket.shards().iter().copied()),
             None => upload,
         }
     }
@@ -120,23 +120,23 @@ impl Draft {
     pub async fn commit(mut self, etag: Etag, attributes: &Attributes) -> Result<Summary> {
         let head = Head::new(self.size, etag, attributes);
         self.room.cover(Usage::of_entry(&self.key, head.size, head.metadata)).await?;
-        let written = if self.size <= INLINE_LIMIT as u64 {
+        let stamp = if self.size <= INLINE_LIMIT as u64 {
             let content = Data::Inline(mem::take(&mut self.buffer).into()).content(
                 &head,
                 attributes,
                 self.objects.cluster.format(),
             );
-            let cluster = &self.objects.cluster;
-            cluster.admit(self.room.spend(cluster.write(&self.key, Some(content)))).await?
+            let write = self.objects.write_entry(&self.bucket, &self.key, Some(content));
+            self.objects.admit(self.room.spend(write)).await?
         } else if self.transfer.is_none() {
             Box::pin(self.commit_one_block(&head, attributes)).await?
         } else {
             Box::pin(self.commit_blocks(&head, attributes)).await?
         };
-        self.objects.conclude(&self.bucket, &self.key, &head, written).await
+        Ok(head.summary(stamp))
     }
 
-    async fn commit_one_block(&mut self, head: &Head, attributes: &Attributes) -> Result<Written> {
+    async fn commit_one_block(&mut self, head: &Head, attributes: &Attributes) -> Result<Stamp> {
         let cluster = &self.objects.cluster;
         cluster.admit_transfer(Direction::Out, self.buffer.len()).await?;
         let upload = self.near_home(cluster.begin_short_upload(self.key.clone(), self.bucket.salt()));
@@ -148,13 +148,21 @@ impl Draft {
             )
         };
         self.room.in_blocks = self.size;
-        Ok(self.room.spend(upload.put_and_commit(mem::take(&mut self.buffer).into(), content)).await?)
+        self.room
+            .spend(self.objects.commit_one_block(&self.bucket, upload, mem::take(&mut self.buffer).into(), content))
+            .await
     }
 
-    async fn commit_blocks(&mut self, head: &Head, attributes: &Attributes) -> Result<Written> {
+    async fn commit_blocks(&mut self, head: &Head, attributes: &Attributes) -> Result<Stamp> {
         let (upload, blocks) = self.flush().await?;
         let data = Data::Blocks(Arc::new(Manifest { blocks, assembly: None }));
-        Ok(self.room.spend(upload.commit(data.content(head, attributes, self.objects.cluster.format()))).await?)
+        self.room
+            .spend(self.objects.commit_entry(
+                &self.bucket,
+                &upload,
+                data.content(head, attributes, self.objects.cluster.format()),
+            ))
+            .await
     }
 }
 
@@ -170,21 +178,5 @@ impl Objects {
         let mut draft = self.draft(bucket, key);
         draft.write(&body).await?;
         draft.commit(etag, &Attributes::default()).await
-    }
-
-    /// What follows every write of an object, before it may be acknowledged.
-    pub(crate) async fn conclude(&self, bucket: &Bucket, key: &Key, head: &Head, written: Written) -> Result<Summary> {
-        self.keep(bucket, key, written.delete_generation, Shows::AnObject).await?;
-        Ok(head.summary(written.stamp))
-    }
-
-    /// Confirms that the bucket which an entry was written into still exists, and otherwise takes the entry away. That
-    /// is the only write that is ever undone: nobody can read a deleted bucket.
-    pub(crate) async fn keep(&self, bucket: &Bucket, key: &Key, delete_generation: u64, shows: Shows) -> Result<()> {
-        let confirmed = self.confirm(bucket, delete_generation, shows).await;
-        if let Err(Error::NoSuchBucket | Error::BucketReplaced) = confirmed {
-            Box::pin(self.cluster.write(key, None)).await?;
-        }
-        confirmed
     }
 }

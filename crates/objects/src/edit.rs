@@ -31,7 +31,7 @@ pub(crate) struct Editors(Vec<u32>);
 pub(crate) struct Queues(Mutex<BTreeMap<Key, Arc<tokio::sync::Mutex<()>>>>);
 
 impl Queues {
-    fn of(&self, key: &Key) -> Arc<tokio::sync::Mutex<()>> {
+    pub(crate) fn of(&self, key: &Key) -> Arc<tokio::sync::Mutex<()>> {
         let mut queues = self.0.lock();
         queues.retain(|_, queue| Arc::strong_count(queue) > 1);
         if rule("edits_take_turns") { queues.entry(key.clone()).or_default().clone() } else { Arc::default() }
@@ -69,7 +69,7 @@ impl Objects {
         change: impl Fn(&mut Attributes),
     ) -> Result<()> {
         let (entry_key, editor) = (bucket.object_key(key), self.cluster.random() as u32);
-        let queue = self.edit_queues.of(&entry_key);
+        let queue = self.queues.of(&entry_key);
         let _turn = match queue.try_lock() {
             Ok(turn) => turn,
             Err(_) => {
@@ -80,24 +80,30 @@ impl Objects {
         };
         let mut room = self.reservation(bucket);
         for losses in 0.. {
-            let (began, Object { summary, mut attributes, stamp, editors, data }) = (Instant::now(), object);
+            let (began, Object { summary, mut attributes, stamp, place, editors, data }) = (Instant::now(), object);
             let had = encoded_len(&attributes);
             change(&mut attributes);
             let editors = Editors([editor].into_iter().chain(editors.0).take(MAX_EDITORS).collect());
-            let head = Head { editors, ..Head::new(summary.size, summary.etag, &attributes) };
+            let modified = Some(summary.modified).filter(|&modified| modified != stamp.time);
+            let head = Head { editors, modified, ..Head::new(summary.size, summary.etag, &attributes) };
             room.cover(Usage { metadata: head.metadata.saturating_sub(had), ..Usage::default() }).await?;
             let content = data.content(&head, &attributes, self.cluster.format());
-            let current = match room.spend(self.cluster.edit(&entry_key, stamp, Some(content))).await? {
-                Edited::Made => return Ok(()),
-                Edited::Unknown if rule("edit_looks_for_itself") => {
+            let current = match room.spend(self.edit_entry(bucket, (&place, stamp), Some(content))).await? {
+                None => self.get(bucket, key).await?,
+                Some(Edited::Made) => return Ok(()),
+                Some(Edited::Unknown) if rule("edit_looks_for_itself") => {
                     let current = self.get(bucket, key).await?;
-                    if current.as_ref().and_then(|current| current.editor_of(stamp)).ok_or(Error::Contended)? == editor
+                    // A move keeps a version's editors, but not the stamp that says whose edit is which.
+                    let has_moved_on = |it: &Object| it.place != place && it.editors.0.contains(&editor);
+                    if current.as_ref().is_some_and(has_moved_on)
+                        || current.as_ref().and_then(|current| current.editor_of(stamp)).ok_or(Error::Contended)?
+                            == editor
                     {
                         return Ok(());
                     }
                     current
                 }
-                Edited::NotMade | Edited::Unknown => {
+                Some(Edited::NotMade | Edited::Unknown) => {
                     // An object that is gone has no competing edits to wait for.
                     let is_there = async { self.get(bucket, key).await?.ok_or(Error::NoSuchKey) };
                     try_join(self.cluster.back_off(began, losses).map(Ok), is_there).await?;
@@ -109,8 +115,8 @@ impl Objects {
         Err(Error::Contended)
     }
 
-    /// Deletes the version stamped `seen`, if it has been neither replaced nor edited.
-    pub async fn expire(&self, bucket: &Bucket, key: &str, seen: Stamp) -> Result<Edited> {
-        Ok(self.cluster.edit(&bucket.object_key(key), seen, None).await?)
+    /// Deletes this version, if it has been neither replaced nor edited.
+    pub async fn expire(&self, bucket: &Bucket, seen: &Object) -> Result<Edited> {
+        Ok(self.edit_entry(bucket, (&seen.place, seen.stamp), None).await?.unwrap_or(Edited::NotMade))
     }
 }

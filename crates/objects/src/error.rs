@@ -18,6 +18,14 @@ pub enum Error {
     BucketNotEmpty,
     #[error("the bucket was deleted and made again during this request; send it again")]
     BucketReplaced,
+    #[error("the bucket is still moving, or being deleted; `cobble bucket show` says how far that has come")]
+    StillMoving,
+    #[error("a replica of the bucket's shards is away, moving or catching up")]
+    ReplicaAway,
+    #[error(
+        "there is no site {0}; `cobble status` lists the sites, and `none` is for a bucket that is used everywhere"
+    )]
+    NoSuchSite(String),
     #[error("others are changing this object too, and this change may not have been made; try again")]
     Contended,
     #[error("a key may own {0} buckets; delete one first")]

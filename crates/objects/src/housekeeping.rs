@@ -1,4 +1,5 @@
-//! What nobody asks for: expiring objects, giving up old uploads, and removing what failed requests left behind.
+//! What nobody asks for: expiring objects, giving up old uploads, removing what failed requests left behind, and
+//! [fitting](crate::fitting) the shards to the bucket.
 //!
 //! Each bucket is tidied once a day, in an hour that its id picks, by its **steward**: the first reachable replica of
 //! its first shard. Two nodes may both think that they are the steward, which only wastes work. An expiry is an
@@ -9,12 +10,12 @@
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use cobble_model::{Kind, PartitionId, mutation::rule};
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
 
 use crate::{
     Bucket, DAY, MultipartId, Object, Objects, Result, Summary,
-    listing::Row,
     names::{self, BUCKET_PREFIX, MULTIPART, PART},
+    scan::Row,
 };
 
 const HOUR: u64 = DAY / 24;
@@ -46,6 +47,9 @@ pub(crate) async fn run(objects: Arc<Objects>) {
                 tracing::info!(bucket = bucket.name, %error, "housekeeping will try this bucket again");
             }
         }
+        if let Err(error) = objects.lift_orphaned_holds().await {
+            tracing::debug!(%error, "housekeeping will look at the holds again");
+        }
         let partitions = (0..objects.cluster.partitions()).filter(|&number| has_its_hour(number.into()));
         for partition in partitions.map(PartitionId).filter(|&partition| objects.is_housekeeper_of(partition)) {
             if let Err(error) = objects.tidy_parts_in(partition).await {
@@ -57,8 +61,8 @@ pub(crate) async fn run(objects: Arc<Objects>) {
 }
 
 impl Objects {
-    fn is_housekeeper(&self, bucket: &Bucket) -> bool {
-        bucket.shards.first().is_some_and(|&shard| self.is_housekeeper_of(shard))
+    pub(crate) fn is_housekeeper(&self, bucket: &Bucket) -> bool {
+        bucket.shards().first().is_some_and(|&shard| self.is_housekeeper_of(shard))
     }
 
     fn is_housekeeper_of(&self, partition: PartitionId) -> bool {
@@ -82,12 +86,12 @@ impl Objects {
         });
     }
 
-    async fn tidy_now(&self, bucket: &Bucket) -> Result<()> {
+    async fn tidy_now(self: &Arc<Self>, bucket: &Bucket) -> Result<()> {
         self.tidy(bucket, self.times().await?.earliest()).await
     }
 
     /// Does everything that is due in this bucket at the time `now`.
-    pub async fn tidy(&self, bucket: &Bucket, now: u64) -> Result<()> {
+    pub async fn tidy(self: &Arc<Self>, bucket: &Bucket, now: u64) -> Result<()> {
         let bucket = self.current(bucket).await?;
         if !bucket.settings.lifecycle.is_empty() || !rule("bucket_without_rules_is_not_scanned") {
             self.tidy_uploads(&bucket, now).await?;
@@ -99,7 +103,7 @@ impl Objects {
                 self.expire_under(&bucket, prefix, now).await?;
             }
         }
-        Ok(())
+        self.fit(&bucket, now).await
     }
 
     async fn expire_under(&self, bucket: &Bucket, prefix: &str, now: u64) -> Result<()> {
@@ -120,11 +124,12 @@ impl Objects {
         let mut rules = bucket.settings.lifecycle.iter();
         if !due && rules.any(|rule| rule.expires(&key, &summary).is_some_and(|time| time <= now)) {
             // It depends on the tags, which a listing does not show.
-            let object = self.cluster.read(&row.key).await?.entry.map(Object::decode).transpose()?.flatten();
+            let entry = self.cluster.read(&row.key).await?.entry;
+            let object = entry.map(|entry| Object::decode(row.key.clone(), entry)).transpose()?.flatten();
             due = object.is_some_and(|object| object.stamp == row.stamp && is_due(&object.attributes.tags));
         }
         if due {
-            self.expire(bucket, &key, row.stamp).await?;
+            self.edit_entry(bucket, (&row.key, row.stamp), None).await?;
         }
         Ok(())
     }
@@ -155,14 +160,14 @@ impl Objects {
             for row in rows {
                 let (key, id) = names::parse_multipart(&row.key.name)?;
                 if bucket.settings.abandonment(&key, id.initiated()).is_some_and(|(time, _)| time <= now) {
-                    self.cluster.write(&row.key, None).await?;
+                    self.write_entry(bucket, &row.key, None).await?;
                 } else {
                     orphans.remove(&id);
                 }
             }
         }
         for id in orphans {
-            self.remove_all(self.scan_bucket(bucket, PART, &id.0)).await?;
+            self.remove_parts(bucket, id).await?;
         }
         Ok(())
     }
@@ -180,8 +185,8 @@ impl Objects {
 
     /// Removes whatever is left in a deleted bucket: unfinished uploads, and writes that came too late.
     pub(crate) async fn clear_deleted(&self, bucket: &Bucket) -> Result<()> {
-        let clear = |kind| self.remove_all(self.scan_bucket(bucket, kind, b""));
-        let holding = self.release_holdings(bucket);
-        futures::try_join!(holding, clear(MULTIPART), clear(PART), clear(Kind::OBJECT)).map(drop)
+        let lifting = try_join_all(bucket.new_set().map(|set| self.lift_holds(set)));
+        let erasing = try_join_all(bucket.sets().map(|set| self.erase_set(set)));
+        futures::try_join!(self.release_holdings(bucket), lifting, erasing).map(drop)
     }
 }

@@ -31,7 +31,7 @@ pub struct Inspected {
     pub next: Option<Bytes>,
 }
 
-/// Buckets' names by id, which never change. Filled only by inspections.
+/// Buckets' names by the prefixes of their sets of shards, which never change. Filled only by inspections.
 #[derive(Default)]
 pub(crate) struct BucketNames(Mutex<BTreeMap<BucketId, String>>);
 
@@ -45,7 +45,7 @@ impl Objects {
         let mut entries = Vec::with_capacity(rows.len());
         for (key, entry) in rows {
             let (id, stamp) = (key.bucket().unwrap_or(BucketId([0; 8])), entry.stamp.to_string());
-            let object = Object::decode(entry)?;
+            let object = Object::decode(key.clone(), entry)?;
             let blocks_missing = match object.as_ref().map(|object| &object.data) {
                 Some(Data::Blocks(manifest)) => self.blocks_missing(manifest).await,
                 _ => 0,
@@ -79,7 +79,7 @@ impl Objects {
         let text = |bytes: &[u8]| String::from_utf8_lossy(bytes).trim_end_matches('\0').escape_debug().to_string();
         match (Kind(kind), bucket) {
             (Kind::OBJECT, Some((bucket, key))) => format!("{bucket}/{}", text(key)),
-            (Kind::DELETE_GENERATION, Some((bucket, _))) => format!("one shard of {bucket}"),
+            (Kind::SEAL, Some((bucket, _))) => format!("one shard of {bucket}"),
             (names::MULTIPART | names::PART, Some((bucket, _))) => format!("an unfinished upload to {bucket}"),
             (Kind::REGISTER | Kind::PROMISE, _) => format!("the record {}", text(rest)),
             (Kind::REFERENCE, _) => "a reference to a block".into(),
@@ -91,7 +91,10 @@ impl Objects {
     fn bucket_name(&self, id: BucketId) -> String {
         let mut names = self.bucket_names.0.lock();
         if !names.contains_key(&id) {
-            names.extend(self.all_cached::<Bucket>().map(|bucket| (bucket.id, bucket.name)));
+            names.extend(
+                self.all_cached::<Bucket>()
+                    .flat_map(|it| Vec::from_iter(it.sets().map(|set| (set.prefix, it.name.clone())))),
+            );
         }
         names.entry(id).or_insert_with(|| format!("#{}", HEXLOWER.encode(&id.0))).clone()
     }

@@ -16,19 +16,24 @@ mod deletion;
 mod domain;
 mod draft;
 mod edit;
+mod entries;
 mod error;
+mod fitting;
 mod holdings;
 mod housekeeping;
 mod import;
 mod inspect;
 mod lifecycle;
 mod listing;
+mod moving;
 mod multipart;
 mod names;
 mod object;
 mod quota;
 mod reading;
 mod record;
+mod scan;
+mod shards;
 mod table;
 mod usage;
 mod window;
@@ -37,15 +42,17 @@ use std::sync::Arc;
 
 pub use access_key::AccessKey;
 pub use attributes::{Acl, Algorithm, Attributes, Checksum, Encryption, Etag, Field, Nonce, Tag};
-pub use bucket::{Bucket, BucketSettings, Document, MAX_SHARDS, NewBucket, Rights};
+pub use bucket::{Bucket, BucketSettings, Document, NewBucket, Rights};
 use cobble_cluster::Cluster;
 pub use cobble_cluster::{Edited, Times};
+pub use cobble_model::shards::MAX_SHARDS;
 pub use draft::{Draft, INLINE_LIMIT};
 pub use error::{Error, Result};
 pub use import::Uploaded;
 pub use inspect::{Inspected, InspectedEntry};
 pub use lifecycle::{DAY, Expiry, Rule};
 pub use listing::{ListRequest, Page};
+pub use moving::Destination;
 pub use multipart::{ChecksumPlan, MAX_OBJECT_SIZE, MAX_PARTS, Multipart, MultipartId, Part, PartDraft, UploadSummary};
 pub use object::{Object, Segment, Summary};
 use tokio::sync::Semaphore;
@@ -55,7 +62,9 @@ pub use usage::{Quota, Usage};
 pub struct Objects {
     cluster: Arc<Cluster>,
     transfers: window::Transfers,
-    edit_queues: edit::Queues,
+    queues: edit::Queues,
+    sealed: entries::Sealed,
+    moves: moving::Running,
     ledger: quota::QuotaLedger,
     rate_limits: holdings::RateLimits,
     bucket_names: inspect::BucketNames,
@@ -69,7 +78,9 @@ impl Objects {
         let objects = Arc::new(Self {
             cluster,
             transfers: Default::default(),
-            edit_queues: Default::default(),
+            queues: Default::default(),
+            sealed: Default::default(),
+            moves: Default::default(),
             ledger: Default::default(),
             rate_limits: Default::default(),
             bucket_names: Default::default(),
@@ -77,6 +88,7 @@ impl Objects {
             key_lookups: Semaphore::new(access_key::MAX_LOOKUPS),
         });
         objects.cluster.spawn(housekeeping::run(objects.clone()));
+        objects.cluster.spawn(fitting::run(objects.clone()));
         objects
     }
 

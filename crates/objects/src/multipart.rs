@@ -1,8 +1,9 @@
-//! Multipart uploads. The upload and each of its parts is an entry in the shard of the object's key, so any gateway
+//! Multipart uploads. The upload and each of its parts is an entry of the bucket, so any gateway
 //! can take any part. Completing references the parts' blocks from the object's entry, and moves no byte.
 
 use std::{fmt, str::FromStr, sync::Arc};
 
+use bytes::Bytes;
 use cobble_model::{BlockRef, Content, Key, Stamp, format::encoded_len, mutation::rule};
 use data_encoding::HEXLOWER;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -12,9 +13,9 @@ use crate::{
     Algorithm, Attributes, Bucket, Checksum, Draft, Error, Etag, ListRequest, Nonce, Objects, Page, Result, Segment,
     Summary, Usage,
     deletion::Shows,
-    listing::Scan,
     names::{self, AFTER_ALL_TEXT, MULTIPART, PART},
     object::{Data, Head, Manifest},
+    scan::Scan,
     table::{self, Table},
 };
 
@@ -86,7 +87,7 @@ impl Multipart {
     }
 
     fn part_key(&self, number: u16) -> Key {
-        self.bucket.part_key(&self.key, self.summary.id, number)
+        self.bucket.part_key(self.summary.id, number)
     }
 }
 
@@ -99,7 +100,7 @@ struct Counted<T> {
 }
 
 cobble_model::record!(const UPLOAD_HEAD: Counted<UploadSummary> = "head of a multipart upload");
-cobble_model::record!(const PART_HEAD: Counted<(Segment, Etag)> = "head of a part");
+cobble_model::record!(const PART_HEAD: Counted<(Segment, Etag, Option<u64>)> = "head of a part");
 
 #[derive(Clone, Debug)]
 pub struct Part {
@@ -112,9 +113,20 @@ pub struct Part {
 
 impl Part {
     fn decode_head(head: &[u8], stamp: Stamp) -> Result<Self> {
-        let (segment, etag) = PART_HEAD.decode(head)?.head;
-        Ok(Self { segment, etag, modified: stamp.time, blocks: None })
+        let (segment, etag, modified) = PART_HEAD.decode(head)?.head;
+        Ok(Self { segment, etag, modified: modified.unwrap_or(stamp.time), blocks: None })
     }
+}
+
+/// Without a time of its own, the part was modified at that of the entry's stamp.
+fn head_of_part(segment: &Segment, etag: Etag, modified: Option<u64>) -> Bytes {
+    PART_HEAD.encode(&Counted { size: segment.size, metadata: 0, head: (segment.clone(), etag, modified) })
+}
+
+/// The head for a copy of a part's entry under another stamp.
+pub(crate) fn dated_head(head: &[u8], stamp: Stamp) -> Result<Bytes> {
+    let Part { segment, etag, modified, .. } = Part::decode_head(head, stamp)?;
+    Ok(head_of_part(&segment, etag, Some(modified)))
 }
 
 /// A part's body on its way in.
@@ -129,10 +141,9 @@ impl PartDraft {
         body.reserve(body.size).await?;
         let (upload, blocks) = body.flush().await?;
         let segment = Segment { size: body.size, number, checksum, nonce };
-        let head = PART_HEAD.encode(&Counted { size: body.size, metadata: 0, head: (segment.clone(), etag) });
-        let written = body.room.spend(upload.commit(Content { head, body: BLOCKS.encode(&blocks) })).await?;
-        body.objects.keep(&body.bucket, &body.key, written.delete_generation, Shows::NoObject).await?;
-        Ok(Part { segment, etag, modified: written.stamp.time, blocks: Some(blocks) })
+        let content = Content { head: head_of_part(&segment, etag, None), body: BLOCKS.encode(&blocks) };
+        let stamp = body.room.spend(body.objects.commit_entry(&body.bucket, &upload, content)).await?;
+        Ok(Part { segment, etag, modified: stamp.time, blocks: Some(blocks) })
     }
 }
 
@@ -150,16 +161,14 @@ impl Objects {
         let mut room = self.reserve(bucket, Usage::of_entry(&key, 0, metadata)).await?;
         let head = UPLOAD_HEAD.encode(&Counted { size: 0, metadata, head: UploadSummary { id, initiator, checksum } });
         let content = Content { head, body: ATTRIBUTES.encode(attributes) };
-        let written = room.spend(self.cluster.write(&key, Some(content))).await?;
-        self.keep(bucket, &key, written.delete_generation, Shows::NoObject).await?;
+        room.spend(self.write_entry(bucket, &key, Some(content))).await?;
         Ok(id)
     }
 
     /// An id finds its upload only together with the bucket and key that it was made for.
     pub async fn multipart(&self, bucket: &Arc<Bucket>, key: &str, id: MultipartId) -> Result<Multipart> {
-        let found = self.cluster.read(&bucket.multipart_key(key, id)).await?;
-        self.confirm(bucket, found.delete_generation, Shows::NoObject).await?;
-        let content = found.entry.and_then(|entry| entry.content).ok_or(Error::NoSuchUpload)?;
+        let (_, entry) = self.read_entry(bucket, &bucket.multipart_key(key, id)).await?;
+        let content = entry.and_then(|entry| entry.content).ok_or(Error::NoSuchUpload)?;
         let (summary, attributes) = (UPLOAD_HEAD.decode(&content.head)?.head, ATTRIBUTES.decode(&content.body)?);
         Ok(Multipart { bucket: bucket.clone(), key: key.to_owned(), summary, attributes })
     }
@@ -169,7 +178,12 @@ impl Objects {
     }
 
     fn scan_parts(&self, upload: &Multipart) -> Scan<'_> {
-        self.scan(vec![upload.entry_key().partition], upload.bucket.prefix(PART, &upload.summary.id.0).into())
+        self.scan_bucket(&upload.bucket, PART, &upload.summary.id.0)
+    }
+
+    /// All the blocks that the body of a part's entry needs.
+    pub(crate) async fn blocks_of_part(&self, body: &[u8]) -> Result<Vec<BlockRef>> {
+        self.blocks_of(&BLOCKS.decode(body)?).await
     }
 
     /// Up to `limit` parts, from number `first` on.
@@ -192,8 +206,8 @@ impl Objects {
     /// The parts with these numbers, ready to be assembled. `None` stands for one that was never stored.
     pub async fn parts(&self, upload: &Multipart, numbers: Vec<u16>) -> Result<Vec<Option<Part>>> {
         let read = |number| async move {
-            let found = self.cluster.read(&upload.part_key(number)).await?;
-            let Some((stamp, Some(content))) = found.entry.map(|entry| (entry.stamp, entry.content)) else {
+            let (_, entry) = self.read_entry(&upload.bucket, &upload.part_key(number)).await?;
+            let Some((stamp, Some(content))) = entry.map(|entry| (entry.stamp, entry.content)) else {
                 return Result::<_>::Ok(None);
             };
             Ok(Some(Part { blocks: Some(BLOCKS.decode(&content.body)?), ..Part::decode_head(&content.head, stamp)? }))
@@ -209,7 +223,7 @@ impl Objects {
     /// that the upload had, so no quota refuses it.
     pub async fn complete(self: &Arc<Self>, upload: Multipart, parts: Vec<Part>, etag: Etag) -> Result<Summary> {
         let key = upload.bucket.object_key(&upload.key);
-        let references = self.cluster.begin_upload(key.clone(), upload.bucket.salt());
+        let references = self.cluster.begin_upload(key, upload.bucket.salt());
         let segments: Vec<_> = parts.iter().map(|part| part.segment.clone()).collect();
         let head = Head::new(segments.iter().map(|segment| segment.size).sum(), etag, &upload.attributes);
 
@@ -219,18 +233,19 @@ impl Objects {
         let (blocks, segments) =
             futures::try_join!(table::store(&references, blocks), table::store(&references, segments))?;
         let data = Data::Blocks(Arc::new(Manifest { blocks, assembly: Some((upload.summary.id, segments)) }));
-        let written = references.commit(data.content(&head, &upload.attributes, self.cluster.format())).await?;
-        let summary = self.conclude(&upload.bucket, &key, &head, written).await?;
+        let stamp = self
+            .commit_entry(&upload.bucket, &references, data.content(&head, &upload.attributes, self.cluster.format()))
+            .await?;
         self.end_multipart(upload).await?;
-        Ok(summary)
+        Ok(head.summary(stamp))
     }
 
     /// Ends an upload, completed or not. Its parts are removed afterwards, by housekeeping if this node fails to.
     pub async fn end_multipart(self: &Arc<Self>, upload: Multipart) -> Result<()> {
-        self.cluster.write(&upload.entry_key(), None).await?;
+        self.write_entry(&upload.bucket, &upload.entry_key(), None).await?;
         let objects = self.clone();
         self.cluster.spawn(async move {
-            if let Err(error) = objects.remove_all(objects.scan_parts(&upload)).await {
+            if let Err(error) = objects.remove_parts(&upload.bucket, upload.summary.id).await {
                 tracing::debug!(bucket = upload.bucket.name, %error, "left an upload's parts to housekeeping");
             }
         });
@@ -242,9 +257,11 @@ impl Objects {
         stream::iter(keys).map(Ok).try_for_each_concurrent(PARTS_AT_ONCE, remove).await
     }
 
-    pub(crate) async fn remove_all(&self, mut scan: Scan<'_>) -> Result<()> {
+    pub(crate) async fn remove_parts(&self, bucket: &Bucket, id: MultipartId) -> Result<()> {
+        let mut scan = self.scan_bucket(bucket, PART, &id.0);
         while let Some(rows) = scan.page().await? {
-            self.remove(rows.into_iter().map(|row| row.key).collect()).await?;
+            let remove = |key: Key| async move { self.write_entry(bucket, &key, None).await.map(drop) };
+            stream::iter(rows).map(|row| Ok(row.key)).try_for_each_concurrent(PARTS_AT_ONCE, remove).await?;
         }
         Ok(())
     }
@@ -282,7 +299,7 @@ impl Objects {
                 }
             }
         }
-        self.confirm(bucket, scan.delete_generation, Shows::NoObject).await?;
+        self.confirm(bucket, scan.step, Shows::NoObject).await?;
         Ok(page)
     }
 }

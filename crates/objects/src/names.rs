@@ -2,12 +2,12 @@
 //!
 //! | Record | Partition | Name, after the kind |
 //! |---|---|---|
-//! | object | the key's shard | bucket id, key |
-//! | multipart upload | the key's shard | bucket id, key, 0, upload id |
-//! | part | the key's shard | bucket id, upload id, number |
+//! | object | the key's shard | the set's prefix, key |
+//! | multipart upload | the key's shard | the set's prefix, key, 0, upload id |
+//! | part | the upload's shard | the set's prefix, upload id, number |
 //! | holding | by the owner | access key id, 0, bucket name, 0, bucket id, and for all but the first a random number |
 
-use cobble_model::{Key, Kind, PartitionId, id::short_hash};
+use cobble_model::{Key, Kind, PartitionId};
 
 use crate::{Bucket, Error, MultipartId, Result};
 
@@ -17,32 +17,50 @@ pub(crate) const HOLDING: Kind = Kind(12);
 pub(crate) const MULTIPART: Kind = Kind(17);
 pub(crate) const PART: Kind = Kind(18);
 
-/// The kind and the bucket id.
+/// Of the entries that a bucket's shards hold.
+pub(crate) const KINDS: [Kind; 3] = [Kind::OBJECT, MULTIPART, PART];
+
+/// The kind and the prefix of the shards' set.
 pub(crate) const BUCKET_PREFIX: usize = 1 + 8;
 
 /// No UTF-8 text holds this byte, so it sorts after everything that a key can continue with.
 pub(crate) const AFTER_ALL_TEXT: u8 = 0xff;
 
-impl Bucket {
-    fn shard(&self, key: &str) -> PartitionId {
-        self.shards[short_hash(&[&self.id.0, key.as_bytes()]) as usize % self.shards.len()]
+/// The part of a name that picks its shard.
+pub(crate) fn shard_key(name: &[u8]) -> &[u8] {
+    let rest = name.get(BUCKET_PREFIX..).unwrap_or_default();
+    match name.first().copied().map(Kind) {
+        Some(MULTIPART) => &rest[..rest.len().saturating_sub(1 + size_of::<MultipartId>())],
+        Some(PART) => &rest[..rest.len().min(size_of::<MultipartId>())],
+        _ => rest,
     }
+}
 
+/// Whether all names that begin like this have the same shard.
+pub(crate) fn is_in_one_shard(start: &[u8]) -> bool {
+    start.first() == Some(&PART.0) && start.len() >= BUCKET_PREFIX + size_of::<MultipartId>()
+}
+
+impl Bucket {
     /// The start of the names of this kind in this bucket that go on with `rest`.
     pub(crate) fn prefix(&self, kind: Kind, rest: &[u8]) -> Vec<u8> {
-        [&[kind.0][..], &self.id.0, rest].concat()
+        [&[kind.0][..], &self.shards.prefix.0, rest].concat()
+    }
+
+    fn key(&self, kind: Kind, rest: &[u8]) -> Key {
+        self.place(&self.shards, &self.prefix(kind, rest).into())
     }
 
     pub(crate) fn object_key(&self, key: &str) -> Key {
-        Key::new(self.shard(key), Kind::OBJECT, &[&self.id.0, key.as_bytes()])
+        self.key(Kind::OBJECT, key.as_bytes())
     }
 
     pub(crate) fn multipart_key(&self, key: &str, id: MultipartId) -> Key {
-        Key::new(self.shard(key), MULTIPART, &[&self.id.0, key.as_bytes(), &[0], &id.0])
+        self.key(MULTIPART, &[key.as_bytes(), &[0], &id.0].concat())
     }
 
-    pub(crate) fn part_key(&self, key: &str, id: MultipartId, number: u16) -> Key {
-        Key::new(self.shard(key), PART, &[&self.id.0, &id.0, &number.to_be_bytes()])
+    pub(crate) fn part_key(&self, id: MultipartId, number: u16) -> Key {
+        self.key(PART, &[&id.0[..], &number.to_be_bytes()].concat())
     }
 
     pub(crate) fn holding_key(&self, partitions: u16) -> Key {
@@ -92,7 +110,7 @@ mod tests {
             let (bucket, id) = (Bucket::example(bucket_id), MultipartId(id));
             prop_assert_eq!(&parse_object(&bucket.object_key(&key).name).unwrap(), &key);
             prop_assert_eq!(parse_multipart(&bucket.multipart_key(&key, id).name).unwrap(), (key.clone(), id));
-            prop_assert_eq!(parse_part(&bucket.part_key(&key, id, number).name).unwrap(), (id, number));
+            prop_assert_eq!(parse_part(&bucket.part_key(id, number).name).unwrap(), (id, number));
             prop_assert_eq!(parse_holding(&bucket.holding_key(64).name).unwrap(), bucket.name);
         }
 

@@ -4,12 +4,12 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use cobble_model::{BlockRef, Content, Entry, Format, Stamp, format::encoded_len};
+use cobble_model::{BlockRef, Content, Entry, Format, Key, Stamp, format::encoded_len};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Attributes, Bucket, Checksum, Etag, MultipartId, Nonce, Objects, Result, Usage, body, compression, deletion::Shows,
-    edit::Editors, table::Table,
+    Attributes, Bucket, Checksum, Etag, MultipartId, Nonce, Objects, Result, Usage, body, compression, edit::Editors,
+    table::Table,
 };
 
 /// What a listing shows of an object.
@@ -28,17 +28,25 @@ pub(crate) struct Head {
     pub metadata: u64,
     pub etag: Etag,
     pub editors: Editors,
+    /// Otherwise it is the time of the entry's stamp, which a move does not keep.
+    pub modified: Option<u64>,
+}
+
+/// The head for a copy of the entry under another stamp.
+pub(crate) fn dated_head(head: &[u8], stamp: Stamp) -> Result<Bytes> {
+    let head = HEAD.decode(head)?;
+    Ok(HEAD.encode(&Head { modified: head.modified.or(Some(stamp.time)), ..head }))
 }
 
 cobble_model::record!(const HEAD: Head = "head of an object");
 
 impl Head {
     pub(crate) fn new(size: u64, etag: Etag, attributes: &Attributes) -> Self {
-        Self { size, metadata: encoded_len(attributes), etag, editors: Editors::default() }
+        Self { size, metadata: encoded_len(attributes), etag, editors: Editors::default(), modified: None }
     }
 
     pub(crate) fn summary(&self, stamp: Stamp) -> Summary {
-        Summary { size: self.size, etag: self.etag, modified: stamp.time }
+        Summary { size: self.size, etag: self.etag, modified: self.modified.unwrap_or(stamp.time) }
     }
 }
 
@@ -86,13 +94,15 @@ pub struct Object {
     pub summary: Summary,
     pub attributes: Attributes,
     pub stamp: Stamp,
+    /// Where the entry with that stamp lies.
+    pub(crate) place: Key,
     pub(crate) editors: Editors,
     pub(crate) data: Data,
 }
 
 impl Object {
     /// `None` for a tombstone.
-    pub(crate) fn decode(entry: Entry) -> Result<Option<Self>> {
+    pub(crate) fn decode(place: Key, entry: Entry) -> Result<Option<Self>> {
         let Some(content) = entry.content else { return Ok(None) };
         let head = HEAD.decode(&content.head)?;
         let summary = head.summary(entry.stamp);
@@ -101,7 +111,7 @@ impl Object {
             Some(manifest) => Data::Blocks(manifest),
             None => Data::Inline(compression::decompress(tail, summary.size)?),
         };
-        Ok(Some(Self { summary, attributes, stamp: entry.stamp, editors: head.editors, data }))
+        Ok(Some(Self { summary, attributes, stamp: entry.stamp, place, editors: head.editors, data }))
     }
 
     /// The whole body, if it came with the entry.
@@ -127,15 +137,21 @@ impl Object {
 
 impl Objects {
     pub async fn get(&self, bucket: &Bucket, key: &str) -> Result<Option<Object>> {
-        let found = self.cluster.admit(self.cluster.read(&bucket.object_key(key))).await?;
-        let object = found.entry.map(Object::decode).transpose()?.flatten();
-        self.confirm(bucket, found.delete_generation, Shows::an_object_if(object.is_some())).await?;
-        Ok(object)
+        self.note_request(bucket);
+        let (place, entry) = self.admit(self.read_entry(bucket, &bucket.object_key(key))).await?;
+        entry.map_or(Ok(None), |entry| Object::decode(place, entry))
     }
 
     pub async fn delete(&self, bucket: &Bucket, key: &str) -> Result<()> {
-        let written = self.cluster.admit(self.cluster.write(&bucket.object_key(key), None)).await?;
-        self.confirm(bucket, written.delete_generation, Shows::NoObject).await
+        self.note_request(bucket);
+        self.admit(self.write_entry(bucket, &bucket.object_key(key), None)).await.map(drop)
+    }
+
+    /// All the blocks that the body of an object's entry needs.
+    pub(crate) async fn blocks_of_object(&self, body: &Bytes) -> Result<Vec<BlockRef>> {
+        let Some(manifest) = body::decode(body)?.1 else { return Ok(Vec::new()) };
+        let pages_of_parts = manifest.assembly.iter().flat_map(|(_, segments)| segments.pages());
+        Ok(self.blocks_of(&manifest.blocks).await?.into_iter().chain(pages_of_parts.map(|page| page.block)).collect())
     }
 
     /// Stores `source` again under `key`, with other attributes. No block moves.
@@ -146,21 +162,23 @@ impl Objects {
         key: &str,
         attributes: &Attributes,
     ) -> Result<Summary> {
+        self.note_request(bucket);
         let Summary { size, etag, .. } = source.summary;
         let (key, head) = (bucket.object_key(key), Head::new(size, etag, attributes));
         let mut room = self.reserve(bucket, Usage::of_entry(&key, size, head.metadata)).await?;
-        let written = match &source.data {
+        let stamp = match &source.data {
             Data::Inline(_) => {
                 let content = source.data.content(&head, attributes, self.cluster.format());
-                self.cluster.admit(room.spend(self.cluster.write(&key, Some(content)))).await?
+                self.admit(room.spend(self.write_entry(bucket, &key, Some(content)))).await?
             }
             Data::Blocks(manifest) => {
                 let upload = self.cluster.begin_upload(key.clone(), bucket.salt());
                 let data = self.adopt(&upload, manifest).await?;
-                room.spend(upload.commit(data.content(&head, attributes, self.cluster.format()))).await?
+                room.spend(self.commit_entry(bucket, &upload, data.content(&head, attributes, self.cluster.format())))
+                    .await?
             }
         };
-        self.conclude(bucket, &key, &head, written).await
+        Ok(head.summary(stamp))
     }
 }
 
@@ -168,6 +186,10 @@ impl Objects {
 mod tests {
     use super::*;
     use crate::{Error, Field};
+
+    fn decode(entry: Entry) -> Result<Option<Object>> {
+        Object::decode(Bucket::example([0; 8]).object_key("photo"), entry)
+    }
 
     fn entry(data: &Data, size: u64, attributes: &Attributes) -> Entry {
         let content = data.content(&Head::new(size, Etag::default(), attributes), attributes, Format::NEWEST);
@@ -181,9 +203,9 @@ mod tests {
         blake3::Hasher::new().finalize_xof().fill(&mut photo);
         let entry = entry(&Data::Inline(photo.to_vec().into()), 5000, &attributes);
         let content = entry.content.clone().unwrap();
-        assert_eq!((content.head.len(), content.body.len() - 5000), (22, 8));
+        assert_eq!((content.head.len(), content.body.len() - 5000), (23, 8));
 
-        let object = Object::decode(entry).unwrap().unwrap();
+        let object = decode(entry).unwrap().unwrap();
         assert_eq!((object.summary.modified, &object.attributes), (99, &attributes));
         assert_eq!(object.inline().unwrap()[..], photo);
     }
@@ -193,12 +215,12 @@ mod tests {
         let page = Bytes::from(b"<li>one more line</li>".repeat(200));
         let entry = entry(&Data::Inline(page.clone()), page.len() as u64, &Attributes::default());
         assert!(entry.content.as_ref().unwrap().body.len() < 100);
-        assert_eq!(Object::decode(entry).unwrap().unwrap().inline(), Some(&page));
+        assert_eq!(decode(entry).unwrap().unwrap().inline(), Some(&page));
     }
 
     #[test]
     fn a_body_of_the_wrong_length_is_never_served() {
         let entry = entry(&Data::Inline(vec![7; 10].into()), 11, &Attributes::default());
-        assert!(matches!(Object::decode(entry), Err(Error::Unreadable)));
+        assert!(matches!(decode(entry), Err(Error::Unreadable)));
     }
 }

@@ -126,6 +126,11 @@ impl Objects {
         }
     }
 
+    /// The blocks that a table names, and those that hold the table itself.
+    pub(crate) async fn blocks_of(&self, table: &Table<BlockRef>) -> Result<Vec<BlockRef>> {
+        Ok(self.load(table).await?.into_iter().chain(table.pages().iter().map(|page| page.block)).collect())
+    }
+
     /// The same body, with all its blocks now referenced by `upload` as well.
     pub(crate) async fn adopt(&self, upload: &Upload, manifest: &Manifest) -> Result<Data> {
         let blocks = store(upload, upload.adopt(&self.load(&manifest.blocks).await?).await?).await?;

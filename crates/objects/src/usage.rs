@@ -1,18 +1,19 @@
 //! What buckets hold, as the replicas' running counts say, and what they may hold.
 
-use std::ops::Add;
+use std::{collections::BTreeMap, ops::Add};
 
 use cobble_cluster::Tally;
-use cobble_model::{Key, Kind};
-use futures::{StreamExt, TryStreamExt, stream};
+use cobble_model::{BucketId, Key, Kind};
+use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Bucket, Objects, Result,
-    names::{MULTIPART, PART},
+    Bucket, Error, Objects, Result,
+    entries::Signs,
+    names::{KINDS, MULTIPART},
+    shards::ShardSet,
 };
 
-const KINDS: [Kind; 3] = [Kind::OBJECT, MULTIPART, PART];
 const SHARDS_AT_ONCE: usize = 128;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -27,9 +28,18 @@ pub struct Usage {
 }
 
 impl Usage {
-    fn of(kind: Kind, Tally { entries, bytes, metadata }: Tally) -> Self {
+    fn of(kind: Kind, Tally { entries, bytes, metadata, .. }: Tally) -> Self {
         let count = |counted| if kind == counted { entries } else { 0 };
         Self { bytes, metadata, objects: count(Kind::OBJECT), uploads: count(MULTIPART) }
+    }
+
+    fn max(self, other: Self) -> Self {
+        Self {
+            bytes: self.bytes.max(other.bytes),
+            metadata: self.metadata.max(other.metadata),
+            objects: self.objects.max(other.objects),
+            uploads: self.uploads.max(other.uploads),
+        }
     }
 
     /// Of an entry whose head begins with these numbers.
@@ -77,12 +87,46 @@ impl Objects {
 
     /// Also says whether the replicas of every shard agreed. Otherwise the latest writes may be missing.
     pub(crate) async fn count(&self, buckets: &[Bucket]) -> Result<(Usage, bool)> {
-        let shards: Vec<_> = buckets.iter().flat_map(|it| it.shards.iter().map(|&shard| (shard, it.id))).collect();
-        let tallies = stream::iter(shards).map(|(shard, bucket)| self.cluster.tally(shard, bucket, KINDS));
-        let add = |(sum, all_agreed): (Usage, bool), (tallies, agreed): ([Tally; 3], bool)| async move {
-            let usages = KINDS.into_iter().zip(tallies).map(|(kind, tally)| Usage::of(kind, tally));
-            Ok((usages.fold(sum, Usage::add), all_agreed && agreed))
-        };
-        Ok(tallies.buffer_unordered(SHARDS_AT_ONCE).try_fold((Usage::default(), true), add).await?)
+        let (mut buckets, mut sum, mut all_agreed) = (buckets.to_vec(), Usage::default(), true);
+        while !buckets.is_empty() {
+            let counts = self.count_sets(&buckets).await?;
+            for bucket in std::mem::take(&mut buckets) {
+                let of = |set: &ShardSet| counts.get(&set.prefix).copied().unwrap_or_default();
+                let (new, old) = (of(&bucket.shards), bucket.overlay().map(|it| of(&it.other)).unwrap_or_default());
+                let signs = Signs { seal: new.seal, old_seal: old.seal, ..Signs::default() };
+                match self.superseding(&bucket, signs).await {
+                    Ok(Some(newer)) => buckets.push(*newer),
+                    // Their sum would count each copy twice, and refuse members who have room.
+                    Ok(None) => sum = sum + new.usage.max(old.usage),
+                    Err(Error::NoSuchBucket | Error::BucketReplaced) => {}
+                    Err(error) => return Err(error),
+                }
+                all_agreed &= !new.is_disputed && !old.is_disputed;
+            }
+        }
+        Ok((sum, all_agreed))
     }
+
+    async fn count_sets(&self, buckets: &[Bucket]) -> Result<BTreeMap<BucketId, Count>> {
+        let sets = buckets.iter().flat_map(|it| [&it.shards].into_iter().chain(it.overlay().map(|it| &it.other)));
+        let shards: Vec<_> = sets.flat_map(|set| set.partitions.iter().map(|&shard| (shard, set.prefix))).collect();
+        let count = |(shard, prefix)| self.cluster.tally(shard, prefix, KINDS).map_ok(move |found| (prefix, found));
+        let (mut tallies, mut counts) =
+            (stream::iter(shards).map(count).buffer_unordered(SHARDS_AT_ONCE), BTreeMap::new());
+        while let Some((prefix, (tallies, is_agreed, seal))) = tallies.try_next().await? {
+            let count: &mut Count = counts.entry(prefix).or_default();
+            let usages = KINDS.into_iter().zip(tallies).map(|(kind, tally)| Usage::of(kind, tally));
+            let is_disputed = count.is_disputed || !is_agreed;
+            *count = Count { usage: usages.fold(count.usage, Usage::add), is_disputed, seal: count.seal.max(seal) };
+        }
+        Ok(counts)
+    }
+}
+
+/// Of one set of shards.
+#[derive(Clone, Copy, Default)]
+struct Count {
+    usage: Usage,
+    is_disputed: bool,
+    seal: u64,
 }

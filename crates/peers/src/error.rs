@@ -1,7 +1,7 @@
 //! Why a request to the cluster failed.
 
 use cobble_host::DiskError;
-use cobble_model::{Site, format::Undecodable, layout};
+use cobble_model::{Site, Stamp, format::Undecodable, layout};
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
@@ -20,6 +20,12 @@ pub enum Error {
     Disk(#[from] DiskError),
     #[error("the request stalled for too long to be finished safely; send it again")]
     Expired,
+    /// The write or edit was not made, and never will be.
+    #[error("the bucket is moving to other shards; send the request again")]
+    Moved,
+    /// The write with this stamp, or the edit of this version, may yet take effect in the shard that its bucket is leaving.
+    #[error("the bucket moved to other shards during the request; send the request again")]
+    MovedMeanwhile(Stamp),
     #[error("no reachable node has a block of this object; it may have been replaced while it was being read")]
     MissingBlock,
     #[error("{0}")]

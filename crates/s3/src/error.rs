@@ -70,7 +70,10 @@ impl From<Error> for Refusal {
             Error::Contended | Error::ChangedTooOften | Error::Cluster(ClusterError::Overloaded) => {
                 S3ErrorCode::SlowDown
             }
-            Error::BucketReplaced | Error::Cluster(_) => S3ErrorCode::ServiceUnavailable,
+            Error::NoSuchSite(_) => S3ErrorCode::InvalidArgument,
+            Error::BucketReplaced | Error::StillMoving | Error::ReplicaAway | Error::Cluster(_) => {
+                S3ErrorCode::ServiceUnavailable
+            }
         };
         Self(S3Error::with_message(code, message))
     }

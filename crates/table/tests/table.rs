@@ -66,7 +66,7 @@ async fn what_one_node_writes_or_deletes_the_others_read_and_list() {
     let all = key("").name;
     let partitions = vec![PartitionId(1)];
     let query =
-        ListQuery { partitions, prefix: all.clone(), from: all, delimiter: None, limit: 9, delete_generation: None };
+        ListQuery { partitions, prefix: all.clone(), from: all, delimiter: None, limit: 9, ..ListQuery::default() };
     assert_eq!(tables[2].list(query).await.unwrap().items.len(), 1);
     until("the tombstone is purged", async || held(&tables[1]).await == [value("new")]).await;
 }

@@ -7,7 +7,7 @@
 //! Lost disks and changes of layout are left to the simulator.
 
 use cobble_model::{
-    Stamp,
+    Watermark,
     mutation::{self, rule},
     shard_move::{self as rules, Access, Stage},
 };
@@ -57,15 +57,14 @@ enum Writer {
     /// Its first trip asks replicas 0 and 1 in turn. Those that took its fast write are among the holders.
     Asking {
         next: usize,
-        delete_generation: u64,
+        seal: u64,
         holders: [bool; 3],
     },
     Storing {
-        delete_generation: u64,
         holders: [bool; 3],
     },
-    LookingAtNew,
     WritingNew,
+    AwaitingSeal,
     Acknowledging,
     Ended,
 }
@@ -88,7 +87,6 @@ struct State {
     is_held: bool,
     /// The new shard's closed watermark and resolved watermark, which pass the base and every write so far in one step.
     resolved: u64,
-    compared: [Option<Value>; 3],
     copy: Option<Value>,
     is_copied: bool,
     writers: [Writer; 2],
@@ -100,8 +98,7 @@ struct State {
 enum Action {
     Advance,
     Reopen,
-    DeleteGeneration(usize),
-    Compare(usize),
+    Seal(usize),
     ReadToCopy(usize),
     Copy,
     Clear,
@@ -125,15 +122,15 @@ struct Move {
 
 impl State {
     fn is_sealed(&self, least: u64) -> bool {
-        self.old.iter().filter(|(_, delete_generation)| *delete_generation >= least).count() >= 2
+        self.old.iter().filter(|(_, seal)| *seal >= least).count() >= 2
     }
 
     fn may_use_new(&self) -> bool {
-        self.is_sealed(Access::Draining.delete_generation(0)) || !rule("new_set_waits_for_the_delete_generation")
+        self.is_sealed(Access::Draining.seal(1)) || !rule("new_set_waits_for_the_seal")
     }
 
     fn is_retired(&self) -> bool {
-        self.stage == Stage::Clearing && self.is_sealed(Access::Closed.delete_generation(self.number))
+        self.stage == Stage::Clearing && self.is_sealed(Access::Frozen.seal(self.number))
     }
 
     /// A quorum read of this replica and the next, with its write-back.
@@ -152,17 +149,18 @@ impl State {
     }
 
     fn step(&mut self, stage: Stage) {
-        (self.stage, self.number, self.compared) = (stage, self.number + 1, [None; 3]);
+        (self.stage, self.number) = (stage, self.number + 1);
     }
 }
 
 impl Move {
     fn advance(&self, state: &mut State) -> Option<()> {
-        let compared: Vec<Value> = state.compared.iter().flatten().copied().collect();
+        let seal = state.stage.access().seal(state.number);
+        let compared: Vec<Value> = state.old.iter().filter(|it| it.1 == seal).map(|it| it.0).collect();
         match state.stage {
-            Stage::Preparing => state.step(Stage::Draining),
-            Stage::Draining => state.step(Stage::Closing),
-            Stage::Closing if compared.len() >= 2 && rules::is_final(&compared) => state.step(Stage::Copying),
+            Stage::Preparing if compared.len() >= 2 && rules::may_begin(compared.len()) => state.step(Stage::Draining),
+            Stage::Draining => state.step(Stage::Freezing),
+            Stage::Freezing if compared.len() >= 2 && rules::is_final(&compared) => state.step(Stage::Copying),
             Stage::Copying if state.is_copied => state.step(Stage::Clearing),
             Stage::Clearing if state.is_retired() => state.is_held = false,
             _ => return None,
@@ -171,46 +169,30 @@ impl Move {
     }
 
     fn write(&self, state: &mut State, who: usize) -> Option<()> {
-        let (value, resolved) = ([Some(Value::Stale), self.fresh][who]?, Stamp::last_at(state.resolved));
+        let value = [Some(Value::Stale), self.fresh][who]?;
         let next = match state.writers[who] {
-            Writer::Idle if who == 0 => Writer::Asking { next: 0, delete_generation: 0, holders: [false; 3] },
+            Writer::Idle if who == 0 => Writer::Asking { next: 0, seal: 0, holders: [false; 3] },
             Writer::Idle if state.stage >= Stage::Draining => Writer::WritingNew,
-            Writer::Asking { next: 2, delete_generation, holders }
-                if rules::turns_writes_away(delete_generation) && holders == [false; 3] =>
-            {
+            Writer::Asking { next: 2, seal, holders } if rules::turns_writes_away(seal) && holders == [false; 3] => {
                 Writer::WritingNew
             }
-            Writer::Asking { next: 2, delete_generation, holders } => Writer::Storing { delete_generation, holders },
-            Writer::Asking { next, delete_generation, mut holders } => {
+            Writer::Asking { next: 2, holders, .. } => Writer::Storing { holders },
+            Writer::Asking { next, seal, mut holders } => {
                 let (held, met) = &mut state.old[next];
                 if self.fast_writes && !rules::refuses_fast_writes(*met) {
                     (*held, holders[next]) = (value.max(*held), true);
                 }
-                // Only a refusal shows that the delete generation was there before the fast write.
-                let is_told = !holders[next] && Access::of(*met) != Access::Open;
-                Writer::Asking {
-                    next: next + 1,
-                    delete_generation: if is_told { Access::Draining.delete_generation(0) } else { delete_generation },
-                    holders,
-                }
+                let is_told = Access::of(*met) >= Access::Draining;
+                Writer::Asking { next: next + 1, seal: if is_told { Access::Draining.seal(0) } else { seal }, holders }
             }
-            Writer::Storing { delete_generation, holders } if holders.iter().filter(|&&holds| holds).count() >= 2 => {
-                if rules::turns_writes_away(delete_generation) {
-                    Writer::LookingAtNew
-                } else {
-                    Writer::Acknowledging
-                }
-            }
-            Writer::LookingAtNew => {
-                let held = state.new.map(|(time, _)| Stamp { time, writer: 0 });
-                if rules::is_still_in_time(held, resolved, BASE) { Writer::Acknowledging } else { return None }
-            }
+            Writer::Storing { holders } if holders.iter().filter(|&&holds| holds).count() >= 2 => Writer::Acknowledging,
             Writer::WritingNew => {
                 let held = state.new.map_or(0, |(time, _)| time);
-                state.store_new(held.max(state.resolved).max(rules::above_base(BASE).time) + 1, value);
-                Writer::Acknowledging
+                state.store_new(held.max(state.resolved).max(rules::above_copies(BASE).time) + 1, value);
+                Writer::AwaitingSeal
             }
-            Writer::Acknowledging if state.new.is_none() || state.may_use_new() => {
+            Writer::AwaitingSeal if state.may_use_new() => Writer::Acknowledging,
+            Writer::Acknowledging => {
                 state.orders = Orders::of(state.orders.iter().filter(|(_, done, _)| done[who]));
                 Writer::Ended
             }
@@ -225,15 +207,14 @@ impl Move {
         let mut read = state.read?;
         match old_replica {
             Some(at) if read.old.is_none() => {
-                let (value, delete_generation) = state.read_old(at);
-                let is_newer = read.known.map_or(Access::of(delete_generation) != Access::Open, |known| {
-                    rules::number(delete_generation) > known
-                });
-                read.old = Some(Some(value).filter(|_| !is_newer || !rule("read_heeds_a_newer_delete_generation"))?);
+                let (value, seal) = state.read_old(at);
+                let is_newer =
+                    read.known.map_or(Access::of(seal) >= Access::Draining, |known| rules::number(seal) > known);
+                read.old = Some(Some(value).filter(|_| !is_newer || !rule("read_heeds_a_newer_seal"))?);
             }
             None if read.new.is_none() => {
-                let is_hidden = !rules::shows_through(Stamp::last_at(state.resolved), BASE);
-                read.new = Some(state.new.map(|(_, value)| value).or(is_hidden.then_some(Value::Deleted)));
+                let is_void = state.new.is_none() && rules::is_over(Watermark::at(state.resolved), BASE);
+                read.new = Some((!is_void).then_some(state.new.map(|(_, value)| value))?);
             }
             _ => return None,
         }
@@ -275,7 +256,6 @@ impl Model for Move {
             new: None,
             is_held: true,
             resolved: 0,
-            compared: [None; 3],
             copy: None,
             is_copied: false,
             writers: [Writer::Idle; 2],
@@ -289,25 +269,20 @@ impl Model for Move {
         actions.extend([Advance, Reopen, Collect, ReadNew, EndRead, Write(0), Write(1), Copy, Clear]);
         actions.extend([true, false].map(|is_stale| BeginRead { is_stale }));
         for at in 0..3 {
-            actions.extend([DeleteGeneration, Compare, ReadToCopy, Repair, Store, ReadOld].map(|action| action(at)));
+            actions.extend([Seal, ReadToCopy, Repair, Store, ReadOld].map(|action| action(at)));
         }
     }
 
     fn next_state(&self, before: &State, action: Action) -> Option<State> {
         let _broken = self.without.map(mutation::without);
         let mut state = before.clone();
-        let delete_generation = before.stage.access().delete_generation(before.number);
+        let seal = before.stage.access().seal(before.number);
         match action {
             Action::Advance => self.advance(&mut state)?,
-            Action::Reopen if self.reopens && state.stage == Stage::Closing && state.number == 2 => {
+            Action::Reopen if self.reopens && state.stage == Stage::Freezing && state.number == 2 => {
                 state.step(Stage::Draining)
             }
-            Action::DeleteGeneration(at) if !matches!(state.stage, Stage::Preparing | Stage::Copying) => {
-                state.old[at].1 = delete_generation
-            }
-            Action::Compare(at) if state.stage == Stage::Closing && state.old[at].1 == delete_generation => {
-                state.compared[at].get_or_insert(before.old[at].0);
-            }
+            Action::Seal(at) if state.stage != Stage::Copying => state.old[at].1 = seal,
             Action::ReadToCopy(at) if state.stage == Stage::Copying && state.copy.is_none() => {
                 state.copy = Some(state.read_old(at).0);
             }
@@ -315,9 +290,7 @@ impl Model for Move {
                 state.store_new(BASE, before.copy?);
                 state.is_copied = true;
             }
-            Action::Clear if state.is_retired() => {
-                state.old = before.old.map(|(_, delete_generation)| (Value::Deleted, delete_generation))
-            }
+            Action::Clear if state.is_retired() => state.old = before.old.map(|(_, seal)| (Value::Deleted, seal)),
             Action::Collect if state.resolved == 0 && !(state.is_held && rule("move_holds_the_closed_watermark")) => {
                 state.resolved = state.new.map_or(BASE, |(time, _)| time.max(BASE));
                 state.new = state.new.filter(|(_, value)| *value != Value::Deleted);
@@ -368,19 +341,24 @@ fn a_key_is_linearizable_while_its_bucket_moves() {
 #[test]
 fn every_rule_of_a_shard_move_is_needed() {
     for rule in [
-        "new_set_waits_for_the_delete_generation",
+        "new_set_waits_for_the_seal",
         "first_trip_reports_the_move",
-        "draining_shard_refuses_fast_writes",
-        "late_write_looks_at_the_new_set",
-        "closed_shard_refuses_writes",
+        "shard_that_is_left_refuses_fast_writes",
+        "move_begins_behind_three_seals",
+        "frozen_shard_refuses_writes",
         "copy_waits_for_all_three",
         "move_holds_the_closed_watermark",
-        "writes_stay_above_the_base",
-        "read_heeds_a_newer_delete_generation",
+        "writes_stay_above_the_copies",
+        "read_heeds_a_newer_seal",
         "resolved_watermark_hides_the_old_set",
     ] {
         let (model, invariant) = (
-            Move { fast_writes: true, fresh: Some(Value::Deleted), reopens: false, without: Some(rule) },
+            Move {
+                fast_writes: rule.contains("fast_writes") || rule.contains("seals"),
+                fresh: Some(Value::Deleted),
+                reopens: false,
+                without: Some(rule),
+            },
             "the requests have an order",
         );
         let checker = model.checker().finish_when(HasDiscoveries::AnyOf([invariant].into())).spawn_bfs().join();

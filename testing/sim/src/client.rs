@@ -112,7 +112,7 @@ impl World {
             from: after.map_or(name(prefix), |after| name(&format!("{after}\0"))),
             delimiter: delimiter.map(|delimiter| delimiter.to_owned().into()),
             limit,
-            delete_generation: None,
+            ..ListQuery::default()
         };
         let (request, prefix, after) = (self.request(node), prefix.to_owned(), after.map(String::from));
         self.on(node, |cluster| async move {
@@ -140,6 +140,7 @@ async fn fetch_page(cluster: &Arc<Cluster>, query: ListQuery) -> Result<Page, Er
     for item in listing.items {
         match item {
             Listed::Entry { key, head, .. } => page.found.push((key_of(&key.name), value_of(&head))),
+            Listed::Deleted(key) => panic!("a listing shows the tombstone of {key:?}"),
             Listed::Prefix(prefix) => page.prefixes.push(key_of(&prefix)),
         }
     }

@@ -112,7 +112,7 @@ impl Visit {
     async fn expire(&self) -> Result<Edited, Error> {
         let seen = self.get().await?.ok_or(Error::NoSuchKey)?;
         let deletions = [&self.body, &self.tags].map(|request| (request, request.begin_write(&self.key, None)));
-        let edited = self.objects.expire(&self.bucket, &self.key, seen.stamp).await?;
+        let edited = self.objects.expire(&self.bucket, &seen).await?;
         if edited == Edited::Made {
             settle(&mut self.histories.lock().next, last_value(&seen), None, "successor");
         }

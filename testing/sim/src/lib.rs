@@ -16,6 +16,7 @@ mod member;
 mod operator;
 mod record;
 mod setup;
+mod shard_moves;
 mod world;
 
 pub use client::{Failure, Page, Started};

@@ -34,6 +34,9 @@ struct Options {
     /// Dwells on damaged rows, in one site or in all
     #[arg(long, global = true, conflicts_with_all = ["moves", "expiries"])]
     damage: bool,
+    /// Dwells on buckets that move to new shards
+    #[arg(long, global = true, conflicts_with_all = ["moves", "expiries", "damage"])]
+    shards: bool,
 }
 
 #[derive(Subcommand)]
@@ -61,11 +64,12 @@ enum Command {
 }
 
 fn main() -> anyhow::Result<ExitCode> {
-    let Options { command, without, moves, expiries, damage } = Options::parse();
+    let Options { command, without, moves, expiries, damage, shards } = Options::parse();
     let mix = match (moves, expiries) {
         (true, _) => &Mix::MOVES,
         (_, true) => &Mix::EXPIRIES,
         _ if damage => &Mix::DAMAGE,
+        _ if shards => &Mix::SHARDS,
         _ => &Mix::BROAD,
     };
     match command {

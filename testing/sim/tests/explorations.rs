@@ -23,6 +23,15 @@ fn the_first_seeds_with_damaged_rows_keep_every_promise() {
 }
 
 #[test]
+fn the_first_seeds_with_moving_buckets_keep_every_promise() {
+    let reports = (0..16).into_par_iter().map(|seed| explore::run_in(&explore::Mix::SHARDS, seed));
+    let report = reports.reduce(explore::Report::default, explore::Report::plus);
+    for branch in ["bucket_moved", "entry_copied", "read_from_the_old_set"] {
+        assert!(report.branches.contains_key(branch), "{report}");
+    }
+}
+
+#[test]
 fn a_seed_replays_message_for_message() {
     (0..6).into_par_iter().for_each(|seed| assert_eq!(explore::run(seed), explore::run(seed)));
 }

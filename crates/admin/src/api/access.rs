@@ -98,6 +98,44 @@ pub struct BucketDetails {
     pub grants: Vec<Grant>,
     /// The hosts at which it is served as a website.
     pub domains: Vec<String>,
+    pub shards: Shards,
+    /// The busiest site first. Sites that do not answer are left out.
+    pub requests: Vec<SiteRequests>,
+}
+
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct Shards {
+    pub count: usize,
+    /// How many of them have a replica in the bucket's home.
+    pub at_home: usize,
+    /// Otherwise their number follows the bucket's size and traffic.
+    pub fixed: bool,
+    pub moving: Option<ShardMove>,
+}
+
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct ShardMove {
+    /// `preparing`, `draining`, `freezing`, `copying` or `clearing`.
+    pub stage: String,
+    /// How many shards the bucket will have.
+    pub count: usize,
+}
+
+/// The requests to a bucket that came through one site.
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct SiteRequests {
+    pub site: String,
+    /// A moving average over about an hour. Each node counts from its start.
+    pub per_hour: u64,
+}
+
+/// Where a bucket is to move. What is absent stays as it is.
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct Destination {
+    /// A site, or `none` for a bucket that is used from everywhere.
+    pub home: Option<String>,
+    /// From 1 to 256, or 0 to let their number follow the bucket's size and traffic.
+    pub shards: Option<u16>,
 }
 
 /// What another key may do in a bucket. A grant of nothing takes an earlier one back.

@@ -54,6 +54,7 @@ pub struct LayoutReport {
     /// How much members can store before the first node is full.
     pub usable_capacity: u64,
     pub nodes: Vec<LayoutNode>,
+    pub fail_together: FailTogether,
     /// Absent when there is nothing to apply, or when it would be refused.
     pub change: Option<Change>,
     /// Why applying would be refused.
@@ -78,10 +79,27 @@ pub struct Change {
     /// Nodes with another capacity or site.
     pub resized: Vec<LayoutNode>,
     pub usable_capacity: u64,
+    /// As they would be, if that changes or some partitions would be exposed.
+    pub fail_together: Option<FailTogether>,
     pub transfers: Vec<Transfer>,
     /// About how long the blocks take to move, if every site's line carries `line_mbit`.
     pub seconds: u64,
     pub line_mbit: u32,
+}
+
+/// The sites that are likely to fail together.
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct FailTogether {
+    pub pairs: Vec<[String; 2]>,
+    /// Those with replicas in both sites of a pair, because the other sites have too little room.
+    pub exposed_partitions: usize,
+}
+
+/// Whether two sites are likely to fail together.
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct SitePair {
+    pub sites: [String; 2],
+    pub fail_together: bool,
 }
 
 /// Replicas that are copied from one site to another, or over one site's LAN.

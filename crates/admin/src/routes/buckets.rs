@@ -6,13 +6,13 @@ use axum::{
     Json,
     extract::{Path, Query, State},
 };
-use cobble_objects::Rights;
+use cobble_objects::{MAX_SHARDS, Rights};
 use utoipa_axum::routes;
 
 use super::{Answer, Limit, Refusal, Routes};
 use crate::{
     Admin,
-    api::{Amount, Bucket, BucketDetails, Domain, Grant, Page},
+    api::{Amount, Bucket, BucketDetails, Destination, Domain, Grant, Page, ShardMove, Shards, SiteRequests},
     words::date,
 };
 
@@ -21,7 +21,7 @@ const MAX_HOST: usize = 253;
 
 pub(super) fn routes() -> Routes {
     let changes = Routes::new().routes(routes!(set_bucket_quota)).routes(routes!(grant)).routes(routes!(set_domain));
-    changes.routes(routes!(buckets)).routes(routes!(bucket))
+    changes.routes(routes!(buckets)).routes(routes!(bucket)).routes(routes!(move_bucket))
 }
 
 /// The buckets that this node has heard of, by name
@@ -36,7 +36,11 @@ async fn bucket(State(admin): State<Arc<Admin>>, Path(name): Path<String>) -> An
     let bucket = admin.objects.current_bucket(&name).await?;
     let grant =
         |(key, &Rights { read, write, owner }): (&String, _)| Grant { access_key_id: key.clone(), read, write, owner };
-    let usage = admin.objects.bucket_usage(&bucket).await?;
+    let (usage, traffic) = futures::join!(admin.objects.bucket_usage(&bucket), admin.objects.bucket_traffic(&bucket));
+    let per_hour = traffic.iter().map(|(site, it)| (site.to_string(), (it.lately * 3600.0).round() as u64));
+    let mut requests: Vec<_> = per_hour.map(|(site, per_hour)| SiteRequests { site, per_hour }).collect();
+    requests.sort_by_key(|site| std::cmp::Reverse(site.per_hour));
+    let usage = usage?;
     Ok(Json(BucketDetails {
         bucket: describe(&bucket),
         usage: usage.into(),
@@ -44,7 +48,37 @@ async fn bucket(State(admin): State<Arc<Admin>>, Path(name): Path<String>) -> An
         quota: bucket.settings.quota.into(),
         grants: bucket.settings.grants.iter().map(grant).collect(),
         domains: admin.objects.domains_of(&bucket),
+        shards: describe_shards(&admin, &bucket),
+        requests,
     }))
+}
+
+fn describe_shards(admin: &Admin, bucket: &cobble_objects::Bucket) -> Shards {
+    let layout = admin.cluster.layout().unwrap_or_default();
+    let is_home = |id| layout.node(id).is_some_and(|node| Some(&*node.site.0) == bucket.home.as_deref());
+    let placements = bucket.shards().iter().filter_map(|&shard| layout.placement(shard));
+    Shards {
+        count: bucket.shards().len(),
+        at_home: placements.filter(|placement| placement.replicas.into_iter().any(is_home)).count(),
+        fixed: bucket.has_fixed_shards,
+        moving: bucket
+            .moving_to()
+            .map(|(stage, count)| ShardMove { stage: format!("{stage:?}").to_lowercase(), count }),
+    }
+}
+
+/// Gives a bucket new shards, near another home or of another number, without waiting for the move
+#[utoipa::path(post, path = "/buckets/{name}/move", request_body = Destination, responses((status = OK, body = Bucket)))]
+async fn move_bucket(
+    State(admin): State<Arc<Admin>>,
+    Path(name): Path<String>,
+    Json(Destination { home, shards }): Json<Destination>,
+) -> Answer<Bucket> {
+    if shards > Some(MAX_SHARDS) {
+        return Err(Refusal::bad_request(format!("a bucket has at most {MAX_SHARDS} shards")));
+    }
+    let bucket = admin.objects.current_bucket(&name).await?;
+    Ok(Json(describe(&*admin.objects.move_bucket(&bucket, cobble_objects::Destination { home, shards }).await?)))
 }
 
 /// Limits what a bucket may hold

@@ -16,7 +16,10 @@ use utoipa_axum::routes;
 use super::{Answer, Refusal, Routes};
 use crate::{
     Admin,
-    api::{AcceptLoss, Applied, Change, FinishUpgrade, LayoutNode, LayoutReport, Loss, Switched, Transfer},
+    api::{
+        AcceptLoss, Applied, Change, FailTogether, FinishUpgrade, LayoutNode, LayoutReport, Loss, SitePair, Switched,
+        Transfer,
+    },
     words::listed,
 };
 
@@ -29,6 +32,7 @@ pub(super) fn routes() -> Routes {
         .routes(routes!(apply))
         .routes(routes!(accept_loss))
         .routes(routes!(finish_upgrade))
+        .routes(routes!(pair_sites))
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -55,6 +59,7 @@ async fn show(State(admin): State<Arc<Admin>>, Query(assumed): Query<Assumptions
         moving_partitions: layout.moving_partitions(),
         usable_capacity: layout.usable_capacity(),
         nodes: with_shares(&layout.nodes, &layout),
+        fail_together: describe_pairs(&layout),
         change,
         refusal,
     })
@@ -73,10 +78,24 @@ fn describe(plan: &Plan, partition_bytes: u64, line_mbit: u32) -> Change {
         removed: with_shares(&plan.removed, &plan.layout),
         resized: with_shares(&plan.resized, &plan.layout),
         usable_capacity: plan.layout.usable_capacity(),
+        fail_together: Some(describe_pairs(&plan.layout)).filter(|it| plan.regroups_sites || it.exposed_partitions > 0),
         transfers: plan.transfers.iter().map(transfer).collect(),
         seconds: plan.duration(partition_bytes, u64::from(line_mbit) * 1_000_000 / 8).as_secs(),
         line_mbit,
     }
+}
+
+fn describe_pairs(layout: &Layout) -> FailTogether {
+    let pairs = layout.fail_together.iter().map(|pair| pair.each_ref().map(Site::to_string)).collect();
+    FailTogether { pairs, exposed_partitions: layout.exposed_partitions().len() }
+}
+
+/// Stages whether two sites are likely to fail together, and so should share no partition
+#[utoipa::path(post, path = "/layout/together", request_body = SitePair, responses((status = OK, body = SitePair)))]
+async fn pair_sites(State(admin): State<Arc<Admin>>, Json(pair): Json<SitePair>) -> Answer<SitePair> {
+    let sites = pair.sites.each_ref().map(|site| Site::from(site.as_str()));
+    admin.cluster.stage_failing_together(sites, pair.fail_together).await?;
+    Ok(Json(pair))
 }
 
 fn with_shares(nodes: &[cobble_model::LayoutNode], layout: &Layout) -> Vec<LayoutNode> {
@@ -110,7 +129,7 @@ async fn apply(State(admin): State<Arc<Admin>>) -> Answer<Applied> {
 async fn accept_loss(State(admin): State<Arc<Admin>>, Json(asked): Json<AcceptLoss>) -> Answer<Loss> {
     let lost = BTreeSet::from_iter(admin.cluster.accept_loss(asked.confirm).await?);
     let affected =
-        admin.objects.buckets().into_iter().filter(|bucket| bucket.shards().iter().any(|shard| lost.contains(shard)));
+        admin.objects.buckets().into_iter().filter(|bucket| bucket.all_shards().any(|shard| lost.contains(&shard)));
     let buckets = affected.map(|bucket| bucket.name.clone()).collect();
     Ok(Json(Loss { partitions: lost.iter().map(|partition| partition.0).collect(), buckets }))
 }

@@ -12,7 +12,7 @@ use std::{
 
 use bytes::Bytes;
 use cobble_model::{
-    BLOCK_SIZE, BlockRef, Content, Entry, Key, PartitionId, Salt, Site, Stamp, mutation, reference::Claim,
+    BLOCK_SIZE, BlockRef, Content, Entry, Key, PartitionId, Salt, Site, Stamp, Watermark, mutation, reference::Claim,
 };
 use cobble_peers::{Direction, Error, Result};
 use cobble_table::coordinator::{Heard, Written};
@@ -92,6 +92,13 @@ impl Blocks {
         }
     }
 
+    /// Stores an entry under a stamp that is fixed already, and keeps for it `blocks` that are stored already.
+    pub async fn store_copy(self: &Arc<Self>, key: &Key, entry: Entry, blocks: &[BlockRef]) -> Result<Written> {
+        let claim = Claim { object: key.clone(), upload: entry.stamp.writer, deadline: entry.stamp.time };
+        self.adopt(blocks, &claim, BlockHome::Same).await?;
+        self.table.store(key, entry).await
+    }
+
     /// About how long the blocks of a failed upload stay. Its lease, the closed watermark, the sweep of references and
     /// the wait for readers each take up to a collection delay.
     pub fn abandoned_block_lifetime(&self) -> Duration {
@@ -142,7 +149,7 @@ impl Upload {
     /// Stores the one block of an object, and then its entry. On a quiet key the two may take [one
     /// trip](super::one_trip).
     pub async fn put_and_commit(
-        mut self,
+        &mut self,
         bytes: Bytes,
         content: impl Fn(BlockRef) -> Content + Sync,
     ) -> Result<Written> {
@@ -165,7 +172,7 @@ impl Upload {
         claims.renew_through(write.stamp().time).await?;
         match blocks.table.fast_write(write).await? {
             ControlFlow::Break(written) => Ok(written),
-            ControlFlow::Continue(heard) => self.commit_after(Some(heard), content(block)).await,
+            ControlFlow::Continue(heard) => self.commit_after(Some(heard), content(block), Watermark::default()).await,
         }
     }
 
@@ -210,17 +217,36 @@ impl Upload {
         Ok(adopted)
     }
 
-    /// Writes the entry, which may name any block that [`Self::put`] or [`Self::adopt`] has returned.
-    pub async fn commit(&self, content: Content) -> Result<Written> {
-        self.commit_after(self.first_trip.clone().await.ok(), content).await
+    pub fn key(&self) -> &Key {
+        &self.claims.key
     }
 
-    async fn commit_after(&self, heard: Option<Heard>, content: Content) -> Result<Written> {
+    /// An upload to another key, which keeps all of this one's blocks where they are.
+    pub async fn redirect(&self, key: Key) -> Result<Self> {
+        let upload = self.claims.blocks.begin_upload(key, self.salt);
+        let placed: Vec<BlockRef> = self.claims.placed.lock().keys().copied().collect();
+        let claim = upload.claim().await?;
+        upload.claims.note(&self.claims.blocks.adopt(&placed, &claim, BlockHome::Same).await?, &claim);
+        Ok(upload)
+    }
+
+    /// Writes the entry, which may name any block that [`Self::put`] or [`Self::adopt`] has returned.
+    pub async fn commit(&self, content: Content) -> Result<Written> {
+        self.commit_above(content, Watermark::default()).await
+    }
+
+    /// The same, under a stamp above `least`.
+    pub async fn commit_above(&self, content: Content, least: Watermark) -> Result<Written> {
+        self.commit_after(self.first_trip.clone().await.ok(), content, least).await
+    }
+
+    async fn commit_after(&self, heard: Option<Heard>, content: Content, least: Watermark) -> Result<Written> {
         let UploadClaims { blocks, key, id, .. } = &*self.claims;
         let mut heard = match heard {
             Some(heard) if !blocks.table.has_grown_old(&heard) => heard,
             _ => blocks.table.ask(key).await?,
-        };
+        }
+        .cleared_above(least)?;
         // As in S3, of two uploads that overlap the one that ends last wins, so the stamp has the time of the end.
         let stamp = |heard: Heard| {
             let latest = heard.time.saturating_add(heard.asked_at.elapsed().as_micros() as u64);
@@ -228,7 +254,7 @@ impl Upload {
         };
         self.claims.renew_through(stamp(heard).time).await?;
         if blocks.table.has_grown_old(&heard) {
-            heard = blocks.table.ask(key).await?;
+            heard = blocks.table.ask(key).await?.cleared_above(least)?;
         }
         let stamp = stamp(heard);
         self.claims.renew_through(stamp.time).await?;

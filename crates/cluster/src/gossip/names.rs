@@ -19,3 +19,6 @@ pub(crate) const ADMITTED: &[u8] = b"admitted/";
 pub(crate) const STAGED: &[u8] = b"staged/";
 
 pub(crate) const LIFE: &[u8] = b"life/";
+
+/// Followed by the names of two sites, in place of an id.
+pub(crate) const TOGETHER: &[u8] = b"together/";

@@ -86,11 +86,11 @@ impl Cluster {
             if plan.is_empty() {
                 return Ok(base.version);
             }
-            let wanted = plan.layout.nodes.clone();
+            let wanted = (plan.layout.nodes.clone(), plan.layout.fail_together.clone());
             let step = self.appoint_voters(plan.layout).await?;
             self.election(base.clone(), struck).decide(Some(step)).await?;
             let decided = self.layout().unwrap_or_default();
-            if decided.nodes == wanted {
+            if decided.nodes == wanted.0 && decided.fail_together == wanted.1 {
                 return Ok(decided.version);
             }
             if decided.version > base.version {
@@ -126,7 +126,8 @@ impl Cluster {
         let known: BTreeMap<NodeId, LayoutNode> =
             base.nodes.iter().cloned().chain(self.joined_nodes()).map(|node| (node.id, node)).collect();
         let wanted: Vec<LayoutNode> = known.into_values().filter(|node| self.is_wanted(base, node.id)).collect();
-        Ok(layout::plan(Some(base), &wanted, self.partitions(), stored)?)
+        let geography = self.geography(&wanted, self.failing_together(base)).await;
+        Ok(layout::plan_with(&geography, Some(base), &wanted, self.partitions(), stored)?)
     }
 
     pub(super) fn joined_nodes(&self) -> Vec<LayoutNode> {

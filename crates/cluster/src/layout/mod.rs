@@ -9,6 +9,7 @@
 
 mod agree;
 mod change;
+mod geography;
 mod leave;
 mod loss;
 mod rebalancer;

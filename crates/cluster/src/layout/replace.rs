@@ -94,7 +94,8 @@ async fn replace(cluster: &Arc<Cluster>, base: Arc<Layout>, mut dead: Vec<NodeId
     }
     let stored = cluster.stored_in_all().await;
     let rest: Vec<LayoutNode> = base.nodes.iter().filter(|node| !dead.contains(&node.id)).cloned().collect();
-    let planned = layout::plan(Some(&base), &rest, cluster.partitions(), stored)?.layout;
+    let geography = cluster.geography(&rest, base.fail_together.clone()).await;
+    let planned = layout::plan_with(&geography, Some(&base), &rest, cluster.partitions(), stored)?.layout;
     let usable = planned.usable_capacity();
     if usable < stored.saturating_add(stored / SPARE_DIVISOR) {
         return Err(Refusal::TooLittleRoom { usable, stored }.into());

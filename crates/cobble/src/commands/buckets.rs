@@ -3,8 +3,8 @@
 use anyhow::Result;
 use cobble_admin::{
     Client,
-    api::{self, BucketDetails, Domain, Grant, Page},
-    words::listed,
+    api::{self, BucketDetails, Destination, Domain, Grant, Page, ShardMove, Shards, SiteRequests},
+    words::{counted, listed},
 };
 
 use super::{
@@ -23,11 +23,21 @@ pub struct Bucket {
 enum Action {
     /// List every bucket
     List(Output),
-    /// Show a bucket's usage, overhead, quota, grants and domains
+    /// Show a bucket's home, shards, usage, quota, grants and domains, and where its requests come from
     Show {
         bucket: String,
         #[command(flatten)]
         output: Output,
+    },
+    /// Move a bucket to new shards, while it is in use
+    Move {
+        bucket: String,
+        /// The site where its members are, or `none` if they are everywhere [default: as it is]
+        #[arg(long)]
+        home: Option<String>,
+        /// How many shards it keeps, or 0 to let that follow its size and traffic [default: as it is]
+        #[arg(long)]
+        shards: Option<u16>,
     },
     /// Limit what a bucket may hold. A limit that is not named is lifted
     Quota {
@@ -81,6 +91,10 @@ impl Bucket {
                 drop(progress);
                 output.print(&details, describe)
             }
+            Action::Move { bucket, home, shards } => {
+                client.post::<api::Bucket>(&format!("buckets/{bucket}/move"), &Destination { home, shards })?;
+                say(format!("{bucket} is moving, and stays in use. Follow it with `cobble bucket show {bucket}`."))
+            }
             Action::Quota { bucket, quota } => {
                 client.post::<api::Bucket>(&format!("buckets/{bucket}/quota"), &quota.amount())?;
                 say(format!("{bucket} may hold {}.", amounts(quota.amount())))
@@ -114,10 +128,38 @@ fn describe_grant(grant: &Grant) -> String {
     }
 }
 
-fn describe(BucketDetails { bucket, usage, overhead, quota, grants, domains }: &BucketDetails) -> String {
+fn describe_shards(Shards { count, at_home, fixed, moving }: &Shards, home: Option<&str>) -> String {
+    let shards = format!("{}{}", counted(*count, "shard"), if *fixed { ", a fixed number" } else { "" });
+    let place = home.map_or(format!("It has no home, and {shards}."), |home| {
+        format!("Its home is {home}. It has {shards}, of which {at_home} there.")
+    });
+    let Some(ShardMove { stage, count }) = moving else { return place };
+    let work = match stage.as_str() {
+        "copying" => "its entries are being copied",
+        "clearing" => "the old ones are being emptied",
+        _ => "this step needs every replica of the old ones",
+    };
+    format!("{place}\nIt is moving to {} ({stage}: {work}).", counted(*count, "new shard"))
+}
+
+fn describe_requests(sites: &[SiteRequests]) -> String {
+    let total: u64 = sites.iter().map(|site| site.per_hour).sum();
+    let busy = sites.iter().filter(|site| site.per_hour > 0 && site.per_hour * 100 >= total);
+    let shares = listed(busy.map(|it| format!("{}% through {}", it.per_hour * 100 / total, it.site)));
+    if total == 0 {
+        "It has had no requests lately.".into()
+    } else {
+        format!("It had about {} in the last hour: {shares}.", counted(total as usize, "request"))
+    }
+}
+
+fn describe(
+    BucketDetails { bucket, usage, overhead, quota, grants, domains, shards, requests }: &BucketDetails,
+) -> String {
     let mut lines = vec![
         format!("{} belongs to {}, and was made at {}.", bucket.name, bucket.owner, bucket.created),
-        bucket.home.as_ref().map_or("It has no home.".into(), |home| format!("Its home is {home}.")),
+        describe_shards(shards, bucket.home.as_deref()),
+        describe_requests(requests),
         describe_usage(*usage, *overhead, *quota),
     ];
     lines.extend(grants.iter().map(|grant| format!("{}.", describe_grant(grant))));

@@ -3,7 +3,7 @@
 use anyhow::{Result, bail, ensure};
 use cobble_admin::{
     Client,
-    api::{AcceptLoss, Applied, Change, LayoutNode, LayoutReport, Loss, Node, Transfer},
+    api::{AcceptLoss, Applied, Change, FailTogether, LayoutNode, LayoutReport, Loss, Node, SitePair, Transfer},
     words::{about, counted, listed, short, size},
 };
 use console::style;
@@ -12,6 +12,7 @@ use super::{Consent, Output, say, spinner, table};
 
 /// How many of the busiest links a preview names. `--json` has them all.
 const LINKS_SHOWN: usize = 12;
+const NEXT_STEP: &str = "Look at it with `cobble layout show`, then run `cobble layout apply`.";
 
 #[derive(clap::Args)]
 pub struct Layout {
@@ -33,6 +34,14 @@ enum Action {
     Remove(Nodes),
     /// Undo a staged removal, or take back nodes that were removed or replaced, or expelled if named by id
     Restore(Nodes),
+    /// Stage that two sites are likely to fail together, so that no partition has replicas in both
+    Together {
+        site: String,
+        other_site: String,
+        /// Stage that they no longer are
+        #[arg(long)]
+        remove: bool,
+    },
     /// Make one new version, with every joined node, changed capacity and staged removal
     Apply(Consent),
     /// Let partitions that have lost two replicas for good go on with what the third holds
@@ -58,6 +67,15 @@ impl Layout {
             }
             Action::Remove(nodes) => stage(client, nodes, "remove", "will leave"),
             Action::Restore(nodes) => stage(client, nodes, "restore", "will be in"),
+            Action::Together { site, other_site, remove } => {
+                let SitePair { sites: [a, b], .. } =
+                    client.post("layout/together", &SitePair { sites: [site, other_site], fail_together: !remove })?;
+                say(format!(
+                    "In the next layout {a} and {b} {} partitions.",
+                    if remove { "may share" } else { "avoid sharing" }
+                ))?;
+                say(NEXT_STEP)
+            }
             Action::Apply(consent) => apply(client, &consent),
             Action::AcceptLoss(consent) => accept_loss(client, &consent),
         }
@@ -75,7 +93,7 @@ fn stage(client: &Client, Nodes { node_id: mut ids, site }: Nodes, action: &str,
         let node: Node = client.post(&format!("nodes/{id}/{action}{query}"), &())?;
         say(format!("Node {} in {} {effect} the next layout.", short(&node.id), node.site))?;
     }
-    say("Look at it with `cobble layout show`, then run `cobble layout apply`.")
+    say(NEXT_STEP)
 }
 
 fn apply(client: &Client, consent: &Consent) -> Result<()> {
@@ -136,6 +154,7 @@ fn describe(report: &LayoutReport) -> String {
             report.partitions
         ));
         paragraphs.push(table(["NODE", "SITE", "CAPACITY", "PARTITIONS"], report.nodes.iter().map(columns)));
+        paragraphs.extend(Some(&report.fail_together).filter(|it| !it.pairs.is_empty()).map(describe_pairs));
     }
     paragraphs.push(match (&report.change, &report.refusal) {
         (Some(change), _) => preview(change, report.partitions),
@@ -143,6 +162,19 @@ fn describe(report: &LayoutReport) -> String {
         (None, None) => "There is nothing to apply.".into(),
     });
     paragraphs.join("\n\n")
+}
+
+fn describe_pairs(FailTogether { pairs, exposed_partitions }: &FailTogether) -> String {
+    let named = pairs.iter().map(|[a, b]| format!("{a} with {b}"));
+    match exposed_partitions {
+        _ if pairs.is_empty() => "No sites are likely to fail together.".into(),
+        0 => format!("Likely to fail together: {}. No partition is in both of a pair.", listed(named)),
+        exposed => format!(
+            "Likely to fail together: {}. In both of a pair: {}, since the other sites have too little room.",
+            listed(named),
+            counted(*exposed, "partition")
+        ),
+    }
 }
 
 fn columns(node: &LayoutNode) -> [String; 4] {
@@ -161,14 +193,15 @@ fn preview(change: &Change, partitions: u16) -> String {
             .map(columns)
             .map(move |[id, site, capacity, partitions]| [verb.to_string(), id, site, capacity, partitions])
     });
-    let mut paragraphs = vec![
-        format!(
-            "Applying makes version {}, with room for {} of members' data:",
-            change.version,
-            size(change.usable_capacity)
-        ),
-        table(["", "NODE", "SITE", "CAPACITY", "PARTITIONS"], rows),
-    ];
+    let mut paragraphs = vec![format!(
+        "Applying makes version {}, with room for {} of members' data:",
+        change.version,
+        size(change.usable_capacity)
+    )];
+    if kinds.iter().any(|(_, nodes)| !nodes.is_empty()) {
+        paragraphs.push(table(["", "NODE", "SITE", "CAPACITY", "PARTITIONS"], rows));
+    }
+    paragraphs.extend(change.fail_together.iter().map(describe_pairs));
     if !change.transfers.is_empty() {
         paragraphs.extend(moves(change, partitions));
     }

@@ -1,7 +1,7 @@
 //! What the index lately had for some keys, including that it had nothing.
 //!
 //! RocksDB asks the filter of each of its files before it knows that a row is absent, and a node's requests keep asking
-//! for the same few: a bucket's delete generation, a popular key, and each key that is about to be written, twice.
+//! for the same few: a bucket's seal, a popular key, and each key that is about to be written, twice.
 //!
 //! Invariant: an answer from here is the one that the index would give at that moment. A commit takes its keys out
 //! before it changes the index, and an answer is kept only if no commit was under way since before it was looked up.

@@ -16,7 +16,7 @@ use crate::Site;
 
 /// Three sites become e times rarer with each this much of their three round trips, in units of the mean round trip.
 /// Distant sites keep partitions in common, so that blocks can go around any site. See `journal/homes.md`.
-const TEMPERATURE: f64 = 0.5;
+const TEMPERATURE: f64 = 1.0;
 /// Differences within a building must count for nothing.
 pub(crate) const SHORTEST_UNIT: Duration = Duration::from_millis(20);
 /// Each of these outweighs all of the one before: a second move in one partition or a move between sites, any move, and
@@ -84,31 +84,35 @@ impl Geography {
             was.iter().for_each(|&node| held[node].push(partition));
         }
         let all: Vec<usize> = (0..trios.len()).collect();
-        let is_open = |partition, trio| before.is_empty() || cost(partition, trio) >= MOVE;
-        let mut open: Vec<usize> = all.iter().copied().filter(|&it| is_open(it, trios[it])).collect();
-        for _ in 0..3 * ROUNDS * open.len() {
-            let at = random.random_range(0..open.len());
-            let (first, slot) = (open[at], random.random_range(0..3));
-            // A node that leaves this partition could leave another of its own instead.
-            let left = before.get(first).and_then(|was| was.iter().find(|node| !trios[first].contains(node)));
-            let others = match left {
-                _ if cost(first, trios[first]) >= SHARED_FATE && random.random() => &all,
-                Some(&node) if random.random() => &held[node],
-                _ => &open,
-            };
-            let Some(&second) = others.choose(random).filter(|&&second| second != first) else { continue };
-            let (mut one, mut other) = (trios[first], trios[second]);
-            let its_slot = other.iter().position(|node| Some(node) == left).unwrap_or(random.random_range(0..3));
-            std::mem::swap(&mut one[slot], &mut other[its_slot]);
-            let gain = cost(first, trios[first]) + cost(second, trios[second]) - cost(first, one) - cost(second, other);
-            if gain > random.random::<f64>().ln() {
-                let was = std::mem::replace(&mut trios[second], other);
-                trios[first] = one;
-                if !is_open(second, was) {
-                    open.push(second);
-                }
-                if !is_open(first, one) && open.len() > 1 {
-                    open.swap_remove(at);
+        // First among all that move, and then with all attempts spent on those that are still exposed.
+        for least in [if before.is_empty() { 0.0 } else { MOVE }, SHARED_FATE, SHARED_FATE] {
+            let is_open = |partition, trio| cost(partition, trio) >= least;
+            let mut open: Vec<usize> = all.iter().copied().filter(|&it| is_open(it, trios[it])).collect();
+            for _ in 0..3 * ROUNDS * open.len() {
+                let at = random.random_range(0..open.len());
+                let (first, slot) = (open[at], random.random_range(0..3));
+                // A node that leaves this partition could leave another of its own instead.
+                let left = before.get(first).and_then(|was| was.iter().find(|node| !trios[first].contains(node)));
+                let others = match left {
+                    _ if cost(first, trios[first]) >= SHARED_FATE && random.random() => &all,
+                    Some(&node) if random.random() => &held[node],
+                    _ => &open,
+                };
+                let Some(&second) = others.choose(random).filter(|&&second| second != first) else { continue };
+                let (mut one, mut other) = (trios[first], trios[second]);
+                let its_slot = other.iter().position(|node| Some(node) == left).unwrap_or(random.random_range(0..3));
+                std::mem::swap(&mut one[slot], &mut other[its_slot]);
+                let gain =
+                    cost(first, trios[first]) + cost(second, trios[second]) - cost(first, one) - cost(second, other);
+                if gain > random.random::<f64>().ln() {
+                    let was = std::mem::replace(&mut trios[second], other);
+                    trios[first] = one;
+                    if !is_open(second, was) {
+                        open.push(second);
+                    }
+                    if !is_open(first, one) && open.len() > 1 {
+                        open.swap_remove(at);
+                    }
                 }
             }
         }

@@ -233,7 +233,7 @@ impl Objects {
             QuotaHolder::Bucket(bucket) => vec![Bucket::clone(bucket)],
             QuotaHolder::Key(id) => self.known_buckets_of(id).await?,
         };
-        let shards = buckets.iter().map(|bucket| bucket.shards.len() as u32).sum::<u32>();
+        let shards = buckets.iter().map(|bucket| bucket.shards().len() as u32).sum::<u32>();
         *paid_at = began.max(*paid_at) + TIME_PER_SHARD * (1 + shards);
         let (usage, is_agreed) = self.count(&buckets).await?;
         let charge = Charge::from(usage);

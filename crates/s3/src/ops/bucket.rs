@@ -26,8 +26,8 @@ pub(crate) async fn create_bucket(call: &Call<'_>, input: CreateBucketInput) -> 
     let location = site.map(|site| site.as_str().to_owned());
     let mut new = NewBucket { location, ..NewBucket::default() };
     if let Some(shards) = call.header(SHARDS_HEADER) {
-        new.shards = shards.parse().unwrap_or(0);
-        require!((1..=MAX_SHARDS).contains(&new.shards), InvalidArgument, "{SHARDS_HEADER} is from 1 to {MAX_SHARDS}.");
+        new.shards = shards.parse().ok().filter(|shards| (1..=MAX_SHARDS).contains(shards));
+        require!(new.shards.is_some(), InvalidArgument, "{SHARDS_HEADER} is from 1 to {MAX_SHARDS}.");
     }
     let (acl, grants) = acl::requested(call, owner, None).await?.unwrap_or_default();
     new.settings = BucketSettings { acl, grants: grants.clone(), ..BucketSettings::default() };

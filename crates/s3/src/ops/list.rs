@@ -67,9 +67,9 @@ impl Listing {
 
         // Two replicas of each shard are told the prefix, the delimiter and where to start.
         let [prefix, delimiter, after] = lengths;
-        let traffic = 2 * bucket.shards().len() * (BYTES_PER_CALL + prefix + delimiter + after.max(prefix));
+        let traffic = 2 * bucket.all_shards().count() * (BYTES_PER_CALL + prefix + delimiter + after.max(prefix));
         call.context.admission.charge(&call.payer, traffic as u64).await?;
-        let rows = request.limit + bucket.shards().len();
+        let rows = request.limit + bucket.all_shards().count();
         let _turn = call.hold((rows * BYTES_PER_ROW) as u64)?;
         Ok(Self { bucket, request, encoded: encoding.is_some(), _turn })
     }

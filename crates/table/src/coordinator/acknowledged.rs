@@ -50,8 +50,8 @@ impl Table {
         let (fast_write, mut recent_acks) = (found.entry.as_ref()?.stamp, self.coordinator.acknowledged.subscribe());
         let is_awaited = |confirm: &Confirm| confirm.fast_write == fast_write;
         let recent_acks = recent_acks.wait_for(|recent_acks| recent_acks.iter().any(is_awaited)).await.ok()?;
-        let Confirm { delete_generation, .. } = *recent_acks.iter().find(|confirm| is_awaited(confirm))?;
+        let Confirm { seal, .. } = *recent_acks.iter().find(|confirm| is_awaited(confirm))?;
         reached("read_hears_of_acknowledgement");
-        Some(Found { delete_generation: delete_generation.max(found.delete_generation), ..found })
+        Some(Found { seal: seal.max(found.seal), ..found })
     }
 }

@@ -75,7 +75,12 @@ impl Decision for EditProposer<'_> {
 
     async fn prepare(&mut self, ballot: Ballot) -> Phase<Self::Value, Self> {
         let prepare = || PrepareEdit { name: self.key.name.clone(), of: self.own.of, ballot };
-        let votes = self.table.gather(self.key.partition, Fanout::All, prepare).await?;
+        let votes = match self.table.gather(self.key.partition, Fanout::All, prepare).await {
+            // Only a frozen shard refuses a prepare in this way.
+            Err(Error::Expired) if self.has_proposed => return Err(Error::MovedMeanwhile(self.own.of).into()),
+            Err(Error::Expired) => return Err(Error::Moved.into()),
+            votes => votes?,
+        };
         let promises: Vec<_> = votes.answers().cloned().collect();
         if self.is_too_late(&promises).await? {
             let has_lost =

@@ -67,10 +67,8 @@ pub(super) fn decide(votes: &Votes<Held>, settled: Option<&Entry>) -> Decision {
     };
     Decision::Winner(Winner {
         entry,
-        holders: votes.carry(|held| {
-            has_it(held)
-                .then(|| Stored { delete_generation: held.delete_generation, kept: Kept::held(held.reports_confirmed) })
-        }),
+        holders: votes
+            .carry(|held| has_it(held).then(|| Stored { seal: held.seal, kept: Kept::held(held.reports_confirmed) })),
         is_acknowledged: votes.answers().any(|held| has_it(held) && held.acknowledged),
     })
 }
@@ -99,7 +97,7 @@ mod tests {
             has_lost_body: false,
             reports_confirmed: true,
             acknowledged: false,
-            delete_generation: 0,
+            seal: 0,
         }
     }
 

@@ -11,6 +11,7 @@ use cobble_model::{
     Content, Entry, Key, NodeId, Placement, Stamp,
     fast_write::{AbortAnswer, AbortOutcome, Next, after_abort, after_refusal},
     mutation::{reached, rule},
+    shard_move::turns_writes_away,
 };
 use cobble_peers::{DiskWork, Error, Result, Status};
 use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
@@ -163,9 +164,13 @@ impl Table {
                 }
                 Next::Spread => reached("fast_write_spread"),
             }
+            // Only a replica that took it proves that it began before its bucket left this shard.
+            if holders.votes.is_empty() && turns_writes_away(heard.seal) && rule("doubtful_fast_write_is_not_spread") {
+                return Err(Error::MovedMeanwhile(entry.stamp));
+            }
             Box::pin(self.store_fresh(&mut holders, key, &entry)).await?;
         }
-        let written = Written { stamp: entry.stamp, delete_generation: holders.delete_generation() };
+        let written = Written { stamp: entry.stamp, seal: holders.seal() };
         self.follow_up(key, entry, &votes, &holders);
         Ok(ControlFlow::Break(written))
     }
@@ -203,10 +208,9 @@ impl Table {
                 );
             }
         }
-        let delete_generation =
-            if rule("confirmation_reports_delete_generation") { holders.delete_generation() } else { 0 };
+        let seal = if rule("confirmation_reports_seal") { holders.seal() } else { 0 };
         for node in holders.placement().voters().filter(|node| tentative.asked.contains(node)) {
-            self.peers.tell(node, &Confirm { fast_write, delete_generation, left_out });
+            self.peers.tell(node, &Confirm { fast_write, seal, left_out });
         }
         self.peers.straggle(calls.collect());
     }
@@ -250,8 +254,8 @@ impl Table {
                 }
                 AbortOutcome::TooLate => {
                     reached("fast_write_aborted_too_late");
-                    let delete_generation = votes.answers().map(|aborted| aborted.delete_generation).max().unwrap_or(0);
-                    return Ok(ControlFlow::Break(Written { stamp: fast_write, delete_generation }));
+                    let seal = votes.answers().map(|aborted| aborted.seal).max().unwrap_or(0);
+                    return Ok(ControlFlow::Break(Written { stamp: fast_write, seal }));
                 }
                 AbortOutcome::Undecided => {
                     reached("fast_write_needs_third_trace");

@@ -8,7 +8,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
 use cobble_model::{
-    Key, PartitionId, Stamp,
+    Content, Entry, Key, PartitionId, Stamp, Watermark,
     mutation::rule,
     verdict::{Holding, Verdict, Version, verdict},
 };
@@ -27,7 +27,7 @@ use crate::{
 /// How many names on which a shard's replicas differ are read at once.
 const SETTLING_READS: usize = 64;
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 pub struct ListQuery {
     pub partitions: Vec<PartitionId>,
     /// The prefix of whole names, the kind included.
@@ -39,28 +39,33 @@ pub struct ListQuery {
     pub limit: usize,
     /// The number of an attempt to delete the bucket. Each replica that answers stores it first, so every write is
     /// either shown by this listing or learns of the attempt.
-    pub delete_generation: Option<u64>,
+    pub seal: Option<u64>,
+    /// Of a common prefix's, only those before its first live name in their shard.
+    pub shows_tombstones: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Listed {
     Entry { key: Key, stamp: Stamp, head: Bytes },
     Prefix(Bytes),
+    Deleted(Key),
 }
 
-#[derive(Debug)]
+#[derive(Debug, Default)]
 pub struct Listing {
     pub items: Vec<Listed>,
     /// Where the next page starts, if there is more.
     pub next: Option<Bytes>,
     /// The latest attempt to delete the bucket that one of the replicas has seen, or 0.
-    pub delete_generation: u64,
+    pub seal: u64,
+    /// The highest that an answer rests on.
+    pub resolved: Watermark,
 }
 
 impl Listed {
-    fn name(&self) -> &Bytes {
+    pub fn name(&self) -> &Bytes {
         match self {
-            Self::Entry { key, .. } => &key.name,
+            Self::Entry { key, .. } | Self::Deleted(key) => &key.name,
             Self::Prefix(prefix) => prefix,
         }
     }
@@ -68,7 +73,7 @@ impl Listed {
     /// The first name that this item does not stand for.
     fn end(&self) -> Bytes {
         match self {
-            Self::Entry { key, .. } => successor(&key.name),
+            Self::Entry { key, .. } | Self::Deleted(key) => successor(&key.name),
             Self::Prefix(prefix) => prefix_end(prefix),
         }
     }
@@ -76,21 +81,16 @@ impl Listed {
 
 impl Table {
     pub async fn list(self: &Arc<Self>, query: ListQuery) -> Result<Listing> {
-        let ListQuery { partitions, prefix, from, delimiter, limit, delete_generation } = query;
+        let ListQuery { partitions, prefix, from, delimiter, limit, seal, shows_tombstones } = query;
         // Three standard deviations over an even share.
         let share = (limit + 1).div_ceil(partitions.len().max(1));
         let rows = (share + 3 * share.isqrt() + 2).min(limit + 1);
-        let mut range = Range {
-            prefix,
-            from: from.clone(),
-            delimiter,
-            limit: rows.try_into().unwrap_or(u32::MAX),
-            delete_generation,
-        };
+        let mut range =
+            Range { prefix, from: from.clone(), delimiter, limit: rows.try_into().unwrap_or(u32::MAX), seal };
 
         // For each shard that is not exhausted, the name below which everything is known.
         let mut cursors: BTreeMap<PartitionId, Bytes> = partitions.iter().map(|&shard| (shard, from.clone())).collect();
-        let (mut items, mut delete_generation) = (BTreeMap::<Bytes, Listed>::new(), 0);
+        let (mut items, mut seal, mut resolved) = (BTreeMap::<Bytes, Listed>::new(), 0, Watermark::default());
         loop {
             // One item beyond the page shows that there is more.
             let last = items.values().take(limit).next_back().filter(|_| items.len() > limit).map(Listed::name);
@@ -102,8 +102,10 @@ impl Table {
                 break;
             }
             for (shard, listing) in try_join_all(steps).await? {
-                items.extend(listing.items.into_iter().map(|item| (item.name().clone(), item)));
-                delete_generation = delete_generation.max(listing.delete_generation);
+                let shown =
+                    listing.items.into_iter().filter(|item| shows_tombstones || !matches!(item, Listed::Deleted(_)));
+                items.extend(shown.map(|item| (item.name().clone(), item)));
+                (seal, resolved) = (seal.max(listing.seal), resolved.max(listing.resolved));
                 match listing.next {
                     Some(next) => cursors.insert(shard, next),
                     None => cursors.remove(&shard),
@@ -113,7 +115,7 @@ impl Table {
         }
         let more = items.len() > limit;
         let items: Vec<Listed> = items.into_values().take(limit).collect();
-        Ok(Listing { next: more.then(|| items.last().map_or(from, Listed::end)), items, delete_generation })
+        Ok(Listing { next: more.then(|| items.last().map_or(from, Listed::end)), items, seal, resolved })
     }
 
     /// One trip's worth of one shard.
@@ -125,46 +127,46 @@ impl Table {
 
         let settle = |row: MergedRow| async move {
             let key = Key { partition: shard, name: row.name };
-            let (live, delete_generation) = match row.agreed {
-                Some(live) => (live, 0),
-                None => {
-                    let Found { entry, delete_generation } = self.read(&key).await?;
-                    (entry.and_then(|entry| Some((entry.stamp, entry.content?.head))), delete_generation)
-                }
+            let found = match row.agreed {
+                Some(entry) => Found { entry, seal: 0, resolved: Watermark::default() },
+                None => self.read(&key).await?,
             };
-            Result::<_>::Ok((key, live, row.ends_group, delete_generation))
+            Result::<_>::Ok((key, row.ends_group, found))
         };
         let settled: Vec<_> = stream::iter(rows).map(settle).buffered(SETTLING_READS).try_collect().await?;
 
-        let delete_generations = votes
-            .answers()
-            .map(|page| page.delete_generation)
-            .chain(settled.iter().map(|(.., delete_generation)| *delete_generation));
-        let delete_generation = delete_generations.max().unwrap_or(0);
+        let pages = votes.answers().map(|page| (page.seal, page.resolved));
+        let (seal, resolved) = pages
+            .chain(settled.iter().map(|(.., found)| (found.seal, found.resolved)))
+            .fold((0, Watermark::default()), |(seal, resolved), next| (seal.max(next.0), resolved.max(next.1)));
 
         let mut items: Vec<Listed> = Vec::new();
-        for (key, live, ends_group, _) in settled {
-            match (live, range.group(&key.name)) {
+        for (key, ends_group, Found { entry, .. }) in settled {
+            let is_tombstone = entry.as_ref().is_some_and(|entry| entry.content.is_none());
+            match (entry.and_then(|entry| Some((entry.stamp, entry.content?.head))), range.group(&key.name)) {
                 (_, Some(group)) if items.last().is_some_and(|item| item.name() == group) => {}
                 (Some(_), Some(group)) => items.push(Listed::Prefix(key.name.slice(..group.len()))),
                 (Some((stamp, head)), None) => items.push(Listed::Entry { key, stamp, head }),
-                // A replica skipped the rest of the group for a name that turned out dead.
-                (None, _) if ends_group && rule("list_returns_to_skipped_names") => {
-                    next = Some(successor(&key.name));
-                    break;
+                (None, _) => {
+                    let after = ends_group.then(|| successor(&key.name));
+                    items.extend(is_tombstone.then_some(Listed::Deleted(key)));
+                    // A replica skipped the rest of the group for a name that turned out dead.
+                    if ends_group && rule("list_returns_to_skipped_names") {
+                        next = after;
+                        break;
+                    }
                 }
-                (None, _) => {}
             }
         }
         let next = next.map(|next| items.last().map(Listed::end).filter(|end| *end > next).unwrap_or(next));
-        Ok((shard, Listing { items, next, delete_generation }))
+        Ok((shard, Listing { items, next, seal, resolved }))
     }
 }
 
 struct MergedRow {
     name: Bytes,
-    /// Whether a quorum agrees, and if so, the stamp and head if the name is live.
-    agreed: Option<Option<(Stamp, Bytes)>>,
+    /// Whether a quorum agrees, and if so, the entry without its body.
+    agreed: Option<Option<Entry>>,
     /// Whether some replica sent nothing more of this name's common prefix.
     ends_group: bool,
 }
@@ -193,19 +195,21 @@ fn merge(votes: &Votes<Page>, range: &Range, cut: Option<&Bytes>) -> Vec<MergedR
         // When listing for a bucket's deletion, a write that one replica took counts: a read might miss it, and yet
         // it may be acknowledged.
         let is_settled = |winner: Version| {
-            (winner.live && range.delete_generation.is_some() && rule("sealed_list_counts_one_copy"))
+            (winner.live && range.seal.is_some() && rule("sealed_list_counts_one_copy"))
                 || votes.is_quorum_of(|vote| {
                     find(&vote.answer, suffix).is_some_and(|row| row.stamp == winner.stamp && row.reports_confirmed)
                 })
         };
+        let entry = |row: &PageRow| Entry {
+            stamp: row.stamp,
+            content: row.head.clone().map(|head| Content { head, body: Bytes::new() }),
+        };
         let agreed = match verdict(votes.answers().map(holding)) {
-            _ if !rule("list_merges_tombstones") => {
-                Some(heads().find_map(|head| Some((head.stamp, head.head.clone()?))))
-            }
+            _ if !rule("list_merges_tombstones") => Some(heads().find(|row| row.head.is_some()).map(entry)),
             Verdict::Absent => Some(None),
-            Verdict::Winner(winner) if is_settled(winner) => Some(
-                heads().find(|head| head.stamp == winner.stamp).and_then(|head| Some((head.stamp, head.head.clone()?))),
-            ),
+            Verdict::Winner(winner) if is_settled(winner) => {
+                Some(heads().find(|row| row.stamp == winner.stamp).map(entry))
+            }
             Verdict::Winner(_) | Verdict::Contradiction => None,
         };
         let ends_group = group.is_some() && heads().any(|head| head.head.is_some());

@@ -56,7 +56,7 @@ impl Table {
 }
 
 impl ThirdReply {
-    /// The middle entry of this reply and the two `votes`, with the delete generation. `None` unless its stamp is final
+    /// The middle entry of this reply and the two `votes`, with the seal. `None` unless its stamp is final
     /// and its content is at hand.
     pub(super) async fn median(self, mut votes: Votes<Held>, cached: Option<Entry>) -> Option<(Entry, u64)> {
         let is_new = votes.partition_epoch().since == self.partition_epoch.since
@@ -69,6 +69,6 @@ impl ThirdReply {
         let sent = votes.answers().filter_map(Held::entry).filter(|entry| !entry.stamp.is_tentative());
         let entry = cached.into_iter().chain(sent).find(|entry| entry.stamp == middle)?;
         reached("read_by_median");
-        Some((entry, votes.answers().map(|held| held.delete_generation).max()?))
+        Some((entry, votes.answers().map(|held| held.seal).max()?))
     }
 }

@@ -11,6 +11,7 @@ mod median;
 mod quorum;
 mod read;
 mod register;
+mod shard_move;
 mod site_cache;
 mod source;
 mod tally;

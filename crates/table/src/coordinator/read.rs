@@ -7,7 +7,7 @@
 use std::sync::Arc;
 
 use cobble_model::{
-    Entry, Key, NodeId, Stamp,
+    Entry, Key, NodeId, Stamp, Watermark,
     edit::may_return,
     id::short_hash,
     mutation::{reached, rule},
@@ -35,7 +35,9 @@ pub struct Found {
     /// A tombstone and `None` mean the same.
     pub entry: Option<Entry>,
     /// The latest attempt to delete the key's bucket that one of the replicas has seen, or 0.
-    pub delete_generation: u64,
+    pub seal: u64,
+    /// The highest resolved watermark among the replicas that hold nothing.
+    pub resolved: Watermark,
 }
 
 impl Table {
@@ -54,7 +56,7 @@ impl Table {
         if let Some((cache_node, entry)) =
             cache_node.zip(found.entry.as_ref()).filter(|(_, entry)| Some(entry.stamp) != known)
         {
-            self.lend(cache_node, key, entry.clone(), found.delete_generation);
+            self.lend(cache_node, key, entry.clone(), found.seal);
         }
         Ok(found)
     }
@@ -98,16 +100,17 @@ impl<'a> Reader<'a> {
     async fn try_once(&mut self) -> Result<Option<Found>> {
         let cached = self.table.coordinator.settled.get(self.key);
         let Some((votes, third)) = self.vote(cached.as_ref()).await? else { return Ok(None) };
-        let delete_generation = votes.answers().map(|held| held.delete_generation).max().unwrap_or(0);
+        let seal = votes.answers().map(|held| held.seal).max().unwrap_or(0);
+        let resolved = votes.answers().filter_map(|held| held.holding.resolved()).max().unwrap_or_default();
         match decide(&votes, cached.as_ref()) {
-            Decision::Known(entry) => return Ok(Some(Found { entry, delete_generation })),
+            Decision::Known(entry) => return Ok(Some(Found { entry, seal, resolved })),
             Decision::Winner(winner) => {
                 let median = async { third?.median(votes, cached).await };
-                return self.write_back(winner, delete_generation, median).await;
+                return self.write_back(winner, seal, median).await;
             }
             // The third replica has sided with the one that holds nothing.
             Decision::Contradiction { .. } if !self.doubted.is_empty() => {
-                return Ok(Some(Found { entry: None, delete_generation }));
+                return Ok(Some(Found { entry: None, seal, resolved }));
             }
             Decision::Contradiction { empty } => {
                 self.contradictions += 1;
@@ -154,16 +157,20 @@ impl<'a> Reader<'a> {
     async fn write_back(
         &mut self,
         mut winner: Winner,
-        delete_generation: u64,
+        seal: u64,
         median: impl Future<Output = Option<(Entry, u64)>>,
     ) -> Result<Option<Found>> {
         if winner.is_in_doubt() && (self.attempt == 0 || rule("read_listens_for_every_fast_write")) {
-            let _ = self.met.unbounded_send(Found { entry: Some(winner.entry.clone()), delete_generation });
+            let _ = self.met.unbounded_send(Found {
+                entry: Some(winner.entry.clone()),
+                seal,
+                resolved: Watermark::default(),
+            });
         }
         if winner.needs_write_back() {
             tokio::select! {
                 biased;
-                Some((entry, delete_generation)) = median => return Ok(Some(self.settle(entry, delete_generation))),
+                Some((entry, seal)) = median => return Ok(Some(self.settle(entry, seal))),
                 stored = Box::pin(self.table.store_beyond(&mut winner.holders, self.key, &winner.entry)) => match stored {
                     Err(Error::Expired) => {
                         // The holder that was named may be out of the others' reach.
@@ -187,17 +194,13 @@ impl<'a> Reader<'a> {
             return Ok(None);
         }
         // A replica that answered before it heard of the deletion may have taken the write-back afterwards.
-        let delete_generation = if rule("write_back_reports_delete_generation") {
-            delete_generation.max(holders.delete_generation())
-        } else {
-            delete_generation
-        };
-        Ok(Some(self.settle(winner.entry, delete_generation)))
+        let seal = if rule("write_back_reports_seal") { seal.max(holders.seal()) } else { seal };
+        Ok(Some(self.settle(winner.entry, seal)))
     }
 
     /// Remembers an entry that is known to have reached a quorum.
-    fn settle(&self, entry: Entry, delete_generation: u64) -> Found {
+    fn settle(&self, entry: Entry, seal: u64) -> Found {
         self.table.coordinator.settled.insert(self.key.clone(), entry.clone());
-        Found { entry: Some(entry), delete_generation }
+        Found { entry: Some(entry), seal, resolved: Watermark::default() }
     }
 }

@@ -88,9 +88,9 @@ impl Table {
     }
 
     /// Hands the cache node an entry that a request has just returned or acknowledged. One from a bucket that somebody
-    /// has tried to delete stays here, since a reader of it must hear of that `delete_generation`.
-    pub(super) fn lend(self: &Arc<Self>, cache_node: NodeId, key: &Key, entry: Entry, delete_generation: u64) {
-        if delete_generation == 0 && !is_short(&entry) {
+    /// has tried to delete stays here, since a reader of it must hear of that `seal`.
+    pub(super) fn lend(self: &Arc<Self>, cache_node: NodeId, key: &Key, entry: Entry, seal: u64) {
+        if seal == 0 && !is_short(&entry) {
             self.peers.straggle(self.peers.call(cache_node, &CacheEntry(key.clone(), entry)).map(drop));
         }
     }

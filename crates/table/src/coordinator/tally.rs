@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use cobble_model::{BucketId, Kind, NodeId, PartitionId};
+use cobble_model::{BucketId, Key, Kind, NodeId, PartitionId};
 use cobble_peers::{
     Result,
     rpc::{Refusal, Router},
@@ -16,18 +16,27 @@ use crate::{
     replica::{
         Tally,
         calls::{At, QuorumRequest, Voted},
+        rows,
     },
 };
 
 #[derive(Clone, Serialize, Deserialize)]
-struct Count {
-    bucket: BucketId,
-    kinds: [Kind; 3],
+pub(super) struct Count {
+    pub bucket: BucketId,
+    pub kinds: [Kind; 3],
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct Counted {
+    tallies: Vec<Tally>,
+    /// Of the stamps of all that was counted.
+    pub digest: u64,
+    pub seal: u64,
 }
 
 impl QuorumRequest for Count {
     const ID: u8 = 31;
-    type Answer = Vec<Tally>;
+    type Answer = Counted;
 }
 
 pub(crate) fn routes(router: &mut Router<Table>) {
@@ -38,26 +47,32 @@ async fn count(
     table: Arc<Table>,
     gateway: NodeId,
     At(partition_epoch, Count { bucket, kinds }): At<Count>,
-) -> Result<Voted<Vec<Tally>>, Refusal> {
-    let look = || try_join_all(kinds.map(|kind| table.replica.tally((partition_epoch.partition, kind, bucket))));
+) -> Result<Voted<Counted>, Refusal> {
+    let (replica, seal) = (&table.replica, &Key::new(partition_epoch.partition, Kind::SEAL, &[&bucket.0]));
+    let look = || async move {
+        let tallies = try_join_all(kinds.map(|kind| replica.tally((partition_epoch.partition, kind, bucket)))).await?;
+        let seal =
+            rows::get(&*replica.store, rows::head_key(seal), rows::HEAD).await?.map_or(0, |seal| seal.stamp.time);
+        Ok(Counted { digest: tallies.iter().copied().sum::<Tally>().digest, tallies, seal })
+    };
     table.vote_reading(gateway, partition_epoch, |_| look()).await
 }
 
 impl Table {
     /// Counts a bucket's entries of each kind in one shard, and says whether a quorum agreed. If not, writes are on
-    /// their way, and these are the greatest numbers that any replica gave.
+    /// their way, and these are the greatest numbers that any replica gave. Last comes the highest seal.
     pub async fn tally(
         self: &Arc<Self>,
         shard: PartitionId,
         bucket: BucketId,
         kinds: [Kind; 3],
-    ) -> Result<([Tally; 3], bool)> {
+    ) -> Result<([Tally; 3], bool, u64)> {
         let votes = self.gather(shard, Fanout::Nearest, || Count { bucket, kinds }).await?;
         let greatest = std::array::from_fn(|index| {
-            let tallies = votes.answers().filter_map(|tallies| tallies.get(index));
+            let tallies = votes.answers().filter_map(|counted| counted.tallies.get(index));
             tallies.fold(Tally::default(), |most, tally| most.combine(*tally, u64::max))
         });
-        let is_agreed = votes.answers().all(|tallies| *tallies == greatest);
-        Ok((greatest, is_agreed))
+        let is_agreed = votes.answers().all(|counted| counted.tallies == greatest);
+        Ok((greatest, is_agreed, votes.answers().map(|counted| counted.seal).max().unwrap_or(0)))
     }
 }

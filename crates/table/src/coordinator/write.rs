@@ -5,7 +5,9 @@
 
 use std::{ops::ControlFlow, sync::Arc};
 
-use cobble_model::{Content, Entry, Key, NodeId, Stamp, Watermark, mutant, mutation::rule};
+use cobble_model::{
+    Content, Entry, Key, NodeId, Stamp, Watermark, mutant, mutation::rule, shard_move::turns_writes_away,
+};
 use cobble_peers::{Error, Result};
 use tokio::time::Instant;
 
@@ -19,7 +21,7 @@ use crate::{
 pub struct Written {
     pub stamp: Stamp,
     /// The latest attempt to delete the key's bucket that one of the replicas had seen, or 0.
-    pub delete_generation: u64,
+    pub seal: u64,
 }
 
 /// What a write's first trip learned: the highest stamps of a quorum.
@@ -30,9 +32,19 @@ pub struct Heard {
     /// The median of the clocks, so that one dead battery stamps nothing in the year 2100.
     pub time: u64,
     pub asked_at: Instant,
+    pub seal: u64,
 }
 
 impl Heard {
+    /// Fails if the write belongs in other shards. Otherwise its stamp will also pass `least`.
+    pub fn cleared_above(self, least: Watermark) -> Result<Self> {
+        if turns_writes_away(self.seal) {
+            Err(Error::Moved)
+        } else {
+            Ok(Self { announced: self.announced.max(least), ..self })
+        }
+    }
+
     /// A stamp above every write that was acknowledged before the first trip began.
     pub fn next_stamp(&self, writer: u64) -> Stamp {
         let held = self.held.filter(|_| rule("stamp_above_what_was_heard")).unwrap_or_default();
@@ -43,17 +55,27 @@ impl Heard {
 impl Table {
     /// `None` deletes. Resolves once the entry is synced in two sites.
     pub async fn write(self: &Arc<Self>, key: &Key, content: Option<Content>) -> Result<Written> {
-        let written = self.write_once(key, content.clone()).await?;
+        self.write_above(key, content, Watermark::default()).await
+    }
+
+    /// The same, under a stamp above `least`.
+    pub async fn write_above(
+        self: &Arc<Self>,
+        key: &Key,
+        content: Option<Content>,
+        least: Watermark,
+    ) -> Result<Written> {
+        let written = self.write_once(key, content.clone(), least).await?;
         if let Some(cache_node) = self.cache_node_of(key) {
-            self.lend(cache_node, key, Entry { stamp: written.stamp, content }, written.delete_generation);
+            self.lend(cache_node, key, Entry { stamp: written.stamp, content }, written.seal);
         }
         Ok(written)
     }
 
-    async fn write_once(self: &Arc<Self>, key: &Key, content: Option<Content>) -> Result<Written> {
+    async fn write_once(self: &Arc<Self>, key: &Key, content: Option<Content>, least: Watermark) -> Result<Written> {
         let writer = || Stamp::writer(self.peers.random());
         let fast = self.should_write_fast(key).then(|| self.begin_fast_write(key, content.clone(), writer())).flatten();
-        let mut heard = if let Some(write) = fast {
+        let mut heard = if let Some(write) = fast.filter(|write| write.stamp() > least) {
             match self.fast_write(write).await? {
                 ControlFlow::Break(written) => return Ok(written),
                 ControlFlow::Continue(heard) => heard,
@@ -64,6 +86,7 @@ impl Table {
         if self.has_grown_old(&heard) {
             heard = Box::pin(self.ask(key)).await?;
         }
+        let heard = heard.cleared_above(least)?;
         self.store_after(&heard, key, Entry { stamp: heard.next_stamp(writer()), content }).await
     }
 
@@ -95,6 +118,7 @@ impl Table {
             announced: Watermark::at(votes.answers().map(|asked| asked.announced).max().unwrap_or(0)),
             time: clocks[(clocks.len() - 1) / 2],
             asked_at,
+            seal: votes.answers().map(|asked| asked.seal).max().unwrap_or(0),
         }
     }
 
@@ -109,7 +133,7 @@ impl Table {
         let mut holders = self.no_votes(key.partition)?;
         self.store_fresh(&mut holders, key, &entry).await?;
         assert!(holders.is_quorum() || !rule("two_copies"), "a write is acknowledged before a quorum has it");
-        Ok(Written { stamp: entry.stamp, delete_generation: holders.delete_generation() })
+        Ok(Written { stamp: entry.stamp, seal: holders.seal() })
     }
 
     /// Gets a write that is yet to be acknowledged from its `holders` onto a quorum.
@@ -156,7 +180,7 @@ impl Table {
 }
 
 impl Votes<Stored> {
-    pub(super) fn delete_generation(&self) -> u64 {
-        self.answers().map(|stored| stored.delete_generation).max().unwrap_or(0)
+    pub(super) fn seal(&self) -> u64 {
+        self.answers().map(|stored| stored.seal).max().unwrap_or(0)
     }
 }

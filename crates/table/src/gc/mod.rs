@@ -82,12 +82,14 @@ fn others_if_up(table: &Table, state: &State, partition: PartitionId) -> Option<
     state.other_settled_replicas(partition).filter(|two| two.iter().all(|&node| table.peers.is_up(node)))
 }
 
-/// Leaves out the partitions of which a replica does not answer.
+/// Leaves out the partitions of which a replica does not answer, or has a hold.
 async fn hear_announcements(table: &Arc<Table>) -> Vec<Announcements> {
     let state = &table.replica.state();
     let mut by_others = BTreeMap::<[NodeId; 2], Vec<PartitionEpoch>>::new();
     for (partition, placement) in state.own_partitions() {
-        if let Some(others) = others_if_up(table, state, partition) {
+        if let Some(others) = others_if_up(table, state, partition)
+            && !table.replica.is_held(partition).await
+        {
             by_others.entry(others).or_default().push(PartitionEpoch { partition, since: placement.since });
         }
     }
@@ -96,7 +98,8 @@ async fn hear_announcements(table: &Arc<Table>) -> Vec<Announcements> {
         let heard = partition_epochs.into_iter().zip(standings).filter_map(|(partition_epoch, standings)| {
             let [(_, first), (_, second)] = &standings[..] else { return None };
             let others = [first.watermarks.announced, second.watermarks.announced];
-            Some(Announcements { partition_epoch, own: state.partition(partition_epoch.partition).watermarks, others })
+            let own = state.partition(partition_epoch.partition).watermarks;
+            (!first.is_held && !second.is_held).then_some(Announcements { partition_epoch, own, others })
         });
         heard.collect::<Vec<_>>()
     };

@@ -4,8 +4,8 @@
 //! incarnation, merges two sources, and takes over their watermarks. Then it counts, except in the damaged ranges that
 //! it opens where a source was damaged, and at whatever it holds that neither source does.
 //!
-//! A learner has forgotten nothing, so it counts as soon as it has the old replicas' closed watermark, and pulls
-//! afterwards.
+//! A learner has forgotten nothing, so it counts as soon as it has the old replicas' closed watermark and seals,
+//! and pulls afterwards.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -13,16 +13,17 @@ use std::{
     time::Duration,
 };
 
+use bytes::Bytes;
 use cobble_host::DiskError;
 use cobble_model::{
-    Epoch, Key, NodeId, PartitionId, Stamp, Watermarks,
+    Entry, Epoch, Key, Kind, NodeId, PartitionId, Stamp, Watermarks,
     damage::ALL_NAMES,
     mutation::rule,
     ranges::{Ranges, only},
     tree::{Item, Span},
 };
 use cobble_peers::{Result, rpc::Refusal};
-use futures::{StreamExt, stream::FuturesUnordered};
+use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -35,8 +36,8 @@ use crate::{
         round::{PullOrder, pull_all},
     },
     replica::{
-        State, Txn,
-        calls::PartitionEpoch,
+        State, SyncPriority, Txn,
+        calls::{At, PartitionEpoch, Range},
         index::{self, Entries},
         rows,
     },
@@ -70,6 +71,8 @@ struct Join {
     /// The peers that can be sources, with what each said.
     sources: Vec<(NodeId, ReplicaStatus)>,
     forgot: bool,
+    /// Those of the shards that buckets have left, for a learner to take before it votes.
+    seals: Vec<(Key, Entry)>,
     /// Of the sources that have been pulled so far: their watermarks, their damage, and what none of them held.
     watermarks: Watermarks,
     damaged_ranges: Ranges,
@@ -201,6 +204,7 @@ async fn join_group(
         let has_choice = state.partition(*partition).may_be_whole && !table.joins.forced.lock().contains_key(partition);
         !(has_choice && sources.iter().any(|(_, status)| status.is_damaged) && rule("copy_inherits_no_damage"))
     });
+    let joins = join_all(joins.into_iter().map(|join| with_seals(table, join))).await.into_iter().flatten().collect();
     let mut by_sources = BTreeMap::<Vec<NodeId>, Vec<Join>>::new();
     for join in prepare(table, joins).await? {
         by_sources.entry(join.sources.iter().map(|&(node, _)| node).collect()).or_default().push(join);
@@ -251,6 +255,7 @@ async fn enquire(table: &Arc<Table>, candidates: Vec<NodeId>, partition_epochs: 
         partition_epoch,
         sources,
         forgot: false,
+        seals: Vec::new(),
         watermarks: Watermarks::default(),
         damaged_ranges: Ranges::default(),
         strays: None,
@@ -259,10 +264,33 @@ async fn enquire(table: &Arc<Table>, candidates: Vec<NodeId>, partition_epochs: 
     partition_epochs.iter().zip(sources).map(join).collect()
 }
 
+/// A shard that all three old replicas have frozen must never take another write. So one source's seals
+/// are enough.
+async fn with_seals(table: &Arc<Table>, mut join: Join) -> Option<Join> {
+    let (partition_epoch, state) = (join.partition_epoch, table.replica.state());
+    let is_learner = state.placement(partition_epoch.partition)?.learners().any(|node| node == state.id);
+    let source = join.sources.iter().find(|(_, status)| status.has_left_shards);
+    let Some(&(source, _)) = source.filter(|_| is_learner && rule("learner_takes_seals")) else {
+        return Some(join);
+    };
+    let prefix = Bytes::from_static(&[Kind::SEAL.0]);
+    let mut next = Some(prefix.clone());
+    while let Some(from) = next {
+        let range = Range { prefix: prefix.clone(), from, delimiter: None, limit: u32::MAX, seal: None };
+        let page =
+            timeout(ENQUIRY_LIMIT, table.peers.call(source, &At(partition_epoch, range))).await.ok()?.ok()?.answer;
+        let key = |suffix: &[u8]| Key::new(partition_epoch.partition, Kind::SEAL, &[suffix]);
+        join.seals.extend(page.rows.iter().map(|row| (key(&row.suffix), Entry::seal(row.stamp.time))));
+        next = page.cut;
+    }
+    Some(join)
+}
+
 /// Takes the sources' closed watermark, and a new incarnation where one is needed. Returns the joins that are still
 /// wanted.
 async fn prepare(table: &Arc<Table>, mut joins: Vec<Join>) -> Result<Vec<Join>, Refusal> {
-    let owner = table.clone();
+    let (owner, keys) =
+        (table.clone(), joins.iter().flat_map(|join| &join.seals).map(|(key, _)| key.clone()).collect());
     let prepare = move |txn: &mut Txn| {
         joins.retain_mut(|join| {
             let (id, PartitionEpoch { partition, since }) = (txn.state().id, join.partition_epoch);
@@ -285,6 +313,7 @@ async fn prepare(table: &Arc<Table>, mut joins: Vec<Join>) -> Result<Vec<Join>, 
             if has_old_entries && !keeps_them {
                 txn.erase_entries(partition);
             }
+            std::mem::take(&mut join.seals).iter().filter(|_| enters).for_each(|(key, seal)| txn.merge(key, seal));
             txn.change_partition(partition, |state| {
                 if enters {
                     (state.watermarks, state.entered) = (Watermarks::default(), since);
@@ -309,7 +338,7 @@ async fn prepare(table: &Arc<Table>, mut joins: Vec<Join>) -> Result<Vec<Join>, 
         });
         joins
     };
-    table.replica.update(Vec::new(), prepare).await
+    table.replica.update_unguarded(SyncPriority::Now, keys, prepare).await
 }
 
 async fn pull_and_finish(table: &Arc<Table>, sources: &[NodeId], joins: Vec<Join>) -> Result<(), PullError> {

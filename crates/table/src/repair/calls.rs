@@ -212,6 +212,10 @@ pub(crate) struct ReplicaStatus {
     pub incarnations: Vec<u32>,
     /// Whoever joins from it would inherit a damaged range.
     pub is_damaged: bool,
+    /// These two are only in answers to [`AskStatus`]. No closed watermark may rise to the announcement of a replica
+    /// that is held.
+    pub is_held: bool,
+    pub has_left_shards: bool,
 }
 
 #[derive(Serialize, Deserialize)]

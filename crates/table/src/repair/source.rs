@@ -12,6 +12,7 @@ use cobble_model::{
     tree::{self, Fingerprint, Span, Split, Stretch},
 };
 use cobble_peers::rpc::{Refusal, Router};
+use futures::{StreamExt, future::join, stream};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
@@ -32,6 +33,7 @@ use crate::{
     },
 };
 
+const SCANS_AT_ONCE: usize = 16;
 /// A snapshot that nobody has used for this long is let go. It outlasts the time limit of a call.
 const SNAPSHOT_IDLE: Duration = Duration::from_secs(120);
 /// Snapshots kept for one puller: one for its repair, and the rest for its joins.
@@ -94,6 +96,8 @@ pub(crate) fn status(state: &State, partition_epoch: PartitionEpoch, puller: Nod
         watermarks,
         incarnations,
         is_damaged,
+        is_held: false,
+        has_left_shards: false,
     })
 }
 
@@ -109,8 +113,14 @@ async fn reach_partition_epochs(
 
 async fn enquire(table: Arc<Table>, puller: NodeId, call: AskStatus) -> Result<Vec<Option<ReplicaStatus>>, Refusal> {
     reach_partition_epochs(&table, puller, call.0.iter().copied()).await;
-    let state = table.replica.state();
-    Ok(call.0.into_iter().map(|partition_epoch| status(&state, partition_epoch, puller)).collect())
+    let (replica, state) = (&table.replica, &table.replica.state());
+    let describe = |partition_epoch: PartitionEpoch| async move {
+        let status = status(state, partition_epoch, puller)?;
+        let (is_held, has_left_shards) =
+            join(replica.is_held(partition_epoch.partition), replica.has_left_shards(partition_epoch.partition)).await;
+        Some(ReplicaStatus { is_held, has_left_shards, ..status })
+    };
+    Ok(stream::iter(call.0).map(describe).buffered(SCANS_AT_ONCE).collect().await)
 }
 
 async fn open(table: Arc<Table>, puller: NodeId, Open { mut requests, is_for_join }: Open) -> Result<Opened, Refusal> {

@@ -9,6 +9,7 @@ use cobble_model::{
     id::short_hash,
     mutation::rule,
     position::LogPosition,
+    shard_move::turns_writes_away,
     verdict::{Holding, Version},
 };
 use cobble_peers::{
@@ -134,10 +135,10 @@ pub(crate) struct Held {
     pub has_lost_body: bool,
     /// False while the entry is tentative, and the replica has yet to hear the outcome.
     pub reports_confirmed: bool,
-    /// Whether the entry is a fast write that its writer has acknowledged. Then `delete_generation` covers the writer's
+    /// Whether the entry is a fast write that its writer has acknowledged. Then `seal` covers the writer's
     /// too.
     pub acknowledged: bool,
-    pub delete_generation: u64,
+    pub seal: u64,
 }
 
 impl Held {
@@ -183,6 +184,7 @@ pub struct Asked {
     /// The time up to which the replica cannot say which fast writes it has held, and so takes none.
     pub past_unknown: u64,
     pub clock: u64,
+    pub seal: u64,
 }
 
 impl QuorumRequest for Ask {
@@ -209,6 +211,8 @@ pub(crate) enum Source {
     Copy { holder: Option<NodeId> },
     /// The third copy of a write that has been acknowledged.
     Spare,
+    /// A tombstone for a shard that no request can use any more.
+    Eraser,
 }
 
 impl QuorumRequest for Store {
@@ -222,7 +226,7 @@ impl QuorumRequest for Store {
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct Stored {
-    pub delete_generation: u64,
+    pub seal: u64,
     pub kept: Kept,
 }
 
@@ -273,18 +277,14 @@ impl Call for RelayedBody {
 pub enum FastWriteVote {
     /// The replica has synced the entry, and holds nothing greater.
     Taken {
-        delete_generation: u64,
+        seal: u64,
     },
     Refused(Asked),
 }
 
 impl FastWriteVote {
     pub(crate) fn stored(&self) -> Option<Stored> {
-        if let Self::Taken { delete_generation } = *self {
-            Some(Stored { delete_generation, kept: Kept::Pending })
-        } else {
-            None
-        }
+        if let Self::Taken { seal } = *self { Some(Stored { seal, kept: Kept::Pending }) } else { None }
     }
 
     pub(crate) fn refusal(&self) -> Option<Asked> {
@@ -298,12 +298,13 @@ impl QuorumRequest for FastWrite {
     const QUICK: bool = true;
     type Answer = FastWriteVote;
 
-    /// A fast write cannot be spread past a closed watermark in the future. It can be given up, once all who got it
-    /// have refused it. The closed watermark may also be right, and the gateway's time behind.
+    /// A fast write cannot be spread past a closed watermark in the future, or in a shard that is left. It can be given
+    /// up, once all who got it have refused it. The closed watermark may also be right, and the gateway's time behind.
     fn calls_for_every_answer(&self, answer: &FastWriteVote) -> bool {
         let tentative =
             if rule("closed_watermark_is_judged_by_the_fast_write") { self.entry.stamp.time } else { u64::MAX };
-        answer.refusal().is_some_and(|asked| asked.announced.saturating_sub(asked.clock.min(tentative)) > FAR_AHEAD)
+        let is_ahead = |asked: Asked| asked.announced.saturating_sub(asked.clock.min(tentative)) > FAR_AHEAD;
+        answer.refusal().is_some_and(|asked| is_ahead(asked) || turns_writes_away(asked.seal))
             && rule("closed_out_fast_write_awaits_every_refusal")
     }
 
@@ -331,8 +332,8 @@ impl QuorumRequest for FastWrite {
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct Confirm {
     pub fast_write: Stamp,
-    /// The latest delete generation that the writer's quorum had seen.
-    pub delete_generation: u64,
+    /// The latest seal that the writer's quorum had seen.
+    pub seal: u64,
     /// The replica whose copy was left to repair, for lack of room on a line.
     pub left_out: Option<Hint>,
 }
@@ -386,7 +387,7 @@ pub(crate) struct Aborted {
     /// Whether the fast write is below the closed watermark, and so can no longer be acknowledged. See
     /// [`Source::Writer`].
     pub is_closed: bool,
-    pub delete_generation: u64,
+    pub seal: u64,
 }
 
 /// An [edit](cobble_model::edit)'s first trip, for the version stamped `of`.
@@ -441,9 +442,9 @@ pub(crate) struct Range {
     pub from: Bytes,
     pub delimiter: Option<Bytes>,
     pub limit: u32,
-    /// An attempt to delete the bucket. The replica stores it as the shard's delete generation before it reads the
+    /// An attempt to delete the bucket. The replica stores it as the shard's seal before it reads the
     /// names.
-    pub delete_generation: Option<u64>,
+    pub seal: Option<u64>,
 }
 
 impl Range {
@@ -471,7 +472,7 @@ pub(crate) struct Page {
     /// The name at which the reply was cut short.
     pub cut: Option<Bytes>,
     pub resolved: Watermark,
-    pub delete_generation: u64,
+    pub seal: u64,
 }
 
 impl QuorumRequest for Range {

@@ -9,13 +9,14 @@ use bytes::Bytes;
 use cobble_model::{
     Ballot, Content, Entry, Key, NodeId,
     edit::{self, Promise, Proposal},
+    mutation::rule,
 };
 use cobble_peers::rpc::{Refusal, Router};
 
 use super::{
     SyncPriority, Txn,
     calls::{At, CommitEdit, PrepareEdit, Propose, Voted},
-    serve::fetch,
+    serve::{fetch, is_frozen},
 };
 use crate::Table;
 
@@ -39,8 +40,11 @@ async fn prepare(
     let PrepareEdit { name, of, ballot } = call;
     let key = partition_epoch.key(name);
     let [prepare, proposal] = key.promise_and_proposal();
-    let keys = vec![key.clone(), prepare.clone(), proposal.clone()];
+    let keys = [key.and_seal(), vec![prepare.clone(), proposal.clone()]].concat();
     let change = move |txn: &mut Txn| {
+        if is_frozen(txn, &key) && rule("frozen_shard_takes_no_edit") {
+            return Err(Refusal::BelowWatermark);
+        }
         let watermarks = txn.state().partition(key.partition).watermarks;
         let promised = edit::promised(ballots(txn, &key), watermarks.announced).max(ballot);
         if promised == ballot {
@@ -88,11 +92,13 @@ async fn commit_edit(
     if let Some(holder) = holder {
         fetch(&table, holder, partition_epoch, &key).await;
     }
-    let keys = vec![key.clone()];
+    let keys = key.and_seal();
     let change = move |txn: &mut Txn| {
         let (held, watermarks) =
             (txn.held(&key).map(|held| held.stamp), &txn.state().partition(key.partition).watermarks);
-        if !edit::may_commit(ballot, entry.stamp, held, watermarks) {
+        if !edit::may_commit(ballot, entry.stamp, held, watermarks)
+            || (is_frozen(txn, &key) && rule("frozen_shard_takes_no_edit"))
+        {
             return Err(Refusal::BelowWatermark);
         }
         txn.merge(&key, &entry);

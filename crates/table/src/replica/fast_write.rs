@@ -8,6 +8,7 @@ use std::{
 use cobble_model::{
     Epoch, Key, NodeId, Stamp,
     fast_write::{FastWriteState, copy_is_pending, is_fresh, reports_confirmed, speaks_alone, trace},
+    shard_move::refuses_fast_writes,
 };
 use cobble_peers::{
     Result,
@@ -23,7 +24,7 @@ use super::{
         Store, Voted,
     },
     room,
-    serve::{delete_generation_of, is_closed, read, take},
+    serve::{is_closed, is_frozen, read, seal_of, take},
 };
 use crate::Table;
 
@@ -48,7 +49,7 @@ struct Accepted {
     status: FastWriteState,
     /// The last move in which this replica had joined the partition by then. `None` if it was about to.
     joined: Option<Epoch>,
-    /// The delete generation in the writer's confirmation, once that has come.
+    /// The seal in the writer's confirmation, once that has come.
     acknowledged: Option<u64>,
     left_out: Option<Hint>,
     /// The gateways that have read the fast write before then.
@@ -93,11 +94,11 @@ impl FastWriteStates {
     }
 
     /// Takes the writer's confirmation, and returns the readers that wait for it.
-    fn acknowledge(&self, Confirm { fast_write, delete_generation, left_out }: Confirm) -> Option<Vec<NodeId>> {
+    fn acknowledge(&self, Confirm { fast_write, seal, left_out }: Confirm) -> Option<Vec<NodeId>> {
         let mut recent = self.0.lock();
         let accepted = recent.fast_write_states.get_mut(&fast_write)?;
         accepted.status.settle(FastWriteState::Confirmed);
-        (accepted.acknowledged, accepted.left_out) = (Some(delete_generation), left_out);
+        (accepted.acknowledged, accepted.left_out) = (Some(seal), left_out);
         Some(std::mem::take(&mut accepted.readers))
     }
 
@@ -106,7 +107,7 @@ impl FastWriteStates {
         self.0.lock().fast_write_states.get(&fast_write)?.left_out
     }
 
-    /// The delete generation with which the writer has acknowledged a fast write. If it has yet to, `reader` will be
+    /// The seal with which the writer has acknowledged a fast write. If it has yet to, `reader` will be
     /// told.
     pub(super) fn acknowledged(&self, fast_write: Stamp, reader: NodeId) -> Option<u64> {
         let mut recent = self.0.lock();
@@ -176,12 +177,12 @@ async fn fast_write(
     }
     let (key, node) = (partition_epoch.key(name), table.clone());
     room::admit(table.room(), &key, &entry)?;
-    let keys = key.and_delete_generation();
+    let keys = key.and_seal();
     let change = move |txn: &mut Txn| {
-        let asked = node.asked(txn.held(&key), txn.state().partition(key.partition));
+        let asked = node.asked(txn.held(&key), seal_of(txn, &key), txn.state().partition(key.partition));
         let is_quiet = asked.held.is_none_or(|held| node.is_quiet(held, entry.stamp.time));
         let is_closed = is_closed(txn, &key, entry.stamp);
-        if is_quiet && entry.stamp.time > asked.past_unknown.max(asked.announced) {
+        if is_quiet && !refuses_fast_writes(asked.seal) && entry.stamp.time > asked.past_unknown.max(asked.announced) {
             let joined = txn.state().has_joined(key.partition).then_some(txn.state().partition(key.partition).joined);
             node.replica.fast_write_states.open(entry.stamp, joined);
             txn.merge(&key, &entry);
@@ -190,7 +191,7 @@ async fn fast_write(
         } else if is_closed {
             return Err(Refusal::BelowWatermark);
         }
-        Ok(FastWriteVote::Taken { delete_generation: delete_generation_of(txn, &key) })
+        Ok(FastWriteVote::Taken { seal: seal_of(txn, &key) })
     };
     table.vote_writing(gateway, (partition_epoch, priority), keys, change).await
 }
@@ -221,17 +222,17 @@ async fn abort(
     At(partition_epoch, Abort { name, fast_write, greater }): At<Abort>,
 ) -> Result<Voted<Aborted>, Refusal> {
     let (key, node) = (partition_epoch.key(name), table.clone());
-    let keys = key.and_delete_generation();
+    let keys = key.and_seal();
     let change = move |txn: &mut Txn| {
         let held = txn.held(&key).map(|held| held.stamp);
         let past = txn.state().partition(key.partition).past_of(txn.held(&key));
         node.expect_copy(txn, &key, greater.stamp);
-        let delete_generation = take(txn, &key, &greater)?;
+        let seal = take(txn, &key, &greater)?;
         let status = node.replica.fast_write_states.settle(fast_write, FastWriteState::Aborted);
         tracing::debug!(%fast_write, ?status, ?held, ?past, "a fast write is aborted");
         let is_early = node.replica.fast_write_states.is_early(fast_write, txn.state().partition(key.partition).joined);
         let trace = trace(fast_write, status, held, &past).given(is_early);
-        Ok(Aborted { trace, is_closed: is_closed(txn, &key, fast_write), delete_generation })
+        Ok(Aborted { trace, is_closed: is_closed(txn, &key, fast_write) || is_frozen(txn, &key), seal })
     };
     table.vote_writing(gateway, (partition_epoch, SyncPriority::Now), keys, change).await
 }

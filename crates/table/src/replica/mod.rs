@@ -21,6 +21,7 @@ mod relay;
 pub(crate) mod room;
 pub mod rows;
 mod serve;
+mod shard_move;
 mod state;
 mod tallies;
 mod writer;

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use cobble_host::DiskError;
-use cobble_model::{Content, Entry, Key, NodeId, Stamp, Watermark, mutation::rule};
+use cobble_model::{Entry, Key, NodeId, Watermark, mutation::rule};
 use cobble_peers::rpc::{Refusal, Router};
 
 use super::{
@@ -29,13 +29,13 @@ async fn range(
     At(partition_epoch, range): At<Range>,
 ) -> Result<Voted<Page>, Refusal> {
     let prefix = partition_epoch.key(range.prefix.clone());
-    if let (Some(attempt), Some(key)) = (range.delete_generation, prefix.delete_generation())
-        && rule("delete_generation_before_listing")
+    if let (Some(attempt), Some(key)) = (range.seal, prefix.seal())
+        && rule("seal_before_listing")
     {
-        let delete_generation = Entry { stamp: Stamp { time: attempt, writer: 0 }, content: Some(Content::default()) };
+        let seal = Entry::seal(attempt);
         let keys = vec![key.clone()];
         let change = move |txn: &mut Txn| {
-            txn.merge(&key, &delete_generation);
+            txn.merge(&key, &seal);
             Ok(())
         };
         table.vote_writing(gateway, (partition_epoch, SyncPriority::Now), keys, change).await?;
@@ -51,7 +51,7 @@ async fn page(replica: &Replica, prefix: &Key, range: &Range, resolved: Watermar
     let (store, reports_confirmed) = (&*replica.store, replica.fast_write_states.confirmation_check());
     let limit = (range.limit as usize).clamp(1, MAX_ROWS);
     let step = if range.delimiter.is_some() { GROUPED_SCAN_ROWS } else { limit + 1 };
-    let mut page = Page { rows: Vec::new(), cut: None, resolved, delete_generation: 0 };
+    let mut page = Page { rows: Vec::new(), cut: None, resolved, seal: 0 };
     let mut from = range.from.clone();
     // The page ends where a damaged range begins, and the gateway asks other replicas for what follows.
     let names = rows::names_with(&range.prefix, &from);
@@ -82,9 +82,8 @@ async fn page(replica: &Replica, prefix: &Key, range: &Range, resolved: Watermar
             break;
         }
     }
-    if let Some(delete_generation) = prefix.delete_generation() {
-        page.delete_generation =
-            attempt(rows::get(store, rows::head_key(&delete_generation), rows::HEAD).await?.as_ref());
+    if let Some(seal) = prefix.seal() {
+        page.seal = attempt(rows::get(store, rows::head_key(&seal), rows::HEAD).await?.as_ref());
     }
     Ok(page)
 }

@@ -7,6 +7,7 @@ use cobble_model::{
     Entry, Key, NodeId, Stamp, Watermark,
     fast_write::FastWriteState,
     mutation::rule,
+    shard_move::refuses_writes,
     verdict::{Holding, Version},
     watermarks::absence_kills,
 };
@@ -65,12 +66,13 @@ impl Table {
         }
     }
 
-    pub(super) fn asked(&self, held: Option<&Head>, state: &PartitionState) -> Asked {
+    pub(super) fn asked(&self, held: Option<&Head>, seal: u64, state: &PartitionState) -> Asked {
         Asked {
             held: held.map(|held| held.stamp),
             announced: state.watermarks.announced.time,
             past_unknown: state.past_of(held).unknown_until(),
             clock: self.peers.now(),
+            seal,
         }
     }
 
@@ -101,9 +103,9 @@ impl Table {
     }
 }
 
-/// The number of the deletion attempt in a delete generation's entry, or 0.
-pub(super) fn attempt(delete_generation: Option<&Head>) -> u64 {
-    delete_generation.map_or(0, |delete_generation| delete_generation.stamp.time)
+/// The number of the deletion attempt in a seal's entry, or 0.
+pub(super) fn attempt(seal: Option<&Head>) -> u64 {
+    seal.map_or(0, |seal| seal.stamp.time)
 }
 
 pub(super) async fn read(
@@ -141,13 +143,12 @@ pub(super) async fn read(
             let is_in_flight = Some(stamp) > read.cached && node.peers.now().abs_diff(stamp.time) < IN_FLIGHT;
             let unasked = || rows::CONTENT.decode(&store.get_cached(&rows::version_key(key, stamp))?).ok()?;
             let content = held.content.or_else(|| is_in_flight.then(unasked)?);
-            let writers_delete_generation =
-                stamp.is_tentative().then(|| fast_write_states.acknowledged(stamp, gateway)).flatten();
-            let delete_generation = held.delete_generation.max(writers_delete_generation.unwrap_or(0));
+            let writers_seal = stamp.is_tentative().then(|| fast_write_states.acknowledged(stamp, gateway)).flatten();
+            let seal = held.seal.max(writers_seal.unwrap_or(0));
             Ok(Held {
                 reports_confirmed: reports_confirmed(stamp),
-                acknowledged: writers_delete_generation.is_some(),
-                delete_generation,
+                acknowledged: writers_seal.is_some(),
+                seal,
                 content,
                 ..held
             })
@@ -164,9 +165,9 @@ async fn held(
     resolved: Watermark,
     wanted: impl Fn(Stamp) -> bool,
 ) -> Result<Held, DiskError> {
-    let delete_generation_key = key.delete_generation();
-    let mut heads = rows::heads(rows, [key].into_iter().chain(&delete_generation_key)).await?.into_iter();
-    let (head, delete_generation) = (heads.next().flatten(), attempt(heads.next().flatten().as_ref()));
+    let seal_key = key.seal();
+    let mut heads = rows::heads(rows, [key].into_iter().chain(&seal_key)).await?.into_iter();
+    let (head, seal) = (heads.next().flatten(), attempt(heads.next().flatten().as_ref()));
     let Some(head) = head else {
         return Ok(Held {
             holding: Holding::Nothing { resolved },
@@ -174,7 +175,7 @@ async fn held(
             has_lost_body: false,
             reports_confirmed: false,
             acknowledged: false,
-            delete_generation,
+            seal,
         });
     };
     let content = if wanted(head.stamp) { rows::content(rows, key, &head).await? } else { None };
@@ -184,15 +185,16 @@ async fn held(
         has_lost_body: false,
         reports_confirmed: false,
         acknowledged: false,
-        delete_generation,
+        seal,
     })
 }
 
 async fn ask(table: Arc<Table>, gateway: NodeId, At(partition_epoch, ask): At<Ask>) -> Result<Voted<Asked>, Refusal> {
     let (key, table) = (&partition_epoch.key(ask.name), &table);
     let look = |_: &PartitionState| async move {
-        let head: Option<Head> = rows::get(&*table.replica.store, rows::head_key(key), rows::HEAD).await?;
-        Ok(table.asked(head.as_ref(), table.replica.state().partition(key.partition)))
+        let heads = rows::heads(&*table.replica.store, &key.and_seal()).await?;
+        let [head, seal] = [0, 1].map(|index| heads.get(index).and_then(Option::as_ref));
+        Ok(table.asked(head, attempt(seal), table.replica.state().partition(key.partition)))
     };
     table.vote_reading(gateway, partition_epoch, look).await
 }
@@ -213,49 +215,56 @@ async fn store(
     {
         fetch(&table, holder, partition_epoch, &key).await;
     }
-    let (keys, node) = (key.and_delete_generation(), table.clone());
+    let (keys, node) = (key.and_seal(), table.clone());
     let change = move |txn: &mut Txn| {
         if source == Source::Writer && is_closed(txn, &key, entry.stamp) && rule("stalled_write_checks_for_edits") {
             return Err(Refusal::BelowWatermark);
         }
         match source {
+            // An acknowledgement would count on a greater entry that the copy of the shard may not have.
+            Source::Writer if is_frozen(txn, &key) => return Err(Refusal::BelowWatermark),
+            Source::Eraser if entry.content.is_none() && !is_closed(txn, &key, entry.stamp) => txn.merge(&key, &entry),
+            Source::Eraser => return Err(Refusal::BelowWatermark),
             Source::Copy { .. } => node.expect_copy(txn, &key, entry.stamp),
             // A writer that stores its fast write has decided to keep the stamp.
             Source::Writer | Source::Spare => {
                 _ = node.replica.fast_write_states.settle(entry.stamp, FastWriteState::Confirmed)
             }
         }
-        let delete_generation = take(txn, &key, &entry)?;
+        let seal = take(txn, &key, &entry)?;
         let is_held = txn.held(&key).is_some_and(|held| held.stamp == entry.stamp);
         let reports_confirmed = node.replica.fast_write_states.confirmation_check();
-        Ok(Stored {
-            delete_generation,
-            kept: if is_held { Kept::held(reports_confirmed(entry.stamp)) } else { Kept::Superseded },
-        })
+        Ok(Stored { seal, kept: if is_held { Kept::held(reports_confirmed(entry.stamp)) } else { Kept::Superseded } })
     };
     let priority = if source == Source::Spare { SyncPriority::Soon } else { SyncPriority::Now };
     table.vote_writing(gateway, (partition_epoch, priority), keys, change).await
 }
 
-/// Merges an entry from a gateway, unless the closed watermark keeps it out, and returns the delete generation.
+/// Merges an entry from a gateway, unless the closed watermark keeps it out, and returns the seal.
 pub(super) fn take(txn: &mut Txn, key: &Key, entry: &Entry) -> Result<u64, Refusal> {
-    if is_closed(txn, key, entry.stamp) && entry.replaces(txn.held(key).map(|held| held.stamp)) {
+    if (is_closed(txn, key, entry.stamp) || is_frozen(txn, key)) && entry.replaces(txn.held(key).map(|held| held.stamp))
+    {
         return Err(Refusal::BelowWatermark);
     }
     txn.merge(key, entry);
-    Ok(delete_generation_of(txn, key))
+    Ok(seal_of(txn, key))
 }
 
 pub(super) fn is_closed(txn: &Txn, key: &Key, stamp: Stamp) -> bool {
     key.kind().is_collected() && !txn.state().partition(key.partition).watermarks.admits(stamp)
 }
 
+/// Whether the key's bucket has left this shard, which then takes new entries only from its other replicas.
+pub(super) fn is_frozen(txn: &Txn, key: &Key) -> bool {
+    refuses_writes(seal_of(txn, key))
+}
+
 fn is_purged(txn: &Txn, key: &Key, stamp: Stamp) -> bool {
     txn.held(key).is_none() && absence_kills(txn.state().partition(key.partition).resolved_watermark_for(key), stamp)
 }
 
-pub(super) fn delete_generation_of(txn: &Txn, key: &Key) -> u64 {
-    attempt(key.delete_generation().and_then(|delete_generation| txn.held(&delete_generation)))
+pub(super) fn seal_of(txn: &Txn, key: &Key) -> u64 {
+    attempt(key.seal().and_then(|seal| txn.held(&seal)))
 }
 
 /// Takes what `holder` has for the key, past the closed watermark. The gateway cannot hedge a wait that it does not

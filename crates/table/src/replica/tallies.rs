@@ -8,7 +8,6 @@
 
 use std::{iter::Sum, ops::Add, sync::Arc};
 
-use bytes::Bytes;
 use cobble_host::DiskError;
 use cobble_model::{BucketId, Key, Kind, PartitionId, format::leading_fields};
 use parking_lot::Mutex;
@@ -16,7 +15,10 @@ use quick_cache::sync::Cache;
 use serde::{Deserialize, Serialize};
 use tokio::sync::OnceCell;
 
-use super::{Replica, rows};
+use super::{
+    Replica,
+    rows::{self, Head},
+};
 
 /// A node's share of 100,000 buckets of 16 shards, in three kinds. They take about 20 MB.
 const MAX_COUNTS: usize = 3 * 40_000;
@@ -32,16 +34,21 @@ pub struct Tally {
     pub bytes: u64,
     /// The second number of each head, and what every entry takes: its name and a fixed amount.
     pub metadata: u64,
+    /// A sum over the stamps. It stays on its replica.
+    #[serde(skip)]
+    pub(crate) digest: u64,
 }
 
 impl Tally {
     pub fn of_entry(name: &[u8], bytes: u64, metadata: u64) -> Self {
-        Self { entries: 1, bytes, metadata: metadata.wrapping_add(name.len() as u64 + BYTES_PER_ENTRY) }
+        Self { entries: 1, bytes, metadata: metadata.wrapping_add(name.len() as u64 + BYTES_PER_ENTRY), digest: 0 }
     }
 
-    fn of_head(name: &[u8], head: Option<&Bytes>) -> Self {
-        let numbers = head.map(|head| leading_fields(head).unwrap_or_default());
-        numbers.map(|(bytes, metadata)| Self::of_entry(name, bytes, metadata)).unwrap_or_default()
+    fn of_head(name: &[u8], row: Option<&Head>) -> Self {
+        let Some(Head { stamp, head: Some(head), .. }) = row else { return Self::default() };
+        let (bytes, metadata) = leading_fields(head).unwrap_or_default();
+        let digest = stamp.digest();
+        Self { digest, ..Self::of_entry(name, bytes, metadata) }
     }
 
     /// Field by field. A difference wraps around, and comes right again when it is added.
@@ -50,6 +57,7 @@ impl Tally {
             entries: by(self.entries, other.entries),
             bytes: by(self.bytes, other.bytes),
             metadata: by(self.metadata, other.metadata),
+            digest: by(self.digest, other.digest),
         }
     }
 }
@@ -85,7 +93,7 @@ pub(super) struct Changes {
 }
 
 impl Changes {
-    pub(super) fn replace(&mut self, key: &Key, old: Option<&Bytes>, new: Option<&Bytes>) {
+    pub(super) fn replace(&mut self, key: &Key, old: Option<&Head>, new: Option<&Head>) {
         let Some(bucket) = key.rest().first_chunk().filter(|_| key.kind().0 >= Kind::OBJECT.0) else { return };
         let difference = Tally::of_head(&key.name, new).combine(Tally::of_head(&key.name, old), u64::wrapping_sub);
         self.differences.push(((key.partition, key.kind(), BucketId(*bucket)), difference));
@@ -132,7 +140,7 @@ impl Replica {
             let (mut sum, mut next) = (Tally::default(), Some(prefix.clone()));
             while let Some(from) = next {
                 let page = rows::scan_heads(&*snapshot, partition, &from, &prefix, ROWS_PER_SCAN).await?;
-                sum = sum + page.iter().map(|(name, row)| Tally::of_head(name, row.head.as_ref())).sum();
+                sum = sum + page.iter().map(|(name, row)| Tally::of_head(name, Some(row))).sum();
                 next = page.get(ROWS_PER_SCAN - 1).map(|(name, _)| rows::successor(name));
             }
             Ok::<_, DiskError>(sum)

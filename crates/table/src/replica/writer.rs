@@ -157,9 +157,8 @@ impl Txn {
             *newest = head.stamp.max(*newest);
         }
         self.set_row(rows::head_key(key), head.as_ref().map(|head| rows::HEAD.encode(head)));
-        let new = head.as_ref().and_then(|head| head.head.clone());
-        let old = self.heads.insert(key.clone(), head).flatten().and_then(|old| old.head);
-        self.tally_changes.replace(key, old.as_ref(), new.as_ref());
+        self.tally_changes.replace(key, self.heads.get(key).and_then(Option::as_ref), head.as_ref());
+        self.heads.insert(key.clone(), head);
     }
 
     pub(crate) fn adopt_layout(&mut self, layout: Arc<Layout>) {

@@ -40,7 +40,21 @@ impl<'a> Changes<'a> {
     }
 
     pub async fn run(&self) {
-        join!(self.operator(), self.operator(), self.watch());
+        join!(self.operator(), self.operator(), self.watch(), self.move_buckets());
+    }
+
+    async fn move_buckets(&self) {
+        let (world, dice) = (self.world, self.world.dice());
+        while self.weather.mix.moves_buckets && !self.weather.is_over() {
+            sleep(dice.millis(1..=3_000)).await;
+            let through = dice.pick(&world.nodes());
+            let known = if world.is_running(through) { world.objects(through).buckets() } else { Vec::new() };
+            if !known.is_empty() {
+                let bucket = dice.pick(&known);
+                let outcome = timeout(PATIENCE, world.move_bucket(through, &bucket, dice.within(1..=4))).await;
+                info!("`bucket move {}` through {through:?}: {:?}", bucket.name, outcome.map(|it| it.map(drop)));
+            }
+        }
     }
 
     /// How many versions followed the first.

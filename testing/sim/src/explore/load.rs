@@ -17,7 +17,7 @@ pub const PROMPT: Duration = Duration::from_secs(4);
 
 pub struct Load<'a> {
     pub world: &'a World,
-    weather: &'a Weather<'a>,
+    pub weather: &'a Weather<'a>,
     /// The earlier, the busier.
     keys: Vec<String>,
     last_key: Cell<usize>,
@@ -56,7 +56,7 @@ impl<'a> Load<'a> {
     async fn client(&self) {
         let (world, dice) = (self.world, self.world.dice());
         let longest_pause = dice.pick(self.weather.mix.longest_pause_of_clients);
-        let (uses_objects, uses_buckets) = (dice.chance(0.4), dice.chance(0.2));
+        let (uses_objects, uses_buckets) = (dice.chance(0.4) || self.weather.mix.moves_buckets, dice.chance(0.2));
         while !self.weather.is_over() {
             self.weather.rush().await;
             sleep(dice.millis(1..=longest_pause)).await;

@@ -25,7 +25,9 @@ impl Members {
     }
 
     pub async fn use_lasting_bucket(&self, load: &Load<'_>, node: NodeId, key: &str) {
-        let (world, dice, bucket) = (load.world, load.world.dice(), &self.lasting);
+        let (world, dice) = (load.world, load.world.dice());
+        let is_current = load.weather.mix.moves_buckets && dice.chance(0.8);
+        let bucket = &if is_current { world.known_record(node, &self.lasting) } else { self.lasting.clone() };
         let any_copy = Some(self.copies.borrow()).filter(|copies| !copies.is_empty()).map(|copies| dice.pick(&copies));
         let existing = any_copy.filter(|_| dice.chance(0.3)).unwrap_or(key.into());
         match dice.within(0..=10) {

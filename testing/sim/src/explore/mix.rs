@@ -27,6 +27,8 @@ pub struct Mix {
     pub(super) doomed_keys: usize,
     /// Whether half of all faults damage rows.
     pub(super) damages_rows: bool,
+    /// Whether operators keep moving every bucket to new shards.
+    pub(super) moves_buckets: bool,
 }
 
 impl Mix {
@@ -48,11 +50,15 @@ impl Mix {
         has_ambush: true,
         doomed_keys: 0,
         damages_rows: false,
+        moves_buckets: false,
     };
 
     pub const DAMAGE: Self = Self { damages_rows: true, ..Self::BROAD };
 
     pub const EXPIRIES: Self = Self { doomed_keys: 24, ..Self::BROAD };
+
+    pub const SHARDS: Self =
+        Self { moves_buckets: true, clients: 4..=12, faults_in_a_row: 3..=8, has_ambush: false, ..Self::BROAD };
 
     /// One move after another under a crowd of clients, while a site falls silent again and again. It comes back in
     /// between, because the hardest moment is the one before anybody suspects it.
@@ -71,6 +77,7 @@ impl Mix {
         is_aimed: true,
         has_ambush: false,
         damages_rows: false,
+        moves_buckets: false,
         doomed_keys: 0,
     };
 }

@@ -5,7 +5,8 @@
 //! Either way the record must be linearizable, the replicas must converge, and everything must be readable afterwards.
 //! In every third pair of seeds the layout keeps changing meanwhile, by operators' commands and by itself. In every
 //! fifth pair, those that end in 8 and 9, objects also have their tags changed and expire.
-//! Each run ends with an [`ambush`]. That is the broad [`Mix`]; others dwell on moves, expiries or damage.
+//! Each run ends with an [`ambush`]. That is the broad [`Mix`]; others dwell on moves, expiries, damage or buckets that
+//! change their shards.
 
 mod ambush;
 mod changes;
@@ -22,6 +23,7 @@ use std::{collections::BTreeMap, fmt, time::Duration};
 use cobble_cluster::Tuning;
 use cobble_model::mutation;
 use futures::{future::OptionFuture, join};
+use tokio::time::sleep;
 
 pub use self::mix::Mix;
 use self::{changes::Changes, editors::Editors, faults::Weather, load::Load};
@@ -110,6 +112,8 @@ pub fn run_in(mix: &Mix, seed: u64) -> Report {
         tuning,
         has_layout: true,
     };
+    // As if gossip never told a writer of a move.
+    let _unaware = (mix.moves_buckets && is_storm).then(|| mutation::without("write_takes_the_latest_record"));
     mutation::take_counts();
     let report = setup.run(async |world| tell(world, mix, is_storm, spares).await);
     let branches = mutation::take_counts().into_iter().map(|(name, count)| (name.into(), count)).collect();
@@ -120,12 +124,18 @@ async fn tell(world: &World, mix: &Mix, is_storm: bool, spares: usize) -> Report
     let weather = Weather::new(world, mix, is_storm);
     let load = Load::new(world, &weather).await;
     let changes = Changes::new(world, &weather, spares).await;
-    let has_editors = has_edits(world.setup().seed) || mix.doomed_keys > 0;
+    let has_editors =
+        has_edits(world.setup().seed) || mix.doomed_keys > 0 || (mix.moves_buckets && world.setup().seed % 4 >= 2);
     let editors = OptionFuture::from(has_editors.then(|| Editors::new(world, mix.doomed_keys))).await;
     let editing = OptionFuture::from(editors.as_ref().map(|editors| editors.run(&load, &weather)));
     join!(weather.run(), load.run(), changes.run(), editing);
     world.settle().await;
     world.recover().await;
+    if mix.moves_buckets {
+        world.moves_leave_nothing_behind().await;
+        // Whatever blocks have lost their references are gone after this.
+        sleep(world.setup().tuning.collection_delay * 3).await;
+    }
     world.converge().await;
     load.read_everything().await;
     if let Some(editors) = &editors {

@@ -188,22 +188,24 @@ fn a_voter_that_was_appointed_while_away_can_help_an_empty_disk_back() {
 #[test]
 fn a_voter_whose_empty_disk_was_also_full_does_not_lose_its_vote_a_second_time() {
     needs_rule("nothing_synced_proves_nothing", || {
-        Setup { partitions: 1, ..sites(4) }.run(async |w| {
-            // Nobody compares entries with it, so it hears what the others remember only when it starts.
-            let ([replica, ..], idle) = (w.replicas("k"), outsider(w, "k"));
-            w.wipe(idle);
-            w.disk(idle).fill();
-            w.restart(idle).await;
-            w.wait(10).await;
-            w.heal().await;
-            w.recover().await;
-            w.wait(10).await;
+        for seed in 0..4 {
+            Setup { seed, partitions: 1, ..sites(4) }.run(async |w| {
+                // Nobody compares entries with it, so it hears what the others remember only when it starts.
+                let ([replica, ..], idle) = (w.replicas("k"), outsider(w, "k"));
+                w.wipe(idle);
+                w.disk(idle).fill();
+                w.restart(idle).await;
+                w.wait(10).await;
+                w.heal().await;
+                w.recover().await;
+                w.wait(10).await;
 
-            w.crash(idle);
-            w.wipe(replica);
-            w.heal().await;
-            w.recover().await;
-            assert_eq!(w.remove(replica, &[idle]).await.unwrap(), 2);
-        })
+                w.crash(idle);
+                w.wipe(replica);
+                w.heal().await;
+                w.recover().await;
+                assert_eq!(w.remove(replica, &[idle]).await.unwrap(), 2);
+            })
+        }
     });
 }

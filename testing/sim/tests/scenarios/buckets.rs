@@ -17,7 +17,7 @@ fn with_a_bucket(scenario: impl AsyncFnOnce(&World, &Arc<Bucket>, [NodeId; 3])) 
 
 #[test]
 fn a_put_through_a_gateway_that_missed_the_deletion_is_refused() {
-    needs_rule("delete_generation_before_listing", || {
+    needs_rule("seal_before_listing", || {
         with_a_bucket(async |w, bucket, [a, b, _]| {
             w.delete_bucket(a, bucket).await.unwrap();
             let put = w.put_object(b, bucket, "k").await;
@@ -27,11 +27,11 @@ fn a_put_through_a_gateway_that_missed_the_deletion_is_refused() {
 }
 
 #[test]
-fn a_put_that_one_replica_took_before_its_delete_generation_and_an_unsealed_one_takes_later_keeps_the_bucket() {
+fn a_put_that_one_replica_took_before_its_seal_and_an_unsealed_one_takes_later_keeps_the_bucket() {
     needs_rule("sealed_list_counts_one_copy", || {
         with_a_bucket(async |w, bucket, [a, b, c]| {
             let _repair = w.stop_repair();
-            // The deletion finds the bucket empty, and is held up before it delete generations anything. It never
+            // The deletion finds the bucket empty, and is held up before it seals anything. It never
             // reaches b.
             let _unsealed = w.net().lose(Calls::named("Range").to(b));
             let deciding = w.net().hold(Calls::named("Prepare").from(c));
@@ -56,7 +56,7 @@ fn a_put_that_one_replica_took_before_its_delete_generation_and_an_unsealed_one_
 }
 
 #[test]
-fn a_put_that_meets_the_delete_generation_of_a_deletion_that_stalled_keeps_the_bucket() {
+fn a_put_that_meets_the_seal_of_a_deletion_that_stalled_keeps_the_bucket() {
     with_a_bucket(async |w, bucket, [a, b, _]| {
         let first_look = w.net().hold(Calls::named("Prepare").from(a));
         let deletion = w.delete_bucket(a, bucket);
@@ -139,10 +139,10 @@ fn a_creation_that_tries_again_does_not_bring_back_the_bucket_that_it_had_made()
 
 #[test]
 fn a_read_that_straddles_the_deletion_shows_no_object_that_came_after_it() {
-    needs_rule("write_back_reports_delete_generation", || {
+    needs_rule("write_back_reports_seal", || {
         with_a_bucket(async |w, bucket, [a, b, c]| {
             let _repair = w.stop_repair();
-            // The read hears a before the delete generation, and b, which is never sealed, after a late PUT has reached
+            // The read hears a before the seal, and b, which is never sealed, after a late PUT has reached
             // it alone.
             let _unheard = w.net().lose(Calls::named("Read").to(c));
             let second_reply = w.net().hold(Calls::named("Read").to(b));
@@ -165,7 +165,7 @@ fn a_read_that_straddles_the_deletion_shows_no_object_that_came_after_it() {
 
 #[test]
 fn a_read_that_straddles_the_deletion_shows_no_fast_write_that_came_after_it() {
-    needs_rule("confirmation_reports_delete_generation", || {
+    needs_rule("confirmation_reports_seal", || {
         Setup { partitions: 1, fast_writes: true, ..Setup::default() }.run(async |w| {
             let [a, b, c] = w.replicas("");
             let bucket = &w.create_bucket(a, "photos").await.unwrap();
@@ -176,7 +176,7 @@ fn a_read_that_straddles_the_deletion_shows_no_fast_write_that_came_after_it() {
             let get = w.get_object(a, bucket, "k");
             second_reply.catches(1).await;
 
-            // Only the writer learns of the delete generation, and it is held up before it can take its entry away
+            // Only the writer learns of the seal, and it is held up before it can take its entry away
             // again.
             let _unsealed = w.net().lose(Calls::named("Range").to(b));
             w.delete_bucket(c, bucket).await.unwrap();

@@ -62,14 +62,16 @@ fn an_acknowledged_write_survives_the_loss_of_its_gateways_site() {
 #[test]
 fn a_write_that_is_not_yet_synced_counts_as_no_copy() {
     needs_rule("sync_before_reply", || {
-        Setup::default().run(async |w| {
-            let [a, b, c] = w.replicas("k");
-            let _repair = w.stop_repair();
-            let _missing = missing_writes(w, &[c]);
-            let acknowledged = put_and_drop_what_is_unsynced(w, a, b, "Store").await;
-            w.crash(a);
-            assert_eq!(w.get(c, "k").await.unwrap(), acknowledged);
-        })
+        for seed in 0..4 {
+            Setup { seed, ..Setup::default() }.run(async |w| {
+                let [a, b, c] = w.replicas("k");
+                let _repair = w.stop_repair();
+                let _missing = missing_writes(w, &[c]);
+                let acknowledged = put_and_drop_what_is_unsynced(w, a, b, "Store").await;
+                w.crash(a);
+                assert_eq!(w.get(c, "k").await.unwrap(), acknowledged);
+            })
+        }
     });
 }
 

@@ -27,6 +27,7 @@ mod quotas;
 mod registers;
 mod replacement;
 mod room;
+mod shard_moves;
 mod spinning;
 mod staging;
 mod theft;

@@ -17,7 +17,8 @@ fn run(sites: usize, nodes_per_site: usize, scenario: impl AsyncFnOnce(&World, N
         for site in 1..sites {
             w.net().set_round_trip(&w.site_name(0), &w.site_name(site), ROUND_TRIP * site as u32);
         }
-        // It forgets the round trips that the seed drew.
+        // It forgets the round trips that the seed drew, once no message is on its way at their speed.
+        w.wait(2).await;
         w.restart(w.site(0)[0]).await;
         w.wait(40).await;
         scenario(w, w.site(0)[0]).await;

@@ -1,0 +1,339 @@
+//! Moving a bucket to a new set of shards, stage by stage. The rules are in [`cobble_model::shard_move`].
+//!
+//! Invariant: every step may be taken by any node, twice, or late. A stage ends by a compare-and-set on the very record
+//! that its work was done for.
+
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
+
+use cobble_model::{
+    BucketId, Content, Entry, Key, Kind, PartitionId, Placement, Site,
+    mutation::{reached, rule},
+    shard_move::{self, Access, Stage},
+    shards::MAX_SHARDS,
+};
+use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
+use parking_lot::Mutex;
+use tokio::time::{sleep, timeout};
+
+use crate::{
+    Bucket, Error, Objects, Result,
+    deletion::State,
+    multipart,
+    names::{KINDS, PART},
+    object,
+    shards::{Move, ShardSet},
+};
+
+/// Lets a new record reach the gateways before its seal does, so that their requests need not ask the
+/// register.
+const GOSSIP_TIME: Duration = Duration::from_secs(2);
+/// Lets the writes end that began in the old set. One that takes longer fails.
+const DRAIN_TIME: Duration = Duration::from_secs(10);
+/// How long a step that needs every replica waits for an answer.
+const MOVERS_LIMIT: Duration = Duration::from_secs(20);
+/// The same where a member's edit is waiting.
+const EDITORS_LIMIT: Duration = Duration::from_millis(700);
+/// How long such an edit leaves the step to the mover, if that seems able to take it.
+const MOVERS_HEAD_START: Duration = Duration::from_secs(1);
+const RETRY_PAUSE: Duration = Duration::from_secs(5);
+/// About 100 entries a second over long links, or 4 Mbit/s to each of their replicas.
+const COPIES_AT_ONCE: usize = 32;
+const COPIES_ON_FULL_LINE: usize = 4;
+
+/// The moves that this node is working on.
+#[derive(Default)]
+pub(crate) struct Running(Mutex<BTreeSet<BucketId>>);
+
+/// What an operator asks of a bucket.
+#[derive(Clone, Debug, Default)]
+pub struct Destination {
+    /// A site, or `none`. Otherwise the home stays.
+    pub home: Option<String>,
+    /// A number to keep, or 0 to let it follow the bucket's size and traffic. Otherwise that stays as it is.
+    pub shards: Option<u16>,
+}
+
+impl Objects {
+    /// Begins to move a bucket, which goes on in the background.
+    pub async fn move_bucket(self: &Arc<Self>, bucket: &Bucket, to: Destination) -> Result<Arc<Bucket>> {
+        let mut wanted = self.current(bucket).await?;
+        if wanted.moving.is_some() {
+            return Err(Error::StillMoving);
+        }
+        if let Some(location) = to.home {
+            let home = self.home_named(Some(location.clone())).map(|site| site.to_string());
+            if home.as_ref().is_some_and(|home| *home != location) {
+                return Err(Error::NoSuchSite(location));
+            }
+            wanted.home = home;
+        }
+        wanted.has_fixed_shards = to.shards.map_or(wanted.has_fixed_shards, |shards| shards > 0);
+        let count = to.shards.filter(|&shards| shards > 0).unwrap_or(wanted.shards().len() as u16).min(MAX_SHARDS);
+        let partitions = self.choose_shards(wanted.home.as_deref().map(Site::from), count).await?;
+        self.begin_move(&wanted, partitions).await.map(Arc::new)
+    }
+
+    /// `wanted` is the record in force, but for its home and whether its shards are fixed.
+    pub(crate) async fn begin_move(self: &Arc<Self>, wanted: &Bucket, partitions: Vec<PartitionId>) -> Result<Bucket> {
+        let other = ShardSet { prefix: BucketId(self.random()), partitions };
+        let moving =
+            Move { stage: Stage::Preparing, other: other.clone(), base: 0, first_step: 0, mover: self.cluster.id() };
+        let begin = |held: &mut Bucket| {
+            if held.moving.is_none() && held.shards == wanted.shards && held.state.take_step() {
+                (held.home, held.has_fixed_shards) = (wanted.home.clone(), wanted.has_fixed_shards);
+                held.moving = Some(moving.clone());
+            }
+        };
+        let begun = self.change_bucket(wanted, begin).await?;
+        if !begun.sets().any(|set| *set == other) {
+            return Err(Error::StillMoving);
+        }
+        self.work_on_move(begun.clone());
+        Ok(begun)
+    }
+
+    /// Takes up the moves that are this node's, and those of dead nodes for which it is the housekeeper.
+    pub(crate) fn resume_moves(self: &Arc<Self>) {
+        for bucket in self.all_cached::<Bucket>().filter(Bucket::exists) {
+            let Some(Move { mover, .. }) = bucket.moving else { continue };
+            let is_abandoned = || !self.cluster.is_up(mover) && self.is_housekeeper(&bucket);
+            if (mover == self.cluster.id() || is_abandoned()) && rule("moves_are_resumed") {
+                self.work_on_move(bucket);
+            }
+        }
+    }
+
+    fn work_on_move(self: &Arc<Self>, bucket: Bucket) {
+        let Some(id) = bucket.new_set().map(|set| set.prefix).filter(|&id| self.moves.0.lock().insert(id)) else {
+            return;
+        };
+        let objects = self.clone();
+        self.cluster.spawn(async move {
+            let mut failures = 0u32;
+            loop {
+                let step = async {
+                    let current = objects.current(&bucket).await?;
+                    let goes_on = current.new_set() == bucket.new_set();
+                    if goes_on { objects.take_step(&current).await.map(|()| true) } else { Ok(false) }
+                };
+                match step.await {
+                    Ok(true) => failures = 0,
+                    Ok(false) | Err(Error::NoSuchBucket | Error::BucketReplaced) => break,
+                    Err(error) => {
+                        failures += 1;
+                        if failures > 8 && failures.is_power_of_two() {
+                            tracing::warn!(bucket = bucket.name, %error, "a bucket's move is held up");
+                        }
+                        sleep(RETRY_PAUSE * failures.isqrt().min(12)).await;
+                    }
+                }
+            }
+            objects.moves.0.lock().remove(&id);
+        });
+    }
+
+    /// Whether every replica of its shards seems to be there. Otherwise a move would only stall, and hold up the
+    /// collection of garbage in the new shards' partitions meanwhile.
+    pub(crate) fn can_move(&self, bucket: &Bucket) -> bool {
+        self.is_whole(bucket.shards())
+    }
+
+    fn is_whole(&self, shards: &[PartitionId]) -> bool {
+        let is_there = |node| node == self.cluster.id() || self.cluster.is_up(node);
+        let is_whole = |placement: &Placement| placement.old.is_none() && placement.voters().all(is_there);
+        let layout = self.cluster.layout().unwrap_or_default();
+        shards.iter().all(|&shard| layout.placement(shard).is_some_and(is_whole))
+    }
+
+    /// Does the work of the present stage, and ends it.
+    async fn take_step(&self, bucket: &Bucket) -> Result<()> {
+        let Some(moving) = &bucket.moving else { return Ok(()) };
+        if let State::Deleting { attempt } = bucket.state {
+            sleep(DRAIN_TIME).await;
+            return self.change_bucket(bucket, |held| held.state.fail(attempt)).await.map(drop);
+        }
+        match moving.stage {
+            Stage::Preparing => {
+                sleep(GOSSIP_TIME).await;
+                if !self.can_move(bucket) && rule("move_waits_for_its_replicas") {
+                    return Err(Error::ReplicaAway);
+                }
+                let ShardSet { prefix, partitions } = &moving.other;
+                let holds =
+                    partitions.iter().map(|&shard| self.cluster.hold(shard, *prefix, bucket.name.clone().into()));
+                let base = shard_move::base_above(try_join_all(holds).await?.into_iter().max().unwrap_or_default());
+                let (old, step) = (bucket.shards.clone(), bucket.state.step());
+                let seal =
+                    |&shard| self.cluster.seal_all(shard, old.prefix, Access::NoFastWrites.seal(step), MOVERS_LIMIT);
+                if try_join_all(old.partitions.iter().map(seal)).await?.contains(&false) {
+                    return Err(Error::ReplicaAway);
+                }
+                let draining =
+                    Move { stage: Stage::Draining, other: old, base, first_step: step + 1, ..moving.clone() };
+                self.end_stage(bucket, &moving.other, Some(draining)).await?;
+            }
+            Stage::Draining => {
+                sleep(GOSSIP_TIME).await;
+                // Should a replica be away, those that were frozen must open again all the same.
+                self.seal_old_set(bucket, moving).await?;
+                self.compare_old_set(bucket, moving, MOVERS_LIMIT).await?;
+                sleep(DRAIN_TIME).await;
+                self.compare_old_set(bucket, moving, MOVERS_LIMIT).await?;
+                self.enter(bucket, moving, Stage::Freezing).await?;
+            }
+            Stage::Freezing => {
+                sleep(GOSSIP_TIME).await;
+                self.freeze(bucket, moving, MOVERS_LIMIT).await?;
+            }
+            Stage::Copying => {
+                self.copy_all(bucket, moving).await?;
+                self.enter(bucket, moving, Stage::Clearing).await?;
+            }
+            Stage::Clearing => {
+                sleep(GOSSIP_TIME).await;
+                self.seal_old_set(bucket, moving).await?;
+                self.lift_holds(&bucket.shards).await?;
+                self.erase_set(&moving.other).await?;
+                self.end_stage(bucket, &bucket.shards, None).await?;
+                reached("bucket_moved");
+            }
+        }
+        Ok(())
+    }
+
+    async fn enter(&self, bucket: &Bucket, moving: &Move, stage: Stage) -> Result<Bucket> {
+        self.end_stage(bucket, &bucket.shards, Some(Move { stage, ..moving.clone() })).await
+    }
+
+    /// Returns the record then in force, which somebody else may have changed first.
+    async fn end_stage(&self, bucket: &Bucket, shards: &ShardSet, moving: Option<Move>) -> Result<Bucket> {
+        let end = |held: &mut Bucket| {
+            if held.state == bucket.state && held.state.take_step() {
+                (held.shards, held.moving) = (shards.clone(), moving.clone());
+            }
+        };
+        self.change_bucket(bucket, end).await
+    }
+
+    async fn seal_old_set(&self, bucket: &Bucket, moving: &Move) -> Result<()> {
+        let (ShardSet { prefix, partitions }, seal) = (&moving.other, moving.stage.access().seal(bucket.state.step()));
+        Ok(try_join_all(partitions.iter().map(|&shard| self.cluster.seal_shard(shard, *prefix, seal)))
+            .await
+            .map(drop)?)
+    }
+
+    /// Fails unless all three replicas of every old shard have this stage's seal, and then the same live
+    /// entries.
+    async fn compare_old_set(&self, bucket: &Bucket, moving: &Move, limit: Duration) -> Result<()> {
+        let (ShardSet { prefix, partitions }, seal) = (&moving.other, moving.stage.access().seal(bucket.state.step()));
+        let compare = |&shard| self.cluster.seal_all_and_compare(shard, *prefix, seal, KINDS, limit);
+        let are_equal = try_join_all(partitions.iter().map(compare)).await?;
+        if are_equal.contains(&false) { Err(Error::ReplicaAway) } else { Ok(()) }
+    }
+
+    /// Edits wait while a set is frozen and not yet final, so it opens again at the first difficulty.
+    async fn freeze(&self, bucket: &Bucket, moving: &Move, limit: Duration) -> Result<Bucket> {
+        if self.compare_old_set(bucket, moving, limit).await.is_ok() {
+            return self.enter(bucket, moving, Stage::Copying).await;
+        }
+        reached("old_set_reopened");
+        self.reopen(self.enter(bucket, moving, Stage::Draining).await?).await
+    }
+
+    async fn reopen(&self, bucket: Bucket) -> Result<Bucket> {
+        if let Some(moving) = bucket.overlay().filter(|it| it.stage == Stage::Draining && rule("frozen_set_reopens")) {
+            self.seal_old_set(&bucket, moving).await?;
+        }
+        Ok(bucket)
+    }
+
+    /// An edit has found the entry at `place` frozen. If the mover does not take the next step soon, it does.
+    pub(crate) async fn end_freezing(&self, bucket: &Bucket, place: &Key) -> Result<Bucket> {
+        reached("edit_met_a_frozen_set");
+        let has_stepped = |newer: &Bucket| newer.overlay().is_none_or(|it| it.stage != Stage::Freezing);
+        let is_able = self.is_whole(&[place.partition]);
+        if let Ok(newer) =
+            timeout(if is_able { MOVERS_HEAD_START } else { Duration::ZERO }, self.gossiped(bucket, has_stepped)).await
+        {
+            return Ok(newer);
+        }
+        let bucket = self.current(bucket).await?;
+        let Some(moving) = bucket.overlay().filter(|_| !bucket.has_frozen(place)) else { return Ok(bucket) };
+        match (moving.stage, bucket.state) {
+            (_, State::Deleting { attempt }) => self.change_bucket(&bucket, |held| held.state.fail(attempt)).await,
+            (Stage::Freezing, _) => self.freeze(&bucket, moving, EDITORS_LIMIT).await,
+            _ => self.reopen(bucket).await,
+        }
+    }
+
+    /// A listing of the bucket shows in the old set exactly what has yet to be copied. So whoever takes over repeats no
+    /// copy.
+    async fn copy_all(&self, bucket: &Bucket, moving: &Move) -> Result<()> {
+        let mut outcome = Ok(());
+        for kind in KINDS {
+            let mut scan = self.scan_bucket(bucket, kind, b"");
+            while let Some(mut rows) = scan.page().await? {
+                rows.retain(|row| row.key.bucket() == Some(moving.other.prefix));
+                while !rows.is_empty() {
+                    let at_once = if self.cluster.was_line_full() { COPIES_ON_FULL_LINE } else { COPIES_AT_ONCE };
+                    let some = rows.split_off(rows.len().saturating_sub(4 * at_once));
+                    let copy = |key: Key| async move { self.copy_entry(bucket, moving, &key).await };
+                    let copies = stream::iter(some).map(|row| copy(row.key)).buffer_unordered(at_once);
+                    // An entry that cannot be copied must not keep the others back.
+                    outcome = copies.fold(outcome, async |so_far, copied| so_far.and(copied)).await;
+                }
+            }
+        }
+        outcome
+    }
+
+    pub(crate) async fn copy_entry(&self, bucket: &Bucket, moving: &Move, from: &Key) -> Result<()> {
+        let Some(Entry { stamp, content: Some(content) }) = self.cluster.read(from).await?.entry else { return Ok(()) };
+        let (head, blocks) = match from.kind() {
+            Kind::OBJECT => (object::dated_head(&content.head, stamp)?, self.blocks_of_object(&content.body).await?),
+            PART => (multipart::dated_head(&content.head, stamp)?, self.blocks_of_part(&content.body).await?),
+            _ => (content.head, Vec::new()),
+        };
+        let to = bucket.current_place(from);
+        let copy =
+            Entry { stamp: shard_move::copy_stamp(moving.base, &to), content: Some(Content { head, ..content }) };
+        reached("entry_copied");
+        Ok(self
+            .cluster
+            .store_copy(&to, copy, if rule("copy_claims_its_blocks") { &blocks } else { &[] })
+            .await
+            .map(drop)?)
+    }
+
+    pub(crate) async fn lift_holds(&self, set: &ShardSet) -> Result<()> {
+        Ok(try_join_all(set.partitions.iter().map(|&shard| self.cluster.lift_hold(shard, set.prefix)))
+            .await
+            .map(drop)?)
+    }
+
+    /// Deletes the entries of a set that no request can use any more.
+    pub(crate) async fn erase_set(&self, set: &ShardSet) -> Result<()> {
+        let erase_kind = |kind| async move {
+            let mut scan = self.scan_set(set, kind);
+            while let Some(rows) = scan.page().await? {
+                let erase = |key: Key| async move { self.cluster.erase(&key).await };
+                stream::iter(rows).map(|row| Ok(row.key)).try_for_each_concurrent(COPIES_AT_ONCE, erase).await?;
+            }
+            Ok(())
+        };
+        try_join_all(KINDS.map(erase_kind)).await.map(drop)
+    }
+
+    /// Lifts the holds on this node's partitions whose bucket is gone. A hold is placed only for a move that is on
+    /// record.
+    pub(crate) async fn lift_orphaned_holds(&self) -> Result<()> {
+        for (shard, prefix, name) in self.cluster.local_holds().await {
+            let bucket = self.lookup::<Bucket>(&String::from_utf8_lossy(&name)).await?.filter(Bucket::exists);
+            let is_needed = bucket.as_ref().and_then(Bucket::new_set).is_some_and(|set| set.prefix == prefix);
+            if !is_needed && rule("orphaned_holds_are_lifted") {
+                self.cluster.lift_hold(shard, prefix).await?;
+            }
+        }
+        Ok(())
+    }
+}

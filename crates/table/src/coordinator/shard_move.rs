@@ -1,0 +1,108 @@
+//! What a bucket's [move](cobble_model::shard_move) asks of the replicas of one shard.
+
+use std::{sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use cobble_model::{
+    BucketId, Content, Entry, Key, Kind, PartitionId, Stamp, Watermark,
+    shard_move::{is_final, may_begin},
+};
+use cobble_peers::{Error, Result};
+use futures::future::join_all;
+use tokio::time::timeout;
+
+use super::{Fanout, Votes, tally::Count};
+use crate::{
+    Table,
+    replica::calls::{At, QuorumRequest, Source, Store},
+};
+
+/// A hold is placed once and lifted once, so a late placing loses.
+const PLACED: Stamp = Stamp { time: 1, writer: 0 };
+const LIFTED: Stamp = Stamp { time: 2, writer: 0 };
+
+fn sealing(shard: PartitionId, prefix: BucketId, seal: u64) -> Store {
+    Store { name: Key::new(shard, Kind::SEAL, &[&prefix.0]).name, entry: Entry::seal(seal), source: Source::Writer }
+}
+
+impl Table {
+    /// Resolves once a quorum has this seal or a later one.
+    pub async fn seal_shard(self: &Arc<Self>, shard: PartitionId, prefix: BucketId, seal: u64) -> Result<()> {
+        self.store(&Key::new(shard, Kind::SEAL, &[&prefix.0]), Entry::seal(seal)).await.map(drop)
+    }
+
+    /// Seals all three replicas, and says whether they afterwards have that very seal and the
+    /// same live entries.
+    pub async fn seal_all_and_compare(
+        self: &Arc<Self>,
+        shard: PartitionId,
+        prefix: BucketId,
+        seal: u64,
+        kinds: [Kind; 3],
+        limit: Duration,
+    ) -> Result<bool> {
+        let sealed = self.ask_all(shard, sealing(shard, prefix, seal), limit).await?;
+        if !is_final(&vec![(); sealed.votes.len()]) {
+            return Ok(false);
+        }
+        let counted = self.ask_all(shard, Count { bucket: prefix, kinds }, limit).await?;
+        let digests: Vec<u64> = counted.answers().filter(|it| it.seal == seal).map(|it| it.digest).collect();
+        Ok(sealed.partition_epoch().since == counted.partition_epoch().since
+            && sealed.votes.len() == digests.len()
+            && is_final(&digests))
+    }
+
+    /// Says whether all three replicas have this seal or a later one.
+    pub async fn seal_all(
+        self: &Arc<Self>,
+        shard: PartitionId,
+        prefix: BucketId,
+        seal: u64,
+        limit: Duration,
+    ) -> Result<bool> {
+        Ok(may_begin(self.ask_all(shard, sealing(shard, prefix, seal), limit).await?.votes.len()))
+    }
+
+    /// The votes of all replicas that answer within `limit`, in a partition that is not moving.
+    async fn ask_all<Q: QuorumRequest>(
+        self: &Arc<Self>,
+        shard: PartitionId,
+        request: Q,
+        limit: Duration,
+    ) -> Result<Votes<Q::Answer>> {
+        let mut votes = self.no_votes(shard)?;
+        if votes.placement().old.is_some() {
+            return Err(Error::Refused(format!("partition {} is moving to other nodes", shard.0)));
+        }
+        let request = &At(votes.partition_epoch(), request);
+        let ask = |node| async move {
+            let voted = timeout(limit, self.peers.call(node, request)).await.ok()?.ok()?;
+            Some((node, voted))
+        };
+        let present = votes.placement().voters().filter(|&node| node == self.peers.id() || self.peers.is_up(node));
+        for (node, voted) in join_all(present.map(ask)).await.into_iter().flatten() {
+            voted.position.inspect(|&position| self.witness.hear(node, position));
+            votes.add(node, voted);
+        }
+        Ok(votes)
+    }
+
+    /// Stops a partition's closed watermarks, and returns a stamp that none of them has passed. `label` says on whose
+    /// behalf.
+    pub async fn hold(self: &Arc<Self>, shard: PartitionId, prefix: BucketId, label: Bytes) -> Result<Watermark> {
+        let key = Key::new(shard, Kind::HOLD, &[&prefix.0]);
+        self.store(&key, Entry { stamp: PLACED, content: Some(Content { head: label, body: Bytes::new() }) }).await?;
+        Ok(self.ask(&key).await?.announced)
+    }
+
+    pub async fn lift_hold(self: &Arc<Self>, shard: PartitionId, prefix: BucketId) -> Result<()> {
+        self.store(&Key::new(shard, Kind::HOLD, &[&prefix.0]), Entry { stamp: LIFTED, content: None }).await.map(drop)
+    }
+
+    /// Deletes an entry that no request can use any more, even from a frozen shard.
+    pub async fn erase(self: &Arc<Self>, key: &Key) -> Result<()> {
+        let stamp = self.ask(key).await?.next_stamp(Stamp::writer(self.peers.random()));
+        let store = || Store { name: key.name.clone(), entry: Entry { stamp, content: None }, source: Source::Eraser };
+        self.gather(key.partition, Fanout::All, store).await.map(drop)
+    }
+}

@@ -1,0 +1,41 @@
+//! The holds and seals that buckets' [moves](cobble_model::shard_move) have left in this replica.
+
+use bytes::Bytes;
+use cobble_host::DiskError;
+use cobble_model::{BucketId, Kind, PartitionId, mutation::rule, shard_move::Access};
+
+use super::{Replica, rows};
+
+const ROWS_PER_SCAN: usize = 1024;
+
+impl Replica {
+    async fn heads_of(&self, partition: PartitionId, kind: Kind) -> Result<Vec<(Bytes, rows::Head)>, DiskError> {
+        let mut all: Vec<(Bytes, rows::Head)> = Vec::new();
+        loop {
+            let from = all.last().map(|(name, _)| rows::successor(name)).unwrap_or_default();
+            let page = rows::scan_heads(&*self.store, partition, &from, &[kind.0], ROWS_PER_SCAN).await?;
+            let is_last = page.len() < ROWS_PER_SCAN;
+            all.extend(page);
+            if is_last {
+                return Ok(all);
+            }
+        }
+    }
+
+    /// Each with its label.
+    pub async fn holds(&self, partition: PartitionId) -> Result<Vec<(BucketId, Bytes)>, DiskError> {
+        let holds = self.heads_of(partition, Kind::HOLD).await?.into_iter();
+        Ok(holds.filter_map(|(name, row)| Some((BucketId(*name.last_chunk()?), row.head?))).collect())
+    }
+
+    /// Whether no closed watermark may rise to an announcement that was read before this call. Damage may hide a hold.
+    pub(crate) async fn is_held(&self, partition: PartitionId) -> bool {
+        !self.holds(partition).await.is_ok_and(|holds| holds.is_empty()) && rule("move_holds_the_closed_watermark")
+    }
+
+    /// Whether some bucket has left, or is leaving, a shard in this partition.
+    pub(crate) async fn has_left_shards(&self, partition: PartitionId) -> bool {
+        let seals = self.heads_of(partition, Kind::SEAL).await.unwrap_or_default();
+        seals.iter().any(|(_, seal)| Access::of(seal.stamp.time) != Access::Open)
+    }
+}
