@@ -5,6 +5,8 @@ use std::{
     time::{Duration, UNIX_EPOCH},
 };
 
+use cobble_model::Date;
+
 /// Enough of a node's id to name it. Commands take it in place of the whole.
 pub fn short(id: &str) -> &str {
     id.get(..8).unwrap_or(id)
@@ -14,11 +16,11 @@ pub fn size(bytes: u64) -> String {
     bytesize::ByteSize(bytes).display().si().to_string()
 }
 
-/// Microseconds since 1970, in RFC 3339.
-pub(crate) fn date(micros: u64) -> String {
+/// In RFC 3339.
+pub(crate) fn date(date: Date) -> String {
     /// The last second of the year 9999, where that format ends.
     const LAST_DATE: Duration = Duration::from_secs(253_402_300_799);
-    humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_micros(micros).min(LAST_DATE)).to_string()
+    humantime::format_rfc3339_seconds(UNIX_EPOCH + date.since(Date::UNIX_EPOCH).min(LAST_DATE)).to_string()
 }
 
 /// "1 node", "2 nodes".

@@ -154,7 +154,7 @@ impl Blocks {
 
     /// Writes the references' tombstones. What fails here is proved again by the next sweep.
     async fn release(&self, keys: Vec<Key>) {
-        let (now, writer) = (self.peers.now(), self.peers.random());
+        let (now, writer) = (self.peers.now().micros(), self.peers.random());
         let change = {
             let keys = keys.clone();
             move |txn: &mut Txn| {

@@ -95,7 +95,7 @@ impl Certificates {
 
     /// The cluster's time, in seconds since 1970.
     pub fn now(&self) -> u64 {
-        self.cluster.now() / 1_000_000
+        self.cluster.now().seconds()
     }
 
     /// For a client that asks for `host`, in lower case: the first that covers it and has not expired, with files

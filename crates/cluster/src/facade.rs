@@ -9,7 +9,7 @@ use std::{
 
 use bytes::Bytes;
 use cobble_model::{
-    BlockRef, BucketId, Content, Entry, Key, Kind, Layout, NodeId, PartitionId, Salt, Site, Stamp, Watermark,
+    BlockRef, BucketId, Content, Date, Entry, Key, Kind, Layout, NodeId, PartitionId, Salt, Site, Stamp, Watermark,
     ranges::Ranges,
 };
 use tokio::time::Instant;
@@ -46,7 +46,7 @@ impl Cluster {
         self.peers.announce_stop().await
     }
 
-    pub fn now(&self) -> u64 {
+    pub fn now(&self) -> Date {
         self.peers.now()
     }
 

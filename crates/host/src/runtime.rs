@@ -6,6 +6,7 @@ use std::{
     time::{SystemTime, UNIX_EPOCH},
 };
 
+use cobble_model::Date;
 use futures::future::BoxFuture;
 use tokio::runtime::Handle;
 
@@ -16,8 +17,8 @@ pub trait Runtime: Send + Sync + 'static {
     /// Runs work that takes a core for more than a few dozen microseconds, away from the threads that serve requests.
     fn compute(&self, work: Box<dyn FnOnce() + Send>);
 
-    /// Microseconds since 1970 by this machine's clock, which may be wrong by years and may jump.
-    fn wall_clock(&self) -> u64;
+    /// The date by this machine's clock, which may be wrong by years and may jump.
+    fn wall_clock(&self) -> Date;
 
     /// Unpredictable enough for secrets.
     fn random(&self) -> u64;
@@ -35,8 +36,8 @@ impl Runtime for RealRuntime {
         tokio::task::spawn_blocking(work);
     }
 
-    fn wall_clock(&self) -> u64 {
-        SystemTime::now().duration_since(UNIX_EPOCH).map_or(0, |since| since.as_micros() as u64)
+    fn wall_clock(&self) -> Date {
+        Date::UNIX_EPOCH + SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default()
     }
 
     fn random(&self) -> u64 {

@@ -10,7 +10,7 @@ use rand::{RngCore, SeedableRng};
 use rand_pcg::Pcg64Mcg;
 use serde::{Deserialize, Serialize};
 
-use crate::{BucketId, PartitionId, Watermark, mutation::rule, verdict::Version};
+use crate::{BucketId, Date, PartitionId, Watermark, mutation::rule, verdict::Version};
 
 /// Orders the versions of one key.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -73,6 +73,11 @@ impl Stamp {
     /// write has.
     pub fn tentative(now: u64, writer: u64) -> Self {
         Self { time: now | 1, writer }
+    }
+
+    /// The date of the write, as near as the stamp tells it.
+    pub fn date(self) -> Date {
+        Date::from_micros(self.time)
     }
 
     pub fn is_tentative(self) -> bool {

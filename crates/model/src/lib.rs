@@ -3,6 +3,7 @@
 mod ballot;
 pub mod block;
 pub mod damage;
+mod date;
 pub mod edit;
 pub mod entry;
 pub mod fast_write;
@@ -23,6 +24,7 @@ pub mod watermarks;
 
 pub use ballot::Ballot;
 pub use block::{BLOCK_SIZE, BlockRef, Salt};
+pub use date::Date;
 pub use entry::{Content, Entry, Key, Kind, Stamp};
 pub use format::Format;
 pub use id::{BlockHash, BucketId, NodeId, PartitionId, Site};

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use cobble_model::format::Record;
+use cobble_model::{Date, format::Record};
 use data_encoding::{BASE32_NOPAD, HEXLOWER};
 use serde::{Deserialize, Serialize};
 
@@ -20,9 +20,8 @@ pub struct AccessKey {
     pub secret: String,
     /// For people. It need not be unique.
     pub name: String,
-    /// Microseconds since 1970, like every time in this crate.
-    pub created: u64,
-    pub expires: Option<u64>,
+    pub created: Date,
+    pub expires: Option<Date>,
     pub revoked: bool,
     /// For all the buckets that it owns together.
     pub quota: Quota,
@@ -36,7 +35,7 @@ impl Registered for AccessKey {
 }
 
 impl AccessKey {
-    pub fn works_at(&self, now: u64) -> bool {
+    pub fn works_at(&self, now: Date) -> bool {
         !self.revoked && self.expires.is_none_or(|expires| now < expires)
     }
 }
@@ -91,7 +90,7 @@ impl Objects {
     }
 
     /// Sets the time at which the key stops working, or with `None` lets it work for ever.
-    pub async fn expire_key(&self, id: &str, expires: Option<u64>) -> Result<Arc<AccessKey>> {
+    pub async fn expire_key(&self, id: &str, expires: Option<Date>) -> Result<Arc<AccessKey>> {
         self.edit_key(id, |key| key.expires = expires).await
     }
 

@@ -9,7 +9,7 @@ use std::{
 
 use bytes::Bytes;
 use cobble_model::{
-    BucketId, PartitionId, Site,
+    BucketId, Date, PartitionId, Site,
     format::Record,
     mutation::rule,
     shards::{self, FIRST_SHARDS, Home, MAX_SHARDS},
@@ -37,7 +37,7 @@ pub struct Bucket {
     pub id: BucketId,
     /// The id of the access key that made it.
     pub owner: String,
-    pub created: u64,
+    pub created: Date,
     /// The site where its members are, unless they are everywhere. Its host names lead there, and its shards lie near.
     pub home: Option<String>,
     /// Those that take its writes.
@@ -121,7 +121,7 @@ impl Bucket {
             name: "photos".into(),
             id: BucketId(id),
             owner: "CKEXAMPLE".into(),
-            created: 0,
+            created: Date::UNIX_EPOCH,
             home: None,
             shards: ShardSet { prefix: BucketId(id), partitions: (0..4).map(PartitionId).collect() },
             has_fixed_shards: false,

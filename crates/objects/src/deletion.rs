@@ -8,7 +8,7 @@
 //! answer to the write reports the number. A gateway that is told of an attempt whose end it has not seen consults the
 //! register, where it and the attempt race to decide, and exactly one of them wins.
 
-use cobble_model::Kind;
+use cobble_model::{Date, Kind};
 use serde::{Deserialize, Serialize};
 
 use crate::{Bucket, Error, Objects, Result, bucket::same_bucket};
@@ -23,7 +23,7 @@ pub(crate) enum State {
         attempt: u64,
     },
     Deleted {
-        at: u64,
+        at: Date,
     },
 }
 
@@ -154,7 +154,7 @@ impl Objects {
 mod tests {
     use super::*;
 
-    const DELETED: State = State::Deleted { at: 7 };
+    const DELETED: State = State::Deleted { at: Date::from_micros(7) };
 
     #[test]
     fn a_write_that_meets_the_seal_first_makes_the_attempt_fail() {

@@ -84,7 +84,7 @@ impl Objects {
             let had = encoded_len(&attributes);
             change(&mut attributes);
             let editors = Editors([editor].into_iter().chain(editors.0).take(MAX_EDITORS).collect());
-            let modified = Some(summary.modified).filter(|&modified| modified != stamp.time);
+            let modified = Some(summary.modified).filter(|&modified| modified != stamp.date());
             let head = Head { editors, modified, ..Head::new(summary.size, summary.etag, &attributes) };
             room.cover(Usage { metadata: head.metadata.saturating_sub(had), ..Usage::default() }).await?;
             let content = data.content(&head, &attributes, self.cluster.format());

@@ -6,7 +6,7 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use cobble_model::{
-    Site,
+    Date, Site,
     shards::{self, Traffic},
 };
 use tokio::time::{Instant, sleep};
@@ -65,14 +65,14 @@ impl Objects {
     }
 
     /// Begins the move that is due at the time `now`, if any.
-    pub(crate) async fn fit(self: &Arc<Self>, bucket: &Bucket, now: u64) -> Result<()> {
+    pub(crate) async fn fit(self: &Arc<Self>, bucket: &Bucket, now: Date) -> Result<()> {
         if bucket.moving.is_some() {
             return Ok(());
         }
         let (usage, has) = (self.bucket_usage(bucket).await?, bucket.shards().len());
         let entries = usage.objects + usage.uploads;
         let wanted = match self.fitting_shards(bucket, entries, Traffic::default()) {
-            fewer if fewer < has && now < bucket.created.saturating_add(DAY) => has,
+            fewer if fewer < has && now < bucket.created + DAY => has,
             fewer if fewer < has => self.fitting_shards(bucket, entries, self.total_traffic(bucket).await),
             wanted => wanted,
         };

@@ -12,7 +12,7 @@ use std::{
     time::Duration,
 };
 
-use cobble_model::{Content, Key, mutation::rule};
+use cobble_model::{Content, Date, Key, mutation::rule};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
@@ -32,7 +32,7 @@ const TIME_PER_BUDGET: Duration = Duration::from_secs(64);
 struct Holding {
     bytes: u64,
     /// For a deleted bucket: when its tombstone has left the gossip map.
-    until: Option<u64>,
+    until: Option<Date>,
 }
 
 cobble_model::record!(const HOLDING: Holding = "holding");
@@ -104,7 +104,7 @@ impl Objects {
     /// Lets the holdings of a deleted bucket run out with its tombstone, which has no settings.
     pub(crate) async fn release_holdings(&self, bucket: &Bucket) -> Result<()> {
         let first = bucket.holding_key(self.cluster.partitions());
-        let until = self.now().saturating_add(self.cluster.tombstone_lifetime().as_micros() as u64);
+        let until = self.now() + self.cluster.tombstone_lifetime();
         let tombstone = Bucket { settings: BucketSettings::default(), ..bucket.clone() };
         let lingering = Holding { bytes: tombstone.record_bytes(), until: Some(until) };
         for (key, _) in self.holdings_at(first.clone()).await?.iter().filter(|(_, holding)| holding.until.is_none()) {

@@ -9,16 +9,14 @@
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
-use cobble_model::{Kind, PartitionId, mutation::rule};
+use cobble_model::{Date, Kind, PartitionId, mutation::rule};
 use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
 
 use crate::{
-    Bucket, DAY, MultipartId, Object, Objects, Result, Summary,
+    Bucket, MultipartId, Object, Objects, Result, Summary,
     names::{self, BUCKET_PREFIX, MULTIPART, PART},
     scan::Row,
 };
-
-const HOUR: u64 = DAY / 24;
 
 /// Several times an hour, so that no bucket's hour is slept through.
 const WAKE_EVERY: Duration = Duration::from_secs(20 * 60);
@@ -33,7 +31,7 @@ pub(crate) async fn run(objects: Arc<Objects>) {
     let mut done = None;
     loop {
         tokio::time::sleep(WAKE_EVERY).await;
-        let hour = objects.now() / HOUR;
+        let hour = objects.now().seconds() / 3600;
         let first = done.map_or(hour, |done: u64| done + 1).max(hour.saturating_sub(23));
         let has_its_hour = |id: u64| (first..=hour).any(|hour| hour % 24 == id % 24);
         // A deleted bucket is searched for what is left in it every time, since its record soon leaves the gossip map.
@@ -91,7 +89,7 @@ impl Objects {
     }
 
     /// Does everything that is due in this bucket at the time `now`.
-    pub async fn tidy(self: &Arc<Self>, bucket: &Bucket, now: u64) -> Result<()> {
+    pub async fn tidy(self: &Arc<Self>, bucket: &Bucket, now: Date) -> Result<()> {
         let bucket = self.current(bucket).await?;
         if !bucket.settings.lifecycle.is_empty() || !rule("bucket_without_rules_is_not_scanned") {
             self.tidy_uploads(&bucket, now).await?;
@@ -106,7 +104,7 @@ impl Objects {
         self.fit(&bucket, now).await
     }
 
-    async fn expire_under(&self, bucket: &Bucket, prefix: &str, now: u64) -> Result<()> {
+    async fn expire_under(&self, bucket: &Bucket, prefix: &str, now: Date) -> Result<()> {
         let mut scan = self.scan_bucket(bucket, Kind::OBJECT, prefix.as_bytes());
         while let Some(rows) = scan.page().await? {
             // The rules are read after the rows, so a rule that was removed never touches what was stored since.
@@ -117,7 +115,7 @@ impl Objects {
         Ok(())
     }
 
-    async fn expire_if_due(&self, bucket: &Bucket, row: Row, now: u64) -> Result<()> {
+    async fn expire_if_due(&self, bucket: &Bucket, row: Row, now: Date) -> Result<()> {
         let (key, summary) = (names::parse_object(&row.key.name)?, Summary::decode(&row.head, row.stamp)?);
         let is_due = |tags: &[_]| bucket.settings.expiry(&key, &summary, tags).is_some_and(|(time, _)| time <= now);
         let mut due = is_due(&[]);
@@ -149,7 +147,7 @@ impl Objects {
     }
 
     /// Gives up the uploads that a rule says to, and removes the parts that have no upload.
-    async fn tidy_uploads(&self, bucket: &Bucket, now: u64) -> Result<()> {
+    async fn tidy_uploads(&self, bucket: &Bucket, now: Date) -> Result<()> {
         // Parts are listed first. Each had its upload by then, so an upload that is missing afterwards has ended.
         let mut orphans = self.uploads_with_parts(bucket).await?;
         if orphans.is_empty() && bucket.settings.lifecycle.is_empty() {

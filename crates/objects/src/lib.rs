@@ -45,7 +45,7 @@ pub use attributes::{Acl, Algorithm, Attributes, Checksum, Encryption, Etag, Fie
 pub use bucket::{Bucket, BucketSettings, Document, NewBucket, Rights};
 use cobble_cluster::Cluster;
 pub use cobble_cluster::{Edited, Times};
-pub use cobble_model::shards::MAX_SHARDS;
+pub use cobble_model::{Date, shards::MAX_SHARDS};
 pub use draft::{Draft, INLINE_LIMIT};
 pub use error::{Error, Result};
 pub use import::Uploaded;
@@ -97,8 +97,8 @@ impl Objects {
         self.cluster.note_overload();
     }
 
-    /// The cluster's time, in microseconds since 1970. One node's wrong clock does not move it.
-    pub fn now(&self) -> u64 {
+    /// The cluster's time. One node's wrong clock does not move it.
+    pub fn now(&self) -> Date {
         self.cluster.now()
     }
 

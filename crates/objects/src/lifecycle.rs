@@ -1,11 +1,13 @@
 //! Lifecycle rules: when an object expires, and when an unfinished upload is given up.
 
+use std::time::Duration;
+
+use cobble_model::Date;
 use serde::{Deserialize, Serialize};
 
 use crate::{BucketSettings, Summary, Tag};
 
-/// In microseconds.
-pub const DAY: u64 = 24 * 60 * 60 * 1_000_000;
+pub const DAY: Duration = Duration::from_secs(24 * 3600);
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Rule {
@@ -22,17 +24,17 @@ pub struct Rule {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Expiry {
     AfterDays(u32),
-    At(u64),
+    At(Date),
 }
 
 /// As in S3, days are added and the sum is rounded up to midnight UTC.
-fn days_after(time: u64, days: u32) -> u64 {
-    time.div_ceil(DAY).saturating_add(days.into()).saturating_mul(DAY)
+fn days_after(time: Date, days: u32) -> Date {
+    time.rounded_up_to_midnight() + days * DAY
 }
 
 impl Rule {
     /// When this rule expires an object, supposing that it has the tags.
-    pub(crate) fn expires(&self, key: &str, summary: &Summary) -> Option<u64> {
+    pub(crate) fn expires(&self, key: &str, summary: &Summary) -> Option<Date> {
         let applies = key.starts_with(&self.prefix)
             && self.larger_than.is_none_or(|size| summary.size > size)
             && self.smaller_than.is_none_or(|size| summary.size < size);
@@ -45,13 +47,13 @@ impl Rule {
 
 impl BucketSettings {
     /// When an object expires, and by which rule.
-    pub fn expiry(&self, key: &str, summary: &Summary, tags: &[Tag]) -> Option<(u64, &Rule)> {
+    pub fn expiry(&self, key: &str, summary: &Summary, tags: &[Tag]) -> Option<(Date, &Rule)> {
         let rules = self.lifecycle.iter().filter(|rule| rule.tags.iter().all(|tag| tags.contains(tag)));
         rules.filter_map(|rule| Some((rule.expires(key, summary)?, rule))).min_by_key(|(time, _)| *time)
     }
 
     /// When an unfinished upload is given up, and by which rule.
-    pub fn abandonment(&self, key: &str, initiated: u64) -> Option<(u64, &Rule)> {
+    pub fn abandonment(&self, key: &str, initiated: Date) -> Option<(Date, &Rule)> {
         let rules = self.lifecycle.iter().filter(|rule| key.starts_with(&rule.prefix));
         rules
             .filter_map(|rule| Some((days_after(initiated, rule.abort_after_days?), rule)))
@@ -65,8 +67,12 @@ mod tests {
 
     fn expiry(rules: &[Rule], key: &str, size: u64, tags: &[Tag]) -> Option<u64> {
         let settings = BucketSettings { lifecycle: rules.to_vec(), ..Default::default() };
-        let summary = Summary { size, etag: Default::default(), modified: 10 * DAY + 1 };
-        settings.expiry(key, &summary, tags).map(|(time, _)| time / DAY)
+        let summary = Summary {
+            size,
+            etag: Default::default(),
+            modified: Date::UNIX_EPOCH + 10 * DAY + Duration::from_micros(1),
+        };
+        settings.expiry(key, &summary, tags).map(|(time, _)| time.seconds() / DAY.as_secs())
     }
 
     fn after(days: u32) -> Rule {

@@ -4,7 +4,7 @@
 use std::{fmt, str::FromStr, sync::Arc};
 
 use bytes::Bytes;
-use cobble_model::{BlockRef, Content, Key, Stamp, format::encoded_len, mutation::rule};
+use cobble_model::{BlockRef, Content, Date, Key, Stamp, format::encoded_len, mutation::rule};
 use data_encoding::HEXLOWER;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
@@ -35,8 +35,8 @@ cobble_model::record!(const BLOCKS: Table<BlockRef> = "body of a part");
 pub struct MultipartId(pub(crate) [u8; 16]);
 
 impl MultipartId {
-    pub fn initiated(self) -> u64 {
-        Stamp::from(self.0).time
+    pub fn initiated(self) -> Date {
+        Stamp::from(self.0).date()
     }
 }
 
@@ -100,13 +100,13 @@ struct Counted<T> {
 }
 
 cobble_model::record!(const UPLOAD_HEAD: Counted<UploadSummary> = "head of a multipart upload");
-cobble_model::record!(const PART_HEAD: Counted<(Segment, Etag, Option<u64>)> = "head of a part");
+cobble_model::record!(const PART_HEAD: Counted<(Segment, Etag, Option<Date>)> = "head of a part");
 
 #[derive(Clone, Debug)]
 pub struct Part {
     pub segment: Segment,
     pub etag: Etag,
-    pub modified: u64,
+    pub modified: Date,
     /// Absent from a listing.
     blocks: Option<Table<BlockRef>>,
 }
@@ -114,12 +114,12 @@ pub struct Part {
 impl Part {
     fn decode_head(head: &[u8], stamp: Stamp) -> Result<Self> {
         let (segment, etag, modified) = PART_HEAD.decode(head)?.head;
-        Ok(Self { segment, etag, modified: modified.unwrap_or(stamp.time), blocks: None })
+        Ok(Self { segment, etag, modified: modified.unwrap_or(stamp.date()), blocks: None })
     }
 }
 
 /// Without a time of its own, the part was modified at that of the entry's stamp.
-fn head_of_part(segment: &Segment, etag: Etag, modified: Option<u64>) -> Bytes {
+fn head_of_part(segment: &Segment, etag: Etag, modified: Option<Date>) -> Bytes {
     PART_HEAD.encode(&Counted { size: segment.size, metadata: 0, head: (segment.clone(), etag, modified) })
 }
 
@@ -143,7 +143,7 @@ impl PartDraft {
         let segment = Segment { size: body.size, number, checksum, nonce };
         let content = Content { head: head_of_part(&segment, etag, None), body: BLOCKS.encode(&blocks) };
         let stamp = body.room.spend(body.objects.commit_entry(&body.bucket, &upload, content)).await?;
-        Ok(Part { segment, etag, modified: stamp.time, blocks: Some(blocks) })
+        Ok(Part { segment, etag, modified: stamp.date(), blocks: Some(blocks) })
     }
 }
 
@@ -156,7 +156,8 @@ impl Objects {
         checksum: Option<ChecksumPlan>,
         attributes: &Attributes,
     ) -> Result<MultipartId> {
-        let id = MultipartId(Stamp { time: self.times().await?.later(), writer: self.cluster.random() }.into());
+        let id =
+            MultipartId(Stamp { time: self.times().await?.later().micros(), writer: self.cluster.random() }.into());
         let (key, metadata) = (bucket.multipart_key(key, id), encoded_len(attributes));
         let mut room = self.reserve(bucket, Usage::of_entry(&key, 0, metadata)).await?;
         let head = UPLOAD_HEAD.encode(&Counted { size: 0, metadata, head: UploadSummary { id, initiator, checksum } });

@@ -4,7 +4,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use cobble_model::{BlockRef, Content, Entry, Format, Key, Stamp, format::encoded_len};
+use cobble_model::{BlockRef, Content, Date, Entry, Format, Key, Stamp, format::encoded_len};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -17,7 +17,7 @@ use crate::{
 pub struct Summary {
     pub size: u64,
     pub etag: Etag,
-    pub modified: u64,
+    pub modified: Date,
 }
 
 /// The first two fields are what the cluster adds up when it tallies heads.
@@ -29,13 +29,13 @@ pub(crate) struct Head {
     pub etag: Etag,
     pub editors: Editors,
     /// Otherwise it is the time of the entry's stamp, which a move does not keep.
-    pub modified: Option<u64>,
+    pub modified: Option<Date>,
 }
 
 /// The head for a copy of the entry under another stamp.
 pub(crate) fn dated_head(head: &[u8], stamp: Stamp) -> Result<Bytes> {
     let head = HEAD.decode(head)?;
-    Ok(HEAD.encode(&Head { modified: head.modified.or(Some(stamp.time)), ..head }))
+    Ok(HEAD.encode(&Head { modified: head.modified.or(Some(stamp.date())), ..head }))
 }
 
 cobble_model::record!(const HEAD: Head = "head of an object");
@@ -46,7 +46,7 @@ impl Head {
     }
 
     pub(crate) fn summary(&self, stamp: Stamp) -> Summary {
-        Summary { size: self.size, etag: self.etag, modified: self.modified.unwrap_or(stamp.time) }
+        Summary { size: self.size, etag: self.etag, modified: self.modified.unwrap_or(stamp.date()) }
     }
 }
 
@@ -206,7 +206,7 @@ mod tests {
         assert_eq!((content.head.len(), content.body.len() - 5000), (23, 8));
 
         let object = decode(entry).unwrap().unwrap();
-        assert_eq!((object.summary.modified, &object.attributes), (99, &attributes));
+        assert_eq!((object.summary.modified.micros(), &object.attributes), (99, &attributes));
         assert_eq!(object.inline().unwrap()[..], photo);
     }
 

@@ -10,7 +10,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use cobble_model::{Site, mutation::rule};
+use cobble_model::{Date, Site, mutation::rule};
 use parking_lot::RwLock;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
@@ -26,35 +26,35 @@ const LAST_ANSWER: Duration = Duration::from_secs(2);
 const START_TIMEOUT: Duration = Duration::from_secs(4);
 const POLL_EVERY: Duration = Duration::from_millis(20);
 
-/// In microseconds: how close to the median a clock must be to agree with it.
-const AGREEMENT: u64 = 1_000_000;
-/// In microseconds: the least difference that is a jump. It is well within the 15 minutes that a signature may be off.
-const JUMP: u64 = 60_000_000;
-/// In microseconds: how long the steady time outlives a jump. Then the clocks are taken to be right.
-const STEADY_LIFE: u64 = 24 * 3600 * 1_000_000;
+/// How close to the median a clock must be to agree with it.
+const AGREEMENT: Duration = Duration::from_secs(1);
+/// The least difference that is a jump. It is well within the 15 minutes that a signature may be off.
+const JUMP: Duration = Duration::from_secs(60);
+/// How long the steady time outlives a jump. Then the clocks are taken to be right.
+const STEADY_LIFE: Duration = Duration::from_secs(24 * 3600);
 
-/// What the time may be, in microseconds since 1970. The two are the same unless most clocks have jumped.
+/// What the time may be. The two are the same unless most clocks have jumped.
 #[derive(Clone, Copy, Debug)]
 pub struct Times {
-    pub median: u64,
-    pub steady: u64,
+    pub median: Date,
+    pub steady: Date,
     /// The latest time that more than half of the reachable clocks have passed.
-    passed: u64,
+    passed: Date,
 }
 
 impl Times {
     /// The time by which to delete what has expired. That cannot be undone, so of two clocks it waits for both.
-    pub fn earliest(self) -> u64 {
-        self.earlier().min(if rule("removal_waits_for_most_clocks") { self.passed } else { u64::MAX })
+    pub fn earliest(self) -> Date {
+        self.earlier().min(if rule("removal_waits_for_most_clocks") { self.passed } else { Date::MAX })
     }
 
     /// The time from which to count a new lifetime.
-    pub fn earlier(self) -> u64 {
+    pub fn earlier(self) -> Date {
         self.median.min(self.steady)
     }
 
     /// The time by which to refuse a URL or a key that has run out.
-    pub fn later(self) -> u64 {
+    pub fn later(self) -> Date {
         self.median.max(self.steady)
     }
 }
@@ -62,24 +62,25 @@ impl Times {
 /// The clocks of one node, at one moment.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Clocks {
-    wall: u64,
+    wall: Date,
     steady: Option<Steady>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 struct Steady {
-    micros: u64,
+    #[serde(rename = "micros")]
+    time: Date,
     /// What it read when it last matched the median.
-    confirmed: u64,
+    confirmed: Date,
 }
 
 impl Steady {
     fn is_in_force(&self) -> bool {
-        self.micros.saturating_sub(self.confirmed) < STEADY_LIFE
+        self.time.since(self.confirmed) < STEADY_LIFE
     }
 
-    fn matches(self, time: u64) -> bool {
-        self.micros.abs_diff(time) < JUMP
+    fn matches(self, time: Date) -> bool {
+        self.time.abs_diff(time) < JUMP
     }
 }
 
@@ -102,8 +103,7 @@ impl ClockReading {
 
 impl Clocks {
     fn after(self, span: Duration) -> Self {
-        let on = |micros: u64| micros.saturating_add(span.as_micros() as u64);
-        Self { wall: on(self.wall), steady: self.steady.map(|steady| Steady { micros: on(steady.micros), ..steady }) }
+        Self { wall: self.wall + span, steady: self.steady.map(|steady| Steady { time: steady.time + span, ..steady }) }
     }
 }
 
@@ -115,8 +115,8 @@ struct ClockState {
     first_answer: Option<Instant>,
     /// The median as its wall clock, and this node's steady time.
     reading: ClockReading,
-    /// In microseconds: how far the median is ahead of the lower one of two middle clocks.
-    disputed: u64,
+    /// How far the median is ahead of the lower one of two middle clocks.
+    disputed: Duration,
     /// In microseconds: a jump that has lost its majority only because a site went away. It may have been a correction,
     /// so [`Times`] still show it. Stamps do not follow it, since nobody can correct an absent clock.
     orphaned_jump: i64,
@@ -128,12 +128,12 @@ struct ClockState {
 }
 
 impl ClusterClock {
-    pub(crate) fn new(own: u64) -> Self {
+    pub(crate) fn new(own: Date) -> Self {
         Self(RwLock::new(ClockState {
             sites: BTreeMap::new(),
             first_answer: None,
             reading: ClockReading::new(Clocks { wall: own, steady: None }),
-            disputed: 0,
+            disputed: Duration::ZERO,
             orphaned_jump: 0,
             has_jumped: false,
             is_agreed: false,
@@ -143,7 +143,7 @@ impl ClusterClock {
     }
 
     /// What a node whose wall clock reads `own` tells the others.
-    pub fn show(&self, own: u64) -> Clocks {
+    pub fn show(&self, own: Date) -> Clocks {
         Clocks { wall: own, ..self.0.read().reading.now() }
     }
 
@@ -154,11 +154,11 @@ impl ClusterClock {
     }
 
     /// Works out both times again. `all_sites` also counts those that have not been heard.
-    fn adjust(&self, own: u64, all_sites: usize) {
+    fn adjust(&self, own: Date, all_sites: usize) {
         let state = &mut *self.0.write();
         let before = state.reading.now();
         let counts_absent = state.has_jumped && rule("absence_undoes_no_jump");
-        let life = if counts_absent { Duration::from_micros(STEADY_LIFE) } else { MAX_AGE };
+        let life = if counts_absent { STEADY_LIFE } else { MAX_AGE };
         state.sites.retain(|_, reading| reading.at.elapsed() < life);
         let fresh = state.sites.values().filter(|reading| reading.at.elapsed() < MAX_AGE && rule("median_clock"));
         let readings: Vec<_> = [Clocks { wall: own, ..before }].into_iter().chain(fresh.map(|it| it.now())).collect();
@@ -180,26 +180,26 @@ impl ClusterClock {
         let voters = if rule("steady_time_begins_with_most_sites") { all_sites } else { readings.len() };
         let is_confirmed = carried.map_or(has_all && is_most_of(voters), |steady| steady.matches(median));
         state.has_heard |= is_confirmed || has_all;
-        let steady = if is_confirmed { Some(Steady { micros: median, confirmed: median }) } else { carried };
+        let steady = if is_confirmed { Some(Steady { time: median, confirmed: median }) } else { carried };
         let steady = steady.filter(|_| state.has_heard);
 
         state.reading = ClockReading::new(Clocks { wall: median, steady });
-        state.disputed = median - low;
+        state.disputed = median.since(low);
         state.is_agreed = is_most_of(readings.len());
         state.has_jumped = (steady.is_some() && !is_confirmed) || (state.has_jumped && !state.is_agreed);
         let with_absent = state.sites.values().map(|reading| reading.now().wall).chain([own]);
         state.orphaned_jump = if is_confirmed && counts_absent { jump_of_most(with_absent, median) } else { 0 };
         // A node that has just started learns from the steady time where the median has been.
-        let learned = steady.filter(|_| before.steady.is_none()).map_or(0, |steady| steady.micros);
-        state.setbacks += u64::from(before.wall.max(learned).saturating_sub(median) >= JUMP);
+        let learned = steady.filter(|_| before.steady.is_none()).map_or(Date::UNIX_EPOCH, |steady| steady.time);
+        state.setbacks += u64::from(before.wall.max(learned).since(median) >= JUMP);
     }
 
     fn times(&self) -> Times {
         let state = self.0.read();
         let Clocks { wall, steady } = state.reading.now();
         Times {
-            median: wall.saturating_add_signed(state.orphaned_jump),
-            steady: steady.map_or(wall, |steady| steady.micros),
+            median: Date::from_micros(wall.micros().saturating_add_signed(state.orphaned_jump)),
+            steady: steady.map_or(wall, |steady| steady.time),
             passed: wall - state.disputed,
         }
     }
@@ -228,24 +228,24 @@ fn middles<T: Copy + Ord>(values: impl Iterator<Item = T>) -> Option<[T; 2]> {
 }
 
 /// How far most of `walls` are ahead of `median`, or behind it. It is 0 unless that is a jump.
-fn jump_of_most(walls: impl Iterator<Item = u64>, median: u64) -> i64 {
-    let difference = middles(walls).and_then(|[low, high]| median.clamp(low, high).checked_signed_diff(median));
-    difference.filter(|jump| jump.unsigned_abs() >= JUMP).unwrap_or(0)
+fn jump_of_most(walls: impl Iterator<Item = Date>, median: Date) -> i64 {
+    let jumped = middles(walls).map(|[low, high]| median.clamp(low, high)).filter(|most| most.abs_diff(median) >= JUMP);
+    jumped.and_then(|most| most.micros().checked_signed_diff(median.micros())).unwrap_or(0)
 }
 
 /// The middle one of the sites' steady times, with this node's first in `readings`. A node that has restarted learns it
 /// again this way, and one whose monotonic clock stood still, in a suspended machine, is outvoted.
-fn carried(readings: &[Clocks], median: u64) -> Option<Steady> {
+fn carried(readings: &[Clocks], median: Date) -> Option<Steady> {
     let in_force = |clocks: &Clocks| clocks.steady.filter(Steady::is_in_force);
     let middle = middles(readings.iter().filter_map(in_force))?;
-    let common = middle.into_iter().min_by_key(|steady| steady.micros.abs_diff(median))?;
+    let common = middle.into_iter().min_by_key(|steady| steady.time.abs_diff(median))?;
     // Taking over each other's readings at every tick would add up the errors of their round trips.
-    in_force(readings.first()?).filter(|own| own.matches(common.micros)).or(Some(common))
+    in_force(readings.first()?).filter(|own| own.matches(common.time)).or(Some(common))
 }
 
 impl Peers {
-    /// The cluster's time, in microseconds since 1970.
-    pub fn now(&self) -> u64 {
+    /// The cluster's time.
+    pub fn now(&self) -> Date {
         self.clock.0.read().reading.now().wall
     }
 
@@ -275,30 +275,32 @@ impl Peers {
 mod tests {
     use super::*;
 
+    const START: Date = Date::UNIX_EPOCH;
+    const HOUR: Duration = Duration::from_secs(3600);
+
     #[tokio::test(start_paused = true)]
     async fn clocks_that_have_jumped_are_believed_after_a_day() {
-        const HOUR: u64 = STEADY_LIFE / 24;
-        let nodes = ["lyon", "gent", "porto"].map(|site| (Site(site.into()), ClusterClock::new(0)));
+        let nodes = ["lyon", "gent", "porto"].map(|site| (Site(site.into()), ClusterClock::new(START)));
         for hour in 0..30 {
-            let wall = (hour + if hour < 3 { 0 } else { 100 }) * HOUR;
+            let wall = START + (hour + if hour < 3 { 0 } else { 100 }) * HOUR;
             for (own, clock) in &nodes {
                 for (site, other) in nodes.iter().filter(|(site, _)| site != own) {
                     clock.observe(site.clone(), other.show(wall), Duration::ZERO);
                 }
                 clock.adjust(wall, nodes.len());
-                let steady = clock.show(wall).steady.map(|steady| steady.micros);
-                assert_eq!(steady, Some(if hour < 2 + 24 { hour * HOUR } else { wall }), "in hour {hour}");
+                let steady = clock.show(wall).steady.map(|steady| steady.time);
+                assert_eq!(steady, Some(if hour < 2 + 24 { START + hour * HOUR } else { wall }), "in hour {hour}");
             }
-            tokio::time::advance(Duration::from_micros(HOUR)).await;
+            tokio::time::advance(HOUR).await;
         }
     }
 
     #[tokio::test(start_paused = true)]
     async fn the_wrong_clock_of_a_lost_site_expires_no_object_early_and_is_forgotten_after_a_day() {
-        const MINUTE: u64 = 60_000_000;
-        let nodes = ["right", "wrong", "lost"].map(|site| (Site(site.into()), ClusterClock::new(0)));
+        const MINUTE: Duration = Duration::from_secs(60);
+        let nodes = ["right", "wrong", "lost"].map(|site| (Site(site.into()), ClusterClock::new(START)));
         for minute in 0..30 * 60 {
-            let (truth, jump) = (minute * MINUTE, if minute < 5 { 0 } else { 365 * STEADY_LIFE });
+            let (truth, jump) = (START + minute * MINUTE, if minute < 5 { Duration::ZERO } else { 365 * STEADY_LIFE });
             let wall = |site: &Site| if *site == nodes[0].0 { truth } else { truth + jump };
             let present = &nodes[..if minute < 10 { 3 } else { 2 }];
             for (own, clock) in present {
@@ -310,33 +312,33 @@ mod tests {
             }
             let later = if minute < 9 + 24 * 60 { truth + jump } else { truth };
             assert_eq!(nodes[0].1.times().later(), later, "in minute {minute}");
-            tokio::time::advance(Duration::from_micros(MINUTE)).await;
+            tokio::time::advance(MINUTE).await;
         }
     }
 
     #[test]
     fn a_node_that_was_suspended_takes_the_others_steady_time_and_gives_them_none() {
-        let at = |hours: u64| {
-            let micros = hours * 3600 * 1_000_000;
-            Clocks { wall: micros, steady: Some(Steady { micros, confirmed: micros }) }
+        let at = |hours: u32| {
+            let time = START + hours * HOUR;
+            Clocks { wall: time, steady: Some(Steady { time, confirmed: time }) }
         };
         let (asleep, awake) = (at(1), at(5));
         for readings in [&[asleep, awake, awake][..], &[asleep, awake], &[awake, asleep]] {
-            assert_eq!(carried(readings, awake.wall).map(|steady| steady.micros), Some(awake.wall));
+            assert_eq!(carried(readings, awake.wall).map(|steady| steady.time), Some(awake.wall));
         }
     }
 
     #[tokio::test(start_paused = true)]
     async fn a_restart_does_not_give_one_wrong_steady_time_a_second_vote() {
-        const HOUR: u64 = STEADY_LIFE / 24;
-        let (now, z) = (100 * HOUR, |name: &str| Site(name.into()));
-        let wrong = Clocks { wall: now, steady: Some(Steady { micros: 95 * HOUR, confirmed: 95 * HOUR }) };
+        let (now, z) = (START + 100 * HOUR, |name: &str| Site(name.into()));
+        let wrong =
+            Clocks { wall: now, steady: Some(Steady { time: START + 95 * HOUR, confirmed: START + 95 * HOUR }) };
         let (right, restarted) = (ClusterClock::new(now), ClusterClock::new(now));
         right.observe(z("restarted"), restarted.show(now), Duration::ZERO);
         tokio::time::advance(LAST_ANSWER * 2).await;
-        let now = now + 2 * LAST_ANSWER.as_micros() as u64;
+        let now = now + 2 * LAST_ANSWER;
         right.adjust(now, 3);
-        assert_eq!(right.show(now).steady.unwrap().micros, now);
+        assert_eq!(right.show(now).steady.unwrap().time, now);
         restarted.observe(z("wrong"), wrong, Duration::ZERO);
         restarted.adjust(now, 3);
         for _ in 0..5 {
@@ -346,17 +348,17 @@ mod tests {
             right.observe(z("restarted"), restarted.show(now), Duration::ZERO);
             right.adjust(now, 3);
         }
-        assert_eq!([&right, &restarted].map(|it| it.show(now).steady.unwrap().micros / HOUR), [100, 100]);
+        assert_eq!([&right, &restarted].map(|it| it.show(now).steady.unwrap().time.seconds() / 3600), [100, 100]);
     }
 
     #[tokio::test(start_paused = true)]
     async fn restarts_together_or_in_turn_keep_the_steady_time() {
-        let (truth, jumped) = (STEADY_LIFE, 9 * STEADY_LIFE);
-        let survivor = Clocks { wall: jumped, steady: Some(Steady { micros: truth, confirmed: truth }) };
+        let (truth, jumped) = (START + STEADY_LIFE, START + 9 * STEADY_LIFE);
+        let survivor = Clocks { wall: jumped, steady: Some(Steady { time: truth, confirmed: truth }) };
         let hear = |clock: &ClusterClock, site: &str, clocks| {
             clock.observe(Site(site.into()), clocks, Duration::ZERO);
             clock.adjust(jumped, 3);
-            clock.has_heard().then(|| clock.show(jumped).steady.map(|steady| steady.micros))
+            clock.has_heard().then(|| clock.show(jumped).steady.map(|steady| steady.time))
         };
         let [first, second] = [jumped; 2].map(ClusterClock::new);
         assert_eq!(hear(&first, "second", second.show(jumped)), None);
@@ -364,18 +366,20 @@ mod tests {
         assert_eq!(hear(&second, "first", first.show(jumped)), None);
         tokio::time::advance(LAST_ANSWER * 2).await;
         second.adjust(jumped, 3);
-        assert!(second.has_heard() && second.show(jumped).steady.is_some_and(|it| it.micros - truth < JUMP));
+        assert!(
+            second.has_heard() && second.show(jumped).steady.is_some_and(|it| (truth..truth + JUMP).contains(&it.time))
+        );
     }
 
     #[tokio::test(start_paused = true)]
     async fn one_other_site_is_enough_to_go_by_once_the_rest_have_had_their_time() {
-        let clock = ClusterClock::new(0);
-        clock.adjust(0, 1);
-        clock.observe(Site("other".into()), Clocks { wall: 0, steady: None }, Duration::ZERO);
-        clock.adjust(0, 4);
+        let clock = ClusterClock::new(START);
+        clock.adjust(START, 1);
+        clock.observe(Site("other".into()), Clocks { wall: START, steady: None }, Duration::ZERO);
+        clock.adjust(START, 4);
         assert!(!clock.has_heard());
         tokio::time::advance(LAST_ANSWER * 2).await;
-        clock.adjust(0, 4);
+        clock.adjust(START, 4);
         assert!(clock.has_heard());
     }
 }

@@ -75,13 +75,13 @@ impl Peers {
         while losses < MIN_BALLOTS || born.elapsed() < CONTENTION_TIMEOUT {
             let (began, is_senior) = (Instant::now(), losses > 0 && rule("oldest_proposer_goes_first"));
             let lead = if is_senior { MAX_LEAD.min((began - born) / AGE_PER_LEAD) } else { Duration::ZERO };
-            let ballot = Ballot::after(highest, self.now().saturating_add(lead.as_micros() as u64), self.random());
+            let ballot = Ballot::after(highest, (self.now() + lead).micros(), self.random());
             highest = match try_ballot(&mut decision, ballot).await {
                 Ok(outcome) | Err(Stop::Done(outcome)) => return Ok(outcome),
                 Err(Stop::Failed(error)) => return Err(error),
                 Err(Stop::Outbid(other)) => other.max(ballot),
             };
-            let rivals_lead = Duration::from_micros(highest.round.saturating_sub(self.now()));
+            let rivals_lead = Duration::from_micros(highest.round.saturating_sub(self.now().micros()));
             let rivals_turn = if highest > ballot && rivals_lead <= MAX_LEAD { rivals_lead } else { Duration::ZERO };
             self.back_off(began, losses.min(MAX_DOUBLINGS)).await;
             sleep(rivals_turn).await;

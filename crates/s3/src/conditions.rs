@@ -3,10 +3,7 @@
 use cobble_objects::Summary;
 use hyper::HeaderMap;
 
-use crate::{
-    dates::{SECOND, parse_http_date},
-    headers::text,
-};
+use crate::{dates::parse_http_date, headers::text};
 
 #[derive(Debug, PartialEq, Eq)]
 pub(crate) enum Outcome {
@@ -38,7 +35,7 @@ fn lists(tags: &str, summary: &Summary, weak_too: bool) -> bool {
 
 /// `None` if the date cannot be read, in which case the condition is passed over.
 fn modified_since(date: &str, summary: &Summary) -> Option<bool> {
-    Some(summary.modified / SECOND > parse_http_date(date)? / SECOND)
+    Some(summary.modified.seconds() > parse_http_date(date)?.seconds())
 }
 
 impl Conditions {
@@ -61,7 +58,7 @@ impl Conditions {
 /// Whether a download that is being resumed is still of the same object.
 pub(crate) fn range_applies(headers: &HeaderMap, summary: &Summary) -> bool {
     text(headers, "if-range").is_none_or(|validator| match parse_http_date(validator) {
-        Some(date) => date / SECOND == summary.modified / SECOND,
+        Some(date) => date.seconds() == summary.modified.seconds(),
         None => lists(validator, summary, false),
     })
 }
@@ -76,7 +73,8 @@ mod tests {
 
     #[test]
     fn conditions_follow_the_rfc() {
-        let summary = Summary { size: 0, etag: Default::default(), modified: 10 * SECOND + 500 };
+        let summary =
+            Summary { size: 0, etag: Default::default(), modified: cobble_objects::Date::from_micros(10_000_500) };
         let weak_in_list = format!("\"other\", W/{OURS}");
         for (sent, outcome) in [
             (&[("if-match", OURS), ("if-unmodified-since", BEFORE)][..], Proceed),

@@ -1,53 +1,52 @@
-//! Times on the wire. Inside, a time is microseconds since 1970.
+//! Dates as HTTP and S3 write them.
 
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
+use cobble_objects::Date;
 use s3s::dto::Timestamp;
 use s3s_sigv4::AmzDate;
 use time::{OffsetDateTime, format_description::well_known::Rfc2822};
-
-pub(crate) const SECOND: u64 = 1_000_000;
 
 /// The last second of the year 9999, beyond which dates cannot be written.
 const LAST_SECOND: u64 = 253_402_300_799;
 
 /// S3 shows whole seconds.
-fn system_time(time: u64) -> SystemTime {
-    UNIX_EPOCH + Duration::from_secs((time / SECOND).min(LAST_SECOND))
+fn system_time(time: Date) -> SystemTime {
+    UNIX_EPOCH + Duration::from_secs(time.seconds().min(LAST_SECOND))
 }
 
-pub(crate) fn timestamp(time: u64) -> Timestamp {
+pub(crate) fn timestamp(time: Date) -> Timestamp {
     system_time(time).into()
 }
 
-pub(crate) fn from_timestamp(timestamp: Timestamp) -> u64 {
+pub(crate) fn from_timestamp(timestamp: Timestamp) -> Date {
     from_seconds(OffsetDateTime::from(timestamp).unix_timestamp())
 }
 
-pub(crate) fn from_seconds(seconds: i64) -> u64 {
-    u64::try_from(seconds).unwrap_or(0).min(LAST_SECOND) * SECOND
+pub(crate) fn from_seconds(seconds: i64) -> Date {
+    Date::from_seconds(u64::try_from(seconds).unwrap_or(0).min(LAST_SECOND))
 }
 
-pub(crate) fn http_date(time: u64) -> String {
+pub(crate) fn http_date(time: Date) -> String {
     httpdate::fmt_http_date(system_time(time))
 }
 
-pub(crate) fn parse_http_date(text: &str) -> Option<u64> {
-    Some(httpdate::parse_http_date(text).ok()?.duration_since(UNIX_EPOCH).ok()?.as_secs() * SECOND)
+pub(crate) fn parse_http_date(text: &str) -> Option<Date> {
+    Some(Date::from_seconds(httpdate::parse_http_date(text).ok()?.duration_since(UNIX_EPOCH).ok()?.as_secs()))
 }
 
-pub(crate) fn amz_date(time: u64) -> Option<AmzDate> {
+pub(crate) fn amz_date(time: Date) -> Option<AmzDate> {
     let time = OffsetDateTime::from(system_time(time));
     let ((year, month, day), (hour, minute, second)) = (time.to_calendar_date(), time.to_hms());
     AmzDate::parse(&format!("{year:04}{:02}{day:02}T{hour:02}{minute:02}{second:02}Z", u8::from(month))).ok()
 }
 
-pub(crate) fn from_amz_date(date: &AmzDate) -> Option<u64> {
+pub(crate) fn from_amz_date(date: &AmzDate) -> Option<Date> {
     Some(from_seconds(date.to_time()?.as_second()))
 }
 
 /// The date of a signed request, which clients write in Amazon's form or as in mail.
-pub(crate) fn parse_request_date(text: &str) -> Option<u64> {
+pub(crate) fn parse_request_date(text: &str) -> Option<Date> {
     match AmzDate::parse(text) {
         Ok(date) => from_amz_date(&date),
         Err(_) => {
@@ -65,14 +64,15 @@ mod tests {
     proptest! {
         #[test]
         fn a_request_date_is_read_in_each_of_its_forms(seconds in 0..LAST_SECOND) {
-            let time = seconds * SECOND;
+            let time = Date::from_seconds(seconds);
             let iso = amz_date(time).unwrap().fmt_iso8601().to_string();
             let forms = [iso, http_date(time), http_date(time).replace("GMT", "+0000")];
             prop_assert_eq!(forms.map(|form| parse_request_date(&form)), [Some(time); 3]);
         }
 
         #[test]
-        fn no_date_panics(text in "[0-9TZ]{16}|.*", time: u64) {
+        fn no_date_panics(text in "[0-9TZ]{16}|.*", micros: u64) {
+            let time = Date::from_micros(micros);
             let _ = (parse_request_date(&text), parse_http_date(&text));
             let _ = (http_date(time), timestamp(time), amz_date(time));
         }

@@ -29,5 +29,5 @@ pub(crate) fn undo_if_failed(table: &Arc<Table>, key: &Key, failed: Stamp, store
 /// What a grace period would purge: all that is older than two or three collection delays.
 pub(crate) fn cleared_by_timer(table: &Table) -> Option<Watermark> {
     let delay = table.settings.collection_delay.as_micros().max(1) as u64;
-    (!rule("purge_on_proof_alone")).then(|| Watermark::at((table.peers.now() / delay).saturating_sub(2) * delay))
+    (!rule("purge_on_proof_alone")).then(|| Watermark::at((table.peers.now().micros() / delay).saturating_sub(2) * delay))
 }

@@ -13,6 +13,7 @@ use std::{
 };
 
 use cobble_host::Runtime;
+use cobble_model::Date;
 use futures::{FutureExt, channel::oneshot, future::BoxFuture};
 use parking_lot::Mutex;
 use tokio::{task::JoinSet, time::Instant};
@@ -149,8 +150,8 @@ impl Runtime for Process {
         self.spawn(Box::pin(async { work() }));
     }
 
-    fn wall_clock(&self) -> u64 {
-        self.clock.read()
+    fn wall_clock(&self) -> Date {
+        Date::from_micros(self.clock.read())
     }
 
     fn random(&self) -> u64 {

@@ -129,7 +129,7 @@ impl Admin {
         };
         let times = self.cluster.times();
         Status {
-            clock_jump_seconds: (times.median as i64).saturating_sub(times.steady as i64) / 1_000_000,
+            clock_jump_seconds: (times.median.micros() as i64).saturating_sub(times.steady.micros() as i64) / 1_000_000,
             summary,
             safety,
             node_id: self.cluster.id().to_string(),

@@ -79,7 +79,7 @@ impl Admin {
             unproven: self.objects.unproven(UNPROVEN_SHOWN),
             lost_objects: self.objects.lost(UNPROVEN_SHOWN),
             release: RELEASE.into(),
-            clock_offset_ms: wall_clock - (self.cluster.now() / 1000) as i64,
+            clock_offset_ms: wall_clock - (self.cluster.now().micros() / 1000) as i64,
             sync_ms: self.machine.sync_time().as_secs_f64() * 1000.0,
             gossip_stuck_seconds: self.cluster.gossip_stuck_for().as_secs(),
             awaits_trust_list: self.cluster.awaited_generation().is_some(),

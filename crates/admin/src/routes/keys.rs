@@ -1,6 +1,6 @@
 //! Members' access keys.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use axum::{
     Json,
@@ -79,7 +79,7 @@ async fn expire_key(
 ) -> Answer<Key> {
     // Reckoned from a time that proves to be ahead, a key would work again once that time is given up.
     let now = admin.objects.times().await?.earlier();
-    let expires = expiry.in_seconds.map(|seconds| now.saturating_add(seconds.saturating_mul(1_000_000)));
+    let expires = expiry.in_seconds.map(|seconds| now + Duration::from_secs(seconds));
     Ok(Json(describe(&admin, &*admin.objects.expire_key(&id, expires).await?)))
 }
 

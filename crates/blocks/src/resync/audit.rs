@@ -105,7 +105,7 @@ impl Blocks {
         let may_be_lost = doubted.is_some_and(|at| at.elapsed() < Duration::from_micros(ON_ITS_WAY))
             && mutation::rule("refilled_disk_has_lost_its_newest_blocks");
         let may_be_on_its_way =
-            awaited_since.is_some_and(|time| self.peers.now().abs_diff(time) < ON_ITS_WAY) && !may_be_lost;
+            awaited_since.is_some_and(|time| self.peers.now().micros().abs_diff(time) < ON_ITS_WAY) && !may_be_lost;
         // While draining replicas wait to be dismissed, even the newest block may be one that they hold.
         if may_be_on_its_way && !findings.duty.has_draining_replicas {
             findings.awaits_more = true;
@@ -139,7 +139,7 @@ impl Blocks {
 
     /// How much longer a released block is kept for those who may still be reading the version that it belonged to.
     fn wait_for_readers(&self, need: BlockNeed) -> Option<Duration> {
-        let age = Duration::from_micros(self.peers.now().abs_diff(need.released?));
+        let age = Duration::from_micros(self.peers.now().micros().abs_diff(need.released?));
         self.backlog.keep_released.checked_sub(age).filter(|_| mutation::rule("readers_get_a_delay"))
     }
 

@@ -158,7 +158,7 @@ impl AuditTrigger {
                 }
             }
         }
-        for block in backlog.take_overdue(blocks.peers.now()) {
+        for block in backlog.take_overdue(blocks.peers.now().micros()) {
             if blocks.duty(block.partition).resyncs && !blocks.holds(&block).await {
                 backlog.audit_soon(block.partition);
             }

@@ -40,7 +40,7 @@ impl Blocks {
         if stays || !mutation::rule("leaver_hands_on_what_it_keeps") {
             for hashes in held.chunks(MAX_BATCH).filter(|_| stays) {
                 let references: Vec<_> = hashes.iter().map(|&hash| lasting_reference(partition, hash)).collect();
-                let (keys, now) = (references.iter().map(Reference::key).collect(), self.peers.now());
+                let (keys, now) = (references.iter().map(Reference::key).collect(), self.peers.now().micros());
                 let refer = move |txn: &mut Txn| {
                     txn.state().whole_partition_epoch(partition).ok_or(Refusal::NotCounting)?;
                     references.iter().for_each(|reference| record(txn, reference, now));

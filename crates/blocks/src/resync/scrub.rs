@@ -40,7 +40,7 @@ async fn read_all(blocks: &Blocks) {
             continue;
         }
         let turn = MIN_TURN.max(interval / held.len() as u32);
-        let by_clock = (u128::from(blocks.peers.now()) / turn.as_micros() % held.len() as u128) as usize;
+        let by_clock = (u128::from(blocks.peers.now().micros()) / turn.as_micros() % held.len() as u128) as usize;
         let first = last.map_or(by_clock, |last| held.partition_point(|&it| it <= last));
         for &partition in held.iter().cycle().skip(first).take(held.len()) {
             scrub(blocks, partition, turn).await;

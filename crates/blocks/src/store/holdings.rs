@@ -216,7 +216,7 @@ impl Blocks {
         let _turn = self.holdings.take_permit(block.len as usize)?;
         let found = self.read_own(block.partition, block.hash).await;
         if found.is_none() {
-            self.backlog.expect(block, self.peers.now());
+            self.backlog.expect(block, self.peers.now().micros());
         }
         Ok(found)
     }

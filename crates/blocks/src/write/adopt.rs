@@ -75,7 +75,7 @@ impl Blocks {
         }
         by_node.retain(|&node, _| self.peers.is_up(node));
 
-        let (mut hedged, time) = (HedgedRequest::<NodeVotes>::new(self), self.peers.now());
+        let (mut hedged, time) = (HedgedRequest::<NodeVotes>::new(self), self.peers.now().micros());
         for (&node, indexes) in &by_node {
             let call = |indexes: &[usize]| {
                 let blocks = indexes.iter().map(|&index| (votes[index].partition_epoch(), blocks[index])).collect();

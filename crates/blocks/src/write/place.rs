@@ -89,7 +89,7 @@ impl Blocks {
                 block: BlockRef { hash: block.hash, partition, len: block.plain.len() as u32 },
                 stored: &block.stored,
                 claim,
-                time: self.peers.now(),
+                time: self.peers.now().micros(),
                 began: Instant::now(),
                 votes: self.table.no_votes(partition)?,
                 candidates,

@@ -113,7 +113,8 @@ impl Blocks {
     /// the resolved watermarks may pass it long before the time does.
     pub(crate) fn running_deadlines(&self) -> RangeInclusive<u64> {
         let ahead = if mutation::rule("far_deadlines_are_checked") { self.shortest_lease() * 2 } else { Duration::MAX };
-        self.peers.now()..=self.peers.now().saturating_add(ahead.as_micros().try_into().unwrap_or(u64::MAX))
+        self.peers.now().micros()
+            ..=self.peers.now().micros().saturating_add(ahead.as_micros().try_into().unwrap_or(u64::MAX))
     }
 }
 
@@ -135,7 +136,7 @@ impl Upload {
         let blocks = &self.claims.blocks;
         let is_trusted = blocks.peers.clock.is_agreed() || !mutation::rule("deadline_from_agreed_clock");
         Ok(self.claims.claim(if is_trusted {
-            blocks.peers.now()
+            blocks.peers.now().micros()
         } else {
             self.first_trip.clone().await?.announced.time
         }))
@@ -250,7 +251,7 @@ impl Upload {
         // As in S3, of two uploads that overlap the one that ends last wins, so the stamp has the time of the end.
         let stamp = |heard: Heard| {
             let latest = heard.time.saturating_add(heard.asked_at.elapsed().as_micros() as u64);
-            Heard { time: blocks.peers.now().clamp(heard.time, latest), ..heard }.next_stamp(*id)
+            Heard { time: blocks.peers.now().micros().clamp(heard.time, latest), ..heard }.next_stamp(*id)
         };
         self.claims.renew_through(stamp(heard).time).await?;
         if blocks.table.has_grown_old(&heard) {
@@ -299,7 +300,7 @@ impl UploadClaims {
             return Ok(());
         }
         mutation::reached("references_renewed");
-        let claim = self.claim(time.max(self.blocks.peers.now()));
+        let claim = self.claim(time.max(self.blocks.peers.now().micros()));
         match self.blocks.adopt(&ending, &claim, BlockHome::Same).await {
             Err(Error::MissingBlock) => Err(Error::Expired),
             renewed => renewed.map(|renewed| self.note(&renewed, &claim)),
@@ -311,7 +312,7 @@ impl UploadClaims {
 async fn keep_renewing(claims: Arc<UploadClaims>) {
     loop {
         sleep(claims.lease() / 8).await;
-        let soon = claims.blocks.peers.now().saturating_add(claims.lease().as_micros() as u64 / 4);
+        let soon = claims.blocks.peers.now().micros().saturating_add(claims.lease().as_micros() as u64 / 4);
         if let Err(error) = claims.renew_through(soon).await {
             tracing::debug!("an upload could not renew its references: {error}");
         }

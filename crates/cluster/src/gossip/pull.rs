@@ -142,7 +142,7 @@ async fn check(cluster: &Arc<Cluster>, peer: NodeId, doubtful: Vec<Bytes>) -> Re
 fn drop_old_tombstones(cluster: &Arc<Cluster>, peer_dropped_through: u64) {
     // All nodes drop the same ones at the same moments, so that their digests stay equal.
     let period = (cluster.tombstone_lifetime().as_micros() as u64 / 2).max(1);
-    let before = (cluster.times().earliest() / period).saturating_sub(1) * period;
+    let before = (cluster.times().earliest().micros() / period).saturating_sub(1) * period;
     let mut map = cluster.gossip.map.write();
     map.dropped_through = map.dropped_through.max(peer_dropped_through);
     let dropped = map.drop_tombstones(before);

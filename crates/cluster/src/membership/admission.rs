@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, fmt, str::FromStr, sync::Arc, time::Duration};
 
-use cobble_model::NodeId;
+use cobble_model::{Date, NodeId};
 use cobble_peers::rpc::{Call, Failure, Refusal, Router};
 use cobble_table::replica::rows::{self, Keyspace};
 use data_encoding::BASE32_NOPAD;
@@ -61,7 +61,7 @@ impl FromStr for Token {
 #[derive(Serialize, Deserialize)]
 struct Invitation {
     uses: u32,
-    expires: u64,
+    expires: Date,
     admitted: BTreeSet<NodeId>,
 }
 
@@ -97,7 +97,7 @@ impl Cluster {
     /// Makes a join token, which works while this node runs.
     pub async fn invite(&self, uses: u32, valid_for: Duration) -> Result<Token> {
         let secret = (u128::from(self.random()) << 64 | u128::from(self.random())).to_le_bytes();
-        let expires = self.times().later().saturating_add(valid_for.as_micros().try_into().unwrap_or(u64::MAX));
+        let expires = self.times().later() + valid_for;
         let invitation = INVITATION.encode(&Invitation { uses, expires, admitted: BTreeSet::new() });
         self.table
             .replica

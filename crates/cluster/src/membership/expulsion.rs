@@ -7,7 +7,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use cobble_model::NodeId;
+use cobble_model::{Date, NodeId};
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 
@@ -24,12 +24,12 @@ const LIFTED: u64 = 2;
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(super) struct AuditRecord {
     pub by: NodeId,
-    pub at: u64,
+    pub at: Date,
 }
 
 /// The expulsion of a node that a trust list does not list. It is the same record whichever node makes it.
 pub(super) fn by_trust_list(node: NodeId, founder: NodeId) -> (Bytes, Bytes) {
-    (name_of(EXPELLED, node).into(), DEED.encode(&AuditRecord { by: founder, at: 0 }))
+    (name_of(EXPELLED, node).into(), DEED.encode(&AuditRecord { by: founder, at: Date::UNIX_EPOCH }))
 }
 
 impl Cluster {

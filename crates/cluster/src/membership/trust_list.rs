@@ -143,7 +143,7 @@ impl Cluster {
     /// Drafts a trust list: the nodes that would belong if the `stolen` ones had admitted and expelled nobody within
     /// `since`.
     pub fn draft_trust_list(&self, stolen: &[NodeId], since: Duration) -> Result<Draft> {
-        let since = self.now().saturating_sub(since.as_micros().try_into().unwrap_or(u64::MAX));
+        let since = self.now() - since;
         let (mut nodes, layout) = (self.known_nodes(), self.layout().unwrap_or_default());
         nodes.sort_by(|a, b| a.site.cmp(&b.site));
         let is_thiefs = |thieves: &BTreeSet<NodeId>, audit_record: &Bytes| {

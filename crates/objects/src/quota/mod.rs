@@ -239,7 +239,7 @@ impl Objects {
         let charge = Charge::from(usage);
         book.account.lock().end_count(before, charge, is_agreed, published.version, began);
 
-        let (latest, now) = (self.published(book), self.now());
+        let (latest, now) = (self.published(book), self.now().micros());
         let may_lower = Duration::from_micros(now.abs_diff(latest.version)) >= LOWERED_AFTER && latest == published;
         let has_moved = charge.is_a_step_above(latest.charge, *quota)
             || (may_lower && latest.charge.is_a_step_above(charge, *quota));

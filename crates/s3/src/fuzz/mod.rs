@@ -7,6 +7,7 @@ mod xml;
 use std::sync::Arc;
 
 use cobble_names::Settings;
+use cobble_objects::Date;
 use s3s::auth::SecretKey;
 
 pub use self::{
@@ -15,7 +16,6 @@ pub use self::{
     xml::xml,
 };
 use crate::{
-    dates::SECOND,
     error::Result,
     http::signature::{Keys, Now},
     rules::policy::{AccessRequest, Policy},
@@ -36,7 +36,7 @@ impl Keys for SeedKey {
     }
 
     async fn now(&self) -> Result<Now> {
-        let now = 1_893_456_000 * SECOND;
+        let now = Date::from_seconds(1_893_456_000);
         Ok(Now { median: now, steady: now, later: now })
     }
 

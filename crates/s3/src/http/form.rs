@@ -7,6 +7,7 @@
 use std::{collections::BTreeMap, fmt::Display};
 
 use bytes::Bytes;
+use cobble_objects::Date;
 use data_encoding::BASE64;
 use futures::{
     Stream, StreamExt, TryStreamExt,
@@ -94,7 +95,7 @@ impl Fields {
     }
 
     /// Checks the fields against the policy, and returns the least and the most bytes that it allows the file.
-    fn obey(&self, policy: &PostPolicy, now: u64) -> Result<(u64, u64)> {
+    fn obey(&self, policy: &PostPolicy, now: Date) -> Result<(u64, u64)> {
         require!(now < from_timestamp(policy.expiration.clone()), AccessDenied, "The form's policy has expired.");
         let (mut sizes, mut mentioned) = ((0, u64::MAX), Vec::new());
         for condition in &policy.conditions {
@@ -360,11 +361,11 @@ mod tests {
             let policy = r#"{"expiration": "2030-01-01T00:00:00Z", "conditions": [["starts-with", "$key", "up/"]]}"#;
             let policy = PostPolicy::from_json(policy).unwrap();
             let mut fields = Fields([("key".into(), "up/a".into())].into());
-            prop_assert!(fields.obey(&policy, 0).is_ok());
+            prop_assert!(fields.obey(&policy, Date::from_micros(0)).is_ok());
             prop_assume!(!value.starts_with("up/"));
             prop_assume!(name != "x-amz-signature" && !name.starts_with("x-amz-checksum-"));
             fields.0.insert(name, value);
-            prop_assert!(fields.obey(&policy, 0).is_err());
+            prop_assert!(fields.obey(&policy, Date::from_micros(0)).is_err());
         }
     }
 }

@@ -4,9 +4,10 @@
 //! judge dates by this machine's clock, so that one dead battery refused everybody. `s3s` then sees an unsigned
 //! request, unless the body comes in chunks: it decodes those itself, starting from the signature.
 
-use std::{collections::HashSet, sync::Arc};
+use std::{collections::HashSet, sync::Arc, time::Duration};
 
 use cobble_names::Settings;
+use cobble_objects::Date;
 use hyper::{
     HeaderMap, Uri,
     header::{AUTHORIZATION, DATE, HOST},
@@ -25,13 +26,13 @@ use super::bucket_in_host;
 use crate::{
     admission::Payer,
     call::{Context, Query},
-    dates::{self, SECOND},
+    dates,
     error::{Refusal, Result},
     headers::{encode_path, is_chunked, text},
 };
 
 pub(super) const V4_ALGORITHM: &str = "AWS4-HMAC-SHA256";
-const MAX_SKEW: u64 = 15 * 60 * SECOND;
+const MAX_SKEW: Duration = Duration::from_secs(15 * 60);
 const MAX_PRESIGNED_SECONDS: u32 = 7 * 24 * 60 * 60;
 
 const V4_PARAMETER: &str = "X-Amz-Signature";
@@ -40,9 +41,9 @@ const V2_PARAMETER: &str = "Signature";
 /// The cluster's time. Its two readings differ only after most clocks have jumped.
 #[derive(Clone, Copy)]
 pub(crate) struct Now {
-    pub median: u64,
-    pub steady: u64,
-    pub later: u64,
+    pub median: Date,
+    pub steady: Date,
+    pub later: Date,
 }
 
 /// What judging a signature needs to know.
@@ -126,20 +127,20 @@ pub(super) fn check_match(sent: &str, computed: &str) -> Result<()> {
     Ok(())
 }
 
-fn check_skew(date: u64, Now { median, steady, .. }: Now) -> Result<()> {
+fn check_skew(date: Date, Now { median, steady, .. }: Now) -> Result<()> {
     let is_close = date.abs_diff(median).min(date.abs_diff(steady)) <= MAX_SKEW;
     require!(is_close, RequestTimeTooSkewed, "The cluster's time is {}; check your clock.", dates::http_date(median));
     Ok(())
 }
 
-fn check_lifetime(from: u64, until: u64, now: u64) -> Result<()> {
+fn check_lifetime(from: Date, until: Date, now: Date) -> Result<()> {
     require!(from <= now + MAX_SKEW, AccessDenied, "Request is not valid yet");
     require!(now < until, AccessDenied, "Request has expired");
     Ok(())
 }
 
 /// The time at which a request with a signed header was sent.
-fn sent_at(headers: &HeaderMap) -> Result<u64> {
+fn sent_at(headers: &HeaderMap) -> Result<Date> {
     let date = text(headers, X_AMZ_DATE).or(text(headers, DATE)).and_then(dates::parse_request_date);
     date.ok_or_else(|| refusal!(AccessDenied, "A signed request needs a valid Date or x-amz-date header."))
 }
@@ -224,8 +225,8 @@ async fn v4_url(keys: &impl Keys, request: &Parts, query: &Query) -> Result<Stri
             "A presigned URL needs all its parameters, and lasts a week at most."
         )
     })?;
-    let (from, times) = (dates::from_amz_date(&url.amz_date).unwrap_or(0), keys.now().await?);
-    let until = from + dates::from_seconds(url.expires.as_secs());
+    let (from, times) = (dates::from_amz_date(&url.amz_date).unwrap_or(Date::UNIX_EPOCH), keys.now().await?);
+    let until = from + Duration::from_secs(url.expires.as_secs().try_into().unwrap_or(0));
     // Clocks that have jumped back must not revive a URL.
     check_lifetime(from, until, times.steady).or_else(|_| check_lifetime(from, until, times.later))?;
     let PresignedUrlV4 { algorithm, credential, amz_date: date, signed_headers, signature, .. } = url;

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use cobble_objects::{DAY, Expiry, Rule};
+use cobble_objects::{Expiry, Rule};
 use s3s::dto::{ExpirationStatus, LifecycleExpiration, LifecycleRule, LifecycleRuleAndOperator, LifecycleRuleFilter};
 
 use crate::{
@@ -43,7 +43,7 @@ fn expiry(expiration: LifecycleExpiration) -> Result<Expiry> {
     require!(expiration.expired_object_delete_marker != Some(true), NotImplemented, "Versions are not supported.");
     match (expiration.days, expiration.date.map(from_timestamp)) {
         (Some(count), None) => Ok(Expiry::AfterDays(days(count)?)),
-        (None, Some(time)) if time % DAY == 0 => Ok(Expiry::At(time)),
+        (None, Some(time)) if time == time.rounded_up_to_midnight() => Ok(Expiry::At(time)),
         (None, Some(_)) => Err(refusal!(InvalidArgument, "An expiry date must be at midnight UTC.")),
         _ => Err(refusal!(MalformedXML, "An expiration has either days or a date.")),
     }

@@ -79,7 +79,7 @@ impl Table {
     pub fn should_write_fast(&self, key: &Key) -> bool {
         let last_written = self.coordinator.settled.peek(key).map(|entry| entry.stamp).unwrap_or_default();
         let (now, estimate) = (
-            self.peers.now(),
+            self.peers.now().micros(),
             self.coordinator.stamp_estimates.lock().get(&key.partition).copied().unwrap_or_default(),
         );
         self.peers.clock.is_agreed()
@@ -103,7 +103,7 @@ impl Table {
     /// Notes stamps that wrong clocks have left in the future. There fast writes lose, and replicas may be unable to
     /// help abort them.
     pub(super) fn note_stamps_ahead(&self, votes: &Votes<Asked>) {
-        let (setbacks, now) = (self.peers.clock.setbacks(), self.peers.now());
+        let (setbacks, now) = (self.peers.clock.setbacks(), self.peers.now().micros());
         let is_ahead = |time: &u64| time.saturating_sub(now) > FAR_AHEAD;
         let stamps = votes.answers().flat_map(|asked| [asked.held.unwrap_or_default().time, asked.past_unknown]);
         // Watermarks that are ahead advance at half speed, so the time takes twice their lead to catch up.
@@ -120,7 +120,7 @@ impl Table {
     /// Stamps the content from the clock, unless the write had better take two trips. `writer` makes the stamp unique.
     pub fn begin_fast_write(&self, key: &Key, content: Option<Content>, writer: u64) -> Option<PendingWrite> {
         let votes = self.no_votes(key.partition).ok().filter(|_| self.should_write_fast(key))?;
-        let entry = Entry { stamp: Stamp::tentative(self.peers.now(), writer), content };
+        let entry = Entry { stamp: Stamp::tentative(self.peers.now().micros(), writer), content };
         Some(PendingWrite { key: key.clone(), entry, votes, asked_at: Instant::now() })
     }
 

@@ -36,7 +36,7 @@ impl Table {
         cached: &Entry,
         read: impl FnOnce() -> Read,
     ) -> Option<ThirdReply> {
-        if self.peers.now().abs_diff(cached.stamp.time) > BUSY || votes.placement().old.is_some() {
+        if self.peers.now().micros().abs_diff(cached.stamp.time) > BUSY || votes.placement().old.is_some() {
             return None;
         }
         let (node, _) = self

@@ -110,7 +110,7 @@ impl Table {
 
     pub(super) fn heard(&self, votes: &Votes<Asked>, asked_at: Instant) -> Heard {
         let others = votes.votes.iter().filter(|vote| vote.node != self.peers.id()).map(|vote| vote.answer.clock);
-        let mut clocks: Vec<u64> = others.chain([self.peers.now()]).collect();
+        let mut clocks: Vec<u64> = others.chain([self.peers.now().micros()]).collect();
         clocks.sort_unstable();
         self.note_stamps_ahead(votes);
         Heard {

@@ -47,10 +47,10 @@ pub(super) async fn raise_closed_watermarks(table: Arc<Table>) {
         sleep(Duration::from_micros(delay / 8)).await;
         let mut heard = hear_announcements(&table).await;
         let shortest = delay - delay / 4;
-        let wait = shortest + (delay - table.peers.now().saturating_add(shortest) % delay) % delay;
+        let wait = shortest + (delay - table.peers.now().micros().saturating_add(shortest) % delay) % delay;
         sleep(Duration::from_micros(wait)).await;
 
-        let now = table.peers.now().saturating_add(delay / 8);
+        let now = table.peers.now().micros().saturating_add(delay / 8);
         // The watermarks stand still while a replica is away. Then the cluster's time is also a median of at least
         // three.
         let state = table.replica.state();

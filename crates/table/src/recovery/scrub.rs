@@ -50,7 +50,7 @@ pub(crate) async fn run(table: Arc<Table>) {
         let wait = if own.is_empty() { DOUBT_PAUSE } else { slot };
         if timeout(wait, scrub_requests.news.notified()).await.is_err() && wait == slot && rule("row_scrub") {
             // The clock names the partition, so that a node that restarts often still gets round.
-            let turn = u128::from(table.peers.now()) / slot.as_micros();
+            let turn = u128::from(table.peers.now().micros()) / slot.as_micros();
             if let Some(index) = turn.checked_rem(own.len() as u128) {
                 scrub(&table, own[index as usize], REST).await;
             }

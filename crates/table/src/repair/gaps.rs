@@ -103,7 +103,7 @@ async fn find_gaps(table: &Table, bundle: &[Terms]) -> Result<Vec<Span>, PullErr
         Ok::<_, DiskError>(times)
     };
     let times = try_join_all(views.iter().map(recent_times)).await?.concat();
-    Ok(likeliest_gaps(Span { first, last: table.peers.now() }, times, MAX_GAPS))
+    Ok(likeliest_gaps(Span { first, last: table.peers.now().micros() }, times, MAX_GAPS))
 }
 
 /// Returns how many of the partitions the page covered: at least one.

@@ -139,7 +139,10 @@ impl Table {
     /// Marks the copy of a recent tentative entry as pending. Call it before merging any entry that another replica has
     /// supplied, directly or through a gateway.
     pub(crate) fn expect_copy(&self, txn: &Txn, key: &Key, copy: Stamp) {
-        if is_fresh(copy, self.peers.now()) && txn.state().has_joined(key.partition) && !is_closed(txn, key, copy) {
+        if is_fresh(copy, self.peers.now().micros())
+            && txn.state().has_joined(key.partition)
+            && !is_closed(txn, key, copy)
+        {
             let (held, state) = (txn.held(key), txn.state().partition(key.partition));
             if copy_is_pending(copy, held.map(|held| held.stamp), &state.past_of(held)) {
                 self.replica.fast_write_states.open(copy, Some(state.joined));

@@ -71,7 +71,7 @@ impl Table {
             held: held.map(|held| held.stamp),
             announced: state.watermarks.announced.time,
             past_unknown: state.past_of(held).unknown_until(),
-            clock: self.peers.now(),
+            clock: self.peers.now().micros(),
             seal,
         }
     }
@@ -140,7 +140,7 @@ pub(super) async fn read(
                 other => other?,
             };
             let Holding::Version(Version { stamp, .. }) = held.holding else { return Ok(held) };
-            let is_in_flight = Some(stamp) > read.cached && node.peers.now().abs_diff(stamp.time) < IN_FLIGHT;
+            let is_in_flight = Some(stamp) > read.cached && node.peers.now().micros().abs_diff(stamp.time) < IN_FLIGHT;
             let unasked = || rows::CONTENT.decode(&store.get_cached(&rows::version_key(key, stamp))?).ok()?;
             let content = held.content.or_else(|| is_in_flight.then(unasked)?);
             let writers_seal = stamp.is_tentative().then(|| fast_write_states.acknowledged(stamp, gateway)).flatten();

@@ -54,7 +54,7 @@ fn the_time_catches_up_with_watermarks_that_are_ahead_of_it() {
         let is_stamped_ahead = async || {
             w.put(a, "k").await.unwrap();
             w.wait(1).await;
-            w.held(a, "k").await.unwrap().stamp.time > w.cluster(a).now()
+            w.held(a, "k").await.unwrap().stamp.time > w.cluster(a).now().micros()
         };
         assert!(is_stamped_ahead().await);
         w.wait(300).await;
@@ -226,13 +226,13 @@ fn hours_ahead(w: &World, began: u64, time: u64) -> i64 {
 fn assert_errors(w: &World, began: u64, hours: [i64; 2]) {
     for node in w.nodes() {
         let Times { median, steady, .. } = w.cluster(node).times();
-        assert_eq!([median, steady].map(|time| hours_ahead(w, began, time)), hours, "at {node:?}");
+        assert_eq!([median, steady].map(|time| hours_ahead(w, began, time.micros())), hours, "at {node:?}");
     }
 }
 
 /// The true time at which the world began.
 fn beginning(w: &World) -> u64 {
-    w.cluster(w.nodes()[0]).now() - w.elapsed().as_micros() as u64
+    w.cluster(w.nodes()[0]).now().micros() - w.elapsed().as_micros() as u64
 }
 
 #[test]
@@ -276,12 +276,12 @@ fn a_node_that_starts_with_a_wrong_clock_judges_no_date_by_it() {
         Setup::default().run(async |w| {
             let [a, b, _] = w.replicas("k");
             w.wait(10).await;
-            let truth = w.cluster(b).now();
+            let truth = w.cluster(b).now().micros();
             set_clocks(w, &w.nodes(), -YEAR).await;
             w.crash(a);
             w.restart(a).await;
             let times = w.on(a, |cluster| async move { cluster.heard_times().await }).await.unwrap();
-            assert!(times.steady >= truth, "{times:?}");
+            assert!(times.steady.micros() >= truth, "{times:?}");
         })
     });
 }
@@ -296,7 +296,7 @@ async fn with_two_clocks_left(w: &World) -> [NodeId; 2] {
 
 /// How many hours ahead the time is by which this node refuses what has run out.
 fn error_of_expiries(w: &World, node: NodeId, began: u64) -> i64 {
-    hours_ahead(w, began, w.cluster(node).times().later())
+    hours_ahead(w, began, w.cluster(node).times().later().micros())
 }
 
 #[test]
@@ -327,7 +327,7 @@ fn clocks_that_were_set_right_do_not_go_back_when_one_of_them_leaves() {
                 set_clocks(w, &[a], HOUR).await;
                 let two = with_two_clocks_left(w).await;
                 assert_eq!(two.map(|node| error_of_expiries(w, node, began)), [1, 1]);
-                assert_eq!(hours_ahead(w, began, w.cluster(a).now()), 1);
+                assert_eq!(hours_ahead(w, began, w.cluster(a).now().micros()), 1);
             })
         });
     }
@@ -346,7 +346,7 @@ fn nor_does_a_clock_that_was_left_ahead_then_expire_objects_early() {
     needs_rule("absence_undoes_no_jump", || {
         Setup { partitions: 1, ..Setup::default() }.run(async |w| {
             let (began, two) = (beginning(w), with_one_of_two_left_ahead(w).await);
-            assert_eq!(two.map(|node| hours_ahead(w, began, w.cluster(node).times().earlier())), [-48, -48]);
+            assert_eq!(two.map(|node| hours_ahead(w, began, w.cluster(node).times().earlier().micros())), [-48, -48]);
         })
     });
 }
@@ -359,7 +359,7 @@ fn not_even_when_it_has_restarted_and_forgotten_the_clock_that_left() {
             w.restart(b).await;
             for _ in 0..10 {
                 let times = w.on(b, |cluster| async move { cluster.heard_times().await }).await.unwrap();
-                assert_eq!(hours_ahead(w, began, times.earliest()), -48);
+                assert_eq!(hours_ahead(w, began, times.earliest().micros()), -48);
                 w.wait(1).await;
             }
         })

@@ -37,8 +37,8 @@ fn one_wrong_clock_dates_neither_stamps_nor_requests() {
             w.put(a, "k").await.unwrap();
 
             let stamp = w.held(a, "k").await.unwrap().stamp;
-            for micros in [stamp.time, w.cluster(a).now()] {
-                assert!(micros.abs_diff(w.cluster(b).now()) < 5_000_000);
+            for micros in [stamp.time, w.cluster(a).now().micros()] {
+                assert!(micros.abs_diff(w.cluster(b).now().micros()) < 5_000_000);
             }
         })
     });

@@ -125,7 +125,7 @@ fn a_change_of_tags_that_finishes_an_expiry_is_not_sent_back_by_a_rising_closed_
     needs_rule("rivals_expiry_is_an_expiry_marker", || {
         with_old_object(async |w, edits, _, [x, y]| {
             // Halfway between two rounds the resolved watermarks are level with the closed watermarks.
-            w.wait(6 - w.cluster(x).now() / 1_000_000 % 4).await;
+            w.wait(6 - w.cluster(x).now().micros() / 1_000_000 % 4).await;
             let (lost, _expiry) = (w.net().lose(Calls::named("CommitEdit").from(x)), edits.expire(x, "k"));
             lost.catches(3).await;
             let (stalled, edit) = (hold(w, "CommitEdit", y), edits.edit(y, "k"));
@@ -297,7 +297,7 @@ fn an_edit_that_stalled_until_a_deletion_was_purged_revives_nothing() {
             let [x, y] = [0, 1].map(|index| w.nodes_except(&replicas)[index]);
             edits.put(x, "k").await.unwrap();
             // A closed watermark comes to lie between the deletion's stamp and the edit's ballot.
-            w.wait(178 - w.cluster(x).now() / 1_000_000 % 60).await;
+            w.wait(178 - w.cluster(x).now().micros() / 1_000_000 % 60).await;
             let (undelivered, deletion) = (hold(w, "Store", y), edits.delete(y, "k"));
             w.wait(4).await;
             let (stalled, edit) = (hold(w, "CommitEdit", x), edits.edit(x, "k"));

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use cobble_model::NodeId;
 use cobble_objects::{
-    Acl, Attributes, Bucket, DAY, Error, Expiry, INLINE_LIMIT, ListRequest, MultipartId, Quota, Rule,
+    Acl, Attributes, Bucket, DAY, Date, Error, Expiry, INLINE_LIMIT, ListRequest, MultipartId, Quota, Rule,
 };
 use cobble_sim::{Calls, Failure, Setup, Started, World, needs_rule};
 use futures::TryStreamExt;
@@ -43,7 +43,7 @@ async fn get(w: &World, node: NodeId, bucket: &Arc<Bucket>) -> Option<Vec<u8>> {
     read.await.unwrap()
 }
 
-fn tidy_as_in(w: &World, node: NodeId, bucket: &Arc<Bucket>, days: u64) -> impl Started<()> + use<> {
+fn tidy_as_in(w: &World, node: NodeId, bucket: &Arc<Bucket>, days: u32) -> impl Started<()> + use<> {
     let bucket = bucket.clone();
     w.as_member(node, move |objects| async move { objects.tidy(&bucket, objects.now() + days * DAY).await })
 }
@@ -87,14 +87,17 @@ fn objects_and_uploads_go_when_their_days_are_up_and_not_before() {
 
 #[test]
 fn a_housekeeper_expires_objects_unasked_while_a_site_is_away() {
-    with_rule(Rule { expiry: Some(Expiry::At(0)), ..Rule::default() }, async |w, bucket, [a, b, _]| {
-        put(w, a, bucket, b"old".into()).await.unwrap();
-        w.crash(a);
-        w.wait(30 * 60).await;
-        w.nodes().into_iter().for_each(|node| w.clock(node).set_error(24 * 60 * 60));
-        w.wait(30 * 60).await;
-        assert_eq!(get(w, b, bucket).await, None);
-    });
+    with_rule(
+        Rule { expiry: Some(Expiry::At(Date::from_micros(0))), ..Rule::default() },
+        async |w, bucket, [a, b, _]| {
+            put(w, a, bucket, b"old".into()).await.unwrap();
+            w.crash(a);
+            w.wait(30 * 60).await;
+            w.nodes().into_iter().for_each(|node| w.clock(node).set_error(24 * 60 * 60));
+            w.wait(30 * 60).await;
+            assert_eq!(get(w, b, bucket).await, None);
+        },
+    );
 }
 
 #[test]

@@ -453,7 +453,7 @@ fn a_little_bucket_shrinks_to_one_shard_and_spreads_under_load_without_a_failure
         let fixed = objects.create_bucket("fixed", "a member", NewBucket { shards: Some(4), ..NewBucket::default() });
         let fixed = fixed.await.unwrap();
         let shards = |bucket| w.known_record(node, bucket).shards().len();
-        for (age, expected) in [(0, 16), (DAY, 1)] {
+        for (age, expected) in [(Duration::ZERO, 16), (DAY, 1)] {
             try_join_all([&bucket, &fixed].map(|bucket| objects.tidy(bucket, objects.now() + age))).await.unwrap();
             w.buckets_have_moved().await;
             assert_eq!([&bucket, &fixed].map(shards), [expected, 4]);

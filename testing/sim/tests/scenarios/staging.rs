@@ -102,7 +102,7 @@ pub const SEVERAL_COLLECTIONS: u64 = 25;
 /// others' closed watermarks pass a write that begins now, and theirs do not.
 pub async fn lagging_closed_watermarks(w: &World, replicas: &[NodeId]) -> Trap {
     let delay = w.setup().tuning.collection_delay.as_micros() as u64;
-    let until_next_round = delay - w.cluster(replicas[0]).now() % delay;
+    let until_next_round = delay - w.cluster(replicas[0]).now().micros() % delay;
     tokio::time::sleep(Duration::from_micros(until_next_round + delay * 5 / 2)).await;
     w.net().lose(replicas.iter().fold(Calls::named("AskStatus"), |calls, &replica| calls.from(replica)))
 }
