@@ -12,8 +12,6 @@ import pytest
 CRATES = sorted(path.parent for path in (Path(__file__).parent.parent / "crates").glob("*/src"))
 ROOTS = ("lib", "main")
 NOT_SHIPPED = {"tests", "mutants"}
-# The files of `objects` hold both types and operations, so `quota/` uses the types of those that call it.
-KNOWN = {"objects": {"quota"}}
 USE = re.compile(r"\buse ([^;]*);")
 
 
@@ -81,7 +79,7 @@ def test_no_folder_is_part_of_a_cycle(crate):
     paths = (path.relative_to(crate / "src") for path in (crate / "src").rglob("*.rs"))
     shipped = (path for path in paths if not NOT_SHIPPED & set(path.with_suffix("").parts))
     found = cycles({path: code_of(crate / "src" / path) for path in shipped})
-    assert set(found) == KNOWN.get(crate.name, set()), found
+    assert not found
 
 
 @pytest.mark.parametrize("upwards", ["use crate::{Node, high::{a, b}};", "use crate::Shown;", "node.decide();", ""])

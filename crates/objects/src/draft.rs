@@ -9,14 +9,11 @@ use cobble_model::{BLOCK_SIZE, BlockRef, Key, Site, Stamp};
 
 use crate::{
     Attributes, Bucket, Etag, Objects, Result, Summary, Usage,
-    object::{Data, Head, Manifest},
+    object::{Data, Head, INLINE_LIMIT, Manifest},
     quota::Reservation,
     table::{self, Table},
     window::Window,
 };
-
-/// A body of up to this many bytes lives in its entry.
-pub const INLINE_LIMIT: usize = 16 << 10;
 
 pub struct Draft {
     pub(crate) objects: Arc<Objects>,

@@ -10,20 +10,18 @@ use cobble_cluster::Edited;
 use cobble_model::{Key, Stamp, format::encoded_len, mutation::rule};
 use futures::{FutureExt, future::try_join};
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, timeout};
 
-use crate::{Attributes, Bucket, Error, Object, Objects, Result, Usage, object::Head};
+use crate::{
+    Attributes, Bucket, Error, Object, Objects, Result, Usage,
+    object::{Editors, Head},
+};
 
 /// How long a request waits for competing edits: several of them over the longest links, and less than clients wait.
 const CONTENTION_TIMEOUT: Duration = Duration::from_secs(10);
 /// How many edits a version remembers: more than fit into the longest pause of a request that lost a ballot. They add
 /// 160 bytes to a listing's row.
 const MAX_EDITORS: usize = 32;
-
-/// A random number for each of a version's latest edits, the last one first.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Editors(Vec<u32>);
 
 /// Makes the edits of one key through one gateway run one after another. Many at once over long links would outbid each
 /// other until all gave up.

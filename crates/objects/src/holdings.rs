@@ -13,11 +13,14 @@ use std::{
 };
 
 use cobble_model::{Content, Date, Key, mutation::rule};
+use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 use crate::{Bucket, BucketSettings, Error, Objects, Result, names, record::Registered};
+
+const REMOVALS_AT_ONCE: usize = 128;
 
 /// A thousand buckets with a policy of 700 bytes each, or eight whose documents all have the largest size.
 const BUDGET: u64 = 1 << 20;
@@ -154,6 +157,11 @@ impl Objects {
                 return Ok(Arc::new(seen));
             }
         }
+    }
+
+    async fn remove(&self, keys: Vec<Key>) -> Result<()> {
+        let remove = |key| async move { Ok(self.cluster.write(&key, None).await.map(drop)?) };
+        stream::iter(keys).map(Ok).try_for_each_concurrent(REMOVALS_AT_ONCE, remove).await
     }
 }
 

@@ -18,9 +18,8 @@ use tokio::time::{sleep, timeout};
 use crate::{
     Bucket, Error, Objects, Result,
     deletion::State,
-    multipart,
     names::{KINDS, PART},
-    object,
+    object, part,
     shards::{Move, ShardSet},
 };
 
@@ -291,7 +290,7 @@ impl Objects {
         let Some(Entry { stamp, content: Some(content) }) = self.cluster.read(from).await?.entry else { return Ok(()) };
         let (head, blocks) = match from.kind() {
             Kind::OBJECT => (object::dated_head(&content.head, stamp)?, self.blocks_of_object(&content.body).await?),
-            PART => (multipart::dated_head(&content.head, stamp)?, self.blocks_of_part(&content.body).await?),
+            PART => (part::dated_head(&content.head, stamp)?, self.blocks_of_part(&content.body).await?),
             _ => (content.head, Vec::new()),
         };
         let to = bucket.current_place(from);

@@ -1,11 +1,9 @@
 //! Multipart uploads. The upload and each of its parts is an entry of the bucket, so any gateway
 //! can take any part. Completing references the parts' blocks from the object's entry, and moves no byte.
 
-use std::{fmt, str::FromStr, sync::Arc};
+use std::sync::Arc;
 
-use bytes::Bytes;
-use cobble_model::{BlockRef, Content, Date, Key, Stamp, format::encoded_len, mutation::rule};
-use data_encoding::HEXLOWER;
+use cobble_model::{Content, Key, Stamp, format::encoded_len, mutation::rule};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 
@@ -15,8 +13,9 @@ use crate::{
     deletion::Shows,
     names::{self, AFTER_ALL_TEXT, MULTIPART, PART},
     object::{Data, Head, Manifest},
+    part::{BLOCKS, Counted, MultipartId, PARTS_AT_ONCE, Part, head_of_part},
     scan::Scan,
-    table::{self, Table},
+    table,
 };
 
 pub const MAX_PARTS: u16 = 10_000;
@@ -24,36 +23,7 @@ pub const MAX_PARTS: u16 = 10_000;
 /// Completing or copying an object holds its block list in memory: 40 MiB at this size.
 pub const MAX_OBJECT_SIZE: u64 = 1 << 40;
 
-/// An upload of up to this many parts is read, and later removed, in one round of trips.
-const PARTS_AT_ONCE: usize = 128;
-
 cobble_model::record!(pub(crate) const ATTRIBUTES: Attributes = "body of a multipart upload");
-cobble_model::record!(const BLOCKS: Table<BlockRef> = "body of a part");
-
-/// The time at which the upload began, then 64 random bits. So a key's uploads list in order of age.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct MultipartId(pub(crate) [u8; 16]);
-
-impl MultipartId {
-    pub fn initiated(self) -> Date {
-        Stamp::from(self.0).date()
-    }
-}
-
-impl fmt::Display for MultipartId {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str(&HEXLOWER.encode(&self.0))
-    }
-}
-
-impl FromStr for MultipartId {
-    type Err = Error;
-
-    fn from_str(text: &str) -> Result<Self> {
-        let bytes = HEXLOWER.decode(text.as_bytes()).map_err(|_| Error::NoSuchUpload)?;
-        bytes.try_into().map(Self).map_err(|_| Error::NoSuchUpload)
-    }
-}
 
 /// The checksum that the finished object is to have.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -91,43 +61,7 @@ impl Multipart {
     }
 }
 
-/// The head of an upload or of a part. The first two fields are what the cluster adds up when it tallies heads.
-#[derive(Serialize, Deserialize)]
-struct Counted<T> {
-    size: u64,
-    metadata: u64,
-    head: T,
-}
-
 cobble_model::record!(const UPLOAD_HEAD: Counted<UploadSummary> = "head of a multipart upload");
-cobble_model::record!(const PART_HEAD: Counted<(Segment, Etag, Option<Date>)> = "head of a part");
-
-#[derive(Clone, Debug)]
-pub struct Part {
-    pub segment: Segment,
-    pub etag: Etag,
-    pub modified: Date,
-    /// Absent from a listing.
-    blocks: Option<Table<BlockRef>>,
-}
-
-impl Part {
-    fn decode_head(head: &[u8], stamp: Stamp) -> Result<Self> {
-        let (segment, etag, modified) = PART_HEAD.decode(head)?.head;
-        Ok(Self { segment, etag, modified: modified.unwrap_or(stamp.date()), blocks: None })
-    }
-}
-
-/// Without a time of its own, the part was modified at that of the entry's stamp.
-fn head_of_part(segment: &Segment, etag: Etag, modified: Option<Date>) -> Bytes {
-    PART_HEAD.encode(&Counted { size: segment.size, metadata: 0, head: (segment.clone(), etag, modified) })
-}
-
-/// The head for a copy of a part's entry under another stamp.
-pub(crate) fn dated_head(head: &[u8], stamp: Stamp) -> Result<Bytes> {
-    let Part { segment, etag, modified, .. } = Part::decode_head(head, stamp)?;
-    Ok(head_of_part(&segment, etag, Some(modified)))
-}
 
 /// A part's body on its way in.
 pub struct PartDraft {
@@ -180,11 +114,6 @@ impl Objects {
 
     fn scan_parts(&self, upload: &Multipart) -> Scan<'_> {
         self.scan_bucket(&upload.bucket, PART, &upload.summary.id.0)
-    }
-
-    /// All the blocks that the body of a part's entry needs.
-    pub(crate) async fn blocks_of_part(&self, body: &[u8]) -> Result<Vec<BlockRef>> {
-        self.blocks_of(&BLOCKS.decode(body)?).await
     }
 
     /// Up to `limit` parts, from number `first` on.
@@ -250,20 +179,6 @@ impl Objects {
                 tracing::debug!(bucket = upload.bucket.name, %error, "left an upload's parts to housekeeping");
             }
         });
-        Ok(())
-    }
-
-    pub(crate) async fn remove(&self, keys: Vec<Key>) -> Result<()> {
-        let remove = |key| async move { Ok(self.cluster.write(&key, None).await.map(drop)?) };
-        stream::iter(keys).map(Ok).try_for_each_concurrent(PARTS_AT_ONCE, remove).await
-    }
-
-    pub(crate) async fn remove_parts(&self, bucket: &Bucket, id: MultipartId) -> Result<()> {
-        let mut scan = self.scan_bucket(bucket, PART, &id.0);
-        while let Some(rows) = scan.page().await? {
-            let remove = |key: Key| async move { self.write_entry(bucket, &key, None).await.map(drop) };
-            stream::iter(rows).map(|row| Ok(row.key)).try_for_each_concurrent(PARTS_AT_ONCE, remove).await?;
-        }
         Ok(())
     }
 

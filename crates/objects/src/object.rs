@@ -7,10 +7,10 @@ use bytes::Bytes;
 use cobble_model::{BlockRef, Content, Date, Entry, Format, Key, Stamp, format::encoded_len};
 use serde::{Deserialize, Serialize};
 
-use crate::{
-    Attributes, Bucket, Checksum, Etag, MultipartId, Nonce, Objects, Result, Usage, body, compression, edit::Editors,
-    table::Table,
-};
+use crate::{Attributes, Bucket, Checksum, Etag, MultipartId, Nonce, Objects, Result, body, compression, table::Table};
+
+/// A body of up to this many bytes lives in its entry.
+pub const INLINE_LIMIT: usize = 16 << 10;
 
 /// What a listing shows of an object.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -31,6 +31,10 @@ pub(crate) struct Head {
     /// Otherwise it is the time of the entry's stamp, which a move does not keep.
     pub modified: Option<Date>,
 }
+
+/// A random number for each of a version's latest [edits](crate::edit), the last one first.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Editors(pub Vec<u32>);
 
 /// The head for a copy of the entry under another stamp.
 pub(crate) fn dated_head(head: &[u8], stamp: Stamp) -> Result<Bytes> {
@@ -152,33 +156,6 @@ impl Objects {
         let Some(manifest) = body::decode(body)?.1 else { return Ok(Vec::new()) };
         let pages_of_parts = manifest.assembly.iter().flat_map(|(_, segments)| segments.pages());
         Ok(self.blocks_of(&manifest.blocks).await?.into_iter().chain(pages_of_parts.map(|page| page.block)).collect())
-    }
-
-    /// Stores `source` again under `key`, with other attributes. No block moves.
-    pub async fn copy(
-        self: &Arc<Self>,
-        source: &Object,
-        bucket: &Bucket,
-        key: &str,
-        attributes: &Attributes,
-    ) -> Result<Summary> {
-        self.note_request(bucket);
-        let Summary { size, etag, .. } = source.summary;
-        let (key, head) = (bucket.object_key(key), Head::new(size, etag, attributes));
-        let mut room = self.reserve(bucket, Usage::of_entry(&key, size, head.metadata)).await?;
-        let stamp = match &source.data {
-            Data::Inline(_) => {
-                let content = source.data.content(&head, attributes, self.cluster.format());
-                self.admit(room.spend(self.write_entry(bucket, &key, Some(content)))).await?
-            }
-            Data::Blocks(manifest) => {
-                let upload = self.cluster.begin_upload(key.clone(), bucket.salt());
-                let data = self.adopt(&upload, manifest).await?;
-                room.spend(self.commit_entry(bucket, &upload, data.content(&head, attributes, self.cluster.format())))
-                    .await?
-            }
-        };
-        Ok(head.summary(stamp))
     }
 }
 

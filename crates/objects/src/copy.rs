@@ -1,0 +1,37 @@
+//! Copying an object. The copy references the same blocks, and counts against the quota in full.
+
+use std::sync::Arc;
+
+use crate::{
+    Attributes, Bucket, Object, Objects, Result, Summary, Usage,
+    object::{Data, Head},
+};
+
+impl Objects {
+    /// Stores `source` again under `key`, with other attributes. No block moves.
+    pub async fn copy(
+        self: &Arc<Self>,
+        source: &Object,
+        bucket: &Bucket,
+        key: &str,
+        attributes: &Attributes,
+    ) -> Result<Summary> {
+        self.note_request(bucket);
+        let Summary { size, etag, .. } = source.summary;
+        let (key, head) = (bucket.object_key(key), Head::new(size, etag, attributes));
+        let mut room = self.reserve(bucket, Usage::of_entry(&key, size, head.metadata)).await?;
+        let stamp = match &source.data {
+            Data::Inline(_) => {
+                let content = source.data.content(&head, attributes, self.cluster.format());
+                self.admit(room.spend(self.write_entry(bucket, &key, Some(content)))).await?
+            }
+            Data::Blocks(manifest) => {
+                let upload = self.cluster.begin_upload(key.clone(), bucket.salt());
+                let data = self.adopt(&upload, manifest).await?;
+                room.spend(self.commit_entry(bucket, &upload, data.content(&head, attributes, self.cluster.format())))
+                    .await?
+            }
+        };
+        Ok(head.summary(stamp))
+    }
+}
