@@ -127,11 +127,7 @@ impl Flow {
             for _ in 0..MAX_BURST {
                 let Some((id, fragments)) = lane.queue.front_mut() else { break };
                 let (Some((message, _)), index) = (self.messages.get(id), fragments.start) else { break };
-                if index == 0
-                    && message.class == Class::Bulk
-                    && sender.link.is_free
-                    && cobble_model::mutation::rule("x_free_start")
-                {
+                if index == 0 && message.class == Class::Bulk && sender.link.is_free {
                     lane.window.start_freely(now, round_trip);
                 }
                 if !lane.window.admit(now, round_trip) {

@@ -8,7 +8,7 @@ use std::time::Duration;
 use cobble_model::NodeId;
 use tokio::time::Instant;
 
-use super::{Health, PeerTrack, SECOND_CHANCE, SLACK, SiteHealth, Status, Track, Tracks};
+use super::{Health, PeerTrack, SLACK, SiteHealth, Status, Tracks};
 
 /// A site is degraded while two of about its last sixteen calls were late.
 const LATENESS_CALLS: f32 = 16.0;
@@ -38,20 +38,13 @@ impl SiteHealth {
 }
 
 impl PeerTrack<'_> {
-    /// Whether it is a suspect only for a late answer or two, which a lost packet would explain.
-    fn is_barely_suspect(&self) -> bool {
-        let is_silent = |track: &Track| track.is_silent_for(SECOND_CHANCE, self.now);
-        !is_silent(self.node) && !is_silent(&self.site.track) && !self.is_reported_away()
-    }
-
     /// Whether to ask this avoided node now, to see if it has recovered. Never in a site that is away, which heartbeats
     /// check.
     fn take_second_chance(self) -> bool {
         if self.site.track.is_away(self.now) {
             return false;
         }
-        let is_own_fault = !self.site.track.suspect && !self.site.link.is_queued();
-        (if is_own_fault { self.node } else { &mut self.site.track }).take_second_chance(self.now)
+        (if self.site.track.suspect { &mut self.site.track } else { self.node }).take_second_chance(self.now)
     }
 }
 
@@ -59,7 +52,6 @@ impl Tracks {
     /// Then it is CPU that is short, or this site's own line, and one more call would only add to that.
     fn is_slow_everywhere(&self) -> bool {
         self.sites.iter().filter(|site| site.is_slow()).count() > self.sites.len() / 2
-            && cobble_model::mutation::rule("x_slow_everywhere")
     }
 }
 
@@ -78,20 +70,16 @@ impl Health {
         tracks.hedge_credit = credit;
         let Some(peer) = tracks.peer(third, now) else { return false };
         let (status, is_nearer) = (peer.status(), peer.usual() + SLACK < slowest);
-        let could_be_nearer = peer.link_round_trip() + SLACK < slowest + peer.site.link.queue();
         let may_help = match status {
-            Status::Saturated => return false,
+            Status::Saturated => false,
             // During a move, a quick replica may be left out only because no quorum needs it.
-            Status::Up | Status::Degraded if peer.likely() < slowest => return false,
+            Status::Up | Status::Degraded if peer.likely() < slowest => false,
             Status::Up => is_risky || is_nearer,
             Status::Degraded => is_nearer,
-            _ => is_nearer && peer.is_barely_suspect() && cobble_model::mutation::rule("x_barely_suspect"),
+            Status::Suspect | Status::Unheard | Status::Away => return peer.take_second_chance(),
         };
-        if may_help && credit >= ROUNDS_PER_HEDGE && !tracks.is_slow_everywhere() {
-            tracks.hedge_credit -= ROUNDS_PER_HEDGE;
-            return true;
-        }
-        (status.is_suspect() || could_be_nearer && cobble_model::mutation::rule("x_second_chance"))
-            && tracks.peer(third, now).is_some_and(PeerTrack::take_second_chance)
+        let hedges = may_help && credit >= ROUNDS_PER_HEDGE && !tracks.is_slow_everywhere();
+        tracks.hedge_credit -= if hedges { ROUNDS_PER_HEDGE } else { 0 };
+        hedges
     }
 }

@@ -37,7 +37,7 @@ const CUT_OFF_AFTER: Duration = Duration::from_secs(2);
 /// How long a silent node is waited for when its site answers, and the longest wait even for one that answers others.
 const NODE_TIMEOUT: Duration = Duration::from_secs(8);
 const MAX_TIMEOUT: Duration = Duration::from_secs(20);
-/// How often a suspect, or a node that used to be quicker, is asked although it is not needed.
+/// How often a suspect is asked although it is not needed.
 const SECOND_CHANCE: Duration = Duration::from_secs(1);
 
 /// How a site looks from this node.
@@ -187,7 +187,7 @@ impl PeerTrack<'_> {
             Status::Unheard
         } else if self.node.suspect || site.track.suspect {
             Status::Suspect
-        } else if self.is_remote && site.link.congestion(now).is_saturated && rule("x_saturated") {
+        } else if self.is_remote && site.link.congestion(now).is_saturated {
             Status::Saturated
         } else if self.is_remote && (site.is_often_late() || site.link.is_queued()) {
             Status::Degraded

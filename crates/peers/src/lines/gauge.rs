@@ -105,11 +105,7 @@ impl Gauge {
             (site.packets, site.lost) = (site.packets * kept, site.lost * kept);
         }
         let reading = |(typical, quickest): (Duration, Duration)| Reading {
-            queue: if cobble_model::mutation::rule("x_quickest") {
-                typical.min(quickest.max(LONG_QUEUE))
-            } else {
-                typical
-            },
+            queue: typical.min(quickest.max(LONG_QUEUE)),
             loss: lost / f64::max(packets, FEWEST_PACKETS),
         };
         typical.zip(quickest).map(reading).unwrap_or_default()

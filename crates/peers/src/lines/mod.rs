@@ -23,7 +23,7 @@ mod transfers;
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use cobble_host::net::{Congestion, Path};
-use cobble_model::{NodeId, Site, mutation::rule};
+use cobble_model::{NodeId, Site};
 use foldhash::HashMap;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
@@ -128,7 +128,7 @@ impl Lines {
         state.readings = state.gauges.each_mut().map(|gauge| gauge.read(elapsed, now));
         self.admission.follow(state.readings, nodes_in_site);
         state.is_saturated = self.admission.is_saturated();
-        let members_wait = self.admission.has_waiters() && rule("members_wait_last");
+        let members_wait = self.admission.has_waiters();
         for ((reading, level), throttle) in state.readings.iter().zip(&mut state.levels).zip(&self.throttles) {
             // Holding members back shortens the queue, which must not be taken for room.
             let is_short_of_room = members_wait && level.is_shedding();
@@ -152,8 +152,7 @@ impl Lines {
     /// How much later than usual an answer may come. On a full line all are late, and asking others would fill it more.
     pub fn allowance(&self, own: NodeId, peer: NodeId) -> Duration {
         let readings @ [outward, inward] = self.state.lock().readings;
-        let applies =
-            Reading::is_full(readings) && !self.share_a_site(own, peer) && cobble_model::mutation::rule("x_allowance");
+        let applies = Reading::is_full(readings) && !self.share_a_site(own, peer);
         if applies { LONGEST_ALLOWANCE.min(outward.queue + inward.queue) } else { Duration::ZERO }
     }
 
@@ -197,7 +196,6 @@ impl Lines {
             let common = state.readings.iter().map(|reading| reading.queue).sum::<Duration>() + SLACK;
             link(&from, &to).or(link(&to, &from)).map_or(Duration::ZERO, |link| link.queue().saturating_sub(common))
         };
-        let queue = if cobble_model::mutation::rule("x_freer_link") { queue } else { Duration::ZERO };
         COST_PER_LEVEL * self.congestion(from).up.into() + queue
     }
 
@@ -229,7 +227,7 @@ impl Lines {
     }
 
     /// Whether this site's downlink is turning third copies away.
-    pub fn is_shedding(&self) -> bool {
+    fn is_shedding(&self) -> bool {
         self.state.lock().levels[Direction::In as usize].is_shedding()
     }
 

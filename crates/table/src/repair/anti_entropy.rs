@@ -215,16 +215,7 @@ pub(crate) async fn run(table: Arc<Table>) {
 fn start_due_sessions(table: &Arc<Table>, batches: u64, is_calm: bool) {
     let now = Instant::now();
     let mut peers = table.repair.anti_entropy.peers.lock();
-    // A line that turns third copies away has no room to fetch them either, so it pulls from one peer at a time: the
-    // one that has waited longest.
-    let running = peers.values().any(|peer| peer.running);
-    let mut room =
-        if table.peers.lines.is_shedding() && rule("x_one_peer") { usize::from(!running) } else { usize::MAX };
-    let mut peers: Vec<_> = peers.iter_mut().collect();
-    if room == 1 {
-        peers.sort_by_key(|(_, peer)| peer.not_before);
-    }
-    for (&id, peer) in peers {
+    for (&id, peer) in peers.iter_mut() {
         let is_up = table.peers.is_up(id);
         peer.may_have_gaps |= !is_up;
         if peer.was_up && !is_up && rule("follow_up_an_outage") {
@@ -235,13 +226,13 @@ fn start_due_sessions(table: &Arc<Table>, batches: u64, is_calm: bool) {
         }
         let may_go =
             now >= peer.not_before || (is_calm && peer.differs && peer.finished_at.is_some_and(|at| now - at >= CALM));
-        if !is_up || peer.running || room == 0 || !may_go || (!peer.owed && peer.looked_at == batches) {
+        if !is_up || peer.running || !may_go || (!peer.owed && peer.looked_at == batches) {
             continue;
         }
         let summaries = summaries(table, &peer.shared);
         peer.looked_at = batches;
         if peer.owed || digest(&summaries) != peer.sent {
-            (peer.running, peer.owed, room) = (true, false, room - 1);
+            (peer.running, peer.owed) = (true, false);
             table.peers.spawn(anti_entropy(table.clone(), id, summaries));
         }
     }
