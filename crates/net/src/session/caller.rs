@@ -145,7 +145,8 @@ impl Caller {
     }
 
     pub fn on_request_lacks(&mut self, id: CallId, lacks: u16, sender: &mut Sender) {
-        if let Some(call) = self.calls.get(&id).filter(|call| call.request.is_short()) {
+        let is_wanted = |call: &&_| !predates_saturation(call, sender);
+        if let Some(call) = self.calls.get(&id).filter(|call| call.request.is_short()).filter(is_wanted) {
             sender.send_fragments(&call.request, lacks);
             self.reschedule(id, self.reply_due(sender, call.probes));
         }
@@ -208,10 +209,8 @@ impl Caller {
                 self.finish(id, Err(NetError::Unreachable(String::new())), flow, sender);
                 continue;
             }
-            // What was sent before either line was known to be saturated is many times what it carries. Sending all of
-            // it again and again would keep it so, and callers have mostly gone elsewhere by now.
             let is_sending = call.request.class == Class::Request || flow.holds(call.request.id);
-            if is_sending && sender.link.saturated_since.is_some_and(|since| call.started < since) {
+            if is_sending && predates_saturation(call, sender) {
                 self.finish(id, Err(NetError::Unreachable("a line is saturated".into())), flow, sender);
                 continue;
             }
@@ -241,6 +240,12 @@ impl Caller {
             self.due.insert((due, id));
         }
     }
+}
+
+/// What was sent before either line was known to be saturated is many times what it carries. Sending all of it again
+/// and again would keep it so, and callers have mostly gone elsewhere by now.
+fn predates_saturation(call: &Call, sender: &Sender) -> bool {
+    sender.link.saturated_since.is_some_and(|since| call.started < since)
 }
 
 impl Call {

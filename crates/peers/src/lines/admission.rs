@@ -193,3 +193,19 @@ impl Admission {
         })
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_line_is_saturated_from_ruinous_loss_until_nobody_is_refused() {
+    let admission = Admission::default();
+    let tick = |loss| admission.follow([Reading::default(), Reading { loss, ..Reading::default() }], 1);
+    tick(0.5);
+    assert!(admission.is_saturated());
+    let permits: Vec<_> = std::iter::from_fn(|| admission.try_permit()).collect();
+    assert!(admission.small(async { Ok(()) }).await.is_err() && admission.large().await.is_err());
+    tick(0.0);
+    assert!(admission.is_saturated());
+    drop(permits);
+    sleep(Duration::from_secs(2)).await;
+    tick(0.0);
+    assert!(!admission.is_saturated());
+}
