@@ -11,7 +11,7 @@ use crate::fault::{Fault, LinkFault};
 use crate::load::{Micros, SECOND, Stream, Workload};
 use crate::wan::{Links, Topology};
 
-const BUILT_IN: [(&str, &str); 24] = [
+const BUILT_IN: [(&str, &str); 26] = [
     ("peak", include_str!("../scenarios/peak.toml")),
     ("lines", include_str!("../scenarios/lines.toml")),
     ("homes", include_str!("../scenarios/homes.toml")),
@@ -33,6 +33,8 @@ const BUILT_IN: [(&str, &str); 24] = [
     ("slow-disks", include_str!("../scenarios/slow-disks.toml")),
     ("full-line", include_str!("../scenarios/full-line.toml")),
     ("refill", include_str!("../scenarios/refill.toml")),
+    ("refill-site", include_str!("../scenarios/refill-site.toml")),
+    ("drain", include_str!("../scenarios/drain.toml")),
     ("old-desktops", include_str!("../scenarios/old-desktops.toml")),
     ("hostile", include_str!("../scenarios/hostile.toml")),
     ("training", include_str!("../scenarios/training.toml")),
@@ -116,7 +118,8 @@ pub struct Absence {
 pub struct Choice {
     /// A file, or one of: peak, lines, homes, surge, photos, overhead, idle, short-faults, all-faults, grow,
     /// grow-faults, grow-homes, reshape, operators, relocate, long-cuts, clocks-back, slow-disks, stale-site,
-    /// full-line, refill, old-desktops, hostile, training.
+    /// full-line, refill,
+    /// refill-site, drain, old-desktops, hostile, training.
     pub scenario: PathBuf,
     /// Multiplies the rates of small requests, and the number of keys.
     #[arg(long)]
