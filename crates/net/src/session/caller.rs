@@ -209,8 +209,7 @@ impl Caller {
                 self.finish(id, Err(NetError::Unreachable(String::new())), flow, sender);
                 continue;
             }
-            let is_sending = call.request.class == Class::Request || flow.holds(call.request.id);
-            if is_sending && predates_saturation(call, sender) {
+            if predates_saturation(call, sender) {
                 self.finish(id, Err(NetError::Unreachable("a line is saturated".into())), flow, sender);
                 continue;
             }
@@ -243,9 +242,10 @@ impl Caller {
 }
 
 /// What was sent before either line was known to be saturated is many times what it carries. Sending all of it again
-/// and again would keep it so, and callers have mostly gone elsewhere by now.
+/// and again would keep it so, and callers have mostly gone elsewhere by now. Blocks go on: they have a
+/// window, and would only be sent again from their start.
 fn predates_saturation(call: &Call, sender: &Sender) -> bool {
-    sender.link.saturated_since.is_some_and(|since| call.started < since)
+    call.request.class == Class::Request && sender.link.saturated_since.is_some_and(|since| call.started < since)
 }
 
 impl Call {

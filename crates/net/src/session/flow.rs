@@ -26,6 +26,9 @@ const MAX_BURST: usize = 48;
 /// whole block takes a quarter of a minute.
 const MOST_OVERTAKING: u32 = 64;
 
+/// A block of up to this many fragments takes 50 ms of the thinnest line. Several photos at once would overflow it.
+const MOST_STARTING_FREELY: u32 = 96;
+
 pub struct Flow {
     /// Each with the number of its fragments that are not yet acknowledged.
     messages: BTreeMap<MessageId, (Message, u32)>,
@@ -127,7 +130,8 @@ impl Flow {
             for _ in 0..MAX_BURST {
                 let Some((id, fragments)) = lane.queue.front_mut() else { break };
                 let (Some((message, _)), index) = (self.messages.get(id), fragments.start) else { break };
-                if index == 0 && message.class == Class::Bulk && sender.link.is_free {
+                let is_thumbnail = message.class == Class::Bulk && message.fragments() <= MOST_STARTING_FREELY;
+                if index == 0 && is_thumbnail && sender.link.is_free {
                     lane.window.start_freely(now, round_trip);
                 }
                 if !lane.window.admit(now, round_trip) {

@@ -42,8 +42,8 @@ const PAUSE_TARGETS: u32 = 4;
 /// The window halves for each of these in which it is not used, down to where it began.
 const IDLE_HALF_LIFE: Duration = Duration::from_secs(1);
 
-/// In fragments a second: 20 Mbit/s, the thinnest line. Where both lines are free, a member's block starts at this
-/// rate, or a photo would take several round trips on any line.
+/// In fragments a second: 20 Mbit/s, the thinnest line. Where both lines are free, a member's small block starts at this
+/// rate, or it would be spread over a round trip or two on any line.
 const FREE_START: f64 = 1800.0;
 /// Unless the window was cut within this time: something between the two lines may be thinner.
 const CUT_MEMORY: Duration = Duration::from_secs(10);

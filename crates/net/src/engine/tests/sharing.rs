@@ -51,18 +51,18 @@ fn jitter_is_not_taken_for_a_queue() {
 }
 
 #[test]
-fn a_photo_takes_one_round_trip_and_its_time_on_the_thinnest_line_unless_a_line_is_under_congestion() {
+fn a_thumbnail_takes_one_round_trip_and_its_time_on_the_thinnest_line_unless_a_line_is_under_congestion() {
     let time = |down| {
         let mut world = warm(2);
         world.nodes[1].engine.measure(Congestion { down, ..Congestion::default() });
         world.run(30 * SECOND);
         world.call(0, 1).unwrap();
-        let (start, photo) = (world.now, world.start(0, 1, Class::Bulk, request(1, 250_000, 0)));
+        let (start, photo) = (world.now, world.start(0, 1, Class::Bulk, request(1, 125_000, 0)));
         world.finish(photo).unwrap();
         world.now - start
     };
-    let on_the_line = Duration::from_millis(100);
-    assert!(time(0) <= ROUND_TRIP + on_the_line && time(1) > ROUND_TRIP * 5 / 2, "{:?}, {:?}", time(0), time(1));
+    let on_the_line = Duration::from_millis(50);
+    assert!(time(0) <= ROUND_TRIP + on_the_line && time(1) > ROUND_TRIP * 2, "{:?}, {:?}", time(0), time(1));
 }
 
 #[test]
