@@ -10,7 +10,7 @@ import threading
 import time
 
 from clients import Client
-from rig import SETTINGS, Node, Rig, Stuck, wait_for
+from rig import SETTINGS, ZONES, Node, Rig, Stuck, wait_for
 
 # The `struct control` of tests/faults/injector.c, in words of 8 bytes.
 FAULTS = ("read error", "write error", "sync error", "no space", "flipped write", "lost write", "torn write")
@@ -92,6 +92,12 @@ class DiskNode(Node):
         if self.process.poll() is not None:
             self.rig.note(f"{self.endpoint.name} had already exited, with {self.process.returncode}")
         super().kill(*how)
+
+    def bytes_sent(self):
+        """By its whole site, to the others."""
+        table = subprocess.check_output(["nsenter", f"--net={self.endpoint.namespace}", "cat", "/proc/net/dev"], text=True)
+        rows = [row.split() for row in table.splitlines()[2:]]
+        return sum(int(row[9]) for row in rows if row[0] != "lo:")
 
     def written(self, pattern):
         """The files that match, each with the offsets of its pages that are not all zeros, and its last such byte."""
@@ -224,10 +230,10 @@ class DiskRig(Rig):
         for work in [self.load.at(nodes[index % len(nodes)].endpoint, read(index)) for index in range(24)]:
             work.result()
 
-    def must_succeed(self, verbs, start, end, why):
-        """Holds these kinds of request to success at every node, whatever counts as away."""
+    def must_succeed(self, verbs, start, end, why, zones=ZONES):
+        """Holds these kinds of request to success at every node of these zones, whatever counts as away."""
         for request in list(self.load.requests):
-            if request.verb in verbs and start <= request.start and request.end <= end:
+            if request.verb in verbs and request.zone in zones and start <= request.start and request.end <= end:
                 self.tally[f"had to succeed {why}"] += 1
                 if not request.ok:
                     self.breaches.append((f"failure {why}", str(request)))

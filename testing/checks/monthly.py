@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""The faults that a cluster meets every month, under load, in under 8 minutes. Needs root, gcc and libfaketime."""
+"""The faults that a cluster meets every month, under load, in two rounds of under 8 minutes. Needs root, gcc and libfaketime."""
 
 import argparse
 import os
@@ -13,6 +13,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import neighbours  # noqa: F401  (adds its scenarios)
+from bodies import CHANGE_SCENARIOS
 from disks import DISK_SCENARIOS
 from drives import DiskRig, light_crew
 from faults import FEWEST_SITES, WITH_EDITS, play
@@ -21,7 +22,11 @@ from scenarios import SCENARIOS
 ROOT = Path(__file__).resolve().parents[2]
 CORES, SECONDS = 8, 470
 EARLIER = ("two_away", "crashes", "rolling_cuts", "clocks", "moves")
-ALL = DISK_SCENARIOS | {name: (*SCENARIOS[name][:4], light_crew) for name in EARLIER}
+ROUNDS = {
+    "disks": DISK_SCENARIOS | {name: (*SCENARIOS[name][:4], light_crew) for name in EARLIER},
+    "changes": CHANGE_SCENARIOS,
+}
+ALL = ROUNDS["disks"] | ROUNDS["changes"]
 
 
 def run(name, options, deadline):
@@ -43,7 +48,7 @@ def run(name, options, deadline):
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("cobble", type=Path, help="the program to check")
-    parser.add_argument("scenarios", nargs="*", help=f"by default all: {', '.join(ALL)}")
+    parser.add_argument("scenarios", nargs="*", help=f"{' or '.join(ROUNDS)}, or some of: {', '.join(ALL)}")
     parser.add_argument("--lab", type=Path, help="cobble-lab; by default beside the program, or in target/release")
     parser.add_argument("--out", type=Path, default=ROOT / "target/monthly", help="a folder for records and logs")
     parser.add_argument("--seed", type=int, default=1, help="chooses the faults; the timing is the machine's")
@@ -58,14 +63,18 @@ def main():
         return play(name, options.cobble, options.out / name, DiskRig, ALL)
     beside = options.cobble.with_name("cobble-lab")
     options.lab = options.lab or (beside if beside.exists() else ROOT / "target/release/cobble-lab")
-    deadline, names = time.monotonic() + SECONDS, options.scenarios or list(ALL)
+    chosen = options.scenarios or list(ROUNDS)
+    rounds = [list(ROUNDS[name]) for name in chosen if name in ROUNDS] + [[n for n in chosen if n not in ROUNDS]]
     os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[:CORES])
     options.out.mkdir(parents=True, exist_ok=True)
     build = ["gcc", "-O2", "-shared", "-fPIC", "-o", options.out / "injector.so", ROOT / "tests/faults/injector.c"]
     subprocess.run(build, check=True)
-    with ThreadPoolExecutor(options.at_once) as pool:
-        passed = list(pool.map(lambda name: run(name, options, deadline), names))
-    print(f"{sum(passed)} of {len(names)} passed, with seed {options.seed}. The records are in {options.out}")
+    passed = []
+    for names in rounds:
+        deadline = time.monotonic() + SECONDS
+        with ThreadPoolExecutor(options.at_once) as pool:
+            passed += pool.map(lambda name: run(name, options, deadline), names)
+    print(f"{sum(passed)} of {len(passed)} passed, with seed {options.seed}. The records are in {options.out}")
     return all(passed)
 
 
