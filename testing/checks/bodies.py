@@ -2,12 +2,12 @@
 
 import os
 import random
-import signal
+from signal import SIGKILL, SIGTERM
 from time import sleep
 
 from clients import MIB, Client, once_key
 from disks import MANIFEST, TABLES, beside_a_stale_site
-from drives import CATCHING_UP, NOTICE, SCRUB, light_crew
+from drives import CATCHING_UP, NOTICE, SCRUB, middle_step, unhurried_step
 from scenarios import CALM
 
 CHANGE_SCENARIOS = {}
@@ -23,6 +23,20 @@ def scenario(sites, crew, round_trip_ms=80, false_clocks=False):
         CHANGE_SCENARIOS[faults.__name__] = (faults, sites, round_trip_ms, false_clocks, crew)
 
     return register
+
+
+def reconnecting(step):
+    """For a client that rests while its node restarts, and would afterwards find its connection dead."""
+
+    def with_a_new_connection(client):
+        client.connection.close()
+        step(client)
+
+    return with_a_new_connection
+
+
+def calm_crew(_):
+    return [Client.small_step] * 4 + [reconnecting(middle_step), reconnecting(unhurried_step)]
 
 
 def one_block_step(client):
@@ -84,7 +98,7 @@ def flood(rig, node, seconds):
     return [rig.load.at(node.endpoint, upload) for _ in range(10)]
 
 
-@scenario((0, 1, 2), light_crew)
+@scenario((0, 1, 2), calm_crew)
 def thin_line(rig):
     """A gateway that holds nothing has a full line, while each replica that might pass its bodies on fails in turn."""
     thin, replicas = rig.add(3), rig.nodes[:3]
@@ -113,7 +127,7 @@ def thin_line(rig):
     rig.tally["their kB"], rig.tally["kB sent there"] = sum(r.size for r in taken) // 1000, thin.bytes_sent() // 1000
 
 
-@scenario((0, 1, 2), light_crew)
+@scenario((0, 1, 2), calm_crew)
 def thin_replica(rig):
     """The thin site is a replica too. What it acknowledged must survive the loss of its own disk, or of another's."""
     thin = rig.nodes[0]
@@ -130,12 +144,12 @@ def thin_replica(rig):
         sleep(3)
 
 
-@scenario((0, 1, 2), light_crew, 40)
+@scenario((0, 1, 2), calm_crew, 40)
 def parity_on_three(rig):
     """Every node's index is damaged a little at once. Parity must mend that, with no loss and no command."""
-    for how, pattern, stop in [("flip", TABLES, signal.SIGTERM), ("zero", TABLES, signal.SIGKILL), ("flip", MANIFEST, 15)]:
+    for how, pattern, stop in [("flip", TABLES, SIGTERM), ("zero", TABLES, SIGKILL), ("flip", MANIFEST, SIGTERM)]:
         with rig.away(0, 1, 2):
-            with rig.crashed(rig.nodes, signal.Signals(stop)):
+            with rig.crashed(rig.nodes, stop):
                 for node in rig.nodes:
                     node.damage(how, pattern, 2)
             sleep(SCRUB + NOTICE)
@@ -148,7 +162,7 @@ def parity_on_three(rig):
         rig.until_all_is_well(rig.nodes[0])
 
 
-@scenario((0, 1, 2), light_crew, 40)
+@scenario((0, 1, 2), calm_crew, 40)
 def parity_that_lies(rig):
     """Beside a stale site, an index is damaged, and its parity is damaged too, is missing, or is another file's."""
 

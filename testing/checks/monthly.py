@@ -17,6 +17,7 @@ from bodies import CHANGE_SCENARIOS
 from disks import DISK_SCENARIOS
 from drives import DiskRig, light_crew
 from faults import FEWEST_SITES, WITH_EDITS, play
+from releases import UpgradeRig
 from scenarios import SCENARIOS
 
 ROOT = Path(__file__).resolve().parents[2]
@@ -60,7 +61,8 @@ def main():
         [name] = options.scenarios
         random.seed(f"{os.environ['SEED']} {name}")
         resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
-        return play(name, options.cobble, options.out / name, DiskRig, ALL)
+        rig_class = UpgradeRig if name.startswith("upgrade_") else DiskRig
+        return play(name, options.cobble, options.out / name, rig_class, ALL)
     beside = options.cobble.with_name("cobble-lab")
     options.lab = options.lab or (beside if beside.exists() else ROOT / "target/release/cobble-lab")
     chosen = options.scenarios or list(ROUNDS)
