@@ -12,6 +12,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+import moving  # noqa: F401  (adds its scenarios)
 import neighbours  # noqa: F401  (adds its scenarios)
 from bodies import CHANGE_SCENARIOS
 from disks import DISK_SCENARIOS
