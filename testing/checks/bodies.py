@@ -18,9 +18,9 @@ COMMON_BODIES = [os.urandom(size) for size in ONE_BLOCK * 4]
 THIN_MBIT = 3
 
 
-def scenario(sites, crew, round_trip_ms=80, false_clocks=False):
+def scenario(sites, crew, round_trip_ms=80, false_clocks=False, among=CHANGE_SCENARIOS):
     def register(faults):
-        CHANGE_SCENARIOS[faults.__name__] = (faults, sites, round_trip_ms, false_clocks, crew)
+        among[faults.__name__] = (faults, sites, round_trip_ms, false_clocks, crew)
 
     return register
 
@@ -73,7 +73,7 @@ def one_block_faults(rig):
 
 @scenario((0, 1, 2, 3), one_block_crew)
 def one_block_losses(rig):
-    """A site loses its disk at the height of its uploads. Each time another has just missed some, or hears nothing of it."""
+    """A site loses its disk amid its uploads, when another has just missed some, or hears nothing from it."""
     for turn, node in enumerate(rig.nodes):
         other = rig.nodes[(turn + 1) % 4]
         with rig.mending(node, 0), rig.away(other.site):

@@ -95,8 +95,8 @@ class DiskNode(Node):
 
     def bytes_sent(self):
         """By its whole site, to the others."""
-        table = subprocess.check_output(["nsenter", f"--net={self.endpoint.namespace}", "cat", "/proc/net/dev"], text=True)
-        rows = [row.split() for row in table.splitlines()[2:]]
+        command = ["nsenter", f"--net={self.endpoint.namespace}", "cat", "/proc/net/dev"]
+        rows = [row.split() for row in subprocess.check_output(command, text=True).splitlines()[2:]]
         return sum(int(row[9]) for row in rows if row[0] != "lo:")
 
     def written(self, pattern):

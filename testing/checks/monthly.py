@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""The faults that a cluster meets every month, under load, in two rounds of under 8 minutes. Needs root, gcc and libfaketime."""
+"""The faults that a cluster meets every month, under load, in rounds of 8 minutes. Needs root, gcc and libfaketime."""
 
 import argparse
 import os
@@ -12,12 +12,12 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-import moving  # noqa: F401  (adds its scenarios)
 import neighbours  # noqa: F401  (adds its scenarios)
 from bodies import CHANGE_SCENARIOS
 from disks import DISK_SCENARIOS
 from drives import DiskRig, light_crew
 from faults import FEWEST_SITES, WITH_EDITS, play
+from moving import BUCKET_SCENARIOS
 from releases import UpgradeRig
 from scenarios import SCENARIOS
 
@@ -27,8 +27,9 @@ EARLIER = ("two_away", "crashes", "rolling_cuts", "clocks", "moves")
 ROUNDS = {
     "disks": DISK_SCENARIOS | {name: (*SCENARIOS[name][:4], light_crew) for name in EARLIER},
     "changes": CHANGE_SCENARIOS,
+    "buckets": BUCKET_SCENARIOS,
 }
-ALL = ROUNDS["disks"] | ROUNDS["changes"]
+ALL = {name: scenario for scenarios in ROUNDS.values() for name, scenario in scenarios.items()}
 
 
 def run(name, options, deadline):
@@ -50,7 +51,8 @@ def run(name, options, deadline):
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("cobble", type=Path, help="the program to check")
-    parser.add_argument("scenarios", nargs="*", help=f"{' or '.join(ROUNDS)}, or some of: {', '.join(ALL)}")
+    known = f"the rounds {', '.join(ROUNDS)}, or any of {', '.join(ALL)}"
+    parser.add_argument("scenarios", nargs="*", help=f"by default all: {known}")
     parser.add_argument("--lab", type=Path, help="cobble-lab; by default beside the program, or in target/release")
     parser.add_argument("--out", type=Path, default=ROOT / "target/monthly", help="a folder for records and logs")
     parser.add_argument("--seed", type=int, default=1, help="chooses the faults; the timing is the machine's")

@@ -4,17 +4,23 @@ import json
 import os
 import random
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from time import sleep
 
-from bodies import calm_crew, scenario
-from clients import BUCKET, Client, answer, tags
+import bodies
+from bodies import calm_crew
+from buckets import ask_node
+from clients import BUCKET, Client, tags
 from disks import rot
 from drives import CATCHING_UP
 from editors import Editor
+from releases import ALL_VERBS
 from rig import ZONES, wait_for
 from scenarios import CALM
 
+BUCKET_SCENARIOS = {}
 FIVE = (0, 1, 2, 3, 4)
+scenario = partial(bodies.scenario, among=BUCKET_SCENARIOS)
 
 
 def straddling_step(client):
@@ -32,7 +38,8 @@ def moving_crew(number):
 
 
 def shown(node, bucket=BUCKET):
-    return json.loads(node.cli("bucket", "show", bucket, "--json"))
+    said = json.loads(node.cli("bucket", "show", bucket, "--json"))
+    return {"home": said["home"], "shards": said["shards"]["count"], "moving": said["shards"]["moving"]}
 
 
 def begin(rig, node, *flags, bucket=BUCKET):
@@ -51,7 +58,7 @@ def finish(rig, node, bucket=BUCKET, **expected):
 
 @scenario(FIVE, moving_crew)
 def bucket_moves(rig):
-    """No site is away, so nothing may fail. The bucket narrows, splits by itself under its load, and changes its home."""
+    """With no site away, the bucket narrows, splits by itself under its load, and changes its home."""
     operator = rig.nodes[2]
     begin(rig, operator, "--shards", "1")
     finish(rig, operator, shards=1)
@@ -150,8 +157,7 @@ def bucket_deletions(rig):
 
         def ask(method, key="", delay=0):
             sleep(delay)
-            act = lambda client: answer(lambda: client.send(method, key, body=b"k" * (method == "PUT" and bool(key))))
-            return rig.load.at(random.choice(rig.nodes).endpoint, act, name).result()
+            return ask_node(rig, random.choice(rig.nodes), rig.load.key, method, name, key)
 
         def expect(status, *request):
             if (got := ask(*request))[0] != status:
@@ -180,3 +186,23 @@ def bucket_deletions(rig):
 
     with ThreadPoolExecutor(24) as pool:
         list(pool.map(life, range(24)))
+
+
+@scenario(range(7), lambda number: calm_crew(number)[2:], None)
+def neighbours_together(rig):
+    """Two sites are said to fail together. Losing both, for a time and then for good, must be like losing one."""
+    operator, pair = rig.nodes[2], [rig.nodes[0], rig.nodes[1]]
+    operator.cli("layout", "together", *ZONES[:2])
+    rig.apply(operator)
+    rig.finish_move()
+    rig.until_all_is_well(operator)
+    began = rig.load.now()
+    with rig.cut(0, 1):
+        sleep(12)
+    sleep(CALM)
+    with rig.away(0, 1):
+        with rig.crashed(pair):
+            for node in pair:
+                node.wipe()
+        rig.until_all_is_well(operator)
+    rig.must_succeed(ALL_VERBS, began, rig.load.now(), "without two neighbours", ZONES[2:])

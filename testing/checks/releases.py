@@ -1,4 +1,4 @@
-"""Planned restarts, and the switch to a new format amid faults. An old release is this one, held to the format before."""
+"""Planned restarts, and the switch of formats amid faults. The older release is this one, held to the older format."""
 
 import re
 import signal
