@@ -22,8 +22,7 @@ neighbours were busy, so read down a column and not across.
 | The same with 5 ms | 556, 594, 663 | 1.07, 1.13, 1.11 |
 
 We kept one thread, and a nap of a hundredth of the usual round trip, about 1.5 ms: the wait matters more than the CPU.
-A cluster on one LAN takes no naps. The price is that one node's requests can use only one core, apart from hashing and
-disks; `threads` in `cobble.toml` lifts that.
+A cluster on one LAN takes no naps. The price was that one node's requests could use only one core, until [the fifth round](#a-fifth-round-changing-what-a-request-does).
 
 | Not kept | Gain | Why not |
 |---|---|---|
@@ -156,8 +155,39 @@ seconds. The next reads then miss the caches and go to another thread. Two thing
   not 14, and 13 µs and not 27 in a tight loop. During repair those calls had been three quarters of all.
 - Each log was filled from a new buffer of zeros, and compaction grew its own by doubling.
 
-**Not tried:** RocksDB's `prepopulate_block_cache`, larger first logs, and reading a value on the serving thread if the page
-cache has it. The three aim at some 0.3 hops between threads a request. The bar is still missed, and probably by more.
+Measured afterwards on a quiet machine, a request of `peak` at 0.4 on 120 nodes cost [a fifth more](homes.md#measured) than at `6bdc213`.
+
+## A fifth round: changing what a request does
+
+This time we recorded whole stacks. The profile was flat by function, but not by caller: lookups in RocksDB had grown from 4.6% to 9.7%. A young
+store flushed its index every second, so a lookup asked the filters of many files, and half of all lookups were for a bucket's seal, which is
+nearly always absent.
+
+One build had a switch for each change. Each pair is `run peak --nodes 12 --scale 0.06 --until healthy` twice, side by side on an 8-core virtual machine:
+µs a request without the change, and with it. The same build twice gave 977/969 and 979/983.
+
+| Change | Pairs | Kept |
+|---|---|---|
+| Logs double in size up to 8 MiB, and are not a sixteenth of a young store | 1,007/969, 1,014/947 | **yes** |
+| A cache of 15,000 small rows, absent ones too | 959/921, 872/831 | **yes**. The third round refused it at 0.7%, when the rows were all in RocksDB's write buffer |
+| A plain GET does not pass through `s3s` | 916/887, 932/897, on a machine at its limit | **yes**. PUT still does, so that changes have one way in |
+| A confirmation is one packet with no reply | 919/909, 876/852, the same; 0.4 packets less | **yes** |
+| RocksDB puts what it flushes into its cache | 965/950, 982/978 | no: within the noise, and repair's rows would push out members' |
+| Reading a value on the serving thread if the page cache has it | 827/814, 834/824 | no: a miss may start a read behind the scheduler's back, so it must be off on a spinning disk, which is what we are for |
+| The allocator hands out what was freed last | 982/978, 982/986 | no |
+| The C library's allocator | 960/989, 968/1,009; 70 MiB and not 90 | no |
+| mimalloc keeps freed pages | 987/968, 1,023/1,010; 105 MiB | no |
+| No `statvfs` for each commit | not built: it is 0.5% of the samples | no: it is how a full disk is noticed at once |
+
+Together the four gave 1,050/944 and 1,011/912, and the small p99 did not move. **That is half of what was lost:** beside `6bdc213` the pairs are 879/988 and
+881/978, with 90 MiB against 70. The rest is again spread thin. Rewriting the logs has 2.2%, the lookup of a body's place 1.2%, compression 0.9%.
+
+**Calls that share packets were not built, because there is too little to share.** SHARING
+
+**A node takes more cores by itself.** A pool of threads that is always there costs a fifth more, as the first table shows. So one thread keeps the sockets, and while the
+process uses over 0.6 of a core it hands each new request to three more. It goes by time on a core, so nodes that crowd one machine do not multiply. With three nodes
+on 8 cores, offered 3,800 requests a second each, one thread refused 15 and 16% of them, and four threads 10% and none. That costs 390 to 423 µs a request and not 310.
+`threads` in `cobble.toml` now only fixes the number of those extra threads, so there is one mechanism and not two.
 
 ## Deleting a batch
 
@@ -192,5 +222,4 @@ listings are under 1% of the profile.
 - That the 1.3% of samples in growing buffers, or the 4.6% in RocksDB's reads, would go with the code that held them. Hardly any did.
   Most likely they are the first touch of cold memory, which then falls to whatever touches it next.
 - That a nap on a nearly idle node is only one more wake-up. Without naps it cost 2% more.
-
-Measured afterwards on a quiet machine, a request of `peak` at 0.4 on 120 nodes costs [a fifth more](homes.md#measured) than at `6bdc213`.
+- That the allocator's 9% was its free lists growing cold. We guessed so twice, and measured the same nothing twice.

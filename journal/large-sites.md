@@ -85,12 +85,39 @@ left out the second condition, which was a throwaway: most zones also look slow 
 - *The chain goes on for as long as the cut.* Our first test looked for it after 200 s, and so passed on the old code too. After a pair's eighth hello, only one in five is relayed.
 - *A run with cores to spare shows that a storm is gone.* Both storms feed on lateness, and only a machine at its limit shows them whole.
 
+## The waits of seconds on one machine
+
+After all that, most runs of 1,000 nodes on one machine still had a phase with a p99 of 2 to 4 s. So a throwaway build counted every call and every kind of packet, second by second, in
+`run peak --nodes 1000 --scale 0.2 --seconds 16 --until healed` on 32 cores. That run had such waits in every phase, and failed 776 requests.
+
+| Thousands a second | Healthy | The worst 4 s of the cut |
+|---|---|---|
+| Datagrams sent, or runs of them | 138 to 152 | 301 |
+| Reads that members' requests needed | 16 | 15 |
+| Probes for a lost packet, and the answers to them | 13 to 16, and as many | 34, and 16 |
+| Warnings, each with a reply | 7 to 9 | 5 |
+| Calls to the site's cache, which is only for a thin line | 7 | over 4 |
+| Reports for surveys | 1 to 2 | 7 to 9 |
+| Hellos, and packets for relays | | 62, and 75 |
+| Pings | 6 to 9 | 49 |
+
+**The machine has no room, and four things feed on the lateness.** The nodes took 23 to 25 cores, and 17 while the load had hardly begun. An idle node costs 6 ms a second even
+among 240, nearly half of it in waking up for one of some twenty timers. On its own desktop that is nothing, and we left it.
+
+- **Probes.** A caller learns how long each peer takes, from probes that prove needless. Among 1,000 nodes a session has a call every few seconds, and never learns. Now a node also learns from all its calls together.
+  The test for that failed, and showed an older fault: a probe that leaves just before the reply comes was answered with a second reply, and taught nothing. So a peer that was always 20 to 55 ms late got a
+  probe with every call, for ever. That is just how late a node is whose machine is full. At the whole peak on 120 nodes, probes and their answers were a fifth of all datagrams.
+- **Warnings** now get no reply.
+- **Surveys.** Each node that saw the safety change asked the whole cluster for reports, only to word a line of its log. It now logs what it sees itself.
+- **The first ten seconds of a cut triple the packets,** mostly with hellos through relays: a session that falls silent tries two relays twice a second, and a node of the cut site has a hundred such sessions. A limit for each
+  node would save about two fifths of them. But it would slow a site that really needs relays for many peers, and fail its members' requests, to help a machine that runs 1,000 nodes. Not built.
+
+With 300 nodes on 8 cores at 0.07 of the peak, learning from all calls halved the probes of the healthy phase, from 700 to 2,700 a second to 200 to 700. The GET p99 with a site cut was 1,348 and 428 ms without it, and 385
+and 542 with it, which shows nothing. In those runs the waits came exactly when packets lay in the sockets for over 200 ms, so the nodes were waiting for a core. Disks and the lines' admission had next to no part.
+
 ## What is left
 
 A request among 1,000 nodes still costs 1,800 to 2,200 µs at these loads, for nodes that each serve ten a second on cold caches.
-
-On one crowded machine, three runs of three now hold the gates, where the old build held none. But each had one phase, a cut or a heal, with a p99 of 2 to 4 s.
-Packets rose in those phases, so something may still feed on lateness. Probes of zones in doubt, 8,000 a second in one cut, are where we would look first.
 
 Each node that joins is announced to every other, so 1,000 that join at once make a million calls. On a machine that was short of cores, `layout apply` in the
 middle of that was twice refused for want of votes, and told the operator to try again. We left that.

@@ -42,6 +42,8 @@ That is 7% of one node's user time, within the noise, and less of the whole clus
 in that must be kept secure, so 5b88cc5 removed it. We had also meant to cache signing keys, but all SHA-256 is 0.6% of
 the profile on a processor that has instructions for it.
 
+It has since [come back for GET alone](cpu.md#a-fifth-round-changing-what-a-request-does), when a better ruler showed 3.5% of the whole cluster's CPU.
+
 ## Fairness
 
 A fixed limit for each member would hold back a lone busy one on an idle node, and a queue would be a backlog in memory.
