@@ -25,8 +25,10 @@ impl Format {
     pub const OLDEST: Self = Self(5);
     /// An object's common media type takes one byte.
     pub const SHORT_MEDIA_TYPES: Self = Self(6);
+    /// Accounts with several keys, conditional writes and objects' versions.
+    pub const ACCOUNTS_AND_VERSIONS: Self = Self(7);
     /// The newest that this release reads.
-    pub const NEWEST: Self = Self::SHORT_MEDIA_TYPES;
+    pub const NEWEST: Self = Self::ACCOUNTS_AND_VERSIONS;
 
     /// Whether this release can work in it.
     pub fn is_supported(self) -> bool {
