@@ -83,6 +83,7 @@ pub enum Document {
     Policy,
     Tagging,
     Website,
+    PublicAccessBlock,
 }
 
 #[derive(Default)]

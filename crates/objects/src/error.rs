@@ -39,6 +39,10 @@ pub enum Error {
     ChangedTooOften,
     #[error("this would exceed the quota of the {0}; delete something, or ask an operator for more")]
     QuotaExceeded(&'static str),
+    #[error(
+        "this needs a newer release on every node; an operator can see with `cobble status` how far the upgrade is"
+    )]
+    NeedsUpgrade,
     #[error("a stored record is unreadable; a newer version of Cobble may have written it")]
     Unreadable,
     #[error(transparent)]

@@ -47,7 +47,7 @@ pub use attributes::{Acl, Algorithm, Attributes, Checksum, Encryption, Etag, Fie
 pub use bucket::{Bucket, BucketSettings, Document, NewBucket, Rights};
 use cobble_cluster::Cluster;
 pub use cobble_cluster::{Edited, Times};
-pub use cobble_model::{Date, shards::MAX_SHARDS};
+pub use cobble_model::{Date, Format, shards::MAX_SHARDS};
 pub use draft::Draft;
 pub use error::{Error, Result};
 pub use import::Uploaded;
@@ -108,6 +108,11 @@ impl Objects {
     /// The times by which to judge dates. They allow for a jump of most clocks.
     pub async fn times(&self) -> Result<Times> {
         Ok(self.cluster.heard_times().await?)
+    }
+
+    /// Refuses a feature whose records some node may be unable to read.
+    pub fn require_format(&self, format: Format) -> Result<()> {
+        if self.cluster.format() >= format { Ok(()) } else { Err(Error::NeedsUpgrade) }
     }
 
     /// This node's id.

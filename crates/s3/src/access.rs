@@ -1,7 +1,8 @@
 //! Who may do what.
 //!
 //! An operation gets its bucket from here or not at all. A policy's Deny beats everything. Otherwise the owner may do
-//! anything, and anybody else needs a grant, a canned ACL or a policy's Allow.
+//! anything, and anybody else needs a grant, a canned ACL or a policy's Allow. A public access block can void
+//! the last two.
 //!
 //! Requests for objects are judged by this node's copy of the bucket, without a trip. Before a signed one is refused,
 //! it is judged again by the bucket as it is now, so a new grant works at once through every node.
@@ -76,35 +77,47 @@ impl Call<'_> {
         if let Some(policy) = self.context.rules.policy(bucket)? {
             let prefix =
                 self.query.get("prefix").filter(|prefix| action.need == Need::List && prefix.len() <= MAX_KEY_BYTES);
-            if let Some(effect) =
-                policy.answer(&AccessRequest { caller, action: action.name, bucket: &bucket.name, key, prefix })
-            {
-                return Ok(effect == Effect::Allow);
+            let request =
+                AccessRequest { caller, action: action.name, bucket: &bucket.name, key, prefix, source: &self.source };
+            match policy.answer(&request) {
+                Some(Effect::Deny) => return Ok(false),
+                Some(Effect::Allow) if !self.is_restricted(bucket, &policy)? => return Ok(true),
+                _ => {}
             }
         }
-        Ok(self.is_granted(bucket, action, object_acl))
+        self.is_granted(bucket, action, object_acl)
+    }
+
+    fn is_restricted(&self, bucket: &Bucket, policy: &Policy) -> Result<bool> {
+        Ok(self.context.rules.blocks(bucket, |block| block.restrict_public_buckets)? && policy.is_public())
+    }
+
+    /// Whether the bucket, or an object in it, may be given this ACL.
+    pub(crate) fn may_set_acl(&self, bucket: &Bucket, acl: Acl) -> Result<bool> {
+        Ok(acl == Acl::Private || !self.context.rules.blocks(bucket, |block| block.block_public_acls)?)
     }
 
     /// Whatever a policy says.
-    fn is_granted(&self, bucket: &Bucket, action: Action, object_acl: Acl) -> bool {
+    fn is_granted(&self, bucket: &Bucket, action: Action, object_acl: Acl) -> Result<bool> {
         let caller = self.caller();
         let rights = caller.and_then(|caller| bucket.settings.grants.get(caller).copied()).unwrap_or_default();
-        let opens = |acl| acl != Acl::Private && (acl != Acl::AuthenticatedRead || caller.is_some());
+        let heeds_acls = !self.context.rules.blocks(bucket, |block| block.ignore_public_acls)?;
+        let opens = |acl| heeds_acls && acl != Acl::Private && (acl != Acl::AuthenticatedRead || caller.is_some());
         let has_need = match action.need {
             Need::List => rights.read || opens(bucket.settings.acl),
             Need::Read => rights.read || (action == Action::GET && opens(object_acl)),
-            Need::Write => rights.write || bucket.settings.acl == Acl::PublicReadWrite,
+            Need::Write => rights.write || (heeds_acls && bucket.settings.acl == Acl::PublicReadWrite),
             Need::ReadAndWrite => rights.read && rights.write,
             Need::Own => false,
         };
-        caller == Some(&bucket.owner) || rights.owner || has_need
+        Ok(caller == Some(&bucket.owner) || rights.owner || has_need)
     }
 
     /// Refuses a caller who may do this to no key of the bucket, before the body that names the keys is read.
     pub(crate) async fn check_standing(&self, name: &str, action: Action) -> Result<()> {
         let has_some = |bucket: &Bucket| {
             let allows = |policy: Arc<Policy>| policy.allows_somewhere(self.caller(), action.name);
-            Ok(self.is_granted(bucket, action, Acl::Private) || self.context.rules.policy(bucket)?.is_some_and(allows))
+            Ok(self.is_granted(bucket, action, Acl::Private)? || self.context.rules.policy(bucket)?.is_some_and(allows))
         };
         self.bucket_if(name, has_some).await.map(drop)
     }

@@ -14,7 +14,7 @@ use crate::{
     admission::{Admission, COST_OF_LOOKUP, Payer, Permit},
     error::Result,
     headers::{header_name, header_value, text},
-    rules::Rules,
+    rules::{Rules, policy_conditions::Source},
 };
 
 /// What all of a node's requests share.
@@ -61,6 +61,7 @@ pub(crate) fn cost_of_documents(bucket: &Bucket) -> u64 {
 #[derive(Clone)]
 pub(crate) struct Sender {
     pub payer: Payer,
+    pub source: Source,
     pub query: Query,
     /// Headers that `s3s` is not to parse.
     pub withheld: Vec<(HeaderName, HeaderValue)>,
@@ -71,6 +72,7 @@ pub(crate) struct Sender {
 pub(crate) struct Call<'a> {
     pub context: &'a Context,
     pub payer: Payer,
+    pub source: Source,
     /// With whatever a presigned URL or a form carried in place of headers.
     pub headers: HeaderMap,
     pub query: Query,
@@ -79,8 +81,8 @@ pub(crate) struct Call<'a> {
 
 impl<'a> Call<'a> {
     /// A request that did not come through `s3s`.
-    pub(crate) fn plain(context: &'a Context, payer: Payer, headers: HeaderMap) -> Self {
-        Self { context, payer, headers, query: Query::default(), trailers: None }
+    pub(crate) fn plain(context: &'a Context, payer: Payer, source: Source, headers: HeaderMap) -> Self {
+        Self { context, payer, source, headers, query: Query::default(), trailers: None }
     }
 
     pub(crate) fn objects(&self) -> &'a Arc<Objects> {

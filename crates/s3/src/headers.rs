@@ -42,7 +42,8 @@ pub(crate) fn location(request: &HeaderMap, bucket: &str, key: &str) -> String {
     if names_bucket { format!("{scheme}://{host}/{key}") } else { format!("{scheme}://{host}/{bucket}/{key}") }
 }
 
-/// Set by a proxy that ends TLS, or by this server when it does. It only ever shapes URLs in responses.
+/// Set by a proxy that ends TLS, or by this server when it does. It shapes URLs in responses, and answers
+/// `aws:SecureTransport`. A client that lies in it exposes only what it could have fetched over TLS.
 pub(crate) const FORWARDED_SCHEME: &str = "x-forwarded-proto";
 
 pub(crate) fn scheme(request: &HeaderMap) -> &'static str {

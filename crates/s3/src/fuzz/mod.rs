@@ -15,6 +15,7 @@ pub use self::{
     head::{operation, signature},
     xml::xml,
 };
+use crate::rules::policy_conditions::Source;
 use crate::{
     error::Result,
     http::signature::{Keys, Now},
@@ -50,7 +51,10 @@ impl Keys for SeedKey {
 /// refuses what the policy would then allow.
 pub fn policy(bytes: &[u8]) {
     let Ok(policy) = Policy::parse(bytes) else { return };
-    let request = AccessRequest { caller: None, action: "s3:DeleteObject", bucket: "b", key: Some("k"), prefix: None };
+    let source =
+        &Source { address: [192, 0, 2, 1].into(), is_secure: false, referer: Some("https://a.example".into()) };
+    let request =
+        AccessRequest { caller: None, action: "s3:DeleteObject", bucket: "b", key: Some("k"), prefix: None, source };
     if policy.answer(&request) == Some(crate::rules::policy::Effect::Allow) {
         let text = serde_json::from_slice::<serde_json::Value>(bytes).expect("a policy is JSON").to_string();
         assert!(text.contains("\"Allow\"") && text.contains("\"*\""), "{text}");

@@ -21,7 +21,7 @@ use crate::{
     error::{Refusal, Result},
     http::{Exchange, bucket_in_host},
     intake::MAX_BODY,
-    ops::{acl, bucket, copy, documents, list, multipart, object, tags},
+    ops::{absent, acl, bucket, copy, documents, list, multipart, object, tags},
 };
 
 /// A signed chunk is held in memory until its signature is verified. SDKs send 64 KiB to 1 MiB.
@@ -79,10 +79,11 @@ impl Api {
     fn call<T>(&self, operation: &'static str, request: S3Request<T>) -> Result<(Call<'_>, T)> {
         let S3Request { input, method, mut headers, mut extensions, trailing_headers, .. } = request;
         Exchange::of(&mut extensions)?.name(operation);
-        let Sender { payer, query, withheld, change } = extensions.remove().ok_or_else(|| refusal!(InternalError))?;
+        let Sender { payer, source, query, withheld, change } =
+            extensions.remove().ok_or_else(|| refusal!(InternalError))?;
         require!(method.is_safe() || change == Some(operation), NotImplemented, "The request can be read in two ways.");
         headers.extend(withheld);
-        Ok((Call { context: &self.0, payer, headers, query, trailers: trailing_headers }, input))
+        Ok((Call { context: &self.0, payer, source, headers, query, trailers: trailing_headers }, input))
     }
 }
 
@@ -150,6 +151,19 @@ operations! {
         put_object_tagging(PutObjectTaggingInput) -> PutObjectTaggingOutput;
         delete_object_tagging(DeleteObjectTaggingInput) -> DeleteObjectTaggingOutput;
     }
+    absent {
+        get_bucket_encryption(GetBucketEncryptionInput) -> GetBucketEncryptionOutput;
+        get_bucket_replication(GetBucketReplicationInput) -> GetBucketReplicationOutput;
+        get_bucket_ownership_controls(GetBucketOwnershipControlsInput) -> GetBucketOwnershipControlsOutput;
+        get_object_lock_configuration(GetObjectLockConfigurationInput) -> GetObjectLockConfigurationOutput;
+        get_object_retention(GetObjectRetentionInput) -> GetObjectRetentionOutput;
+        get_object_legal_hold(GetObjectLegalHoldInput) -> GetObjectLegalHoldOutput;
+        get_bucket_logging(GetBucketLoggingInput) -> GetBucketLoggingOutput;
+        get_bucket_notification_configuration(GetBucketNotificationConfigurationInput)
+            -> GetBucketNotificationConfigurationOutput;
+        get_bucket_accelerate_configuration(GetBucketAccelerateConfigurationInput)
+            -> GetBucketAccelerateConfigurationOutput;
+    }
     documents {
         get_bucket_cors(GetBucketCorsInput) -> GetBucketCorsOutput;
         put_bucket_cors(PutBucketCorsInput) -> PutBucketCorsOutput;
@@ -162,6 +176,10 @@ operations! {
         get_bucket_policy(GetBucketPolicyInput) -> GetBucketPolicyOutput;
         put_bucket_policy(PutBucketPolicyInput) -> PutBucketPolicyOutput;
         delete_bucket_policy(DeleteBucketPolicyInput) -> DeleteBucketPolicyOutput;
+        get_bucket_policy_status(GetBucketPolicyStatusInput) -> GetBucketPolicyStatusOutput;
+        get_public_access_block(GetPublicAccessBlockInput) -> GetPublicAccessBlockOutput;
+        put_public_access_block(PutPublicAccessBlockInput) -> PutPublicAccessBlockOutput;
+        delete_public_access_block(DeletePublicAccessBlockInput) -> DeletePublicAccessBlockOutput;
         get_bucket_tagging(GetBucketTaggingInput) -> GetBucketTaggingOutput;
         put_bucket_tagging(PutBucketTaggingInput) -> PutBucketTaggingOutput;
         delete_bucket_tagging(DeleteBucketTaggingInput) -> DeleteBucketTaggingOutput;

@@ -5,7 +5,7 @@ use std::{convert::Infallible, io, net::IpAddr, pin::pin, sync::Arc, time::Durat
 use cobble_host::runtime::{expendable, extra_threads};
 use cobble_names::{Arrivals, HANDOVER};
 use futures::{FutureExt, future::RemoteHandle};
-use hyper::{body::Incoming, server::conn::http1, service::service_fn};
+use hyper::{HeaderMap, body::Incoming, header::REFERER, server::conn::http1, service::service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use tokio::{
     io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt},
@@ -16,7 +16,12 @@ use tokio::{
 };
 
 use super::{Response, Server, Shared, tls::HTTP2};
-use crate::admission::{Payer, Slot};
+use crate::{
+    access::MAX_KEY_BYTES,
+    admission::{Payer, Slot},
+    headers::{scheme, text},
+    rules::policy_conditions::Source,
+};
 
 /// How long a connection may wait for a whole request head, idle time included. Clients keep idle connections for up
 /// to 90 seconds, and a request fails if the server closes one just as it is reused.
@@ -56,6 +61,13 @@ pub(super) struct Client {
 }
 
 impl Client {
+    pub(super) fn source(&self, request: &HeaderMap) -> Source {
+        // Matching it must cost no more than matching a key does.
+        let referer =
+            text(request, REFERER).map(|referer| referer[..referer.floor_char_boundary(MAX_KEY_BYTES)].into());
+        Source { address: self.ip.to_canonical(), is_secure: scheme(request) == "https", referer }
+    }
+
     async fn unless_evicted<T>(&self, work: impl Future<Output = io::Result<T>>) -> io::Result<T> {
         tokio::select! {
             biased;

@@ -289,7 +289,7 @@ pub(super) async fn upload(
     context.admission.note_signer(&client.slot, &payer);
     exchange.hold(context.admission.enter(&payer, length).await?);
 
-    let call = Call::plain(context, payer, headers);
+    let call = Call::plain(context, payer, client.source(&request.headers), headers);
     unsupported::check(&Method::POST, &call.headers, &Query::default())?;
     operations::check_form(request.uri.query(), &request.headers, &call.headers)?;
     let mut destination = Destination::new(&call, &bucket, &key).await?;

@@ -161,12 +161,13 @@ impl Shared {
         // The length is the one that HTTP enforces, and not one that the request merely claims.
         exchange.hold(self.context.admission.enter(&payer, body.size_hint().exact()).await?);
         unsupported::check(&head.method, &head.headers, &query)?;
+        let source = client.source(&head.headers);
         if let Some(read) = PlainRead::recognise(&self.context, &head, &query) {
-            let mut response = read.serve(Call::plain(&self.context, payer, head.headers), exchange).await?;
+            let mut response = read.serve(Call::plain(&self.context, payer, source, head.headers), exchange).await?;
             confine(response.headers_mut());
             return Ok(response);
         }
-        let mut sender = Sender { payer, query, withheld: Vec::new(), change: None };
+        let mut sender = Sender { payer, source, query, withheld: Vec::new(), change: None };
         let mut _parsed = None;
         if !head.method.is_safe() {
             let (bucket, target) = names::target(&self.context.names.settings().s3_domains, &head)?;
@@ -174,7 +175,7 @@ impl Shared {
             exchange.name(operation.name);
             sender.change = Some(operation.name);
             if !matches!(operation.payload, Payload::Streamed) {
-                let call = Call::plain(&self.context, sender.payer.clone(), HeaderMap::new());
+                let call = Call::plain(&self.context, sender.payer.clone(), sender.source.clone(), HeaderMap::new());
                 _parsed = Box::pin(strict::prepare(&call, operation, &bucket, &mut head, &mut body)).await?;
             }
         }

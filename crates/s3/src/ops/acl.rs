@@ -155,6 +155,7 @@ pub(crate) async fn get_bucket_acl(call: &Call<'_>, input: GetBucketAclInput) ->
 pub(crate) async fn put_bucket_acl(call: &Call<'_>, input: PutBucketAclInput) -> Reply<PutBucketAclOutput> {
     let bucket = call.current_bucket(&input.bucket, Action::administer("s3:PutBucketAcl")).await?;
     let wanted = requested(call, &bucket.owner, input.access_control_policy).await?.ok_or_else(missing)?;
+    require!(call.may_set_acl(&bucket, wanted.0)?, AccessDenied, "The bucket blocks public ACLs.");
     call.objects()
         .configure_within_limits(&bucket, |settings| (settings.acl, settings.grants) = wanted.clone())
         .await?;
@@ -171,6 +172,7 @@ pub(crate) async fn put_object_acl(call: &Call<'_>, input: PutObjectAclInput) ->
     let (bucket, object) = call.object(&input.bucket, Action::PUT_ACL, &input.key).await?;
     let (acl, grants) = requested(call, &bucket.owner, input.access_control_policy).await?.ok_or_else(missing)?;
     require!(grants.is_empty(), NotImplemented, "Grants of single objects are not supported; use a bucket policy.");
+    require!(call.may_set_acl(&bucket, acl)?, AccessDenied, "The bucket blocks public ACLs.");
     call.objects().edit(&bucket, &input.key, object, |attributes| attributes.acl = acl).await?;
     reply(PutObjectAclOutput::default())
 }

@@ -1,10 +1,11 @@
-//! A bucket's documents: CORS rules, lifecycle rules, policy, tags and website. Each is checked when it is put, and
-//! kept in the bucket's record in the form in which it is read back.
+//! A bucket's documents: CORS rules, lifecycle rules, policy, public access block, tags and website. Each is checked
+//! when it is put, and kept in the bucket's record in the form in which it is read back.
 
 use std::sync::Arc;
 
 use bytes::Bytes;
-use cobble_objects::{Bucket, Document, Rule};
+use cobble_objects::{Acl, Bucket, Document, Format, Rule};
+use hyper::StatusCode;
 use s3s::dto::*;
 
 use super::{Reply, reply};
@@ -29,6 +30,11 @@ fn terms(document: Document) -> (&'static str, &'static str, Refusal) {
         Document::Policy => ("s3:GetBucketPolicy", "s3:PutBucketPolicy", refusal!(NoSuchBucketPolicy)),
         Document::Tagging => ("s3:GetBucketTagging", "s3:PutBucketTagging", refusal!(NoSuchTagSet)),
         Document::Website => ("s3:GetBucketWebsite", "s3:PutBucketWebsite", refusal!(NoSuchWebsiteConfiguration)),
+        Document::PublicAccessBlock => {
+            let (code, message) = ("NoSuchPublicAccessBlockConfiguration", "The bucket has no public access block.");
+            let absent = Refusal::custom(StatusCode::NOT_FOUND, code, message.into());
+            ("s3:GetBucketPublicAccessBlock", "s3:PutBucketPublicAccessBlock", absent)
+        }
     }
 }
 
@@ -54,6 +60,9 @@ async fn change(
     let bucket = call.current_bucket(bucket, Action::administer(action)).await?;
     let fits = text.as_ref().is_none_or(|text| text.len() <= MAX_DOCUMENT);
     require!(fits, MaxMessageLengthExceeded, "A bucket's document may have {MAX_DOCUMENT} bytes.");
+    if let Some(text) = &text {
+        check_fit(call, &bucket, document, text)?;
+    }
     let configured = call.objects().configure_within_limits(&bucket, |settings| {
         settings.documents.remove(&document);
         settings.documents.extend(text.clone().map(|text| (document, text)));
@@ -62,6 +71,18 @@ async fn change(
         }
     });
     Ok(configured.await?)
+}
+
+/// Refuses a document that this bucket or this cluster cannot take.
+fn check_fit(call: &Call<'_>, bucket: &Bucket, document: Document, text: &[u8]) -> Result<()> {
+    let mut is_new = document == Document::PublicAccessBlock;
+    if document == Document::Policy {
+        let policy = Policy::parse(text)?;
+        let is_blocked = policy.is_public() && call.context.rules.blocks(bucket, |block| block.block_public_policy)?;
+        require!(!is_blocked, AccessDenied, "The bucket blocks public policies.");
+        is_new = !policy.has_only_prefix_conditions();
+    }
+    Ok(if is_new { call.objects().require_format(Format::ACCOUNTS_AND_VERSIONS) } else { Ok(()) }?)
 }
 
 async fn set<T: Default>(call: &Call<'_>, bucket: &str, document: Document, text: Option<Bytes>) -> Reply<T> {
@@ -116,7 +137,6 @@ pub(crate) async fn get_bucket_policy(call: &Call<'_>, input: GetBucketPolicyInp
 
 pub(crate) async fn put_bucket_policy(call: &Call<'_>, input: PutBucketPolicyInput) -> Reply<PutBucketPolicyOutput> {
     require!(input.policy.len() <= MAX_DOCUMENT, MalformedPolicy, "A policy may have {MAX_DOCUMENT} bytes.");
-    Policy::parse(input.policy.as_bytes())?;
     set(call, &input.bucket, Document::Policy, Some(input.policy.into())).await
 }
 
@@ -125,6 +145,47 @@ pub(crate) async fn delete_bucket_policy(
     input: DeleteBucketPolicyInput,
 ) -> Reply<DeleteBucketPolicyOutput> {
     set(call, &input.bucket, Document::Policy, None).await
+}
+
+pub(crate) async fn get_bucket_policy_status(
+    call: &Call<'_>,
+    input: GetBucketPolicyStatusInput,
+) -> Reply<GetBucketPolicyStatusOutput> {
+    let bucket = call.current_bucket(&input.bucket, Action::administer("s3:GetBucketPolicyStatus")).await?;
+    let by_policy = call.context.rules.policy(&bucket)?.is_some_and(|policy| policy.is_public());
+    let is_public = Some(by_policy || bucket.settings.acl != Acl::Private);
+    reply(GetBucketPolicyStatusOutput { policy_status: Some(PolicyStatus { is_public }) })
+}
+
+pub(crate) async fn get_public_access_block(
+    call: &Call<'_>,
+    input: GetPublicAccessBlockInput,
+) -> Reply<GetPublicAccessBlockOutput> {
+    let block = from_xml(&get(call, &input.bucket, Document::PublicAccessBlock).await?)?;
+    reply(GetPublicAccessBlockOutput { public_access_block_configuration: Some(block) })
+}
+
+pub(crate) async fn put_public_access_block(
+    call: &Call<'_>,
+    input: PutPublicAccessBlockInput,
+) -> Reply<PutPublicAccessBlockOutput> {
+    let mut block = input.public_access_block_configuration;
+    for switch in [
+        &mut block.block_public_acls,
+        &mut block.block_public_policy,
+        &mut block.ignore_public_acls,
+        &mut block.restrict_public_buckets,
+    ] {
+        switch.get_or_insert(false);
+    }
+    set(call, &input.bucket, Document::PublicAccessBlock, Some(to_xml(&block)?)).await
+}
+
+pub(crate) async fn delete_public_access_block(
+    call: &Call<'_>,
+    input: DeletePublicAccessBlockInput,
+) -> Reply<DeletePublicAccessBlockOutput> {
+    set(call, &input.bucket, Document::PublicAccessBlock, None).await
 }
 
 pub(crate) async fn get_bucket_tagging(call: &Call<'_>, input: GetBucketTaggingInput) -> Reply<GetBucketTaggingOutput> {

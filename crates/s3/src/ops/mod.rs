@@ -1,5 +1,6 @@
 //! S3's operations, a function for each, named as `s3s` names them.
 
+pub(crate) mod absent;
 pub(crate) mod acl;
 pub(crate) mod bucket;
 pub(crate) mod copy;

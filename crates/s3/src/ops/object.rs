@@ -54,6 +54,7 @@ impl<'a> Destination<'a> {
             let may = |action| call.may(bucket, action, Some(key));
             Ok(may(Action::PUT)?
                 && (attributes.acl == Acl::Private || may(Action::PUT_WITH_ACL)?)
+                && call.may_set_acl(bucket, attributes.acl)?
                 && (attributes.tags.is_empty() || may(Action::PUT_TAGS)?))
         };
         let bucket = call.bucket_if(bucket, allows).await?;

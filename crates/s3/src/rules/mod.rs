@@ -4,6 +4,7 @@
 pub(crate) mod cors;
 pub(crate) mod lifecycle;
 pub(crate) mod policy;
+pub(crate) mod policy_conditions;
 pub(crate) mod website;
 
 use std::sync::Arc;
@@ -12,7 +13,7 @@ use bytes::Bytes;
 use cobble_objects::{Bucket, Document};
 use quick_cache::sync::Cache;
 use s3s::{
-    dto::{CORSConfiguration, WebsiteConfiguration},
+    dto::{CORSConfiguration, PublicAccessBlockConfiguration, WebsiteConfiguration},
     xml,
 };
 
@@ -26,6 +27,7 @@ const DOCUMENTS_KEPT: usize = 1024;
 pub(crate) struct Rules {
     policies: Cache<Bytes, Arc<Policy>>,
     cors: Cache<Bytes, Arc<CORSConfiguration>>,
+    blocks: Cache<Bytes, Arc<PublicAccessBlockConfiguration>>,
     websites: Cache<Bytes, Arc<WebsiteConfiguration>>,
 }
 
@@ -44,6 +46,7 @@ impl Rules {
         Self {
             policies: Cache::new(DOCUMENTS_KEPT),
             cors: Cache::new(DOCUMENTS_KEPT),
+            blocks: Cache::new(DOCUMENTS_KEPT),
             websites: Cache::new(DOCUMENTS_KEPT),
         }
     }
@@ -54,6 +57,16 @@ impl Rules {
 
     pub(crate) fn cors(&self, bucket: &Bucket) -> Result<Option<Arc<CORSConfiguration>>> {
         parsed(&self.cors, bucket, Document::Cors, from_xml)
+    }
+
+    /// Whether the bucket has a public access block in which `switch` is on.
+    pub(crate) fn blocks(
+        &self,
+        bucket: &Bucket,
+        switch: fn(&PublicAccessBlockConfiguration) -> Option<bool>,
+    ) -> Result<bool> {
+        let block = parsed(&self.blocks, bucket, Document::PublicAccessBlock, from_xml)?;
+        Ok(block.is_some_and(|block| switch(&block) == Some(true)))
     }
 
     pub(crate) fn website(&self, bucket: &Bucket) -> Result<Option<Arc<WebsiteConfiguration>>> {

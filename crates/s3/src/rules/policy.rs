@@ -1,5 +1,5 @@
-//! Bucket policies: Allow and Deny, for everybody or for named keys, on actions and resources with wildcards. The one
-//! condition is on a listing's prefix. A policy that says anything more is refused whole, since leaving out part of
+//! Bucket policies: Allow and Deny, for everybody or for named keys, on actions and resources with wildcards, under
+//! [conditions](super::policy_conditions). A policy that says anything more is refused whole, since leaving out part of
 //! one could open what it means to close.
 
 use std::collections::BTreeMap;
@@ -8,6 +8,7 @@ use serde::Deserialize;
 use serde_json::Value;
 use wildmatch::WildMatch;
 
+use super::policy_conditions::{Condition, Source, pattern};
 use crate::{
     error::{Refusal, Result},
     json::check_no_repeats,
@@ -32,6 +33,7 @@ pub(crate) struct AccessRequest<'a> {
     pub key: Option<&'a str>,
     /// Of a listing.
     pub prefix: Option<&'a str>,
+    pub source: &'a Source,
 }
 
 pub(crate) struct Policy(Vec<Statement>);
@@ -44,12 +46,7 @@ struct Statement {
     actions: Vec<WildMatch>,
     resources: Vec<WildMatch>,
     /// Each must hold.
-    conditions: Vec<PrefixCondition>,
-}
-
-enum PrefixCondition {
-    Equals(Vec<String>),
-    Like(Vec<WildMatch>),
+    conditions: Vec<Condition>,
 }
 
 #[derive(Deserialize)]
@@ -101,12 +98,6 @@ fn malformed(error: serde_json::Error) -> Refusal {
     refusal!(MalformedPolicy, "The policy cannot be read: {error}")
 }
 
-fn pattern(text: &str) -> Result<WildMatch> {
-    require!(!text.contains("${"), NotImplemented, "Policy variables are not supported.");
-
-    Ok(WildMatch::new(text))
-}
-
 fn action(text: &str) -> Result<WildMatch> {
     let text = text.to_ascii_lowercase();
     require!(text == "*" || text.starts_with("s3:"), MalformedPolicy, "An action starts with s3:, unlike {text}.");
@@ -138,14 +129,6 @@ fn principals(text: PrincipalText) -> Result<Option<Vec<String>>> {
     if names.iter().any(|name| name == "*") { Ok(None) } else { names.iter().map(id).collect::<Result<_>>().map(Some) }
 }
 
-fn condition(operator: &str, key: &str, values: Value) -> Result<PrefixCondition> {
-    let is_known = key.eq_ignore_ascii_case("s3:prefix") && matches!(operator, "StringEquals" | "StringLike");
-    require!(is_known, NotImplemented, "The only conditions are StringEquals and StringLike on s3:prefix.");
-    let values = OneOrMany::<String>::deserialize(values).map_err(malformed)?.into_vec();
-    let patterns = values.iter().map(|value| pattern(value)).collect::<Result<_>>()?;
-    Ok(if operator == "StringLike" { PrefixCondition::Like(patterns) } else { PrefixCondition::Equals(values) })
-}
-
 impl Statement {
     fn parse(fields: BTreeMap<String, Value>) -> Result<Self> {
         if let Some(negation) = fields.keys().find(|name| name.starts_with("Not")) {
@@ -155,7 +138,7 @@ impl Statement {
         let mut conditions = Vec::new();
         for (operator, keys) in text.condition {
             for (key, values) in keys {
-                conditions.push(condition(&operator, &key, values)?);
+                conditions.push(Condition::parse(&operator, &key, values)?);
             }
         }
         Ok(Self {
@@ -168,10 +151,7 @@ impl Statement {
     }
 
     fn tails(&self) -> usize {
-        let in_conditions = self.conditions.iter().flat_map(|condition| match condition {
-            PrefixCondition::Like(patterns) => &patterns[..],
-            PrefixCondition::Equals(_) => &[],
-        });
+        let in_conditions = self.conditions.iter().flat_map(Condition::patterns);
         let tail = |pattern: &WildMatch| pattern.pattern_chars().iter().skip_while(|&&char| char != '*').count();
         self.resources.iter().chain(in_conditions).map(tail).sum()
     }
@@ -182,13 +162,9 @@ impl Statement {
     }
 
     fn applies(&self, request: &AccessRequest, action: &str, resource: &str) -> bool {
-        let any = |patterns: &[WildMatch], text| patterns.iter().any(|pattern| pattern.matches(text));
-        let holds = |condition: &PrefixCondition| match (condition, request.prefix) {
-            (_, None) => false,
-            (PrefixCondition::Equals(values), Some(prefix)) => values.iter().any(|value| value == prefix),
-            (PrefixCondition::Like(patterns), Some(prefix)) => any(patterns, prefix),
-        };
-        self.is_about(request.caller, action) && any(&self.resources, resource) && self.conditions.iter().all(holds)
+        self.is_about(request.caller, action)
+            && self.resources.iter().any(|pattern| pattern.matches(resource))
+            && self.conditions.iter().all(|condition| condition.holds(request.source, request.prefix))
     }
 }
 
@@ -202,6 +178,20 @@ impl Policy {
         let tails: usize = statements.iter().map(Statement::tails).sum();
         require!(tails <= MAX_TAILS, MalformedPolicy, "At most {MAX_TAILS} characters in all may follow wildcards.");
         Ok(Self(statements))
+    }
+
+    /// Whether it allows something to anybody who asks.
+    pub(crate) fn is_public(&self) -> bool {
+        self.0.iter().any(|statement| {
+            statement.effect == Effect::Allow
+                && statement.principals.is_none()
+                && !statement.conditions.iter().any(Condition::excludes_the_public)
+        })
+    }
+
+    /// Whether release 0.2 understands it too.
+    pub(crate) fn has_only_prefix_conditions(&self) -> bool {
+        self.0.iter().flat_map(|statement| &statement.conditions).all(Condition::is_plain_prefix)
     }
 
     /// Whether it allows the action on anything at all.
@@ -226,8 +216,16 @@ mod tests {
 
     use super::{Effect::*, *};
 
-    const GET: AccessRequest =
-        AccessRequest { caller: None, action: "s3:GetObject", bucket: "b", key: Some("www/a"), prefix: None };
+    const SOURCE: &Source =
+        &Source { address: std::net::IpAddr::V6(std::net::Ipv6Addr::LOCALHOST), is_secure: false, referer: None };
+    const GET: AccessRequest = AccessRequest {
+        caller: None,
+        action: "s3:GetObject",
+        bucket: "b",
+        key: Some("www/a"),
+        prefix: None,
+        source: SOURCE,
+    };
 
     fn parse(statements: Value) -> Result<Policy> {
         Policy::parse(json!({"Version": "2012-10-17", "Statement": statements}).to_string().as_bytes())

@@ -105,6 +105,11 @@ pub(super) const GRANTEE: Element = group(
     &[text("ID"), text("URI"), text("DisplayName"), unsupported("EmailAddress", "Grantees by e-mail address")],
 );
 
+pub(crate) static PUBLIC_ACCESS_BLOCK: Element = group(
+    "PublicAccessBlockConfiguration",
+    &[text("BlockPublicAcls"), text("IgnorePublicAcls"), text("BlockPublicPolicy"), text("RestrictPublicBuckets")],
+);
+
 pub(crate) static CORS: Element = group("CORSConfiguration", &[many(CORS_RULE)]);
 
 const CORS_RULE: Element = group(

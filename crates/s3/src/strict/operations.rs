@@ -106,7 +106,7 @@ const PART: &[&str] = &["partNumber", "uploadId"];
 
 /// Of two that differ only in having a source, the one that has comes first.
 #[rustfmt::skip]
-pub(crate) static CHANGES: [Operation; 25] = [
+pub(crate) static CHANGES: &[Operation] = &[
     operation("CopyObject", ("PUT", Object, &[]), &[SOURCE, DIRECTIVES, NEW_OBJECT], EMPTY),
     operation("PutObject", ("PUT", Object, &[]), &[NEW_OBJECT], Streamed),
     operation("DeleteObject", ("DELETE", Object, &[]), &[DELETION], EMPTY),
@@ -135,6 +135,9 @@ pub(crate) static CHANGES: [Operation; 25] = [
     operation("PutBucketPolicy", ("PUT", Bucket, &["policy"]), &[&["confirm-remove-self-bucket-access"]],
         Payload::Whole { most: DOCUMENT, grammar: None, right: Some(Action::administer("s3:PutBucketPolicy")) }),
     operation("DeleteBucketPolicy", ("DELETE", Bucket, &["policy"]), &[], EMPTY),
+    operation("PutPublicAccessBlock", ("PUT", Bucket, &["publicAccessBlock"]), &[],
+        setting(&grammar::PUBLIC_ACCESS_BLOCK, "s3:PutBucketPublicAccessBlock")),
+    operation("DeletePublicAccessBlock", ("DELETE", Bucket, &["publicAccessBlock"]), &[], EMPTY),
     operation("PutBucketTagging", ("PUT", Bucket, &["tagging"]), &[], setting(&grammar::TAGGING, "s3:PutBucketTagging")),
     operation("DeleteBucketTagging", ("DELETE", Bucket, &["tagging"]), &[], EMPTY),
     operation("PutBucketWebsite", ("PUT", Bucket, &["website"]), &[], setting(&grammar::WEBSITE, "s3:PutBucketWebsite")),
