@@ -2,7 +2,8 @@
 
 use std::sync::Arc;
 
-use cobble_model::{Date, format::Record};
+use bytes::Bytes;
+use cobble_model::Date;
 use data_encoding::{BASE32_NOPAD, HEXLOWER};
 use serde::{Deserialize, Serialize};
 
@@ -31,7 +32,14 @@ cobble_model::record!(const ACCESS_KEY: AccessKey = "access key");
 
 impl Registered for AccessKey {
     const PREFIX: &str = "key/";
-    const RECORD: Record<Self> = ACCESS_KEY;
+
+    fn encode(&self) -> Bytes {
+        ACCESS_KEY.encode(self)
+    }
+
+    fn decode(bytes: &[u8]) -> Result<Self> {
+        Ok(ACCESS_KEY.decode(bytes)?)
+    }
 }
 
 impl AccessKey {

@@ -10,7 +10,6 @@ use std::{
 use bytes::Bytes;
 use cobble_model::{
     BucketId, Date, PartitionId, Site,
-    format::Record,
     mutation::rule,
     shards::{self, FIRST_SHARDS, Home, MAX_SHARDS},
 };
@@ -18,9 +17,8 @@ use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Acl, Error, Objects, Quota, Result, Rule,
+    Acl, Error, Objects, Quota, Result, Rule, VersionRule, Versioning,
     deletion::State,
-    record::Registered,
     shards::{Move, ShardSet},
 };
 
@@ -62,6 +60,11 @@ pub struct BucketSettings {
     /// The lifecycle rules that are enabled.
     pub lifecycle: Vec<Rule>,
     pub documents: BTreeMap<Document, Bytes>,
+    #[serde(skip)]
+    pub versioning: Option<Versioning>,
+    /// What the enabled lifecycle rules say of versions.
+    #[serde(skip)]
+    pub version_rules: Vec<VersionRule>,
 }
 
 /// What another key may do in a bucket.
@@ -93,17 +96,6 @@ pub struct NewBucket {
     /// Its home, or `none`. Otherwise, as for any name of an Amazon region, its home is the site of this node.
     pub location: Option<String>,
     pub settings: BucketSettings,
-}
-
-cobble_model::record!(const BUCKET: Bucket = "bucket");
-
-impl Registered for Bucket {
-    const PREFIX: &str = "bucket/";
-    const RECORD: Record<Self> = BUCKET;
-
-    fn is_tombstone(&self) -> bool {
-        !self.exists()
-    }
 }
 
 impl Bucket {

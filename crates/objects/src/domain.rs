@@ -5,7 +5,8 @@
 
 use std::sync::Arc;
 
-use cobble_model::{BucketId, format::Record};
+use bytes::Bytes;
+use cobble_model::BucketId;
 use serde::{Deserialize, Serialize};
 
 use crate::{Bucket, Error, Objects, Result, record::Registered};
@@ -21,7 +22,14 @@ cobble_model::record!(const DOMAIN: Domain = "domain");
 
 impl Registered for Domain {
     const PREFIX: &str = "domain/";
-    const RECORD: Record<Self> = DOMAIN;
+
+    fn encode(&self) -> Bytes {
+        DOMAIN.encode(self)
+    }
+
+    fn decode(bytes: &[u8]) -> Result<Self> {
+        Ok(DOMAIN.decode(bytes)?)
+    }
 }
 
 impl Objects {

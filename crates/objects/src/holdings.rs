@@ -48,7 +48,7 @@ impl Holding {
 
 impl Bucket {
     pub(crate) fn record_bytes(&self) -> u64 {
-        (Self::RECORD.encode(self).len() as u64).next_multiple_of(STEP)
+        (self.encode().len() as u64).next_multiple_of(STEP)
     }
 }
 

@@ -11,6 +11,7 @@ mod access_key;
 mod attributes;
 mod body;
 mod bucket;
+mod bucket_record;
 mod compression;
 mod copy;
 mod deletion;
@@ -38,6 +39,7 @@ mod scan;
 mod shards;
 mod table;
 mod usage;
+mod versioning;
 mod window;
 
 use std::sync::Arc;
@@ -52,7 +54,7 @@ pub use draft::Draft;
 pub use error::{Error, Result};
 pub use import::Uploaded;
 pub use inspect::{Inspected, InspectedEntry};
-pub use lifecycle::{DAY, Expiry, Rule};
+pub use lifecycle::{DAY, Expiry, Rule, VersionRule};
 pub use listing::{ListRequest, Page};
 pub use moving::Destination;
 pub use multipart::{ChecksumPlan, MAX_OBJECT_SIZE, MAX_PARTS, Multipart, PartDraft, UploadSummary};
@@ -60,6 +62,7 @@ pub use object::{INLINE_LIMIT, Object, Segment, Summary};
 pub use part::{MultipartId, Part};
 use tokio::sync::Semaphore;
 pub use usage::{Quota, Usage};
+pub use versioning::Versioning;
 
 /// One node's view of everything that members store.
 pub struct Objects {

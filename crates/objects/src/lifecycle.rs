@@ -21,6 +21,19 @@ pub struct Rule {
     pub abort_after_days: Option<u32>,
 }
 
+/// What a rule says of old versions and delete markers.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct VersionRule {
+    /// Only its filters count.
+    pub filter: Rule,
+    /// How long an old version stays after the next was made.
+    pub keep_days: Option<u32>,
+    /// So many of a key's newest old versions stay in any case.
+    pub keep_newest: u32,
+    /// Whether a delete marker goes once it is its key's only version.
+    pub removes_lone_markers: bool,
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Expiry {
     AfterDays(u32),

@@ -2,15 +2,16 @@
 
 use bytes::Bytes;
 use cobble_cluster::DELETED;
-use cobble_model::format::Record;
-use serde::{Serialize, de::DeserializeOwned};
 
 use crate::{Objects, Result};
 
 /// A record that lives in a compare-and-set register, and therefore in every node's gossip map.
-pub(crate) trait Registered: Serialize + DeserializeOwned {
+pub(crate) trait Registered: Sized {
     const PREFIX: &str;
-    const RECORD: Record<Self>;
+
+    fn encode(&self) -> Bytes;
+
+    fn decode(bytes: &[u8]) -> Result<Self>;
 
     fn register(name: &str) -> Vec<u8> {
         [Self::PREFIX.as_bytes(), name.as_bytes()].concat()
@@ -22,11 +23,11 @@ pub(crate) trait Registered: Serialize + DeserializeOwned {
     }
 
     fn to_value(&self) -> Bytes {
-        [if self.is_tombstone() { DELETED } else { &[] }, &Self::RECORD.encode(self)].concat().into()
+        [if self.is_tombstone() { DELETED } else { &[] }, &self.encode()].concat().into()
     }
 
     fn from_value(value: &Bytes) -> Result<Self> {
-        Ok(Self::RECORD.decode(value.strip_prefix(DELETED).unwrap_or(value))?)
+        Self::decode(value.strip_prefix(DELETED).unwrap_or(value))
     }
 }
 
