@@ -161,14 +161,15 @@ def test_a_bucket_is_shared_limited_and_shown(cluster, s3, bucket):
     lyon, guest_key = cluster.nodes[0], cluster.new_key("guest")
     guest, guest_id = cluster.s3(key=guest_key), guest_key["access_key_id"]
     s3.put_object(Bucket=bucket, Key="photo", Body=b"12345")
-    lyon.cli("bucket", "grant", bucket, guest_id, "--read")
+    lyon.cli("bucket", "grant", bucket, "guest", "--read")
     lyon.cli("bucket", "quota", bucket, "--size", "2GB")
     lyon.cli("bucket", "domain", bucket, "Photos.Example.org")
     assert read(guest, bucket, "photo") == b"12345"
     assert refusal(lambda: guest.delete_object(Bucket=bucket, Key="photo"))[0] == 403
     shown = lyon.json("bucket", "show", bucket)
     assert (shown["usage"], shown["quota"]) == ({"bytes": 5, "objects": 1}, {"bytes": 2_000_000_000, "objects": None})
-    assert shown["grants"] == [{"access_key_id": guest_id, "read": True, "write": False, "owner": False}]
+    rights = {"read": True, "write": False, "owner": False}
+    assert shown["grants"] == [{"access_key_id": guest_id, "account": "guest"} | rights]
     assert shown["domains"] == ["photos.example.org"]
     assert bucket in lyon.json("key", "show", cluster.key["access_key_id"])["buckets"]
 

@@ -83,3 +83,8 @@ impl Client {
         })
     }
 }
+
+/// A name as one part of a path or a query.
+pub fn escaped(name: &str) -> String {
+    percent_encoding::utf8_percent_encode(name, percent_encoding::NON_ALPHANUMERIC).to_string()
+}

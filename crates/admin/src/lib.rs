@@ -24,7 +24,7 @@ use tokio::net::TcpListener;
 use crate::health::{Progress, Sampled, Verdict};
 
 pub use alerts::Webhook;
-pub use client::{Client, ClientError};
+pub use client::{Client, ClientError, escaped};
 pub use front::Front;
 
 /// What only the real node can tell: the cluster knows its disks and network through narrower interfaces.

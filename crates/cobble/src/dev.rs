@@ -96,7 +96,9 @@ impl Dev {
         if !saved.exists() {
             write_private(
                 &saved,
-                &serde_json::to_string(&first.post::<SecretKey>("keys", &NewKey { name: "dev".into() })?)?,
+                &serde_json::to_string(
+                    &first.post::<SecretKey>("keys", &NewKey { name: "dev".into(), ..NewKey::default() })?,
+                )?,
             )?;
         }
         let key = serde_json::from_slice(&fs::read(&saved)?)

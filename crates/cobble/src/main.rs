@@ -23,7 +23,7 @@ use clap::{CommandFactory, Parser, Subcommand, error::ErrorKind};
 use cobble_model::Format;
 
 use crate::{
-    commands::{buckets, health, inspect, keys, layout, name, nodes, reclaim, say, upgrade},
+    commands::{accounts, buckets, health, inspect, keys, layout, name, nodes, reclaim, say, upgrade},
     folder::Folder,
 };
 
@@ -73,7 +73,9 @@ enum Command {
     Layout(On<layout::Layout>),
     /// Finish an upgrade, once the nodes run the new release
     Upgrade(On<upgrade::Upgrade>),
-    /// Make, limit and revoke members' access keys
+    /// Make, find and limit members' accounts
+    Account(On<accounts::Account>),
+    /// Make, rotate and revoke their access keys
     Key(On<keys::Key>),
     /// See, limit and share members' buckets
     Bucket(On<buckets::Bucket>),
@@ -106,6 +108,7 @@ impl Command {
             Self::Reclaim(On { command, folder }) => command.run(&folder),
             Self::Layout(On { command, folder }) => command.run(&folder.client()?),
             Self::Upgrade(On { command, folder }) => command.run(&folder.client()?),
+            Self::Account(On { command, folder }) => command.run(&folder.client()?),
             Self::Key(On { command, folder }) => command.run(&folder.client()?),
             Self::Bucket(On { command, folder }) => command.run(&folder.client()?),
             Self::Settings(On { command, folder }) => command.run(&folder.client()?),

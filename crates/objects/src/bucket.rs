@@ -33,7 +33,7 @@ const LOOKUPS_AT_ONCE: usize = 64;
 pub struct Bucket {
     pub name: String,
     pub id: BucketId,
-    /// The id of the access key that made it.
+    /// The id of the account that made it.
     pub owner: String,
     pub created: Date,
     /// The site where its members are, unless they are everywhere. Its host names lead there, and its shards lie near.
@@ -54,7 +54,7 @@ pub struct Bucket {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct BucketSettings {
     pub acl: Acl,
-    /// By access key id.
+    /// By account id.
     pub grants: BTreeMap<String, Rights>,
     pub quota: Quota,
     /// The lifecycle rules that are enabled.
@@ -67,7 +67,7 @@ pub struct BucketSettings {
     pub version_rules: Vec<VersionRule>,
 }
 
-/// What another key may do in a bucket.
+/// What another account may do in a bucket.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Rights {
     /// List and read objects.
@@ -151,7 +151,7 @@ impl Objects {
         self.all_cached().filter(Bucket::exists).map(Arc::new).collect()
     }
 
-    /// The buckets that a key owns now, in order of name.
+    /// The buckets that an account owns now, in order of name.
     pub async fn buckets_of(&self, owner: &str) -> Result<Vec<Arc<Bucket>>> {
         let names = self.holdings(owner).await?;
         let lookups = names.into_iter().map(|name| async move { self.lookup::<Bucket>(&name).await });

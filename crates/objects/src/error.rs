@@ -10,9 +10,21 @@ pub enum Error {
     NoSuchKey,
     #[error("there is no such access key")]
     NoSuchAccessKey,
+    #[error("there is no such account")]
+    NoSuchAccount,
+    #[error("the name {0} belongs to another account; choose another name")]
+    NameTaken(String),
+    #[error("several accounts are called {0}: {ids}; give one's id, or `cobble account rename` it", ids = .1.join(", "))]
+    NameShared(String, Vec<String>),
+    #[error("{0}")]
+    BadKey(&'static str),
+    #[error("an account may have {0} keys; delete one first")]
+    TooManyKeys(usize),
+    #[error("only a key that may do everything, and is not being replaced, can change the account's keys")]
+    MayNotManageKeys,
     #[error("there is no such upload; it may have been completed or aborted")]
     NoSuchUpload,
-    #[error("another key owns a bucket of this name; choose another name")]
+    #[error("another account owns a bucket of this name; choose another name")]
     BucketTaken,
     #[error("the bucket still holds objects; delete them first")]
     BucketNotEmpty,
@@ -28,14 +40,14 @@ pub enum Error {
     NoSuchSite(String),
     #[error("others are changing this object too, and this change may not have been made; try again")]
     Contended,
-    #[error("a key may own {0} buckets; delete one first")]
+    #[error("an account may own {0} buckets; delete one first")]
     TooManyBuckets(usize),
     #[error(
-        "the buckets of one key, with their documents, may take {0} bytes; delete a bucket, which gives back its \
+        "the buckets of one account, with their documents, may take {0} bytes; delete a bucket, which gives back its \
          documents' room at once, and its own within hours"
     )]
     RecordsTooLarge(u64),
-    #[error("the settings of this key's buckets are being changed too often; try again in a moment")]
+    #[error("this account's buckets or keys are being changed too often; try again in a moment")]
     ChangedTooOften,
     #[error("this would exceed the quota of the {0}; delete something, or ask an operator for more")]
     QuotaExceeded(&'static str),

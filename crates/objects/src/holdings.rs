@@ -52,12 +52,12 @@ impl Bucket {
     }
 }
 
-/// For each member who has lately changed a bucket through this node: when those changes will have been paid for.
+/// For each member who has lately changed a bucket or a key through this node: when those changes will have been paid for.
 #[derive(Default)]
 pub(crate) struct RateLimits(Mutex<BTreeMap<String, Instant>>);
 
 impl RateLimits {
-    fn spend(&self, owner: &str, bytes: u64) -> Result<()> {
+    pub(crate) fn spend(&self, owner: &str, bytes: u64) -> Result<()> {
         let (mut paid_at, now) = (self.0.lock(), Instant::now());
         paid_at.retain(|_, at| *at > now);
         let paid_at = paid_at.entry(owner.to_owned()).or_insert(now);
@@ -76,7 +76,7 @@ impl Objects {
         rows.into_iter().map(|row| Ok((row.key, HOLDING.decode(&row.head)?))).collect()
     }
 
-    /// The names of all buckets that a key owns, and perhaps of some that it once did or tried to.
+    /// The names of all buckets that an account owns, and perhaps of some that it once did or tried to.
     pub(crate) async fn holdings(&self, owner: &str) -> Result<BTreeSet<String>> {
         bucket_names(&self.holdings_at(names::holdings(owner, self.cluster.partitions())).await?)
     }

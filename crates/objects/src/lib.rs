@@ -1,13 +1,13 @@
-//! Buckets, access keys, objects and multipart uploads, in terms of the cluster's entries and blocks.
+//! Accounts, buckets, objects and multipart uploads, in terms of the cluster's entries and blocks.
 //!
-//! Buckets and access keys are compare-and-set registers that every node also keeps in its gossip map, so a request
+//! Accounts and buckets are compare-and-set registers that every node also keeps in its gossip map, so a request
 //! finds them without a trip. An object is one entry, with its body inside if it is small. So a small GET is one `read`
 //! and a small PUT is one `write`.
 //!
 //! This crate knows nothing of HTTP and decides nobody's rights. It reaches clocks, randomness and tasks only through
 //! the cluster, so it runs unchanged in the simulator.
 
-mod access_key;
+mod accounts;
 mod attributes;
 mod body;
 mod bucket;
@@ -44,7 +44,9 @@ mod window;
 
 use std::sync::Arc;
 
-pub use access_key::AccessKey;
+pub use accounts::{
+    Access, AccessKey, Account, AccountState, KeyState, MAX_KEYS, Manager, NewKey, Place, Scope, Signer,
+};
 pub use attributes::{Acl, Algorithm, Attributes, Checksum, Encryption, Etag, Field, Nonce, Tag};
 pub use bucket::{Bucket, BucketSettings, Document, NewBucket, Rights};
 use cobble_cluster::Cluster;
@@ -75,7 +77,8 @@ pub struct Objects {
     rate_limits: holdings::RateLimits,
     bucket_names: inspect::BucketNames,
     prompt_passes: Arc<Semaphore>,
-    key_lookups: Semaphore,
+    account_lookups: Semaphore,
+    uses: accounts::Uses,
 }
 
 impl Objects {
@@ -91,7 +94,8 @@ impl Objects {
             rate_limits: Default::default(),
             bucket_names: Default::default(),
             prompt_passes: Arc::new(Semaphore::new(housekeeping::PROMPT_PASSES)),
-            key_lookups: Semaphore::new(access_key::MAX_LOOKUPS),
+            account_lookups: Semaphore::new(accounts::MAX_LOOKUPS),
+            uses: Default::default(),
         });
         objects.cluster.spawn(housekeeping::run(objects.clone()));
         objects.cluster.spawn(fitting::run(objects.clone()));

@@ -5,14 +5,14 @@
 //! | object | the key's shard | the set's prefix, key |
 //! | multipart upload | the key's shard | the set's prefix, key, 0, upload id |
 //! | part | the upload's shard | the set's prefix, upload id, number |
-//! | holding | by the owner | access key id, 0, bucket name, 0, bucket id, and for all but the first a random number |
+//! | holding | by the owner | account id, 0, bucket name, 0, bucket id, and for all but the first a random number |
 
 use cobble_model::{Key, Kind, PartitionId};
 
 use crate::{Bucket, Error, MultipartId, Result};
 
-/// A hint that an access key may own a bucket, so that listing one member's buckets does not read everybody's.
-/// It also [charges](crate::holdings) the bucket's record to that key.
+/// A hint that an account may own a bucket, so that listing one member's buckets does not read everybody's.
+/// It also [charges](crate::holdings) the bucket's record to that account.
 pub(crate) const HOLDING: Kind = Kind(12);
 pub(crate) const MULTIPART: Kind = Kind(17);
 pub(crate) const PART: Kind = Kind(18);
@@ -69,7 +69,7 @@ impl Bucket {
     }
 }
 
-/// The partition and the common start of one access key's holdings.
+/// The partition and the common start of one account's holdings.
 pub(crate) fn holdings(owner: &str, partitions: u16) -> Key {
     Key::new(PartitionId::of(owner.as_bytes(), partitions), HOLDING, &[owner.as_bytes(), &[0]])
 }

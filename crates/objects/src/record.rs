@@ -70,13 +70,13 @@ mod tests {
     use proptest::prelude::*;
 
     use super::*;
-    use crate::{AccessKey, Bucket, Error, multipart::ATTRIBUTES};
+    use crate::{Bucket, Error, multipart::ATTRIBUTES};
 
     proptest! {
         #[test]
         fn arbitrary_bytes_never_panic_a_decoder(rest: Vec<u8>) {
             let bytes = Bytes::from([&[0], &rest[..]].concat());
-            let _ = (Bucket::from_value(&bytes), AccessKey::from_value(&bytes), ATTRIBUTES.decode(&bytes));
+            let _ = (Bucket::from_value(&bytes), ATTRIBUTES.decode(&bytes));
         }
     }
 

@@ -75,8 +75,8 @@ impl Objects {
         Ok(self.count(std::slice::from_ref(bucket)).await?.0)
     }
 
-    /// Of all the buckets that the key owns.
-    pub async fn key_usage(&self, id: &str) -> Result<Usage> {
+    /// Of all the buckets that the account owns.
+    pub async fn account_usage(&self, id: &str) -> Result<Usage> {
         Ok(self.count(&self.known_buckets_of(id).await?).await?.0)
     }
 

@@ -1,15 +1,15 @@
 //! Who may do what.
 //!
-//! An operation gets its bucket from here or not at all. A policy's Deny beats everything. Otherwise the owner may do
-//! anything, and anybody else needs a grant, a canned ACL or a policy's Allow. A public access block can void
-//! the last two.
+//! An operation gets its bucket from here or not at all. What lies outside the scope of the key that signed is refused
+//! first. A policy's Deny beats everything else. Otherwise the owner may do anything, and anybody else needs a grant, a
+//! canned ACL or a policy's Allow. A public access block can void the last two.
 //!
 //! Requests for objects are judged by this node's copy of the bucket, without a trip. Before a signed one is refused,
 //! it is judged again by the bucket as it is now, so a new grant works at once through every node.
 
 use std::sync::Arc;
 
-use cobble_objects::{Acl, Bucket, Error, INLINE_LIMIT, Object};
+use cobble_objects::{Access, Acl, Bucket, Error, INLINE_LIMIT, Object};
 
 use crate::{
     call::Call,
@@ -24,8 +24,11 @@ const EXPECTED_OWNER: &str = "x-amz-expected-bucket-owner";
 /// The kind of right that an action needs, when no policy speaks of it.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Need {
+    Find,
     List,
     Read,
+    /// To write in a way that harms no object which is stored. An add-only key has this much.
+    Add,
     Write,
     /// Whoever can publish an object can read it, so writing alone is not enough.
     ReadAndWrite,
@@ -41,19 +44,22 @@ pub(crate) struct Action {
 
 impl Action {
     pub(crate) const LIST: Self = Self { name: "s3:ListBucket", need: Need::List };
+    /// Learning that the bucket exists, which clients do before anything else.
+    pub(crate) const FIND: Self = Self { name: "s3:ListBucket", need: Need::Find };
     pub(crate) const LIST_VERSIONS: Self = Self { name: "s3:ListBucketVersions", need: Need::List };
     pub(crate) const LIST_UPLOADS: Self = Self { name: "s3:ListBucketMultipartUploads", need: Need::List };
     pub(crate) const GET: Self = Self { name: "s3:GetObject", need: Need::Read };
     pub(crate) const GET_TAGS: Self = Self { name: "s3:GetObjectTagging", need: Need::Read };
     pub(crate) const GET_ACL: Self = Self { name: "s3:GetObjectAcl", need: Need::Read };
-    pub(crate) const PUT: Self = Self { name: "s3:PutObject", need: Need::Write };
+    pub(crate) const PUT: Self = Self { name: "s3:PutObject", need: Need::Add };
+    pub(crate) const PUT_WITH_TAGS: Self = Self { name: "s3:PutObjectTagging", need: Need::Add };
     pub(crate) const PUT_TAGS: Self = Self { name: "s3:PutObjectTagging", need: Need::Write };
     pub(crate) const PUT_WITH_ACL: Self = Self { name: "s3:PutObjectAcl", need: Need::Write };
     pub(crate) const PUT_ACL: Self = Self { name: "s3:PutObjectAcl", need: Need::ReadAndWrite };
     pub(crate) const DELETE: Self = Self { name: "s3:DeleteObject", need: Need::Write };
     pub(crate) const DELETE_TAGS: Self = Self { name: "s3:DeleteObjectTagging", need: Need::Write };
-    pub(crate) const ABORT: Self = Self { name: "s3:AbortMultipartUpload", need: Need::Write };
-    pub(crate) const LIST_PARTS: Self = Self { name: "s3:ListMultipartUploadParts", need: Need::Write };
+    pub(crate) const ABORT: Self = Self { name: "s3:AbortMultipartUpload", need: Need::Add };
+    pub(crate) const LIST_PARTS: Self = Self { name: "s3:ListMultipartUploadParts", need: Need::Add };
 
     /// An action on the bucket's own settings.
     pub(crate) const fn administer(name: &'static str) -> Self {
@@ -65,9 +71,43 @@ pub(crate) fn denied() -> Refusal {
     refusal!(AccessDenied, "Access Denied")
 }
 
+fn out_of_scope() -> Refusal {
+    refusal!(AccessDenied, "This is outside the scope of the access key.")
+}
+
 impl Call<'_> {
+    /// Whether the signer's key may be used for this. It says nothing of the rights of its account.
+    fn is_in_scope(&self, bucket: &str, action: Action, key: Option<&str>) -> bool {
+        let (scope, key) = (self.scope(), key.unwrap_or_default());
+        match action.need {
+            Need::Find => scope.touches(bucket),
+            Need::List => scope.covers(bucket, self.query.get("prefix").unwrap_or_default()),
+            Need::Read => scope.covers(bucket, key),
+            Need::Add => scope.may_add(bucket, key),
+            Need::Write | Need::ReadAndWrite => scope.may_change(bucket, key),
+            Need::Own if action.name == "s3:GetBucketLocation" => scope.touches(bucket),
+            Need::Own if action.name.starts_with("s3:Get") => scope.covers(bucket, ""),
+            Need::Own => self.may_configure(bucket),
+        }
+    }
+
+    /// A key that is being replaced may have been stolen, and a grant or a rule that it made would outlast it.
+    fn may_configure(&self, bucket: &str) -> bool {
+        self.scope().may_configure(bucket) && self.key.as_ref().is_none_or(|key| key.replaced_by.is_none())
+    }
+
+    /// Many tools make their bucket before they write, so any key may that could write there. But it takes the right to
+    /// change a bucket's settings to make one that is open to others.
+    pub(crate) fn check_may_create(&self, bucket: &str, is_private: bool) -> Result<()> {
+        let may_write = self.scope().touches(bucket) && self.scope().access != Access::ReadOnly;
+        if self.may_configure(bucket) || (may_write && is_private) { Ok(()) } else { Err(out_of_scope()) }
+    }
+
     /// `key` is absent for an action on the bucket. `object_acl` opens more than the bucket does, for reading only.
     fn judge(&self, bucket: &Bucket, action: Action, key: Option<&str>, object_acl: Acl) -> Result<bool> {
+        if !self.is_in_scope(&bucket.name, action, key) {
+            return Ok(false);
+        }
         let caller = self.caller();
         let is_owner = caller == Some(&bucket.owner);
         // An owner can always take back a policy that locks them out.
@@ -104,9 +144,9 @@ impl Call<'_> {
         let heeds_acls = !self.context.rules.blocks(bucket, |block| block.ignore_public_acls)?;
         let opens = |acl| heeds_acls && acl != Acl::Private && (acl != Acl::AuthenticatedRead || caller.is_some());
         let has_need = match action.need {
-            Need::List => rights.read || opens(bucket.settings.acl),
+            Need::Find | Need::List => rights.read || opens(bucket.settings.acl),
             Need::Read => rights.read || (action == Action::GET && opens(object_acl)),
-            Need::Write => rights.write || (heeds_acls && bucket.settings.acl == Acl::PublicReadWrite),
+            Need::Add | Need::Write => rights.write || (heeds_acls && bucket.settings.acl == Acl::PublicReadWrite),
             Need::ReadAndWrite => rights.read && rights.write,
             Need::Own => false,
         };
@@ -171,6 +211,10 @@ impl Call<'_> {
         key: &str,
         expected: &'static str,
     ) -> Result<(Arc<Bucket>, Object)> {
+        // Before the object is read, since a key must not learn what exists outside its scope.
+        if !self.is_in_scope(name, action, Some(key)) {
+            return Err(out_of_scope());
+        }
         let mut bucket = self.context.bucket(&self.payer, name).await?;
         let (admission, mut is_current) = (&self.context.admission, false);
         loop {

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use cobble_names::Names;
-use cobble_objects::{AccessKey, Bucket, Objects};
+use cobble_objects::{AccessKey, Account, Bucket, Error, Objects, Scope, Signer};
 use hyper::{
     HeaderMap,
     header::{AsHeaderName, CONTENT_TYPE, HeaderName, HeaderValue},
@@ -43,12 +43,29 @@ impl Context {
         Ok(bucket)
     }
 
-    pub(crate) async fn key(&self, payer: &Payer, id: &str) -> Result<Arc<AccessKey>> {
+    pub(crate) async fn key(&self, payer: &Payer, id: &str) -> Result<Signer> {
         if let Some(key) = self.objects.known_key(id) {
             return Ok(key);
         }
-        self.admission.charge(payer, COST_OF_LOOKUP).await?;
+        self.charge_for_account(payer, id).await?;
         Ok(Box::pin(self.objects.key(id)).await?)
+    }
+
+    pub(crate) async fn account(&self, payer: &Payer, id: &str) -> Result<Option<Account>> {
+        if let Some(account) = self.objects.known_account(id) {
+            return Ok(Some(account));
+        }
+        self.charge_for_account(payer, id).await?;
+        match Box::pin(self.objects.account(id)).await {
+            Err(Error::NoSuchAccount) => Ok(None),
+            found => Ok(Some(found?)),
+        }
+    }
+
+    /// For a lookup of the account of this key. Each of three replicas sends the whole record.
+    pub(crate) async fn charge_for_account(&self, payer: &Payer, key: &str) -> Result<()> {
+        let known = Account::id_of(key).and_then(|id| self.objects.known_account(id));
+        self.admission.charge(payer, COST_OF_LOOKUP + known.map_or(0, |account| 3 * account.record_bytes())).await
     }
 }
 
@@ -57,10 +74,14 @@ pub(crate) fn cost_of_documents(bucket: &Bucket) -> u64 {
     bucket.settings.documents.values().map(|text| 3 * text.len() as u64).sum()
 }
 
+/// The key that signed a request, if one did.
+pub(crate) type SigningKey = Option<Arc<AccessKey>>;
+
 /// What is known of a request before `s3s` parses it. It travels among the request's extensions.
 #[derive(Clone)]
 pub(crate) struct Sender {
     pub payer: Payer,
+    pub key: SigningKey,
     pub source: Source,
     pub query: Query,
     /// Headers that `s3s` is not to parse.
@@ -72,6 +93,7 @@ pub(crate) struct Sender {
 pub(crate) struct Call<'a> {
     pub context: &'a Context,
     pub payer: Payer,
+    pub key: SigningKey,
     pub source: Source,
     /// With whatever a presigned URL or a form carried in place of headers.
     pub headers: HeaderMap,
@@ -81,8 +103,14 @@ pub(crate) struct Call<'a> {
 
 impl<'a> Call<'a> {
     /// A request that did not come through `s3s`.
-    pub(crate) fn plain(context: &'a Context, payer: Payer, source: Source, headers: HeaderMap) -> Self {
-        Self { context, payer, source, headers, query: Query::default(), trailers: None }
+    pub(crate) fn plain(
+        context: &'a Context,
+        payer: Payer,
+        key: SigningKey,
+        source: Source,
+        headers: HeaderMap,
+    ) -> Self {
+        Self { context, payer, key, source, headers, query: Query::default(), trailers: None }
     }
 
     pub(crate) fn objects(&self) -> &'a Arc<Objects> {
@@ -98,9 +126,14 @@ impl<'a> Call<'a> {
         text(&self.headers, name)
     }
 
-    /// The id of the access key that signed the request, if one did.
+    /// The id of the account whose key signed the request, if one did.
     pub(crate) fn caller(&self) -> Option<&str> {
         self.payer.member()
+    }
+
+    pub(crate) fn scope(&self) -> &Scope {
+        static UNLIMITED: Scope = Scope { only: Vec::new(), access: cobble_objects::Access::Full };
+        self.key.as_ref().map_or(&UNLIMITED, |key| &key.scope)
     }
 
     pub(crate) fn signer(&self) -> Result<&str> {

@@ -58,6 +58,11 @@ impl From<Error> for Refusal {
             Error::NoSuchBucket => S3ErrorCode::NoSuchBucket,
             Error::NoSuchKey => S3ErrorCode::NoSuchKey,
             Error::NoSuchAccessKey => S3ErrorCode::InvalidAccessKeyId,
+            Error::NoSuchAccount | Error::NameTaken(_) | Error::NameShared(..) | Error::BadKey(_) => {
+                S3ErrorCode::InvalidArgument
+            }
+            Error::TooManyKeys(_) => return Self::custom(StatusCode::CONFLICT, "LimitExceeded", message),
+            Error::MayNotManageKeys => S3ErrorCode::AccessDenied,
             Error::NoSuchUpload => S3ErrorCode::NoSuchUpload,
             Error::BucketTaken => S3ErrorCode::BucketAlreadyExists,
             Error::BucketNotEmpty => S3ErrorCode::BucketNotEmpty,

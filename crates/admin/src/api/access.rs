@@ -1,43 +1,17 @@
-//! Access keys, buckets, and who may use which.
+//! Buckets, and who may use which.
 
 use cobble_objects::{Quota, Usage};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-#[derive(Serialize, Deserialize, ToSchema)]
-pub struct NewKey {
-    /// A label, such as the member's name.
-    pub name: String,
-}
-
-/// A new key. Its secret is never shown again.
-#[derive(Serialize, Deserialize, ToSchema)]
-pub struct SecretKey {
-    pub access_key_id: String,
-    pub secret_access_key: String,
-}
-
-#[derive(Debug, Serialize, Deserialize, ToSchema)]
-pub struct Key {
-    pub access_key_id: String,
-    pub name: String,
-    pub created: String,
-    pub expires: Option<String>,
-    /// `active`, `expired` or `revoked`.
-    pub state: String,
-}
-
-#[derive(Debug, Serialize, Deserialize, ToSchema)]
-pub struct Expiry {
-    /// From now. Absent for never.
-    pub in_seconds: Option<u64>,
-}
-
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
 pub struct Bucket {
     pub name: String,
-    /// The id of the access key that made it.
+    /// The id of the account that made it.
     pub owner: String,
+    /// That account's name, or its id if this node knows none.
+    #[serde(default)]
+    pub account: String,
     pub created: String,
     /// The site where its members are.
     pub home: Option<String>,
@@ -72,19 +46,6 @@ impl From<Amount> for Quota {
     fn from(Amount { bytes, objects }: Amount) -> Self {
         Self { bytes, objects }
     }
-}
-
-#[derive(Debug, Serialize, Deserialize, ToSchema)]
-pub struct KeyDetails {
-    #[serde(flatten)]
-    pub key: Key,
-    /// The buckets that it owns.
-    pub buckets: Vec<String>,
-    /// Of those buckets together.
-    pub usage: Amount,
-    /// What counts toward the quota besides: the bytes of metadata, and the number of unfinished uploads.
-    pub overhead: Amount,
-    pub quota: Amount,
 }
 
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
@@ -138,10 +99,14 @@ pub struct Destination {
     pub shards: Option<u16>,
 }
 
-/// What another key may do in a bucket. A grant of nothing takes an earlier one back.
+/// What another account may do in a bucket. A grant of nothing takes an earlier one back.
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
 pub struct Grant {
+    /// The account's id. A request may give its name instead.
     pub access_key_id: String,
+    /// The account's name. A request leaves it out.
+    #[serde(default)]
+    pub account: String,
     pub read: bool,
     pub write: bool,
     /// Everything that the owner may.

@@ -3,11 +3,13 @@
 //! Scripts rely on these names: add fields, but never rename or remove one. Sizes are bytes, and times are RFC 3339.
 
 mod access;
+mod accounts;
 mod health;
 mod layout;
 mod name;
 
 pub use access::*;
+pub use accounts::*;
 pub use health::*;
 pub use layout::*;
 pub use name::*;

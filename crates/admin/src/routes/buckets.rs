@@ -27,22 +27,27 @@ pub(super) fn routes() -> Routes {
 /// The buckets that this node has heard of, by name
 #[utoipa::path(get, path = "/buckets", params(Limit), responses((status = OK, body = Page<Bucket>)))]
 async fn buckets(State(admin): State<Arc<Admin>>, Query(limit): Query<Limit>) -> Answer<Page<Bucket>> {
-    limit.page(move || admin.objects.buckets().iter().map(|bucket| describe(bucket)).collect()).await
+    limit.page(move || admin.objects.buckets().iter().map(|bucket| describe(&admin, bucket)).collect()).await
 }
 
 /// A bucket's usage and settings
 #[utoipa::path(get, path = "/buckets/{name}", responses((status = OK, body = BucketDetails)))]
 async fn bucket(State(admin): State<Arc<Admin>>, Path(name): Path<String>) -> Answer<BucketDetails> {
     let bucket = admin.objects.current_bucket(&name).await?;
-    let grant =
-        |(key, &Rights { read, write, owner }): (&String, _)| Grant { access_key_id: key.clone(), read, write, owner };
+    let grant = |(key, &Rights { read, write, owner }): (&String, _)| Grant {
+        access_key_id: key.clone(),
+        account: account_name(&admin, key),
+        read,
+        write,
+        owner,
+    };
     let (usage, traffic) = futures::join!(admin.objects.bucket_usage(&bucket), admin.objects.bucket_traffic(&bucket));
     let per_hour = traffic.iter().map(|(site, it)| (site.to_string(), (it.lately * 3600.0).round() as u64));
     let mut requests: Vec<_> = per_hour.map(|(site, per_hour)| SiteRequests { site, per_hour }).collect();
     requests.sort_by_key(|site| std::cmp::Reverse(site.per_hour));
     let usage = usage?;
     Ok(Json(BucketDetails {
-        bucket: describe(&bucket),
+        bucket: describe(&admin, &bucket),
         usage: usage.into(),
         overhead: Amount::overhead(usage),
         quota: bucket.settings.quota.into(),
@@ -78,7 +83,10 @@ async fn move_bucket(
         return Err(Refusal::bad_request(format!("a bucket has at most {MAX_SHARDS} shards")));
     }
     let bucket = admin.objects.current_bucket(&name).await?;
-    Ok(Json(describe(&*admin.objects.move_bucket(&bucket, cobble_objects::Destination { home, shards }).await?)))
+    Ok(Json(describe(
+        &admin,
+        &*admin.objects.move_bucket(&bucket, cobble_objects::Destination { home, shards }).await?,
+    )))
 }
 
 /// Limits what a bucket may hold
@@ -90,20 +98,24 @@ async fn set_bucket_quota(
 ) -> Answer<Bucket> {
     let bucket = admin.objects.current_bucket(&name).await?;
     admin.objects.set_bucket_quota(&bucket, quota.into()).await?;
-    Ok(Json(describe(&bucket)))
+    Ok(Json(describe(&admin, &bucket)))
 }
 
-/// Sets what another key may do in a bucket
+/// Sets what another account may do in a bucket
 #[utoipa::path(post, path = "/buckets/{name}/grants", request_body = Grant, responses((status = OK, body = Bucket)))]
 async fn grant(State(admin): State<Arc<Admin>>, Path(name): Path<String>, Json(grant): Json<Grant>) -> Answer<Bucket> {
-    let (bucket, key) =
-        futures::try_join!(admin.objects.current_bucket(&name), admin.objects.key(&grant.access_key_id))?;
+    let bucket = admin.objects.current_bucket(&name).await?;
+    // A grant to an account that has since been deleted can still be taken back.
+    let id = match bucket.settings.grants.contains_key(&grant.access_key_id) {
+        true => grant.access_key_id,
+        false => admin.objects.account_named(&grant.access_key_id).await?.id,
+    };
     let rights = Rights { read: grant.read, write: grant.write, owner: grant.owner };
     let configured = admin.objects.configure(&bucket, |settings| {
-        settings.grants.insert(key.id.clone(), rights);
+        settings.grants.insert(id.clone(), rights);
         settings.grants.retain(|_, rights| *rights != Rights::default());
     });
-    Ok(Json(describe(&*configured.await?)))
+    Ok(Json(describe(&admin, &*configured.await?)))
 }
 
 /// Serves a bucket's website at a host of the member's own, or stops
@@ -123,10 +135,14 @@ async fn set_domain(
         return Err(Refusal::not_found(format!("{host} is not a domain of {name}: `cobble bucket show` lists them")));
     }
     admin.objects.set_domain(&host, domain.served.then_some(&bucket)).await?;
-    Ok(Json(describe(&bucket)))
+    Ok(Json(describe(&admin, &bucket)))
 }
 
-fn describe(bucket: &cobble_objects::Bucket) -> Bucket {
+fn account_name(admin: &Admin, id: &str) -> String {
+    admin.objects.known_account(id).map_or_else(|| id.into(), |account| account.name)
+}
+
+fn describe(admin: &Admin, bucket: &cobble_objects::Bucket) -> Bucket {
     let (name, owner, home) = (bucket.name.clone(), bucket.owner.clone(), bucket.home.clone());
-    Bucket { name, owner, created: date(bucket.created), home }
+    Bucket { name, account: account_name(admin, &owner), owner, created: date(bucket.created), home }
 }

@@ -6,68 +6,75 @@ use axum::{
     Json,
     extract::{Path, Query, State},
 };
-use cobble_objects::AccessKey;
+use cobble_model::Date;
+use cobble_objects::{AccessKey, Account, Error, KeyState, Manager, Place};
 use utoipa_axum::routes;
 
 use super::{Answer, Limit, Refusal, Routes};
 use crate::{
     Admin,
-    api::{Amount, Expiry, Key, KeyDetails, NewKey, Page, SecretKey},
+    api::{Access, Amount, CreatedKey, Expiry, Key, KeyDetails, NewKey, Page, RotatedKey, Rotation, Scope, SecretKey},
     words::date,
 };
 
-/// Every node keeps every key in memory.
-const MAX_NAME: usize = 128;
-
 pub(super) fn routes() -> Routes {
     let changes = Routes::new().routes(routes!(set_key_quota)).routes(routes!(expire_key)).routes(routes!(revoke_key));
-    changes.routes(routes!(keys, create_key)).routes(routes!(key))
+    changes.routes(routes!(rotate_key)).routes(routes!(keys, create_key)).routes(routes!(key))
 }
 
-/// The access keys that this node has heard of, by name
+/// The access keys that this node has heard of, by the names of their accounts
 #[utoipa::path(get, path = "/keys", params(Limit), responses((status = OK, body = Page<Key>)))]
 async fn keys(State(admin): State<Arc<Admin>>, Query(limit): Query<Limit>) -> Answer<Page<Key>> {
     let by_name = move || {
-        let mut keys = admin.objects.keys();
-        keys.sort_by(|a, b| a.name.cmp(&b.name));
-        keys.iter().map(|key| describe(&admin, key)).collect()
+        let mut accounts: Vec<_> = admin.objects.accounts().collect();
+        accounts.sort_by(|a, b| a.name.cmp(&b.name));
+        let keys = accounts.iter().flat_map(|account| account.keys.iter().map(move |key| (account, key)));
+        keys.map(|(account, key)| describe(&admin, account, key, None)).collect()
     };
     limit.page(by_name).await
 }
 
-/// Makes an access key, which may create buckets and owns those that it creates
-#[utoipa::path(post, path = "/keys", request_body = NewKey, responses((status = OK, body = SecretKey)))]
-async fn create_key(State(admin): State<Arc<Admin>>, Json(NewKey { name }): Json<NewKey>) -> Answer<SecretKey> {
-    if name.is_empty() || name.len() > MAX_NAME || name.contains(char::is_control) {
-        return Err(Refusal::bad_request(format!("give the key a name of one line and at most {MAX_NAME} bytes")));
-    }
-    let key = admin.objects.create_key(&name).await?;
-    Ok(Json(SecretKey { access_key_id: key.id.clone(), secret_access_key: key.secret.clone() }))
+/// Makes an access key, for an account or in a new one
+#[utoipa::path(post, path = "/keys", request_body = NewKey, responses((status = OK, body = CreatedKey)))]
+async fn create_key(State(admin): State<Arc<Admin>>, Json(new): Json<NewKey>) -> Answer<CreatedKey> {
+    let expires = after(&admin, new.expires_in_seconds).await?;
+    let wanted = cobble_objects::NewKey { name: new.name, expires, scope: read_scope(new.scope)? };
+    let Some(name) = new.account else {
+        let account = admin.objects.create_lone_key(wanted).await?;
+        return Ok(Json(CreatedKey { key: secret(&account.keys[0]), account: account.name.clone() }));
+    };
+    let account = admin.objects.account_named(&name).await?;
+    let key = admin.objects.add_key(&account.id, Manager::Operator, wanted).await?;
+    Ok(Json(CreatedKey { key: secret(&key), account: account.name }))
 }
 
-/// A key's buckets, usage and quota
+/// A key, and the buckets, usage and quota of its account
 #[utoipa::path(get, path = "/keys/{id}", responses((status = OK, body = KeyDetails)))]
 async fn key(State(admin): State<Arc<Admin>>, Path(id): Path<String>) -> Answer<KeyDetails> {
-    let key = admin.objects.key(&id).await?;
-    let (buckets, usage) = futures::try_join!(admin.objects.buckets_of(&id), admin.objects.key_usage(&id))?;
-    let buckets = buckets.iter().map(|bucket| bucket.name.clone()).collect();
+    let (objects, account) = (&admin.objects, account_of(&admin, &id).await?);
+    let (buckets, usage, uses) = futures::try_join!(
+        objects.buckets_of(&account.id),
+        objects.account_usage(&account.id),
+        objects.last_uses(&account.id)
+    )?;
     Ok(Json(KeyDetails {
-        key: describe(&admin, &key),
-        buckets,
+        key: describe(&admin, &account, key_in(&account, &id)?, uses.get(&id)),
+        buckets: buckets.iter().map(|bucket| bucket.name.clone()).collect(),
         usage: usage.into(),
         overhead: Amount::overhead(usage),
-        quota: key.quota.into(),
+        quota: account.quota.into(),
     }))
 }
 
-/// Limits what all of a key's buckets together may hold
+/// Sets the quota of a key's account
 #[utoipa::path(post, path = "/keys/{id}/quota", request_body = Amount, responses((status = OK, body = Key)))]
 async fn set_key_quota(
     State(admin): State<Arc<Admin>>,
     Path(id): Path<String>,
     Json(quota): Json<Amount>,
 ) -> Answer<Key> {
-    Ok(Json(describe(&admin, &*admin.objects.set_key_quota(&id, quota.into()).await?)))
+    let account = admin.objects.key(&id).await?.account;
+    answer(&admin, &*admin.objects.set_account_quota(&account, quota.into()).await?, &id)
 }
 
 /// Sets when a key stops working
@@ -77,29 +84,97 @@ async fn expire_key(
     Path(id): Path<String>,
     Json(expiry): Json<Expiry>,
 ) -> Answer<Key> {
-    // Reckoned from a time that proves to be ahead, a key would work again once that time is given up.
-    let now = admin.objects.times().await?.earlier();
-    let expires = expiry.in_seconds.map(|seconds| now + Duration::from_secs(seconds));
-    Ok(Json(describe(&admin, &*admin.objects.expire_key(&id, expires).await?)))
+    answer(&admin, &*admin.objects.expire_key(&id, after(&admin, expiry.in_seconds).await?).await?, &id)
 }
 
 /// Stops a key from working, for good
 #[utoipa::path(post, path = "/keys/{id}/revoke", responses((status = OK, body = Key)))]
 async fn revoke_key(State(admin): State<Arc<Admin>>, Path(id): Path<String>) -> Answer<Key> {
-    Ok(Json(describe(&admin, &*admin.objects.revoke_key(&id).await?)))
+    answer(&admin, &*admin.objects.set_key_state(&id, Manager::Operator, KeyState::Revoked).await?, &id)
 }
 
-fn describe(admin: &Admin, key: &AccessKey) -> Key {
-    let state = match key.works_at(admin.cluster.times().later()) {
-        true => "active",
-        false if key.revoked => "revoked",
-        false => "expired",
+/// Replaces a key by a new one with the same account, name, scope and end
+#[utoipa::path(post, path = "/keys/{id}/rotate", request_body = Rotation, responses((status = OK, body = RotatedKey)))]
+async fn rotate_key(
+    State(admin): State<Arc<Admin>>,
+    Path(id): Path<String>,
+    Json(Rotation { overlap_seconds }): Json<Rotation>,
+) -> Answer<RotatedKey> {
+    let account = account_of(&admin, &id).await?;
+    if let Some(successor) = &key_in(&account, &id)?.replaced_by {
+        return Err(Refusal::bad_request(format!("this key was already replaced by {successor}: rotate that one")));
+    }
+    let mut made =
+        admin.objects.rotate_keys(&account.id, |key| key.id == id, Duration::from_secs(overlap_seconds)).await?;
+    let (old, new) =
+        made.pop().ok_or_else(|| Refusal::bad_request("somebody else has just rotated or deleted this key"))?;
+    Ok(Json(rotated(&account, old, &new)))
+}
+
+/// As it is now, by quorum.
+async fn account_of(admin: &Admin, key: &str) -> Result<Account, Refusal> {
+    Ok(admin.objects.current_account(&admin.objects.key(key).await?.account).await?)
+}
+
+fn key_in<'a>(account: &'a Account, id: &str) -> Result<&'a AccessKey, Refusal> {
+    Ok(account.key(id).ok_or(Error::NoSuchAccessKey)?)
+}
+
+fn answer(admin: &Admin, account: &Account, id: &str) -> Answer<Key> {
+    Ok(Json(describe(admin, account, key_in(account, id)?, None)))
+}
+
+async fn after(admin: &Admin, seconds: Option<u64>) -> Result<Option<Date>, Refusal> {
+    let Some(seconds) = seconds else { return Ok(None) };
+    // Reckoned from a time that proves to be ahead, a key would work again once that time is given up.
+    Ok(Some(admin.objects.times().await?.earlier() + Duration::from_secs(seconds)))
+}
+
+fn read_scope(Scope { only, access, except }: Scope) -> Result<cobble_objects::Scope, Refusal> {
+    let places = |texts: Vec<String>| texts.iter().map(|text| text.parse()).collect::<Result<Vec<Place>, _>>();
+    let access = match access {
+        Access::AddOnly => cobble_objects::Access::AddOnly { except: places(except)? },
+        _ if !except.is_empty() => return Err(Refusal::bad_request("only an add-only key has exceptions")),
+        Access::Full => cobble_objects::Access::Full,
+        Access::ReadOnly => cobble_objects::Access::ReadOnly,
+    };
+    Ok(cobble_objects::Scope { only: places(only)?, access })
+}
+
+fn describe_scope(scope: &cobble_objects::Scope) -> Scope {
+    let texts = |places: &[Place]| places.iter().map(Place::to_string).collect();
+    let (access, except) = match &scope.access {
+        cobble_objects::Access::Full => (Access::Full, Vec::new()),
+        cobble_objects::Access::ReadOnly => (Access::ReadOnly, Vec::new()),
+        cobble_objects::Access::AddOnly { except } => (Access::AddOnly, texts(except)),
+    };
+    Scope { only: texts(&scope.only), access, except }
+}
+
+pub(super) fn secret(key: &AccessKey) -> SecretKey {
+    SecretKey { access_key_id: key.id.clone(), secret_access_key: key.secret.clone() }
+}
+
+pub(super) fn rotated(account: &Account, replaces: String, new: &AccessKey) -> RotatedKey {
+    RotatedKey { account: account.name.clone(), name: new.name.clone(), replaces, key: secret(new) }
+}
+
+pub(super) fn describe(admin: &Admin, account: &Account, key: &AccessKey, last_used: Option<&Date>) -> Key {
+    let state = match key.state {
+        KeyState::Revoked => "revoked",
+        _ if key.has_ended(admin.cluster.times().later()) => "expired",
+        KeyState::Inactive => "inactive",
+        KeyState::Active => "active",
     };
     Key {
         access_key_id: key.id.clone(),
         name: key.name.clone(),
+        account: account.name.clone(),
         created: date(key.created),
         expires: key.expires.map(date),
         state: state.into(),
+        replaced_by: key.replaced_by.clone(),
+        scope: describe_scope(&key.scope),
+        last_used: last_used.and_then(|&day| date(day).split('T').next().map(str::to_owned)),
     }
 }

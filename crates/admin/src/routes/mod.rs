@@ -1,5 +1,6 @@
 //! The admin port. Everything under `/v1/` wants the node's token; the rest holds no secret and changes nothing.
 
+mod accounts;
 mod buckets;
 mod health;
 mod keys;
@@ -57,6 +58,7 @@ pub(crate) fn router(admin: Arc<Admin>, token: &str) -> Router {
         .merge(nodes::routes())
         .merge(layout::routes())
         .merge(name::routes())
+        .merge(accounts::routes())
         .merge(keys::routes())
         .merge(buckets::routes());
     let (api, mut description) = Routes::with_openapi(Description::openapi()).nest("/v1", v1).split_for_parts();
@@ -102,16 +104,21 @@ struct Limit {
 }
 
 impl Limit {
-    /// `all` may decode tens of thousands of records, so it runs away from the threads that serve members.
     async fn page<T: Send + 'static>(self, all: impl FnOnce() -> Vec<T> + Send + 'static) -> Answer<Page<T>> {
-        let page = tokio::task::spawn_blocking(move || {
+        let page = aside(move || {
             let mut items = all();
             let total = items.len();
             items.truncate(self.limit.unwrap_or(total));
             Page { items, total }
         });
-        page.await.map(Json).map_err(|_| Refusal(StatusCode::SERVICE_UNAVAILABLE, "the node is stopping".into()))
+        page.await.map(Json)
     }
+}
+
+/// For work that decodes tens of thousands of records. It runs away from the threads that serve members.
+async fn aside<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> Result<T, Refusal> {
+    let done = tokio::task::spawn_blocking(work).await;
+    done.map_err(|_| Refusal(StatusCode::SERVICE_UNAVAILABLE, "the node is stopping".into()))
 }
 
 /// Its text says what is wrong and what to do.
@@ -148,10 +155,12 @@ impl From<cobble_cluster::Error> for Refusal {
 
 impl From<cobble_objects::Error> for Refusal {
     fn from(error: cobble_objects::Error) -> Self {
-        use cobble_objects::Error::{Cluster, NoSuchAccessKey, NoSuchBucket};
+        use cobble_objects::Error::{BadKey, Cluster, NoSuchAccessKey, NoSuchAccount, NoSuchBucket};
         match error {
             Cluster(error) => error.into(),
             NoSuchAccessKey => Self::not_found(format!("{error}; `cobble key list` shows them")),
+            NoSuchAccount => Self::not_found(format!("{error}; `cobble account list` shows them")),
+            BadKey(_) => Self::bad_request(error.to_string()),
             NoSuchBucket => Self::not_found(format!("{error}; `cobble bucket list` shows them")),
             _ => Self(StatusCode::CONFLICT, error.to_string()),
         }

@@ -84,6 +84,11 @@ impl Gossip {
         self.map.read().with_prefix(prefix).map(|(name, record)| (name.clone(), record.value.clone())).collect()
     }
 
+    /// The values under a prefix that pass a test, which must be quick.
+    pub fn matching(&self, prefix: &[u8], test: impl Fn(&[u8]) -> bool) -> Vec<Bytes> {
+        self.map.read().with_prefix(prefix).map(|(_, record)| &record.value).filter(|it| test(it)).cloned().collect()
+    }
+
     /// Changes whenever any record does, and is equal on nodes that hold the same.
     pub fn digest(&self) -> u64 {
         self.map.read().digest

@@ -37,6 +37,20 @@ impl Cluster {
         Ok(Some(record.value))
     }
 
+    /// Like [`Self::change`], for a register that is seldom read. No node keeps it in its gossip map.
+    pub async fn change_quietly(
+        &self,
+        name: &[u8],
+        change: impl FnMut(Option<&Bytes>) -> Option<Bytes> + Send,
+    ) -> Result<Option<Bytes>> {
+        Ok(self.table.agree_on(name, change).await?.map(|agreed| agreed.value))
+    }
+
+    /// The value of such a register, by quorum.
+    pub async fn lookup_quietly(&self, name: &[u8]) -> Result<Option<Bytes>> {
+        Ok(self.table.read_register(name).await?.map(|agreed| agreed.value))
+    }
+
     pub(super) async fn read_register(self: &Arc<Self>, name: &[u8]) -> Result<Option<GossipRecord>> {
         self.spread_if_new(name, self.table.read_register(name).await?).await
     }

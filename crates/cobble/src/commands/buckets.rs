@@ -9,7 +9,7 @@ use cobble_admin::{
 
 use super::{
     Output,
-    keys::{Quota, amounts, describe_usage},
+    accounts::{Quota, amounts, describe_usage},
     say, spinner, table,
 };
 
@@ -45,15 +45,15 @@ enum Action {
         #[command(flatten)]
         quota: Quota,
     },
-    /// Set what another key may do in a bucket
+    /// Set what another account may do in a bucket
     Grant {
         bucket: String,
-        access_key_id: String,
+        account: String,
         #[command(flatten)]
         rights: Rights,
     },
-    /// Take a key's grant back
-    Deny { bucket: String, access_key_id: String },
+    /// Take an account's grant back
+    Deny { bucket: String, account: String },
     /// Serve a bucket's website at a host of the member's own
     Domain {
         bucket: String,
@@ -82,7 +82,7 @@ impl Bucket {
     pub fn run(self, client: &Client) -> Result<()> {
         match self.action {
             Action::List(output) => output.print(&client.get::<Page<api::Bucket>>("buckets")?.items, |buckets| {
-                let row = |bucket: &api::Bucket| [&bucket.name, &bucket.owner, &bucket.created].map(String::clone);
+                let row = |bucket: &api::Bucket| [&bucket.name, &bucket.account, &bucket.created].map(String::clone);
                 table(["BUCKET", "OWNER", "MADE"], buckets.iter().map(row))
             }),
             Action::Show { bucket, output } => {
@@ -99,8 +99,8 @@ impl Bucket {
                 client.post::<api::Bucket>(&format!("buckets/{bucket}/quota"), &quota.amount())?;
                 say(format!("{bucket} may hold {}.", amounts(quota.amount())))
             }
-            Action::Grant { bucket, access_key_id, rights } => grant(client, &bucket, access_key_id, rights),
-            Action::Deny { bucket, access_key_id } => grant(client, &bucket, access_key_id, Rights::default()),
+            Action::Grant { bucket, account, rights } => grant(client, &bucket, account, rights),
+            Action::Deny { bucket, account } => grant(client, &bucket, account, Rights::default()),
             Action::Domain { bucket, host, remove } => {
                 client.post::<api::Bucket>(
                     &format!("buckets/{bucket}/domains"),
@@ -112,8 +112,8 @@ impl Bucket {
     }
 }
 
-fn grant(client: &Client, bucket: &str, access_key_id: String, Rights { read, write, owner }: Rights) -> Result<()> {
-    let grant = Grant { access_key_id, read, write, owner };
+fn grant(client: &Client, bucket: &str, account: String, Rights { read, write, owner }: Rights) -> Result<()> {
+    let grant = Grant { access_key_id: account.clone(), account, read, write, owner };
     client.post::<api::Bucket>(&format!("buckets/{bucket}/grants"), &grant)?;
     say(format!("In {bucket}, {}.", describe_grant(&grant)))
 }
@@ -122,9 +122,9 @@ fn describe_grant(grant: &Grant) -> String {
     let rights = [(grant.read, "read"), (grant.write, "write"), (grant.owner, "act as the owner")];
     let rights = listed(rights.into_iter().filter(|(given, _)| *given).map(|(_, name)| name));
     if rights.is_empty() {
-        format!("{} has no grant", grant.access_key_id)
+        format!("{} has no grant", grant.account)
     } else {
-        format!("{} may {rights}", grant.access_key_id)
+        format!("{} may {rights}", grant.account)
     }
 }
 
@@ -157,7 +157,7 @@ fn describe(
     BucketDetails { bucket, usage, overhead, quota, grants, domains, shards, requests }: &BucketDetails,
 ) -> String {
     let mut lines = vec![
-        format!("{} belongs to {}, and was made at {}.", bucket.name, bucket.owner, bucket.created),
+        format!("{} belongs to {}, and was made at {}.", bucket.name, bucket.account, bucket.created),
         describe_shards(shards, bucket.home.as_deref()),
         describe_requests(requests),
         describe_usage(*usage, *overhead, *quota),

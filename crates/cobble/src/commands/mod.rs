@@ -2,6 +2,7 @@
 //!
 //! Answers go to standard output. Progress, questions and asides go to standard error, so scripts never see them.
 
+pub mod accounts;
 pub mod buckets;
 pub mod health;
 pub mod inspect;

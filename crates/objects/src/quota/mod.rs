@@ -1,11 +1,11 @@
 //! Enforcing quotas, at no cost of a round trip.
 //!
-//! A write first **reserves** its room in this gateway's [`account`], which starts from the count in the gossip map.
+//! A write first **reserves** its room in this gateway's [`estimate`], which starts from the count in the gossip map.
 //! Once the gateway has added its small part of the quota it reads the replicas' running counts in the background, and
 //! publishes the sum if that has moved by a step. So the work follows the share of the quota that is written, and not
 //! the time or the number of requests. Only a write that seems not to fit waits for a count.
 
-mod account;
+mod estimate;
 
 use std::{
     collections::BTreeMap,
@@ -20,8 +20,8 @@ use cobble_model::mutation::rule;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use self::account::{Account, CHARGE, Charge, LOWERED_AFTER, Published};
-use crate::{AccessKey, Bucket, Error, Objects, Quota, Result, Usage};
+use self::estimate::{CHARGE, Charge, Estimate, LOWERED_AFTER, Published};
+use crate::{Account, Bucket, Error, Objects, Quota, Result, Usage};
 
 /// One gateway counts 100 shards a second for one quota, which is 400 packets, after a burst of two seconds' worth.
 const TIME_PER_SHARD: Duration = Duration::from_millis(10);
@@ -30,11 +30,11 @@ const BURST: Duration = Duration::from_secs(2);
 const COUNT_WAIT: Duration = Duration::from_secs(4);
 const RETRY_PAUSE: Duration = Duration::from_secs(5);
 
-/// A bucket or an access key that has a quota.
+/// A bucket or an account that has a quota.
 #[derive(Clone)]
 enum QuotaHolder {
     Bucket(Arc<Bucket>),
-    Key(String),
+    Account(String),
 }
 
 impl QuotaHolder {
@@ -42,14 +42,14 @@ impl QuotaHolder {
     fn name(&self) -> Vec<u8> {
         match self {
             Self::Bucket(bucket) => [&b"usage/bucket/"[..], &bucket.id.0].concat(),
-            Self::Key(id) => [b"usage/key/", id.as_bytes()].concat(),
+            Self::Account(id) => [b"usage/key/", id.as_bytes()].concat(),
         }
     }
 }
 
 struct Book {
     name: Vec<u8>,
-    account: Mutex<Account>,
+    estimate: Mutex<Estimate>,
     /// Held during a count. It says when the counts so far will have been paid for.
     counting: tokio::sync::Mutex<Instant>,
     is_count_planned: AtomicBool,
@@ -80,12 +80,12 @@ impl Reservation {
     /// Makes it cover `usage`, if it does not yet.
     pub(crate) async fn cover(&mut self, usage: Usage) -> Result<()> {
         let more = Charge::from(usage).minus(self.charge);
-        if self.limits.is_empty() || more == Charge::default() || self.take(more, Account::has_sure_room).is_ok() {
+        if self.limits.is_empty() || more == Charge::default() || self.take(more, Estimate::has_sure_room).is_ok() {
             return Ok(());
         }
         // Boxed, so that this rare path does not enlarge the future of every request.
         Box::pin(self.count_where_short(more)).await;
-        self.take(more, Account::has_room)
+        self.take(more, Estimate::has_room)
     }
 
     async fn count_where_short(&self, more: Charge) {
@@ -96,7 +96,7 @@ impl Reservation {
             self.objects.cluster.spawn(async move {
                 let Ok(mut paid_at) = timeout(COUNT_WAIT, limit.book.counting.lock()).await else { return };
                 let (published, now) = (objects.published(&limit.book), Instant::now());
-                let has_room = limit.book.account.lock().has_sure_room(limit.quota, published, more, now);
+                let has_room = limit.book.estimate.lock().has_sure_room(limit.quota, published, more, now);
                 if !has_room && *paid_at <= now + BURST {
                     let _ = objects.recount(&limit, &mut paid_at).await;
                 }
@@ -106,18 +106,18 @@ impl Reservation {
         }
     }
 
-    fn take(&mut self, more: Charge, fits: fn(&Account, Quota, Published, Charge, Instant) -> bool) -> Result<()> {
-        // The bucket's account is always locked before its owner's.
-        let mut accounts = Vec::new();
+    fn take(&mut self, more: Charge, fits: fn(&Estimate, Quota, Published, Charge, Instant) -> bool) -> Result<()> {
+        // The bucket's estimate is always locked before its owner's.
+        let mut estimates = Vec::new();
         for QuotaLimit { holder, quota, book } in &self.limits {
-            let (published, account) = (self.objects.published(book), book.account.lock());
-            if !fits(&account, *quota, published, more, Instant::now()) {
+            let (published, estimate) = (self.objects.published(book), book.estimate.lock());
+            if !fits(&estimate, *quota, published, more, Instant::now()) {
                 let is_bucket = matches!(holder, QuotaHolder::Bucket(_));
                 return Err(Error::QuotaExceeded(if is_bucket { "bucket" } else { "bucket's owner" }));
             }
-            accounts.push(account);
+            estimates.push(estimate);
         }
-        accounts.iter_mut().for_each(|account| account.reserved = account.reserved.plus(more));
+        estimates.iter_mut().for_each(|estimate| estimate.reserved = estimate.reserved.plus(more));
         self.charge = self.charge.plus(more);
         Ok(())
     }
@@ -132,15 +132,15 @@ impl Reservation {
 impl Drop for Reservation {
     fn drop(&mut self) {
         for limit in self.limits.drain(..) {
-            let (cluster, mut account) = (&self.objects.cluster, limit.book.account.lock());
-            account.reserved = account.reserved.minus(self.charge);
+            let (cluster, mut estimate) = (&self.objects.cluster, limit.book.estimate.lock());
+            estimate.reserved = estimate.reserved.minus(self.charge);
             if self.in_blocks > 0 {
-                account.add_failed(self.in_blocks, Instant::now(), cluster.abandoned_block_lifetime());
+                estimate.add_failed(self.in_blocks, Instant::now(), cluster.abandoned_block_lifetime());
             }
             if self.may_have_landed {
-                account.add(self.charge, Instant::now());
+                estimate.add(self.charge, Instant::now());
             }
-            drop(account);
+            drop(estimate);
             if self.objects.is_count_due(&limit) && !limit.book.is_count_planned.swap(true, Relaxed) {
                 cluster.spawn(count_while_due(self.objects.clone(), limit));
             }
@@ -170,13 +170,13 @@ async fn count_while_due(objects: Arc<Objects>, limit: QuotaLimit) {
 impl Objects {
     /// It covers nothing yet.
     pub(crate) fn reservation(self: &Arc<Self>, bucket: &Bucket) -> Reservation {
-        let of_owner = self.cached::<AccessKey>(&bucket.owner).map(|owner| owner.quota).unwrap_or_default();
+        let of_owner = self.known_account(&bucket.owner).map(|owner| owner.quota).unwrap_or_default();
         let mut limits = Vec::new();
         if bucket.settings.quota != Quota::default() {
             limits.push(self.limit(QuotaHolder::Bucket(Arc::new(bucket.clone())), bucket.settings.quota));
         }
         if of_owner != Quota::default() {
-            limits.push(self.limit(QuotaHolder::Key(bucket.owner.clone()), of_owner));
+            limits.push(self.limit(QuotaHolder::Account(bucket.owner.clone()), of_owner));
         }
         Reservation { objects: self.clone(), limits, charge: Charge::default(), in_blocks: 0, may_have_landed: false }
     }
@@ -191,9 +191,13 @@ impl Objects {
         self.configure(bucket, |settings| settings.quota = quota).await
     }
 
-    pub async fn set_key_quota(&self, id: &str, quota: Quota) -> Result<Arc<AccessKey>> {
-        self.count_first(QuotaHolder::Key(self.key(id).await?.id.clone()), quota).await?;
-        self.edit_key(id, |key| key.quota = quota).await
+    pub async fn set_account_quota(&self, id: &str, quota: Quota) -> Result<Arc<Account>> {
+        self.count_first(QuotaHolder::Account(self.account(id).await?.id), quota).await?;
+        self.edit_account(id, |account| {
+            account.quota = quota;
+            Ok(())
+        })
+        .await
     }
 
     /// So that every gateway hears of what is already stored when it hears of the quota.
@@ -207,8 +211,8 @@ impl Objects {
 
     fn limit(&self, holder: QuotaHolder, quota: Quota) -> QuotaLimit {
         let open = |name: &Vec<u8>| {
-            let (account, is_count_planned) = Default::default();
-            Arc::new(Book { name: name.clone(), account, counting: Instant::now().into(), is_count_planned })
+            let (estimate, is_count_planned) = Default::default();
+            Arc::new(Book { name: name.clone(), estimate, counting: Instant::now().into(), is_count_planned })
         };
         let book = self.ledger.0.lock().entry(holder.name()).or_insert_with_key(open).clone();
         QuotaLimit { holder, quota, book }
@@ -222,22 +226,22 @@ impl Objects {
 
     fn is_count_due(&self, limit: &QuotaLimit) -> bool {
         let gateways = self.cluster.node_count();
-        limit.book.account.lock().is_count_due(limit.quota, gateways)
+        limit.book.estimate.lock().is_count_due(limit.quota, gateways)
     }
 
     /// The caller holds `counting`.
     async fn recount(&self, QuotaLimit { holder, quota, book }: &QuotaLimit, paid_at: &mut Instant) -> Result<()> {
         let (began, published) = (Instant::now(), self.published(book));
-        let before = book.account.lock().begin_count(published, began);
+        let before = book.estimate.lock().begin_count(published, began);
         let buckets = match holder {
             QuotaHolder::Bucket(bucket) => vec![Bucket::clone(bucket)],
-            QuotaHolder::Key(id) => self.known_buckets_of(id).await?,
+            QuotaHolder::Account(id) => self.known_buckets_of(id).await?,
         };
         let shards = buckets.iter().map(|bucket| bucket.shards().len() as u32).sum::<u32>();
         *paid_at = began.max(*paid_at) + TIME_PER_SHARD * (1 + shards);
         let (usage, is_agreed) = self.count(&buckets).await?;
         let charge = Charge::from(usage);
-        book.account.lock().end_count(before, charge, is_agreed, published.version, began);
+        book.estimate.lock().end_count(before, charge, is_agreed, published.version, began);
 
         let (latest, now) = (self.published(book), self.now().micros());
         let may_lower = Duration::from_micros(now.abs_diff(latest.version)) >= LOWERED_AFTER && latest == published;

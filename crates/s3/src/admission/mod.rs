@@ -61,7 +61,7 @@ const PROMPT_REFUSALS: u64 = 1000;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(crate) enum Payer {
-    /// By the id of their access key.
+    /// By the id of their account, so that more keys bring no greater share.
     Member(String),
     Stranger(IpAddr),
 }

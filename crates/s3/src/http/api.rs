@@ -63,7 +63,7 @@ impl S3Host for Api {
 impl S3Auth for Api {
     async fn get_secret_key(&self, id: &str) -> S3Result<SecretKey> {
         // The signature has been verified by now, so the key is known and works.
-        Ok(self.0.objects.key(id).await.map_err(Refusal::from)?.secret.as_str().into())
+        Ok(self.0.objects.key(id).await.map_err(Refusal::from)?.key.secret.as_str().into())
     }
 }
 
@@ -79,11 +79,11 @@ impl Api {
     fn call<T>(&self, operation: &'static str, request: S3Request<T>) -> Result<(Call<'_>, T)> {
         let S3Request { input, method, mut headers, mut extensions, trailing_headers, .. } = request;
         Exchange::of(&mut extensions)?.name(operation);
-        let Sender { payer, source, query, withheld, change } =
+        let Sender { payer, key, source, query, withheld, change } =
             extensions.remove().ok_or_else(|| refusal!(InternalError))?;
         require!(method.is_safe() || change == Some(operation), NotImplemented, "The request can be read in two ways.");
         headers.extend(withheld);
-        Ok((Call { context: &self.0, payer, source, headers, query, trailers: trailing_headers }, input))
+        Ok((Call { context: &self.0, payer, key, source, headers, query, trailers: trailing_headers }, input))
     }
 }
 

@@ -274,7 +274,7 @@ pub(super) async fn upload(
     exchange: &Exchange,
 ) -> Result<Response> {
     // Until its signature has been read, the form is a stranger's.
-    let stranger = identify(context, client, Ok(None)).await?;
+    let (stranger, _) = identify(context, client, Ok(None)).await?;
     let Some((bucket, "")) = names::split(context, &request) else {
         return Err(refusal!(MethodNotAllowed, "A form is posted to a bucket."));
     };
@@ -283,13 +283,16 @@ pub(super) async fn upload(
     let length = hyper::body::Body::size_hint(&body).exact();
     exchange.hold(context.admission.enter(&stranger, Some(2 * MAX_PREAMBLE as u64)).await?);
     let content_type = text(&request.headers, CONTENT_TYPE).unwrap_or_default();
-    let Form { signer, key, headers, file, fields } =
-        Form::read(body, content_type, &bucket, &Keyring(context, &stranger)).await?;
-    let payer = signer.map_or(stranger, Payer::Member);
+    let keys = Keyring::new(context, &stranger);
+    let Form { signer, key, headers, file, fields } = Form::read(body, content_type, &bucket, &keys).await?;
+    let (payer, signing_key) = match keys.signer(signer)? {
+        Some(signer) => (Payer::Member(signer.account), Some(signer.key.into())),
+        None => (stranger, None),
+    };
     context.admission.note_signer(&client.slot, &payer);
     exchange.hold(context.admission.enter(&payer, length).await?);
 
-    let call = Call::plain(context, payer, client.source(&request.headers), headers);
+    let call = Call::plain(context, payer, signing_key, client.source(&request.headers), headers);
     unsupported::check(&Method::POST, &call.headers, &Query::default())?;
     operations::check_form(request.uri.query(), &request.headers, &call.headers)?;
     let mut destination = Destination::new(&call, &bucket, &key).await?;

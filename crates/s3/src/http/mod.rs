@@ -18,7 +18,7 @@ use std::sync::Arc;
 
 use cobble_certificates::Certificates;
 use cobble_names::Names;
-use cobble_objects::{Bucket, Objects};
+use cobble_objects::{Bucket, Objects, Signer};
 use hyper::{
     HeaderMap, Method, StatusCode,
     body::{Body as _, Incoming},
@@ -39,7 +39,7 @@ use self::{
 };
 use crate::{
     admission::{Admission, COST_OF_UNSIGNED, Payer},
-    call::{Call, Context, Query, Sender},
+    call::{Call, Context, Query, Sender, SigningKey},
     error::{Refusal, Result},
     headers::{FORWARDED_SCHEME, text},
     rules::{Rules, cors},
@@ -156,18 +156,20 @@ impl Shared {
     async fn call_api(&self, client: &Client, request: Request, exchange: &Arc<Exchange>) -> Result<Response> {
         let (mut head, mut body) = request.into_parts();
         let query = Query::parse(head.uri.query());
-        let signer = signature::authenticate(&Keyring(&self.context, &client.address), &mut head, &query).await;
-        let payer = identify(&self.context, client, signer).await?;
+        let keys = Keyring::new(&self.context, &client.address);
+        let signer = signature::authenticate(&keys, &mut head, &query).await.and_then(|id| keys.signer(id));
+        let (payer, key) = identify(&self.context, client, signer).await?;
         // The length is the one that HTTP enforces, and not one that the request merely claims.
         exchange.hold(self.context.admission.enter(&payer, body.size_hint().exact()).await?);
         unsupported::check(&head.method, &head.headers, &query)?;
         let source = client.source(&head.headers);
         if let Some(read) = PlainRead::recognise(&self.context, &head, &query) {
-            let mut response = read.serve(Call::plain(&self.context, payer, source, head.headers), exchange).await?;
+            let mut response =
+                read.serve(Call::plain(&self.context, payer, key, source, head.headers), exchange).await?;
             confine(response.headers_mut());
             return Ok(response);
         }
-        let mut sender = Sender { payer, source, query, withheld: Vec::new(), change: None };
+        let mut sender = Sender { payer, key, source, query, withheld: Vec::new(), change: None };
         let mut _parsed = None;
         if !head.method.is_safe() {
             let (bucket, target) = names::target(&self.context.names.settings().s3_domains, &head)?;
@@ -175,7 +177,13 @@ impl Shared {
             exchange.name(operation.name);
             sender.change = Some(operation.name);
             if !matches!(operation.payload, Payload::Streamed) {
-                let call = Call::plain(&self.context, sender.payer.clone(), sender.source.clone(), HeaderMap::new());
+                let call = Call::plain(
+                    &self.context,
+                    sender.payer.clone(),
+                    sender.key.clone(),
+                    sender.source.clone(),
+                    HeaderMap::new(),
+                );
                 _parsed = Box::pin(strict::prepare(&call, operation, &bucket, &mut head, &mut body)).await?;
             }
         }
@@ -199,15 +207,15 @@ impl Shared {
     }
 }
 
-/// Who pays for a request. One whose signature is wrong costs its address as much as one that has none.
-async fn identify(context: &Context, client: &Client, signer: Result<Option<String>>) -> Result<Payer> {
-    if let Ok(Some(id)) = signer {
-        let member = Payer::Member(id);
+/// Who pays for a request, and which key signed it. One whose signature is wrong costs its address as much as one that has none.
+async fn identify(context: &Context, client: &Client, signer: Result<Option<Signer>>) -> Result<(Payer, SigningKey)> {
+    if let Ok(Some(Signer { account, key, .. })) = signer {
+        let member = Payer::Member(account);
         context.admission.note_signer(&client.slot, &member);
-        return Ok(member);
+        return Ok((member, Some(Arc::new(key))));
     }
     context.admission.charge(&client.address, COST_OF_UNSIGNED).await?;
-    signer.map(|_| client.address.clone())
+    signer.map(|_| (client.address.clone(), None))
 }
 
 /// All members' objects share one origin here, so a browser must not run any of them as a page of that origin. Websites

@@ -4,10 +4,14 @@
 //! judge dates by this machine's clock, so that one dead battery refused everybody. `s3s` then sees an unsigned
 //! request, unless the body comes in chunks: it decodes those itself, starting from the signature.
 
-use std::{collections::HashSet, sync::Arc, time::Duration};
+use std::{
+    collections::HashSet,
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
 
 use cobble_names::Settings;
-use cobble_objects::Date;
+use cobble_objects::{AccountState, Date, Signer};
 use hyper::{
     HeaderMap, Uri,
     header::{AUTHORIZATION, DATE, HOST},
@@ -56,27 +60,54 @@ pub(crate) trait Keys: Sync {
     fn secret(&self, id: &str) -> impl Future<Output = Result<SecretKey>> + Send;
 }
 
-/// The cluster's keys, and who pays if one must be looked up.
-pub(super) struct Keyring<'a>(pub &'a Context, pub &'a Payer);
+/// The cluster's keys, for one request.
+pub(super) struct Keyring<'a> {
+    context: &'a Context,
+    /// Who pays if a key must be looked up.
+    payer: &'a Payer,
+    /// The key that the request names, as it was when its secret was asked for.
+    named: OnceLock<Signer>,
+}
+
+impl<'a> Keyring<'a> {
+    pub(super) fn new(context: &'a Context, payer: &'a Payer) -> Self {
+        Self { context, payer, named: OnceLock::new() }
+    }
+
+    /// The key of this id, whose signature has proved good.
+    pub(super) fn signer(self, id: Option<String>) -> Result<Option<Signer>> {
+        let Some(id) = id else { return Ok(None) };
+        let signer = self.named.into_inner().filter(|it| it.key.id == id).ok_or_else(|| refusal!(InternalError))?;
+        require!(
+            signer.account_state == AccountState::Active,
+            AccessDenied,
+            "This account is suspended; ask an operator."
+        );
+        self.context.objects.note_use(&signer);
+        Ok(Some(signer))
+    }
+}
 
 impl Keys for Keyring<'_> {
     fn settings(&self) -> Arc<Settings> {
-        self.0.names.settings()
+        self.context.names.settings()
     }
 
     async fn now(&self) -> Result<Now> {
-        let times = self.0.objects.times().await?;
+        let times = self.context.objects.times().await?;
         Ok(Now { median: times.median, steady: times.steady, later: times.later() })
     }
 
     async fn secret(&self, id: &str) -> Result<SecretKey> {
-        let key = self.0.key(self.1, id).await?;
+        let named = self.context.key(self.payer, id).await?;
         require!(
-            key.works_at(self.now().await?.later),
+            named.key.works_at(self.now().await?.later),
             InvalidAccessKeyId,
-            "This access key has expired or was revoked."
+            "This access key has expired, or was revoked or switched off."
         );
-        Ok(key.secret.as_str().into())
+        let secret = named.key.secret.as_str().into();
+        let _ = self.named.set(named);
+        Ok(secret)
     }
 }
 

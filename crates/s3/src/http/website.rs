@@ -48,7 +48,7 @@ pub(super) async fn serve(
     exchange.name("Website");
     let (request, _) = request.into_parts();
     let serve = async {
-        let payer = identify(context, client, Ok(None)).await?;
+        let (payer, _) = identify(context, client, Ok(None)).await?;
         let bucket = site?;
         exchange.hold(context.admission.enter(&payer, Some(0)).await?);
         require!(matches!(request.method, Method::GET | Method::HEAD), MethodNotAllowed);
@@ -56,7 +56,7 @@ pub(super) async fn serve(
         let path = request.uri.path().strip_prefix('/').and_then(|path| percent_decode_str(path).decode_utf8().ok());
         require!(path.as_ref().is_none_or(|path| path.len() <= MAX_KEY_BYTES), KeyTooLongError);
         let visit = Visit {
-            call: Call::plain(context, payer, client.source(&request.headers), request.headers),
+            call: Call::plain(context, payer, None, client.source(&request.headers), request.headers),
             bucket: &bucket,
             site: &site,
             query: request.uri.query(),
@@ -100,7 +100,8 @@ impl Visit<'_> {
         let Some(key) = self.site.error_document.as_ref().map(|document| &document.key) else { return Err(refusal) };
         let Ok(object) = self.object(key).await? else { return Err(refusal) };
         // The visitor's ranges and conditions were meant for another object.
-        let plain = Call::plain(self.call.context, self.call.payer.clone(), self.call.source.clone(), HeaderMap::new());
+        let plain =
+            Call::plain(self.call.context, self.call.payer.clone(), None, self.call.source.clone(), HeaderMap::new());
         let mut page = self.page(&plain, key, &object).await?;
         if page.status().is_success() {
             *page.status_mut() = refusal.status();

@@ -1,10 +1,9 @@
-//! ACLs. A bucket has a canned ACL and grants to other keys; an object has only a canned ACL. A list of grants that
+//! ACLs. A bucket has a canned ACL and grants to other accounts; an object has only a canned ACL. A list of grants that
 //! cannot be put in those terms is refused, so every grant that is accepted reads back.
 
 use std::collections::BTreeMap;
 
 use cobble_objects::{Acl, Rights};
-use s3s::S3ErrorCode;
 use s3s::dto::{
     AccessControlPolicy, GetBucketAclInput, GetBucketAclOutput, GetObjectAclInput, GetObjectAclOutput, Grant, Grantee,
     Owner, Permission, PutBucketAclInput, PutBucketAclOutput, PutObjectAclInput, PutObjectAclOutput, Type,
@@ -64,7 +63,7 @@ fn interpret(list: &[Grant], owner: &str) -> Result<(Acl, Grants)> {
             Some((Type::CANONICAL_USER, Some(id), None)) => grants.entry(id.to_owned()).or_default(),
             Some((Type::GROUP, None, Some(EVERYBODY))) => &mut public,
             Some((Type::GROUP, None, Some(MEMBERS))) => &mut members,
-            _ => return Err(refusal!(NotImplemented, "Name a grantee by the id of their access key.")),
+            _ => return Err(refusal!(NotImplemented, "Name a grantee by the id of their account.")),
         };
         match permission.as_ref().map(Permission::as_str) {
             Some(Permission::READ) => rights.read = true,
@@ -110,10 +109,8 @@ pub(super) async fn requested(
         _ => return Err(refusal!(InvalidRequest, "Give a canned ACL, grant headers or a list of grants: only one.")),
     };
     for id in grants.keys() {
-        let key = call.context.key(&call.payer, id).await;
-        let is_unknown = key.as_ref().is_err_and(|refusal| *refusal.0.code() == S3ErrorCode::InvalidAccessKeyId);
-        require!(!is_unknown, InvalidArgument, "There is no access key {id}.");
-        key?;
+        let is_known = call.context.account(&call.payer, id).await?.is_some();
+        require!(is_known, InvalidArgument, "There is no account with the id {id}.");
     }
     Ok(Some((acl, grants)))
 }

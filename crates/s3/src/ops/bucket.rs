@@ -1,6 +1,6 @@
 //! Making, finding and deleting buckets. There is one region, which answers to any name.
 
-use cobble_objects::{BucketSettings, MAX_SHARDS, NewBucket};
+use cobble_objects::{Acl, BucketSettings, MAX_SHARDS, NewBucket};
 use s3s::dto::*;
 
 use super::{Reply, acl, reply};
@@ -30,6 +30,7 @@ pub(crate) async fn create_bucket(call: &Call<'_>, input: CreateBucketInput) -> 
         require!(new.shards.is_some(), InvalidArgument, "{SHARDS_HEADER} is from 1 to {MAX_SHARDS}.");
     }
     let (acl, grants) = acl::requested(call, owner, None).await?.unwrap_or_default();
+    call.check_may_create(&input.bucket, acl == Acl::Private && grants.is_empty())?;
     new.settings = BucketSettings { acl, grants: grants.clone(), ..BucketSettings::default() };
 
     // Asking again for one's own bucket succeeds, as in S3's first region, unless that would hide a difference.
@@ -46,7 +47,7 @@ pub(crate) async fn delete_bucket(call: &Call<'_>, input: DeleteBucketInput) -> 
 }
 
 pub(crate) async fn head_bucket(call: &Call<'_>, input: HeadBucketInput) -> Reply<HeadBucketOutput> {
-    call.current_bucket(&input.bucket, Action::LIST).await?;
+    call.current_bucket(&input.bucket, Action::FIND).await?;
     reply(HeadBucketOutput { bucket_region: Some(REGION.into()), ..Default::default() })
 }
 
@@ -62,7 +63,8 @@ pub(crate) async fn list_buckets(call: &Call<'_>, input: ListBucketsInput) -> Re
     let _turn = admission.admit(&call.payer, None)?;
     let mut buckets = call.objects().buckets_of(owner).await?;
     admission.owe(&call.payer, buckets.iter().map(|bucket| COST_OF_LOOKUP + cost_of_documents(bucket)).sum());
-    buckets.retain(|bucket| bucket.name.starts_with(prefix) && bucket.name > after);
+    buckets
+        .retain(|bucket| bucket.name.starts_with(prefix) && bucket.name > after && call.scope().touches(&bucket.name));
     let continuation_token = buckets.get(limit).map(|_| buckets[limit - 1].name.clone());
     let buckets = buckets.iter().take(limit).map(|bucket| Bucket {
         name: Some(bucket.name.clone()),
@@ -78,7 +80,7 @@ pub(crate) async fn get_bucket_location(
     call: &Call<'_>,
     input: GetBucketLocationInput,
 ) -> Reply<GetBucketLocationOutput> {
-    let actions = [Action::administer("s3:GetBucketLocation"), Action::LIST, Action::PUT];
+    let actions = [Action::administer("s3:GetBucketLocation"), Action::FIND, Action::PUT];
     let may_ask =
         |bucket: &_| actions.iter().try_fold(false, |any, &action| Ok(any || call.may(bucket, action, None)?));
     let bucket = call.bucket_if(&input.bucket, may_ask).await?;

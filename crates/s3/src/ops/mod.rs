@@ -44,11 +44,11 @@ fn page_size(wanted: Option<i32>) -> Result<usize> {
 }
 
 impl Call<'_> {
-    /// A member as S3 shows one. Their canonical id is the id of their access key. The name is the operator's label
+    /// A member as S3 shows one. Their canonical id is the id of their account. Its name is the operator's label
     /// for them, which strangers do not see.
     async fn member(&self, id: &str) -> Result<Owner> {
-        let key = self.context.key(&self.payer, id).await?;
-        Ok(Owner { id: Some(id.to_owned()), display_name: self.caller().map(|_| key.name.clone()) })
+        let name = self.context.account(&self.payer, id).await?.map(|account| account.name);
+        Ok(Owner { id: Some(id.to_owned()), display_name: self.caller().and(name) })
     }
 
     /// For listings, which may be open to every member. Only the owner sees the name.

@@ -1,9 +1,11 @@
 //! Multipart uploads.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use cobble_objects::{
-    Attributes, Checksum, ChecksumPlan, Error, Etag, MAX_OBJECT_SIZE, MAX_PARTS, Multipart, MultipartId, Object, Part,
-    Summary,
+    Account, Attributes, Bucket, Checksum, ChecksumPlan, Error, Etag, MAX_OBJECT_SIZE, MAX_PARTS, Multipart,
+    MultipartId, Object, Part, Summary,
 };
 use futures::Stream;
 use hyper::HeaderMap;
@@ -19,7 +21,7 @@ use s3s::{
 
 use super::{Reply, STORAGE_CLASS, etag, object::Destination, page_size, reply, size};
 use crate::{
-    access::Action,
+    access::{Action, denied},
     attributes,
     call::Call,
     checksum,
@@ -39,7 +41,14 @@ pub(super) fn checksum_names(plan: Option<ChecksumPlan>) -> (Option<dto::Checksu
 
 async fn find(call: &Call<'_>, action: Action, (bucket, key): (&str, &str), id: &str) -> Result<Multipart> {
     let bucket = call.bucket(bucket, action, Some(key)).await?;
-    Ok(call.objects().multipart(&bucket, key, id.parse()?).await?)
+    open(call, &bucket, key, id.parse()?).await
+}
+
+/// An add-only key can touch no upload but its own, or it could spoil those of its account's other keys.
+async fn open(call: &Call<'_>, bucket: &Arc<Bucket>, key: &str, id: MultipartId) -> Result<Multipart> {
+    let upload = call.objects().multipart(bucket, key, id).await?;
+    let is_own = upload.summary.initiator.as_ref() == call.key.as_ref().map(|key| &key.id);
+    if is_own || call.scope().may_change(&bucket.name, key) { Ok(upload) } else { Err(denied()) }
 }
 
 fn part_number(number: i32) -> Result<u16> {
@@ -55,7 +64,10 @@ pub(crate) async fn create_multipart_upload(
         Destination::new(call, &input.bucket, &input.key).await?;
     let plan = checksum::plan(call.header("x-amz-checksum-algorithm"), call.header("x-amz-checksum-type"))?;
     attributes.encryption = customer_key.as_ref().map(|key| key.seal(call.objects().random()));
-    let id = call.objects().begin_multipart(&bucket, key, call.caller().map(Into::into), plan, &attributes).await?;
+    let id = call
+        .objects()
+        .begin_multipart(&bucket, key, call.key.as_ref().map(|key| key.id.clone()), plan, &attributes)
+        .await?;
 
     let (checksum_algorithm, checksum_type) = checksum_names(plan);
     let abandonment = bucket.settings.abandonment(key, id.initiated());
@@ -155,8 +167,9 @@ pub(crate) async fn list_parts(call: &Call<'_>, input: ListPartsInput) -> Reply<
     })
 }
 
-pub(super) fn initiator(id: Option<String>) -> Option<dto::Initiator> {
-    id.map(|id| dto::Initiator { id: Some(id), display_name: None })
+/// S3 shows the account, where the upload holds the key.
+pub(super) fn initiator(key: Option<String>) -> Option<dto::Initiator> {
+    key.map(|key| dto::Initiator { id: Account::id_of(&key).map(Into::into), display_name: None })
 }
 
 pub(crate) async fn abort_multipart_upload(
@@ -253,12 +266,11 @@ pub(crate) async fn complete_multipart_upload(
     input: CompleteMultipartUploadInput,
 ) -> Reply<CompleteMultipartUploadOutput> {
     let (bucket, key) = (call.bucket(&input.bucket, Action::PUT, Some(&input.key)).await?, &input.key);
+    require!(call.scope().may_change(&bucket.name, key), NotImplemented, "Add-only keys cannot store objects yet.");
     let listed = input.multipart_upload.and_then(|upload| upload.parts).unwrap_or_default();
     require!(!listed.is_empty(), MalformedXML, "An upload needs at least one part.");
     let id: MultipartId = input.upload_id.parse()?;
-    let assembled = async {
-        assemble(call, call.objects().multipart(&bucket, key, id).await?, &listed, input.mpu_object_size).await
-    };
+    let assembled = async { assemble(call, open(call, &bucket, key, id).await?, &listed, input.mpu_object_size).await };
     let (summary, attributes) = match assembled.await {
         // If the answer to an earlier request was lost, this one gets it again, also if that was still under way.
         Err(refusal) if *refusal.0.code() == S3ErrorCode::NoSuchUpload => {

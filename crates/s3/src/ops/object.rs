@@ -55,9 +55,10 @@ impl<'a> Destination<'a> {
             Ok(may(Action::PUT)?
                 && (attributes.acl == Acl::Private || may(Action::PUT_WITH_ACL)?)
                 && call.may_set_acl(bucket, attributes.acl)?
-                && (attributes.tags.is_empty() || may(Action::PUT_TAGS)?))
+                && (attributes.tags.is_empty() || may(Action::PUT_WITH_TAGS)?))
         };
         let bucket = call.bucket_if(bucket, allows).await?;
+        require!(call.scope().may_change(&bucket.name, key), NotImplemented, "Add-only keys cannot store objects yet.");
         Ok(Self { bucket, key, attributes, customer_key: encryption::OF_OBJECT.read(&call.headers)? })
     }
 

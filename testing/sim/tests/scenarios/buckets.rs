@@ -87,10 +87,10 @@ fn a_node_that_has_not_heard_of_a_new_key_asks_a_quorum() {
     Setup { sites: 4, ..Setup::default() }.run(async |w| {
         let (a, late) = (w.nodes()[0], w.nodes()[3]);
         let _no_gossip = w.net().lose(Calls::named("BranchSums"));
-        let create = async || w.as_member(a, |objects| async move { objects.create_key("new").await }).await;
+        let create = async || w.as_member(a, |objects| async move { objects.create_account("new").await }).await;
         let id = without(w, late, create).await.unwrap().id.clone();
 
-        assert!(w.objects(late).keys().is_empty());
+        assert!(w.objects(late).accounts().next().is_none());
         w.as_member(late, |objects| async move { objects.key(&id).await }).await.unwrap();
     });
 }

@@ -232,7 +232,7 @@ fn finding_a_key_a_bucket_and_room_under_a_quota_waits_for_no_trip() {
             objects
                 .configure(&bucket, |settings| settings.quota = Quota { bytes: Some(10_000), objects: None })
                 .await?;
-            objects.create_key("member").await
+            objects.create_account("member").await
         });
         let id = set_up.await.unwrap().id.clone();
         w.wait(5).await;

@@ -75,7 +75,7 @@ struct Counted {
     overrules: u64,
 }
 
-/// An account as it was when a count began.
+/// The estimate as it was when a count began.
 pub(super) struct Before {
     estimate: Charge,
     added: Charge,
@@ -83,7 +83,7 @@ pub(super) struct Before {
 }
 
 #[derive(Default)]
-pub(super) struct Account {
+pub(super) struct Estimate {
     counted: Option<Counted>,
     /// Written since the last count began. It takes overwrites for new objects, so it errs high.
     added: Charge,
@@ -94,7 +94,7 @@ pub(super) struct Account {
     failed: VecDeque<(Instant, u64)>,
 }
 
-impl Account {
+impl Estimate {
     fn stored(&self, published: Published, now: Instant) -> Charge {
         let counted = match self.counted {
             Some(own) if own.overrules == published.version && now < own.at + LOWERED_AFTER => own.charge,
@@ -162,39 +162,39 @@ mod tests {
         Charge { bytes, objects: 0 }
     }
 
-    fn room(account: &Account, published: Published, now: Instant) -> u64 {
-        (1..=1000).take_while(|&more| account.has_room(QUOTA, published, bytes(more), now)).count() as u64
+    fn room(estimate: &Estimate, published: Published, now: Instant) -> u64 {
+        (1..=1000).take_while(|&more| estimate.has_room(QUOTA, published, bytes(more), now)).count() as u64
     }
 
     #[test]
     fn a_count_on_which_replicas_disagree_does_not_drop_a_recent_write() {
-        let (mut account, none, now) = (Account::default(), Published::default(), Instant::now());
-        account.add(bytes(600), now);
-        account.end_count(account.begin_count(none, now), bytes(300), false, 0, now);
-        assert_eq!(room(&account, none, now), 400);
+        let (mut estimate, none, now) = (Estimate::default(), Published::default(), Instant::now());
+        estimate.add(bytes(600), now);
+        estimate.end_count(estimate.begin_count(none, now), bytes(300), false, 0, now);
+        assert_eq!(room(&estimate, none, now), 400);
 
         let later = now + WRITES_SETTLE;
-        account.end_count(account.begin_count(none, later), bytes(300), false, 0, later);
-        assert_eq!(room(&account, none, later), 700);
+        estimate.end_count(estimate.begin_count(none, later), bytes(300), false, 0, later);
+        assert_eq!(room(&estimate, none, later), 700);
     }
 
     #[test]
     fn a_write_that_ends_during_a_count_stays_in_the_estimate() {
-        let (mut account, none, now) = (Account::default(), Published::default(), Instant::now());
-        account.add(bytes(100), now);
-        let before = account.begin_count(none, now);
-        account.add(bytes(200), now);
-        account.end_count(before, bytes(100), true, 0, now);
-        assert_eq!(room(&account, none, now), 700);
+        let (mut estimate, none, now) = (Estimate::default(), Published::default(), Instant::now());
+        estimate.add(bytes(100), now);
+        let before = estimate.begin_count(none, now);
+        estimate.add(bytes(200), now);
+        estimate.end_count(before, bytes(100), true, 0, now);
+        assert_eq!(room(&estimate, none, now), 700);
     }
 
     #[test]
     fn an_own_count_overrules_a_higher_published_one_briefly_and_a_newer_one_never() {
-        let (mut account, now) = (Account::default(), Instant::now());
+        let (mut estimate, now) = (Estimate::default(), Instant::now());
         let published = Published { version: 7, charge: bytes(900) };
-        account.end_count(account.begin_count(published, now), bytes(100), true, 7, now);
-        assert_eq!(room(&account, published, now), 900);
-        assert_eq!(room(&account, Published { version: 8, ..published }, now), 100);
-        assert_eq!(room(&account, published, now + LOWERED_AFTER), 100);
+        estimate.end_count(estimate.begin_count(published, now), bytes(100), true, 7, now);
+        assert_eq!(room(&estimate, published, now), 900);
+        assert_eq!(room(&estimate, Published { version: 8, ..published }, now), 100);
+        assert_eq!(room(&estimate, published, now + LOWERED_AFTER), 100);
     }
 }

@@ -1,0 +1,177 @@
+//! Members' accounts.
+
+use std::{sync::Arc, time::Duration};
+
+use axum::{
+    Json,
+    extract::{Path, Query, State},
+};
+use cobble_objects::{AccessKey, AccountState, Usage};
+use futures::{StreamExt, stream};
+use serde::Deserialize;
+use tokio::time::{Instant, timeout_at};
+use utoipa::IntoParams;
+use utoipa_axum::routes;
+
+use super::{Answer, Routes, aside, keys};
+use crate::{
+    Admin,
+    api::{Account, AccountDetails, AccountName, Accounts, Amount, CreatedKey, RotatedKey, Rotation},
+    words::date,
+};
+
+/// Counting an account asks the replicas of each shard of its buckets, so only a page of this size is counted.
+const MOST_COUNTED: usize = 200;
+const COUNTS_AT_ONCE: usize = 25;
+/// A page is shown after this long, without the counts that are still missing.
+const COUNT_WAIT: Duration = Duration::from_secs(10);
+
+pub(super) fn routes() -> Routes {
+    let changes =
+        Routes::new().routes(routes!(set_account_quota)).routes(routes!(rename)).routes(routes!(rotate_account));
+    let defaults = routes!(default_quota, set_default_quota);
+    changes.routes(routes!(accounts, create_account)).routes(routes!(account)).routes(defaults)
+}
+
+#[derive(Deserialize, IntoParams)]
+struct Search {
+    /// Part of a name, in any case, or the start of the id of an account or a key.
+    search: Option<String>,
+    /// The `next` of the page before.
+    after: Option<String>,
+    /// All of them, if absent. Usage is counted only with a limit of at most 200.
+    limit: Option<usize>,
+}
+
+/// Orders accounts by name, and those that share one by id. It is also the `after` of a page.
+fn place(account: &cobble_objects::Account) -> String {
+    format!("{}\t{}", account.name.to_lowercase(), account.id)
+}
+
+/// The accounts that this node has heard of, by name, with their usage
+#[utoipa::path(get, path = "/accounts", params(Search), responses((status = OK, body = Accounts)))]
+async fn accounts(
+    State(admin): State<Arc<Admin>>,
+    Query(Search { search, after, limit }): Query<Search>,
+) -> Answer<Accounts> {
+    let (objects, search) = (admin.objects.clone(), search.unwrap_or_default());
+    let (page, total, next) = aside(move || {
+        let part = search.to_lowercase();
+        let is_found = |account: &cobble_objects::Account| {
+            let mut ids = account.keys.iter().map(|key| &key.id).chain([&account.id]);
+            account.name.to_lowercase().contains(&part) || ids.any(|id| id.starts_with(&search))
+        };
+        let mut found: Vec<_> = objects.accounts().filter(is_found).map(|it| (place(&it), it)).collect();
+        let total = found.len();
+        found.retain(|(place, _)| Some(place) > after.as_ref());
+        found.sort_unstable_by(|(a, _), (b, _)| a.cmp(b));
+        let has_more = limit.is_some_and(|limit| found.len() > limit);
+        found.truncate(limit.unwrap_or(total));
+        let next = found.last().filter(|_| has_more).map(|(place, _)| place.clone());
+        (found, total, next)
+    })
+    .await?;
+    let (admin, until) = (&admin, Instant::now() + COUNT_WAIT);
+    let count = |(_, account): (_, cobble_objects::Account)| async move {
+        let mut usage = None;
+        if limit.is_some_and(|limit| limit <= MOST_COUNTED) {
+            usage = timeout_at(until, admin.objects.account_usage(&account.id)).await.ok().and_then(Result::ok);
+        }
+        describe(admin, &account, usage)
+    };
+    Ok(Json(Accounts { items: stream::iter(page).map(count).buffered(COUNTS_AT_ONCE).collect().await, total, next }))
+}
+
+/// Makes an account with the default quota, and its first key. The name must be free
+#[utoipa::path(post, path = "/accounts", request_body = AccountName, responses((status = OK, body = CreatedKey)))]
+async fn create_account(
+    State(admin): State<Arc<Admin>>,
+    Json(AccountName { name }): Json<AccountName>,
+) -> Answer<CreatedKey> {
+    let account = admin.objects.create_account(&name).await?;
+    Ok(Json(CreatedKey { key: keys::secret(&account.keys[0]), account: name }))
+}
+
+/// An account's keys, buckets, usage and quota
+#[utoipa::path(get, path = "/accounts/{name}", responses((status = OK, body = AccountDetails)))]
+async fn account(State(admin): State<Arc<Admin>>, Path(name): Path<String>) -> Answer<AccountDetails> {
+    let (objects, id) = (&admin.objects, admin.objects.account_named(&name).await?.id);
+    let (account, buckets, usage, uses) = futures::try_join!(
+        objects.current_account(&id),
+        objects.buckets_of(&id),
+        objects.account_usage(&id),
+        objects.last_uses(&id)
+    )?;
+    Ok(Json(AccountDetails {
+        account: describe(&admin, &account, Some(usage)),
+        overhead: Amount::overhead(usage),
+        buckets: buckets.iter().map(|bucket| bucket.name.clone()).collect(),
+        keys: account.keys.iter().map(|key| keys::describe(&admin, &account, key, uses.get(&key.id))).collect(),
+    }))
+}
+
+/// Limits what all of an account's buckets together may hold
+#[utoipa::path(post, path = "/accounts/{name}/quota", request_body = Amount, responses((status = OK, body = Account)))]
+async fn set_account_quota(
+    State(admin): State<Arc<Admin>>,
+    Path(name): Path<String>,
+    Json(quota): Json<Amount>,
+) -> Answer<Account> {
+    let id = admin.objects.account_named(&name).await?.id;
+    Ok(Json(describe(&admin, &*admin.objects.set_account_quota(&id, quota.into()).await?, None)))
+}
+
+/// Gives an account another name. No other account can take the old one
+#[utoipa::path(post, path = "/accounts/{name}/rename", request_body = AccountName, responses((status = OK, body = Account)))]
+async fn rename(
+    State(admin): State<Arc<Admin>>,
+    Path(name): Path<String>,
+    Json(new): Json<AccountName>,
+) -> Answer<Account> {
+    let id = admin.objects.account_named(&name).await?.id;
+    Ok(Json(describe(&admin, &*admin.objects.rename_account(&id, &new.name).await?, None)))
+}
+
+/// Replaces every key of an account that has not ended, in one change
+#[utoipa::path(post, path = "/accounts/{name}/rotate", request_body = Rotation, responses((status = OK, body = Vec<RotatedKey>)))]
+async fn rotate_account(
+    State(admin): State<Arc<Admin>>,
+    Path(name): Path<String>,
+    Json(rotation): Json<Rotation>,
+) -> Answer<Vec<RotatedKey>> {
+    let (account, now) = (admin.objects.account_named(&name).await?, admin.objects.times().await?.earlier());
+    let (lasts, overlap) = (|key: &AccessKey| !key.has_ended(now), Duration::from_secs(rotation.overlap_seconds));
+    let rotated = admin.objects.rotate_keys(&account.id, lasts, overlap).await?;
+    Ok(Json(rotated.into_iter().map(|(old, new)| keys::rotated(&account, old, &new)).collect()))
+}
+
+/// The quota that new accounts get
+#[utoipa::path(get, path = "/default-quota", responses((status = OK, body = Amount)))]
+async fn default_quota(State(admin): State<Arc<Admin>>) -> Answer<Amount> {
+    Ok(Json(admin.objects.default_quota().await?.into()))
+}
+
+/// Sets the quota of the accounts that are made from now on
+#[utoipa::path(post, path = "/default-quota", request_body = Amount, responses((status = OK, body = Amount)))]
+async fn set_default_quota(State(admin): State<Arc<Admin>>, Json(quota): Json<Amount>) -> Answer<Amount> {
+    admin.objects.set_default_quota(quota.into()).await?;
+    Ok(Json(quota))
+}
+
+pub(super) fn describe(admin: &Admin, account: &cobble_objects::Account, usage: Option<Usage>) -> Account {
+    let now = admin.cluster.times().later();
+    let state = match account.state {
+        AccountState::Active => "active",
+        AccountState::Suspended => "suspended",
+        AccountState::Deleted => "deleted",
+    };
+    Account {
+        id: account.id.clone(),
+        name: account.name.clone(),
+        created: date(account.created),
+        state: state.into(),
+        active_keys: account.keys.iter().filter(|key| key.works_at(now)).count(),
+        quota: account.quota.into(),
+        usage: usage.map(Into::into),
+    }
+}

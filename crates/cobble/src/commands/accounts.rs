@@ -1,0 +1,169 @@
+//! Members' accounts.
+
+use anyhow::Result;
+use bytesize::ByteSize;
+use cobble_admin::{
+    Client,
+    api::{self, AccountDetails, AccountName, Accounts, Amount, CreatedKey},
+    escaped,
+    words::{counted, listed, size},
+};
+
+use super::{Output, keys, say, spinner, table};
+
+#[derive(clap::Args)]
+pub struct Account {
+    #[command(subcommand)]
+    action: Action,
+}
+
+#[derive(clap::Subcommand)]
+enum Action {
+    /// Make an account with the default quota, and its first key
+    Create {
+        name: String,
+        #[command(flatten)]
+        output: Output,
+    },
+    /// List accounts by name, with their usage
+    List {
+        /// Part of a name, or the start of a key's id
+        search: Option<String>,
+        /// How many to show, with their usage
+        #[arg(long, default_value_t = 100, value_parser = clap::value_parser!(u8).range(1..=200))]
+        limit: u8,
+        /// Show every account, without counting its usage
+        #[arg(long, conflicts_with = "limit")]
+        all: bool,
+        #[command(flatten)]
+        output: Output,
+    },
+    /// Show an account's keys, buckets, usage and quota
+    Show {
+        account: String,
+        #[command(flatten)]
+        output: Output,
+    },
+    /// Limit what all of an account's buckets together may hold. A limit that is not named is lifted
+    Quota {
+        account: String,
+        #[command(flatten)]
+        quota: Quota,
+    },
+    /// Show or set the quota that new accounts get
+    DefaultQuota {
+        #[command(flatten)]
+        quota: Quota,
+        /// Let new accounts hold any amount
+        #[arg(long, conflicts_with_all = ["size", "objects"])]
+        none: bool,
+    },
+    /// Give an account another name
+    Rename { account: String, new_name: String },
+}
+
+/// The admin API's path of an account.
+pub(super) fn path(account: &str) -> String {
+    format!("accounts/{}", escaped(account))
+}
+
+impl Account {
+    pub fn run(self, client: &Client) -> Result<()> {
+        match self.action {
+            Action::Create { name, output } => {
+                keys::hand_over(&client.post::<CreatedKey>("accounts", &AccountName { name })?.key, &output)
+            }
+            Action::List { search, limit, all, output } => {
+                let limit = if all { String::new() } else { format!("&limit={limit}") };
+                let progress = spinner("Counting their objects");
+                let found: Accounts =
+                    client.get(&format!("accounts?search={}{limit}", escaped(&search.unwrap_or_default())))?;
+                drop(progress);
+                if found.next.is_some() {
+                    eprintln!("These are {} of {}. Give part of a name, or --all.", found.items.len(), found.total);
+                }
+                output.print(&found.items, |accounts| {
+                    table(["ACCOUNT", "STATE", "KEYS", "HOLDS", "MAY HOLD"], accounts.iter().map(row))
+                })
+            }
+            Action::Show { account, output } => {
+                let progress = spinner("Counting its objects");
+                let details = client.get(&path(&account))?;
+                drop(progress);
+                output.print(&details, describe)
+            }
+            Action::Quota { account, quota } => {
+                let account: api::Account = client.post(&format!("{}/quota", path(&account)), &quota.amount())?;
+                say(format!("{} may hold {}.", account.name, amounts(account.quota)))
+            }
+            Action::DefaultQuota { quota, none } => {
+                let is_given = none || quota.size.is_some() || quota.objects.is_some();
+                let quota =
+                    if is_given { client.post("default-quota", &quota.amount()) } else { client.get("default-quota") };
+                say(format!("New accounts may hold {}.", amounts(quota?)))
+            }
+            Action::Rename { account, new_name } => {
+                let renamed: api::Account =
+                    client.post(&format!("{}/rename", path(&account)), &AccountName { name: new_name })?;
+                say(format!("{account} is now called {}.", renamed.name))
+            }
+        }
+    }
+}
+
+#[derive(clap::Args)]
+pub(super) struct Quota {
+    /// At most this much, such as 50GB
+    #[arg(long)]
+    size: Option<ByteSize>,
+    /// At most this many objects
+    #[arg(long)]
+    objects: Option<u64>,
+}
+
+impl Quota {
+    pub(super) fn amount(&self) -> Amount {
+        Amount { bytes: self.size.map(|size| size.0), objects: self.objects }
+    }
+}
+
+pub(super) fn amounts(amount: Amount) -> String {
+    let limits =
+        listed(amount.bytes.map(size).into_iter().chain(amount.objects.map(|objects| counted(objects, "object"))));
+    if limits.is_empty() { "any amount".into() } else { limits }
+}
+
+pub(super) fn describe_usage(usage: Amount, overhead: Amount, quota: Amount) -> String {
+    let (metadata, uploads) = (size(overhead.bytes.unwrap_or(0)), overhead.objects.unwrap_or(0));
+    let besides = format!("{metadata} of metadata and {} count too", counted(uploads, "unfinished upload"));
+    format!("It holds {}, and may hold {}.\n{besides}.", amounts(usage), amounts(quota))
+}
+
+pub(super) fn describe_buckets(buckets: &[String]) -> String {
+    if buckets.is_empty() { "no bucket".into() } else { buckets.join(", ") }
+}
+
+fn row(account: &api::Account) -> [String; 5] {
+    let (keys, usage) = (account.active_keys.to_string(), account.usage.map_or("not counted".into(), amounts));
+    [account.name.clone(), account.state.clone(), keys, usage, amounts(account.quota)]
+}
+
+fn describe(AccountDetails { account, overhead, buckets, keys }: &AccountDetails) -> String {
+    let api::Account { name, id, state, usage, quota, .. } = account;
+    let mut lines = vec![format!("{name} ({id}) is {state}, and owns {}.", describe_buckets(buckets))];
+    lines.extend(usage.map(|usage| describe_usage(usage, *overhead, *quota)));
+    let row = |key: &api::Key| {
+        let [expires, last_used] = [&key.expires, &key.last_used].map(|time| time.as_deref().unwrap_or("never"));
+        [
+            &key.access_key_id,
+            &key.name,
+            &keys::describe_state(key),
+            expires,
+            last_used,
+            &keys::describe_scope(&key.scope),
+        ]
+        .map(str::to_owned)
+    };
+    lines.push(table(["ACCESS KEY", "NAME", "STATE", "EXPIRES", "LAST USED", "MAY"], keys.iter().map(row)));
+    lines.join("\n")
+}

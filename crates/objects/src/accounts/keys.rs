@@ -1,0 +1,298 @@
+//! An account's access keys: making, rotating and ending them.
+//!
+//! Invariant: no member gets a key that may do more, or lasts longer, than the one that asked for it. That one is
+//! judged in the same compare-and-set that makes the change, so a key that is being revoked cannot leave an heir.
+
+use std::{sync::Arc, time::Duration};
+
+use cobble_model::{Date, mutation::rule};
+use data_encoding::{BASE32_NOPAD, HEXLOWER};
+use serde::{Deserialize, Serialize};
+
+use super::{Account, AccountState, Scope};
+use crate::{Error, Objects, Result};
+
+/// Of one account. With the limits on names and scopes, it keeps a record under 27 KiB. Keys that have ended for good
+/// give up their places, and an operator's rotation is never refused.
+pub const MAX_KEYS: usize = 20;
+const MAX_NAME: usize = 128;
+/// In bytes, for a change by a member. That allows two a second, so that a thief cannot crowd out a revocation.
+const LEAST_CHARGE: u64 = 8 << 10;
+/// What follows the account's id in the id of each key but the first.
+pub(super) const SUFFIX_LENGTH: usize = 6;
+
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AccessKey {
+    pub id: String,
+    pub secret: String,
+    /// For people. It need not be unique.
+    pub name: String,
+    pub created: Date,
+    pub expires: Option<Date>,
+    pub state: KeyState,
+    /// The id of the key that a rotation has made to take its place.
+    pub replaced_by: Option<String>,
+    pub scope: Scope,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum KeyState {
+    Active,
+    /// The member has switched it off, and may switch it on again.
+    Inactive,
+    /// For good.
+    Revoked,
+}
+
+#[derive(Clone, Default)]
+pub struct NewKey {
+    pub name: String,
+    pub expires: Option<Date>,
+    pub scope: Scope,
+}
+
+/// A key, and what a request needs to know of its account.
+pub struct Signer {
+    pub account: String,
+    pub account_state: AccountState,
+    pub key: AccessKey,
+}
+
+/// Who asks for a change to an account's keys.
+#[derive(Clone, Copy)]
+pub enum Manager<'a> {
+    Operator,
+    /// By the id of the key that signed the request.
+    Member(&'a str),
+}
+
+impl AccessKey {
+    pub fn works_at(&self, now: Date) -> bool {
+        self.state == KeyState::Active && !self.has_ended(now)
+    }
+
+    pub fn has_ended(&self, now: Date) -> bool {
+        self.state == KeyState::Revoked || self.expires.is_some_and(|expires| expires <= now)
+    }
+
+    /// Whether it may make, switch and delete its account's keys. One that is being replaced may have been stolen.
+    pub fn may_manage(&self) -> bool {
+        self.scope.is_unlimited() && self.replaced_by.is_none()
+    }
+}
+
+impl NewKey {
+    pub fn named(name: &str) -> Self {
+        Self { name: name.into(), ..Self::default() }
+    }
+
+    pub(super) fn check(&self) -> Result<()> {
+        self.scope.check_size()?;
+        check_name(&self.name)
+    }
+}
+
+pub(super) fn check_name(name: &str) -> Result<()> {
+    if name.is_empty() || name.len() > MAX_NAME {
+        return Err(Error::BadKey("give a name of one line and at most 128 bytes"));
+    }
+    check_one_line(name)
+}
+
+pub(super) fn check_one_line(text: &str) -> Result<()> {
+    let is_unprintable = |char: char| char.is_control() || matches!(char, '\u{fffe}' | '\u{ffff}');
+    if text.contains(is_unprintable) { Err(Error::BadKey("give names and prefixes of one line")) } else { Ok(()) }
+}
+
+fn earlier(a: Option<Date>, b: Option<Date>) -> Option<Date> {
+    a.into_iter().chain(b).min()
+}
+
+impl Account {
+    fn key_mut(&mut self, id: &str) -> Result<&mut AccessKey> {
+        self.keys.iter_mut().find(|key| key.id == id).ok_or(Error::NoSuchAccessKey)
+    }
+
+    /// Fails unless they may change its keys. Returns when the keys that they make must end.
+    fn admit(&self, manager: Manager, now: Date) -> Result<Option<Date>> {
+        let Manager::Member(id) = manager else { return Ok(None) };
+        let may = |key: &&AccessKey| key.works_at(now) && key.may_manage() && self.state == AccountState::Active;
+        let key = self.key(id).filter(|key| may(key) || !rule("keys_are_judged_in_the_change"));
+        key.map(|key| key.expires).ok_or(Error::MayNotManageKeys)
+    }
+
+    /// Forgets the oldest keys that have ended, until there is room for one more.
+    fn make_room(&mut self, now: Date) {
+        while self.keys.len() >= MAX_KEYS
+            && let Some(ended) = self.keys.iter().position(|key| key.has_ended(now))
+        {
+            self.keys.remove(ended);
+        }
+    }
+
+    fn into_signer(self, id: &str) -> Option<Signer> {
+        let key = self.keys.into_iter().find(|key| key.id == id)?;
+        Some(Signer { account: self.id, account_state: self.state, key })
+    }
+}
+
+impl Objects {
+    /// This node's copy. It never takes a trip.
+    pub fn known_key(&self, id: &str) -> Option<Signer> {
+        self.known_account(Account::id_of(id)?)?.into_signer(id)
+    }
+
+    /// Takes a trip only if this node has not heard of the key, and the id could be one of ours.
+    pub async fn key(&self, id: &str) -> Result<Signer> {
+        if let Some(signer) = self.known_key(id) {
+            return Ok(signer);
+        }
+        let account = Account::id_of(id).ok_or(Error::NoSuchAccessKey)?;
+        let _turn = self.account_lookups.acquire().await;
+        let found = match self.known_key(id) {
+            None => Box::pin(self.current_account(account)).await.map_err(as_of_a_key)?.into_signer(id),
+            heard_meanwhile => heard_meanwhile,
+        };
+        found.ok_or(Error::NoSuchAccessKey)
+    }
+
+    pub(super) fn make_key(&self, id: String, NewKey { name, expires, scope }: NewKey) -> AccessKey {
+        let (secret, created) = (HEXLOWER.encode(&self.random::<20>()), self.now());
+        AccessKey { id, secret, name, created, expires, state: KeyState::Active, replaced_by: None, scope }
+    }
+
+    fn make_later_key(&self, account: &str, new: NewKey) -> AccessKey {
+        self.make_key(format!("{account}{}", &BASE32_NOPAD.encode(&self.random::<4>())[..SUFFIX_LENGTH]), new)
+    }
+
+    /// Gives an account one more key.
+    pub async fn add_key(&self, account: &str, manager: Manager<'_>, new: NewKey) -> Result<AccessKey> {
+        new.check()?;
+        let (key, now) = (self.make_later_key(account, new), self.times().await?.earlier());
+        let added = self.edit_keys(account, manager, |account, latest_end| {
+            if account.key(&key.id).is_none() {
+                account.make_room(now);
+                if account.keys.len() >= MAX_KEYS {
+                    return Err(Error::TooManyKeys(MAX_KEYS));
+                }
+                account.keys.push(AccessKey { expires: earlier(key.expires, latest_end), ..key.clone() });
+            }
+            Ok(())
+        });
+        added.await?.key(&key.id).filter(|added| added.secret == key.secret).cloned().ok_or(Error::Contended)
+    }
+
+    /// Replaces keys of an account by new ones with the same names, scopes and ends. The old ones go on working for
+    /// `overlap`. Returns each old key's id with its successor.
+    ///
+    /// It is one change, so with a `which` that picks every key, none that was made with an old secret is left.
+    pub async fn rotate_keys(
+        &self,
+        account: &str,
+        which: impl Fn(&AccessKey) -> bool + Send + Sync,
+        overlap: Duration,
+    ) -> Result<Vec<(String, AccessKey)>> {
+        let now = self.times().await?.earlier();
+        // All that this call has made, also in rounds that seemed lost.
+        let made = parking_lot::Mutex::new(Vec::<(String, AccessKey)>::new());
+        let rotated = self.edit_keys(account, Manager::Operator, |account, _| {
+            let mut made = made.lock();
+            if made.iter().any(|(_, new)| account.key(&new.id).is_some()) {
+                return Ok(());
+            }
+            let (first, id) = (made.len(), account.id.clone());
+            for old in account.keys.iter_mut().filter(|key| key.replaced_by.is_none() && which(key)) {
+                let expires = old.expires.filter(|&expires| expires > now);
+                let mut new =
+                    self.make_later_key(&id, NewKey { name: old.name.clone(), expires, scope: old.scope.clone() });
+                if old.state == KeyState::Inactive {
+                    new.state = old.state;
+                }
+                old.replaced_by = Some(new.id.clone());
+                // Without an overlap no clock has a say.
+                match overlap.is_zero() {
+                    true => old.state = KeyState::Revoked,
+                    false => old.expires = earlier(old.expires, Some(now + overlap)),
+                }
+                made.push((old.id.clone(), new));
+            }
+            for (_, new) in &made[first..] {
+                account.make_room(now);
+                account.keys.push(new.clone());
+            }
+            Ok(())
+        });
+        let rotated = rotated.await?;
+        Ok(made.into_inner().into_iter().filter(|(_, new)| rotated.key(&new.id).is_some()).collect())
+    }
+
+    /// A revoked key stays so.
+    pub async fn set_key_state(&self, id: &str, manager: Manager<'_>, state: KeyState) -> Result<Arc<Account>> {
+        self.edit_keys_beside(id, manager, |account| {
+            let key = account.key_mut(id)?;
+            if key.state == KeyState::Revoked && state != key.state {
+                return Err(Error::BadKey("this key is revoked for good; make a new one"));
+            }
+            key.state = state;
+            Ok(())
+        })
+        .await
+    }
+
+    /// Sets the time at which the key stops working, or with `None` lets it work for ever.
+    pub async fn expire_key(&self, id: &str, expires: Option<Date>) -> Result<Arc<Account>> {
+        self.edit_keys_beside(id, Manager::Operator, |account| account.key_mut(id).map(|key| key.expires = expires))
+            .await
+    }
+
+    /// Leaves nothing of the key.
+    pub async fn delete_key(&self, id: &str, manager: Manager<'_>) -> Result<()> {
+        let remove = |account: &mut Account| {
+            account.keys.retain(|key| key.id != id);
+            Ok(())
+        };
+        self.edit_keys_beside(id, manager, remove).await.map(drop)
+    }
+
+    /// Edits the account that this key would belong to.
+    async fn edit_keys_beside(
+        &self,
+        id: &str,
+        manager: Manager<'_>,
+        edit: impl Fn(&mut Account) -> Result<()> + Send + Sync,
+    ) -> Result<Arc<Account>> {
+        let account = Account::id_of(id).ok_or(Error::NoSuchAccessKey)?;
+        self.edit_keys(account, manager, |account, _| edit(account)).await.map_err(as_of_a_key)
+    }
+
+    /// `edit` is told when the keys that it makes must end. A member pays as for a change to a bucket.
+    async fn edit_keys(
+        &self,
+        id: &str,
+        manager: Manager<'_>,
+        edit: impl Fn(&mut Account, Option<Date>) -> Result<()> + Send + Sync,
+    ) -> Result<Arc<Account>> {
+        if let Manager::Member(key) = manager {
+            if Account::id_of(key) != Some(id) {
+                return Err(Error::NoSuchAccessKey);
+            }
+            self.rate_limits.spend(id, self.account(id).await?.record_bytes().max(LEAST_CHARGE))?;
+        }
+        let now = self.times().await?.later();
+        let last = parking_lot::Mutex::new(None);
+        self.edit_account(id, |account| {
+            // A key that ends itself must not be refused when it meets its own earlier result.
+            let mut last = last.lock();
+            if last.as_ref() != Some(account) {
+                edit(account, account.admit(manager, now)?)?;
+                *last = Some(account.clone());
+            }
+            Ok(())
+        })
+        .await
+    }
+}
+
+fn as_of_a_key(error: Error) -> Error {
+    if matches!(error, Error::NoSuchAccount) { Error::NoSuchAccessKey } else { error }
+}

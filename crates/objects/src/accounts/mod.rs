@@ -1,0 +1,179 @@
+//! Accounts: one register for each member, which holds their quota and all their access keys.
+//!
+//! So whatever is done to an account's keys is one compare-and-set, and a request finds its key, scope and account in one
+//! record of the gossip map. An account's id is the id of its first key, and the id of each later key begins with it.
+
+mod keys;
+mod last_use;
+mod names;
+mod scope;
+mod stored;
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use cobble_model::{Date, Format};
+use serde::{Deserialize, Serialize};
+
+pub(crate) use self::last_use::Uses;
+use self::stored::StoredAccount;
+pub use self::{
+    keys::{AccessKey, KeyState, MAX_KEYS, Manager, NewKey, Signer},
+    scope::{Access, Place, Scope},
+};
+use crate::{Error, Objects, Quota, Result, record::Registered};
+
+const ID_PREFIX: &str = "CK";
+const ID_LENGTH: usize = 20;
+/// How many unknown accounts are looked up at a time. Anybody can make up an id, and each costs a quorum read. The
+/// others wait.
+pub(crate) const MAX_LOOKUPS: usize = 8;
+
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Account {
+    /// What buckets, grants and policies know it by.
+    pub id: String,
+    /// What operators know it by. Only keys that were made before accounts had [unique names](names) can share one.
+    pub name: String,
+    pub created: Date,
+    pub state: AccountState,
+    /// For all the buckets that it owns together.
+    pub quota: Quota,
+    /// The oldest first.
+    pub keys: Vec<AccessKey>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum AccountState {
+    Active,
+    /// None of its keys works, until it is active again.
+    Suspended,
+    /// For good. It has no keys, and its name is free.
+    Deleted,
+}
+
+/// What each new account starts with.
+#[derive(Serialize, Deserialize)]
+struct Defaults {
+    quota: Quota,
+}
+
+cobble_model::record!(const DEFAULTS: Defaults = "defaults of accounts");
+
+impl Registered for Defaults {
+    const PREFIX: &str = "defaults of accounts";
+
+    fn encode(&self) -> Bytes {
+        DEFAULTS.encode(self)
+    }
+
+    fn decode(bytes: &[u8]) -> Result<Self> {
+        Ok(DEFAULTS.decode(bytes)?)
+    }
+}
+
+impl Account {
+    pub(crate) fn exists(&self) -> bool {
+        self.state != AccountState::Deleted
+    }
+
+    /// What each copy of its record takes, roughly.
+    pub fn record_bytes(&self) -> u64 {
+        cobble_model::format::encoded_len(self)
+    }
+
+    pub fn key(&self, id: &str) -> Option<&AccessKey> {
+        self.keys.iter().find(|key| key.id == id)
+    }
+
+    /// The id of the account that a key of this id would belong to, if it could be one of ours.
+    pub fn id_of(key: &str) -> Option<&str> {
+        let is_ours = [ID_LENGTH, ID_LENGTH + keys::SUFFIX_LENGTH].contains(&key.len()) && key.starts_with(ID_PREFIX);
+        key.get(..ID_LENGTH).filter(|_| is_ours)
+    }
+}
+
+impl Objects {
+    /// This node's copy. It never takes a trip.
+    pub fn known_account(&self, id: &str) -> Option<Account> {
+        self.cached::<StoredAccount>(id).map(Account::from).filter(Account::exists)
+    }
+
+    /// Takes a trip only if this node has not heard of the account, and the id could be one of ours.
+    pub async fn account(&self, id: &str) -> Result<Account> {
+        if let Some(account) = self.known_account(id) {
+            return Ok(account);
+        }
+        let _turn = self.account_lookups.acquire().await;
+        match self.known_account(id) {
+            Some(heard_meanwhile) => Ok(heard_meanwhile),
+            None => Box::pin(self.current_account(id)).await,
+        }
+    }
+
+    /// The account as it is now, by quorum.
+    pub async fn current_account(&self, id: &str) -> Result<Account> {
+        let found = if Account::id_of(id) == Some(id) { self.lookup::<StoredAccount>(id).await? } else { None };
+        found.map(Account::from).filter(Account::exists).ok_or(Error::NoSuchAccount)
+    }
+
+    /// Every account that this node has heard of, in order of id.
+    pub fn accounts(&self) -> impl Iterator<Item = Account> + use<> {
+        self.all_cached::<StoredAccount>().map(Account::from).filter(Account::exists)
+    }
+
+    /// Deleting is final, and leaves the account's buckets as they are.
+    pub async fn set_account_state(&self, id: &str, state: AccountState) -> Result<Arc<Account>> {
+        self.edit_account(id, |account| {
+            account.state = state;
+            account.keys.retain(|_| state != AccountState::Deleted);
+            Ok(())
+        })
+        .await
+    }
+
+    pub async fn default_quota(&self) -> Result<Quota> {
+        Ok(self.lookup::<Defaults>("").await?.map(|defaults| defaults.quota).unwrap_or_default())
+    }
+
+    /// For the accounts that are made from now on.
+    pub async fn set_default_quota(&self, quota: Quota) -> Result<()> {
+        self.check_accounts_are_on()?;
+        self.change("", |_| Some(Defaults { quota })).await.map(drop)
+    }
+
+    fn check_accounts_are_on(&self) -> Result<()> {
+        self.require_format(Format::ACCOUNTS_AND_VERSIONS)
+    }
+
+    /// Changes nothing if `edit` fails. `edit` may run several times, and may meet its own earlier result.
+    pub(crate) async fn edit_account(
+        &self,
+        id: &str,
+        edit: impl Fn(&mut Account) -> Result<()> + Send + Sync,
+    ) -> Result<Arc<Account>> {
+        let edited = |held: Option<StoredAccount>| {
+            let mut account = held.map(Account::from).filter(Account::exists).ok_or(Error::NoSuchAccount)?;
+            edit(&mut account)?;
+            self.storable(account)
+        };
+        let refusal = parking_lot::Mutex::new(None);
+        let changed = self.change(id, |held| {
+            let (changed, error) = edited(held).map_or_else(|error| (None, Some(error)), |it| (Some(it), None));
+            *refusal.lock() = error;
+            changed
+        });
+        let changed = changed.await?;
+        refusal.into_inner().map_or(Ok(()), Err)?;
+        changed.map(|stored| Arc::new(stored.into())).ok_or(Error::NoSuchAccount)
+    }
+
+    /// Fails if some node might be unable to read it.
+    fn storable(&self, account: Account) -> Result<StoredAccount> {
+        let stored = StoredAccount::from(account);
+        if !matches!(stored, StoredAccount::V1(_)) && cobble_model::mutation::rule("accounts_wait_for_their_format") {
+            self.check_accounts_are_on()?;
+        }
+        Ok(stored)
+    }
+}

@@ -1,0 +1,127 @@
+//! Making accounts, and finding them by name.
+//!
+//! Invariant: an account takes a name only while that name's **claim**, a register, holds the account's id. A claim
+//! passes to another id only once its account is deleted, which is final. So an account keeps its earlier names too.
+//!
+//! Whoever finds a claim whose account does not exist yet makes the account under that id. So those who race for a
+//! name, or come after a crash, meet in the account's register, where one of them wins.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use cobble_model::mutation::rule;
+use data_encoding::BASE32_NOPAD;
+
+use super::{Account, AccountState, ID_LENGTH, ID_PREFIX, NewKey, StoredAccount, keys::check_name};
+use crate::{Error, Objects, Result, record::Registered};
+
+cobble_model::record!(const CLAIM: String = "claim to an account's name");
+
+fn claim_of(name: &str) -> Vec<u8> {
+    [b"account name/", name.as_bytes()].concat()
+}
+
+impl Objects {
+    /// Makes an account with one key, which has the same name.
+    pub async fn create_account(&self, name: &str) -> Result<Arc<Account>> {
+        self.check_accounts_are_on()?;
+        self.create_named(name, NewKey::named(name)).await
+    }
+
+    /// Makes a key in an account of its own. If the name is taken, the account gets it with a few letters more.
+    pub async fn create_lone_key(&self, key: NewKey) -> Result<Arc<Account>> {
+        match self.create_named(&key.name, key.clone()).await {
+            Err(Error::NameTaken(_)) => {
+                let name = format!("{}-{}", key.name, BASE32_NOPAD.encode(&self.random::<5>()).to_lowercase());
+                self.create_named(&name, key).await
+            }
+            made => made,
+        }
+    }
+
+    async fn create_named(&self, name: &str, first: NewKey) -> Result<Arc<Account>> {
+        first.check()?;
+        let mut id = format!("{ID_PREFIX}{}", BASE32_NOPAD.encode(&self.random::<16>()));
+        id.truncate(ID_LENGTH);
+        let mut quota = Default::default();
+        if self.check_accounts_are_on().is_ok() {
+            (id, quota) = futures::try_join!(self.claim(name, &id), self.default_quota())?;
+        }
+        let key = self.make_key(id.clone(), first);
+        let account = Account {
+            id,
+            name: name.into(),
+            created: key.created,
+            state: AccountState::Active,
+            quota,
+            keys: vec![key],
+        };
+        self.storable(account.clone())?;
+        let made =
+            self.change(&account.id, |held: Option<StoredAccount>| held.is_none().then(|| account.clone().into()));
+        let made = Account::from(made.await?.ok_or(Error::NoSuchAccount)?);
+        let is_ours = made.key(&account.id).is_some_and(|key| key.secret == account.keys[0].secret);
+        if is_ours { Ok(Arc::new(made)) } else { Err(Error::NameTaken(name.into())) }
+    }
+
+    pub async fn rename_account(&self, id: &str, name: &str) -> Result<Arc<Account>> {
+        self.check_accounts_are_on()?;
+        check_name(name)?;
+        if self.claim(name, id).await? != id {
+            return Err(Error::NameTaken(name.into()));
+        }
+        self.edit_account(id, |account| {
+            account.name = name.into();
+            Ok(())
+        })
+        .await
+    }
+
+    /// Claims a name for this id, if it is free. Returns the id that has the claim.
+    async fn claim(&self, name: &str, id: &str) -> Result<String> {
+        // Older keys have no claims.
+        if self.known_accounts_named(name).iter().any(|account| account.id != id) {
+            return Err(Error::NameTaken(name.into()));
+        }
+        let (register, mut deleted) = (claim_of(name), None::<Bytes>);
+        loop {
+            let is_free = |held: Option<&Bytes>| held == deleted.as_ref() || !rule("a_name_has_one_claim");
+            let held = self.cluster.change_quietly(&register, |held| is_free(held).then(|| CLAIM.encode(&id.into())));
+            let held = held.await?.ok_or(Error::Unreadable)?;
+            let holder = CLAIM.decode(&held)?;
+            if holder == id || !self.lookup::<StoredAccount>(&holder).await?.is_some_and(|it| it.is_tombstone()) {
+                return Ok(holder);
+            }
+            deleted = Some(held);
+        }
+    }
+
+    /// Decodes only the records in which the name occurs.
+    fn known_accounts_named(&self, name: &str) -> Vec<Account> {
+        let finder = memchr::memmem::Finder::new(name);
+        let records = self.cluster.gossip().matching(StoredAccount::PREFIX.as_bytes(), |it| finder.find(it).is_some());
+        let accounts = records.iter().filter_map(|record| StoredAccount::from_value(record).ok()).map(Account::from);
+        accounts.filter(|account| account.exists() && account.name == name).collect()
+    }
+
+    /// The account that an operator means: by its name, by its id, or by the id of one of its keys.
+    pub async fn account_named(&self, name: &str) -> Result<Account> {
+        if let Some(id) = Account::id_of(name) {
+            match self.account(id).await {
+                Ok(account) if id == name || account.key(name).is_some() => return Ok(account),
+                Ok(_) | Err(Error::NoSuchAccount) => {}
+                Err(error) => return Err(error),
+            }
+        }
+        let mut known = self.known_accounts_named(name);
+        if known.len() > 1 {
+            return Err(Error::NameShared(name.into(), known.into_iter().map(|account| account.id).collect()));
+        }
+        if let Some(account) = known.pop() {
+            return Ok(account);
+        }
+        let claim = self.cluster.lookup_quietly(&claim_of(name)).await?.ok_or(Error::NoSuchAccount)?;
+        let account = self.current_account(&CLAIM.decode(&claim)?).await?;
+        if account.name == name { Ok(account) } else { Err(Error::NoSuchAccount) }
+    }
+}

@@ -1,0 +1,130 @@
+//! What one key may do of all that its account may. A scope only narrows: it opens nothing that a policy or an ACL
+//! does not.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+/// Every node keeps every scope in memory, and decodes it for each request of the account.
+const MAX_BYTES: u64 = 1024;
+const MAX_PLACES: usize = 16;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Scope {
+    /// Where the key works. If there is none, everywhere.
+    pub only: Vec<Place>,
+    pub access: Access,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Access {
+    #[default]
+    Full,
+    ReadOnly,
+    /// It reads, and stores objects under keys that hold none. It replaces and deletes objects only in these places.
+    AddOnly {
+        except: Vec<Place>,
+    },
+}
+
+/// A bucket, or those of its keys that begin with a prefix. It is written `bucket` or `bucket/prefix`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Place {
+    bucket: String,
+    prefix: String,
+}
+
+impl std::str::FromStr for Place {
+    type Err = crate::Error;
+
+    fn from_str(text: &str) -> crate::Result<Self> {
+        let (bucket, prefix) = text.split_once('/').unwrap_or((text, ""));
+        let is_in_a_name = |byte: u8| byte.is_ascii_lowercase() || byte.is_ascii_digit() || b".-".contains(&byte);
+        if bucket.is_empty() || !bucket.bytes().all(is_in_a_name) || prefix.contains(['*', ',']) {
+            return Err(crate::Error::BadKey("write a place as BUCKET or BUCKET/PREFIX, with no star or comma"));
+        }
+        super::keys::check_one_line(prefix)?;
+        Ok(Self { bucket: bucket.into(), prefix: prefix.into() })
+    }
+}
+
+impl fmt::Display for Place {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}{}{}", self.bucket, if self.prefix.is_empty() { "" } else { "/" }, self.prefix)
+    }
+}
+
+impl Place {
+    fn holds(&self, bucket: &str, key: &str) -> bool {
+        self.bucket == bucket && key.starts_with(&self.prefix)
+    }
+}
+
+impl Scope {
+    pub(super) fn check_size(&self) -> crate::Result<()> {
+        let exceptions = if let Access::AddOnly { except } = &self.access { except.len() } else { 0 };
+        if self.only.len() + exceptions > MAX_PLACES || cobble_model::format::encoded_len(self) > MAX_BYTES {
+            return Err(crate::Error::BadKey("a key may name 16 places, of a thousand bytes together; name fewer"));
+        }
+        Ok(())
+    }
+
+    pub fn is_unlimited(&self) -> bool {
+        self.only.is_empty() && self.access == Access::Full
+    }
+
+    /// Whether it covers any part of the bucket.
+    pub fn touches(&self, bucket: &str) -> bool {
+        self.only.is_empty() || self.only.iter().any(|place| place.bucket == bucket)
+    }
+
+    /// Whether it covers this key, and so every key that begins with it. The empty one stands for the whole bucket.
+    pub fn covers(&self, bucket: &str, key: &str) -> bool {
+        self.only.is_empty() || self.only.iter().any(|place| place.holds(bucket, key))
+    }
+
+    pub fn may_add(&self, bucket: &str, key: &str) -> bool {
+        self.covers(bucket, key) && self.access != Access::ReadOnly
+    }
+
+    /// Whether it may replace, edit or delete the object.
+    pub fn may_change(&self, bucket: &str, key: &str) -> bool {
+        self.covers(bucket, key)
+            && match &self.access {
+                Access::Full => true,
+                Access::ReadOnly => false,
+                Access::AddOnly { except } => except.iter().any(|place| place.holds(bucket, key)),
+            }
+    }
+
+    /// Whether it may change the bucket's settings, or delete it.
+    pub fn may_configure(&self, bucket: &str) -> bool {
+        self.covers(bucket, "") && self.access == Access::Full
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn places(texts: &[&str]) -> Vec<Place> {
+        texts.iter().map(|text| text.parse().unwrap()).collect()
+    }
+
+    #[test]
+    fn a_place_is_not_a_prefix_of_bucket_names() {
+        let scope = Scope { only: places(&["photos", "backups/laptop/"]), access: Access::Full };
+        assert!(scope.covers("photos", "") && scope.covers("backups", "laptop/a") && scope.touches("backups"));
+        assert!(!scope.covers("photos2", "a") && !scope.covers("backups", "laptop") && !scope.touches("backup"));
+        assert!(scope.may_configure("photos") && !scope.may_configure("backups"));
+    }
+
+    #[test]
+    fn an_exception_opens_neither_the_settings_nor_anything_outside_the_scope() {
+        let access = Access::AddOnly { except: places(&["backups", "photos"]) };
+        let scope = Scope { only: places(&["backups"]), access };
+        assert!(
+            scope.may_change("backups", "a") && !scope.may_change("photos", "a") && !scope.may_configure("backups")
+        );
+    }
+}

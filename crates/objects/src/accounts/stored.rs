@@ -1,0 +1,104 @@
+//! The versions of an account's record.
+//!
+//! An account that the first version can describe is always written in it. So there is nothing to migrate, and all that
+//! the older release could do also works in the middle of an upgrade.
+
+use bytes::Bytes;
+use cobble_model::Date;
+use serde::{Deserialize, Serialize};
+
+use super::{AccessKey, Account, AccountState, KeyState, Scope};
+use crate::{Quota, Result, record::Registered};
+
+#[derive(Serialize, Deserialize)]
+pub(super) enum StoredAccount {
+    V1(OneKey),
+    /// Since [`cobble_model::Format::ACCOUNTS_AND_VERSIONS`].
+    V2(Account),
+}
+
+/// An account with one key, which has the account's id and name, and may do everything.
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct OneKey {
+    id: String,
+    secret: String,
+    name: String,
+    created: Date,
+    expires: Option<Date>,
+    revoked: bool,
+    quota: Quota,
+}
+
+cobble_model::record!(const ACCOUNT: enum StoredAccount = "access key");
+
+impl Registered for StoredAccount {
+    const PREFIX: &str = "key/";
+
+    fn encode(&self) -> Bytes {
+        ACCOUNT.encode(self)
+    }
+
+    fn decode(bytes: &[u8]) -> Result<Self> {
+        Ok(ACCOUNT.decode(bytes)?)
+    }
+
+    fn is_tombstone(&self) -> bool {
+        matches!(self, Self::V2(account) if !account.exists())
+    }
+}
+
+impl From<StoredAccount> for Account {
+    fn from(stored: StoredAccount) -> Self {
+        let OneKey { id, secret, name, created, expires, revoked, quota } = match stored {
+            StoredAccount::V1(key) => key,
+            StoredAccount::V2(account) => return account,
+        };
+        let state = if revoked { KeyState::Revoked } else { KeyState::Active };
+        let (scope, replaced_by) = (Scope::default(), None);
+        let key = AccessKey { id: id.clone(), secret, name: name.clone(), created, expires, state, replaced_by, scope };
+        Self { id, name, created, state: AccountState::Active, quota, keys: vec![key] }
+    }
+}
+
+impl From<Account> for StoredAccount {
+    fn from(account: Account) -> Self {
+        let simple =
+            account.keys.first().cloned().map(|AccessKey { id, secret, name, created, expires, state, .. }| OneKey {
+                id,
+                secret,
+                name,
+                created,
+                expires,
+                revoked: state == KeyState::Revoked,
+                quota: account.quota,
+            });
+        match simple.filter(|simple| Account::from(Self::V1(simple.clone())) == account) {
+            Some(simple) => Self::V1(simple),
+            None => Self::V2(account),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn arbitrary_bytes_never_panic_the_decoder(version in 0..2u8, rest: Vec<u8>) {
+            let _ = StoredAccount::from_value(&Bytes::from([&[version], &rest[..]].concat()));
+        }
+
+        #[test]
+        fn a_key_of_the_first_version_is_written_back_as_it_was(
+            id: String, secret: String, name: String, expires: Option<u64>, revoked: bool, bytes: Option<u64>,
+        ) {
+            let (created, expires) = (Date::from_micros(7), expires.map(Date::from_micros));
+            let quota = Quota { bytes, objects: None };
+            let old = StoredAccount::V1(OneKey { id, secret, name, created, expires, revoked, quota });
+            prop_assert_eq!(old.to_value(), StoredAccount::from(Account::from(old)).to_value());
+        }
+    }
+}
