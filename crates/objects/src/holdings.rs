@@ -24,7 +24,7 @@ const REMOVALS_AT_ONCE: usize = 128;
 
 /// A thousand buckets with a policy of 700 bytes each, or eight whose documents all have the largest size.
 const BUDGET: u64 = 1 << 20;
-const MAX_BUCKETS: usize = 1000;
+pub const MAX_BUCKETS: usize = 1000;
 /// Bytes are held in steps of this. One covers a plain bucket.
 const STEP: u64 = 256;
 /// Each change sends the whole record to every site. A member may send a budget at once through one node, and then one

@@ -54,6 +54,7 @@ pub use cobble_cluster::{Edited, Times};
 pub use cobble_model::{Date, Format, shards::MAX_SHARDS};
 pub use draft::Draft;
 pub use error::{Error, Result};
+pub use holdings::MAX_BUCKETS;
 pub use import::Uploaded;
 pub use inspect::{Inspected, InspectedEntry};
 pub use lifecycle::{DAY, Expiry, Rule, VersionRule};
@@ -97,6 +98,7 @@ impl Objects {
             account_lookups: Semaphore::new(accounts::MAX_LOOKUPS),
             uses: Default::default(),
         });
+        objects.cluster.gossip().watch(moving::is_moving);
         objects.cluster.spawn(housekeeping::run(objects.clone()));
         objects.cluster.spawn(fitting::run(objects.clone()));
         objects
@@ -119,7 +121,7 @@ impl Objects {
 
     /// Refuses a feature whose records some node may be unable to read.
     pub fn require_format(&self, format: Format) -> Result<()> {
-        if self.cluster.format() >= format { Ok(()) } else { Err(Error::NeedsUpgrade) }
+        if self.cluster.has_format(format) { Ok(()) } else { Err(Error::NeedsUpgrade) }
     }
 
     /// This node's id.

@@ -20,6 +20,7 @@ use crate::{
     deletion::State,
     names::{KINDS, PART},
     object, part,
+    record::Registered,
     shards::{Move, ShardSet},
 };
 
@@ -50,6 +51,12 @@ pub struct Destination {
     pub home: Option<String>,
     /// A number to keep, or 0 to let it follow the bucket's size and traffic. Otherwise that stays as it is.
     pub shards: Option<u16>,
+}
+
+/// Whether a record of the gossip map is that of a bucket on the move.
+pub(crate) fn is_moving(name: &[u8], value: &bytes::Bytes) -> bool {
+    name.starts_with(Bucket::PREFIX.as_bytes())
+        && Bucket::from_value(value).is_ok_and(|it| it.exists() && it.moving.is_some())
 }
 
 impl Objects {
@@ -93,7 +100,7 @@ impl Objects {
 
     /// Takes up the moves that are this node's, and those of dead nodes for which it is the housekeeper.
     pub(crate) fn resume_moves(self: &Arc<Self>) {
-        for bucket in self.all_cached::<Bucket>().filter(Bucket::exists) {
+        for bucket in self.cluster.gossip().watched().iter().flat_map(Bucket::from_value) {
             let Some(Move { mover, .. }) = bucket.moving else { continue };
             let is_abandoned = || !self.cluster.is_up(mover) && self.is_housekeeper(&bucket);
             if (mover == self.cluster.id() || is_abandoned()) && rule("moves_are_resumed") {

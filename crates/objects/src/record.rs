@@ -38,14 +38,17 @@ impl Objects {
     }
 
     pub(crate) fn all_cached<T: Registered>(&self) -> impl Iterator<Item = T> + use<T> {
-        self.sample_cached(usize::MAX)
+        let records = self.cluster.gossip().matching(T::PREFIX.as_bytes(), |_| true);
+        records.into_iter().filter_map(|bytes| T::from_value(&bytes).ok())
     }
 
-    /// At most this many of them, at even steps.
+    /// At most this many of them, picked at random.
     pub(crate) fn sample_cached<T: Registered>(&self, most: usize) -> impl Iterator<Item = T> + use<T> {
-        let records = self.cluster.gossip().with_prefix(T::PREFIX.as_bytes());
-        let step = records.len().div_ceil(most).max(1);
-        records.into_iter().step_by(step).filter_map(|(_, bytes)| T::from_value(&bytes).ok())
+        self.cluster
+            .gossip()
+            .sample(T::PREFIX.as_bytes(), most)
+            .into_iter()
+            .filter_map(|bytes| T::from_value(&bytes).ok())
     }
 
     /// The record in force, by quorum.

@@ -72,15 +72,20 @@ pub struct Quota {
 
 impl Objects {
     pub async fn bucket_usage(&self, bucket: &Bucket) -> Result<Usage> {
-        Ok(self.count(std::slice::from_ref(bucket)).await?.0)
+        self.usage_of(std::slice::from_ref(bucket)).await
     }
 
     /// Of all the buckets that the account owns.
     pub async fn account_usage(&self, id: &str) -> Result<Usage> {
-        Ok(self.count(&self.known_buckets_of(id).await?).await?.0)
+        self.usage_of(&self.known_buckets_of(id).await?).await
     }
 
-    pub(crate) async fn known_buckets_of(&self, owner: &str) -> Result<Vec<Bucket>> {
+    pub async fn usage_of(&self, buckets: &[Bucket]) -> Result<Usage> {
+        Ok(self.count(buckets).await?.0)
+    }
+
+    /// This node's copies of the buckets that an account owns.
+    pub async fn known_buckets_of(&self, owner: &str) -> Result<Vec<Bucket>> {
         let buckets = self.holdings(owner).await?.into_iter().filter_map(|name| self.cached::<Bucket>(&name));
         Ok(buckets.filter(|bucket| bucket.exists() && bucket.owner == owner).collect())
     }

@@ -80,11 +80,17 @@ pub(super) enum Merged {
     Doubtful,
 }
 
+/// A test of a record's name and value.
+pub(super) type Watch = fn(&[u8], &Bytes) -> bool;
+
 pub(super) struct Map {
     records: BTreeMap<Bytes, GossipRecord>,
     fingerprints: BTreeMap<RecordPlace, u64>,
     /// The names of the tombstones, ordered by version.
     tombstones: BTreeSet<(u64, Bytes)>,
+    /// The names of the records that pass `is_watched`.
+    watched: BTreeSet<Bytes>,
+    is_watched: Watch,
     leaf_sums: Vec<u64>,
     pub digest: u64,
     /// The size of all names and values.
@@ -95,11 +101,13 @@ pub(super) struct Map {
 
 impl Map {
     pub(super) fn new(dropped_through: u64) -> Self {
-        let (records, fingerprints, tombstones) = Default::default();
+        let (records, fingerprints, tombstones, watched) = Default::default();
         Self {
             records,
             fingerprints,
             tombstones,
+            watched,
+            is_watched: |_, _| false,
             leaf_sums: vec![0; LEAVES.into()],
             digest: 0,
             bytes: 0,
@@ -114,6 +122,23 @@ impl Map {
     pub(super) fn with_prefix<'a>(&'a self, prefix: &'a [u8]) -> impl Iterator<Item = (&'a Bytes, &'a GossipRecord)> {
         let records = self.records.range::<[u8], _>((Bound::Included(prefix), Bound::Unbounded));
         records.take_while(move |(name, _)| name.starts_with(prefix))
+    }
+
+    /// The values under a prefix in the order of their leaves, which is a random one. It starts elsewhere after each
+    /// change.
+    pub(super) fn shuffled<'a>(&'a self, prefix: &'a [u8]) -> impl Iterator<Item = &'a Bytes> {
+        let start = (self.digest as u16 % LEAVES, Bytes::new());
+        let places = self.fingerprints.range(start.clone()..).chain(self.fingerprints.range(..start));
+        places.filter(move |((_, name), _)| name.starts_with(prefix)).map(|((_, name), _)| &self.records[name].value)
+    }
+
+    pub(super) fn watch(&mut self, test: Watch) {
+        let passing = self.records.iter().filter(|(name, record)| test(name, &record.value));
+        (self.watched, self.is_watched) = (passing.map(|(name, _)| name.clone()).collect(), test);
+    }
+
+    pub(super) fn watched(&self) -> impl Iterator<Item = &Bytes> {
+        self.watched.iter().map(|name| &self.records[name].value)
     }
 
     /// Takes a record from a peer.
@@ -149,6 +174,9 @@ impl Map {
         if record.kind == RecordKind::Tombstone {
             self.tombstones.insert((record.version, name.clone()));
         }
+        if (self.is_watched)(&name, &value) {
+            self.watched.insert(name.clone());
+        }
         self.records.insert(name, GossipRecord { value, ..*record });
     }
 
@@ -158,6 +186,7 @@ impl Map {
         let fingerprint = self.fingerprints.remove(&place).unwrap_or_default();
         self.add_to_sums(place.0, fingerprint.wrapping_neg());
         self.bytes -= (name.len() + record.value.len()) as u64;
+        self.watched.remove(&name);
         self.tombstones.remove(&(record.version, name));
     }
 
@@ -287,6 +316,19 @@ mod tests {
         let (whole, hundredth): (usize, usize) = (whole.iter().sum(), pull(&mut ours, &theirs).iter().sum());
         println!("all: {whole} bytes, a hundredth: {hundredth}");
         assert!(hundredth < whole / 30);
+    }
+
+    #[test]
+    fn the_watched_records_follow_every_change_and_a_shuffle_has_each_record_once() {
+        let (mut map, name) = (filled(names().take(1000), 1), Bytes::from("bucket/7"));
+        map.insert(b"key/7", &record(1, RecordKind::Register, 2));
+        map.watch(|_, value| value.len() == 2);
+        for (size, watched) in [(2, 2), (2, 2), (1, 1), (2, 2)] {
+            map.insert(&name, &record(2, RecordKind::Register, size));
+            assert_eq!(map.watched().count(), watched);
+        }
+        map.remove(&name);
+        assert_eq!((map.watched().count(), map.shuffled(b"bucket/").count()), (1, 999));
     }
 
     #[test]

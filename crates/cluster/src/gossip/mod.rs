@@ -89,6 +89,22 @@ impl Gossip {
         self.map.read().with_prefix(prefix).map(|(_, record)| &record.value).filter(|it| test(it)).cloned().collect()
     }
 
+    /// At most this many of the values under a prefix, picked at random.
+    pub fn sample(&self, prefix: &[u8], most: usize) -> Vec<Bytes> {
+        self.map.read().shuffled(prefix).take(most).cloned().collect()
+    }
+
+    /// From now on tests each record as it changes, so that the few which pass are found without a search. There is one
+    /// such test at a time.
+    pub fn watch(&self, test: fn(&[u8], &Bytes) -> bool) {
+        self.map.write().watch(test);
+    }
+
+    /// The values that pass the test of [`Self::watch`].
+    pub fn watched(&self) -> Vec<Bytes> {
+        self.map.read().watched().cloned().collect()
+    }
+
     /// Changes whenever any record does, and is equal on nodes that hold the same.
     pub fn digest(&self) -> u64 {
         self.map.read().digest

@@ -77,6 +77,14 @@ impl Cluster {
         self.peers.formats.state().format
     }
 
+    /// Whether this format is in force. A new cluster chooses its first one now, so as to refuse no early request.
+    pub fn has_format(&self, format: Format) -> bool {
+        if self.format() < format {
+            self.choose_first_format();
+        }
+        self.format() >= format
+    }
+
     /// The format that this node's store is known to have.
     pub fn saved_format(&self) -> Option<Format> {
         self.peers.formats.saved.lock().map(|saved| saved.state.format)
