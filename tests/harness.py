@@ -77,6 +77,12 @@ def s3_client(url, key, verify=None, **config):
     )
 
 
+def iam_client(url, key):
+    credentials = {f"aws_{name}": key[name] for name in ("access_key_id", "secret_access_key")}
+    config = Config(retries={"total_max_attempts": 1}, read_timeout=PATIENCE, proxies={})
+    return boto3.session.Session().client("iam", "us-east-1", endpoint_url=url, config=config, **credentials)
+
+
 def client_environment(url, key):
     """What the AWS CLI and rclone (as the remote `cobble:`) need, and nothing of the user's own settings."""
     return {
@@ -99,8 +105,8 @@ def client_environment(url, key):
 
 
 class Node:
-    def __init__(self, folder, zone, host, port):
-        self.dir, self.zone, self.host = Path(folder), zone, host
+    def __init__(self, folder, zone, host, port, binary=COBBLE):
+        self.dir, self.zone, self.host, self.binary = Path(folder), zone, host, binary
         self.port, self.s3_port, self.admin_port = port, port + 1, port + 2
         self.s3_url, self.admin_url = f"http://{host}:{self.s3_port}", f"http://{host}:{self.admin_port}"
         self.log = self.dir.with_suffix(".log")
@@ -115,7 +121,7 @@ class Node:
             file.write(f"\n{settings}\n")
 
     def cli(self, *arguments, **options):
-        return cobble(*arguments, "--dir", self.dir, **options)
+        return run(self.binary, *arguments, "--dir", self.dir, **options)
 
     def json(self, *arguments):
         return json.loads(self.cli(*arguments, "--json").stdout)
@@ -141,7 +147,7 @@ class Node:
     def start(self, wrapper=()):
         """Returns once the admin port answers. `wrapper` is a command that runs the node, such as `prlimit`."""
         with open(self.log, "a") as log:
-            command = [*wrapper, COBBLE, "serve", "--dir", self.dir, "--supervised"]
+            command = [*wrapper, self.binary, "serve", "--dir", self.dir, "--supervised"]
             self.process = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=log, stderr=log)
         wait_for(f"{self.dir.name} to listen", lambda: self.health() is not None)
 
@@ -177,8 +183,8 @@ class Node:
 class Cluster:
     """Starts empty. `form` makes it the usual cluster, and `close` ends its processes and deletes its data."""
 
-    def __init__(self, folder, settings="", partitions=None):
-        self.dir, self.settings, self.partitions = Path(folder), settings, partitions
+    def __init__(self, folder, settings="", partitions=None, binary=COBBLE):
+        self.dir, self.settings, self.partitions, self.binary = Path(folder), settings, partitions, binary
         self.host = private_address()
         self.nodes, self.key = [], None
         self._ports = itertools.count(random.SystemRandom().randrange(10_000, 30_000), 3)
@@ -193,7 +199,7 @@ class Cluster:
 
     def blank(self, zone):
         """A node that has a place and ports, but has not been through `init`."""
-        node = Node(self.dir / f"{zone}-{len(self.nodes)}", zone, self.host, next(self._ports))
+        node = Node(self.dir / f"{zone}-{len(self.nodes)}", zone, self.host, next(self._ports), self.binary)
         self.nodes.append(node)
         return node
 

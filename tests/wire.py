@@ -26,6 +26,17 @@ def refused(code):
     assert caught.value.response["Error"]["Code"] == code
 
 
+def works(call, *arguments, **options):
+    """False if the request gets 403. Any other failure is no answer."""
+    try:
+        call(*arguments, **options)
+    except ClientError as error:
+        if error.response["ResponseMetadata"]["HTTPStatusCode"] != 403:
+            raise
+        return False
+    return True
+
+
 def read(s3, bucket, key, **options):
     return s3.get_object(Bucket=bucket, Key=key, **options)["Body"].read()
 

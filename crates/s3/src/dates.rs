@@ -36,9 +36,14 @@ pub(crate) fn parse_http_date(text: &str) -> Option<Date> {
 }
 
 pub(crate) fn amz_date(time: Date) -> Option<AmzDate> {
+    AmzDate::parse(&iso_date(time).replace(['-', ':'], "")).ok()
+}
+
+/// As IAM writes it.
+pub(crate) fn iso_date(time: Date) -> String {
     let time = OffsetDateTime::from(system_time(time));
     let ((year, month, day), (hour, minute, second)) = (time.to_calendar_date(), time.to_hms());
-    AmzDate::parse(&format!("{year:04}{:02}{day:02}T{hour:02}{minute:02}{second:02}Z", u8::from(month))).ok()
+    format!("{year:04}-{:02}-{day:02}T{hour:02}:{minute:02}:{second:02}Z", u8::from(month))
 }
 
 pub(crate) fn from_amz_date(date: &AmzDate) -> Option<Date> {

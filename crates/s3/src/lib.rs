@@ -29,6 +29,7 @@ mod encryption;
 pub mod fuzz;
 mod headers;
 mod http;
+mod iam;
 mod intake;
 mod json;
 mod ops;

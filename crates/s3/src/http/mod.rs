@@ -1,10 +1,12 @@
-//! The HTTP server. One port serves S3, browser forms and websites, told apart by the Host header and the method.
+//! The HTTP server. One port serves S3, browser forms, IAM and websites, told apart by the Host header, the method and the
+//! signature.
 
 mod api;
 mod connection;
 mod exchange;
 pub(crate) mod form;
 mod http2;
+mod iam;
 mod metrics;
 pub(crate) mod names;
 mod plain_read;
@@ -137,6 +139,8 @@ impl Shared {
             charged.and_then(|()| preflight(request.headers(), &consent))
         } else if let Some(site) = site {
             Ok(Box::pin(website::serve(context, client, site, request, exchange)).await)
+        } else if iam::is_for_iam(&request) {
+            Ok(Box::pin(iam::serve(context, client, request, exchange)).await)
         } else if form::is_form(&request) {
             Box::pin(form::upload(context, client, request, exchange)).await
         } else {

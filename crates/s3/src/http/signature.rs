@@ -124,7 +124,10 @@ pub(crate) async fn authenticate(keys: &impl Keys, request: &mut Parts, query: &
     require!(!(in_url && in_header), InvalidArgument, "Sign a request in its URL or in a header, not both.");
 
     let id = match text(&request.headers, AUTHORIZATION) {
-        Some(header) if !header.starts_with("AWS ") => Some(v4_header(keys, request, query, header).await?),
+        Some(header) if !header.starts_with("AWS ") => {
+            let payload = text(&request.headers, X_AMZ_CONTENT_SHA256);
+            Some(v4_header(keys, request, query, ("s3", payload)).await?)
+        }
         _ if in_chunks => return Err(needs_v4_header()),
         Some(_) => Some(Box::pin(v2(keys, request, query, Mode::HeaderAuth)).await?),
         None if query.has(V4_PARAMETER) => Some(Box::pin(v4_url(keys, request, query)).await?),
@@ -178,6 +181,7 @@ fn sent_at(headers: &HeaderMap) -> Result<Date> {
 
 /// What the two forms of version 4 have in common.
 struct V4<'a> {
+    service: &'a str,
     algorithm: &'a str,
     credential: CredentialV4<'a>,
     date: AmzDate,
@@ -191,8 +195,13 @@ impl V4<'_> {
     async fn verify(&self, keys: &impl Keys, request: &Parts, query: &Query) -> Result<String> {
         let CredentialV4 { access_key_id, date, aws_region, aws_service } = self.credential;
         require!(self.algorithm == V4_ALGORITHM, NotImplemented, "The only algorithm is {V4_ALGORITHM}.");
-        let is_ours = aws_service == "s3" && date == self.date.fmt_date().as_str();
-        require!(is_ours, AuthorizationHeaderMalformed, "The credential must be for s3, and of the request's day.");
+        let is_ours = aws_service == self.service && date == self.date.fmt_date().as_str();
+        require!(
+            is_ours,
+            AuthorizationHeaderMalformed,
+            "The credential must be for {}, and of the request's day.",
+            self.service
+        );
         for name in request.headers.keys() {
             let matters = name == HOST || (name.as_str().starts_with("x-amz-") && name != X_AMZ_CONTENT_SHA256);
             require!(!matters || self.signed_headers.contains(&name.as_str()), AccessDenied, "{name} is not signed.");
@@ -235,17 +244,27 @@ impl V4<'_> {
     }
 }
 
-async fn v4_header(keys: &impl Keys, request: &Parts, query: &Query, header: &str) -> Result<String> {
+/// Returns the id of the key that signed a body with this hash. No other form of signature covers the body.
+pub(super) async fn authenticate_for_iam(keys: &impl Keys, request: &Parts, body_hash: &str) -> Result<String> {
+    v4_header(keys, request, &Query::default(), ("iam", Some(body_hash))).await
+}
+
+async fn v4_header(
+    keys: &impl Keys,
+    request: &Parts,
+    query: &Query,
+    (service, payload): (&str, Option<&str>),
+) -> Result<String> {
+    let header = text(&request.headers, AUTHORIZATION).unwrap_or_default();
     let header = AuthorizationV4::parse(header).map_err(|_| refusal!(AuthorizationHeaderMalformed))?;
     let (sent, times) = (sent_at(&request.headers)?, keys.now().await?);
     check_skew(sent, times)?;
-    let payload = text(&request.headers, X_AMZ_CONTENT_SHA256);
     require!(payload.is_some(), InvalidRequest, "A signed request needs the header {X_AMZ_CONTENT_SHA256}.");
     let AuthorizationV4 { algorithm, credential, signed_headers, signature } = header;
     let date = text(&request.headers, X_AMZ_DATE).and_then(|date| AmzDate::parse(date).ok());
     let date =
         date.or_else(|| dates::amz_date(sent)).ok_or_else(|| refusal!(AccessDenied, "The date is not valid."))?;
-    let parts = V4 { algorithm, credential, date, signed_headers: &signed_headers, signature, payload };
+    let parts = V4 { service, algorithm, credential, date, signed_headers: &signed_headers, signature, payload };
     parts.verify(keys, request, query).await
 }
 
@@ -261,7 +280,8 @@ async fn v4_url(keys: &impl Keys, request: &Parts, query: &Query) -> Result<Stri
     // Clocks that have jumped back must not revive a URL.
     check_lifetime(from, until, times.steady).or_else(|_| check_lifetime(from, until, times.later))?;
     let PresignedUrlV4 { algorithm, credential, amz_date: date, signed_headers, signature, .. } = url;
-    let parts = V4 { algorithm, credential, date, signed_headers: &signed_headers, signature, payload: None };
+    let parts =
+        V4 { service: "s3", algorithm, credential, date, signed_headers: &signed_headers, signature, payload: None };
     parts.verify(keys, request, query).await
 }
 

@@ -117,13 +117,15 @@ fn principals(text: PrincipalText) -> Result<Option<Vec<String>>> {
         }
         PrincipalText::Kinds(kinds) => {
             let are_keys = kinds.keys().all(|kind| kind == "AWS" || kind == "CanonicalUser");
-            require!(are_keys, NotImplemented, "The only principals are access keys.");
+            require!(are_keys, NotImplemented, "The only principals are accounts.");
             kinds.into_values().flat_map(OneOrMany::into_vec).collect()
         }
     };
     let id = |name: &String| {
         let id = name.strip_prefix("arn:aws:iam::").and_then(|rest| rest.strip_suffix(":root")).unwrap_or(name);
-        require!(id.chars().all(char::is_alphanumeric), NotImplemented, "Name a principal by its access key's id.");
+        let is_account =
+            id.chars().all(char::is_alphanumeric) && cobble_objects::Account::id_of(id).is_none_or(|it| it == id);
+        require!(is_account, NotImplemented, "Name a principal by its account's id, which `aws iam get-user` shows.");
         Ok(id.to_owned())
     };
     if names.iter().any(|name| name == "*") { Ok(None) } else { names.iter().map(id).collect::<Result<_>>().map(Some) }

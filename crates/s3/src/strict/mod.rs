@@ -87,7 +87,7 @@ fn read_plus_as_space(headers: &mut HeaderMap) -> Result<()> {
     Ok(())
 }
 
-async fn read_whole(mut body: Body, most: usize) -> Result<Bytes> {
+pub(crate) async fn read_whole(mut body: Body, most: usize) -> Result<Bytes> {
     let check = |length: u64| {
         require!(length == 0 || most > 0, UnexpectedContent, "This request takes no body.");
         require!(length <= most as u64, MaxMessageLengthExceeded, "The body of this request may have {most} bytes.");

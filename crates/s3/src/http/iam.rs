@@ -1,0 +1,54 @@
+//! Requests for [IAM](crate::iam), which share the port with S3. Their signatures name that service, and cover the body.
+
+use data_encoding::HEXLOWER;
+use hyper::{
+    HeaderMap, Method, StatusCode,
+    header::{AUTHORIZATION, CACHE_CONTROL, CONTENT_TYPE, HeaderValue},
+};
+use s3s::crypto::{Checksum as _, Sha256};
+
+use super::{
+    Client, Exchange, Request, Response, identify, response,
+    signature::{Keyring, authenticate_for_iam},
+};
+use crate::{
+    call::{Context, Query},
+    error::Result,
+    headers::text,
+    iam,
+    strict::read_whole,
+};
+
+/// The longest scope, with every byte of it escaped, takes half of this.
+const MAX_BODY: usize = 8 << 10;
+
+pub(super) fn is_for_iam(request: &Request) -> bool {
+    request.method() == Method::POST
+        && text(request.headers(), AUTHORIZATION).is_some_and(|header| header.contains("/iam/aws4_request"))
+}
+
+pub(super) async fn serve(context: &Context, client: &Client, request: Request, exchange: &Exchange) -> Response {
+    let (status, body) = match answer(context, client, request, exchange).await {
+        Ok(body) => (StatusCode::OK, body),
+        Err(refusal) => (refusal.status(), iam::error_body(&refusal)),
+    };
+    let headers = [(CONTENT_TYPE, "text/xml"), (CACHE_CONTROL, "no-store")];
+    response(status, HeaderMap::from_iter(headers.map(|(name, it)| (name, HeaderValue::from_static(it)))), body.into())
+}
+
+async fn answer(context: &Context, client: &Client, request: Request, exchange: &Exchange) -> Result<String> {
+    // Until its body has been read, the request is a stranger's.
+    let (stranger, _) = identify(context, client, Ok(None)).await?;
+    exchange.hold(context.admission.enter(&stranger, Some(MAX_BODY as u64)).await?);
+    let (head, body) = request.into_parts();
+    require!(head.uri.query().is_none(), InvalidRequest, "Send the parameters in the body.");
+    let body = read_whole(body, MAX_BODY).await?;
+
+    let keys = Keyring::new(context, &stranger);
+    let id = authenticate_for_iam(&keys, &head, &HEXLOWER.encode(&Sha256::checksum(&body))).await?;
+    let (payer, _) = identify(context, client, keys.signer(Some(id.clone()))).await?;
+    exchange.hold(context.admission.enter(&payer, Some(MAX_BODY as u64)).await?);
+    let parameters = Query::parse(Some(&String::from_utf8_lossy(&body)));
+    exchange.name(iam::identify(&parameters)?);
+    iam::serve(context, &payer, &id, &parameters).await
+}
