@@ -282,6 +282,14 @@ The scenarios are in `shard_moves.rs`. So is the model, in `testing/proofs`.
 | Forcing it leaves every quorum | `force_leaves_every_quorum` | `force_passes_over_neither_a_node_that_answers_nor_a_quorum` |
 | A planned restart fails no request | `requests_wait_for_a_planned_restart` | `with_a_site_away_requests_wait_for_a_planned_restart` |
 
+## Accounts
+
+| Invariant or trap | Rule | Scenario |
+|---|---|---|
+| A name has one account | `a_name_has_one_claim` | `of_three_sites_that_create_one_name_at_once_one_wins` |
+| A revoked key leaves no heir, also through a gateway that has not heard | `keys_are_judged_in_the_change` | `a_gateway_that_has_not_heard_of_a_revocation_makes_no_key_for_the_thief` |
+| No node meets an account that it cannot read | `accounts_wait_for_their_format` | `a_second_key_waits_until_every_node_can_read_it` |
+
 ## A stolen node
 
 | Invariant or trap | Rule | Scenario |

@@ -36,7 +36,7 @@ def test_every_recipe(cluster, s3, tmp_path):
         "use_https = True": "use_https = False",
         "YOUR_KEY_ID": cluster.key["access_key_id"],
         "YOUR_SECRET": cluster.key["secret_access_key"],
-        "FRIENDS_KEY_ID": friend["access_key_id"],
+        "FRIENDS_ID": friend["access_key_id"],
     }.items():
         guide = guide.replace(shown, real)
     for language, block in re.findall(r"```(sh|ini|python|js)\n(.*?)```", guide, re.DOTALL):
