@@ -5,7 +5,7 @@ import os
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from harness import COBBLE, iam_client, run, wait_for
+from harness import COBBLE, iam_client, wait_for
 from wire import read, refused, signed, works
 
 
@@ -216,9 +216,8 @@ def test_every_key_and_bucket_of_the_release_before_works_through_an_upgrade(new
     wait_for("the switch", lambda: all(node.status()["format"] > 6 for node in cluster.nodes))
     check()
     assert "belongs to another account" in complaint(gent, "account", "create", "guest")
-    if b"account" not in run(previous, "--help").stdout.encode().split():
-        assert namesake["access_key_id"] in complaint(gent, "account", "quota", "ada", "--objects", 9)
-        gent.cli("account", "rename", namesake["access_key_id"], "the other ada")
+    assert namesake["access_key_id"] in complaint(gent, "account", "quota", "ada", "--objects", 9)
+    gent.cli("account", "rename", namesake["access_key_id"], "the other ada")
     assert gent.json("account", "show", "ada")["buckets"] == ["of-ada"]
     owners["of-ada"] = gent.json("key", "rotate", ada["access_key_id"])
     check()

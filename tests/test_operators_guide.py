@@ -27,6 +27,14 @@ def steps(section):
             yield machine, command, shown.splitlines()
 
 
+def in_order(sections):
+    """The cluster stands for the release before until it is upgraded, and that has no accounts."""
+    place = lambda title: next(number for number, section in enumerate(sections) if section.startswith(title))
+    accounts = sections.pop(place("Members' keys"))
+    sections.insert(place("Upgrading") + 1, accounts)
+    return sections
+
+
 class Operator:
     def __init__(self, cluster):
         self.cluster, self.machines, self.real = cluster, {}, {}
@@ -92,7 +100,7 @@ class Operator:
 def test_every_command_of_the_guide(new_cluster):
     cluster = new_cluster()
     operator, members, typed = Operator(cluster), None, 0
-    for section in GUIDE.split("\n## "):
+    for section in in_order(GUIDE.split("\n## ")):
         for step in steps(section):
             operator.type(*step)
             typed += 1

@@ -9,19 +9,10 @@ from email.utils import formatdate
 from urllib.parse import quote
 
 import pytest
-from botocore.exceptions import ClientError
 from harness import wait_for
-from wire import MIB, keys, read, refused, send
+from wire import MIB, keys, read, refused, send, works
 
 LONG_AGO = datetime(2020, 1, 1, tzinfo=timezone.utc)
-
-
-def works(attempt, **options):
-    try:
-        return bool(attempt(**options))
-    except ClientError as refusal:
-        assert refusal.response["ResponseMetadata"]["HTTPStatusCode"] == 403
-        return False
 
 
 @pytest.mark.parametrize(
