@@ -24,16 +24,20 @@ a bucket, which count against a full disk. Its tallies read two numbers at the s
 of lost block references for `blocks`.
 
 **Folders.** `tests/test_structure.py` follows paths, re-exports, and methods that a folder adds to the crate's object. It found ten folders
-in cycles, in five crates. Most hung on a constant or a small function that lay too high. One is left: `objects/src/quota/` uses
-`Bucket`, whose file also holds the operations that call it. The test does not follow fields, or look at cycles among single files.
+in cycles, in five crates. Most hung on a constant or a small function that lay too high. None is left.
+The test does not follow fields, or look at cycles among single files.
 
 ## Types
 
 A `Stamp` was also a watermark (with a writer of all ones) and a ballot. Now `Watermark` is only a time, which compares with stamps, and `Ballot`
 serves all three uses of Paxos. A replica still stores a ballot as an entry's stamp, so that repair carries it, but converts at that one place.
 
-Not done: dates are still `u64`, and an upload is still named by its stamp's writer. [Moving a shard](moving-shards.md) turned out not to need
-more. A conditional write will: an edit with a new body would keep the old upload's name, and its blocks would be freed.
+A `Date` is a type of its own, and an object's head has its own modification time. It is stored only where it differs from the stamp's, as after a
+[move](moving-shards.md).
+
+An entry names its upload by an `UploadId`, which `Stamp::upload` gives and every reference holds. Its 40 bits lie in the stamp, where they also break ties. We
+had meant to store a second copy in the head, so that an edit could bring a new body without its blocks being freed. But an edit cannot create a key, so conditional
+writes need fresh stamps anyway, and a fresh stamp names its own upload. With one copy no entry can name two uploads, and `blocks` need not read heads.
 
 ## One proposer
 

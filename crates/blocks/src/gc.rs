@@ -10,7 +10,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use cobble_host::DiskError;
-use cobble_model::{Entry, Key, Kind, NodeId, PartitionId, Stamp, mutation, reference::Reference};
+use cobble_model::{Entry, Key, Kind, NodeId, PartitionId, Stamp, UploadId, mutation, reference::Reference};
 use cobble_table::{
     coordinator::Fanout,
     replica::{Txn, rows},
@@ -89,7 +89,7 @@ impl Blocks {
         let (store, running) = (&*self.table.replica.store.background(), self.running_deadlines());
         let page = rows::scan_heads(store, partition, from, &[Kind::REFERENCE.0], PAGE).await?;
         let next = page.last().filter(|_| page.len() == PAGE).map(|(name, _)| rows::successor(name));
-        let is_due = |(upload, deadline)| upload % 3 == share as u64 && !running.contains(&deadline);
+        let is_due = |(UploadId(upload), deadline)| upload % 3 == share as u64 && !running.contains(&deadline);
         let live = page.into_iter().filter(|(_, head)| head.head.is_some());
         let mut due: Vec<_> = live.map(|(name, head)| (Key { partition, name }, head.stamp)).collect();
         due.retain(|(key, _)| Reference::upload_and_deadline(key).is_some_and(is_due));

@@ -18,9 +18,26 @@ use crate::{BucketId, Date, PartitionId, Watermark, mutation::rule, verdict::Ver
 pub struct Stamp {
     /// Microseconds since 1970, raised where needed to pass every stamp that the writer heard of.
     pub time: u64,
-    /// Drawn at random for each write. It breaks ties, and names the upload in block references. Its lowest bits count
+    /// Drawn at random for each write. It breaks ties, and holds the write's [`UploadId`]. Its lowest bits count
     /// the [edits](crate::edit) that the write has had.
     pub writer: u64,
+}
+
+/// Names the upload that brought an entry's blocks, in the entry and in each reference to those blocks. An entry keeps
+/// it in its stamp, where it costs no byte. So a new body always needs a stamp of its own, and an edit keeps its blocks.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(transparent)]
+pub struct UploadId(pub u64);
+
+impl UploadId {
+    pub const fn new(random: u64) -> Self {
+        Self(Stamp::writer(random))
+    }
+
+    /// That of the stamp under which the upload's entry is written.
+    pub const fn writer(self) -> u64 {
+        self.0
+    }
 }
 
 /// The bits of `writer` that count edits: enough for a month of them without a pause. The rest make two writes of one
@@ -37,6 +54,11 @@ impl Stamp {
     /// The number that the writer was made from, which all edits of a write share.
     pub fn origin(self) -> u64 {
         self.writer >> EDIT_BITS
+    }
+
+    /// The upload whose references keep this version's blocks.
+    pub fn upload(self) -> UploadId {
+        UploadId::new(self.origin())
     }
 
     /// How many edits have led to this version.

@@ -25,7 +25,7 @@ pub mod watermarks;
 pub use ballot::Ballot;
 pub use block::{BLOCK_SIZE, BlockRef, Salt};
 pub use date::Date;
-pub use entry::{Content, Entry, Key, Kind, Stamp};
+pub use entry::{Content, Entry, Key, Kind, Stamp, UploadId};
 pub use format::Format;
 pub use id::{BlockHash, BucketId, NodeId, PartitionId, Site};
 pub use layout::{Epoch, Layout, LayoutNode, Placement};

@@ -9,14 +9,13 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{BlockHash, BlockRef, Content, Key, Kind, PartitionId, Stamp, Watermark, mutation};
+use crate::{BlockHash, BlockRef, Content, Key, Kind, PartitionId, Stamp, UploadId, Watermark, mutation};
 
 /// The version for which an upload keeps blocks.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Claim {
     pub object: Key,
-    /// The `writer` of the version's stamp.
-    pub upload: u64,
+    pub upload: UploadId,
     /// The latest `time` of the version's stamp.
     pub deadline: u64,
 }
@@ -24,7 +23,7 @@ pub struct Claim {
 impl Claim {
     /// Whether the version with this stamp is the one claimed, or an edit of it.
     pub fn covers(&self, stamp: Stamp) -> bool {
-        stamp.unedited().writer == self.upload && stamp.time <= self.deadline
+        stamp.upload() == self.upload && stamp.time <= self.deadline
     }
 
     /// Whether a replica of the object that holds `held`, and has this resolved watermark, can never take the claimed
@@ -51,7 +50,7 @@ pub struct Reference {
 crate::fixture!("reference to a block", bytes {
     let block = BlockRef { hash: BlockHash::of(&[1; 32], b"block"), partition: PartitionId::of(b"block", 4096), len: 5 };
     let object = Key::new(block.hash.candidates(4096)[0], Kind::OBJECT, &[b"a bucket and a key"]);
-    let reference = Reference { block, claim: Claim { object, upload: 6, deadline: 7 } };
+    let reference = Reference { block, claim: Claim { object, upload: UploadId(6), deadline: 7 } };
     let (key, Content { head, body }) = (reference.key(), reference.content());
     [&key.partition.0.to_be_bytes()[..], &key.name, &head, &body].concat()
 });
@@ -59,7 +58,7 @@ crate::fixture!("reference to a block", bytes {
 impl Reference {
     pub fn key(&self) -> Key {
         let Self { block, claim } = self;
-        let name = [&block.hash.0[..], &claim.upload.to_be_bytes(), &claim.deadline.to_be_bytes()];
+        let name = [&block.hash.0[..], &claim.upload.0.to_be_bytes(), &claim.deadline.to_be_bytes()];
         Key::new(block.partition, Kind::REFERENCE, &name)
     }
 
@@ -80,9 +79,9 @@ impl Reference {
         Some(Self { block, claim })
     }
 
-    pub fn upload_and_deadline(key: &Key) -> Option<(u64, u64)> {
+    pub fn upload_and_deadline(key: &Key) -> Option<(UploadId, u64)> {
         let (upload, deadline) = key.rest().get(size_of::<BlockHash>()..)?.split_first_chunk()?;
-        Some((u64::from_be_bytes(*upload), u64::from_be_bytes(deadline.try_into().ok()?)))
+        Some((UploadId(u64::from_be_bytes(*upload)), u64::from_be_bytes(deadline.try_into().ok()?)))
     }
 
     /// The block that the reference with this key is about, live or released.
@@ -104,7 +103,7 @@ mod tests {
     use super::*;
 
     fn claim(upload: u64, deadline: u64) -> Claim {
-        Claim { object: Key::new(PartitionId(7), Kind::OBJECT, &[b"photo"]), upload, deadline }
+        Claim { object: Key::new(PartitionId(7), Kind::OBJECT, &[b"photo"]), upload: UploadId(upload), deadline }
     }
 
     fn stamp() -> impl Strategy<Value = Stamp> {

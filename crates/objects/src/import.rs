@@ -38,7 +38,7 @@ impl Bucket {
             &Attributes::default(),
             cobble_model::Format::OLDEST,
         );
-        let claim = Claim { object: object.clone(), upload: stamp.writer, deadline: stamp.time };
+        let claim = Claim { object: object.clone(), upload: stamp.upload(), deadline: stamp.time };
         let reference = Reference { block, claim };
         let entries = [(object, content), (reference.key(), reference.content())];
         Uploaded {

@@ -21,7 +21,8 @@ use crate::{Blocks, calls::MAX_BATCH, store::references::record};
 fn lasting_reference(partition: PartitionId, hash: BlockHash) -> Reference {
     // The length only sizes transfers.
     let block = BlockRef { hash, partition, len: BLOCK_SIZE as u32 };
-    let claim = Claim { object: Key { partition, name: Default::default() }, upload: 0, deadline: u64::MAX };
+    let claim =
+        Claim { object: Key { partition, name: Default::default() }, upload: Default::default(), deadline: u64::MAX };
     Reference { block, claim }
 }
 

@@ -58,7 +58,7 @@ impl<'a> Piggyback<'a> {
         first: (NodeId, Voted<()>),
     ) -> Option<Forward> {
         self.has_left = true;
-        let write = blocks.table.begin_fast_write(&claim.object, Some((self.content)(block)), claim.upload);
+        let write = blocks.table.begin_fast_write(&claim.object, Some((self.content)(block)), claim.upload.writer());
         self.write = write.filter(|write| claim.covers(write.stamp()));
         Some(Forward { first, to: self.to, fast_write: self.write.as_mut()?.call_for(self.to) })
     }

@@ -12,7 +12,7 @@ use std::{
 
 use bytes::Bytes;
 use cobble_model::{
-    BLOCK_SIZE, BlockRef, Content, Entry, Key, PartitionId, Salt, Site, Stamp, Watermark, mutation, reference::Claim,
+    BLOCK_SIZE, BlockRef, Content, Entry, Key, PartitionId, Salt, Site, UploadId, Watermark, mutation, reference::Claim,
 };
 use cobble_peers::{Direction, Error, Result};
 use cobble_table::coordinator::{Heard, Written};
@@ -46,7 +46,7 @@ pub struct Upload {
 struct UploadClaims {
     blocks: Arc<Blocks>,
     key: Key,
-    id: u64,
+    id: UploadId,
     began: Instant,
     /// The deadline that new references get.
     deadline: Mutex<u64>,
@@ -71,7 +71,7 @@ impl Blocks {
         let claims = Arc::new(UploadClaims {
             blocks: self.clone(),
             key,
-            id: Stamp::writer(self.peers.random()),
+            id: UploadId::new(self.peers.random()),
             began: Instant::now(),
             deadline: Mutex::new(0),
             placed: Mutex::default(),
@@ -94,7 +94,7 @@ impl Blocks {
 
     /// Stores an entry under a stamp that is fixed already, and keeps for it `blocks` that are stored already.
     pub async fn store_copy(self: &Arc<Self>, key: &Key, entry: Entry, blocks: &[BlockRef]) -> Result<Written> {
-        let claim = Claim { object: key.clone(), upload: entry.stamp.writer, deadline: entry.stamp.time };
+        let claim = Claim { object: key.clone(), upload: entry.stamp.upload(), deadline: entry.stamp.time };
         self.adopt(blocks, &claim, BlockHome::Same).await?;
         self.table.store(key, entry).await
     }
@@ -167,7 +167,8 @@ impl Upload {
             .put_with(bytes, piggyback.as_mut(), blocks.until_cut_off(!blocks.peers.health.is_cut_off(false)))
             .await?;
         let write = piggyback.and_then(|piggyback| piggyback.write);
-        let Some(write) = write.or_else(|| blocks.table.begin_fast_write(key, Some(content(block)), *id)) else {
+        let Some(write) = write.or_else(|| blocks.table.begin_fast_write(key, Some(content(block)), id.writer()))
+        else {
             return self.commit(content(block)).await;
         };
         claims.renew_through(write.stamp().time).await?;
@@ -251,7 +252,7 @@ impl Upload {
         // As in S3, of two uploads that overlap the one that ends last wins, so the stamp has the time of the end.
         let stamp = |heard: Heard| {
             let latest = heard.time.saturating_add(heard.asked_at.elapsed().as_micros() as u64);
-            Heard { time: blocks.peers.now().micros().clamp(heard.time, latest), ..heard }.next_stamp(*id)
+            Heard { time: blocks.peers.now().micros().clamp(heard.time, latest), ..heard }.next_stamp(id.writer())
         };
         self.claims.renew_through(stamp(heard).time).await?;
         if blocks.table.has_grown_old(&heard) {

@@ -46,7 +46,8 @@ struct EditProposer<'a> {
 impl Table {
     /// Replaces the version stamped `seen`, which a read or a listing has returned. `None` expires it.
     ///
-    /// Two different edits of one version must differ in their heads, by which repair tells them apart.
+    /// Two different edits of one version must differ in their heads, by which repair tells them apart. The content
+    /// must name no block that the version does not: it keeps that one's [upload](cobble_model::UploadId).
     pub async fn edit(self: &Arc<Self>, key: &Key, seen: Stamp, content: Option<Content>) -> Result<Edited> {
         if content.is_some() && !seen.can_be_edited() {
             return Err(Error::Refused("this version has been edited too often; copy it onto itself first".into()));

@@ -5,10 +5,12 @@
 //! pull, disks are lost, and a collector asks the replicas one at a time. Whenever a read could return the upload's
 //! version, a claim that covers it must still stand.
 
-use cobble_model::{Key, Kind, PartitionId, Stamp, Watermark, Watermarks, mutation, quorum::is_void, reference::Claim};
+use cobble_model::{
+    Key, Kind, PartitionId, Stamp, UploadId, Watermark, Watermarks, mutation, quorum::is_void, reference::Claim,
+};
 use stateright::{Model, Property};
 
-const UPLOAD: u64 = Stamp::writer(1);
+const UPLOAD: UploadId = UploadId::new(1);
 const RIVAL: u64 = Stamp::writer(2);
 /// Those of the first claim and of its renewal.
 const DEADLINES: [u64; 2] = [1, 2];
@@ -106,7 +108,7 @@ impl Model for Release {
             Action::Commit(time) => {
                 let in_time = state.deadlines().iter().any(|&deadline| time <= deadline);
                 if state.committed.is_none() && (in_time || !mutation::rule("commit_within_deadline")) {
-                    state.committed = Some(Stamp { time, writer: UPLOAD });
+                    state.committed = Some(Stamp { time, writer: UPLOAD.writer() });
                 }
             }
             Action::Deliver(to, stamp) => {
