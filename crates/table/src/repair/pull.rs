@@ -285,8 +285,18 @@ impl Pull {
             return Ok(());
         }
         let may_be_lost = |key: &Key| self.damage.names.contains(&key.name) && rule("lost_is_not_purged");
+        // Resolved watermarks know only of writes, so a source that holds the write says nothing against its edit.
+        let writes: BTreeSet<(Key, Stamp)> =
+            self.surplus.lock().outranked.iter().map(|(key, stamp)| (key.clone(), stamp.unedited())).collect();
+        let is_edit = |key: &Key, entry: &Entry| {
+            writes.contains(&(key.clone(), entry.stamp.unedited())) && rule("join_keeps_edits_of_held_writes")
+        };
         let doomed = |key: &Key, entry: &Entry| {
-            key.kind().is_collected() && join_drops(resolved, entry.stamp) && is_extra(key, entry) && !may_be_lost(key)
+            key.kind().is_collected()
+                && join_drops(resolved, entry.stamp)
+                && is_extra(key, entry)
+                && !may_be_lost(key)
+                && !is_edit(key, entry)
         };
         let entries =
             Entries::new(terms.partition_epoch.partition, Span { last: span.last.min(resolved.time), ..span });
