@@ -69,6 +69,9 @@ bucket. A bucket that has shrunk and then meets such a load is still refused in 
 - **Comparing in the call that freezes** is not enough: a replica that is frozen first can still pull from one that is frozen later.
 - **We took the fast write that meets a silent replica to be rare.** In random runs it failed a promised request in one seed of five, because requests held
   records from before the move. Writes now look for a later record first, and finish in the old set where they can.
+- **That was not the end of it.** In 3 of 800 seeds such a write still failed, because another member had written the same key in the new set meanwhile. We
+  looked for a way to settle the doubt afterwards. Each needed a fence in the old set, and a fence that carries the new set's value could be edited there and lost. So a gateway
+  that knows of the coming seal now sends no fast write, unless a replica is away and the move is stalled anyway. One that gossip has not reached can still get that 503.
 - **Gateways that ask the register hold up the mover.** A lookup that meets a change in progress finishes it under a ballot of its own, and a crowd
   of them outbid each other for seconds. They now take turns, and take the record from gossip if that comes first.
 
@@ -93,6 +96,8 @@ So a PUT can miss the bar of 1.5 in a short move. The cause is the second or so 
 
 - A bucket at rest sends no message more. A write looks up the gateway's record of its bucket once more, and a first trip reads the seal.
 - During a move, reads and listings ask twice as many replicas. For about a second at its start, a PUT takes two or three trips.
+- **A change of tags that meets the freeze takes a dozen trips or more:** it waits for the stage to end, copies its entry, and starts again. With a site in trouble too, that took over
+  the simulator's limit of 4 s in 7 of 800 seeds (6000 to 6799 at `265f416`). **Those seeds still fail.** We found no way to decide an edit before the old set is final.
 - Every entry is copied, also when 16 shards become 64. One node does that, so a million objects take about three hours.
 - A move cannot begin, or freeze, while a replica of an old shard is away. If one leaves later, the new shards' partitions collect no garbage until it is back.
 - One object whose blocks are lost keeps its bucket in Copying until it is deleted or replaced. A move cannot be called off.

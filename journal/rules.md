@@ -77,7 +77,7 @@ to take out, because the wrong way would be code that we do not have. The scenar
 | A change finishes an expiry in one ballot | `rivals_expiry_is_an_expiry_marker` | `a_change_of_tags_that_finishes_an_expiry_is_not_sent_back_by_a_rising_closed_watermark` |
 | A replica that can take nothing does not end a write-back | `closed_watermark_lets_the_third_answer` | `an_edit_is_read_although_the_nearest_replica_missed_it_and_has_a_full_disk` |
 | A change that an expiry overtook says so | `edit_sees_that_it_lost` | `a_change_of_tags_that_an_expiry_overtakes_learns_that_the_object_is_gone` |
-| A joiner keeps an edit that one source lacks | `join_misses_nothing_behind_a_stray` | `a_replica_that_joins_from_two_which_differ_by_an_edit_keeps_it` |
+| A joiner keeps an edit that one source lacks | `join_keeps_edits_of_held_writes` | `a_replica_that_joins_from_two_which_differ_by_an_edit_keeps_it` |
 | A lost edit is not read under its successor's stamp | `edit_is_read_from_a_holder` | `a_slow_reader_does_not_take_a_lost_edit_for_the_one_that_got_its_stamp` |
 | Nor kept on an old disk | `tree_tells_edits_apart` | `an_old_disk_does_not_keep_a_lost_edit_for_the_one_that_got_its_stamp` |
 | An edit revives no purged object | `edit_revives_nothing` | `an_edit_that_stalled_until_a_deletion_was_purged_revives_nothing` |
@@ -249,6 +249,7 @@ The scenarios are in `shard_moves.rs`. So is the model, in `testing/proofs`.
 | † No replica takes fast writes once the new set is in use | `move_begins_behind_three_seals` | the model |
 | The old shard is sealed before an answer rests on the new set | `new_set_waits_for_the_seal` | `a_write_to_the_new_shards_is_seen_at_once_by_a_gateway_that_has_not_heard_of_the_move` |
 | A gateway with an old record is told | `read_heeds_a_newer_seal`, `shard_that_is_left_refuses_fast_writes`, `first_trip_reports_the_move` | `a_gateway_that_missed_the_whole_move_reads_and_writes_the_new_shards` |
+| No fast write is sent just before the seal | `no_fast_write_before_a_seal` | `a_write_that_begins_just_before_the_seal_succeeds_while_a_replica_is_silent` |
 | A write is never sent to both sets | `doubtful_fast_write_is_not_spread` | `a_fast_write_that_a_silent_replica_may_have_taken_is_acknowledged_only_if_no_newer_write_hides_it` |
 | A slow request does not come to that | `write_takes_the_latest_record` | `a_request_that_held_its_record_through_a_whole_move_is_served_while_a_replica_is_silent` |
 | A frozen shard never changes | `frozen_shard_refuses_writes` | `a_write_that_stalled_until_its_key_was_copied_is_not_acknowledged` |

@@ -125,6 +125,10 @@ impl Cluster {
         self.table.write_above(key, content, least).await
     }
 
+    pub async fn write_in_two_trips(&self, key: &Key, content: Option<Content>) -> Result<Written> {
+        self.table.write_in_two_trips(key, content).await
+    }
+
     pub async fn erase(&self, key: &Key) -> Result<()> {
         self.table.erase(key).await
     }

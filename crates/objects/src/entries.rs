@@ -176,9 +176,13 @@ impl Objects {
     /// `None` deletes.
     pub(crate) async fn write_entry(&self, bucket: &Bucket, key: &Key, content: Option<Content>) -> Result<Stamp> {
         let is_live = content.is_some();
-        let write = |key: Key, above| {
-            let content = content.clone();
+        let write = |key: Key, latest: &Bucket| {
+            let (content, above, expects_seal) =
+                (content.clone(), latest.least_stamp(), self.expects_seal(latest, &key));
             async move {
+                if expects_seal {
+                    return Ok(Box::pin(self.cluster.write_in_two_trips(&key, content)).await?);
+                }
                 match self.cluster.write_above(&key, content.clone(), above).await {
                     Err(MovedMeanwhile(stamp)) => {
                         Box::pin(self.finish_in_old_set(bucket, &key, Entry { stamp, content })).await
@@ -206,8 +210,8 @@ impl Objects {
 
     /// Writes the entry of an upload, whose bucket may have moved since it began.
     pub(crate) async fn commit_entry(&self, bucket: &Bucket, upload: &Upload, content: Content) -> Result<Stamp> {
-        let commit = |key: Key, above| {
-            let content = content.clone();
+        let commit = |key: Key, latest: &Bucket| {
+            let (content, above) = (content.clone(), latest.least_stamp());
             async move {
                 Ok(match key == *upload.key() || !rule("upload_claims_again") {
                     true => upload.commit_above(content, above).await?,
@@ -226,7 +230,8 @@ impl Objects {
         bytes: Bytes,
         content: impl Fn(BlockRef) -> Content + Sync,
     ) -> Result<Stamp> {
-        if bucket.overlay().is_some() || self.latest(bucket).route() != bucket.route() {
+        let latest = self.latest(bucket);
+        if bucket.overlay().is_some() || latest.route() != bucket.route() || self.expects_seal(&latest, upload.key()) {
             let block = upload.put(bytes).await?;
             return self.commit_entry(bucket, &upload, content(block)).await;
         }
@@ -256,7 +261,7 @@ impl Objects {
         bucket: &Bucket,
         key: &Key,
         is_live: bool,
-        write: impl Fn(Key, Watermark) -> F,
+        write: impl Fn(Key, &Bucket) -> F,
     ) -> Result<Stamp> {
         let mut bucket = self.latest(bucket);
         loop {
@@ -265,7 +270,7 @@ impl Objects {
                 let Some(moving) = bucket.overlay() else { return Ok(()) };
                 Box::pin(self.have_sealed(moving, bucket.place(&moving.other, &key.name).partition)).await
             };
-            match try_join(write(key.clone(), bucket.least_stamp()), sealing).await {
+            match try_join(write(key.clone(), &bucket), sealing).await {
                 Err(Error::Cluster(Moved)) => {
                     let has_moved = |newer: &Bucket| newer.shards.prefix != bucket.shards.prefix;
                     let newer = Box::pin(self.record_that(&bucket, has_moved)).await?;

@@ -137,6 +137,14 @@ impl Objects {
         self.is_whole(bucket.shards())
     }
 
+    /// Whether the key's shard is about to refuse fast writes. One that is refused while a replica is silent may have
+    /// been taken there, and can then fail, so it is better not sent.
+    pub(crate) fn expects_seal(&self, bucket: &Bucket, key: &Key) -> bool {
+        bucket.moving.as_ref().is_some_and(|moving| moving.stage == Stage::Preparing)
+            && self.is_whole(&[key.partition])
+            && rule("no_fast_write_before_a_seal")
+    }
+
     fn is_whole(&self, shards: &[PartitionId]) -> bool {
         let is_there = |node| node == self.cluster.id() || self.cluster.is_up(node);
         let is_whole = |placement: &Placement| placement.old.is_none() && placement.voters().all(is_there);
@@ -153,7 +161,8 @@ impl Objects {
         }
         match moving.stage {
             Stage::Preparing => {
-                sleep(GOSSIP_TIME).await;
+                // Writes take two trips from now on. The holds give gossip another trip.
+                sleep(GOSSIP_TIME / 4).await;
                 if !self.can_move(bucket) && rule("move_waits_for_its_replicas") {
                     return Err(Error::ReplicaAway);
                 }

@@ -58,6 +58,11 @@ impl Table {
         self.write_above(key, content, Watermark::default()).await
     }
 
+    /// The same, with no attempt at a fast write.
+    pub async fn write_in_two_trips(self: &Arc<Self>, key: &Key, content: Option<Content>) -> Result<Written> {
+        self.write_after(self.ask(key).await?, key, content, Watermark::default()).await
+    }
+
     /// The same, under a stamp above `least`.
     pub async fn write_above(
         self: &Arc<Self>,
@@ -75,7 +80,7 @@ impl Table {
     async fn write_once(self: &Arc<Self>, key: &Key, content: Option<Content>, least: Watermark) -> Result<Written> {
         let writer = || Stamp::writer(self.peers.random());
         let fast = self.should_write_fast(key).then(|| self.begin_fast_write(key, content.clone(), writer())).flatten();
-        let mut heard = if let Some(write) = fast.filter(|write| write.stamp() > least) {
+        let heard = if let Some(write) = fast.filter(|write| write.stamp() > least) {
             match self.fast_write(write).await? {
                 ControlFlow::Break(written) => return Ok(written),
                 ControlFlow::Continue(heard) => heard,
@@ -83,11 +88,22 @@ impl Table {
         } else {
             self.ask(key).await?
         };
+        self.write_after(heard, key, content, least).await
+    }
+
+    async fn write_after(
+        self: &Arc<Self>,
+        mut heard: Heard,
+        key: &Key,
+        content: Option<Content>,
+        least: Watermark,
+    ) -> Result<Written> {
         if self.has_grown_old(&heard) {
             heard = Box::pin(self.ask(key)).await?;
         }
         let heard = heard.cleared_above(least)?;
-        self.store_after(&heard, key, Entry { stamp: heard.next_stamp(writer()), content }).await
+        self.store_after(&heard, key, Entry { stamp: heard.next_stamp(Stamp::writer(self.peers.random())), content })
+            .await
     }
 
     /// A write's second trip, after a first that learned `heard`.

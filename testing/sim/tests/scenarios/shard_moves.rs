@@ -209,6 +209,21 @@ fn a_fast_write_that_a_silent_replica_may_have_taken_is_acknowledged_only_if_no_
 }
 
 #[test]
+fn a_write_that_begins_just_before_the_seal_succeeds_while_a_replica_is_silent() {
+    needs_rule("no_fast_write_before_a_seal", || {
+        scene(true, async |mut s| {
+            s.w.put_object(s.mover, &s.old, "k").await.unwrap();
+            let preparing = s.reach(Stage::Preparing).await;
+            let (new, _stalled) = s.draining().await;
+            s.w.put_object(s.mover, &new, "k").await.unwrap();
+            s.old = preparing;
+            delete_past_a_silent_replica(&s).await.unwrap();
+            assert_eq!(s.w.get_object(s.mover, &new, "k").await.unwrap(), None);
+        })
+    });
+}
+
+#[test]
 fn a_request_that_held_its_record_through_a_whole_move_is_served_while_a_replica_is_silent() {
     needs_rule("write_takes_the_latest_record", || {
         Setup { fast_writes: true, ..collecting() }.run(async |w| {
