@@ -80,6 +80,10 @@ faults, with random timing, on keys that are written once. It has dice of its ow
 The first ambush for the empty disk cut a site off for a second, and was useless: a short cut only delays the third
 copies, which all arrive when it ends. They have to be lost. With every rule in force, 4,000 seeds pass.
 
+**A second defence hid one of them again.** Once a release also waited for the third replica, the ambush with a lost site no longer showed
+`release_waits_for_resolved_watermarks`, and its test passed on the luck of a rare seed until other changes reshuffled them: then none of 2,000 did. A fifth of the runs now
+end with a further ambush, in which all three replicas answer while the entries are late. It found the bug in 2 of the first 48 seeds.
+
 ## Real processes
 
 ```sh

@@ -24,6 +24,7 @@ enum Kind {
     StrandedUploads,
     ForgetBesideStaleSite,
     DeletesDieWithTheirDisk,
+    DelayedEntries,
 }
 
 struct Ambush<'a> {
@@ -38,19 +39,9 @@ pub async fn spring(world: &World) -> String {
     let bucket = world.create_bucket(dice.pick(&world.nodes()), "ambushed").await.expect("a bucket after healing");
     let ambush = Ambush { world, dice, bucket };
     let kind = ambush.dice.pick(&[Kind::StrandedUploads, Kind::ForgetBesideStaleSite, Kind::DeletesDieWithTheirDisk]);
-    match kind {
-        Kind::StrandedUploads => ambush.strand_uploads().await,
-        Kind::ForgetBesideStaleSite => ambush.forget_beside_a_stale_site().await,
-        Kind::DeletesDieWithTheirDisk => ambush.lose_lone_deletes().await,
-    }
-    world.heal().await;
-    world.settle().await;
-    world.recover().await;
-    world.converge().await;
-    world.wait(GRACE_SECONDS).await;
-    let node = ambush.dice.pick(&world.nodes());
-    for (key, read) in keys().zip(join_all(keys().map(|key| world.get_object(node, &ambush.bucket, &key))).await) {
-        read.unwrap_or_else(|failure| panic!("a GET of object {key} through {node:?} after {kind:?}: {failure}"));
+    ambush.run(kind).await;
+    if ambush.dice.chance(0.2) {
+        ambush.run(Kind::DelayedEntries).await;
     }
     format!("{kind:?}")
 }
@@ -64,6 +55,37 @@ fn calls_to(name: &'static str, nodes: &[NodeId]) -> Calls {
 }
 
 impl Ambush<'_> {
+    async fn run(&self, kind: Kind) {
+        let Self { world, dice, bucket } = self;
+        match kind {
+            Kind::StrandedUploads => self.strand_uploads().await,
+            Kind::ForgetBesideStaleSite => self.forget_beside_a_stale_site().await,
+            Kind::DeletesDieWithTheirDisk => self.lose_lone_deletes().await,
+            Kind::DelayedEntries => self.delay_entries().await,
+        }
+        world.heal().await;
+        world.settle().await;
+        world.recover().await;
+        world.converge().await;
+        world.wait(GRACE_SECONDS).await;
+        let node = dice.pick(&world.nodes());
+        for (key, read) in keys().zip(join_all(keys().map(|key| world.get_object(node, bucket, &key))).await) {
+            read.unwrap_or_else(|failure| panic!("a GET of object {key} through {node:?} after {kind:?}: {failure}"));
+        }
+    }
+
+    /// Every replica answers, but the entries of uploads are very long on their way, while the watermarks stand still.
+    async fn delay_entries(&self) {
+        let Self { world, dice, bucket } = self;
+        let gateway = dice.pick(&world.nodes());
+        let _still = world.net().lose(Calls::named("AskStatus"));
+        let late = ["FastWrite", "Store"].map(|name| world.net().hold(Calls::named(name).from(gateway)));
+        keys().for_each(|key| drop(world.put_object(gateway, bucket, &key)));
+        sleep(dice.millis(40_000..=90_000)).await;
+        drop(late);
+        world.wait(2).await;
+    }
+
     /// A site is lost in the middle of uploads, and brings their entries back much later.
     async fn strand_uploads(&self) {
         let Self { world, dice, bucket } = self;
