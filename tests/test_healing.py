@@ -43,10 +43,11 @@ def test_the_scrub_mends_a_rotten_block_that_nobody_reads(new_cluster):
     porto, body = cluster.nodes[2], os.urandom(MIB // 4)
     cluster.s3().put_object(Bucket=cluster.new_bucket(), Key="k", Body=body)
 
-    def pack_with_the_block():
-        return next((pack for pack in (porto.dir / "blocks").glob("*.pack") if body in pack.read_bytes()), None)
+    def pack_with_the_block(node=porto):
+        return next((pack for pack in (node.dir / "blocks").glob("*.pack") if body in pack.read_bytes()), None)
 
-    wait_for("the third copy", pack_with_the_block)
+    # Until then a peer may fetch it from here, and so find the damage first.
+    wait_for("the third copy", lambda: all(map(pack_with_the_block, cluster.nodes)))
     pack = pack_with_the_block()
     middle = pack.read_bytes().index(body) + len(body) // 2
     with open(pack, "r+b") as file:

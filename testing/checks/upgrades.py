@@ -102,7 +102,7 @@ def planned_restarts(rig):
     excused = []
     with rig.cut(2):
         sleep(6)
-        for node in rig.live(0, 1)[1:]:
+        for node in rig.live(0, 1):
             began = rig.load.now()
             said = rig.restart(node, start_takes=SLOW_START)
             excused.append((node.endpoint.name, began, rig.load.now()))

@@ -81,6 +81,9 @@ mod tests {
 
     #[test]
     fn a_later_format_is_refused() {
-        assert!(matches!(Bucket::from_value(&Bytes::from_static(&[1, 0])), Err(Error::Unreadable)));
+        let mut bytes = Bucket::example([7; 8]).to_value().to_vec();
+        assert!(Bucket::from_value(&bytes.clone().into()).is_ok());
+        bytes[0] = 100;
+        assert!(matches!(Bucket::from_value(&bytes.into()), Err(Error::Unreadable)));
     }
 }

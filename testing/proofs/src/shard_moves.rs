@@ -87,6 +87,7 @@ struct State {
     is_held: bool,
     /// The new shard's closed watermark and resolved watermark, which pass the base and every write so far in one step.
     resolved: u64,
+    compared: [Option<Value>; 3],
     copy: Option<Value>,
     is_copied: bool,
     writers: [Writer; 2],
@@ -99,6 +100,7 @@ enum Action {
     Advance,
     Reopen,
     Seal(usize),
+    Compare(usize),
     ReadToCopy(usize),
     Copy,
     Clear,
@@ -125,6 +127,11 @@ impl State {
         self.old.iter().filter(|(_, seal)| *seal >= least).count() >= 2
     }
 
+    /// How many of the old shard's replicas have the present stage's seal.
+    fn sealed(&self) -> usize {
+        self.old.iter().filter(|(_, seal)| *seal == self.stage.access().seal(self.number)).count()
+    }
+
     fn may_use_new(&self) -> bool {
         self.is_sealed(Access::Draining.seal(1)) || !rule("new_set_waits_for_the_seal")
     }
@@ -149,16 +156,15 @@ impl State {
     }
 
     fn step(&mut self, stage: Stage) {
-        (self.stage, self.number) = (stage, self.number + 1);
+        (self.stage, self.number, self.compared) = (stage, self.number + 1, [None; 3]);
     }
 }
 
 impl Move {
     fn advance(&self, state: &mut State) -> Option<()> {
-        let seal = state.stage.access().seal(state.number);
-        let compared: Vec<Value> = state.old.iter().filter(|it| it.1 == seal).map(|it| it.0).collect();
+        let (sealed, compared) = (state.sealed(), Vec::from_iter(state.compared.into_iter().flatten()));
         match state.stage {
-            Stage::Preparing if compared.len() >= 2 && rules::may_begin(compared.len()) => state.step(Stage::Draining),
+            Stage::Preparing if sealed >= 2 && rules::may_begin(sealed) => state.step(Stage::Draining),
             Stage::Draining => state.step(Stage::Freezing),
             Stage::Freezing if compared.len() >= 2 && rules::is_final(&compared) => state.step(Stage::Copying),
             Stage::Copying if state.is_copied => state.step(Stage::Clearing),
@@ -256,6 +262,7 @@ impl Model for Move {
             new: None,
             is_held: true,
             resolved: 0,
+            compared: [None; 3],
             copy: None,
             is_copied: false,
             writers: [Writer::Idle; 2],
@@ -269,7 +276,7 @@ impl Model for Move {
         actions.extend([Advance, Reopen, Collect, ReadNew, EndRead, Write(0), Write(1), Copy, Clear]);
         actions.extend([true, false].map(|is_stale| BeginRead { is_stale }));
         for at in 0..3 {
-            actions.extend([Seal, ReadToCopy, Repair, Store, ReadOld].map(|action| action(at)));
+            actions.extend([Seal, Compare, ReadToCopy, Repair, Store, ReadOld].map(|action| action(at)));
         }
     }
 
@@ -283,6 +290,13 @@ impl Model for Move {
                 state.step(Stage::Draining)
             }
             Action::Seal(at) if state.stage != Stage::Copying => state.old[at].1 = seal,
+            Action::Compare(at)
+                if state.stage == Stage::Freezing
+                    && state.old[at].1 == seal
+                    && rules::is_final(&vec![(); state.sealed()]) =>
+            {
+                state.compared[at].get_or_insert(before.old[at].0);
+            }
             Action::ReadToCopy(at) if state.stage == Stage::Copying && state.copy.is_none() => {
                 state.copy = Some(state.read_old(at).0);
             }
@@ -331,7 +345,9 @@ impl Model for Move {
 
 #[test]
 fn a_key_is_linearizable_while_its_bucket_moves() {
-    for (fast_writes, fresh) in [(true, None), (true, Some(Value::Deleted)), (false, Some(Value::Fresh))] {
+    for (fast_writes, fresh) in
+        [(true, None), (true, Some(Value::Deleted)), (false, Some(Value::Fresh)), (false, Some(Value::Deleted))]
+    {
         let checker = Move { fast_writes, fresh, reopens: fresh.is_none(), without: None }.checker().spawn_bfs().join();
         println!("{} states", checker.unique_state_count());
         checker.assert_properties();
