@@ -319,7 +319,7 @@ fn an_edit_that_stalled_until_a_deletion_was_purged_revives_nothing() {
 #[test]
 fn a_replica_that_joins_from_two_which_differ_by_an_edit_keeps_it() {
     // Either of the two may be the first source.
-    needs_rule("join_keeps_edits_of_held_writes", || {
+    let scenario = || {
         for (holder, is_first) in [(0, false), (0, true), (1, false), (1, true)] {
             with_old_object(async |w, edits, replicas, [x, _]| {
                 let (lagging, c) = (replicas[1 - holder], replicas[2]);
@@ -334,7 +334,14 @@ fn a_replica_that_joins_from_two_which_differ_by_an_edit_keeps_it() {
                 assert_eq!(read.unwrap().pop(), value);
             });
         }
-    });
+    };
+    scenario();
+    // Either rule alone keeps the edit. The second does so by hiding the key until it has been fetched again.
+    let rules = ["join_keeps_edits_of_held_writes", "join_misses_nothing_behind_a_stray"];
+    for (needed, other) in [(rules[0], rules[1]), (rules[1], rules[0])] {
+        let _alone = cobble_model::mutation::without(other);
+        needs_rule(needed, scenario);
+    }
 }
 
 #[test]
