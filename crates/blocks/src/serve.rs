@@ -15,6 +15,7 @@ use cobble_table::replica::{
     SyncPriority, Txn,
     calls::{At, PartitionEpoch, Voted},
     rows,
+    swap::promised,
 };
 use futures::future::join_all;
 
@@ -167,22 +168,35 @@ async fn has(blocks: Arc<Blocks>, _: NodeId, HasBlocks(refs): HasBlocks) -> Resu
 
 async fn ruled_out(
     rows: &dyn Rows,
+    own: NodeId,
     claims: &[Claim],
     resolved: impl Fn(&Key) -> Watermark,
 ) -> Result<Vec<bool>, DiskError> {
     let objects: Vec<Key> = claims.iter().map(|claim| claim.object.clone()).collect();
-    let heads = rows::heads(rows, &objects).await?;
-    let held = heads.into_iter().map(|head| head.map(|head| head.stamp));
-    Ok(claims.iter().zip(held).map(|(claim, held)| claim.is_ruled_out(held, resolved(&claim.object))).collect())
+    let promises: Vec<Key> = objects.iter().filter_map(Key::swap_promise).collect();
+    let mut heads = rows::heads(rows, objects.iter().chain(&promises)).await?;
+    let mut promises = heads.split_off(objects.len()).into_iter();
+    let is_ruled_out = |(claim, head): (&Claim, Option<rows::Head>)| {
+        let (held, resolved) = (head.map(|head| head.stamp), resolved(&claim.object));
+        let promise = claim.object.swap_promise().and_then(|_| promises.next()?);
+        // A swap that has not seen what is held here may yet store the claimed version again.
+        let is_late =
+            promised(promise.as_ref(), own, resolved).is_late(held) && mutation::rule("late_entry_frees_nothing");
+        claim.is_ruled_out(held, resolved) && !is_late
+    };
+    Ok(claims.iter().zip(heads).map(is_ruled_out).collect())
 }
 
 async fn screen(blocks: Arc<Blocks>, _: NodeId, ScreenClaims(claims): ScreenClaims) -> Result<Vec<bool>, Refusal> {
     require(claims.len() <= MAX_BATCH)?;
     let state = blocks.table.replica.state();
-    let known: Vec<Claim> = claims.iter().filter(|claim| !state.hides(&claim.object)).cloned().collect();
+    let is_known =
+        |claim: &Claim| !state.hides(&claim.object) && !claim.object.swap_promise().is_some_and(|it| state.hides(&it));
+    let known: Vec<Claim> = claims.iter().filter(|claim| is_known(claim)).cloned().collect();
     let resolved = |key: &Key| state.partition(key.partition).resolved_watermark_for(key);
-    let mut verdicts = ruled_out(&*blocks.table.replica.store.background(), &known, resolved).await?.into_iter();
-    Ok(claims.iter().map(|claim| !state.hides(&claim.object) && verdicts.next() == Some(true)).collect())
+    let mut verdicts =
+        ruled_out(&*blocks.table.replica.store.background(), state.id, &known, resolved).await?.into_iter();
+    Ok(claims.iter().map(|claim| is_known(claim) && verdicts.next() == Some(true)).collect())
 }
 
 async fn rule_out(blocks: Arc<Blocks>, asker: NodeId, at: At<RuleOutClaims>) -> Result<Voted<Vec<bool>>, Refusal> {
@@ -193,7 +207,7 @@ async fn rule_out(blocks: Arc<Blocks>, asker: NodeId, at: At<RuleOutClaims>) -> 
     let (store, claims) = (&*blocks.table.replica.store.background(), &claims);
     let vote = blocks.table.vote_reading(asker, partition_epoch, |state| {
         let resolved = state.watermarks.resolved;
-        ruled_out(store, claims, move |_| resolved)
+        ruled_out(store, blocks.peers.id(), claims, move |_| resolved)
     });
     vote.await
 }

@@ -16,7 +16,7 @@ use tokio::time::Instant;
 
 use crate::{
     BlockBacklog, Cluster, Contact, Direction, Edited, EntryBacklog, Found, Link, ListQuery, Listing, NodeRecord,
-    Result, Room, Tally, Times, Upload, Written,
+    Restamp, Result, Room, Swap, Swapped, Tally, Times, Upload, Written,
 };
 
 impl Cluster {
@@ -106,6 +106,18 @@ impl Cluster {
 
     pub async fn read(&self, key: &Key) -> Result<Found> {
         self.table.read(key).await
+    }
+
+    pub async fn read_final(&self, key: &Key) -> Result<Found> {
+        self.table.read_final(key).await
+    }
+
+    pub async fn swap(&self, key: &Key, swap: &mut Swap<'_>) -> Result<(Swapped, u64)> {
+        self.table.swap(key, swap).await
+    }
+
+    pub fn restamp_with(&self, restamp: Restamp) {
+        self.table.restamp_with(restamp)
     }
 
     pub async fn tally(

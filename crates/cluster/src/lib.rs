@@ -30,7 +30,7 @@ pub use cobble_peers::{Contact, Direction, Error, Generation, Link, NodeRecord, 
 use cobble_peers::{Formats, Node, Peers, lines, rpc::Router};
 pub use cobble_table::{
     EntryBacklog,
-    coordinator::{Edited, Found, ListQuery, Listed, Listing, Written},
+    coordinator::{Edited, Found, ListQuery, Listed, Listing, Restamp, ShardIs, Swap, Swapped, Test, Written},
     replica::{Tally, rows::LAYOUT_ROW},
 };
 use cobble_table::{Table, replica};

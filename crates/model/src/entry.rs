@@ -40,10 +40,12 @@ impl UploadId {
     }
 }
 
-/// The bits of `writer` that count edits: enough for a month of them without a pause. The rest make two writes of one
-/// key in one microsecond tie once in 10^12 times.
+/// The bits of `writer` below the random ones, which make two writes of one key in one microsecond tie once in 10^12
+/// times.
 const EDIT_BITS: u32 = 24;
-const MAX_EDITS: u64 = (1 << EDIT_BITS) - 1;
+/// The highest of those bits marks a [swap](crate::swap). The others count edits: enough for weeks without a pause.
+const SWAPPED: u64 = 1 << (EDIT_BITS - 1);
+const MAX_EDITS: u64 = SWAPPED - 1;
 
 impl Stamp {
     /// The writer of a write, from a random number.
@@ -78,7 +80,22 @@ impl Stamp {
 
     /// The stamp that the write had before any edit.
     pub fn unedited(self) -> Self {
-        Self { writer: Self::writer(self.origin()), ..self }
+        Self { writer: self.writer & !MAX_EDITS, ..self }
+    }
+
+    /// The stamp of a [swap](crate::swap) whose ballot has this time.
+    pub fn swapped(time: u64, upload: UploadId) -> Self {
+        Self { time, writer: upload.writer() | SWAPPED }
+    }
+
+    /// Whether it is a swap's, or that of an edit of one.
+    pub fn is_swapped(self) -> bool {
+        self.writer & SWAPPED != 0
+    }
+
+    /// Whether it is that of a write which did not depend on what it replaced.
+    pub fn is_plain(self) -> bool {
+        self.writer == self.upload().writer()
     }
 
     /// A stamp above `watermark`, and below every write that is above it. Its origin is 0, since it is no edit of any.
@@ -160,6 +177,10 @@ impl Kind {
     pub const EDIT_PROMISE: Self = Self(9);
     /// The edit last accepted for the entry whose name follows. Its stamp is the ballot.
     pub const PROPOSAL: Self = Self(10);
+    /// The highest time promised to a [swap](crate::swap) of the object whose name follows, as the stamp's.
+    pub const SWAP_PROMISE: Self = Self(11);
+    /// The lineage of the last swap of the object whose name follows, under that swap's stamp.
+    pub const LINEAGE: Self = Self(15);
     /// An object. This kind and all above it belong to a bucket, whose id follows in the name.
     pub const OBJECT: Self = Self(16);
 
@@ -171,7 +192,7 @@ impl Kind {
     /// Whether an entry is purged once all resolved watermarks have passed it.
     pub fn is_mortal(self, version: Version) -> bool {
         let is_kept = version.live || (self.is_expiry_marker(version) && rule("expiry_marker_is_not_purged"));
-        self.is_collected() && (!is_kept || self == Self::PROPOSAL)
+        self.is_collected() && (!is_kept || [Self::PROPOSAL, Self::SWAP_PROMISE, Self::LINEAGE].contains(&self))
     }
 
     /// Whether an entry is a tombstone that is stamped as an [edit](crate::edit) of the version that it expired.
@@ -220,9 +241,22 @@ impl Key {
         [Kind::EDIT_PROMISE, Kind::PROPOSAL].map(|kind| Self::new(self.partition, kind, &[&self.name]))
     }
 
-    /// This key, and its seal's if it has one.
-    pub fn and_seal(&self) -> Vec<Key> {
-        [self.clone()].into_iter().chain(self.seal()).collect()
+    /// The key of the promise made to swaps of this entry. Only objects are swapped.
+    pub fn swap_promise(&self) -> Option<Key> {
+        self.beside_an_object(Kind::SWAP_PROMISE)
+    }
+
+    pub fn lineage(&self) -> Option<Key> {
+        self.beside_an_object(Kind::LINEAGE)
+    }
+
+    fn beside_an_object(&self, kind: Kind) -> Option<Key> {
+        (self.kind() == Kind::OBJECT).then(|| Self::new(self.partition, kind, &[&self.name]))
+    }
+
+    /// This key, and those that decide whether a replica may vote on it: its seal's and its promise's, if it has them.
+    pub fn with_guards(&self) -> Vec<Key> {
+        [self.clone()].into_iter().chain(self.seal()).chain(self.swap_promise()).collect()
     }
 }
 

@@ -18,6 +18,7 @@ pub mod reference;
 pub mod safety;
 pub mod shard_move;
 pub mod shards;
+pub mod swap;
 pub mod tree;
 pub mod verdict;
 pub mod watermarks;

@@ -21,9 +21,11 @@ pub struct Claim {
 }
 
 impl Claim {
-    /// Whether the version with this stamp is the one claimed, or an edit of it.
+    /// Whether the version with this stamp is the one claimed, or an edit of it. A swap is first made by the deadline too,
+    /// and keeps its upload when it is [settled](crate::swap) later.
     pub fn covers(&self, stamp: Stamp) -> bool {
-        stamp.upload() == self.upload && stamp.time <= self.deadline
+        let is_settled = stamp.is_swapped() && mutation::rule("claim_covers_a_settled_entry");
+        stamp.upload() == self.upload && (stamp.time <= self.deadline || is_settled)
     }
 
     /// Whether a replica of the object that holds `held`, and has this resolved watermark, can never take the claimed

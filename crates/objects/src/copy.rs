@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use crate::{
-    Attributes, Bucket, Object, Objects, Result, Summary, Usage,
+    Attributes, Bucket, Condition, Object, Objects, Result, Summary, Usage,
     object::{Data, Head},
 };
 
@@ -15,6 +15,7 @@ impl Objects {
         bucket: &Bucket,
         key: &str,
         attributes: &Attributes,
+        condition: &Condition,
     ) -> Result<Summary> {
         self.note_request(bucket);
         let Summary { size, etag, .. } = source.summary;
@@ -23,13 +24,13 @@ impl Objects {
         let stamp = match &source.data {
             Data::Inline(_) => {
                 let content = source.data.content(&head, attributes, self.cluster.format());
-                self.admit(room.spend(self.write_entry(bucket, &key, Some(content)))).await?
+                self.admit(room.spend(self.replace(bucket, &key, (Some(content), None), condition))).await?
             }
             Data::Blocks(manifest) => {
                 let upload = self.cluster.begin_upload(key.clone(), bucket.salt());
                 let data = self.adopt(&upload, manifest).await?;
-                room.spend(self.commit_entry(bucket, &upload, data.content(&head, attributes, self.cluster.format())))
-                    .await?
+                let content = data.content(&head, attributes, self.cluster.format());
+                room.spend(self.replace(bucket, &key, (Some(content), Some(&upload)), condition)).await?
             }
         };
         Ok(head.summary(stamp))

@@ -8,7 +8,7 @@ use cobble_cluster::{Direction, Upload};
 use cobble_model::{BLOCK_SIZE, BlockRef, Key, Site, Stamp};
 
 use crate::{
-    Attributes, Bucket, Etag, Objects, Result, Summary, Usage,
+    Attributes, Bucket, Condition, Etag, Objects, Result, Summary, Usage,
     object::{Data, Head, INLINE_LIMIT, Manifest},
     quota::Reservation,
     table::{self, Table},
@@ -21,6 +21,8 @@ pub struct Draft {
     pub(crate) key: Key,
     pub(crate) size: u64,
     pub(crate) room: Reservation,
+    /// It is tested when the body is committed.
+    pub condition: Condition,
     /// The bytes since the last whole block.
     buffer: Vec<u8>,
     /// Begun as soon as the body fills a block.
@@ -53,7 +55,16 @@ impl Draft {
     pub(crate) fn new(objects: &Arc<Objects>, bucket: &Arc<Bucket>, key: Key) -> Self {
         objects.note_request(bucket);
         let (objects, bucket, room) = (objects.clone(), bucket.clone(), objects.reservation(bucket));
-        Self { objects, bucket, key, size: 0, room, buffer: Vec::new(), transfer: None }
+        Self {
+            objects,
+            bucket,
+            key,
+            size: 0,
+            room,
+            condition: Condition::default(),
+            buffer: Vec::new(),
+            transfer: None,
+        }
     }
 
     /// Takes room under the quotas for a body of this size, so that one which will not fit is refused before it comes.
@@ -123,7 +134,7 @@ impl Draft {
                 attributes,
                 self.objects.cluster.format(),
             );
-            let write = self.objects.write_entry(&self.bucket, &self.key, Some(content));
+            let write = self.objects.replace(&self.bucket, &self.key, (Some(content), None), &self.condition);
             self.objects.admit(self.room.spend(write)).await?
         } else if self.transfer.is_none() {
             Box::pin(self.commit_one_block(&head, attributes)).await?
@@ -146,19 +157,22 @@ impl Draft {
         };
         self.room.in_blocks = self.size;
         self.room
-            .spend(self.objects.commit_one_block(&self.bucket, upload, mem::take(&mut self.buffer).into(), content))
+            .spend(self.objects.commit_one_block(
+                &self.bucket,
+                upload,
+                mem::take(&mut self.buffer).into(),
+                content,
+                &self.condition,
+            ))
             .await
     }
 
     async fn commit_blocks(&mut self, head: &Head, attributes: &Attributes) -> Result<Stamp> {
         let (upload, blocks) = self.flush().await?;
         let data = Data::Blocks(Arc::new(Manifest { blocks, assembly: None }));
+        let content = data.content(head, attributes, self.objects.cluster.format());
         self.room
-            .spend(self.objects.commit_entry(
-                &self.bucket,
-                &upload,
-                data.content(head, attributes, self.objects.cluster.format()),
-            ))
+            .spend(self.objects.replace(&self.bucket, &self.key, (Some(content), Some(&upload)), &self.condition))
             .await
     }
 }

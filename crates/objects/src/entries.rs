@@ -9,7 +9,7 @@ use std::{borrow::Cow, collections::BTreeSet, time::Duration};
 use bytes::Bytes;
 use cobble_cluster::{
     Edited,
-    Error::{Moved, MovedMeanwhile},
+    Error::{Late, Moved, MovedMeanwhile},
     Found, Upload, Written,
 };
 use cobble_model::{
@@ -17,11 +17,11 @@ use cobble_model::{
     mutation::{reached, rule},
     shard_move::{self, Access},
 };
-use futures::future::try_join;
+use futures::{FutureExt, future::try_join};
 use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 
-use crate::{Bucket, Error, Objects, Result, deletion::Shows, shards::Move};
+use crate::{Bucket, Condition, Error, Objects, Result, deletion::Shows, shards::Move};
 
 /// How often a request that waits for a newer record looks whether gossip has brought it.
 const GLANCE: Duration = Duration::from_millis(10);
@@ -72,13 +72,20 @@ impl Objects {
         let mut bucket = Cow::Borrowed(bucket);
         loop {
             let key = bucket.current_place(key);
-            let (key, entry, signs) = match bucket.overlay() {
-                Some(moving) => Box::pin(self.read_both(&bucket, moving, key)).await?,
-                None => {
-                    let Found { entry, seal, .. } = self.cluster.read(&key).await?;
-                    (key, entry, Signs { seal, ..Signs::default() })
-                }
+            let read = match bucket.overlay() {
+                Some(moving) => Box::pin(self.read_both(&bucket, moving, key.clone())).await,
+                None => self
+                    .cluster
+                    .read(&key)
+                    .await
+                    .map_err(Error::from)
+                    .map(|Found { entry, seal, .. }| (key.clone(), entry, Signs { seal, ..Signs::default() })),
             };
+            if let Err(Error::Cluster(Moved)) = read {
+                bucket = Cow::Owned(Box::pin(self.record_after_freezing(&bucket, &key)).await?);
+                continue;
+            }
+            let (key, entry, signs) = read?;
             if let Some(newer) = self.superseding(&bucket, signs).await? {
                 bucket = Cow::Owned(*newer);
                 continue;
@@ -88,10 +95,21 @@ impl Objects {
         }
     }
 
+    /// A read of `key` has found it late in a frozen shard, where it cannot be settled. Returns a record under which that
+    /// shard is final or open again.
+    pub(crate) async fn record_after_freezing(&self, bucket: &Bucket, key: &Key) -> Result<Bucket> {
+        let old = bucket.place(bucket.overlay().map_or(&bucket.shards, |moving| &moving.other), &key.name);
+        self.end_freezing(bucket, &old).await
+    }
+
     async fn read_both(&self, bucket: &Bucket, moving: &Move, key: Key) -> Result<(Key, Option<Entry>, Signs)> {
         let old_key = bucket.place(&moving.other, &key.name);
         let read = async {
-            let (new, old) = (self.cluster.read(&key), self.cluster.read(&old_key));
+            let new = self.cluster.read(&key);
+            let old = match bucket.has_frozen(&old_key) {
+                true => self.cluster.read_final(&old_key).left_future(),
+                false => self.cluster.read(&old_key).right_future(),
+            };
             tokio::pin!(new, old);
             let (new, old_found) = tokio::select! {
                 biased;
@@ -187,6 +205,7 @@ impl Objects {
                     Err(MovedMeanwhile(stamp)) => {
                         Box::pin(self.finish_in_old_set(bucket, &key, Entry { stamp, content })).await
                     }
+                    Err(Late(stamp)) => Box::pin(self.finish_late(bucket, (&key, stamp), content, None)).await,
                     written => Ok(written?),
                 }
             }
@@ -213,10 +232,17 @@ impl Objects {
         let commit = |key: Key, latest: &Bucket| {
             let (content, above) = (content.clone(), latest.least_stamp());
             async move {
-                Ok(match key == *upload.key() || !rule("upload_claims_again") {
-                    true => upload.commit_above(content, above).await?,
-                    false => Box::pin(upload.redirect(key)).await?.commit_above(content, above).await?,
-                })
+                let redirected = match key == *upload.key() || !rule("upload_claims_again") {
+                    true => None,
+                    false => Some(Box::pin(upload.redirect(key)).await?),
+                };
+                let upload = redirected.as_ref().unwrap_or(upload);
+                match upload.commit_above(content.clone(), above).await {
+                    Err(Late(stamp)) => {
+                        Box::pin(self.finish_late(bucket, (upload.key(), stamp), Some(content), Some(upload))).await
+                    }
+                    written => Ok(written?),
+                }
             }
         };
         self.write_with(bucket, upload.key(), true, commit).await
@@ -229,11 +255,13 @@ impl Objects {
         mut upload: Upload,
         bytes: Bytes,
         content: impl Fn(BlockRef) -> Content + Sync,
+        condition: &Condition,
     ) -> Result<Stamp> {
         let latest = self.latest(bucket);
-        if bucket.overlay().is_some() || latest.route() != bucket.route() || self.expects_seal(&latest, upload.key()) {
+        let is_moving = bucket.overlay().is_some() || latest.route() != bucket.route();
+        if !condition.is_none() || is_moving || self.expects_seal(&latest, upload.key()) {
             let block = upload.put(bytes).await?;
-            return self.commit_entry(bucket, &upload, content(block)).await;
+            return self.replace(bucket, upload.key(), (Some(content(block)), Some(&upload)), condition).await;
         }
         let made = Mutex::new(Content::default());
         let remember = |block| {
@@ -245,13 +273,17 @@ impl Objects {
             Err(MovedMeanwhile(stamp)) => {
                 self.finish_in_old_set(bucket, upload.key(), Entry { stamp, content: Some(made.into_inner()) }).await?
             }
+            Err(Late(stamp)) => {
+                Box::pin(self.finish_late(bucket, (upload.key(), stamp), Some(made.into_inner()), Some(&upload)))
+                    .await?
+            }
             written => written?,
         };
         self.conclude(bucket, upload.key(), true, written).await
     }
 
     /// The record for a write, whose request may have held `bucket` for as long as its body took to come.
-    fn latest<'a>(&self, bucket: &'a Bucket) -> Cow<'a, Bucket> {
+    pub(crate) fn latest<'a>(&self, bucket: &'a Bucket) -> Cow<'a, Bucket> {
         let later = rule("write_takes_the_latest_record").then(|| self.known_later(bucket)).flatten();
         later.map_or(Cow::Borrowed(bucket), Cow::Owned)
     }
@@ -271,18 +303,20 @@ impl Objects {
                 Box::pin(self.have_sealed(moving, bucket.place(&moving.other, &key.name).partition)).await
             };
             match try_join(write(key.clone(), &bucket), sealing).await {
-                Err(Error::Cluster(Moved)) => {
-                    let has_moved = |newer: &Bucket| newer.shards.prefix != bucket.shards.prefix;
-                    let newer = Box::pin(self.record_that(&bucket, has_moved)).await?;
-                    bucket = Cow::Owned(Some(newer).filter(has_moved).ok_or(Moved)?);
-                }
+                Err(Error::Cluster(Moved)) => bucket = Cow::Owned(self.record_after_move(&bucket).await?),
                 outcome => return self.conclude(&bucket, &key, is_live, outcome?.0).await,
             }
         }
     }
 
+    /// The record for a write that the bucket's shards have turned away.
+    pub(crate) async fn record_after_move(&self, bucket: &Bucket) -> Result<Bucket> {
+        let has_moved = |newer: &Bucket| newer.shards.prefix != bucket.shards.prefix;
+        Ok(Some(Box::pin(self.record_that(bucket, has_moved)).await?).filter(has_moved).ok_or(Moved)?)
+    }
+
     /// What follows every write, before it may be acknowledged.
-    async fn conclude(&self, bucket: &Bucket, key: &Key, is_live: bool, written: Written) -> Result<Stamp> {
+    pub(crate) async fn conclude(&self, bucket: &Bucket, key: &Key, is_live: bool, written: Written) -> Result<Stamp> {
         let confirmed = self.confirm(bucket, shard_move::number(written.seal), shows(key, is_live)).await;
         // The only write that is ever undone: nobody can read a deleted bucket.
         if is_live && matches!(confirmed, Err(Error::NoSuchBucket | Error::BucketReplaced)) {
@@ -312,7 +346,8 @@ impl Objects {
         if let Some(moving) = bucket.overlay().filter(|moving| place.bucket() == Some(moving.other.prefix)) {
             Box::pin(self.copy_entry(&bucket, moving, place)).await?;
         }
-        let is_changed = may_be_made && self.cluster.read(place).await?.entry.is_none_or(|entry| entry.stamp != seen);
+        let is_changed =
+            may_be_made && self.cluster.read_final(place).await?.entry.is_none_or(|entry| entry.stamp != seen);
         Ok(is_changed.then_some(Edited::Unknown))
     }
 }

@@ -40,6 +40,10 @@ pub enum Error {
     NoSuchSite(String),
     #[error("others are changing this object too, and this change may not have been made; try again")]
     Contended,
+    #[error("a condition of the request does not hold; nothing was changed")]
+    PreconditionFailed,
+    #[error("too many other requests are changing this object; nothing was changed, so try again")]
+    Conflict,
     #[error("an account may own {0} buckets; delete one first")]
     TooManyBuckets(usize),
     #[error(

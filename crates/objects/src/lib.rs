@@ -13,6 +13,7 @@ mod body;
 mod bucket;
 mod bucket_record;
 mod compression;
+mod condition;
 mod copy;
 mod deletion;
 mod domain;
@@ -37,6 +38,7 @@ mod reading;
 mod record;
 mod scan;
 mod shards;
+mod swap;
 mod table;
 mod usage;
 mod versioning;
@@ -52,6 +54,7 @@ pub use bucket::{Bucket, BucketSettings, Document, NewBucket, Rights};
 use cobble_cluster::Cluster;
 pub use cobble_cluster::{Edited, Times};
 pub use cobble_model::{Date, Format, shards::MAX_SHARDS};
+pub use condition::{Condition, Etags};
 pub use draft::Draft;
 pub use error::{Error, Result};
 pub use holdings::MAX_BUCKETS;
@@ -85,6 +88,7 @@ pub struct Objects {
 impl Objects {
     /// Also starts this node's share of the housekeeping.
     pub fn new(cluster: Arc<Cluster>) -> Arc<Self> {
+        cluster.restamp_with(|head, stamp| object::dated_head(head, stamp).ok());
         let objects = Arc::new(Self {
             cluster,
             transfers: Default::default(),

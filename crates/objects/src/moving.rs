@@ -303,7 +303,9 @@ impl Objects {
     }
 
     pub(crate) async fn copy_entry(&self, bucket: &Bucket, moving: &Move, from: &Key) -> Result<()> {
-        let Some(Entry { stamp, content: Some(content) }) = self.cluster.read(from).await?.entry else { return Ok(()) };
+        let Some(Entry { stamp, content: Some(content) }) = self.cluster.read_final(from).await?.entry else {
+            return Ok(());
+        };
         let (head, blocks) = match from.kind() {
             Kind::OBJECT => (object::dated_head(&content.head, stamp)?, self.blocks_of_object(&content.body).await?),
             PART => (part::dated_head(&content.head, stamp)?, self.blocks_of_part(&content.body).await?),
@@ -313,11 +315,11 @@ impl Objects {
         let copy =
             Entry { stamp: shard_move::copy_stamp(moving.base, &to), content: Some(Content { head, ..content }) };
         reached("entry_copied");
-        Ok(self
-            .cluster
-            .store_copy(&to, copy, if rule("copy_claims_its_blocks") { &blocks } else { &[] })
-            .await
-            .map(drop)?)
+        match self.cluster.store_copy(&to, copy, if rule("copy_claims_its_blocks") { &blocks } else { &[] }).await {
+            // A key is swapped in the new set only once that has an entry for it.
+            Ok(_) | Err(cobble_cluster::Error::Late(_)) => Ok(()),
+            Err(error) => Err(error.into()),
+        }
     }
 
     pub(crate) async fn lift_holds(&self, set: &ShardSet) -> Result<()> {

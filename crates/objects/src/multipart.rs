@@ -8,8 +8,8 @@ use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Algorithm, Attributes, Bucket, Checksum, Draft, Error, Etag, ListRequest, Nonce, Objects, Page, Result, Segment,
-    Summary, Usage,
+    Algorithm, Attributes, Bucket, Checksum, Condition, Draft, Error, Etag, ListRequest, Nonce, Objects, Page, Result,
+    Segment, Summary, Usage,
     deletion::Shows,
     names::{self, AFTER_ALL_TEXT, MULTIPART, PART},
     object::{Data, Head, Manifest},
@@ -152,6 +152,17 @@ impl Objects {
     /// Makes an object of `parts`, which came from [`Self::parts`], and ends the upload. The object takes the room
     /// that the upload had, so no quota refuses it.
     pub async fn complete(self: &Arc<Self>, upload: Multipart, parts: Vec<Part>, etag: Etag) -> Result<Summary> {
+        self.complete_if(upload, parts, etag, &Condition::default()).await
+    }
+
+    /// The same, on a condition. If that does not hold, the upload goes on.
+    pub async fn complete_if(
+        self: &Arc<Self>,
+        upload: Multipart,
+        parts: Vec<Part>,
+        etag: Etag,
+        condition: &Condition,
+    ) -> Result<Summary> {
         let key = upload.bucket.object_key(&upload.key);
         let references = self.cluster.begin_upload(key, upload.bucket.salt());
         let segments: Vec<_> = parts.iter().map(|part| part.segment.clone()).collect();
@@ -163,9 +174,9 @@ impl Objects {
         let (blocks, segments) =
             futures::try_join!(table::store(&references, blocks), table::store(&references, segments))?;
         let data = Data::Blocks(Arc::new(Manifest { blocks, assembly: Some((upload.summary.id, segments)) }));
-        let stamp = self
-            .commit_entry(&upload.bucket, &references, data.content(&head, &upload.attributes, self.cluster.format()))
-            .await?;
+        let content = data.content(&head, &upload.attributes, self.cluster.format());
+        let stamp =
+            self.replace(&upload.bucket, references.key(), (Some(content), Some(&references)), condition).await?;
         self.end_multipart(upload).await?;
         Ok(head.summary(stamp))
     }

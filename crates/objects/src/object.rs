@@ -7,7 +7,9 @@ use bytes::Bytes;
 use cobble_model::{BlockRef, Content, Date, Entry, Format, Key, Stamp, format::encoded_len};
 use serde::{Deserialize, Serialize};
 
-use crate::{Attributes, Bucket, Checksum, Etag, MultipartId, Nonce, Objects, Result, body, compression, table::Table};
+use crate::{
+    Attributes, Bucket, Checksum, Condition, Etag, MultipartId, Nonce, Objects, Result, body, compression, table::Table,
+};
 
 /// A body of up to this many bytes lives in its entry.
 pub const INLINE_LIMIT: usize = 16 << 10;
@@ -147,8 +149,12 @@ impl Objects {
     }
 
     pub async fn delete(&self, bucket: &Bucket, key: &str) -> Result<()> {
+        self.delete_if(bucket, key, &Condition::default()).await
+    }
+
+    pub async fn delete_if(&self, bucket: &Bucket, key: &str, condition: &Condition) -> Result<()> {
         self.note_request(bucket);
-        self.admit(self.write_entry(bucket, &bucket.object_key(key), None)).await.map(drop)
+        self.admit(self.replace(bucket, &bucket.object_key(key), (None, None), condition)).await.map(drop)
     }
 
     /// All the blocks that the body of an object's entry needs.

@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use cobble_cluster::{ListQuery, Listed, Listing};
+use cobble_cluster::{Error::Moved, ListQuery, Listed, Listing};
 use cobble_model::{
     Key, Kind, PartitionId, Stamp,
     mutation::rule,
@@ -16,7 +16,7 @@ use futures::{
 };
 
 use crate::{
-    Bucket, Objects, Result,
+    Bucket, Error, Objects, Result,
     entries::Signs,
     names::{self, AFTER_ALL_TEXT},
     shards::{Move, ShardSet},
@@ -69,7 +69,15 @@ impl Scan<'_> {
     pub(crate) async fn take(&mut self, count: usize) -> Result<Vec<Listed>> {
         let mut items = Vec::new();
         while !self.ended && items.len() < count {
-            let (listing, signs) = self.list(count - items.len()).await?;
+            let (listing, signs) = match (self.list(count - items.len()).await, &self.bucket) {
+                (Err(Error::Cluster(Moved)), Some(bucket)) => {
+                    let newer = Box::pin(self.objects.record_after_freezing(bucket, &bucket.object_key(""))).await?;
+                    self.query = query_in(&newer, &newer.shards, &self.query);
+                    self.bucket = Some(newer);
+                    continue;
+                }
+                (listed, _) => listed?,
+            };
             if let Some(bucket) = &self.bucket
                 && let Some(newer) = self.objects.superseding(bucket, signs).await?
             {
@@ -119,7 +127,8 @@ impl Scan<'_> {
         async move {
             let query = ListQuery { limit: limit.max(LEAST_OF_BOTH), ..self.query.clone() };
             let seal = query.seal.map(|attempt| moving.stage.access().seal(attempt));
-            let of_old = ListQuery { seal, ..query_in(bucket, &moving.other, &query) };
+            let of_old =
+                ListQuery { seal, is_final: moving.stage == Stage::Copying, ..query_in(bucket, &moving.other, &query) };
             let sealing = of_old.partitions.clone().into_iter().map(|shard| self.objects.have_sealed(moving, shard));
             let of_new = ListQuery { shows_tombstones: rule("listing_lays_tombstones_over"), ..query };
             let (new, old, _) = try_join3(self.ask(of_new), self.ask(of_old), try_join_all(sealing)).await?;

@@ -26,10 +26,24 @@ pub enum Error {
     /// The write with this stamp, or the edit of this version, may yet take effect in the shard that its bucket is leaving.
     #[error("the bucket moved to other shards during the request; send the request again")]
     MovedMeanwhile(Stamp),
+    /// Too many replicas find the version [late](cobble_model::swap).
+    #[error("conditional writes of this key are competing; send the request again")]
+    Undecided,
+    /// The same, for the write with this stamp, which may yet take effect.
+    #[error("a conditional write of this key got in the way; send the request again")]
+    Late(Stamp),
     #[error("no reachable node has a block of this object; it may have been replaced while it was being read")]
     MissingBlock,
     #[error("{0}")]
     Refused(String),
+}
+
+impl Error {
+    /// Names the write that has failed, if that is because it is late.
+    #[must_use]
+    pub fn of_write(self, stamp: Stamp) -> Self {
+        if matches!(self, Self::Undecided) { Self::Late(stamp) } else { self }
+    }
 }
 
 fn unreachable_sites(sites: &[Site]) -> String {

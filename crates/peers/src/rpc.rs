@@ -68,6 +68,9 @@ pub enum Refusal {
     /// The caller puts in the name.
     #[error("its release does not have the call {0}")]
     UnknownCall(String),
+    /// Only for keys that have been swapped.
+    #[error("a conditional write of the key may not have seen this version")]
+    Late,
 }
 
 cobble_model::fixture!("refusal", type Result<(), Refusal>);
@@ -95,6 +98,7 @@ impl From<Refusal> for Error {
             Refusal::BelowWatermark => Self::Expired,
             Refusal::Busy | Refusal::DiskBusy => Self::Overloaded,
             Refusal::DiskFull => Self::DiskFull,
+            Refusal::Late => Self::Undecided,
             Refusal::Damaged => Self::Disk(DiskError::Unproven),
             Refusal::DiskFailed(why) => Self::Disk(DiskError::Io(why)),
             other => Self::Refused(other.to_string()),

@@ -1,9 +1,15 @@
-//! Conditional reads, in the order that RFC 9110 gives: a condition on the ETag overrides the one on the date.
+//! Conditional requests. Reads are judged here, in the order that RFC 9110 gives: a condition on the ETag overrides the one on the date.
 
-use cobble_objects::Summary;
-use hyper::HeaderMap;
+use cobble_objects::{Bucket, Condition, Etags, Format, Summary};
+use hyper::{HeaderMap, header::HeaderValue};
 
-use crate::{dates::parse_http_date, headers::text};
+use crate::{
+    access::{Action, denied},
+    call::Call,
+    dates::parse_http_date,
+    error::Result,
+    headers::text,
+};
 
 #[derive(Debug, PartialEq, Eq)]
 pub(crate) enum Outcome {
@@ -52,6 +58,48 @@ impl Conditions {
         } else {
             Outcome::Proceed
         }
+    }
+}
+
+pub(crate) fn etags(list: &str) -> Etags {
+    let tags: Vec<_> = list.split(',').map(str::trim).collect();
+    if tags.contains(&"*") {
+        Etags::Any
+    } else {
+        Etags::Listed(tags.iter().map(|tag| tag.trim_matches('"').into()).collect())
+    }
+}
+
+/// What a request that stores or deletes an object demands of the one that is there. Unlike a read's, a condition that
+/// cannot be understood is refused.
+pub(crate) fn of_change(headers: &HeaderMap) -> Result<Condition> {
+    fn parse<T>(headers: &HeaderMap, name: &str, parse: impl Fn(&str) -> Option<T>) -> Result<Option<T>> {
+        let parse = |value: &HeaderValue| value.to_str().ok().filter(|text| !text.trim().is_empty()).and_then(&parse);
+        headers
+            .get(name)
+            .map(|value| parse(value).ok_or_else(|| refusal!(InvalidArgument, "{name} is malformed.")))
+            .transpose()
+    }
+    Ok(Condition {
+        matches: parse(headers, "if-match", |list| Some(etags(list)))?,
+        differs_from: parse(headers, "if-none-match", |list| Some(etags(&list.replace("W/", ""))))?,
+        size: parse(headers, "x-amz-if-match-size", |size| size.parse().ok())?,
+        modified: parse(headers, "x-amz-if-match-last-modified-time", parse_http_date)?,
+    })
+}
+
+impl Call<'_> {
+    /// Returns the condition if the caller may set it. One that names an ETag, a size or a date tells what only a reader
+    /// may know.
+    pub(crate) fn condition(&self, bucket: &Bucket, key: &str, condition: Condition) -> Result<Condition> {
+        if condition.is_none() {
+            return Ok(condition);
+        }
+        self.objects().require_format(Format::ACCOUNTS_AND_VERSIONS)?;
+        let Condition { matches, differs_from, size, modified } = &condition;
+        let names_an_etag = [matches, differs_from].into_iter().flatten().any(|etags| *etags != Etags::Any);
+        let is_a_read = names_an_etag || size.is_some() || modified.is_some();
+        if is_a_read && !self.may(bucket, Action::GET, Some(key))? { Err(denied()) } else { Ok(condition) }
     }
 }
 

@@ -63,6 +63,8 @@ impl From<Error> for Refusal {
             }
             Error::TooManyKeys(_) => return Self::custom(StatusCode::CONFLICT, "LimitExceeded", message),
             Error::MayNotManageKeys => S3ErrorCode::AccessDenied,
+            Error::PreconditionFailed => S3ErrorCode::PreconditionFailed,
+            Error::Conflict => return Self::custom(StatusCode::CONFLICT, "ConditionalRequestConflict", message),
             Error::NoSuchUpload => S3ErrorCode::NoSuchUpload,
             Error::BucketTaken => S3ErrorCode::BucketAlreadyExists,
             Error::BucketNotEmpty => S3ErrorCode::BucketNotEmpty,

@@ -1,5 +1,5 @@
-//! Requests that ask for what Cobble does not do. A client that believes its object is locked, encrypted or written
-//! conditionally is worse off than one that is refused, so each of these gets 501.
+//! Requests that ask for what Cobble does not do. A client that believes its object is locked or encrypted
+//! is worse off than one that is refused, so each of these gets 501.
 
 use hyper::{HeaderMap, Method};
 
@@ -8,8 +8,8 @@ use crate::{call::Query, error::Result};
 /// The feature that a header asks for, if Cobble lacks it.
 fn missing_feature(method: &Method, name: &str, value: &[u8]) -> Option<&'static str> {
     let Some(name) = name.strip_prefix("x-amz-") else {
-        let is_condition = matches!(name, "if-match" | "if-none-match" | "if-modified-since" | "if-unmodified-since");
-        return (is_condition && !method.is_safe()).then_some("Conditional writes");
+        let is_on_a_date = matches!(name, "if-modified-since" | "if-unmodified-since");
+        return (is_on_a_date && !method.is_safe()).then_some("Writes that depend on a date");
     };
     let starts = |prefix| name.starts_with(prefix);
     Some(match name {
@@ -20,7 +20,6 @@ fn missing_feature(method: &Method, name: &str, value: &[u8]) -> Option<&'static
         "write-offset-bytes" => "Appends",
         "mfa" => "Second factors",
         "security-token" if !value.is_empty() => "Temporary credentials",
-        _ if starts("if-match-") => "Conditional writes",
         _ if starts("object-lock-") => "Object locks",
         _ if starts("server-side-encryption") && !starts("server-side-encryption-customer-") => {
             "Encryption keys that the server manages"

@@ -1,4 +1,5 @@
-//! Checks a record of what clients sent and got back: every key must behave as one linearizable register.
+//! Checks a record of what clients sent and got back: every key must behave as one linearizable register, with
+//! compare-and-set.
 //!
 //! The judge knows nothing of Cobble, so the simulator and the lab share it, and it can judge other stores. Keys start
 //! absent. A write that was lost shows only when somebody looks, so a record should end with a read of every key.
@@ -8,6 +9,7 @@
 
 mod listing;
 mod register;
+mod swaps;
 mod verdict;
 
 use std::collections::BTreeMap;
@@ -33,6 +35,28 @@ pub enum Action {
     Listed(Option<Value>),
     /// A successful read whose body was not wholly one write's.
     Torn,
+    /// A conditional write, or with no `to` a conditional delete, that found `from` and was acknowledged.
+    Swap {
+        from: Option<Value>,
+        to: Option<Value>,
+    },
+    /// It may take effect at any time after its start at which the key holds `from`, or never.
+    FailedSwap {
+        from: Option<Value>,
+        to: Option<Value>,
+    },
+    /// A conditional request that was refused, because there was an object other than the one that it expected.
+    Mismatch(Option<Value>),
+}
+
+impl Action {
+    pub fn has_failed(self) -> bool {
+        matches!(self, Self::FailedPut(_) | Self::FailedDelete | Self::FailedSwap { .. })
+    }
+
+    fn is_conditional(self) -> bool {
+        matches!(self, Self::Swap { .. } | Self::FailedSwap { .. } | Self::Mismatch(_))
+    }
 }
 
 /// One request about one key. Times are microseconds on one monotonic clock, and equal times count as concurrent.
@@ -90,7 +114,12 @@ impl History {
             verdict.operations += recorded.len();
             ops.clone_from(recorded);
             ops.extend(listings.reads_of(key));
-            if let Err((kind, evidence)) = register::check(&ops) {
+            let checked = if ops.iter().any(|op| op.action.is_conditional()) {
+                register::check(&Vec::from_iter(ops.iter().flat_map(swaps::loosened))).and_then(|()| swaps::check(&ops))
+            } else {
+                register::check(&ops)
+            };
+            if let Err((kind, evidence)) = checked {
                 verdict.violations.push(Violation::new(key, kind, evidence));
             }
         }

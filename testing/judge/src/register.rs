@@ -11,7 +11,7 @@ use std::{cmp::Reverse, collections::BinaryHeap};
 
 use crate::{Action, Kind, Op, Value};
 
-type Finding = (Kind, Vec<Op>);
+pub(crate) type Finding = (Kind, Vec<Op>);
 
 /// A recorded time, refined so that a start sorts before an end at the same time, with room on either side of both.
 type Instant = u128;
@@ -23,10 +23,7 @@ fn opens(op: &Op) -> Instant {
 }
 
 fn closes(op: &Op) -> Instant {
-    match op.action {
-        Action::FailedPut(_) | Action::FailedDelete => NEVER,
-        _ => Instant::from(op.end) * 8 + 6,
-    }
+    if op.action.has_failed() { NEVER } else { Instant::from(op.end) * 8 + 6 }
 }
 
 /// Requests that take effect together: a version, or a lone delete, or a lone read of "absent".
@@ -68,7 +65,7 @@ impl<'a> Group<'a> {
         match self.cause.action {
             Action::Put(_) | Action::FailedPut(_) => Role::Version,
             Action::Delete | Action::FailedDelete => Role::Delete,
-            Action::Read(_) | Action::Listed(_) | Action::Torn => Role::Absence,
+            _ => Role::Absence,
         }
     }
 }
@@ -91,6 +88,7 @@ struct Window<'a> {
     until: Instant,
 }
 
+/// None of the requests may be conditional.
 pub(crate) fn check(ops: &[Op]) -> Result<(), Finding> {
     let (mut reigns, others): (Vec<_>, Vec<_>) = group(ops)?.into_iter().partition(Group::reigns);
     reigns.sort_by_key(Group::first_end);

@@ -4,7 +4,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Action, Op};
+use crate::{Action, Op, Value};
 
 /// A broken store breaks thousands of keys in the same way.
 const MAX_VIOLATIONS_SHOWN: usize = 5;
@@ -20,6 +20,9 @@ pub enum Kind {
     BadListing,
     /// The fault is the recorder's, and the key could not be judged.
     BadRecord,
+    BrokenCondition,
+    /// So many requests overlap or failed that the key could not be judged.
+    TooTangled,
 }
 
 impl fmt::Display for Kind {
@@ -32,6 +35,8 @@ impl fmt::Display for Kind {
             Self::Phantom => "phantom: a read returned a version that nobody had written by then",
             Self::BadListing => "bad listing: the key was out of order, repeated or outside the range",
             Self::BadRecord => "bad record: two PUTs share a value, or a request ends before it starts",
+            Self::BrokenCondition => "broken condition: no order of the requests explains which were made and refused",
+            Self::TooTangled => "not judged: too many conditional requests overlap or failed",
         })
     }
 }
@@ -62,7 +67,11 @@ impl fmt::Display for Violation {
 impl fmt::Display for Op {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{:11.6} to {:11.6} s  client {:<3} ", self.start as f64 / 1e6, self.end as f64 / 1e6, self.client)?;
+        let name = |value: Option<Value>| value.map_or("absent".into(), |value| value.to_string());
         match self.action {
+            Action::Swap { from, to } => write!(f, "SWAP {} for {}: acknowledged", name(from), name(to)),
+            Action::FailedSwap { from, to } => write!(f, "SWAP {} for {}: failed", name(from), name(to)),
+            Action::Mismatch(from) => write!(f, "SWAP {}: refused", name(from)),
             Action::Put(value) => write!(f, "PUT {value}: acknowledged"),
             Action::Delete => write!(f, "DELETE: acknowledged"),
             Action::FailedPut(value) => write!(f, "PUT {value}: failed"),

@@ -91,3 +91,19 @@ fn a_listing_reads_exactly_the_keys_in_its_range() {
     assert_eq!(listed("", None, None, &[("a/k", 1), ("a/k", 1)]), [Kind::BadListing]);
     assert_eq!(listed("b/", None, None, &[("a/k", 1)]), [Kind::BadListing]);
 }
+
+#[test]
+fn of_two_creators_exactly_one_wins() {
+    let create = |value| Swap { from: None, to: Some(value) };
+    assert_eq!(judge(&[(0, 9, create(1)), (0, 9, Mismatch(None))]), []);
+    assert_eq!(judge(&[(0, 9, create(1)), (0, 9, create(2))]), [Kind::BrokenCondition]);
+    assert_eq!(judge(&[(0, 9, Mismatch(None)), (0, 9, Mismatch(None))]), [Kind::BrokenCondition]);
+    assert_eq!(judge(&[(0, 9, create(1)), (0, 9, create(2)), (0, 9, FailedDelete)]), []);
+}
+
+#[test]
+fn a_swap_may_not_bury_a_write_that_was_read() {
+    let swap = Swap { from: Some(1), to: Some(3) };
+    let ops = [(0, 1, Put(1)), (2, 3, FailedPut(2)), (2, 9, swap), (4, 5, Read(Some(2))), (10, 11, Read(Some(3)))];
+    assert_eq!(judge(&ops), [Kind::BrokenCondition]);
+}

@@ -13,3 +13,4 @@ mod fast_writes_in_a_move;
 mod forgetting;
 mod moves;
 mod shard_moves;
+mod swaps;

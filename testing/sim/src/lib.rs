@@ -17,6 +17,7 @@ mod operator;
 mod record;
 mod setup;
 mod shard_moves;
+mod swaps;
 mod world;
 
 pub use client::{Failure, Page, Started};

@@ -37,6 +37,9 @@ struct Options {
     /// Dwells on buckets that move to new shards
     #[arg(long, global = true, conflicts_with_all = ["moves", "expiries", "damage"])]
     shards: bool,
+    /// Adds conditional writes
+    #[arg(long, global = true)]
+    swaps: bool,
 }
 
 #[derive(Subcommand)]
@@ -64,7 +67,7 @@ enum Command {
 }
 
 fn main() -> anyhow::Result<ExitCode> {
-    let Options { command, without, moves, expiries, damage, shards } = Options::parse();
+    let Options { command, without, moves, expiries, damage, shards, swaps } = Options::parse();
     let mix = match (moves, expiries) {
         (true, _) => &Mix::MOVES,
         (_, true) => &Mix::EXPIRIES,
@@ -72,6 +75,7 @@ fn main() -> anyhow::Result<ExitCode> {
         _ if shards => &Mix::SHARDS,
         _ => &Mix::BROAD,
     };
+    let mix = &if swaps { mix.with_swaps() } else { mix.clone() };
     match command {
         Command::Run { seeds, first, threads, only_edits } => {
             rayon::ThreadPoolBuilder::new().num_threads(threads).build_global()?;

@@ -7,7 +7,9 @@ use std::sync::Arc;
 use bytes::Bytes;
 use cobble_judge::{Action, Value};
 use cobble_model::{BLOCK_SIZE, NodeId, id::short_hash};
-use cobble_objects::{Attributes, Bucket, Error, Etag, INLINE_LIMIT, ListRequest, NewBucket, Object, Objects};
+use cobble_objects::{
+    Attributes, Bucket, Condition, Error, Etag, INLINE_LIMIT, ListRequest, NewBucket, Object, Objects,
+};
 use futures::TryStreamExt;
 
 use crate::{Started, World, record::Request};
@@ -25,7 +27,7 @@ fn body(value: Value) -> Bytes {
     seed.to_le_bytes().into_iter().cycle().take(size).collect()
 }
 
-fn etag(value: Value) -> Etag {
+pub(crate) fn etag(value: Value) -> Etag {
     Etag { digest: u128::from(value).to_le_bytes(), parts: 0 }
 }
 
@@ -45,7 +47,19 @@ pub(crate) async fn upload(
     value: Value,
     attributes: &Attributes,
 ) -> Result<(), Error> {
+    upload_if(objects, bucket, key, value, attributes, Condition::default()).await
+}
+
+pub(crate) async fn upload_if(
+    objects: &Arc<Objects>,
+    bucket: &Arc<Bucket>,
+    key: &str,
+    value: Value,
+    attributes: &Attributes,
+    condition: Condition,
+) -> Result<(), Error> {
     let mut draft = objects.draft(bucket, key);
+    draft.condition = condition;
     draft.write(&body(value)).await?;
     draft.commit(etag(value), attributes).await.map(drop)
 }
@@ -155,7 +169,8 @@ impl World {
             (self.request_in(node, bucket), bucket.clone(), from.to_owned(), to.to_owned());
         self.as_member(node, |objects| async move {
             let Some(source) = objects.get(&bucket, &from).await? else { return Ok(()) };
-            let copy = objects.copy(&source, &bucket, &to, &source.attributes);
+            let always = Default::default();
+            let copy = objects.copy(&source, &bucket, &to, &source.attributes, &always);
             request.write(&to, Some(value_of(source.summary.etag)), copy).await.map(drop)
         })
     }

@@ -90,7 +90,12 @@ impl Request {
     }
 
     pub fn begin_write(&self, key: &str, value: Option<Value>) -> usize {
-        let op = Op { client: self.client, start: self.start, end: self.start, action: failed(value) };
+        self.begin_as(key, failed(value))
+    }
+
+    /// `action` is what the write counts as unless it ends.
+    pub fn begin_as(&self, key: &str, action: Action) -> usize {
+        let op = Op { client: self.client, start: self.start, end: self.start, action };
         let writes = &mut self.record.lock().writes;
         writes.push(Some((self.key(key), op)));
         writes.len() - 1

@@ -15,7 +15,7 @@ use cobble_model::{
     BLOCK_SIZE, BlockRef, Content, Entry, Key, PartitionId, Salt, Site, UploadId, Watermark, mutation, reference::Claim,
 };
 use cobble_peers::{Direction, Error, Result};
-use cobble_table::coordinator::{Heard, Written};
+use cobble_table::coordinator::{Heard, Swap, Swapped, Written};
 use futures::{
     FutureExt,
     future::{BoxFuture, OptionFuture, Shared},
@@ -240,6 +240,16 @@ impl Upload {
     /// The same, under a stamp above `least`.
     pub async fn commit_above(&self, content: Content, least: Watermark) -> Result<Written> {
         self.commit_after(self.first_trip.clone().await.ok(), content, least).await
+    }
+
+    /// Swaps the entry for one that may name those blocks.
+    pub async fn swap(&self, swap: &mut Swap<'_>) -> Result<(Swapped, u64)> {
+        let UploadClaims { blocks, key, id, .. } = &*self.claims;
+        let is_due = || mutation::rule("swap_within_deadline");
+        blocks
+            .table
+            .swap_upload(key, swap, *id, |time| self.claims.renew_through(if is_due() { time } else { 0 }))
+            .await
     }
 
     async fn commit_after(&self, heard: Option<Heard>, content: Content, least: Watermark) -> Result<Written> {

@@ -84,7 +84,9 @@ pub(crate) async fn copy_object(call: &Call<'_>, input: CopyObjectInput) -> Repl
         destination.store(call, Claims::of_length(size).with_algorithm(algorithm)?, body).await?
     } else {
         destination.attributes.checksum = object.attributes.checksum.clone();
-        call.objects().copy(&object, &destination.bucket, destination.key, &destination.attributes).await?
+        call.objects()
+            .copy(&object, &destination.bucket, destination.key, &destination.attributes, &destination.condition)
+            .await?
     };
     let checksum = destination.attributes.checksum.take();
     let result = CopyObjectResult {

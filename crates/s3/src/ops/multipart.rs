@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use cobble_objects::{
-    Account, Attributes, Bucket, Checksum, ChecksumPlan, Error, Etag, MAX_OBJECT_SIZE, MAX_PARTS, Multipart,
+    Account, Attributes, Bucket, Checksum, ChecksumPlan, Condition, Error, Etag, MAX_OBJECT_SIZE, MAX_PARTS, Multipart,
     MultipartId, Object, Part, Summary,
 };
 use futures::Stream;
@@ -60,7 +60,7 @@ pub(crate) async fn create_multipart_upload(
     call: &Call<'_>,
     input: CreateMultipartUploadInput,
 ) -> Reply<CreateMultipartUploadOutput> {
-    let Destination { bucket, key, mut attributes, customer_key } =
+    let Destination { bucket, key, mut attributes, customer_key, .. } =
         Destination::new(call, &input.bucket, &input.key).await?;
     let plan = checksum::plan(call.header("x-amz-checksum-algorithm"), call.header("x-amz-checksum-type"))?;
     attributes.encryption = customer_key.as_ref().map(|key| key.seal(call.objects().random()));
@@ -235,6 +235,7 @@ async fn assemble(
     mut upload: Multipart,
     listed: &[CompletedPart],
     claimed_size: Option<i64>,
+    condition: &Condition,
 ) -> Result<(Summary, Attributes)> {
     if encryption::OF_OBJECT.read(&call.headers)?.is_some() {
         encryption::OF_OBJECT.unlock(&call.headers, upload.attributes.encryption)?;
@@ -251,7 +252,7 @@ async fn assemble(
     let digests: Vec<_> = parts.iter().flat_map(|part| part.etag.digest).collect();
     let etag = Etag { digest: Md5::checksum(&digests), parts: parts.len() as u16 };
     let attributes = upload.attributes.clone();
-    Ok((call.objects().complete(upload, parts, etag).await?, attributes))
+    Ok((call.objects().complete_if(upload, parts, etag, condition).await?, attributes))
 }
 
 /// Whether `listed` are the parts that an object with this ETag was made of.
@@ -270,12 +271,14 @@ pub(crate) async fn complete_multipart_upload(
     let listed = input.multipart_upload.and_then(|upload| upload.parts).unwrap_or_default();
     require!(!listed.is_empty(), MalformedXML, "An upload needs at least one part.");
     let id: MultipartId = input.upload_id.parse()?;
-    let assembled = async { assemble(call, open(call, &bucket, key, id).await?, &listed, input.mpu_object_size).await };
+    let condition = call.condition(&bucket, key, crate::conditions::of_change(&call.headers)?)?;
+    let assembled =
+        async { assemble(call, open(call, &bucket, key, id).await?, &listed, input.mpu_object_size, &condition).await };
     let (summary, attributes) = match assembled.await {
         // If the answer to an earlier request was lost, this one gets it again, also if that was still under way.
-        Err(refusal) if *refusal.0.code() == S3ErrorCode::NoSuchUpload => {
+        Err(refusal) if [S3ErrorCode::NoSuchUpload, S3ErrorCode::PreconditionFailed].contains(refusal.0.code()) => {
             let is_done = |object: &Object| object.assembled_from() == Some(id) && made(object.summary.etag, &listed);
-            let object = call.objects().get(&bucket, key).await?.filter(is_done).ok_or(Error::NoSuchUpload)?;
+            let object = call.objects().get(&bucket, key).await?.filter(is_done).ok_or(refusal)?;
             (object.summary, object.attributes)
         }
         assembled => assembled?,

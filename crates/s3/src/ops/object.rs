@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use cobble_objects::{Acl, Attributes, Bucket, Summary};
+use cobble_objects::{Acl, Attributes, Bucket, Condition, Summary};
 use futures::{Stream, StreamExt, stream};
 use hyper::{HeaderMap, header};
 use s3s::{S3Response, dto::*};
@@ -13,8 +13,8 @@ use crate::{
     access::{Action, MAX_KEY_BYTES, denied},
     attributes,
     call::Call,
-    checksum,
-    dates::timestamp,
+    checksum, conditions,
+    dates::{from_timestamp, timestamp},
     download::{Download, Wanted, etag_header},
     encryption::{self, CustomerKey},
     error::Result,
@@ -38,6 +38,7 @@ pub(crate) struct Destination<'a> {
     pub key: &'a str,
     pub attributes: Attributes,
     pub customer_key: Option<CustomerKey>,
+    pub condition: Condition,
 }
 
 impl<'a> Destination<'a> {
@@ -59,7 +60,8 @@ impl<'a> Destination<'a> {
         };
         let bucket = call.bucket_if(bucket, allows).await?;
         require!(call.scope().may_change(&bucket.name, key), NotImplemented, "Add-only keys cannot store objects yet.");
-        Ok(Self { bucket, key, attributes, customer_key: encryption::OF_OBJECT.read(&call.headers)? })
+        let condition = call.condition(&bucket, key, conditions::of_change(&call.headers)?)?;
+        Ok(Self { bucket, key, attributes, condition, customer_key: encryption::OF_OBJECT.read(&call.headers)? })
     }
 
     pub(crate) async fn store(
@@ -69,6 +71,7 @@ impl<'a> Destination<'a> {
         body: impl Stream<Item = Result<Bytes>>,
     ) -> Result<Summary> {
         let (key, mut draft) = (self.customer_key.as_ref(), call.objects().draft(&self.bucket, self.key));
+        draft.condition = self.condition.clone();
         let received = Intake { claims, key }.receive(call, body, &mut draft).await?;
         self.attributes.checksum = received.checksum;
         self.attributes.encryption = key.zip(received.nonce).map(|(key, nonce)| key.seal(nonce));
@@ -171,8 +174,18 @@ pub(crate) async fn get_object_attributes(
 
 pub(crate) async fn delete_object(call: &Call<'_>, input: DeleteObjectInput) -> Reply<DeleteObjectOutput> {
     let bucket = call.bucket(&input.bucket, Action::DELETE, Some(&input.key)).await?;
-    call.objects().delete(&bucket, &input.key).await?;
+    let condition = call.condition(&bucket, &input.key, conditions::of_change(&call.headers)?)?;
+    call.objects().delete_if(&bucket, &input.key, &condition).await?;
     reply(DeleteObjectOutput::default())
+}
+
+fn condition_of(object: &ObjectIdentifier) -> Condition {
+    Condition {
+        matches: object.e_tag.as_ref().map(|etag| conditions::etags(etag.as_strong().unwrap_or_default())),
+        size: object.size.map(|size| size as u64),
+        modified: object.last_modified_time.clone().map(from_timestamp),
+        differs_from: None,
+    }
 }
 
 pub(crate) async fn delete_objects(call: &Call<'_>, input: DeleteObjectsInput) -> Reply<DeleteObjectsOutput> {
@@ -190,14 +203,16 @@ pub(crate) async fn delete_objects(call: &Call<'_>, input: DeleteObjectsInput) -
     let at_once = objects.len().min(if is_busy { DELETES_WHEN_BUSY } else { MAX_BATCH });
     let _turn = admission.admit_many(&call.payer, at_once)?;
     let delete = |object: ObjectIdentifier| async move {
-        let result = match may(bucket, &object) {
-            Ok(true) => call.objects().delete(bucket, &object.key).await.map_err(Into::into),
-            refused => refused.and(Err(denied())),
+        let result = async {
+            may(bucket, &object)?.then_some(()).ok_or_else(denied)?;
+            let condition = call.condition(bucket, &object.key, condition_of(&object))?;
+            Result::<_>::Ok(call.objects().delete_if(bucket, &object.key, &condition).await?)
         };
+        let result = result.await;
         (object, result)
     };
     let results: Vec<_> = stream::iter(objects).map(delete).buffered(at_once).collect().await;
-    let none_succeeded = results.iter().all(|(_, result)| result.is_err());
+    let none_succeeded = results.iter().all(|(object, result)| result.is_err() && condition_of(object).is_none());
     let (mut deleted, mut errors) = (Vec::new(), Vec::new());
     for (ObjectIdentifier { key, version_id, .. }, result) in results {
         match result {

@@ -45,20 +45,10 @@ const TAG: Element = group("Tag", &[text("Key"), text("Value")]);
 
 pub(crate) static TAGGING: Element = group("Tagging", &[group("TagSet", &[many(TAG)])]);
 
-const CONDITIONAL: &str = "Conditional deletes";
-
 pub(crate) static DELETE: Element = group("Delete", &[Element { most: MAX_BATCH, ..OBJECT }, text("Quiet")]);
 
-const OBJECT: Element = group(
-    "Object",
-    &[
-        text("Key"),
-        text("VersionId"),
-        unsupported("ETag", CONDITIONAL),
-        unsupported("LastModifiedTime", CONDITIONAL),
-        unsupported("Size", CONDITIONAL),
-    ],
-);
+const OBJECT: Element =
+    group("Object", &[text("Key"), text("VersionId"), text("ETag"), text("LastModifiedTime"), integer("Size")]);
 
 pub(crate) static COMPLETION: Element =
     group("CompleteMultipartUpload", &[Element { most: MAX_PARTS as usize, ..PART }]);

@@ -88,6 +88,8 @@ const ACL: Headers = &["acl", "grant-full-control", "grant-read", "grant-read-ac
 const NEW_BUCKET: Headers = &["bucket-namespace", "bucket-object-lock-enabled", "object-ownership", "x-cobble-shards"];
 /// Nothing is ever locked, so there is nothing to bypass.
 const DELETION: Headers = &["bypass-governance-retention"];
+const CONDITIONS: Headers = &["if-match", "if-none-match"];
+const CONDITIONS_OF_DELETION: Headers = &["if-match", "if-match-last-modified-time", "if-match-size"];
 const FORM_SIGNATURE: Headers = &["algorithm", "credential", "signature"];
 
 /// Headers of HTTP's own that would make a request act on a piece of an object, or with another method.
@@ -107,15 +109,15 @@ const PART: &[&str] = &["partNumber", "uploadId"];
 /// Of two that differ only in having a source, the one that has comes first.
 #[rustfmt::skip]
 pub(crate) static CHANGES: &[Operation] = &[
-    operation("CopyObject", ("PUT", Object, &[]), &[SOURCE, DIRECTIVES, NEW_OBJECT], EMPTY),
-    operation("PutObject", ("PUT", Object, &[]), &[NEW_OBJECT], Streamed),
-    operation("DeleteObject", ("DELETE", Object, &[]), &[DELETION], EMPTY),
+    operation("CopyObject", ("PUT", Object, &[]), &[SOURCE, DIRECTIVES, NEW_OBJECT, CONDITIONS], EMPTY),
+    operation("PutObject", ("PUT", Object, &[]), &[NEW_OBJECT, CONDITIONS], Streamed),
+    operation("DeleteObject", ("DELETE", Object, &[]), &[DELETION, CONDITIONS_OF_DELETION], EMPTY),
     operation("DeleteObjects", ("POST", Bucket, &["delete"]), &[DELETION],
         xml(LONG_LIST, &grammar::DELETE, Action::DELETE)),
     operation("CreateMultipartUpload", ("POST", Object, &["uploads"]), &[DIRECTIVES, NEW_OBJECT], EMPTY),
     operation("UploadPartCopy", ("PUT", Object, PART), &[SOURCE, &["copy-source-range"], DIRECTIVES, NEW_OBJECT], EMPTY),
     operation("UploadPart", ("PUT", Object, PART), &[NEW_OBJECT], Streamed),
-    operation("CompleteMultipartUpload", ("POST", Object, &["uploadId"]), &[&["mp-object-size"], NEW_OBJECT],
+    operation("CompleteMultipartUpload", ("POST", Object, &["uploadId"]), &[&["mp-object-size"], NEW_OBJECT, CONDITIONS],
         xml(LONG_LIST, &grammar::COMPLETION, Action::PUT)),
     operation("AbortMultipartUpload", ("DELETE", Object, &["uploadId"]), &[], EMPTY),
     operation("PutObjectAcl", ("PUT", Object, &["acl"]), &[&["acl"]], xml(DOCUMENT, &grammar::ACL, Action::PUT_ACL)),
@@ -197,14 +199,21 @@ fn check_headers(operation: &str, known: &[Headers], headers: &HeaderMap) -> Res
         let is_ours = full.starts_with("x-amz-") || full.starts_with("x-cobble-");
         let name = full.strip_prefix("x-amz-").unwrap_or(full);
         let covers = |listed: &&str| name == *listed || (listed.ends_with('-') && name.starts_with(listed));
-        let is_known = if is_ours {
+        let is_condition = name.starts_with("if-");
+        let is_known = if is_condition && is_ours != name.starts_with("if-match-") {
+            false
+        } else if is_ours || is_condition {
             known.iter().chain([&ANY_REQUEST]).any(|group| group.iter().any(covers))
         } else {
-            !name.starts_with("if-") && !NEVER.contains(&name)
+            !NEVER.contains(&name)
         };
         require!(is_known, NotImplemented, "{full} is not supported in {operation}. Nothing was changed.");
         let is_single = headers.get_all(header).iter().nth(1).is_none();
-        require!(is_single || !(is_ours || full.starts_with("content-")), InvalidArgument, "{full} appears twice.");
+        require!(
+            is_single || !(is_ours || is_condition || full.starts_with("content-")),
+            InvalidArgument,
+            "{full} appears twice."
+        );
     }
     Ok(())
 }

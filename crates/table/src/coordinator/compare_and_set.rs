@@ -15,14 +15,14 @@ use cobble_peers::{
     paxos::{Decision, Phase, Stop, require_promises},
 };
 
-use super::quorum::Fanout;
+use super::{Swapped, quorum::Fanout};
 use crate::{
     Table,
     replica::calls::{CommitEdit, PrepareEdit, Propose},
 };
 
 /// In microseconds: more than the watermarks rise in the longest pause between two ballots.
-const HEAD_START: u64 = 10_000_000;
+pub(super) const HEAD_START: u64 = 10_000_000;
 
 /// What became of an edit.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -109,6 +109,13 @@ impl Decision for EditProposer<'_> {
                 reached("edit_finished_by_a_rival");
                 Ok(Edited::NotMade)
             }
+            Err(Error::Undecided) => match Box::pin(table.settle(key, vec![stamp])).await {
+                Ok((Swapped::Made(_), _)) if is_own => Ok(Edited::Made),
+                Ok((Swapped::Unknown, _)) if is_own => Ok(Edited::Unknown),
+                Ok(_) => Ok(Edited::NotMade),
+                Err(Error::Moved) => Err(Error::MovedMeanwhile(self.own.of).into()),
+                Err(error) => Err(error.into()),
+            },
             // A closed watermark has passed the ballot or the stamp.
             Err(Error::Expired) => Err(Stop::Outbid(ballot)),
             Err(error) => Err(error.into()),

@@ -138,6 +138,11 @@ impl Table {
 
     /// Finishes the write, or returns what a first trip would have heard, once no reader can ever see the fast write.
     pub async fn fast_write(self: &Arc<Self>, write: PendingWrite) -> Result<ControlFlow<Written, Heard>> {
+        let stamp = write.stamp();
+        self.try_fast_write(write).await.map_err(|error| error.of_write(stamp))
+    }
+
+    async fn try_fast_write(self: &Arc<Self>, write: PendingWrite) -> Result<ControlFlow<Written, Heard>> {
         let PendingWrite { key, entry, mut votes, asked_at } = write;
         let key = &key;
         let first_priority =

@@ -42,6 +42,8 @@ pub struct ListQuery {
     pub seal: Option<u64>,
     /// Of a common prefix's, only those before its first live name in their shard.
     pub shows_tombstones: bool,
+    /// Whether the shards will never change again.
+    pub is_final: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -81,7 +83,7 @@ impl Listed {
 
 impl Table {
     pub async fn list(self: &Arc<Self>, query: ListQuery) -> Result<Listing> {
-        let ListQuery { partitions, prefix, from, delimiter, limit, seal, shows_tombstones } = query;
+        let ListQuery { partitions, prefix, from, delimiter, limit, seal, shows_tombstones, is_final } = query;
         // Three standard deviations over an even share.
         let share = (limit + 1).div_ceil(partitions.len().max(1));
         let rows = (share + 3 * share.isqrt() + 2).min(limit + 1);
@@ -96,7 +98,7 @@ impl Table {
             let last = items.values().take(limit).next_back().filter(|_| items.len() > limit).map(Listed::name);
             let behind = cursors.iter().filter(|(_, cursor)| last.is_none_or(|last| *cursor < last));
             let steps: Vec<_> = behind
-                .map(|(&shard, from)| self.list_shard(shard, Range { from: from.clone(), ..range.clone() }))
+                .map(|(&shard, from)| self.list_shard(shard, Range { from: from.clone(), ..range.clone() }, is_final))
                 .collect();
             if steps.is_empty() || (limit == 0 && !items.is_empty()) {
                 break;
@@ -119,7 +121,12 @@ impl Table {
     }
 
     /// One trip's worth of one shard.
-    async fn list_shard(self: &Arc<Self>, shard: PartitionId, range: Range) -> Result<(PartitionId, Listing)> {
+    async fn list_shard(
+        self: &Arc<Self>,
+        shard: PartitionId,
+        range: Range,
+        is_final: bool,
+    ) -> Result<(PartitionId, Listing)> {
         let votes = self.gather(shard, Fanout::Nearest, || range.clone()).await?;
         let cuts = votes.answers().filter_map(|page| page.cut.clone());
         let mut next = if rule("list_stops_at_lowest_cut") { cuts.min() } else { cuts.max() };
@@ -129,6 +136,7 @@ impl Table {
             let key = Key { partition: shard, name: row.name };
             let found = match row.agreed {
                 Some(entry) => Found { entry, seal: 0, resolved: Watermark::default() },
+                None if is_final => self.read_final(&key).await?,
                 None => self.read(&key).await?,
             };
             Result::<_>::Ok((key, row.ends_group, found))
@@ -206,11 +214,11 @@ fn merge(votes: &Votes<Page>, range: &Range, cut: Option<&Bytes>) -> Vec<MergedR
         };
         let agreed = match verdict(votes.answers().map(holding)) {
             _ if !rule("list_merges_tombstones") => Some(heads().find(|row| row.head.is_some()).map(entry)),
-            Verdict::Absent => Some(None),
+            Verdict::Absent if heads().all(|row| row.reports_confirmed || row.stamp.is_tentative()) => Some(None),
             Verdict::Winner(winner) if is_settled(winner) => {
                 Some(heads().find(|row| row.stamp == winner.stamp).map(entry))
             }
-            Verdict::Winner(_) | Verdict::Contradiction => None,
+            Verdict::Absent | Verdict::Winner(_) | Verdict::Contradiction => None,
         };
         let ends_group = group.is_some() && heads().any(|head| head.head.is_some());
         rows.push(MergedRow { name, agreed, ends_group });

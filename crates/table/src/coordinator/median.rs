@@ -7,7 +7,7 @@
 use std::sync::Arc;
 
 use cobble_model::{
-    Entry, NodeId,
+    Entry, NodeId, Stamp,
     mutation::{reached, rule},
     verdict::Holding,
 };
@@ -66,6 +66,15 @@ impl ThirdReply {
         let mut stamps: [_; 3] = votes.answers().map(stamp).collect::<Option<Vec<_>>>()?.try_into().ok()?;
         stamps.sort_unstable();
         let middle = if rule("median_of_three") { stamps[1] } else { stamps[0] };
+        // One that holds more speaks for the middle as it would for a write-back: not if a swap may lie between the two.
+        let is_superseded = |held: &Held, greater: Stamp| {
+            held.reports_confirmed && !greater.is_tentative() && !greater.is_swapped() && !middle.is_swapped()
+        };
+        let votes_for_it =
+            |held: &Held| stamp(held).is_some_and(|it| it == middle || (it > middle && is_superseded(held, it)));
+        if !votes.is_quorum_of(|vote| votes_for_it(&vote.answer)) && rule("median_heeds_swaps") {
+            return None;
+        }
         let sent = votes.answers().filter_map(Held::entry).filter(|entry| !entry.stamp.is_tentative());
         let entry = cached.into_iter().chain(sent).find(|entry| entry.stamp == middle)?;
         reached("read_by_median");

@@ -14,11 +14,12 @@ mod register;
 mod shard_move;
 mod site_cache;
 mod source;
+mod swap;
 mod tally;
 mod votes;
 mod write;
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, sync::OnceLock};
 
 use cobble_model::{Entry, Key, NodeId, PartitionId};
 use cobble_peers::rpc::Router;
@@ -34,6 +35,7 @@ pub use self::{
     quorum::Fanout,
     read::Found,
     register::Agreed,
+    swap::{Restamp, ShardIs, Swap, Swapped, Test},
     votes::{Vote, Votes},
     write::{Heard, Written},
 };
@@ -49,12 +51,19 @@ pub(crate) struct Coordinator {
     acknowledged: acknowledged::RecentAcks,
     /// What each replica with a slow disk last said that it holds, in bytes.
     sizes: Mutex<BTreeMap<NodeId, f64>>,
+    restamp: OnceLock<Restamp>,
 }
 
 impl Coordinator {
     pub(crate) fn new() -> Self {
         let settled = Cache::with_weighter((CACHE_BYTES / 4096) as usize, CACHE_BYTES, EntryBytes);
-        Self { settled, stamp_estimates: Mutex::default(), acknowledged: Default::default(), sizes: Mutex::default() }
+        Self {
+            settled,
+            stamp_estimates: Mutex::default(),
+            acknowledged: Default::default(),
+            sizes: Mutex::default(),
+            restamp: OnceLock::new(),
+        }
     }
 }
 

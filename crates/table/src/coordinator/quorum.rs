@@ -144,7 +144,7 @@ impl<Q: QuorumRequest, F: Fn(usize) -> Q> Round for QuorumRound<'_, Q, F> {
         self.send_body_if_relay_lags();
         // Pulling from a holder or starting again is quicker than waiting for a third replica that is late, and may be
         // dead.
-        if self.has_met_a_closed_watermark()
+        if self.has_met(Refusal::BelowWatermark)
             && !self.expects_an_answer()
             && !self.votes.votes.is_empty()
             && self.last_request.as_ref().is_some_and(Q::yields_to_a_closed_watermark)
@@ -154,6 +154,10 @@ impl<Q: QuorumRequest, F: Fn(usize) -> Q> Round for QuorumRound<'_, Q, F> {
         }
         let now = Instant::now();
         self.ask_all(self.whom_to_ask(now), now);
+        // Settling the key needs no replica that is away.
+        if self.has_met(Refusal::Late) && !self.expects_an_answer() {
+            return Err(Error::Undecided);
+        }
         self.next_wake(now).map(Plan::Wait)
     }
 
@@ -182,7 +186,7 @@ impl<Q: QuorumRequest, F: Fn(usize) -> Q> Round for QuorumRound<'_, Q, F> {
             _ => true,
         };
         let missing = || self.voters.iter().filter(is_missing);
-        for telling in [Refusal::BelowWatermark, Refusal::DiskFull, Refusal::Busy, Refusal::DiskBusy] {
+        for telling in [Refusal::Late, Refusal::BelowWatermark, Refusal::DiskFull, Refusal::Busy, Refusal::DiskBusy] {
             let refused = CallState::Failed(telling.clone().into());
             if missing().any(|voter| *self.calls.state(voter.node) == refused && !self.table.peers.is_away(voter.node))
             {
@@ -282,8 +286,9 @@ impl<'a, Q: QuorumRequest, F: Fn(usize) -> Q> QuorumRound<'a, Q, F> {
         *self.calls.state(node) == CallState::Awaited
     }
 
-    fn has_met_a_closed_watermark(&self) -> bool {
-        self.calls.nodes(|state| *state == CallState::Failed(Refusal::BelowWatermark.into())).next().is_some()
+    fn has_met(&self, refusal: Refusal) -> bool {
+        let refused = CallState::Failed(refusal.into());
+        self.calls.nodes(|state| *state == refused).next().is_some()
     }
 
     /// Until when a node that is late, or has failed, is worth waiting for. `None` if that time has passed.
@@ -296,7 +301,12 @@ impl<'a, Q: QuorumRequest, F: Fn(usize) -> Q> QuorumRound<'a, Q, F> {
         let CallState::Failed(failure) = &call.state else { return None };
         let is_lasting = match failure {
             Failure::Refused(
-                Refusal::BelowWatermark | Refusal::DiskFull | Refusal::Busy | Refusal::DiskBusy | Refusal::Denied(_),
+                Refusal::BelowWatermark
+                | Refusal::DiskFull
+                | Refusal::Busy
+                | Refusal::DiskBusy
+                | Refusal::Denied(_)
+                | Refusal::Late,
             ) => true,
             Failure::Refused(Refusal::NotCounting) => {
                 call.since > self.table.peers.health.running_since(call.first_asked) + RECOVERY_TIMEOUT
@@ -444,7 +454,8 @@ impl<'a, Q: QuorumRequest, F: Fn(usize) -> Q> QuorumRound<'a, Q, F> {
                     | Refusal::DiskFull
                     | Refusal::DiskBusy
                     | Refusal::Damaged
-                    | Refusal::NoBody,
+                    | Refusal::NoBody
+                    | Refusal::Late,
                 )) => table.peers.health.answered(node, None),
                 Err(_) => table.peers.missed(node),
             }

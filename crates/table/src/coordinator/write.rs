@@ -2,6 +2,7 @@
 //! after the first, by way of a [fast write](super::fast_write).
 //!
 //! A write that failed is never undone and never sent again under another stamp, since it may have landed.
+//! After [`Error::Late`], a [swap](super::swap) can find out whether it has, and finish it.
 
 use std::{ops::ControlFlow, sync::Arc};
 
@@ -162,7 +163,7 @@ impl Table {
         let request = |_| Store { name: key.name.clone(), entry: entry.clone(), source: Source::Writer };
         let stored = self.complete_quorum(holders, Fanout::All, &[], request).await;
         mutant! { crate::mutants::undo_if_failed(self, key, entry.stamp, &stored); }
-        stored
+        stored.map_err(|error| error.of_write(entry.stamp))
     }
 
     /// Gets `entry` from its `holders` onto a quorum, past their closed watermarks if need be.

@@ -133,7 +133,8 @@ pub(crate) struct Held {
     pub holding: Holding,
     pub content: Option<Content>,
     pub has_lost_body: bool,
-    /// False while the entry is tentative, and the replica has yet to hear the outcome.
+    /// False while the entry is tentative, and the replica has yet to hear the outcome. For any other entry, false while
+    /// the replica is bound by a promise to a swap.
     pub reports_confirmed: bool,
     /// Whether the entry is a fast write that its writer has acknowledged. Then `seal` covers the writer's
     /// too.

@@ -40,7 +40,7 @@ async fn prepare(
     let PrepareEdit { name, of, ballot } = call;
     let key = partition_epoch.key(name);
     let [prepare, proposal] = key.promise_and_proposal();
-    let keys = [key.and_seal(), vec![prepare.clone(), proposal.clone()]].concat();
+    let keys = [key.with_guards(), vec![prepare.clone(), proposal.clone()]].concat();
     let change = move |txn: &mut Txn| {
         if is_frozen(txn, &key) && rule("frozen_shard_takes_no_edit") {
             return Err(Refusal::BelowWatermark);
@@ -92,7 +92,7 @@ async fn commit_edit(
     if let Some(holder) = holder {
         fetch(&table, holder, partition_epoch, &key).await;
     }
-    let keys = key.and_seal();
+    let keys = key.with_guards();
     let change = move |txn: &mut Txn| {
         let (held, watermarks) =
             (txn.held(&key).map(|held| held.stamp), &txn.state().partition(key.partition).watermarks);
@@ -100,6 +100,9 @@ async fn commit_edit(
             || (is_frozen(txn, &key) && rule("frozen_shard_takes_no_edit"))
         {
             return Err(Refusal::BelowWatermark);
+        }
+        if rule("edit_heeds_swaps") {
+            txn.require_in_time(&key, entry.stamp)?;
         }
         txn.merge(&key, &entry);
         Ok(())

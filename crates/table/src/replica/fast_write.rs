@@ -8,6 +8,7 @@ use std::{
 use cobble_model::{
     Epoch, Key, NodeId, Stamp,
     fast_write::{FastWriteState, copy_is_pending, is_fresh, reports_confirmed, speaks_alone, trace},
+    mutation::rule,
     shard_move::refuses_fast_writes,
 };
 use cobble_peers::{
@@ -180,9 +181,10 @@ async fn fast_write(
     }
     let (key, node) = (partition_epoch.key(name), table.clone());
     room::admit(table.room(), &key, &entry)?;
-    let keys = key.and_seal();
+    let keys = key.with_guards();
     let change = move |txn: &mut Txn| {
-        let asked = node.asked(txn.held(&key), seal_of(txn, &key), txn.state().partition(key.partition));
+        let asked =
+            node.asked(txn.held(&key), seal_of(txn, &key), txn.promised(&key), txn.state().partition(key.partition));
         let is_quiet = asked.held.is_none_or(|held| node.is_quiet(held, entry.stamp.time));
         let is_closed = is_closed(txn, &key, entry.stamp);
         if is_quiet && !refuses_fast_writes(asked.seal) && entry.stamp.time > asked.past_unknown.max(asked.announced) {
@@ -194,6 +196,7 @@ async fn fast_write(
         } else if is_closed {
             return Err(Refusal::BelowWatermark);
         }
+        txn.require_in_time(&key, entry.stamp)?;
         Ok(FastWriteVote::Taken { seal: seal_of(txn, &key) })
     };
     table.vote_writing(gateway, (partition_epoch, priority), keys, change).await
@@ -225,10 +228,15 @@ async fn abort(
     At(partition_epoch, Abort { name, fast_write, greater }): At<Abort>,
 ) -> Result<Voted<Aborted>, Refusal> {
     let (key, node) = (partition_epoch.key(name), table.clone());
-    let keys = key.and_seal();
+    let keys = key.with_guards();
     let change = move |txn: &mut Txn| {
         let held = txn.held(&key).map(|held| held.stamp);
         let past = txn.state().partition(key.partition).past_of(txn.held(&key));
+        // A swap may have taken the fast write for its base, which is as good as a reader's having returned it.
+        if rule("abort_heeds_swaps") {
+            txn.require_in_time(&key, fast_write)?;
+            txn.require_in_time(&key, greater.stamp)?;
+        }
         node.expect_copy(txn, &key, greater.stamp);
         let seal = take(txn, &key, &greater)?;
         let status = node.replica.fast_write_states.settle(fast_write, FastWriteState::Aborted);

@@ -23,6 +23,7 @@ pub mod rows;
 mod serve;
 mod shard_move;
 mod state;
+pub mod swap;
 mod tallies;
 mod writer;
 
@@ -130,6 +131,7 @@ pub(crate) fn routes(router: &mut Router<Table>) {
     registers::routes(router);
     relay::routes(router);
     serve::routes(router);
+    swap::routes(router);
 }
 
 impl Table {

@@ -2,8 +2,9 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use cobble_host::DiskError;
-use cobble_model::{Entry, Key, NodeId, Watermark, mutation::rule};
+use cobble_model::{Entry, Key, NodeId, Stamp, Watermark, mutation::rule};
 use cobble_peers::rpc::{Refusal, Router};
 
 use super::{
@@ -11,6 +12,7 @@ use super::{
     calls::{At, Page, PageRow, Range, Voted},
     rows::{self, Head},
     serve::attempt,
+    swap::promised,
 };
 use crate::Table;
 
@@ -82,8 +84,43 @@ async fn page(replica: &Replica, prefix: &Key, range: &Range, resolved: Watermar
             break;
         }
     }
+    if rule("late_entry_is_not_listed") {
+        doubt_what_is_late(replica, prefix, range, &mut page).await?;
+    }
     if let Some(seal) = prefix.seal() {
         page.seal = attempt(rows::get(store, rows::head_key(&seal), rows::HEAD).await?.as_ref());
     }
     Ok(page)
+}
+
+/// Reports the [late](cobble_model::swap) rows of a page as unconfirmed, so that the gateway reads them one by one. A late
+/// absence gets a row that loses to every other.
+async fn doubt_what_is_late(replica: &Replica, prefix: &Key, range: &Range, page: &mut Page) -> Result<(), DiskError> {
+    let Some(Key { partition, name: promises }) = prefix.swap_promise() else { return Ok(()) };
+    let beside = |name: &Bytes| Bytes::from([&promises[..1], name].concat());
+    let mut names = rows::names_with(&promises, &beside(&range.from));
+    names.end = page.cut.as_ref().map_or(names.end, beside);
+    let mut found = rows::scan_heads_in(&*replica.store, partition, names, MAX_ROWS + 1).await?;
+    if let Some((cut, _)) = found.split_off(found.len().min(MAX_ROWS)).pop() {
+        page.rows.retain(|row| row.suffix < cut[promises.len()..]);
+        page.cut = Some(cut.slice(1..));
+    }
+    for (name, promise) in found {
+        let (promised, suffix) =
+            (promised(Some(&promise), replica.state().id, page.resolved), name.slice(promises.len()..));
+        match page.rows.binary_search_by(|row| row.suffix.cmp(&suffix)) {
+            Ok(at) => page.rows[at].reports_confirmed &= !promised.is_late(Some(page.rows[at].stamp)),
+            Err(at) => {
+                let stands_for_it = |row: &PageRow| {
+                    let group = range.group(&name[1..]).map(|group| &group[range.prefix.len()..]);
+                    row.head.is_some() && group.is_some_and(|group| row.suffix.starts_with(group))
+                };
+                if promised.is_late(None) && !page.rows[..at].last().is_some_and(stands_for_it) {
+                    page.rows
+                        .insert(at, PageRow { suffix, stamp: Stamp::default(), head: None, reports_confirmed: false });
+                }
+            }
+        }
+    }
+    Ok(())
 }

@@ -8,6 +8,7 @@ use cobble_model::{
     fast_write::FastWriteState,
     mutation::rule,
     shard_move::refuses_writes,
+    swap::Promised,
     verdict::{Holding, Version},
     watermarks::absence_kills,
 };
@@ -26,6 +27,7 @@ use super::{
     room,
     rows::{self, Head},
     state::PartitionState,
+    swap::promised,
 };
 use crate::Table;
 
@@ -66,10 +68,12 @@ impl Table {
         }
     }
 
-    pub(super) fn asked(&self, held: Option<&Head>, seal: u64, state: &PartitionState) -> Asked {
+    /// A promise counts as an announcement, so that a write which begins now is stamped above that swap.
+    pub(super) fn asked(&self, held: Option<&Head>, seal: u64, promised: Promised, state: &PartitionState) -> Asked {
+        let is_pending = promised.is_above(held.map(|held| held.stamp)) && rule("first_trip_reports_the_promise");
         Asked {
             held: held.map(|held| held.stamp),
-            announced: state.watermarks.announced.time,
+            announced: state.watermarks.announced.time.max(if is_pending { promised.time } else { 0 }),
             past_unknown: state.past_of(held).unknown_until(),
             clock: self.peers.now().micros(),
             seal,
@@ -127,74 +131,84 @@ pub(super) async fn read(
     let look = |state: &PartitionState| {
         let (resolved, reports_confirmed) = (state.resolved_watermark_for(key), fast_write_states.confirmation_check());
         async move {
-            let whole = match held(&**store, key, resolved, wanted).await {
+            let own = (node.peers.id(), resolved);
+            let whole = match held(&**store, key, own, wanted).await {
                 // An overwrite between the two rows looks like damage, except in a snapshot.
-                Err(DiskError::Corrupt(_)) => held(&*store.snapshot(), key, resolved, wanted).await,
+                Err(DiskError::Corrupt(_)) => held(&*store.snapshot(), key, own, wanted).await,
                 other => other,
             };
             let held = match node.doubt_if_news(key, whole) {
                 // The stamp is still a vote, and another replica may have the body.
                 Err(DiskError::Corrupt(_) | DiskError::BadValue(_)) => {
-                    Held { has_lost_body: true, ..held(&**store, key, resolved, |_| false).await? }
+                    held(&**store, key, own, |_| false).await?.map(|held| Held { has_lost_body: true, ..held })
                 }
                 other => other?,
             };
-            let Holding::Version(Version { stamp, .. }) = held.holding else { return Ok(held) };
+            let Some(held) = held else { return Ok(None) };
+            let Holding::Version(Version { stamp, .. }) = held.holding else { return Ok(Some(held)) };
             let is_in_flight = Some(stamp) > read.cached && node.peers.now().micros().abs_diff(stamp.time) < IN_FLIGHT;
             let unasked = || rows::CONTENT.decode(&store.get_cached(&rows::version_key(key, stamp))?).ok()?;
             let content = held.content.or_else(|| is_in_flight.then(unasked)?);
             let writers_seal = stamp.is_tentative().then(|| fast_write_states.acknowledged(stamp, gateway)).flatten();
             let seal = held.seal.max(writers_seal.unwrap_or(0));
-            Ok(Held {
-                reports_confirmed: reports_confirmed(stamp),
+            Ok(Some(Held {
+                reports_confirmed: held.reports_confirmed && reports_confirmed(stamp),
                 acknowledged: writers_seal.is_some(),
                 seal,
                 content,
                 ..held
-            })
+            }))
         }
     };
     let began = Instant::now();
-    let voted = table.vote_reading(gateway, partition_epoch, look).await?;
-    Ok(if voted.answer.content.is_some() { Voted { disk: table.disk_report(began.elapsed()), ..voted } } else { voted })
+    let Voted { incarnations, position, disk, answer } = table.vote_reading(gateway, partition_epoch, look).await?;
+    let answer = answer.ok_or(Refusal::Late)?;
+    let disk = if answer.content.is_some() { table.disk_report(began.elapsed()) } else { disk };
+    Ok(Voted { incarnations, position, disk, answer })
 }
 
+/// `None` if what the replica holds is late.
 async fn held(
     rows: &dyn Rows,
     key: &Key,
-    resolved: Watermark,
+    (own, resolved): (NodeId, Watermark),
     wanted: impl Fn(Stamp) -> bool,
-) -> Result<Held, DiskError> {
-    let seal_key = key.seal();
-    let mut heads = rows::heads(rows, [key].into_iter().chain(&seal_key)).await?.into_iter();
-    let (head, seal) = (heads.next().flatten(), attempt(heads.next().flatten().as_ref()));
-    let Some(head) = head else {
-        return Ok(Held {
-            holding: Holding::Nothing { resolved },
-            content: None,
-            has_lost_body: false,
-            reports_confirmed: false,
-            acknowledged: false,
-            seal,
-        });
+) -> Result<Option<Held>, DiskError> {
+    let [head, seal, promise] = head_and_guards(rows, key).await?;
+    let (promised, stamp) = (promised(promise.as_ref(), own, resolved), head.as_ref().map(|head| head.stamp));
+    let is_late = promised.is_late(stamp);
+    if is_late && rule("late_entry_is_not_read") {
+        return Ok(None);
+    }
+    let content = match &head {
+        Some(head) if wanted(head.stamp) => rows::content(rows, key, head).await?,
+        _ => None,
     };
-    let content = if wanted(head.stamp) { rows::content(rows, key, &head).await? } else { None };
-    Ok(Held {
-        holding: Holding::Version(head.version()),
+    Ok(Some(Held {
+        holding: head.map_or(Holding::Nothing { resolved }, |head| Holding::Version(head.version())),
         content,
         has_lost_body: false,
-        reports_confirmed: false,
+        reports_confirmed: promised == Promised::default() || stamp.is_some_and(Stamp::is_tentative),
         acknowledged: false,
-        seal,
-    })
+        seal: attempt(seal.as_ref()),
+    }))
+}
+
+/// The heads of the key, of its seal and of its promise.
+async fn head_and_guards(rows: &dyn Rows, key: &Key) -> Result<[Option<Head>; 3], DiskError> {
+    let (seal, promise) = (key.seal(), key.swap_promise());
+    let mut heads = rows::heads(rows, [key].into_iter().chain(&seal).chain(&promise)).await?.into_iter();
+    Ok([(); 3].map(|()| heads.next().flatten()))
 }
 
 async fn ask(table: Arc<Table>, gateway: NodeId, At(partition_epoch, ask): At<Ask>) -> Result<Voted<Asked>, Refusal> {
     let (key, table) = (&partition_epoch.key(ask.name), &table);
     let look = |_: &PartitionState| async move {
-        let heads = rows::heads(&*table.replica.store, &key.and_seal()).await?;
-        let [head, seal] = [0, 1].map(|index| heads.get(index).and_then(Option::as_ref));
-        Ok(table.asked(head, attempt(seal), table.replica.state().partition(key.partition)))
+        let [head, seal, promise] = head_and_guards(&*table.replica.store, key).await?;
+        let state = table.replica.state();
+        let state = state.partition(key.partition);
+        let promised = promised(promise.as_ref(), table.peers.id(), state.watermarks.resolved);
+        Ok(table.asked(head.as_ref(), attempt(seal.as_ref()), promised, state))
     };
     table.vote_reading(gateway, partition_epoch, look).await
 }
@@ -215,10 +229,13 @@ async fn store(
     {
         fetch(&table, holder, partition_epoch, &key).await;
     }
-    let (keys, node) = (key.and_seal(), table.clone());
+    let (keys, node) = (key.with_guards(), table.clone());
     let change = move |txn: &mut Txn| {
         if source == Source::Writer && is_closed(txn, &key, entry.stamp) && rule("stalled_write_checks_for_edits") {
             return Err(Refusal::BelowWatermark);
+        }
+        if source != Source::Eraser {
+            txn.require_in_time(&key, entry.stamp)?;
         }
         match source {
             // An acknowledgement would count on a greater entry that the copy of the shard may not have.

@@ -5,6 +5,7 @@ use std::ops::RangeInclusive;
 use super::faults::{Fault, SUDDEN, WITHIN_ONE_SITE};
 
 /// Times are in milliseconds.
+#[derive(Clone)]
 pub struct Mix {
     pub(super) quiet_after: RangeInclusive<u64>,
     /// One of this many seeds is a storm.
@@ -29,6 +30,8 @@ pub struct Mix {
     pub(super) damages_rows: bool,
     /// Whether operators keep moving every bucket to new shards.
     pub(super) moves_buckets: bool,
+    /// Whether some members write conditionally.
+    pub(super) has_swaps: bool,
 }
 
 impl Mix {
@@ -51,6 +54,7 @@ impl Mix {
         doomed_keys: 0,
         damages_rows: false,
         moves_buckets: false,
+        has_swaps: false,
     };
 
     pub const DAMAGE: Self = Self { damages_rows: true, ..Self::BROAD };
@@ -79,5 +83,12 @@ impl Mix {
         damages_rows: false,
         moves_buckets: false,
         doomed_keys: 0,
+        has_swaps: false,
     };
+
+    /// The same, with conditional writes beside it.
+    #[must_use]
+    pub fn with_swaps(&self) -> Self {
+        Self { has_swaps: true, ..self.clone() }
+    }
 }

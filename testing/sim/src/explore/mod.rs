@@ -6,7 +6,7 @@
 //! In every third pair of seeds the layout keeps changing meanwhile, by operators' commands and by itself. In every
 //! fifth pair, those that end in 8 and 9, objects also have their tags changed and expire.
 //! Each run ends with an [`ambush`]. That is the broad [`Mix`]; others dwell on moves, expiries, damage or buckets that
-//! change their shards.
+//! change their shards. Any of them can have conditional writes added.
 
 mod ambush;
 mod changes;
@@ -17,6 +17,7 @@ mod load;
 mod members;
 mod mix;
 mod register;
+mod swappers;
 
 use std::{collections::BTreeMap, fmt, time::Duration};
 
@@ -26,7 +27,7 @@ use futures::{future::OptionFuture, join};
 use tokio::time::sleep;
 
 pub use self::mix::Mix;
-use self::{changes::Changes, editors::Editors, faults::Weather, load::Load};
+use self::{changes::Changes, editors::Editors, faults::Weather, load::Load, swappers::Swappers};
 use crate::{Setup, World, fake::Dice};
 
 /// What one or more runs did.
@@ -128,7 +129,9 @@ async fn tell(world: &World, mix: &Mix, is_storm: bool, spares: usize) -> Report
         has_edits(world.setup().seed) || mix.doomed_keys > 0 || (mix.moves_buckets && world.setup().seed % 4 >= 2);
     let editors = OptionFuture::from(has_editors.then(|| Editors::new(world, mix.doomed_keys))).await;
     let editing = OptionFuture::from(editors.as_ref().map(|editors| editors.run(&load, &weather)));
-    join!(weather.run(), load.run(), changes.run(), editing);
+    let swappers = OptionFuture::from(mix.has_swaps.then(|| Swappers::new(world))).await;
+    let swapping = OptionFuture::from(swappers.as_ref().map(|swappers| swappers.run(&load, &weather)));
+    join!(weather.run(), load.run(), changes.run(), editing, swapping);
     world.settle().await;
     world.recover().await;
     if mix.moves_buckets {
@@ -140,6 +143,9 @@ async fn tell(world: &World, mix: &Mix, is_storm: bool, spares: usize) -> Report
     load.read_everything().await;
     if let Some(editors) = &editors {
         editors.read_everything(world).await;
+    }
+    if let Some(swappers) = &swappers {
+        swappers.read_everything(world).await;
     }
     let ambush = OptionFuture::from(mix.has_ambush.then(|| ambush::spring(world))).await;
     let others = ambush.map(|name| (name, 1)).into_iter().chain([("LayoutChange".into(), changes.made())]);

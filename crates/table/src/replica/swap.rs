@@ -1,0 +1,179 @@
+//! A replica's side of a swap. The rules are in [`cobble_model::swap`].
+//!
+//! The promise and the lineage are entries beside the key's own, so they travel with every repair, join and move.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use cobble_model::{
+    Content, Entry, Key, NodeId, Stamp, Watermark,
+    mutation::reached,
+    swap::{InTime, Lineage, Promised},
+    verdict::{Holding, Version},
+};
+use cobble_peers::rpc::{Refusal, Router};
+use serde::{Deserialize, Serialize};
+
+use super::{
+    SyncPriority, Txn,
+    calls::{At, QuorumRequest, Voted},
+    room,
+    rows::{self, Head},
+    serve::{is_frozen, seal_of},
+};
+use crate::Table;
+
+cobble_model::record!(const IN_TIME: Option<InTime> = "promise of a swap");
+cobble_model::record!(const LINEAGE: Lineage = "lineage of a swap");
+
+/// A swap's first trip. Without a ballot it only reads, late or not.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct PrepareSwap {
+    pub name: Bytes,
+    /// The ballot's time.
+    pub ballot: Option<u64>,
+    pub want_content: bool,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Prepared {
+    /// `None` if the replica has promised the ballot. Otherwise the time that a ballot has to exceed.
+    pub outbid_by: Option<u64>,
+    pub announced: Watermark,
+    pub holding: Holding,
+    /// That of a live entry.
+    pub head: Option<Bytes>,
+    pub body: Option<Bytes>,
+    /// Whether a reader could count this as a vote: it is neither late, nor a fast write that may yet be aborted.
+    pub is_readable: bool,
+    pub lineage: Option<Lineage>,
+    pub seal: u64,
+}
+
+impl QuorumRequest for PrepareSwap {
+    const ID: u8 = 42;
+    type Answer = Prepared;
+}
+
+/// A swap's second trip. The vote says that this very entry is synced.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct AcceptSwap {
+    pub name: Bytes,
+    pub entry: Entry,
+    pub base: Option<Version>,
+    pub lineage: Lineage,
+    /// Whether it brings new data, which a full disk refuses.
+    pub needs_room: bool,
+}
+
+impl QuorumRequest for AcceptSwap {
+    const ID: u8 = 43;
+    /// The seal.
+    type Answer = u64;
+
+    fn yields_to_a_closed_watermark(&self) -> bool {
+        true
+    }
+}
+
+pub(super) fn routes(router: &mut Router<Table>) {
+    router.on(prepare);
+    router.on(accept);
+}
+
+/// What the row of a promise means to the replica `own`. One that does not decode vouches for nothing.
+pub fn promised(row: Option<&Head>, own: NodeId, resolved: Watermark) -> Promised {
+    let Some(row) = row else { return Promised::default() };
+    Promised::new(row.stamp.time, row.head.as_ref().and_then(|head| IN_TIME.decode(head).ok()?), own, resolved)
+}
+
+impl Txn {
+    pub(super) fn promised(&self, key: &Key) -> Promised {
+        let row = key.swap_promise().and_then(|promise| self.held(&promise));
+        promised(row, self.state().id, self.state().partition(key.partition).watermarks.resolved)
+    }
+
+    /// Refuses to vote for an entry with this stamp if a swap may have overlooked it.
+    pub(super) fn require_in_time(&self, key: &Key, stamp: Stamp) -> Result<(), Refusal> {
+        if key.swap_promise().is_none() || self.promised(key).may_vote(stamp, self.held(key).map(|held| held.stamp)) {
+            return Ok(());
+        }
+        reached("late_write_is_refused");
+        Err(Refusal::Late)
+    }
+}
+
+fn entry(stamp: Stamp, head: Bytes) -> Entry {
+    Entry { stamp, content: Some(Content { head, body: Bytes::new() }) }
+}
+
+fn side_keys(key: &Key) -> Result<(Key, Key), Refusal> {
+    key.swap_promise().zip(key.lineage()).ok_or_else(|| Refusal::Denied("only objects are swapped".into()))
+}
+
+async fn prepare(
+    table: Arc<Table>,
+    from: NodeId,
+    At(partition_epoch, PrepareSwap { name, ballot, want_content }): At<PrepareSwap>,
+) -> Result<Voted<Prepared>, Refusal> {
+    let (key, node) = (partition_epoch.key(name), table.clone());
+    let (promise, lineage) = side_keys(&key)?;
+    let (keys, own_key) = ([key.with_guards(), vec![lineage.clone()]].concat(), key.clone());
+    let change = move |txn: &mut Txn| {
+        let (key, own) = (&own_key, txn.state().id);
+        let (held, promised) = (txn.held(key).cloned(), txn.promised(key));
+        let (stamp, watermarks) = (held.as_ref().map(|it| it.stamp), txn.state().partition(key.partition).watermarks);
+        let bound = promised.bound(stamp, &watermarks);
+        let ballot = ballot.filter(|&time| time > bound && !is_frozen(txn, key));
+        if let Some(time) = ballot {
+            let in_time = promised.after(time, stamp).in_time.map(|held| (own, held));
+            txn.merge(&promise, &entry(Stamp { time, writer: 0 }, IN_TIME.encode(&in_time)));
+        }
+        let is_confirmed = stamp.is_none_or(node.replica.fast_write_states.confirmation_check());
+        let nothing = Holding::Nothing { resolved: watermarks.resolved };
+        let prepared = Prepared {
+            outbid_by: ballot.is_none().then_some(bound),
+            announced: watermarks.announced,
+            holding: held.as_ref().map_or(nothing, |held| Holding::Version(held.version())),
+            head: held.as_ref().and_then(|held| held.head.clone()),
+            body: None,
+            is_readable: is_confirmed && !promised.is_late(stamp),
+            lineage: txn.held(&lineage).and_then(|row| LINEAGE.decode(row.head.as_ref()?).ok()),
+            seal: seal_of(txn, key),
+        };
+        Ok((prepared, held))
+    };
+    let voted = table.vote_writing(from, (partition_epoch, SyncPriority::Now), keys, change).await?;
+    let Voted { incarnations, position, disk, answer: (mut prepared, held) } = voted;
+    if let Some(held) = held.filter(|_| want_content) {
+        // If it has been replaced since, or is damaged, the proposer has it from another replica or tries again.
+        prepared.body = rows::content(&*table.replica.store, &key, &held).await.ok().flatten().map(|it| it.body);
+    }
+    Ok(Voted { incarnations, position, disk, answer: prepared })
+}
+
+async fn accept(
+    table: Arc<Table>,
+    from: NodeId,
+    At(partition_epoch, call): At<AcceptSwap>,
+) -> Result<Voted<u64>, Refusal> {
+    let key = partition_epoch.key(call.name.clone());
+    if call.needs_room {
+        room::admit(table.room(), &key, &call.entry)?;
+    }
+    let (_, lineage) = side_keys(&key)?;
+    let keys = [key.with_guards(), vec![lineage.clone()]].concat();
+    let change = move |txn: &mut Txn| {
+        let (held, stamp) = (txn.held(&key).map(|held| held.stamp), call.entry.stamp);
+        let watermarks = &txn.state().partition(key.partition).watermarks;
+        if is_frozen(txn, &key) {
+            return Err(Refusal::BelowWatermark);
+        } else if !txn.promised(&key).accepts(stamp, call.base, held, watermarks) {
+            return Err(Refusal::Late);
+        }
+        txn.merge(&key, &call.entry);
+        txn.merge(&lineage, &entry(stamp, LINEAGE.encode(&call.lineage)));
+        Ok(seal_of(txn, &key))
+    };
+    table.vote_writing(from, (partition_epoch, SyncPriority::Now), keys, change).await
+}
