@@ -220,9 +220,6 @@ def test_oversized_forms_and_heads_cost_little_memory(cluster, url):
 @pytest.mark.parametrize(
     "method, query, headers",
     [
-        ("PUT", "", {"If-None-Match": "*"}),
-        ("PUT", "", {"If-Match": '"tag"'}),
-        ("DELETE", "", {"If-Match": '"tag"'}),
         ("PUT", "", {"x-amz-server-side-encryption": "AES256"}),
         ("PUT", "", {"x-amz-server-side-encryption-aws-kms-key-id": "key"}),
         ("PUT", "", {"x-amz-object-lock-legal-hold": "ON"}),

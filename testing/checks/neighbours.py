@@ -77,10 +77,10 @@ def odd_requests():
     for query in ("append", "nonsense", "retention", "legal-hold"):
         yield ("PUT", CANARY, {query: ""}, b"odd"), 501
     yield ("DELETE", CANARY, {"versionId": "3HL4kqtJlcpXroDTDmJ"}), 501
-    yield ("DELETE", CANARY, None, b"", {"if-match": '"other"'}), 501
+    yield ("DELETE", CANARY, None, b"", {"if-match": '"other"'}), 412
+    yield ("PUT", CANARY, None, b"odd", {"if-none-match": "*"}), 412
     yield ("DELETE", CANARY, None, b"a body"), 400
     for name, value in [
-        ("if-none-match", "*"),
         ("content-range", "bytes 0-2/9"),
         ("x-amz-write-offset-bytes", "6"),
         ("x-amz-server-side-encryption", "AES256"),

@@ -11,7 +11,7 @@ use crate::fault::{Fault, LinkFault};
 use crate::load::{Micros, SECOND, Stream, Workload};
 use crate::wan::{Links, Topology};
 
-const BUILT_IN: [(&str, &str); 26] = [
+const BUILT_IN: [(&str, &str); 27] = [
     ("peak", include_str!("../scenarios/peak.toml")),
     ("lines", include_str!("../scenarios/lines.toml")),
     ("homes", include_str!("../scenarios/homes.toml")),
@@ -21,6 +21,7 @@ const BUILT_IN: [(&str, &str); 26] = [
     ("idle", include_str!("../scenarios/idle.toml")),
     ("short-faults", include_str!("../scenarios/short-faults.toml")),
     ("all-faults", include_str!("../scenarios/all-faults.toml")),
+    ("swaps", include_str!("../scenarios/swaps.toml")),
     ("grow", include_str!("../scenarios/grow.toml")),
     ("grow-faults", include_str!("../scenarios/grow-faults.toml")),
     ("grow-homes", include_str!("../scenarios/grow-homes.toml")),
@@ -116,7 +117,7 @@ pub struct Absence {
 /// Picks a scenario on the command line, and changes its size.
 #[derive(Clone, Debug, Default, clap::Args)]
 pub struct Choice {
-    /// A file, or one of: peak, lines, homes, surge, photos, overhead, idle, short-faults, all-faults, grow,
+    /// A file, or one of: peak, lines, homes, surge, photos, overhead, idle, short-faults, all-faults, swaps, grow,
     /// grow-faults, grow-homes, reshape, operators, relocate, long-cuts, clocks-back, slow-disks, stale-site,
     /// full-line, refill,
     /// refill-site, drain, old-desktops, hostile, training.

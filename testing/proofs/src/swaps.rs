@@ -229,6 +229,7 @@ impl Scenario {
         let (base, held) = (base.map(|base| state.outline(base)), state.stamp(replica.held));
         self.promised(&replica).accepts(stamp, base, held, &self.watermarks(&replica)).then_some(())?;
         state.store(at, 2 + ballot);
+        state.replicas[at].votes[2 + ballot] = true;
         state.replicas[at].lineage = replica.lineage.max(Some(2 + ballot));
         Some(())
     }
@@ -255,7 +256,7 @@ impl Scenario {
             let Version { stamp, live, .. } = *state.version(number);
             let is_out = state.replicas.iter().any(|it| it.held == Some(number) || it.votes[number]);
             let is_willing = |replica: &Replica| match (state.stamp(replica.held), self.promised(replica)) {
-                (None, promised) => !live && !self.starts_absent && !promised.is_late(None),
+                (None, promised) => number == WRITE && !live && !promised.is_late(None),
                 (Some(held), promised) if held == stamp => promised.may_vote(stamp, Some(held)),
                 // Long afterwards, what loses to a plain write is ordered just before that, wherever it is stamped.
                 (Some(held), promised) => {

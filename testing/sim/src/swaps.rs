@@ -57,7 +57,8 @@ impl World {
         })
     }
 
-    /// Expires the version that it finds, which to the judge is a conditional delete.
+    /// Expires the version that it finds, which to the judge is a conditional delete. Two expiries of one version are
+    /// the same edit, so success shows only that the object was gone.
     pub fn expire_object(&self, node: NodeId, bucket: &Arc<Bucket>, key: &str) -> impl Started<Edited> + use<> {
         let (request, bucket, key) = (self.request_in(node, bucket), bucket.clone(), key.to_owned());
         self.as_member(node, move |objects| async move {
@@ -65,8 +66,10 @@ impl World {
             let (from, to) = (Some(value_of(seen.summary.etag)), None);
             let index = request.begin_as(&key, Action::FailedSwap { from, to });
             let edited = objects.expire(&bucket, &seen).await?;
-            if edited != Edited::Unknown {
-                request.end_write(&key, index, (edited == Edited::Made).then_some(Action::Swap { from, to }));
+            match edited {
+                Edited::Made => request.read(&key, Action::Read(None)),
+                Edited::NotMade => request.end_write(&key, index, None),
+                Edited::Unknown => {}
             }
             Ok(edited)
         })

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use cobble_objects::{
-    Account, Attributes, Bucket, Checksum, ChecksumPlan, Condition, Error, Etag, MAX_OBJECT_SIZE, MAX_PARTS, Multipart,
+    Account, Attributes, Bucket, Checksum, ChecksumPlan, Condition, Etag, MAX_OBJECT_SIZE, MAX_PARTS, Multipart,
     MultipartId, Object, Part, Summary,
 };
 use futures::Stream;

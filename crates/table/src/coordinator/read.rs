@@ -14,7 +14,6 @@ use cobble_model::{
 };
 use cobble_peers::{Error, Result};
 use futures::channel::mpsc;
-use tokio::time::Instant;
 
 use super::{
     Votes,
@@ -30,8 +29,6 @@ use crate::{
 /// How often a read starts again. It does so only after an event that cannot keep happening: a purge between two
 /// replies, or a tentative entry, which takes two attempts and of which a quiet key has up to three at once.
 const MAX_ATTEMPTS: usize = 10;
-/// Together they take about as long as a swap.
-const ATTEMPTS_BEFORE_SETTLING: usize = 3;
 
 #[derive(Debug, Default)]
 pub struct Found {
@@ -91,13 +88,10 @@ impl<'a> Reader<'a> {
 
     async fn run(mut self) -> Result<Found> {
         while self.attempt < MAX_ATTEMPTS {
-            let began = Instant::now();
             match self.try_once().await {
                 Ok(None) => {}
                 // Usually a swap is under way, which settling would disturb.
-                Err(Error::Undecided) if self.attempt + 1 < ATTEMPTS_BEFORE_SETTLING => {
-                    self.table.peers.back_off(began, 1).await;
-                }
+                Err(Error::Undecided) if self.attempt == 0 => {}
                 Err(Error::Undecided) => return Ok(Box::pin(self.table.settle(self.key, Vec::new())).await?.1),
                 Ok(Some(found)) => return Ok(found),
                 Err(error) => return Err(error),

@@ -47,6 +47,11 @@ pub fn etag(bytes: &[u8]) -> u64 {
     (u128::from_be_bytes(Md5::digest(bytes).into()) >> 64) as u64
 }
 
+/// As a condition names it.
+pub fn whole_etag(bytes: &[u8]) -> String {
+    format!("\"{:032x}\"", u128::from_be_bytes(Md5::digest(bytes).into()))
+}
+
 /// Checks a body as it arrives.
 #[derive(Default)]
 pub struct Checker {

@@ -99,6 +99,19 @@ impl Client {
         self.exchange(Method::PUT, path, "", body).await.map(drop)
     }
 
+    /// Replaces the object with this ETag, or with `None` creates one.
+    pub async fn put_if(&self, path: &str, etag: Option<&str>, body: Bytes) -> Result<Answer> {
+        let condition = etag.map_or(("if-none-match", "*"), |etag| ("if-match", etag));
+        let Err(error) = self.send_if(Method::PUT, (path, ""), Some(condition), body, |_| ()).await else {
+            return Ok(Answer::Done);
+        };
+        match error.downcast_ref::<Refused>().map(|refused| &*refused.code) {
+            Some("PreconditionFailed") => Ok(Answer::Mismatch),
+            Some("NoSuchKey") => Ok(Answer::Absent),
+            _ => Err(error),
+        }
+    }
+
     pub async fn delete(&self, path: &str) -> Result<()> {
         self.exchange(Method::DELETE, path, "", Bytes::new()).await.map(drop)
     }
@@ -165,9 +178,21 @@ impl Client {
         path: &str,
         query: &str,
         body: Bytes,
+        take: impl FnMut(&[u8]),
+    ) -> Result<HeaderMap> {
+        self.send_if(method, (path, query), None, body, take).await
+    }
+
+    async fn send_if(
+        &self,
+        method: Method,
+        (path, query): (&str, &str),
+        condition: Option<(&'static str, &str)>,
+        body: Bytes,
         mut take: impl FnMut(&[u8]),
     ) -> Result<HeaderMap> {
         let request = (self.signed_headers(&method, path, query).into_iter())
+            .chain(condition.map(|(name, value)| (name, value.to_owned())))
             .fold(hyper::Request::builder(), |request, (name, value)| request.header(name, value))
             .uri(format!("{path}{}{query}", if query.is_empty() { "" } else { "?" }))
             .header("content-length", body.len())

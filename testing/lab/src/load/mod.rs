@@ -261,7 +261,7 @@ impl Members {
     async fn sweep(self: Arc<Self>) {
         let (plan, mut seen) = (&self.plan, HashSet::new());
         let ours = Schedule::new(plan).filter_map(|due| match due.task {
-            Task::Put(body) | Task::Backup { body, .. } => Some((due.key, body.size)),
+            Task::Put(body) | Task::Swap(body) | Task::Backup { body, .. } => Some((due.key, body.size)),
             _ => None,
         });
         let reader = |key: &Key| {
@@ -305,6 +305,7 @@ impl Members {
                 )
                 .await;
             }
+            Task::Swap(body) => drop(self.swap(at, key, body).await),
             Task::Backup { body, gap } => drop(self.back_up(at, key, body, gap).await),
         }
     }
@@ -312,6 +313,17 @@ impl Members {
     async fn get(&self, due: Micros, key: Key, size: u64) {
         let path = self.plan.path_of(key);
         self.call(due, key, size, Request::Get, |node| self.client(node, key).get(&path), Answer::clone).await;
+    }
+
+    async fn swap(&self, due: Micros, key: Key, body: Body) -> Option<Answer> {
+        let (path, bytes) = (self.plan.path_of(key), body.whole());
+        let get = |node| self.client(node, key).get(&path);
+        let seen = self.call(due, key, body.size, Request::Get, get, Answer::clone).await?;
+        let from = if let Answer::Found { version } = seen { Some(version) } else { None };
+        let expected = from.map(|version| body::whole_etag(&Body { version, ..body }.whole()));
+        let request = Request::Swap { from, version: body.version, etag: body::etag(&bytes) };
+        let put = |node| self.client(node, key).put_if(&path, expected.as_deref(), bytes.clone());
+        self.call(self.now(), key, body.size, request, put, Answer::clone).await
     }
 
     /// Every part is sent when it is due, whatever became of the others. One failure leaves the backup incomplete.

@@ -24,6 +24,12 @@ pub enum Request {
     List,
     /// A step of a multipart upload that does not make it visible. The one that does is a `Put`.
     Part,
+    /// A `Put` on the condition that the key holds the version `from`, or nothing.
+    Swap {
+        from: Option<u64>,
+        version: u64,
+        etag: u64,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -41,6 +47,8 @@ pub enum Answer {
         truncated: bool,
     },
     Failed(String),
+    /// The key held another version than a swap expected.
+    Mismatch,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

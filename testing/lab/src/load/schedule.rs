@@ -35,6 +35,7 @@ pub enum Stream {
     Photos,
     Downloads,
     Backups,
+    Swaps,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -43,6 +44,7 @@ pub enum Task {
     Get,
     Delete,
     List,
+    Swap(Body),
     /// A multipart upload, with a part due every `gap`.
     Backup {
         body: Body,
@@ -126,6 +128,7 @@ impl<'a> Schedule<'a> {
             (Stream::Gets, load.gets_per_s),
             (Stream::Deletes, load.deletes_per_s),
             (Stream::Lists, load.lists_per_s),
+            (Stream::Swaps, load.swaps_per_s),
             (Stream::Photos, photos_per_s),
             (Stream::Downloads, downloads_per_s),
         ];
@@ -263,6 +266,10 @@ impl<'a> Schedule<'a> {
                 Some((shared.or_else(|| self.recent_key(pool, Family::New, load.puts_per_s))?, Task::Delete))
             }
             Stream::Lists => Some((self.key_to_read(pool), Task::List)),
+            Stream::Swaps => {
+                let key = self.popular_key(pool);
+                Some((key, Task::Swap(self.body(load.size_of(key)))))
+            }
             Stream::Photos => {
                 let key = self.first_version_of(pool, Family::Photo);
                 Some(self.put(key))

@@ -19,6 +19,8 @@ pub struct Workload {
     pub gets_per_s: f64,
     pub deletes_per_s: f64,
     pub lists_per_s: f64,
+    /// Each reads a shared key, picked by its popularity, and replaces it on the condition that it has not changed.
+    pub swaps_per_s: f64,
     /// Keys that are written before the first phase, and take most of the reads.
     pub shared_keys: u32,
     /// They are written before the timetable starts, as fast as the store takes them, and then read until it is warm.
@@ -57,6 +59,7 @@ impl Default for Workload {
             gets_per_s: 30_000.0,
             deletes_per_s: 400.0,
             lists_per_s: 30.0,
+            swaps_per_s: 0.0,
             shared_keys: 40_000,
             prefilled: false,
             idle_keys: 0,
@@ -133,6 +136,7 @@ impl Workload {
         for rate in [&mut self.puts_per_s, &mut self.gets_per_s, &mut self.deletes_per_s, &mut self.lists_per_s] {
             *rate *= factor;
         }
+        self.swaps_per_s *= factor;
         self.shared_keys = (f64::from(self.shared_keys) * factor).ceil() as u32;
     }
 

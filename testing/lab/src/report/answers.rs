@@ -10,7 +10,7 @@ use crate::load::{Answer, Key, Micros, Plan, Record, Request, body};
 pub fn judge(plan: &Plan, records: &[Record], clock_error: Micros) -> Verdict {
     let prefilled = prefilled(plan, records);
     let puts = records.iter().chain(&prefilled).filter_map(|record| match record.request {
-        Request::Put { version, etag } => Some((etag, version)),
+        Request::Put { version, etag } | Request::Swap { version, etag, .. } => Some((etag, version)),
         _ => None,
     });
     let versions: HashMap<u64, u64> = puts.collect();
@@ -22,6 +22,9 @@ pub fn judge(plan: &Plan, records: &[Record], clock_error: Micros) -> Verdict {
         let action = match (record.request, &record.answer) {
             (Request::Put { version, .. }, Answer::Failed(_)) => Action::FailedPut(version),
             (Request::Put { version, .. }, _) => Action::Put(version),
+            (Request::Swap { from, version, .. }, Answer::Failed(_)) => Action::FailedSwap { from, to: Some(version) },
+            (Request::Swap { from, version, .. }, Answer::Done) => Action::Swap { from, to: Some(version) },
+            (Request::Swap { from, .. }, Answer::Mismatch) => Action::Mismatch(from),
             (Request::Delete, Answer::Failed(_)) => Action::FailedDelete,
             (Request::Delete, _) => Action::Delete,
             (_, Answer::Found { version }) => Action::Read(Some(*version)),
@@ -38,7 +41,7 @@ pub fn judge(plan: &Plan, records: &[Record], clock_error: Micros) -> Verdict {
                 history.record_list(List { client, start, end, prefix, after: None, through, found });
                 continue;
             }
-            (_, Answer::Done | Answer::Failed(_)) => continue,
+            (_, Answer::Done | Answer::Mismatch | Answer::Failed(_)) => continue,
         };
         history.record(&plan.path_of(record.key), Op { client, start, end, action });
     }
@@ -141,5 +144,9 @@ mod tests {
         assert_eq!(faults_in(&[put(1), delete, get(1)]), [Kind::Resurrection]);
         assert_eq!(faults_in(&[put(1), (Request::Get, Answer::Torn)]), [Kind::TornBody]);
         assert_eq!(faults_in(&[put(1), list(&[9])]), [Kind::Phantom]);
+        let swap = |version, answer| (Request::Swap { from: Some(1), version, etag: version + 100 }, answer);
+        assert_eq!(faults_in(&[put(1), swap(2, Answer::Done), swap(3, Answer::Mismatch), list(&[2])]), []);
+        assert_eq!(faults_in(&[put(1), swap(2, Answer::Done), swap(3, Answer::Done)]), [Kind::StaleRead]);
+        assert_eq!(faults_in(&[put(1), swap(2, Answer::Mismatch)]), [Kind::BrokenCondition]);
     }
 }

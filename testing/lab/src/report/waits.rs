@@ -26,6 +26,7 @@ pub enum Class {
     List,
     /// The requests of a multipart upload.
     Backup,
+    ConditionalPut,
 }
 
 impl Class {
@@ -36,13 +37,14 @@ impl Class {
             (Request::Part, _) | (Request::Put { .. }, 0) => Self::Backup,
             (Request::Put { .. }, ..=SMALL_BYTES) => Self::SmallPut,
             (Request::Put { .. }, _) => Self::LargePut,
+            (Request::Swap { .. }, _) => Self::ConditionalPut,
             (Request::Delete, _) => Self::Delete,
             (Request::List, _) => Self::List,
         }
     }
 
     pub fn label(self) -> &'static str {
-        ["small GET", "small PUT", "large GET", "large PUT", "DELETE", "LIST", "backup"][self as usize]
+        ["small GET", "small PUT", "large GET", "large PUT", "DELETE", "LIST", "backup", "PUT if"][self as usize]
     }
 }
 
@@ -90,7 +92,10 @@ impl Writes {
     /// `records` are sorted by when they were due.
     pub fn new(records: &[&Record]) -> Self {
         let mut writes = HashMap::<Key, Vec<Micros>>::new();
-        for record in records.iter().filter(|record| matches!(record.request, Request::Put { .. } | Request::Delete)) {
+        for record in records
+            .iter()
+            .filter(|record| matches!(record.request, Request::Put { .. } | Request::Swap { .. } | Request::Delete))
+        {
             writes.entry(record.key).or_default().push(record.due);
         }
         Self(writes)

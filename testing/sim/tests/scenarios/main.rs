@@ -31,5 +31,7 @@ mod room;
 mod shard_moves;
 mod spinning;
 mod staging;
+mod swaps;
+mod swaps_in_moves;
 mod theft;
 mod upgrades;
