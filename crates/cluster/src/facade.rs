@@ -153,15 +153,15 @@ impl Cluster {
         self.table.seal_all(shard, prefix, seal, limit).await
     }
 
-    pub async fn seal_all_and_compare(
+    pub async fn seal_all_and_digest(
         &self,
         shard: PartitionId,
         prefix: BucketId,
         seal: u64,
         kinds: [Kind; 3],
         limit: Duration,
-    ) -> Result<bool> {
-        self.table.seal_all_and_compare(shard, prefix, seal, kinds, limit).await
+    ) -> Result<Vec<u64>> {
+        self.table.seal_all_and_digest(shard, prefix, seal, kinds, limit).await
     }
 
     pub async fn hold(&self, shard: PartitionId, prefix: BucketId, label: Bytes) -> Result<Watermark> {

@@ -8,7 +8,7 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 use cobble_model::{
     BucketId, Content, Entry, Key, Kind, PartitionId, Placement, Site,
     mutation::{reached, rule},
-    shard_move::{self, Access, Stage},
+    shard_move::{self, Access, Stage, is_final},
     shards::MAX_SHARDS,
 };
 use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
@@ -191,9 +191,14 @@ impl Objects {
                 sleep(GOSSIP_TIME).await;
                 // Should a replica be away, those that were frozen must open again all the same.
                 self.seal_old_set(bucket, moving).await?;
-                self.compare_old_set(bucket, moving, MOVERS_LIMIT).await?;
+                let before = self.digest_old_set(bucket, moving, MOVERS_LIMIT).await?;
                 sleep(DRAIN_TIME).await;
-                self.compare_old_set(bucket, moving, MOVERS_LIMIT).await?;
+                let after = self.digest_old_set(bucket, moving, MOVERS_LIMIT).await?;
+                // The replicas of a shard in which swaps go on all the time are equal only once those pause.
+                let is_busy = |before: &[u64], after: &[u64]| after.iter().all(|digest| !before.contains(digest));
+                if !before.iter().zip(&after).all(|(before, after)| is_final(after) || is_busy(before, after)) {
+                    return Err(Error::ReplicaAway);
+                }
                 self.enter(bucket, moving, Stage::Freezing).await?;
             }
             Stage::Freezing => {
@@ -237,18 +242,18 @@ impl Objects {
             .map(drop)?)
     }
 
-    /// Fails unless all three replicas of every old shard have this stage's seal, and then the same live
-    /// entries.
-    async fn compare_old_set(&self, bucket: &Bucket, moving: &Move, limit: Duration) -> Result<()> {
+    /// Fails unless all three replicas of every old shard have this stage's seal. Returns the digests of their live
+    /// entries, shard by shard.
+    async fn digest_old_set(&self, bucket: &Bucket, moving: &Move, limit: Duration) -> Result<Vec<Vec<u64>>> {
         let (ShardSet { prefix, partitions }, seal) = (&moving.other, moving.stage.access().seal(bucket.state.step()));
-        let compare = |&shard| self.cluster.seal_all_and_compare(shard, *prefix, seal, KINDS, limit);
-        let are_equal = try_join_all(partitions.iter().map(compare)).await?;
-        if are_equal.contains(&false) { Err(Error::ReplicaAway) } else { Ok(()) }
+        let digest = |&shard| self.cluster.seal_all_and_digest(shard, *prefix, seal, KINDS, limit);
+        let digests = try_join_all(partitions.iter().map(digest)).await?;
+        if digests.iter().any(Vec::is_empty) { Err(Error::ReplicaAway) } else { Ok(digests) }
     }
 
     /// Edits wait while a set is frozen and not yet final, so it opens again at the first difficulty.
     async fn freeze(&self, bucket: &Bucket, moving: &Move, limit: Duration) -> Result<Bucket> {
-        if self.compare_old_set(bucket, moving, limit).await.is_ok() {
+        if self.digest_old_set(bucket, moving, limit).await.is_ok_and(|shards| shards.iter().all(|it| is_final(it))) {
             return self.enter(bucket, moving, Stage::Copying).await;
         }
         reached("old_set_reopened");
@@ -260,6 +265,14 @@ impl Objects {
             self.seal_old_set(&bucket, moving).await?;
         }
         Ok(bucket)
+    }
+
+    /// Swaps that are under way when the old set is frozen leave its replicas unequal. So once a first attempt has
+    /// failed, they pause for the next. Returns the record that has ended the pause, if there was one.
+    pub(crate) async fn pause_for_freezing(&self, bucket: &Bucket, place: &Key) -> Option<Bucket> {
+        let moving = bucket.overlay().filter(|it| it.stage == Stage::Freezing && rule("swaps_pause_for_freezing"))?;
+        (bucket.state.step() > moving.first_step + 1 && self.is_whole(&[place.partition])).then_some(())?;
+        timeout(2 * GOSSIP_TIME, self.gossiped(bucket, |_| true)).await.ok()
     }
 
     /// An edit has found the entry at `place` frozen. If the mover does not take the next step soon, it does.

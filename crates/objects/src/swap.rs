@@ -161,7 +161,10 @@ impl Objects {
                 continue;
             }
             if found.entry.is_none() && rule("swap_looks_under_the_new_set") {
-                if !bucket.has_frozen(&old) {
+                if let Some(newer) = self.pause_for_freezing(bucket, &old).await {
+                    *bucket = newer;
+                    continue;
+                } else if !bucket.has_frozen(&old) {
                     reached("swap_in_the_old_set");
                     return Ok((old, ShardIs::Owner));
                 }

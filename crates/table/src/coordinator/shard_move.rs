@@ -31,25 +31,24 @@ impl Table {
         self.store(&Key::new(shard, Kind::SEAL, &[&prefix.0]), Entry::seal(seal)).await.map(drop)
     }
 
-    /// Seals all three replicas, and says whether they afterwards have that very seal and the
-    /// same live entries.
-    pub async fn seal_all_and_compare(
+    /// Seals all three replicas. Returns a digest of the live entries of each that afterwards has that very seal, or
+    /// none if they did not all answer under one placement.
+    pub async fn seal_all_and_digest(
         self: &Arc<Self>,
         shard: PartitionId,
         prefix: BucketId,
         seal: u64,
         kinds: [Kind; 3],
         limit: Duration,
-    ) -> Result<bool> {
+    ) -> Result<Vec<u64>> {
         let sealed = self.ask_all(shard, sealing(shard, prefix, seal), limit).await?;
         if !is_final(&vec![(); sealed.votes.len()]) {
-            return Ok(false);
+            return Ok(Vec::new());
         }
         let counted = self.ask_all(shard, Count { bucket: prefix, kinds }, limit).await?;
         let digests: Vec<u64> = counted.answers().filter(|it| it.seal == seal).map(|it| it.digest).collect();
-        Ok(sealed.partition_epoch().since == counted.partition_epoch().since
-            && sealed.votes.len() == digests.len()
-            && is_final(&digests))
+        let is_one_placement = sealed.partition_epoch().since == counted.partition_epoch().since;
+        Ok(if is_one_placement && sealed.votes.len() == digests.len() { digests } else { Vec::new() })
     }
 
     /// Says whether all three replicas have this seal or a later one.

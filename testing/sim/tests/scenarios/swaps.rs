@@ -200,20 +200,16 @@ fn a_promise_outlives_a_disk_that_is_emptied_or_rolled_back() {
             let earlier = s.w.disk(a).image();
             let (first, stalled) = (s.swap(x, None), s.hold("AcceptSwap", x, &[]));
             stalled.catches(3).await;
-            s.w.pause(x);
             let _unheard = s.lose("PrepareSwap", y, &[c]);
             let (second, also_stalled) = (s.swap(y, None), s.hold("AcceptSwap", y, &[]));
             also_stalled.catches(2).await;
-            s.w.pause(y);
 
             s.w.restore(a, if is_old { earlier } else { Default::default() });
             recover(s.w, a).await;
             stalled.release();
-            s.w.resume(x);
             s.w.wait(1).await;
             s.get(c).await.unwrap();
             also_stalled.release();
-            s.w.resume(y);
             s.get(b).await.unwrap();
             assert!([first.await, second.await].into_iter().flatten().flatten().count() <= 1);
         });

@@ -100,7 +100,8 @@ fn a_swap_that_is_late_when_its_shard_freezes_is_read_listed_and_acknowledged() 
                 let first = s.w.swap(x, &new, "k", None);
                 stalled.catches(2).await;
                 s.w.pause(x);
-                let unheard = (s.lose("PrepareSwap", y, &[a]), s.lose("AcceptSwap", y, &[]), s.lose("Read", y, &[a]));
+                let unheard =
+                    (s.lose("PrepareSwap", y, &[a]), s.lose("AcceptSwap", y, &[]), s.lose("AcceptSwap", x, &[]));
                 s.w.swap(y, &new, "k", None).await.unwrap_err();
                 drop((repair, stalled_move, unheard));
 
@@ -136,17 +137,17 @@ fn a_swap_that_stalled_until_the_old_shards_were_cleared_starts_again_in_the_new
 
 #[test]
 fn a_bucket_moves_under_fifty_creations_a_second() {
-    for seed in 0..3 {
-        scene(Setup { seed, ..collecting() }, async |s| {
+    needs_rule("swaps_pause_for_freezing", || {
+        scene(Setup::default(), async |s| {
             reach(s, Stage::Preparing).await;
             let mut creations = Vec::new();
             while record(s).moving_to().is_some_and(|(stage, _)| stage < Stage::Copying) {
-                assert!(creations.len() < 50 * 120, "the move is held up");
+                assert!(creations.len() < 50 * 45, "the move is held up");
                 let node = s.w.dice().pick(&s.w.nodes());
                 creations.push(s.w.swap(node, &s.w.known_record(node, &s.bucket), &creations.len().to_string(), None));
                 sleep(Duration::from_millis(20)).await;
             }
             assert!(join_all(creations).await.into_iter().all(|created| created.unwrap().is_some()));
         });
-    }
+    });
 }
