@@ -54,6 +54,7 @@ pub struct Cluster {
     gossip: Gossip,
     /// Held while an invitation is being used.
     admitting: Mutex<()>,
+    join_problem: parking_lot::Mutex<Option<String>>,
     layouts: layout::Layouts,
     surveys: survey::Surveys,
     meters: traffic::Meters,
@@ -85,6 +86,7 @@ impl Cluster {
             settings,
             gossip,
             admitting: Mutex::default(),
+            join_problem: Default::default(),
             layouts: layout::Layouts::default(),
             surveys: survey::Surveys::default(),
             meters: traffic::Meters::default(),

@@ -83,7 +83,7 @@ impl Folder {
 
     /// Makes a new node. The settings are written last, so an interrupted `init` can be run again.
     pub fn create(&self, settings: &str) -> Result<()> {
-        ensure!(!self.exists(), "{} already holds a node: choose another --dir", self.path.display());
+        ensure!(!self.exists(), "{} already holds a node: choose another --dir, or run `cobble join`", self.path.display());
         for folder in [self.meta(), self.blocks()] {
             create_private(&folder)?;
         }
@@ -100,7 +100,7 @@ impl Folder {
     fn hand_to_owner(&self) -> Result<()> {
         let owner = fs::metadata(&self.path)?;
         for path in PRIVATE.map(|name| self.path.join(name)) {
-            if fs::symlink_metadata(&path)?.uid() == ROOT && owner.uid() != ROOT {
+            if fs::symlink_metadata(&path).is_ok_and(|file| file.uid() == ROOT) && owner.uid() != ROOT {
                 std::os::unix::fs::lchown(&path, Some(owner.uid()), Some(owner.gid()))
                     .with_context(|| format!("cannot give {} to its folder's owner", path.display()))?;
             }
@@ -123,6 +123,15 @@ impl Folder {
             }
         };
         Settings::parse(&text).with_context(|| format!("correct {}", file.display()))
+    }
+
+    /// Replaces the settings by what `edit` makes of their text, if that is valid.
+    pub fn edit_settings(&self, edit: impl FnOnce(&str) -> String) -> Result<()> {
+        let file = self.settings_file();
+        let text = edit(&fs::read_to_string(&file)?);
+        Settings::parse(&text).with_context(|| format!("cannot change {}: edit it by hand", file.display()))?;
+        write_private(&file, &text)?;
+        self.hand_to_owner()
     }
 
     pub fn key(&self) -> Result<NodeKey> {

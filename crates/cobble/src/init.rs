@@ -8,6 +8,7 @@ use cobble_cluster::Token;
 
 use crate::{
     folder::{Folder, SERVICE_FOLDER},
+    join,
     settings::Settings,
 };
 
@@ -34,7 +35,8 @@ pub struct Init {
     /// Where the dashboard, the admin API, /health and /metrics are served
     #[arg(long, value_name = "IP:PORT", default_value = "127.0.0.1:9001")]
     pub admin: SocketAddr,
-    /// A token from `cobble invite`. Without one, this node founds a new cluster
+    /// A token from `cobble invite`. Without one, this node founds a new cluster. Until a node has joined, `init` may be
+    /// run on its folder again
     #[arg(long, value_name = "TOKEN")]
     pub join: Option<Token>,
     /// How many partitions a new cluster has, for good [default: 4096]
@@ -44,6 +46,9 @@ pub struct Init {
 
 impl Init {
     pub fn run(self, folder: &Folder) -> Result<()> {
+        if self.join.is_some() && folder.exists() {
+            return join::try_again(folder, &self.checked_settings()?);
+        }
         self.create(folder)?;
         let free = fs4::available_space(folder.blocks())?;
         if free < self.capacity.0 {
@@ -60,10 +65,13 @@ impl Init {
     }
 
     pub fn create(&self, folder: &Folder) -> Result<()> {
+        folder.create(&self.checked_settings()?)
+    }
+
+    fn checked_settings(&self) -> Result<String> {
         ensure!(self.s3 != self.admin, "--s3 and --admin are the same address: give each its own port");
         let text = self.settings();
-        Settings::parse(&text)?;
-        folder.create(&text)
+        Settings::parse(&text).map(|_| text)
     }
 
     fn settings(&self) -> String {

@@ -4,6 +4,7 @@ mod commands;
 mod dev;
 mod folder;
 mod init;
+mod join;
 mod lineage;
 mod machine;
 mod memory;
@@ -53,6 +54,8 @@ enum Command {
     Dev(dev::Dev),
     /// Make a new node, which founds a cluster or joins one
     Init(On<Box<init::Init>>),
+    /// Give a new token to a node that has not joined its cluster yet
+    Join(On<Box<join::Join>>),
     /// Run a node in the foreground, until SIGTERM or Ctrl-C
     Serve(On<serve::Serve>),
     /// Say whether the data is safe, and whether another site could be lost
@@ -98,6 +101,7 @@ impl Command {
         match self {
             Self::Dev(dev) => dev.run(),
             Self::Init(On { command, folder }) => command.run(&folder),
+            Self::Join(On { command, folder }) => command.run(&folder),
             Self::Serve(On { command, folder }) => command.run(&folder),
             Self::Status(On { command, folder }) => command.run(&folder.client()?),
             Self::Doctor(On { command, folder }) => command.run(&folder),

@@ -26,7 +26,7 @@ use crate::{
     machine::RealMachine,
     memory, panics, rot,
     runtime::{self, Nap},
-    settings::Settings,
+    settings::{Settings, WayIn},
 };
 
 /// How long requests in flight get to finish after SIGTERM. Nothing acknowledged depends on a clean stop.
@@ -34,16 +34,20 @@ const DRAIN_TIME: Duration = Duration::from_secs(5);
 /// The `peers` file is checked after this long for each line in it: at once when new, and seldom when large.
 const PEERS_PAUSE: Duration = Duration::from_millis(25);
 const LABEL_CHECK_EVERY: Duration = Duration::from_secs(1);
-const TRUST_LIST_CHECK_EVERY: Duration = Duration::from_secs(1);
+const FOLDER_CHECK_EVERY: Duration = Duration::from_secs(1);
 /// Longer than a reboot.
 const DEFAULT_WEBHOOK_DELAY: Duration = Duration::from_secs(600);
 /// Libraries log every refused request as an error, so only the node itself speaks. `COBBLE_LOG` overrides this.
 const DEFAULT_LOG_FILTER: &str = "off,cobble=info";
 
-/// A trust list takes effect at a start, so that nothing of the generation before is under way.
+/// What takes effect only at a start, so that nothing from before it is under way.
 #[derive(Debug, thiserror::Error)]
-#[error("this node has accepted a trust list")]
-struct NewTrustList;
+enum Restart {
+    #[error("this node has accepted a trust list")]
+    TrustList,
+    #[error("this node has new settings for joining")]
+    Join,
+}
 
 #[derive(clap::Args)]
 pub struct Serve {
@@ -70,8 +74,8 @@ impl Serve {
         let nap = Nap::default();
         let threads = self.threads.or(settings.threads);
         let outcome = runtime::run(threads, nap.clone(), self.serve(folder, settings, nap))?;
-        if outcome.as_ref().is_err_and(|error| error.is::<NewTrustList>()) {
-            tracing::warn!("{NewTrustList}, and starts again");
+        if let Some(reason) = outcome.as_ref().err().and_then(|error| error.downcast_ref::<Restart>()) {
+            tracing::warn!("{reason}, and starts again");
             return Err(memory::this_command()?.exec()).context("cannot start again");
         }
         outcome.or_else(rot::start_again_after)
@@ -79,7 +83,7 @@ impl Serve {
 
     async fn serve(&self, folder: &Folder, settings: Settings, nap: Nap) -> Result<()> {
         let stop = stop_requested(self.supervised)?.shared();
-        let key = folder.key()?;
+        let (key, way_in) = (folder.key()?, settings.way_in());
         let (_claim, labelled_format) = folder.claim(&key, settings.tuning.newest_format())?;
         let s3_port = listen(settings.s3_listen, "s3_listen")?;
         let admin_port = listen(settings.admin_listen, "admin_listen")?;
@@ -134,7 +138,8 @@ impl Serve {
         tracing::info!(release, node = ?key.id(), site, s3 = %settings.s3_listen, "serving");
         let mut outcome = Ok(());
         tokio::select! {
-            () = until_another_trust_list(folder, trust_list) => outcome = Err(NewTrustList.into()),
+            () = until_another_trust_list(folder, trust_list) => outcome = Err(Restart::TrustList.into()),
+            () = until_another_way_in(folder, way_in, &cluster) => outcome = Err(Restart::Join.into()),
             error = rot::watch(&machine) => outcome = Err(error),
             () = s3.serve(s3_port, arrivals, stop.clone()) => {}
             () = stop.then(|()| tokio::time::sleep(DRAIN_TIME)) => {
@@ -175,7 +180,7 @@ pub fn port_advice(address: SocketAddr, setting: &str) -> String {
 
 async fn until_another_trust_list(folder: &Folder, held: Option<TrustList>) {
     loop {
-        tokio::time::sleep(TRUST_LIST_CHECK_EVERY).await;
+        tokio::time::sleep(FOLDER_CHECK_EVERY).await;
         let folder = folder.clone();
         if let Ok(Ok(Some(found))) = tokio::task::spawn_blocking(move || folder.trust_list()).await
             && held.as_ref().is_none_or(|held| found.number > held.number)
@@ -183,6 +188,20 @@ async fn until_another_trust_list(folder: &Folder, held: Option<TrustList>) {
             return;
         }
     }
+}
+
+/// Never resolves once the node has met another.
+async fn until_another_way_in(folder: &Folder, held: WayIn, cluster: &Cluster) {
+    while cluster.contacts().is_empty() {
+        let folder = folder.clone();
+        if let Ok(Ok(found)) = tokio::task::spawn_blocking(move || folder.settings()).await
+            && found.way_in() != held
+        {
+            return;
+        }
+        tokio::time::sleep(FOLDER_CHECK_EVERY).await;
+    }
+    std::future::pending().await
 }
 
 /// Raises the folder's label to the format of its store.

@@ -45,7 +45,14 @@ pub struct Settings {
     pub tuning: Tuning,
 }
 
+/// The settings that decide whether a node is let in: its token and its site.
+pub type WayIn = (Option<String>, String);
+
 impl Settings {
+    pub fn way_in(&self) -> WayIn {
+        (self.join.clone(), self.site.clone())
+    }
+
     pub fn parse(text: &str) -> Result<Self> {
         // The library's own message quotes the line, which may hold a secret.
         let settings: Self = toml::from_str(text).map_err(|error: toml::de::Error| {

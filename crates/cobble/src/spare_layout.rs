@@ -19,6 +19,11 @@ fn file(folder: &Folder) -> PathBuf {
     folder.meta().join("layout-spare")
 }
 
+/// Whether this node has ever had a layout, since its disk was last emptied.
+pub fn exists(folder: &Folder) -> bool {
+    file(folder).exists()
+}
+
 fn read(folder: &Folder) -> Option<Bytes> {
     BASE64.decode(read_checked::<String>(&file(folder))?.as_bytes()).ok().map(Bytes::from)
 }

@@ -40,6 +40,8 @@ pub struct Status {
     pub format: u8,
     /// Why this node's release cannot work with the cluster, and what to do.
     pub format_mismatch: Option<String>,
+    /// Why this node has yet to join its cluster, and what to do.
+    pub join_problem: Option<String>,
     /// 0 until there is a layout.
     pub layout_version: u32,
     pub partitions: Partitions,

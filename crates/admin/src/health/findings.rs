@@ -65,13 +65,16 @@ impl Findings {
     }
 
     fn of_safety(&mut self, status: &Status) {
+        if let Some(why) = &status.join_problem {
+            return self.add(Severity::Critical, "not_joined", &status.summary, format!("The reason: {why}."));
+        }
         match status.safety {
             Safety::NoLayout => self.add(
                 Severity::Warning,
                 "no_layout",
                 "This node has no layout, so it serves nothing.",
-                "Once nodes of three sites have joined, run `cobble layout apply`. If this one has not joined, \
-                 its log says why.",
+                "Once nodes of three sites have joined, run `cobble layout apply`. If this one was meant to join \
+                 another cluster, run `cobble join TOKEN`.",
             ),
             Safety::CutOff => self.add(
                 Severity::Critical,
@@ -365,6 +368,7 @@ mod tests {
             release: String::new(),
             format: 0,
             format_mismatch: None,
+            join_problem: None,
             layout_version: 1,
             partitions: Partitions::default(),
             moving_partitions: 0,

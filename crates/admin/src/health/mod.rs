@@ -127,10 +127,11 @@ impl Admin {
                 round_trip_ms: report::round_trip_ms(&link),
             })
         };
-        let times = self.cluster.times();
+        let (times, join_problem) = (self.cluster.times(), self.cluster.join_problem());
         Status {
             clock_jump_seconds: (times.median.micros() as i64).saturating_sub(times.steady.micros() as i64) / 1_000_000,
-            summary,
+            summary: if join_problem.is_some() { "This node has not joined its cluster.".into() } else { summary },
+            join_problem,
             safety,
             node_id: self.cluster.id().to_string(),
             site: self.cluster.site().to_string(),

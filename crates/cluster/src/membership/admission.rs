@@ -1,6 +1,6 @@
 //! How a node joins the cluster: any node hands out a token, and admits whoever shows it.
 
-use std::{collections::BTreeSet, fmt, str::FromStr, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, fmt, pin::pin, str::FromStr, sync::Arc, time::Duration};
 
 use cobble_model::{Date, NodeId};
 use cobble_peers::rpc::{Call, Failure, Refusal, Router};
@@ -22,6 +22,9 @@ const TOKEN_PREFIX: &str = "cobble1";
 const CHECK_EVERY: Duration = Duration::from_secs(1);
 /// How long one try at one node may take before the next is tried.
 const TRY_LIMIT: Duration = Duration::from_secs(10);
+/// Ten of the longest round trips. After this much silence the operator is told, while the try goes on.
+const SILENCE_REPORTED_AFTER: Duration = Duration::from_secs(3);
+const NEW_TOKEN: &str = "give this node a new one with `cobble join TOKEN`";
 
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Token {
@@ -94,6 +97,17 @@ impl Cluster {
         self.settings.origin.token.as_ref().map_or(self.id(), |token| token.founder)
     }
 
+    /// Why this node has yet to join its cluster, and what to do about it.
+    pub fn join_problem(&self) -> Option<String> {
+        self.join_problem.lock().clone().filter(|_| self.node_count() <= 1)
+    }
+
+    fn note_join_problem(&self, problem: String) {
+        if self.join_problem.lock().replace(problem.clone()).as_ref() != Some(&problem) {
+            tracing::error!("cannot join the cluster: {problem}");
+        }
+    }
+
     /// Makes a join token, which works while this node runs.
     pub async fn invite(&self, uses: u32, valid_for: Duration) -> Result<Token> {
         let secret = (u128::from(self.random()) << 64 | u128::from(self.random())).to_le_bytes();
@@ -115,7 +129,7 @@ impl Cluster {
     }
 
     async fn use_invitation(&self, secret: &[u8; 16], node: NodeId) -> Result<(), Refusal> {
-        let denied = |why: &str| Refusal::Denied(format!("{why}; get a new token from `cobble invite`"));
+        let denied = |why: &str| Refusal::Denied(format!("{why}; run `cobble invite` on a node of the cluster, and {NEW_TOKEN}"));
         let _alone = self.admitting.lock().await;
         let key = invitation_key(secret);
         let invitation = rows::get(&*self.host.store, key.clone(), INVITATION).await?;
@@ -156,13 +170,11 @@ async fn admit(cluster: Arc<Cluster>, from: NodeId, Admit { secret, node }: Admi
 
 /// Gets this node into its cluster, and then keeps its gossiped record up to date.
 pub(super) async fn stay_a_member(cluster: Arc<Cluster>) {
-    let mut last_complaint = None;
     for turn in 0usize.. {
         let own = cluster.own_record();
-        if let Err(Failure::Refused(why)) = find_the_others(&cluster, &own, turn).await
-            && last_complaint.replace(why.clone()).as_ref() != Some(&why)
-        {
-            tracing::error!("cannot join the cluster: {why}");
+        find_the_others(&cluster, &own, turn).await;
+        if cluster.node_count() > 1 && cluster.join_problem.lock().take().is_some() {
+            tracing::info!("this node has joined the cluster");
         }
         let is_in = cluster.settings.origin.token.is_none() || cluster.node_count() > 1;
         if is_in && cluster.published_record(own.id).as_ref() != Some(&own) {
@@ -176,20 +188,43 @@ pub(super) async fn stay_a_member(cluster: Arc<Cluster>) {
 
 /// Makes contact with the cluster. A new node shows its token. One with an empty disk asks its contacts until it has
 /// the records of them all, since the first that it meets may have an empty disk too.
-async fn find_the_others(cluster: &Arc<Cluster>, own: &NodeRecord, turn: usize) -> Result<(), Failure> {
+async fn find_the_others(cluster: &Arc<Cluster>, own: &NodeRecord, turn: usize) {
     let (contacts, is_alone) = (cluster.peers.unmet_contacts(), cluster.node_count() <= 1);
     let token = cluster.settings.origin.token.as_ref().filter(|_| is_alone);
-    let peer = match (turn.checked_rem(contacts.len()), token) {
-        (Some(index), _) => contacts[index],
-        (None, Some(Token { inviter, secret, .. })) => {
-            cluster.host.net.introduce(inviter.id, &inviter.addresses);
-            let admit = cluster.peers.call(inviter.id, &Admit { secret: *secret, node: own.clone() });
-            timeout(TRY_LIMIT, admit).await.map_err(|_| Failure::Unreachable)??;
-            cluster.peers.trust(inviter);
-            inviter.id
+    match (turn.checked_rem(contacts.len()), token) {
+        (Some(index), _) => gossip::start_pull(cluster, contacts[index]),
+        (None, Some(token)) => match show_token(cluster, own, token).await {
+            Ok(()) => {
+                cluster.peers.trust(&token.inviter);
+                gossip::start_pull(cluster, token.inviter.id);
+            }
+            Err(Failure::Unreachable) => cluster.note_join_problem(silence_of(&token.inviter)),
+            Err(Failure::Refused(why)) => cluster.note_join_problem(why.to_string()),
+        },
+        (None, None) => {}
+    }
+}
+
+async fn show_token(cluster: &Cluster, own: &NodeRecord, Token { inviter, secret, .. }: &Token) -> Result<(), Failure> {
+    cluster.host.net.introduce(inviter.id, &inviter.addresses);
+    let admit = cluster.peers.call(inviter.id, &Admit { secret: *secret, node: own.clone() });
+    let mut admit = pin!(timeout(TRY_LIMIT, admit));
+    let answer = match timeout(SILENCE_REPORTED_AFTER, &mut admit).await {
+        Ok(answer) => answer,
+        Err(_) => {
+            cluster.note_join_problem(silence_of(inviter));
+            admit.await
         }
-        (None, None) => return Ok(()),
     };
-    gossip::start_pull(cluster, peer);
-    Ok(())
+    answer.map_err(|_| Failure::Unreachable)?
+}
+
+/// A node answers no stranger whom it cannot admit, so silence is all that a token from before a trust list meets.
+fn silence_of(Contact { id, addresses }: &Contact) -> String {
+    format!(
+        "node {id:?}, which made the token, does not answer at {}. Check that it runs, that its router forwards that \
+         UDP port, and that `advertise` in its cobble.toml is its public address. If that changes the address, or if \
+         the token is from before a theft, {NEW_TOKEN}",
+        addresses.join(" or ")
+    )
 }

@@ -48,6 +48,9 @@ impl Status {
             Safety::Endangered | Safety::Unavailable | Safety::CutOff => summary.red(),
         };
         let mut here = format!("This is node {} in {}.", short(&status.node_id), status.site);
+        if let Some(why) = &status.join_problem {
+            return format!("{}\n\n{here} It keeps trying, but {why}.", summary.red());
+        }
         if status.layout_version > 0 {
             here += &format!(" Layout version {} is in force.", status.layout_version);
         }
@@ -217,6 +220,9 @@ impl Wait {
         let mut last_other_reason = start;
         loop {
             let overview = client.get::<Overview>("overview");
+            if let Some(why) = overview.as_ref().ok().and_then(|overview| overview.status.join_problem.as_ref()) {
+                ensure!(start.elapsed() < ABSENCE_AWAITED, "this node cannot join its cluster: {why}");
+            }
             match overview.as_ref().ok().and_then(only_absences_are_left) {
                 Some(news) if self.allow_absent => {
                     drop((bars, waiting));
