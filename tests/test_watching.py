@@ -27,7 +27,7 @@ def findings(node):
 def test_status_and_doctor_follow_each_loss(new_cluster):
     cluster = new_cluster(partitions=64).form(["lyon", "gent", "gent", "porto"])
     lyon, gent, other_gent, porto = cluster.nodes
-    assert lyon.cli("wait").stdout == "Data is safe, and any one site can be lost right now.\n"
+    assert lyon.cli("wait").stdout == "Data is safe, and any one site can be lost right now without harm.\n"
     assert [name for name in findings(lyon) if not name.startswith(("slow_disk", "disk_nearly_full"))] == []
 
     porto.kill()

@@ -1,66 +1,112 @@
-// Signs in, then keeps the page current from the same admin API that the command line uses.
+// Signs in, and keeps the view that the address names current.
 
-import { fill } from "./draw.js";
-import { showBuckets, showKeys, showOverview } from "./views.js";
+import { Refused, Unauthorized, get } from "./api.js";
+import { byId, fill, prose } from "./draw.js";
+import { showAccount, showAccounts } from "./accounts.js";
+import { showAudit } from "./audit.js";
+import { showBucket, showBuckets } from "./buckets.js";
+import { showNodes } from "./nodes.js";
+import { showOverview } from "./overview.js";
 
 const REFRESH_MS = 3000;
-const GIVE_UP_MS = 10000;
-const ROWS = 50;
 
-const byId = (id) => document.getElementById(id);
-class Unauthorized extends Error {}
+/** Each `show` fetches what it needs, and returns a function that draws it. Only live views are fetched unasked. */
+const VIEWS = {
+  overview: { tab: "overview", show: showOverview, isLive: true },
+  nodes: { tab: "nodes", show: showNodes, isLive: true },
+  accounts: { tab: "accounts", show: showAccounts },
+  account: { tab: "accounts", show: showAccount },
+  buckets: { tab: "buckets", show: showBuckets },
+  bucket: { tab: "buckets", show: showBucket },
+  audit: { tab: "audit", show: showAudit },
+};
+
 let lastHeard = null;
+/** Counts refreshes, so that a slow answer never draws over a later one. */
+let latest = 0;
+let inProgress = 0;
 
-async function get(path) {
-  const headers = { Authorization: `Bearer ${encodeURIComponent(sessionStorage.token)}` };
-  const reply = await fetch(`v1/${path}`, { headers, signal: AbortSignal.timeout(GIVE_UP_MS) });
-  if (reply.status === 401) throw new Unauthorized();
-  if (!reply.ok) throw new Error(reply.statusText);
-  return reply.json();
+function route() {
+  const [name, subject] = location.hash.slice(1).split("/");
+  return Object.hasOwn(VIEWS, name) ? [name, subject] : ["overview"];
 }
 
-async function refresh() {
-  byId("login").hidden = Boolean(sessionStorage.token);
-  if (!sessionStorage.token) return;
+/** `isAsked` if a person has just opened the view or done something. */
+async function refresh(isAsked) {
+  const isSignedIn = Boolean(sessionStorage.token);
+  byId("login").hidden = isSignedIn;
+  if (!isSignedIn) return;
+  const [[name, subject = ""], turn] = [route(), ++latest];
+  inProgress++;
+  byId("dashboard").ariaBusy = isAsked;
   try {
-    const [overview, buckets, keys] = await Promise.all(["overview", `buckets?limit=${ROWS}`, `keys?limit=${ROWS}`].map(get));
-    byId("dashboard").hidden = false;
-    showOverview(overview);
-    showBuckets(buckets);
-    showKeys(keys);
-    lastHeard = new Date();
+    const [draw] = await Promise.all([VIEWS[name].show({ subject: decodeURIComponent(subject), isAsked }), introduce()]);
+    if (turn !== latest) return;
+    for (const view of Object.keys(VIEWS)) byId(`${view}-view`).hidden = view !== name;
+    for (const tab of byId("tabs").children) tab.ariaCurrent = tab.hash === `#${VIEWS[name].tab}` ? "page" : null;
+    byId("dashboard").hidden = byId("tabs").hidden = byId("session").hidden = false;
     byId("stale").hidden = true;
+    draw();
+    lastHeard = new Date();
   } catch (error) {
-    if (error instanceof Unauthorized) return signOut();
+    if (turn !== latest) return;
+    if (error instanceof Unauthorized) return signOut(error.message);
     const since = lastHeard ? ` What you see is from ${lastHeard.toLocaleTimeString()}.` : "";
-    fill("stale", `This node does not answer.${since} Every other node serves this page too.`);
-    byId("stale").hidden = false;
-    console.warn(error);
+    fill("stale", error instanceof Refused ? prose(error.message) : `This node does not answer.${since} Every other node serves this page too.`);
+    byId("stale").hidden = byId("tabs").hidden = false;
+    if (!(error instanceof Refused)) console.warn(error);
+  } finally {
+    inProgress--;
+    if (turn === latest) byId("dashboard").ariaBusy = false;
   }
 }
 
-function signOut() {
-  delete sessionStorage.token;
-  byId("dashboard").hidden = byId("stale").hidden = true;
-  byId("login").hidden = false;
-  fill("refusal", "That is not this node's token.");
+async function introduce() {
+  if (byId("viewpoint").textContent) return;
+  const { node_id, nodes, zone } = await get("status");
+  const host = nodes.find((node) => node.id === node_id)?.host_name ?? node_id.slice(0, 8);
+  fill("viewpoint", `Seen from ${host} in ${zone} ·`);
 }
+
+function signOut(why) {
+  delete sessionStorage.token;
+  latest++;
+  for (const id of ["dashboard", "stale", "tabs", "session"]) byId(id).hidden = true;
+  byId("login").hidden = false;
+  fill("refusal", why);
+}
+
+byId("sign-out").onclick = () => {
+  signOut("");
+  location.reload();
+};
 
 byId("login").onsubmit = (event) => {
   event.preventDefault();
   sessionStorage.token = byId("token").value.trim();
-  refresh();
+  sessionStorage.operator = byId("operator").value.trim();
+  byId("token").value = "";
+  refresh(true);
 };
 
-// A link carries the token after its #, which browsers do not send. It must not stay in the address bar.
-const linked = new URLSearchParams(location.hash.slice(1)).get("token");
-if (linked) {
-  sessionStorage.token = linked;
-  history.replaceState(null, "", location.pathname);
+/** A link carries the token after its #, which browsers do not send. It must not stay in the address bar. */
+function arrive() {
+  const linked = new URLSearchParams(location.hash.slice(1));
+  if (linked.has("token")) {
+    sessionStorage.token = linked.get("token");
+    sessionStorage.operator = linked.get("operator") ?? "";
+    history.replaceState(null, "", location.pathname);
+  }
+  byId("dialog").close();
+  scrollTo(0, 0);
+  return refresh(true);
 }
 
-// Each refresh asks every site, so a tab that nobody looks at asks nothing.
-for (;;) {
-  if (!document.hidden) await refresh();
-  await new Promise((resolve) => setTimeout(resolve, REFRESH_MS));
-}
+addEventListener("hashchange", arrive);
+addEventListener("refresh", () => refresh(true));
+await arrive();
+
+// A live view asks every site, so a tab that nobody looks at asks nothing.
+setInterval(() => {
+  if (!document.hidden && inProgress === 0 && VIEWS[route()[0]].isLive) refresh(false);
+}, REFRESH_MS);

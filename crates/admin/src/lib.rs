@@ -17,6 +17,7 @@ use std::{sync::Arc, time::Duration};
 use cobble_cluster::Cluster;
 use cobble_model::NodeId;
 use cobble_objects::Objects;
+use futures::FutureExt;
 use parking_lot::Mutex;
 use prometheus_client::{encoding::text, registry::Registry};
 use tokio::net::TcpListener;
@@ -26,9 +27,17 @@ use crate::health::{Progress, Sampled, Verdict};
 pub use alerts::Webhook;
 pub use client::{Client, ClientError, escaped};
 pub use front::Front;
+pub use health::History;
 
 /// What only the real node can tell: the cluster knows its disks and network through narrower interfaces.
 pub trait Machine: Send + Sync + 'static {
+    fn host_name(&self) -> &str;
+
+    /// What was last saved, unless it is lost. This and the next block their thread.
+    fn load_history(&self) -> Option<History>;
+
+    fn save_history(&self, history: &History);
+
     fn disks(&self) -> Vec<api::Disk>;
 
     /// Since this node started, headers included.
@@ -55,8 +64,13 @@ pub struct Admin {
     registry: Registry,
     progress: Mutex<Progress>,
     sampled: Mutex<Sampled>,
-    shared_verdict: tokio::sync::Mutex<Option<(tokio::time::Instant, Verdict)>>,
+    history: Mutex<History>,
+    shared_verdict: Shared<Verdict>,
+    shared_trends: Shared<api::Trends>,
 }
+
+/// An answer for which every site was asked, and when. Those who want it meanwhile wait for the same one.
+type Shared<T> = tokio::sync::Mutex<Option<(tokio::time::Instant, T)>>;
 
 impl Admin {
     /// `registry` holds the metrics of the other crates.
@@ -72,14 +86,21 @@ impl Admin {
             cluster,
             objects,
             front,
+            history: Mutex::new(machine.load_history().unwrap_or_default()),
             machine,
             registry,
             progress: Mutex::default(),
             sampled: Mutex::default(),
             shared_verdict: Default::default(),
+            shared_trends: Default::default(),
         });
         let reporter = Arc::downgrade(&admin);
         admin.cluster.report_with(move |depth| reporter.upgrade()?.report(depth));
+        let answerer = Arc::downgrade(&admin);
+        admin.cluster.serve_admin_with(move |question| {
+            let admin = answerer.upgrade();
+            async { admin?.answer_about_trends(question).await }.boxed()
+        });
         let judge = Arc::downgrade(&admin);
         admin.front.names.judge_quorum_with(move || judge.upgrade().is_some_and(|admin| admin.can_serve()));
         admin.cluster.spawn(health::keep_sampling(admin.clone()));
@@ -88,6 +109,11 @@ impl Admin {
 
     pub fn alert_through(self: &Arc<Self>, webhook: Webhook) {
         self.cluster.spawn(alerts::run(self.clone(), webhook));
+    }
+
+    pub async fn save_history(self: &Arc<Self>) {
+        let (admin, history) = (self.clone(), self.history.lock().clone());
+        let _ = tokio::task::spawn_blocking(move || admin.machine.save_history(&history)).await;
     }
 
     /// Serves the admin port for as long as the node runs.

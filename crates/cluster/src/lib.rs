@@ -59,6 +59,7 @@ pub struct Cluster {
     surveys: survey::Surveys,
     meters: traffic::Meters,
     service: service::ServiceHandler,
+    admin: service::ServiceHandler,
 }
 
 impl Cluster {
@@ -91,6 +92,7 @@ impl Cluster {
             surveys: survey::Surveys::default(),
             meters: traffic::Meters::default(),
             service: service::ServiceHandler::new(),
+            admin: service::ServiceHandler::new(),
         });
         peers.belong_to(&cluster);
 

@@ -3,6 +3,7 @@
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
+use cobble_host::Class;
 use cobble_model::NodeId;
 use cobble_peers::rpc::{Call, Router};
 use futures::future::BoxFuture;
@@ -20,11 +21,23 @@ impl Call for ServiceCall {
     type Reply = Option<Bytes>;
 }
 
+/// For what operators look at, which gives way to members' traffic.
+#[derive(Serialize, Deserialize)]
+struct AdminCall(Bytes);
+
+impl Call for AdminCall {
+    const ID: u8 = 115;
+    const CLASS: Class = Class::Repair;
+    type Reply = Option<Bytes>;
+}
+
 pub(crate) fn routes(router: &mut Router<Cluster>) {
-    router.on(|cluster, _, ServiceCall(request)| async move {
-        let Some(handler) = cluster.service.get() else { return Ok(None) };
-        Ok(handler(request).await)
-    });
+    router.on(|cluster, _, ServiceCall(request)| async move { Ok(answer(&cluster.service, request).await) });
+    router.on(|cluster, _, AdminCall(request)| async move { Ok(answer(&cluster.admin, request).await) });
+}
+
+async fn answer(handler: &ServiceHandler, request: Bytes) -> Option<Bytes> {
+    handler.get()?(request).await
 }
 
 impl Cluster {
@@ -36,5 +49,17 @@ impl Cluster {
     /// Calls the handler that `peer` has set. `None` if it gives no answer.
     pub async fn call_service(self: &Arc<Self>, peer: NodeId, request: Bytes) -> Option<Bytes> {
         self.peers.call(peer, &ServiceCall(request)).await.ok()?
+    }
+
+    /// Like [`Self::serve_with`], for [`Cluster::call_admin`].
+    pub fn serve_admin_with(
+        &self,
+        handler: impl Fn(Bytes) -> BoxFuture<'static, Option<Bytes>> + Send + Sync + 'static,
+    ) {
+        self.admin.get_or_init(|| Box::new(handler));
+    }
+
+    pub async fn call_admin(self: &Arc<Self>, peer: NodeId, request: Bytes) -> Option<Bytes> {
+        self.peers.call(peer, &AdminCall(request)).await.ok()?
     }
 }

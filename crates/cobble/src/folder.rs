@@ -83,7 +83,11 @@ impl Folder {
 
     /// Makes a new node. The settings are written last, so an interrupted `init` can be run again.
     pub fn create(&self, settings: &str) -> Result<()> {
-        ensure!(!self.exists(), "{} already holds a node: choose another --dir, or run `cobble join`", self.path.display());
+        ensure!(
+            !self.exists(),
+            "{} already holds a node: choose another --dir, or run `cobble join`",
+            self.path.display()
+        );
         for folder in [self.meta(), self.blocks()] {
             create_private(&folder)?;
         }

@@ -81,5 +81,8 @@ fn with_settings(text: &str, lines: &str) -> String {
 #[test]
 fn new_settings_replace_their_own_lines_and_no_others() {
     let text = "# a = 0\na = 1\nb=2\nmine = 3\n[tuning]\nc = 4\n";
-    assert_eq!(with_settings(text, "# b = 0\nb = 5\nc = 6"), "# a = 0\na = 1\nb = 5\nc = 6\nmine = 3\n[tuning]\nc = 4\n");
+    assert_eq!(
+        with_settings(text, "# b = 0\nb = 5\nc = 6"),
+        "# a = 0\na = 1\nb = 5\nc = 6\nmine = 3\n[tuning]\nc = 4\n"
+    );
 }

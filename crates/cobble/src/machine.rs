@@ -1,9 +1,9 @@
 //! The real network and disks of a node.
 
-use std::{iter, sync::Arc, time::Duration};
+use std::{fs, iter, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result};
-use cobble_admin::{Machine, api::Disk};
+use cobble_admin::{History, Machine, api::Disk};
 use cobble_cluster::Cluster;
 use cobble_disk::{BlockDisks, DiskState, Reserve, RocksStore, StagedBlocks};
 use cobble_host::{Host, RealRuntime, Store};
@@ -11,9 +11,17 @@ use cobble_model::NodeId;
 use cobble_net::{Cap, Network, NodeKey};
 
 use crate::{
-    folder::Folder, memory, rot, serve::port_advice, settings::Settings, spare_layout, timed_store::TimedStore,
+    folder::{Folder, read_checked, write_checked},
+    memory, rot,
+    serve::port_advice,
+    settings::Settings,
+    spare_layout,
+    timed_store::TimedStore,
 };
 
+const HOST_NAME_FILE: &str = "/proc/sys/kernel/hostname";
+/// In `meta/`.
+const HISTORY_FILE: &str = "history";
 const NEIGHBOURS_CHECKED_EVERY: Duration = Duration::from_secs(2);
 const MEMORY_CHECKED_EVERY: Duration = Duration::from_secs(2);
 const LAST_MOVE_TIME: Duration = Duration::from_secs(1);
@@ -25,6 +33,7 @@ const MAX_BALLAST: u64 = 64 << 20;
 #[derive(Clone)]
 pub struct RealMachine {
     folder: Folder,
+    host_name: String,
     network: Arc<Network>,
     store: Arc<TimedStore>,
     blocks: Arc<BlockDisks>,
@@ -57,7 +66,9 @@ impl RealMachine {
         tokio::spawn(size_caches(store.clone()));
         let store = Arc::new(TimedStore::new(store, reserve.clone()));
         tokio::spawn(tend(reserve, store.clone()));
-        Ok(Self { folder: folder.clone(), network, store, blocks, staged })
+        let of_kernel = || fs::read_to_string(HOST_NAME_FILE).unwrap_or_default().trim().to_owned();
+        let host_name = settings.host_name.clone().unwrap_or_else(of_kernel);
+        Ok(Self { folder: folder.clone(), host_name, network, store, blocks, staged })
     }
 
     pub fn rows(&self) -> &RocksStore {
@@ -117,6 +128,20 @@ async fn tend(reserve: Arc<Reserve>, store: Arc<TimedStore>) {
 }
 
 impl Machine for RealMachine {
+    fn host_name(&self) -> &str {
+        &self.host_name
+    }
+
+    fn load_history(&self) -> Option<History> {
+        read_checked(&self.folder.meta().join(HISTORY_FILE))
+    }
+
+    fn save_history(&self, history: &History) {
+        if let Err(error) = write_checked(&self.folder.meta().join(HISTORY_FILE), history) {
+            tracing::debug!("the dashboard's history was not saved: {error:#}");
+        }
+    }
+
     fn disks(&self) -> Vec<Disk> {
         let describe = |DiskState { path, used, free, set_aside, errors, recent_error }| Disk {
             path: path.display().to_string(),

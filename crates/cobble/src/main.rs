@@ -58,7 +58,7 @@ enum Command {
     Join(On<Box<join::Join>>),
     /// Run a node in the foreground, until SIGTERM or Ctrl-C
     Serve(On<serve::Serve>),
-    /// Say whether the data is safe, and whether another site could be lost
+    /// Say whether the data is safe, and whether it would be if another site failed
     Status(On<health::Status>),
     /// Name what is wrong, and what to do about it
     Doctor(On<health::Doctor>),

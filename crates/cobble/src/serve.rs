@@ -132,7 +132,7 @@ impl Serve {
         if let Some(url) = settings.webhook {
             admin.alert_through(Webhook { url, delay: settings.webhook_delay.unwrap_or(DEFAULT_WEBHOOK_DELAY) });
         }
-        tokio::spawn(admin.serve(admin_port, folder.ensure_admin_token()?));
+        tokio::spawn(admin.clone().serve(admin_port, folder.ensure_admin_token()?));
 
         let (release, site) = (env!("CARGO_PKG_VERSION"), settings.site);
         tracing::info!(release, node = ?key.id(), site, s3 = %settings.s3_listen, "serving");
@@ -146,7 +146,7 @@ impl Serve {
                 tracing::warn!("breaking off the requests still in flight");
             }
         }
-        cluster.announce_stop().await;
+        futures::join!(cluster.announce_stop(), admin.save_history());
         machine.close().await;
         lineage::at_stop(&folder.meta());
         tracing::info!("stopped");

@@ -23,6 +23,7 @@ pub struct Settings {
     #[serde(rename = "zone")]
     pub site: String,
     pub capacity: ByteSize,
+    pub host_name: Option<String>,
     pub listen: SocketAddr,
     #[serde(default)]
     pub advertise: Vec<String>,

@@ -7,7 +7,7 @@ use utoipa::ToSchema;
 
 use crate::words::about;
 
-/// Whether the data is safe, and whether another site could be lost.
+/// Whether the data is safe, and whether it would be if another site failed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum Safety {
@@ -96,7 +96,11 @@ pub struct NodeStatus {
     pub id: String,
     #[serde(rename = "zone")]
     pub site: String,
+    /// What it calls itself.
+    pub host_name: Option<String>,
     pub up: bool,
+    /// By the node that answers.
+    pub last_seen: Option<String>,
     pub in_layout: bool,
     /// The node was removed, and holds nothing that the cluster still needs.
     pub safe_to_stop: bool,
@@ -239,7 +243,7 @@ pub struct Work {
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Sample {
-    /// When the sampled interval ended, in seconds since the node started.
+    /// When the sampled interval ended, in seconds: since the node started in an overview, and since 1970 in trends.
     pub time: u64,
     pub reads: Waits,
     pub writes: Waits,
@@ -252,4 +256,31 @@ pub struct Waits {
     pub per_second: f64,
     pub p50_ms: Option<f64>,
     pub p99_ms: Option<f64>,
+}
+
+/// The whole cluster, over time.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Trends {
+    /// The requests of the other nodes are missing.
+    pub nodes_heard: usize,
+    /// All S3 requests of the last day, by the quarter of an hour, oldest first.
+    pub day: Vec<Sample>,
+    /// Absent until there is a layout.
+    pub room: Option<Room>,
+}
+
+/// In bytes of members' data as it lies on the disks, counting one of its three copies.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Room {
+    /// By the nodes' capacities.
+    pub usable: u64,
+    pub stored: u64,
+    /// Less than the difference of those two, if the disks have less room than their capacities say.
+    pub left: u64,
+    /// Negative if the store shrinks. Absent until nodes have kept the same partitions for a while.
+    pub growth_per_day: Option<i64>,
+    /// Over how long that was measured: at most a week.
+    pub watched_seconds: Option<u64>,
+    /// If it goes on growing like that.
+    pub seconds_until_full: Option<u64>,
 }

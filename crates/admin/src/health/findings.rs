@@ -348,6 +348,8 @@ mod tests {
         let node = |site_name: String| NodeStatus {
             quorums_needing_it: 0,
             release: None,
+            host_name: None,
+            last_seen: None,
             newest_format: None,
             id: site_name.clone(),
             site: site_name,

@@ -2,11 +2,14 @@
 
 mod findings;
 pub(crate) mod front;
+mod history;
+mod hosts;
 mod progress;
 mod report;
 mod requests;
 mod safety;
 mod sampling;
+mod trends;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -17,6 +20,7 @@ use cobble_cluster::Depth;
 use cobble_model::{Layout, NodeId, safety::Seen};
 use tokio::time::Instant;
 
+pub use self::history::History;
 use self::{progress::Backlog, report::Report};
 pub(crate) use self::{
     progress::Progress,
@@ -26,7 +30,7 @@ pub(crate) use self::{
 use crate::{
     Admin,
     api::{Finding, Link, NodeStatus, Overview, Partitions, SiteStatus, Status, Vitals},
-    words::{counted, size},
+    words::{counted, date, size},
 };
 
 const RELEASE: &str = env!("CARGO_PKG_VERSION");
@@ -156,7 +160,9 @@ impl Admin {
         let describe = async |node: cobble_cluster::NodeRecord| NodeStatus {
             id: node.id.to_string(),
             site: node.site.to_string(),
+            host_name: self.host_name_of(node.id),
             up: self.cluster.is_up(node.id),
+            last_seen: self.last_seen(node.id).map(date),
             in_layout: held.contains_key(&node.id),
             safe_to_stop: retired.contains(&node.id) && self.cluster.safe_to_stop(node.id).await,
             newest_format: node.release.as_ref().map(|release| release.newest_format.0),

@@ -2,16 +2,19 @@
 
 use std::collections::BTreeMap;
 
+use serde::{Deserialize, Serialize};
+
 use crate::api::{Sample, Waits};
 
 const WAITS: &str = "cobble_s3_request_seconds_bucket{";
 const ANSWERS: &str = "cobble_s3_requests_total{";
 
-/// For each bound in microseconds, how many requests took no longer. The last bound is infinite.
+/// For each bound in microseconds, how many requests took longer than the bound before, and no longer than this one.
+/// The last bound is infinite. An empty class may be left out, unless the one after it begins there.
 type Histogram = BTreeMap<u64, u64>;
 
-/// Counts since the node started.
-#[derive(Default)]
+/// Counts over some time, of one node or of many.
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct Requests {
     reads: Histogram,
     writes: Histogram,
@@ -19,6 +22,7 @@ pub(super) struct Requests {
 }
 
 impl Requests {
+    /// Since the node started.
     pub(super) fn parse(metrics: &str) -> Self {
         let mut requests = Self::default();
         for (series, count) in metrics.lines().filter_map(|line| line.rsplit_once(' ')) {
@@ -37,38 +41,62 @@ impl Requests {
                 requests.failures += count;
             }
         }
+        // Prometheus's classes each include all below them.
+        for histogram in [&mut requests.reads, &mut requests.writes] {
+            let mut below = 0;
+            histogram.values_mut().for_each(|count| (*count, below) = (count.saturating_sub(below), *count));
+        }
         requests
     }
 
-    /// What happened in the `seconds` since `before`.
-    pub(super) fn since(&self, before: &Self, time: u64, seconds: f64) -> Sample {
-        let waits = |now: &Histogram, before: &Histogram| {
-            let new =
-                |(&bound, count): (&u64, &u64)| (bound, count.saturating_sub(before.get(&bound).copied().unwrap_or(0)));
-            let histogram: Histogram = now.iter().map(new).collect();
-            let total = histogram.values().copied().max().unwrap_or(0) as f64;
+    pub(super) fn since(&self, before: &Self) -> Self {
+        let new = |now: &Histogram, before: &Histogram| {
+            let count = |bound: &u64| now[bound].saturating_sub(before.get(bound).copied().unwrap_or(0));
+            let is_needed = |bound: &&u64| now.range(**bound..).take(2).any(|(bound, _)| count(bound) > 0);
+            now.keys().filter(is_needed).map(|bound| (*bound, count(bound))).collect()
+        };
+        Self {
+            reads: new(&self.reads, &before.reads),
+            writes: new(&self.writes, &before.writes),
+            failures: self.failures.saturating_sub(before.failures),
+        }
+    }
+
+    pub(super) fn add(&mut self, other: &Self) {
+        for (sum, histogram) in [(&mut self.reads, &other.reads), (&mut self.writes, &other.writes)] {
+            for (&bound, &count) in histogram {
+                sum.entry(bound).and_modify(|sum| *sum = sum.saturating_add(count)).or_insert(count);
+            }
+        }
+        self.failures = self.failures.saturating_add(other.failures);
+    }
+
+    /// Of counts that were taken over `seconds`.
+    pub(super) fn sample(&self, time: u64, seconds: f64) -> Sample {
+        let waits = |histogram: &Histogram| {
+            let total: f64 = histogram.values().map(|&count| count as f64).sum();
             Waits {
                 per_second: total / seconds,
-                p50_ms: wait_of(&histogram, total * 0.5),
-                p99_ms: wait_of(&histogram, total * 0.99),
+                p50_ms: wait_of(histogram, total * 0.5),
+                p99_ms: wait_of(histogram, total * 0.99),
             }
         };
-        let failures_per_second = self.failures.saturating_sub(before.failures) as f64 / seconds;
-        Sample {
-            time,
-            reads: waits(&self.reads, &before.reads),
-            writes: waits(&self.writes, &before.writes),
-            failures_per_second,
-        }
+        let failures_per_second = self.failures as f64 / seconds;
+        Sample { time, reads: waits(&self.reads), writes: waits(&self.writes), failures_per_second }
     }
 }
 
 /// The wait of the request of this rank, in milliseconds, taking those between two bounds to be spread evenly.
-fn wait_of(histogram: &Histogram, rank: f64) -> Option<f64> {
-    let (&upper, &through) = histogram.iter().find(|&(_, &count)| count > 0 && count as f64 >= rank)?;
-    let (&lower, &below) = histogram.range(..upper).next_back().unwrap_or((&0, &0));
-    let width = if upper == u64::MAX { 0 } else { upper - lower };
-    Some((lower as f64 + width as f64 * (rank - below as f64) / (through - below) as f64) / 1000.0)
+fn wait_of(histogram: &Histogram, mut rank: f64) -> Option<f64> {
+    let mut lower = 0;
+    for (&upper, &count) in histogram {
+        if count > 0 && count as f64 >= rank {
+            let width = if upper == u64::MAX { 0 } else { upper - lower };
+            return Some((lower as f64 + width as f64 * rank / count as f64) / 1000.0);
+        }
+        (lower, rank) = (upper, rank - count as f64);
+    }
+    None
 }
 
 #[test]
@@ -81,7 +109,12 @@ fn waits_are_those_of_the_interval_alone() {
             lines.concat()
         ))
     };
-    let sample = scrape(1000, 100, 7).since(&scrape(1000, 0, 2), 0, 10.0);
+    let sample = scrape(1000, 100, 7).since(&scrape(1000, 0, 2)).sample(0, 10.0);
     assert_eq!((sample.reads.per_second, sample.reads.p50_ms, sample.reads.p99_ms), (10.0, Some(60.0), Some(109.0)));
     assert_eq!((sample.writes.p50_ms, sample.failures_per_second), (None, 0.5));
+
+    // The slowest 1% of two nodes is that of all their requests, and not the mean or the worst of each one's.
+    let mut both = scrape(9_900, 0, 0).since(&Requests::default());
+    both.add(&scrape(0, 100, 0).since(&Requests::default()));
+    assert_eq!(both.sample(0, 1.0).reads.p99_ms, Some(10.0));
 }

@@ -76,7 +76,7 @@ pub fn verdict(layout: Option<&Layout>, nodes: &BTreeMap<NodeId, Seen>, cut_off:
     } else if !found.needed.is_empty() {
         (Safety::Exposed, format!("Data is safe, but losing another site would stop some requests: {}.", why()))
     } else {
-        (Safety::Safe, "Data is safe, and any one site can be lost right now.".into())
+        (Safety::Safe, "Data is safe, and any one site can be lost right now without harm.".into())
     };
     let partitions = Partitions { whole: found.whole, exposed: found.exposed, unavailable: found.unavailable };
     let sites = sites().map(|site| (site.clone(), !found.needed.contains(&site))).collect();

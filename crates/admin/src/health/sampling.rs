@@ -1,5 +1,5 @@
-//! What the node does every few seconds: it reads its counters, for rates and waits over the last hour, and logs any
-//! change in the safety.
+//! What the node does every few seconds: it reads its counters, for rates and waits over the last hour and for its
+//! [history](super::history), and logs any change in the safety.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -17,8 +17,10 @@ use crate::{
 };
 
 const SAMPLE_EVERY: Duration = Duration::from_secs(10);
-/// One hour. Prometheus is the place for more.
+/// One hour.
 const SAMPLES_KEPT: usize = 360;
+/// What a crash may cost of the history.
+const SAVE_EVERY: Duration = Duration::from_secs(10 * 60);
 
 #[derive(Default)]
 pub(crate) struct Sampled {
@@ -57,23 +59,46 @@ impl Reading {
 pub(crate) async fn keep_sampling(admin: Arc<Admin>) {
     let mut before = Reading::take(&admin);
     let start = before.at;
-    let mut safety = Safety::Safe;
+    let (mut safety, mut saved) = (Safety::Safe, start);
     loop {
+        admin.announce_host_name();
         sleep(SAMPLE_EVERY).await;
+        if saved.elapsed() >= SAVE_EVERY {
+            admin.save_history().await;
+            saved = Instant::now();
+        }
         safety = log_change(&admin, safety);
         let now = Reading::take(&admin);
         let seconds = (now.at - before.at).as_secs_f64();
         let rate = |(site, sent): (&Site, &u64)| {
             (site.clone(), (sent.saturating_sub(before.sent.get(site).copied().unwrap_or(0)) as f64 / seconds) as u64)
         };
+        let requests = now.requests.since(&before.requests);
+        add_to_history(&admin, &requests);
         let mut sampled = admin.sampled.lock();
         sampled.sending = now.sent.iter().map(rate).collect();
         if sampled.history.len() == SAMPLES_KEPT {
             sampled.history.pop_front();
         }
-        sampled.history.push_back(now.requests.since(&before.requests, (now.at - start).as_secs(), seconds));
+        sampled.history.push_back(requests.sample((now.at - start).as_secs(), seconds));
         before = now;
     }
+}
+
+fn add_to_history(admin: &Admin, requests: &Requests) {
+    let (cluster, now) = (&admin.cluster, admin.cluster.now());
+    let (layout, me) = (cluster.layout().unwrap_or_default(), cluster.id());
+    let own = || layout.placements.iter().filter(|placement| placement.holders().any(|node| node == me));
+    let partitions = if own().all(|placement| placement.old.is_none()) { own().count() as u32 } else { 0 };
+    let nodes: Vec<_> = cluster.nodes().iter().map(|node| (node.id.to_string(), cluster.is_up(node.id))).collect();
+
+    let mut history = admin.history.lock();
+    history.count(now, requests);
+    history.weigh(now, cluster.room().used(), partitions);
+    let seen = |(id, is_up): (String, bool)| {
+        if is_up { Some((id, now)) } else { history.last_seen.get(&id).map(|&seen| (id, seen)) }
+    };
+    history.last_seen = nodes.into_iter().filter_map(seen).collect();
 }
 
 /// It asks nobody. Every node sees a cut at the same time, and a thousand surveys would be a million reports.

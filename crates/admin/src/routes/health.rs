@@ -17,14 +17,14 @@ use utoipa_axum::routes;
 use super::{Answer, Refusal, Routes};
 use crate::{
     Admin,
-    api::{Entries, Overview, Status},
+    api::{Entries, Overview, Status, Trends},
 };
 
 /// Reading an entry loads its body, of up to 16 KiB.
 const ENTRIES_PER_PAGE: usize = 1000;
 
 pub(super) fn routes() -> Routes {
-    Routes::new().routes(routes!(status)).routes(routes!(overview)).routes(routes!(entries))
+    Routes::new().routes(routes!(status)).routes(routes!(overview)).routes(routes!(trends)).routes(routes!(entries))
 }
 
 pub(super) async fn can_serve(State(admin): State<Arc<Admin>>) -> (StatusCode, &'static str) {
@@ -45,6 +45,12 @@ async fn status(State(admin): State<Arc<Admin>>) -> Json<Status> {
 #[utoipa::path(get, path = "/overview", responses((status = OK, body = Overview)))]
 async fn overview(State(admin): State<Arc<Admin>>) -> Json<Overview> {
     Json(admin.overview().await)
+}
+
+/// The whole cluster's waits over a day, and its room
+#[utoipa::path(get, path = "/trends", responses((status = OK, body = Trends)))]
+async fn trends(State(admin): State<Arc<Admin>>) -> Json<Trends> {
+    Json(admin.trends().await)
 }
 
 #[derive(Default, Deserialize, IntoParams)]

@@ -31,16 +31,28 @@ use crate::{
     api::{Page, Problem},
 };
 
-/// The dashboard may load nothing but its own files, and talk to nothing but this node.
-const CONTENT_POLICY: &str = "default-src 'self'; frame-ancestors 'none'; form-action 'none'; base-uri 'none'";
-const DASHBOARD: [(&str, &str, &str); 6] = [
-    ("/", "text/html; charset=utf-8", include_str!("../../dashboard/index.html")),
-    ("/style.css", "text/css", include_str!("../../dashboard/style.css")),
-    ("/logo.svg", "image/svg+xml", include_str!("../../dashboard/logo.svg")),
-    ("/app.js", "text/javascript", include_str!("../../dashboard/app.js")),
-    ("/views.js", "text/javascript", include_str!("../../dashboard/views.js")),
-    ("/draw.js", "text/javascript", include_str!("../../dashboard/draw.js")),
-];
+/// The dashboard may load nothing but its own files, talk to nothing but this node, and turn no text into markup.
+const CONTENT_POLICY: &str = "default-src 'self'; frame-ancestors 'none'; form-action 'none'; base-uri 'none'; \
+                              require-trusted-types-for 'script'";
+
+macro_rules! dashboard {
+    ($($path:literal $kind:literal $file:literal,)+) => { &[$(($path, $kind, include_str!(concat!("../../dashboard/", $file)))),+] };
+}
+
+const DASHBOARD: &[(&str, &str, &str)] = dashboard! {
+    "/" "text/html; charset=utf-8" "index.html",
+    "/style.css" "text/css" "style.css",
+    "/logo.svg" "image/svg+xml" "logo.svg",
+    "/accounts.js" "text/javascript" "accounts.js",
+    "/api.js" "text/javascript" "api.js",
+    "/app.js" "text/javascript" "app.js",
+    "/audit.js" "text/javascript" "audit.js",
+    "/buckets.js" "text/javascript" "buckets.js",
+    "/controls.js" "text/javascript" "controls.js",
+    "/draw.js" "text/javascript" "draw.js",
+    "/nodes.js" "text/javascript" "nodes.js",
+    "/overview.js" "text/javascript" "overview.js",
+};
 
 #[derive(OpenApi)]
 #[openapi(
@@ -71,7 +83,7 @@ pub(crate) fn router(admin: Arc<Admin>, token: &str) -> Router {
         .route("/health", get(health::can_serve))
         .route("/metrics", get(metrics))
         .route("/openapi.json", get(async move || Json(description)));
-    for (path, kind, text) in DASHBOARD {
+    for &(path, kind, text) in DASHBOARD {
         let headers = [
             (header::CONTENT_TYPE, kind),
             (header::CONTENT_SECURITY_POLICY, CONTENT_POLICY),
@@ -85,7 +97,8 @@ pub(crate) fn router(admin: Arc<Admin>, token: &str) -> Router {
 async fn check_token(State(expected): State<blake3::Hash>, request: Request, next: Next) -> Result<Response, Refusal> {
     // Hashes compare in constant time.
     if request.headers().get(header::AUTHORIZATION).is_some_and(|given| blake3::hash(given.as_bytes()) == expected) {
-        return Ok(next.run(request).await);
+        // Some answers hold secrets.
+        return Ok(([(header::CACHE_CONTROL, "no-store")], next.run(request).await).into_response());
     }
     Err(Refusal(
         StatusCode::UNAUTHORIZED,

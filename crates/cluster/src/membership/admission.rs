@@ -129,7 +129,9 @@ impl Cluster {
     }
 
     async fn use_invitation(&self, secret: &[u8; 16], node: NodeId) -> Result<(), Refusal> {
-        let denied = |why: &str| Refusal::Denied(format!("{why}; run `cobble invite` on a node of the cluster, and {NEW_TOKEN}"));
+        let denied = |why: &str| {
+            Refusal::Denied(format!("{why}; run `cobble invite` on a node of the cluster, and {NEW_TOKEN}"))
+        };
         let _alone = self.admitting.lock().await;
         let key = invitation_key(secret);
         let invitation = rows::get(&*self.host.store, key.clone(), INVITATION).await?;

@@ -69,7 +69,7 @@ impl Status {
             here += &format!("\n{} `cobble doctor` says what to do.", style(jump).yellow());
         }
         let sites = table(
-            ["SITE", "NODES UP", "ROUND TRIP", "COULD BE LOST NOW"],
+            ["SITE", "NODES UP", "ROUND TRIP", "SAFE WITHOUT IT"],
             status.sites.iter().map(|site| site_row(site, status)),
         );
         let mut paragraphs = vec![summary.to_string(), here, sites];
@@ -79,7 +79,7 @@ impl Status {
             status.nodes.iter().filter(|node| all || !node.up || !node.in_layout || node.behind.is_some()).collect();
         if !shown.is_empty() {
             let rows = shown.iter().map(|node| node_row(node, status));
-            paragraphs.push(table(["NODE", "SITE", "RELEASE", "CAPACITY", "PARTITIONS", "STATE"], rows));
+            paragraphs.push(table(["NODE", "HOST", "SITE", "RELEASE", "CAPACITY", "PARTITIONS", "STATE"], rows));
         }
         if shown.len() < status.nodes.len() {
             paragraphs.push(format!(
@@ -130,11 +130,13 @@ fn describe_lag(Behind { entries, blocks, seconds_left }: Behind) -> String {
     format!("{} behind{left}", listed(lacking.map(|(count, what)| counted(count, what))))
 }
 
-fn node_row(node: &NodeStatus, status: &api::Status) -> [String; 6] {
+fn node_row(node: &NodeStatus, status: &api::Status) -> [String; 7] {
     let behind = node.behind.map(describe_lag).unwrap_or_default();
+    let seen = node.last_seen.as_ref().map(|time| format!(", last seen {time}")).unwrap_or_default();
+    let absent = format!("out of reach{seen}");
     let state = match node {
         NodeStatus { up: false, .. } if status.must_be_upgraded(node) => style("shut out until it is upgraded").red(),
-        NodeStatus { up: false, .. } => style("out of reach").red(),
+        NodeStatus { up: false, .. } => style(&*absent).red(),
         NodeStatus { safe_to_stop: true, .. } => style("removed, and safe to stop").green(),
         NodeStatus { in_layout: false, .. } => style("up, not in the layout: keep it running").yellow(),
         NodeStatus { behind: Some(_), .. } => style(&*behind).yellow(),
@@ -143,6 +145,7 @@ fn node_row(node: &NodeStatus, status: &api::Status) -> [String; 6] {
     let release = node.release.clone().unwrap_or("-".into());
     [
         short(&node.id).into(),
+        node.host_name.clone().unwrap_or("-".into()),
         node.site.clone(),
         release,
         size(node.capacity),

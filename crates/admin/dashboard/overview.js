@@ -1,30 +1,62 @@
-// One function for each part of the page. They judge nothing: the verdict and the findings come from the node.
+// The overview, with one function for each part. They judge nothing: the verdict and the findings come from the node.
 
-import { bar, bytes, chart, compact, count, duration, fill, legend, make, milliseconds, sum, table, traffic } from "./draw.js";
+import { get } from "./api.js";
+import { bar, byId, bytes, chart, compact, count, duration, facts, fill, legend, make, milliseconds, prose, sum, traffic } from "./draw.js";
+import { lastSeen, nameOf } from "./nodes.js";
 
-/** For each `safety`: the tone and answer to "Is the data safe?", then to "Could we lose another site?". */
+/** For each `safety`: the tone and answer to "Is the data safe?", then to "If another site fails". */
 const ANSWERS = {
-  no_layout: [["idle", "No data yet"], ["idle", "Not yet"]],
-  safe: [["good", "Yes"], ["good", "Yes"]],
-  exposed: [["good", "Yes"], ["warn", "No"]],
-  degraded: [["warn", "Some requests fail"], ["bad", "No"]],
-  endangered: [["bad", "At risk"], ["bad", "No"]],
-  unavailable: [["bad", "Not all in reach"], ["bad", "No"]],
+  no_layout: [["idle", "No data yet"], ["idle", "Nothing to lose"]],
+  safe: [["good", "Yes"], ["good", "Nothing stops"]],
+  exposed: [["good", "Yes"], ["warn", "Some requests fail"]],
+  degraded: [["warn", "Some requests fail"], ["bad", "More fail"]],
+  endangered: [["bad", "At risk"], ["bad", "Data may be lost"]],
+  unavailable: [["bad", "Not all in reach"], ["bad", "More is out of reach"]],
   cut_off: [["bad", "Cannot tell"], ["bad", "Cannot tell"]],
 };
+/** A day of counts crosses every site's line, so they are fetched less often than the rest. */
+const TRENDS_EVERY_MS = 60000;
+const YEAR = 365 * 86400;
 /** Above this many sites, the table of links drops its units and traffic into tooltips. */
 const ROOMY_SITES = 6;
 
-const byId = (id) => document.getElementById(id);
-const short = (id) => id.slice(0, 8);
-/** Sets `commands` in the text as code. */
-const prose = (text) => text.split("`").map((piece, at) => (at % 2 ? make("code", piece) : piece));
 let chosenNode = null;
+let trendsAsked = -Infinity;
 
-export function showOverview(overview) {
-  const { status } = overview;
-  fill("viewpoint", `Seen from node ${short(status.node_id)} in ${status.zone} · release ${status.release}`);
-  for (const show of [verdict, figures, findings, work, map, links, nodes, waits]) show(overview);
+export async function showOverview({ isAsked }) {
+  const overview = await get("overview");
+  return () => {
+    for (const show of [verdict, figures, findings, work, map, links, nodes]) show(overview);
+    charts("waits", "rates", overview.history);
+    if (isAsked || performance.now() - trendsAsked >= TRENDS_EVERY_MS) {
+      trendsAsked = performance.now();
+      // A slow site must not hold up the verdict.
+      get("trends").then((trends) => showTrends(trends, overview.status), console.warn);
+    }
+  };
+}
+
+function showTrends({ nodes_heard, day, room }, { nodes }) {
+  if (byId("overview-view").hidden) return;
+  const heard = nodes_heard < nodes.length ? `${count(nodes_heard)} of ${count(nodes.length)} nodes, which answered` : `All ${count(nodes_heard)} nodes`;
+  fill("heard", `${heard}, by the quarter of an hour.`);
+  charts("day-waits", "day-rates", day, 86400);
+  fill("room", room ? describeRoom(room) : make("p.muted", "There is none until a layout is applied."));
+}
+
+function describeRoom({ usable, stored, left, growth_per_day, watched_seconds, seconds_until_full: seconds }) {
+  const outlook = left === 0 ? "It is full."
+    : growth_per_day == null ? "It is too early to say when it will run out."
+    : seconds == null ? "It is not filling up."
+    : seconds > 10 * YEAR ? "It will not run out within ten years." : `It runs out in about ${duration(seconds)}.`;
+  const pace = growth_per_day > 0 && `That is at ${bytes(growth_per_day)} a day, the pace of the last ${duration(watched_seconds)}.`;
+  const tone = left === 0 || seconds != null && seconds < YEAR / 12 ? "warn" : "blue";
+  const lacking = usable - stored - left;
+  return make("div.stack",
+    make("p", make("b.large", `${bytes(left)} left`), ` of ${bytes(usable)}. `, make("b", outlook), " ", make("span.muted", pace)),
+    make("div",
+      bar([[tone, stored / usable], ["idle", lacking / usable]]),
+      legend([[tone, `${bytes(stored)} stored, counting one of its three copies`], ...(lacking > 0 ? [["idle", `${bytes(lacking)} that the disks do not have free`]] : [])])));
 }
 
 function verdict({ status: { safety, summary, partitions } }) {
@@ -50,13 +82,13 @@ function verdict({ status: { safety, summary, partitions } }) {
 
 function figures({ status, vitals, links }) {
   const figure = (name, value, note = "") => make("div.card", make("p.muted", name), make("b", value), make("span.muted", note));
-  const capacity = sum(status.nodes.filter((node) => node.in_layout), (node) => node.capacity);
   const copies = status.nodes.every((node) => vitals[node.id]) ? ", all copies" : " in reach";
+  const releases = [...new Set(status.nodes.map((node) => node.release).filter(Boolean))].sort();
   fill("figures",
     figure("Sites in reach", count(status.zones.filter((zone) => zone.nodes_up).length), `of ${status.zones.length}`),
     figure("Nodes up", count(status.nodes.filter((node) => node.up).length), `of ${count(status.nodes.length)}`),
     figure(`Entries${copies}`, compact(sum(Object.values(vitals), (node) => node.entries))),
-    figure(`Stored${copies}`, bytes(sum(Object.values(vitals), (node) => node.used)), `of ${bytes(capacity)}`),
+    figure(releases.length > 1 ? "Releases" : "Release", releases.join(", ")),
     figure("Between sites", traffic(sum(links, (link) => link.bytes_per_second))),
     figure("Layout version", status.layout_version ? count(status.layout_version) : "None", status.moving_partitions ? "moving" : ""));
 }
@@ -143,9 +175,9 @@ function nodes(overview) {
     const [tone, state] = condition(node, vitals[node.id]);
     const onclick = () => { chosenNode = chosenNode === node.id ? null : node.id; nodes(overview); };
     const full = `${Math.min(100, (100 * (vitals[node.id]?.used ?? 0)) / node.capacity)}%`;
-    return make(`button.stone.${tone}`, { title: `${short(node.id)}: ${state}`, "aria-pressed": chosenNode === node.id, style: { "--full": full }, onclick });
+    return make(`button.stone.${tone}`, { title: `${nameOf(node)}: ${state}`, "aria-pressed": chosenNode === node.id, style: { "--full": full }, onclick });
   };
-  fill("nodes", status.zones.map(({ zone }) => {
+  fill("stones", status.zones.map(({ zone }) => {
     const inSite = status.nodes.filter((node) => node.zone === zone);
     const used = inSite.some((node) => vitals[node.id]) ? bytes(sum(inSite, (node) => vitals[node.id]?.used)) : "?";
     const room = make("span.muted", `${used} of ${bytes(sum(inSite, (node) => node.capacity))}`);
@@ -157,49 +189,35 @@ function nodes(overview) {
 }
 
 function details(node, vitals) {
-  const facts = [
-    ["Node", make("code", node.id)],
+  const known = [
+    ["Node", [make("b", nameOf(node)), " ", make("code", node.id)]],
     ["State", condition(node, vitals)[1]],
+    ["Last seen", lastSeen(node)],
+    ["Release", node.release ?? "unknown"],
     ["Holds", `${count(node.partitions)} partitions, in a capacity of ${bytes(node.capacity)}`],
     ["Addresses", node.addresses.join(", ")],
   ];
   if (vitals) {
-    facts.push(["Entries", count(vitals.entries)], ["Release", vitals.release], ["A synced write takes", milliseconds(vitals.sync_ms)]);
-    facts.push(["A read from the disk takes", milliseconds(vitals.read_ms)]);
+    known.push(["Entries", count(vitals.entries)], ["A synced write takes", milliseconds(vitals.sync_ms)]);
+    known.push(["A read from the disk takes", milliseconds(vitals.read_ms)]);
     for (const { path, used, free, problem } of vitals.disks) {
-      facts.push(["Disk", [make("code", path), ` has ${bytes(free)} free`, used > 0 && ` and ${bytes(used)} of blocks`, problem && `; set aside: ${problem}`]]);
+      known.push(["Disk", [make("code", path), ` has ${bytes(free)} free`, used > 0 && ` and ${bytes(used)} of blocks`, problem && `; set aside: ${problem}`]]);
     }
   }
-  return make("dl", facts.flatMap(([name, value]) => [make("dt", name), make("dd", value)]));
+  return facts(known);
 }
 
-function waits({ history }) {
-  const draw = (id, format, series) => fill(id, chart(history, series, format, byId(id).clientWidth));
-  draw("waits", milliseconds, [
+function charts(waitsId, ratesId, samples, leastSpan) {
+  const draw = (id, format, series) => fill(id, chart(samples, series, format, byId(id).clientWidth, leastSpan));
+  draw(waitsId, milliseconds, [
     { tone: "blue", name: "reads, slowest 1%", of: (sample) => sample.reads.p99_ms },
     { tone: "blue.faint", name: "median", of: (sample) => sample.reads.p50_ms },
     { tone: "violet", name: "writes, slowest 1%", of: (sample) => sample.writes.p99_ms },
     { tone: "violet.faint", name: "median", of: (sample) => sample.writes.p50_ms },
   ]);
-  draw("rates", (rate) => `${count(rate)}/s`, [
+  draw(ratesId, (rate) => `${count(rate)}/s`, [
     { tone: "blue", name: "reads", of: (sample) => sample.reads.per_second },
     { tone: "violet", name: "writes", of: (sample) => sample.writes.per_second },
     { tone: "bad", name: "failures", of: (sample) => sample.failures_per_second || null },
   ]);
-}
-
-/** There may be tens of thousands, so a page shows the first few and says so. */
-const more = (page, command) => page.total > page.items.length &&
-  make("p.legend", make("div", `${count(page.items.length)} of ${count(page.total)}. `, make("code", command), " shows them all."));
-const day = (time) => time.slice(0, 10);
-
-export function showBuckets(page) {
-  const rows = page.items.map((bucket) => [bucket.name, make("code", bucket.owner), day(bucket.created)]);
-  fill("buckets", table(["Name", "Owner", "Made"], rows, "No buckets yet."), more(page, "cobble bucket list"));
-}
-
-export function showKeys(page) {
-  const state = (key) => (key.state === "active" && key.expires ? `until ${day(key.expires)}` : key.state);
-  const rows = page.items.map((key) => [key.name, make("code", key.access_key_id), day(key.created), state(key)]);
-  fill("keys", table(["Name", "Access key", "Made", "State"], rows, prose("No keys yet. Make one with `cobble key create NAME`.")), more(page, "cobble key list"));
 }

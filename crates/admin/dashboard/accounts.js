@@ -1,0 +1,110 @@
+// Members' accounts and their keys.
+
+import { get, path, post } from "./api.js";
+import { Pages, against, ask, button, choice, field, restrictions, secret } from "./controls.js";
+import { badge, bar, byId, count, counted, day, facts, fill, link, make, standing, table } from "./draw.js";
+
+const DAY = 86400;
+const pages = new Pages("accounts", "account-search");
+
+function fullness({ usage, quota }) {
+  const part = usage && quota.bytes != null ? Math.min(1, usage.bytes / Math.max(1, quota.bytes)) : null;
+  return make("div.fullness", against(usage?.bytes, quota.bytes), part != null && bar([[part >= 0.9 ? "warn" : "blue", part]]));
+}
+
+export async function showAccounts() {
+  const [accounts, pager] = await pages.fetch();
+  const row = (account) => [
+    link(path`#account/${account.id}`, account.name),
+    standing(account.state),
+    fullness(account),
+    against(account.usage?.objects, account.quota.objects, count),
+    account.buckets == null ? "?" : count(account.buckets),
+    count(account.keys),
+    day(account.created),
+  ];
+  const headings = ["Name", "State", "Stored", "Objects", "Buckets", "Keys", "Made"];
+  return () => fill("account-list", table(headings, accounts.map(row), pages.search.value ? "No account has that in its name." : "No accounts yet."), pager);
+}
+
+export async function showAccount({ subject }) {
+  const account = await get(path`accounts/${subject}`);
+  const { id, name, state, usage, quota, buckets, keys } = account;
+  const place = path`accounts/${id}`;
+  const buttons = restrictions({
+    place, name, state, quota,
+    list: "#accounts",
+    suspending: "Its keys stop working, and every request for its buckets and websites gets 403. Nothing is deleted.",
+    deleting: `This deletes its keys and ${counted(buckets.length, "bucket")}, with everything in them, whatever their policies say. It cannot be undone.`,
+  });
+  return () => fill("account-view",
+    make("section.card.wide",
+      make("div.toolbar", make("h1", make("bdi", name), " ", standing(state)), make("span.buttons", buttons)),
+      facts([
+        ["Stored", fullness(account)],
+        ["Objects", against(usage.objects, quota.objects, count)],
+        ["Buckets", buckets.length ? make("span.names", buckets.map((bucket) => link(path`#bucket/${bucket}`, bucket))) : "none"],
+        ["Made", day(account.created)],
+        ["Id", make("code", id)],
+      ])),
+    make("section.card.wide",
+      make("div.toolbar", make("h2", "Keys"), button("New key", () => askForKey(place))),
+      table(["Name", "Access key", "State", "May", "Last used", ""], keys.map(keyRow), "It has no keys.")));
+}
+
+function keyRow(key) {
+  const works = key.state === "active";
+  return [
+    make("bdi", key.name),
+    make("code", key.access_key_id),
+    badge(works ? "good" : "idle", works && key.expires ? `until ${day(key.expires)}` : key.state),
+    scopeOf(key),
+    key.last_used ? day(key.last_used) : "never",
+    make("span.buttons", works && [button("Rotate", () => askToRotate(key), "small"), button("Revoke", () => askToRevoke(key), "small.grave")]),
+  ];
+}
+
+const scopeOf = (key) => "everything";
+
+const handOver = ({ access_key_id, secret_access_key }) => [
+  make("p", "Pass both lines on to the member. The secret is shown only this once."),
+  secret(`AWS_ACCESS_KEY_ID=${access_key_id}\nAWS_SECRET_ACCESS_KEY=${secret_access_key}`),
+];
+
+function askForKey(place) {
+  ask({
+    title: "New key",
+    body: field("What it is for, such as “laptop”", "name", { required: "" }),
+    verb: "Make the key",
+    act: async ({ name }) => handOver(await post(`${place}/keys`, { name })),
+  });
+}
+
+function askToRotate(key) {
+  ask({
+    title: ["Rotate the key ", make("bdi", key.name), "?"],
+    body: [
+      make("p", "A new key takes its place, with the same rights and buckets."),
+      choice("The old one stops working", "seconds", [[7 * DAY, "in a week"], [DAY, "in a day"], [0, "at once"]]),
+    ],
+    verb: "Rotate",
+    act: async ({ seconds }) => handOver(await post(path`keys/${key.access_key_id}/rotate`, { overlap_seconds: Number(seconds) })),
+  });
+}
+
+function askToRevoke(key) {
+  ask({
+    title: ["Revoke the key ", make("bdi", key.name), "?"],
+    body: make("p", "It stops working for good. The buckets stay, but are not served to the public while the account has no key that works."),
+    verb: "Revoke",
+    isGrave: true,
+    act: async () => void (await post(path`keys/${key.access_key_id}/revoke`)),
+  });
+}
+
+byId("new-account").onclick = () => ask({
+  title: "New account",
+  body: field("The member's name", "name", { required: "" }),
+  verb: "Make the account",
+  act: async ({ name }) => handOver(await post("accounts", { name })),
+});

@@ -1,0 +1,20 @@
+// The audit log: what operators have done.
+
+import { Pages } from "./controls.js";
+import { badge, fill, make, table } from "./draw.js";
+
+const pages = new Pages("audit");
+const OUTCOMES = { done: "good", refused: "idle", unknown: "warn" };
+
+export async function showAudit() {
+  const [acts, pager] = await pages.fetch();
+  const row = ({ action, subject, time, operator, node, reason, outcome }) => [
+    [`${action} `, make("b", make("bdi", subject))],
+    `${time.slice(0, 19).replace("T", " ")} UTC`,
+    make("bdi", operator || "unnamed"),
+    node,
+    make("bdi", reason),
+    badge(OUTCOMES[outcome], outcome),
+  ];
+  return () => fill("act-list", table(["Act", "When", "Who", "On node", "Why", "Outcome"], acts.map(row), "Nothing has been recorded yet."), pager);
+}

@@ -1,0 +1,45 @@
+// Members' buckets: what they hold, and whom they are open to.
+
+import { get, path } from "./api.js";
+import { Pages, against, restrictions } from "./controls.js";
+import { count, counted, day, facts, fill, link, make, standing, table } from "./draw.js";
+
+const pages = new Pages("buckets", "bucket-search");
+const owner = (bucket) => link(path`#account/${bucket.owner}`, bucket.owner_name ?? bucket.owner);
+
+export async function showBuckets() {
+  const [buckets, pager] = await pages.fetch();
+  const row = (bucket) => [link(path`#bucket/${bucket.name}`, bucket.name), standing(bucket.state), owner(bucket), bucket.home ?? "none", day(bucket.created)];
+  const whenEmpty = pages.search.value ? "No bucket has that in its name." : "No buckets yet.";
+  return () => fill("bucket-list", table(["Name", "State", "Owner", "Home", "Made"], buckets.map(row), whenEmpty), pager);
+}
+
+export async function showBucket({ subject }) {
+  const bucket = await get(path`buckets/${subject}`);
+  const { name, state, usage, quota, acl, policy, grants, domains } = bucket;
+  const buttons = state !== "deleting" && restrictions({
+    place: path`buckets/${name}`, name, state, quota,
+    list: "#buckets",
+    suspending: "Every S3 and website request for it gets 403, its owner's too. Nothing is deleted.",
+    deleting: `This deletes its ${counted(usage.objects, "object")} and their versions, whatever its policy says. It cannot be undone.`,
+  });
+  const rights = (grant) => ["read", "write", "owner"].filter((right) => grant[right]).join(", ");
+  return () => fill("bucket-view",
+    make("section.card.wide",
+      make("div.toolbar", make("h1", name, " ", standing(state)), make("span.buttons", buttons)),
+      facts([
+        ["Owner", owner(bucket)],
+        ["Stored", against(usage.bytes, quota.bytes)],
+        ["Objects", against(usage.objects, quota.objects, count)],
+        ["Home", `${bucket.home ?? "none"}, in ${counted(bucket.shards.count, "shard")}`],
+        ["Domains", domains.join(", ") || "none"],
+        ["Made", day(bucket.created)],
+      ])),
+    make("section.card.wide",
+      make("h2", "Who may use it"),
+      facts([
+        ["ACL", make("code", acl)],
+        ["Grants", grants.length ? grants.map((grant) => make("div", link(path`#account/${grant.access_key_id}`, grant.access_key_id), `: ${rights(grant)}`)) : "none"],
+        ["Policy", policy ? make("pre", JSON.stringify(policy, null, 2)) : "none"],
+      ])));
+}

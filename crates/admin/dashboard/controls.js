@@ -1,0 +1,138 @@
+// What a person acts through: dialogs, and lists that are searched and paged.
+
+import { Refused, Unauthorized, get, post } from "./api.js";
+import { byId, bytes, count, fill, make, prose } from "./draw.js";
+
+const ROWS = 50;
+const TYPING_PAUSE_MS = 250;
+const GB = 1e9;
+
+/** Has the present view fetched and drawn again. */
+export const refresh = () => dispatchEvent(new Event("refresh"));
+
+export const button = (text, onclick, look = "plain") => make(`button.${look}`, { type: "button", onclick }, text);
+export const field = (label, name, attributes = {}) => make("label", label, make("input", { name, autocomplete: "off", ...attributes }));
+
+export function choice(label, name, options) {
+  return make("label", label, make("select", { name }, options.map(([value, text]) => make("option", { value }, text))));
+}
+
+/** Text that is shown only once, with a way to copy it. */
+export function secret(text) {
+  const shown = make("pre.secret", text);
+  const copy = ({ target }) => {
+    getSelection().selectAllChildren(shown);
+    // The newer way is only for pages that came over HTTPS or from localhost.
+    if (document.execCommand("copy")) target.textContent = "Copied";
+  };
+  return make("div.stack", shown, make("p", button("Copy", copy)));
+}
+
+/**
+ * Asks before it acts. `act` gets the values of the fields in `body`, and may return something to show afterwards.
+ * With `typed`, nothing happens until that word has been typed. A refusal is shown in the dialog, which stays open.
+ */
+export function ask({ title, body, verb, act, isGrave = false, typed }) {
+  const dialog = byId("dialog");
+  const close = () => dialog.close();
+  const [refusal, go] = [make("p.bad", { role: "alert" }), make(isGrave ? "button.danger" : "button.primary", verb)];
+  const cancel = button("Cancel", close);
+  const proof = typed != null && field(make("span", "To go ahead, type ", make("code", typed)), "typed", { autocapitalize: "none" });
+  const form = make("form.stack", make("h2", title), body, proof, refusal, make("p.buttons", cancel, go));
+  form.oninput = () => (go.disabled = typed != null && form.elements.typed.value !== typed);
+  form.oninput();
+  form.onsubmit = async (event) => {
+    event.preventDefault();
+    const values = Object.fromEntries(new FormData(form));
+    // Its answer may hold a secret that is shown only once.
+    form.inert = true;
+    dialog.oncancel = (event) => event.preventDefault();
+    try {
+      const shown = await act(values);
+      if (!shown) return close();
+      fill("dialog", make("div.stack", make("h2", title), shown, make("p.buttons", button("Done", close, "primary"))));
+      if (!dialog.open) dialog.showModal();
+    } catch (error) {
+      const isAnswer = error instanceof Refused || error instanceof Unauthorized;
+      refusal.replaceChildren(...prose(isAnswer ? error.message : "The node did not answer. It may have done this all the same."));
+    } finally {
+      form.inert = false;
+      dialog.oncancel = null;
+      refresh();
+    }
+  };
+  dialog.onclose = () => dialog.open || fill("dialog");
+  fill("dialog", form);
+  dialog.showModal();
+}
+
+/** The buttons with which an account or a bucket at `place` in the API is limited, suspended, restored and deleted. */
+export function restrictions({ place, name, state, quota, suspending, deleting, list }) {
+  const reason = () => field("Why? This goes into the audit log", "reason", { maxlength: 200 });
+  const restrict = (verb, explanation, more = {}) => () => ask({
+    title: [`${verb} `, make("bdi", name), "?"],
+    body: [make("p", explanation), reason()],
+    verb,
+    act: async ({ reason }) => {
+      await post(`${place}/${verb.toLowerCase()}`, { reason });
+      if (verb === "Delete") location.hash = list;
+    },
+    ...more,
+  });
+  return [
+    button("Set quota", () => askQuota(["Quota of ", make("bdi", name)], `${place}/quota`, quota)),
+    state === "suspended"
+      ? button("Restore", restrict("Restore", "It is served again, as it was."))
+      : button("Suspend", restrict("Suspend", suspending, { isGrave: true })),
+    button("Delete", restrict("Delete", deleting, { isGrave: true, typed: name }), "grave"),
+  ];
+}
+
+function askQuota(title, place, quota) {
+  const number = (text, unit = 1) => (text === "" ? null : Math.round(Number(text) * unit));
+  const body = [
+    make("p.muted", "An empty field is no limit."),
+    field("Size, in GB", "size", { type: "number", min: 0, step: "any", value: quota.bytes == null ? "" : quota.bytes / GB }),
+    field("Objects", "objects", { type: "number", min: 0, value: quota.objects ?? "" }),
+  ];
+  const act = async ({ size, objects }) => void (await post(place, { bytes: number(size, GB), objects: number(objects) }));
+  ask({ title, body, verb: "Set quota", act });
+}
+
+/** "3 GB of 50 GB", and likewise for objects. */
+export function against(used, limit, format = bytes) {
+  return used == null ? "?" : limit == null ? format(used) : `${format(used)} of ${format(limit)}`;
+}
+
+/** A list that the node searches and cuts into pages, so that the browser never holds more than one. */
+export class Pages {
+  /** Where each page up to the present one begins. */
+  starts = [""];
+
+  constructor(path, searchId) {
+    this.path = path;
+    this.search = searchId && byId(searchId);
+    let timer;
+    this.search?.addEventListener("input", () => {
+      clearTimeout(timer);
+      timer = setTimeout(() => this.go([""]), TYPING_PAUSE_MS);
+    });
+  }
+
+  go(starts) {
+    this.starts = starts;
+    refresh();
+  }
+
+  /** The page's items, and the line with which to leave it. */
+  async fetch() {
+    const { starts } = this;
+    const query = { limit: ROWS, search: this.search?.value.trim(), after: starts.at(-1) };
+    const { items, total, next } = await get(this.path, Object.entries(query).filter(([, value]) => value));
+    const first = (starts.length - 1) * ROWS + 1;
+    const range = items.length > 0 && `${count(first)} to ${count(first + items.length - 1)}${total == null ? "" : ` of ${count(total)}`}`;
+    const [back, on] = [button("Previous", () => this.go(starts.slice(0, -1))), button("Next", () => this.go([...starts, next]))];
+    [back.disabled, on.disabled] = [starts.length === 1, next == null];
+    return [items, make("p.pager", make("span.muted", range), !(back.disabled && on.disabled) && [back, on])];
+  }
+}
