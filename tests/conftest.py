@@ -1,6 +1,7 @@
 from contextlib import ExitStack, closing
 
 import pytest
+from browser import Browser
 from harness import Cluster
 from internet import Internet
 
@@ -24,6 +25,13 @@ def internet(tmp_path_factory):
     """Not yet started."""
     with Internet(tmp_path_factory.mktemp("internet")) as made:
         yield made
+
+
+@pytest.fixture
+def browser():
+    browser = Browser()
+    yield browser
+    browser.driver.quit()
 
 
 @pytest.fixture

@@ -1,17 +1,8 @@
 """The dashboard in a real browser."""
 
-import pytest
-from browser import Browser
 from harness import wait_for
 from members import Members
 from selenium.webdriver.common.by import By
-
-
-@pytest.fixture
-def browser():
-    browser = Browser()
-    yield browser
-    browser.driver.quit()
 
 
 def test_it_shows_nothing_without_the_token(cluster, browser):
@@ -27,6 +18,10 @@ def test_it_shows_nothing_without_the_token(cluster, browser):
         field.clear()
         field.send_keys(token + "\n")
         browser.wait_for(*shown)
+    browser.press("Sign out")
+    browser.wait_for("#login", "Sign in")
+    assert browser.texts("#dashboard") == [] and browser.driver.execute_script("return sessionStorage.token") is None
+    browser.keep_picture("sign-in")
 
 
 def test_it_tells_the_truth_as_sites_go_and_says_what_it_cannot_see(new_cluster, browser):
@@ -37,10 +32,13 @@ def test_it_tells_the_truth_as_sites_go_and_says_what_it_cannot_see(new_cluster,
     members.work(cluster.nodes)
 
     browser.driver.get(lyon.cli("dashboard").stdout.strip())
-    browser.wait_for_answers("Yes", "Yes")
+    browser.wait_for_answers("Yes", "Nothing stops")
     assert lyon.admin_token not in browser.driver.current_url
-    browser.wait_for("#buckets", members.bucket)
-    browser.wait_for("#keys", "tests", markup)
+    browser.press("Buckets")
+    browser.wait_for("#bucket-list", members.bucket)
+    browser.press("Accounts")
+    browser.wait_for("#account-list", "tests", markup)
+    browser.press("Overview")
     browser.wait_for("#waits", "slowest 1%")
     wait_for("six measured links", lambda: sum("ms" in cell for cell in browser.texts("#links td")) == 6)
     browser.driver.execute_script("document.querySelector('.stone').click()")
@@ -48,7 +46,7 @@ def test_it_tells_the_truth_as_sites_go_and_says_what_it_cannot_see(new_cluster,
     browser.keep_picture("healthy")
 
     porto.kill()
-    browser.wait_for_answers("Yes", "No")
+    browser.wait_for_answers("Yes", "Some requests fail")
     browser.wait_for("#findings", "No node in porto answers")
     browser.keep_picture("site-away")
 
@@ -56,8 +54,10 @@ def test_it_tells_the_truth_as_sites_go_and_says_what_it_cannot_see(new_cluster,
     browser.wait_for_answers("Cannot tell", "Cannot tell")
     browser.wait_for("#findings", "cannot see their nodes")
     assert browser.texts("#links td").count("cannot see") == 4
-    browser.wait_for("#buckets", members.bucket)
     browser.keep_picture("cut-off")
+    browser.press("Buckets")
+    browser.wait_for("#bucket-list", members.bucket)
+    browser.press("Overview")
 
     assert browser.driver.get_log("browser") == []
     loaded = browser.driver.execute_script("return performance.getEntriesByType('resource').map(entry => entry.name)")

@@ -19,11 +19,10 @@ export async function showAccounts() {
     standing(account.state),
     fullness(account),
     against(account.usage?.objects, account.quota.objects, count),
-    account.buckets == null ? "?" : count(account.buckets),
-    count(account.keys),
+    count(account.active_keys),
     day(account.created),
   ];
-  const headings = ["Name", "State", "Stored", "Objects", "Buckets", "Keys", "Made"];
+  const headings = ["Name", "State", "Stored", "Objects", "Active keys", "Made"];
   return () => fill("account-list", table(headings, accounts.map(row), pages.search.value ? "No account has that in its name." : "No accounts yet."), pager);
 }
 
@@ -48,7 +47,7 @@ export async function showAccount({ subject }) {
         ["Id", make("code", id)],
       ])),
     make("section.card.wide",
-      make("div.toolbar", make("h2", "Keys"), button("New key", () => askForKey(place))),
+      make("div.toolbar", make("h2", "Keys"), button("New key", () => askForKey(id))),
       table(["Name", "Access key", "State", "May", "Last used", ""], keys.map(keyRow), "It has no keys.")));
 }
 
@@ -58,25 +57,38 @@ function keyRow(key) {
     make("bdi", key.name),
     make("code", key.access_key_id),
     badge(works ? "good" : "idle", works && key.expires ? `until ${day(key.expires)}` : key.state),
-    scopeOf(key),
+    describeScope(key.scope),
     key.last_used ? day(key.last_used) : "never",
-    make("span.buttons", works && [button("Rotate", () => askToRotate(key), "small"), button("Revoke", () => askToRevoke(key), "small.grave")]),
+    make("span.buttons", 
+      works && !key.replaced_by && button("Rotate", () => askToRotate(key), "small"),
+      (works || key.state === "inactive") && button("Revoke", () => askToRevoke(key), "small.grave")),
   ];
 }
 
-const scopeOf = (key) => "everything";
+const ACCESS = { full: "do everything", "read-only": "only read", "add-only": "only read and add" };
+
+function describeScope({ access, only, except }) {
+  return make("bdi", ACCESS[access], only.length > 0 && `, in ${only.join(", ")}`, except.length > 0 && `, but also delete in ${except.join(", ")}`);
+}
 
 const handOver = ({ access_key_id, secret_access_key }) => [
   make("p", "Pass both lines on to the member. The secret is shown only this once."),
   secret(`AWS_ACCESS_KEY_ID=${access_key_id}\nAWS_SECRET_ACCESS_KEY=${secret_access_key}`),
 ];
 
-function askForKey(place) {
+function askForKey(account) {
+  const places = (text) => text.split(/\s+/).filter(Boolean);
   ask({
     title: "New key",
-    body: field("What it is for, such as “laptop”", "name", { required: "" }),
+    body: [
+      field("What it is for, such as “laptop”", "name", { required: "" }),
+      choice("It may", "access", Object.entries(ACCESS)),
+      field("Only in these buckets or prefixes, if any", "only", { placeholder: "photos backups/laptop/" }),
+      field("Where a key that only adds may delete all the same", "except", { placeholder: "backups/laptop/locks/" }),
+    ],
     verb: "Make the key",
-    act: async ({ name }) => handOver(await post(`${place}/keys`, { name })),
+    act: async ({ name, access, only, except }) =>
+      handOver(await post("keys", { name, account, scope: { access, only: places(only), except: places(except) } })),
   });
 }
 

@@ -5,7 +5,7 @@ import { Pages, against, restrictions } from "./controls.js";
 import { count, counted, day, facts, fill, link, make, standing, table } from "./draw.js";
 
 const pages = new Pages("buckets", "bucket-search");
-const owner = (bucket) => link(path`#account/${bucket.owner}`, bucket.owner_name ?? bucket.owner);
+const owner = (bucket) => link(path`#account/${bucket.owner}`, bucket.account);
 
 export async function showBuckets() {
   const [buckets, pager] = await pages.fetch();
@@ -39,7 +39,7 @@ export async function showBucket({ subject }) {
       make("h2", "Who may use it"),
       facts([
         ["ACL", make("code", acl)],
-        ["Grants", grants.length ? grants.map((grant) => make("div", link(path`#account/${grant.access_key_id}`, grant.access_key_id), `: ${rights(grant)}`)) : "none"],
+        ["Grants", grants.length ? grants.map((grant) => make("div", link(path`#account/${grant.access_key_id}`, grant.account), `: ${rights(grant)}`)) : "none"],
         ["Policy", policy ? make("pre", JSON.stringify(policy, null, 2)) : "none"],
       ])));
 }

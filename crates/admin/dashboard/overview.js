@@ -21,6 +21,7 @@ const YEAR = 365 * 86400;
 const ROOMY_SITES = 6;
 
 let chosenNode = null;
+let trends = null;
 let trendsAsked = -Infinity;
 
 export async function showOverview({ isAsked }) {
@@ -28,10 +29,11 @@ export async function showOverview({ isAsked }) {
   return () => {
     for (const show of [verdict, figures, findings, work, map, links, nodes]) show(overview);
     charts("waits", "rates", overview.history);
+    if (trends) showTrends(trends, overview.status);
     if (isAsked || performance.now() - trendsAsked >= TRENDS_EVERY_MS) {
       trendsAsked = performance.now();
       // A slow site must not hold up the verdict.
-      get("trends").then((trends) => showTrends(trends, overview.status), console.warn);
+      get("trends").then((fetched) => showTrends((trends = fetched), overview.status), console.warn);
     }
   };
 }

@@ -2,13 +2,14 @@
 
 use std::{net::SocketAddr, time::Duration};
 
+use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use serde::{Serialize, de::DeserializeOwned};
 use ureq::{
     Agent,
     http::{Method, Request},
 };
 
-use crate::api::{Problem, Status};
+use crate::api::{OPERATOR_HEADER, Problem, Status};
 
 /// Planning and agreeing on a layout for a thousand nodes takes seconds. A node that takes this long is frozen.
 const TIMEOUT: Duration = Duration::from_secs(120);
@@ -30,18 +31,20 @@ pub struct Client {
     agent: Agent,
     address: SocketAddr,
     token: String,
+    operator: String,
 }
 
 impl Client {
-    pub fn new(address: SocketAddr, token: String) -> Self {
+    /// `operator` is whom the audit log will name.
+    pub fn new(address: SocketAddr, token: String, operator: &str) -> Self {
         let config = Agent::config_builder().proxy(None).http_status_as_error(false);
         let config = config.timeout_connect(Some(CONNECT_TIME)).timeout_global(Some(TIMEOUT));
-        Self { agent: config.build().into(), address, token }
+        Self { agent: config.build().into(), address, token, operator: escaped(operator) }
     }
 
     /// A link that signs in. The token follows the `#`, so browsers send it to nobody by themselves.
     pub fn dashboard_url(&self) -> String {
-        format!("http://{}/#token={}", self.address, self.token)
+        format!("http://{}/#token={}&operator={}", self.address, self.token, self.operator)
     }
 
     pub fn is_healthy(&self) -> bool {
@@ -67,6 +70,7 @@ impl Client {
             .method(method)
             .uri(format!("http://{address}/v1/{path}"))
             .header("Authorization", format!("Bearer {}", self.token))
+            .header(OPERATOR_HEADER, &self.operator)
             .header("Content-Type", "application/json")
             .body(body)
             .map_err(|_| ClientError::Refused("that is not a name or an id: check for spaces and quotes".into()))?;

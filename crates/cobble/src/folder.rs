@@ -163,7 +163,8 @@ impl Folder {
 
     /// A client of the node that runs from this folder.
     pub fn client(&self) -> Result<Client> {
-        Ok(Client::new(reachable(self.settings()?.admin_listen), self.admin_token()?))
+        let operator = ["COBBLE_OPERATOR", "SUDO_USER", "USER"].into_iter().find_map(|name| std::env::var(name).ok());
+        Ok(Client::new(reachable(self.settings()?.admin_listen), self.admin_token()?, &operator.unwrap_or_default()))
     }
 
     /// Readies the folder for serving, and keeps other processes out for as long as the returned file is open.

@@ -24,7 +24,7 @@ use clap::{CommandFactory, Parser, Subcommand, error::ErrorKind};
 use cobble_model::Format;
 
 use crate::{
-    commands::{accounts, buckets, health, inspect, keys, layout, name, nodes, reclaim, say, upgrade},
+    commands::{accounts, buckets, health, inspect, keys, layout, name, nodes, reclaim, say, suspensions, upgrade},
     folder::Folder,
 };
 
@@ -76,12 +76,14 @@ enum Command {
     Layout(On<layout::Layout>),
     /// Finish an upgrade, once the nodes run the new release
     Upgrade(On<upgrade::Upgrade>),
-    /// Make, find and limit members' accounts
+    /// Make, find, limit, suspend and delete members' accounts
     Account(On<accounts::Account>),
     /// Make, rotate and revoke their access keys
     Key(On<keys::Key>),
-    /// See, limit and share members' buckets
+    /// See, limit, share, suspend and delete members' buckets
     Bucket(On<buckets::Bucket>),
+    /// Show what operators have done, with who and when
+    Audit(On<suspensions::Audit>),
     /// Show or change what is set for the whole cluster, such as its domain
     Settings(On<name::Settings>),
     /// Check where the cluster's name leads, and its delegation
@@ -115,6 +117,7 @@ impl Command {
             Self::Account(On { command, folder }) => command.run(&folder.client()?),
             Self::Key(On { command, folder }) => command.run(&folder.client()?),
             Self::Bucket(On { command, folder }) => command.run(&folder.client()?),
+            Self::Audit(On { command, folder }) => command.run(&folder.client()?),
             Self::Settings(On { command, folder }) => command.run(&folder.client()?),
             Self::Name(On { command, folder }) => command.run(&folder.client()?),
             Self::Certificate(On { command, folder }) => command.run(&folder.client()?),

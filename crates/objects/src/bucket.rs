@@ -17,7 +17,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Acl, Error, Objects, Quota, Result, Rule, VersionRule, Versioning,
+    Acl, Error, Objects, Quota, Result, Rule, Standing, VersionRule, Versioning,
     deletion::State,
     shards::{Move, ShardSet},
 };
@@ -48,6 +48,8 @@ pub struct Bucket {
     #[serde(with = "postcard::fixint::le")]
     pub(crate) held_bytes: u64,
     pub settings: BucketSettings,
+    #[serde(skip)]
+    pub standing: Standing,
 }
 
 /// Everything about a bucket that can change.
@@ -122,6 +124,7 @@ impl Bucket {
             state: State::default(),
             held_bytes: 0,
             settings: BucketSettings::default(),
+            standing: Standing::InService,
         }
     }
 }
@@ -186,6 +189,7 @@ impl Objects {
             state: State::default(),
             held_bytes: 0,
             settings: new.settings,
+            standing: Standing::InService,
         };
         // The holding comes first, so that no bucket is ever missing from its owner's list.
         let holding = bucket.holding_key(self.cluster.partitions());

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Bucket, Result, VersionRule, Versioning, record::Registered};
+use crate::{Bucket, Result, Standing, VersionRule, Versioning, record::Registered};
 
 #[derive(Serialize, Deserialize)]
 enum Stored {
@@ -17,13 +17,15 @@ enum Stored {
 struct Additions {
     versioning: Option<Versioning>,
     version_rules: Vec<VersionRule>,
+    standing: Standing,
 }
 
 impl Additions {
     fn exchange_with(&mut self, bucket: &mut Bucket) {
-        let Self { versioning, version_rules } = self;
+        let Self { versioning, version_rules, standing } = self;
         std::mem::swap(versioning, &mut bucket.settings.versioning);
         std::mem::swap(version_rules, &mut bucket.settings.version_rules);
+        std::mem::swap(standing, &mut bucket.standing);
     }
 }
 

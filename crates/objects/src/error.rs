@@ -32,6 +32,8 @@ pub enum Error {
     BucketReplaced,
     #[error("the bucket is still moving, or being deleted; `cobble bucket show` says how far that has come")]
     StillMoving,
+    #[error("it is being deleted, which cannot be undone")]
+    BeingDeleted,
     #[error("a replica of the bucket's shards is away, moving or catching up")]
     ReplicaAway,
     #[error(

@@ -63,7 +63,7 @@ impl Objects {
         bucket.shards().first().is_some_and(|&shard| self.is_housekeeper_of(shard))
     }
 
-    fn is_housekeeper_of(&self, partition: PartitionId) -> bool {
+    pub(crate) fn is_housekeeper_of(&self, partition: PartitionId) -> bool {
         let me = self.cluster.id();
         let housekeeper = self.cluster.layout().and_then(|layout| {
             let replicas = layout.placement(partition)?.replicas;

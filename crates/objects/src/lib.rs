@@ -9,6 +9,7 @@
 
 mod accounts;
 mod attributes;
+mod audit;
 mod body;
 mod bucket;
 mod bucket_record;
@@ -22,6 +23,7 @@ mod edit;
 mod entries;
 mod error;
 mod fitting;
+mod forced_deletion;
 mod holdings;
 mod housekeeping;
 mod import;
@@ -38,6 +40,7 @@ mod reading;
 mod record;
 mod scan;
 mod shards;
+mod suspension;
 mod swap;
 mod table;
 mod usage;
@@ -50,6 +53,7 @@ pub use accounts::{
     Access, AccessKey, Account, AccountState, KeyState, MAX_KEYS, Manager, NewKey, Place, Scope, Signer,
 };
 pub use attributes::{Acl, Algorithm, Attributes, Checksum, Encryption, Etag, Field, Nonce, Tag};
+pub use audit::{Act, ActId, Outcome};
 pub use bucket::{Bucket, BucketSettings, Document, NewBucket, Rights};
 use cobble_cluster::Cluster;
 pub use cobble_cluster::{Edited, Times};
@@ -58,6 +62,7 @@ pub use condition::{Condition, Etags};
 pub use draft::Draft;
 pub use error::{Error, Result};
 pub use holdings::MAX_BUCKETS;
+pub use forced_deletion::Doomed;
 pub use import::Uploaded;
 pub use inspect::{Inspected, InspectedEntry};
 pub use lifecycle::{DAY, Expiry, Rule, VersionRule};
@@ -66,6 +71,7 @@ pub use moving::Destination;
 pub use multipart::{ChecksumPlan, MAX_OBJECT_SIZE, MAX_PARTS, Multipart, PartDraft, UploadSummary};
 pub use object::{INLINE_LIMIT, Object, Segment, Summary};
 pub use part::{MultipartId, Part};
+pub use suspension::Standing;
 use tokio::sync::Semaphore;
 pub use usage::{Quota, Usage};
 pub use versioning::Versioning;
@@ -77,6 +83,7 @@ pub struct Objects {
     queues: edit::Queues,
     sealed: entries::Sealed,
     moves: moving::Running,
+    deletions: forced_deletion::Running,
     ledger: quota::QuotaLedger,
     rate_limits: holdings::RateLimits,
     bucket_names: inspect::BucketNames,
@@ -95,6 +102,7 @@ impl Objects {
             queues: Default::default(),
             sealed: Default::default(),
             moves: Default::default(),
+            deletions: Default::default(),
             ledger: Default::default(),
             rate_limits: Default::default(),
             bucket_names: Default::default(),
@@ -105,6 +113,7 @@ impl Objects {
         objects.cluster.gossip().watch(moving::is_moving);
         objects.cluster.spawn(housekeeping::run(objects.clone()));
         objects.cluster.spawn(fitting::run(objects.clone()));
+        objects.cluster.spawn(forced_deletion::run(objects.clone()));
         objects
     }
 

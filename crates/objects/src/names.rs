@@ -6,6 +6,7 @@
 //! | multipart upload | the key's shard | the set's prefix, key, 0, upload id |
 //! | part | the upload's shard | the set's prefix, upload id, number |
 //! | holding | by the owner | account id, 0, bucket name, 0, bucket id, and for all but the first a random number |
+//! | operator's act | one for all | its [place in the log](crate::ActId) |
 
 use cobble_model::{Key, Kind, PartitionId};
 
@@ -14,6 +15,7 @@ use crate::{Bucket, Error, MultipartId, Result};
 /// A hint that an account may own a bucket, so that listing one member's buckets does not read everybody's.
 /// It also [charges](crate::holdings) the bucket's record to that account.
 pub(crate) const HOLDING: Kind = Kind(12);
+pub(crate) const AUDIT: Kind = Kind(14);
 pub(crate) const MULTIPART: Kind = Kind(17);
 pub(crate) const PART: Kind = Kind(18);
 

@@ -27,12 +27,16 @@ pub(crate) struct Context {
 
 /// Anybody can make up the name of a bucket or a key, so whoever makes this node ask others about one pays for that.
 impl Context {
-    /// This node's copy, if it has one.
+    /// This node's copy, if it has one. Here and below, the bucket is [in service](crate::standing).
     pub(crate) async fn bucket(&self, payer: &Payer, name: &str) -> Result<Arc<Bucket>> {
-        match self.objects.known_bucket(name) {
-            Some(bucket) => Ok(bucket),
-            None => Box::pin(self.current_bucket(payer, name)).await,
+        if let Some(bucket) = self.objects.known_bucket(name) {
+            let served = self.in_service(payer, bucket).await;
+            // A member is not refused on a copy that may be behind.
+            if served.is_ok() || payer.member().is_none() {
+                return served;
+            }
         }
+        Box::pin(self.current_bucket(payer, name)).await
     }
 
     /// The bucket as it is now, by quorum.
@@ -40,7 +44,7 @@ impl Context {
         self.admission.charge(payer, COST_OF_LOOKUP).await?;
         let bucket = self.objects.current_bucket(name).await?;
         self.admission.owe(payer, cost_of_documents(&bucket));
-        Ok(bucket)
+        self.in_service(payer, bucket).await
     }
 
     pub(crate) async fn key(&self, payer: &Payer, id: &str) -> Result<Signer> {

@@ -70,6 +70,7 @@ impl From<Error> for Refusal {
             Error::BucketNotEmpty => S3ErrorCode::BucketNotEmpty,
             Error::TooManyBuckets(_) | Error::RecordsTooLarge(_) => S3ErrorCode::TooManyBuckets,
             Error::QuotaExceeded(_) => return Self::custom(StatusCode::FORBIDDEN, "QuotaExceeded", message),
+            Error::BeingDeleted => S3ErrorCode::AccessDenied,
             Error::NeedsUpgrade => S3ErrorCode::NotImplemented,
             Error::Unreadable => S3ErrorCode::InternalError,
             Error::Cluster(ClusterError::DiskFull) => {

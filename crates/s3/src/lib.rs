@@ -36,6 +36,7 @@ mod ops;
 mod overload;
 mod rules;
 mod settings;
+mod standing;
 mod strict;
 mod unsupported;
 mod xml_text;

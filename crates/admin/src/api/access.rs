@@ -15,6 +15,19 @@ pub struct Bucket {
     pub created: String,
     /// The site where its members are.
     pub home: Option<String>,
+    /// `active`, `suspended` or `deleting`. Its owner's account has a state too.
+    #[serde(default)]
+    pub state: String,
+}
+
+/// Some of the buckets, in order of name.
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct Buckets {
+    pub items: Vec<Bucket>,
+    /// Of all that the search finds.
+    pub total: usize,
+    /// The `after` of the next page, if there is one.
+    pub next: Option<String>,
 }
 
 /// Bytes and objects: how many there are, or, in a quota, may be. Absent is no limit.
@@ -56,6 +69,11 @@ pub struct BucketDetails {
     /// What counts toward the quota besides: the bytes of metadata, and the number of unfinished uploads.
     pub overhead: Amount,
     pub quota: Amount,
+    /// The canned one, such as `public-read`. Each object has its own too.
+    #[serde(default)]
+    pub acl: String,
+    #[schema(value_type = Option<Object>)]
+    pub policy: Option<serde_json::Value>,
     pub grants: Vec<Grant>,
     /// The hosts at which it is served as a website.
     pub domains: Vec<String>,

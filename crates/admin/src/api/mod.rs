@@ -4,12 +4,14 @@
 
 mod access;
 mod accounts;
+mod audit;
 mod health;
 mod layout;
 mod name;
 
 pub use access::*;
 pub use accounts::*;
+pub use audit::*;
 pub use health::*;
 pub use layout::*;
 pub use name::*;

@@ -6,13 +6,16 @@ use axum::{
     Json,
     extract::{Path, Query, State},
 };
-use cobble_objects::{MAX_SHARDS, Rights};
+use bytes::Bytes;
+use cobble_objects::{Acl, Document, MAX_SHARDS, Rights, Standing};
+use serde::Deserialize;
+use utoipa::IntoParams;
 use utoipa_axum::routes;
 
-use super::{Answer, Limit, Refusal, Routes};
+use super::{Answer, Refusal, Routes, aside};
 use crate::{
     Admin,
-    api::{Amount, Bucket, BucketDetails, Destination, Domain, Grant, Page, ShardMove, Shards, SiteRequests},
+    api::{Amount, Bucket, BucketDetails, Buckets, Destination, Domain, Grant, ShardMove, Shards, SiteRequests},
     words::date,
 };
 
@@ -24,10 +27,28 @@ pub(super) fn routes() -> Routes {
     changes.routes(routes!(buckets)).routes(routes!(bucket)).routes(routes!(move_bucket))
 }
 
+#[derive(Deserialize, IntoParams)]
+struct Search {
+    /// Part of a name.
+    search: Option<String>,
+    /// The `next` of the page before.
+    after: Option<String>,
+    /// All of them, if absent.
+    limit: Option<usize>,
+}
+
 /// The buckets that this node has heard of, by name
-#[utoipa::path(get, path = "/buckets", params(Limit), responses((status = OK, body = Page<Bucket>)))]
-async fn buckets(State(admin): State<Arc<Admin>>, Query(limit): Query<Limit>) -> Answer<Page<Bucket>> {
-    limit.page(move || admin.objects.buckets().iter().map(|bucket| describe(&admin, bucket)).collect()).await
+#[utoipa::path(get, path = "/buckets", params(Search), responses((status = OK, body = Buckets)))]
+async fn buckets(State(admin): State<Arc<Admin>>, Query(Search { search, after, limit }): Query<Search>) -> Answer<Buckets> {
+    let page = move || {
+        let (part, mut found) = (search.unwrap_or_default().to_lowercase(), admin.objects.buckets());
+        found.retain(|bucket| bucket.name.contains(&part));
+        let rest = &found[found.partition_point(|bucket| Some(&bucket.name) <= after.as_ref())..];
+        let items: Vec<_> = rest.iter().take(limit.unwrap_or(usize::MAX)).map(|it| describe(&admin, it)).collect();
+        let next = items.last().filter(|_| items.len() < rest.len()).map(|bucket| bucket.name.clone());
+        Buckets { items, total: found.len(), next }
+    };
+    aside(page).await.map(Json)
 }
 
 /// A bucket's usage and settings
@@ -46,11 +67,20 @@ async fn bucket(State(admin): State<Arc<Admin>>, Path(name): Path<String>) -> An
     let mut requests: Vec<_> = per_hour.map(|(site, per_hour)| SiteRequests { site, per_hour }).collect();
     requests.sort_by_key(|site| std::cmp::Reverse(site.per_hour));
     let usage = usage?;
+    let acl = match bucket.settings.acl {
+        Acl::Private => "private",
+        Acl::AuthenticatedRead => "authenticated-read",
+        Acl::PublicRead => "public-read",
+        Acl::PublicReadWrite => "public-read-write",
+    };
+    let read = |text: &Bytes| serde_json::from_slice(text).unwrap_or_else(|_| String::from_utf8_lossy(text).into());
     Ok(Json(BucketDetails {
         bucket: describe(&admin, &bucket),
         usage: usage.into(),
         overhead: Amount::overhead(usage),
         quota: bucket.settings.quota.into(),
+        acl: acl.into(),
+        policy: bucket.settings.documents.get(&Document::Policy).map(read),
         grants: bucket.settings.grants.iter().map(grant).collect(),
         domains: admin.objects.domains_of(&bucket),
         shards: describe_shards(&admin, &bucket),
@@ -144,5 +174,10 @@ fn account_name(admin: &Admin, id: &str) -> String {
 
 fn describe(admin: &Admin, bucket: &cobble_objects::Bucket) -> Bucket {
     let (name, owner, home) = (bucket.name.clone(), bucket.owner.clone(), bucket.home.clone());
-    Bucket { name, account: account_name(admin, &owner), owner, created: date(bucket.created), home }
+    let state = match bucket.standing {
+        Standing::InService => "active",
+        Standing::Suspended => "suspended",
+        Standing::Condemned => "deleting",
+    };
+    Bucket { name, account: account_name(admin, &owner), owner, created: date(bucket.created), home, state: state.into() }
 }

@@ -10,7 +10,7 @@ use cobble_model::Date;
 use cobble_objects::{AccessKey, Account, Error, KeyState, Manager, Place};
 use utoipa_axum::routes;
 
-use super::{Answer, Limit, Refusal, Routes};
+use super::{Answer, Limit, Refusal, Routes, audit::Operator};
 use crate::{
     Admin,
     api::{Access, Amount, CreatedKey, Expiry, Key, KeyDetails, NewKey, Page, RotatedKey, Rotation, Scope, SecretKey},
@@ -89,8 +89,10 @@ async fn expire_key(
 
 /// Stops a key from working, for good
 #[utoipa::path(post, path = "/keys/{id}/revoke", responses((status = OK, body = Key)))]
-async fn revoke_key(State(admin): State<Arc<Admin>>, Path(id): Path<String>) -> Answer<Key> {
-    answer(&admin, &*admin.objects.set_key_state(&id, Manager::Operator, KeyState::Revoked).await?, &id)
+async fn revoke_key(State(admin): State<Arc<Admin>>, by: Operator, Path(id): Path<String>) -> Answer<Key> {
+    let account = admin.objects.set_key_state(&id, Manager::Operator, KeyState::Revoked).await?;
+    by.has_done("revoke key", &format!("{id} of {}", account.name));
+    answer(&admin, &account, &id)
 }
 
 /// Replaces a key by a new one with the same account, name, scope and end

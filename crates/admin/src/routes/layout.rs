@@ -13,14 +13,14 @@ use serde::Deserialize;
 use utoipa::IntoParams;
 use utoipa_axum::routes;
 
-use super::{Answer, Refusal, Routes};
+use super::{Answer, Refusal, Routes, audit::Operator};
 use crate::{
     Admin,
     api::{
         AcceptLoss, Applied, Change, FailTogether, FinishUpgrade, LayoutNode, LayoutReport, Loss, SitePair, Switched,
         Transfer,
     },
-    words::listed,
+    words::{counted, listed},
 };
 
 /// About the geometric mean of lines of 20 to 200 Mbit/s, less what members' requests take.
@@ -113,21 +113,28 @@ fn with_shares(nodes: &[cobble_model::LayoutNode], layout: &Layout) -> Vec<Layou
 
 /// Agrees on one new version, without waiting for the move
 #[utoipa::path(post, path = "/layout/apply", responses((status = OK, body = Applied)))]
-async fn apply(State(admin): State<Arc<Admin>>) -> Answer<Applied> {
+async fn apply(State(admin): State<Arc<Admin>>, by: Operator) -> Answer<Applied> {
     let is_up = |site: &Site| admin.cluster.links().iter().any(|link| link.site == *site && link.up);
     match admin.cluster.apply_layout().await {
         Err(Error::NoQuorum { unreachable }) if !unreachable.is_empty() && unreachable.iter().all(is_up) => {
             let why = "which can mean a full disk or a node that has just started; see `cobble doctor`, then try again";
             Err(Refusal(StatusCode::SERVICE_UNAVAILABLE, format!("no vote came from {}, {why}", listed(unreachable))))
         }
-        applied => Ok(Json(Applied { version: applied? })),
+        Err(error) => Err(error.into()),
+        Ok(version) => {
+            by.has_done("apply layout", &format!("version {version}"));
+            Ok(Json(Applied { version }))
+        }
     }
 }
 
 /// Lets partitions that have lost two replicas for good go on with what the third holds
 #[utoipa::path(post, path = "/layout/accept-loss", request_body = AcceptLoss, responses((status = OK, body = Loss)))]
-async fn accept_loss(State(admin): State<Arc<Admin>>, Json(asked): Json<AcceptLoss>) -> Answer<Loss> {
+async fn accept_loss(State(admin): State<Arc<Admin>>, by: Operator, Json(asked): Json<AcceptLoss>) -> Answer<Loss> {
     let lost = BTreeSet::from_iter(admin.cluster.accept_loss(asked.confirm).await?);
+    if asked.confirm {
+        by.has_done("accept loss", &format!("in {}", counted(lost.len(), "partition")));
+    }
     let affected =
         admin.objects.buckets().into_iter().filter(|bucket| bucket.all_shards().any(|shard| lost.contains(&shard)));
     let buckets = affected.map(|bucket| bucket.name.clone()).collect();

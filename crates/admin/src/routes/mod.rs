@@ -1,12 +1,14 @@
 //! The admin port. Everything under `/v1/` wants the node's token; the rest holds no secret and changes nothing.
 
 mod accounts;
+mod audit;
 mod buckets;
 mod health;
 mod keys;
 mod layout;
 mod name;
 mod nodes;
+mod suspensions;
 
 use std::sync::Arc;
 
@@ -72,6 +74,8 @@ pub(crate) fn router(admin: Arc<Admin>, token: &str) -> Router {
         .merge(name::routes())
         .merge(accounts::routes())
         .merge(keys::routes())
+        .merge(suspensions::routes())
+        .merge(audit::routes())
         .merge(buckets::routes());
     let (api, mut description) = Routes::with_openapi(Description::openapi()).nest("/v1", v1).split_for_parts();
     let bearer = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));

@@ -9,7 +9,7 @@ use cobble_admin::{
     words::{counted, listed, size},
 };
 
-use super::{Output, keys, say, spinner, table};
+use super::{Output, keys, say, spinner, suspensions::Restriction, table};
 
 #[derive(clap::Args)]
 pub struct Account {
@@ -60,6 +60,8 @@ enum Action {
     },
     /// Give an account another name
     Rename { account: String, new_name: String },
+    #[command(flatten)]
+    Restrict(Restriction),
 }
 
 /// The admin API's path of an account.
@@ -102,6 +104,7 @@ impl Account {
                     if is_given { client.post("default-quota", &quota.amount()) } else { client.get("default-quota") };
                 say(format!("New accounts may hold {}.", amounts(quota?)))
             }
+            Action::Restrict(restriction) => restriction.run("account", client),
             Action::Rename { account, new_name } => {
                 let renamed: api::Account =
                     client.post(&format!("{}/rename", path(&account)), &AccountName { name: new_name })?;

@@ -10,7 +10,7 @@ use cobble_admin::{
 use super::{
     Output,
     accounts::{Quota, amounts, describe_usage},
-    say, spinner, table,
+    say, spinner, suspensions::Restriction, table,
 };
 
 #[derive(clap::Args)]
@@ -23,7 +23,7 @@ pub struct Bucket {
 enum Action {
     /// List every bucket
     List(Output),
-    /// Show a bucket's home, shards, usage, quota, grants and domains, and where its requests come from
+    /// Show a bucket's home, shards, usage, quota, policy, ACL, grants and domains, and where its requests come from
     Show {
         bucket: String,
         #[command(flatten)]
@@ -62,6 +62,8 @@ enum Action {
         #[arg(long)]
         remove: bool,
     },
+    #[command(flatten)]
+    Restrict(Restriction),
 }
 
 #[derive(Default, clap::Args)]
@@ -100,6 +102,7 @@ impl Bucket {
                 say(format!("{bucket} may hold {}.", amounts(quota.amount())))
             }
             Action::Grant { bucket, account, rights } => grant(client, &bucket, account, rights),
+            Action::Restrict(restriction) => restriction.run("bucket", client),
             Action::Deny { bucket, account } => grant(client, &bucket, account, Rights::default()),
             Action::Domain { bucket, host, remove } => {
                 client.post::<api::Bucket>(
@@ -154,7 +157,7 @@ fn describe_requests(sites: &[SiteRequests]) -> String {
 }
 
 fn describe(
-    BucketDetails { bucket, usage, overhead, quota, grants, domains, shards, requests }: &BucketDetails,
+    BucketDetails { bucket, usage, overhead, quota, acl, policy, grants, domains, shards, requests }: &BucketDetails,
 ) -> String {
     let mut lines = vec![
         format!("{} belongs to {}, and was made at {}.", bucket.name, bucket.account, bucket.created),
@@ -162,6 +165,16 @@ fn describe(
         describe_requests(requests),
         describe_usage(*usage, *overhead, *quota),
     ];
+    if bucket.state != "active" {
+        let state = if bucket.state == "deleting" { "being deleted" } else { &bucket.state };
+        lines.insert(1, format!("It is {state}, and every request for it gets 403. `cobble audit` says why."));
+    }
+    lines.push(match policy {
+        // The owner wrote it, and JSON leaves some control characters as they are.
+        Some(policy) => format!("Its ACL is {acl}, and its policy is:\n{policy:#}")
+            .replace(|it: char| it.is_control() && it != '\n', "\u{fffd}"),
+        None => format!("Its ACL is {acl}, and it has no policy."),
+    });
     lines.extend(grants.iter().map(|grant| format!("{}.", describe_grant(grant))));
     lines.extend(domains.iter().map(|host| format!("Its website is served at {host}.")));
     lines.join("\n")

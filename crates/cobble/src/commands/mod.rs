@@ -11,6 +11,7 @@ pub mod layout;
 pub mod name;
 pub mod nodes;
 pub mod reclaim;
+pub mod suspensions;
 pub mod upgrade;
 
 use std::{

@@ -43,6 +43,6 @@ impl Expel {
         self.consent.ask(&format!("Shut node {name} out?"))?;
         client.post::<Node>(&format!("nodes/{}/expel", node.id), &())?;
         say(format!("Node {name} is shut out. Give its partitions to the others with `cobble layout apply`."))?;
-        say("Every node holds all access keys, so if it was stolen, replace them: see `cobble key`.")
+        say("Every node holds all access keys, so if it was stolen, go on with stolen-node.md.")
     }
 }

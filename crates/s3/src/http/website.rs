@@ -31,7 +31,7 @@ pub(super) fn is_host(context: &Context, host: &str) -> bool {
 /// The bucket whose website has this host name, or `None` if the name is not a website's.
 pub(super) async fn find(context: &Context, payer: &Payer, host: &str) -> Option<Result<Arc<Bucket>>> {
     if let Some(found) = context.objects.bucket_at(host).await {
-        return Some(found.map_err(Into::into));
+        return Some(async { context.in_service(payer, found?).await }.await);
     }
     let name = bucket_in_host(host, &context.names.settings().website_domains)?;
     let is_valid = s3s::path::check_bucket_name(&name);

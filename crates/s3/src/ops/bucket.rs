@@ -34,6 +34,7 @@ pub(crate) async fn create_bucket(call: &Call<'_>, input: CreateBucketInput) -> 
     new.settings = BucketSettings { acl, grants: grants.clone(), ..BucketSettings::default() };
 
     // Asking again for one's own bucket succeeds, as in S3's first region, unless that would hide a difference.
+    call.context.check_name_is_in_service(&call.payer, &input.bucket).await?;
     let bucket = call.objects().create_bucket(&input.bucket, owner, new).await?;
     let is_as_asked = bucket.settings.acl == acl && (grants.is_empty() || bucket.settings.grants == grants);
     require!(is_as_asked, BucketAlreadyExists, "You already have this bucket, with another ACL.");

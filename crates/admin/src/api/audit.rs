@@ -1,0 +1,46 @@
+//! Suspending and deleting, and the log of such acts.
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+/// The header in which a client says who is using it, percent-encoded.
+pub const OPERATOR_HEADER: &str = "cobble-operator";
+
+#[derive(Debug, Default, Serialize, Deserialize, ToSchema)]
+pub struct Reason {
+    /// For the audit log: one line of at most 200 characters.
+    #[serde(default)]
+    pub reason: String,
+}
+
+/// An entry of the audit log.
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct Act {
+    pub time: String,
+    /// The name that the client gave in the header `Cobble-Operator`.
+    pub operator: String,
+    /// The host name and the start of the id of the node whose admin token was used.
+    pub node: String,
+    /// Such as `suspend bucket`.
+    pub action: String,
+    pub subject: String,
+    pub reason: String,
+    /// `done`, `refused`, or `unknown` if it failed or was broken off in a way that may have left it in effect.
+    pub outcome: String,
+}
+
+/// A page of the audit log, the latest first.
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct Acts {
+    pub items: Vec<Act>,
+    /// The `after` of the next page, if there is one.
+    pub next: Option<String>,
+}
+
+/// A deletion that is under way.
+#[derive(Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Deletion {
+    /// `bucket` or `account`.
+    pub kind: String,
+    pub name: String,
+}

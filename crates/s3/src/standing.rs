@@ -1,0 +1,55 @@
+//! Whether a bucket is served at all. This comes before its policy and its ACL, and holds for its owner too.
+
+use std::sync::Arc;
+
+use cobble_objects::{Account, AccountState, Bucket, Standing};
+use hyper::StatusCode;
+
+use crate::{
+    admission::Payer,
+    call::Context,
+    error::{Refusal, Result},
+};
+
+/// It does not say why, which is between the operators and the owner.
+fn disabled() -> Refusal {
+    Refusal::custom(StatusCode::FORBIDDEN, "AllAccessDisabled", "All access to this bucket has been disabled.".into())
+}
+
+impl Context {
+    /// The bucket, unless operators have taken it or its owner out of service. It takes a trip only if this node has not
+    /// heard of the owner.
+    pub(crate) async fn in_service(&self, payer: &Payer, bucket: Arc<Bucket>) -> Result<Arc<Bucket>> {
+        // A signer's own account was judged together with the signature.
+        let is_served = bucket.standing == Standing::InService
+            && (payer.member() == Some(&bucket.owner) || self.serves_others(payer, &bucket).await?);
+        if is_served { Ok(bucket) } else { Err(disabled()) }
+    }
+
+    /// The public is served only while somebody answers for the bucket: its owner, or one who may act as the owner.
+    async fn serves_others(&self, payer: &Payer, bucket: &Bucket) -> Result<bool> {
+        let is_active = |account: &Account| account.state == AccountState::Active;
+        let has_a_key = |account: &Account| account.keys.iter().any(|key| key.works_at(self.objects.now()));
+        let Some(owner) = self.account(payer, &bucket.owner).await?.filter(is_active) else { return Ok(false) };
+        if payer.member().is_some() || has_a_key(&owner) {
+            return Ok(true);
+        }
+        for (id, _) in bucket.settings.grants.iter().filter(|(_, rights)| rights.owner) {
+            if self.account(payer, id).await?.is_some_and(|heir| is_active(&heir) && has_a_key(&heir)) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// For a request that needs no bucket of this name, and must be refused if there is one that is out of service.
+    pub(crate) async fn check_name_is_in_service(&self, payer: &Payer, name: &str) -> Result<()> {
+        if self.objects.known_bucket(name).is_none() {
+            return Ok(());
+        }
+        match self.bucket(payer, name).await {
+            Err(refusal) if refusal.status() != StatusCode::NOT_FOUND => Err(refusal),
+            _ => Ok(()),
+        }
+    }
+}
