@@ -301,6 +301,12 @@ The scenarios are in `shard_moves.rs`. So is the model, in `testing/proofs`.
 | Entering a trust list again expels nobody | `trust_list_expels_only_once` | `a_node_that_has_lost_the_row_of_its_generation_expels_nobody_who_joined_since` |
 | It voids every join token | `trust_list_voids_invitations` | `a_token_from_before_a_trust_list_admits_nobody` |
 
+## Operators' acts
+
+| Invariant or trap | Rule | Scenario |
+|---|---|---|
+| A deletion by force outlives the node that began it | `forced_deletions_are_resumed` | `a_forced_deletion_is_finished_by_another_node_and_frees_every_block` |
+
 ## The ones that were hard to stage
 
 For a long time six of these failed only in a model, or nowhere. We had written that in the running code "another rule

@@ -1,19 +1,19 @@
 // The nodes and the layout: inviting, removing and expelling, and reviewing a change before it is applied.
 
 import { Refused, get, path, post } from "./api.js";
-import { ask, button, choice, field, secret } from "./controls.js";
+import { ask, button, choice, field, refresh, secret } from "./controls.js";
 import { ago, badge, byId, bytes, count, counted, duration, fill, make, prose, short, sum, table } from "./draw.js";
 
 /** How many of the busiest links a review names. */
 const LINKS_SHOWN = 6;
 const DAY = 86400;
 
-/** Planning takes seconds in a large cluster, so the plan is fetched again only when something has changed. */
+/** Planning takes seconds in a large cluster, so the plan is fetched again only each minute, or when the nodes have changed. */
 let planned = { of: null, layout: null };
 
 export async function showNodes({ isAsked }) {
   const status = await get("status");
-  const of = JSON.stringify([status.layout_version, status.moving_partitions > 0, status.nodes.map(({ id, zone, capacity }) => [id, zone, capacity])]);
+  const of = JSON.stringify([new Date().getMinutes(), status.layout_version, status.nodes.map(({ id, zone, capacity }) => [id, zone, capacity])]);
   if (isAsked || of !== planned.of) planned = { of, layout: await get("layout") };
   const { layout } = planned;
   return () => {
@@ -102,8 +102,8 @@ const essence = (change) => JSON.stringify(change && [
 ]);
 
 async function review() {
-  const [{ change, partitions }, status] = [planned.layout, await get("status")];
-  if (!change) return;
+  const [{ change, partitions }, status] = await Promise.all([get("layout"), get("status")]).catch(() => [{}]);
+  if (!change) return refresh();
   const known = (node) => status.nodes.find(({ id }) => id === node.id) ?? node;
   const rows = [["good", "add", change.added], ["bad", "remove", change.removed], ["warn", "change", change.resized]].flatMap(([tone, verb, nodes]) =>
     nodes.map((node) => [[badge(tone, verb), " ", make("b", nameOf(known(node))), " ", make("code.muted", short(node.id))], node.zone, bytes(node.capacity)]));

@@ -15,6 +15,7 @@ mod entries;
 mod expiries;
 mod fast_writes;
 mod fast_writes_in_moves;
+mod forced_deletions;
 mod forgetting;
 mod gossip;
 mod housekeeping;

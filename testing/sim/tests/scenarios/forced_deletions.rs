@@ -1,0 +1,139 @@
+//! An operator deletes a bucket with all that it holds, while nodes die, the bucket moves and members write. And the log
+//! of such acts.
+
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
+
+use cobble_model::{Date, Kind, NodeId, PartitionId, shard_move::Stage};
+use cobble_objects::{Act, Attributes, Bucket, Doomed, Error, Etag, ListRequest, Outcome};
+use cobble_sim::{Failure, Setup, World, needs_rule};
+use futures::future::{join_all, try_join_all};
+use tokio::time::sleep;
+
+use crate::staging::collecting;
+
+/// Not recorded for the judge, who knows of no deletion but a member's.
+async fn put(w: &World, node: NodeId, bucket: &Arc<Bucket>, key: usize) -> Result<(), Failure> {
+    let bucket = bucket.clone();
+    w.as_member(node, move |objects| async move {
+        let mut draft = objects.draft(&bucket, &key.to_string());
+        draft.write(&vec![key as u8; if key.is_multiple_of(10) { 20_000 } else { 10 }]).await?;
+        draft.commit(Etag::default(), &Attributes::default()).await.map(drop)
+    })
+    .await
+}
+
+async fn filled(w: &World, node: NodeId) -> Arc<Bucket> {
+    let bucket = w.create_bucket(node, "photos").await.unwrap();
+    try_join_all((0..100).map(|key| put(w, node, &bucket, key))).await.unwrap();
+    bucket
+}
+
+async fn delete_by_force(w: &World, node: NodeId, bucket: &Bucket) {
+    let doomed = Doomed::Bucket { name: bucket.name.clone(), id: bucket.id };
+    w.as_member(node, |objects| async move { objects.delete_by_force(doomed).await }).await.unwrap();
+}
+
+async fn ends(w: &World, node: NodeId) {
+    w.until("the deletion has ended", async || w.objects(node).forced_deletions().is_empty()).await;
+    assert!(w.objects(node).known_bucket("photos").is_none());
+}
+
+async fn nothing_is_left(w: &World) {
+    for node in w.nodes() {
+        let is_object = |(key, entry): &(cobble_model::Key, cobble_model::Entry)| {
+            key.kind().0 >= Kind::OBJECT.0 && entry.content.is_some()
+        };
+        w.until("no object is left", async || !w.entries(node, PartitionId(0)).await.iter().any(is_object)).await;
+        w.until("the blocks are freed", async || w.disk(node).image().blocks.is_empty()).await;
+    }
+}
+
+#[test]
+fn a_forced_deletion_is_finished_by_another_node_and_frees_every_block() {
+    needs_rule("forced_deletions_are_resumed", || {
+        collecting().run(async |w| {
+            let [first, other, _] = w.replicas("");
+            let bucket = filled(w, first).await;
+            delete_by_force(w, first, &bucket).await;
+            w.crash(first);
+            let restored = w.as_member(other, |objects| async move { objects.set_suspended(&bucket, false).await });
+            assert!(matches!(restored.await, Err(Failure::Objects(Error::BeingDeleted))));
+            ends(w, other).await;
+            w.restart(first).await;
+            nothing_is_left(w).await;
+        })
+    });
+}
+
+#[test]
+fn a_forced_deletion_ends_at_every_stage_of_a_move_and_amid_writes_that_have_not_heard_of_it() {
+    let stages = [Stage::Preparing, Stage::Draining, Stage::Freezing, Stage::Copying, Stage::Clearing];
+    for stage in [None].into_iter().chain(stages.map(Some)) {
+        collecting().run(async |w| {
+            let [mover, deleter, writer] = w.replicas("");
+            let bucket = filled(w, mover).await;
+            if stage.is_some() {
+                w.move_bucket(mover, &bucket, 1).await.unwrap();
+            }
+            while w.known_record(mover, &bucket).moving_to().map(|(now, _)| now) != stage {
+                sleep(Duration::from_millis(5)).await;
+            }
+            let late_writes = join_all((100..130).map(async |key| {
+                sleep(Duration::from_millis(300) * (key as u32 - 100)).await;
+                put(w, writer, &bucket, key).await
+            }));
+            futures::join!(delete_by_force(w, deleter, &bucket), late_writes);
+            ends(w, deleter).await;
+            w.moves_leave_nothing_behind().await;
+            nothing_is_left(w).await;
+        })
+    }
+}
+
+#[test]
+fn a_node_that_wakes_with_an_old_order_leaves_the_next_bucket_of_that_name_alone() {
+    collecting().run(async |w| {
+        let [first, other, _] = w.replicas("");
+        let old = filled(w, first).await;
+        delete_by_force(w, first, &old).await;
+        w.pause(first);
+        ends(w, other).await;
+        let new = filled(w, other).await;
+        w.resume(first);
+        w.wait(120).await;
+        let count = w.as_member(first, |objects| async move {
+            let new = objects.current_bucket(&new.name).await?;
+            let page = objects.list(&new, ListRequest { limit: 1000, ..ListRequest::default() }).await?;
+            Ok((page.items.len(), new.standing))
+        });
+        assert_eq!(count.await.unwrap(), (100, Default::default()));
+    })
+}
+
+#[test]
+fn the_audit_log_keeps_its_latest_acts_in_order_whatever_the_clocks_say() {
+    Setup { partitions: 1, ..Setup::default() }.run(async |w| {
+        let log = |number: u64| {
+            let act = Act {
+                time: Date::from_seconds(u64::from(u16::MAX) - number),
+                operator: String::new(),
+                node: String::new(),
+                action: String::new(),
+                subject: number.to_string(),
+                reason: String::new(),
+                outcome: Outcome::Done,
+            };
+            w.as_member(w.nodes()[number as usize % 3], |objects| async move { objects.log_act(&act).await })
+        };
+        let read = async || {
+            let acts = w.as_member(w.nodes()[0], |objects| async move { objects.acts(None, 20_000).await }).await;
+            Vec::from_iter(acts.unwrap().into_iter().map(|(_, act)| act.subject.parse::<u64>().unwrap()))
+        };
+        try_join_all((0..3).map(log)).await.unwrap();
+        assert_eq!(BTreeSet::from_iter(read().await), [0, 1, 2].into(), "acts at the same moment are all kept");
+        for number in 3..10_010 {
+            log(number).await.unwrap();
+        }
+        assert_eq!(read().await, Vec::from_iter((10..10_010).rev()));
+    })
+}
