@@ -126,7 +126,7 @@ def test_a_suspension_refuses_everybody_everywhere_and_loses_nothing(cluster, ki
 def test_bucket_show_has_the_policy_and_the_acl(cluster):
     site = Site(cluster)
     shown = cluster.nodes[1].json("bucket", "show", site.name)
-    assert (shown["acl"], shown["policy"], shown["owner_name"]) == ("public-read", site.policy, site.name)
+    assert (shown["acl"], shown["policy"], shown["account"]) == ("public-read", site.policy, site.name)
     assert "public-read" in (text := cluster.nodes[1].cli("bucket", "show", site.name).stdout) and "s3:Delete*" in text
 
 

@@ -39,7 +39,10 @@ struct Search {
 
 /// The buckets that this node has heard of, by name
 #[utoipa::path(get, path = "/buckets", params(Search), responses((status = OK, body = Buckets)))]
-async fn buckets(State(admin): State<Arc<Admin>>, Query(Search { search, after, limit }): Query<Search>) -> Answer<Buckets> {
+async fn buckets(
+    State(admin): State<Arc<Admin>>,
+    Query(Search { search, after, limit }): Query<Search>,
+) -> Answer<Buckets> {
     let page = move || {
         let (part, mut found) = (search.unwrap_or_default().to_lowercase(), admin.objects.buckets());
         found.retain(|bucket| bucket.name.contains(&part));
@@ -179,5 +182,12 @@ fn describe(admin: &Admin, bucket: &cobble_objects::Bucket) -> Bucket {
         Standing::Suspended => "suspended",
         Standing::Condemned => "deleting",
     };
-    Bucket { name, account: account_name(admin, &owner), owner, created: date(bucket.created), home, state: state.into() }
+    Bucket {
+        name,
+        account: account_name(admin, &owner),
+        owner,
+        created: date(bucket.created),
+        home,
+        state: state.into(),
+    }
 }

@@ -10,7 +10,9 @@ use cobble_admin::{
 use super::{
     Output,
     accounts::{Quota, amounts, describe_usage},
-    say, spinner, suspensions::Restriction, table,
+    say, spinner,
+    suspensions::Restriction,
+    table,
 };
 
 #[derive(clap::Args)]
