@@ -31,7 +31,7 @@ since its share last changed, and the median counts. The page names the time tha
 - **What is applied was reviewed.** The page fetches the plan again before it applies, and stops if the nodes differ. A node that joins in the moment between the two calls still slips in, as on the command line.
 - Deleting and expelling want the name typed.
 
-The question became "If another site fails", and the answer says what happens: "Nothing stops", "Some requests fail", "Data may be lost". No yes or no is left to misread.
+The question became "If another site fails", and the answer says what happens: "Nothing would stop", "Some requests would fail", "Data could be lost". No yes or no is left to misread.
 
 ## Joining
 

@@ -47,8 +47,3 @@ and about five more trips. Expelling a node or changing the layout must work whe
 script over 40,000 accounts would push everything else out.
 
 "Who" is the name that the client gives, and the node whose token it used. Every operator has root on a node that may write anything, so accounts for operators would prove no more.
-
-## Found on the way
-
-A new cluster answered `/health` with 200 up to half a second before it had chosen its format, and meanwhile refused every new feature as "needs a newer release". The scenario for the audit log met that at its first request.
-A request that needs a format now makes the choice itself.

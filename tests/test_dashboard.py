@@ -32,7 +32,7 @@ def test_it_tells_the_truth_as_sites_go_and_says_what_it_cannot_see(new_cluster,
     members.work(cluster.nodes)
 
     browser.driver.get(lyon.cli("dashboard").stdout.strip())
-    browser.wait_for_answers("Yes", "Nothing stops")
+    browser.wait_for_answers("Yes", "Nothing would stop")
     assert lyon.admin_token not in browser.driver.current_url
     browser.press("Buckets")
     browser.wait_for("#bucket-list", members.bucket)
@@ -46,7 +46,7 @@ def test_it_tells_the_truth_as_sites_go_and_says_what_it_cannot_see(new_cluster,
     browser.keep_picture("healthy")
 
     porto.kill()
-    browser.wait_for_answers("Yes", "Some requests fail")
+    browser.wait_for_answers("Yes", "Some requests would fail")
     browser.wait_for("#findings", "No node in porto answers")
     browser.keep_picture("site-away")
 

@@ -13,8 +13,8 @@ export async function showAudit() {
     `${time.slice(0, 19).replace("T", " ")} UTC`,
     make("bdi", operator || "unnamed"),
     node,
-    make("bdi", reason),
     badge(OUTCOMES[outcome], outcome),
+    make("bdi", reason),
   ];
-  return () => fill("act-list", table(["Act", "When", "Who", "On node", "Why", "Outcome"], acts.map(row), "Nothing has been recorded yet."), pager);
+  return () => fill("act-list", table(["Act", "When", "Who", "On node", "Outcome", "Why"], acts.map(row), "Nothing has been recorded yet."), pager);
 }

@@ -21,7 +21,7 @@ export async function showBucket({ subject }) {
     place: path`buckets/${name}`, name, state, quota,
     list: "#buckets",
     suspending: "Every S3 and website request for it gets 403, its owner's too. Nothing is deleted.",
-    deleting: `This deletes its ${counted(usage.objects, "object")} and their versions, whatever its policy says. It cannot be undone.`,
+    deleting: `This deletes ${counted(usage.objects, "object")} and all earlier versions, whatever its policy says. It cannot be undone.`,
   });
   const rights = (grant) => ["read", "write", "owner"].filter((right) => grant[right]).join(", ");
   return () => fill("bucket-view",

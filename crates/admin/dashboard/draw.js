@@ -70,7 +70,7 @@ export function table(headings, rows, whenEmpty) {
 /** Lines over time. Each of `series` is {tone, name, of: sample => number or null}; a null leaves a gap. */
 export function chart(samples, series, format, width, leastSpan = 1) {
   const values = series.flatMap(({ of }) => samples.map(of)).filter((value) => value != null);
-  if (!values.some((value) => value > 0)) return make("p.muted", "There have been no requests.");
+  if (!values.some((value) => value > 0)) return make("p.muted", "No requests have been counted yet.");
   const [height, left, top, bottom] = [170, 60, 8, 22];
   const highest = Math.max(...values);
   const ceiling = [1, 2, 4, 10].map((step) => step * 10 ** Math.floor(Math.log10(highest))).find((step) => step >= highest);

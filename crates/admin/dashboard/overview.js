@@ -7,11 +7,11 @@ import { lastSeen, nameOf } from "./nodes.js";
 /** For each `safety`: the tone and answer to "Is the data safe?", then to "If another site fails". */
 const ANSWERS = {
   no_layout: [["idle", "No data yet"], ["idle", "Nothing to lose"]],
-  safe: [["good", "Yes"], ["good", "Nothing stops"]],
-  exposed: [["good", "Yes"], ["warn", "Some requests fail"]],
-  degraded: [["warn", "Some requests fail"], ["bad", "More fail"]],
-  endangered: [["bad", "At risk"], ["bad", "Data may be lost"]],
-  unavailable: [["bad", "Not all in reach"], ["bad", "More is out of reach"]],
+  safe: [["good", "Yes"], ["good", "Nothing would stop"]],
+  exposed: [["good", "Yes"], ["warn", "Some requests would fail"]],
+  degraded: [["warn", "Some requests fail"], ["bad", "More would fail"]],
+  endangered: [["bad", "At risk"], ["bad", "Data could be lost"]],
+  unavailable: [["bad", "Not all in reach"], ["bad", "More would be out of reach"]],
   cut_off: [["bad", "Cannot tell"], ["bad", "Cannot tell"]],
 };
 /** A day of counts crosses every site's line, so they are fetched less often than the rest. */
@@ -30,7 +30,8 @@ export async function showOverview({ isAsked }) {
     for (const show of [verdict, figures, findings, work, map, links, nodes]) show(overview);
     charts("waits", "rates", overview.history);
     if (trends) showTrends(trends, overview.status);
-    if (isAsked || performance.now() - trendsAsked >= TRENDS_EVERY_MS) {
+    const isBehind = trends?.day.length === 0 && overview.history.length > 0;
+    if (isAsked || isBehind || performance.now() - trendsAsked >= TRENDS_EVERY_MS) {
       trendsAsked = performance.now();
       // A slow site must not hold up the verdict.
       get("trends").then((fetched) => showTrends((trends = fetched), overview.status), console.warn);
@@ -41,7 +42,7 @@ export async function showOverview({ isAsked }) {
 function showTrends({ nodes_heard, day, room }, { nodes }) {
   if (byId("overview-view").hidden) return;
   const heard = nodes_heard < nodes.length ? `${count(nodes_heard)} of ${count(nodes.length)} nodes, which answered` : `All ${count(nodes_heard)} nodes`;
-  fill("heard", `${heard}, by the quarter of an hour.`);
+  fill("heard", `${heard}, by the quarter of an hour, as of the last minute.`);
   charts("day-waits", "day-rates", day, 86400);
   fill("room", room ? describeRoom(room) : make("p.muted", "There is none until a layout is applied."));
 }
@@ -57,7 +58,7 @@ function describeRoom({ usable, stored, left, growth_per_day, watched_seconds, s
   return make("div.stack",
     make("p", make("b.large", `${bytes(left)} left`), ` of ${bytes(usable)}. `, make("b", outlook), " ", make("span.muted", pace)),
     make("div",
-      bar([[tone, stored / usable], ["idle", lacking / usable]]),
+      bar([[tone, stored / usable], ["gap", left / usable], ["idle", lacking / usable]]),
       legend([[tone, `${bytes(stored)} stored, counting one of its three copies`], ...(lacking > 0 ? [["idle", `${bytes(lacking)} that the disks do not have free`]] : [])])));
 }
 
@@ -72,7 +73,7 @@ function verdict({ status: { safety, summary, partitions } }) {
   fill("summary", prose(summary));
   const parts = [
     ["good", partitions.whole, "with all three replicas"],
-    ["warn", partitions.exposed, "that need a site"],
+    ["warn", partitions.exposed, "with no site to spare"],
     ["bad", partitions.unavailable, "without a quorum"],
   ].filter(([, number]) => number > 0);
   const total = sum(parts, ([, number]) => number);
@@ -203,7 +204,7 @@ function details(node, vitals) {
     known.push(["Entries", count(vitals.entries)], ["A synced write takes", milliseconds(vitals.sync_ms)]);
     known.push(["A read from the disk takes", milliseconds(vitals.read_ms)]);
     for (const { path, used, free, problem } of vitals.disks) {
-      known.push(["Disk", [make("code", path), ` has ${bytes(free)} free`, used > 0 && ` and ${bytes(used)} of blocks`, problem && `; set aside: ${problem}`]]);
+      known.push(["Disk", [make("code", path), ` has ${bytes(free)} free`, used > 0 && ` and ${bytes(used)} in use`, problem && `; set aside: ${problem}`]]);
     }
   }
   return facts(known);
