@@ -150,6 +150,7 @@ impl Digests {
 
 /// A body that has passed every check.
 pub(crate) struct Received {
+    pub size: u64,
     pub etag: Etag,
     pub checksum: Option<Checksum>,
     /// Present if it was encrypted.
@@ -206,7 +207,12 @@ impl Intake<'_> {
             _ => return Err(refusal!(InvalidRequest, "The trailer is not the one that x-amz-trailer names.")),
         }
         let (md5, checksum) = self.claims.judge(digests)?;
-        Ok(Received { etag: Etag { digest: self.key.map_or(md5, |key| key.disguise(md5)), parts: 0 }, checksum, nonce })
+        Ok(Received {
+            size,
+            etag: Etag { digest: self.key.map_or(md5, |key| key.disguise(md5)), parts: 0 },
+            checksum,
+            nonce,
+        })
     }
 }
 

@@ -13,7 +13,13 @@ use s3s::{
     },
 };
 
-use super::{Reply, etag, multipart::PartDestination, object::Destination};
+use super::{
+    Reply,
+    add_only::{self, Sent},
+    etag,
+    multipart::PartDestination,
+    object::Destination,
+};
 use crate::{
     access::Action,
     call::Call,
@@ -84,9 +90,13 @@ pub(crate) async fn copy_object(call: &Call<'_>, input: CopyObjectInput) -> Repl
         destination.store(call, Claims::of_length(size).with_algorithm(algorithm)?, body).await?
     } else {
         destination.attributes.checksum = object.attributes.checksum.clone();
-        call.objects()
-            .copy(&object, &destination.bucket, destination.key, &destination.attributes, &destination.condition)
-            .await?
+        let Destination { bucket, key, attributes, terms, .. } = &destination;
+        match call.objects().copy(&object, bucket, key, attributes, &terms.condition).await {
+            copied if terms.have_stopped(&copied) => {
+                add_only::repeat(call, bucket, key, Sent::copy_of(call, &object).await?).await?
+            }
+            copied => copied?,
+        }
     };
     let checksum = destination.attributes.checksum.take();
     let result = CopyObjectResult {

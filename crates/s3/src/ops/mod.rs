@@ -2,6 +2,7 @@
 
 pub(crate) mod absent;
 pub(crate) mod acl;
+mod add_only;
 pub(crate) mod bucket;
 pub(crate) mod copy;
 pub(crate) mod documents;

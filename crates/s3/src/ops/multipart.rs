@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use cobble_objects::{
-    Account, Attributes, Bucket, Checksum, ChecksumPlan, Condition, Etag, MAX_OBJECT_SIZE, MAX_PARTS, Multipart,
-    MultipartId, Object, Part, Summary,
+    Account, Attributes, Bucket, Checksum, ChecksumPlan, Etag, MAX_OBJECT_SIZE, MAX_PARTS, Multipart, MultipartId,
+    Object, Part, Summary,
 };
 use futures::Stream;
 use hyper::HeaderMap;
@@ -19,7 +19,13 @@ use s3s::{
     },
 };
 
-use super::{Reply, STORAGE_CLASS, etag, object::Destination, page_size, reply, size};
+use super::{
+    Reply, STORAGE_CLASS,
+    add_only::{self, Sent, Terms},
+    etag,
+    object::Destination,
+    page_size, reply, size,
+};
 use crate::{
     access::{Action, denied},
     attributes,
@@ -235,7 +241,7 @@ async fn assemble(
     mut upload: Multipart,
     listed: &[CompletedPart],
     claimed_size: Option<i64>,
-    condition: &Condition,
+    terms: &Terms,
 ) -> Result<(Summary, Attributes)> {
     if encryption::OF_OBJECT.read(&call.headers)?.is_some() {
         encryption::OF_OBJECT.unlock(&call.headers, upload.attributes.encryption)?;
@@ -252,7 +258,15 @@ async fn assemble(
     let digests: Vec<_> = parts.iter().flat_map(|part| part.etag.digest).collect();
     let etag = Etag { digest: Md5::checksum(&digests), parts: parts.len() as u16 };
     let attributes = upload.attributes.clone();
-    Ok((call.objects().complete_if(upload, parts, etag, condition).await?, attributes))
+    let sizes = parts.iter().map(|part| part.segment.size).collect();
+    let completed = call.objects().complete_if(upload.clone(), parts, etag, &terms.condition).await;
+    if terms.have_stopped(&completed) {
+        let sent = Sent { etag, sizes, is_encrypted: attributes.encryption.is_some() };
+        let summary = add_only::repeat(call, &upload.bucket, &upload.key, sent).await?;
+        call.objects().end_multipart(upload).await?;
+        return Ok((summary, attributes));
+    }
+    Ok((completed?, attributes))
 }
 
 /// Whether `listed` are the parts that an object with this ETag was made of.
@@ -267,13 +281,13 @@ pub(crate) async fn complete_multipart_upload(
     input: CompleteMultipartUploadInput,
 ) -> Reply<CompleteMultipartUploadOutput> {
     let (bucket, key) = (call.bucket(&input.bucket, Action::PUT, Some(&input.key)).await?, &input.key);
-    require!(call.scope().may_change(&bucket.name, key), NotImplemented, "Add-only keys cannot store objects yet.");
     let listed = input.multipart_upload.and_then(|upload| upload.parts).unwrap_or_default();
     require!(!listed.is_empty(), MalformedXML, "An upload needs at least one part.");
     let id: MultipartId = input.upload_id.parse()?;
     let condition = call.condition(&bucket, key, crate::conditions::of_change(&call.headers)?)?;
+    let terms = Terms::new(call, &bucket, key, condition)?;
     let assembled =
-        async { assemble(call, open(call, &bucket, key, id).await?, &listed, input.mpu_object_size, &condition).await };
+        async { assemble(call, open(call, &bucket, key, id).await?, &listed, input.mpu_object_size, &terms).await };
     let (summary, attributes) = match assembled.await {
         // If the answer to an earlier request was lost, this one gets it again, also if that was still under way.
         Err(refusal) if [S3ErrorCode::NoSuchUpload, S3ErrorCode::PreconditionFailed].contains(refusal.0.code()) => {

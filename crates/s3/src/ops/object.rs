@@ -8,7 +8,11 @@ use futures::{Stream, StreamExt, stream};
 use hyper::{HeaderMap, header};
 use s3s::{S3Response, dto::*};
 
-use super::{Reply, STORAGE_CLASS, etag, page_size, reply, size};
+use super::{
+    Reply, STORAGE_CLASS,
+    add_only::{self, Sent, Terms},
+    etag, page_size, reply, size,
+};
 use crate::{
     access::{Action, MAX_KEY_BYTES, denied},
     attributes,
@@ -38,7 +42,7 @@ pub(crate) struct Destination<'a> {
     pub key: &'a str,
     pub attributes: Attributes,
     pub customer_key: Option<CustomerKey>,
-    pub condition: Condition,
+    pub(super) terms: Terms,
 }
 
 impl<'a> Destination<'a> {
@@ -59,9 +63,9 @@ impl<'a> Destination<'a> {
                 && (attributes.tags.is_empty() || may(Action::PUT_WITH_TAGS)?))
         };
         let bucket = call.bucket_if(bucket, allows).await?;
-        require!(call.scope().may_change(&bucket.name, key), NotImplemented, "Add-only keys cannot store objects yet.");
         let condition = call.condition(&bucket, key, conditions::of_change(&call.headers)?)?;
-        Ok(Self { bucket, key, attributes, condition, customer_key: encryption::OF_OBJECT.read(&call.headers)? })
+        let terms = Terms::new(call, &bucket, key, condition)?;
+        Ok(Self { bucket, key, attributes, terms, customer_key: encryption::OF_OBJECT.read(&call.headers)? })
     }
 
     pub(crate) async fn store(
@@ -71,11 +75,16 @@ impl<'a> Destination<'a> {
         body: impl Stream<Item = Result<Bytes>>,
     ) -> Result<Summary> {
         let (key, mut draft) = (self.customer_key.as_ref(), call.objects().draft(&self.bucket, self.key));
-        draft.condition = self.condition.clone();
+        draft.condition = self.terms.condition.clone();
         let received = Intake { claims, key }.receive(call, body, &mut draft).await?;
         self.attributes.checksum = received.checksum;
         self.attributes.encryption = key.zip(received.nonce).map(|(key, nonce)| key.seal(nonce));
-        Ok(draft.commit(received.etag, &self.attributes).await?)
+        let stored = draft.commit(received.etag, &self.attributes).await;
+        if self.terms.have_stopped(&stored) {
+            let sent = Sent { etag: received.etag, sizes: vec![received.size], is_encrypted: key.is_some() };
+            return Box::pin(add_only::repeat(call, &self.bucket, self.key, sent)).await;
+        }
+        Ok(stored?)
     }
 
     /// The headers of every response that reports a new object.
