@@ -40,7 +40,7 @@ class Connection:
         answer = await reader.readexactly(int(head.partition("content-length: ")[2].split("\r")[0] or 0))
         return int(head[9:12]), answer
 
-    async def s3(self, key, method, path, body=b""):
+    async def s3(self, key, method, path, body=b"", more=()):
         now = time.strftime("%Y%m%dT%H%M%SZ", time.gmtime())
         headers = {"host": "%s:%d" % self.address, "x-amz-content-sha256": "UNSIGNED-PAYLOAD", "x-amz-date": now}
         names, scope = ";".join(headers), f"{now[:8]}/us-east-1/s3/aws4_request"
@@ -50,7 +50,7 @@ class Connection:
         for word in (*scope.split("/"), f"AWS4-HMAC-SHA256\n{now}\n{scope}\n{digest}"):
             signature = hmac.digest(signature, word.encode(), "sha256")
         credential = f"Credential={key['access_key_id']}/{scope}, SignedHeaders={names}, Signature={signature.hex()}"
-        return await self.ask(method, path, headers | {"authorization": f"AWS4-HMAC-SHA256 {credential}"}, body)
+        return await self.ask(method, path, headers | dict(more, authorization=f"AWS4-HMAC-SHA256 {credential}"), body)
 
 
 async def persist(request):
@@ -72,18 +72,29 @@ class Cluster:
         self.network = os.open("/proc/thread-self/ns/net", os.O_RDONLY)
         folder.mkdir()
         self.cobble, self.hosts = cobble, [f"127.0.0.{number + 1}" for number in range(6)]
-        self.folders, self.processes = [folder / host for host in self.hosts], []
+        self.folders, self.processes, self.stack = [folder / host for host in self.hosts], [], stack
         for number, host in enumerate(self.hosts):
             ports = ["--listen", f"{host}:7000", "--s3", f"{host}:{S3}", "--admin", f"{host}:{ADMIN}"]
             joining = ["--join", self.cli(0, "invite")] if number else []
             self.cli(number, "init", "--zone", ZONES[number % 3], "--capacity", "100GB", *ports, *joining)
-            serve = [cobble, "serve", "--dir", self.folders[number], "--supervised"]
-            log = stack.enter_context(open(folder / f"{host}.log", "w"))
-            self.processes.append(stack.enter_context(subprocess.Popen(serve, stdin=subprocess.PIPE, stderr=log)))
+            self.processes.append(self.start(number))
             time.sleep(3)
         self.cli(0, "layout", "apply", "--yes")
         time.sleep(3)
         self.cli(0, "wait")
+
+    def start(self, node):
+        serve = [self.cobble, "serve", "--dir", self.folders[node], "--supervised"]
+        log = self.stack.enter_context(open(f"{self.folders[node]}.log", "a"))
+        return self.stack.enter_context(subprocess.Popen(serve, stdin=subprocess.PIPE, stderr=log))
+
+    def restart(self):
+        """Empties the caches, so that the memory is what a node cannot do without."""
+        assert LIBC.setns(self.network, NETWORK) == 0
+        for node, process in enumerate(self.processes):
+            process.terminate()
+            process.wait()
+            self.processes[node] = self.start(node)
 
     def cli(self, node, *words):
         return subprocess.check_output([self.cobble, *words, "--dir", self.folders[node]], text=True).strip()
@@ -110,7 +121,9 @@ class Cluster:
         async def put(_, connection, thing):
             number, name = thing
             key, path = place(self.keys, buckets, number, name)
-            await persist(lambda: connection.s3(key, "PUT", path, body_of(path) if name else b""))
+            # Few buckets are busy ones, which would be split during the measurement.
+            shards = {"x-cobble-shards": 16} if buckets < 100 and not name else {}
+            await persist(lambda: connection.s3(key, "PUT", path, body_of(path) if name else b"", shards))
 
         await self.each(ADMIN, range(accounts), make_account)
         await self.each(S3, ((number, "") for number in range(buckets)), put)
@@ -190,7 +203,11 @@ def main():
             asyncio.run(cluster.fill(accounts, buckets, options.buckets))
             clusters[f"{accounts:6} accounts, {buckets:6} buckets"] = cluster
             print(f"{accounts} accounts: filled in {time.monotonic() - began:.0f} s", flush=True)
-        for rate in [0, *[options.rate] * options.rounds, 0]:
+        for number, rate in enumerate([0, *[options.rate] * options.rounds, 0, 0]):
+            if number == options.rounds + 2:
+                print("After a restart:")
+                [cluster.restart() for cluster in clusters.values()]
+                time.sleep(options.seconds)
             for name, cluster in clusters.items():
                 print(f"{name}: {measure(cluster, rate, options.seconds)}", flush=True)
 
