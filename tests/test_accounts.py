@@ -4,6 +4,7 @@ import json
 import os
 import time
 from concurrent.futures import ThreadPoolExecutor
+from threading import Event
 
 from harness import COBBLE, iam_client, wait_for
 from wire import read, refused, signed, works
@@ -66,7 +67,38 @@ def test_during_an_overlap_the_old_secret_works_but_can_leave_nothing_behind(clu
 
     newest = lyon.json("key", "rotate", new["access_key_id"], "--overlap", "2s")
     wait_for("the overlap to end", lambda: everywhere(cluster, new) == {False})
-    assert everywhere(cluster, newest) == {True}
+    assert everywhere(cluster, newest) == everywhere(cluster, old) == {True}
+    assert len(lyon.json("key", "rotate", "--account", "overlap")) == 1
+    wait_for("the first overlap to be cut short", lambda: everywhere(cluster, old) == {False})
+
+
+def test_keys_rotate_under_load_with_a_site_silent_and_it_learns_of_that(new_cluster):
+    cluster = new_cluster(partitions=64).form()
+    (lyon, gent, porto), bucket, held, is_over = cluster.nodes, cluster.new_bucket(), [cluster.key], Event()
+
+    def work(node, name):
+        stored = 0
+        while not is_over.is_set():
+            url, body = f"{node.s3_url}/{bucket}/{name}", str(stored).encode()
+            assert signed(held[-1], "PUT", url, body=body).status == 200
+            assert signed(held[-1], "GET", url).body == body
+            stored += 1
+        return stored
+
+    with ThreadPoolExecutor() as pool:
+        workers = [pool.submit(work, node, name) for name, node in enumerate([lyon, gent] * 2)]
+        try:
+            porto.freeze()
+            for node in [lyon, gent] * 3:
+                held.append(node.json("key", "rotate", held[-1]["access_key_id"], "--overlap", "1h"))
+        finally:
+            is_over.set()
+    assert all(worker.result() for worker in workers)
+    (last,) = gent.json("key", "rotate", "--account", "tests")
+    lyon.kill()
+    porto.thaw()
+    ask = lambda key: signed(key, "GET", f"{porto.s3_url}/{bucket}/0").status
+    wait_for("the returning site to take only the last key", lambda: [*map(ask, [*held, last])] == [403] * 7 + [200])
 
 
 def test_rotating_all_replaces_every_key_that_could_still_work(new_cluster):

@@ -164,9 +164,13 @@ def test_an_add_only_key_spoils_no_upload_of_another_key(cluster, s3, bucket):
     member.abort_multipart_upload(UploadId=member.create_multipart_upload(**there)["UploadId"], **there)
 
 
-def test_add_only_writers_at_three_sites_never_overwrite_each_other(cluster, s3, bucket):
+@pytest.mark.parametrize("sites", [3, 2], ids=["all sites", "one site silent"])
+def test_add_only_writers_at_several_sites_never_overwrite_each_other(cluster, s3, bucket, sites, request):
     key = limited(cluster, "--add-only")
-    members = [cluster.s3(node, key) for node in cluster.nodes]
+    members = [cluster.s3(node, key) for node in cluster.nodes[:sites]]
+    for node in cluster.nodes[sites:]:
+        request.addfinalizer(lambda: (node.thaw(), cluster.wait_ready()))
+        node.freeze()
     s3.put_object(Bucket=bucket, Key="source", Body=b"copied")
     ways = {
         b"small": lambda s3, name: works(s3.put_object, Bucket=bucket, Key=name, Body=b"small"),

@@ -165,6 +165,13 @@ impl Objects {
         self.make_key(format!("{account}{}", &BASE32_NOPAD.encode(&self.random::<4>())[..SUFFIX_LENGTH]), new)
     }
 
+    /// An operator who rotates a key that has ended wants one that works.
+    fn make_successor(&self, account: &str, old: &AccessKey, now: Date) -> AccessKey {
+        let expires = old.expires.filter(|&expires| expires > now);
+        let new = self.make_later_key(account, NewKey { name: old.name.clone(), expires, scope: old.scope.clone() });
+        if old.state == KeyState::Inactive { AccessKey { state: old.state, ..new } } else { new }
+    }
+
     /// Gives an account one more key.
     pub async fn add_key(&self, account: &str, manager: Manager<'_>, new: NewKey) -> Result<AccessKey> {
         new.check()?;
@@ -183,7 +190,7 @@ impl Objects {
     }
 
     /// Replaces keys of an account by new ones with the same names, scopes and ends. The old ones go on working for
-    /// `overlap`. Returns each old key's id with its successor.
+    /// `overlap` at most, as do those that were replaced before. Returns each old key's id with its successor.
     ///
     /// It is one change, so with a `which` that picks every key, none that was made with an old secret is left.
     pub async fn rotate_keys(
@@ -201,20 +208,17 @@ impl Objects {
                 return Ok(());
             }
             let (first, id) = (made.len(), account.id.clone());
-            for old in account.keys.iter_mut().filter(|key| key.replaced_by.is_none() && which(key)) {
-                let expires = old.expires.filter(|&expires| expires > now);
-                let mut new =
-                    self.make_later_key(&id, NewKey { name: old.name.clone(), expires, scope: old.scope.clone() });
-                if old.state == KeyState::Inactive {
-                    new.state = old.state;
+            for old in account.keys.iter_mut().filter(|key| which(key)) {
+                if old.replaced_by.is_none() {
+                    let new = self.make_successor(&id, old, now);
+                    old.replaced_by = Some(new.id.clone());
+                    made.push((old.id.clone(), new));
                 }
-                old.replaced_by = Some(new.id.clone());
                 // Without an overlap no clock has a say.
                 match overlap.is_zero() {
                     true => old.state = KeyState::Revoked,
                     false => old.expires = earlier(old.expires, Some(now + overlap)),
                 }
-                made.push((old.id.clone(), new));
             }
             for (_, new) in &made[first..] {
                 account.make_room(now);
