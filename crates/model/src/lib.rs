@@ -21,6 +21,7 @@ pub mod shards;
 pub mod swap;
 pub mod tree;
 pub mod verdict;
+pub mod versions;
 pub mod watermarks;
 
 pub use ballot::Ballot;

@@ -14,3 +14,4 @@ mod forgetting;
 mod moves;
 mod shard_moves;
 mod swaps;
+mod versions;
