@@ -120,6 +120,16 @@ impl Cluster {
         self.table.restamp_with(restamp)
     }
 
+    /// The highest closed watermark that a quorum of the key's replicas has announced.
+    pub async fn announced(&self, key: &Key) -> Result<Watermark> {
+        Ok(self.table.ask(key).await?.announced)
+    }
+
+    /// How long a new stamp can be expected to stay above the closed watermarks.
+    pub fn stamp_lifetime(&self) -> Duration {
+        self.settings.tuning.collection_delay / 2
+    }
+
     pub async fn tally(
         &self,
         shard: PartitionId,
@@ -151,6 +161,16 @@ impl Cluster {
 
     pub async fn seal_all(&self, shard: PartitionId, prefix: BucketId, seal: u64, limit: Duration) -> Result<bool> {
         self.table.seal_all(shard, prefix, seal, limit).await
+    }
+
+    pub async fn fence(
+        &self,
+        shard: PartitionId,
+        prefix: BucketId,
+        seal: u64,
+        limit: Duration,
+    ) -> Result<Option<Watermark>> {
+        self.table.fence(shard, prefix, seal, limit).await
     }
 
     pub async fn seal_all_and_digest(

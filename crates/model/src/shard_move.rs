@@ -9,7 +9,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Key, Stamp, Watermark, id::short_hash, mutation::rule};
+use crate::{Key, Kind, Stamp, Watermark, id::short_hash, mutation::rule};
 
 /// How far a move has come. It is in the bucket's record.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -57,6 +57,15 @@ pub enum Access {
 /// Set in the seals of a shard that its bucket is leaving, which never opens again.
 const LEAVING: u64 = 1 << 62;
 
+/// Set in every seal of a shard from the time that its bucket is given versioning. A plain write would replace a key's
+/// versions unseen, so such a shard takes objects only from swaps.
+pub const SWAPS_ONLY: u64 = 1 << 61;
+
+/// Whether this seal keeps out a plain write of an entry of this kind.
+pub fn refuses_plain_writes(seal: u64, kind: Kind) -> bool {
+    seal & SWAPS_ONLY != 0 && kind == Kind::OBJECT && rule("fenced_shard_refuses_plain_writes")
+}
+
 impl Access {
     /// The seal for a step with this number. Steps of moves and attempts to delete the bucket share one
     /// count, so of two seals the later is the greater.
@@ -76,6 +85,7 @@ impl Access {
 
 /// The number of the step that left this seal.
 pub fn number(seal: u64) -> u64 {
+    let seal = seal & !SWAPS_ONLY;
     if seal & LEAVING == 0 { seal } else { (seal & !LEAVING) >> 2 }
 }
 

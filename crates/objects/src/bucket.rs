@@ -20,6 +20,7 @@ use crate::{
     Acl, Error, Objects, Quota, Result, Rule, Standing, VersionRule, Versioning,
     deletion::State,
     shards::{Move, ShardSet},
+    versioning::Fence,
 };
 
 const NO_HOME: &str = "none";
@@ -50,6 +51,9 @@ pub struct Bucket {
     pub settings: BucketSettings,
     #[serde(skip)]
     pub standing: Standing,
+    /// From the first attempt to give it versioning.
+    #[serde(skip)]
+    pub(crate) fence: Option<Fence>,
 }
 
 /// Everything about a bucket that can change.
@@ -123,6 +127,7 @@ impl Bucket {
             moving: None,
             state: State::default(),
             held_bytes: 0,
+            fence: None,
             settings: BucketSettings::default(),
             standing: Standing::InService,
         }
@@ -188,6 +193,7 @@ impl Objects {
             moving: None,
             state: State::default(),
             held_bytes: 0,
+            fence: None,
             settings: new.settings,
             standing: Standing::InService,
         };

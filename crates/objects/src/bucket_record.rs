@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Bucket, Result, Standing, VersionRule, Versioning, record::Registered};
+use crate::{Bucket, Result, Standing, VersionRule, Versioning, record::Registered, versioning::Fence};
 
 #[derive(Serialize, Deserialize)]
 enum Stored {
@@ -18,11 +18,13 @@ struct Additions {
     versioning: Option<Versioning>,
     version_rules: Vec<VersionRule>,
     standing: Standing,
+    fence: Option<Fence>,
 }
 
 impl Additions {
     fn exchange_with(&mut self, bucket: &mut Bucket) {
-        let Self { versioning, version_rules, standing } = self;
+        let Self { versioning, version_rules, standing, fence } = self;
+        std::mem::swap(fence, &mut bucket.fence);
         std::mem::swap(versioning, &mut bucket.settings.versioning);
         std::mem::swap(version_rules, &mut bucket.settings.version_rules);
         std::mem::swap(standing, &mut bucket.standing);

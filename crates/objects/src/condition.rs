@@ -1,11 +1,13 @@
 //! Replacing or deleting an object, always or only on a condition. Every such request passes through here.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
-use cobble_cluster::Upload;
-use cobble_model::{Content, Date, Key, Stamp};
+use cobble_cluster::{Error::Fenced, Upload};
+use cobble_model::{Content, Date, Key, Stamp, Watermark};
 use parking_lot::Mutex;
 
-use crate::{Bucket, Error, Etag, Objects, Result, Summary, swap::Claims};
+use crate::{Bucket, Error, Etag, Objects, Result, Summary, object::Head, swap::Claims};
 
 /// What must be true of a key's object for a request to replace it. The default is always true.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -50,7 +52,7 @@ impl Condition {
     }
 
     pub fn check(&self, current: Option<&Summary>) -> Result<()> {
-        let Some(Summary { size, etag, modified }) = current else {
+        let Some(Summary { size, etag, modified, .. }) = current else {
             return if self.matches.is_some() { Err(Error::NoSuchKey) } else { Ok(()) };
         };
         let holds = self.matches.as_ref().is_none_or(|etags| etags.contain(*etag))
@@ -61,9 +63,47 @@ impl Condition {
     }
 }
 
+/// How an object was replaced.
+#[derive(Clone, Copy)]
+pub(crate) enum Replaced {
+    Plain(Stamp),
+    /// By this version or delete marker.
+    Versioned(Summary),
+}
+
+impl Replaced {
+    /// Of the new object, which has this head.
+    pub(crate) fn summary(self, head: &Head) -> Summary {
+        match self {
+            Self::Plain(stamp) => head.summary(stamp),
+            Self::Versioned(summary) => summary,
+        }
+    }
+
+    pub(crate) fn version(self) -> Option<Summary> {
+        if let Self::Versioned(summary) = self { Some(summary) } else { None }
+    }
+}
+
 impl Objects {
     /// Makes `content` the key's object, or deletes that. `upload` has brought the blocks, if there are any.
     pub(crate) async fn replace(
+        self: &Arc<Self>,
+        bucket: &Bucket,
+        key: &Key,
+        new: (Option<Content>, Option<&Upload>),
+        condition: &Condition,
+    ) -> Result<Replaced> {
+        if bucket.fence.is_none() {
+            match self.replace_unversioned(bucket, key, new.clone(), condition).await {
+                Err(Error::Cluster(Fenced)) => {}
+                replaced => return replaced.map(Replaced::Plain),
+            }
+        }
+        Box::pin(self.replace_behind_fence(bucket, key, new, condition)).await
+    }
+
+    async fn replace_unversioned(
         &self,
         bucket: &Bucket,
         key: &Key,
@@ -96,10 +136,10 @@ impl Objects {
         let test = |current: Option<(Stamp, &Bytes)>| {
             let current = current.map(|(stamp, head)| Summary::decode(head, stamp)).transpose();
             let mut why_not = why_not.lock();
-            *why_not = current.and_then(|current| condition.check(current.as_ref())).err();
+            *why_not = current.and_then(|current| condition.check(current.as_ref().filter(|it| !it.is_marker))).err();
             why_not.is_none()
         };
-        let made = self.swap_entry(bucket, key, new, &test).await?;
+        let made = self.swap_entry(bucket, key, new, &test, Watermark::default()).await?;
         made.ok_or_else(|| why_not.into_inner().unwrap_or(Error::PreconditionFailed))
     }
 }

@@ -21,7 +21,7 @@ impl Objects {
         let Summary { size, etag, .. } = source.summary;
         let (key, head) = (bucket.object_key(key), Head::new(size, etag, attributes));
         let mut room = self.reserve(bucket, Usage::of_entry(&key, size, head.metadata)).await?;
-        let stamp = match &source.data {
+        let replaced = match &source.data {
             Data::Inline(_) => {
                 let content = source.data.content(&head, attributes, self.cluster.format());
                 self.admit(room.spend(self.replace(bucket, &key, (Some(content), None), condition))).await?
@@ -33,6 +33,6 @@ impl Objects {
                 room.spend(self.replace(bucket, &key, (Some(content), Some(&upload)), condition)).await?
             }
         };
-        Ok(head.summary(stamp))
+        Ok(replaced.summary(&head))
     }
 }

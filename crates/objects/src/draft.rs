@@ -5,10 +5,11 @@ use std::{mem, sync::Arc};
 
 use bytes::Bytes;
 use cobble_cluster::{Direction, Upload};
-use cobble_model::{BLOCK_SIZE, BlockRef, Key, Site, Stamp};
+use cobble_model::{BLOCK_SIZE, BlockRef, Key, Site};
 
 use crate::{
     Attributes, Bucket, Condition, Etag, Objects, Result, Summary, Usage,
+    condition::Replaced,
     object::{Data, Head, INLINE_LIMIT, Manifest},
     quota::Reservation,
     table::{self, Table},
@@ -128,7 +129,7 @@ impl Draft {
     pub async fn commit(mut self, etag: Etag, attributes: &Attributes) -> Result<Summary> {
         let head = Head::new(self.size, etag, attributes);
         self.room.cover(Usage::of_entry(&self.key, head.size, head.metadata)).await?;
-        let stamp = if self.size <= INLINE_LIMIT as u64 {
+        let replaced = if self.size <= INLINE_LIMIT as u64 {
             let content = Data::Inline(mem::take(&mut self.buffer).into()).content(
                 &head,
                 attributes,
@@ -141,10 +142,10 @@ impl Draft {
         } else {
             Box::pin(self.commit_blocks(&head, attributes)).await?
         };
-        Ok(head.summary(stamp))
+        Ok(replaced.summary(&head))
     }
 
-    async fn commit_one_block(&mut self, head: &Head, attributes: &Attributes) -> Result<Stamp> {
+    async fn commit_one_block(&mut self, head: &Head, attributes: &Attributes) -> Result<Replaced> {
         let cluster = &self.objects.cluster;
         cluster.admit_transfer(Direction::Out, self.buffer.len()).await?;
         let upload = self.near_home(cluster.begin_short_upload(self.key.clone(), self.bucket.salt()));
@@ -167,7 +168,7 @@ impl Draft {
             .await
     }
 
-    async fn commit_blocks(&mut self, head: &Head, attributes: &Attributes) -> Result<Stamp> {
+    async fn commit_blocks(&mut self, head: &Head, attributes: &Attributes) -> Result<Replaced> {
         let (upload, blocks) = self.flush().await?;
         let data = Data::Blocks(Arc::new(Manifest { blocks, assembly: None }));
         let content = data.content(head, attributes, self.objects.cluster.format());

@@ -4,7 +4,7 @@
 //! each version names the requests that made its latest edits, and a request looks for its own name before it tries
 //! again.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, ops::ControlFlow, sync::Arc, time::Duration};
 
 use cobble_cluster::Edited;
 use cobble_model::{Key, Stamp, format::encoded_len, mutation::rule};
@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
 
 use crate::{
-    Attributes, Bucket, Error, Object, Objects, Result, Usage,
+    Attributes, Bucket, Error, Object, Objects, Result, Usage, VersionId,
     object::{Editors, Head},
 };
 
@@ -54,31 +54,53 @@ impl Objects {
         object: Object,
         change: impl Fn(&mut Attributes),
     ) -> Result<()> {
-        // Giving up at any point is as safe as dying there.
-        let limit = if rule("edit_gives_up_in_time") { CONTENTION_TIMEOUT } else { Duration::MAX };
-        timeout(limit, self.edit_in_turn(bucket, key, object, change)).await.unwrap_or(Err(Error::Contended))
+        self.edit_version(bucket, (key, None), object, change).await.map(drop)
     }
 
+    /// The same for the version with this id, if there is one. Returns the id of the version that was changed.
+    pub async fn edit_version(
+        self: &Arc<Self>,
+        bucket: &Bucket,
+        (key, id): (&str, Option<VersionId>),
+        object: Object,
+        change: impl Fn(&mut Attributes),
+    ) -> Result<VersionId> {
+        // Giving up at any point is as safe as dying there.
+        let limit = if rule("edit_gives_up_in_time") { CONTENTION_TIMEOUT } else { Duration::MAX };
+        let edit = timeout(limit, self.edit_in_turn(bucket, key, object, &change));
+        match edit.await.unwrap_or(Err(Error::Contended))? {
+            ControlFlow::Break(()) => Ok(VersionId::Null),
+            ControlFlow::Continue(()) => Box::pin(self.amend_version(bucket, (key, id), change)).await,
+        }
+    }
+
+    /// It continues if the key turns out to have versions, before anything has changed.
     async fn edit_in_turn(
         self: &Arc<Self>,
         bucket: &Bucket,
         key: &str,
         mut object: Object,
         change: impl Fn(&mut Attributes),
-    ) -> Result<()> {
+    ) -> Result<ControlFlow<()>> {
+        if object.is_versioned {
+            return Ok(ControlFlow::Continue(()));
+        }
         let (entry_key, editor) = (bucket.object_key(key), self.cluster.random() as u32);
         let queue = self.queues.of(&entry_key);
         let _turn = match queue.try_lock() {
             Ok(turn) => turn,
             Err(_) => {
                 let turn = queue.lock().await;
-                object = self.get(bucket, key).await?.ok_or(Error::NoSuchKey)?;
+                object = self.get_current(bucket, key).await?.ok_or(Error::NoSuchKey)?;
                 turn
             }
         };
         let mut room = self.reservation(bucket);
         for losses in 0.. {
-            let (began, Object { summary, mut attributes, stamp, place, editors, data }) = (Instant::now(), object);
+            if object.is_versioned {
+                return Ok(ControlFlow::Continue(()));
+            }
+            let (began, Object { summary, mut attributes, stamp, place, editors, data, .. }) = (Instant::now(), object);
             let had = encoded_len(&attributes);
             change(&mut attributes);
             let editors = Editors([editor].into_iter().chain(editors.0).take(MAX_EDITORS).collect());
@@ -87,25 +109,25 @@ impl Objects {
             room.cover(Usage { metadata: head.metadata.saturating_sub(had), ..Usage::default() }).await?;
             let content = data.content(&head, &attributes, self.cluster.format());
             let current = match room.spend(self.edit_entry(bucket, (&place, stamp), Some(content))).await? {
-                None => self.get(bucket, key).await?,
-                Some(Edited::Made) => return Ok(()),
+                None => self.get_current(bucket, key).await?,
+                Some(Edited::Made) => return Ok(ControlFlow::Break(())),
                 Some(Edited::Unknown) if rule("edit_looks_for_itself") => {
-                    let current = self.get(bucket, key).await?;
+                    let current = self.get_current(bucket, key).await?;
                     // A move keeps a version's editors, but not the stamp that says whose edit is which.
                     let has_moved_on = |it: &Object| it.place != place && it.editors.0.contains(&editor);
                     if current.as_ref().is_some_and(has_moved_on)
                         || current.as_ref().and_then(|current| current.editor_of(stamp)).ok_or(Error::Contended)?
                             == editor
                     {
-                        return Ok(());
+                        return Ok(ControlFlow::Break(()));
                     }
                     current
                 }
                 Some(Edited::NotMade | Edited::Unknown) => {
                     // An object that is gone has no competing edits to wait for.
-                    let is_there = async { self.get(bucket, key).await?.ok_or(Error::NoSuchKey) };
+                    let is_there = async { self.get_current(bucket, key).await?.ok_or(Error::NoSuchKey) };
                     try_join(self.cluster.back_off(began, losses).map(Ok), is_there).await?;
-                    self.get(bucket, key).await?
+                    self.get_current(bucket, key).await?
                 }
             };
             object = current.ok_or(Error::NoSuchKey)?;

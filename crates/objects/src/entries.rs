@@ -4,12 +4,12 @@
 //! record to be out of date in a way that matters. Otherwise the request starts again with a newer record. A bucket at
 //! rest pays one comparison.
 
-use std::{borrow::Cow, collections::BTreeSet, time::Duration};
+use std::{borrow::Cow, collections::BTreeSet, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use cobble_cluster::{
     Edited,
-    Error::{Late, Moved, MovedMeanwhile},
+    Error::{Fenced, Late, Moved, MovedMeanwhile},
     Found, Upload, Written,
 };
 use cobble_model::{
@@ -21,7 +21,7 @@ use futures::{FutureExt, future::try_join};
 use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 
-use crate::{Bucket, Condition, Error, Objects, Result, deletion::Shows, shards::Move};
+use crate::{Bucket, Condition, Error, Objects, Result, condition::Replaced, deletion::Shows, shards::Move};
 
 /// How often a request that waits for a newer record looks whether gossip has brought it.
 const GLANCE: Duration = Duration::from_millis(10);
@@ -69,6 +69,27 @@ impl Objects {
 
     /// The key's newest entry, and where that lies.
     pub(crate) async fn read_entry(&self, bucket: &Bucket, key: &Key) -> Result<(Key, Option<Entry>)> {
+        self.read_with_record(bucket, key).await.map(|(_, _, key, entry)| (key, entry))
+    }
+
+    /// The same, after a record that is no older than any seal which the read met.
+    pub(crate) async fn read_to_change(&self, bucket: &Bucket, key: &Key) -> Result<(Bucket, Key, Option<Entry>)> {
+        let mut bucket = self.latest(bucket).into_owned();
+        loop {
+            let (used, step, place, entry) = self.read_with_record(&bucket, key).await?;
+            if step <= used.state.step() || !rule("writer_heeds_a_change_of_versioning") {
+                return Ok((used.into_owned(), place, entry));
+            }
+            bucket = self.record_that(&used, |newer| newer.state.step() >= step).await?;
+        }
+    }
+
+    /// Also returns the record by which it read, and the number of the latest seal.
+    async fn read_with_record<'a>(
+        &self,
+        bucket: &'a Bucket,
+        key: &Key,
+    ) -> Result<(Cow<'a, Bucket>, u64, Key, Option<Entry>)> {
         let mut bucket = Cow::Borrowed(bucket);
         loop {
             let key = bucket.current_place(key);
@@ -91,7 +112,8 @@ impl Objects {
                 continue;
             }
             let is_live = entry.as_ref().is_some_and(|entry| entry.content.is_some());
-            return self.confirm(&bucket, signs.step(), shows(&key, is_live)).await.map(|()| (key, entry));
+            self.confirm(&bucket, signs.step(), shows(&key, is_live)).await?;
+            return Ok((bucket, signs.step(), key, entry));
         }
     }
 
@@ -124,15 +146,17 @@ impl Objects {
             let old = if let Some(found) = old_found { found? } else { old.await? };
             Ok((old_key.clone(), old.entry, Signs { old_seal: old.seal, resolved: new.resolved, ..signs }))
         };
-        Ok(try_join(read, self.have_sealed(moving, old_key.partition)).await?.0)
+        Ok(try_join(read, self.have_sealed(bucket, moving, old_key.partition)).await?.0)
     }
 
     /// Nothing that rests on the new set may be answered before this has returned for the old shard. From then on no
     /// request with an older record can end without hearing of the move.
-    pub(crate) async fn have_sealed(&self, moving: &Move, shard: PartitionId) -> Result<()> {
+    pub(crate) async fn have_sealed(&self, bucket: &Bucket, moving: &Move, shard: PartitionId) -> Result<()> {
         let prefix = moving.other.prefix;
         if !self.sealed.0.lock().contains(&(prefix, shard)) && rule("new_set_waits_for_the_seal") {
-            self.cluster.seal_shard(shard, prefix, Access::Draining.seal(moving.first_step)).await?;
+            self.cluster
+                .seal_shard(shard, prefix, bucket.seal(&moving.other, Access::Draining, moving.first_step))
+                .await?;
             let mut sealed = self.sealed.0.lock();
             if sealed.insert((prefix, shard)) && sealed.len() > MAX_SEALED {
                 sealed.clear();
@@ -250,16 +274,16 @@ impl Objects {
 
     /// Stores the one block of an upload, and its entry. While the bucket is at rest, the two may take one trip.
     pub(crate) async fn commit_one_block(
-        &self,
+        self: &Arc<Self>,
         bucket: &Bucket,
         mut upload: Upload,
         bytes: Bytes,
         content: impl Fn(BlockRef) -> Content + Sync,
         condition: &Condition,
-    ) -> Result<Stamp> {
+    ) -> Result<Replaced> {
         let latest = self.latest(bucket);
         let is_moving = bucket.overlay().is_some() || latest.route() != bucket.route();
-        if !condition.is_none() || is_moving || self.expects_seal(&latest, upload.key()) {
+        if !condition.is_none() || latest.fence.is_some() || is_moving || self.expects_seal(&latest, upload.key()) {
             let block = upload.put(bytes).await?;
             return self.replace(bucket, upload.key(), (Some(content(block)), Some(&upload)), condition).await;
         }
@@ -269,7 +293,9 @@ impl Objects {
             made.lock().clone()
         };
         let written = match upload.put_and_commit(bytes, remember).await {
-            Err(Moved) => return self.commit_entry(bucket, &upload, made.into_inner()).await,
+            Err(Moved | Fenced) => {
+                return self.replace(bucket, upload.key(), (Some(made.into_inner()), Some(&upload)), condition).await;
+            }
             Err(MovedMeanwhile(stamp)) => {
                 self.finish_in_old_set(bucket, upload.key(), Entry { stamp, content: Some(made.into_inner()) }).await?
             }
@@ -279,7 +305,7 @@ impl Objects {
             }
             written => written?,
         };
-        self.conclude(bucket, upload.key(), true, written).await
+        self.conclude(bucket, upload.key(), true, written).await.map(Replaced::Plain)
     }
 
     /// The record for a write, whose request may have held `bucket` for as long as its body took to come.
@@ -297,10 +323,13 @@ impl Objects {
     ) -> Result<Stamp> {
         let mut bucket = self.latest(bucket);
         loop {
+            if bucket.is_fenced_against(key) {
+                return Err(Fenced.into());
+            }
             let key = bucket.current_place(key);
             let sealing = async {
                 let Some(moving) = bucket.overlay() else { return Ok(()) };
-                Box::pin(self.have_sealed(moving, bucket.place(&moving.other, &key.name).partition)).await
+                Box::pin(self.have_sealed(&bucket, moving, bucket.place(&moving.other, &key.name).partition)).await
             };
             match try_join(write(key.clone(), &bucket), sealing).await {
                 Err(Error::Cluster(Moved)) => bucket = Cow::Owned(self.record_after_move(&bucket).await?),

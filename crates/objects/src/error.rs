@@ -8,6 +8,10 @@ pub enum Error {
     NoSuchBucket,
     #[error("there is no such object")]
     NoSuchKey,
+    #[error("the object has no version with this id")]
+    NoSuchVersion,
+    #[error("this is not the id of a version")]
+    NotAVersionId,
     #[error("there is no such access key")]
     NoSuchAccessKey,
     #[error("there is no such account")]
@@ -34,6 +38,11 @@ pub enum Error {
     StillMoving,
     #[error("it is being deleted, which cannot be undone")]
     BeingDeleted,
+    #[error(
+        "to be given versioning for the first time, a bucket needs all its replicas, and one is away, moving or \
+         catching up; try again later"
+    )]
+    VersioningNeedsAllReplicas,
     #[error("a replica of the bucket's shards is away, moving or catching up")]
     ReplicaAway,
     #[error(

@@ -116,6 +116,11 @@ impl Objects {
         Ok(())
     }
 
+    /// Counts a change of this record, which takes no more room, against its owner's rate.
+    pub fn charge_change(&self, bucket: &Bucket) -> Result<()> {
+        self.rate_limits.spend(&bucket.owner, bucket.record_bytes())
+    }
+
     /// Like [`Self::configure`], for a change that a member asks for. It is charged to the bucket's owner.
     pub async fn configure_within_limits(
         &self,

@@ -95,11 +95,19 @@ impl Objects {
             self.tidy_uploads(&bucket, now).await?;
         }
         let rules = bucket.settings.lifecycle.iter().filter(|rule| rule.expiry.is_some());
+        let version_rules = bucket.settings.version_rules.iter().filter(|_| bucket.versioning().is_some());
+        let rules = rules.chain(version_rules.map(|rule| &rule.filter));
         let prefixes: BTreeSet<_> = rules.map(|rule| rule.prefix.as_str()).collect();
         for &prefix in &prefixes {
             if !prefixes.iter().any(|&wider| wider != prefix && prefix.starts_with(wider)) {
-                self.expire_under(&bucket, prefix, now).await?;
+                match bucket.fence {
+                    Some(_) => Box::pin(self.expire_versions(&bucket, prefix, now)).await?,
+                    None => self.expire_under(&bucket, prefix, now).await?,
+                }
             }
+        }
+        if bucket.versioning().is_some() && rule("housekeeping_completes_deletions") {
+            self.complete_all_writes(&bucket).await?;
         }
         self.fit(&bucket, now).await
     }
@@ -109,6 +117,9 @@ impl Objects {
         while let Some(rows) = scan.page().await? {
             // The rules are read after the rows, so a rule that was removed never touches what was stored since.
             let bucket = &self.current(bucket).await?;
+            if bucket.fence.is_some() {
+                break;
+            }
             let expire = |row| self.expire_if_due(bucket, row, now);
             stream::iter(rows).map(Ok).try_for_each_concurrent(EXPIRIES_AT_ONCE, expire).await?;
         }

@@ -79,6 +79,9 @@ impl Objects {
         let text = |bytes: &[u8]| String::from_utf8_lossy(bytes).trim_end_matches('\0').escape_debug().to_string();
         match (Kind(kind), bucket) {
             (Kind::OBJECT, Some((bucket, key))) => format!("{bucket}/{}", text(key)),
+            (names::ARCHIVED, Some((bucket, key))) => {
+                format!("an old version of {bucket}/{}", text(key.split(|&byte| byte == 0).next().unwrap_or_default()))
+            }
             (Kind::SEAL, Some((bucket, _))) => format!("one shard of {bucket}"),
             (names::MULTIPART | names::PART, Some((bucket, _))) => format!("an unfinished upload to {bucket}"),
             (Kind::REGISTER | Kind::PROMISE, _) => format!("the record {}", text(rest)),

@@ -8,6 +8,7 @@
 //! the cluster, so it runs unchanged in the simulator.
 
 mod accounts;
+mod archive;
 mod attributes;
 mod audit;
 mod body;
@@ -44,6 +45,9 @@ mod suspension;
 mod swap;
 mod table;
 mod usage;
+mod version_changes;
+mod version_expiry;
+mod version_listing;
 mod versioning;
 mod window;
 
@@ -74,7 +78,9 @@ pub use part::{MultipartId, Part};
 pub use suspension::Standing;
 use tokio::sync::Semaphore;
 pub use usage::{Quota, Usage};
-pub use versioning::Versioning;
+pub use version_changes::Removal;
+pub use version_listing::{ListedVersion, VersionPage};
+pub use versioning::{VersionId, Versioning};
 
 /// One node's view of everything that members store.
 pub struct Objects {

@@ -34,6 +34,15 @@ pub struct VersionRule {
     pub removes_lone_markers: bool,
 }
 
+impl VersionRule {
+    /// When this rule expires an old version, supposing that it has the tags. `newer` old versions lie above it, and
+    /// the next version was made at `replaced`.
+    pub(crate) fn expires(&self, key: &str, summary: &Summary, (newer, replaced): (u32, Date)) -> Option<Date> {
+        let days = self.keep_days.filter(|_| self.filter.applies(key, summary) && newer >= self.keep_newest)?;
+        Some(days_after(replaced, days))
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Expiry {
     AfterDays(u32),
@@ -46,12 +55,20 @@ fn days_after(time: Date, days: u32) -> Date {
 }
 
 impl Rule {
+    /// Whether it applies to an object, supposing that it has the tags.
+    pub(crate) fn applies(&self, key: &str, summary: &Summary) -> bool {
+        key.starts_with(&self.prefix)
+            && self.larger_than.is_none_or(|size| summary.size > size)
+            && self.smaller_than.is_none_or(|size| summary.size < size)
+    }
+
+    pub(crate) fn matches(&self, tags: &[Tag]) -> bool {
+        self.tags.iter().all(|tag| tags.contains(tag))
+    }
+
     /// When this rule expires an object, supposing that it has the tags.
     pub(crate) fn expires(&self, key: &str, summary: &Summary) -> Option<Date> {
-        let applies = key.starts_with(&self.prefix)
-            && self.larger_than.is_none_or(|size| summary.size > size)
-            && self.smaller_than.is_none_or(|size| summary.size < size);
-        self.expiry.filter(|_| applies).map(|expiry| match expiry {
+        self.expiry.filter(|_| self.applies(key, summary)).map(|expiry| match expiry {
             Expiry::AfterDays(days) => days_after(summary.modified, days),
             Expiry::At(time) => time,
         })
@@ -61,7 +78,7 @@ impl Rule {
 impl BucketSettings {
     /// When an object expires, and by which rule.
     pub fn expiry(&self, key: &str, summary: &Summary, tags: &[Tag]) -> Option<(Date, &Rule)> {
-        let rules = self.lifecycle.iter().filter(|rule| rule.tags.iter().all(|tag| tags.contains(tag)));
+        let rules = self.lifecycle.iter().filter(|rule| rule.matches(tags));
         rules.filter_map(|rule| Some((rule.expires(key, summary)?, rule))).min_by_key(|(time, _)| *time)
     }
 
@@ -84,6 +101,8 @@ mod tests {
             size,
             etag: Default::default(),
             modified: Date::UNIX_EPOCH + 10 * DAY + Duration::from_micros(1),
+            version: crate::VersionId::Null,
+            is_marker: false,
         };
         settings.expiry(key, &summary, tags).map(|(time, _)| time.seconds() / DAY.as_secs())
     }

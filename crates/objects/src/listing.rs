@@ -27,7 +27,7 @@ impl ListRequest {
     }
 
     /// The least key that can be listed.
-    fn start(&self) -> Vec<u8> {
+    pub(crate) fn start(&self) -> Vec<u8> {
         match self.roll_up(&self.after) {
             Some(common) => [common.as_bytes(), &[AFTER_ALL_TEXT]].concat(),
             None => [self.after.as_bytes(), &[0]].concat(),
@@ -61,8 +61,10 @@ impl<T> Page<T> {
 impl Objects {
     pub async fn list(&self, bucket: &Bucket, request: ListRequest) -> Result<Page> {
         self.note_request(bucket);
-        let mut scan =
-            self.scan_bucket(bucket, Kind::OBJECT, request.prefix.as_bytes()).with_delimiter(&request.delimiter);
+        let mut scan = self
+            .scan_bucket(bucket, Kind::OBJECT, request.prefix.as_bytes())
+            .with_delimiter(&request.delimiter)
+            .hiding_markers();
         scan.skip_to(bucket.prefix(Kind::OBJECT, &request.start()));
         // One more than is wanted tells whether the page is the last.
         let items = scan.take(request.limit.saturating_add(1)).await?;

@@ -8,7 +8,7 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 use cobble_model::{
     BucketId, Content, Entry, Key, Kind, PartitionId, Placement, Site,
     mutation::{reached, rule},
-    shard_move::{self, Access, Stage, is_final},
+    shard_move::{self, Stage, is_final},
     shards::MAX_SHARDS,
 };
 use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
@@ -18,7 +18,7 @@ use tokio::time::{sleep, timeout};
 use crate::{
     Bucket, Error, Objects, Result,
     deletion::State,
-    names::{KINDS, PART},
+    names::{ARCHIVED, KINDS, PART},
     object, part,
     record::Registered,
     shards::{Move, ShardSet},
@@ -178,8 +178,7 @@ impl Objects {
                     partitions.iter().map(|&shard| self.cluster.hold(shard, *prefix, bucket.name.clone().into()));
                 let base = shard_move::base_above(try_join_all(holds).await?.into_iter().max().unwrap_or_default());
                 let (old, step) = (bucket.shards.clone(), bucket.state.step());
-                let seal =
-                    |&shard| self.cluster.seal_all(shard, old.prefix, Access::NoFastWrites.seal(step), MOVERS_LIMIT);
+                let seal = |&shard| self.cluster.seal_all(shard, old.prefix, bucket.seal_of_shards(step), MOVERS_LIMIT);
                 if try_join_all(old.partitions.iter().map(seal)).await?.contains(&false) {
                     return Err(Error::ReplicaAway);
                 }
@@ -235,8 +234,9 @@ impl Objects {
         self.change_bucket(bucket, end).await
     }
 
-    async fn seal_old_set(&self, bucket: &Bucket, moving: &Move) -> Result<()> {
-        let (ShardSet { prefix, partitions }, seal) = (&moving.other, moving.stage.access().seal(bucket.state.step()));
+    pub(crate) async fn seal_old_set(&self, bucket: &Bucket, moving: &Move) -> Result<()> {
+        let (ShardSet { prefix, partitions }, seal) =
+            (&moving.other, bucket.seal(&moving.other, moving.stage.access(), bucket.state.step()));
         Ok(try_join_all(partitions.iter().map(|&shard| self.cluster.seal_shard(shard, *prefix, seal)))
             .await
             .map(drop)?)
@@ -245,9 +245,14 @@ impl Objects {
     /// Fails unless all three replicas of every old shard have this stage's seal. Returns the digests of their live
     /// entries, shard by shard.
     async fn digest_old_set(&self, bucket: &Bucket, moving: &Move, limit: Duration) -> Result<Vec<Vec<u64>>> {
-        let (ShardSet { prefix, partitions }, seal) = (&moving.other, moving.stage.access().seal(bucket.state.step()));
-        let digest = |&shard| self.cluster.seal_all_and_digest(shard, *prefix, seal, KINDS, limit);
-        let digests = try_join_all(partitions.iter().map(digest)).await?;
+        let (ShardSet { prefix, partitions }, seal) =
+            (&moving.other, bucket.seal(&moving.other, moving.stage.access(), bucket.state.step()));
+        let digest = |&shard| {
+            bucket
+                .counted_kinds()
+                .map(move |kinds| self.cluster.seal_all_and_digest(shard, *prefix, seal, kinds, limit))
+        };
+        let digests = try_join_all(partitions.iter().flat_map(digest)).await?;
         if digests.iter().any(Vec::is_empty) { Err(Error::ReplicaAway) } else { Ok(digests) }
     }
 
@@ -298,7 +303,7 @@ impl Objects {
     /// copy.
     async fn copy_all(&self, bucket: &Bucket, moving: &Move) -> Result<()> {
         let mut outcome = Ok(());
-        for kind in KINDS {
+        for kind in KINDS.into_iter().filter(|&kind| kind != ARCHIVED || rule("move_copies_old_versions")) {
             let mut scan = self.scan_bucket(bucket, kind, b"");
             while let Some(mut rows) = scan.page().await? {
                 rows.retain(|row| row.key.bucket() == Some(moving.other.prefix));
@@ -320,7 +325,9 @@ impl Objects {
             return Ok(());
         };
         let (head, blocks) = match from.kind() {
-            Kind::OBJECT => (object::dated_head(&content.head, stamp)?, self.blocks_of_object(&content.body).await?),
+            Kind::OBJECT | ARCHIVED => {
+                (object::dated_head(&content.head, stamp)?, self.blocks_of_object(&content.body).await?)
+            }
             PART => (part::dated_head(&content.head, stamp)?, self.blocks_of_part(&content.body).await?),
             _ => (content.head, Vec::new()),
         };

@@ -175,10 +175,10 @@ impl Objects {
             futures::try_join!(table::store(&references, blocks), table::store(&references, segments))?;
         let data = Data::Blocks(Arc::new(Manifest { blocks, assembly: Some((upload.summary.id, segments)) }));
         let content = data.content(&head, &upload.attributes, self.cluster.format());
-        let stamp =
+        let replaced =
             self.replace(&upload.bucket, references.key(), (Some(content), Some(&references)), condition).await?;
         self.end_multipart(upload).await?;
-        Ok(head.summary(stamp))
+        Ok(replaced.summary(&head))
     }
 
     /// Ends an upload, completed or not. Its parts are removed afterwards, by housekeeping if this node fails to.

@@ -8,7 +8,8 @@ use cobble_model::{BlockRef, Content, Date, Entry, Format, Key, Stamp, format::e
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Attributes, Bucket, Checksum, Condition, Etag, MultipartId, Nonce, Objects, Result, body, compression, table::Table,
+    Attributes, Bucket, Checksum, Condition, Etag, MultipartId, Nonce, Objects, Result, VersionId, body, compression,
+    condition::Replaced, table::Table, versioning::History,
 };
 
 /// A body of up to this many bytes lives in its entry.
@@ -20,10 +21,13 @@ pub struct Summary {
     pub size: u64,
     pub etag: Etag,
     pub modified: Date,
+    pub version: VersionId,
+    /// Only the operations that deal in versions ever show a delete marker.
+    pub is_marker: bool,
 }
 
 /// The first two fields are what the cluster adds up when it tallies heads.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Head {
     pub size: u64,
     /// The size of the attributes.
@@ -32,6 +36,20 @@ pub(crate) struct Head {
     pub editors: Editors,
     /// Otherwise it is the time of the entry's stamp, which a move does not keep.
     pub modified: Option<Date>,
+    /// In a key's own entry, once that has been changed under versioning.
+    #[serde(skip)]
+    pub history: Option<Box<History>>,
+    #[serde(skip)]
+    pub is_marker: bool,
+}
+
+#[derive(Serialize, Deserialize)]
+enum StoredHead {
+    V1(Head),
+    /// This and the next since [`Format::ACCOUNTS_AND_VERSIONS`].
+    Versioned(Head, Box<History>),
+    /// Replicas know it by [its index](cobble_model::versions::MARKER_TAG).
+    Marker(Head, Option<Box<History>>),
 }
 
 /// A random number for each of a version's latest [edits](crate::edit), the last one first.
@@ -40,25 +58,59 @@ pub(crate) struct Editors(pub Vec<u32>);
 
 /// The head for a copy of the entry under another stamp.
 pub(crate) fn dated_head(head: &[u8], stamp: Stamp) -> Result<Bytes> {
-    let head = HEAD.decode(head)?;
-    Ok(HEAD.encode(&Head { modified: head.modified.or(Some(stamp.date())), ..head }))
+    Ok(Head::decode(head)?.dated(stamp).encode())
 }
 
-cobble_model::record!(const HEAD: Head = "head of an object");
+cobble_model::record!(const HEAD: enum StoredHead = "head of an object");
 
 impl Head {
     pub(crate) fn new(size: u64, etag: Etag, attributes: &Attributes) -> Self {
-        Self { size, metadata: encoded_len(attributes), etag, editors: Editors::default(), modified: None }
+        Self {
+            size,
+            metadata: encoded_len(attributes),
+            etag,
+            editors: Editors::default(),
+            modified: None,
+            history: None,
+            is_marker: false,
+        }
+    }
+
+    pub(crate) fn encode(mut self) -> Bytes {
+        HEAD.encode(&match (self.history.take(), self.is_marker) {
+            (None, false) => StoredHead::V1(self),
+            (Some(history), false) => StoredHead::Versioned(self, history),
+            (history, true) => StoredHead::Marker(self, history),
+        })
+    }
+
+    pub(crate) fn decode(bytes: &[u8]) -> Result<Self> {
+        Ok(match HEAD.decode(bytes)? {
+            StoredHead::V1(head) => head,
+            StoredHead::Versioned(head, history) => Self { history: Some(history), ..head },
+            StoredHead::Marker(head, history) => Self { history, is_marker: true, ..head },
+        })
+    }
+
+    /// With a date that no longer depends on this stamp.
+    pub(crate) fn dated(self, stamp: Stamp) -> Self {
+        Self { modified: self.modified.or(Some(stamp.date())), ..self }
     }
 
     pub(crate) fn summary(&self, stamp: Stamp) -> Summary {
-        Summary { size: self.size, etag: self.etag, modified: self.modified.unwrap_or(stamp.date()) }
+        Summary {
+            size: self.size,
+            etag: self.etag,
+            modified: self.modified.unwrap_or(stamp.date()),
+            version: self.history.as_ref().map_or(VersionId::Null, |it| VersionId::of(it.current, it)),
+            is_marker: self.is_marker,
+        }
     }
 }
 
 impl Summary {
     pub(crate) fn decode(head: &[u8], stamp: Stamp) -> Result<Self> {
-        Ok(HEAD.decode(head)?.summary(stamp))
+        Ok(Head::decode(head)?.summary(stamp))
     }
 }
 
@@ -90,7 +142,7 @@ impl Data {
             Self::Inline(bytes) => (None, compression::compress(bytes)),
             Self::Blocks(manifest) => (Some(manifest.clone()), Default::default()),
         };
-        Content { head: HEAD.encode(head), body: body::encode(attributes, manifest, &tail, format) }
+        Content { head: head.clone().encode(), body: body::encode(attributes, manifest, &tail, format) }
     }
 }
 
@@ -103,6 +155,8 @@ pub struct Object {
     /// Where the entry with that stamp lies.
     pub(crate) place: Key,
     pub(crate) editors: Editors,
+    /// Whether it can be changed only by a [step](crate::archive).
+    pub(crate) is_versioned: bool,
     pub(crate) data: Data,
 }
 
@@ -110,14 +164,22 @@ impl Object {
     /// `None` for a tombstone.
     pub(crate) fn decode(place: Key, entry: Entry) -> Result<Option<Self>> {
         let Some(content) = entry.content else { return Ok(None) };
-        let head = HEAD.decode(&content.head)?;
+        let head = Head::decode(&content.head)?;
         let summary = head.summary(entry.stamp);
         let (attributes, manifest, tail) = body::decode(&content.body)?;
         let data = match manifest {
             Some(manifest) => Data::Blocks(manifest),
             None => Data::Inline(compression::decompress(tail, summary.size)?),
         };
-        Ok(Some(Self { summary, attributes, stamp: entry.stamp, place, editors: head.editors, data }))
+        Ok(Some(Self {
+            summary,
+            attributes,
+            stamp: entry.stamp,
+            place,
+            editors: head.editors,
+            is_versioned: head.history.is_some(),
+            data,
+        }))
     }
 
     /// The whole body, if it came with the entry.
@@ -142,19 +204,30 @@ impl Object {
 }
 
 impl Objects {
+    /// `None` also if the current version is a delete marker.
     pub async fn get(&self, bucket: &Bucket, key: &str) -> Result<Option<Object>> {
+        Ok(self.get_current(bucket, key).await?.filter(|object| !object.summary.is_marker))
+    }
+
+    pub(crate) async fn get_current(&self, bucket: &Bucket, key: &str) -> Result<Option<Object>> {
         self.note_request(bucket);
         let (place, entry) = self.admit(self.read_entry(bucket, &bucket.object_key(key))).await?;
         entry.map_or(Ok(None), |entry| Object::decode(place, entry))
     }
 
-    pub async fn delete(&self, bucket: &Bucket, key: &str) -> Result<()> {
-        self.delete_if(bucket, key, &Condition::default()).await
+    pub async fn delete(self: &Arc<Self>, bucket: &Bucket, key: &str) -> Result<()> {
+        self.delete_if(bucket, key, &Condition::default()).await.map(drop)
     }
 
-    pub async fn delete_if(&self, bucket: &Bucket, key: &str, condition: &Condition) -> Result<()> {
+    /// Under versioning, it returns the delete marker that it made.
+    pub async fn delete_if(
+        self: &Arc<Self>,
+        bucket: &Bucket,
+        key: &str,
+        condition: &Condition,
+    ) -> Result<Option<Summary>> {
         self.note_request(bucket);
-        self.admit(self.replace(bucket, &bucket.object_key(key), (None, None), condition)).await.map(drop)
+        self.admit(self.replace(bucket, &bucket.object_key(key), (None, None), condition)).await.map(Replaced::version)
     }
 
     /// All the blocks that the body of an object's entry needs.
@@ -191,6 +264,18 @@ mod tests {
         let object = decode(entry).unwrap().unwrap();
         assert_eq!((object.summary.modified.micros(), &object.attributes), (99, &attributes));
         assert_eq!(object.inline().unwrap()[..], photo);
+    }
+
+    #[test]
+    fn replicas_can_tell_a_delete_marker() {
+        let (name, head) =
+            (Bucket::example([0; 8]).object_key("photo").name, Head::new(2, Etag::default(), &Attributes::default()));
+        for (is_marker, history) in
+            [true, false].into_iter().flat_map(|it| [(it, None), (it, Some(History::unversioned().into()))])
+        {
+            let head = Head { is_marker, history, ..head.clone() }.encode();
+            assert_eq!(cobble_model::versions::is_delete_marker(&name, &head), is_marker);
+        }
     }
 
     #[test]

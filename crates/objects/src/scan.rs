@@ -5,11 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use cobble_cluster::{Error::Moved, ListQuery, Listed, Listing};
-use cobble_model::{
-    Key, Kind, PartitionId, Stamp,
-    mutation::rule,
-    shard_move::{Access, Stage},
-};
+use cobble_model::{Key, Kind, PartitionId, Stamp, mutation::rule, shard_move::Stage};
 use futures::{
     FutureExt,
     future::{BoxFuture, try_join_all, try_join3},
@@ -59,6 +55,11 @@ impl Scan<'_> {
         self
     }
 
+    pub(crate) fn hiding_markers(mut self) -> Self {
+        self.query.hides_markers = rule("listing_hides_delete_markers");
+        self
+    }
+
     /// Has each replica sealed by this attempt to delete the bucket before it answers.
     pub(crate) fn sealing(mut self, attempt: Option<u64>) -> Self {
         self.query.seal = attempt;
@@ -104,8 +105,7 @@ impl Scan<'_> {
             return self.list_both(bucket, moving, limit).await;
         }
         // A plain seal would lose to those of a move.
-        let is_leaving = self.bucket.as_ref().and_then(Bucket::moving_to).is_some_and(|(it, _)| it == Stage::Preparing);
-        let seal = self.query.seal.map(|attempt| if is_leaving { Access::NoFastWrites.seal(attempt) } else { attempt });
+        let seal = self.query.seal.map(|attempt| self.bucket.as_ref().map_or(attempt, |it| it.seal_of_shards(attempt)));
         let listing = self.ask(ListQuery { limit, seal, ..self.query.clone() }).await?;
         let signs = Signs { seal: listing.seal, ..Signs::default() };
         Ok((listing, signs))
@@ -126,10 +126,11 @@ impl Scan<'_> {
     ) -> BoxFuture<'b, Result<(Listing, Signs)>> {
         async move {
             let query = ListQuery { limit: limit.max(LEAST_OF_BOTH), ..self.query.clone() };
-            let seal = query.seal.map(|attempt| moving.stage.access().seal(attempt));
+            let seal = query.seal.map(|attempt| bucket.seal(&moving.other, moving.stage.access(), attempt));
             let of_old =
                 ListQuery { seal, is_final: moving.stage == Stage::Copying, ..query_in(bucket, &moving.other, &query) };
-            let sealing = of_old.partitions.clone().into_iter().map(|shard| self.objects.have_sealed(moving, shard));
+            let sealing =
+                of_old.partitions.clone().into_iter().map(|shard| self.objects.have_sealed(bucket, moving, shard));
             let of_new = ListQuery { shows_tombstones: rule("listing_lays_tombstones_over"), ..query };
             let (new, old, _) = try_join3(self.ask(of_new), self.ask(of_old), try_join_all(sealing)).await?;
             let mut signs = Signs { seal: new.seal, old_seal: old.seal, resolved: new.resolved };
@@ -209,7 +210,10 @@ impl Objects {
 
     /// Of one set alone, whatever has become of its bucket.
     pub(crate) fn scan_set(&self, set: &ShardSet, kind: Kind) -> Scan<'_> {
-        self.scan(set.partitions.clone(), [&[kind.0][..], &set.prefix.0].concat().into())
+        let mut scan = self.scan(set.partitions.clone(), [&[kind.0][..], &set.prefix.0].concat().into());
+        // If it is frozen, that is for good.
+        scan.query.is_final = true;
+        scan
     }
 
     pub(crate) fn scan_bucket(&self, bucket: &Bucket, kind: Kind, prefix: &[u8]) -> Scan<'_> {

@@ -4,7 +4,8 @@ use bytes::Bytes;
 use cobble_model::{
     BucketId, Key, NodeId, PartitionId, Watermark,
     id::short_hash,
-    shard_move::{self, Stage},
+    mutation::rule,
+    shard_move::{self, Access, Stage},
 };
 use serde::{Deserialize, Serialize};
 
@@ -60,6 +61,11 @@ impl Bucket {
         Some((self.moving.as_ref()?.stage, self.new_set()?.partitions.len()))
     }
 
+    /// Whether an entry whose name has this prefix is one of its own.
+    pub fn has_prefix(&self, prefix: BucketId) -> bool {
+        self.sets().any(|set| set.prefix == prefix)
+    }
+
     pub(crate) fn sets(&self) -> impl Iterator<Item = &ShardSet> {
         [&self.shards].into_iter().chain(self.moving.iter().map(|moving| &moving.other))
     }
@@ -87,7 +93,21 @@ impl Bucket {
 
     /// The stamp that its writes must pass.
     pub(crate) fn least_stamp(&self) -> Watermark {
-        self.overlay().map(|moving| shard_move::above_copies(moving.base)).unwrap_or_default()
+        let above_copies = self.overlay().map(|moving| shard_move::above_copies(moving.base));
+        let above_plain_writes = self.fence.map(|fence| fence.floor).filter(|_| rule("versions_pass_all_plain_writes"));
+        above_copies.max(above_plain_writes).unwrap_or_default()
+    }
+
+    /// The seal that one of its sets gets in the step with this number.
+    pub(crate) fn seal(&self, set: &ShardSet, access: Access, step: u64) -> u64 {
+        let is_fenced = self.fence.is_some_and(|fence| fence.set == set.prefix);
+        access.seal(step) | if is_fenced { shard_move::SWAPS_ONLY } else { 0 }
+    }
+
+    /// The same for the set that takes its writes, which it may be about to leave.
+    pub(crate) fn seal_of_shards(&self, step: u64) -> u64 {
+        let is_leaving = self.moving.as_ref().is_some_and(|moving| moving.stage == Stage::Preparing);
+        self.seal(&self.shards, if is_leaving { Access::NoFastWrites } else { Access::Open }, step)
     }
 
     /// Where an entry with this name, in any of the bucket's sets, lies in `set`.

@@ -11,11 +11,11 @@ use std::{
 
 use bytes::Bytes;
 use cobble_cluster::{
-    Error::{Moved, MovedMeanwhile, Overloaded},
+    Error::{Fenced, Moved, MovedMeanwhile, Overloaded},
     ShardIs, Swap, Swapped, Test, Upload, Written,
 };
 use cobble_model::{
-    Content, Format, Key, Stamp,
+    Content, Format, Key, Stamp, Watermark,
     mutation::{reached, rule},
     shard_move::{self, Access},
 };
@@ -34,8 +34,9 @@ pub(crate) enum Claims<'a> {
     None,
     New(&'a Upload),
     /// It names those of the entry that it replaces, which the test must make sure of. A full disk takes it too.
-    #[allow(dead_code)]
     Kept,
+    /// It is an old version that takes the place of a deleted one, so a full disk takes it too.
+    Promoted(&'a Upload),
 }
 
 /// A swap that has ended in one set of shards.
@@ -48,12 +49,15 @@ struct Ended {
 impl Objects {
     /// Replaces the key's entry if that passes `test`, and returns the new stamp. `None` means that it did not pass, and
     /// that nobody will ever see `content`. So does [`Error::Conflict`]. After any other error it may yet take effect.
+    /// If `bucket` has a [fence](crate::versioning::Fence), the caller answers for the key's versions. The ballot
+    /// passes `least`.
     pub(crate) async fn swap_entry(
         &self,
         bucket: &Bucket,
         key: &Key,
         (content, claims): (Option<Content>, Claims<'_>),
         test: Test<'_>,
+        least: Watermark,
     ) -> Result<Option<Stamp>> {
         self.require_format(Format::ACCOUNTS_AND_VERSIONS)?;
         let queue = self.queues.of(key);
@@ -63,8 +67,14 @@ impl Objects {
             has_met_an_object.store(current.is_some(), Relaxed);
             test(current)
         };
-        let mut swap = Swap { keeps_blocks: matches!(claims, Claims::Kept), ..Swap::new(content, Some(&test)) };
-        let upload = if let Claims::New(upload) = claims { Some(upload) } else { None };
+        let mut swap = Swap {
+            keeps_blocks: matches!(claims, Claims::Kept),
+            frees_room: matches!(claims, Claims::Promoted(_)),
+            passes_fence: bucket.fence.is_some(),
+            least,
+            ..Swap::new(content, Some(&test))
+        };
+        let upload = if let Claims::New(upload) | Claims::Promoted(upload) = claims { Some(upload) } else { None };
         let Ended { place, swapped, seal } = self.swap_anywhere(bucket, key, &mut swap, upload).await?;
         match swapped {
             Swapped::Made(stamp) => self.conclude(bucket, &place, is_live, Written { stamp, seal }).await.map(Some),
@@ -107,11 +117,12 @@ impl Objects {
             if swap.attempts.is_empty() {
                 (place, swap.shard) = self.place_of_swap(&mut bucket, key).await?;
             }
-            swap.least = bucket.least_stamp();
+            swap.least = swap.least.max(bucket.least_stamp());
             if let Some(upload) = redirected.as_ref().or(upload).filter(|upload| *upload.key() != place) {
                 redirected = Some(Box::pin(upload.redirect(place.clone())).await?);
             }
             let outcome = match redirected.as_ref().or(upload) {
+                _ if bucket.is_fenced_against(&place) && !swap.passes_fence => Err(Fenced),
                 Some(upload) => upload.swap(swap).await,
                 None => self.cluster.swap(&place, swap).await,
             };
@@ -134,6 +145,7 @@ impl Objects {
                     return Err(MovedMeanwhile(attempt).into());
                 }
                 (Err(Moved), ShardIs::Final, _) => swap.attempts.clear(),
+                (Err(Fenced), _, Some(_)) => return Err(Error::Contended),
                 (Err(Overloaded), _, None) if swap.is_outbid => return Err(Error::Conflict),
                 (Err(error), ..) => return Err(error.into()),
             }
@@ -154,7 +166,7 @@ impl Objects {
             let Some(moving) = bucket.overlay() else { return Ok((new, ShardIs::Current)) };
             let old = bucket.place(&moving.other, &new.name);
             let read = async { Ok(self.cluster.read(&new).await?) };
-            let (found, ()) = try_join(read, self.have_sealed(moving, old.partition)).await?;
+            let (found, ()) = try_join(read, self.have_sealed(bucket, moving, old.partition)).await?;
             let signs = Signs { seal: found.seal, resolved: found.resolved, ..Signs::default() };
             if let Some(newer) = self.superseding(bucket, signs).await? {
                 *bucket = *newer;

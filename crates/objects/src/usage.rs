@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Bucket, Error, Objects, Result,
     entries::Signs,
-    names::{KINDS, MULTIPART},
+    names::{ARCHIVED, MULTIPART},
     shards::ShardSet,
 };
 
@@ -22,6 +22,7 @@ pub struct Usage {
     pub bytes: u64,
     /// The bytes of their names, headers and tags, and a fixed amount for each object, upload and part.
     pub metadata: u64,
+    /// Each version and each delete marker counts as one.
     pub objects: u64,
     /// Unfinished ones.
     pub uploads: u64,
@@ -30,7 +31,7 @@ pub struct Usage {
 impl Usage {
     fn of(kind: Kind, Tally { entries, bytes, metadata, .. }: Tally) -> Self {
         let count = |counted| if kind == counted { entries } else { 0 };
-        Self { bytes, metadata, objects: count(Kind::OBJECT), uploads: count(MULTIPART) }
+        Self { bytes, metadata, objects: count(Kind::OBJECT) + count(ARCHIVED), uploads: count(MULTIPART) }
     }
 
     fn max(self, other: Self) -> Self {
@@ -113,14 +114,21 @@ impl Objects {
     }
 
     async fn count_sets(&self, buckets: &[Bucket]) -> Result<BTreeMap<BucketId, Count>> {
-        let sets = buckets.iter().flat_map(|it| [&it.shards].into_iter().chain(it.overlay().map(|it| &it.other)));
-        let shards: Vec<_> = sets.flat_map(|set| set.partitions.iter().map(|&shard| (shard, set.prefix))).collect();
-        let count = |(shard, prefix)| self.cluster.tally(shard, prefix, KINDS).map_ok(move |found| (prefix, found));
+        let mut shards = Vec::new();
+        for bucket in buckets {
+            for set in [&bucket.shards].into_iter().chain(bucket.overlay().map(|it| &it.other)) {
+                for kinds in bucket.counted_kinds() {
+                    shards.extend(set.partitions.iter().map(|&shard| (shard, set.prefix, kinds)));
+                }
+            }
+        }
+        let count =
+            |(shard, prefix, kinds)| self.cluster.tally(shard, prefix, kinds).map_ok(move |it| (prefix, kinds, it));
         let (mut tallies, mut counts) =
             (stream::iter(shards).map(count).buffer_unordered(SHARDS_AT_ONCE), BTreeMap::new());
-        while let Some((prefix, (tallies, is_agreed, seal))) = tallies.try_next().await? {
+        while let Some((prefix, kinds, (tallies, is_agreed, seal))) = tallies.try_next().await? {
             let count: &mut Count = counts.entry(prefix).or_default();
-            let usages = KINDS.into_iter().zip(tallies).map(|(kind, tally)| Usage::of(kind, tally));
+            let usages = kinds.into_iter().zip(tallies).map(|(kind, tally)| Usage::of(kind, tally));
             let is_disputed = count.is_disputed || !is_agreed;
             *count = Count { usage: usages.fold(count.usage, Usage::add), is_disputed, seal: count.seal.max(seal) };
         }

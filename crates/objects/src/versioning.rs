@@ -1,6 +1,27 @@
-//! Whether a bucket keeps versions.
+//! Whether a bucket keeps versions, and what they are called.
+//!
+//! Invariant: a write that begins after a change of versioning has been answered goes by the new setting, through
+//! whichever gateway. The change seals every shard, and a write reads its key's entry first, with the seal.
+//!
+//! A plain write reads nothing, and wins by its stamp even if it reached one replica only. So before the first change,
+//! **all three** replicas of each shard are [fenced](cobble_model::shard_move::SWAPS_ONLY) against plain writes, and tell
+//! the latest stamp that they hold. Every version is stamped above that.
 
+use std::{fmt, str::FromStr, sync::Arc, time::Duration};
+
+use cobble_model::{
+    BucketId, Format, Key, Kind, Watermark,
+    mutation::rule,
+    versions::{self, Number},
+};
+use data_encoding::HEXLOWER;
+use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
+
+use crate::{Acl, Bucket, Error, Objects, Result, Tag, deletion::State};
+
+/// How long a member waits for each of a shard's three replicas.
+const FENCE_LIMIT: Duration = Duration::from_secs(5);
 
 /// A bucket that has had either never goes back to having none.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -8,4 +29,136 @@ pub enum Versioning {
     Enabled,
     /// Old versions stay, and each new one is the null version.
     Suspended,
+}
+
+/// A bucket that has one writes its objects only by swaps.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Fence {
+    /// The set of shards that is fenced. Whoever knows of a later set knows of the fence too.
+    pub set: BucketId,
+    /// No plain write is stamped above it, once the bucket has versioning.
+    pub floor: Watermark,
+}
+
+/// All that can change in a version.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Amendment {
+    pub tags: Vec<Tag>,
+    pub acl: Acl,
+}
+
+pub(crate) type History = versions::History<Amendment>;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum VersionId {
+    /// The one version of a key that was made while versioning was not enabled.
+    Null,
+    Numbered(Number),
+}
+
+impl VersionId {
+    pub(crate) fn of(number: Number, history: &History) -> Self {
+        if history.null == Some(number) { Self::Null } else { Self::Numbered(number) }
+    }
+
+    /// The number of the version that has this id, if there can be one.
+    pub(crate) fn number(self, history: &History) -> Option<Number> {
+        match self {
+            Self::Null => history.null,
+            Self::Numbered(number) => Some(number).filter(|_| history.null != Some(number)),
+        }
+    }
+}
+
+impl fmt::Display for VersionId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match *self {
+            Self::Null => f.write_str("null"),
+            Self::Numbered(number) => f.write_str(&HEXLOWER.encode(&<[u8; 16]>::from(number))),
+        }
+    }
+}
+
+impl FromStr for VersionId {
+    type Err = Error;
+
+    fn from_str(text: &str) -> Result<Self, Error> {
+        let bytes = || <[u8; 16]>::try_from(HEXLOWER.decode(text.as_bytes()).ok()?).ok();
+        if text == "null" { Ok(Self::Null) } else { Ok(Self::Numbered(bytes().ok_or(Error::NotAVersionId)?.into())) }
+    }
+}
+
+impl Bucket {
+    pub fn versioning(&self) -> Option<Versioning> {
+        self.settings.versioning
+    }
+
+    /// Whether a write of this key must keep its versions. Only one set of shards would tell a writer that.
+    pub(crate) fn is_fenced_against(&self, key: &Key) -> bool {
+        self.fence.is_some() && key.kind() == Kind::OBJECT && rule("fence_follows_the_bucket")
+    }
+}
+
+impl Objects {
+    /// `bucket` is the record in force. The first change needs all the bucket's replicas, and later ones a quorum.
+    pub async fn set_versioning(&self, bucket: &Bucket, versioning: Versioning) -> Result<Arc<Bucket>> {
+        self.require_format(Format::ACCOUNTS_AND_VERSIONS)?;
+        let fenced = match bucket.versioning() {
+            None => Some(self.raise_fence(bucket).await?),
+            Some(_) => None,
+        };
+        let change = |held: &mut Bucket| {
+            if held.versioning().is_none() {
+                match fenced.as_ref().filter(|fenced| fenced.shards == held.shards && held.moving.is_none()) {
+                    Some(fenced) => held.fence = fenced.fence,
+                    None => return,
+                }
+            }
+            if held.versioning() != Some(versioning) {
+                take_step(&mut held.state);
+                held.settings.versioning = Some(versioning);
+            }
+        };
+        let changed = self.change_bucket(bucket, change).await?;
+        if !changed.exists() {
+            return Err(Error::NoSuchBucket);
+        } else if changed.versioning().is_none() {
+            return Err(Error::StillMoving);
+        }
+        // Also if nothing has changed, since whoever made the change may have failed here.
+        let seal = changed.seal_of_shards(changed.state.step());
+        let sealing = changed.shards().iter().filter(|_| rule("change_of_versioning_seals_the_shards"));
+        try_join_all(sealing.map(|&shard| self.cluster.seal_shard(shard, changed.shards.prefix, seal))).await?;
+        Ok(Arc::new(changed))
+    }
+
+    /// Returns the record under which the shards were fenced, with the floor that was learned.
+    async fn raise_fence(&self, bucket: &Bucket) -> Result<Bucket> {
+        if !self.can_move(bucket) && rule("fence_needs_all_three") {
+            return Err(Error::VersioningNeedsAllReplicas);
+        }
+        let begin = |held: &mut Bucket| {
+            if held.moving.is_none() && held.versioning().is_none() {
+                take_step(&mut held.state);
+                held.fence = Some(Fence { set: held.shards.prefix, floor: Watermark::default() });
+            }
+        };
+        let begun = self.change_bucket(bucket, begin).await?;
+        if begun.versioning().is_some() || !begun.exists() {
+            return Ok(begun);
+        } else if begun.moving.is_some() {
+            return Err(Error::StillMoving);
+        }
+        let (set, seal) = (begun.shards.prefix, begun.seal_of_shards(begun.state.step()));
+        let floors =
+            try_join_all(begun.shards().iter().map(|&shard| self.cluster.fence(shard, set, seal, FENCE_LIMIT)));
+        let floor = floors.await?.into_iter().try_fold(Watermark::default(), |most, floor| Some(most.max(floor?)));
+        Ok(Bucket { fence: Some(Fence { set, floor: floor.ok_or(Error::VersioningNeedsAllReplicas)? }), ..begun })
+    }
+}
+
+/// An attempt to delete the bucket that is under way fails.
+fn take_step(state: &mut State) {
+    state.fail(state.step());
+    state.take_step();
 }

@@ -23,6 +23,9 @@ pub enum Error {
     /// The write or edit was not made, and never will be.
     #[error("the bucket is moving to other shards; send the request again")]
     Moved,
+    /// The bucket's objects are written only by swaps that keep their versions. Nothing was written.
+    #[error("the bucket is being given versioning; send the request again")]
+    Fenced,
     /// The write with this stamp, or the edit of this version, may yet take effect in the shard that its bucket is leaving.
     #[error("the bucket moved to other shards during the request; send the request again")]
     MovedMeanwhile(Stamp),

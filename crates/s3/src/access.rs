@@ -9,12 +9,13 @@
 
 use std::sync::Arc;
 
-use cobble_objects::{Access, Acl, Bucket, Error, INLINE_LIMIT, Object};
+use cobble_objects::{Access, Acl, Bucket, Error, INLINE_LIMIT, Object, VersionId};
 
 use crate::{
     call::Call,
     error::{Refusal, Result},
     rules::policy::{AccessRequest, Effect, Policy},
+    versions,
 };
 
 pub(crate) const MAX_KEY_BYTES: usize = 1024;
@@ -60,6 +61,28 @@ impl Action {
     pub(crate) const DELETE_TAGS: Self = Self { name: "s3:DeleteObjectTagging", need: Need::Write };
     pub(crate) const ABORT: Self = Self { name: "s3:AbortMultipartUpload", need: Need::Add };
     pub(crate) const LIST_PARTS: Self = Self { name: "s3:ListMultipartUploadParts", need: Need::Add };
+
+    const GET_VERSION: Self = Self { name: "s3:GetObjectVersion", need: Need::Read };
+
+    /// What each action on an object becomes where the request names a version.
+    const ON_VERSIONS: [(Self, Self); 7] = [
+        (Self::GET, Self::GET_VERSION),
+        (Self::GET_TAGS, Self { name: "s3:GetObjectVersionTagging", need: Need::Read }),
+        (Self::GET_ACL, Self { name: "s3:GetObjectVersionAcl", need: Need::Read }),
+        (Self::PUT_TAGS, Self { name: "s3:PutObjectVersionTagging", need: Need::Write }),
+        (Self::PUT_ACL, Self { name: "s3:PutObjectVersionAcl", need: Need::ReadAndWrite }),
+        (Self::DELETE_TAGS, Self { name: "s3:DeleteObjectVersionTagging", need: Need::Write }),
+        // As in S3, whoever may write cannot thereby destroy what versioning has kept.
+        (Self::DELETE, Self { name: "s3:DeleteObjectVersion", need: Need::Own }),
+    ];
+
+    /// In a bucket that has never had versioning, the null version is just the object.
+    pub(crate) fn on_version(self, bucket: &Bucket, version: Option<VersionId>) -> Self {
+        if version.is_none_or(|id| id == VersionId::Null && bucket.versioning().is_none()) {
+            return self;
+        }
+        Self::ON_VERSIONS.into_iter().find(|(plain, _)| *plain == self).map_or(self, |(_, on_version)| on_version)
+    }
 
     /// An action on the bucket's own settings.
     pub(crate) const fn administer(name: &'static str) -> Self {
@@ -145,7 +168,7 @@ impl Call<'_> {
         let opens = |acl| heeds_acls && acl != Acl::Private && (acl != Acl::AuthenticatedRead || caller.is_some());
         let has_need = match action.need {
             Need::Find | Need::List => rights.read || opens(bucket.settings.acl),
-            Need::Read => rights.read || (action == Action::GET && opens(object_acl)),
+            Need::Read => rights.read || ([Action::GET, Action::GET_VERSION].contains(&action) && opens(object_acl)),
             Need::Add | Need::Write => rights.write || (heeds_acls && bucket.settings.acl == Acl::PublicReadWrite),
             Need::ReadAndWrite => rights.read && rights.write,
             Need::Own => false,
@@ -156,7 +179,8 @@ impl Call<'_> {
     /// Refuses a caller who may do this to no key of the bucket, before the body that names the keys is read.
     pub(crate) async fn check_standing(&self, name: &str, action: Action) -> Result<()> {
         let has_some = |bucket: &Bucket| {
-            let allows = |policy: Arc<Policy>| policy.allows_somewhere(self.caller(), action.name);
+            let names = [action.name, action.on_version(bucket, Some(VersionId::Null)).name];
+            let allows = |policy: Arc<Policy>| names.iter().any(|name| policy.allows_somewhere(self.caller(), name));
             Ok(self.is_granted(bucket, action, Acl::Private)? || self.context.rules.policy(bucket)?.is_some_and(allows))
         };
         self.bucket_if(name, has_some).await.map(drop)
@@ -196,19 +220,24 @@ impl Call<'_> {
 
     /// The object that the request is about.
     pub(crate) async fn object(&self, bucket: &str, action: Action, key: &str) -> Result<(Arc<Bucket>, Object)> {
-        self.find(bucket, action, key, EXPECTED_OWNER).await
+        self.find(bucket, action, (key, self.version()?), EXPECTED_OWNER).await
     }
 
     /// The object that the request copies from.
-    pub(crate) async fn source(&self, bucket: &str, key: &str) -> Result<(Arc<Bucket>, Object)> {
-        self.find(bucket, Action::GET, key, "x-amz-source-expected-bucket-owner").await
+    pub(crate) async fn source(
+        &self,
+        bucket: &str,
+        key: &str,
+        version: Option<VersionId>,
+    ) -> Result<(Arc<Bucket>, Object)> {
+        self.find(bucket, Action::GET, (key, version), "x-amz-source-expected-bucket-owner").await
     }
 
     async fn find(
         &self,
         name: &str,
         action: Action,
-        key: &str,
+        (key, version): (&str, Option<VersionId>),
         expected: &'static str,
     ) -> Result<(Arc<Bucket>, Object)> {
         // Before the object is read, since a key must not learn what exists outside its scope.
@@ -218,22 +247,29 @@ impl Call<'_> {
         let mut bucket = self.context.bucket(&self.payer, name).await?;
         let (admission, mut is_current) = (&self.context.admission, false);
         loop {
+            let action = action.on_version(&bucket, version);
             // Only the object's own ACL can still open it, and its entry must be fetched to see that.
             if !self.may(&bucket, action, Some(key))? {
                 admission.charge(&self.payer, 0).await?;
             }
-            let found = self.objects().get(&bucket, key).await;
+            let found = self.objects().get_version(&bucket, key, version).await;
             let was_replaced = matches!(found, Err(Error::BucketReplaced));
             match found {
                 Err(Error::BucketReplaced) if !is_current => {}
                 Err(error) => return Err(error.into()),
                 Ok(_) if !self.expects_owner(&bucket, expected) => return Err(denied()),
-                Ok(Some(object)) if self.judge(&bucket, action, Some(key), object.attributes.acl)? => {
+                Ok(Some(object))
+                    if !object.summary.is_marker
+                        && self.judge(&bucket, action, Some(key), object.attributes.acl)? =>
+                {
                     return Ok((bucket, object));
                 }
                 // Whether a key exists is a secret from those who could neither read nor list it.
-                Ok(None) if self.may(&bucket, action, Some(key))? || self.may(&bucket, Action::LIST, None)? => {
-                    return Err(refusal!(NoSuchKey, "The specified key does not exist."));
+                Ok(found)
+                    if found.as_ref().is_none_or(|it| it.summary.is_marker)
+                        && (self.may(&bucket, action, Some(key))? || self.may(&bucket, Action::LIST, None)?) =>
+                {
+                    return Err(versions::absence(version, found.map(|marker| marker.summary))?);
                 }
                 // The same whatever was found, or the wait would tell that secret.
                 Ok(_) => admission.owe(&self.payer, INLINE_LIMIT as u64),

@@ -121,8 +121,13 @@ mod tests {
 
     #[test]
     fn conditions_follow_the_rfc() {
-        let summary =
-            Summary { size: 0, etag: Default::default(), modified: cobble_objects::Date::from_micros(10_000_500) };
+        let summary = Summary {
+            size: 0,
+            etag: Default::default(),
+            modified: cobble_objects::Date::from_micros(10_000_500),
+            version: cobble_objects::VersionId::Null,
+            is_marker: false,
+        };
         let weak_in_list = format!("\"other\", W/{OURS}");
         for (sent, outcome) in [
             (&[("if-match", OURS), ("if-unmodified-since", BEFORE)][..], Proceed),

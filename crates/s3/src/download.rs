@@ -27,6 +27,7 @@ use crate::{
     encryption::{self, CustomerKey},
     error::{Refusal, Result},
     headers::header_value,
+    versions,
 };
 
 /// Enough for most responses, so that the map is allocated once.
@@ -71,6 +72,7 @@ impl Call<'_> {
         let mut headers = HeaderMap::with_capacity(TYPICAL_HEADERS);
         headers.insert(header::ETAG, etag_header(summary.etag)?);
         headers.insert(header::LAST_MODIFIED, header_value(http_date(summary.modified))?);
+        versions::add_to_headers(versions::shown(bucket, summary.version), &mut headers)?;
         attributes::add_to_headers(attributes, &mut headers)?;
         match conditions::OF_READ.check(&self.headers, summary) {
             Outcome::Proceed => {}
@@ -78,7 +80,9 @@ impl Call<'_> {
             Outcome::Failed => return Err(refusal!(PreconditionFailed, "A condition of the request does not hold.")),
         }
         headers.insert(header::ACCEPT_RANGES, HeaderValue::from_static("bytes"));
-        attributes::add_expiry(bucket, key, summary, &attributes.tags, &mut headers);
+        if !self.query.has("versionId") {
+            attributes::add_expiry(bucket, key, summary, &attributes.tags, &mut headers);
+        }
         customer_key.iter().try_for_each(|key| key.add_to_headers(&mut headers))?;
 
         let piece = match wanted.part {

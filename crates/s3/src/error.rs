@@ -36,6 +36,13 @@ impl Refusal {
         Self(error)
     }
 
+    /// The same again, for another item of a batch.
+    pub(crate) fn repeated(&self) -> Self {
+        let mut error = S3Error::with_message(self.0.code().clone(), self.0.message().unwrap_or_default().to_owned());
+        error.set_status_code(self.status());
+        Self(error)
+    }
+
     pub(crate) fn status(&self) -> StatusCode {
         self.0.status_code().unwrap_or(StatusCode::INTERNAL_SERVER_ERROR)
     }
@@ -57,6 +64,7 @@ impl From<Error> for Refusal {
         let code = match error {
             Error::NoSuchBucket => S3ErrorCode::NoSuchBucket,
             Error::NoSuchKey => S3ErrorCode::NoSuchKey,
+            Error::NoSuchVersion => S3ErrorCode::NoSuchVersion,
             Error::NoSuchAccessKey => S3ErrorCode::InvalidAccessKeyId,
             Error::NoSuchAccount | Error::NameTaken(_) | Error::NameShared(..) | Error::BadKey(_) => {
                 S3ErrorCode::InvalidArgument
@@ -79,10 +87,12 @@ impl From<Error> for Refusal {
             Error::Contended | Error::ChangedTooOften | Error::Cluster(ClusterError::Overloaded) => {
                 S3ErrorCode::SlowDown
             }
-            Error::NoSuchSite(_) => S3ErrorCode::InvalidArgument,
-            Error::BucketReplaced | Error::StillMoving | Error::ReplicaAway | Error::Cluster(_) => {
-                S3ErrorCode::ServiceUnavailable
-            }
+            Error::NoSuchSite(_) | Error::NotAVersionId => S3ErrorCode::InvalidArgument,
+            Error::BucketReplaced
+            | Error::StillMoving
+            | Error::ReplicaAway
+            | Error::VersioningNeedsAllReplicas
+            | Error::Cluster(_) => S3ErrorCode::ServiceUnavailable,
         };
         Self(S3Error::with_message(code, message))
     }

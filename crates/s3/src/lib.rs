@@ -39,6 +39,7 @@ mod settings;
 mod standing;
 mod strict;
 mod unsupported;
+mod versions;
 mod xml_text;
 
 pub use http::Server;

@@ -3,7 +3,7 @@
 
 use hyper::{HeaderMap, Method};
 
-use crate::{call::Query, error::Result};
+use crate::error::Result;
 
 /// The feature that a header asks for, if Cobble lacks it.
 fn missing_feature(method: &Method, name: &str, value: &[u8]) -> Option<&'static str> {
@@ -28,17 +28,11 @@ fn missing_feature(method: &Method, name: &str, value: &[u8]) -> Option<&'static
     })
 }
 
-pub(crate) fn check(method: &Method, headers: &HeaderMap, query: &Query) -> Result<()> {
+pub(crate) fn check(method: &Method, headers: &HeaderMap) -> Result<()> {
     for (name, value) in headers {
         if let Some(feature) = missing_feature(method, name.as_str(), value.as_bytes()) {
             return Err(refusal!(NotImplemented, "{feature} are not supported; leave out the header {name}."));
         }
     }
-    check_version(query.get("versionId"))
-}
-
-/// In a bucket without versioning, every object's one version is called `null`.
-pub(crate) fn check_version(version: Option<&str>) -> Result<()> {
-    require!(matches!(version, None | Some("null")), NotImplemented, "Object versions are not supported.");
     Ok(())
 }

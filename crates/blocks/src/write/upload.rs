@@ -227,9 +227,15 @@ impl Upload {
     pub async fn redirect(&self, key: Key) -> Result<Self> {
         let upload = self.claims.blocks.begin_upload(key, self.salt);
         let placed: Vec<BlockRef> = self.claims.placed.lock().keys().copied().collect();
-        let claim = upload.claim().await?;
-        upload.claims.note(&self.claims.blocks.adopt(&placed, &claim, BlockHome::Same).await?, &claim);
+        upload.keep(&placed).await?;
         Ok(upload)
+    }
+
+    /// Keeps blocks that are stored already, each where it is.
+    pub async fn keep(&self, blocks: &[BlockRef]) -> Result<()> {
+        let claim = self.claim().await?;
+        self.claims.note(&self.claims.blocks.adopt(blocks, &claim, BlockHome::Same).await?, &claim);
+        Ok(())
     }
 
     /// Writes the entry, which may name any block that [`Self::put`] or [`Self::adopt`] has returned.
@@ -258,7 +264,7 @@ impl Upload {
             Some(heard) if !blocks.table.has_grown_old(&heard) => heard,
             _ => blocks.table.ask(key).await?,
         }
-        .cleared_above(least)?;
+        .cleared_above(key, least)?;
         // As in S3, of two uploads that overlap the one that ends last wins, so the stamp has the time of the end.
         let stamp = |heard: Heard| {
             let latest = heard.time.saturating_add(heard.asked_at.elapsed().as_micros() as u64);
@@ -266,7 +272,7 @@ impl Upload {
         };
         self.claims.renew_through(stamp(heard).time).await?;
         if blocks.table.has_grown_old(&heard) {
-            heard = blocks.table.ask(key).await?.cleared_above(least)?;
+            heard = blocks.table.ask(key).await?.cleared_above(key, least)?;
         }
         let stamp = stamp(heard);
         self.claims.renew_through(stamp.time).await?;

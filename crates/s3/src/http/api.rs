@@ -21,7 +21,7 @@ use crate::{
     error::{Refusal, Result},
     http::{Exchange, bucket_in_host},
     intake::MAX_BODY,
-    ops::{absent, acl, bucket, copy, documents, list, multipart, object, tags},
+    ops::{absent, acl, bucket, copy, delete, documents, list, multipart, object, tags},
 };
 
 /// A signed chunk is held in memory until its signature is verified. SDKs send 64 KiB to 1 MiB.
@@ -113,6 +113,7 @@ operations! {
         list_buckets(ListBucketsInput) -> ListBucketsOutput;
         get_bucket_location(GetBucketLocationInput) -> GetBucketLocationOutput;
         get_bucket_versioning(GetBucketVersioningInput) -> GetBucketVersioningOutput;
+        put_bucket_versioning(PutBucketVersioningInput) -> PutBucketVersioningOutput;
         get_bucket_request_payment(GetBucketRequestPaymentInput) -> GetBucketRequestPaymentOutput;
     }
     object {
@@ -120,6 +121,8 @@ operations! {
         get_object(GetObjectInput) -> GetObjectOutput;
         head_object(HeadObjectInput) -> HeadObjectOutput;
         get_object_attributes(GetObjectAttributesInput) -> GetObjectAttributesOutput;
+    }
+    delete {
         delete_object(DeleteObjectInput) -> DeleteObjectOutput;
         delete_objects(DeleteObjectsInput) -> DeleteObjectsOutput;
     }

@@ -33,7 +33,7 @@ use crate::{
     access::MAX_KEY_BYTES,
     admission::Payer,
     attributes::{MAX_OBJECT_TAGS, tags_from_xml},
-    call::{Call, Context, Query},
+    call::{Call, Context},
     dates::from_timestamp,
     error::{Refusal, Result},
     headers::{header_name, header_value, location, text},
@@ -293,7 +293,7 @@ pub(super) async fn upload(
     exchange.hold(context.admission.enter(&payer, length).await?);
 
     let call = Call::plain(context, payer, signing_key, client.source(&request.headers), headers);
-    unsupported::check(&Method::POST, &call.headers, &Query::default())?;
+    unsupported::check(&Method::POST, &call.headers)?;
     operations::check_form(request.uri.query(), &request.headers, &call.headers)?;
     let mut destination = Destination::new(&call, &bucket, &key).await?;
     let summary = destination.store(&call, Claims::read(&call.headers)?, file).await?;

@@ -150,6 +150,9 @@ impl Shared {
         if let Some(status) = response.extensions_mut().remove::<StatusCode>() {
             *response.status_mut() = status;
         }
+        if let Some(crate::ops::OwnBody(bytes)) = response.extensions_mut().remove() {
+            *response.body_mut() = bytes.into();
+        }
         if !consent.is_empty() {
             response.headers_mut().extend(consent);
             response.headers_mut().append(VARY, HeaderValue::from_static(CORS_VARIES_BY));
@@ -165,7 +168,7 @@ impl Shared {
         let (payer, key) = identify(&self.context, client, signer).await?;
         // The length is the one that HTTP enforces, and not one that the request merely claims.
         exchange.hold(self.context.admission.enter(&payer, body.size_hint().exact()).await?);
-        unsupported::check(&head.method, &head.headers, &query)?;
+        unsupported::check(&head.method, &head.headers)?;
         let source = client.source(&head.headers);
         if let Some(read) = PlainRead::recognise(&self.context, &head, &query) {
             let mut response =

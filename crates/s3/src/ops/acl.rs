@@ -170,7 +170,9 @@ pub(crate) async fn put_object_acl(call: &Call<'_>, input: PutObjectAclInput) ->
     let (acl, grants) = requested(call, &bucket.owner, input.access_control_policy).await?.ok_or_else(missing)?;
     require!(grants.is_empty(), NotImplemented, "Grants of single objects are not supported; use a bucket policy.");
     require!(call.may_set_acl(&bucket, acl)?, AccessDenied, "The bucket blocks public ACLs.");
-    call.objects().edit(&bucket, &input.key, object, |attributes| attributes.acl = acl).await?;
+    call.objects()
+        .edit_version(&bucket, (&input.key, call.version()?), object, |attributes| attributes.acl = acl)
+        .await?;
     reply(PutObjectAclOutput::default())
 }
 

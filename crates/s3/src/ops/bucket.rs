@@ -9,6 +9,7 @@ use crate::{
     admission::COST_OF_LOOKUP,
     call::{Call, cost_of_documents},
     dates::timestamp,
+    versions::STATUSES,
     xml_text,
 };
 
@@ -93,8 +94,26 @@ pub(crate) async fn get_bucket_versioning(
     call: &Call<'_>,
     input: GetBucketVersioningInput,
 ) -> Reply<GetBucketVersioningOutput> {
-    call.current_bucket(&input.bucket, Action::administer("s3:GetBucketVersioning")).await?;
-    reply(GetBucketVersioningOutput::default())
+    let bucket = call.current_bucket(&input.bucket, Action::administer("s3:GetBucketVersioning")).await?;
+    let status = STATUSES.into_iter().find(|(_, versioning)| bucket.versioning() == Some(*versioning));
+    let status = status.map(|(name, _)| BucketVersioningStatus::from_static(name));
+    reply(GetBucketVersioningOutput { status, ..Default::default() })
+}
+
+pub(crate) async fn put_bucket_versioning(
+    call: &Call<'_>,
+    input: PutBucketVersioningInput,
+) -> Reply<PutBucketVersioningOutput> {
+    let bucket = call.current_bucket(&input.bucket, Action::administer("s3:PutBucketVersioning")).await?;
+    let VersioningConfiguration { status, mfa_delete, .. } = input.versioning_configuration;
+    let needs_no_factor = mfa_delete.is_none_or(|mfa| mfa.as_str() == MFADelete::DISABLED);
+    require!(needs_no_factor, NotImplemented, "Second factors are not supported.");
+    let status = STATUSES.into_iter().find(|(name, _)| status.as_ref().is_some_and(|it| it.as_str() == *name));
+    let (_, versioning) = status.ok_or_else(|| refusal!(MalformedXML, "The status is Enabled or Suspended."))?;
+    // Each change is gossiped to every node, and is charged as any other change of the settings is.
+    call.objects().charge_change(&bucket)?;
+    call.objects().set_versioning(&bucket, versioning).await?;
+    reply(PutBucketVersioningOutput::default())
 }
 
 pub(crate) async fn get_bucket_request_payment(

@@ -3,10 +3,10 @@
 
 use std::{ops::Range, sync::Arc};
 
-use cobble_objects::{Bucket, Field, Object};
+use cobble_objects::{Bucket, Field, Object, VersionId};
 use hyper::StatusCode;
 use s3s::{
-    S3Response,
+    S3ErrorCode, S3Response,
     dto::{
         self, ChecksumType, CopyObjectInput, CopyObjectOutput, CopyObjectResult, CopyPartResult, CopySource,
         UploadPartCopyInput, UploadPartCopyOutput,
@@ -29,7 +29,7 @@ use crate::{
     encryption::{self, CustomerKey},
     error::{Refusal, Result},
     intake::Claims,
-    unsupported,
+    versions,
 };
 
 /// A copy that moves no bytes still holds the list of the object's blocks, of 256 bytes for each MiB.
@@ -38,6 +38,8 @@ const BYTES_PER_LISTED_BYTE: u64 = 4096;
 struct Source<'a> {
     bucket: Arc<Bucket>,
     key: &'a str,
+    /// The one that the request names.
+    version: Option<VersionId>,
     object: Object,
     customer_key: Option<CustomerKey>,
 }
@@ -46,12 +48,15 @@ async fn source<'a>(call: &Call<'_>, named: &'a CopySource) -> Result<Source<'a>
     let CopySource::Bucket { bucket, key, version_id } = named else {
         return Err(refusal!(NotImplemented, "Access points are not supported."));
     };
-    unsupported::check_version(version_id.as_deref())?;
-    let (bucket, object) = call.source(bucket, key).await?;
+    let version = versions::parse(version_id.as_deref())?;
+    let (bucket, object) = call.source(bucket, key, version).await.map_err(|refusal| match refusal.0.code() {
+        S3ErrorCode::MethodNotAllowed => refusal!(InvalidRequest, "A delete marker cannot be copied."),
+        _ => refusal,
+    })?;
     let holds = conditions::OF_COPY.check(&call.headers, &object.summary) == Outcome::Proceed;
     require!(holds, PreconditionFailed, "A condition on the source does not hold.");
     let customer_key = encryption::OF_SOURCE.unlock(&call.headers, object.attributes.encryption)?;
-    Ok(Source { bucket, key, object, customer_key })
+    Ok(Source { bucket, key, version, object, customer_key })
 }
 
 fn replaces(directive: Option<&str>) -> Result<bool> {
@@ -61,7 +66,7 @@ fn replaces(directive: Option<&str>) -> Result<bool> {
 
 pub(crate) async fn copy_object(call: &Call<'_>, input: CopyObjectInput) -> Reply<CopyObjectOutput> {
     let mut destination = Destination::new(call, &input.bucket, &input.key).await?;
-    let Source { bucket, key, object, customer_key } = source(call, &input.copy_source).await?;
+    let Source { bucket, key, version, object, customer_key } = source(call, &input.copy_source).await?;
     let new_fields = replaces(call.header("x-amz-metadata-directive"))?;
     let new_tags = replaces(call.header("x-amz-tagging-directive"))?;
     let held_algorithm = object.attributes.checksum.as_ref().map(|checksum| checksum.algorithm);
@@ -70,7 +75,8 @@ pub(crate) async fn copy_object(call: &Call<'_>, input: CopyObjectInput) -> Repl
 
     let redirect = destination.attributes.fields.iter().find(|(field, _)| *field == Field::WebsiteRedirect).cloned();
     let changes = new_fields || new_tags || new_bytes || redirect.is_some() || input.storage_class.is_some();
-    let is_onto_itself = (bucket.id, key) == (destination.bucket.id, destination.key);
+    let is_onto_itself = (bucket.id, key) == (destination.bucket.id, destination.key)
+        && version.and_then(|id| versions::shown(&bucket, id)).is_none();
     require!(changes || !is_onto_itself, InvalidRequest, "Copying an object onto itself must change something.");
     if !new_fields {
         let kept = object.attributes.fields.iter().filter(|(field, _)| *field != Field::WebsiteRedirect);
@@ -79,7 +85,7 @@ pub(crate) async fn copy_object(call: &Call<'_>, input: CopyObjectInput) -> Repl
     if !new_tags {
         // Tags can be read from the copy, so they come along only for a caller who may read them.
 
-        let may_read = call.may(&bucket, Action::GET_TAGS, Some(key))?;
+        let may_read = call.may(&bucket, Action::GET_TAGS.on_version(&bucket, version), Some(key))?;
         destination.attributes.tags = if may_read { object.attributes.tags.clone() } else { Vec::new() };
     }
 
@@ -106,7 +112,8 @@ pub(crate) async fn copy_object(call: &Call<'_>, input: CopyObjectInput) -> Repl
         ..Default::default()
     };
     let copy_object_result = Some(with_checksum!(result, &checksum, summary.etag.parts));
-    let output = CopyObjectOutput { copy_object_result, ..Default::default() };
+    let copy_source_version_id = versions::shown(&bucket, object.summary.version);
+    let output = CopyObjectOutput { copy_object_result, copy_source_version_id, ..Default::default() };
     Ok(S3Response::with_headers(output, destination.headers(&summary)?))
 }
 
@@ -134,8 +141,9 @@ pub(crate) async fn upload_part_copy(call: &Call<'_>, input: UploadPartCopyInput
     let result =
         CopyPartResult { e_tag: etag(part.etag), last_modified: Some(timestamp(part.modified)), ..Default::default() };
     let copy_part_result = Some(with_checksum!(result, &part.segment.checksum, 0));
+    let copy_source_version_id = versions::shown(&source.bucket, source.object.summary.version);
     Ok(S3Response::with_headers(
-        UploadPartCopyOutput { copy_part_result, ..Default::default() },
+        UploadPartCopyOutput { copy_part_result, copy_source_version_id, ..Default::default() },
         destination.headers()?,
     ))
 }

@@ -4,7 +4,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use cobble_objects::{Acl, Bucket, Document, Format, Rule};
+use cobble_objects::{Acl, Bucket, Document, Format};
 use hyper::StatusCode;
 use s3s::dto::*;
 
@@ -14,7 +14,12 @@ use crate::{
     attributes::{MAX_BUCKET_TAGS, tags_from_xml},
     call::Call,
     error::{Refusal, Result},
-    rules::{cors, from_xml, lifecycle, policy::Policy, to_xml, website},
+    rules::{
+        cors, from_xml,
+        lifecycle::{self, Lifecycle},
+        policy::Policy,
+        to_xml, website,
+    },
 };
 
 /// S3's limit for a policy. Every node keeps every document in memory, so it applies to the others too.
@@ -50,7 +55,7 @@ async fn change(
     bucket: &str,
     document: Document,
     text: Option<Bytes>,
-    lifecycle: Vec<Rule>,
+    lifecycle: Lifecycle,
 ) -> Result<Arc<Bucket>> {
     let action = match (document, &text) {
         (Document::Policy, None) => "s3:DeleteBucketPolicy",
@@ -67,7 +72,7 @@ async fn change(
         settings.documents.remove(&document);
         settings.documents.extend(text.clone().map(|text| (document, text)));
         if document == Document::Lifecycle {
-            settings.lifecycle = lifecycle.clone();
+            Lifecycle { rules: settings.lifecycle, version_rules: settings.version_rules } = lifecycle.clone();
         }
     });
     Ok(configured.await?)
@@ -86,7 +91,7 @@ fn check_fit(call: &Call<'_>, bucket: &Bucket, document: Document, text: &[u8]) 
 }
 
 async fn set<T: Default>(call: &Call<'_>, bucket: &str, document: Document, text: Option<Bytes>) -> Reply<T> {
-    change(call, bucket, document, text, Vec::new()).await?;
+    change(call, bucket, document, text, Lifecycle::default()).await?;
     reply(T::default())
 }
 
@@ -118,6 +123,9 @@ pub(crate) async fn put_bucket_lifecycle_configuration(
 ) -> Reply<PutBucketLifecycleConfigurationOutput> {
     let mut configuration = input.lifecycle_configuration.unwrap_or_default();
     let rules = lifecycle::interpret(&mut configuration.rules)?;
+    if !rules.version_rules.is_empty() {
+        call.objects().require_format(Format::ACCOUNTS_AND_VERSIONS)?;
+    }
     let bucket = change(call, &input.bucket, Document::Lifecycle, Some(to_xml(&configuration)?), rules).await?;
     call.objects().tidy_soon(bucket);
     reply(PutBucketLifecycleConfigurationOutput::default())

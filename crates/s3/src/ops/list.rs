@@ -2,15 +2,17 @@
 
 use std::sync::Arc;
 
-use cobble_objects::{Bucket, ListRequest, Page, Summary};
+use cobble_objects::{Bucket, ListRequest, ListedVersion, Page, Summary};
 use data_encoding::BASE64URL_NOPAD;
 use s3s::dto::{
-    CommonPrefix, EncodingType, ListMultipartUploadsInput, ListMultipartUploadsOutput, ListObjectVersionsInput,
-    ListObjectVersionsOutput, ListObjectsInput, ListObjectsOutput, ListObjectsV2Input, ListObjectsV2Output,
-    MultipartUpload, Object, ObjectStorageClass, ObjectVersion, ObjectVersionStorageClass, Owner, StorageClass,
+    CommonPrefix, DeleteMarkerEntry, EncodingType, ListMultipartUploadsInput, ListMultipartUploadsOutput,
+    ListObjectVersionsInput, ListObjectVersionsOutput, ListObjectsInput, ListObjectsOutput, ListObjectsV2Input,
+    ListObjectsV2Output, MultipartUpload, Object, ObjectStorageClass, ObjectVersion, ObjectVersionStorageClass, Owner,
+    StorageClass,
 };
+use s3s::{S3Response, xml};
 
-use super::{Reply, STORAGE_CLASS, etag, multipart, page_size, reply, size};
+use super::{OwnBody, Reply, STORAGE_CLASS, etag, multipart, page_size, reply, size};
 use crate::{
     access::{Action, MAX_KEY_BYTES},
     admission::Permit,
@@ -18,10 +20,11 @@ use crate::{
     dates::timestamp,
     error::Result,
     headers::encode_path,
-    xml_text,
+    rules::to_xml,
+    versions, xml_text,
 };
 
-const NULL_VERSION: &str = "null";
+const XML_DECLARATION: &[u8] = br#"<?xml version="1.0" encoding="UTF-8"?>"#;
 
 /// Clients skip past a key by adding a character to it.
 const MAX_PARAMETER: usize = MAX_KEY_BYTES + char::MAX.len_utf8();
@@ -179,20 +182,37 @@ pub(crate) async fn list_object_versions(
 ) -> Reply<ListObjectVersionsOutput> {
     let after = input.key_marker.as_deref();
     let listing = Listing::new(call, &input.bucket, Action::LIST_VERSIONS, after, input.max_keys).await?;
-    let page = listing.objects(call).await?;
-    let version = |Object { key, e_tag, size, last_modified, owner, .. }| ObjectVersion {
-        key,
-        e_tag,
-        size,
-        last_modified,
-        owner,
-        version_id: Some(NULL_VERSION.into()),
-        is_latest: Some(true),
-        storage_class: Some(ObjectVersionStorageClass::from_static(STORAGE_CLASS)),
-        ..Default::default()
-    };
-    let objects = listing.contents(&page, Some(call.owner(&listing.bucket).await?));
-    reply(ListObjectVersionsOutput {
+    let after_version = versions::parse(input.version_id_marker.as_deref().filter(|id| !id.is_empty()))?;
+    let has_key = !listing.request.after.is_empty();
+    require!(has_key || after_version.is_none(), InvalidArgument, "A version id marker needs a key marker.");
+    let listed = call.objects().list_versions(&listing.bucket, listing.request.clone(), after_version).await?;
+    let (page, owner) = (charged(call, listed.page), Some(call.owner(&listing.bucket).await?));
+    let mut items = Vec::new();
+    let mut writer = xml::Serializer::new(&mut items);
+    for (key, ListedVersion { summary, is_current, .. }) in &page.items {
+        let (key, owner, is_latest) = (listing.show(key), owner.clone(), Some(*is_current));
+        let (version_id, last_modified) = (Some(summary.version.to_string()), Some(timestamp(summary.modified)));
+        let written = if summary.is_marker {
+            writer.content("DeleteMarker", &DeleteMarkerEntry { key, owner, is_latest, version_id, last_modified })
+        } else {
+            writer.content(
+                "Version",
+                &ObjectVersion {
+                    key,
+                    owner,
+                    is_latest,
+                    version_id,
+                    last_modified,
+                    e_tag: etag(summary.etag),
+                    size: size(summary.size),
+                    storage_class: Some(ObjectVersionStorageClass::from_static(STORAGE_CLASS)),
+                    ..Default::default()
+                },
+            )
+        };
+        written.map_err(|error| refusal!(InternalError, "{error}"))?;
+    }
+    let rest = to_xml(&ListObjectVersionsOutput {
         name: Some(input.bucket),
         prefix: listing.prefix(),
         delimiter: listing.delimiter(),
@@ -202,11 +222,15 @@ pub(crate) async fn list_object_versions(
         encoding_type: input.encoding_type,
         is_truncated: Some(page.next.is_some()),
         next_key_marker: listing.next(&page),
-        next_version_id_marker: page.next.as_ref().map(|_| NULL_VERSION.into()),
-        versions: objects.map(|objects| objects.into_iter().map(version).collect()),
+        next_version_id_marker: listed.next_version.map(|id| id.to_string()),
         common_prefixes: listing.common_prefixes(&page),
         ..Default::default()
-    })
+    })?;
+    // `s3s` would put all markers before all versions, and clients take their order from the answer's.
+    let (start, end) = rest.split_at(rest.iter().rposition(|&byte| byte == b'<').unwrap_or_default());
+    let mut response = S3Response::new(ListObjectVersionsOutput::default());
+    response.extensions.insert(OwnBody([XML_DECLARATION, start, &items, end].concat().into()));
+    Ok(response)
 }
 
 pub(crate) async fn list_multipart_uploads(

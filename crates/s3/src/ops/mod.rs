@@ -5,6 +5,7 @@ pub(crate) mod acl;
 mod add_only;
 pub(crate) mod bucket;
 pub(crate) mod copy;
+pub(crate) mod delete;
 pub(crate) mod documents;
 pub(crate) mod list;
 pub(crate) mod multipart;
@@ -20,6 +21,10 @@ use s3s::{
 use crate::{call::Call, error::Result};
 
 type Reply<T> = Result<S3Response<T>>;
+
+/// Among a response's extensions, it takes the place of the body that `s3s` has made.
+#[derive(Clone)]
+pub(crate) struct OwnBody(pub bytes::Bytes);
 
 /// The most items in one page of any listing.
 const MAX_PAGE: i32 = 1000;

@@ -307,6 +307,7 @@ pub(crate) async fn complete_multipart_upload(
         bucket: Some(input.bucket),
         key: Some(input.key),
         e_tag: etag(summary.etag),
+        version_id: crate::versions::shown_as_new(&summary),
         checksum_type: kind,
         ..Default::default()
     };

@@ -1,10 +1,10 @@
-//! Storing, reading and deleting objects.
+//! Storing and reading objects.
 
 use std::sync::Arc;
 
 use bytes::Bytes;
-use cobble_objects::{Acl, Attributes, Bucket, Condition, Summary};
-use futures::{Stream, StreamExt, stream};
+use cobble_objects::{Acl, Attributes, Bucket, Summary};
+use futures::Stream;
 use hyper::{HeaderMap, header};
 use s3s::{S3Response, dto::*};
 
@@ -14,23 +14,18 @@ use super::{
     etag, page_size, reply, size,
 };
 use crate::{
-    access::{Action, MAX_KEY_BYTES, denied},
+    access::{Action, MAX_KEY_BYTES},
     attributes,
     call::Call,
     checksum, conditions,
-    dates::{from_timestamp, timestamp},
+    dates::timestamp,
     download::{Download, Wanted, etag_header},
     encryption::{self, CustomerKey},
     error::Result,
     headers::{header_name, header_value},
     intake::{self, Claims, Intake},
-    strict::grammar::MAX_BATCH,
-    unsupported, xml_text,
+    versions, xml_text,
 };
-
-/// A batch goes all at once, and takes a trip or two. Beside as much other work it goes this many at a time, which
-/// takes a trip more and lets a client send eight batches side by side before the node is crowded.
-const DELETES_WHEN_BUSY: usize = MAX_BATCH / 2;
 
 /// The response headers that a request may choose, each by a parameter such as `response-expires`.
 const OVERRIDABLE: [&str; 6] =
@@ -91,6 +86,7 @@ impl<'a> Destination<'a> {
     pub(crate) fn headers(&self, summary: &Summary) -> Result<HeaderMap> {
         let mut headers = HeaderMap::new();
         headers.insert(header::ETAG, etag_header(summary.etag)?);
+        versions::add_to_headers(versions::shown_as_new(summary), &mut headers)?;
         attributes::add_expiry(&self.bucket, self.key, summary, &self.attributes.tags, &mut headers);
         self.customer_key.iter().try_for_each(|key| key.add_to_headers(&mut headers))?;
         if let Some(checksum) = &self.attributes.checksum {
@@ -142,7 +138,7 @@ pub(crate) async fn get_object_attributes(
     call: &Call<'_>,
     input: GetObjectAttributesInput,
 ) -> Reply<GetObjectAttributesOutput> {
-    let (_, object) = call.object(&input.bucket, Action::GET, &input.key).await?;
+    let (bucket, object) = call.object(&input.bucket, Action::GET, &input.key).await?;
     encryption::OF_OBJECT.unlock(&call.headers, object.attributes.encryption)?;
     let names = || input.object_attributes.iter().flat_map(|names| names.as_str().split(','));
     let wants = |wanted: &str| names().any(|name| name.trim() == wanted);
@@ -173,67 +169,11 @@ pub(crate) async fn get_object_attributes(
     reply(GetObjectAttributesOutput {
         checksum,
         object_parts,
+        version_id: versions::shown(&bucket, object.summary.version),
         e_tag: etag(object.summary.etag).filter(|_| wants(ObjectAttributes::ETAG)),
         last_modified: Some(timestamp(object.summary.modified)),
         object_size: size(object.summary.size).filter(|_| wants(ObjectAttributes::OBJECT_SIZE)),
         storage_class: wants(ObjectAttributes::STORAGE_CLASS).then(|| StorageClass::from_static(STORAGE_CLASS)),
         ..Default::default()
     })
-}
-
-pub(crate) async fn delete_object(call: &Call<'_>, input: DeleteObjectInput) -> Reply<DeleteObjectOutput> {
-    let bucket = call.bucket(&input.bucket, Action::DELETE, Some(&input.key)).await?;
-    let condition = call.condition(&bucket, &input.key, conditions::of_change(&call.headers)?)?;
-    call.objects().delete_if(&bucket, &input.key, &condition).await?;
-    reply(DeleteObjectOutput::default())
-}
-
-fn condition_of(object: &ObjectIdentifier) -> Condition {
-    Condition {
-        matches: object.e_tag.as_ref().map(|etag| conditions::etags(etag.as_strong().unwrap_or_default())),
-        size: object.size.map(|size| size as u64),
-        modified: object.last_modified_time.clone().map(from_timestamp),
-        differs_from: None,
-    }
-}
-
-pub(crate) async fn delete_objects(call: &Call<'_>, input: DeleteObjectsInput) -> Reply<DeleteObjectsOutput> {
-    let Delete { objects, quiet } = input.delete;
-    for object in &objects {
-        require!(object.key.len() <= MAX_KEY_BYTES, KeyTooLongError, "A key may have {MAX_KEY_BYTES} bytes.");
-        unsupported::check_version(object.version_id.as_deref())?;
-    }
-    let may = |bucket: &Bucket, object: &ObjectIdentifier| call.may(bucket, Action::DELETE, Some(&object.key));
-    let may_any = |bucket: &Bucket| objects.iter().try_fold(false, |any, object| Ok(any || may(bucket, object)?));
-    let bucket = &call.bucket_if(&input.bucket, may_any).await?;
-
-    let admission = &call.context.admission;
-    let is_busy = admission.weight_beside(&call.payer) >= MAX_BATCH;
-    let at_once = objects.len().min(if is_busy { DELETES_WHEN_BUSY } else { MAX_BATCH });
-    let _turn = admission.admit_many(&call.payer, at_once)?;
-    let delete = |object: ObjectIdentifier| async move {
-        let result = async {
-            may(bucket, &object)?.then_some(()).ok_or_else(denied)?;
-            let condition = call.condition(bucket, &object.key, condition_of(&object))?;
-            Result::<_>::Ok(call.objects().delete_if(bucket, &object.key, &condition).await?)
-        };
-        let result = result.await;
-        (object, result)
-    };
-    let results: Vec<_> = stream::iter(objects).map(delete).buffered(at_once).collect().await;
-    let none_succeeded = results.iter().all(|(object, result)| result.is_err() && condition_of(object).is_none());
-    let (mut deleted, mut errors) = (Vec::new(), Vec::new());
-    for (ObjectIdentifier { key, version_id, .. }, result) in results {
-        match result {
-            Ok(()) => deleted.push(DeletedObject { key: Some(key), version_id, ..Default::default() }),
-            // Clients retry a request that failed, but often overlook the failures inside one that succeeded.
-            Err(refusal) if none_succeeded || refusal.status().is_server_error() => return Err(refusal),
-            Err(refusal) => {
-                let (code, message) = (Some(refusal.0.code().as_str().into()), refusal.0.message().map(Into::into));
-                errors.push(Error { code, message, key: Some(key), version_id });
-            }
-        }
-    }
-    let deleted = Some(deleted).filter(|_| quiet != Some(true));
-    reply(DeleteObjectsOutput { deleted, errors: Some(errors), ..Default::default() })
 }

@@ -2,8 +2,11 @@
 
 use std::collections::BTreeSet;
 
-use cobble_objects::{Expiry, Rule};
-use s3s::dto::{ExpirationStatus, LifecycleExpiration, LifecycleRule, LifecycleRuleAndOperator, LifecycleRuleFilter};
+use cobble_objects::{Expiry, Rule, VersionRule};
+use s3s::dto::{
+    ExpirationStatus, LifecycleExpiration, LifecycleRule, LifecycleRuleAndOperator, LifecycleRuleFilter,
+    NoncurrentVersionExpiration,
+};
 
 use crate::{
     attributes::{MAX_OBJECT_TAGS, tags_from_xml},
@@ -12,11 +15,19 @@ use crate::{
 };
 
 const MAX_ID: usize = 255;
+const MAX_NEWER_VERSIONS: u32 = 100;
+
+/// What a lifecycle document means.
+#[derive(Clone, Default)]
+pub(crate) struct Lifecycle {
+    pub rules: Vec<Rule>,
+    pub version_rules: Vec<VersionRule>,
+}
 
 /// Checks the rules, names those that have no id, and returns the ones that are enabled.
-pub(crate) fn interpret(rules: &mut [LifecycleRule]) -> Result<Vec<Rule>> {
+pub(crate) fn interpret(rules: &mut [LifecycleRule]) -> Result<Lifecycle> {
     require!(!rules.is_empty(), MalformedXML, "Give at least one rule.");
-    let (mut ids, mut enabled) = (BTreeSet::new(), Vec::new());
+    let (mut ids, mut enabled) = (BTreeSet::new(), Lifecycle::default());
     for (number, rule) in (1..).zip(rules) {
         let id = rule.id.get_or_insert_with(|| format!("unnamed-rule-{number}"));
         let is_fit = id.len() <= MAX_ID && !id.contains(char::is_control);
@@ -25,9 +36,12 @@ pub(crate) fn interpret(rules: &mut [LifecycleRule]) -> Result<Vec<Rule>> {
             InvalidArgument,
             "A rule needs its own id, of up to {MAX_ID} bytes."
         );
-        let interpreted = interpret_one(rule.clone())?;
+        let (interpreted, of_versions) = interpret_one(rule.clone())?;
         match rule.status.as_str() {
-            ExpirationStatus::ENABLED => enabled.push(interpreted),
+            ExpirationStatus::ENABLED => {
+                enabled.rules.push(interpreted);
+                enabled.version_rules.extend(of_versions);
+            }
             ExpirationStatus::DISABLED => {}
             _ => return Err(refusal!(MalformedXML, "A rule's status is Enabled or Disabled.")),
         }
@@ -39,14 +53,40 @@ fn days(days: i32) -> Result<u32> {
     days.try_into().ok().filter(|&days| days > 0).ok_or_else(|| refusal!(InvalidArgument, "Days must be at least 1."))
 }
 
-fn expiry(expiration: LifecycleExpiration) -> Result<Expiry> {
-    require!(expiration.expired_object_delete_marker != Some(true), NotImplemented, "Versions are not supported.");
-    match (expiration.days, expiration.date.map(from_timestamp)) {
-        (Some(count), None) => Ok(Expiry::AfterDays(days(count)?)),
-        (None, Some(time)) if time == time.rounded_up_to_midnight() => Ok(Expiry::At(time)),
-        (None, Some(_)) => Err(refusal!(InvalidArgument, "An expiry date must be at midnight UTC.")),
-        _ => Err(refusal!(MalformedXML, "An expiration has either days or a date.")),
+fn expiry(expiration: LifecycleExpiration) -> Result<Option<Expiry>> {
+    match (expiration.days, expiration.date.map(from_timestamp), expiration.expired_object_delete_marker) {
+        (None, None, Some(_)) => Ok(None),
+        (Some(count), None, None | Some(false)) => Ok(Some(Expiry::AfterDays(days(count)?))),
+        (None, Some(time), None | Some(false)) if time == time.rounded_up_to_midnight() => Ok(Some(Expiry::At(time))),
+        (None, Some(_), None | Some(false)) => {
+            Err(refusal!(InvalidArgument, "An expiry date must be at midnight UTC."))
+        }
+        _ => Err(refusal!(MalformedXML, "An expiration has either days, a date, or ExpiredObjectDeleteMarker.")),
     }
+}
+
+fn version_rule(
+    rule: &Rule,
+    old: Option<NoncurrentVersionExpiration>,
+    removes_lone_markers: bool,
+) -> Result<Option<VersionRule>> {
+    require!(
+        !removes_lone_markers || rule.tags.is_empty(),
+        InvalidRequest,
+        "A delete marker has no tags to filter by."
+    );
+    let keep_days = old.as_ref().map(|old| days(old.noncurrent_days.unwrap_or(0))).transpose()?;
+    let keep_newest = old.and_then(|old| old.newer_noncurrent_versions).map_or(Ok(0), u32::try_from);
+    let keep_newest = keep_newest.ok().filter(|&count| count <= MAX_NEWER_VERSIONS);
+    let keep_newest = keep_newest
+        .ok_or_else(|| refusal!(InvalidArgument, "A rule keeps up to {MAX_NEWER_VERSIONS} newer versions."))?;
+    let filter = Rule { expiry: None, abort_after_days: None, ..rule.clone() };
+    Ok((keep_days.is_some() || removes_lone_markers).then_some(VersionRule {
+        filter,
+        keep_days,
+        keep_newest,
+        removes_lone_markers,
+    }))
 }
 
 /// Every form of filter, as the most general one.
@@ -63,7 +103,9 @@ fn filter(prefix: Option<String>, filter: Option<LifecycleRuleFilter>) -> Result
     Ok(filter.and.unwrap_or(single))
 }
 
-fn interpret_one(rule: LifecycleRule) -> Result<Rule> {
+fn interpret_one(rule: LifecycleRule) -> Result<(Rule, Option<VersionRule>)> {
+    let (old, of_markers) =
+        (rule.noncurrent_version_expiration, rule.expiration.as_ref().and_then(|it| it.expired_object_delete_marker));
     let filter = filter(rule.prefix, rule.filter)?;
     let size = |size: Option<i64>| {
         size.map(u64::try_from).transpose().map_err(|_| refusal!(InvalidArgument, "A size cannot be negative."))
@@ -75,17 +117,19 @@ fn interpret_one(rule: LifecycleRule) -> Result<Rule> {
         tags: tags_from_xml(filter.tags.unwrap_or_default(), MAX_OBJECT_TAGS)?,
         larger_than: size(filter.object_size_greater_than)?,
         smaller_than: size(filter.object_size_less_than)?,
-        expiry: rule.expiration.map(expiry).transpose()?,
+        expiry: rule.expiration.map(expiry).transpose()?.flatten(),
         abort_after_days: abort_after.map(days).transpose()?,
     };
-    require!(rule.expiry.is_some() || rule.abort_after_days.is_some(), InvalidRequest, "A rule needs an action.");
+    let of_versions = version_rule(&rule, old, of_markers == Some(true))?;
+    let has_action = rule.expiry.is_some() || rule.abort_after_days.is_some() || of_versions.is_some();
+    require!(has_action || of_markers.is_some(), InvalidRequest, "A rule needs an action.");
     let by_prefix_alone = rule.tags.is_empty() && rule.larger_than.is_none() && rule.smaller_than.is_none();
     require!(
         rule.abort_after_days.is_none() || by_prefix_alone,
         InvalidRequest,
         "Uploads are filtered by prefix alone."
     );
-    Ok(rule)
+    Ok((rule, of_versions))
 }
 
 #[cfg(test)]
@@ -115,7 +159,7 @@ mod tests {
             let xml =
                 format!("<LifecycleConfiguration><Rule><Status>Enabled</Status>{rule}</Rule></LifecycleConfiguration>");
             let parsed = from_xml::<BucketLifecycleConfiguration>(xml.as_bytes());
-            if let Ok(rules) = parsed.and_then(|mut parsed| interpret(&mut parsed.rules)) {
+            if let Ok(Lifecycle { rules, .. }) = parsed.and_then(|mut parsed| interpret(&mut parsed.rules)) {
                 prop_assert_eq!(rules[0].prefix == "logs/", rule.contains("logs/"));
                 prop_assert_ne!(rules[0].expiry, Some(Expiry::AfterDays(0)));
             }

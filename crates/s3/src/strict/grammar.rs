@@ -100,6 +100,8 @@ pub(crate) static PUBLIC_ACCESS_BLOCK: Element = group(
     &[text("BlockPublicAcls"), text("IgnorePublicAcls"), text("BlockPublicPolicy"), text("RestrictPublicBuckets")],
 );
 
+pub(crate) static VERSIONING: Element = group("VersioningConfiguration", &[text("Status"), text("MfaDelete")]);
+
 pub(crate) static CORS: Element = group("CORSConfiguration", &[many(CORS_RULE)]);
 
 const CORS_RULE: Element = group(
@@ -130,8 +132,8 @@ const LIFECYCLE_RULE: Element = group(
         group("Expiration", &[integer("Days"), text("Date"), text("ExpiredObjectDeleteMarker")]),
         group("AbortIncompleteMultipartUpload", &[integer("DaysAfterInitiation")]),
         unsupported("Transition", "Transitions between storage classes"),
-        unsupported("NoncurrentVersionTransition", "Object versions"),
-        unsupported("NoncurrentVersionExpiration", "Object versions"),
+        unsupported("NoncurrentVersionTransition", "Transitions between storage classes"),
+        group("NoncurrentVersionExpiration", &[integer("NoncurrentDays"), integer("NewerNoncurrentVersions")]),
     ],
 );
 

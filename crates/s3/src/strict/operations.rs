@@ -104,6 +104,9 @@ const fn operation(
     Operation { name, method, target, parameters, headers, payload }
 }
 
+/// The changes that may name a version.
+const OF_A_VERSION: [&str; 4] = ["DeleteObject", "DeleteObjectTagging", "PutObjectAcl", "PutObjectTagging"];
+
 const PART: &[&str] = &["partNumber", "uploadId"];
 
 /// Of two that differ only in having a source, the one that has comes first.
@@ -142,6 +145,8 @@ pub(crate) static CHANGES: &[Operation] = &[
     operation("DeletePublicAccessBlock", ("DELETE", Bucket, &["publicAccessBlock"]), &[], EMPTY),
     operation("PutBucketTagging", ("PUT", Bucket, &["tagging"]), &[], setting(&grammar::TAGGING, "s3:PutBucketTagging")),
     operation("DeleteBucketTagging", ("DELETE", Bucket, &["tagging"]), &[], EMPTY),
+    operation("PutBucketVersioning", ("PUT", Bucket, &["versioning"]), &[],
+        setting(&grammar::VERSIONING, "s3:PutBucketVersioning")),
     operation("PutBucketWebsite", ("PUT", Bucket, &["website"]), &[], setting(&grammar::WEBSITE, "s3:PutBucketWebsite")),
     operation("DeleteBucketWebsite", ("DELETE", Bucket, &["website"]), &[], EMPTY),
 ];
@@ -162,8 +167,7 @@ pub(crate) fn identify(
         );
         require!(!value.contains(char::REPLACEMENT_CHARACTER), InvalidArgument, "{name} is not UTF-8.");
         let is_general = SIGNATURE_PARAMETERS.contains(&name) || stands_for_header(name) || name == "x-id";
-        // Every object has one version, `null`.
-        if !is_general && (name, value, target) != ("versionId", "null", Object) {
+        if !is_general && (name, target) != ("versionId", Object) {
             require!(
                 PART.contains(&name) || value.is_empty(),
                 NotImplemented,
@@ -181,6 +185,8 @@ pub(crate) fn identify(
         refusal!(NotImplemented, "{method} ?{own} is not supported for {target}. Nothing was changed.")
     })?;
     let name = operation.name;
+    let names_no_version = query.get("versionId").is_none_or(|id| id == "null");
+    require!(names_no_version || OF_A_VERSION.contains(&name), InvalidArgument, "{name} takes no version id.");
     require!(query.get("x-id").is_none_or(|id| id == name), InvalidRequest, "This is a {name}, whatever x-id says.");
     check_headers(name, operation.headers, headers)?;
     Ok(operation)

@@ -11,6 +11,7 @@ use cobble_model::{
     Content, Entry, Key, PartitionId, Stamp, Watermark,
     mutation::rule,
     verdict::{Holding, Verdict, Version, verdict},
+    versions::is_delete_marker,
 };
 use cobble_peers::Result;
 use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
@@ -19,7 +20,7 @@ use super::{Found, Votes, quorum::Fanout};
 use crate::{
     Table,
     replica::{
-        calls::{Page, PageRow, Range},
+        calls::{Page, PageRow, Range, ends_its_group},
         rows::{prefix_end, successor},
     },
 };
@@ -44,6 +45,8 @@ pub struct ListQuery {
     pub shows_tombstones: bool,
     /// Whether the shards will never change again.
     pub is_final: bool,
+    /// Whether delete markers count as tombstones.
+    pub hides_markers: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -83,7 +86,8 @@ impl Listed {
 
 impl Table {
     pub async fn list(self: &Arc<Self>, query: ListQuery) -> Result<Listing> {
-        let ListQuery { partitions, prefix, from, delimiter, limit, seal, shows_tombstones, is_final } = query;
+        let ListQuery { partitions, prefix, from, delimiter, limit, seal, shows_tombstones, is_final, hides_markers } =
+            query;
         // Three standard deviations over an even share.
         let share = (limit + 1).div_ceil(partitions.len().max(1));
         let rows = (share + 3 * share.isqrt() + 2).min(limit + 1);
@@ -98,7 +102,9 @@ impl Table {
             let last = items.values().take(limit).next_back().filter(|_| items.len() > limit).map(Listed::name);
             let behind = cursors.iter().filter(|(_, cursor)| last.is_none_or(|last| *cursor < last));
             let steps: Vec<_> = behind
-                .map(|(&shard, from)| self.list_shard(shard, Range { from: from.clone(), ..range.clone() }, is_final))
+                .map(|(&shard, from)| {
+                    self.list_shard(shard, Range { from: from.clone(), ..range.clone() }, is_final, hides_markers)
+                })
                 .collect();
             if steps.is_empty() || (limit == 0 && !items.is_empty()) {
                 break;
@@ -126,6 +132,7 @@ impl Table {
         shard: PartitionId,
         range: Range,
         is_final: bool,
+        hides_markers: bool,
     ) -> Result<(PartitionId, Listing)> {
         let votes = self.gather(shard, Fanout::Nearest, || range.clone()).await?;
         let cuts = votes.answers().filter_map(|page| page.cut.clone());
@@ -149,7 +156,10 @@ impl Table {
             .fold((0, Watermark::default()), |(seal, resolved), next| (seal.max(next.0), resolved.max(next.1)));
 
         let mut items: Vec<Listed> = Vec::new();
-        for (key, ends_group, Found { entry, .. }) in settled {
+        for (key, ends_group, Found { mut entry, .. }) in settled {
+            if let Some(entry) = entry.as_mut().filter(|_| hides_markers) {
+                entry.content.take_if(|content| is_delete_marker(&key.name, &content.head));
+            }
             let is_tombstone = entry.as_ref().is_some_and(|entry| entry.content.is_none());
             match (entry.and_then(|entry| Some((entry.stamp, entry.content?.head))), range.group(&key.name)) {
                 (_, Some(group)) if items.last().is_some_and(|item| item.name() == group) => {}
@@ -220,7 +230,7 @@ fn merge(votes: &Votes<Page>, range: &Range, cut: Option<&Bytes>) -> Vec<MergedR
             }
             Verdict::Absent | Verdict::Winner(_) | Verdict::Contradiction => None,
         };
-        let ends_group = group.is_some() && heads().any(|head| head.head.is_some());
+        let ends_group = group.is_some() && heads().any(|row| ends_its_group(&name, row.head.as_deref()));
         rows.push(MergedRow { name, agreed, ends_group });
     }
     rows

@@ -6,6 +6,7 @@ mod acknowledged;
 mod compare_and_set;
 mod decide;
 mod fast_write;
+mod fence;
 mod list;
 mod median;
 mod quorum;
@@ -85,5 +86,6 @@ impl Weighter<Key, Entry> for EntryBytes {
 pub(crate) fn routes(router: &mut Router<Table>) {
     acknowledged::routes(router);
     site_cache::routes(router);
+    fence::routes(router);
     tally::routes(router);
 }

@@ -63,7 +63,7 @@ impl Table {
     }
 
     /// The votes of all replicas that answer within `limit`, in a partition that is not moving.
-    async fn ask_all<Q: QuorumRequest>(
+    pub(super) async fn ask_all<Q: QuorumRequest>(
         self: &Arc<Self>,
         shard: PartitionId,
         request: Q,

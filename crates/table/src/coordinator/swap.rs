@@ -10,7 +10,7 @@ use bytes::Bytes;
 use cobble_model::{
     Ballot, Content, Entry, Key, Stamp, UploadId, Watermark,
     mutation::{reached, rule},
-    shard_move::{refuses_writes, turns_writes_away},
+    shard_move::{refuses_plain_writes, refuses_writes, turns_writes_away},
     swap::{Fate, Lineage},
     verdict::{Holding, Verdict, Version, verdict},
 };
@@ -42,6 +42,10 @@ pub struct Swap<'a> {
     pub test: Option<Test<'a>>,
     /// Whether the content names the blocks of the entry that it replaces, and no others.
     pub keeps_blocks: bool,
+    /// Whether a full disk takes it too, although it names other blocks.
+    pub frees_room: bool,
+    /// Whether it knows of its bucket's versions. Otherwise a [fence](cobble_model::shard_move::SWAPS_ONLY) turns it away.
+    pub passes_fence: bool,
     /// The stamps under which the content may be out already.
     pub attempts: Vec<Stamp>,
     /// What its stamp must pass.
@@ -75,7 +79,17 @@ pub enum Swapped {
 impl<'a> Swap<'a> {
     pub fn new(content: Option<Content>, test: Option<Test<'a>>) -> Self {
         let (attempts, least) = Default::default();
-        Self { content, test, keeps_blocks: false, attempts, least, shard: ShardIs::Current, is_outbid: false }
+        Self {
+            content,
+            test,
+            keeps_blocks: false,
+            frees_room: false,
+            passes_fence: false,
+            attempts,
+            least,
+            shard: ShardIs::Current,
+            is_outbid: false,
+        }
     }
 
     /// One that only finds out what has become of `attempts`.
@@ -262,6 +276,9 @@ impl<C: Fn(u64) -> F + Send + Sync, F: Future<Output = Result<()>> + Send> Decis
             self.swap.shard = ShardIs::Owner;
         }
         let outcome = self.outcome(&base);
+        if outcome.is_none() && !self.swap.passes_fence && refuses_plain_writes(base.seal, key.kind()) {
+            return Err(Error::Fenced.into());
+        }
         let is_settled = is_final || (base.is_chosen && base.lineage.has_passed(&self.swap.attempts));
         match outcome {
             Some(outcome) if is_settled && !(self.wants_body && base.lacks_body()) => {
@@ -296,7 +313,7 @@ impl<C: Fn(u64) -> F + Send + Sync, F: Future<Output = Result<()>> + Send> Decis
         let lineage =
             if outcome.is_none() { base.lineage.then(entry.stamp) } else { base.lineage.settled(entry.stamp) };
         self.swap.attempts.extend(outcome.is_none().then_some(entry.stamp));
-        let needs_room = outcome.is_none() && !self.swap.keeps_blocks;
+        let needs_room = outcome.is_none() && !self.swap.keeps_blocks && !self.swap.frees_room;
         let accept = || AcceptSwap {
             name: name.clone(),
             entry: entry.clone(),

@@ -7,7 +7,9 @@
 use std::{ops::ControlFlow, sync::Arc};
 
 use cobble_model::{
-    Content, Entry, Key, NodeId, Stamp, Watermark, mutant, mutation::rule, shard_move::turns_writes_away,
+    Content, Entry, Key, NodeId, Stamp, Watermark, mutant,
+    mutation::rule,
+    shard_move::{refuses_plain_writes, turns_writes_away},
 };
 use cobble_peers::{Error, Result};
 use tokio::time::Instant;
@@ -37,10 +39,12 @@ pub struct Heard {
 }
 
 impl Heard {
-    /// Fails if the write belongs in other shards. Otherwise its stamp will also pass `least`.
-    pub fn cleared_above(self, least: Watermark) -> Result<Self> {
+    /// Fails if the write belongs in other shards, or has to be a swap. Otherwise its stamp will also pass `least`.
+    pub fn cleared_above(self, key: &Key, least: Watermark) -> Result<Self> {
         if turns_writes_away(self.seal) {
             Err(Error::Moved)
+        } else if refuses_plain_writes(self.seal, key.kind()) {
+            Err(Error::Fenced)
         } else {
             Ok(Self { announced: self.announced.max(least), ..self })
         }
@@ -102,7 +106,7 @@ impl Table {
         if self.has_grown_old(&heard) {
             heard = Box::pin(self.ask(key)).await?;
         }
-        let heard = heard.cleared_above(least)?;
+        let heard = heard.cleared_above(key, least)?;
         self.store_after(&heard, key, Entry { stamp: heard.next_stamp(Stamp::writer(self.peers.random())), content })
             .await
     }

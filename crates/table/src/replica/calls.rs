@@ -436,7 +436,8 @@ impl QuorumRequest for CommitEdit {
     }
 }
 
-/// Names in order, tombstones included. Of the names that share a common prefix, none follow the first live one.
+/// Names in order, tombstones included. Of the names that share a common prefix, none follow the first that
+/// [ends its group](ends_its_group).
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Range {
     pub prefix: Bytes,
@@ -455,6 +456,11 @@ impl Range {
         let at = name.get(self.prefix.len()..)?.windows(delimiter.len()).position(|window| window == delimiter)?;
         Some(&name[..self.prefix.len() + at + delimiter.len()])
     }
+}
+
+/// Whether an entry is enough to show its common prefix.
+pub(crate) fn ends_its_group(name: &[u8], head: Option<&[u8]>) -> bool {
+    head.is_some_and(|head| !cobble_model::versions::is_delete_marker(name, head))
 }
 
 #[derive(Serialize, Deserialize)]

@@ -9,7 +9,7 @@ use cobble_model::{
     Epoch, Key, NodeId, Stamp,
     fast_write::{FastWriteState, copy_is_pending, is_fresh, reports_confirmed, speaks_alone, trace},
     mutation::rule,
-    shard_move::refuses_fast_writes,
+    shard_move::{refuses_fast_writes, refuses_plain_writes},
 };
 use cobble_peers::{
     Result,
@@ -187,7 +187,8 @@ async fn fast_write(
             node.asked(txn.held(&key), seal_of(txn, &key), txn.promised(&key), txn.state().partition(key.partition));
         let is_quiet = asked.held.is_none_or(|held| node.is_quiet(held, entry.stamp.time));
         let is_closed = is_closed(txn, &key, entry.stamp);
-        if is_quiet && !refuses_fast_writes(asked.seal) && entry.stamp.time > asked.past_unknown.max(asked.announced) {
+        let is_open = !refuses_fast_writes(asked.seal) && !refuses_plain_writes(asked.seal, key.kind());
+        if is_quiet && is_open && entry.stamp.time > asked.past_unknown.max(asked.announced) {
             let joined = txn.state().has_joined(key.partition).then_some(txn.state().partition(key.partition).joined);
             node.replica.fast_write_states.open(entry.stamp, joined);
             txn.merge(&key, &entry);

@@ -9,7 +9,7 @@ use cobble_peers::rpc::{Refusal, Router};
 
 use super::{
     Replica, SyncPriority, Txn,
-    calls::{At, Page, PageRow, Range, Voted},
+    calls::{At, Page, PageRow, Range, Voted, ends_its_group},
     rows::{self, Head},
     serve::attempt,
     swap::promised,
@@ -74,7 +74,7 @@ async fn page(replica: &Replica, prefix: &Key, range: &Range, resolved: Watermar
                 break 'scanning;
             }
             from = match range.group(&name) {
-                Some(group) if head.head.is_some() => rows::prefix_end(group),
+                Some(group) if ends_its_group(&name, head.head.as_deref()) => rows::prefix_end(group),
                 _ => rows::successor(&name),
             };
             let (suffix, Head { stamp, head, .. }) = (name.slice(range.prefix.len()..), head);

@@ -7,7 +7,7 @@ use cobble_model::{
     Entry, Key, NodeId, Stamp, Watermark,
     fast_write::FastWriteState,
     mutation::rule,
-    shard_move::refuses_writes,
+    shard_move::{refuses_plain_writes, refuses_writes},
     swap::Promised,
     verdict::{Holding, Version},
     watermarks::absence_kills,
@@ -240,6 +240,9 @@ async fn store(
         match source {
             // An acknowledgement would count on a greater entry that the copy of the shard may not have.
             Source::Writer if is_frozen(txn, &key) => return Err(Refusal::BelowWatermark),
+            Source::Writer if refuses_plain_writes(seal_of(txn, &key), key.kind()) => {
+                return Err(Refusal::BelowWatermark);
+            }
             Source::Eraser if entry.content.is_none() && !is_closed(txn, &key, entry.stamp) => txn.merge(&key, &entry),
             Source::Eraser => return Err(Refusal::BelowWatermark),
             Source::Copy { .. } => node.expect_copy(txn, &key, entry.stamp),

@@ -1,0 +1,326 @@
+//! Adding, deleting and tagging versions. Each request reads the key's head, [settles](Objects::settle) it, and takes
+//! effect at one [step](Objects::step). If another request's step comes first, it begins again.
+
+use std::{borrow::Cow, sync::Arc, time::Duration};
+
+use cobble_cluster::Upload;
+use cobble_model::{
+    Content, Key, Stamp, Watermark,
+    mutation::{reached, rule},
+    versions::{Number, Token},
+};
+use futures::future::try_join_all;
+use tokio::time::{Instant, timeout};
+
+use crate::{
+    Attributes, Bucket, Condition, Error, Etag, Object, Objects, Result, Summary, Usage, VersionId, Versioning,
+    archive::{Seen, Version},
+    body,
+    condition::Replaced,
+    names,
+    object::Head,
+    swap::Claims,
+    versioning::{Amendment, History},
+};
+
+/// How many versions one step deletes. The head lists them until the next step.
+const REMOVALS_IN_STEP: usize = 64;
+/// How long a request goes on while others' steps keep coming first. It is less than clients wait.
+const CONTENTION_TIMEOUT: Duration = Duration::from_secs(20);
+/// It makes this many attempts even so, since one on a large object may take longer than that.
+const MIN_ATTEMPTS: u32 = 3;
+/// Enough for an attempt over the longest links. Other proposers do not wait for a ballot that is 2 s ahead.
+const MAX_LEAD: Duration = Duration::from_millis(1900);
+
+/// What became of a version that was to be deleted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Removal {
+    Removed(Summary),
+    /// The request's condition does not hold for it.
+    Kept,
+    Absent,
+}
+
+/// How one attempt at a change ended.
+enum Attempt<T> {
+    Done(T),
+    /// The head must be read again, since it was renewed, say.
+    Again,
+    /// Another request's step came first.
+    Lost,
+}
+
+impl<T> Attempt<T> {
+    fn done_if(is_made: bool, outcome: T) -> Self {
+        if is_made { Self::Done(outcome) } else { Self::Lost }
+    }
+}
+
+impl Objects {
+    /// Repeats `attempt` on the key's latest head until it is done. Requests through this gateway take turns.
+    ///
+    /// Those through different gateways go by age. One that has lost sets its ballots in the future, and others' swaps
+    /// wait for that time, as in any contest of proposers. Otherwise a near site could keep a far one out for ever.
+    async fn change_versions<'k, T, F: Future<Output = Result<Attempt<T>>>>(
+        &self,
+        bucket: &Bucket,
+        key: &'k str,
+        attempt: impl Fn(Seen<'k>) -> F,
+    ) -> Result<T> {
+        let queue = self.queues.of(&bucket.archived_key(key, Number::default()));
+        let deadline = Instant::now() + CONTENTION_TIMEOUT;
+        let _turn = timeout(CONTENTION_TIMEOUT, queue.lock()).await.map_err(|_| Error::Contended)?;
+        let (mut bucket, began, mut lead) = (bucket.clone(), Instant::now(), Duration::ZERO);
+        for attempts in 1.. {
+            let seen = Seen { lead, age: began.elapsed(), ..self.read_head(&bucket, key).await? };
+            bucket = seen.bucket.clone();
+            match attempt(seen).await? {
+                Attempt::Done(outcome) => return Ok(outcome),
+                _ if Instant::now() > deadline && attempts > MIN_ATTEMPTS => break,
+                Attempt::Lost if rule("oldest_request_takes_the_next_step") => lead = MAX_LEAD.min(began.elapsed() / 2),
+                Attempt::Lost | Attempt::Again => {}
+            }
+        }
+        Err(Error::Contended)
+    }
+
+    fn token_after(&self, seen: &Seen<'_>) -> Token {
+        seen.next_token(Watermark::default(), self.now())
+    }
+
+    /// A PUT, or with `None` a DELETE, in a bucket that has a [fence](crate::versioning::Fence).
+    pub(crate) async fn replace_behind_fence(
+        self: &Arc<Self>,
+        bucket: &Bucket,
+        key: &Key,
+        (content, upload): (Option<Content>, Option<&Upload>),
+        condition: &Condition,
+    ) -> Result<Replaced> {
+        let fenced = match bucket.fence {
+            Some(_) => Cow::Borrowed(bucket),
+            None => Cow::Owned(self.record_that(bucket, |newer| newer.fence.is_some()).await?),
+        };
+        let key = &names::parse_object(&key.name)?;
+        let new = match content {
+            Some(content) => Version::decode(Stamp::default(), content)?.0,
+            None if names::is_fit(key) => self.delete_marker(),
+            // No such object can have been stored.
+            None => return condition.check(None).map(|()| Replaced::Plain(Stamp::default())),
+        };
+        let check = |seen: &Seen<'_>| {
+            let current = seen.current.as_ref().map(|(version, history)| version.summary(history.current, history));
+            condition.check(current.as_ref().filter(|summary| !summary.is_marker))
+        };
+        let made = self.add_version(&fenced, key, (new, upload.map_or(Claims::None, Claims::New)), check).await?;
+        Ok(made.map_or(Replaced::Plain(Stamp::default()), Replaced::Versioned))
+    }
+
+    /// Makes `new` the key's current version, if `check` passes the head that it replaces.
+    pub(crate) async fn add_version(
+        self: &Arc<Self>,
+        bucket: &Bucket,
+        key: &str,
+        (new, claims): (Version, Claims<'_>),
+        check: impl Fn(&Seen<'_>) -> Result<()>,
+    ) -> Result<Option<Summary>> {
+        let (new, check) = (&new, &check);
+        let attempt = |seen| async move {
+            check(&seen)?;
+            let new = Version { head: Head { modified: Some(self.now()), ..new.head.clone() }, body: new.body.clone() };
+            if seen.bucket.versioning().is_none() && seen.history().is_none_or(|it| *it == History::unversioned()) {
+                // The fence is up, but the attempt to enable versioning has not ended, or has failed.
+                let plain = Some(&new).filter(|new| !new.head.is_marker);
+                let outcome = (plain.map(|new| new.head.summary(Stamp::default())), false);
+                return Ok(Attempt::done_if(
+                    self.replace_head(&seen, plain.map(Version::content), claims).await?,
+                    outcome,
+                ));
+            }
+            // A full quota keeps nobody from deleting an object. Any other marker needs room, as an object does.
+            let mut room = self.reservation(bucket);
+            if new.head.is_marker && seen.current.as_ref().is_none_or(|(current, _)| current.head.is_marker) {
+                room.cover(Usage::of_entry(&seen.place, 0, new.head.metadata)).await?;
+            }
+            let is_null = seen.bucket.versioning() != Some(Versioning::Enabled);
+            if !self.settle(&seen, seen.history().is_some_and(|history| history.keeps_current(is_null))).await? {
+                return Ok(Attempt::Again);
+            }
+            let (token, random) = (self.token_after(&seen), self.cluster.random());
+            let history = match seen.history() {
+                Some(history) => history.pushed(token, random, is_null),
+                None => History::beginning(Number { time: token.time, random }, is_null, token),
+            };
+            // A null version that was never archived leaves nothing behind that would take room.
+            let frees_room = history.removed.iter().any(|&it| Some(it) != seen.history().map(|it| it.current));
+            let outcome = (Some(new.summary(history.current, &history)), frees_room);
+            Ok(Attempt::done_if(room.spend(self.step(&seen, Some((&new, history)), claims)).await?, outcome))
+        };
+        let (summary, frees_room) = self.change_versions(bucket, key, attempt).await?;
+        if frees_room {
+            self.follow_up(bucket, key).await;
+        }
+        Ok(summary)
+    }
+
+    pub(crate) fn delete_marker(&self) -> Version {
+        let head = Head { is_marker: true, ..Head::new(0, Etag::default(), &Attributes::default()) };
+        Version { head, body: body::encode(&Attributes::default(), None, &[], self.cluster.format()) }
+    }
+
+    /// Deletes versions of one key for good, each if `condition` holds for its index and itself. The outcomes are in
+    /// the order of `ids`.
+    pub async fn delete_versions(
+        &self,
+        bucket: &Bucket,
+        key: &str,
+        ids: &[VersionId],
+        condition: impl Fn(usize, &Object) -> bool + Sync,
+    ) -> Result<Vec<Removal>> {
+        self.note_request(bucket);
+        self.admit(self.remove_versions(bucket, key, ids, |index, object, _| condition(index, object))).await
+    }
+
+    pub(crate) async fn remove_versions(
+        &self,
+        bucket: &Bucket,
+        key: &str,
+        ids: &[VersionId],
+        condition: impl Fn(usize, &Object, &History) -> bool + Sync,
+    ) -> Result<Vec<Removal>> {
+        // Oldest first, so that no version is promoted only to be deleted.
+        let mut order: Vec<_> = ids.iter().copied().enumerate().collect();
+        order.sort_by_key(|(_, id)| *id);
+        let mut outcomes = vec![Removal::Absent; ids.len()];
+        for some in order.chunks(REMOVALS_IN_STEP) {
+            let mut left = some.to_vec();
+            while !left.is_empty() {
+                let removals =
+                    self.change_versions(bucket, key, |seen| self.try_removal(seen, &left, &condition)).await?;
+                let mut removals = removals.into_iter();
+                left.retain(|(index, _)| removals.next().flatten().map(|it| outcomes[*index] = it).is_none());
+            }
+        }
+        if outcomes.iter().any(|outcome| matches!(outcome, Removal::Removed(_))) {
+            self.follow_up(bucket, key).await;
+        }
+        Ok(outcomes)
+    }
+
+    /// A version without an outcome needs another attempt.
+    async fn try_removal(
+        &self,
+        seen: Seen<'_>,
+        ids: &[(usize, VersionId)],
+        condition: &(impl Fn(usize, &Object, &History) -> bool + Sync),
+    ) -> Result<Attempt<Vec<Option<Removal>>>> {
+        let seen = &seen;
+        let Some((current, history)) = &seen.current else {
+            return Ok(Attempt::Done(vec![Some(Removal::Absent); ids.len()]));
+        };
+        let judge = |(index, id): (usize, VersionId)| async move {
+            let Some(number) = id.number(history) else { return Result::<_>::Ok((Removal::Absent, None)) };
+            let Some(version) = self.version_under(seen, number).await? else { return Ok((Removal::Absent, None)) };
+            let object = seen.object(&version, number, history)?;
+            let holds = condition(index, &object, history);
+            Ok(if holds { (Removal::Removed(object.summary), Some(number)) } else { (Removal::Kept, None) })
+        };
+        let judged = try_join_all(ids.iter().copied().map(judge)).await?;
+        let outcomes: Vec<_> = judged.iter().map(|(outcome, _)| Some(*outcome)).collect();
+        let mut numbers: Vec<Number> = judged.iter().filter_map(|(_, number)| *number).collect();
+        numbers.dedup();
+        if numbers.is_empty() {
+            return self.unless_moved(seen, outcomes).await;
+        }
+        if !self.settle(seen, false).await? {
+            return Ok(Attempt::Again);
+        }
+        let token = self.token_after(seen);
+        if !numbers.contains(&history.current) {
+            let is_made = self.step(seen, Some((current, history.without(token, &numbers))), Claims::Kept).await?;
+            return Ok(Attempt::done_if(is_made, outcomes));
+        }
+        match self.newest_old(seen, &numbers).await? {
+            Some(next) => {
+                Ok(Attempt::done_if(self.promote(seen, history.promoted(token, &numbers, next)).await?, outcomes))
+            }
+            None if history.may_end(&numbers) => {
+                Ok(Attempt::done_if(self.step(seen, None, Claims::None).await?, outcomes))
+            }
+            None => {
+                let is_made = self.step(seen, Some((current, history.without(token, &numbers))), Claims::Kept).await?;
+                let of_old =
+                    judged.iter().map(|&(outcome, number)| (number != Some(history.current)).then_some(outcome));
+                Ok(Attempt::done_if(is_made, of_old.collect()))
+            }
+        }
+    }
+
+    /// For an answer that takes no step, and may rest on a version's absence from the archive.
+    async fn unless_moved<T>(&self, seen: &Seen<'_>, outcome: T) -> Result<Attempt<T>> {
+        let later = self.read_head(&seen.bucket, seen.key).await?;
+        let has_moved = |(seen, later): (&History, &History)| seen.may_have_promoted(later) || seen.null != later.null;
+        Ok(if seen.history().zip(later.history()).is_some_and(has_moved) {
+            Attempt::Again
+        } else {
+            Attempt::Done(outcome)
+        })
+    }
+
+    async fn promote(&self, seen: &Seen<'_>, history: History) -> Result<bool> {
+        reached("version_promoted");
+        let Some(version) = self.version_under(seen, history.current).await? else { return Ok(false) };
+        let upload = self.cluster.begin_short_upload(seen.bucket.object_key(seen.key), seen.bucket.salt());
+        let claim = async { Ok(upload.keep(&self.blocks_of_object(&version.body).await?).await?) };
+        match if rule("promoted_version_claims_its_blocks") { claim.await } else { Ok(()) } {
+            Err(Error::Cluster(cobble_cluster::Error::MissingBlock))
+                if self.read_head(&seen.bucket, seen.key).await?.head != seen.head =>
+            {
+                Ok(false)
+            }
+            Err(error) => Err(error),
+            Ok(()) => self.step(seen, Some((&version, history)), Claims::Promoted(&upload)).await,
+        }
+    }
+
+    /// Changes the tags or the ACL of the version with this id, or else of the current one, and returns its id.
+    pub(crate) async fn amend_version<'k>(
+        self: &Arc<Self>,
+        bucket: &Bucket,
+        (key, id): (&'k str, Option<VersionId>),
+        change: impl Fn(&mut Attributes),
+    ) -> Result<VersionId> {
+        let change = &change;
+        let attempt = |seen: Seen<'k>| async move {
+            let number = seen.history().and_then(|it| id.map_or(Some(it.current), |id| id.number(it)));
+            let Some((number, (current, history))) = number.zip(seen.current.as_ref()) else {
+                return Ok(Attempt::Done(None));
+            };
+            let Some(version) = self.version_under(&seen, number).await?.filter(|it| !it.head.is_marker) else {
+                return self.unless_moved(&seen, None).await;
+            };
+            let mut attributes = body::decode(&version.body)?.0;
+            change(&mut attributes);
+            let to = Amendment { tags: attributes.tags, acl: attributes.acl };
+            let amended = version.amended(&to)?;
+            let metadata = amended.head.metadata.saturating_sub(version.head.metadata);
+            let mut room = self.reserve(bucket, Usage { metadata, ..Usage::default() }).await?;
+            if !self.settle(&seen, false).await? {
+                return Ok(Attempt::Again);
+            }
+            let (token, is_old) = (self.token_after(&seen), number != history.current);
+            let next = if is_old {
+                (current, history.amending(token, number, to))
+            } else {
+                (&amended, history.settled(token))
+            };
+            let is_made = room.spend(self.step(&seen, Some(next), Claims::Kept)).await?;
+            Ok(Attempt::done_if(is_made, Some((VersionId::of(number, history), is_old))))
+        };
+        let absent = if id.is_some() { Error::NoSuchVersion } else { Error::NoSuchKey };
+        let (id, is_old) = self.change_versions(bucket, key, attempt).await?.ok_or(absent)?;
+        if is_old {
+            self.follow_up(bucket, key).await;
+        }
+        Ok(id)
+    }
+}

@@ -1,0 +1,213 @@
+//! Listing versions: the heads, then the archive, and then the heads again.
+//!
+//! Invariant: a version that exists all through a listing is shown exactly once. One that has entered the archive since
+//! its head was read is shown from the head. One that has left it for the head is noticed by the second look.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use cobble_cluster::Listed;
+use cobble_model::{Kind, mutation::reached, versions::Number};
+
+use crate::{
+    Bucket, Error, ListRequest, Objects, Page, Result, Summary, VersionId,
+    deletion::Shows,
+    names::{self, ARCHIVED},
+    object::Head,
+    scan::Scan,
+    versioning::History,
+};
+
+/// How often a page begins again because its very first key has had a version promoted.
+const ATTEMPTS: usize = 8;
+
+#[derive(Clone, Copy, Debug)]
+pub struct ListedVersion {
+    pub summary: Summary,
+    pub is_current: bool,
+    pub(crate) number: Number,
+    /// Of its key's head.
+    pub(crate) promotions: u32,
+}
+
+#[derive(Clone, Debug)]
+pub struct VersionPage {
+    /// By key, and then newest first.
+    pub page: Page<ListedVersion>,
+    /// If more follows a page that ends with a version: where in its key the next page starts. That holds even if the
+    /// version is deleted meanwhile, so it need not be the version's id.
+    pub next_version: Option<VersionId>,
+}
+
+/// What a page holds, in order.
+enum Item {
+    Version(String, ListedVersion),
+    Prefix(String),
+}
+
+/// A walk over the archive, which is begun only where a head has a history.
+struct Archive<'a> {
+    bucket: &'a Bucket,
+    scan: Scan<'a>,
+    fetched: VecDeque<Listed>,
+}
+
+impl Archive<'_> {
+    /// Adds the old versions of `key` that are below `below`, until `items` has `wanted`.
+    async fn add(
+        &mut self,
+        key: &str,
+        (history, below): (&History, Number),
+        items: &mut Vec<Item>,
+        wanted: usize,
+    ) -> Result<()> {
+        while items.len() < wanted {
+            if self.fetched.is_empty() {
+                self.scan.skip_to([&self.bucket.archived_key(key, below).name[..], &[0]].concat());
+                self.fetched = self.scan.take(wanted - items.len()).await?.into();
+            }
+            match self.fetched.front() {
+                None => break,
+                Some(Listed::Entry { key: place, stamp, head }) => {
+                    let (of, number) = names::parse_archived(&place.name)?;
+                    if of.as_str() > key {
+                        break;
+                    } else if of == key && number < below && history.shows(number) {
+                        let summary =
+                            Summary { version: VersionId::of(number, history), ..Summary::decode(head, *stamp)? };
+                        let promotions = history.promotions;
+                        items.push(Item::Version(of, ListedVersion { summary, is_current: false, number, promotions }));
+                    }
+                }
+                Some(other) if names::parse_object(other.name())?.as_str() > key => break,
+                Some(_) => {}
+            }
+            self.fetched.pop_front();
+        }
+        Ok(())
+    }
+}
+
+impl Objects {
+    /// With `after_version`, the older versions of the key `request.after` are listed too.
+    pub async fn list_versions(
+        &self,
+        bucket: &Bucket,
+        request: ListRequest,
+        after_version: Option<VersionId>,
+    ) -> Result<VersionPage> {
+        self.note_request(bucket);
+        for _ in 0..ATTEMPTS {
+            if let Some(page) = self.try_listing(bucket, &request, after_version).await? {
+                return Ok(page);
+            }
+        }
+        Err(Error::Contended)
+    }
+
+    async fn try_listing(
+        &self,
+        bucket: &Bucket,
+        request: &ListRequest,
+        after_version: Option<VersionId>,
+    ) -> Result<Option<VersionPage>> {
+        let scan = |kind| self.scan_bucket(bucket, kind, request.prefix.as_bytes()).with_delimiter(&request.delimiter);
+        let resumes = after_version.is_some() && request.roll_up(&request.after).is_none();
+        let mut heads = scan(Kind::OBJECT);
+        heads.skip_to(
+            bucket.prefix(Kind::OBJECT, &if resumes { request.after.clone().into() } else { request.start() }),
+        );
+        let second_look = heads.clone();
+        // One more than is wanted tells whether the page is the last.
+        let wanted = request.limit.saturating_add(1);
+        let listed = heads.take(wanted.saturating_add(resumes.into())).await?;
+        self.confirm(bucket, heads.step, Shows::an_object_if(!listed.is_empty())).await?;
+
+        let mut archive = Archive { bucket, scan: scan(ARCHIVED), fetched: VecDeque::new() };
+        let (mut items, mut histories, mut looked_at) = (Vec::new(), BTreeMap::new(), 0);
+        for item in listed {
+            if items.len() >= wanted {
+                break;
+            }
+            looked_at += 1;
+            let key = names::parse_object(item.name())?;
+            let Listed::Entry { stamp, head, .. } = item else {
+                items.push(Item::Prefix(key));
+                continue;
+            };
+            let head = Head::decode(&head)?;
+            let history = head.history.as_deref().cloned().unwrap_or_else(History::unversioned);
+            // If the null version that it names has gone, it is better to repeat versions than to skip some.
+            let marker = after_version.filter(|_| key == request.after).and_then(|id| match id {
+                VersionId::Null => history.null,
+                VersionId::Numbered(number) => Some(number),
+            });
+            if marker.is_none_or(|marker| history.current < marker) {
+                let (summary, number, promotions) = (head.summary(stamp), history.current, history.promotions);
+                items.push(Item::Version(key.clone(), ListedVersion { summary, is_current: true, number, promotions }));
+            }
+            if history.current != Number::default() {
+                let below = marker.map_or(history.current, |marker| marker.min(history.current));
+                archive.add(&key, (&history, below), &mut items, wanted).await?;
+                histories.insert(key, history);
+            }
+        }
+
+        let mut has_more = items.len() > request.limit;
+        items.truncate(request.limit);
+        if let Some(key) = first_promoted(second_look, looked_at, &histories).await? {
+            reached("version_listing_met_a_promotion");
+            items.retain(|(Item::Version(name, _) | Item::Prefix(name))| *name < key);
+            if items.is_empty() && request.limit > 0 {
+                return Ok(None);
+            }
+            has_more = true;
+        }
+        Ok(Some(page_of(items, has_more, bucket)))
+    }
+}
+
+/// The first of the keys whose archive may have lost a version to its head, since they had these histories.
+async fn first_promoted(
+    mut heads: Scan<'_>,
+    count: usize,
+    histories: &BTreeMap<String, History>,
+) -> Result<Option<String>> {
+    let Some(last) = histories.keys().next_back() else { return Ok(None) };
+    loop {
+        let listed = heads.take(count).await?;
+        for item in &listed {
+            let key = names::parse_object(item.name())?;
+            if let (Listed::Entry { head, .. }, Some(history)) = (item, histories.get(&key))
+                && Head::decode(head)?.history.is_some_and(|later| history.may_have_promoted(&later))
+            {
+                return Ok(Some(key));
+            } else if key >= *last {
+                return Ok(None);
+            }
+        }
+        if listed.len() < count {
+            return Ok(None);
+        }
+    }
+}
+
+fn page_of(items: Vec<Item>, has_more: bool, bucket: &Bucket) -> VersionPage {
+    let next_version = match items.last().filter(|_| has_more) {
+        Some(Item::Version(_, last)) if last.number == Number::default() && bucket.versioning().is_none() => {
+            Some(VersionId::Null)
+        }
+        Some(Item::Version(_, last)) => Some(VersionId::Numbered(last.number)),
+        _ => None,
+    };
+    let mut page = Page::new();
+    for item in items {
+        match item {
+            Item::Version(key, version) => page.items.push((key, version)),
+            Item::Prefix(prefix) => page.prefixes.push(prefix),
+        }
+    }
+    if has_more {
+        page.truncate_here();
+    }
+    VersionPage { page, next_version }
+}

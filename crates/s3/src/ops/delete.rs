@@ -1,0 +1,138 @@
+//! Deleting objects and versions, one at a time or in a batch.
+
+use std::collections::BTreeMap;
+
+use cobble_objects::{Bucket, Condition, Removal, Summary, VersionId};
+use futures::{StreamExt, stream};
+use s3s::dto::*;
+
+use super::{Reply, reply};
+use crate::{
+    access::{Action, MAX_KEY_BYTES, denied},
+    call::Call,
+    conditions,
+    dates::from_timestamp,
+    error::Result,
+    strict::grammar::MAX_BATCH,
+    versions,
+};
+
+/// A batch goes all at once, and takes a trip or two. Beside as much other work it goes this many at a time, which
+/// takes a trip more and lets a client send eight batches side by side before the node is crowded.
+const DELETES_WHEN_BUSY: usize = MAX_BATCH / 2;
+
+/// One thing to delete.
+struct Target {
+    key: String,
+    /// Otherwise the object is deleted, which under versioning only adds a delete marker.
+    version: Option<VersionId>,
+    condition: Condition,
+}
+
+impl Target {
+    fn is_allowed(&self, call: &Call<'_>, bucket: &Bucket) -> Result<bool> {
+        call.may(bucket, Action::DELETE.on_version(bucket, self.version), Some(&self.key))
+    }
+
+    fn check(&self, call: &Call<'_>, bucket: &Bucket) -> Result<()> {
+        self.is_allowed(call, bucket)?.then_some(()).ok_or_else(denied)?;
+        call.condition(bucket, &self.key, self.condition.clone()).map(drop)
+    }
+}
+
+fn condition_of(object: &ObjectIdentifier) -> Condition {
+    Condition {
+        matches: object.e_tag.as_ref().map(|etag| conditions::etags(etag.as_strong().unwrap_or_default())),
+        size: object.size.map(|size| size as u64),
+        modified: object.last_modified_time.clone().map(from_timestamp),
+        differs_from: None,
+    }
+}
+
+/// Deletes an object, or versions that are all of one key. Each outcome is the delete marker that was made or deleted,
+/// if any.
+async fn delete(call: &Call<'_>, bucket: &Bucket, targets: &[&Target]) -> Result<Vec<Result<Option<VersionId>>>> {
+    let marker = |summary: Summary| summary.is_marker.then_some(summary.version);
+    let (key, ids) = (&targets[0].key, targets.iter().filter_map(|target| target.version).collect::<Vec<_>>());
+    if ids.is_empty() {
+        return Ok(vec![Ok(call.objects().delete_if(bucket, key, &targets[0].condition).await?.and_then(marker))]);
+    }
+    let outcome = |removal| match removal {
+        Removal::Removed(summary) => Ok(marker(summary)),
+        Removal::Absent => Ok(None),
+        Removal::Kept => Err(refusal!(PreconditionFailed, "A condition of the request does not hold.")),
+    };
+    let holds = |index: usize, it: &cobble_objects::Object| targets[index].condition.check(Some(&it.summary)).is_ok();
+    Ok(call.objects().delete_versions(bucket, key, &ids, holds).await?.into_iter().map(outcome).collect())
+}
+
+pub(crate) async fn delete_object(call: &Call<'_>, input: DeleteObjectInput) -> Reply<DeleteObjectOutput> {
+    let target = Target { key: input.key, version: call.version()?, condition: conditions::of_change(&call.headers)? };
+    let bucket = call.bucket_if(&input.bucket, |bucket| target.is_allowed(call, bucket)).await?;
+    target.check(call, &bucket)?;
+    let marker = delete(call, &bucket, &[&target]).await?.pop().transpose()?.flatten();
+    reply(DeleteObjectOutput {
+        delete_marker: marker.map(|_| true),
+        version_id: marker.map(|id| id.to_string()).or_else(|| versions::shown(&bucket, target.version?)),
+        ..Default::default()
+    })
+}
+
+pub(crate) async fn delete_objects(call: &Call<'_>, input: DeleteObjectsInput) -> Reply<DeleteObjectsOutput> {
+    let Delete { objects, quiet } = input.delete;
+    let target = |object: ObjectIdentifier| {
+        require!(object.key.len() <= MAX_KEY_BYTES, KeyTooLongError, "A key may have {MAX_KEY_BYTES} bytes.");
+        Ok(Target {
+            condition: condition_of(&object),
+            version: versions::parse(object.version_id.as_deref())?,
+            key: object.key,
+        })
+    };
+    let targets = objects.into_iter().map(target).collect::<Result<Vec<_>>>()?;
+    let may_any = |bucket: &Bucket| targets.iter().try_fold(false, |any, it| Ok(any || it.is_allowed(call, bucket)?));
+    let bucket = &call.bucket_if(&input.bucket, may_any).await?;
+
+    // The versions of one key go together, since each would otherwise wait for the one before.
+    let (mut results, mut groups) = (Vec::new(), BTreeMap::<_, Vec<&Target>>::new());
+    for (index, target) in targets.iter().enumerate() {
+        match target.check(call, bucket) {
+            Ok(()) => groups.entry((&target.key, target.version.is_none().then_some(index))).or_default().push(target),
+            Err(refusal) => results.push((target, Err(refusal))),
+        }
+    }
+    let admission = &call.context.admission;
+    let is_busy = admission.weight_beside(&call.payer) >= MAX_BATCH;
+    let at_once = targets.len().min(if is_busy { DELETES_WHEN_BUSY } else { MAX_BATCH });
+    let _turn = admission.admit_many(&call.payer, at_once)?;
+    let groups: Vec<_> = groups.into_values().collect();
+    let deletions: Vec<_> = groups.iter().map(|group| delete(call, bucket, group)).collect();
+    let outcomes: Vec<_> = stream::iter(deletions).buffered(at_once).collect().await;
+    for (group, outcomes) in groups.iter().zip(outcomes) {
+        match outcomes {
+            Ok(outcomes) => results.extend(group.iter().copied().zip(outcomes)),
+            Err(refusal) => results.extend(group.iter().map(|target| (*target, Err(refusal.repeated())))),
+        }
+    }
+
+    let none_succeeded = results.iter().all(|(target, result)| result.is_err() && target.condition.is_none());
+    let (mut deleted, mut errors) = (Vec::new(), Vec::new());
+    for (Target { key, version, .. }, result) in results {
+        let (key, version_id) = (Some(key.clone()), version.map(|id| id.to_string()));
+        match result {
+            Ok(marker) => deleted.push(DeletedObject {
+                key,
+                version_id,
+                delete_marker: marker.map(|_| true),
+                delete_marker_version_id: marker.map(|id| id.to_string()),
+            }),
+            // Clients retry a request that failed, but often overlook the failures inside one that succeeded.
+            Err(refusal) if none_succeeded || refusal.status().is_server_error() => return Err(refusal),
+            Err(refusal) => {
+                let (code, message) = (Some(refusal.0.code().as_str().into()), refusal.0.message().map(Into::into));
+                errors.push(Error { code, message, key, version_id });
+            }
+        }
+    }
+    let deleted = Some(deleted).filter(|_| quiet != Some(true));
+    reply(DeleteObjectsOutput { deleted, errors: Some(errors), ..Default::default() })
+}
