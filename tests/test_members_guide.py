@@ -34,6 +34,7 @@ def test_every_recipe(cluster, s3, tmp_path):
         "https://lyon.site.example.org": node.s3_url,
         "lyon.site.example.org": node.s3_url.removeprefix("http://"),
         "use_https = True": "use_https = False",
+        "'1 hour ago'": "now",
         "YOUR_KEY_ID": cluster.key["access_key_id"],
         "YOUR_SECRET": cluster.key["secret_access_key"],
         "FRIENDS_ID": friend["access_key_id"],
@@ -51,7 +52,7 @@ def test_every_recipe(cluster, s3, tmp_path):
     cat, film = files["photos/cat.jpg"], files["photos/film.mp4"]
     for copy in ("s3cmd", "python", "javascript", "encrypted"):
         assert (tmp_path / f"from-{copy}.mp4").read_bytes() == film, copy
-    for copy in ("from-restic/photos", "from-rclone"):
+    for copy in ("from-restic/photos", "recovered/photos", "from-rclone"):
         run("diff", "-r", tmp_path / "photos", tmp_path / copy)
     assert (tmp_path / "from-aws.jpg").read_bytes() == read(s3, "ada-javascript", "cat.jpg") == cat
     assert [send("GET", link).body for link in re.findall(r"^http://\S+Signature=\S+$", printed, re.MULTILINE)] == [

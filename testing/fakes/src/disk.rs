@@ -93,6 +93,7 @@ struct State {
     blocks_unreadable: bool,
     has_had_damage: bool,
     surprises: u64,
+    rows_scanned: u64,
     arm: Option<Arm>,
 }
 
@@ -150,6 +151,10 @@ impl Disk {
     /// It spins, and refuses every seek, although it reports no queue. So it is when a queue has only just grown.
     pub fn refuse_seeks(&self) {
         self.state.lock().arm = Some(Arm { seek: Duration::ZERO, free_at: Instant::now(), seeks: 0, refuses: true });
+    }
+
+    pub fn rows_scanned(&self) -> u64 {
+        self.state.lock().rows_scanned
     }
 
     /// Since it began to [spin](Disk::spin).
@@ -331,7 +336,9 @@ impl Rows for View {
                     break;
                 }
             }
-            disk.state.lock().image.damage.check(scan.from..end).map(|()| found)
+            let mut state = disk.state.lock();
+            state.rows_scanned += found.len() as u64;
+            state.image.damage.check(scan.from..end).map(|()| found)
         })
     }
 

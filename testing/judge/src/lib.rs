@@ -11,12 +11,14 @@ mod listing;
 mod register;
 mod swaps;
 mod verdict;
+mod versions;
 
 use std::collections::BTreeMap;
 
 pub use listing::List;
 use serde::{Deserialize, Serialize};
 pub use verdict::{Kind, Verdict, Violation};
+pub use versions::{Version, VersionAction, VersionOp};
 
 /// Stands for what one PUT wrote. No two PUTs of a key may share a value.
 pub type Value = u64;
@@ -74,6 +76,8 @@ pub struct Op {
 pub struct History {
     keys: BTreeMap<String, Vec<Op>>,
     lists: Vec<List>,
+    #[serde(default)]
+    versions: BTreeMap<String, Vec<VersionOp>>,
 }
 
 impl History {
@@ -82,6 +86,11 @@ impl History {
             Some(ops) => ops.push(op),
             None => drop(self.keys.insert(key.into(), vec![op])),
         }
+    }
+
+    /// A key is recorded either in this way or in the others.
+    pub fn record_version(&mut self, key: &str, op: VersionOp) {
+        self.versions.entry(key.into()).or_default().push(op);
     }
 
     pub fn record_list(&mut self, list: List) {
@@ -122,6 +131,10 @@ impl History {
             if let Err((kind, evidence)) = checked {
                 verdict.violations.push(Violation::new(key, kind, evidence));
             }
+        }
+        for (key, ops) in &self.versions {
+            (verdict.keys, verdict.operations) = (verdict.keys + 1, verdict.operations + ops.len());
+            verdict.violations.extend(versions::check(key, ops));
         }
         verdict
     }

@@ -18,6 +18,7 @@ pub enum Kind {
     TornBody,
     Phantom,
     BadListing,
+    Duplicate,
     /// The fault is the recorder's, and the key could not be judged.
     BadRecord,
     BrokenCondition,
@@ -34,6 +35,7 @@ impl fmt::Display for Kind {
             Self::TornBody => "torn body: a read returned bytes that were not wholly one write's",
             Self::Phantom => "phantom: a read returned a version that nobody had written by then",
             Self::BadListing => "bad listing: the key was out of order, repeated or outside the range",
+            Self::Duplicate => "duplicate: one request made two versions, or two requests got one version id",
             Self::BadRecord => "bad record: two PUTs share a value, or a request ends before it starts",
             Self::BrokenCondition => "broken condition: no order of the requests explains which were made and refused",
             Self::TooTangled => "not judged: too many conditional requests overlap or failed",

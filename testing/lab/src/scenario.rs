@@ -11,7 +11,7 @@ use crate::fault::{Fault, LinkFault};
 use crate::load::{Micros, SECOND, Stream, Workload};
 use crate::wan::{Links, Topology};
 
-const BUILT_IN: [(&str, &str); 27] = [
+const BUILT_IN: [(&str, &str); 28] = [
     ("peak", include_str!("../scenarios/peak.toml")),
     ("lines", include_str!("../scenarios/lines.toml")),
     ("homes", include_str!("../scenarios/homes.toml")),
@@ -38,6 +38,7 @@ const BUILT_IN: [(&str, &str); 27] = [
     ("drain", include_str!("../scenarios/drain.toml")),
     ("old-desktops", include_str!("../scenarios/old-desktops.toml")),
     ("hostile", include_str!("../scenarios/hostile.toml")),
+    ("versions", include_str!("../scenarios/versions.toml")),
     ("training", include_str!("../scenarios/training.toml")),
 ];
 
@@ -120,7 +121,7 @@ pub struct Choice {
     /// A file, or one of: peak, lines, homes, surge, photos, overhead, idle, short-faults, all-faults, swaps, grow,
     /// grow-faults, grow-homes, reshape, operators, relocate, long-cuts, clocks-back, slow-disks, stale-site,
     /// full-line, refill,
-    /// refill-site, drain, old-desktops, hostile, training.
+    /// refill-site, drain, old-desktops, hostile, versions, training.
     pub scenario: PathBuf,
     /// Multiplies the rates of small requests, and the number of keys.
     #[arg(long)]

@@ -213,6 +213,13 @@ fn cobble_gives_right_answers_and_converges_under_faults() {
 }
 
 #[test]
+fn cobble_keeps_versions_under_faults() {
+    let out = tempfile::tempdir().unwrap();
+    let printed = all_that_it_prints(lab("run versions --out").arg(out.path()));
+    assert!(number_after(&printed, "0 wrong answers in") > 2_000.0, "{printed}");
+}
+
+#[test]
 fn an_old_desktop_has_one_budget_for_reads_writes_and_flushes() {
     if !nix::unistd::geteuid().is_root() {
         return eprintln!("SKIPPED: an old desktop needs root");

@@ -40,6 +40,9 @@ struct Options {
     /// Adds conditional writes
     #[arg(long, global = true)]
     swaps: bool,
+    /// Dwells on the versions of objects. With --shards, their bucket moves too
+    #[arg(long, global = true, conflicts_with_all = ["moves", "expiries", "damage"])]
+    versions: bool,
 }
 
 #[derive(Subcommand)]
@@ -67,11 +70,13 @@ enum Command {
 }
 
 fn main() -> anyhow::Result<ExitCode> {
-    let Options { command, without, moves, expiries, damage, shards, swaps } = Options::parse();
+    let Options { command, without, moves, expiries, damage, shards, swaps, versions } = Options::parse();
     let mix = match (moves, expiries) {
         (true, _) => &Mix::MOVES,
         (_, true) => &Mix::EXPIRIES,
         _ if damage => &Mix::DAMAGE,
+        _ if versions && shards => &Mix::MOVING_VERSIONS,
+        _ if versions => &Mix::VERSIONS,
         _ if shards => &Mix::SHARDS,
         _ => &Mix::BROAD,
     };

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use cobble_judge::{Action, Value};
 use cobble_model::{BLOCK_SIZE, NodeId, id::short_hash};
 use cobble_objects::{
-    Attributes, Bucket, Condition, Error, Etag, INLINE_LIMIT, ListRequest, NewBucket, Object, Objects,
+    Attributes, Bucket, Condition, Error, Etag, INLINE_LIMIT, ListRequest, NewBucket, Object, Objects, Summary,
 };
 use futures::TryStreamExt;
 
@@ -25,6 +25,11 @@ fn body(value: Value) -> Bytes {
         _ => (value, INLINE_LIMIT + 1),
     };
     seed.to_le_bytes().into_iter().cycle().take(size).collect()
+}
+
+pub(crate) fn has_own_block(value: Value) -> bool {
+    let body = body(value);
+    body.len() > INLINE_LIMIT && body.starts_with(&value.to_le_bytes())
 }
 
 pub(crate) fn etag(value: Value) -> Etag {
@@ -46,7 +51,7 @@ pub(crate) async fn upload(
     key: &str,
     value: Value,
     attributes: &Attributes,
-) -> Result<(), Error> {
+) -> Result<Summary, Error> {
     upload_if(objects, bucket, key, value, attributes, Condition::default()).await
 }
 
@@ -57,11 +62,11 @@ pub(crate) async fn upload_if(
     value: Value,
     attributes: &Attributes,
     condition: Condition,
-) -> Result<(), Error> {
+) -> Result<Summary, Error> {
     let mut draft = objects.draft(bucket, key);
     draft.condition = condition;
     draft.write(&body(value)).await?;
-    draft.commit(etag(value), attributes).await.map(drop)
+    draft.commit(etag(value), attributes).await
 }
 
 async fn upload_in_parts(objects: &Arc<Objects>, bucket: &Arc<Bucket>, key: &str, value: Value) -> Result<(), Error> {

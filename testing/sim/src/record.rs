@@ -2,7 +2,7 @@
 
 use std::{fmt::Display, sync::Arc};
 
-use cobble_judge::{Action, History, List, Op, Value, Verdict};
+use cobble_judge::{Action, History, List, Op, Value, Verdict, VersionAction, VersionOp};
 use cobble_model::NodeId;
 use parking_lot::Mutex;
 use tokio::time::Instant;
@@ -15,6 +15,7 @@ pub(crate) struct Record {
     reads: History,
     /// Each counts as failed from its start until it is acknowledged, which covers those that never end.
     writes: Vec<Option<(String, Op)>>,
+    versions: Vec<(String, VersionOp)>,
 }
 
 impl Record {
@@ -25,6 +26,7 @@ impl Record {
             last_value: 0,
             reads: History::default(),
             writes: Vec::new(),
+            versions: Vec::new(),
         }))
     }
 
@@ -42,6 +44,7 @@ impl Record {
     pub fn verdict(&self) -> Verdict {
         let mut history = self.reads.clone();
         self.writes.iter().flatten().for_each(|(key, op)| history.record(key, *op));
+        self.versions.iter().for_each(|(key, op)| history.record_version(key, op.clone()));
         history.check()
     }
 }
@@ -105,6 +108,22 @@ impl Request {
     pub fn end_write(&self, key: &str, index: usize, action: Option<Action>) {
         let ended = action.map(|action| self.ended(key, action));
         self.record.lock().writes[index] = ended;
+    }
+
+    /// Records a read, or the start of a change as if it had failed.
+    pub fn note_version(&self, key: &str, action: VersionAction) -> usize {
+        debug!("{action:?} by {}, of {}", self.client, self.key(key));
+        let record = &mut *self.record.lock();
+        let op = VersionOp { client: self.client, start: self.start, end: record.now(), action };
+        record.versions.push((self.key(key), op));
+        record.versions.len() - 1
+    }
+
+    pub fn end_version(&self, index: usize, action: VersionAction) {
+        let record = &mut *self.record.lock();
+        let (end, (key, op)) = (record.now(), &mut record.versions[index]);
+        debug!("{action:?} by {}, of {key}, begun at {} µs", self.client, self.start);
+        (op.end, op.action) = (end, action);
     }
 
     pub fn read(&self, key: &str, action: Action) {

@@ -43,8 +43,10 @@ impl World {
             let condition = from.map_or(Condition::absent(), |from| Condition::matching(etag(from)));
             let index = request.begin_as(&key, Action::FailedSwap { from, to });
             let (action, outcome) = match match to {
-                Some(value) => upload_if(&objects, &bucket, &key, value, &Attributes::default(), condition).await,
-                None => objects.delete_if(&bucket, &key, &condition).await,
+                Some(value) => {
+                    upload_if(&objects, &bucket, &key, value, &Attributes::default(), condition).await.map(drop)
+                }
+                None => objects.delete_if(&bucket, &key, &condition).await.map(drop),
             } {
                 Ok(()) => (Some(Action::Swap { from, to }), Ok(true)),
                 Err(Error::PreconditionFailed) => (Some(Action::Mismatch(from)), Ok(false)),

@@ -32,6 +32,27 @@ fn the_first_seeds_with_moving_buckets_keep_every_promise() {
 }
 
 #[test]
+fn the_first_seeds_with_versions_keep_every_promise() {
+    let seeds = (0..16).into_par_iter().map(|seed| explore::run_in(&explore::Mix::VERSIONS, seed));
+    let moving = (0..8).into_par_iter().map(|seed| explore::run_in(&explore::Mix::MOVING_VERSIONS, seed));
+    let report = seeds.chain(moving).reduce(explore::Report::default, explore::Report::plus);
+    for branch in ["version_promoted", "head_renewed", "bucket_moved"] {
+        assert!(report.branches.contains_key(branch), "{report}");
+    }
+}
+
+#[test]
+fn random_runs_find_planted_bugs_in_versions() {
+    for rule in ["current_version_is_archived_first", "promotion_removes_a_stray_copy", "reader_follows_a_promotion"] {
+        let fails = |seed| {
+            let _without = mutation::without(rule);
+            catch_unwind(|| explore::run_in(&explore::Mix::VERSIONS, seed)).is_err()
+        };
+        assert!((0..2000).into_par_iter().any(fails), "no seed needs the rule {rule:?}");
+    }
+}
+
+#[test]
 fn a_seed_replays_message_for_message() {
     (0..6).into_par_iter().for_each(|seed| assert_eq!(explore::run(seed), explore::run(seed)));
 }

@@ -45,6 +45,7 @@ pub struct NotSent;
 pub struct Refused {
     status: u16,
     pub code: String,
+    pub headers: HeaderMap,
 }
 
 type Connection = SendRequest<Full<Bytes>>;
@@ -165,14 +166,14 @@ impl Client {
         error_code(&reply).map_or(Ok(()), |code| bail!("200 {code}"))
     }
 
-    async fn exchange(&self, method: Method, path: &str, query: &str, body: Bytes) -> Result<Vec<u8>> {
+    pub(super) async fn exchange(&self, method: Method, path: &str, query: &str, body: Bytes) -> Result<Vec<u8>> {
         let mut reply = Vec::new();
         self.send(method, path, query, body, |bytes| reply.extend(bytes)).await?;
         Ok(reply)
     }
 
     /// `query` is in canonical form: sorted and escaped. `take` gets the body of a successful answer, piece by piece.
-    async fn send(
+    pub(super) async fn send(
         &self,
         method: Method,
         path: &str,
@@ -207,7 +208,11 @@ impl Client {
         }
         self.idle.lock().push((connection, Instant::now()));
         if !head.status.is_success() {
-            bail!(Refused { status: head.status.as_u16(), code: error_code(&refusal).unwrap_or_default().into() });
+            bail!(Refused {
+                status: head.status.as_u16(),
+                code: error_code(&refusal).unwrap_or_default().into(),
+                headers: head.headers
+            });
         }
         Ok(head.headers)
     }

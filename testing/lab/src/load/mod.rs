@@ -7,6 +7,7 @@ mod client;
 mod prefill;
 mod record;
 mod schedule;
+mod versions;
 mod workload;
 
 use std::collections::HashSet;
@@ -174,12 +175,18 @@ pub fn run(
         let writer = scope.spawn(|| write_records(to_write, output));
         runtime.block_on(async {
             match stage {
-                Stage::Buckets => members.make_buckets().await?,
+                Stage::Buckets => {
+                    members.make_versioned_bucket().await?;
+                    members.make_buckets().await?
+                }
                 Stage::Fill => members.fill().await?,
                 Stage::Warm => members.warm().await?,
                 Stage::Churn => members.churn().await?,
-                Stage::Traffic => members.send_traffic().await,
-                Stage::Sweep => members.sweep().await,
+                Stage::Traffic => _ = futures::join!(members.clone().use_versions(), members.send_traffic()),
+                Stage::Sweep => {
+                    members.sweep_versions().await;
+                    members.sweep().await
+                }
             }
             anyhow::Ok(())
         })?;

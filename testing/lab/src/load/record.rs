@@ -30,6 +30,10 @@ pub enum Request {
         version: u64,
         etag: u64,
     },
+    /// Of a versioned key. It holds the start of the body's MD5, or nothing for a delete marker.
+    MakeVersion(Option<u64>),
+    /// It holds the version's id, which is this number in hexadecimal.
+    DeleteVersion(u128),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -49,6 +53,8 @@ pub enum Answer {
     Failed(String),
     /// The key held another version than a swap expected.
     Mismatch,
+    /// Any other answer about a versioned key.
+    Versions(cobble_judge::VersionAction),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -50,6 +50,9 @@ pub struct Workload {
     /// Photos and backups fill each direction of the thinnest line to this share, if an upload crosses the WAN
     /// twice and copies are spread evenly. Every site sends as much as that site. The scale does not change it.
     pub line_share: f64,
+    /// Keys in one more bucket, which has versioning, and the requests that make, read, list and delete their versions.
+    pub versioned_keys: u32,
+    pub versioned_per_s: f64,
 }
 
 impl Default for Workload {
@@ -74,6 +77,8 @@ impl Default for Workload {
             home_share: 0.0,
             quota: None,
             line_share: 0.0,
+            versioned_keys: 0,
+            versioned_per_s: 0.0,
         }
     }
 }
@@ -85,6 +90,7 @@ pub enum Family {
     Photo,
     Backup,
     Idle,
+    Versioned,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -106,6 +112,7 @@ impl Key {
             Family::Photo => "photos",
             Family::Backup => "backups",
             Family::Idle => "archive",
+            Family::Versioned => "versioned",
         };
         format!("{family}/{:06}/", self.number / FOLDER)
     }
@@ -147,6 +154,9 @@ impl Workload {
 
     /// Bucket `n` is made through site `n % sites`.
     pub fn bucket_of(&self, key: Key, sites: usize) -> u32 {
+        if key.family == Family::Versioned {
+            return self.buckets;
+        }
         let (folder, homes) = (key.number / FOLDER, self.homes(sites) as u32);
         Ranks::new(self.buckets / homes, 1.0).draw(&mut key.dice(folder)) * homes + folder % homes
     }
@@ -154,7 +164,7 @@ impl Workload {
     /// Of every version of a key. A backup's size is set by the time that it has.
     pub fn size_of(&self, key: Key) -> u64 {
         let (mean, spread) = match key.family {
-            Family::Shared | Family::New | Family::Idle => (self.mean_bytes, self.size_spread),
+            Family::Shared | Family::New | Family::Idle | Family::Versioned => (self.mean_bytes, self.size_spread),
             Family::Photo | Family::Backup => (PHOTO_MEAN_BYTES, 1.0),
         };
         (log_normal(mean, spread, &mut key.dice(key.number)) as u64).max(HEADER as u64)

@@ -2,7 +2,7 @@
 
 use std::collections::{HashMap, HashSet};
 
-use cobble_judge::{Action, History, List, Op, Verdict};
+use cobble_judge::{Action, History, List, Op, Verdict, VersionAction, VersionOp};
 
 use crate::load::{Answer, Key, Micros, Plan, Record, Request, body};
 
@@ -19,6 +19,10 @@ pub fn judge(plan: &Plan, records: &[Record], clock_error: Micros) -> Verdict {
         // In explanations, client 302 is node 2 of site 3.
         let client = (record.site * 100 + record.node) as u32;
         let (start, end) = (record.start, record.end + clock_error);
+        if let Some(action) = version_action(record) {
+            history.record_version(&plan.path_of(record.key), VersionOp { client, start, end, action });
+            continue;
+        }
         let action = match (record.request, &record.answer) {
             (Request::Put { version, .. }, Answer::Failed(_)) => Action::FailedPut(version),
             (Request::Put { version, .. }, _) => Action::Put(version),
@@ -41,11 +45,20 @@ pub fn judge(plan: &Plan, records: &[Record], clock_error: Micros) -> Verdict {
                 history.record_list(List { client, start, end, prefix, after: None, through, found });
                 continue;
             }
-            (_, Answer::Done | Answer::Mismatch | Answer::Failed(_)) => continue,
+            (_, Answer::Done | Answer::Mismatch | Answer::Failed(_) | Answer::Versions(_)) => continue,
         };
         history.record(&plan.path_of(record.key), Op { client, start, end, action });
     }
     history.check()
+}
+
+fn version_action(record: &Record) -> Option<VersionAction> {
+    match (record.request, &record.answer) {
+        (_, Answer::Versions(action)) => Some(action.clone()),
+        (Request::MakeVersion(value), _) => Some(VersionAction::FailedToMake(value)),
+        (Request::DeleteVersion(id), _) => Some(VersionAction::FailedToDelete(format!("{id:032x}"))),
+        _ => None,
+    }
 }
 
 /// The writes that filled the store before the start, as far as the records touch their keys.

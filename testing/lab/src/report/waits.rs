@@ -35,10 +35,10 @@ impl Class {
             (Request::Get, ..=SMALL_BYTES) => Self::SmallGet,
             (Request::Get, _) => Self::LargeGet,
             (Request::Part, _) | (Request::Put { .. }, 0) => Self::Backup,
-            (Request::Put { .. }, ..=SMALL_BYTES) => Self::SmallPut,
-            (Request::Put { .. }, _) => Self::LargePut,
+            (Request::Put { .. } | Request::MakeVersion(Some(_)), ..=SMALL_BYTES) => Self::SmallPut,
+            (Request::Put { .. } | Request::MakeVersion(Some(_)), _) => Self::LargePut,
+            (Request::Delete | Request::MakeVersion(None) | Request::DeleteVersion(_), _) => Self::Delete,
             (Request::Swap { .. }, _) => Self::ConditionalPut,
-            (Request::Delete, _) => Self::Delete,
             (Request::List, _) => Self::List,
         }
     }

@@ -32,6 +32,8 @@ pub struct Mix {
     pub(super) moves_buckets: bool,
     /// Whether some members write conditionally.
     pub(super) has_swaps: bool,
+    /// Whether members also use a bucket with versioning.
+    pub(super) has_versions: bool,
 }
 
 impl Mix {
@@ -55,6 +57,7 @@ impl Mix {
         damages_rows: false,
         moves_buckets: false,
         has_swaps: false,
+        has_versions: false,
     };
 
     pub const DAMAGE: Self = Self { damages_rows: true, ..Self::BROAD };
@@ -63,6 +66,10 @@ impl Mix {
 
     pub const SHARDS: Self =
         Self { moves_buckets: true, clients: 4..=12, faults_in_a_row: 3..=8, has_ambush: false, ..Self::BROAD };
+
+    pub const VERSIONS: Self = Self { has_versions: true, clients: 1..=2, has_ambush: false, ..Self::BROAD };
+
+    pub const MOVING_VERSIONS: Self = Self { has_versions: true, clients: 1..=2, ..Self::SHARDS };
 
     /// One move after another under a crowd of clients, while a site falls silent again and again. It comes back in
     /// between, because the hardest moment is the one before anybody suspects it.
@@ -82,6 +89,7 @@ impl Mix {
         has_ambush: false,
         damages_rows: false,
         moves_buckets: false,
+        has_versions: false,
         doomed_keys: 0,
         has_swaps: false,
     };

@@ -18,6 +18,7 @@ mod members;
 mod mix;
 mod register;
 mod swappers;
+mod versions;
 
 use std::{collections::BTreeMap, fmt, time::Duration};
 
@@ -27,7 +28,7 @@ use futures::{future::OptionFuture, join};
 use tokio::time::sleep;
 
 pub use self::mix::Mix;
-use self::{changes::Changes, editors::Editors, faults::Weather, load::Load, swappers::Swappers};
+use self::{changes::Changes, editors::Editors, faults::Weather, load::Load, swappers::Swappers, versions::Versions};
 use crate::{Setup, World, fake::Dice};
 
 /// What one or more runs did.
@@ -131,11 +132,15 @@ async fn tell(world: &World, mix: &Mix, is_storm: bool, spares: usize) -> Report
     let editing = OptionFuture::from(editors.as_ref().map(|editors| editors.run(&load, &weather)));
     let swappers = OptionFuture::from(mix.has_swaps.then(|| Swappers::new(world))).await;
     let swapping = OptionFuture::from(swappers.as_ref().map(|swappers| swappers.run(&load, &weather)));
-    join!(weather.run(), load.run(), changes.run(), editing, swapping);
+    let versions = OptionFuture::from(mix.has_versions.then(|| Versions::new(world))).await;
+    let versioning = OptionFuture::from(versions.as_ref().map(|versions| versions.run(world, &weather)));
+    join!(weather.run(), load.run(), changes.run(), editing, swapping, versioning);
     world.settle().await;
     world.recover().await;
     if mix.moves_buckets {
         world.moves_leave_nothing_behind().await;
+    }
+    if mix.moves_buckets || mix.has_versions {
         // Whatever blocks have lost their references are gone after this.
         sleep(world.setup().tuning.collection_delay * 3).await;
     }
@@ -147,6 +152,7 @@ async fn tell(world: &World, mix: &Mix, is_storm: bool, spares: usize) -> Report
     if let Some(swappers) = &swappers {
         swappers.read_everything(world).await;
     }
+    OptionFuture::from(versions.as_ref().map(|versions| versions.read_everything(world))).await;
     let ambush = OptionFuture::from(mix.has_ambush.then(|| ambush::spring(world))).await;
     let others = ambush.map(|name| (name, 1)).into_iter().chain([("LayoutChange".into(), changes.made())]);
     Report {

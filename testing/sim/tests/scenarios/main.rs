@@ -36,3 +36,4 @@ mod swaps;
 mod swaps_in_moves;
 mod theft;
 mod upgrades;
+mod versions;

@@ -1,0 +1,161 @@
+//! Enabling and suspending, beside gateways that have not heard and plain writes that have not ended.
+
+use std::time::Duration;
+
+use cobble_cluster::Tuning;
+use cobble_model::{Entry, Format, Key, Kind, NodeId, PartitionId, Stamp};
+use cobble_objects::{Condition, Error, VersionId, Versioning};
+use cobble_sim::{Failure, Setup, needs_rule};
+
+use super::{Scene, calm, unversioned};
+use crate::staging::{missing_writes, without};
+
+impl Scene<'_> {
+    /// Leaves on one replica a plain DELETE of "k" that has failed, from a gateway whose clock is a minute ahead.
+    async fn stray_delete(&self, replica: NodeId) {
+        let _lost = missing_writes(self.w, &self.w.nodes_except(&[replica]));
+        let key = Key::new(PartitionId(0), Kind::OBJECT, &[&self.bucket.id.0, b"k"]);
+        let stamp = Stamp::after(Stamp::default(), self.w.cluster(replica).now().micros() + 60_000_000, 1 << 40);
+        let stored = self
+            .w
+            .on(self.far, move |it| async move { it.store_copy(&key, Entry { stamp, content: None }, &[]).await });
+        assert!(stored.await.is_err());
+    }
+}
+
+#[test]
+fn a_gateway_that_has_not_heard_of_versioning_keeps_versions() {
+    for fast_writes in [true, false] {
+        needs_rule("fenced_shard_refuses_plain_writes", || {
+            unversioned(Setup { fast_writes, ..calm() }, async |s| {
+                s.put().await;
+                s.w.wait(30).await;
+                s.set(Versioning::Enabled).await;
+                let marker = s.w.put_marker(s.far, &s.bucket, "k").await.unwrap();
+                s.w.wait(30).await;
+                assert_eq!([s.put().await, marker, VersionId::Null][..], s.versions().await);
+            })
+        });
+    }
+}
+
+#[test]
+fn a_gateway_that_has_heard_neither_of_versioning_nor_of_a_move_keeps_versions() {
+    needs_rule("fence_follows_the_bucket", || {
+        unversioned(calm(), async |s| {
+            s.put().await;
+            s.set(Versioning::Enabled).await;
+            s.w.move_bucket(s.far, &s.bucket, 1).await.unwrap();
+            s.w.wait(5).await;
+            s.w.buckets_have_moved().await;
+            assert_eq!([s.put().await, VersionId::Null][..], s.versions().await);
+        })
+    });
+}
+
+#[test]
+fn a_conditional_write_through_a_gateway_that_has_not_heard_of_versioning_keeps_versions() {
+    needs_rule("fenced_shard_refuses_plain_writes", || {
+        unversioned(calm(), async |s| {
+            let objects = s.w.objects(s.far);
+            let first = objects.put(&s.bucket, "c", "first".into()).await.unwrap();
+            s.set(Versioning::Enabled).await;
+            let marker = objects.delete_if(&s.bucket, "c", &Condition::matching(first.etag)).await.unwrap();
+            assert!(marker.is_some_and(|marker| marker.version != VersionId::Null));
+            let kept = objects.get_version(&s.bucket, "c", Some(VersionId::Null)).await.unwrap();
+            assert_eq!(kept.map(|kept| kept.summary), Some(first));
+            let refused = objects.delete_if(&s.bucket, "c", &Condition::matching(first.etag)).await;
+            assert!(matches!(refused, Err(Error::NoSuchKey)));
+        })
+    });
+}
+
+#[test]
+fn a_gateway_that_has_not_heard_of_the_end_of_a_suspension_keeps_the_null_version() {
+    for rule in ["change_of_versioning_seals_the_shards", "writer_heeds_a_change_of_versioning"] {
+        needs_rule(rule, || {
+            unversioned(calm(), async |s| {
+                let s = Scene { bucket: s.set(Versioning::Suspended).await, ..s };
+                s.put().await;
+                s.set(Versioning::Enabled).await;
+                assert_eq!([s.put().await, VersionId::Null][..], s.versions().await);
+            })
+        });
+    }
+}
+
+#[test]
+fn a_plain_write_that_stalled_before_versioning_replaces_no_version() {
+    needs_rule("fenced_shard_refuses_plain_writes", || {
+        unversioned(calm(), async |s| {
+            let (objects, bucket) = (s.w.objects(s.far), s.bucket.clone());
+            let mut draft = objects.draft(&bucket, "k");
+            draft.write(&vec![7; cobble_model::BLOCK_SIZE]).await.unwrap();
+            s.w.wait(5).await;
+            let s = Scene { bucket: s.set(Versioning::Enabled).await, ..s };
+            let id = s.put().await;
+            drop(draft.commit(Default::default(), &Default::default()).await);
+            assert_eq!(s.w.get_version(s.near, &s.bucket, "k", Some(id)).await.unwrap(), Some(id));
+        })
+    });
+}
+
+#[test]
+fn a_failed_plain_write_on_one_replica_replaces_no_version() {
+    needs_rule("versions_pass_all_plain_writes", || {
+        unversioned(calm(), async |s| {
+            let (third, repair) = (s.w.replicas("")[2], s.w.stop_repair());
+            s.stray_delete(third).await;
+            let s = Scene { bucket: s.set(Versioning::Enabled).await, ..s };
+            let id = without(s.w, third, async || s.put().await).await;
+            repair.release();
+            s.w.converge().await;
+            assert_eq!(s.versions().await, [id]);
+        })
+    });
+}
+
+#[test]
+fn versioning_begins_only_with_all_three_replicas_and_then_needs_two() {
+    needs_rule("fence_needs_all_three", || {
+        unversioned(calm(), async |s| {
+            let (third, repair) = (s.w.replicas("")[2], s.w.stop_repair());
+            s.stray_delete(third).await;
+            s.w.crash(third);
+            // Before and after anybody has noticed.
+            for _ in 0..2 {
+                let refused = s.w.set_versioning(s.near, &s.bucket, Versioning::Enabled).await;
+                assert!(matches!(refused, Err(Failure::Objects(Error::VersioningNeedsAllReplicas))));
+                assert_eq!([s.put().await, s.mark("k").await], [VersionId::Null; 2]);
+                assert_eq!(s.versions().await, []);
+                s.w.wait(30).await;
+            }
+            repair.release();
+            s.w.heal().await;
+            s.w.converge().await;
+            s.set(Versioning::Enabled).await;
+            let id = s.put().await;
+            s.w.crash(third);
+            s.set(Versioning::Suspended).await;
+            assert_eq!([s.put().await, id][..], s.versions().await);
+        })
+    });
+}
+
+#[test]
+fn a_cluster_of_the_last_release_gains_versions_by_a_rolling_upgrade() {
+    let (before, trial) = (Format::SHORT_MEDIA_TYPES, Duration::from_secs(100));
+    let tuning = Tuning { newest_format: before, switch_format_after: trial, ..Tuning::default() };
+    unversioned(Setup { tuning, ..calm() }, async |s| {
+        s.put().await;
+        for node in s.w.nodes() {
+            let refused = s.w.set_versioning(s.near, &s.bucket, Versioning::Enabled).await;
+            assert!(matches!(refused, Err(Failure::Objects(Error::NeedsUpgrade))));
+            s.w.install_release(node, before..=Format::NEWEST).await;
+            s.w.until("it serves", async || s.w.is_ready(node)).await;
+        }
+        s.w.wait(3 * trial.as_secs()).await;
+        s.set(Versioning::Enabled).await;
+        assert_eq!([s.put().await, VersionId::Null][..], s.versions().await);
+    });
+}

@@ -1,0 +1,110 @@
+//! Lifecycle rules delete versions behind the judge's back, so these scenarios make their requests without it.
+
+use cobble_model::NodeId;
+use cobble_objects::{DAY, Expiry, ListRequest, Rule, Tag, VersionId, VersionRule};
+use cobble_sim::{Calls, Started, needs_rule};
+
+use super::{Scene, calm, scene_in};
+
+impl Scene<'_> {
+    pub(super) fn tidy_as_in(&self, node: NodeId, days: u32) -> impl Started<()> + use<> {
+        let bucket = self.bucket.clone();
+        self.w.as_member(node, move |it| async move { it.tidy(&bucket, it.now() + days * DAY).await })
+    }
+
+    async fn give_rules(&self, rules: &[Rule], version_rules: &[VersionRule]) {
+        let (objects, rules) = (self.w.objects(self.near), (rules.to_vec(), version_rules.to_vec()));
+        objects.configure(&self.bucket, |it| (it.lifecycle, it.version_rules) = rules.clone()).await.unwrap();
+    }
+
+    /// Oldest first.
+    async fn store(&self, key: &str, count: usize) -> Vec<VersionId> {
+        let mut ids = Vec::new();
+        for _ in 0..count {
+            ids.push(self.w.objects(self.near).put(&self.bucket, key, "body".into()).await.unwrap().version);
+        }
+        ids
+    }
+
+    /// Each with whether it is a delete marker, oldest first.
+    async fn left(&self, key: &str) -> Vec<(VersionId, bool)> {
+        let request = ListRequest { prefix: key.into(), limit: 2000, ..ListRequest::default() };
+        let listed = self.w.objects(self.near).list_versions(&self.bucket, request, None).await.unwrap();
+        listed.page.items.iter().rev().map(|(_, it)| (it.summary.version, it.summary.is_marker)).collect()
+    }
+}
+
+fn after_two_days() -> VersionRule {
+    VersionRule { keep_days: Some(2), ..VersionRule::default() }
+}
+
+fn objects(ids: &[VersionId]) -> Vec<(VersionId, bool)> {
+    ids.iter().map(|&id| (id, false)).collect()
+}
+
+#[test]
+fn old_versions_go_when_they_are_due_but_for_the_newest_also_across_pages() {
+    scene_in(calm(), async |s| {
+        let [many, few, other] = [s.store("in/a", 1100).await, s.store("in/b", 2).await, s.store("out", 5).await];
+        let filter = Rule { prefix: "in/".into(), ..Rule::default() };
+        s.give_rules(&[], &[VersionRule { filter, keep_newest: 2, ..after_two_days() }]).await;
+        s.tidy_as_in(s.far, 1).await.unwrap();
+        assert_eq!(s.left("in/a").await, objects(&many));
+        s.tidy_as_in(s.far, 4).await.unwrap();
+        assert_eq!(
+            [s.left("in/a").await, s.left("in/b").await, s.left("out").await],
+            [&many[1097..], &few, &other].map(objects)
+        );
+    })
+}
+
+#[test]
+fn a_rule_with_tags_takes_only_the_versions_that_have_them() {
+    scene_in(calm(), async |s| {
+        let (ids, gateway) = (s.store("k", 3).await, s.w.objects(s.near));
+        let tags = vec![Tag { key: "kind".into(), value: "draft".into() }];
+        let object = gateway.get_version(&s.bucket, "k", Some(ids[0])).await.unwrap().unwrap();
+        gateway.edit_version(&s.bucket, ("k", Some(ids[0])), object, |it| it.tags = tags.clone()).await.unwrap();
+        s.give_rules(&[], &[VersionRule { filter: Rule { tags, ..Rule::default() }, ..after_two_days() }]).await;
+        s.tidy_as_in(s.far, 4).await.unwrap();
+        assert_eq!(s.left("k").await, objects(&ids[1..]));
+    })
+}
+
+#[test]
+fn an_expiry_only_adds_a_marker_which_goes_once_it_is_alone() {
+    scene_in(calm(), async |s| {
+        let ids = s.store("k", 1).await;
+        let lone = VersionRule { removes_lone_markers: true, ..VersionRule::default() };
+        s.give_rules(&[Rule { expiry: Some(Expiry::AfterDays(2)), ..Rule::default() }], std::slice::from_ref(&lone))
+            .await;
+        for _ in 0..2 {
+            s.tidy_as_in(s.far, 4).await.unwrap();
+            assert!(matches!(s.left("k").await[..], [(id, false), (_, true)] if id == ids[0]));
+        }
+        s.give_rules(&[], &[after_two_days(), lone]).await;
+        s.tidy_as_in(s.far, 4).await.unwrap();
+        assert!(matches!(s.left("k").await[..], [(_, true)]));
+        s.tidy_as_in(s.far, 0).await.unwrap();
+        assert_eq!(s.left("k").await, []);
+    })
+}
+
+#[test]
+fn a_version_that_is_restored_after_the_rules_were_applied_to_it_stays() {
+    needs_rule("expiry_spares_a_restored_version", || {
+        scene_in(calm(), async |s| {
+            let (ids, gateway) = (s.store("k", 1).await, s.w.objects(s.near));
+            let marker = gateway.delete_if(&s.bucket, "k", &Default::default()).await.unwrap().unwrap().version;
+            s.give_rules(&[], &[after_two_days()]).await;
+            s.w.wait(5).await;
+            let held = s.w.net().hold(Calls::named("Read").from(s.far));
+            let tidying = s.tidy_as_in(s.far, 4);
+            held.catches(2).await;
+            gateway.delete_versions(&s.bucket, "k", &[marker], |_, _| true).await.unwrap();
+            held.release();
+            tidying.await.unwrap();
+            assert_eq!(s.left("k").await, objects(&ids));
+        })
+    });
+}

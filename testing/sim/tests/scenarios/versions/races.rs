@@ -1,0 +1,215 @@
+//! Requests that stall or die between their head and their archive.
+
+use std::time::Duration;
+
+use cobble_objects::VersionId;
+use cobble_sim::{Calls, fake::Trap, needs_rule};
+
+use super::{Scene, calm, scene, scene_in};
+use crate::staging::SEVERAL_COLLECTIONS;
+
+impl Scene<'_> {
+    /// A PUT dies with its copy of the current version on the way.
+    async fn late_copy(&self) -> Trap {
+        let held = self.w.net().hold(Calls::named("Store").from(self.far));
+        drop(self.w.put_version(self.far, &self.bucket, "k"));
+        held.catches(2).await;
+        held
+    }
+
+    /// The gateway of a request dies after its step, before it has written to the archive.
+    async fn without_its_writes<F>(&self, request: impl FnOnce() -> F) {
+        let lost = self.w.net().lose(Calls::named("Store").from(self.far));
+        let _request = request();
+        lost.catches(1).await;
+        self.w.crash(self.far);
+        self.w.wait(5).await;
+    }
+
+    async fn has(&self, id: VersionId) -> bool {
+        self.versions().await.contains(&id)
+    }
+}
+
+#[test]
+fn a_late_copy_does_not_bring_back_an_old_version_even_after_its_tombstone_is_purged() {
+    for seconds in [0, 2 * SEVERAL_COLLECTIONS] {
+        scene(async |s| {
+            let first = s.put().await;
+            let late = s.late_copy().await;
+            s.put().await;
+            s.delete(&[first]).await;
+            s.w.wait(seconds).await;
+            late.release();
+            s.w.wait(SEVERAL_COLLECTIONS).await;
+            assert!(!s.has(first).await);
+        })
+    }
+}
+
+#[test]
+fn a_late_copy_does_not_bring_back_a_version_that_was_deleted_as_the_current_one() {
+    needs_rule("promotion_removes_a_stray_copy", || {
+        scene_in(calm(), async |s| {
+            let [_, second] = [s.put().await, s.put().await];
+            let late = s.late_copy().await;
+            s.delete(&[second]).await;
+            s.put().await;
+            late.release();
+            s.w.wait(5).await;
+            assert!(!s.has(second).await);
+        })
+    });
+}
+
+#[test]
+fn a_late_copy_does_not_bring_back_a_keys_last_version() {
+    needs_rule("head_goes_after_its_archive", || {
+        scene_in(calm(), async |s| {
+            let only = s.put().await;
+            let late = s.late_copy().await;
+            s.delete(&[only]).await;
+            late.release();
+            s.w.wait(5).await;
+            s.put().await;
+            assert!(!s.has(only).await);
+        })
+    });
+}
+
+#[test]
+fn a_deletion_that_never_reached_the_archive_holds() {
+    for (rule, is_old) in [
+        ("head_hides_removed_versions", false),
+        ("step_completes_pending_writes", false),
+        ("renewal_carries_pending_writes", true),
+    ] {
+        needs_rule(rule, || {
+            scene_in(calm(), async |s| {
+                let [first, second] = [s.put().await, s.put().await];
+                s.without_its_writes(|| s.w.delete_versions(s.far, &s.bucket, "k", &[first])).await;
+                assert_eq!(s.versions().await, [second]);
+                s.w.wait(if is_old { 1900 } else { 0 }).await;
+                assert_eq!([s.put().await, second][..], s.versions().await);
+            })
+        });
+    }
+}
+
+#[test]
+fn housekeeping_frees_the_blocks_of_a_deletion_that_never_reached_the_archive() {
+    needs_rule("housekeeping_completes_deletions", || {
+        scene(async |s| {
+            let [first, _] = [s.put().await, s.put().await];
+            s.without_its_writes(|| s.w.delete_versions(s.far, &s.bucket, "k", &[first])).await;
+            s.tidy_as_in(s.near, 0).await.unwrap();
+            s.until_blocks_are(1).await;
+        })
+    });
+}
+
+#[test]
+fn new_tags_that_never_reached_the_archive_are_read_and_promoted() {
+    needs_rule("head_shows_its_amendment", || {
+        scene_in(calm(), async |s| {
+            let [first, second] = [s.put().await, s.put().await];
+            s.without_its_writes(|| s.w.tag_version(s.far, &s.bucket, "k", first)).await;
+            let tags = async || {
+                s.w.objects(s.near)
+                    .get_version(&s.bucket, "k", Some(first))
+                    .await
+                    .unwrap()
+                    .unwrap()
+                    .attributes
+                    .tags
+                    .len()
+            };
+            assert_eq!(tags().await, 1);
+            s.delete(&[second]).await;
+            assert_eq!((s.versions().await, tags().await), (vec![first], 1));
+        })
+    });
+}
+
+#[test]
+fn a_read_finds_a_version_that_is_promoted_between_its_two_trips() {
+    needs_rule("reader_follows_a_promotion", || {
+        scene_in(calm(), async |s| {
+            let [first, second] = [s.put().await, s.put().await];
+            let held = s.w.net().hold(Calls::named("Read").from(s.far).replies());
+            let read = s.w.get_version(s.far, &s.bucket, "k", Some(first));
+            held.catches(3).await;
+            s.delete(&[second]).await;
+            held.release();
+            assert_eq!(read.await.unwrap(), Some(first));
+        })
+    });
+}
+
+#[test]
+fn a_listing_shows_once_a_version_that_is_promoted_or_archived_between_its_trips() {
+    for promotes in [true, false] {
+        let scenario = || {
+            scene_in(calm(), async |s| {
+                let [first, second] = [s.put().await, s.put().await];
+                let held = s.w.net().hold(Calls::named("Range").from(s.far).replies());
+                let listing = s.w.list_versions(s.far, &s.bucket, (&["k"], 10));
+                held.catches(3).await;
+                if promotes {
+                    s.delete(&[second]).await
+                } else {
+                    _ = s.put().await
+                }
+                held.release();
+                assert_eq!(listing.await.unwrap()["k"], if promotes { vec![first] } else { vec![second, first] });
+            })
+        };
+        if promotes { needs_rule("reader_follows_a_promotion", scenario) } else { scenario() }
+    }
+}
+
+#[test]
+fn writers_at_every_site_each_get_a_version_and_none_is_lost() {
+    needs_rule("step_follows_the_head_that_it_read", || {
+        scene_in(calm(), async |s| {
+            let writer = async |node| {
+                let mut ids = Vec::new();
+                for _ in 0..10 {
+                    ids.push(s.w.put_version(node, &s.bucket, "k").await.unwrap());
+                }
+                ids
+            };
+            let mut made = futures::future::join_all(s.w.nodes().into_iter().map(writer)).await.concat();
+            made.sort();
+            made.reverse();
+            assert_eq!(s.versions().await, made);
+        })
+    })
+}
+
+#[test]
+fn a_far_writer_gets_its_turn_beside_a_near_one_that_never_stops() {
+    let scenario = |(near_ms, far_ms)| {
+        scene_in(calm(), async |s| {
+            for (a, b) in s.w.nodes().into_iter().flat_map(|a| s.w.nodes_except(&[a]).into_iter().map(move |b| (a, b)))
+            {
+                let round_trip = Duration::from_millis(if a == s.far || b == s.far { far_ms } else { near_ms });
+                s.w.net().set_round_trip(&s.w.site_of(a), &s.w.site_of(b), round_trip);
+            }
+            let near = async {
+                loop {
+                    s.w.put_version(s.near, &s.bucket, "k").await.unwrap();
+                }
+            };
+            let far = async {
+                for _ in 0..5 {
+                    s.w.put_version(s.far, &s.bucket, "k").await.unwrap();
+                }
+            };
+            tokio::select! { () = near => {}, () = far => {} }
+        })
+    };
+    needs_rule("oldest_request_takes_the_next_step", || {
+        [(10, 250), (10, 60), (40, 80), (100, 150), (100, 250), (200, 300)].into_iter().for_each(scenario)
+    });
+}
