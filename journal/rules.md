@@ -267,6 +267,33 @@ The scenarios are in `shard_moves.rs`. So is the model, in `testing/proofs`.
 | No hold stays without need | `move_waits_for_its_replicas` | `a_move_that_cannot_begin_holds_up_nobodys_garbage` |
 | | `orphaned_holds_are_lifted` | `a_bucket_can_be_deleted_in_mid_move_only_if_both_sets_together_are_empty` |
 
+## Versions
+
+The scenarios are in `versions/`. The model is `versions.rs` in `testing/proofs`.
+
+| Must hold | Rule | Scenario |
+|---|---|---|
+| A version keeps its blocks, wherever it lies | `current_version_is_archived_first`, `archived_version_claims_its_blocks`, `promoted_version_claims_its_blocks` | `a_versions_blocks_stay_wherever_it_lies_and_go_with_it` |
+| A step replaces only the head that it read | `step_follows_the_head_that_it_read` | `writers_at_every_site_each_get_a_version_and_none_is_lost` |
+| A late write to the archive loses | `token_rises_with_every_step`, `token_is_good_in_one_set`, `token_passes_the_copies_of_a_move`, `archive_ends_below_the_head` | the model |
+| | `promotion_removes_a_stray_copy` | `a_late_copy_does_not_bring_back_a_version_that_was_deleted_as_the_current_one` |
+| | `head_goes_after_its_archive` | `a_late_copy_does_not_bring_back_a_keys_last_version` |
+| A copy and a tombstone never share a stamp | `token_stamps_each_entry_once` | `a_version_that_was_promoted_is_archived_again` |
+| A change holds from its step on | `head_hides_removed_versions`, `step_completes_pending_writes`, `renewal_carries_pending_writes` | `a_deletion_that_never_reached_the_archive_holds` |
+| | `head_shows_its_amendment` | `new_tags_that_never_reached_the_archive_are_read_and_promoted` |
+| | `housekeeping_completes_deletions` | `housekeeping_frees_the_blocks_of_a_deletion_that_never_reached_the_archive` |
+| No reader misses a version | `reader_follows_a_promotion` | `a_read_finds_a_version_that_is_promoted_between_its_two_trips`, `a_listing_shows_once_a_version_that_is_promoted_or_archived_between_its_trips` |
+| A key has one null version | `null_version_replaces_the_last` | `while_versioning_is_suspended_a_key_has_one_null_version` |
+| LIST shows no marker | `listing_hides_delete_markers` | `a_delete_marker_hides_its_key_and_its_folder_but_keeps_its_bucket` |
+| Versions move | `move_copies_old_versions` | `versions_move_with_their_bucket` |
+| No site starves | `oldest_request_takes_the_next_step` | `a_far_writer_gets_its_turn_beside_a_near_one_that_never_stops` |
+| No plain write replaces a version | `fenced_shard_refuses_plain_writes` | `a_gateway_that_has_not_heard_of_versioning_keeps_versions`, `a_plain_write_that_stalled_before_versioning_replaces_no_version` |
+| | `fence_follows_the_bucket` | `a_gateway_that_has_heard_neither_of_versioning_nor_of_a_move_keeps_versions` |
+| | `versions_pass_all_plain_writes` | `a_failed_plain_write_on_one_replica_replaces_no_version` |
+| | `fence_needs_all_three` | `versioning_begins_only_with_all_three_replicas_and_then_needs_two` |
+| A change of the setting holds at once | `change_of_versioning_seals_the_shards`, `writer_heeds_a_change_of_versioning` | `a_gateway_that_has_not_heard_of_the_end_of_a_suspension_keeps_the_null_version` |
+| Lifecycle rules spare what was restored | `expiry_spares_a_restored_version` | `a_version_that_is_restored_after_the_rules_were_applied_to_it_stays` |
+
 ## Upgrades
 
 | Must hold | Rule | Scenario |
