@@ -11,6 +11,9 @@ import pytest
 sys.path.append(str(Path(__file__).resolve().parent.parent / "testing/checks"))
 from edits import wrong_edits
 from history import ABSENT, Request, Trouble, differences, wrong_answers, wrong_outcomes
+from swappers import wrong_ids
+from swaps import ANY, fits, wrong_swaps
+from versions import MARKER, NULL, wrong_versions
 
 
 def put(value, start, end, ok=True):
@@ -169,3 +172,144 @@ def test_replicas_that_differ_are_caught():
     assert any(differences(two)) and any(differences([*two, ("gent", "c", entry)]))
     for change in ({"stamp": "2"}, {"deleted": True}, {"blocks_missing": 1}):
         assert any(differences([*two, ("porto", "c", entry | change)]))
+
+
+def on(condition, write, status=200):
+    return replace(write, condition=condition, status=status)
+
+
+FIRST = put("a", 0, 1)
+NO_ORDER = "no order explains the answers"
+LIES_OF_SWAPS = [
+    (NO_ORDER, [on(ABSENT, put("a", 0, 1)), on(ABSENT, put("b", 0, 1))]),
+    (NO_ORDER, [on(ABSENT, put("a", 0, 1)), on(ABSENT, put("b", 0, 1, ok=False)), get("b", 2, 3)]),
+    (NO_ORDER, [FIRST, on("a", put("b", 2, 3)), on("a", put("c", 2, 3))]),
+    (NO_ORDER, [FIRST, on("a", put("b", 2, 3)), on("a", delete(2, 3)), get("b", 4, 5)]),
+    (NO_ORDER, [FIRST, put("b", 2, 3), on("a", put("c", 4, 5))]),
+    (NO_ORDER, [FIRST, put("b", 2, 5), on("a", put("c", 2, 5)), get("c", 6, 7)]),
+    (NO_ORDER, [FIRST, on("a", put("b", 2, 3), 412)]),
+    (NO_ORDER, [FIRST, on("a", put("b", 2, 3), 404)]),
+    (NO_ORDER, [FIRST, on(ABSENT, put("b", 2, 3), 412), get("b", 4, 5)]),
+    (NO_ORDER, [FIRST, on("a", put("b", 2, 3), 409), put("c", 2, 3), get("b", 4, 5)]),
+    (NO_ORDER, [FIRST, on("other", delete(2, 3))]),
+    (NO_ORDER, [FIRST, on("other", delete(2, 3, ok=False)), get(ABSENT, 4, 5)]),
+    (NO_ORDER, [FIRST, delete(2, 3), on(ANY, put("b", 4, 5))]),
+    (NO_ORDER, [FIRST, on("a", put("b", 2, 3)), listing([("k", "a")], 4, 5)]),
+    (NO_ORDER, [FIRST, delete(2, 3, ok=False), on(ABSENT, put("b", 4, 5)), on(ABSENT, put("c", 6, 7))]),
+    ("no creator won", [on(ABSENT, put("a", 0, 1), 409), on(ABSENT, put("b", 0, 1), 409)]),
+    ("a conflict with nobody", [FIRST, on("a", put("b", 2, 3), 409)]),
+    ("torn body", [FIRST, get("a", 2, 3, digest="other")]),
+]
+
+
+@pytest.mark.parametrize("kind, history", LIES_OF_SWAPS)
+def test_a_lie_about_a_condition_is_caught(kind, history):
+    assert kind in [found for found, _ in wrong_swaps(history, Counter())]
+
+
+def test_the_histories_of_a_true_compare_and_set_pass():
+    draw = random.Random(3)
+    for _ in range(300):
+        value, seen, history = ABSENT, [ABSENT], []
+        for moment in range(50):
+            start, end, verb = moment - draw.uniform(0, 4), moment + draw.uniform(0, 4), draw.random()
+            if verb < 0.3:
+                history.append(get(value, start, end))
+                seen.append(value)
+                continue
+            write = put(str(moment), start, end) if verb < 0.85 else delete(start, end)
+            condition = draw.choice(["", ANY, ABSENT, *seen[-2:], seen[-1]])
+            write = on(condition, write, 200 if fits(condition, value) else 412)
+            lost = draw.random() < 0.2
+            if write.status == 200 and (not lost or draw.random() < 0.5):
+                value = write.etag
+            history.append(replace(write, ok=False, end=start, status=503) if lost else write)
+        assert not list(wrong_swaps(history, Counter()))
+
+
+def made(version, request):
+    return replace(request, version=version)
+
+
+def get_version(version, value, start, end):
+    return replace(get(value, start, end), verb="GET version", version=version)
+
+
+def delete_version(version, start, end, ok=True):
+    return Request("DELETE version", "k", start, end, ok, version=version)
+
+
+def versions(shown, start, end, latest=0):
+    rows = [("k", version, etag, 0, index == latest) for index, (version, etag) in enumerate(shown)]
+    return Request("LIST versions", "", start, end, True, listed=rows, pages=1)
+
+
+A, B, HIDING = made("1", put("a", 0, 1)), made("2", put("b", 2, 3)), made("3", delete(4, 5))
+LIES_OF_VERSIONS = [
+    ("lost write", [A, B, versions([("2", "b")], 4, 5)]),
+    ("lost write", [A, B, get_version("1", ABSENT, 4, 5)]),
+    ("lost write", [A, HIDING, versions([("1", "a")], 6, 7)]),
+    ("lost write", [A, B, delete_version("2", 4, 5), get(ABSENT, 6, 7)]),
+    ("lost write", [A, HIDING, delete_version("3", 6, 7), listing([], 8, 9)]),
+    ("lost write", [made(NULL, put("a", 0, 1)), B, versions([("2", "b")], 4, 5)]),
+    ("lost write", [A, put("b", 2, 3, ok=False), versions([("2", "b"), ("1", "a")], 4, 5), versions([("1", "a")], 6, 7)]),
+    ("resurrection", [A, delete_version("1", 2, 3), get_version("1", "a", 4, 5)]),
+    ("resurrection", [A, B, delete_version("1", 4, 5), versions([("2", "b"), ("1", "a")], 6, 7)]),
+    ("resurrection", [A, B, delete_version("1", 4, 5), delete_version("2", 4, 5), made("1", get("a", 6, 7))]),
+    ("stale read", [made(NULL, put("a", 0, 1)), made(NULL, put("b", 2, 3)), get_version(NULL, "a", 4, 5)]),
+    ("one id for two writes", [A, made("1", B)]),
+    ("one id for two writes", [A, B, get_version("1", "b", 4, 5)]),
+    ("one write with two ids", [A, versions([("9", "a"), ("1", "a")], 2, 3)]),
+    ("a version listed twice", [A, versions([("1", "a"), ("1", "a")], 2, 3)]),
+    ("invented version", [A, versions([("9", MARKER), ("1", "a")], 2, 3)]),
+    ("invented version", [A, on(ABSENT, put("b", 2, 3), 412), versions([("2", "b"), ("1", "a")], 4, 5)]),
+    ("torn body", [A, replace(get_version("1", "a", 2, 3), digest="other")]),
+    ("no one order", [A, B, versions([("1", "a"), ("2", "b")], 4, 5)]),
+    ("no one order", [A, B, made("1", get("a", 4, 5))]),
+    ("no one order", [A, HIDING, listing([("k", "a")], 6, 7)]),
+    ("no one order", [A, made("2", put("b", 0, 1)), made("1", get("a", 2, 3)), versions([("2", "b"), ("1", "a")], 4, 5)]),
+    ("no one order", [A, B, made("3", on("a", put("c", 4, 5)))]),
+    ("wrong IsLatest", [A, B, versions([("2", "b"), ("1", "a")], 4, 5, latest=1)]),
+]
+
+
+@pytest.mark.parametrize("kind, history", LIES_OF_VERSIONS)
+def test_a_lie_about_versions_is_caught(kind, history):
+    assert f"versions: {kind}" in [found for found, _ in wrong_versions(history, Counter())]
+
+
+def test_the_histories_of_a_true_stack_of_versions_pass():
+    draw = random.Random(4)
+    for _ in range(400):
+        stack, told, history, enabled = [], [NULL], [], draw.random() < 0.5
+        for moment in range(50):
+            start, end, verb = moment - draw.uniform(0, 3), moment + draw.uniform(0, 3), draw.random()
+            enabled ^= draw.random() < 0.05
+            (newest, value), version = stack[0] if stack else ("", MARKER), draw.choice(told[-3:])
+            if verb < 0.15:
+                history.append(made(newest, get(ABSENT if value == MARKER else value, start, end)))
+            elif verb < 0.2:
+                history.append(listing([("k", value)] * (value != MARKER), start, end))
+            elif verb < 0.3:
+                history.append(get_version(version, dict(stack).get(version, ABSENT), start, end))
+            elif verb < 0.45:
+                history.append(versions(stack, start, end))
+            else:
+                new, ok = f"id{moment}" if enabled else NULL, draw.random() < 0.8
+                if verb < 0.6:
+                    request, after = delete_version(version, start, end), [row for row in stack if row[0] != version]
+                else:
+                    request = made(new * ok, put(str(moment), start, end) if verb < 0.9 else delete(start, end))
+                    after = [(new, str(moment) if verb < 0.9 else MARKER), *(row for row in stack if row[0] != new)]
+                    told += [new] * ok
+                history.append(request if ok else replace(request, ok=False, end=start))
+                stack = after if ok or draw.random() < 0.5 else stack
+        assert not list(wrong_versions(history + [put("first", 99, 99, ok=False)], Counter()))
+
+
+def test_a_write_gets_an_id_just_while_versioning_is_enabled():
+    switches = [Request("PUT Enabled", "switched/", 2, 3, True), Request("PUT Suspended", "switched/", 6, 7, True)]
+    for start, allowed in ((0, [NULL]), (2, [NULL, "1"]), (4, ["1"]), (6, [NULL, "1"]), (8, [NULL])):
+        for version in (NULL, "1"):
+            write = replace(put("a", start, start + 1), key="switched/k", version=version)
+            assert any(wrong_ids([write], switches)) == (version not in allowed)

@@ -98,7 +98,7 @@ class Client:
     def exchange(self, method, target, body=b"", headers=None):
         self.connection.request(method, target, body, headers or {})
         reply = self.connection.getresponse()
-        data = reply.read()
+        data, self.headers = reply.read(), reply.headers
         if reply.status >= 300 or (method != "GET" and b"<Error>" in data):
             self.refusal = text = data.decode(errors="replace")
             raise Refusal(reply.status, ": ".join(tags("Code", text) + tags("Message", text)))
@@ -113,10 +113,10 @@ class Client:
         request = Request(verb, key, self.load.now(), zone=self.endpoint.zone, node=self.endpoint.name, **sent)
         try:
             action(request)
-            request.ok, request.status = True, 200
+            request.ok, request.status = True, request.status or 200
         except Refusal as refusal:
             request.status, request.error = refusal.args
-            request.ok = verb not in ("PUT", "DELETE", "LIST") and request.error.startswith("NoSuchKey")
+            request.ok = verb not in ("PUT", "DELETE", "LIST", "PUT part") and request.error.startswith("NoSuchKey")
         except (OSError, http.client.HTTPException) as error:
             request.error = repr(error)
         request.end = self.load.now()
@@ -262,7 +262,7 @@ class Load:
 
     def __init__(self, key, crew, client=Client, timeout=30):
         self.key, self.crew, self.client, self.timeout = key, crew, client, timeout
-        self.requests, self.once, self._nodes = [], [0], itertools.count()
+        self.requests, self.once, self._nodes, self.buckets = [], [0], itertools.count(), [BUCKET]
         self._numbers, self._began = itertools.count(1), time.monotonic()
         self._stopping, self._pool, self._work = threading.Event(), ThreadPoolExecutor(1000), []
 
@@ -280,14 +280,14 @@ class Load:
     def create_bucket(self, endpoint):
         self.at(endpoint, lambda client: client.send("PUT", "")).result()
 
-    def start(self, endpoint):
+    def start(self, endpoint, steps=None):
         def work(step):
             client = self.client(self, endpoint)
             while not self._stopping.is_set() and not endpoint.retired:
                 step(client)
                 time.sleep(random.uniform(0, 0.04))
 
-        self._work += [self._pool.submit(work, step) for step in self.crew(next(self._nodes))]
+        self._work += [self._pool.submit(work, step) for step in steps or self.crew(next(self._nodes))]
 
     def stop(self):
         self._stopping.set()
@@ -296,7 +296,7 @@ class Load:
 
     def sweep(self, endpoints, clients=60):
         """Reads every key once more, and lists the bucket through each node. Yields a breach for each failure."""
-        keys = sorted({request.key for request in self.requests if request.verb != "LIST"} - {""})
+        keys = sorted({request.key for request in self.requests if request.key[-1:] not in "/" and request.verb != "LIST"})
 
         def work(index):
             client = self.client(self, endpoints[index % len(endpoints)])

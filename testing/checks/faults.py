@@ -11,6 +11,7 @@ import time
 from collections import defaultdict
 from pathlib import Path
 
+import access  # noqa: F401  (adds its scenarios)
 import buckets  # noqa: F401  (adds its scenarios)
 import dates  # noqa: F401  (adds its scenarios)
 import expiries  # noqa: F401  (adds its scenarios)
@@ -18,13 +19,18 @@ import large  # noqa: F401  (adds its scenarios)
 import pauses  # noqa: F401  (adds its scenarios)
 import wide  # noqa: F401  (adds its scenarios)
 from editors import editing_crew
-from edits import doomed, wrong_edits
+from edits import doomed
 from history import ABSENT, differences, report, wrong_outcomes
 from rig import ZONES, Rig, Stuck
 from scenarios import CALM, SCENARIOS
+from swappers import SWITCHED, VERSIONED, wrong_anywhere
 
 FEWEST_SITES = 5  # Some scenarios add sites.
-WITH_EDITS = "+edits"
+WITH_EDITS, WITH_SWAPS = "+edits", "+swaps"
+
+
+def plain(name):
+    return name.split("+")[0]
 
 
 def judge_the_end(rig):
@@ -39,18 +45,21 @@ def judge_the_end(rig):
     read = {r.key for r in rig.load.requests[swept:] if r.verb == "GET" and r.ok and r.etag != ABSENT}
     held = {entry["key"] for _, _, entry in entries if not entry["deleted"]}
     may_expire = {request.key for request in rig.load.requests if doomed(request)}
-    breaches += [("replicas and reads disagree", key) for key in (read - held) | (held - read - may_expire)]
+    differing = (read - held) | (held - read - may_expire)
+    breaches += [("replicas and reads disagree", key) for key in differing if not key.startswith((VERSIONED, SWITCHED))]
     return homes
 
 
 def play(name, cobble, out, rig_class=Rig, scenarios=SCENARIOS):
-    faults, sites, _, false_clocks, crew = scenarios[name.removesuffix(WITH_EDITS)]
+    faults, sites, _, false_clocks, crew = scenarios[plain(name)]
     shutil.rmtree(out, ignore_errors=True)
     out.mkdir(parents=True)
     rig, homes = rig_class(cobble, out, false_clocks), None
     breaches = rig.breaches
     rig.form(sites, editing_crew if name.endswith(WITH_EDITS) else crew)
     try:
+        if name.endswith(WITH_SWAPS):
+            rig.begin_swaps()
         time.sleep(CALM)
         faults(rig)
         time.sleep(CALM)
@@ -65,7 +74,7 @@ def play(name, cobble, out, rig_class=Rig, scenarios=SCENARIOS):
         node.kill()
     rig.load.save(out / "requests.jsonl")
     (out / "troubles.json").write_text(json.dumps([vars(trouble) for trouble in rig.troubles]))
-    breaches += wrong_edits(rig.load.requests, rig.tally)
+    breaches += wrong_anywhere(rig.load.requests, rig.tally)
     breaches += wrong_outcomes(rig.load.requests, rig.troubles, ZONES, rig.tally, homes if rig.layouts == 1 else None)
     (out / "breaches.txt").write_text("".join(f"{kind}: {evidence}\n" for kind, evidence in breaches))
     rig.tally["seconds"] = round(rig.load.now())
@@ -74,7 +83,7 @@ def play(name, cobble, out, rig_class=Rig, scenarios=SCENARIOS):
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("scenarios", nargs="+", choices=[*SCENARIOS, *(name + WITH_EDITS for name in SCENARIOS)])
+    parser.add_argument("scenarios", nargs="+", choices=[name + more for more in ("", WITH_EDITS, WITH_SWAPS) for name in SCENARIOS])
     parser.add_argument("--binaries", type=Path, required=True, help="the folder of cobble and cobble-lab")
     parser.add_argument("--out", type=Path, required=True, help="a folder for the records and logs")
     options = parser.parse_args()
@@ -83,7 +92,7 @@ def main():
         return play(name, options.binaries.resolve() / "cobble", options.out / name)
     runs = []
     for name in options.scenarios:
-        _, sites, round_trip, *_ = SCENARIOS[name.removesuffix(WITH_EDITS)]
+        _, sites, round_trip, *_ = SCENARIOS[plain(name)]
         count = max(FEWEST_SITES, len(set(sites)))
         wan = ["wan", "--sites", str(count), *(["--round-trip-ms", str(round_trip)] if round_trip else [])]
         inside = [sys.executable, __file__, name, "--binaries", options.binaries, "--out", options.out]

@@ -13,6 +13,7 @@ from dataclasses import dataclass, field
 
 ABSENT = "absent"
 EDITS = ("PUT tags", "PUT acl")  # These take turns, and may be told to slow down.
+FIRST_SWITCH = "PUT first"  # A bucket's first setting of versioning needs all three replicas, and none may be moving.
 
 
 @dataclass
@@ -34,6 +35,9 @@ class Request:
     acl: str = ""  # likewise
     source: str = ""  # of a copy
     modified: str = ""  # the Last-Modified that a GET was told
+    condition: str = ""  # of a write: see `swaps.py`
+    version: str = ""  # the id that it named or was told
+    pages: int = 0  # of a listing of versions
 
     @property
     def latest(self):
@@ -41,7 +45,9 @@ class Request:
         return self.end if self.ok else math.inf
 
     def __str__(self):
-        value = " ".join(filter(None, ["" if self.verb == "LIST" else self.etag[:8], self.tag, self.acl]))
+        etag = "" if self.verb.startswith("LIST") else self.etag[:8]
+        condition = self.condition and f"if {self.condition[:8]}: {self.status}"
+        value = " ".join(filter(None, [etag, self.tag, self.acl, self.version, condition]))
         result = value if self.ok else f"failed {self.status} {self.error}"
         return f"[{self.start:.3f}..{self.end:.3f}] {self.verb} {self.key} at {self.node}: {result}"
 
@@ -147,9 +153,13 @@ def wrong_outcomes(requests, troubles, zones, tally, homes=None):
             if request.verb in EDITS and request.error.startswith("SlowDown"):
                 tally["edits that got no turn"] += 1
                 continue
+            if request.verb.startswith(FIRST_SWITCH) and request.status == 503 and (away or homes is None):
+                tally["first settings of versioning that lacked a replica"] += 1
+                continue
             tally["had to succeed"] += 1
             if not request.ok:
-                yield "failure with a quorum", f"{request}; away: {', '.join(away) or 'nothing'}"
+                kind = "failure with a quorum" + ", of a conditional write" * bool(request.condition)
+                yield kind, f"{request}; away: {', '.join(away) or 'nothing'}"
 
 
 def differences(entries):

@@ -10,8 +10,8 @@ from pathlib import Path
 
 from clients import Endpoint, Load, upload_crew
 from editors import Editor, editing_crew
-from edits import wrong_edits
 from history import report
+from swappers import begin_swaps, wrong_anywhere
 
 # A power cut closes no connection. Its clients must give up in time to load the node again before the next one.
 TIMEOUT = 6
@@ -24,6 +24,7 @@ def main():
     parser.add_argument("--seconds", type=float, required=True, help="how long the load lasts")
     parser.add_argument("--lost", nargs="*", default=[], metavar="HOST:PORT", help="nodes that you will destroy")
     parser.add_argument("--burst", action="store_true", help="send only uploads, as fast as they are taken")
+    parser.add_argument("--swaps", type=Path, metavar="KEY", help="add conditions and versions; takes an add-only key")
     parser.add_argument("--record", type=Path, required=True, help="a file for the record")
     options = parser.parse_args()
     endpoints = [Endpoint(address, "", address) for address in options.nodes]
@@ -32,12 +33,14 @@ def main():
     load.create_bucket(endpoints[0])
     for endpoint in endpoints:
         load.start(endpoint)
+    if options.swaps:
+        begin_swaps(load, endpoints, json.loads(options.swaps.read_text()))
     time.sleep(options.seconds)
     load.stop()
     breaches = list(load.sweep([endpoint for endpoint in endpoints if endpoint.address not in options.lost]))
     load.save(options.record)
     tally = Counter("acknowledged writes" for r in load.requests if r.ok and r.verb in ("PUT", "DELETE"))
-    return report("machines", load.requests, [*breaches, *wrong_edits(load.requests, tally)], tally)
+    return report("machines", load.requests, [*breaches, *wrong_anywhere(load.requests, tally)], tally)
 
 
 if __name__ == "__main__":

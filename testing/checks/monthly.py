@@ -16,7 +16,7 @@ import neighbours  # noqa: F401  (adds its scenarios)
 from bodies import CHANGE_SCENARIOS
 from disks import DISK_SCENARIOS
 from drives import DiskRig, light_crew
-from faults import FEWEST_SITES, WITH_EDITS, play
+from faults import FEWEST_SITES, plain, play
 from moving import BUCKET_SCENARIOS
 from releases import UpgradeRig
 from scenarios import SCENARIOS
@@ -33,7 +33,7 @@ ALL = {name: scenario for scenarios in ROUNDS.values() for name, scenario in sce
 
 
 def run(name, options, deadline):
-    _, sites, round_trip, *_ = ALL[name.removesuffix(WITH_EDITS)]
+    _, sites, round_trip, *_ = ALL[plain(name)]
     wan = ["wan", "--mbit", "200", "--jitter-ms", str(options.jitter_ms)]
     wan += ["--sites", str(max(FEWEST_SITES, len(set(sites))))]
     wan += ["--round-trip-ms", str(round_trip)] if round_trip else []

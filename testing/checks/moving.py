@@ -42,17 +42,18 @@ def shown(node, bucket=BUCKET):
     return {"home": said["home"], "shards": said["shards"]["count"], "moving": said["shards"]["moving"]}
 
 
-def begin(rig, node, *flags, bucket=BUCKET):
-    rig.note(f"move {bucket} {' '.join(flags)} at {node.endpoint.name}")
+def begin(rig, node, *flags, bucket=None):
     rig.layouts += 1
-    node.cli("bucket", "move", bucket, *flags)
+    for name in [bucket] if bucket else rig.load.buckets:
+        rig.note(f"move {name} {' '.join(flags)} at {node.endpoint.name}")
+        node.cli("bucket", "move", name, *flags)
 
 
-def finish(rig, node, bucket=BUCKET, **expected):
-    wait_for("the bucket's move", lambda: not shown(node, bucket)["moving"])
+def finish(rig, node, **expected):
+    wait_for("the bucket's move", lambda: not any(shown(node, bucket)["moving"] for bucket in rig.load.buckets))
     rig.note("moved")
     rig.tally["moves ended"] += 1
-    if (found := {name: shown(node, bucket)[name] for name in expected}) != expected:
+    if (found := {name: shown(node)[name] for name in expected}) != expected:
         rig.breach("a bucket did not move as it was told", f"{found}, not {expected}")
 
 
@@ -136,7 +137,8 @@ def bucket_mayhem(rig):
             if turn == 5:
                 rig.apply(operator)
             flags = ["--home", rig.dice.choice(ZONES[:4]), "--shards", rig.dice.choice(["1", "3", "16", "64"])]
-            pool.submit(operator.run, "bucket", "move", BUCKET, *flags)
+            for bucket in rig.load.buckets:
+                pool.submit(operator.run, "bucket", "move", bucket, *flags)
             third.set_clock(rig.dice.choice([0, -5, 5, -300, 300]))
             victims = rig.nodes if turn % 8 == 7 else [other]
             with rig.cut(one.site), rig.dice.choice([rig.paused, rig.crashed])(victims):

@@ -76,7 +76,7 @@ def odd_requests():
         yield ("DELETE", CANARY, {query: ""}), 501
     for query in ("append", "nonsense", "retention", "legal-hold"):
         yield ("PUT", CANARY, {query: ""}, b"odd"), 501
-    yield ("DELETE", CANARY, {"versionId": "3HL4kqtJlcpXroDTDmJ"}), 501
+    yield ("DELETE", CANARY, {"versionId": "3HL4kqtJlcpXroDTDmJ"}), 400
     yield ("DELETE", CANARY, None, b"", {"if-match": '"other"'}), 412
     yield ("PUT", CANARY, None, b"odd", {"if-none-match": "*"}), 412
     yield ("DELETE", CANARY, None, b"a body"), 400

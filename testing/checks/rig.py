@@ -12,9 +12,10 @@ from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from clients import BUCKET, Endpoint, Load
+from clients import Endpoint, Load
 from editors import Editor
 from history import Trouble, differences
+from swappers import begin_swaps
 
 ZONES = ("lyon", "gent", "porto", "graz", "pune", "oslo", "riga", "cork", "bari", "lima", "kobe", "accra")
 SETTINGS = '\n[tuning]\ncollection_delay = "5s"\n'
@@ -118,6 +119,10 @@ class Rig:
         self.load.create_bucket(self.nodes[0].endpoint)
         for node in self.nodes:
             self.load.start(node.endpoint)
+
+    def begin_swaps(self):
+        key = json.loads(self.nodes[0].cli("key", "create", "adder", "--account", "checks", "--add-only", "--json"))
+        begin_swaps(self.load, [node.endpoint for node in self.live()], key)
 
     def live(self, *sites):
         return [node for node in self.nodes if not node.endpoint.retired and (not sites or node.site in sites)]
@@ -241,7 +246,7 @@ class Rig:
             texts = pool.map(lambda node: (node.endpoint, node.cli("inspect", "entries")), self.live())
         lines = [(endpoint, line) for endpoint, text in texts for line in text.splitlines()]
         entries = [(endpoint.zone, endpoint.name, json.loads(line)) for endpoint, line in lines]
-        return [(zone, name, entry) for zone, name, entry in entries if entry["bucket"] == BUCKET]
+        return [(zone, name, entry) for zone, name, entry in entries if entry["bucket"] in self.load.buckets]
 
     def converge(self):
         """Waits, without a read that could do repair's work, until replicas agree. Returns their entries."""

@@ -18,6 +18,7 @@ from clients import Client
 from editors import Editor
 from faults import play
 from rig import Node, Rig, wait_for
+from swappers import bucket_of
 
 MEDIA_TYPE = "image/png"
 SLOW_START = 3  # seconds added to a start, which then takes as long as with ten million objects on a spinning disk
@@ -36,6 +37,8 @@ class TypingClient(Editor):
     wrong_types = []
 
     def send(self, method, key, query=None, body=b"", headers=None):
+        if bucket_of(key):
+            return super().send(method, key, query, body, headers)
         if key and (method == "PUT" and not query or "uploads" in (query or {})):
             headers = (headers or {}) | {"content-type": MEDIA_TYPE}
         answer = super().send(method, key, query, body, headers)
@@ -156,6 +159,11 @@ def rolling_upgrade(rig):
         rig.expect(refused.returncode and f"format {newest}" in refused.stderr, f"it went back: {refused.stderr}")
         # A release that shares the newest format must work beside this one in that format too.
         absent.install(rig.first_binary if formats_of(rig.first_binary)[1] == newest else rig.cobble)
+    # What the new format brings must now work in the cluster that was upgraded, also while a site is cut off.
+    rig.begin_swaps()
+    sleep(3 * PAUSE)
+    with rig.cut(1):
+        rig.alone([1], 5 * PAUSE)
     rig.breaches += [("wrong media type", evidence) for evidence in TypingClient.wrong_types]
 
 
