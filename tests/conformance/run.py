@@ -1,6 +1,7 @@
 """Runs Ceph's s3-tests against a fresh three-zone cluster, with the suite's own cleanup, and prints what failed.
 
     run.py SUITE PYTEST              the tests in scope.txt
+    run.py SUITE PYTEST --all        all in test_s3.py and test_headers.py
     run.py SUITE PYTEST -k WORDS     the tests that pytest's -k picks
 
 SUITE is a checkout of https://github.com/ceph/s3-tests, and PYTEST a pytest that has its requirements.
@@ -22,7 +23,7 @@ from harness import Cluster, run
 SCOPE = [line for line in Path(__file__).with_name("scope.txt").read_text().splitlines() if not line.startswith("#")]
 USERS = ("s3 main", "s3 alt", "s3 tenant", "iam", "iam root", "iam alt root")
 # Each has its own keys, since some tests count a user's buckets. They take turns among the nodes.
-WORKERS = 6
+WORKERS = 12
 
 
 def configure(cluster, node, suite, path):
@@ -37,24 +38,23 @@ def configure(cluster, node, suite, path):
         config.write(file)
 
 
+def run_suite(cluster, arguments, worker, *options):
+    config = cluster.dir / f"{worker}.conf"
+    configure(cluster, cluster.nodes[worker % len(cluster.nodes)], arguments.suite, config)
+    place = {"cwd": arguments.suite / "s3tests/functional", "env": {"S3TEST_CONF": config, "PATH": os.environ["PATH"]}}
+    return run(arguments.pytest, "-p", "no:cacheprovider", *options, check=False, timeout=1800, **place).stdout
+
+
+def collected(cluster, arguments):
+    options = ["--collect-only", "-q", "-k", arguments.k or "", "test_s3.py", "test_headers.py"]
+    lines = run_suite(cluster, arguments, 0, *options).splitlines()
+    return [line.removeprefix("s3tests/functional/") for line in lines if "::" in line]
+
+
 def outcomes(cluster, arguments, worker, selection):
     """For each test, why it did not pass, or None."""
-    config, report = cluster.dir / f"{worker}.conf", cluster.dir / f"{worker}.xml"
-    configure(cluster, cluster.nodes[worker % len(cluster.nodes)], arguments.suite, config)
-    options = {
-        "cwd": arguments.suite / "s3tests/functional",
-        "env": {"S3TEST_CONF": config, "PATH": os.environ["PATH"]},
-    }
-    run(
-        arguments.pytest,
-        f"--junitxml={report}",
-        "-p",
-        "no:cacheprovider",
-        *selection,
-        check=False,
-        timeout=1800,
-        **options,
-    )
+    report = cluster.dir / f"{worker}.xml"
+    run_suite(cluster, arguments, worker, f"--junitxml={report}", *selection)
     for case in ElementTree.parse(report).iter("testcase"):
         yield (
             case.get("name"),
@@ -67,9 +67,8 @@ def main():
     parser.add_argument("suite", type=Path)
     parser.add_argument("pytest")
     parser.add_argument("-k")
+    parser.add_argument("--all", action="store_true")
     arguments = parser.parse_args()
-    shares = [SCOPE[worker::WORKERS] for worker in range(WORKERS)]
-    selections = [["test_s3.py", "test_headers.py", "-k", arguments.k]] if arguments.k else shares
 
     with (
         redirect_stdout(sys.stderr),
@@ -77,6 +76,8 @@ def main():
         ThreadPoolExecutor(WORKERS) as pool,
     ):
         cluster.form()
+        tests = collected(cluster, arguments) if arguments.all or arguments.k else SCOPE
+        selections = [tests[worker::WORKERS] for worker in range(min(WORKERS, len(tests)))]
         found = pool.map(lambda job: dict(outcomes(cluster, arguments, *job)), enumerate(selections))
         results = {name: problem for part in found for name, problem in part.items()}
     for name, problem in sorted(results.items()):
