@@ -76,6 +76,12 @@ impl Seen<'_> {
         self.current.as_ref().map(|(_, history)| history)
     }
 
+    /// The current version, unless that is a delete marker.
+    pub(crate) fn current_object(&self) -> Option<Summary> {
+        let (version, history) = self.current.as_ref().filter(|(version, _)| !version.head.is_marker)?;
+        Some(version.summary(history.current, history))
+    }
+
     /// The token for the next step. `least` is a closed watermark that has been in the way.
     pub(crate) fn next_token(&self, least: Watermark, now: Date) -> Token {
         let last = self.history().map(|history| history.token).zip(self.stamp);

@@ -3,11 +3,20 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use cobble_cluster::{Error::Fenced, Upload};
-use cobble_model::{Content, Date, Key, Stamp, Watermark};
+use cobble_cluster::{
+    Error::{Fenced, Late, Moved, MovedMeanwhile},
+    Upload,
+};
+use cobble_model::{BlockRef, Content, Date, Entry, Key, Stamp, Watermark};
 use parking_lot::Mutex;
 
-use crate::{Bucket, Error, Etag, Objects, Result, Summary, object::Head, swap::Claims};
+use crate::{
+    Bucket, Error, Etag, Objects, Result, Summary, Usage,
+    archive::{Seen, Version},
+    names,
+    object::Head,
+    swap::Claims,
+};
 
 /// What must be true of a key's object for a request to replace it. The default is always true.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -86,6 +95,21 @@ impl Replaced {
 }
 
 impl Objects {
+    pub async fn delete(self: &Arc<Self>, bucket: &Bucket, key: &str) -> Result<()> {
+        self.delete_if(bucket, key, &Condition::default()).await.map(drop)
+    }
+
+    /// Under versioning, it returns the delete marker that it made.
+    pub async fn delete_if(
+        self: &Arc<Self>,
+        bucket: &Bucket,
+        key: &str,
+        condition: &Condition,
+    ) -> Result<Option<Summary>> {
+        self.note_request(bucket);
+        self.admit(self.replace(bucket, &bucket.object_key(key), (None, None), condition)).await.map(Replaced::version)
+    }
+
     /// Makes `content` the key's object, or deletes that. `upload` has brought the blocks, if there are any.
     pub(crate) async fn replace(
         self: &Arc<Self>,
@@ -101,6 +125,90 @@ impl Objects {
             }
         }
         Box::pin(self.replace_behind_fence(bucket, key, new, condition)).await
+    }
+
+    /// Stores the one block of an upload, and its entry. While the bucket is at rest, the two may take one trip.
+    pub(crate) async fn commit_one_block(
+        self: &Arc<Self>,
+        bucket: &Bucket,
+        mut upload: Upload,
+        bytes: Bytes,
+        content: impl Fn(BlockRef) -> Content + Sync,
+        condition: &Condition,
+    ) -> Result<Replaced> {
+        let latest = self.latest(bucket);
+        let is_moving = bucket.overlay().is_some() || latest.route() != bucket.route();
+        if !condition.is_none() || latest.fence.is_some() || is_moving || self.expects_seal(&latest, upload.key()) {
+            let block = upload.put(bytes).await?;
+            return self.replace(bucket, upload.key(), (Some(content(block)), Some(&upload)), condition).await;
+        }
+        let made = Mutex::new(Content::default());
+        let remember = |block| {
+            *made.lock() = content(block);
+            made.lock().clone()
+        };
+        let written = match upload.put_and_commit(bytes, remember).await {
+            Err(Moved | Fenced) => {
+                return self.replace(bucket, upload.key(), (Some(made.into_inner()), Some(&upload)), condition).await;
+            }
+            Err(MovedMeanwhile(stamp)) => {
+                self.finish_in_old_set(bucket, upload.key(), Entry { stamp, content: Some(made.into_inner()) }).await?
+            }
+            Err(Late(stamp)) => {
+                Box::pin(self.finish_late(bucket, (upload.key(), stamp), Some(made.into_inner()), Some(&upload)))
+                    .await?
+            }
+            written => written?,
+        };
+        self.conclude(bucket, upload.key(), true, written).await.map(Replaced::Plain)
+    }
+
+    /// In a bucket that has a [fence](crate::versioning::Fence), which `bucket` may be too old to show.
+    async fn replace_behind_fence(
+        self: &Arc<Self>,
+        bucket: &Bucket,
+        place: &Key,
+        (content, upload): (Option<Content>, Option<&Upload>),
+        condition: &Condition,
+    ) -> Result<Replaced> {
+        let bucket = &match bucket.fence {
+            Some(_) => bucket.clone(),
+            None => self.record_that(bucket, |newer| newer.fence.is_some()).await?,
+        };
+        let key = &names::parse_object(&place.name)?;
+        let check = |seen: &Seen<'_>| condition.check(seen.current_object().as_ref());
+        let made = match content {
+            Some(content) => {
+                let new = Version::decode(Stamp::default(), content)?.0;
+                self.add_version(bucket, key, (new, upload.map_or(Claims::None, Claims::New)), check).await?
+            }
+            None if names::is_fit(key) => self.add_marker(bucket, (key, place), check).await?,
+            // No such object can have been stored.
+            None => condition.check(None).map(|()| None)?,
+        };
+        Ok(made.map_or(Replaced::Plain(Stamp::default()), Replaced::Versioned))
+    }
+
+    /// A full quota keeps nobody from deleting an object. Any other marker needs room, as an object does.
+    async fn add_marker(
+        self: &Arc<Self>,
+        bucket: &Bucket,
+        (key, place): (&str, &Key),
+        check: impl Fn(&Seen<'_>) -> Result<()>,
+    ) -> Result<Option<Summary>> {
+        let marker = self.delete_marker();
+        let is_free = |seen: &Seen<'_>| {
+            check(seen)?;
+            let is_free = seen.current_object().is_some() || seen.bucket.versioning().is_none();
+            if is_free { Ok(()) } else { Err(Error::NoSuchVersion) }
+        };
+        match self.add_version(bucket, key, (marker.clone(), Claims::None), is_free).await {
+            Err(Error::NoSuchVersion) => {
+                let mut room = self.reserve(bucket, Usage::of_entry(place, 0, marker.head.metadata)).await?;
+                room.spend(self.add_version(bucket, key, (marker, Claims::None), check)).await
+            }
+            made => made,
+        }
     }
 
     async fn replace_unversioned(

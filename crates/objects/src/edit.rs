@@ -14,7 +14,12 @@ use tokio::time::{Instant, timeout};
 
 use crate::{
     Attributes, Bucket, Error, Object, Objects, Result, Usage, VersionId,
+    archive::Seen,
+    body,
     object::{Editors, Head},
+    swap::Claims,
+    version_changes::Attempt,
+    versioning::Amendment,
 };
 
 /// How long a request waits for competing edits: several of them over the longest links, and less than clients wait.
@@ -133,6 +138,48 @@ impl Objects {
             object = current.ok_or(Error::NoSuchKey)?;
         }
         Err(Error::Contended)
+    }
+
+    /// Changes the tags or the ACL of the version with this id, or else of the current one, and returns its id.
+    async fn amend_version<'k>(
+        self: &Arc<Self>,
+        bucket: &Bucket,
+        (key, id): (&'k str, Option<VersionId>),
+        change: impl Fn(&mut Attributes),
+    ) -> Result<VersionId> {
+        let change = &change;
+        let attempt = |seen: Seen<'k>| async move {
+            let number = seen.history().and_then(|it| id.map_or(Some(it.current), |id| id.number(it)));
+            let Some((number, (current, history))) = number.zip(seen.current.as_ref()) else {
+                return Ok(Attempt::Done(None));
+            };
+            let Some(version) = self.version_under(&seen, number).await?.filter(|it| !it.head.is_marker) else {
+                return self.unless_moved(&seen, None).await;
+            };
+            let mut attributes = body::decode(&version.body)?.0;
+            change(&mut attributes);
+            let to = Amendment { tags: attributes.tags, acl: attributes.acl };
+            let amended = version.amended(&to)?;
+            let metadata = amended.head.metadata.saturating_sub(version.head.metadata);
+            let mut room = self.reserve(bucket, Usage { metadata, ..Usage::default() }).await?;
+            if !self.settle(&seen, false).await? {
+                return Ok(Attempt::Again);
+            }
+            let (token, is_old) = (self.token_after(&seen), number != history.current);
+            let next = if is_old {
+                (current, history.amending(token, number, to))
+            } else {
+                (&amended, history.settled(token))
+            };
+            let is_made = room.spend(self.step(&seen, Some(next), Claims::Kept)).await?;
+            Ok(Attempt::done_if(is_made, Some((VersionId::of(number, history), is_old))))
+        };
+        let absent = if id.is_some() { Error::NoSuchVersion } else { Error::NoSuchKey };
+        let (id, is_old) = self.change_versions(bucket, key, attempt).await?.ok_or(absent)?;
+        if is_old {
+            self.follow_up(bucket, key).await;
+        }
+        Ok(id)
     }
 
     /// Deletes this version, if it has been neither replaced nor edited.

@@ -4,16 +4,15 @@
 //! record to be out of date in a way that matters. Otherwise the request starts again with a newer record. A bucket at
 //! rest pays one comparison.
 
-use std::{borrow::Cow, collections::BTreeSet, sync::Arc, time::Duration};
+use std::{borrow::Cow, collections::BTreeSet, time::Duration};
 
-use bytes::Bytes;
 use cobble_cluster::{
     Edited,
     Error::{Fenced, Late, Moved, MovedMeanwhile},
     Found, Upload, Written,
 };
 use cobble_model::{
-    BlockRef, BucketId, Content, Entry, Key, Kind, PartitionId, Stamp, Watermark,
+    BucketId, Content, Entry, Key, Kind, PartitionId, Stamp, Watermark,
     mutation::{reached, rule},
     shard_move::{self, Access},
 };
@@ -21,7 +20,7 @@ use futures::{FutureExt, future::try_join};
 use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 
-use crate::{Bucket, Condition, Error, Objects, Result, condition::Replaced, deletion::Shows, shards::Move};
+use crate::{Bucket, Error, Objects, Result, deletion::Shows, shards::Move};
 
 /// How often a request that waits for a newer record looks whether gossip has brought it.
 const GLANCE: Duration = Duration::from_millis(10);
@@ -239,7 +238,7 @@ impl Objects {
 
     /// For a write that may lie in the old set, and so must not be sent to the new one as well. If no member's write is
     /// there yet, this one began before them all, and may end where it began.
-    async fn finish_in_old_set(&self, bucket: &Bucket, key: &Key, entry: Entry) -> Result<Written> {
+    pub(crate) async fn finish_in_old_set(&self, bucket: &Bucket, key: &Key, entry: Entry) -> Result<Written> {
         reached("write_ended_in_the_old_set");
         let is_leaving = |newer: &Bucket| newer.overlay().is_some_and(|it| Some(it.other.prefix) == key.bucket());
         let newer = Some(self.record_that(bucket, is_leaving).await?).filter(is_leaving);
@@ -270,42 +269,6 @@ impl Objects {
             }
         };
         self.write_with(bucket, upload.key(), true, commit).await
-    }
-
-    /// Stores the one block of an upload, and its entry. While the bucket is at rest, the two may take one trip.
-    pub(crate) async fn commit_one_block(
-        self: &Arc<Self>,
-        bucket: &Bucket,
-        mut upload: Upload,
-        bytes: Bytes,
-        content: impl Fn(BlockRef) -> Content + Sync,
-        condition: &Condition,
-    ) -> Result<Replaced> {
-        let latest = self.latest(bucket);
-        let is_moving = bucket.overlay().is_some() || latest.route() != bucket.route();
-        if !condition.is_none() || latest.fence.is_some() || is_moving || self.expects_seal(&latest, upload.key()) {
-            let block = upload.put(bytes).await?;
-            return self.replace(bucket, upload.key(), (Some(content(block)), Some(&upload)), condition).await;
-        }
-        let made = Mutex::new(Content::default());
-        let remember = |block| {
-            *made.lock() = content(block);
-            made.lock().clone()
-        };
-        let written = match upload.put_and_commit(bytes, remember).await {
-            Err(Moved | Fenced) => {
-                return self.replace(bucket, upload.key(), (Some(made.into_inner()), Some(&upload)), condition).await;
-            }
-            Err(MovedMeanwhile(stamp)) => {
-                self.finish_in_old_set(bucket, upload.key(), Entry { stamp, content: Some(made.into_inner()) }).await?
-            }
-            Err(Late(stamp)) => {
-                Box::pin(self.finish_late(bucket, (upload.key(), stamp), Some(made.into_inner()), Some(&upload)))
-                    .await?
-            }
-            written => written?,
-        };
-        self.conclude(bucket, upload.key(), true, written).await.map(Replaced::Plain)
     }
 
     /// The record for a write, whose request may have held `bucket` for as long as its body took to come.

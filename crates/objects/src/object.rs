@@ -8,8 +8,8 @@ use cobble_model::{BlockRef, Content, Date, Entry, Format, Key, Stamp, format::e
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Attributes, Bucket, Checksum, Condition, Etag, MultipartId, Nonce, Objects, Result, VersionId, body, compression,
-    condition::Replaced, table::Table, versioning::History,
+    Attributes, Bucket, Checksum, Etag, MultipartId, Nonce, Objects, Result, VersionId, body, compression,
+    table::Table, versioning::History,
 };
 
 /// A body of up to this many bytes lives in its entry.
@@ -213,21 +213,6 @@ impl Objects {
         self.note_request(bucket);
         let (place, entry) = self.admit(self.read_entry(bucket, &bucket.object_key(key))).await?;
         entry.map_or(Ok(None), |entry| Object::decode(place, entry))
-    }
-
-    pub async fn delete(self: &Arc<Self>, bucket: &Bucket, key: &str) -> Result<()> {
-        self.delete_if(bucket, key, &Condition::default()).await.map(drop)
-    }
-
-    /// Under versioning, it returns the delete marker that it made.
-    pub async fn delete_if(
-        self: &Arc<Self>,
-        bucket: &Bucket,
-        key: &str,
-        condition: &Condition,
-    ) -> Result<Option<Summary>> {
-        self.note_request(bucket);
-        self.admit(self.replace(bucket, &bucket.object_key(key), (None, None), condition)).await.map(Replaced::version)
     }
 
     /// All the blocks that the body of an object's entry needs.

@@ -1,11 +1,10 @@
-//! Adding, deleting and tagging versions. Each request reads the key's head, [settles](Objects::settle) it, and takes
+//! Adding and deleting versions. Each request reads the key's head, [settles](Objects::settle) it, and takes
 //! effect at one [step](Objects::step). If another request's step comes first, it begins again.
 
-use std::{borrow::Cow, sync::Arc, time::Duration};
+use std::time::Duration;
 
-use cobble_cluster::Upload;
 use cobble_model::{
-    Content, Key, Stamp, Watermark,
+    Stamp, Watermark,
     mutation::{reached, rule},
     versions::{Number, Token},
 };
@@ -13,14 +12,12 @@ use futures::future::try_join_all;
 use tokio::time::{Instant, timeout};
 
 use crate::{
-    Attributes, Bucket, Condition, Error, Etag, Object, Objects, Result, Summary, Usage, VersionId, Versioning,
+    Attributes, Bucket, Error, Etag, Object, Objects, Result, Summary, VersionId, Versioning,
     archive::{Seen, Version},
     body,
-    condition::Replaced,
-    names,
     object::Head,
     swap::Claims,
-    versioning::{Amendment, History},
+    versioning::History,
 };
 
 /// How many versions one step deletes. The head lists them until the next step.
@@ -42,7 +39,7 @@ pub enum Removal {
 }
 
 /// How one attempt at a change ended.
-enum Attempt<T> {
+pub(crate) enum Attempt<T> {
     Done(T),
     /// The head must be read again, since it was renewed, say.
     Again,
@@ -51,7 +48,7 @@ enum Attempt<T> {
 }
 
 impl<T> Attempt<T> {
-    fn done_if(is_made: bool, outcome: T) -> Self {
+    pub(crate) fn done_if(is_made: bool, outcome: T) -> Self {
         if is_made { Self::Done(outcome) } else { Self::Lost }
     }
 }
@@ -61,7 +58,7 @@ impl Objects {
     ///
     /// Those through different gateways go by age. One that has lost sets its ballots in the future, and others' swaps
     /// wait for that time, as in any contest of proposers. Otherwise a near site could keep a far one out for ever.
-    async fn change_versions<'k, T, F: Future<Output = Result<Attempt<T>>>>(
+    pub(crate) async fn change_versions<'k, T, F: Future<Output = Result<Attempt<T>>>>(
         &self,
         bucket: &Bucket,
         key: &'k str,
@@ -84,40 +81,13 @@ impl Objects {
         Err(Error::Contended)
     }
 
-    fn token_after(&self, seen: &Seen<'_>) -> Token {
+    pub(crate) fn token_after(&self, seen: &Seen<'_>) -> Token {
         seen.next_token(Watermark::default(), self.now())
-    }
-
-    /// A PUT, or with `None` a DELETE, in a bucket that has a [fence](crate::versioning::Fence).
-    pub(crate) async fn replace_behind_fence(
-        self: &Arc<Self>,
-        bucket: &Bucket,
-        key: &Key,
-        (content, upload): (Option<Content>, Option<&Upload>),
-        condition: &Condition,
-    ) -> Result<Replaced> {
-        let fenced = match bucket.fence {
-            Some(_) => Cow::Borrowed(bucket),
-            None => Cow::Owned(self.record_that(bucket, |newer| newer.fence.is_some()).await?),
-        };
-        let key = &names::parse_object(&key.name)?;
-        let new = match content {
-            Some(content) => Version::decode(Stamp::default(), content)?.0,
-            None if names::is_fit(key) => self.delete_marker(),
-            // No such object can have been stored.
-            None => return condition.check(None).map(|()| Replaced::Plain(Stamp::default())),
-        };
-        let check = |seen: &Seen<'_>| {
-            let current = seen.current.as_ref().map(|(version, history)| version.summary(history.current, history));
-            condition.check(current.as_ref().filter(|summary| !summary.is_marker))
-        };
-        let made = self.add_version(&fenced, key, (new, upload.map_or(Claims::None, Claims::New)), check).await?;
-        Ok(made.map_or(Replaced::Plain(Stamp::default()), Replaced::Versioned))
     }
 
     /// Makes `new` the key's current version, if `check` passes the head that it replaces.
     pub(crate) async fn add_version(
-        self: &Arc<Self>,
+        &self,
         bucket: &Bucket,
         key: &str,
         (new, claims): (Version, Claims<'_>),
@@ -136,11 +106,6 @@ impl Objects {
                     outcome,
                 ));
             }
-            // A full quota keeps nobody from deleting an object. Any other marker needs room, as an object does.
-            let mut room = self.reservation(bucket);
-            if new.head.is_marker && seen.current.as_ref().is_none_or(|(current, _)| current.head.is_marker) {
-                room.cover(Usage::of_entry(&seen.place, 0, new.head.metadata)).await?;
-            }
             let is_null = seen.bucket.versioning() != Some(Versioning::Enabled);
             if !self.settle(&seen, seen.history().is_some_and(|history| history.keeps_current(is_null))).await? {
                 return Ok(Attempt::Again);
@@ -153,7 +118,7 @@ impl Objects {
             // A null version that was never archived leaves nothing behind that would take room.
             let frees_room = history.removed.iter().any(|&it| Some(it) != seen.history().map(|it| it.current));
             let outcome = (Some(new.summary(history.current, &history)), frees_room);
-            Ok(Attempt::done_if(room.spend(self.step(&seen, Some((&new, history)), claims)).await?, outcome))
+            Ok(Attempt::done_if(self.step(&seen, Some((&new, history)), claims).await?, outcome))
         };
         let (summary, frees_room) = self.change_versions(bucket, key, attempt).await?;
         if frees_room {
@@ -256,7 +221,7 @@ impl Objects {
     }
 
     /// For an answer that takes no step, and may rest on a version's absence from the archive.
-    async fn unless_moved<T>(&self, seen: &Seen<'_>, outcome: T) -> Result<Attempt<T>> {
+    pub(crate) async fn unless_moved<T>(&self, seen: &Seen<'_>, outcome: T) -> Result<Attempt<T>> {
         let later = self.read_head(&seen.bucket, seen.key).await?;
         let has_moved = |(seen, later): (&History, &History)| seen.may_have_promoted(later) || seen.null != later.null;
         Ok(if seen.history().zip(later.history()).is_some_and(has_moved) {
@@ -280,47 +245,5 @@ impl Objects {
             Err(error) => Err(error),
             Ok(()) => self.step(seen, Some((&version, history)), Claims::Promoted(&upload)).await,
         }
-    }
-
-    /// Changes the tags or the ACL of the version with this id, or else of the current one, and returns its id.
-    pub(crate) async fn amend_version<'k>(
-        self: &Arc<Self>,
-        bucket: &Bucket,
-        (key, id): (&'k str, Option<VersionId>),
-        change: impl Fn(&mut Attributes),
-    ) -> Result<VersionId> {
-        let change = &change;
-        let attempt = |seen: Seen<'k>| async move {
-            let number = seen.history().and_then(|it| id.map_or(Some(it.current), |id| id.number(it)));
-            let Some((number, (current, history))) = number.zip(seen.current.as_ref()) else {
-                return Ok(Attempt::Done(None));
-            };
-            let Some(version) = self.version_under(&seen, number).await?.filter(|it| !it.head.is_marker) else {
-                return self.unless_moved(&seen, None).await;
-            };
-            let mut attributes = body::decode(&version.body)?.0;
-            change(&mut attributes);
-            let to = Amendment { tags: attributes.tags, acl: attributes.acl };
-            let amended = version.amended(&to)?;
-            let metadata = amended.head.metadata.saturating_sub(version.head.metadata);
-            let mut room = self.reserve(bucket, Usage { metadata, ..Usage::default() }).await?;
-            if !self.settle(&seen, false).await? {
-                return Ok(Attempt::Again);
-            }
-            let (token, is_old) = (self.token_after(&seen), number != history.current);
-            let next = if is_old {
-                (current, history.amending(token, number, to))
-            } else {
-                (&amended, history.settled(token))
-            };
-            let is_made = room.spend(self.step(&seen, Some(next), Claims::Kept)).await?;
-            Ok(Attempt::done_if(is_made, Some((VersionId::of(number, history), is_old))))
-        };
-        let absent = if id.is_some() { Error::NoSuchVersion } else { Error::NoSuchKey };
-        let (id, is_old) = self.change_versions(bucket, key, attempt).await?.ok_or(absent)?;
-        if is_old {
-            self.follow_up(bucket, key).await;
-        }
-        Ok(id)
     }
 }

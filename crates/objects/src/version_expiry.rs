@@ -4,7 +4,7 @@
 //! Invariant: a listing only suggests what is due. Each rule is judged again on the head that its step replaces, so a
 //! version that a member has restored or retagged meanwhile stays.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::collections::BTreeMap;
 
 use cobble_model::{Date, Kind, mutation::rule};
 use futures::{StreamExt, TryStreamExt, stream};
@@ -30,7 +30,7 @@ struct Versions {
 }
 
 impl Objects {
-    pub(crate) async fn expire_versions(self: &Arc<Self>, bucket: &Bucket, prefix: &str, now: Date) -> Result<()> {
+    pub(crate) async fn expire_versions(&self, bucket: &Bucket, prefix: &str, now: Date) -> Result<()> {
         let (mut request, mut after_version) =
             (ListRequest { prefix: prefix.into(), limit: PAGE, ..ListRequest::default() }, None);
         // The key that was listed last, the promotions that it had when it was first met, and its next version's rank.
@@ -67,7 +67,7 @@ impl Objects {
     }
 
     async fn expire_versions_of(
-        self: &Arc<Self>,
+        &self,
         bucket: &Bucket,
         key: &str,
         Versions { current, mut old }: Versions,
@@ -112,13 +112,7 @@ impl Objects {
         Ok(())
     }
 
-    async fn expire_current(
-        self: &Arc<Self>,
-        bucket: &Bucket,
-        key: &str,
-        listed: ListedVersion,
-        now: Date,
-    ) -> Result<()> {
+    async fn expire_current(&self, bucket: &Bucket, key: &str, listed: ListedVersion, now: Date) -> Result<()> {
         let mut rules = bucket.settings.lifecycle.iter();
         if !rules.any(|rule| rule.expires(key, &listed.summary).is_some_and(|time| time <= now)) {
             return Ok(());
