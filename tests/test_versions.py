@@ -82,6 +82,21 @@ def test_a_delete_marker_hides_an_object_until_it_is_deleted(cluster, s3, versio
     s3.delete_bucket(Bucket=versioned)
 
 
+def test_conditions_see_the_current_version_and_take_a_marker_for_no_object(s3, versioned):
+    target = {"Bucket": versioned, "Key": "k"}
+    first = s3.put_object(**target, Body=b"first", IfNoneMatch="*")
+    second = s3.put_object(**target, Body=b"second", IfMatch=first["ETag"])
+    with refused("PreconditionFailed"):
+        s3.put_object(**target, IfMatch=first["ETag"])
+    marker = s3.delete_object(**target, IfMatch=second["ETag"])
+    with refused("PreconditionFailed"):
+        s3.delete_object(**target, IfMatch="*")
+    with refused("NoSuchKey"):
+        s3.put_object(**target, IfMatch=second["ETag"])
+    third = s3.put_object(**target, IfNoneMatch="*")
+    assert versions(s3, versioned) == [("k", made["VersionId"]) for made in (third, second, first, marker)]
+
+
 def test_what_is_no_version_id_changes_nothing(cluster, s3, versioned):
     version, url = put(s3, versioned, "k"), f"{cluster.nodes[0].s3_url}/{versioned}/k"
     for method, query, headers in [

@@ -33,7 +33,7 @@ def configure(cluster, node, suite, path):
     for user in USERS:
         key = cluster.new_key(user)
         ids = {"access_key": key["access_key_id"], "user_id": key["access_key_id"]}
-        config[user].update(ids, secret_key=key["secret_access_key"], display_name=user)
+        config[user].update(ids, secret_key=key["secret_access_key"], display_name=key["account"])
     with open(path, "w") as file:
         config.write(file)
 

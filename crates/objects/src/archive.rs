@@ -76,10 +76,9 @@ impl Seen<'_> {
         self.current.as_ref().map(|(_, history)| history)
     }
 
-    /// The current version, unless that is a delete marker.
-    pub(crate) fn current_object(&self) -> Option<Summary> {
-        let (version, history) = self.current.as_ref().filter(|(version, _)| !version.head.is_marker)?;
-        Some(version.summary(history.current, history))
+    /// Of the current version.
+    pub(crate) fn summary(&self) -> Option<Summary> {
+        self.current.as_ref().map(|(version, history)| version.summary(history.current, history))
     }
 
     /// The token for the next step. `least` is a closed watermark that has been in the way.

@@ -60,6 +60,14 @@ impl Condition {
         *self == Self::default()
     }
 
+    /// The same where `current` may be a delete marker. To a write that is no object. A deletion fails, as in S3.
+    fn check_version(&self, current: Option<Summary>, is_deletion: bool) -> Result<()> {
+        match current {
+            Some(Summary { is_marker: true, .. }) if is_deletion && !self.is_none() => Err(Error::PreconditionFailed),
+            _ => self.check(current.filter(|current| !current.is_marker).as_ref()),
+        }
+    }
+
     pub fn check(&self, current: Option<&Summary>) -> Result<()> {
         let Some(Summary { size, etag, modified, .. }) = current else {
             return if self.matches.is_some() { Err(Error::NoSuchKey) } else { Ok(()) };
@@ -176,7 +184,8 @@ impl Objects {
             None => self.record_that(bucket, |newer| newer.fence.is_some()).await?,
         };
         let key = &names::parse_object(&place.name)?;
-        let check = |seen: &Seen<'_>| condition.check(seen.current_object().as_ref());
+        let is_deletion = content.is_none();
+        let check = |seen: &Seen<'_>| condition.check_version(seen.summary(), is_deletion);
         let made = match content {
             Some(content) => {
                 let new = Version::decode(Stamp::default(), content)?.0;
@@ -199,7 +208,7 @@ impl Objects {
         let marker = self.delete_marker();
         let is_free = |seen: &Seen<'_>| {
             check(seen)?;
-            let is_free = seen.current_object().is_some() || seen.bucket.versioning().is_none();
+            let is_free = seen.summary().is_some_and(|it| !it.is_marker) || seen.bucket.versioning().is_none();
             if is_free { Ok(()) } else { Err(Error::NoSuchVersion) }
         };
         match self.add_version(bucket, key, (marker.clone(), Claims::None), is_free).await {
@@ -240,11 +249,11 @@ impl Objects {
         new: (Option<Content>, Claims<'_>),
         condition: &Condition,
     ) -> Result<Stamp> {
-        let why_not = Mutex::new(None);
+        let (why_not, is_deletion) = (Mutex::new(None), new.0.is_none());
         let test = |current: Option<(Stamp, &Bytes)>| {
             let current = current.map(|(stamp, head)| Summary::decode(head, stamp)).transpose();
             let mut why_not = why_not.lock();
-            *why_not = current.and_then(|current| condition.check(current.as_ref().filter(|it| !it.is_marker))).err();
+            *why_not = current.and_then(|current| condition.check_version(current, is_deletion)).err();
             why_not.is_none()
         };
         let made = self.swap_entry(bucket, key, new, &test, Watermark::default()).await?;
