@@ -7,7 +7,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from harness import ROOT, client_environment, run, wait_for
+from harness import COBBLE, ROOT, client_environment, run, wait_for
 from test_collection import block_bytes
 from wire import MIB, keys, read, refused, send, signed
 
@@ -221,6 +221,30 @@ def test_old_versions_keep_their_blocks_and_free_them_although_a_site_missed_it_
     assert [read(cluster.s3(porto), bucket, "k", VersionId=version) for version in ids[3:5]] == bodies[3:5]
     delete(s3, bucket, versions(s3, bucket))
     wait_for("the last blocks to go", lambda: all(block_bytes(node) < MIB for node in cluster.nodes))
+
+
+def test_a_bucket_of_the_release_before_gains_versions_by_a_rolling_upgrade(new_cluster):
+    """Without COBBLE_PREVIOUS this release stands in, held to the format before versions."""
+    held_back, previous = "newest_format = 6", os.environ.get("COBBLE_PREVIOUS") or COBBLE
+    cluster = new_cluster(partitions=64, settings=f"[tuning]\n{held_back}", binary=previous).form()
+    bucket, body = cluster.new_bucket(), os.urandom(2 * MIB)
+    put(cluster.s3(), bucket, "k", body)
+    for node in cluster.nodes:
+        node.stop()
+        settings, node.binary = node.dir / "cobble.toml", COBBLE
+        settings.write_text(settings.read_text().replace(held_back, ""))
+        node.start()
+        cluster.wait_ready()
+        with refused("NotImplemented"):
+            set_versioning(cluster.s3(node), bucket)
+        assert all(versions(cluster.s3(other), bucket) == [("k", "null")] for other in cluster.nodes)
+
+    cluster.nodes[0].cli("upgrade", "finish", "--yes")
+    wait_for("the switch", lambda: all(node.status()["format"] > 6 for node in cluster.nodes))
+    s3 = cluster.s3()
+    set_versioning(s3, bucket)
+    new = put(cluster.s3(cluster.nodes[2]), bucket, "k", b"new")
+    assert versions(s3, bucket) == [("k", new), ("k", "null")] and read(s3, bucket, "k", VersionId="null") == body
 
 
 def test_a_restic_repository_whose_objects_were_all_deleted_is_restored_as_of_the_hour_before(cluster, s3, tmp_path):

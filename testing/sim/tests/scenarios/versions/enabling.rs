@@ -65,7 +65,10 @@ fn a_conditional_write_through_a_gateway_that_has_not_heard_of_versioning_keeps_
             let kept = objects.get_version(&s.bucket, "c", Some(VersionId::Null)).await.unwrap();
             assert_eq!(kept.map(|kept| kept.summary), Some(first));
             let refused = objects.delete_if(&s.bucket, "c", &Condition::matching(first.etag)).await;
-            assert!(matches!(refused, Err(Error::NoSuchKey)));
+            assert!(matches!(refused, Err(Error::PreconditionFailed)));
+            let mut draft = objects.draft(&s.bucket, "c");
+            draft.condition = Condition::absent();
+            assert_ne!(draft.commit(first.etag, &Default::default()).await.unwrap().version, VersionId::Null);
         })
     });
 }
