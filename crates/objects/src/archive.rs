@@ -5,7 +5,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use cobble_cluster::Error::Expired;
+use cobble_cluster::Error::{Expired, Fenced};
 use cobble_model::{
     Content, Date, Entry, Key, Stamp, Watermark,
     format::encoded_len,
@@ -275,7 +275,7 @@ impl Objects {
         let least = Watermark::at(if seen.lead.is_zero() { 0 } else { (self.now() + seen.lead).micros() });
         match self.swap_entry(&seen.bucket, &seen.bucket.object_key(seen.key), (content, claims), &is_seen, least).await
         {
-            Err(Error::Conflict) => Ok(false),
+            Err(Error::Conflict | Error::Cluster(Fenced)) => Ok(false),
             made => Ok(made?.is_some()),
         }
     }

@@ -11,7 +11,7 @@ use cobble_model::{BlockRef, Content, Date, Entry, Key, Stamp, Watermark};
 use parking_lot::Mutex;
 
 use crate::{
-    Bucket, Error, Etag, Objects, Result, Summary, Usage,
+    Bucket, Error, Etag, Object, Objects, Removal, Result, Summary, Usage, VersionId,
     archive::{Seen, Version},
     names,
     object::Head,
@@ -118,6 +118,28 @@ impl Objects {
         self.admit(self.replace(bucket, &bucket.object_key(key), (None, None), condition)).await.map(Replaced::version)
     }
 
+    /// Deletes versions of one key for good, each on its condition. The outcomes are in the same order.
+    pub async fn delete_versions(
+        &self,
+        bucket: &Bucket,
+        key: &str,
+        versions: &[(VersionId, &Condition)],
+    ) -> Result<Vec<Removal>> {
+        self.note_request(bucket);
+        // Without versioning, the null version is just the object.
+        if let ([(VersionId::Null, condition)], None) = (versions, bucket.fence) {
+            match self.admit(self.replace_unversioned(bucket, &bucket.object_key(key), (None, None), condition)).await {
+                Err(Error::Cluster(Fenced)) => {}
+                Err(Error::NoSuchKey) => return Ok(vec![Removal::Absent]),
+                Err(Error::PreconditionFailed) => return Ok(vec![Removal::Kept]),
+                deleted => return deleted.map(|_| vec![Removal::Removed { was_marker: false }]),
+            }
+        }
+        let ids: Vec<_> = versions.iter().map(|(id, _)| *id).collect();
+        let holds = |index: usize, object: &Object, _: &_| versions[index].1.check(Some(&object.summary)).is_ok();
+        self.admit(Box::pin(self.remove_versions(bucket, key, &ids, holds))).await
+    }
+
     /// Makes `content` the key's object, or deletes that. `upload` has brought the blocks, if there are any.
     pub(crate) async fn replace(
         self: &Arc<Self>,
@@ -155,20 +177,22 @@ impl Objects {
             *made.lock() = content(block);
             made.lock().clone()
         };
-        let written = match upload.put_and_commit(bytes, remember).await {
-            Err(Moved | Fenced) => {
-                return self.replace(bucket, upload.key(), (Some(made.into_inner()), Some(&upload)), condition).await;
-            }
+        let outcome = upload.put_and_commit(bytes, remember).await;
+        let (key, content) = (upload.key(), Some(made.into_inner()));
+        let written = match outcome {
             Err(MovedMeanwhile(stamp)) => {
-                self.finish_in_old_set(bucket, upload.key(), Entry { stamp, content: Some(made.into_inner()) }).await?
+                self.finish_in_old_set(bucket, key, Entry { stamp, content: content.clone() }).await
             }
-            Err(Late(stamp)) => {
-                Box::pin(self.finish_late(bucket, (upload.key(), stamp), Some(made.into_inner()), Some(&upload)))
-                    .await?
-            }
-            written => written?,
+            Err(Late(late)) => Box::pin(self.finish_late(bucket, (key, late), content.clone(), Some(&upload))).await,
+            Err(Moved) => return self.replace(bucket, key, (content, Some(&upload)), condition).await,
+            written => written.map_err(Error::from),
         };
-        self.conclude(bucket, upload.key(), true, written).await.map(Replaced::Plain)
+        match written {
+            Err(Error::Cluster(Fenced)) => {
+                Box::pin(self.replace_behind_fence(bucket, key, (content, Some(&upload)), condition)).await
+            }
+            written => self.conclude(bucket, key, true, written?).await.map(Replaced::Plain),
+        }
     }
 
     /// In a bucket that has a [fence](crate::versioning::Fence), which `bucket` may be too old to show.

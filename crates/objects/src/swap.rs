@@ -117,19 +117,20 @@ impl Objects {
             if swap.attempts.is_empty() {
                 (place, swap.shard) = self.place_of_swap(&mut bucket, key).await?;
             }
+            swap.has_met_fence |= !swap.passes_fence && bucket.is_fenced_against(&place);
             swap.least = swap.least.max(bucket.least_stamp());
             if let Some(upload) = redirected.as_ref().or(upload).filter(|upload| *upload.key() != place) {
                 redirected = Some(Box::pin(upload.redirect(place.clone())).await?);
             }
             let outcome = match redirected.as_ref().or(upload) {
-                _ if bucket.is_fenced_against(&place) && !swap.passes_fence => Err(Fenced),
                 Some(upload) => upload.swap(swap).await,
                 None => self.cluster.swap(&place, swap).await,
             };
             match (outcome, swap.shard, swap.attempts.first().copied()) {
                 (Ok((swapped, seal)), _, attempt) => {
                     if Access::of(seal) < Access::Frozen || !self.is_cleared(&mut bucket, &place).await? {
-                        return Ok(Ended { place, swapped, seal });
+                        let is_turned_away = swap.has_met_fence && swapped == Swapped::Refused;
+                        return if is_turned_away { Err(Fenced.into()) } else { Ok(Ended { place, swapped, seal }) };
                     } else if let Some(attempt) = attempt {
                         return Err(MovedMeanwhile(attempt).into());
                     }
@@ -145,7 +146,6 @@ impl Objects {
                     return Err(MovedMeanwhile(attempt).into());
                 }
                 (Err(Moved), ShardIs::Final, _) => swap.attempts.clear(),
-                (Err(Fenced), _, Some(_)) => return Err(Error::Contended),
                 (Err(Overloaded), _, None) if swap.is_outbid => return Err(Error::Conflict),
                 (Err(error), ..) => return Err(error.into()),
             }

@@ -32,7 +32,9 @@ const MAX_LEAD: Duration = Duration::from_millis(1900);
 /// What became of a version that was to be deleted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Removal {
-    Removed(Summary),
+    Removed {
+        was_marker: bool,
+    },
     /// The request's condition does not hold for it.
     Kept,
     Absent,
@@ -134,17 +136,6 @@ impl Objects {
 
     /// Deletes versions of one key for good, each if `condition` holds for its index and itself. The outcomes are in
     /// the order of `ids`.
-    pub async fn delete_versions(
-        &self,
-        bucket: &Bucket,
-        key: &str,
-        ids: &[VersionId],
-        condition: impl Fn(usize, &Object) -> bool + Sync,
-    ) -> Result<Vec<Removal>> {
-        self.note_request(bucket);
-        self.admit(self.remove_versions(bucket, key, ids, |index, object, _| condition(index, object))).await
-    }
-
     pub(crate) async fn remove_versions(
         &self,
         bucket: &Bucket,
@@ -165,7 +156,7 @@ impl Objects {
                 left.retain(|(index, _)| removals.next().flatten().map(|it| outcomes[*index] = it).is_none());
             }
         }
-        if outcomes.iter().any(|outcome| matches!(outcome, Removal::Removed(_))) {
+        if outcomes.iter().any(|outcome| matches!(outcome, Removal::Removed { .. })) {
             self.follow_up(bucket, key).await;
         }
         Ok(outcomes)
@@ -187,7 +178,11 @@ impl Objects {
             let Some(version) = self.version_under(seen, number).await? else { return Ok((Removal::Absent, None)) };
             let object = seen.object(&version, number, history)?;
             let holds = condition(index, &object, history);
-            Ok(if holds { (Removal::Removed(object.summary), Some(number)) } else { (Removal::Kept, None) })
+            Ok(if holds {
+                (Removal::Removed { was_marker: object.summary.is_marker }, Some(number))
+            } else {
+                (Removal::Kept, None)
+            })
         };
         let judged = try_join_all(ids.iter().copied().map(judge)).await?;
         let outcomes: Vec<_> = judged.iter().map(|(outcome, _)| Some(*outcome)).collect();

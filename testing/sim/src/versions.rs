@@ -98,7 +98,9 @@ impl World {
         self.as_member(node, |objects| async move {
             let begin = |id: &VersionId| request.note_version(&key, VersionAction::FailedToDelete(id.to_string()));
             let indexes: Vec<_> = ids.iter().map(begin).collect();
-            let removals = objects.delete_versions(&bucket, &key, &ids, |_, _| true).await?;
+            let always = Default::default();
+            let versions: Vec<_> = ids.iter().map(|&id| (id, &always)).collect();
+            let removals = objects.delete_versions(&bucket, &key, &versions).await?;
             for ((index, id), removal) in indexes.into_iter().zip(ids).zip(&removals) {
                 let id = id.to_string();
                 let is_absent = *removal == Removal::Absent;

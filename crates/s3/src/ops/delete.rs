@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use cobble_objects::{Bucket, Condition, Removal, Summary, VersionId};
+use cobble_objects::{Bucket, Condition, Removal, VersionId};
 use futures::{StreamExt, stream};
 use s3s::dto::*;
 
@@ -52,18 +52,17 @@ fn condition_of(object: &ObjectIdentifier) -> Condition {
 /// Deletes an object, or versions that are all of one key. Each outcome is the delete marker that was made or deleted,
 /// if any.
 async fn delete(call: &Call<'_>, bucket: &Bucket, targets: &[&Target]) -> Result<Vec<Result<Option<VersionId>>>> {
-    let marker = |summary: Summary| summary.is_marker.then_some(summary.version);
-    let (key, ids) = (&targets[0].key, targets.iter().filter_map(|target| target.version).collect::<Vec<_>>());
-    if ids.is_empty() {
-        return Ok(vec![Ok(call.objects().delete_if(bucket, key, &targets[0].condition).await?.and_then(marker))]);
+    let key = &targets[0].key;
+    let versions: Vec<_> = targets.iter().filter_map(|target| Some((target.version?, &target.condition))).collect();
+    if versions.is_empty() {
+        return Ok(vec![Ok(call.objects().delete_if(bucket, key, &targets[0].condition).await?.map(|it| it.version))]);
     }
-    let outcome = |removal| match removal {
-        Removal::Removed(summary) => Ok(marker(summary)),
+    let outcome = |(removal, (id, _)): (_, &(VersionId, _))| match removal {
+        Removal::Removed { was_marker } => Ok(was_marker.then_some(*id)),
         Removal::Absent => Ok(None),
         Removal::Kept => Err(refusal!(PreconditionFailed, "A condition of the request does not hold.")),
     };
-    let holds = |index: usize, it: &cobble_objects::Object| targets[index].condition.check(Some(&it.summary)).is_ok();
-    Ok(call.objects().delete_versions(bucket, key, &ids, holds).await?.into_iter().map(outcome).collect())
+    Ok(call.objects().delete_versions(bucket, key, &versions).await?.into_iter().zip(&versions).map(outcome).collect())
 }
 
 pub(crate) async fn delete_object(call: &Call<'_>, input: DeleteObjectInput) -> Reply<DeleteObjectOutput> {
@@ -96,7 +95,10 @@ pub(crate) async fn delete_objects(call: &Call<'_>, input: DeleteObjectsInput) -
     let (mut results, mut groups) = (Vec::new(), BTreeMap::<_, Vec<&Target>>::new());
     for (index, target) in targets.iter().enumerate() {
         match target.check(call, bucket) {
-            Ok(()) => groups.entry((&target.key, target.version.is_none().then_some(index))).or_default().push(target),
+            Ok(()) => groups
+                .entry((&target.key, (target.version.is_none() || bucket.versioning().is_none()).then_some(index)))
+                .or_default()
+                .push(target),
             Err(refusal) => results.push((target, Err(refusal))),
         }
     }

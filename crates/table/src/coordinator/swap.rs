@@ -46,6 +46,8 @@ pub struct Swap<'a> {
     pub frees_room: bool,
     /// Whether it knows of its bucket's versions. Otherwise a [fence](cobble_model::shard_move::SWAPS_ONLY) turns it away.
     pub passes_fence: bool,
+    /// Whether one has. It is then refused as if its test had failed.
+    pub has_met_fence: bool,
     /// The stamps under which the content may be out already.
     pub attempts: Vec<Stamp>,
     /// What its stamp must pass.
@@ -85,6 +87,7 @@ impl<'a> Swap<'a> {
             keeps_blocks: false,
             frees_room: false,
             passes_fence: false,
+            has_met_fence: false,
             attempts,
             least,
             shard: ShardIs::Current,
@@ -276,9 +279,8 @@ impl<C: Fn(u64) -> F + Send + Sync, F: Future<Output = Result<()>> + Send> Decis
             self.swap.shard = ShardIs::Owner;
         }
         let outcome = self.outcome(&base);
-        if outcome.is_none() && !self.swap.passes_fence && refuses_plain_writes(base.seal, key.kind()) {
-            return Err(Error::Fenced.into());
-        }
+        self.swap.has_met_fence |= !self.swap.passes_fence && refuses_plain_writes(base.seal, key.kind());
+        let outcome = outcome.or(self.swap.has_met_fence.then_some(Swapped::Refused));
         let is_settled = is_final || (base.is_chosen && base.lineage.has_passed(&self.swap.attempts));
         match outcome {
             Some(outcome) if is_settled && !(self.wants_body && base.lacks_body()) => {

@@ -241,7 +241,7 @@ async fn store(
             // An acknowledgement would count on a greater entry that the copy of the shard may not have.
             Source::Writer if is_frozen(txn, &key) => return Err(Refusal::BelowWatermark),
             Source::Writer if refuses_plain_writes(seal_of(txn, &key), key.kind()) => {
-                return Err(Refusal::BelowWatermark);
+                return Err(Refusal::Late);
             }
             Source::Eraser if entry.content.is_none() && !is_closed(txn, &key, entry.stamp) => txn.merge(&key, &entry),
             Source::Eraser => return Err(Refusal::BelowWatermark),

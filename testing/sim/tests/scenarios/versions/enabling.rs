@@ -6,6 +6,7 @@ use cobble_cluster::Tuning;
 use cobble_model::{Entry, Format, Key, Kind, NodeId, PartitionId, Stamp};
 use cobble_objects::{Condition, Error, VersionId, Versioning};
 use cobble_sim::{Failure, Setup, needs_rule};
+use futures::future::{join, join_all};
 
 use super::{Scene, calm, unversioned};
 use crate::staging::{missing_writes, without};
@@ -97,10 +98,31 @@ fn a_plain_write_that_stalled_before_versioning_replaces_no_version() {
             s.w.wait(5).await;
             let s = Scene { bucket: s.set(Versioning::Enabled).await, ..s };
             let id = s.put().await;
-            drop(draft.commit(Default::default(), &Default::default()).await);
+            assert_ne!(draft.commit(Default::default(), &Default::default()).await.unwrap().version, VersionId::Null);
             assert_eq!(s.w.get_version(s.near, &s.bucket, "k", Some(id)).await.unwrap(), Some(id));
         })
     });
+}
+
+#[test]
+fn no_request_fails_because_its_bucket_is_being_given_versioning() {
+    for seed in 0..8 {
+        unversioned(Setup { seed, fast_writes: seed % 2 == 0, ..calm() }, async |s| {
+            let client = async |(number, node): (usize, NodeId)| {
+                for round in 0..8 {
+                    let key = &format!("{number} {}", round / 2);
+                    s.w.put_version(node, &s.bucket, key).await.unwrap();
+                    match round % 2 {
+                        0 => drop(s.w.delete_versions(node, &s.bucket, key, &[VersionId::Null]).await.unwrap()),
+                        _ => drop(s.w.put_marker(node, &s.bucket, key).await.unwrap()),
+                    }
+                    s.w.get_version(node, &s.bucket, key, None).await.unwrap();
+                }
+            };
+            let clients = join_all(s.w.nodes().into_iter().cycle().take(24).enumerate().map(client));
+            join(clients, s.set(Versioning::Enabled)).await;
+        })
+    }
 }
 
 #[test]
@@ -154,6 +176,8 @@ fn a_cluster_of_the_last_release_gains_versions_by_a_rolling_upgrade() {
         for node in s.w.nodes() {
             let refused = s.w.set_versioning(s.near, &s.bucket, Versioning::Enabled).await;
             assert!(matches!(refused, Err(Failure::Objects(Error::NeedsUpgrade))));
+            s.delete(&[VersionId::Null]).await;
+            s.put().await;
             s.w.install_release(node, before..=Format::NEWEST).await;
             s.w.until("it serves", async || s.w.is_ready(node)).await;
         }

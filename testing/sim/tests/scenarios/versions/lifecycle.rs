@@ -101,7 +101,7 @@ fn a_version_that_is_restored_after_the_rules_were_applied_to_it_stays() {
             let held = s.w.net().hold(Calls::named("Read").from(s.far));
             let tidying = s.tidy_as_in(s.far, 4);
             held.catches(2).await;
-            gateway.delete_versions(&s.bucket, "k", &[marker], |_, _| true).await.unwrap();
+            gateway.delete_versions(&s.bucket, "k", &[(marker, &Default::default())]).await.unwrap();
             held.release();
             tidying.await.unwrap();
             assert_eq!(s.left("k").await, objects(&ids));
