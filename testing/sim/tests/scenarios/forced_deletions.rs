@@ -113,38 +113,27 @@ fn a_node_that_wakes_with_an_old_order_leaves_the_next_bucket_of_that_name_alone
 #[test]
 fn the_audit_log_keeps_its_latest_acts_in_order_whatever_the_clocks_say() {
     Setup { partitions: 1, ..Setup::default() }.run(async |w| {
-        let act = |number: u64| Act {
-            time: Date::from_seconds(u64::from(u16::MAX) - number),
-            operator: String::new(),
-            node: String::new(),
-            action: String::new(),
-            subject: number.to_string(),
-            reason: String::new(),
-            outcome: Outcome::Done,
-        };
         let log = |number: u64| {
-            w.as_member(
-                w.nodes()[number as usize % 3],
-                move |objects| async move { objects.log_act(&act(number)).await },
-            )
+            let act = Act {
+                time: Date::from_seconds(u64::from(u16::MAX) - number),
+                operator: String::new(),
+                node: String::new(),
+                action: String::new(),
+                subject: number.to_string(),
+                reason: String::new(),
+                outcome: Outcome::Done,
+            };
+            w.as_member(w.nodes()[number as usize % 3], |objects| async move { objects.log_act(&act).await })
         };
         let read = async || {
-            let acts = w.as_member(w.nodes()[0], |objects| async move { objects.acts(None, 100).await }).await;
+            let acts = w.as_member(w.nodes()[0], |objects| async move { objects.acts(None, 20_000).await }).await;
             Vec::from_iter(acts.unwrap().into_iter().map(|(_, act)| act.subject.parse::<u64>().unwrap()))
         };
-        try_join_all([100, 101, 102].map(log)).await.unwrap();
-        assert_eq!(BTreeSet::from_iter(read().await), [100, 101, 102].into(), "acts at the same moment are all kept");
-        for number in 1..=5 {
+        try_join_all((0..3).map(log)).await.unwrap();
+        assert_eq!(BTreeSet::from_iter(read().await), [0, 1, 2].into(), "acts at the same moment are all kept");
+        for number in 3..10_010 {
             log(number).await.unwrap();
         }
-        // It stands for the thousands in between.
-        let id = (u128::from(!9_999u64) << 64).to_be_bytes();
-        w.as_member(w.nodes()[0], move |objects| async move { objects.amend_act(id, &act(9_999)).await })
-            .await
-            .unwrap();
-        for number in 10_000..=10_003 {
-            log(number).await.unwrap();
-        }
-        assert_eq!(read().await, [10_003, 10_002, 10_001, 10_000, 9_999, 5, 4]);
+        assert_eq!(read().await, Vec::from_iter((10..10_010).rev()));
     })
 }
