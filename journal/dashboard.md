@@ -21,8 +21,9 @@ Host names are gossiped once. "Last seen" is each node's own memory, which costs
 
 ## When room runs out
 
-The sum of all nodes' growth is wrong just when operators look: a node that refills its disk grows by terabytes, and a site that is away by nothing. So each node reports its growth for each partition that it holds, over a week or
-since its share last changed, and the median counts. The page names the time that the pace was taken over. What is left is the smaller of what the capacities allow and what the disks really have free in three different sites.
+The sum of all nodes' growth is wrong just when operators look: a node that refills its disk grows by terabytes, and a site that is away by nothing. We first took the median of the
+nodes' growth for each partition. On 120 nodes in the lab that said 74 GB a day, when the store had come to 307 MB in little over three minutes, or some 130 GB a day: the homes of busy buckets grow fastest, and a median ignores them. So now all nodes
+that answer count, and each watches only from the time that it has settled on its share, for up to a week. The page names that time. What is left is the smaller of what the capacities allow and what the disks really have free in three different sites.
 
 ## Acting safely
 

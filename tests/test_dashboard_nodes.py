@@ -121,7 +121,7 @@ def test_waits_and_room_are_the_whole_clusters_and_outlast_a_restart(new_cluster
 
     browser.driver.get(lyon.cli("dashboard").stdout.strip())
     browser.wait_for("#room", "left", "of 100 GB", "It runs out in about", "a day, the pace of the last")
-    browser.wait_for("#day-waits", "slowest 1%", "24 hours ago")
+    browser.wait_for("#day-waits", "slowest 1%", "minutes ago")
     browser.wait_for("#heard", "All 4 nodes")
 
     gent.stop()

@@ -43,7 +43,7 @@ function showTrends({ nodes_heard, day, room }, { nodes }) {
   if (byId("overview-view").hidden) return;
   const heard = nodes_heard < nodes.length ? `${count(nodes_heard)} of ${count(nodes.length)} nodes, which answered` : `All ${count(nodes_heard)} nodes`;
   fill("heard", `${heard}, by the quarter of an hour, as of the last minute.`);
-  charts("day-waits", "day-rates", day, 86400);
+  charts("day-waits", "day-rates", day, 900);
   fill("room", room ? describeRoom(room) : make("p.muted", "There is none until a layout is applied."));
 }
 
@@ -58,7 +58,7 @@ function describeRoom({ usable, stored, left, growth_per_day, watched_seconds, s
   return make("div.stack",
     make("p", make("b.large", `${bytes(left)} left`), ` of ${bytes(usable)}. `, make("b", outlook), " ", make("span.muted", pace)),
     make("div",
-      bar([[tone, stored / usable], ["gap", left / usable], ["idle", lacking / usable]]),
+      bar([[tone, stored / usable], ["gap", left / usable], ["idle.hatched", lacking / usable]]),
       legend([[tone, `${bytes(stored)} stored, counting one of its three copies`], ...(lacking > 0 ? [["idle", `${bytes(lacking)} that the disks do not have free`]] : [])])));
 }
 

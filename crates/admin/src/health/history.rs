@@ -47,9 +47,12 @@ impl History {
         self.day.retain(|&kept, _| kept <= interval && interval - kept < INTERVALS_KEPT);
     }
 
-    /// `partitions` is 0 while this node is being filled or drained, which says nothing of what members store.
-    pub(super) fn weigh(&mut self, now: Date, bytes: u64, partitions: u32) {
-        if std::mem::replace(&mut self.partitions, partitions) != partitions || partitions == 0 {
+    /// The watch begins once the node has settled on its share of the data. Filling a disk, or shedding partitions after
+    /// a move, says nothing of what members store.
+    pub(super) fn weigh(&mut self, now: Date, bytes: u64, partitions: u32, is_filling: bool) {
+        let is_shedding = self.weights.front().is_some_and(|&(_, first)| bytes < first - first / 100);
+        let is_unsettled = self.weights.len() <= 1 && (is_filling || is_shedding);
+        if std::mem::replace(&mut self.partitions, partitions) != partitions || is_unsettled {
             self.weights.clear();
         }
         self.weights.retain(|&(at, _)| at <= now);
@@ -74,12 +77,18 @@ fn a_month_leaves_a_day_of_waits_and_a_week_of_growth() {
     for minute in 0..30 * 24 * 60 {
         now = Date::from_seconds(minute * 60);
         history.count(now, &Requests::default());
-        history.weigh(now, now.seconds() * 5, 100);
+        history.weigh(now, now.seconds() * 5, 100, minute % 1000 == 999);
     }
     assert_eq!(history.day.len(), 96);
     let Growth { bytes, seconds } = history.growth(now, now.seconds() * 5).unwrap();
     assert_eq!((seconds.div_ceil(24 * 3600), bytes), (7, 5 * seconds.cast_signed()));
 
-    history.weigh(now, 0, 80);
-    assert_eq!(history.growth(now, 0), None, "a new share of the data starts a new watch");
+    // With a new share it fills for three hours, sheds for three, and then grows by a byte a second.
+    let bytes_after =
+        |hours: u64| [0, 1 << 20, 2 << 20, 3 << 20, 2 << 20, 1 << 20, 0][hours.min(6) as usize] + hours * 3600;
+    for hours in 0..=10 {
+        now = now + std::time::Duration::from_secs(3600);
+        history.weigh(now, bytes_after(hours), 80, hours <= 3);
+    }
+    assert_eq!(history.growth(now, bytes_after(10)), Some(Growth { bytes: 4 * 3600, seconds: 4 * 3600 }));
 }

@@ -88,13 +88,13 @@ pub(crate) async fn keep_sampling(admin: Arc<Admin>) {
 fn add_to_history(admin: &Admin, requests: &Requests) {
     let (cluster, now) = (&admin.cluster, admin.cluster.now());
     let (layout, me) = (cluster.layout().unwrap_or_default(), cluster.id());
-    let own = || layout.placements.iter().filter(|placement| placement.holders().any(|node| node == me));
-    let partitions = if own().all(|placement| placement.old.is_none()) { own().count() as u32 } else { 0 };
+    let partitions = layout.placements.iter().filter(|placement| placement.holders().any(|node| node == me)).count();
+    let is_filling = admin.behind().is_some() || cluster.recovering_partitions() > 0;
     let nodes: Vec<_> = cluster.nodes().iter().map(|node| (node.id.to_string(), cluster.is_up(node.id))).collect();
 
     let mut history = admin.history.lock();
     history.count(now, requests);
-    history.weigh(now, cluster.room().used(), partitions);
+    history.weigh(now, cluster.room().used(), partitions as u32, is_filling);
     let seen = |(id, is_up): (String, bool)| {
         if is_up { Some((id, now)) } else { history.last_seen.get(&id).map(|&seen| (id, seen)) }
     };

@@ -132,20 +132,17 @@ fn room(layout: &Layout, disks: &BTreeMap<NodeId, Fullness>) -> Option<Room> {
     let usable = layout.usable_capacity();
     let left = usable.saturating_sub(stored).min(in_three_sites(sites.into_values().collect()));
 
-    // The median, since a node that refills its disk or catches up grows far faster than members store.
-    let pace = |(replicas, disk): (f64, &Fullness)| {
-        disk.growth.map(|it| (it.bytes as f64 / it.seconds.max(1) as f64 / replicas * partitions, it.seconds))
-    };
-    let mut paces: Vec<(f64, u64)> = heard().filter_map(pace).collect();
-    paces.sort_by(|a, b| a.0.total_cmp(&b.0));
-    let median = paces.get(paces.len().saturating_sub(1) / 2).copied();
+    // Each node counts for as long as it has watched.
+    let growths = || heard().filter_map(|(replicas, disk)| Some((replicas, disk.growth?)));
+    let watched = growths().map(|(replicas, it)| replicas * it.seconds.max(1) as f64).reduce(|a, b| a + b);
+    let pace = watched.map(|watched| growths().map(|(_, it)| it.bytes as f64).sum::<f64>() / watched * partitions);
     Some(Room {
         usable,
         stored,
         left,
-        growth_per_day: median.map(|(pace, _)| (pace * DAY_SECONDS) as i64),
-        watched_seconds: median.map(|(_, seconds)| seconds),
-        seconds_until_full: median.filter(|&(pace, _)| pace > 0.0).map(|(pace, _)| (left as f64 / pace) as u64),
+        growth_per_day: pace.map(|pace| (pace * DAY_SECONDS) as i64),
+        watched_seconds: growths().map(|(_, it)| it.seconds).max(),
+        seconds_until_full: pace.filter(|&pace| pace > 0.0).map(|pace| (left as f64 / pace) as u64),
     })
 }
 
@@ -191,8 +188,8 @@ mod tests {
     }
 
     #[test]
-    fn a_refill_is_not_growth_and_a_shrinking_store_never_fills() {
-        assert_eq!(days_left(room_with([Some((400, 600, 10)), Some((400, 600, 400)), Some((400, 600, 10))])), Some(60));
+    fn the_busiest_node_counts_in_full_and_a_shrinking_store_never_fills() {
+        assert_eq!(days_left(room_with([Some((400, 600, 5)), Some((400, 600, 20)), Some((400, 600, 5))])), Some(60));
         assert_eq!(days_left(room_with([Some((400, 600, -1)); 3])), None);
     }
 
