@@ -11,6 +11,7 @@ import pytest
 from botocore.exceptions import ClientError
 from harness import http, wait_for
 from members import Members, refusal
+from test_collection import MIB, block_bytes
 from wire import keys, read, refused, send
 
 SETTINGS = '[s3]\nwebsite_domains = ["web.test"]'
@@ -58,7 +59,7 @@ class Site:
         page, part = bucket | {"Key": "index.html"}, bucket | {"Key": "film", "UploadId": self.upload}
         calls = {
             "get_object": page,
-            "head_object": page,
+            "head_object": page | {"VersionId": "null"},
             "put_object": page,
             "delete_object": page,
             "get_object_tagging": page,
@@ -179,6 +180,22 @@ def test_deleting_by_force_ignores_the_policy_and_leaves_nothing(cluster, kind):
         wait_for("every replica to drop the other too", lambda: not live_entries(cluster.nodes, f"{second}/"))
         assert refusal(site.s3.list_buckets)[0] == 403
         assert lyon.cli("account", "show", site.name, check=False).returncode == 1
+
+
+def test_deleting_by_force_removes_earlier_versions_and_frees_their_blocks(new_cluster):
+    cluster = new_cluster(settings='[tuning]\ncollection_delay = "2s"', partitions=16).form()
+    s3, bucket = cluster.s3(), cluster.new_bucket()
+    s3.put_bucket_versioning(Bucket=bucket, VersioningConfiguration={"Status": "Enabled"})
+    for number in range(12):
+        s3.put_object(Bucket=bucket, Key=f"k{number % 3}", Body=os.urandom(MIB))
+    s3.delete_object(Bucket=bucket, Key="k0")
+    assert len(s3.list_object_versions(Bucket=bucket)["Versions"]) == 12
+    wait_for("all copies", lambda: all(block_bytes(node) >= 12 * MIB for node in cluster.nodes))
+
+    cluster.nodes[1].cli("bucket", "delete", bucket, "--yes")
+    with refused("NoSuchBucket"):
+        s3.list_object_versions(Bucket=bucket)
+    wait_for("the blocks to go", lambda: all(block_bytes(node) < MIB for node in cluster.nodes))
 
 
 @pytest.mark.parametrize("kind", ["bucket", "account"])

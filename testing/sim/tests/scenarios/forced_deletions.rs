@@ -4,7 +4,7 @@
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use cobble_model::{Date, Kind, NodeId, PartitionId, shard_move::Stage};
-use cobble_objects::{Act, Attributes, Bucket, Doomed, Error, Etag, ListRequest, Outcome};
+use cobble_objects::{Act, Attributes, Bucket, Doomed, Error, Etag, ListRequest, Outcome, Versioning};
 use cobble_sim::{Failure, Setup, World, needs_rule};
 use futures::future::{join_all, try_join_all};
 use tokio::time::sleep;
@@ -68,19 +68,24 @@ fn a_forced_deletion_is_finished_by_another_node_and_frees_every_block() {
 #[test]
 fn a_forced_deletion_ends_at_every_stage_of_a_move_and_amid_writes_that_have_not_heard_of_it() {
     let stages = [Stage::Preparing, Stage::Draining, Stage::Freezing, Stage::Copying, Stage::Clearing];
-    for stage in [None].into_iter().chain(stages.map(Some)) {
+    let stages = [None].into_iter().chain(stages.map(Some));
+    for (stage, has_versions) in stages.flat_map(|stage| [(stage, false), (stage, true)]) {
         collecting().run(async |w| {
             let [mover, deleter, writer] = w.replicas("");
-            let bucket = filled(w, mover).await;
+            let mut bucket = filled(w, mover).await;
+            if has_versions {
+                bucket = w.set_versioning(mover, &bucket, Versioning::Enabled).await.unwrap();
+                try_join_all((0..60).map(|key| put(w, mover, &bucket, key))).await.unwrap();
+            }
             if stage.is_some() {
                 w.move_bucket(mover, &bucket, 1).await.unwrap();
             }
             while w.known_record(mover, &bucket).moving_to().map(|(now, _)| now) != stage {
                 sleep(Duration::from_millis(5)).await;
             }
-            let late_writes = join_all((100..130).map(async |key| {
-                sleep(Duration::from_millis(300) * (key as u32 - 100)).await;
-                put(w, writer, &bucket, key).await
+            let late_writes = join_all((0..30).map(async |turn| {
+                sleep(Duration::from_millis(300) * turn).await;
+                put(w, writer, &bucket, 10 * (turn as usize % 15)).await
             }));
             futures::join!(delete_by_force(w, deleter, &bucket), late_writes);
             ends(w, deleter).await;
