@@ -17,12 +17,14 @@ Its heading "Could we lose another site? Yes" was read as bad news.
 We chose the last. Percentiles cannot be averaged, so nodes keep histograms, in quarters of an hour of the cluster's clock. One node of each site adds up its site's, so the bytes on the lines grow with
 the sites and not the nodes. An open page asks once a minute, in the class of repair. The file `meta/history` carries the day over a restart, and nothing else depends on it.
 
+With all this, an idle node of 120 sends 178 B/s to other sites (`cobble-lab run idle`, one run at `be68fc9`), against 169 at `a619e0d` and a bar of 1,000.
+
 Host names are gossiped once. "Last seen" is each node's own memory, which costs no message, and says so when it has none.
 
 ## When room runs out
 
 The sum of all nodes' growth is wrong just when operators look: a node that refills its disk grows by terabytes, and a site that is away by nothing. We first took the median of the
-nodes' growth for each partition. On 120 nodes in the lab that said 74 GB a day, when the store had come to 307 MB in little over three minutes, or some 130 GB a day: the homes of busy buckets grow fastest, and a median ignores them. So now all nodes
+nodes' growth for each partition. But on 120 nodes in the lab the fullest site held 134 MB and the emptiest 35: the homes of busy buckets grow fastest, and a median ignores them, which errs on the hopeful side. So now all nodes
 that answer count, and each watches only from the time that it has settled on its share, for up to a week. The page names that time. What is left is the smaller of what the capacities allow and what the disks really have free in three different sites.
 
 ## Acting safely

@@ -332,6 +332,7 @@ The scenarios are in `versions/`. The model is `versions.rs` in `testing/proofs`
 
 | Invariant or trap | Rule | Scenario |
 |---|---|---|
+| No gateway reads from a suspended bucket unawares | `suspension_seals_the_shards` | `a_gateway_that_missed_a_suspension_learns_of_it_by_its_first_read_and_a_move_goes_on` |
 | A deletion by force outlives the node that began it | `forced_deletions_are_resumed` | `a_forced_deletion_is_finished_by_another_node_and_frees_every_block` |
 
 ## The ones that were hard to stage

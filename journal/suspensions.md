@@ -20,8 +20,9 @@ first moment. The check lies in the two functions from which every request gets 
 An account's suspension is in the account's record. Copying it to each bucket would be up to 1,000 changes that can stop half way. So a request by anybody but the owner looks up
 the owner, in memory. A node that has not heard of the owner asks a quorum, and does not guess.
 
-**It is as prompt as gossip, and no more.** The command waits for every site that answers. A node that was away serves the bucket until its first pull, as it
-honours a revoked key. Closing that would cost every GET a trip, or need seals on all shards, and operators act on a scale of hours.
+**Gossip alone was not enough.** The command waits for every site that answers, but a node that had been away served the bucket until its first pull. Asking the register would cost every GET a trip.
+Instead a suspension [seals](seals.md) the shards, as an attempt to delete does. Every reply carries the seal anyway, so a gateway learns of it from the very read that it was about to answer.
+A write through such a gateway has landed by the time that it learns, and is acknowledged: a 403 would say that it had not. An account's suspension is only as prompt as gossip, like a revoked key.
 
 **A revoked member** is an account with no working key. Its buckets are closed to the public, but not to members with grants. Release 0.2 told operators to replace a lost key by granting
 its buckets to a new one with `--owner`. Those sites must outlive the upgrade, so such a grantee counts as the owner.

@@ -231,6 +231,8 @@ def test_a_node_that_was_away_or_emptied_refuses_too(new_cluster):
     for kind, site in sites.items():
         lyon.cli(kind, "suspend", site.name)
     porto.start()
+    page = f"{porto.s3_url}/{sites['bucket'].name}/index.html"
+    assert wait_for("porto to answer", lambda: {send("GET", page).status} - {503}) == {403}
     porto.wait_ready()
     soon("porto to hear of it", lambda: all(site.visits() == {403} for site in sites.values()))
 

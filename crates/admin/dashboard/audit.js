@@ -10,7 +10,7 @@ export async function showAudit() {
   const [acts, pager] = await pages.fetch();
   const row = ({ action, subject, time, operator, node, reason, outcome }) => [
     [`${action} `, make("b", make("bdi", subject))],
-    `${time.slice(0, 19).replace("T", " ")} UTC`,
+    make("time", `${time.slice(0, 19).replace("T", " ")} UTC`),
     make("bdi", operator || "unnamed"),
     node,
     badge(OUTCOMES[outcome], outcome),

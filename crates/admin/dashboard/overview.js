@@ -41,8 +41,8 @@ export async function showOverview({ isAsked }) {
 
 function showTrends({ nodes_heard, day, room }, { nodes }) {
   if (byId("overview-view").hidden) return;
-  const heard = nodes_heard < nodes.length ? `${count(nodes_heard)} of ${count(nodes.length)} nodes, which answered` : `All ${count(nodes_heard)} nodes`;
-  fill("heard", `${heard}, by the quarter of an hour, as of the last minute.`);
+  const heard = nodes_heard < nodes.length ? `${count(nodes_heard)} of ${count(nodes.length)} nodes answered.` : `All ${count(nodes_heard)} nodes.`;
+  fill("heard", `${heard} Each point is a quarter of an hour.`);
   charts("day-waits", "day-rates", day, 900);
   fill("room", room ? describeRoom(room) : make("p.muted", "There is none until a layout is applied."));
 }

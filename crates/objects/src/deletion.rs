@@ -59,6 +59,12 @@ impl State {
         true
     }
 
+    /// Counts a step that cannot wait. An attempt that is under way fails.
+    pub(crate) fn force_step(&mut self) {
+        self.fail(self.step());
+        self.take_step();
+    }
+
     /// Starts an attempt, or joins the one that is under way.
     fn begin(&mut self) {
         if let Self::Alive { steps } = *self {

@@ -123,13 +123,12 @@ impl Objects {
     }
 
     async fn carry_out(&self, doomed: &Doomed) -> Result<()> {
-        self.close(doomed).await?;
         match doomed {
             Doomed::Bucket { name, id } => self.destroy(name, *id).await?,
             Doomed::Account { id, .. } => {
+                self.close(doomed).await?;
                 sleep(LAST_REQUESTS).await;
                 for bucket in self.buckets_of(id).await? {
-                    self.condemn(&bucket.name, bucket.id).await?;
                     self.destroy(&bucket.name, bucket.id).await?;
                 }
                 if !self.buckets_of(id).await?.is_empty() {
@@ -142,7 +141,7 @@ impl Objects {
 
     async fn close(&self, doomed: &Doomed) -> Result<()> {
         match doomed {
-            Doomed::Bucket { name, id } => self.condemn(name, *id).await,
+            Doomed::Bucket { name, id } => self.condemn(name, *id).await.map(drop),
             Doomed::Account { id, .. } => match self.set_account_state(id, AccountState::Deleted).await {
                 Ok(_) | Err(Error::NoSuchAccount) => Ok(()),
                 Err(error) => Err(error),
@@ -150,18 +149,17 @@ impl Objects {
         }
     }
 
-    async fn condemn(&self, name: &str, id: BucketId) -> Result<()> {
-        let condemn = |held: Option<Bucket>| {
-            let held = held.filter(|held| held.id == id && held.exists() && held.standing != Standing::Condemned)?;
-            Some(Bucket { standing: Standing::Condemned, ..held })
-        };
-        self.change(name, condemn).await.map(drop)
+    /// `None` if it is gone already.
+    async fn condemn(&self, name: &str, id: BucketId) -> Result<Option<Arc<Bucket>>> {
+        let Some(bucket) = self.lookup::<Bucket>(name).await?.filter(|it| it.id == id) else { return Ok(None) };
+        match self.set_standing(&bucket, Standing::Condemned).await {
+            Err(Error::NoSuchBucket | Error::BucketReplaced) => Ok(None),
+            condemned => condemned.map(Some),
+        }
     }
 
     async fn destroy(&self, name: &str, id: BucketId) -> Result<()> {
-        let Some(bucket) = self.lookup::<Bucket>(name).await?.filter(|it| it.id == id && it.exists()) else {
-            return Ok(());
-        };
+        let Some(bucket) = self.condemn(name, id).await? else { return Ok(()) };
         // The old set of a move goes first, so that nothing is copied from it into one that is empty already.
         for set in bucket.sets().collect::<Vec<_>>().into_iter().rev() {
             self.erase_set(set).await?;

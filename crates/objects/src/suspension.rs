@@ -2,10 +2,14 @@
 //!
 //! A bucket's standing is part of its record. So a request pays no trip for it, and no node can know of the bucket
 //! without knowing its standing at that time.
+//!
+//! Invariant: once a bucket has been taken out of service, a gateway that reads from it knows that before it answers,
+//! whatever gossip it has missed. The change seals every shard, and a read that meets a new seal fetches the record.
 
 use std::sync::Arc;
 
-use cobble_model::Format;
+use cobble_model::{Format, mutation::rule};
+use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 
 use crate::{Bucket, Error, Objects, Result};
@@ -21,17 +25,27 @@ pub enum Standing {
 }
 
 impl Objects {
-    pub async fn set_suspended(&self, bucket: &Bucket, is_suspended: bool) -> Result<Arc<Bucket>> {
+    /// Fails if the bucket is condemned, and `standing` is anything else.
+    pub async fn set_standing(&self, bucket: &Bucket, standing: Standing) -> Result<Arc<Bucket>> {
         self.require_format(Format::ACCOUNTS_AND_VERSIONS)?;
         let set = |held: &mut Bucket| {
-            if held.standing != Standing::Condemned {
-                held.standing = if is_suspended { Standing::Suspended } else { Standing::InService };
+            if ![standing, Standing::Condemned].contains(&held.standing) {
+                held.state.force_step();
+                held.standing = standing;
             }
         };
-        match self.change_bucket(bucket, set).await? {
-            changed if !changed.exists() => Err(Error::NoSuchBucket),
-            Bucket { standing: Standing::Condemned, .. } => Err(Error::BeingDeleted),
-            changed => Ok(Arc::new(changed)),
+        let changed = self.change_bucket(bucket, set).await?;
+        if !changed.exists() {
+            return Err(Error::NoSuchBucket);
+        } else if changed.standing != standing {
+            return Err(Error::BeingDeleted);
         }
+        // Also if nothing has changed, since whoever made the change may have failed here.
+        if standing != Standing::InService && rule("suspension_seals_the_shards") {
+            let seal = changed.seal_of_shards(changed.state.step());
+            let prefix = changed.shards.prefix;
+            try_join_all(changed.shards().iter().map(|&shard| self.cluster.seal_shard(shard, prefix, seal))).await?;
+        }
+        Ok(Arc::new(changed))
     }
 }

@@ -18,7 +18,7 @@ use data_encoding::HEXLOWER;
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 
-use crate::{Acl, Bucket, Error, Objects, Result, Tag, deletion::State};
+use crate::{Acl, Bucket, Error, Objects, Result, Tag};
 
 /// How long a member waits for each of a shard's three replicas.
 const FENCE_LIMIT: Duration = Duration::from_secs(5);
@@ -115,7 +115,7 @@ impl Objects {
                 }
             }
             if held.versioning() != Some(versioning) {
-                take_step(&mut held.state);
+                held.state.force_step();
                 held.settings.versioning = Some(versioning);
             }
         };
@@ -139,7 +139,7 @@ impl Objects {
         }
         let begin = |held: &mut Bucket| {
             if held.moving.is_none() && held.versioning().is_none() {
-                take_step(&mut held.state);
+                held.state.force_step();
                 held.fence = Some(Fence { set: held.shards.prefix, floor: Watermark::default() });
             }
         };
@@ -155,10 +155,4 @@ impl Objects {
         let floor = floors.await?.into_iter().try_fold(Watermark::default(), |most, floor| Some(most.max(floor?)));
         Ok(Bucket { fence: Some(Fence { set, floor: floor.ok_or(Error::VersioningNeedsAllReplicas)? }), ..begun })
     }
-}
-
-/// An attempt to delete the bucket that is under way fails.
-fn take_step(state: &mut State) {
-    state.fail(state.step());
-    state.take_step();
 }

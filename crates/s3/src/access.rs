@@ -253,6 +253,7 @@ impl Call<'_> {
                 admission.charge(&self.payer, 0).await?;
             }
             let found = self.objects().get_version(&bucket, key, version).await;
+            self.context.check_still_in_service(&bucket)?;
             let was_replaced = matches!(found, Err(Error::BucketReplaced));
             match found {
                 Err(Error::BucketReplaced) if !is_current => {}

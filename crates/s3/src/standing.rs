@@ -42,6 +42,12 @@ impl Context {
         Ok(false)
     }
 
+    /// For after a read, which has brought this node the bucket's latest standing if it had missed that.
+    pub(crate) fn check_still_in_service(&self, bucket: &Bucket) -> Result<()> {
+        let is_closed = |now: Arc<Bucket>| now.id == bucket.id && now.standing != Standing::InService;
+        if self.objects.known_bucket(&bucket.name).is_some_and(is_closed) { Err(disabled()) } else { Ok(()) }
+    }
+
     /// For a request that needs no bucket of this name, and must be refused if there is one that is out of service.
     pub(crate) async fn check_name_is_in_service(&self, payer: &Payer, name: &str) -> Result<()> {
         if self.objects.known_bucket(name).is_none() {

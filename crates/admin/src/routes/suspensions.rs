@@ -7,7 +7,7 @@ use axum::{
     Json,
     extract::{Path, State},
 };
-use cobble_objects::{AccountState, Doomed};
+use cobble_objects::{AccountState, Doomed, Standing};
 use utoipa_axum::routes;
 
 use super::{Answer, Routes, audit::Operator};
@@ -32,7 +32,9 @@ async fn suspend_bucket(
     Json(why): Json<Reason>,
 ) -> Answer<()> {
     let bucket = admin.objects.current_bucket(&name).await?;
-    by.on_record(("suspend bucket", &name), why, admin.objects.set_suspended(&bucket, true)).await.map(|_| Json(()))
+    by.on_record(("suspend bucket", &name), why, admin.objects.set_standing(&bucket, Standing::Suspended))
+        .await
+        .map(|_| Json(()))
 }
 
 /// Serves a suspended bucket again
@@ -44,7 +46,9 @@ async fn restore_bucket(
     Json(why): Json<Reason>,
 ) -> Answer<()> {
     let bucket = admin.objects.current_bucket(&name).await?;
-    by.on_record(("restore bucket", &name), why, admin.objects.set_suspended(&bucket, false)).await.map(|_| Json(()))
+    by.on_record(("restore bucket", &name), why, admin.objects.set_standing(&bucket, Standing::InService))
+        .await
+        .map(|_| Json(()))
 }
 
 /// Deletes a bucket with all that it holds. It is closed at once, and emptied in the background

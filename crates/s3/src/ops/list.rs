@@ -78,7 +78,9 @@ impl Listing {
     }
 
     async fn objects(&self, call: &Call<'_>) -> Result<Page> {
-        Ok(charged(call, call.objects().list(&self.bucket, self.request.clone()).await?))
+        let page = call.objects().list(&self.bucket, self.request.clone()).await?;
+        call.context.check_still_in_service(&self.bucket)?;
+        Ok(charged(call, page))
     }
 
     fn show(&self, text: &str) -> Option<String> {
@@ -186,6 +188,7 @@ pub(crate) async fn list_object_versions(
     let has_key = !listing.request.after.is_empty();
     require!(has_key || after_version.is_none(), InvalidArgument, "A version id marker needs a key marker.");
     let listed = call.objects().list_versions(&listing.bucket, listing.request.clone(), after_version).await?;
+    call.context.check_still_in_service(&listing.bucket)?;
     let (page, owner) = (charged(call, listed.page), Some(call.owner(&listing.bucket).await?));
     let mut items = Vec::new();
     let mut writer = xml::Serializer::new(&mut items);
@@ -242,6 +245,7 @@ pub(crate) async fn list_multipart_uploads(
     let after_id = input.upload_id_marker.as_deref().filter(|id| !id.is_empty()).map(str::parse).transpose();
     let after_id = after_id.map_err(|_| refusal!(InvalidArgument, "The upload id marker is not an upload id."))?;
     let page = call.objects().list_multiparts(&listing.bucket, listing.request.clone(), after_id).await?;
+    call.context.check_still_in_service(&listing.bucket)?;
     let (page, owner) = (charged(call, page), call.owner(&listing.bucket).await?);
     let uploads = page.items.iter().map(|(key, upload)| {
         let (checksum_algorithm, checksum_type) = multipart::checksum_names(upload.checksum);

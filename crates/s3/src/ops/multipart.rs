@@ -53,6 +53,7 @@ async fn find(call: &Call<'_>, action: Action, (bucket, key): (&str, &str), id: 
 /// An add-only key can touch no upload but its own, or it could spoil those of its account's other keys.
 async fn open(call: &Call<'_>, bucket: &Arc<Bucket>, key: &str, id: MultipartId) -> Result<Multipart> {
     let upload = call.objects().multipart(bucket, key, id).await?;
+    call.context.check_still_in_service(bucket)?;
     let is_own = upload.summary.initiator.as_ref() == call.key.as_ref().map(|key| &key.id);
     if is_own || call.scope().may_change(&bucket.name, key) { Ok(upload) } else { Err(denied()) }
 }

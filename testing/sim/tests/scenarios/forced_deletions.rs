@@ -4,8 +4,8 @@
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use cobble_model::{Date, Kind, NodeId, PartitionId, shard_move::Stage};
-use cobble_objects::{Act, Attributes, Bucket, Doomed, Error, Etag, ListRequest, Outcome, Versioning};
-use cobble_sim::{Failure, Setup, World, needs_rule};
+use cobble_objects::{Act, Attributes, Bucket, Doomed, Error, Etag, ListRequest, Outcome, Standing, Versioning};
+use cobble_sim::{Calls, Failure, Setup, World, needs_rule};
 use futures::future::{join_all, try_join_all};
 use tokio::time::sleep;
 
@@ -56,7 +56,8 @@ fn a_forced_deletion_is_finished_by_another_node_and_frees_every_block() {
             let bucket = filled(w, first).await;
             delete_by_force(w, first, &bucket).await;
             w.crash(first);
-            let restored = w.as_member(other, |objects| async move { objects.set_suspended(&bucket, false).await });
+            let restored =
+                w.as_member(other, |objects| async move { objects.set_standing(&bucket, Standing::InService).await });
             assert!(matches!(restored.await, Err(Failure::Objects(Error::BeingDeleted))));
             ends(w, other).await;
             w.restart(first).await;
@@ -111,8 +112,50 @@ fn a_node_that_wakes_with_an_old_order_leaves_the_next_bucket_of_that_name_alone
             let page = objects.list(&new, ListRequest { limit: 1000, ..ListRequest::default() }).await?;
             Ok((page.items.len(), new.standing))
         });
-        assert_eq!(count.await.unwrap(), (100, Default::default()));
+        assert_eq!(count.await.unwrap(), (100, Standing::InService));
     })
+}
+
+#[test]
+fn a_gateway_that_missed_a_suspension_learns_of_it_by_its_first_read_and_a_move_goes_on() {
+    needs_rule("suspension_seals_the_shards", || {
+        let stages = [Stage::Preparing, Stage::Draining, Stage::Freezing, Stage::Copying, Stage::Clearing];
+        for stage in [None].into_iter().chain(stages.map(Some)) {
+            collecting().run(async |w| {
+                let [mover, operator, lister] = w.replicas("");
+                let reader = w.nodes_except(&w.replicas(""))[0];
+                let bucket = filled(w, mover).await;
+                if stage.is_some() {
+                    w.move_bucket(mover, &bucket, 1).await.unwrap();
+                }
+                while w.known_record(reader, &bucket).moving_to().map(|(now, _)| now) != stage {
+                    sleep(Duration::from_millis(5)).await;
+                }
+                let deaf = [reader, lister].map(|node| {
+                    [Calls::named("PushRecords").to(node), Calls::named("Missing").from(node)]
+                        .map(|it| w.net().lose(it))
+                });
+                let (record, standing) = (bucket.clone(), |node| w.known_record(node, &bucket).standing);
+                w.as_member(
+                    operator,
+                    |objects| async move { objects.set_standing(&record, Standing::Suspended).await },
+                )
+                .await
+                .unwrap();
+                assert_eq!([reader, lister].map(standing), [Standing::InService; 2]);
+
+                let record = w.known_record(reader, &bucket);
+                w.as_member(reader, |objects| async move { objects.get(&record, "1").await }).await.unwrap();
+                let (record, all) =
+                    (w.known_record(lister, &bucket), ListRequest { limit: 1000, ..Default::default() });
+                let listed = w.as_member(lister, |objects| async move { objects.list(&record, all).await }).await;
+                assert_eq!([reader, lister].map(standing), [Standing::Suspended; 2]);
+                assert_eq!(listed.unwrap().items.len(), 100);
+                drop(deaf);
+                w.moves_leave_nothing_behind().await;
+            })
+        }
+    });
 }
 
 #[test]
