@@ -1,6 +1,6 @@
 //! Seeing and changing the layout.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use axum::{
     Json,
@@ -10,6 +10,7 @@ use axum::{
 use cobble_cluster::Error;
 use cobble_model::{Layout, Site, layout::Plan};
 use serde::Deserialize;
+use tokio::time::{Instant, sleep};
 use utoipa::IntoParams;
 use utoipa_axum::routes;
 
@@ -25,6 +26,8 @@ use crate::{
 
 /// About the geometric mean of lines of 20 to 200 Mbit/s, less what members' requests take.
 const DEFAULT_LINE_MBIT: u32 = 50;
+/// A trust list comes into force within seconds of the restart of the last site that it needs. Nobody votes before.
+const TRUST_LIST_AWAITED: Duration = Duration::from_secs(10);
 
 pub(super) fn routes() -> Routes {
     Routes::new()
@@ -115,6 +118,14 @@ fn with_shares(nodes: &[cobble_model::LayoutNode], layout: &Layout) -> Vec<Layou
 #[utoipa::path(post, path = "/layout/apply", responses((status = OK, body = Applied)))]
 async fn apply(State(admin): State<Arc<Admin>>, by: Operator) -> Answer<Applied> {
     let is_up = |site: &Site| admin.cluster.links().iter().any(|link| link.site == *site && link.up);
+    let patience = Instant::now() + TRUST_LIST_AWAITED;
+    while admin.cluster.awaited_generation().is_some() {
+        if Instant::now() > patience {
+            let why = "the trust list is not in force yet; this node's log names the sites that have to accept it";
+            return Err(Refusal(StatusCode::CONFLICT, why.into()));
+        }
+        sleep(Duration::from_millis(100)).await;
+    }
     match admin.cluster.apply_layout().await {
         Err(Error::NoQuorum { unreachable }) if !unreachable.is_empty() && unreachable.iter().all(is_up) => {
             let why = "which can mean a full disk or a node that has just started; see `cobble doctor`, then try again";
