@@ -155,6 +155,33 @@ def test_the_same_bytes_again_succeed_however_they_are_sent_and_change_nothing(c
     cluster.nodes[0].cli("key", "revoke", key["access_key_id"])
 
 
+@pytest.mark.parametrize("status", ["Enabled", "Suspended"])
+def test_an_add_only_key_destroys_and_hides_no_version(cluster, s3, bucket, status):
+    member, there = cluster.s3(cluster.nodes[1], limited(cluster, "--add-only")), {"Bucket": bucket}
+    versioning = lambda s3, status: s3.put_bucket_versioning(VersioningConfiguration={"Status": status}, **there)
+    for name in ("deleted", "source"):
+        s3.put_object(Key=name, Body=b"other", **there)
+    versioning(s3, "Enabled")
+    marker = s3.delete_object(Key="deleted", **there)["VersionId"]
+    old, new = (s3.put_object(Key="kept", Body=body, **there)["VersionId"] for body in (b"old", b"new"))
+    versioning(s3, status)
+    versions = lambda: [s3.list_object_versions(**there)[kind] for kind in ("Versions", "DeleteMarkers")]
+    before = versions()
+
+    all_denied([partial(versioning, member, "Suspended"), *changes_of_object(member, bucket, "kept", "source")])
+    for name, version in (("kept", old), ("kept", new), ("deleted", marker), ("deleted", "null")):
+        one = {"Key": name, "VersionId": version}
+        all_denied([partial(member.delete_object, **one, **there)])
+        all_denied([partial(member.delete_objects, Delete={"Objects": [one]}, **there)])
+        all_denied([partial(member.put_object_tagging, Tagging=TAGS, **one, **there)])
+    assert member.put_object(Key="kept", Body=b"new", **there)["VersionId"] == new
+    assert versions() == before and read(member, bucket, "kept", VersionId=old) == b"old"
+    # While versioning is suspended, a new object takes the place of the null version.
+    assert works(member.put_object, Key="deleted", Body=b"again", **there) == (status == "Enabled")
+    assert read(s3, bucket, "deleted", VersionId="null") == b"other"
+    member.put_object(Key="new", **there)
+
+
 def test_an_add_only_key_spoils_no_upload_of_another_key(cluster, s3, bucket):
     member, there = cluster.s3(key=limited(cluster, "--add-only")), {"Bucket": bucket, "Key": "film"}
     upload = there | {"UploadId": s3.create_multipart_upload(**there)["UploadId"]}

@@ -11,7 +11,7 @@ use cobble_model::{BlockRef, Content, Date, Entry, Key, Stamp, Watermark};
 use parking_lot::Mutex;
 
 use crate::{
-    Bucket, Error, Etag, Object, Objects, Removal, Result, Summary, Usage, VersionId,
+    Bucket, Error, Etag, Object, Objects, Removal, Result, Summary, Usage, VersionId, Versioning,
     archive::{Seen, Version},
     names,
     object::Head,
@@ -29,6 +29,8 @@ pub struct Condition {
     pub size: Option<u64>,
     /// If there is an object, it must have been modified in this second.
     pub modified: Option<Date>,
+    /// No old version may be lost, as the null version is by a write while versioning is suspended.
+    pub keeps_old_versions: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -209,7 +211,12 @@ impl Objects {
         };
         let key = &names::parse_object(&place.name)?;
         let is_deletion = content.is_none();
-        let check = |seen: &Seen<'_>| condition.check_version(seen.summary(), is_deletion);
+        let check = |seen: &Seen<'_>| {
+            condition.check_version(seen.summary(), is_deletion)?;
+            let has_old_null = seen.history().is_some_and(|it| it.null.is_some_and(|null| null != it.current));
+            let loses_it = has_old_null && seen.bucket.versioning() != Some(Versioning::Enabled);
+            if loses_it && condition.keeps_old_versions { Err(Error::WouldLoseVersion) } else { Ok(()) }
+        };
         let made = match content {
             Some(content) => {
                 let new = Version::decode(Stamp::default(), content)?.0;

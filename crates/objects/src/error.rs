@@ -26,6 +26,8 @@ pub enum Error {
     TooManyKeys(usize),
     #[error("only a key that may do everything, and is not being replaced, can change the account's keys")]
     MayNotManageKeys,
+    #[error("versioning is suspended, so this would replace an old version, which this access key may not")]
+    WouldLoseVersion,
     #[error("there is no such upload; it may have been completed or aborted")]
     NoSuchUpload,
     #[error("another account owns a bucket of this name; choose another name")]

@@ -85,6 +85,7 @@ pub(crate) fn of_change(headers: &HeaderMap) -> Result<Condition> {
         differs_from: parse(headers, "if-none-match", |list| Some(etags(&list.replace("W/", ""))))?,
         size: parse(headers, "x-amz-if-match-size", |size| size.parse().ok())?,
         modified: parse(headers, "x-amz-if-match-last-modified-time", parse_http_date)?,
+        keeps_old_versions: false,
     })
 }
 
@@ -96,7 +97,7 @@ impl Call<'_> {
             return Ok(condition);
         }
         self.objects().require_format(Format::ACCOUNTS_AND_VERSIONS)?;
-        let Condition { matches, differs_from, size, modified } = &condition;
+        let Condition { matches, differs_from, size, modified, .. } = &condition;
         let names_an_etag = [matches, differs_from].into_iter().flatten().any(|etags| *etags != Etags::Any);
         let is_a_read = names_an_etag || size.is_some() || modified.is_some();
         if is_a_read && !self.may(bucket, Action::GET, Some(key))? { Err(denied()) } else { Ok(condition) }

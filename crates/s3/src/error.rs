@@ -70,7 +70,7 @@ impl From<Error> for Refusal {
                 S3ErrorCode::InvalidArgument
             }
             Error::TooManyKeys(_) => return Self::custom(StatusCode::CONFLICT, "LimitExceeded", message),
-            Error::MayNotManageKeys => S3ErrorCode::AccessDenied,
+            Error::MayNotManageKeys | Error::WouldLoseVersion => S3ErrorCode::AccessDenied,
             Error::PreconditionFailed => S3ErrorCode::PreconditionFailed,
             Error::Conflict => return Self::custom(StatusCode::CONFLICT, "ConditionalRequestConflict", message),
             Error::NoSuchUpload => S3ErrorCode::NoSuchUpload,

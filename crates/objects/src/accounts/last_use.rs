@@ -18,8 +18,9 @@ use tokio::time::sleep;
 use super::{ID_LENGTH, ID_PREFIX, Signer};
 use crate::{DAY, Objects, Result};
 
-/// One gateway alone gets through 40,000 accounts in half a day, and 120 of them in about an hour.
-const REPORT_EVERY: Duration = Duration::from_secs(1);
+/// A gateway pauses a second for each account that waits, up to this many. So a quiet cluster reports at once, and a busy
+/// one spends little on it: 120 gateways then make 40,000 reports an hour.
+const LONGEST_PAUSE: usize = 10;
 
 /// Days since 1970, by key id.
 type Days = BTreeMap<String, u64>;
@@ -88,7 +89,8 @@ impl Objects {
 
     async fn report_uses(self: Arc<Self>) {
         loop {
-            sleep(REPORT_EVERY).await;
+            let waiting = self.uses.0.lock().unreported.len();
+            sleep(Duration::from_secs(waiting.clamp(1, LONGEST_PAUSE) as u64)).await;
             if self.check_accounts_are_on().is_err() {
                 continue;
             }

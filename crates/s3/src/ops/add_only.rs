@@ -57,7 +57,10 @@ impl Terms {
             AccessDenied,
             "This access key may only add objects, so its only condition is If-None-Match: *."
         );
-        Ok(Self { condition: Condition::absent(), is_imposed: asked.is_none() })
+        Ok(Self {
+            condition: Condition { keeps_old_versions: true, ..Condition::absent() },
+            is_imposed: asked.is_none(),
+        })
     }
 
     /// Whether a write has failed only because its key may not replace what is there.

@@ -45,7 +45,7 @@ fn condition_of(object: &ObjectIdentifier) -> Condition {
         matches: object.e_tag.as_ref().map(|etag| conditions::etags(etag.as_strong().unwrap_or_default())),
         size: object.size.map(|size| size as u64),
         modified: object.last_modified_time.clone().map(from_timestamp),
-        differs_from: None,
+        ..Condition::default()
     }
 }
 
