@@ -215,8 +215,14 @@ impl Wait {
         let look = ProgressStyle::with_template("{prefix}\n{bar:40.blue} {percent}%  {msg}")?;
         let mut bars = BTreeMap::<String, ProgressBar>::new();
         let mut last_other_reason = start;
+        let mut backlogs = Backlogs::new(start);
         loop {
-            let overview = client.get::<Overview>("overview");
+            let mut overview = client.get::<Overview>("overview");
+            if let Ok(Overview { work, .. }) = &mut overview
+                && backlogs.are_only_brief(work.iter().map(|work| &work.title), Instant::now())
+            {
+                work.clear();
+            }
             match overview.as_ref().ok().and_then(only_absences_are_left) {
                 Some(news) if self.allow_absent => {
                     drop((bars, waiting));
@@ -261,6 +267,42 @@ impl Wait {
             thread::sleep(WAIT_POLL);
         }
     }
+}
+
+/// Tells a catch-up from the backlogs that come and go under any load. In a large, busy cluster some node always has one
+/// of those, so there is no moment with none.
+struct Backlogs {
+    since: BTreeMap<String, Instant>,
+    last_lasting: Instant,
+}
+
+impl Backlogs {
+    /// Longer than repair takes to deliver a third copy that was dropped.
+    const BRIEF: Duration = Duration::from_secs(15);
+
+    fn new(now: Instant) -> Self {
+        Self { since: BTreeMap::new(), last_lasting: now }
+    }
+
+    /// A backlog that follows from a lasting one, as blocks do from entries, gets the time to show that it lasts too.
+    fn are_only_brief<'a>(&mut self, titles: impl Iterator<Item = &'a String>, now: Instant) -> bool {
+        self.since = titles.map(|title| (title.clone(), self.since.get(title).copied().unwrap_or(now))).collect();
+        if self.since.values().any(|&since| now - since >= Self::BRIEF) {
+            self.last_lasting = now;
+        }
+        now - self.last_lasting >= 2 * Self::BRIEF
+    }
+}
+
+#[test]
+fn waiting_ends_amid_brief_backlogs_and_not_during_a_lasting_one() {
+    let ends_at = |title: fn(u64) -> String| {
+        let start = Instant::now();
+        let mut backlogs = Backlogs::new(start);
+        (0..500).find(|&second| backlogs.are_only_brief([title(second)].iter(), start + Duration::from_secs(second)))
+    };
+    assert_eq!(ends_at(|second| (second / 5).to_string()), Some(30));
+    assert_eq!(ends_at(|second| if second < 100 { "entries" } else { "blocks" }.into()), None);
 }
 
 /// What a restart would cost, if more waiting cannot help unless absent nodes return.
