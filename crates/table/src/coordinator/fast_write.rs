@@ -191,8 +191,14 @@ impl Table {
         let (calls, mut left_out) = (FuturesUnordered::new(), None);
         let lacks = |node: &NodeId| !tentative.asked.contains(node) && !holders.asked.contains(node);
         for to in holders.placement().voters().filter(|node| lacks(node) && !self.peers.is_away(*node)) {
-            let from = if is_short { self.peers.id() } else { self.cheapest_sender(holders, to) };
-            let yields = (!is_short || self.peers.health.status(to) == Status::Saturated) && rule("third_copy_yields");
+            let status = self.peers.health.status(to);
+            // Asking a holder to pass a short entry on saves no bytes, but it can still avoid a bad link.
+            let from = if is_short && status != Status::Degraded {
+                self.peers.id()
+            } else {
+                self.cheapest_sender(holders, to)
+            };
+            let yields = (!is_short || status == Status::Saturated) && rule("third_copy_yields");
             let room = if yields { self.peers.lines.room(from, to) } else { 1.0 };
             if room < 1.0 && self.peers.random() as f64 >= room * u64::MAX as f64 {
                 reached("third_copy_left_to_repair");
