@@ -187,7 +187,7 @@ impl PeerTrack<'_> {
             Status::Unheard
         } else if self.node.suspect || site.track.suspect {
             Status::Suspect
-        } else if self.is_remote && site.link.congestion(now).is_saturated {
+        } else if self.is_remote && site.link.congestion(now).is_saturated && rule("saturated_site_is_spared") {
             Status::Saturated
         } else if self.is_remote && (site.is_often_late() || site.link.is_queued()) {
             Status::Degraded

@@ -1,4 +1,4 @@
-//! A site whose line is thin, or is tentative more than it carries.
+//! A site whose line is thin, or is offered more than it carries.
 
 use std::{sync::Arc, time::Duration};
 
@@ -26,7 +26,7 @@ fn noise(w: &World, size: usize) -> Bytes {
 }
 
 /// Uploads through the first site at a steady rate. Returns, for each, its wait and whether it was refused.
-async fn fast_write(
+async fn upload_steadily(
     w: &World,
     bucket: &Arc<Bucket>,
     size: usize,
@@ -106,13 +106,13 @@ fn a_line_that_is_offered_twice_too_much_stays_at_work_refuses_the_rest_soon_and
             let bucket = w.create_bucket(w.site(0)[0], "photos").await.unwrap();
             // An upload leaves once if its key has a replica here, and otherwise twice.
             w.net().choke(&w.site_name(0), Some(100 * BODY as u64 * 5 / 4));
-            let outcomes = fast_write(w, &bucket, BODY, 200, 20).await;
+            let outcomes = upload_steadily(w, &bucket, BODY, 200, 20).await;
             let done = outcomes.len() - refusals(&outcomes).count();
             assert!(done >= 80 * 20, "only {done} were done");
             let longest = outcomes.iter().map(|(wait, _)| *wait).max().unwrap();
             assert!(longest < Duration::from_secs(4) && refusals(&outcomes).max() < Some(Duration::from_secs(2)));
 
-            assert_eq!(refusals(&fast_write(w, &bucket, BODY, 30, 10).await[30..]).count(), 0);
+            assert_eq!(refusals(&upload_steadily(w, &bucket, BODY, 30, 10).await[30..]).count(), 0);
         })
     });
 }
@@ -122,9 +122,9 @@ fn requests_that_were_let_in_just_before_a_line_was_choked_do_not_hold_their_cli
     needs_rule("excess_requests_are_given_up", || {
         sites(4).run(async |w| {
             let bucket = w.create_bucket(w.site(0)[0], "photos").await.unwrap();
-            fast_write(w, &bucket, BODY, 200, 2).await;
+            upload_steadily(w, &bucket, BODY, 200, 2).await;
             w.net().choke(&w.site_name(0), Some(50 * BODY as u64));
-            let outcomes = fast_write(w, &bucket, BODY, 200, 4).await;
+            let outcomes = upload_steadily(w, &bucket, BODY, 200, 4).await;
             let held = outcomes.iter().filter(|(wait, _)| *wait > Duration::from_secs(3)).count();
             assert!(held < outcomes.len() / 8, "{held} clients were held");
         })
@@ -315,6 +315,34 @@ fn a_replica_whose_relayed_body_is_lost_stores_nothing_until_the_gateway_sends_i
         assert!(lost.caught() > 0);
         for node in w.replicas(&key) {
             assert!(w.held(node, &key).await.is_none_or(|entry| entry.content.unwrap().body == body));
+        }
+    });
+}
+
+/// How many of another site's reads go to the first site, while its members ask for far more than its line carries.
+async fn reads_sent_to_a_saturated_line(w: &World, bodies_per_second: u64) -> u64 {
+    press_first_site(w, Duration::ZERO).await;
+    let bucket = w.create_bucket(w.site(0)[0], "photos").await.unwrap();
+    w.net().choke(&w.site_name(0), Some(bodies_per_second * BODY as u64));
+    let others = async {
+        w.wait(8).await;
+        let asked = || w.net().traffic(|_, to, name| *to == w.site_name(0) && name == "Read").messages;
+        let before = asked();
+        w.net().set_round_trip(&w.site_name(1), &w.site_name(2), Duration::from_secs(1));
+        w.net().set_round_trip(&w.site_name(1), &w.site_name(3), Duration::from_secs(1));
+        w.wait(5).await;
+        try_join_all(keys(w, true).map(|key| w.get(w.site(1)[0], &key))).await.unwrap();
+        asked() - before
+    };
+    tokio::join!(upload_steadily(w, &bucket, BODY, 400, 16), others).1
+}
+
+#[test]
+fn other_sites_leave_a_saturated_line_to_its_own_members() {
+    needs_rule("saturated_site_is_spared", || {
+        // Behind the shorter queue of the faster line, the first site still answers sooner than any other.
+        for bodies_per_second in [50, 100] {
+            sites(4).run(async |w| assert_eq!(reads_sent_to_a_saturated_line(w, bodies_per_second).await, 0));
         }
     });
 }

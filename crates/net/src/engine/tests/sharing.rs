@@ -50,19 +50,40 @@ fn jitter_is_not_taken_for_a_queue() {
     }
 }
 
+/// How long one block takes to a node that announces this congestion level for its downlink.
+fn time_of_block(len: usize, down: u8) -> Duration {
+    let mut world = warm(2);
+    world.nodes[1].engine.measure(Congestion { down, ..Congestion::default() });
+    world.run(30 * SECOND);
+    world.call(0, 1).unwrap();
+    let (start, block) = (world.now, world.start(0, 1, Class::Bulk, request(1, len, 0)));
+    world.finish(block).unwrap();
+    world.now - start
+}
+
 #[test]
-fn a_thumbnail_takes_one_round_trip_and_its_time_on_the_thinnest_line_unless_a_line_is_under_congestion() {
-    let time = |down| {
-        let mut world = warm(2);
-        world.nodes[1].engine.measure(Congestion { down, ..Congestion::default() });
-        world.run(30 * SECOND);
-        world.call(0, 1).unwrap();
-        let (start, photo) = (world.now, world.start(0, 1, Class::Bulk, request(1, 125_000, 0)));
-        world.finish(photo).unwrap();
-        world.now - start
-    };
-    let on_the_line = Duration::from_millis(50);
-    assert!(time(0) <= ROUND_TRIP + on_the_line && time(1) > ROUND_TRIP * 2, "{:?}, {:?}", time(0), time(1));
+fn a_thumbnail_takes_one_round_trip_and_its_time_on_the_thinnest_line_unless_a_line_is_congested() {
+    let ([free, congested], on_the_line) = ([0, 1].map(|down| time_of_block(125_000, down)), Duration::from_millis(50));
+    assert!(free <= ROUND_TRIP + on_the_line && congested > ROUND_TRIP * 2, "{free:?}, {congested:?}");
+}
+
+#[test]
+fn a_photo_starts_with_a_small_window_on_any_line() {
+    for time in [0, 1].map(|down| time_of_block(250_000, down)) {
+        assert!(time > ROUND_TRIP * 5 / 2 && time < ROUND_TRIP * 7 / 2, "{time:?}");
+    }
+}
+
+#[test]
+fn photos_that_leave_a_thin_line_at_once_do_not_hold_up_small_calls() {
+    let mut world = warm(5);
+    world.run(30 * SECOND);
+    world.line = Some((Duration::from_nanos(400), 4));
+    (0..4).for_each(|sender| _ = world.call(sender, 4).unwrap());
+    let _photos: Vec<_> = (0..4).map(|sender| world.start(sender, 4, Class::Bulk, request(1, 450_000, 0))).collect();
+    let longest = (0..8).map(|_| world.call(0, 4).unwrap()).max().unwrap();
+    // Most routers drop what would wait for longer.
+    assert!(longest < ROUND_TRIP + Duration::from_millis(100), "{longest:?}");
 }
 
 #[test]
