@@ -224,7 +224,9 @@ impl Members {
     }
 
     async fn make_buckets(self: Arc<Self>) -> Result<()> {
-        let ours = (self.sender.site as u32..self.plan.scenario.load.buckets).step_by(self.plan.topology.sites());
+        let Workload { buckets, made_through, .. } = self.plan.scenario.load;
+        let maker = |number: u32| made_through.unwrap_or(number as usize % self.plan.topology.sites());
+        let ours = (0..buckets).filter(|&number| maker(number) == self.sender.site);
         let deadline = Instant::now() + SETUP_PATIENCE;
         let make = async |number| loop {
             let made =

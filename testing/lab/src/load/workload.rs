@@ -40,6 +40,8 @@ pub struct Workload {
     pub hot_write_share: f64,
     /// The busiest of 16 takes 30% of the folders.
     pub buckets: u32,
+    /// The number of the one site through which all buckets are made. Otherwise the sites take turns.
+    pub made_through: Option<usize>,
     /// Above zero, every bucket is filled through the site that made it, and this share of a site's small requests go
     /// to its own buckets.
     pub home_share: f64,
@@ -68,6 +70,7 @@ impl Default for Workload {
             shared_write_share: 0.1,
             hot_write_share: 0.05,
             buckets: 16,
+            made_through: None,
             home_share: 0.0,
             quota: None,
             line_share: 0.0,
@@ -141,7 +144,7 @@ impl Workload {
         if self.home_share > 0.0 { sites } else { 1 }
     }
 
-    /// Bucket `n` is made through site `n % sites`.
+    /// Bucket `n` belongs to site `n % sites`.
     pub fn bucket_of(&self, key: Key, sites: usize) -> u32 {
         let (folder, homes) = (key.number / FOLDER, self.homes(sites) as u32);
         Ranks::new(self.buckets / homes, 1.0).draw(&mut key.dice(folder)) * homes + folder % homes
