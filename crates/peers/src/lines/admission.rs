@@ -31,8 +31,9 @@ const DEEP_CUT: f64 = 0.5;
 const BETWEEN_CUTS: Duration = Duration::from_millis(400);
 /// By what part the limit grows in a tick, times the number of ticks in a row with a short queue.
 const GROWTH: f64 = 0.01;
-/// How long a request waits for a permit: long enough for a burst, but briefly while others are being refused anyway.
-const TIMEOUT: Duration = Duration::from_millis(1200);
+/// How long a request waits for a permit: as long as a refusal within 2 s allows, so that a burst is only delayed, but
+/// briefly while others are being refused anyway.
+const TIMEOUT: Duration = Duration::from_millis(1750);
 const SHORT_TIMEOUT: Duration = Duration::from_millis(200);
 /// A request that was let in before the limit fell is given up at this age, while far too many are still in progress.
 const LONGEST_IN_EXCESS: Duration = Duration::from_millis(1500);
