@@ -110,7 +110,8 @@ impl Lab {
         plan.start = SystemTime::now() + LEAD_TIME;
         let (records, mut samples, mut absences) = (Mutex::default(), Vec::new(), Vec::new());
         run_stage(cluster, &plan, "traffic", &records, |clients| {
-            let director = Director { cluster, plan: &plan, start: plan.start_instant(), over: AtomicBool::new(false) };
+            let (over, moving_partitions) = Default::default();
+            let director = Director { cluster, plan: &plan, start: plan.start_instant(), over, moving_partitions };
             (samples, absences) = director.direct(&records, clients, attackers.as_ref())?;
             Ok(())
         })?;
@@ -210,6 +211,7 @@ struct Director<'a> {
     plan: &'a Plan,
     start: Instant,
     over: AtomicBool,
+    moving_partitions: Mutex<Option<f64>>,
 }
 
 impl Director<'_> {
@@ -239,6 +241,9 @@ impl Director<'_> {
             let sampler = scope.spawn(|| self.sample_every_second(records, clients).inspect_err(give_up));
             let links = scope.spawn(|| self.strike_links(&events).inspect_err(give_up));
             let attacks = scope.spawn(|| attackers.map_or(Ok(()), |them| self.attack(them)).inspect_err(give_up));
+            if events.iter().any(|event| matches!(event.fault, Fault::Node(NodeFault::Apply))) {
+                scope.spawn(|| self.watch_moves());
+            }
             let nodes = self.strike_nodes(&events, &absences, scope).inspect_err(give_up);
             let samples = sampler.join().map_err(|_| anyhow!("the sampler panicked"))??;
             links.join().map_err(|_| anyhow!("a fault panicked"))?.and(nodes)?;
@@ -250,6 +255,15 @@ impl Director<'_> {
         let mut absences = absences.into_inner();
         absences.iter_mut().for_each(|absence| absence.time.end = absence.time.end.min(self.now()));
         Ok((samples, absences))
+    }
+
+    /// On a thread of its own, since the node that it asks may be paused.
+    fn watch_moves(&self) {
+        let (first, end) = (&self.cluster.nodes()[0], self.plan.scenario.end());
+        while self.now() < end && self.sleep_until(self.now() + SECOND) {
+            let moving = first.gauge(self.cluster.rig, "cobble_moving_partitions").ok();
+            *self.moving_partitions.lock() = moving;
+        }
     }
 
     fn attack(&self, attackers: &Attackers) -> Result<()> {
@@ -374,6 +388,7 @@ impl Director<'_> {
             resident_bytes: usage.iter().map(|usage| usage.resident_bytes).sum(),
             most_resident_bytes: usage.iter().map(|usage| usage.resident_bytes).max().unwrap_or(0),
             disks: self.cluster.read_disks(),
+            moving_partitions: *self.moving_partitions.lock(),
         })
     }
 }

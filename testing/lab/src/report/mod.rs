@@ -50,6 +50,8 @@ pub struct Sample {
     pub resident_bytes: u64,
     pub most_resident_bytes: u64,
     pub disks: Vec<Reading>,
+    /// As the first node sees them. It is asked only in a scenario that applies a layout.
+    pub moving_partitions: Option<f64>,
 }
 
 /// All that a run left behind. One on separate machines has no samples.
@@ -113,6 +115,16 @@ pub struct PhaseReport {
     pub costs: Option<Costs>,
     pub sites: Vec<Site>,
     pub disks: Option<DiskCosts>,
+    pub moves: Option<Moves>,
+}
+
+/// The partitions that were moving in a phase, blocks included.
+#[derive(Serialize)]
+pub struct Moves {
+    pub most: f64,
+    /// From the start of the phase until the last was seen moving.
+    pub seconds: usize,
+    pub left_at_the_end: f64,
 }
 
 /// What a phase used. Its requests are those of all sites, whatever their answer.
@@ -178,6 +190,7 @@ impl Report {
                     due_in(&sorted, span.clone()).iter().filter(|record| !record.failed()).count(),
                     span,
                 ),
+                moves: samples_of(evidence, span).and_then(Moves::new),
             }
         };
         let (verdict, phases) = rayon::join(
@@ -271,6 +284,17 @@ impl Costs {
             wan_bytes_per_node_s: wan.bytes() as f64 / nodes / seconds,
             overflow_percent: wan.overflowed() as f64 * 100.0 / wan.packets() as f64,
             fullest_link_percent: wan.seconds_on_fullest_link(&evidence.plan.topology) * 100.0 / seconds,
+        })
+    }
+}
+
+impl Moves {
+    fn new(samples: &[Sample]) -> Option<Self> {
+        let seen = || samples.iter().filter_map(|sample| sample.moving_partitions);
+        Some(Self {
+            most: seen().fold(0.0, f64::max),
+            seconds: samples.iter().rposition(|sample| sample.moving_partitions > Some(0.0))?,
+            left_at_the_end: seen().next_back()?,
         })
     }
 }

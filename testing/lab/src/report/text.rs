@@ -4,7 +4,7 @@ use std::fmt;
 
 use comfy_table::{CellAlignment, Table};
 
-use super::{Class, Report};
+use super::{Class, Moves, Report};
 
 const FULLEST: usize = 4;
 
@@ -78,6 +78,14 @@ impl Report {
             }));
         }
         rows
+    }
+
+    pub(super) fn move_rows(&self) -> Rows {
+        let rows = self.phases.iter().filter_map(|phase| {
+            let Moves { most, seconds, left_at_the_end } = phase.moves.as_ref()?;
+            Some(vec![phase.name.clone(), most.to_string(), seconds.to_string(), left_at_the_end.to_string()])
+        });
+        [header("phase|most at once|for seconds|left at its end")].into_iter().chain(rows).collect()
     }
 
     pub(super) fn cost_rows(&self) -> Rows {
@@ -201,6 +209,7 @@ impl fmt::Display for Report {
             ("Keys that were being rewritten, in trips", self.rewritten_rows(), 2),
             ("Clients of a site or node that was away, ms", self.apart_rows(), 1),
             ("The fullest lines, and their sites' clients", self.site_rows(), 2),
+            ("Partitions that were moving", self.move_rows(), 1),
             ("Costs", self.cost_rows(), 1),
             ("Disks", self.disk_rows(), 1),
         ];
