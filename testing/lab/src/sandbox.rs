@@ -38,6 +38,24 @@ done 2>/dev/null
 )]
 pub struct NotAllowed(pub String);
 
+/// The parts of the lab that stand for other machines, and so must not wait for a core that a node has.
+#[derive(Clone, Copy)]
+pub enum Urgency {
+    Load = 1,
+    Wan = 2,
+}
+
+impl Urgency {
+    /// Puts the calling thread ahead of all nodes, if that is allowed. Otherwise it gets the best ordinary priority.
+    pub fn claim(self) {
+        use thread_priority::*;
+        let priority = (self as u8).try_into().map_or(ThreadPriority::Min, ThreadPriority::Crossplatform);
+        let real_time = ThreadSchedulePolicy::Realtime(RealtimeThreadSchedulePolicy::Fifo);
+        let _ = set_thread_priority_and_policy(thread_native_id(), priority, real_time)
+            .or_else(|_| set_current_thread_priority(ThreadPriority::Max));
+    }
+}
+
 /// Lets this process open as many files as its hard limit allows. Children inherit that.
 pub fn allow_many_sockets() -> Result<u64> {
     let (_, hard) = getrlimit(Resource::RLIMIT_NOFILE)?;

@@ -30,7 +30,7 @@ pub use self::record::{Answer, Micros, Record, Request, SECOND};
 pub use self::schedule::Stream;
 use self::schedule::{Due, PART_BYTES, Schedule, Task};
 pub use self::workload::{Family, Key, Workload};
-use crate::sandbox::allow_many_sockets;
+use crate::sandbox::{Urgency, allow_many_sockets};
 use crate::scenario::Scenario;
 use crate::wan::Topology;
 
@@ -42,8 +42,9 @@ const SETUP_PATIENCE: Duration = Duration::from_secs(60);
 
 /// The table of sockets is made this large before the start, as far as the limit on open files allows.
 const MOST_SOCKETS: u64 = 1 << 16;
-/// What one process is given to send. That takes about half a core, and 12,000 sockets while a cut site holds requests.
-const SENDER_REQUESTS_PER_S: f64 = 6_000.0;
+/// What one process is given to send. That takes about a third of a core, and leaves time to open thousands of sockets
+/// when a cut or choked site holds its requests.
+const SENDER_REQUESTS_PER_S: f64 = 3_000.0;
 
 /// All that the sites' processes must agree on.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -118,7 +119,7 @@ pub struct Sender {
     /// Which of the site's processes this is, counting from 0.
     #[arg(long, default_value_t = 0)]
     pub part: usize,
-    /// How many processes the site has. Give each at most 6,000 requests a second.
+    /// How many processes the site has. Give each at most 3,000 requests a second.
     #[arg(long, default_value_t = 1)]
     pub parts: usize,
 }
@@ -161,7 +162,9 @@ pub fn run(
     let sockets = allow_many_sockets()?.min(MOST_SOCKETS);
     drop(rustix::io::fcntl_dupfd_cloexec(std::io::stderr(), sockets as i32 - 1)?);
     // Members do not share a CPU with the nodes. Where this is not allowed, late starts make the run void.
-    let _ = thread_priority::set_current_thread_priority(thread_priority::ThreadPriority::Max);
+    if matches!(stage, Stage::Traffic) {
+        Urgency::Load.claim();
+    }
     let (records, to_write) = mpsc::unbounded_channel();
     let clients_of = |&endpoint| {
         let client = Client::new(endpoint, plan.credentials.clone());

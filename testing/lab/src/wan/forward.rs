@@ -12,11 +12,11 @@ use parking_lot::Mutex;
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use rustix::io::{read, write};
-use thread_priority::{RealtimeThreadSchedulePolicy, ThreadPriority, ThreadSchedulePolicy};
 use tun_rs::SyncDevice;
 
 use super::pipe::{Dropped, Pipe, Traffic};
 use super::{Health, LATE, MTU, site_of};
+use crate::sandbox::Urgency;
 
 const TICK: Duration = Duration::from_micros(250);
 /// Packets taken from one site before the thread turns to its others.
@@ -59,11 +59,7 @@ struct Served {
 
 pub(super) fn forward(ports: Arc<[Port]>, sites: Vec<usize>, stop: Arc<AtomicBool>) {
     // A real network does not wait for a busy node's CPU. Where this is not allowed, `Health` shows the effect.
-    let _ = thread_priority::set_thread_priority_and_policy(
-        thread_priority::thread_native_id(),
-        ThreadPriority::Min,
-        ThreadSchedulePolicy::Realtime(RealtimeThreadSchedulePolicy::Fifo),
-    );
+    Urgency::Wan.claim();
     let mut served: Vec<_> = sites.into_iter().map(|site| Served::new(site, ports.len())).collect();
     while !stop.load(Relaxed) {
         let mut drained = true;
