@@ -11,7 +11,7 @@ use crate::fault::{Fault, LinkFault};
 use crate::load::{Micros, SECOND, Stream, Workload};
 use crate::wan::{Links, Topology};
 
-const BUILT_IN: [(&str, &str); 26] = [
+const BUILT_IN: &[(&str, &str)] = &[
     ("peak", include_str!("../scenarios/peak.toml")),
     ("lines", include_str!("../scenarios/lines.toml")),
     ("homes", include_str!("../scenarios/homes.toml")),
@@ -24,6 +24,7 @@ const BUILT_IN: [(&str, &str); 26] = [
     ("grow", include_str!("../scenarios/grow.toml")),
     ("grow-faults", include_str!("../scenarios/grow-faults.toml")),
     ("grow-homes", include_str!("../scenarios/grow-homes.toml")),
+    ("grow-lines", include_str!("../scenarios/grow-lines.toml")),
     ("reshape", include_str!("../scenarios/reshape.toml")),
     ("operators", include_str!("../scenarios/operators.toml")),
     ("relocate", include_str!("../scenarios/relocate.toml")),
@@ -117,9 +118,8 @@ pub struct Absence {
 #[derive(Clone, Debug, Default, clap::Args)]
 pub struct Choice {
     /// A file, or one of: peak, lines, homes, surge, photos, overhead, idle, short-faults, all-faults, grow,
-    /// grow-faults, grow-homes, reshape, operators, relocate, long-cuts, clocks-back, slow-disks, stale-site,
-    /// full-line, refill,
-    /// refill-site, drain, old-desktops, hostile, training.
+    /// grow-faults, grow-homes, grow-lines, reshape, operators, relocate, long-cuts, clocks-back, slow-disks,
+    /// stale-site, full-line, refill, refill-site, drain, old-desktops, hostile, training.
     pub scenario: PathBuf,
     /// Multiplies the rates of small requests, and the number of keys.
     #[arg(long)]
@@ -268,7 +268,7 @@ mod tests {
 
     #[test]
     fn the_built_in_scenarios_are_valid() {
-        for (name, _) in BUILT_IN {
+        for &(name, _) in BUILT_IN {
             assert_eq!(Scenario::named(name).unwrap().name, name);
         }
     }
