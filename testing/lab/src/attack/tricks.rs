@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use data_encoding::HEXLOWER;
-use hyper::Method;
+use http::Method;
 
 /// The hostile member's buckets: an ordinary one, one full of documents, and a public one with as many shards as can
 /// be.

@@ -1,28 +1,27 @@
 //! As little of an S3 client as the load needs: path-style, plain HTTP, unsigned payloads, and no retry that could
 //! hide a failure.
 
+use std::fmt::Write;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
-use bytes::Bytes;
+use bytes::{Buf, Bytes};
 use data_encoding::HEXLOWER;
 use hmac::{Hmac, Mac};
-use http_body_util::{BodyExt, Full};
-use hyper::client::conn::http1::{SendRequest, handshake};
-use hyper::{HeaderMap, Method};
-use hyper_util::rt::TokioIo;
+use http::Method;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
-use tokio::net::TcpStream;
 
 use super::body::Checker;
+use super::connection::{Connection, Head};
 use super::record::Answer;
 
 const SIGNED_HEADERS: &str = "host;x-amz-content-sha256;x-amz-date";
 const PAYLOAD: &str = "UNSIGNED-PAYLOAD";
+const HEAD_BYTES: usize = 512;
 /// Shorter than any server's patience with an idle connection, so that no request meets one that is just closing.
 const IDLE_CONNECTION: Duration = Duration::from_secs(15);
 
@@ -47,18 +46,13 @@ pub struct Refused {
     pub code: String,
 }
 
-type Connection = SendRequest<Full<Bytes>>;
-
-/// A client of one endpoint.
-///
-/// It keeps its own stack of connections. Hyper's pool takes time in proportion to the requests that wait for one,
-/// which under an open-loop load of thousands a second makes the client the bottleneck.
+/// A client of one endpoint, with a stack of connections to it.
 pub struct Client {
     endpoint: SocketAddr,
     host: String,
     credentials: Credentials,
-    /// The scope for which it was derived, and the key that signs.
-    signing_key: Mutex<(String, [u8; 32])>,
+    /// The day for which it was derived, and the key that signs.
+    signing_key: Mutex<Option<(String, Hmac<Sha256>)>>,
     /// With the time of last use, the latest last.
     idle: Arc<Mutex<Vec<(Connection, Instant)>>>,
 }
@@ -139,9 +133,9 @@ impl Client {
 
     /// Returns the part's element of the request that completes the upload.
     pub async fn put_part(&self, path: &str, upload: &str, number: u64, body: Bytes) -> Result<String> {
-        let headers =
+        let head =
             self.send(Method::PUT, path, &format!("partNumber={number}&uploadId={upload}"), body, |_| ()).await?;
-        let etag = headers.get("etag").context("a part has no ETag")?.to_str()?;
+        let etag = head.etag.context("a part has no ETag")?;
         Ok(format!("<Part><ETag>{etag}</ETag><PartNumber>{number}</PartNumber></Part>"))
     }
 
@@ -166,39 +160,32 @@ impl Client {
         query: &str,
         body: Bytes,
         mut take: impl FnMut(&[u8]),
-    ) -> Result<HeaderMap> {
-        let request = (self.signed_headers(&method, path, query).into_iter())
-            .fold(hyper::Request::builder(), |request, (name, value)| request.header(name, value))
-            .uri(format!("{path}{}{query}", if query.is_empty() { "" } else { "?" }))
-            .header("content-length", body.len())
-            .method(method)
-            .body(Full::new(body))?;
-        let mut connection = self.connection().await.context(NotSent)?;
-        let (head, mut body) = connection.send_request(request).await?.into_parts();
-        let mut refusal = Vec::new();
-        while let Some(frame) = body.frame().await {
-            let bytes = frame.context("the body was cut short")?.into_data().unwrap_or_default();
-            if head.status.is_success() { take(&bytes) } else { refusal.extend(bytes) }
+    ) -> Result<Head> {
+        let connection = self.connection().await.context(NotSent)?;
+        let mut head = String::with_capacity(HEAD_BYTES);
+        let mark = if query.is_empty() { "" } else { "?" };
+        write!(head, "{method} {path}{mark}{query} HTTP/1.1\r\ncontent-length: {}\r\n", body.len())?;
+        for (name, value) in self.signed_headers(&method, path, query) {
+            head.extend([name, ": ", &value, "\r\n"]);
         }
-        self.idle.lock().push((connection, Instant::now()));
-        if !head.status.is_success() {
-            bail!(Refused { status: head.status.as_u16(), code: error_code(&refusal).unwrap_or_default().into() });
+        head.push_str("\r\n");
+        let (mut refusal, is_success) = (Vec::new(), |status| (200..300).contains(&status));
+        let take = |status, bytes: &[u8]| if is_success(status) { take(bytes) } else { refusal.extend(bytes) };
+        let (head, connection) = connection.exchange(Bytes::from(head).chain(body), take).await?;
+        self.idle.lock().extend(connection.map(|connection| (connection, Instant::now())));
+        if !is_success(head.status) {
+            bail!(Refused { status: head.status, code: error_code(&refusal).unwrap_or_default().into() });
         }
-        Ok(head.headers)
+        Ok(head)
     }
 
     async fn connection(&self) -> Result<Connection> {
-        let latest = || self.idle.lock().pop();
-        while let Some((mut connection, used)) = latest() {
-            if used.elapsed() < IDLE_CONNECTION && connection.ready().await.is_ok() {
-                return Ok(connection);
-            }
+        let is_fresh =
+            |(connection, used): &(Connection, Instant)| used.elapsed() < IDLE_CONNECTION && connection.is_usable();
+        match std::iter::from_fn(|| self.idle.lock().pop()).find(is_fresh) {
+            Some((connection, _)) => Ok(connection),
+            None => Box::pin(Connection::open(self.endpoint)).await,
         }
-        let stream = TcpStream::connect(self.endpoint).await?;
-        stream.set_nodelay(true)?;
-        let (connection, driver) = handshake(TokioIo::new(stream)).await?;
-        tokio::spawn(driver);
-        Ok(connection)
     }
 
     pub fn signed_headers(&self, method: &Method, path: &str, query: &str) -> [(&'static str, String); 4] {
@@ -212,24 +199,29 @@ impl Client {
     }
 
     fn authorization(&self, method: &Method, path: &str, query: &str, time: &str) -> String {
-        let headers = format!("host:{}\nx-amz-content-sha256:{PAYLOAD}\nx-amz-date:{time}\n", self.host);
-        let request = Sha256::digest(format!("{method}\n{path}\n{query}\n{headers}\n{SIGNED_HEADERS}\n{PAYLOAD}"));
-        let scope = format!("{}/us-east-1/s3/aws4_request", &time[..8]);
-        let (derived_for, key) = &mut *self.signing_key.lock();
-        if *derived_for != scope {
-            let of_day = sign(format!("AWS4{}", self.credentials.secret_access_key).as_bytes(), &time[..8]);
-            *key = scope.split('/').skip(1).fold(of_day, |key, part| sign(&key, part));
-            derived_for.clone_from(&scope);
-        }
-        let signature = sign(key, &format!("AWS4-HMAC-SHA256\n{time}\n{scope}\n{}", HEXLOWER.encode(&request)));
-        let (id, signature) = (&self.credentials.access_key_id, HEXLOWER.encode(&signature));
-        format!("AWS4-HMAC-SHA256 Credential={id}/{scope}, SignedHeaders={SIGNED_HEADERS}, Signature={signature}")
+        let (host, day) = (&self.host, &time[..8]);
+        let headers = ["host:", host, "\nx-amz-content-sha256:", PAYLOAD, "\nx-amz-date:", time, "\n"].concat();
+        let request = Sha256::digest([method.as_str(), path, query, &headers, SIGNED_HEADERS, PAYLOAD].join("\n"));
+        let scope = [day, "us-east-1/s3/aws4_request"].join("/");
+        let mut key = self.signing_key.lock();
+        key.take_if(|(derived_for, _)| derived_for != day);
+        let (_, key) = key.get_or_insert_with(|| {
+            let secret = signer(format!("AWS4{}", self.credentials.secret_access_key).as_bytes());
+            (day.into(), scope.split('/').fold(secret, |key, part| signer(&sign(key, part))))
+        });
+        let text = ["AWS4-HMAC-SHA256", time, &scope, &HEXLOWER.encode(&request)].join("\n");
+        let (id, signature) = (&self.credentials.access_key_id, &HEXLOWER.encode(&sign(key.clone(), &text)));
+        ["AWS4-HMAC-SHA256 Credential=", id, "/", &scope, ", SignedHeaders=", SIGNED_HEADERS, ", Signature=", signature]
+            .concat()
     }
 }
 
-fn sign(key: &[u8], text: &str) -> [u8; 32] {
-    let hmac = Hmac::<Sha256>::new_from_slice(key).expect("HMAC takes a key of any length");
-    hmac.chain_update(text).finalize().into_bytes().into()
+fn signer(key: &[u8]) -> Hmac<Sha256> {
+    Hmac::new_from_slice(key).expect("HMAC takes a key of any length")
+}
+
+fn sign(key: Hmac<Sha256>, text: &str) -> [u8; 32] {
+    key.chain_update(text).finalize().into_bytes().into()
 }
 
 fn error_code(body: &[u8]) -> Option<&str> {

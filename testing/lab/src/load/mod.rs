@@ -4,6 +4,7 @@
 
 pub mod body;
 mod client;
+mod connection;
 mod prefill;
 mod record;
 mod schedule;
@@ -42,9 +43,11 @@ const SETUP_PATIENCE: Duration = Duration::from_secs(60);
 
 /// The table of sockets is made this large before the start, as far as the limit on open files allows.
 const MOST_SOCKETS: u64 = 1 << 16;
-/// What one process is given to send. That takes about a third of a core, and leaves time to open thousands of sockets
-/// when a cut or choked site holds its requests.
-const SENDER_REQUESTS_PER_S: f64 = 3_000.0;
+/// What one process is given to send. That takes about half a core, and 12,000 sockets while a cut site holds requests.
+const SENDER_REQUESTS_PER_S: f64 = 6_000.0;
+/// A process that runs out of work waits this long for more to pile up, since waking costs more than a request does.
+/// That counts in the waits that it measures.
+const NAP: Duration = Duration::from_millis(1);
 
 /// All that the sites' processes must agree on.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -119,7 +122,7 @@ pub struct Sender {
     /// Which of the site's processes this is, counting from 0.
     #[arg(long, default_value_t = 0)]
     pub part: usize,
-    /// How many processes the site has. Give each at most 3,000 requests a second.
+    /// How many processes the site has. Give each at most 6,000 requests a second.
     #[arg(long, default_value_t = 1)]
     pub parts: usize,
 }
@@ -172,7 +175,8 @@ pub fn run(
     };
     let clients = endpoints.iter().map(clients_of).collect();
     let members = Arc::new(Members { start: plan.start_instant().into(), plan, sender, clients, records });
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let nap = move || std::thread::sleep(if matches!(stage, Stage::Traffic) { NAP } else { Duration::ZERO });
+    let runtime = tokio::runtime::Builder::new_current_thread().on_thread_park(nap).enable_all().build()?;
     std::thread::scope(|scope| {
         let writer = scope.spawn(|| write_records(to_write, output));
         runtime.block_on(async {
@@ -310,7 +314,7 @@ impl Members {
                 )
                 .await;
             }
-            Task::Backup { body, gap } => drop(self.back_up(at, key, body, gap).await),
+            Task::Backup { body, gap } => drop(Box::pin(self.back_up(at, key, body, gap)).await),
         }
     }
 
@@ -352,13 +356,15 @@ impl Members {
         let start = self.now();
         let mut node = rand::rng().random_range(0..self.clients.len());
         let sent = timeout(PATIENCE + Duration::from_secs(size / SLOWEST_BYTES_PER_S), async {
-            for _ in 1..self.clients.len() {
+            let mut others = 1..self.clients.len();
+            loop {
                 match send(node).await {
-                    Err(error) if error.is::<NotSent>() => node = (node + 1) % self.clients.len(),
+                    Err(error) if error.is::<NotSent>() && others.next().is_some() => {
+                        node = (node + 1) % self.clients.len()
+                    }
                     outcome => return outcome,
                 }
             }
-            send(node).await
         });
         let outcome = sent.await.map_err(|_| anyhow!("no answer in time")).flatten();
         let answer = outcome.as_ref().map_or_else(|error| Answer::Failed(format!("{error:#}")), answer);

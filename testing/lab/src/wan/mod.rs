@@ -34,7 +34,7 @@ const LATE: Duration = Duration::from_millis(5);
 /// More late packets than this would show in a p99.
 const MOST_LATE_SHARE: f64 = 0.005;
 /// So that the thread with the busiest site is idle for half of the time when the nodes fill the machine.
-const CORES_PER_THREAD: usize = 5;
+const CORES_PER_THREAD: usize = 6;
 
 /// The address of a site's device. All of its /16 is routed there.
 pub fn address_of(site: usize) -> Ipv4Addr {
