@@ -182,7 +182,9 @@ One build had a switch for each change. Each pair is `run peak --nodes 12 --scal
 Together the four gave 1,050/944 and 1,011/912, and the small p99 did not move. **That is half of what was lost:** beside `6bdc213` the pairs are 879/988 and
 881/978, with 90 MiB against 70. The rest is again spread thin. Rewriting the logs has 2.2%, the lookup of a body's place 1.2%, compression 0.9%.
 
-**Calls that share packets were not built, because there is too little to share.** SHARING
+**Calls that share packets were not built, because there is too little to share.** This is arithmetic, for traffic that is spread evenly. At the peak a node sends
+320 x 7.1 = 2,270 packets a second to 110 nodes in other sites, which is 21 to each. So 3% of them have company within a nap of 1.5 ms. For a whole site that is 27%,
+but the node that got such a packet would have to pass the others' calls on, which costs the very packet that was saved.
 
 **A node takes more cores by itself.** A pool of threads that is always there costs a fifth more, as the first table shows. So one thread keeps the sockets, and while the
 process uses over 0.6 of a core it hands each new request to three more. It goes by time on a core, so nodes that crowd one machine do not multiply. With three nodes
