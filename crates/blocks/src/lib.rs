@@ -60,7 +60,7 @@ pub struct Blocks {
     checks: Checks,
     holdings: Holdings,
     steering: Steering,
-    fetch_limits: resync::fetch::Limits,
+    concurrency: resync::concurrency::ConcurrencyLimit,
 }
 
 impl Blocks {
@@ -76,7 +76,7 @@ impl Blocks {
             checks: Default::default(),
             holdings: Default::default(),
             steering: Default::default(),
-            fetch_limits: Default::default(),
+            concurrency: Default::default(),
         })
     }
 

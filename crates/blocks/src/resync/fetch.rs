@@ -22,10 +22,7 @@ use futures::{
     future::{join_all, try_join_all},
     stream,
 };
-use tokio::{
-    sync::Semaphore,
-    time::{Instant, sleep, sleep_until, timeout},
-};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::audit::{AuditFindings, RETRY_PAUSE};
 use crate::{
@@ -52,25 +49,8 @@ const UNAVAILABLE_PAUSE: Duration = Duration::from_secs(60);
 const MAX_SOUGHT: usize = 32;
 /// Fetching pauses while the disks take this long for a block, which means that members are waiting for them too.
 const BUSY_DISK: Duration = Duration::from_millis(250);
-/// The other blocks that are fetched at once. With the smallest, that is 100 Mbit/s at 200 ms.
-const MAX_WANTED: usize = 128;
-/// Asked for and not yet on disk: twice what the fastest line holds at the longest round trip.
-const MAX_BYTES: u32 = 16 << 20;
-/// Half of a disk's threads, so that a member's block never waits for one.
-const MAX_WRITING: usize = 16;
 /// A fetch waits this long for room on the line, since its round has other work too.
 const LONGEST_WAIT: Duration = Duration::from_secs(15);
-
-pub(crate) struct Limits {
-    bytes: Arc<Semaphore>,
-    writing: Semaphore,
-}
-
-impl Default for Limits {
-    fn default() -> Self {
-        Self { bytes: Arc::new(Semaphore::new(MAX_BYTES as usize)), writing: Semaphore::new(MAX_WRITING) }
-    }
-}
 
 /// A missing block, and who has it.
 struct MissingBlock {
@@ -211,11 +191,13 @@ impl Blocks {
         let is_urgent = |wanted: &MissingBlock| wanted.sources.len() == 1 && mutation::rule("fewest_copies_first");
         let ((urgent, others), end): ((Vec<_>, Vec<_>), _) =
             (wanted.into_iter().partition(is_urgent), Instant::now() + ROUND_TIME);
+        let mut count = |(partition, fetched)| {
+            let outcome = outcomes.entry(partition).or_default();
+            *(if fetched { &mut outcome.fetched } else { &mut outcome.failed }) += 1;
+        };
         for wanted in [urgent, others] {
-            for (partition, fetched) in self.fetch_until(wanted, end).await {
-                let outcome = outcomes.entry(partition).or_default();
-                *(if fetched { &mut outcome.fetched } else { &mut outcome.failed }) += 1;
-            }
+            let fetches = stream::iter(wanted).take_until(sleep_until(end)).map(|wanted| self.fetch_wanted(wanted));
+            self.concurrency.run(fetches, &mut count).await;
         }
         for (&partition, findings) in &audited {
             self.conclude(partition, findings, &outcomes[&partition]);
@@ -319,27 +301,13 @@ impl Blocks {
         }
     }
 
-    /// Begins no fetch after `end`.
-    async fn fetch_until(self: &Arc<Self>, wanted: Vec<MissingBlock>, end: Instant) -> Vec<(PartitionId, bool)> {
-        let with_room = |wanted: MissingBlock| {
-            self.fetch_limits
-                .bytes
-                .clone()
-                .acquire_many_owned(wanted.block.len.min(MAX_BYTES))
-                .map(|room| (room, wanted))
-        };
-        let fetches = stream::iter(wanted).then(with_room).take_until(sleep_until(end));
-        let fetches = fetches.map(|(room, wanted)| self.fetch_wanted(wanted).map(move |outcome| (outcome, room).0));
-        fetches.buffer_unordered(MAX_WANTED).collect().await
-    }
-
     async fn fetch_wanted(
         self: &Arc<Self>,
         MissingBlock { block, found_in, sources, .. }: MissingBlock,
     ) -> (PartitionId, bool) {
         self.peers.cpu_throttle.turn().await;
         let Some(fetching) = self.backlog.begin_fetch(block) else { return (block.partition, false) };
-
+        let _room = self.concurrency.room_for(block.len).await;
         let is_endangered = sources.len() == 1;
         let mut sources = self.soonest_first(sources.into_iter(), Direction::In, block.len as usize);
         sources.sort_by_key(|&node| !self.is_in_site(node));
@@ -381,7 +349,7 @@ impl Blocks {
                 sources.push_back((source, false));
             }
             let Ok(Some(found)) = reply else { continue };
-            let _turn = self.fetch_limits.writing.acquire().await;
+            let _turn = self.concurrency.writing.acquire().await;
             let _pin = holdings.pin(block.hash).await;
             let kept = self.keep_block(block.partition, &found).await.is_ok();
             if kept {

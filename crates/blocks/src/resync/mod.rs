@@ -1,10 +1,11 @@
 //! Making a replica's blocks match its references.
 //!
 //! An [`audit`] finds where they differ, and frees what nothing needs. [`fetch`] gets what is missing, the third copy
-//! of each new block included. [`scrub`] finds what has rotted. After an accepted
-//! loss of references, a replica has to [`retain`] all that it holds.
+//! of each new block included, with a [`concurrency`] that suits the line. [`scrub`] finds what has rotted. After an
+//! accepted loss of references, a replica has to [`retain`] all that it holds.
 
 pub(crate) mod audit;
+pub(crate) mod concurrency;
 pub(crate) mod fetch;
 pub(crate) mod retain;
 pub(crate) mod scrub;
