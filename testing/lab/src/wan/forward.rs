@@ -18,7 +18,7 @@ use super::pipe::{Dropped, Pipe, Traffic};
 use super::{Health, LATE, MTU, site_of};
 use crate::sandbox::Urgency;
 
-const TICK: Duration = Duration::from_micros(250);
+const TICK: Duration = Duration::from_micros(500);
 /// Packets taken from one site before the thread turns to its others.
 const BATCH: usize = 512;
 
