@@ -223,6 +223,7 @@ That repair yields on the line is the transport's work, and is tested in `crates
 | Must hold | Rule | Scenario |
 |---|---|---|
 | One layout for each number | `adopt_pending_step` | `a_version_that_only_its_proposer_knows_of_is_not_made_again` |
+| A read waits for the last replica that stays, and not for a write-back to a learner | `read_does_without_a_learner` | `a_read_needs_no_write_back_to_a_learner_that_is_still_pulling` |
 | A request reaches a quorum of the old replicas | `old_quorum` | `a_read_during_a_move_finds_what_only_the_old_replicas_hold` |
 | And of the new | `new_quorum` | `a_write_after_the_learners_have_joined_still_reaches_them` |
 | A replica refuses an older placement | `same_placement` | `a_gateway_frozen_through_a_whole_move_cannot_finish_on_the_old_replicas` |

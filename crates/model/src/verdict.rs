@@ -19,6 +19,10 @@ pub enum Holding {
 }
 
 impl Holding {
+    pub fn stamp(self) -> Option<Stamp> {
+        if let Self::Version(version) = self { Some(version.stamp) } else { None }
+    }
+
     /// That of a replica which holds nothing.
     pub fn resolved(self) -> Option<Watermark> {
         if let Self::Nothing { resolved } = self { Some(resolved) } else { None }

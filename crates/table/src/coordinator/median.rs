@@ -9,7 +9,6 @@ use std::sync::Arc;
 use cobble_model::{
     Entry, NodeId,
     mutation::{reached, rule},
-    verdict::Holding,
 };
 use tokio::sync::oneshot;
 
@@ -62,7 +61,7 @@ impl ThirdReply {
         let is_new = votes.partition_epoch().since == self.partition_epoch.since
             && votes.votes.iter().all(|vote| vote.node != self.node);
         votes.add(self.node, self.reply.await.ok().filter(|_| is_new)?);
-        let stamp = |held: &Held| if let Holding::Version(version) = held.holding { Some(version.stamp) } else { None };
+        let stamp = |held: &Held| held.holding.stamp();
         let mut stamps: [_; 3] = votes.answers().map(stamp).collect::<Option<Vec<_>>>()?.try_into().ok()?;
         stamps.sort_unstable();
         let middle = if rule("median_of_three") { stamps[1] } else { stamps[0] };

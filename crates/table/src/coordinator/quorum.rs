@@ -64,7 +64,7 @@ struct QuorumRound<'a, Q: QuorumRequest, F> {
     has_failed: bool,
     last_request: Option<Q>,
 
-    /// The replica that was chosen to send the content, once a hedge has left that to it.
+    /// The replica that was chosen to send the content, where the others could make a quorum without it.
     sole_sender: Option<NodeId>,
     /// A body that the first replica is to send on to the second.
     relayed: Option<(NodeId, NodeId, RelayedBody)>,
@@ -139,7 +139,7 @@ impl<Q: QuorumRequest, F: Fn(usize) -> Q> Round for QuorumRound<'_, Q, F> {
             }
         }
         if self.votes.suffice::<Q>() && !self.sole_sender.is_some_and(|node| self.is_due(node)) {
-            return Ok(Plan::Done(()));
+            return Ok(if self.may_do_without_learner() { Plan::Wait(None) } else { Plan::Done(()) });
         }
         self.send_body_if_relay_lags();
         // Pulling from a holder or starting again is quicker than waiting for a third replica that is late, and may be
@@ -227,6 +227,10 @@ impl<'a, Q: QuorumRequest, F: Fn(usize) -> Q> QuorumRound<'a, Q, F> {
             let named = ranked.iter().position(|&(node, _)| Some(node) == votes.last_resort);
             ranked[..=named.unwrap_or_else(|| sender_of_content(key, &candidates))].rotate_right(1);
         }
+        if At::<Q>::ONLY_READS && fanout == Fanout::All {
+            // The first is asked for the content, which a learner may not have yet.
+            ranked.sort_by_key(|&(node, _)| votes.placement().learners().any(|learner| learner == node));
+        }
         if Q::CARRIES_CONTENT {
             table.spare_full_downlinks(&mut ranked);
         }
@@ -263,6 +267,9 @@ impl<'a, Q: QuorumRequest, F: Fn(usize) -> Q> QuorumRound<'a, Q, F> {
             {
                 request.spare_the_disk();
             }
+            if self.asked == 0 && self.fanout == Fanout::All && self.votes.content_of.is_some() {
+                self.sole_sender = Some(node);
+            }
             let mut detour = Duration::ZERO;
             if let Some((from, to)) = relay.filter(|_| request.has_long_body()) {
                 if node == from {
@@ -280,6 +287,20 @@ impl<'a, Q: QuorumRequest, F: Fn(usize) -> Q> QuorumRound<'a, Q, F> {
 
     fn is_due(&self, node: NodeId) -> bool {
         *self.calls.state(node) == CallState::Awaited
+    }
+
+    /// Whether only a learner disagrees, and a replica that is about to answer would make a quorum without it. That is
+    /// quicker than a write-back, which nearly every read would need for as long as the learner is pulling.
+    fn may_do_without_learner(&self) -> bool {
+        let (votes, placement) = (&self.votes.votes, self.votes.placement());
+        let is_learner = |node| placement.learners().any(|learner| learner == node);
+        let Some(first) = votes.iter().find(|vote| !is_learner(vote.node)) else { return false };
+        let agrees = |node| votes.iter().any(|vote| vote.node == node && !Q::differ(&vote.answer, &first.answer));
+        let is_expected = |node| self.is_due(node) && self.voters.iter().any(|it| it.node == node && !it.suspect);
+        !is_quorum(placement, agrees)
+            && votes.iter().all(|vote| is_learner(vote.node) || agrees(vote.node))
+            && is_quorum(placement, |node| agrees(node) || is_expected(node))
+            && rule("read_does_without_a_learner")
     }
 
     fn has_met_a_closed_watermark(&self) -> bool {

@@ -131,7 +131,11 @@ impl<'a> Reader<'a> {
         let spares_disks = attempt == usize::from(last_resort.is_some());
         votes.content_of = (spares_disks && cached.is_none()).then(|| short_hash(&[&key.name]));
         votes.last_resort = last_resort;
-        let nearest = votes.placement().old.map_or(2, |_| 3);
+        // During a move, the nearest quorum may have a learner in it that does not count yet, or has yet to pull the key.
+        let (fanout, nearest) = match votes.placement().old {
+            Some(_) => (Fanout::All, votes.placement().voters().count()),
+            None => (Fanout::Nearest, 2),
+        };
         let request = |asked_before| Read {
             name: key.name.clone(),
             // One copy is enough, unless the replica that was to send it may be the one that is late or behind.
@@ -141,7 +145,7 @@ impl<'a> Reader<'a> {
             first: None,
         };
         let third = cached.and_then(|cached| table.ask_third(&votes, cached, || request(1)));
-        match table.complete_quorum(&mut votes, Fanout::Nearest, &self.doubted, request).await {
+        match table.complete_quorum(&mut votes, fanout, &self.doubted, request).await {
             // Those that have no time for the content still give a stamp, and the one that gave a stamp may have time.
             Err(Error::Overloaded) if attempt == 0 && votes.content_of.is_some() && votes.were_disks_busy => {
                 let gave_a_stamp = votes.votes.first().filter(|_| rule("third_disk_is_tried"));

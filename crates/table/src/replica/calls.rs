@@ -44,6 +44,11 @@ pub trait QuorumRequest: Wire {
         false
     }
 
+    /// Whether two answers show different versions, which leaves the gateway with a write-back to do.
+    fn differ(_: &Self::Answer, _: &Self::Answer) -> bool {
+        false
+    }
+
     /// Whether the gateway has another way to go if a replica refuses this as below its closed watermark: to name a
     /// holder of the entry, or to start again.
     fn yields_to_a_closed_watermark(&self) -> bool {
@@ -159,6 +164,10 @@ impl QuorumRequest for Read {
     /// The replica has lost the body, and one that is still to answer may have it.
     fn calls_for_every_answer(&self, held: &Held) -> bool {
         held.has_lost_body
+    }
+
+    fn differ(one: &Held, other: &Held) -> bool {
+        one.holding.stamp() != other.holding.stamp()
     }
 
     fn spare_the_disk(&mut self) {

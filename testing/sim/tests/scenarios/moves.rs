@@ -1,10 +1,15 @@
 //! Partitions that move while their keys are in use.
 
+use std::time::Duration;
+
 use cobble_cluster::Staged;
 use cobble_host::Class;
 use cobble_model::{NodeId, mutation};
 use cobble_sim::{Calls, Setup, World, needs_rule};
-use futures::future::{join_all, try_join_all};
+use futures::{
+    FutureExt,
+    future::{join, join_all, try_join_all},
+};
 
 use crate::staging::{missing_writes, write_in_bulk};
 
@@ -43,6 +48,41 @@ fn a_read_during_a_move_finds_what_only_the_old_replicas_hold() {
             let _no_joins = w.stop_repair();
             w.remove(old[0], &old).await.unwrap();
             assert_eq!(w.get(new[0], "k").await.unwrap(), Some(value));
+        });
+        // A read asks old and new replicas alike, so only if the old ones are late could the new ones answer alone.
+        Setup::default().run(async |w| {
+            let (old, new) = old_and_new(w).await;
+            let value = w.put(old[0], "k").await.unwrap();
+
+            let _no_joins = w.stop_repair();
+            w.remove(old[0], &old).await.unwrap();
+            let late = w.net().hold(old.iter().fold(Calls::named("Read"), |calls, &node| calls.to(node)));
+            let (found, ()) = join(w.get(new[0], "k"), w.wait(1).map(|()| late.release())).await;
+            assert_eq!(found.unwrap(), Some(value));
+        })
+    });
+}
+
+#[test]
+fn a_read_needs_no_write_back_to_a_learner_that_is_still_pulling() {
+    needs_rule("read_does_without_a_learner", || {
+        Setup::default().run(async |w| {
+            let [leaver, near, far] = w.replicas("k");
+            for (node, millis) in [(near, 50), (far, 250)] {
+                w.net().set_round_trip(&w.site_of(leaver), &w.site_of(node), Duration::from_millis(millis));
+            }
+            let value = w.put(leaver, "k").await.unwrap();
+            let site = w.nodes().iter().position(|&node| node == leaver).unwrap();
+            let learner = w.add_node(site).await;
+            w.until("the new node is ready", async || w.is_ready(learner)).await;
+            w.wait(60).await;
+
+            let _no_joins = w.stop_repair();
+            w.remove(leaver, &[leaver]).await.unwrap();
+            w.wait(5).await;
+            let _no_write_backs = missing_writes(w, &[leaver, near, far, learner]);
+            assert_eq!(w.get(leaver, "k").await.unwrap(), Some(value));
+            assert!(w.held(learner, "k").await.is_none());
         })
     });
 }
