@@ -39,8 +39,8 @@ pub(super) fn sender_of_content(key: u64, candidates: &[Candidate]) -> usize {
     let knows_sizes = candidates.iter().all(|candidate| candidate.size.is_some());
     let draw = |candidate: &Candidate| {
         let hash = short_hash(&[&key.to_be_bytes(), &candidate.node.0]) as f64 / u64::MAX as f64;
-        // Of three, a replica's share changes by only two thirds as much as its weight. Hence the square.
-        hash.ln() * candidate.size.filter(|_| knows_sizes).map_or(1.0, |size| size * size)
+        // Of three, a replica's share changes by only two thirds as much as its weight. Hence the power.
+        hash.ln() * candidate.size.filter(|_| knows_sizes).map_or(1.0, |size| size * size.sqrt())
     };
     let cost = |candidate: &Candidate| {
         let avoidable_seek = candidate.seek.saturating_sub(CHEAP_SEEK);
@@ -95,7 +95,7 @@ mod tests {
             sent[nodes[sender_of_content(key, &nodes.iter().map(candidate).collect::<Vec<_>>())]] += 1;
         }
         // Unweighted, the near ones would send 12,000 each and the others 8,000.
-        assert!(sent.iter().all(|sent| (9_000..11_000).contains(sent)), "{sent:?}");
+        assert!(sent.iter().all(|sent| (9_500..10_500).contains(sent)), "{sent:?}");
     }
 
     #[test]
