@@ -1,6 +1,6 @@
 //! A store that is full, and warm, before the timetable starts.
 //!
-//! These stages try again what fails, and leave no records. All but warming go as fast as the store lets them. The
+//! These stages try again what fails, and leave no records. Warming is paced, and filling may be. The
 //! first version of each shared key follows from the plan, so the judge can tell what was written.
 
 use std::cell::Cell;
@@ -28,6 +28,13 @@ const WARMING_SPEED: f64 = 5.0;
 
 fn idle_keys(count: u32) -> impl Iterator<Item = Key> {
     (0..count).map(|number| Key { family: Family::Idle, number })
+}
+
+fn paced(keys: impl Iterator<Item = Key>, per_s: f64) -> impl Stream<Item = Key> {
+    let began = Instant::now();
+    let when_due =
+        move |(turn, key)| sleep_until(began + Duration::from_secs_f64(turn as f64 / per_s)).map(move |()| key);
+    stream::iter(keys.enumerate()).then(when_due)
 }
 
 impl Plan {
@@ -71,9 +78,7 @@ impl Members {
         let keys =
             keys.filter(|&key| *reads.entry(key).and_modify(|reads| *reads += 1).or_insert(1) <= MOST_READS_OF_A_KEY);
         let per_s = plan.scenario.load.gets_per_s * WARMING_SPEED * plan.topology.clients[site];
-        let (began, gap) = (Instant::now(), self.sender.parts as f64 / per_s);
-        let when_due = |(turn, key)| sleep_until(began + Duration::from_secs_f64(gap * turn as f64)).map(move |()| key);
-        let keys = stream::iter(self.sender.turns(keys).enumerate()).then(when_due);
+        let keys = paced(self.sender.turns(keys), per_s / self.sender.parts as f64);
         self.insist(keys, AT_ONCE[0], async |client, key| client.get(&plan.path_of(key)).await.map(Some)).await
     }
 
@@ -84,8 +89,11 @@ impl Members {
     ) -> Result<()> {
         let (small, large): (Vec<_>, _) =
             self.sender.turns(keys).partition(|&key| self.plan.scenario.load.size_of(key) <= SMALL_BYTES);
+        let senders = self.plan.topology.sites() * self.sender.parts;
+        let per_s = self.plan.scenario.load.fill_per_s.unwrap_or(f64::INFINITY) / senders as f64;
         for (keys, at_once) in [small, large].into_iter().zip(AT_ONCE) {
-            self.insist(stream::iter(keys), at_once, &send).await?;
+            let keys = paced(keys.into_iter(), per_s * at_once as f64 / AT_ONCE[0] as f64);
+            self.insist(keys, at_once, &send).await?;
         }
         Ok(())
     }

@@ -23,6 +23,8 @@ pub struct Workload {
     pub shared_keys: u32,
     /// They are written before the timetable starts, as fast as the store takes them, and then read until it is warm.
     pub prefilled: bool,
+    /// Holds that to so many small objects a second, for a store that a flood would leave with gaps to repair.
+    pub fill_per_s: Option<f64>,
     /// Further keys that are prefilled, and that no request of the timetable touches.
     pub idle_keys: u32,
     pub mean_bytes: f64,
@@ -61,6 +63,7 @@ impl Default for Workload {
             lists_per_s: 30.0,
             shared_keys: 40_000,
             prefilled: false,
+            fill_per_s: None,
             idle_keys: 0,
             mean_bytes: 5_000.0,
             size_spread: 1.2,
