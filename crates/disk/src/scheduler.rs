@@ -255,7 +255,7 @@ impl Pace {
 }
 
 /// Also returns what `step` has read from disks and written to them. Reads that the page cache answered do not count.
-fn with_bytes_moved<T>(step: impl FnOnce() -> T) -> (T, u64) {
+pub fn with_bytes_moved<T>(step: impl FnOnce() -> T) -> (T, u64) {
     let Ok(counters) = File::open("/proc/thread-self/io") else { return (step(), 0) };
     let before = bytes_moved(&counters);
     (step(), bytes_moved(&counters).saturating_sub(before))

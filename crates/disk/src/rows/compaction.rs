@@ -17,7 +17,7 @@ use super::{
     STAGED_TABLE,
     engine::Engine,
     file_error,
-    files::{FileSet, Kind, Place, ValueFile, stretches, write_behind},
+    files::{FileSet, Kind, Place, ValueFile, drop_from_page_cache, stretches, write_behind},
 };
 use crate::scheduler::CHUNK;
 
@@ -206,7 +206,12 @@ fn write(engine: &Engine, sorted: &ValueFile, values: &Values, go_on: &impl Fn()
         }
     }
     write_behind(&sorted.file, &pending, offset)?;
-    sorted.sync()
+    sorted.sync()?;
+    // Few of these values will be read soon, and on a slow disk the page cache is needed for the index.
+    if engine.disk.is_contended() {
+        drop_from_page_cache(&sorted.file);
+    }
+    Ok(())
 }
 
 /// Points each row at its new place, unless a commit has changed it since.

@@ -267,7 +267,7 @@ impl Files {
             // Pages that members have read lie scattered in the page cache, and each gap between them would be a
             // request.
             if len as u64 > LONGEST_GAP && disk.is_contended() {
-                let _ = fadvise(&file.file, first.offset.into(), NonZeroU64::new(len as u64), Advice::DontNeed);
+                drop_pages(&file.file, first.offset.into(), len);
             }
             file.read(first.offset.into(), len).ok()
         });
@@ -332,6 +332,12 @@ pub fn write_behind(file: &File, chunk: &[u8], offset: u64) -> io::Result<()> {
 
 pub fn drop_from_page_cache(file: &File) {
     let _ = fadvise(file, 0, None, Advice::DontNeed);
+}
+
+/// Drops every page that these bytes touch.
+pub fn drop_pages(file: &File, offset: u64, len: usize) {
+    let (start, end) = (offset - offset % PAGE as u64, (offset + len as u64).next_multiple_of(PAGE as u64));
+    let _ = fadvise(file, start, NonZeroU64::new(end - start), Advice::DontNeed);
 }
 
 /// A file from `start` on, as the disk holds it, and the offsets of the pages that cannot be read. Those are zeros.

@@ -8,15 +8,19 @@
 use std::{
     collections::BTreeMap,
     fs::File,
-    io::{self, Read},
+    io,
+    os::unix::fs::FileExt,
     time::{Duration, Instant},
 };
 
 use crc_fast::{CrcAlgorithm, Digest};
 use rustix::fs::{Advice, fadvise};
 
-use super::{engine::Engine, files::drop_from_page_cache};
-use crate::scheduler::CHUNK;
+use super::{
+    engine::Engine,
+    files::{drop_from_page_cache, drop_pages},
+};
+use crate::scheduler::{CHUNK, with_bytes_moved};
 
 /// Reading the page cache at this pace, in bytes a second, takes a five-hundredth of a core.
 const PACE: f64 = 10e6;
@@ -24,6 +28,8 @@ const SHORTEST_PAUSE: Duration = Duration::from_secs(20);
 /// Lookups in a file seek until it is back in the page cache. So a slow disk that members use reads one only this
 /// seldom.
 const ROUNDS_PER_TURN: usize = 90;
+/// What is read at once in looking for gaps. It can have four.
+const PROBE: usize = 32 << 10;
 
 #[derive(Default)]
 pub struct Patrol {
@@ -58,7 +64,7 @@ impl Patrol {
                 drop_from_page_cache(&file);
             }
             if fits || is_its_turn {
-                match self.read_through(&file, engine, &go_on) {
+                match self.read_through(&file, self.rounds > 0 && !is_its_turn, engine, &go_on) {
                     _ if !go_on() => return,
                     Ok(sum) if *self.checksums.entry(table.name.clone()).or_insert(sum) == sum => {}
                     Ok(_) => engine.note_damage(format_args!("{} has changed", table.name)),
@@ -75,26 +81,46 @@ impl Patrol {
         self.next = Some(Instant::now() + Duration::from_secs_f64(total as f64 / PACE).max(SHORTEST_PAUSE));
     }
 
-    fn read_through(&self, mut file: &File, engine: &Engine, go_on: impl Fn() -> bool) -> io::Result<u64> {
-        let (mut chunk, mut digest) = (vec![0; CHUNK], Digest::new(CrcAlgorithm::Crc32Iscsi));
+    fn read_through(
+        &self,
+        file: &File,
+        was_cached: bool,
+        engine: &Engine,
+        go_on: impl Fn() -> bool,
+    ) -> io::Result<u64> {
+        let (mut chunk, mut digest, mut offset) = (vec![0; CHUNK], Digest::new(CrcAlgorithm::Crc32Iscsi), 0);
         // Reading ahead would hand the disk several requests at once.
         let _ = fadvise(file, 0, None, Advice::Random);
         while go_on() {
+            let mut read = || {
+                if was_cached && engine.disk.is_contended() {
+                    drop_if_it_has_gaps(file, offset, &mut chunk);
+                }
+                file.read_at(&mut chunk, offset)
+            };
             // The first round does not yield to members: until it ends, each of their reads costs several seeks.
-            let mut read = || file.read(&mut chunk);
-            match if self.rounds == 0 { read() } else { engine.disk.in_background(read) }? {
-                0 => break,
-                len => digest.update(&chunk[..len]),
+            let len = if self.rounds == 0 { read() } else { engine.disk.in_background(read) }?;
+            if len == 0 {
+                break;
             }
+            digest.update(&chunk[..len]);
+            offset += len as u64;
         }
         Ok(digest.finalize())
     }
 }
 
+/// The kernel sends a request for each run of pages that it has evicted, all at once. A chunk can have over a hundred,
+/// behind which a sync waits for most of a second. Once it is wholly dropped, it is one request.
+fn drop_if_it_has_gaps(file: &File, offset: u64, buffer: &mut [u8]) {
+    let mut reaches_the_disk = |at| with_bytes_moved(|| file.read_at(&mut buffer[..PROBE], offset + at as u64)).1 > 0;
+    if (0..CHUNK).step_by(PROBE).any(&mut reaches_the_disk) {
+        drop_pages(file, offset, CHUNK);
+    }
+}
+
 #[test]
 fn damage_to_the_index_is_noticed_although_the_caches_hide_it() {
-    use std::os::unix::fs::FileExt;
-
     let dir = tempfile::tempdir().unwrap();
     let engine = Engine::open(dir.path(), super::upkeep::channel().0).unwrap();
     let mut patrol = Patrol::default();
@@ -129,4 +155,23 @@ fn the_first_round_reads_as_much_of_the_index_as_the_caches_size_allows() {
     };
     assert!(unread_with(0) > 0);
     assert_eq!(unread_with(1 << 30), 0);
+}
+
+#[test]
+fn a_chunk_with_gaps_is_read_whole_and_one_without_is_not_read_at_all() {
+    use super::files::PAGE;
+
+    let (file, mut chunk) = (tempfile::tempfile().unwrap(), vec![1; CHUNK]);
+    file.write_all_at(&chunk, 0).and(file.sync_all()).unwrap();
+    fadvise(&file, 0, None, Advice::Random).unwrap();
+    drop_from_page_cache(&file);
+    let mut bytes_from_the_disk = || {
+        drop_if_it_has_gaps(&file, 0, &mut chunk);
+        with_bytes_moved(|| file.read_exact_at(&mut chunk, 0).unwrap()).1
+    };
+    // Nothing, if the file system is in memory.
+    let whole = bytes_from_the_disk();
+    assert_eq!(bytes_from_the_disk(), 0);
+    (CHUNK / 2..CHUNK).step_by(2 * PAGE).for_each(|at| drop_pages(&file, at as u64, 1));
+    assert!(bytes_from_the_disk() >= whole * 3 / 4);
 }

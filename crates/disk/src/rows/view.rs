@@ -16,7 +16,7 @@ use rust_rocksdb::{ReadOptions, ReadTier, Snapshot};
 
 use super::{
     engine::Engine,
-    files::{FileSet, Place, stretches},
+    files::{FileSet, Place, drop_pages, stretches},
     is_large,
 };
 use crate::scheduler::Lane;
@@ -153,7 +153,12 @@ impl View {
             if let Some(value) = cached(view) {
                 return Ok(value);
             }
-            view.engine().files.read(&files, &key, place)
+            let value = view.engine().files.read(&files, &key, place);
+            // The value gets a place in the cache. Its pages would only push the index out of the page cache.
+            if let Some(file) = files.get(&place.file).filter(|_| view.engine().disk.is_contended()) {
+                drop_pages(&file.file, place.offset.into(), place.len as usize);
+            }
+            value
         };
         let value = self.schedule(SEEKS, read).await?;
         if !self.is_background {
