@@ -91,9 +91,14 @@ impl Members {
             self.sender.turns(keys).partition(|&key| self.plan.scenario.load.size_of(key) <= SMALL_BYTES);
         let senders = self.plan.topology.sites() * self.sender.parts;
         let per_s = self.plan.scenario.load.fill_per_s.unwrap_or(f64::INFINITY) / senders as f64;
-        for (keys, at_once) in [small, large].into_iter().zip(AT_ONCE) {
-            let keys = paced(keys.into_iter(), per_s * at_once as f64 / AT_ONCE[0] as f64);
-            self.insist(keys, at_once, &send).await?;
+        for (mut keys, at_once) in [small, large].into_iter().zip(AT_ONCE) {
+            // Otherwise one home after the other would be filled, while the nodes of the rest stood idle.
+            if self.plan.scenario.load.home_share > 0.0 {
+                keys.sort_by_key(|key| scramble(key.number.into()));
+            }
+            let per_s = per_s * at_once as f64 / AT_ONCE[0] as f64;
+            // A paced fill that falls behind must not become a flood.
+            self.insist(paced(keys.into_iter(), per_s), at_once.min(per_s as usize / 2 + 1), &send).await?;
         }
         Ok(())
     }
