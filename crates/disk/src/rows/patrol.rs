@@ -22,7 +22,7 @@ use super::{
 };
 use crate::scheduler::{CHUNK, with_bytes_moved};
 
-/// Reading the page cache at this pace, in bytes a second, takes a five-hundredth of a core.
+/// Reading the page cache at this pace, in bytes a second, takes under a hundredth of a core.
 const PACE: f64 = 10e6;
 const SHORTEST_PAUSE: Duration = Duration::from_secs(20);
 /// Lookups in a file seek until it is back in the page cache. So a slow disk that members use reads one only this
@@ -96,7 +96,8 @@ impl Patrol {
                 if was_cached && engine.disk.is_contended() {
                     drop_if_it_has_gaps(file, offset, &mut chunk);
                 }
-                file.read_at(&mut chunk, offset)
+                // Linux protects a page once it has been read twice. After one read it may be gone by the next round.
+                file.read_at(&mut chunk, offset).and_then(|_| file.read_at(&mut chunk, offset))
             };
             // The first round does not yield to members: until it ends, each of their reads costs several seeks.
             let len = if self.rounds == 0 { read() } else { engine.disk.in_background(read) }?;
