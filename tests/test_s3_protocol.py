@@ -10,7 +10,7 @@ from unittest import mock
 
 import pytest
 from harness import run, s3_client, wait_for
-from wire import MIB, Signer, post_form, read, send
+from wire import MIB, Signer, post_form, read, send, signed
 
 
 def make_certificate(folder, name, subject, **options):
@@ -203,3 +203,10 @@ def test_right_dates_work_and_expired_urls_do_not_when_most_clocks_jump(new_clus
     set_clocks(0, 0, 0)
     await_jump(0)
     assert [answers(hours) for hours in (0, 3)] == [{200}, {403}]
+
+
+def test_a_connection_ends_with_a_refusal_that_came_in_place_of_100_continue(cluster, bucket):
+    expecting = {"Expect": "100-continue"}
+    for name, status, connection in ((bucket, 200, None), ("no-such-bucket", 404, "close")):
+        sent = signed(cluster.key, "PUT", f"{cluster.nodes[0].s3_url}/{name}/k", expecting, b"body")
+        assert (sent.status, sent.headers["Connection"]) == (status, connection)

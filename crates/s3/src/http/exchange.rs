@@ -2,7 +2,10 @@
 
 use std::{
     pin::Pin,
-    sync::{Arc, OnceLock},
+    sync::{
+        Arc, OnceLock,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     task::{Context, Poll, ready},
     time::Duration,
 };
@@ -34,6 +37,8 @@ pub(crate) struct Exchange {
     operation: OnceLock<&'static str>,
     turn: Mutex<Option<Permit>>,
     fault: OnceLock<Fault>,
+    /// To its end, and it was not empty.
+    has_read_body: AtomicBool,
 }
 
 #[derive(Clone, Copy, Debug, thiserror::Error)]
@@ -66,6 +71,10 @@ impl Exchange {
             turn.grow_to(bytes.len());
             *body = Arc::new(turn).attach(bytes).into();
         }
+    }
+
+    pub(super) fn has_read_body(&self) -> bool {
+        self.has_read_body.load(Relaxed)
     }
 
     pub(super) fn operation(&self) -> &'static str {
@@ -111,13 +120,17 @@ impl Body for RequestBody {
         let frame = match Pin::new(&mut self.incoming).poll_frame(cx) {
             Poll::Ready(Some(Ok(frame))) => frame,
             Poll::Ready(Some(Err(_))) => return self.fail(Fault::BrokenOff),
-            Poll::Ready(None) => return Poll::Ready(None),
+            Poll::Ready(None) => {
+                self.exchange.has_read_body.store(true, Relaxed);
+                return Poll::Ready(None);
+            }
             Poll::Pending => {
                 let deadline = Instant::now() + self.timeout;
                 ready!(self.timer.get_or_insert_with(|| Box::pin(sleep_until(deadline))).as_mut().poll(cx));
                 return self.fail(Fault::TooSlow);
             }
         };
+        self.exchange.has_read_body.store(self.incoming.is_end_stream(), Relaxed);
         if let Some(timer) = self.timer.take() {
             self.timeout = timer.deadline().saturating_duration_since(Instant::now());
         }

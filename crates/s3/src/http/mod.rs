@@ -99,8 +99,7 @@ impl Shared {
             return response;
         }
         let (started, exchange) = (Instant::now(), Arc::new(Exchange::default()));
-        // hyper sends no "100 Continue" for an empty body, and boto3 then misreads the connection's next response.
-        let is_last = request.headers().contains_key(EXPECT) && request.body().is_end_stream();
+        let expects_continue = request.headers().contains_key(EXPECT);
         let request = request.map(|body| RequestBody::wrap(body, &exchange));
         let came_by_name = names::is_name(text(request.headers(), HOST).unwrap_or_default());
 
@@ -110,6 +109,9 @@ impl Shared {
         self.request_ids.conclude(id, exchange.operation(), started, &mut response);
         exchange.finish(response.body_mut());
         self.metrics.record(exchange.operation(), response.status(), started.elapsed());
+        // hyper sends "100 Continue" only for a body that is read. Without one, boto3 misreads the connection's next
+        // response, or finds that hyper has closed it.
+        let is_last = expects_continue && !exchange.has_read_body();
         let is_last = (came_by_name && self.should_move_on(client, &response, started).await) || is_last;
         response.headers_mut().extend(is_last.then(|| (CONNECTION, HeaderValue::from_static("close"))));
         response
