@@ -4,6 +4,7 @@
 
 pub mod body;
 mod client;
+mod connection;
 mod prefill;
 mod record;
 mod schedule;
@@ -31,7 +32,7 @@ pub use self::record::{Answer, Micros, Record, Request, SECOND};
 pub use self::schedule::Stream;
 use self::schedule::{Due, PART_BYTES, Schedule, Task};
 pub use self::workload::{Family, Key, Workload};
-use crate::sandbox::allow_many_sockets;
+use crate::sandbox::{Urgency, allow_many_sockets};
 use crate::scenario::Scenario;
 use crate::wan::Topology;
 
@@ -45,6 +46,9 @@ const SETUP_PATIENCE: Duration = Duration::from_secs(60);
 const MOST_SOCKETS: u64 = 1 << 16;
 /// What one process is given to send. That takes about half a core, and 12,000 sockets while a cut site holds requests.
 const SENDER_REQUESTS_PER_S: f64 = 6_000.0;
+/// A process that runs out of work waits this long for more to pile up, since waking costs more than a request does.
+/// That counts in the waits that it measures.
+const NAP: Duration = Duration::from_millis(1);
 
 /// All that the sites' processes must agree on.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -162,7 +166,9 @@ pub fn run(
     let sockets = allow_many_sockets()?.min(MOST_SOCKETS);
     drop(rustix::io::fcntl_dupfd_cloexec(std::io::stderr(), sockets as i32 - 1)?);
     // Members do not share a CPU with the nodes. Where this is not allowed, late starts make the run void.
-    let _ = thread_priority::set_current_thread_priority(thread_priority::ThreadPriority::Max);
+    if matches!(stage, Stage::Traffic) {
+        Urgency::Load.claim();
+    }
     let (records, to_write) = mpsc::unbounded_channel();
     let clients_of = |&endpoint| {
         let client = Client::new(endpoint, plan.credentials.clone());
@@ -170,7 +176,8 @@ pub fn run(
     };
     let clients = endpoints.iter().map(clients_of).collect();
     let members = Arc::new(Members { start: plan.start_instant().into(), plan, sender, clients, records });
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let nap = move || std::thread::sleep(if matches!(stage, Stage::Traffic) { NAP } else { Duration::ZERO });
+    let runtime = tokio::runtime::Builder::new_current_thread().on_thread_park(nap).enable_all().build()?;
     std::thread::scope(|scope| {
         let writer = scope.spawn(|| write_records(to_write, output));
         runtime.block_on(async {
@@ -231,7 +238,9 @@ impl Members {
     }
 
     async fn make_buckets(self: Arc<Self>) -> Result<()> {
-        let ours = (self.sender.site as u32..self.plan.scenario.load.buckets).step_by(self.plan.topology.sites());
+        let Workload { buckets, made_through, .. } = self.plan.scenario.load;
+        let maker = |number: u32| made_through.unwrap_or(number as usize % self.plan.topology.sites());
+        let ours = (0..buckets).filter(|&number| maker(number) == self.sender.site);
         let deadline = Instant::now() + SETUP_PATIENCE;
         let make = async |number| loop {
             let made =
@@ -312,8 +321,8 @@ impl Members {
                 )
                 .await;
             }
-            Task::Swap(body) => drop(self.swap(at, key, body).await),
-            Task::Backup { body, gap } => drop(self.back_up(at, key, body, gap).await),
+            Task::Swap(body) => drop(Box::pin(self.swap(at, key, body)).await),
+            Task::Backup { body, gap } => drop(Box::pin(self.back_up(at, key, body, gap)).await),
         }
     }
 
@@ -366,13 +375,15 @@ impl Members {
         let start = self.now();
         let mut node = rand::rng().random_range(0..self.clients.len());
         let sent = timeout(PATIENCE + Duration::from_secs(size / SLOWEST_BYTES_PER_S), async {
-            for _ in 1..self.clients.len() {
+            let mut others = 1..self.clients.len();
+            loop {
                 match send(node).await {
-                    Err(error) if error.is::<NotSent>() => node = (node + 1) % self.clients.len(),
+                    Err(error) if error.is::<NotSent>() && others.next().is_some() => {
+                        node = (node + 1) % self.clients.len()
+                    }
                     outcome => return outcome,
                 }
             }
-            send(node).await
         });
         let outcome = sent.await.map_err(|_| anyhow!("no answer in time")).flatten();
         let answer = outcome.as_ref().map_or_else(|error| Answer::Failed(format!("{error:#}")), answer);

@@ -8,7 +8,9 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use cobble_judge::{Version, VersionAction};
-use hyper::{HeaderMap, Method};
+use http::Method;
+
+use super::connection::Head;
 use parking_lot::Mutex;
 use rand::Rng;
 use serde::Deserialize;
@@ -43,8 +45,8 @@ struct Listed {
     e_tag: Option<String>,
 }
 
-fn id_in(headers: &HeaderMap) -> Result<String> {
-    Ok(headers.get("x-amz-version-id").context("an answer has no version id")?.to_str()?.into())
+fn id_in(head: &Head) -> Result<String> {
+    head.version_id.clone().context("an answer has no version id")
 }
 
 impl Client {
@@ -52,8 +54,8 @@ impl Client {
     async fn make_version(&self, path: &str, body: Option<Bytes>) -> Result<VersionAction> {
         let (method, value) =
             (if body.is_some() { Method::PUT } else { Method::DELETE }, body.as_deref().map(body::etag));
-        let headers = self.send(method, path, "", body.unwrap_or_default(), |_| ()).await?;
-        Ok(VersionAction::Made(Version { id: id_in(&headers)?, value }))
+        let head = self.send(method, path, "", body.unwrap_or_default(), |_| ()).await?;
+        Ok(VersionAction::Made(Version { id: id_in(&head)?, value }))
     }
 
     async fn delete_version(&self, path: &str, id: &str) -> Result<VersionAction> {
@@ -64,11 +66,9 @@ impl Client {
     async fn read_version(&self, path: &str, id: Option<&str>) -> Result<VersionAction> {
         let (query, mut bytes) = (id.map(|id| format!("versionId={id}")).unwrap_or_default(), Vec::new());
         let found = match self.send(Method::GET, path, &query, Bytes::new(), |piece| bytes.extend(piece)).await {
-            Ok(headers) => Some(Version { id: id_in(&headers)?, value: Some(body::etag(&bytes)) }),
+            Ok(head) => Some(Version { id: id_in(&head)?, value: Some(body::etag(&bytes)) }),
             Err(error) => match error.downcast_ref::<Refused>() {
-                Some(Refused { headers, .. }) if headers.contains_key("x-amz-delete-marker") => {
-                    Some(Version { id: id_in(headers)?, value: None })
-                }
+                Some(Refused { head, .. }) if head.is_delete_marker => Some(Version { id: id_in(head)?, value: None }),
                 Some(Refused { code, .. }) if code == "NoSuchKey" || code == "NoSuchVersion" => None,
                 _ => return Err(error),
             },

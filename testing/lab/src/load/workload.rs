@@ -25,6 +25,8 @@ pub struct Workload {
     pub shared_keys: u32,
     /// They are written before the timetable starts, as fast as the store takes them, and then read until it is warm.
     pub prefilled: bool,
+    /// Holds that to so many small objects a second, for a store that a flood would leave with gaps to repair.
+    pub fill_per_s: Option<f64>,
     /// Further keys that are prefilled, and that no request of the timetable touches.
     pub idle_keys: u32,
     pub mean_bytes: f64,
@@ -42,6 +44,8 @@ pub struct Workload {
     pub hot_write_share: f64,
     /// The busiest of 16 takes 30% of the folders.
     pub buckets: u32,
+    /// The number of the one site through which all buckets are made. Otherwise the sites take turns.
+    pub made_through: Option<usize>,
     /// Above zero, every bucket is filled through the site that made it, and this share of a site's small requests go
     /// to its own buckets.
     pub home_share: f64,
@@ -65,6 +69,7 @@ impl Default for Workload {
             swaps_per_s: 0.0,
             shared_keys: 40_000,
             prefilled: false,
+            fill_per_s: None,
             idle_keys: 0,
             mean_bytes: 5_000.0,
             size_spread: 1.2,
@@ -74,6 +79,7 @@ impl Default for Workload {
             shared_write_share: 0.1,
             hot_write_share: 0.05,
             buckets: 16,
+            made_through: None,
             home_share: 0.0,
             quota: None,
             line_share: 0.0,
@@ -152,7 +158,7 @@ impl Workload {
         if self.home_share > 0.0 { sites } else { 1 }
     }
 
-    /// Bucket `n` is made through site `n % sites`.
+    /// Bucket `n` belongs to site `n % sites`.
     pub fn bucket_of(&self, key: Key, sites: usize) -> u32 {
         if key.family == Family::Versioned {
             return self.buckets;
