@@ -31,7 +31,7 @@ its buckets to a new one with `--owner`. Those sites must outlive the upgrade, s
 
 | Option | Why not |
 |---|---|
-| Mark the bucket deleted, and let housekeeping clear it | Only the tombstone knows the shards. It leaves gossip in two hours, and a new bucket of that name replaces it at once. A million objects take three hours |
+| Mark the bucket deleted, and let housekeeping clear it | Only the tombstone knows the shards. It leaves gossip in two hours, and a new bucket of that name replaces it at once. A million objects take hours |
 | The command lists and deletes, as a client would | It stops when the operator's laptop closes |
 | An order in a register; close, empty, then delete as an owner would | chosen |
 

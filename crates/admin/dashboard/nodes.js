@@ -28,6 +28,7 @@ function redraw(id, element) {
 }
 
 export const nameOf = (node) => node.host_name ?? short(node.id);
+const label = (node) => [make("b", node.host_name), " ", make("code.muted", { title: node.id }, short(node.id))];
 export const lastSeen = (node) => (node.up ? "now" : node.last_seen ? ago(node.last_seen) : "not by this node");
 
 function list(status, { change }) {
@@ -43,7 +44,7 @@ function list(status, { change }) {
     const isUnknown = planned.layout.refusal != null;
     const isWanted = isJoining || (isIn(planned.layout.nodes, node) && !isLeaving);
     return [
-      [make("b", nameOf(node)), " ", make("code.muted", { title: node.id }, short(node.id))],
+      label(node),
       node.zone,
       [badge(...state), isLeaving && badge("warn", "to be removed"), isJoining && badge("blue", "to be added")],
       node.release ?? "unknown",
@@ -106,7 +107,7 @@ async function review() {
   if (!change) return refresh();
   const known = (node) => status.nodes.find(({ id }) => id === node.id) ?? node;
   const rows = [["good", "add", change.added], ["bad", "remove", change.removed], ["warn", "change", change.resized]].flatMap(([tone, verb, nodes]) =>
-    nodes.map((node) => [[badge(tone, verb), " ", make("b", nameOf(known(node))), " ", make("code.muted", short(node.id))], node.zone, bytes(node.capacity)]));
+    nodes.map((node) => [[badge(tone, verb), " ", label(known(node))], node.zone, bytes(node.capacity)]));
   const replicas = (transfers) => sum(transfers, (transfer) => transfer.replicas);
   const between = change.transfers.filter(({ from, to }) => from !== to).sort((a, b) => b.replicas - a.replicas);
   const together = change.fail_together;
