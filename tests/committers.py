@@ -42,7 +42,7 @@ class Deltalake:
     def read(self):
         import deltalake
 
-        return deltalake.DeltaTable(URL).to_pyarrow_table()["name"].to_pylist()
+        return deltalake.DeltaTable(URL).to_pyarrow_dataset().to_table()["name"].to_pylist()
 
 
 class Lancedb:

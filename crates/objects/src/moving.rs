@@ -13,7 +13,7 @@ use cobble_model::{
 };
 use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use parking_lot::Mutex;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::{
     Bucket, Error, Objects, Result,
@@ -29,6 +29,8 @@ use crate::{
 const GOSSIP_TIME: Duration = Duration::from_secs(2);
 /// Lets the writes end that began in the old set. One that takes longer fails.
 const DRAIN_TIME: Duration = Duration::from_secs(10);
+/// Lets frozen replicas pull a few entries from each other.
+const REPAIR_TIME: Duration = Duration::from_secs(3);
 /// How long a step that needs every replica waits for an answer.
 const MOVERS_LIMIT: Duration = Duration::from_secs(20);
 /// The same where a member's edit is waiting.
@@ -202,6 +204,14 @@ impl Objects {
             }
             Stage::Freezing => {
                 sleep(GOSSIP_TIME).await;
+                // The replicas repair a frozen shard at once, and may have missed some of the latest swaps.
+                let until = Instant::now() + if bucket.has_failed_to_freeze() { REPAIR_TIME } else { Duration::ZERO };
+                let differ = |shards: Vec<Vec<u64>>| !shards.iter().all(|digests| is_final(digests));
+                while Instant::now() < until
+                    && self.digest_old_set(bucket, moving, EDITORS_LIMIT).await.is_ok_and(differ)
+                {
+                    sleep(REPAIR_TIME / 8).await;
+                }
                 self.freeze(bucket, moving, MOVERS_LIMIT).await?;
             }
             Stage::Copying => {
@@ -275,9 +285,9 @@ impl Objects {
     /// Swaps that are under way when the old set is frozen leave its replicas unequal. So once a first attempt has
     /// failed, they pause for the next. Returns the record that has ended the pause, if there was one.
     pub(crate) async fn pause_for_freezing(&self, bucket: &Bucket, place: &Key) -> Option<Bucket> {
-        let moving = bucket.overlay().filter(|it| it.stage == Stage::Freezing && rule("swaps_pause_for_freezing"))?;
-        (bucket.state.step() > moving.first_step + 1 && self.is_whole(&[place.partition])).then_some(())?;
-        timeout(2 * GOSSIP_TIME, self.gossiped(bucket, |_| true)).await.ok()
+        let pauses = bucket.has_failed_to_freeze() && self.is_whole(&[place.partition]);
+        (pauses && rule("swaps_pause_for_freezing")).then_some(())?;
+        timeout(2 * GOSSIP_TIME + REPAIR_TIME, self.gossiped(bucket, |_| true)).await.ok()
     }
 
     /// An edit has found the entry at `place` frozen. If the mover does not take the next step soon, it does.

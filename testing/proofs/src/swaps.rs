@@ -26,6 +26,11 @@ const OTHER: NodeId = NodeId([1; 32]);
 enum Wish {
     /// To replace the first version.
     Swap(u8),
+    /// To replace the plain write.
+    SwapWrite,
+    /// To write plainly, with no ballot. Only once that is visible does the other write begin, as a fast write from a
+    /// clock that is behind. So that one must never be seen.
+    Put,
     /// To finish the plain write.
     Finish,
     /// To read.
@@ -159,7 +164,8 @@ impl Scenario {
     fn prepare(&self, state: &mut State, ballot: usize, at: usize) -> Option<()> {
         let ((time, wish), replica) = (self.ballots[ballot], state.replicas[at]);
         let is_waiting = (0..ballot).any(|other| self.ballots[other].1 == wish && !state.is_prepared[other]);
-        (!state.is_prepared[ballot] && replica.answers[ballot].is_none() && !is_waiting).then_some(())?;
+        (wish != Wish::Put && !state.is_prepared[ballot] && replica.answers[ballot].is_none() && !is_waiting)
+            .then_some(())?;
         let (promised, held, watermarks) =
             (self.promised(&replica), state.stamp(replica.held), self.watermarks(&replica));
         let has_promised = time > promised.bound(held, &watermarks);
@@ -196,7 +202,11 @@ impl Scenario {
         let attempts: Vec<Stamp> = self.attempts(state, ballot).iter().map(|&it| state.version(it).stamp).collect();
         let fate = lineage.fate(&attempts, wish == Wish::Finish);
         let Version { live, content, .. } = *state.version(base);
-        let passes = wish == Wish::Finish || (wish != Wish::Settle && content == FIRST);
+        let passes = match wish {
+            Wish::Swap(_) => content == FIRST,
+            Wish::SwapWrite => content == WRITE,
+            _ => wish == Wish::Finish,
+        };
         let is_new = fate == Fate::NotMade && passes;
         let is_chosen = answers.iter().all(|it| (stamp.is_none() || it.held == Some(base)) && !it.is_late)
             || !mutation::rule("refusal_needs_a_chosen_base");
@@ -221,6 +231,19 @@ impl Scenario {
             state.given_up[attempt] |= fate == Fate::NotMade;
             state.claimed[attempt] |= fate == Fate::Made(state.version(attempt).stamp);
         }
+    }
+
+    /// The version of a ballot that is a plain write.
+    fn put(&self) -> Option<usize> {
+        self.ballots.iter().position(|(_, wish)| *wish == Wish::Put).map(|ballot| 2 + ballot)
+    }
+
+    /// A late write is not stored. But it may come by repair from wherever it is in time.
+    fn write(&self, state: &mut State, version: usize, at: usize) -> Option<()> {
+        let (replica, stamp) = (state.replicas[at], state.version(version).stamp);
+        let has_begun = self.put().is_none_or(|put| put == version || state.visible[put]);
+        let is_taken = has_begun && self.promised(&replica).may_vote(stamp, state.stamp(replica.held));
+        (is_taken && self.watermarks(&replica).admits(stamp)).then(|| state.store(at, version))
     }
 
     fn accept(&self, state: &mut State, ballot: usize, at: usize) -> Option<()> {
@@ -260,7 +283,8 @@ impl Scenario {
                 (Some(held), promised) if held == stamp => promised.may_vote(stamp, Some(held)),
                 // Long afterwards, what loses to a plain write is ordered just before that, wherever it is stamped.
                 (Some(held), promised) => {
-                    let counts = held.is_swapped() || self.watermarks(replica).admits(stamp);
+                    let counts = (held.is_swapped() || self.watermarks(replica).admits(stamp))
+                        && (number != WRITE || self.put().is_none());
                     held > stamp && (is_out || number == WRITE) && counts && promised.may_vote(stamp, Some(held))
                 }
             };
@@ -288,7 +312,8 @@ impl Scenario {
             !own || !history[2 + ballot] || self.attempts(state, ballot).iter().all(|&earlier| !history[earlier])
         };
         let was_told_right = |it: usize| if history[it] { !state.given_up[it] } else { !state.claimed[it] };
-        versions().all(follows_its_base)
+        (self.put().is_none() || !history[WRITE])
+            && versions().all(follows_its_base)
             && (0..self.ballots.len()).all(is_made_once)
             && (0..VERSIONS).all(was_told_right)
     }
@@ -303,6 +328,7 @@ impl Model for Scenario {
         let mut versions: [_; VERSIONS] = Default::default();
         versions[FIRST] = Some(plain(2, !self.starts_absent, FIRST));
         versions[WRITE] = self.write.map(|(time, live)| plain(time, live, WRITE));
+        self.put().inspect(|&put| versions[put] = Some(plain(self.ballots[put - 2].0, true, put)));
         let replicas = [Replica { held: (!self.starts_absent).then_some(FIRST), ..Replica::default() }; 3];
         let (is_prepared, outcomes, given_up, claimed) = Default::default();
         let visible = std::array::from_fn(|number| number == FIRST);
@@ -330,13 +356,9 @@ impl Model for Scenario {
         let mut state = before.clone();
         match step {
             Step::Prepare { ballot, at } => self.prepare(&mut state, ballot, at)?,
+            Step::Accept { ballot, at } if self.put() == Some(2 + ballot) => self.write(&mut state, 2 + ballot, at)?,
             Step::Accept { ballot, at } => self.accept(&mut state, ballot, at)?,
-            // A late write is not stored. But it may come by repair from wherever it is in time.
-            Step::Write(at) => {
-                let (replica, stamp) = (state.replicas[at], state.version(WRITE).stamp);
-                let is_taken = self.promised(&replica).may_vote(stamp, state.stamp(replica.held));
-                (is_taken && self.watermarks(&replica).admits(stamp)).then(|| state.store(at, WRITE))?;
-            }
+            Step::Write(at) => self.write(&mut state, WRITE, at)?,
             Step::PullEntry { at, from } => self.pull_entry(&mut state, at, &before.replicas[from]),
             Step::PullPromise { at, from } => Self::pull_promise(&mut state, at, &before.replicas[from]),
             Step::Close(at) => state.replicas[at].is_closed = true,
@@ -430,16 +452,21 @@ fn a_late_write_takes_effect_once() {
 
 #[test]
 fn a_refused_swap_leaves_no_attempt_that_can_still_win() {
-    let ballots = [(10, Wish::Swap(0)), (12, Wish::Swap(0))];
-    Scenario { write: Some((6, true)), ..Scenario::of(&ballots) }.needs(&[]);
+    let ballots = [(10, Wish::SwapWrite), (12, Wish::SwapWrite)];
+    Scenario { write: Some((6, true)), ..Scenario::of(&ballots) }.needs(&["refused_swap_buries_its_attempts"]);
+}
+
+#[test]
+fn a_fast_write_that_has_lost_is_no_base() {
+    let ballots = [(10, Wish::Settle), (14, Wish::Put)];
+    Scenario { write: Some((6, true)), ..Scenario::of(&ballots) }.needs(&["swap_needs_its_base"]);
 }
 
 #[test]
 fn watermarks_may_pass_a_write_or_a_promise() {
     for (watermark, live) in [(8, false), (11, false), (11, true)] {
         let scenario = Scenario::of(&[(10, Wish::Swap(0)), (12, Wish::Settle)]);
-        Scenario { starts_absent: false, write: Some((6, live)), watermark: Some(watermark), ..scenario }
-            .needs(if watermark == 8 { &["swap_needs_its_base"] } else { &[] });
+        Scenario { starts_absent: false, write: Some((6, live)), watermark: Some(watermark), ..scenario }.needs(&[]);
     }
 }
 

@@ -103,6 +103,7 @@ fn a_swap_that_is_late_when_its_shard_freezes_is_read_listed_and_acknowledged() 
                 let unheard =
                     (s.lose("PrepareSwap", y, &[a]), s.lose("AcceptSwap", y, &[]), s.lose("AcceptSwap", x, &[]));
                 s.w.swap(y, &new, "k", None).await.unwrap_err();
+                s.w.wait(2).await;
                 drop((repair, stalled_move, unheard));
 
                 let copying = reach(s, Stage::Copying).await;
@@ -137,17 +138,24 @@ fn a_swap_that_stalled_until_the_old_shards_were_cleared_starts_again_in_the_new
 
 #[test]
 fn a_bucket_moves_under_fifty_creations_a_second() {
-    needs_rule("swaps_pause_for_freezing", || {
-        scene(Setup::default(), async |s| {
-            reach(s, Stage::Preparing).await;
-            let mut creations = Vec::new();
-            while record(s).moving_to().is_some_and(|(stage, _)| stage < Stage::Copying) {
-                assert!(creations.len() < 50 * 45, "the move is held up");
-                let node = s.w.dice().pick(&s.w.nodes());
-                creations.push(s.w.swap(node, &s.w.known_record(node, &s.bucket), &creations.len().to_string(), None));
-                sleep(Duration::from_millis(20)).await;
-            }
-            assert!(join_all(creations).await.into_iter().all(|created| created.unwrap().is_some()));
+    for rule in ["swaps_pause_for_freezing", "frozen_shard_is_repaired_at_once"] {
+        needs_rule(rule, || {
+            scene(Setup::default(), async |s| {
+                reach(s, Stage::Preparing).await;
+                let mut creations = Vec::new();
+                while record(s).moving_to().is_some_and(|(stage, _)| stage < Stage::Copying) {
+                    assert!(creations.len() < 50 * 45, "the move is held up");
+                    let node = s.w.dice().pick(&s.w.nodes());
+                    creations.push(s.w.swap(
+                        node,
+                        &s.w.known_record(node, &s.bucket),
+                        &creations.len().to_string(),
+                        None,
+                    ));
+                    sleep(Duration::from_millis(20)).await;
+                }
+                assert!(join_all(creations).await.into_iter().all(|created| created.unwrap().is_some()));
+            });
         });
-    });
+    }
 }
