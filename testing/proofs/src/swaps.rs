@@ -187,16 +187,16 @@ impl Scenario {
         let holdings = answers.map(|it| {
             it.held.map_or(Holding::Nothing { resolved: it.resolved }, |held| Holding::Version(state.outline(held)))
         });
+        let resolved = holdings.into_iter().filter_map(Holding::resolved).max().unwrap_or_default();
+        let is_purged = |&it: &usize| state.versions[it].as_ref().is_some_and(|it| !it.live && it.stamp <= resolved);
         let (base, stamp) = match verdict(holdings.into_iter()) {
             Verdict::Contradiction => return,
-            // What is absent after a purge was deleted by the write.
-            Verdict::Absent => (if self.starts_absent { FIRST } else { WRITE }, None),
+            Verdict::Absent => ((0..VERSIONS).rfind(is_purged).unwrap_or(FIRST), None),
             Verdict::Winner(winner) => {
                 let held = answers.iter().filter_map(|it| it.held).find(|&held| state.outline(held) == winner);
                 (held.expect("somebody holds the winner"), Some(winner.stamp))
             }
         };
-        let resolved = holdings.into_iter().filter_map(Holding::resolved).max().unwrap_or_default();
         let kept = answers.iter().filter_map(|it| Some(&state.version(it.lineage?).base.as_ref()?.1));
         let lineage = Lineage::of(stamp, resolved, kept);
         let attempts: Vec<Stamp> = self.attempts(state, ballot).iter().map(|&it| state.version(it).stamp).collect();
@@ -452,7 +452,7 @@ fn a_late_write_takes_effect_once() {
 
 #[test]
 fn a_refused_swap_leaves_no_attempt_that_can_still_win() {
-    let ballots = [(10, Wish::SwapWrite), (12, Wish::SwapWrite)];
+    let ballots = [(10, Wish::SwapWrite), (12, Wish::SwapWrite), (14, Wish::Settle)];
     Scenario { write: Some((6, true)), ..Scenario::of(&ballots) }.needs(&["refused_swap_buries_its_attempts"]);
 }
 

@@ -42,6 +42,16 @@ fn the_first_seeds_with_versions_keep_every_promise() {
 }
 
 #[test]
+fn the_first_seeds_with_conditional_writes_keep_every_promise() {
+    let mixes = [explore::Mix::BROAD.with_swaps(), explore::Mix::SHARDS.with_swaps()];
+    let reports = (0..32).into_par_iter().map(|seed| explore::run_in(&mixes[usize::from(seed >= 24)], seed));
+    let report = reports.reduce(explore::Report::default, explore::Report::plus);
+    for branch in ["key_is_settled", "late_write_is_finished", "swap_in_the_old_set"] {
+        assert!(report.branches.contains_key(branch), "{report}");
+    }
+}
+
+#[test]
 fn random_runs_find_planted_bugs_in_versions() {
     for rule in ["current_version_is_archived_first", "promotion_removes_a_stray_copy", "reader_follows_a_promotion"] {
         let fails = |seed| {
@@ -49,6 +59,19 @@ fn random_runs_find_planted_bugs_in_versions() {
             catch_unwind(|| explore::run_in(&explore::Mix::VERSIONS, seed)).is_err()
         };
         assert!((0..2000).into_par_iter().any(fails), "no seed needs the rule {rule:?}");
+    }
+}
+
+#[test]
+fn random_runs_find_planted_bugs_in_conditional_writes() {
+    let mix = explore::Mix::BROAD.with_swaps();
+    for rule in ["swap_tests_its_base", "swap_heeds_promises", "swap_looks_for_itself", "swap_supersedes_nothing"] {
+        let is_judged_wrong = |seed| {
+            let _without = mutation::without(rule);
+            let panic = catch_unwind(|| explore::run_in(&mix, seed)).err();
+            panic.is_some_and(|panic| panic.downcast_ref::<String>().is_some_and(|why| why.contains("violations")))
+        };
+        assert!((0..2000).into_par_iter().any(is_judged_wrong), "no seed needs the rule {rule:?}");
     }
 }
 
