@@ -93,9 +93,9 @@ impl Stamp {
         self.writer & SWAPPED != 0
     }
 
-    /// Whether it is that of a write which did not depend on what it replaced.
+    /// Whether it is that of a write which did not depend on what it replaced, or of an edit of one.
     pub fn is_plain(self) -> bool {
-        self.writer == self.upload().writer()
+        !self.is_swapped() && self.origin() != 0
     }
 
     /// A stamp above `watermark`, and below every write that is above it. Its origin is 0, since it is no edit of any.

@@ -69,11 +69,13 @@ impl Promised {
     }
 
     /// Whether the replica accepts a swap of `base`. If it holds anything newer, then the proposer's quorum may have
-    /// answered too early to show that a fast write has lost, or that a tombstone has come and been purged.
-    pub fn accepts(self, stamp: Stamp, base: Option<Version>, held: Option<Stamp>, watermarks: &Watermarks) -> bool {
+    /// answered too early to show that the base is a fast write which has lost. So unless the base was chosen, it refuses.
+    /// Otherwise a plain write that has passed the promise comes just after the swap.
+    pub fn accepts(self, stamp: Stamp, base: Base, held: Option<Stamp>, watermarks: &Watermarks) -> bool {
         let is_newer = match held {
-            Some(held) => held != stamp && Some(held) > base.map(|base| base.stamp),
-            None => base.is_some_and(|base| base.live && absence_kills(watermarks.resolved, base.stamp)),
+            Some(held) if held > stamp && !held.is_swapped() && base.is_chosen => false,
+            Some(held) => held != stamp && Some(held) > base.version.map(|base| base.stamp),
+            None => base.version.is_some_and(|base| base.live && absence_kills(watermarks.resolved, base.stamp)),
         };
         (self.time <= stamp.time || !rule("swap_heeds_promises"))
             && (!is_newer || !rule("swap_needs_its_base"))
@@ -81,13 +83,23 @@ impl Promised {
     }
 }
 
-/// The versions that led to an entry, with nothing between them.
+/// The newest of what a quorum held when it promised.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Base {
+    pub version: Option<Version>,
+    /// Whether a reader could have returned it.
+    pub is_chosen: bool,
+}
+
+/// The versions that led to an entry. Nothing else took effect between them, except perhaps in the gaps.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Lineage {
     /// The oldest comes first. Settling adds none, so that a crowd of losers does not push the winner out.
     versions: Vec<Stamp>,
     /// The stamp that the last of them has now.
     last: Stamp,
+    /// A plain write does not say what it replaced, so a gap ends at each.
+    gaps: Vec<(Stamp, Stamp)>,
 }
 
 /// What a lineage says of a request's earlier attempts, supposing that its last entry stays.
@@ -96,7 +108,7 @@ pub enum Fate {
     /// The attempt with this stamp took effect.
     Made(Stamp),
     NotMade,
-    /// The lineage does not reach back that far.
+    /// An attempt lies in a gap, or before the lineage begins.
     Unknown,
 }
 
@@ -105,15 +117,31 @@ fn is_or_was_edited_from(version: Stamp, from: Stamp) -> bool {
 }
 
 impl Lineage {
-    /// That of `base`, given the lineages that the replicas keep for the key. Where there is no base, any version up to
-    /// the `resolved` watermark may have been purged.
-    pub fn of<'a>(base: Option<Stamp>, resolved: Watermark, mut kept: impl Iterator<Item = &'a Self>) -> Self {
+    /// That of `base`, given the lineages that the replicas keep for the key, and the one that a quorum has `accepted`,
+    /// if any. Where there is no base, any version up to the `resolved` watermark may have been purged.
+    pub fn of<'a>(
+        base: Option<Stamp>,
+        resolved: Watermark,
+        mut kept: impl Iterator<Item = &'a Self>,
+        accepted: Option<&Self>,
+    ) -> Self {
         let last = base.unwrap_or(resolved.last_stamp());
-        match kept.find(|lineage| is_or_was_edited_from(last, lineage.last) && base.is_some()) {
-            Some(lineage) if lineage.last == last => lineage.clone(),
-            Some(lineage) => lineage.then(last),
-            None => Self { versions: vec![last], last },
+        let own = kept.find(|lineage| is_or_was_edited_from(last, lineage.last) && base.is_some());
+        match (own, accepted.filter(|earlier| earlier.last < last)) {
+            (Some(lineage), _) if lineage.last == last => lineage.clone(),
+            (Some(lineage), _) => lineage.then(last),
+            (None, Some(earlier)) => {
+                let mut lineage = earlier.then(last);
+                lineage.gaps.extend(rule("plain_write_leaves_a_gap").then_some((earlier.last, last)));
+                lineage
+            }
+            (None, None) => Self { versions: vec![last], last, gaps: Vec::new() },
         }
+    }
+
+    /// Whether it is that of this version, or of one that this was edited from.
+    pub fn leads_to(&self, version: Stamp) -> bool {
+        is_or_was_edited_from(version, self.last)
     }
 
     /// The same, once the last entry has been settled under this stamp.
@@ -124,23 +152,32 @@ impl Lineage {
     /// That of a swap with this stamp, whose base has this lineage.
     pub fn then(&self, stamp: Stamp) -> Self {
         let kept = self.versions.iter().copied().skip((self.versions.len() + 1).saturating_sub(MAX_LINEAGE));
-        Self { versions: kept.chain([stamp]).collect(), last: stamp }
+        let versions: Vec<Stamp> = kept.chain([stamp]).collect();
+        let gaps = self.gaps.iter().copied().filter(|(_, end)| *end > versions[0]).collect();
+        Self { versions, last: stamp, gaps }
     }
 
-    /// `attempts` are in the order in which they were made. A request that `is_blind` has no condition, and so can be
-    /// ordered just before any plain write that it overlaps.
+    fn covers(&self, attempt: Stamp) -> bool {
+        self.versions.first().is_some_and(|first| attempt >= *first)
+            && self.gaps.iter().all(|&(start, end)| attempt <= start || attempt >= end)
+    }
+
+    /// `attempts` are in the order in which they were made. A request that `is_blind` has no condition, and its first
+    /// stamp is above every write that ended before it began. So it can be ordered just before any greater plain write.
     pub fn fate(&self, attempts: &[Stamp], is_blind: bool) -> Fate {
         let is_listed =
             |attempt: &&Stamp| self.versions.iter().any(|&version| is_or_was_edited_from(version, **attempt));
-        let root = self.versions.first().copied().unwrap_or_default();
-        match (attempts.iter().find(is_listed).filter(|_| rule("swap_looks_for_itself")), attempts.first()) {
-            (Some(&made), _) => Fate::Made(made),
-            (None, Some(&first)) if first < root && rule("lineage_must_reach_back") => {
-                // A fast write's stamp does not show that it overlaps anything.
-                let is_overwritten = is_blind && !first.is_tentative() && root.is_plain();
-                if is_overwritten { Fate::Made(first) } else { Fate::Unknown }
+        if let Some(&made) = attempts.iter().find(is_listed).filter(|_| rule("swap_looks_for_itself")) {
+            return Fate::Made(made);
+        }
+        let is_overwritten =
+            |first: &&Stamp| self.versions.iter().any(|version| version > *first && version.is_plain());
+        match attempts.first().filter(is_overwritten) {
+            _ if attempts.iter().all(|&attempt| self.covers(attempt)) || !rule("lineage_must_reach_back") => {
+                Fate::NotMade
             }
-            (None, _) => Fate::NotMade,
+            Some(&first) if is_blind => Fate::Made(first),
+            _ => Fate::Unknown,
         }
     }
 
@@ -163,9 +200,9 @@ mod tests {
     }
 
     fn lineage(root: Stamp, swaps: impl IntoIterator<Item = u64>) -> Lineage {
-        swaps
-            .into_iter()
-            .fold(Lineage::of(Some(root), Watermark::at(0), [].iter()), |lineage, time| lineage.then(swapped(time)))
+        swaps.into_iter().fold(Lineage::of(Some(root), Watermark::at(0), [].iter(), None), |lineage, time| {
+            lineage.then(swapped(time))
+        })
     }
 
     #[test]
@@ -184,13 +221,20 @@ mod tests {
         assert_eq!(short.fate(&[swapped(10)], false), Fate::NotMade);
         assert_eq!(short.fate(&[swapped(2)], false), Fate::Unknown);
         assert_eq!(short.fate(&[plain(2)], true), Fate::Made(plain(2)));
-        assert_eq!(short.fate(&[Stamp::tentative(2, 0)], true), Fate::Unknown);
+        assert_eq!(short.fate(&[plain(2)], false), Fate::Unknown);
         assert_eq!(lineage(plain(4), (4..50).map(|n| 2 * n)).fate(&[plain(6)], true), Fate::Unknown);
     }
 
     #[test]
+    fn a_plain_write_hides_only_what_came_after_the_last_swap() {
+        let after = Lineage::of(Some(plain(20)), Watermark::at(0), [].iter(), Some(&lineage(plain(4), [8, 12])));
+        let fates = [8, 10, 14, 22].map(|time| after.then(swapped(24)).fate(&[swapped(time)], false));
+        assert_eq!(fates, [Fate::Made(swapped(8)), Fate::NotMade, Fate::Unknown, Fate::NotMade]);
+    }
+
+    #[test]
     fn an_edit_keeps_the_lineage_of_its_write() {
-        let edited = Lineage::of(Some(swapped(8).edited()), Watermark::at(0), [lineage(plain(4), [8])].iter());
+        let edited = Lineage::of(Some(swapped(8).edited()), Watermark::at(0), [lineage(plain(4), [8])].iter(), None);
         assert_eq!(edited.fate(&[swapped(8)], false), Fate::Made(swapped(8)));
         assert_eq!(edited.fate(&[swapped(6)], false), Fate::NotMade);
     }

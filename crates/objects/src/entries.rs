@@ -228,7 +228,7 @@ impl Objects {
                     Err(MovedMeanwhile(stamp)) => {
                         Box::pin(self.finish_in_old_set(bucket, &key, Entry { stamp, content })).await
                     }
-                    Err(Late(stamp)) => Box::pin(self.finish_late(bucket, (&key, stamp), content, None)).await,
+                    Err(Late(write)) => Box::pin(self.finish_late(bucket, (&key, write), content, None)).await,
                     written => Ok(written?),
                 }
             }
@@ -261,8 +261,8 @@ impl Objects {
                 };
                 let upload = redirected.as_ref().unwrap_or(upload);
                 match upload.commit_above(content.clone(), above).await {
-                    Err(Late(stamp)) => {
-                        Box::pin(self.finish_late(bucket, (upload.key(), stamp), Some(content), Some(upload))).await
+                    Err(Late(write)) => {
+                        Box::pin(self.finish_late(bucket, (upload.key(), write), Some(content), Some(upload))).await
                     }
                     written => Ok(written?),
                 }

@@ -12,7 +12,7 @@ use std::{
 use bytes::Bytes;
 use cobble_cluster::{
     Error::{Fenced, Moved, MovedMeanwhile, Overloaded},
-    ShardIs, Swap, Swapped, Test, Upload, Written,
+    LateWrite, ShardIs, Swap, Swapped, Test, Upload, Written,
 };
 use cobble_model::{
     Content, Format, Key, Stamp, Watermark,
@@ -72,7 +72,7 @@ impl Objects {
             frees_room: matches!(claims, Claims::Promoted(_)),
             passes_fence: bucket.fence.is_some(),
             least,
-            ..Swap::new(content, Some(&test))
+            ..Swap::new(content, &test)
         };
         let upload = if let Claims::New(upload) | Claims::Promoted(upload) = claims { Some(upload) } else { None };
         let Ended { place, swapped, seal } = self.swap_anywhere(bucket, key, &mut swap, upload).await?;
@@ -90,14 +90,15 @@ impl Objects {
     pub(crate) async fn finish_late(
         &self,
         bucket: &Bucket,
-        (place, stamp): (&Key, Stamp),
+        (place, LateWrite { stamp, has_passed_a_quorum }): (&Key, LateWrite),
         content: Option<Content>,
         upload: Option<&Upload>,
     ) -> Result<Written> {
         reached("late_write_is_finished");
         // Only a first trip shows that the write began before its bucket left the shard.
         let shard = if stamp.is_tentative() { ShardIs::Current } else { ShardIs::Owner };
-        let mut swap = Swap { attempts: vec![stamp], shard, ..Swap::new(content, None) };
+        let mut swap =
+            Swap { attempts: vec![stamp], shard, is_blind: has_passed_a_quorum, ..Swap::new(content, &|_| true) };
         match self.swap_anywhere(bucket, place, &mut swap, upload).await? {
             Ended { swapped: Swapped::Made(stamp), seal, .. } => Ok(Written { stamp, seal }),
             _ => Err(Error::Contended),

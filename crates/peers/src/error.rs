@@ -32,20 +32,27 @@ pub enum Error {
     /// Too many replicas find the version [late](cobble_model::swap).
     #[error("conditional writes of this key are competing; send the request again")]
     Undecided,
-    /// The same, for the write with this stamp, which may yet take effect.
+    /// The same, for a write, which may yet take effect.
     #[error("a conditional write of this key got in the way; send the request again")]
-    Late(Stamp),
+    Late(LateWrite),
     #[error("no reachable node has a block of this object; it may have been replaced while it was being read")]
     MissingBlock,
     #[error("{0}")]
     Refused(String),
 }
 
+#[derive(Clone, Copy, Debug)]
+pub struct LateWrite {
+    pub stamp: Stamp,
+    /// Whether the stamp is known to be above all that a quorum held when the write began.
+    pub has_passed_a_quorum: bool,
+}
+
 impl Error {
     /// Names the write that has failed, if that is because it is late.
     #[must_use]
-    pub fn of_write(self, stamp: Stamp) -> Self {
-        if matches!(self, Self::Undecided) { Self::Late(stamp) } else { self }
+    pub fn of_write(self, write: LateWrite) -> Self {
+        if matches!(self, Self::Undecided) { Self::Late(write) } else { self }
     }
 }
 

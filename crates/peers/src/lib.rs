@@ -29,7 +29,7 @@ use tokio::sync::{Semaphore, oneshot};
 
 pub use self::{
     clock::{Clocks, ClusterClock, Times},
-    error::{Error, Result},
+    error::{Error, LateWrite, Result},
     formats::{FormatNote, Formats},
     generation::Generation,
     health::{CHEAP_SEEK, DiskReport, DiskWork, Health, Link, Status, TICK},

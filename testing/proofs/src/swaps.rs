@@ -7,7 +7,7 @@
 
 use cobble_model::{
     NodeId, Stamp, UploadId, Watermark, Watermarks, mutation,
-    swap::{Fate, Lineage, Promised},
+    swap::{Base, Fate, Lineage, Promised},
     verdict::{self, Holding, Verdict, verdict},
     watermarks::takes_pulled,
 };
@@ -43,7 +43,8 @@ struct Version {
     live: bool,
     /// The version that first had this content. It differs after settling.
     content: usize,
-    base: Option<(usize, Lineage)>,
+    /// With whether it was chosen, and this version's lineage.
+    base: Option<(usize, bool, Lineage)>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -51,7 +52,8 @@ struct Replica {
     held: Option<usize>,
     /// The promise's time, whether the row is this replica's own, and what it says was held in time.
     promise: (u64, bool, Option<Option<Stamp>>),
-    lineage: Option<usize>,
+    /// With whether this very replica accepted it.
+    lineage: Option<(usize, bool)>,
     is_closed: bool,
     is_resolved: bool,
     /// For each version, whether it has been willing to vote for it, while that is not visible yet.
@@ -64,7 +66,8 @@ struct Replica {
 struct Answer {
     held: Option<usize>,
     resolved: Watermark,
-    lineage: Option<usize>,
+    /// With whether this very replica accepted it.
+    lineage: Option<(usize, bool)>,
     has_promised: bool,
     is_late: bool,
 }
@@ -197,8 +200,10 @@ impl Scenario {
                 (held.expect("somebody holds the winner"), Some(winner.stamp))
             }
         };
-        let kept = answers.iter().filter_map(|it| Some(&state.version(it.lineage?).base.as_ref()?.1));
-        let lineage = Lineage::of(stamp, resolved, kept);
+        let kept = answers.iter().filter_map(|it| Some(&state.version(it.lineage?.0).base.as_ref()?.2));
+        let is_accepted =
+            answers.iter().all(|it| it.lineage == answers[0].lineage && it.lineage.is_some_and(|(_, is_own)| is_own));
+        let lineage = Lineage::of(stamp, resolved, kept.clone(), kept.clone().next().filter(|_| is_accepted));
         let attempts: Vec<Stamp> = self.attempts(state, ballot).iter().map(|&it| state.version(it).stamp).collect();
         let fate = lineage.fate(&attempts, wish == Wish::Finish);
         let Version { live, content, .. } = *state.version(base);
@@ -217,8 +222,10 @@ impl Scenario {
             let (number, upload) = (2 + ballot, UploadId::new(if is_new { 2 + ballot } else { content } as u64));
             let stamp = Stamp::swapped(time, upload);
             state.versions[number] = Some(match is_new {
-                true => Version { stamp, live: true, content: number, base: Some((base, lineage.then(stamp))) },
-                false => Version { stamp, live, content, base: Some((base, lineage.settled(stamp))) },
+                true => {
+                    Version { stamp, live: true, content: number, base: Some((base, is_chosen, lineage.then(stamp))) }
+                }
+                false => Version { stamp, live, content, base: Some((base, is_chosen, lineage.settled(stamp))) },
             });
             state.outcomes[ballot] = (!is_new).then_some(fate);
         }
@@ -248,12 +255,15 @@ impl Scenario {
 
     fn accept(&self, state: &mut State, ballot: usize, at: usize) -> Option<()> {
         let (Version { stamp, base, .. }, replica) = (state.versions[2 + ballot].clone()?, state.replicas[at]);
-        let base = base.map(|(base, _)| base).filter(|&base| base != FIRST || !self.starts_absent);
-        let (base, held) = (base.map(|base| state.outline(base)), state.stamp(replica.held));
+        let (base, is_chosen, _) = base?;
+        let version = (base != FIRST || !self.starts_absent).then(|| state.outline(base));
+        let (base, held) = (Base { version, is_chosen }, state.stamp(replica.held));
         self.promised(&replica).accepts(stamp, base, held, &self.watermarks(&replica)).then_some(())?;
         state.store(at, 2 + ballot);
         state.replicas[at].votes[2 + ballot] = true;
-        state.replicas[at].lineage = replica.lineage.max(Some(2 + ballot));
+        if replica.lineage.is_none_or(|(version, _)| version < 2 + ballot) {
+            state.replicas[at].lineage = Some((2 + ballot, true));
+        }
         Some(())
     }
 
@@ -270,7 +280,7 @@ impl Scenario {
             // Another's word matters only where the rule is taken out.
             replica.promise = (time, false, in_time.filter(|_| !mutation::rule("in_time_speaks_for_one_replica")));
         }
-        replica.lineage = replica.lineage.max(from.lineage);
+        replica.lineage = replica.lineage.max(from.lineage.map(|(version, _)| (version, false)));
     }
 
     /// Counts the votes that the replicas would cast now.
@@ -304,7 +314,7 @@ impl Scenario {
         let history = state.history();
         let versions = || (0..VERSIONS).filter(|&it| history[it]).map(|it| state.version(it));
         let follows_its_base = |version: &Version| {
-            let Some((base, _)) = &version.base else { return true };
+            let Some((base, ..)) = &version.base else { return true };
             versions().all(|other| other.stamp <= state.version(*base).stamp || other.stamp >= version.stamp)
         };
         let is_made_once = |ballot: usize| {
@@ -422,8 +432,13 @@ fn of_two_creators_one_wins_and_each_is_told_the_truth() {
         "swap_heeds_promises",
         "swap_looks_for_itself",
         "refusal_needs_a_chosen_base",
-        "lineage_must_reach_back",
     ]);
+}
+
+#[test]
+fn creators_are_told_the_truth_or_nothing_once_a_plain_write_has_followed() {
+    let ballots = [(10, Wish::Swap(0)), (12, Wish::Swap(1)), (16, Wish::Swap(0))];
+    Scenario { write: Some((14, true)), ..Scenario::of(&ballots) }.needs(&["lineage_must_reach_back"]);
 }
 
 #[test]

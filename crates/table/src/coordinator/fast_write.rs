@@ -13,7 +13,7 @@ use cobble_model::{
     mutation::{reached, rule},
     shard_move::turns_writes_away,
 };
-use cobble_peers::{DiskWork, Error, Result, Status};
+use cobble_peers::{DiskWork, Error, LateWrite, Result, Status};
 use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 use tokio::time::Instant;
 
@@ -139,7 +139,9 @@ impl Table {
     /// Finishes the write, or returns what a first trip would have heard, once no reader can ever see the fast write.
     pub async fn fast_write(self: &Arc<Self>, write: PendingWrite) -> Result<ControlFlow<Written, Heard>> {
         let stamp = write.stamp();
-        self.try_fast_write(write).await.map_err(|error| error.of_write(stamp))
+        self.try_fast_write(write)
+            .await
+            .map_err(|error| error.of_write(LateWrite { stamp, has_passed_a_quorum: false }))
     }
 
     async fn try_fast_write(self: &Arc<Self>, write: PendingWrite) -> Result<ControlFlow<Written, Heard>> {

@@ -11,7 +11,7 @@ use cobble_model::{
     Ballot, Content, Entry, Key, Stamp, UploadId, Watermark,
     mutation::{reached, rule},
     shard_move::{refuses_plain_writes, refuses_writes, turns_writes_away},
-    swap::{Fate, Lineage},
+    swap::{Base, Fate, Lineage},
     verdict::{Holding, Verdict, Version, verdict},
 };
 use cobble_peers::{
@@ -38,8 +38,9 @@ pub type Restamp = fn(&[u8], Stamp) -> Option<Bytes>;
 pub struct Swap<'a> {
     /// `None` deletes.
     pub content: Option<Content>,
-    /// `None` passes everything.
-    pub test: Option<Test<'a>>,
+    pub test: Test<'a>,
+    /// Whether the test passes everything, and the first attempt is above every write that ended before it began.
+    pub is_blind: bool,
     /// Whether the content names the blocks of the entry that it replaces, and no others.
     pub keeps_blocks: bool,
     /// Whether a full disk takes it too, although it names other blocks.
@@ -79,11 +80,12 @@ pub enum Swapped {
 }
 
 impl<'a> Swap<'a> {
-    pub fn new(content: Option<Content>, test: Option<Test<'a>>) -> Self {
+    pub fn new(content: Option<Content>, test: Test<'a>) -> Self {
         let (attempts, least) = Default::default();
         Self {
             content,
             test,
+            is_blind: false,
             keeps_blocks: false,
             frees_room: false,
             passes_fence: false,
@@ -97,12 +99,12 @@ impl<'a> Swap<'a> {
 
     /// One that only finds out what has become of `attempts`.
     fn settling(attempts: Vec<Stamp>, shard: ShardIs) -> Self {
-        Self { attempts, shard, ..Self::new(None, Some(&|_| false)) }
+        Self { attempts, shard, ..Self::new(None, &|_| false) }
     }
 }
 
 /// What a quorum's answers to a prepare show.
-struct Base {
+struct Survey {
     version: Option<Version>,
     head: Option<Bytes>,
     body: Option<Bytes>,
@@ -113,7 +115,7 @@ struct Base {
     seal: u64,
 }
 
-impl Base {
+impl Survey {
     /// `None` if the answers straddle a purge.
     fn of(votes: &Votes<Prepared>) -> Option<Self> {
         let holdings = || votes.answers().map(|answer| answer.holding);
@@ -125,14 +127,17 @@ impl Base {
         let holds = |answer: &Prepared| version.is_none_or(|version| answer.holding == Holding::Version(version));
         let holders = || votes.answers().filter(|answer| holds(answer));
         let resolved = holdings().filter_map(Holding::resolved).max().unwrap_or_default();
-        let kept = votes.answers().filter_map(|answer| answer.lineage.as_ref());
+        let kept = || votes.answers().filter_map(|answer| answer.lineage.as_ref()).map(|(lineage, _)| lineage);
+        let has_accepted =
+            |answer: &Prepared, it: &Lineage| answer.lineage.as_ref().is_some_and(|(own, is_own)| *is_own && own == it);
+        let accepted = kept().find(|lineage| votes.is_quorum_of(|vote| has_accepted(&vote.answer, lineage)));
         let stamp = |holding| if let Holding::Version(version) = holding { Some(version) } else { None };
         Some(Self {
             // A tombstone that another replica has purged is still what this one compares with.
             version: holdings().filter_map(stamp).max(),
             head: holders().find_map(|answer| answer.head.clone()).filter(|_| version.is_some()),
             body: holders().find_map(|answer| answer.body.clone()),
-            lineage: Lineage::of(version.map(|version| version.stamp), resolved, kept),
+            lineage: Lineage::of(version.map(|version| version.stamp), resolved, kept(), accepted),
             is_chosen: votes.is_quorum_of(|vote| holds(&vote.answer) && vote.answer.is_readable)
                 || !rule("refusal_needs_a_chosen_base"),
             resolved,
@@ -171,7 +176,7 @@ struct SwapProposer<'a, 'b, C> {
 /// An entry to be accepted, and what that will mean for the request.
 struct Proposed {
     entry: Entry,
-    base: Base,
+    base: Survey,
     /// `None` if the entry is the request's own.
     outcome: Option<Swapped>,
 }
@@ -236,17 +241,20 @@ impl<C> SwapProposer<'_, '_, C> {
     }
 
     /// The outcome if `base` stays, or `None` if the request has yet to be made.
-    fn outcome(&self, base: &Base) -> Option<Swapped> {
-        match base.lineage.fate(&self.swap.attempts, self.swap.test.is_none()) {
+    fn outcome(&self, base: &Survey) -> Option<Swapped> {
+        match base.lineage.fate(&self.swap.attempts, self.swap.is_blind) {
             Fate::Made(stamp) => Some(Swapped::Made(stamp)),
-            Fate::Unknown => Some(Swapped::Unknown),
+            Fate::Unknown => {
+                reached("fate_of_a_swap_is_unknown");
+                Some(Swapped::Unknown)
+            }
             Fate::NotMade if !rule("swap_tests_its_base") => None,
-            Fate::NotMade => self.swap.test.is_some_and(|test| !test(base.live())).then_some(Swapped::Refused),
+            Fate::NotMade => (!(self.swap.test)(base.live())).then_some(Swapped::Refused),
         }
     }
 
     /// The base under the ballot's time, which buries whatever lower ballots may have left anywhere.
-    fn restamped(&self, base: &Base, time: u64) -> Option<Entry> {
+    fn restamped(&self, base: &Survey, time: u64) -> Option<Entry> {
         let Some((stamp, head)) = base.live() else {
             return Some(Entry { stamp: Stamp::swapped(time, self.upload), content: None });
         };
@@ -263,15 +271,17 @@ impl<C: Fn(u64) -> F + Send + Sync, F: Future<Output = Result<()>> + Send> Decis
 
     async fn prepare(&mut self, Ballot { round: time, .. }: Ballot) -> Phase<Proposed, Self> {
         let (table, key, is_final) = (self.table, self.key, self.swap.shard == ShardIs::Final);
+        let is_retry = !self.swap.attempts.is_empty();
         let ask = |ballot, want_content| {
             table.gather(key.partition, Fanout::All, move || PrepareSwap {
                 name: key.name.clone(),
                 ballot,
                 want_content,
+                is_retry,
             })
         };
         let votes = ask((!is_final).then_some(time), self.wants_body).await?;
-        let mut base = Base::of(&votes).ok_or_else(|| self.outbid(&votes))?;
+        let mut base = Survey::of(&votes).ok_or_else(|| self.outbid(&votes))?;
         if self.swap.shard == ShardIs::Current {
             if turns_writes_away(base.seal) && rule("swap_heeds_the_move") {
                 return Err(Error::Moved.into());
@@ -319,7 +329,7 @@ impl<C: Fn(u64) -> F + Send + Sync, F: Future<Output = Result<()>> + Send> Decis
         let accept = || AcceptSwap {
             name: name.clone(),
             entry: entry.clone(),
-            base: base.version,
+            base: Base { version: base.version, is_chosen: base.is_chosen },
             lineage: lineage.clone(),
             needs_room,
         };

@@ -11,7 +11,7 @@ use cobble_model::{
     mutation::rule,
     shard_move::{refuses_plain_writes, turns_writes_away},
 };
-use cobble_peers::{Error, Result};
+use cobble_peers::{Error, LateWrite, Result};
 use tokio::time::Instant;
 
 use super::{Votes, quorum::Fanout};
@@ -167,7 +167,7 @@ impl Table {
         let request = |_| Store { name: key.name.clone(), entry: entry.clone(), source: Source::Writer };
         let stored = self.complete_quorum(holders, Fanout::All, &[], request).await;
         mutant! { crate::mutants::undo_if_failed(self, key, entry.stamp, &stored); }
-        stored.map_err(|error| error.of_write(entry.stamp))
+        stored.map_err(|error| error.of_write(LateWrite { stamp: entry.stamp, has_passed_a_quorum: true }))
     }
 
     /// Gets `entry` from its `holders` onto a quorum, past their closed watermarks if need be.

@@ -188,6 +188,8 @@ async fn fast_write(
         let is_quiet = asked.held.is_none_or(|held| node.is_quiet(held, entry.stamp.time));
         let is_closed = is_closed(txn, &key, entry.stamp);
         let is_open = !refuses_fast_writes(asked.seal) && !refuses_plain_writes(asked.seal, key.kind());
+        // A fast write that meets a swap may be unable to find out what became of it.
+        let is_quiet = is_quiet && txn.promised(&key) == Default::default();
         if is_quiet && is_open && entry.stamp.time > asked.past_unknown.max(asked.announced) {
             let joined = txn.state().has_joined(key.partition).then_some(txn.state().partition(key.partition).joined);
             node.replica.fast_write_states.open(entry.stamp, joined);

@@ -8,8 +8,8 @@ use bytes::Bytes;
 use cobble_model::{
     Content, Entry, Key, NodeId, Stamp, Watermark,
     mutation::reached,
-    swap::{InTime, Lineage, Promised},
-    verdict::{Holding, Version},
+    swap::{Base, InTime, Lineage, Promised},
+    verdict::Holding,
 };
 use cobble_peers::rpc::{Refusal, Router};
 use serde::{Deserialize, Serialize};
@@ -24,7 +24,9 @@ use super::{
 use crate::Table;
 
 cobble_model::record!(const IN_TIME: Option<InTime> = "promise of a swap");
-cobble_model::record!(const LINEAGE: Lineage = "lineage of a swap");
+cobble_model::record!(
+/// With the replica that accepted it, since repair may carry the row to others.
+const LINEAGE: (NodeId, Lineage) = "lineage of a swap");
 
 /// A swap's first trip. Without a ballot it only reads, late or not.
 #[derive(Serialize, Deserialize)]
@@ -33,6 +35,8 @@ pub(crate) struct PrepareSwap {
     /// The ballot's time.
     pub ballot: Option<u64>,
     pub want_content: bool,
+    /// Whether the proposer has made attempts, whose fate it must find out.
+    pub is_retry: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -46,21 +50,29 @@ pub(crate) struct Prepared {
     pub body: Option<Bytes>,
     /// Whether a reader could count this as a vote: it is neither late, nor a fast write that may yet be aborted.
     pub is_readable: bool,
-    pub lineage: Option<Lineage>,
+    /// That of the last swap, and whether this very replica accepted it.
+    pub lineage: Option<(Lineage, bool)>,
     pub seal: u64,
 }
 
 impl QuorumRequest for PrepareSwap {
     const ID: u8 = 42;
     type Answer = Prepared;
+
+    /// A write-back brings a swap without its lineage, which a replica that is still to answer may have.
+    fn calls_for_every_answer(&self, Prepared { holding, lineage, .. }: &Prepared) -> bool {
+        let is_explained = |stamp| lineage.as_ref().is_some_and(|(lineage, _)| lineage.leads_to(stamp));
+        self.is_retry
+            && matches!(*holding, Holding::Version(held) if held.stamp.is_swapped() && !is_explained(held.stamp))
+    }
 }
 
-/// A swap's second trip. The vote says that this very entry is synced.
+/// A swap's second trip. The vote says that this entry is synced, or a plain write that follows it.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct AcceptSwap {
     pub name: Bytes,
     pub entry: Entry,
-    pub base: Option<Version>,
+    pub base: Base,
     pub lineage: Lineage,
     /// Whether it brings new data, which a full disk refuses.
     pub needs_room: bool,
@@ -114,7 +126,7 @@ fn side_keys(key: &Key) -> Result<(Key, Key), Refusal> {
 async fn prepare(
     table: Arc<Table>,
     from: NodeId,
-    At(partition_epoch, PrepareSwap { name, ballot, want_content }): At<PrepareSwap>,
+    At(partition_epoch, PrepareSwap { name, ballot, want_content, .. }): At<PrepareSwap>,
 ) -> Result<Voted<Prepared>, Refusal> {
     let (key, node) = (partition_epoch.key(name), table.clone());
     let (promise, lineage) = side_keys(&key)?;
@@ -130,6 +142,7 @@ async fn prepare(
             txn.merge(&promise, &entry(Stamp { time, writer: 0 }, IN_TIME.encode(&in_time)));
         }
         let is_confirmed = stamp.is_none_or(node.replica.fast_write_states.confirmation_check());
+        let lineage = txn.held(&lineage).and_then(|row| LINEAGE.decode(row.head.as_ref()?).ok());
         let nothing = Holding::Nothing { resolved: watermarks.resolved };
         let prepared = Prepared {
             outbid_by: ballot.is_none().then_some(bound),
@@ -138,7 +151,7 @@ async fn prepare(
             head: held.as_ref().and_then(|held| held.head.clone()),
             body: None,
             is_readable: is_confirmed && !promised.is_late(stamp),
-            lineage: txn.held(&lineage).and_then(|row| LINEAGE.decode(row.head.as_ref()?).ok()),
+            lineage: lineage.map(|(node, lineage)| (lineage, node == own)),
             seal: seal_of(txn, key),
         };
         Ok((prepared, held))
@@ -172,7 +185,7 @@ async fn accept(
             return Err(Refusal::Late);
         }
         txn.merge(&key, &call.entry);
-        txn.merge(&lineage, &entry(stamp, LINEAGE.encode(&call.lineage)));
+        txn.merge(&lineage, &entry(stamp, LINEAGE.encode(&(txn.state().id, call.lineage))));
         Ok(seal_of(txn, &key))
     };
     table.vote_writing(from, (partition_epoch, SyncPriority::Now), keys, change).await

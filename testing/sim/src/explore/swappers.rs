@@ -42,7 +42,7 @@ impl Swappers {
             sleep(dice.millis(1..=longest_pause)).await;
             let (node, key, mixed) = (dice.pick(&world.nodes()), dice.pick(&BUSY_KEYS), BUSY_KEYS[1]);
             let bucket = &if dice.chance(0.8) { world.known_record(node, &self.bucket) } else { self.bucket.clone() };
-            // Writers that have rivals are owed no prompt answer.
+            // Conditional writers that have rivals are owed no prompt answer.
             match dice.within(0..=19) {
                 0..=6 => {
                     let Ok(Ok(seen)) = timeout(PROMPT, world.get_object(node, bucket, key)).await else { continue };
@@ -52,8 +52,8 @@ impl Swappers {
                     }
                 }
                 7 => drop(timeout(PROMPT, world.swap(node, bucket, key, None)).await),
-                8..=9 => drop(timeout(PROMPT, world.put_object(node, bucket, mixed)).await),
-                10 => drop(timeout(PROMPT, world.delete_object(node, bucket, mixed)).await),
+                8..=9 => load.request(node, "PUT among swaps", world.put_object(node, bucket, mixed)).await,
+                10 => load.request(node, "DELETE among swaps", world.delete_object(node, bucket, mixed)).await,
                 11 => drop(timeout(PROMPT, world.tag_object(node, bucket, mixed)).await),
                 12 => drop(timeout(PROMPT, world.expire_object(node, bucket, mixed)).await),
                 13 => {

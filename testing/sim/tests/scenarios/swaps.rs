@@ -265,6 +265,55 @@ fn a_swap_that_a_rival_has_finished_is_acknowledged_and_not_made_again() {
 }
 
 #[test]
+fn a_swap_that_a_plain_write_overtakes_is_made_just_before_it() {
+    scene(Setup::default(), async |s| {
+        let [x, y] = s.gateways;
+        let (stalled, swap) = (s.hold("AcceptSwap", x, &[]), s.swap(x, None));
+        stalled.catches(3).await;
+        let last = s.put(y).await.ok();
+        stalled.release();
+        swap.await.unwrap().unwrap();
+        assert_eq!(s.get(x).await.unwrap(), last);
+    });
+}
+
+#[test]
+fn a_swap_learns_that_it_lost_although_a_plain_write_has_replaced_the_winner() {
+    scene(Setup::default(), async |s| {
+        let [x, y] = s.gateways;
+        let (stalled, swap) = (s.hold("AcceptSwap", x, &[]), s.swap(x, None));
+        stalled.catches(3).await;
+        s.w.pause(x);
+        s.swap(y, None).await.unwrap().unwrap();
+        s.swap(y, s.put(y).await.ok()).await.unwrap().unwrap();
+        stalled.release();
+        s.w.resume(x);
+        assert_eq!(swap.await.unwrap(), None);
+    });
+}
+
+#[test]
+fn a_swap_that_was_read_and_then_overwritten_is_not_said_to_be_refused() {
+    needs_rule("plain_write_leaves_a_gap", || {
+        scene(Setup::default(), async |s| {
+            let ([_, b, c], [x, y]) = (s.replicas, s.gateways);
+            let (_repair, from) = (s.w.stop_repair(), s.swap(y, None).await.unwrap());
+            let (stalled, swap) = (s.hold("AcceptSwap", x, &[b, c]), s.swap(x, from));
+            stalled.catches(2).await;
+            s.w.pause(x);
+            s.w.wait(1).await;
+            let _unheard = s.lose("Read", y, &[c]);
+            assert_ne!(s.get(y).await.unwrap(), from);
+            let (_also_unheard, last) = (s.lose("PrepareSwap", y, &s.replicas[..1]), s.put(y).await.ok());
+            s.swap(y, last).await.unwrap().unwrap();
+            stalled.release();
+            s.w.resume(x);
+            drop(swap.await);
+        })
+    });
+}
+
+#[test]
 fn a_fast_write_that_a_swap_has_seen_is_not_made_again() {
     needs_rule("abort_heeds_swaps", || {
         scene(Setup { fast_writes: true, ..Setup::default() }, async |s| {
