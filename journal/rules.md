@@ -87,6 +87,31 @@ to take out, because the wrong way would be code that we do not have. The scenar
 | A change in a crowd is answered in time | `edit_gives_up_in_time` | `in_a_crowd_over_long_links_every_edit_is_answered_in_time` |
 | An expiry trusts only the resolved watermark of a replica that holds nothing later | `resolved_watermark_of_a_holder` | only the model |
 
+## Conditional writes
+
+The scenarios are in `swaps.rs` and `swaps_in_moves.rs`, and the model is `swaps.rs` in `testing/proofs`.
+
+| Must hold | Rule | Scenario |
+|---|---|---|
+| A swap is made only if its test passes | `swap_tests_its_base` | random runs |
+| Of racing creators one wins | `swap_heeds_promises` | `of_racing_creators_exactly_one_wins_and_nothing_is_left_behind`, and the model |
+| What is late gets no vote | `late_write_gets_no_vote`, `late_stays_late`, `in_time_speaks_for_one_replica` | the model |
+| What is late is not read or listed | `late_entry_is_not_read`, `late_entry_is_not_listed` | `a_failed_write_that_surfaces_is_not_read_and_then_buried` |
+| Nor is it the middle of three replies | `median_heeds_swaps` | `the_middle_of_three_replies_is_not_returned_if_a_swap_will_bury_it` |
+| A write is not ordered unseen before a swap | `swap_supersedes_nothing` | `a_write_that_a_swap_overtakes_is_made_after_it`, and the model |
+| A fast write that lost is no base | `swap_needs_its_base` | the model |
+| A fast write that was a base is not restamped | `abort_heeds_swaps` | `a_fast_write_that_a_swap_has_seen_is_not_made_again` |
+| An edit and a swap of one version do not both win | `edit_heeds_swaps` | `an_expiry_and_a_swap_of_one_version_never_both_win` |
+| A swap takes effect once | `swap_looks_for_itself` | `a_swap_that_a_rival_has_finished_is_acknowledged_and_not_made_again`, and the model |
+| A refusal is final | `refusal_needs_a_chosen_base`, `refused_swap_buries_its_attempts`, `lineage_must_reach_back` | the model |
+| Also after a plain write | `plain_write_leaves_a_gap` | `a_swap_that_was_read_and_then_overwritten_is_not_said_to_be_refused` |
+| Settling changes nothing | `settling_keeps_the_date`, `claim_covers_a_settled_entry` | `an_object_that_is_settled_keeps_its_date_and_its_blocks` |
+| Blocks stay while a swap may name them | `swap_within_deadline`, `late_entry_frees_nothing` | `a_swap_that_arrives_very_late_under_a_stamp_in_the_future_still_has_its_blocks`, `a_write_that_is_late_proves_no_block_dead` |
+| A promise survives its disk | - | `a_promise_outlives_a_disk_that_is_emptied_or_rolled_back`, and the model |
+| In a move, a swap finds the entry | `swap_looks_under_the_new_set`, `swap_heeds_the_move`, `swap_heeds_the_clearing` | `a_creator_finds_the_object_in_the_old_shards`, and two more in `swaps_in_moves.rs` |
+| A frozen shard is still read, and tells who won | `final_shard_heeds_no_promise`, `swap_stays_with_its_attempts` | `a_swap_that_is_late_when_its_shard_freezes_is_read_listed_and_acknowledged` |
+| Swaps do not hold up a move | `freezing_waits_for_repair`, `frozen_shard_is_repaired_at_once` | `a_bucket_moves_under_fifty_creations_a_second` |
+
 ## Blocks
 
 | Must hold | Rule | Scenario |

@@ -244,7 +244,6 @@ def test_what_is_not_supported_for_buckets(s3, bucket, url):
         (s3.put_bucket_logging, {"BucketLoggingStatus": {}}),
         (s3.put_bucket_lifecycle_configuration, {"LifecycleConfiguration": {"Rules": [moving]}}),
         (s3.put_bucket_policy, {"Policy": by_time}),
-        (s3.delete_objects, {"Delete": {"Objects": [{"Key": "k", "ETag": "tag"}]}}),
     ]:
         with refused("NotImplemented"):
             operation(Bucket=bucket, **options)

@@ -139,11 +139,6 @@ impl Lineage {
         }
     }
 
-    /// Whether it is that of this version, or of one that this was edited from.
-    pub fn leads_to(&self, version: Stamp) -> bool {
-        is_or_was_edited_from(version, self.last)
-    }
-
     /// The same, once the last entry has been settled under this stamp.
     pub fn settled(&self, last: Stamp) -> Self {
         Self { last, ..self.clone() }

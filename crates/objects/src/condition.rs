@@ -183,7 +183,7 @@ impl Objects {
         let (key, content) = (upload.key(), Some(made.into_inner()));
         let written = match outcome {
             Err(MovedMeanwhile(stamp)) => {
-                self.finish_in_old_set(bucket, key, Entry { stamp, content: content.clone() }).await
+                self.finish_in_old_set(bucket, key, Entry { stamp, content: content.clone() }, Some(&upload)).await
             }
             Err(Late(late)) => Box::pin(self.finish_late(bucket, (key, late), content.clone(), Some(&upload))).await,
             Err(Moved) => return self.replace(bucket, key, (content, Some(&upload)), condition).await,

@@ -226,7 +226,7 @@ impl Objects {
                 }
                 match self.cluster.write_above(&key, content.clone(), above).await {
                     Err(MovedMeanwhile(stamp)) => {
-                        Box::pin(self.finish_in_old_set(bucket, &key, Entry { stamp, content })).await
+                        Box::pin(self.finish_in_old_set(bucket, &key, Entry { stamp, content }, None)).await
                     }
                     Err(Late(write)) => Box::pin(self.finish_late(bucket, (&key, write), content, None)).await,
                     written => Ok(written?),
@@ -238,15 +238,29 @@ impl Objects {
 
     /// For a write that may lie in the old set, and so must not be sent to the new one as well. If no member's write is
     /// there yet, this one began before them all, and may end where it began.
-    pub(crate) async fn finish_in_old_set(&self, bucket: &Bucket, key: &Key, entry: Entry) -> Result<Written> {
+    pub(crate) async fn finish_in_old_set(
+        &self,
+        bucket: &Bucket,
+        key: &Key,
+        entry: Entry,
+        upload: Option<&Upload>,
+    ) -> Result<Written> {
         reached("write_ended_in_the_old_set");
+        self.require_unwritten_in_new_set(bucket, key, entry.stamp).await?;
+        match self.cluster.store_copy(key, entry.clone(), &[]).await {
+            Err(Late(write)) => Box::pin(self.finish_late(bucket, (key, write), entry.content, upload)).await,
+            stored => Ok(stored?),
+        }
+    }
+
+    pub(crate) async fn require_unwritten_in_new_set(&self, bucket: &Bucket, key: &Key, attempt: Stamp) -> Result<()> {
         let is_leaving = |newer: &Bucket| newer.overlay().is_some_and(|it| Some(it.other.prefix) == key.bucket());
         let newer = Some(self.record_that(bucket, is_leaving).await?).filter(is_leaving);
-        let newer = newer.ok_or(MovedMeanwhile(entry.stamp))?;
+        let newer = newer.ok_or(MovedMeanwhile(attempt))?;
         // A tombstone is purged there only once the old set is frozen, which then refuses the write.
         match self.cluster.read(&newer.current_place(key)).await?.entry {
-            None => Ok(self.cluster.store_copy(key, entry, &[]).await?),
-            Some(_) => Err(MovedMeanwhile(entry.stamp).into()),
+            None => Ok(()),
+            Some(_) => Err(MovedMeanwhile(attempt).into()),
         }
     }
 

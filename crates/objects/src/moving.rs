@@ -61,6 +61,18 @@ pub(crate) fn is_moving(name: &[u8], value: &bytes::Bytes) -> bool {
         && Bucket::from_value(value).is_ok_and(|it| it.exists() && it.moving.is_some())
 }
 
+impl Bucket {
+    /// How long its frozen shards may stay unequal: not at all at the first attempt.
+    fn time_for_repair(&self) -> Duration {
+        let is_retry = |moving: &Move| moving.stage == Stage::Freezing && self.state.step() > moving.first_step + 1;
+        if self.overlay().is_some_and(is_retry) && rule("freezing_waits_for_repair") {
+            REPAIR_TIME
+        } else {
+            Duration::ZERO
+        }
+    }
+}
+
 impl Objects {
     /// Begins to move a bucket, which goes on in the background.
     pub async fn move_bucket(self: &Arc<Self>, bucket: &Bucket, to: Destination) -> Result<Arc<Bucket>> {
@@ -204,14 +216,6 @@ impl Objects {
             }
             Stage::Freezing => {
                 sleep(GOSSIP_TIME).await;
-                // The replicas repair a frozen shard at once, and may have missed some of the latest swaps.
-                let until = Instant::now() + if bucket.has_failed_to_freeze() { REPAIR_TIME } else { Duration::ZERO };
-                let differ = |shards: Vec<Vec<u64>>| !shards.iter().all(|digests| is_final(digests));
-                while Instant::now() < until
-                    && self.digest_old_set(bucket, moving, EDITORS_LIMIT).await.is_ok_and(differ)
-                {
-                    sleep(REPAIR_TIME / 8).await;
-                }
                 self.freeze(bucket, moving, MOVERS_LIMIT).await?;
             }
             Stage::Copying => {
@@ -266,10 +270,17 @@ impl Objects {
         if digests.iter().any(Vec::is_empty) { Err(Error::ReplicaAway) } else { Ok(digests) }
     }
 
-    /// Edits wait while a set is frozen and not yet final, so it opens again at the first difficulty.
+    /// Edits and swaps wait while a set is frozen and not yet final, so it opens again at the first difficulty. But swaps
+    /// that are under way always leave its replicas unequal, so later attempts give those time to repair each other.
     async fn freeze(&self, bucket: &Bucket, moving: &Move, limit: Duration) -> Result<Bucket> {
-        if self.digest_old_set(bucket, moving, limit).await.is_ok_and(|shards| shards.iter().all(|it| is_final(it))) {
-            return self.enter(bucket, moving, Stage::Copying).await;
+        let until = Instant::now() + bucket.time_for_repair();
+        while let Ok(shards) = self.digest_old_set(bucket, moving, limit).await {
+            if shards.iter().all(|digests| is_final(digests)) {
+                return self.enter(bucket, moving, Stage::Copying).await;
+            } else if Instant::now() >= until {
+                break;
+            }
+            sleep(REPAIR_TIME / 16).await;
         }
         reached("old_set_reopened");
         self.reopen(self.enter(bucket, moving, Stage::Draining).await?).await
@@ -282,23 +293,19 @@ impl Objects {
         Ok(bucket)
     }
 
-    /// Swaps that are under way when the old set is frozen leave its replicas unequal. So once a first attempt has
-    /// failed, they pause for the next. Returns the record that has ended the pause, if there was one.
-    pub(crate) async fn pause_for_freezing(&self, bucket: &Bucket, place: &Key) -> Option<Bucket> {
-        let pauses = bucket.has_failed_to_freeze() && self.is_whole(&[place.partition]);
-        (pauses && rule("swaps_pause_for_freezing")).then_some(())?;
-        timeout(2 * GOSSIP_TIME + REPAIR_TIME, self.gossiped(bucket, |_| true)).await.ok()
-    }
-
     /// An edit has found the entry at `place` frozen. If the mover does not take the next step soon, it does.
     pub(crate) async fn end_freezing(&self, bucket: &Bucket, place: &Key) -> Result<Bucket> {
         reached("edit_met_a_frozen_set");
         let has_stepped = |newer: &Bucket| newer.overlay().is_none_or(|it| it.stage != Stage::Freezing);
-        let is_able = self.is_whole(&[place.partition]);
-        if let Ok(newer) =
-            timeout(if is_able { MOVERS_HEAD_START } else { Duration::ZERO }, self.gossiped(bucket, has_stepped)).await
-        {
-            return Ok(newer);
+        let until = Instant::now() + MOVERS_HEAD_START + self.latest(bucket).time_for_repair();
+        loop {
+            let is_able = self.is_whole(&[place.partition]) && Instant::now() < until;
+            let patience = if is_able { MOVERS_HEAD_START } else { Duration::ZERO };
+            match timeout(patience, self.gossiped(bucket, has_stepped)).await {
+                Ok(newer) => return Ok(newer),
+                Err(_) if is_able => {}
+                Err(_) => break,
+            }
         }
         let bucket = self.current(bucket).await?;
         let Some(moving) = bucket.overlay().filter(|_| !bucket.has_frozen(place)) else { return Ok(bucket) };

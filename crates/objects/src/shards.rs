@@ -86,12 +86,6 @@ impl Bucket {
         [&self.shards].into_iter().chain(unfrozen).all(|set| key.bucket() != Some(set.prefix))
     }
 
-    /// Whether its old set is being frozen, and not for the first time.
-    pub(crate) fn has_failed_to_freeze(&self) -> bool {
-        self.overlay()
-            .is_some_and(|moving| moving.stage == Stage::Freezing && self.state.step() > moving.first_step + 1)
-    }
-
     /// Two records of a bucket send requests to the same places if they agree in this.
     pub(crate) fn route(&self) -> (BucketId, bool) {
         (self.shards.prefix, self.overlay().is_some())

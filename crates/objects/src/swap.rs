@@ -27,6 +27,9 @@ use crate::{Bucket, Error, Objects, Result, deletion::Shows, entries::Signs};
 /// How long a swap waits for those of the same key through this gateway.
 const QUEUE_TIMEOUT: Duration = Duration::from_secs(10);
 
+/// A plain write goes before its conditional rivals, who wait for a ballot that is this far ahead: two of the longest trips.
+const LATE_WRITES_LEAD: Duration = Duration::from_millis(800);
+
 /// What keeps the blocks that new content names.
 #[derive(Clone, Copy)]
 pub(crate) enum Claims<'a> {
@@ -99,6 +102,7 @@ impl Objects {
         let shard = if stamp.is_tentative() { ShardIs::Current } else { ShardIs::Owner };
         let mut swap =
             Swap { attempts: vec![stamp], shard, is_blind: has_passed_a_quorum, ..Swap::new(content, &|_| true) };
+        swap.least = Watermark::at((self.now() + LATE_WRITES_LEAD).micros());
         match self.swap_anywhere(bucket, place, &mut swap, upload).await? {
             Ended { swapped: Swapped::Made(stamp), seal, .. } => Ok(Written { stamp, seal }),
             _ => Err(Error::Contended),
@@ -136,7 +140,10 @@ impl Objects {
                         return Err(MovedMeanwhile(attempt).into());
                     }
                 }
-                (Err(Moved), ShardIs::Current, Some(attempt)) => return Err(MovedMeanwhile(attempt).into()),
+                (Err(Moved), ShardIs::Current, Some(attempt)) => {
+                    self.require_unwritten_in_new_set(&bucket, &place, attempt).await?;
+                    swap.shard = ShardIs::Owner;
+                }
                 (Err(Moved), ShardIs::Current, None) => bucket = self.record_after_move(&bucket).await?,
                 (Err(Moved), ShardIs::Owner, _) => {
                     bucket = Box::pin(self.end_freezing(&bucket, &place)).await?;
@@ -174,10 +181,7 @@ impl Objects {
                 continue;
             }
             if found.entry.is_none() && rule("swap_looks_under_the_new_set") {
-                if let Some(newer) = self.pause_for_freezing(bucket, &old).await {
-                    *bucket = newer;
-                    continue;
-                } else if !bucket.has_frozen(&old) {
+                if !bucket.has_frozen(&old) {
                     reached("swap_in_the_old_set");
                     return Ok((old, ShardIs::Owner));
                 }

@@ -4,7 +4,7 @@
 //! the replicas differ, the winner is **written back** until a quorum holds it, so that no later read returns anything
 //! older.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use cobble_model::{
     Entry, Key, NodeId, Stamp, Watermark,
@@ -14,6 +14,7 @@ use cobble_model::{
 };
 use cobble_peers::{Error, Result};
 use futures::channel::mpsc;
+use tokio::time::sleep;
 
 use super::{
     Votes,
@@ -29,6 +30,7 @@ use crate::{
 /// How often a read starts again. It does so only after an event that cannot keep happening: a purge between two
 /// replies, or a tentative entry, which takes two attempts and of which a quiet key has up to three at once.
 const MAX_ATTEMPTS: usize = 10;
+const PAUSE_BETWEEN_READS: Duration = Duration::from_millis(50);
 
 #[derive(Debug, Default)]
 pub struct Found {
@@ -92,13 +94,31 @@ impl<'a> Reader<'a> {
                 Ok(None) => {}
                 // Usually a swap is under way, which settling would disturb.
                 Err(Error::Undecided) if self.attempt == 0 => {}
-                Err(Error::Undecided) => return Ok(Box::pin(self.table.settle(self.key, Vec::new())).await?.1),
+                Err(Error::Undecided) => return Box::pin(self.settle_or_read_on()).await,
                 Ok(Some(found)) => return Ok(found),
                 Err(error) => return Err(error),
             }
             self.attempt += 1;
         }
         Err(Error::NoQuorum { unreachable: Vec::new() })
+    }
+
+    /// Settling has to wait its turn among the swaps, any of which may leave the key readable before then.
+    async fn settle_or_read_on(mut self) -> Result<Found> {
+        let (table, key) = (self.table, self.key);
+        let read_on = async {
+            loop {
+                sleep(PAUSE_BETWEEN_READS).await;
+                if let Ok(Some(found)) = self.try_once().await {
+                    return found;
+                }
+            }
+        };
+        tokio::select! {
+            biased;
+            settled = table.settle(key, Vec::new()) => Ok(settled?.1),
+            found = read_on => Ok(found),
+        }
     }
 
     /// `None`, here and below, calls for another attempt.

@@ -246,6 +246,7 @@ impl<C> SwapProposer<'_, '_, C> {
             Fate::Made(stamp) => Some(Swapped::Made(stamp)),
             Fate::Unknown => {
                 reached("fate_of_a_swap_is_unknown");
+                tracing::debug!(attempts = ?self.swap.attempts, ?base.lineage, "a swap cannot tell what became of it");
                 Some(Swapped::Unknown)
             }
             Fate::NotMade if !rule("swap_tests_its_base") => None,
@@ -271,13 +272,11 @@ impl<C: Fn(u64) -> F + Send + Sync, F: Future<Output = Result<()>> + Send> Decis
 
     async fn prepare(&mut self, Ballot { round: time, .. }: Ballot) -> Phase<Proposed, Self> {
         let (table, key, is_final) = (self.table, self.key, self.swap.shard == ShardIs::Final);
-        let is_retry = !self.swap.attempts.is_empty();
         let ask = |ballot, want_content| {
             table.gather(key.partition, Fanout::All, move || PrepareSwap {
                 name: key.name.clone(),
                 ballot,
                 want_content,
-                is_retry,
             })
         };
         let votes = ask((!is_final).then_some(time), self.wants_body).await?;

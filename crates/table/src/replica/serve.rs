@@ -70,7 +70,7 @@ impl Table {
 
     /// A promise counts as an announcement, so that a write which begins now is stamped above that swap.
     pub(super) fn asked(&self, held: Option<&Head>, seal: u64, promised: Promised, state: &PartitionState) -> Asked {
-        let is_pending = promised.is_above(held.map(|held| held.stamp)) && rule("first_trip_reports_the_promise");
+        let is_pending = promised.is_above(held.map(|held| held.stamp));
         Asked {
             held: held.map(|held| held.stamp),
             announced: state.watermarks.announced.time.max(if is_pending { promised.time } else { 0 }),

@@ -35,8 +35,6 @@ pub(crate) struct PrepareSwap {
     /// The ballot's time.
     pub ballot: Option<u64>,
     pub want_content: bool,
-    /// Whether the proposer has made attempts, whose fate it must find out.
-    pub is_retry: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -58,13 +56,6 @@ pub(crate) struct Prepared {
 impl QuorumRequest for PrepareSwap {
     const ID: u8 = 42;
     type Answer = Prepared;
-
-    /// A write-back brings a swap without its lineage, which a replica that is still to answer may have.
-    fn calls_for_every_answer(&self, Prepared { holding, lineage, .. }: &Prepared) -> bool {
-        let is_explained = |stamp| lineage.as_ref().is_some_and(|(lineage, _)| lineage.leads_to(stamp));
-        self.is_retry
-            && matches!(*holding, Holding::Version(held) if held.stamp.is_swapped() && !is_explained(held.stamp))
-    }
 }
 
 /// A swap's second trip. The vote says that this entry is synced, or a plain write that follows it.
@@ -126,7 +117,7 @@ fn side_keys(key: &Key) -> Result<(Key, Key), Refusal> {
 async fn prepare(
     table: Arc<Table>,
     from: NodeId,
-    At(partition_epoch, PrepareSwap { name, ballot, want_content, .. }): At<PrepareSwap>,
+    At(partition_epoch, PrepareSwap { name, ballot, want_content }): At<PrepareSwap>,
 ) -> Result<Voted<Prepared>, Refusal> {
     let (key, node) = (partition_epoch.key(name), table.clone());
     let (promise, lineage) = side_keys(&key)?;
