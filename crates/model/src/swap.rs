@@ -168,10 +168,10 @@ impl Lineage {
         let is_overwritten =
             |first: &&Stamp| self.versions.iter().any(|version| version > *first && version.is_plain());
         match attempts.first().filter(is_overwritten) {
+            Some(&first) if is_blind => Fate::Made(first),
             _ if attempts.iter().all(|&attempt| self.covers(attempt)) || !rule("lineage_must_reach_back") => {
                 Fate::NotMade
             }
-            Some(&first) if is_blind => Fate::Made(first),
             _ => Fate::Unknown,
         }
     }

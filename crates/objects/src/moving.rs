@@ -29,8 +29,8 @@ use crate::{
 const GOSSIP_TIME: Duration = Duration::from_secs(2);
 /// Lets the writes end that began in the old set. One that takes longer fails.
 const DRAIN_TIME: Duration = Duration::from_secs(10);
-/// Lets frozen replicas pull a few entries from each other.
-const REPAIR_TIME: Duration = Duration::from_secs(3);
+/// Lets frozen replicas pull a few entries from each other, which takes about a dozen trips.
+const REPAIR_TIME: Duration = Duration::from_secs(8);
 /// How long a step that needs every replica waits for an answer.
 const MOVERS_LIMIT: Duration = Duration::from_secs(20);
 /// The same where a member's edit is waiting.
@@ -280,7 +280,7 @@ impl Objects {
             } else if Instant::now() >= until {
                 break;
             }
-            sleep(REPAIR_TIME / 16).await;
+            sleep(REPAIR_TIME / 40).await;
         }
         reached("old_set_reopened");
         self.reopen(self.enter(bucket, moving, Stage::Draining).await?).await
