@@ -110,7 +110,7 @@ The scenarios are in `swaps.rs` and `swaps_in_moves.rs`, and the model is `swaps
 | A promise survives its disk | - | `a_promise_outlives_a_disk_that_is_emptied_or_rolled_back`, and the model |
 | In a move, a swap finds the entry | `swap_looks_under_the_new_set`, `swap_heeds_the_move`, `swap_heeds_the_clearing` | `a_creator_finds_the_object_in_the_old_shards`, and two more in `swaps_in_moves.rs` |
 | A frozen shard is still read, and tells who won | `final_shard_heeds_no_promise`, `swap_stays_with_its_attempts` | `a_swap_that_is_late_when_its_shard_freezes_is_read_listed_and_acknowledged` |
-| Swaps do not hold up a move | `freezing_waits_for_repair`, `frozen_shard_is_repaired_at_once` | `a_bucket_moves_under_fifty_creations_a_second` |
+| Swaps do not hold up a move | `freezing_waits_for_repair`, `swap_in_a_move_reaches_every_replica` | `a_bucket_moves_under_fifty_creations_a_second` |
 
 ## Blocks
 

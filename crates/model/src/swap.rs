@@ -126,7 +126,7 @@ impl Lineage {
         accepted: Option<&Self>,
     ) -> Self {
         let last = base.unwrap_or(resolved.last_stamp());
-        let own = kept.find(|lineage| is_or_was_edited_from(last, lineage.last) && base.is_some());
+        let own = kept.find(|lineage| lineage.leads_to(last) && base.is_some());
         match (own, accepted.filter(|earlier| earlier.last < last)) {
             (Some(lineage), _) if lineage.last == last => lineage.clone(),
             (Some(lineage), _) => lineage.then(last),
@@ -137,6 +137,11 @@ impl Lineage {
             }
             (None, None) => Self { versions: vec![last], last, gaps: Vec::new() },
         }
+    }
+
+    /// Whether it is that of this version, or of one that this was edited from.
+    pub fn leads_to(&self, version: Stamp) -> bool {
+        is_or_was_edited_from(version, self.last)
     }
 
     /// The same, once the last entry has been settled under this stamp.

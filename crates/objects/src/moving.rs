@@ -29,8 +29,8 @@ use crate::{
 const GOSSIP_TIME: Duration = Duration::from_secs(2);
 /// Lets the writes end that began in the old set. One that takes longer fails.
 const DRAIN_TIME: Duration = Duration::from_secs(10);
-/// Lets frozen replicas pull a few entries from each other, which takes about a dozen trips.
-const REPAIR_TIME: Duration = Duration::from_secs(8);
+/// Lets frozen replicas pull the last swaps from each other.
+const REPAIR_TIME: Duration = Duration::from_millis(700);
 /// How long a step that needs every replica waits for an answer.
 const MOVERS_LIMIT: Duration = Duration::from_secs(20);
 /// The same where a member's edit is waiting.
@@ -59,18 +59,6 @@ pub struct Destination {
 pub(crate) fn is_moving(name: &[u8], value: &bytes::Bytes) -> bool {
     name.starts_with(Bucket::PREFIX.as_bytes())
         && Bucket::from_value(value).is_ok_and(|it| it.exists() && it.moving.is_some())
-}
-
-impl Bucket {
-    /// How long its frozen shards may stay unequal: not at all at the first attempt.
-    fn time_for_repair(&self) -> Duration {
-        let is_retry = |moving: &Move| moving.stage == Stage::Freezing && self.state.step() > moving.first_step + 1;
-        if self.overlay().is_some_and(is_retry) && rule("freezing_waits_for_repair") {
-            REPAIR_TIME
-        } else {
-            Duration::ZERO
-        }
-    }
 }
 
 impl Objects {
@@ -271,16 +259,16 @@ impl Objects {
     }
 
     /// Edits and swaps wait while a set is frozen and not yet final, so it opens again at the first difficulty. But swaps
-    /// that are under way always leave its replicas unequal, so later attempts give those time to repair each other.
+    /// that are under way always leave its replicas unequal, so those get a moment to catch up.
     async fn freeze(&self, bucket: &Bucket, moving: &Move, limit: Duration) -> Result<Bucket> {
-        let until = Instant::now() + bucket.time_for_repair();
+        let until = Instant::now() + if rule("freezing_waits_for_repair") { REPAIR_TIME } else { Duration::ZERO };
         while let Ok(shards) = self.digest_old_set(bucket, moving, limit).await {
             if shards.iter().all(|digests| is_final(digests)) {
                 return self.enter(bucket, moving, Stage::Copying).await;
             } else if Instant::now() >= until {
                 break;
             }
-            sleep(REPAIR_TIME / 40).await;
+            sleep(REPAIR_TIME / 8).await;
         }
         reached("old_set_reopened");
         self.reopen(self.enter(bucket, moving, Stage::Draining).await?).await
@@ -297,15 +285,11 @@ impl Objects {
     pub(crate) async fn end_freezing(&self, bucket: &Bucket, place: &Key) -> Result<Bucket> {
         reached("edit_met_a_frozen_set");
         let has_stepped = |newer: &Bucket| newer.overlay().is_none_or(|it| it.stage != Stage::Freezing);
-        let until = Instant::now() + MOVERS_HEAD_START + self.latest(bucket).time_for_repair();
-        loop {
-            let is_able = self.is_whole(&[place.partition]) && Instant::now() < until;
-            let patience = if is_able { MOVERS_HEAD_START } else { Duration::ZERO };
-            match timeout(patience, self.gossiped(bucket, has_stepped)).await {
-                Ok(newer) => return Ok(newer),
-                Err(_) if is_able => {}
-                Err(_) => break,
-            }
+        let is_able = self.is_whole(&[place.partition]);
+        if let Ok(newer) =
+            timeout(if is_able { MOVERS_HEAD_START } else { Duration::ZERO }, self.gossiped(bucket, has_stepped)).await
+        {
+            return Ok(newer);
         }
         let bucket = self.current(bucket).await?;
         let Some(moving) = bucket.overlay().filter(|_| !bucket.has_frozen(place)) else { return Ok(bucket) };

@@ -4,13 +4,13 @@
 //! Invariant: a swap takes effect at most once, directly after a version that passed its test. It is said to be refused
 //! only if none of its attempts has taken effect or ever will.
 
-use std::{future::ready, sync::Arc};
+use std::{future::ready, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use cobble_model::{
-    Ballot, Content, Entry, Key, Stamp, UploadId, Watermark,
+    Ballot, Content, Entry, Key, NodeId, Stamp, UploadId, Watermark,
     mutation::{reached, rule},
-    shard_move::{refuses_plain_writes, refuses_writes, turns_writes_away},
+    shard_move::{Access, refuses_plain_writes, refuses_writes, turns_writes_away},
     swap::{Base, Fate, Lineage},
     verdict::{Holding, Verdict, Version, verdict},
 };
@@ -18,15 +18,22 @@ use cobble_peers::{
     Error, Result,
     paxos::{Decision, Phase, Stop},
 };
+use futures::{FutureExt, future::join_all};
+use tokio::time::timeout;
 
 use super::{Found, Votes, compare_and_set::HEAD_START, quorum::Fanout};
 use crate::{
     Table,
     replica::{
-        calls::FAR_AHEAD,
-        swap::{AcceptSwap, PrepareSwap, Prepared},
+        calls::{At, FAR_AHEAD},
+        swap::{AcceptSwap, PrepareSwap, Prepared, PullSwap},
     },
 };
+
+/// In microseconds.
+const LONGEST_REQUEST: u64 = 30_000_000;
+/// How long a proposer waits for a lineage beyond two round trips.
+const LEEWAY: Duration = Duration::from_millis(100);
 
 /// A condition on the stamp and head of a key's live entry. It may be asked several times. Settling changes the stamp.
 pub type Test<'a> = &'a (dyn Fn(Option<(Stamp, &Bytes)>) -> bool + Sync);
@@ -254,6 +261,36 @@ impl<C> SwapProposer<'_, '_, C> {
         }
     }
 
+    /// A write-back brings a swap without its lineage, which a replica outside the quorum may then have. It matters only
+    /// to requests that are still under way.
+    async fn missing_lineage(&self, votes: &Votes<Prepared>, base: &Survey) -> Option<Lineage> {
+        let (peers, stamp) = (&self.table.peers, base.version?.stamp);
+        let is_recent = peers.now().micros().saturating_sub(stamp.time) < LONGEST_REQUEST;
+        let explains = |answer: &Prepared| answer.lineage.as_ref().is_some_and(|(lineage, _)| lineage.leads_to(stamp));
+        (stamp.is_swapped() && is_recent && !votes.answers().any(explains)).then_some(())?;
+        let look =
+            At(votes.partition_epoch(), PrepareSwap { name: self.key.name.clone(), ballot: None, want_content: false });
+        let is_left = |node: &NodeId| votes.votes.iter().all(|vote| vote.node != *node) && !peers.is_away(*node);
+        let ask = |node| timeout(peers.health.round_trip(node) * 2 + LEEWAY, peers.call(node, &look));
+        let answers = join_all(votes.placement().voters().filter(is_left).map(ask)).await;
+        let (lineage, _) = answers.into_iter().flatten().flatten().map(|voted| voted.answer).find(explains)?.lineage?;
+        Some(Lineage::of(Some(stamp), base.resolved, [lineage].iter(), None))
+    }
+
+    /// A move waits for all three replicas of an old shard to be equal, and cannot wait for repair. So each that may lack
+    /// this swap pulls it from one that may have it.
+    fn spread(&self, stamp: Stamp, accepted: &Votes<u64>) {
+        let (peers, partition_epoch) = (&self.table.peers, accepted.partition_epoch());
+        let sure = accepted.votes.first().map(|vote| vote.node);
+        let may_lack = |node: &NodeId| accepted.votes.iter().all(|vote| vote.node != *node) && !peers.is_away(*node);
+        for to in accepted.placement().voters().filter(may_lack) {
+            for holder in accepted.placement().voters().filter(|&it| it != to && sure.is_none_or(|sure| sure == it)) {
+                let pull = PullSwap { partition_epoch, name: self.key.name.clone(), stamp, holder };
+                peers.straggle(peers.call(to, &pull).map(drop));
+            }
+        }
+    }
+
     /// The base under the ballot's time, which buries whatever lower ballots may have left anywhere.
     fn restamped(&self, base: &Survey, time: u64) -> Option<Entry> {
         let Some((stamp, head)) = base.live() else {
@@ -281,6 +318,9 @@ impl<C: Fn(u64) -> F + Send + Sync, F: Future<Output = Result<()>> + Send> Decis
         };
         let votes = ask((!is_final).then_some(time), self.wants_body).await?;
         let mut base = Survey::of(&votes).ok_or_else(|| self.outbid(&votes))?;
+        if let Some(lineage) = self.missing_lineage(&votes, &base).await {
+            base.lineage = lineage;
+        }
         if self.swap.shard == ShardIs::Current {
             if turns_writes_away(base.seal) && rule("swap_heeds_the_move") {
                 return Err(Error::Moved.into());
@@ -332,8 +372,13 @@ impl<C: Fn(u64) -> F + Send + Sync, F: Future<Output = Result<()>> + Send> Decis
             lineage: lineage.clone(),
             needs_room,
         };
-        match self.table.gather(self.key.partition, Fanout::All, accept).await {
-            Ok(seals) => self.found.seal = seals.answers().copied().fold(base.seal, u64::max),
+        let mut seals = self.table.no_votes(self.key.partition)?;
+        let accepted = self.table.complete_quorum(&mut seals, Fanout::All, &[], |_| accept()).await;
+        if Access::of(base.seal) != Access::Open && rule("swap_in_a_move_reaches_every_replica") {
+            self.spread(entry.stamp, &seals);
+        }
+        match accepted {
+            Ok(()) => self.found.seal = seals.answers().copied().fold(base.seal, u64::max),
             // The next prepare shows why.
             Err(Error::Undecided | Error::Expired) => return Err(Stop::Outbid(ballot)),
             Err(error) => return Err(error.into()),

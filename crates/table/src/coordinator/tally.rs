@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use cobble_model::{BucketId, Key, Kind, NodeId, PartitionId, shard_move::Access};
+use cobble_model::{BucketId, Key, Kind, NodeId, PartitionId};
 use cobble_peers::{
     Result,
     rpc::{Refusal, Router},
@@ -53,9 +53,6 @@ async fn count(
         let tallies = try_join_all(kinds.map(|kind| replica.tally((partition_epoch.partition, kind, bucket)))).await?;
         let seal =
             rows::get(&*replica.store, rows::head_key(seal), rows::HEAD).await?.map_or(0, |seal| seal.stamp.time);
-        if Access::of(seal) == Access::Frozen && !replica.awaited.lock().contains(&partition_epoch.partition) {
-            replica.awaited.lock().push(partition_epoch.partition);
-        }
         Ok(Counted { digest: tallies.iter().copied().sum::<Tally>().digest, tallies, seal })
     };
     table.vote_reading(gateway, partition_epoch, |_| look()).await

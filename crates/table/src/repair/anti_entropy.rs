@@ -213,12 +213,9 @@ pub(crate) async fn run(table: Arc<Table>) {
 }
 
 fn start_due_sessions(table: &Arc<Table>, batches: u64, is_calm: bool) {
-    let (now, awaited) = (Instant::now(), std::mem::take(&mut *table.replica.awaited.lock()));
+    let now = Instant::now();
     let mut peers = table.repair.anti_entropy.peers.lock();
     for (&id, peer) in peers.iter_mut() {
-        if awaited.iter().any(|partition| peer.shared.contains(partition)) && rule("frozen_shard_is_repaired_at_once") {
-            (peer.owed, peer.not_before) = (true, now);
-        }
         let is_up = table.peers.is_up(id);
         peer.may_have_gaps |= !is_up;
         if peer.was_up && !is_up && rule("follow_up_an_outage") {

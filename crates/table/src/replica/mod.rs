@@ -65,8 +65,6 @@ pub struct Replica {
     jobs: mpsc::Sender<writer::Job>,
     fast_write_states: fast_write::FastWriteStates,
     relayed: relay::Bodies,
-    /// The partitions in which a move is waiting for the replicas to become equal.
-    pub(crate) awaited: Mutex<Vec<PartitionId>>,
 }
 
 impl Replica {
@@ -105,7 +103,6 @@ impl Replica {
             position,
             state,
             jobs,
-            awaited: Mutex::default(),
             fast_write_states: fast_write::FastWriteStates::default(),
             relayed: Default::default(),
         })

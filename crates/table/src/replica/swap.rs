@@ -11,15 +11,15 @@ use cobble_model::{
     swap::{Base, InTime, Lineage, Promised},
     verdict::Holding,
 };
-use cobble_peers::rpc::{Refusal, Router};
+use cobble_peers::rpc::{Call, Refusal, Router};
 use serde::{Deserialize, Serialize};
 
 use super::{
     SyncPriority, Txn,
-    calls::{At, QuorumRequest, Voted},
+    calls::{At, PartitionEpoch, QuorumRequest, Voted},
     room,
     rows::{self, Head},
-    serve::{is_frozen, seal_of},
+    serve::{fetch, is_frozen, seal_of},
 };
 use crate::Table;
 
@@ -79,9 +79,30 @@ impl QuorumRequest for AcceptSwap {
     }
 }
 
+/// Has a replica pull the entry from another, unless it holds that swap or something later. Even a frozen one does.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct PullSwap {
+    pub partition_epoch: PartitionEpoch,
+    pub name: Bytes,
+    pub stamp: Stamp,
+    pub holder: NodeId,
+}
+
+impl Call for PullSwap {
+    const ID: u8 = 44;
+    type Reply = ();
+}
+
 pub(super) fn routes(router: &mut Router<Table>) {
     router.on(prepare);
     router.on(accept);
+    router.on(|table, _, PullSwap { partition_epoch, name, stamp, holder }| async move {
+        let key = partition_epoch.key(name);
+        if rows::heads(&*table.replica.store, [&key]).await?.pop().flatten().is_none_or(|held| held.stamp < stamp) {
+            fetch(&table, holder, partition_epoch, &key).await;
+        }
+        Ok(())
+    });
 }
 
 /// What the row of a promise means to the replica `own`. One that does not decode vouches for nothing.

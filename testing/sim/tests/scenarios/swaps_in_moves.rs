@@ -138,7 +138,7 @@ fn a_swap_that_stalled_until_the_old_shards_were_cleared_starts_again_in_the_new
 
 #[test]
 fn a_bucket_moves_under_fifty_creations_a_second() {
-    for rule in ["freezing_waits_for_repair", "frozen_shard_is_repaired_at_once"] {
+    for rule in ["freezing_waits_for_repair", "swap_in_a_move_reaches_every_replica"] {
         needs_rule(rule, || {
             scene(Setup::default(), async |s| {
                 reach(s, Stage::Preparing).await;
