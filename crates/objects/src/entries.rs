@@ -221,10 +221,11 @@ impl Objects {
             let (content, above, expects_seal) =
                 (content.clone(), latest.least_stamp(), self.expects_seal(latest, &key));
             async move {
-                if expects_seal {
-                    return Ok(Box::pin(self.cluster.write_in_two_trips(&key, content)).await?);
-                }
-                match self.cluster.write_above(&key, content.clone(), above).await {
+                let written = match expects_seal {
+                    true => Box::pin(self.cluster.write_in_two_trips(&key, content.clone())).await,
+                    false => self.cluster.write_above(&key, content.clone(), above).await,
+                };
+                match written {
                     Err(MovedMeanwhile(stamp)) => {
                         Box::pin(self.finish_in_old_set(bucket, &key, Entry { stamp, content }, None)).await
                     }

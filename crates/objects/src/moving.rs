@@ -261,11 +261,12 @@ impl Objects {
     /// Edits and swaps wait while a set is frozen and not yet final, so it opens again at the first difficulty. But swaps
     /// that are under way always leave its replicas unequal, so those get a moment to catch up.
     async fn freeze(&self, bucket: &Bucket, moving: &Move, limit: Duration) -> Result<Bucket> {
-        let until = Instant::now() + if rule("freezing_waits_for_repair") { REPAIR_TIME } else { Duration::ZERO };
+        let (patience, mut unequal_since) =
+            (if rule("freezing_waits_for_repair") { REPAIR_TIME } else { Duration::ZERO }, None);
         while let Ok(shards) = self.digest_old_set(bucket, moving, limit).await {
             if shards.iter().all(|digests| is_final(digests)) {
                 return self.enter(bucket, moving, Stage::Copying).await;
-            } else if Instant::now() >= until {
+            } else if unequal_since.get_or_insert_with(Instant::now).elapsed() >= patience {
                 break;
             }
             sleep(REPAIR_TIME / 8).await;
@@ -291,6 +292,13 @@ impl Objects {
         {
             return Ok(newer);
         }
+        // One request in each gateway is enough, and a crowd at the register would hold up the step.
+        let queue = self.queues.of(&Key::new(PartitionId(0), Kind::SEAL, &[&bucket.id.0]));
+        let _turn = tokio::select! {
+            biased;
+            newer = self.gossiped(bucket, has_stepped) => return Ok(newer),
+            turn = queue.lock() => turn,
+        };
         let bucket = self.current(bucket).await?;
         let Some(moving) = bucket.overlay().filter(|_| !bucket.has_frozen(place)) else { return Ok(bucket) };
         match (moving.stage, bucket.state) {
