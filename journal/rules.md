@@ -315,6 +315,7 @@ The scenarios are in `versions/`. The model is `versions.rs` in `testing/proofs`
 | No site starves | `oldest_request_takes_the_next_step` | `a_far_writer_gets_its_turn_beside_a_near_one_that_never_stops` |
 | No plain write replaces a version | `fenced_shard_refuses_plain_writes` | `a_gateway_that_has_not_heard_of_versioning_keeps_versions`, `a_plain_write_that_stalled_before_versioning_replaces_no_version` |
 | | `fence_follows_the_bucket` | `a_gateway_that_has_heard_neither_of_versioning_nor_of_a_move_keeps_versions` |
+| | `learner_takes_the_fence` | `a_new_replica_that_has_pulled_nothing_yet_takes_no_plain_write` |
 | | `versions_pass_all_plain_writes` | `a_failed_plain_write_on_one_replica_replaces_no_version` |
 | | `fence_needs_all_three` | `versioning_begins_only_with_all_three_replicas_and_then_needs_two` |
 | A change of the setting holds at once | `change_of_versioning_seals_the_shards`, `writer_heeds_a_change_of_versioning` | `a_gateway_that_has_not_heard_of_the_end_of_a_suspension_keeps_the_null_version` |

@@ -63,6 +63,8 @@ So the first change of versioning raises a **fence**. All three replicas of each
 tell the latest stamp that they hold. Every version is stamped above that. A gateway that meets the seal fetches the bucket's record, and swaps. Each change
 then seals a quorum with its step's number before it answers, and a write reads the head, and so the seal, before it decides. A head that has a history keeps it whatever the writer's record says.
 
+A learner takes these seals before it votes, as it takes those of a move.
+
 The price: the first change needs every replica of the bucket.
 
 ## The options
@@ -84,4 +86,8 @@ The price: the first change needs every replica of the bucket.
 - Losers backed off, as edits do. A step takes four trips and the winner's next request begins at once, so four writers starved each other for over 20 s. Now a request
   that has lost sets its ballots in the future, by its age, as Paxos proposers here already do among themselves.
 - A gateway that had not heard of versioning tested its condition on a delete marker as if that were an object.
+- I took it that a learner counts only once it has joined. One random run in 600 lost a version: a gateway that had not heard of versioning was itself a learner, and took its own plain write.
+  My first cure had the learner ask before each shard's first write, and a scenario that allows such a write one trip failed.
+- The latest stamp in a partition included the fence's own seal, so the first versions were stamped in the year 75,000, and their blocks were never freed.
+- A page that ended at the null version was resumed by the id `null`, and began the key again if that version had gone. One run in 3,000 found it.
 - The model had no end: a PUT's renewal and the deletion of a last version can undo each other for ever. In the product, age settles that too.

@@ -31,9 +31,10 @@ def configure(cluster, node, suite, path):
     config.read(suite / "s3tests.conf.SAMPLE")
     config["DEFAULT"].update(host=node.host, port=str(node.s3_port))
     for user in USERS:
-        key = cluster.new_key(user)
+        name = f"{user} {path.stem}"
+        key = cluster.new_key(name)
         ids = {"access_key": key["access_key_id"], "user_id": key["access_key_id"]}
-        config[user].update(ids, secret_key=key["secret_access_key"], display_name=key["account"])
+        config[user].update(ids, secret_key=key["secret_access_key"], display_name=name)
     with open(path, "w") as file:
         config.write(file)
 
@@ -47,7 +48,7 @@ def run_suite(cluster, arguments, worker, *options):
 
 def collected(cluster, arguments):
     options = ["--collect-only", "-q", "-k", arguments.k or "", "test_s3.py", "test_headers.py"]
-    lines = run_suite(cluster, arguments, 0, *options).splitlines()
+    lines = run_suite(cluster, arguments, WORKERS, *options).splitlines()
     return [line.removeprefix("s3tests/functional/") for line in lines if "::" in line]
 
 

@@ -162,7 +162,7 @@ impl Objects {
             }
             has_more = true;
         }
-        Ok(Some(page_of(items, has_more, bucket)))
+        Ok(Some(page_of(items, has_more)))
     }
 }
 
@@ -191,11 +191,9 @@ async fn first_promoted(
     }
 }
 
-fn page_of(items: Vec<Item>, has_more: bool, bucket: &Bucket) -> VersionPage {
+fn page_of(items: Vec<Item>, has_more: bool) -> VersionPage {
     let next_version = match items.last().filter(|_| has_more) {
-        Some(Item::Version(_, last)) if last.number == Number::default() && bucket.versioning().is_none() => {
-            Some(VersionId::Null)
-        }
+        Some(Item::Version(_, last)) if last.is_current && last.number == Number::default() => Some(VersionId::Null),
         Some(Item::Version(_, last)) => Some(VersionId::Numbered(last.number)),
         _ => None,
     };

@@ -71,7 +71,7 @@ struct Join {
     /// The peers that can be sources, with what each said.
     sources: Vec<(NodeId, ReplicaStatus)>,
     forgot: bool,
-    /// Those of the shards that buckets have left, for a learner to take before it votes.
+    /// Those of the shards that buckets have left or fenced, for a learner to take before it votes.
     seals: Vec<(Key, Entry)>,
     /// Of the sources that have been pulled so far: their watermarks, their damage, and what none of them held.
     watermarks: Watermarks,
@@ -264,7 +264,7 @@ async fn enquire(table: &Arc<Table>, candidates: Vec<NodeId>, partition_epochs: 
     partition_epochs.iter().zip(sources).map(join).collect()
 }
 
-/// A shard that all three old replicas have frozen must never take another write. So one source's seals
+/// A shard that all three old replicas have frozen or fenced must never take another such write. So one source's seals
 /// are enough.
 async fn with_seals(table: &Arc<Table>, mut join: Join) -> Option<Join> {
     let (partition_epoch, state) = (join.partition_epoch, table.replica.state());

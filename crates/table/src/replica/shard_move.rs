@@ -2,7 +2,11 @@
 
 use bytes::Bytes;
 use cobble_host::DiskError;
-use cobble_model::{BucketId, Kind, PartitionId, mutation::rule, shard_move::Access};
+use cobble_model::{
+    BucketId, Kind, PartitionId,
+    mutation::rule,
+    shard_move::{Access, SWAPS_ONLY},
+};
 
 use super::{Replica, rows};
 
@@ -33,9 +37,10 @@ impl Replica {
         !self.holds(partition).await.is_ok_and(|holds| holds.is_empty()) && rule("move_holds_the_closed_watermark")
     }
 
-    /// Whether some bucket has left, or is leaving, a shard in this partition.
+    /// Whether some bucket has left, or is leaving, a shard in this partition, or has fenced one against plain writes.
     pub(crate) async fn has_left_shards(&self, partition: PartitionId) -> bool {
         let seals = self.heads_of(partition, Kind::SEAL).await.unwrap_or_default();
-        seals.iter().any(|(_, seal)| Access::of(seal.stamp.time) != Access::Open)
+        let is_fence = |seal| seal & SWAPS_ONLY != 0 && rule("learner_takes_the_fence");
+        seals.iter().any(|(_, seal)| Access::of(seal.stamp.time) != Access::Open || is_fence(seal.stamp.time))
     }
 }

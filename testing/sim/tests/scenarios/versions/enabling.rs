@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use cobble_cluster::Tuning;
 use cobble_model::{Entry, Format, Key, Kind, NodeId, PartitionId, Stamp};
-use cobble_objects::{Condition, Error, VersionId, Versioning};
+use cobble_objects::{Condition, Error, ListRequest, VersionId, Versioning};
 use cobble_sim::{Failure, Setup, needs_rule};
 use futures::future::{join, join_all};
 
@@ -123,6 +123,42 @@ fn no_request_fails_because_its_bucket_is_being_given_versioning() {
             join(clients, s.set(Versioning::Enabled)).await;
         })
     }
+}
+
+#[test]
+fn a_new_replica_that_has_pulled_nothing_yet_takes_no_plain_write() {
+    needs_rule("learner_takes_the_fence", || {
+        unversioned(calm(), async |s| {
+            let old = s.w.replicas("");
+            s.set(Versioning::Enabled).await;
+            let first = s.put().await;
+            s.w.wait(30).await;
+            let repair = s.w.stop_repair();
+            s.w.remove(s.near, &old[2..]).await.unwrap();
+            s.w.wait(5).await;
+            let second = s.w.put_version(s.far, &s.bucket, "k").await.unwrap();
+            repair.release();
+            s.w.entries_have_moved().await;
+            assert_eq!(s.versions().await, [second, first]);
+        })
+    });
+}
+
+#[test]
+fn a_listing_goes_on_after_a_null_version_that_is_deleted_between_its_pages() {
+    unversioned(calm(), async |s| {
+        s.put().await;
+        s.set(Versioning::Enabled).await;
+        s.put().await;
+        let objects = s.w.objects(s.far);
+        objects.put(&s.bucket, "later", "body".into()).await.unwrap();
+        let request = ListRequest { limit: 2, ..ListRequest::default() };
+        let first = objects.list_versions(&s.bucket, request.clone(), None).await.unwrap();
+        s.delete(&[VersionId::Null]).await;
+        let request = ListRequest { after: first.page.next.unwrap(), ..request };
+        let second = objects.list_versions(&s.bucket, request, first.next_version).await.unwrap();
+        assert_eq!(Vec::from_iter(second.page.items.iter().map(|(key, _)| key)), ["later"]);
+    })
 }
 
 #[test]
