@@ -17,11 +17,13 @@ use cobble_model::{
 use data_encoding::HEXLOWER;
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, sleep};
 
 use crate::{Acl, Bucket, Error, Objects, Result, Tag};
 
-/// How long a member waits for each of a shard's three replicas.
-const FENCE_LIMIT: Duration = Duration::from_secs(5);
+/// How long a member waits for all three replicas: enough for a node that has just been restarted.
+const FENCE_LIMIT: Duration = Duration::from_secs(10);
+const FENCE_PAUSE: Duration = Duration::from_millis(500);
 
 /// A bucket that has had either never goes back to having none.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -134,8 +136,9 @@ impl Objects {
 
     /// Returns the record under which the shards were fenced, with the floor that was learned.
     async fn raise_fence(&self, bucket: &Bucket) -> Result<Bucket> {
-        if !self.can_move(bucket) && rule("fence_needs_all_three") {
-            return Err(Error::VersioningNeedsAllReplicas);
+        let deadline = Instant::now() + FENCE_LIMIT;
+        while !self.can_move(bucket) && rule("fence_needs_all_three") {
+            pause(deadline).await?;
         }
         let begin = |held: &mut Bucket| {
             if held.moving.is_none() && held.versioning().is_none() {
@@ -150,9 +153,21 @@ impl Objects {
             return Err(Error::StillMoving);
         }
         let (set, seal) = (begun.shards.prefix, begun.seal_of_shards(begun.state.step()));
-        let floors =
-            try_join_all(begun.shards().iter().map(|&shard| self.cluster.fence(shard, set, seal, FENCE_LIMIT)));
-        let floor = floors.await?.into_iter().try_fold(Watermark::default(), |most, floor| Some(most.max(floor?)));
-        Ok(Bucket { fence: Some(Fence { set, floor: floor.ok_or(Error::VersioningNeedsAllReplicas)? }), ..begun })
+        let fence = |shard| async move {
+            loop {
+                let limit = deadline.saturating_duration_since(Instant::now()).max(FENCE_PAUSE);
+                match self.cluster.fence(shard, set, seal, limit).await? {
+                    Some(floor) => return Result::<_>::Ok(floor),
+                    None => pause(deadline).await?,
+                }
+            }
+        };
+        let floor = try_join_all(begun.shards().iter().copied().map(fence)).await?.into_iter().max();
+        Ok(Bucket { fence: Some(Fence { set, floor: floor.unwrap_or_default() }), ..begun })
     }
+}
+
+async fn pause(deadline: Instant) -> Result<()> {
+    sleep(FENCE_PAUSE).await;
+    if Instant::now() < deadline { Ok(()) } else { Err(Error::VersioningNeedsAllReplicas) }
 }

@@ -204,6 +204,20 @@ fn versioning_begins_only_with_all_three_replicas_and_then_needs_two() {
 }
 
 #[test]
+fn versioning_waits_for_a_replica_that_is_being_restarted() {
+    unversioned(calm(), async |s| {
+        let third = s.w.replicas("")[2];
+        s.w.crash(third);
+        s.w.wait(30).await;
+        let restart = async {
+            s.w.wait(1).await;
+            s.w.restart(third).await;
+        };
+        join(s.set(Versioning::Enabled), restart).await;
+    })
+}
+
+#[test]
 fn a_cluster_of_the_last_release_gains_versions_by_a_rolling_upgrade() {
     let (before, trial) = (Format::SHORT_MEDIA_TYPES, Duration::from_secs(100));
     let tuning = Tuning { newest_format: before, switch_format_after: trial, ..Tuning::default() };
