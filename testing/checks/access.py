@@ -1,11 +1,13 @@
-"""Keys that rotate, keys that only add, and suspensions, each while one site after another is cut off."""
+"""Keys that rotate, keys that only add, suspensions and forced deletions, each while one site after another is cut off."""
 
 import json
 from concurrent.futures import ThreadPoolExecutor
 from time import sleep
 
 from clients import answer
+from rig import wait_for
 from scenarios import CALM, scenario
+from swappers import ENABLED, Swapper
 
 ROUND_TRIP, RETURN = 1, 10  # seconds in which a change must have reached a node in reach, and one that returns
 OVERLAP = 8  # seconds
@@ -32,6 +34,15 @@ class Member:
             if (got := asking.result())[0] != status or holding not in (None, got[1]):
                 what = f"{method} {request} in {self.name} at {node.endpoint.name}: {got}, not {status}"
                 self.rig.breaches.append(("wrong rights", f"at {self.rig.load.now():.1f} s: {what}"))
+
+    def expect_no_read(self, node, seconds):
+        """Even from a node that has just returned, and has yet to hear why."""
+        end = self.rig.load.now() + seconds
+        while self.rig.load.now() < end:
+            self.rig.tally["rights tried"] += 1
+            if self.ask(node, self.key, "GET", "k").result()[0] == 200:
+                self.rig.breaches.append(("a closed bucket was read", f"{self.name} at {node.endpoint.name}"))
+            sleep(0.05)
 
     def expect_nothing(self, node, key):
         """A site that is cut off may not know who is allowed, but it has no quorum."""
@@ -135,7 +146,10 @@ def suspensions(rig):
             others[0].cli(what, "suspend", name)
             expect(403, others)
             member.expect(403, others, member.key, "DELETE", "k")
-        sleep(RETURN)
+        if what == "bucket":
+            member.expect_no_read(absent, RETURN)
+        else:
+            sleep(RETURN)
         expect(403, rig.nodes)
         with rig.down(others[:1]):
             pass
@@ -149,3 +163,30 @@ def suspensions(rig):
         sleep(RETURN)
         expect(200, rig.nodes)
         member.expect(404, rig.nodes, member.key, "GET", "after-403")
+
+
+@scenario([0, 1, 2, 3])
+def forced_deletions(rig):
+    """The bucket closes at once. It goes though the node that was told dies, and its next owner finds nothing in it."""
+    for turn, (name, absent, others) in enumerate(turns(rig)):
+        member = Member(rig, absent, name)
+        heir = json.loads(absent.cli("key", "create", f"heir-{turn}", "--json"))
+        if turn % 2:
+            enable = lambda client: client.set_versioning(name, ENABLED)
+            rig.load.at(absent.endpoint, enable, name, member.key, client=Swapper).result()
+        for number in range(10):
+            member.expect(200, rig.nodes, member.key, "PUT", f"more/{number}", b"more")
+        with rig.cut(absent.site):
+            sleep(CALM)
+            others[0].cli("bucket", "delete", name, "--yes")
+            for node in others:
+                member.expect_no_read(node, 0.1)
+        member.expect_no_read(absent, 3)
+        with rig.down(others[:1]):
+            member.expect_no_read(absent, CALM)
+        wait_for("the name to be free", lambda: member.ask(absent, heir, "PUT").result()[0] == 200)
+        sleep(3)
+        member.expect(403, rig.nodes, member.key, "PUT", "k", b"late")
+        for node in rig.nodes:
+            if (got := member.ask(node, heir, "GET", query={"versions": ""}).result())[0] != 200 or b"<Key>" in got[1]:
+                rig.breaches.append(("a new bucket is not empty", f"{name} at {node.endpoint.name}: {got}"))
