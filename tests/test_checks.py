@@ -313,3 +313,10 @@ def test_a_write_gets_an_id_just_while_versioning_is_enabled():
         for version in (NULL, "1"):
             write = replace(put("a", start, start + 1), key="switched/k", version=version)
             assert any(wrong_ids([write], switches)) == (version not in allowed)
+
+
+def test_a_conditional_write_may_be_left_in_doubt_only_by_a_plain_one():
+    doubtful = replace(on("a", put("b", 2, 3, ok=False), 503), error="SlowDown: others are changing this object too")
+    for rival, breaches in ((put("c", 2, 3), 0), (put("c", 0, 1), 1), (on("a", put("c", 2, 3)), 1)):
+        assert len(list(wrong_outcomes([doubtful, rival], [], [], Counter()))) == breaches
+    assert any(wrong_outcomes([replace(doubtful, condition=""), put("c", 2, 3)], [], [], Counter()))

@@ -139,6 +139,10 @@ def wrong_outcomes(requests, troubles, zones, tally, homes=None):
 
     If the layout never changed, `homes` gives the three zones that hold each key.
     """
+    plain_writes = defaultdict(list)
+    for write in requests:
+        if write.verb in ("PUT", "DELETE", "DELETE version") and not write.condition:
+            plain_writes[write.key].append(write)
     for request in requests:
         during = [trouble for trouble in troubles if trouble.start <= request.end and request.start <= trouble.end]
         away = {trouble.zone for trouble in during}
@@ -153,6 +157,10 @@ def wrong_outcomes(requests, troubles, zones, tally, homes=None):
             if request.verb in EDITS and request.error.startswith("SlowDown"):
                 tally["edits that got no turn"] += 1
                 continue
+            if request.condition and request.error.startswith("SlowDown: others"):
+                if any(rival.start < request.end and request.start < rival.latest for rival in plain_writes[request.key]):
+                    tally["conditional writes left in doubt by plain ones"] += 1
+                    continue
             if request.verb.startswith(FIRST_SWITCH) and request.status == 503 and (away or homes is None):
                 tally["first settings of versioning that lacked a replica"] += 1
                 continue
