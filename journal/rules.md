@@ -318,6 +318,7 @@ The scenarios are in `versions/`. The model is `versions.rs` in `testing/proofs`
 | | `learner_takes_the_fence` | `a_new_replica_that_has_pulled_nothing_yet_takes_no_plain_write` |
 | | `versions_pass_all_plain_writes` | `a_failed_plain_write_on_one_replica_replaces_no_version` |
 | | `fence_needs_all_three` | `versioning_begins_only_with_all_three_replicas_and_then_needs_two` |
+| Lifecycle rules keep the newest | `expiry_counts_newer_versions_again` | `a_version_stays_that_has_become_one_of_the_newest_since_the_rules_were_applied_to_it` |
 | A change of the setting holds at once | `change_of_versioning_seals_the_shards`, `writer_heeds_a_change_of_versioning` | `a_gateway_that_has_not_heard_of_the_end_of_a_suspension_keeps_the_null_version` |
 | Lifecycle rules spare what was restored | `expiry_spares_a_restored_version` | `a_version_that_is_restored_after_the_rules_were_applied_to_it_stays` |
 

@@ -167,22 +167,26 @@ impl Objects {
         Ok(Some(Version::decode(stamp, content)?.0))
     }
 
-    /// The number of the newest old version that is not one of `except`.
-    pub(crate) async fn newest_old(&self, seen: &Seen<'_>, except: &[Number]) -> Result<Option<Number>> {
+    /// The numbers of the `count` newest old versions that are not among `except`.
+    pub(crate) async fn newest_old(&self, seen: &Seen<'_>, count: usize, except: &[Number]) -> Result<Vec<Number>> {
+        let mut newest = Vec::new();
         let Some(history) = seen.history().filter(|history| history.current != Number::default()) else {
-            return Ok(None);
+            return Ok(newest);
         };
         let mut scan = self.scan_bucket(&seen.bucket, ARCHIVED, &[seen.key.as_bytes(), &[0]].concat());
         scan.skip_to([&seen.bucket.archived_key(seen.key, history.current).name[..], &[0]].concat());
-        loop {
-            let rows = scan.rows(except.len() + 1).await?;
-            let numbers = rows.iter().map(|row| Ok(names::parse_archived(&row.key.name)?.1));
-            let mut numbers = numbers.collect::<Result<Vec<_>>>()?.into_iter();
-            let newest = numbers.find(|number| history.shows(*number) && !except.contains(number));
-            if newest.is_some() || rows.is_empty() {
-                return Ok(newest);
+        while newest.len() < count {
+            let rows = scan.rows(count + except.len()).await?;
+            if rows.is_empty() {
+                break;
+            }
+            for row in rows {
+                let (_, number) = names::parse_archived(&row.key.name)?;
+                newest.extend(Some(number).filter(|number| history.shows(*number) && !except.contains(number)));
             }
         }
+        newest.truncate(count);
+        Ok(newest)
     }
 
     /// Makes the writes that this head dictates, and with `with_copy` archives its version too. Where its token is no

@@ -138,8 +138,9 @@ impl Objects {
             }
         }
         let ids: Vec<_> = versions.iter().map(|(id, _)| *id).collect();
-        let holds = |index: usize, object: &Object, _: &_| versions[index].1.check(Some(&object.summary)).is_ok();
-        self.admit(Box::pin(self.remove_versions(bucket, key, &ids, holds))).await
+        let holds =
+            |index: usize, object: &Object, _: &_, _: &[_]| versions[index].1.check(Some(&object.summary)).is_ok();
+        self.admit(Box::pin(self.remove_versions(bucket, key, &ids, 0, holds))).await
     }
 
     /// Makes `content` the key's object, or deletes that. `upload` has brought the blocks, if there are any.

@@ -135,13 +135,14 @@ impl Objects {
     }
 
     /// Deletes versions of one key for good, each if `condition` holds for its index and itself. The outcomes are in
-    /// the order of `ids`.
+    /// the order of `ids`. The condition is also shown the numbers of the key's `count` newest old versions.
     pub(crate) async fn remove_versions(
         &self,
         bucket: &Bucket,
         key: &str,
         ids: &[VersionId],
-        condition: impl Fn(usize, &Object, &History) -> bool + Sync,
+        count: usize,
+        condition: impl Fn(usize, &Object, &History, &[Number]) -> bool + Sync,
     ) -> Result<Vec<Removal>> {
         // Oldest first, so that no version is promoted only to be deleted.
         let mut order: Vec<_> = ids.iter().copied().enumerate().collect();
@@ -151,7 +152,7 @@ impl Objects {
             let mut left = some.to_vec();
             while !left.is_empty() {
                 let removals =
-                    self.change_versions(bucket, key, |seen| self.try_removal(seen, &left, &condition)).await?;
+                    self.change_versions(bucket, key, |seen| self.try_removal(seen, &left, count, &condition)).await?;
                 let mut removals = removals.into_iter();
                 left.retain(|(index, _)| removals.next().flatten().map(|it| outcomes[*index] = it).is_none());
             }
@@ -167,17 +168,19 @@ impl Objects {
         &self,
         seen: Seen<'_>,
         ids: &[(usize, VersionId)],
-        condition: &(impl Fn(usize, &Object, &History) -> bool + Sync),
+        count: usize,
+        condition: &(impl Fn(usize, &Object, &History, &[Number]) -> bool + Sync),
     ) -> Result<Attempt<Vec<Option<Removal>>>> {
         let seen = &seen;
         let Some((current, history)) = &seen.current else {
             return Ok(Attempt::Done(vec![Some(Removal::Absent); ids.len()]));
         };
+        let newest = &self.newest_old(seen, count, &[]).await?;
         let judge = |(index, id): (usize, VersionId)| async move {
             let Some(number) = id.number(history) else { return Result::<_>::Ok((Removal::Absent, None)) };
             let Some(version) = self.version_under(seen, number).await? else { return Ok((Removal::Absent, None)) };
             let object = seen.object(&version, number, history)?;
-            let holds = condition(index, &object, history);
+            let holds = condition(index, &object, history, newest);
             Ok(if holds {
                 (Removal::Removed { was_marker: object.summary.is_marker }, Some(number))
             } else {
@@ -199,7 +202,7 @@ impl Objects {
             let is_made = self.step(seen, Some((current, history.without(token, &numbers))), Claims::Kept).await?;
             return Ok(Attempt::done_if(is_made, outcomes));
         }
-        match self.newest_old(seen, &numbers).await? {
+        match self.newest_old(seen, 1, &numbers).await?.pop() {
             Some(next) => {
                 Ok(Attempt::done_if(self.promote(seen, history.promoted(token, &numbers, next)).await?, outcomes))
             }

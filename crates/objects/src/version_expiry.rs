@@ -6,7 +6,7 @@
 
 use std::collections::BTreeMap;
 
-use cobble_model::{Date, Kind, mutation::rule};
+use cobble_model::{Date, Kind, mutation::rule, versions::Number};
 use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::{
@@ -80,8 +80,11 @@ impl Objects {
             rules.filter_map(|it| it.expires(key, summary, rank)).any(|time| time <= now)
         };
         old.retain(|(version, rank)| is_due(&version.summary, *rank, None));
-        let is_still_due = |index: usize, object: &Object, history: &History| {
-            let (listed, rank) = old[index];
+        let is_still_due = |index: usize, object: &Object, history: &History, newest: &[Number]| {
+            let (listed, mut rank) = old[index];
+            if rule("expiry_counts_newer_versions_again") {
+                rank.0 = newest.iter().filter(|&&number| number > listed.number).count() as u32;
+            }
             let is_as_listed = history
                 .null
                 .filter(|_| listed.summary.version == crate::VersionId::Null)
@@ -90,7 +93,8 @@ impl Objects {
             is_as_listed && is_still_old && is_due(&object.summary, rank, Some(&object.attributes.tags))
         };
         let ids: Vec<_> = old.iter().map(|(version, _)| version.summary.version).collect();
-        self.remove_versions(bucket, key, &ids, is_still_due).await?;
+        let kept = bucket.settings.version_rules.iter().map(|it| it.keep_newest as usize).max().unwrap_or(0);
+        self.remove_versions(bucket, key, &ids, kept, is_still_due).await?;
         match current {
             Some((marker, true)) if marker.summary.is_marker => self.expire_lone_marker(bucket, key, marker, now).await,
             Some((version, _)) if !version.summary.is_marker => self.expire_current(bucket, key, version, now).await,
@@ -105,9 +109,10 @@ impl Objects {
             || settings.expiry(key, summary, &[]).is_some_and(|(time, _)| time <= now);
         if is_due {
             // Versions are only ever added above it, so it is alone whenever it is the current one.
-            let is_alone =
-                |_, object: &Object, history: &History| object.summary == *summary && history.current == marker.number;
-            self.remove_versions(bucket, key, &[summary.version], is_alone).await?;
+            let is_alone = |_, object: &Object, history: &History, _: &[_]| {
+                object.summary == *summary && history.current == marker.number
+            };
+            self.remove_versions(bucket, key, &[summary.version], 0, is_alone).await?;
         }
         Ok(())
     }

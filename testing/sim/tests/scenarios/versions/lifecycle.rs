@@ -59,6 +59,24 @@ fn old_versions_go_when_they_are_due_but_for_the_newest_also_across_pages() {
 }
 
 #[test]
+fn a_version_stays_that_has_become_one_of_the_newest_since_the_rules_were_applied_to_it() {
+    needs_rule("expiry_counts_newer_versions_again", || {
+        scene_in(calm(), async |s| {
+            let (ids, gateway) = (s.store("k", 3).await, s.w.objects(s.near));
+            s.give_rules(&[], &[VersionRule { keep_newest: 1, ..after_two_days() }]).await;
+            s.w.wait(5).await;
+            let held = s.w.net().hold(Calls::named("Read").from(s.far));
+            let tidying = s.tidy_as_in(s.far, 4);
+            held.catches(2).await;
+            gateway.delete_versions(&s.bucket, "k", &[(ids[1], &Default::default())]).await.unwrap();
+            held.release();
+            tidying.await.unwrap();
+            assert_eq!(s.left("k").await, objects(&[ids[0], ids[2]]));
+        })
+    });
+}
+
+#[test]
 fn a_rule_with_tags_takes_only_the_versions_that_have_them() {
     scene_in(calm(), async |s| {
         let (ids, gateway) = (s.store("k", 3).await, s.w.objects(s.near));
