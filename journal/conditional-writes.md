@@ -10,7 +10,8 @@ A swap is Paxos **in the key's own entry**, and its ballot is the entry's stamp.
 
 1. **Prepare.** A quorum stores a **promise** beside the entry, for a time above the entry, every earlier promise and the announced watermark, and
    says what it holds. The newest of those is the **base**, which the condition is tested on.
-2. **Accept.** The new entry is stored under the ballot's time, by each replica that has promised nothing higher and **holds nothing newer than the base**.
+2. **Accept.** The new entry is stored under the ballot's time, by each replica that has promised nothing higher and holds nothing newer than the base.
+   If the base was chosen, a plain write that has passed the promise is no obstacle: the swap is ordered just before it.
 
 That is two trips. The rest keeps everybody else from contradicting it.
 
@@ -23,15 +24,15 @@ That is two trips. The rest keeps everybody else from contradicting it.
   anywhere. The entry keeps its date and its upload. A swap whose condition fails does the same, unless a quorum holds the base in time and none of its own attempts is above that.
 - A vote for a write or write-back that is **superseded** counts only between plain writes. Those are blind, so the loser can be ordered just before the winner. A swap is not.
 
-**Who won.** Beside each swapped entry lies its **lineage**: the stamps of the last 32 bases that led to it. An attempt took effect if it is in the lineage of an entry that is
-chosen. It never will if it is missing from a lineage that reaches back before it. A late plain write asks the same way, and is then made again as a swap. Only if a plain write has
-cut the lineage meanwhile is the outcome unknown, and the answer 409. Promises and lineages are purged like tombstones.
+**Who won.** Beside each swapped entry lies its **lineage**: the stamps of the last 32 versions that led to it. An attempt took effect if it is in the lineage of an entry that is
+chosen, and never will if the lineage covers its stamp without it. A plain write does not say what it replaced, so it leaves a **gap** after the last swap that a quorum accepted. An attempt
+in a gap gets 503. A late plain write asks the same way, and is made again as a swap unless a greater plain write has overwritten it. Promises and lineages are purged like tombstones.
 
 **Blocks.** A stamp's writer is the upload's id, and a swap has a fresh stamp with its own upload, within the deadline of its references. One bit of the writer marks the
 stamp as a swap's. Such a stamp is covered by every claim of its upload, whatever the deadline, since settling gives it a later time.
 
 **Moving a bucket.** A swap is decided where the key's entry lies: in the new set if that has one, and otherwise in the old set until that is frozen, also from absence. After that it
-copies the one entry, as an edit does. Once the old set is final, a last seal says so, and its replicas no longer heed promises.
+copies the one entry, as an edit does. Once the old set is final no promise there can be kept or broken, so a gateway that knows this reads late entries too.
 
 ## The options
 
@@ -41,3 +42,31 @@ copies the one entry, as an edit does. Once the old set is final, a last seal sa
 | A mode of the bucket, behind a fence, in which every write goes through Paxos | With a site away, the fence misses the failed writes on that site's replica. They surface between a creator's prepare and its commit, so readers must heed promises all the same. Then the mode adds nothing, and costs each plain write two more trips |
 | Paxos beside the entry, and a commit | Three trips, the same rule for readers, and proposals that name blocks for as long as anybody finishes them |
 | **Paxos in the entry** | Chosen. Every read and write looks up one more row, which is nearly never there |
+
+None of the others was built. The rules are in `model/src/swap.rs`, and each has [a scenario or a model](rules.md#conditional-writes).
+
+## What went wrong on the way
+
+| Found by | The hole | The cure |
+|---|---|---|
+| A review | The middle of three replies needs no write-back, so no replica is asked to vote for it. It could be a write that a swap then buried | The replica that holds more must be bound by no promise |
+| The same review | We had meant to answer 409 where the outcome is unknown. Rust's `object_store` takes that for "another has won", and commits the same change again | 409 only where nothing was changed |
+| The same review | Each loser's settling took a place in the lineage, so a crowd would push the winner out | Settling takes none |
+| The same review | Swaps go on in a moving bucket's old set, whose replicas are then never equal, and the move never ends. A scenario with 50 creations a second showed it | Below |
+| The outside check | About 0.6% of conditional writes, and a few plain ones, got 503 on keys that had both kinds. Any plain write cut the lineage, and one that overtook an accept made the replica refuse it | Gaps; accepting under a plain write; no fast writes while a promise binds |
+| Random runs | A read of a contested key waited its turn among the proposers, for over 4 s | It goes on reading while it settles, and takes whichever ends first |
+| Random runs | A learner waited 4 s for the seals of a source that had fallen silent, and so did writes. That was older than swaps | It asks every source |
+
+**Ending a move took three tries.** First, swaps paused before the old set was frozen. But some third copies are always missing, so next the frozen replicas began anti-entropy at
+once. That takes over 3 s on long links, and with the pause it held creations for more than 4 s. Now a gateway that swaps in a shard which is being left tells the third replica to pull that one key. The
+replicas were equal 0.7 s after the freeze, and nothing pauses. The requests that wait for a freeze to end also had to take turns, or they outbid each other at the bucket's register.
+
+**A wrong guess.** We thought that a replica must refuse a swap whenever it holds anything newer than the base, for the sake of purged tombstones. The model was sound without it: a late absence gets no
+vote either. The rule is needed only where the base is a fast write that has lost, which is what let us relax it.
+
+## How it is checked
+
+The model (`testing/proofs/src/swaps.rs`) has up to three ballots, a stalled write, repair of each row by itself, a watermark with its purge, and a lost disk. It catches ten rules when they are taken out. It
+leaves out edits, aborts of fast writes, blocks and moves, which are in the scenarios. `cobble-sim run --swaps` adds racing creators and two contested keys to any mix, and `cobble-lab run swaps` does so on real nodes.
+
+The judge checks a key that has conditional requests by a search, since a swap ties a read to a write. It agrees with a search through every order on 200,000 random histories.

@@ -23,7 +23,11 @@ use cobble_model::{
     tree::{Item, Span},
 };
 use cobble_peers::{Result, rpc::Refusal};
-use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
+use futures::{
+    FutureExt, StreamExt,
+    future::{join_all, select_ok},
+    stream::FuturesUnordered,
+};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -269,21 +273,31 @@ async fn enquire(table: &Arc<Table>, candidates: Vec<NodeId>, partition_epochs: 
 async fn with_seals(table: &Arc<Table>, mut join: Join) -> Option<Join> {
     let (partition_epoch, state) = (join.partition_epoch, table.replica.state());
     let is_learner = state.placement(partition_epoch.partition)?.learners().any(|node| node == state.id);
-    let source = join.sources.iter().find(|(_, status)| status.has_left_shards);
-    let Some(&(source, _)) = source.filter(|_| is_learner && rule("learner_takes_seals")) else {
-        return Some(join);
-    };
-    let prefix = Bytes::from_static(&[Kind::SEAL.0]);
-    let mut next = Some(prefix.clone());
-    while let Some(from) = next {
-        let range = Range { prefix: prefix.clone(), from, delimiter: None, limit: u32::MAX, seal: None };
-        let page =
-            timeout(ENQUIRY_LIMIT, table.peers.call(source, &At(partition_epoch, range))).await.ok()?.ok()?.answer;
-        let key = |suffix: &[u8]| Key::new(partition_epoch.partition, Kind::SEAL, &[suffix]);
-        join.seals.extend(page.rows.iter().map(|row| (key(&row.suffix), Entry::seal(row.stamp.time))));
-        next = page.cut;
+    let sources = join.sources.iter().filter(|(_, status)| status.has_left_shards);
+    let listings: Vec<_> = sources.map(|&(source, _)| seals_of(table, source, partition_epoch).boxed()).collect();
+    if is_learner && !listings.is_empty() && rule("learner_takes_seals") {
+        // Writes may be waiting for the learner, so it does not wait for a source that has fallen silent.
+        join.seals = select_ok(listings).await.ok()?.0;
     }
     Some(join)
+}
+
+async fn seals_of(
+    table: &Arc<Table>,
+    source: NodeId,
+    partition_epoch: PartitionEpoch,
+) -> Result<Vec<(Key, Entry)>, ()> {
+    let prefix = Bytes::from_static(&[Kind::SEAL.0]);
+    let (mut seals, mut next) = (Vec::new(), Some(prefix.clone()));
+    while let Some(from) = next {
+        let range =
+            At(partition_epoch, Range { prefix: prefix.clone(), from, delimiter: None, limit: u32::MAX, seal: None });
+        let page = timeout(ENQUIRY_LIMIT, table.peers.call(source, &range)).await.map_err(drop)?.map_err(drop)?.answer;
+        let key = |suffix: &[u8]| Key::new(partition_epoch.partition, Kind::SEAL, &[suffix]);
+        seals.extend(page.rows.iter().map(|row| (key(&row.suffix), Entry::seal(row.stamp.time))));
+        next = page.cut;
+    }
+    Ok(seals)
 }
 
 /// Takes the sources' closed watermark, and a new incarnation where one is needed. Returns the joins that are still
