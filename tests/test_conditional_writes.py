@@ -55,6 +55,13 @@ def test_an_object_is_stored_only_if_the_condition_holds(s3, bucket, store, size
     assert read(s3, bucket, "k") == third
 
 
+def test_a_star_in_quotes_is_a_star(s3, bucket):
+    put(s3, bucket, "k", b"first", IfNoneMatch='"*"')
+    with refused("PreconditionFailed"):
+        put(s3, bucket, "k", b"second", IfNoneMatch='"*"')
+    assert read(s3, bucket, "k") == b"first"
+
+
 def test_a_refused_write_changes_neither_tags_nor_date_and_leaves_the_object_editable(s3, bucket):
     s3.put_object(Bucket=bucket, Key="k", Body=b"kept", Tagging="a=1")
     before = s3.head_object(Bucket=bucket, Key="k")["LastModified"]

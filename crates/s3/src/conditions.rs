@@ -61,13 +61,10 @@ impl Conditions {
     }
 }
 
+/// A client that quotes every ETag also quotes the star. Taken for an ETag, it would let a creation replace an object.
 pub(crate) fn etags(list: &str) -> Etags {
-    let tags: Vec<_> = list.split(',').map(str::trim).collect();
-    if tags.contains(&"*") {
-        Etags::Any
-    } else {
-        Etags::Listed(tags.iter().map(|tag| tag.trim_matches('"').into()).collect())
-    }
+    let tags: Vec<String> = list.split(',').map(|tag| tag.trim().trim_matches('"').into()).collect();
+    if tags.iter().any(|tag| tag == "*") { Etags::Any } else { Etags::Listed(tags) }
 }
 
 /// What a request that stores or deletes an object demands of the one that is there. Unlike a read's, a condition that
