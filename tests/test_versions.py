@@ -3,6 +3,7 @@
 import json
 import os
 import re
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -189,6 +190,24 @@ def test_rights_to_objects_are_not_rights_to_their_versions(cluster, s3, version
     allow("s3:DeleteObjectVersion")
     theirs.delete_object(Bucket=versioned, Key="k", VersionId=old)
     assert ("k", old) not in versions(s3, versioned)
+
+
+def test_a_node_that_has_not_heard_of_versioning_lets_no_writer_destroy_the_null_version(new_cluster):
+    cluster = new_cluster().form()
+    s3, friend, gateway = cluster.s3(), cluster.new_key("friend"), cluster.add("lyon")
+    bucket, theirs = cluster.new_bucket(), cluster.s3(gateway, key=friend)
+    s3.put_bucket_acl(Bucket=bucket, GrantWrite=f"id={friend['access_key_id']}")
+    gateway.wait_ready()
+    for key in ("kept", "gone"):
+        put(theirs, bucket, key)
+    theirs.delete_object(Bucket=bucket, Key="gone", VersionId="null")
+
+    gateway.freeze()
+    set_versioning(s3, bucket)
+    threading.Timer(0.2, gateway.thaw).start()
+    with refused("AccessDenied"):
+        theirs.delete_object(Bucket=bucket, Key="kept", VersionId="null")
+    assert versions(s3, bucket) == [("kept", "null")]
 
 
 def test_lifecycle_rules_expire_an_object_and_remove_a_lone_marker(s3, versioned):

@@ -62,6 +62,8 @@ impl Action {
     pub(crate) const ABORT: Self = Self { name: "s3:AbortMultipartUpload", need: Need::Add };
     pub(crate) const LIST_PARTS: Self = Self { name: "s3:ListMultipartUploadParts", need: Need::Add };
 
+    /// As in S3, whoever may write cannot thereby destroy what versioning has kept.
+    pub(crate) const DELETE_VERSION: Self = Self { name: "s3:DeleteObjectVersion", need: Need::Own };
     const GET_VERSION: Self = Self { name: "s3:GetObjectVersion", need: Need::Read };
 
     /// What each action on an object becomes where the request names a version.
@@ -72,8 +74,7 @@ impl Action {
         (Self::PUT_TAGS, Self { name: "s3:PutObjectVersionTagging", need: Need::Write }),
         (Self::PUT_ACL, Self { name: "s3:PutObjectVersionAcl", need: Need::ReadAndWrite }),
         (Self::DELETE_TAGS, Self { name: "s3:DeleteObjectVersionTagging", need: Need::Write }),
-        // As in S3, whoever may write cannot thereby destroy what versioning has kept.
-        (Self::DELETE, Self { name: "s3:DeleteObjectVersion", need: Need::Own }),
+        (Self::DELETE, Self::DELETE_VERSION),
     ];
 
     /// In a bucket that has never had versioning, the null version is just the object.

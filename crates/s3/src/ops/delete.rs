@@ -1,6 +1,6 @@
 //! Deleting objects and versions, one at a time or in a batch.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, slice, sync::Arc};
 
 use cobble_objects::{Bucket, Condition, Removal, VersionId};
 use futures::{StreamExt, stream};
@@ -40,6 +40,24 @@ impl Target {
     }
 }
 
+/// The bucket, if the caller may delete any of the targets. The null version is just the object only as long as there is
+/// no versioning, so whoever may not delete versions is judged by the record in force, and not by this node's copy.
+async fn bucket_of(call: &Call<'_>, name: &str, targets: &[Target]) -> Result<Arc<Bucket>> {
+    let may_any = |bucket: &Bucket| targets.iter().try_fold(false, |any, it| Ok(any || it.is_allowed(call, bucket)?));
+    let known = call.bucket_if(name, may_any).await?;
+    for target in targets.iter().filter(|it| it.version == Some(VersionId::Null) && known.versioning().is_none()) {
+        if !call.may(&known, Action::DELETE_VERSION, Some(&target.key))? {
+            let current = Box::pin(call.context.current_bucket(&call.payer, name)).await?;
+            return if current.id == known.id {
+                Ok(current)
+            } else {
+                Err(cobble_objects::Error::BucketReplaced.into())
+            };
+        }
+    }
+    Ok(known)
+}
+
 fn condition_of(object: &ObjectIdentifier) -> Condition {
     Condition {
         matches: object.e_tag.as_ref().map(|etag| conditions::etags(etag.as_strong().unwrap_or_default())),
@@ -67,7 +85,7 @@ async fn delete(call: &Call<'_>, bucket: &Bucket, targets: &[&Target]) -> Result
 
 pub(crate) async fn delete_object(call: &Call<'_>, input: DeleteObjectInput) -> Reply<DeleteObjectOutput> {
     let target = Target { key: input.key, version: call.version()?, condition: conditions::of_change(&call.headers)? };
-    let bucket = call.bucket_if(&input.bucket, |bucket| target.is_allowed(call, bucket)).await?;
+    let bucket = bucket_of(call, &input.bucket, slice::from_ref(&target)).await?;
     target.check(call, &bucket)?;
     let marker = delete(call, &bucket, &[&target]).await?.pop().transpose()?.flatten();
     reply(DeleteObjectOutput {
@@ -88,8 +106,7 @@ pub(crate) async fn delete_objects(call: &Call<'_>, input: DeleteObjectsInput) -
         })
     };
     let targets = objects.into_iter().map(target).collect::<Result<Vec<_>>>()?;
-    let may_any = |bucket: &Bucket| targets.iter().try_fold(false, |any, it| Ok(any || it.is_allowed(call, bucket)?));
-    let bucket = &call.bucket_if(&input.bucket, may_any).await?;
+    let bucket = &bucket_of(call, &input.bucket, &targets).await?;
 
     // The versions of one key go together, since each would otherwise wait for the one before.
     let (mut results, mut groups) = (Vec::new(), BTreeMap::<_, Vec<&Target>>::new());
