@@ -16,7 +16,10 @@ use cobble_model::{
     mutation::{reached, rule},
     shard_move::{self, Access},
 };
-use futures::{FutureExt, future::try_join};
+use futures::{
+    FutureExt,
+    future::{try_join, try_join_all},
+};
 use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 
@@ -160,6 +163,17 @@ impl Objects {
             if sealed.insert((prefix, shard)) && sealed.len() > MAX_SEALED {
                 sealed.clear();
             }
+        }
+        Ok(())
+    }
+
+    /// Once it has returned, every read meets a seal that leads its gateway to this record or a later one. A gateway that
+    /// has not heard of a move reads the old set alone.
+    pub(crate) async fn seal_with_step(&self, bucket: &Bucket) -> Result<()> {
+        let (prefix, seal) = (bucket.shards.prefix, bucket.seal_of_shards(bucket.state.step()));
+        try_join_all(bucket.shards().iter().map(|&shard| self.cluster.seal_shard(shard, prefix, seal))).await?;
+        if let Some(moving) = bucket.overlay().filter(|_| rule("step_seals_the_old_set_too")) {
+            try_join_all(moving.other.partitions.iter().map(|&shard| self.have_sealed(bucket, moving, shard))).await?;
         }
         Ok(())
     }

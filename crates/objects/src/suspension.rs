@@ -9,7 +9,6 @@
 use std::sync::Arc;
 
 use cobble_model::{Format, mutation::rule};
-use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 
 use crate::{Bucket, Error, Objects, Result};
@@ -42,9 +41,7 @@ impl Objects {
         }
         // Also if nothing has changed, since whoever made the change may have failed here.
         if standing != Standing::InService && rule("suspension_seals_the_shards") {
-            let seal = changed.seal_of_shards(changed.state.step());
-            let prefix = changed.shards.prefix;
-            try_join_all(changed.shards().iter().map(|&shard| self.cluster.seal_shard(shard, prefix, seal))).await?;
+            self.seal_with_step(&changed).await?;
         }
         Ok(Arc::new(changed))
     }

@@ -128,9 +128,9 @@ impl Objects {
             return Err(Error::StillMoving);
         }
         // Also if nothing has changed, since whoever made the change may have failed here.
-        let seal = changed.seal_of_shards(changed.state.step());
-        let sealing = changed.shards().iter().filter(|_| rule("change_of_versioning_seals_the_shards"));
-        try_join_all(sealing.map(|&shard| self.cluster.seal_shard(shard, changed.shards.prefix, seal))).await?;
+        if rule("change_of_versioning_seals_the_shards") {
+            self.seal_with_step(&changed).await?;
+        }
         Ok(Arc::new(changed))
     }
 

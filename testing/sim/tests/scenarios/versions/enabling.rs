@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use cobble_cluster::Tuning;
-use cobble_model::{Entry, Format, Key, Kind, NodeId, PartitionId, Stamp};
+use cobble_model::{Entry, Format, Key, Kind, NodeId, PartitionId, Stamp, shard_move::Stage};
 use cobble_objects::{Condition, Error, ListRequest, VersionId, Versioning};
 use cobble_sim::{Failure, Setup, needs_rule};
 use futures::future::{join, join_all};
@@ -86,6 +86,24 @@ fn a_gateway_that_has_not_heard_of_the_end_of_a_suspension_keeps_the_null_versio
             })
         });
     }
+}
+
+#[test]
+fn nor_does_one_that_has_also_missed_the_start_of_a_move() {
+    needs_rule("step_seals_the_old_set_too", || {
+        unversioned(calm(), async |s| {
+            let s = Scene { bucket: s.set(Versioning::Suspended).await, ..s };
+            s.put().await;
+            s.w.move_bucket(s.far, &s.bucket, 1).await.unwrap();
+            let unaware = Scene { bucket: s.w.known_record(s.far, &s.bucket), ..s };
+            while s.w.known_record(s.far, &s.bucket).moving_to().is_some_and(|(stage, _)| stage == Stage::Preparing) {
+                tokio::time::sleep(Duration::from_millis(5)).await;
+            }
+            s.w.crash(s.far);
+            s.set(Versioning::Enabled).await;
+            assert_eq!([unaware.put().await, VersionId::Null][..], s.versions().await);
+        })
+    });
 }
 
 #[test]
