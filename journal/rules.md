@@ -320,6 +320,9 @@ The scenarios are in `versions/`. The model is `versions.rs` in `testing/proofs`
 | | `fence_needs_all_three` | `versioning_begins_only_with_all_three_replicas_and_then_needs_two` |
 | Lifecycle rules keep the newest | `expiry_counts_newer_versions_again` | `a_version_stays_that_has_become_one_of_the_newest_since_the_rules_were_applied_to_it` |
 | A change of the setting holds at once | `change_of_versioning_seals_the_shards`, `writer_heeds_a_change_of_versioning` | `a_gateway_that_has_not_heard_of_the_end_of_a_suspension_keeps_the_null_version` |
+| | `step_seals_the_old_set_too` | `nor_does_one_that_has_also_missed_the_start_of_a_move` |
+| Wrong clocks end no version early | `version_is_dated_by_the_later_time` | `a_version_that_is_made_while_most_clocks_are_behind_ends_nothing_early` |
+| One key holds up no other's expiry | `expiry_passes_over_a_key` | `rules_free_full_disks_although_those_take_no_marker` |
 | Lifecycle rules spare what was restored | `expiry_spares_a_restored_version` | `a_version_that_is_restored_after_the_rules_were_applied_to_it_stays` |
 
 ## Upgrades

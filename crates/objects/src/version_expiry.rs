@@ -6,6 +6,7 @@
 
 use std::collections::BTreeMap;
 
+use cobble_cluster::Error::{DiskFull, MissingBlock};
 use cobble_model::{Date, Kind, mutation::rule, versions::Number};
 use futures::{StreamExt, TryStreamExt, stream};
 
@@ -27,6 +28,14 @@ struct Versions {
     /// With whether it is the key's only version.
     current: Option<(ListedVersion, bool)>,
     old: Vec<(ListedVersion, Rank)>,
+}
+
+/// A key that is busy, has lost a block or needs room for a marker waits for another day, and holds up no other.
+fn pass_over_one_key(outcome: Result<()>) -> Result<()> {
+    match outcome {
+        Err(Error::Contended | Error::Cluster(DiskFull | MissingBlock)) if rule("expiry_passes_over_a_key") => Ok(()),
+        outcome => outcome,
+    }
 }
 
 impl Objects {
@@ -55,10 +64,7 @@ impl Objects {
             // The rules are read after the rows, so a rule that was removed never touches what was stored since.
             let bucket = &self.current(bucket).await?;
             let expire = |(key, versions): (String, Versions)| async move {
-                match self.expire_versions_of(bucket, &key, versions, now).await {
-                    Err(Error::Contended) => Ok(()),
-                    expired => expired,
-                }
+                pass_over_one_key(self.expire_versions_of(bucket, &key, versions, now).await)
             };
             stream::iter(keys).map(Ok).try_for_each_concurrent(KEYS_AT_ONCE, expire).await?;
             let Some(next) = page.next else { return Ok(()) };
@@ -144,12 +150,8 @@ impl Objects {
                     keys.push(names::parse_object(&row.key.name)?);
                 }
             }
-            let complete = |key: String| async move {
-                match self.complete_writes(bucket, &key, true).await {
-                    Err(Error::Contended) => Ok(()),
-                    completed => completed,
-                }
-            };
+            let complete =
+                |key: String| async move { pass_over_one_key(self.complete_writes(bucket, &key, true).await) };
             stream::iter(keys).map(Ok).try_for_each_concurrent(KEYS_AT_ONCE, complete).await?;
         }
         Ok(())

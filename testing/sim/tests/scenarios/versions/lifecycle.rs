@@ -4,7 +4,8 @@ use cobble_model::NodeId;
 use cobble_objects::{DAY, Expiry, ListRequest, Rule, Tag, VersionId, VersionRule};
 use cobble_sim::{Calls, Started, needs_rule};
 
-use super::{Scene, calm, scene_in};
+use super::{Scene, calm, scene, scene_in};
+use crate::staging::{SEVERAL_COLLECTIONS, YEAR, set_clocks, write_in_bulk};
 
 impl Scene<'_> {
     pub(super) fn tidy_as_in(&self, node: NodeId, days: u32) -> impl Started<()> + use<> {
@@ -123,6 +124,44 @@ fn a_version_that_is_restored_after_the_rules_were_applied_to_it_stays() {
             held.release();
             tidying.await.unwrap();
             assert_eq!(s.left("k").await, objects(&ids));
+        })
+    });
+}
+
+#[test]
+fn a_version_that_is_made_while_most_clocks_are_behind_ends_nothing_early() {
+    needs_rule("version_is_dated_by_the_later_time", || {
+        scene_in(calm(), async |s| {
+            let before = s.store("k", 1).await;
+            s.w.wait(10).await;
+            set_clocks(s.w, &s.w.nodes(), -YEAR).await;
+            let meanwhile = s.store("k", 1).await;
+            set_clocks(s.w, &s.w.nodes(), 0).await;
+            s.give_rules(&[Rule { expiry: Some(Expiry::AfterDays(30)), ..Rule::default() }], &[after_two_days()]).await;
+            s.tidy_as_in(s.far, 0).await.unwrap();
+            assert_eq!(s.left("k").await, objects(&[before, meanwhile].concat()));
+        })
+    });
+}
+
+#[test]
+fn rules_free_full_disks_although_those_take_no_marker() {
+    needs_rule("expiry_passes_over_a_key", || {
+        scene(async |s| {
+            let keys = Vec::from_iter((0..40).map(|number| format!("{number:02}")));
+            for key in &keys {
+                s.store(key, 2).await;
+            }
+            s.give_rules(&[Rule { expiry: Some(Expiry::AfterDays(2)), ..Rule::default() }], &[after_two_days()]).await;
+            write_in_bulk(s.w, s.near, 0..2000, true).await;
+            for node in s.w.replicas("") {
+                s.w.set_capacity(node, s.w.cluster(node).room().used() * 9 / 10).await;
+            }
+            s.w.wait(SEVERAL_COLLECTIONS).await;
+            s.tidy_as_in(s.far, 4).await.unwrap();
+            for key in &keys {
+                assert_eq!(s.left(key).await.len(), 1, "{key}");
+            }
         })
     });
 }
