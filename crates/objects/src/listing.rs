@@ -42,11 +42,13 @@ pub struct Page<T = Summary> {
     pub prefixes: Vec<String>,
     /// If more follows: the last key or common prefix of this page, which is the next request's `after`.
     pub next: Option<String>,
+    /// Roughly what each replica has sent of deleted keys, in bytes.
+    pub passed_over: u64,
 }
 
 impl<T> Page<T> {
     pub(crate) fn new() -> Self {
-        Self { items: Vec::new(), prefixes: Vec::new(), next: None }
+        Self { items: Vec::new(), prefixes: Vec::new(), next: None, passed_over: 0 }
     }
 
     pub(crate) fn len(&self) -> usize {
@@ -70,7 +72,7 @@ impl Objects {
         let items = scan.take(request.limit.saturating_add(1)).await?;
         self.confirm(bucket, scan.step, Shows::an_object_if(!items.is_empty())).await?;
 
-        let mut page = Page::new();
+        let mut page = Page { passed_over: scan.passed_over, ..Page::new() };
         for item in items {
             if page.len() == request.limit {
                 page.truncate_here();

@@ -41,6 +41,8 @@ pub(crate) struct Scan<'a> {
     ended: bool,
     /// The latest attempt to delete the bucket, or step of a move, that any replica has reported so far.
     pub step: u64,
+    /// The sum of its [listings'](Listing::passed_over).
+    pub passed_over: u64,
 }
 
 impl Scan<'_> {
@@ -87,6 +89,7 @@ impl Scan<'_> {
                 continue;
             }
             items.extend(listing.items);
+            self.passed_over += listing.passed_over;
             self.step = self.step.max(signs.step());
             match listing.next {
                 Some(next) => self.query.from = next,
@@ -135,6 +138,8 @@ impl Scan<'_> {
             let (new, old, _) = try_join3(self.ask(of_new), self.ask(of_old), try_join_all(sealing)).await?;
             let mut signs = Signs { seal: new.seal, old_seal: old.seal, resolved: new.resolved };
 
+            let passed_over = new.passed_over + old.passed_over;
+
             // Nothing is known past the point at which either listing was cut short.
             let mut next = [new.next, old.next.map(|next| bucket.shards.rename(&next))].into_iter().flatten().min();
             let named = old.items.into_iter().map(|item| (bucket.shards.rename(item.name()), item));
@@ -164,7 +169,10 @@ impl Scan<'_> {
                 _ = if is_live { items.insert(group.clone(), Listed::Prefix(group)) } else { items.remove(&group) };
             }
             let next = items.keys().nth(limit).cloned().or(next);
-            Ok((Listing { items: items.into_values().take(limit).collect(), next, ..Listing::default() }, signs))
+            Ok((
+                Listing { items: items.into_values().take(limit).collect(), next, passed_over, ..Listing::default() },
+                signs,
+            ))
         }
         .boxed()
     }
@@ -205,7 +213,7 @@ fn query_in(bucket: &Bucket, set: &ShardSet, query: &ListQuery) -> ListQuery {
 impl Objects {
     pub(crate) fn scan(&self, partitions: Vec<PartitionId>, prefix: Bytes) -> Scan<'_> {
         let query = ListQuery { partitions, from: prefix.clone(), prefix, ..ListQuery::default() };
-        Scan { objects: self, bucket: None, query, ended: false, step: 0 }
+        Scan { objects: self, bucket: None, query, ended: false, step: 0, passed_over: 0 }
     }
 
     /// Of one set alone, whatever has become of its bucket.

@@ -45,7 +45,7 @@ pub(crate) struct Action {
 
 impl Action {
     pub(crate) const LIST: Self = Self { name: "s3:ListBucket", need: Need::List };
-    /// Learning that the bucket exists, which clients do before anything else.
+    /// Learning that the bucket exists, which clients do before anything else, or that a key does not. It has no prefix.
     pub(crate) const FIND: Self = Self { name: "s3:ListBucket", need: Need::Find };
     pub(crate) const LIST_VERSIONS: Self = Self { name: "s3:ListBucketVersions", need: Need::List };
     pub(crate) const LIST_UPLOADS: Self = Self { name: "s3:ListBucketMultipartUploads", need: Need::List };
@@ -64,11 +64,10 @@ impl Action {
 
     /// As in S3, whoever may write cannot thereby destroy what versioning has kept.
     pub(crate) const DELETE_VERSION: Self = Self { name: "s3:DeleteObjectVersion", need: Need::Own };
-    const GET_VERSION: Self = Self { name: "s3:GetObjectVersion", need: Need::Read };
 
     /// What each action on an object becomes where the request names a version.
     const ON_VERSIONS: [(Self, Self); 7] = [
-        (Self::GET, Self::GET_VERSION),
+        (Self::GET, Self { name: "s3:GetObjectVersion", need: Need::Read }),
         (Self::GET_TAGS, Self { name: "s3:GetObjectVersionTagging", need: Need::Read }),
         (Self::GET_ACL, Self { name: "s3:GetObjectVersionAcl", need: Need::Read }),
         (Self::PUT_TAGS, Self { name: "s3:PutObjectVersionTagging", need: Need::Write }),
@@ -167,9 +166,11 @@ impl Call<'_> {
         let rights = caller.and_then(|caller| bucket.settings.grants.get(caller).copied()).unwrap_or_default();
         let heeds_acls = !self.context.rules.blocks(bucket, |block| block.ignore_public_acls)?;
         let opens = |acl| heeds_acls && acl != Acl::Private && (acl != Acl::AuthenticatedRead || caller.is_some());
+        // A public ACL opens what is there now, and nothing that its owner has deleted or replaced.
         let has_need = match action.need {
+            Need::List if action == Action::LIST_VERSIONS && bucket.versioning().is_some() => rights.read,
             Need::Find | Need::List => rights.read || opens(bucket.settings.acl),
-            Need::Read => rights.read || ([Action::GET, Action::GET_VERSION].contains(&action) && opens(object_acl)),
+            Need::Read => rights.read || (action == Action::GET && opens(object_acl)),
             Need::Add | Need::Write => rights.write || (heeds_acls && bucket.settings.acl == Acl::PublicReadWrite),
             Need::ReadAndWrite => rights.read && rights.write,
             Need::Own => false,
@@ -269,7 +270,7 @@ impl Call<'_> {
                 // Whether a key exists is a secret from those who could neither read nor list it.
                 Ok(found)
                     if found.as_ref().is_none_or(|it| it.summary.is_marker)
-                        && (self.may(&bucket, action, Some(key))? || self.may(&bucket, Action::LIST, None)?) =>
+                        && (self.may(&bucket, action, Some(key))? || self.may(&bucket, Action::FIND, None)?) =>
                 {
                     return Err(versions::absence(version, found.map(|marker| marker.summary))?);
                 }

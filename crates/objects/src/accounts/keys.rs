@@ -230,12 +230,15 @@ impl Objects {
         Ok(made.into_inner().into_iter().filter(|(_, new)| rotated.key(&new.id).is_some()).collect())
     }
 
-    /// A revoked key stays so.
+    /// A revoked key stays so, and no key switches on one that would outlast it.
     pub async fn set_key_state(&self, id: &str, manager: Manager<'_>, state: KeyState) -> Result<Arc<Account>> {
-        self.edit_keys_beside(id, manager, |account| {
+        self.edit_keys_beside(id, manager, |account, latest_end| {
             let key = account.key_mut(id)?;
             if key.state == KeyState::Revoked && state != key.state {
                 return Err(Error::BadKey("this key is revoked for good; make a new one"));
+            }
+            if state == KeyState::Active && state != key.state && earlier(key.expires, latest_end) != key.expires {
+                return Err(Error::BadKey("that key ends later than this one, which therefore cannot switch it on"));
             }
             key.state = state;
             Ok(())
@@ -245,13 +248,13 @@ impl Objects {
 
     /// Sets the time at which the key stops working, or with `None` lets it work for ever.
     pub async fn expire_key(&self, id: &str, expires: Option<Date>) -> Result<Arc<Account>> {
-        self.edit_keys_beside(id, Manager::Operator, |account| account.key_mut(id).map(|key| key.expires = expires))
+        self.edit_keys_beside(id, Manager::Operator, |account, _| account.key_mut(id).map(|key| key.expires = expires))
             .await
     }
 
     /// Leaves nothing of the key.
     pub async fn delete_key(&self, id: &str, manager: Manager<'_>) -> Result<()> {
-        let remove = |account: &mut Account| {
+        let remove = |account: &mut Account, _| {
             account.keys.retain(|key| key.id != id);
             Ok(())
         };
@@ -263,10 +266,10 @@ impl Objects {
         &self,
         id: &str,
         manager: Manager<'_>,
-        edit: impl Fn(&mut Account) -> Result<()> + Send + Sync,
+        edit: impl Fn(&mut Account, Option<Date>) -> Result<()> + Send + Sync,
     ) -> Result<Arc<Account>> {
         let account = Account::id_of(id).ok_or(Error::NoSuchAccessKey)?;
-        self.edit_keys(account, manager, |account, _| edit(account)).await.map_err(as_of_a_key)
+        self.edit_keys(account, manager, edit).await.map_err(as_of_a_key)
     }
 
     /// `edit` is told when the keys that it makes must end. A member pays as for a change to a bucket.

@@ -290,7 +290,9 @@ async fn v2(keys: &impl Keys, request: &Parts, query: &Query, mode: Mode) -> Res
     // The signature covers a fixed list of parameters, and of those only the ones that appear once.
     let mut names = HashSet::new();
     require!(query.pairs().all(|(name, _)| names.insert(name)), InvalidArgument, "A parameter appears twice.");
-    require!(!query.has("attributes"), AccessDenied, "Signature version 2 does not cover ?attributes; use version 4.");
+    for name in ["attributes", "policyStatus", "publicAccessBlock"] {
+        require!(!query.has(name), AccessDenied, "Signature version 2 does not cover ?{name}; use version 4.");
+    }
     // Values are signed as they are, so `partNumber=1%26uploadId%3D..` would turn a part's upload into a plain PUT.
     require!(
         !query.get("partNumber").is_some_and(|part| part.contains('&')),

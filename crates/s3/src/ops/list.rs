@@ -121,11 +121,12 @@ impl Listing {
     }
 }
 
-/// A stranger pays for the rows too, which two replicas have sent. A member's listing counts as a download.
+/// A stranger pays for the rows too, which two replicas have sent, deleted ones included. A member's listing counts as a download.
 fn charged<T>(call: &Call<'_>, page: Page<T>) -> Page<T> {
     if call.caller().is_none() {
         let names = page.items.iter().map(|(key, _)| key).chain(&page.prefixes);
-        call.context.admission.owe(&call.payer, names.map(|name| 2 * (BYTES_PER_CALL + name.len()) as u64).sum());
+        let shown: u64 = names.map(|name| (BYTES_PER_CALL + name.len()) as u64).sum();
+        call.context.admission.owe(&call.payer, 2 * (shown + page.passed_over));
     }
     page
 }

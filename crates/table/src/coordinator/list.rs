@@ -27,6 +27,8 @@ use crate::{
 
 /// How many names on which a shard's replicas differ are read at once.
 const SETTLING_READS: usize = 64;
+/// What a row takes on the wire besides its name, roughly.
+const BYTES_PER_ROW: usize = 32;
 
 #[derive(Clone, Debug, Default)]
 pub struct ListQuery {
@@ -65,6 +67,8 @@ pub struct Listing {
     pub seal: u64,
     /// The highest that an answer rests on.
     pub resolved: Watermark,
+    /// Roughly what each replica has sent of deleted names, in bytes. The page's limit does not bound them.
+    pub passed_over: u64,
 }
 
 impl Listed {
@@ -97,6 +101,7 @@ impl Table {
         // For each shard that is not exhausted, the name below which everything is known.
         let mut cursors: BTreeMap<PartitionId, Bytes> = partitions.iter().map(|&shard| (shard, from.clone())).collect();
         let (mut items, mut seal, mut resolved) = (BTreeMap::<Bytes, Listed>::new(), 0, Watermark::default());
+        let mut passed_over = 0;
         loop {
             // One item beyond the page shows that there is more.
             let last = items.values().take(limit).next_back().filter(|_| items.len() > limit).map(Listed::name);
@@ -114,6 +119,7 @@ impl Table {
                     listing.items.into_iter().filter(|item| shows_tombstones || !matches!(item, Listed::Deleted(_)));
                 items.extend(shown.map(|item| (item.name().clone(), item)));
                 (seal, resolved) = (seal.max(listing.seal), resolved.max(listing.resolved));
+                passed_over += listing.passed_over;
                 match listing.next {
                     Some(next) => cursors.insert(shard, next),
                     None => cursors.remove(&shard),
@@ -123,7 +129,7 @@ impl Table {
         }
         let more = items.len() > limit;
         let items: Vec<Listed> = items.into_values().take(limit).collect();
-        Ok(Listing { next: more.then(|| items.last().map_or(from, Listed::end)), items, seal, resolved })
+        Ok(Listing { next: more.then(|| items.last().map_or(from, Listed::end)), items, seal, resolved, passed_over })
     }
 
     /// One trip's worth of one shard.
@@ -155,7 +161,7 @@ impl Table {
             .chain(settled.iter().map(|(.., found)| (found.seal, found.resolved)))
             .fold((0, Watermark::default()), |(seal, resolved), next| (seal.max(next.0), resolved.max(next.1)));
 
-        let mut items: Vec<Listed> = Vec::new();
+        let (mut items, mut passed_over) = (Vec::<Listed>::new(), 0);
         for (key, ends_group, Found { mut entry, .. }) in settled {
             if let Some(entry) = entry.as_mut().filter(|_| hides_markers) {
                 entry.content.take_if(|content| is_delete_marker(&key.name, &content.head));
@@ -166,6 +172,7 @@ impl Table {
                 (Some(_), Some(group)) => items.push(Listed::Prefix(key.name.slice(..group.len()))),
                 (Some((stamp, head)), None) => items.push(Listed::Entry { key, stamp, head }),
                 (None, _) => {
+                    passed_over += (BYTES_PER_ROW + key.name.len()) as u64;
                     let after = ends_group.then(|| successor(&key.name));
                     items.extend(is_tombstone.then_some(Listed::Deleted(key)));
                     // A replica skipped the rest of the group for a name that turned out dead.
@@ -177,7 +184,7 @@ impl Table {
             }
         }
         let next = next.map(|next| items.last().map(Listed::end).filter(|end| *end > next).unwrap_or(next));
-        Ok((shard, Listing { items, next, seal, resolved }))
+        Ok((shard, Listing { items, next, seal, resolved, passed_over }))
     }
 }
 
