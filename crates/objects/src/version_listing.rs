@@ -193,7 +193,6 @@ async fn first_promoted(
 
 fn page_of(items: Vec<Item>, has_more: bool) -> VersionPage {
     let next_version = match items.last().filter(|_| has_more) {
-        Some(Item::Version(_, last)) if last.is_current && last.number == Number::default() => Some(VersionId::Null),
         Some(Item::Version(_, last)) => Some(VersionId::Numbered(last.number)),
         _ => None,
     };

@@ -180,6 +180,23 @@ fn a_listing_goes_on_after_a_null_version_that_is_deleted_between_its_pages() {
 }
 
 #[test]
+fn a_listing_goes_on_after_an_object_that_becomes_a_version_and_goes_between_its_pages() {
+    unversioned(calm(), async |s| {
+        s.put().await;
+        let objects = s.w.objects(s.far);
+        objects.put(&s.bucket, "later", "body".into()).await.unwrap();
+        let request = ListRequest { limit: 1, ..ListRequest::default() };
+        let first = objects.list_versions(&s.bucket, request.clone(), None).await.unwrap();
+        s.set(Versioning::Enabled).await;
+        s.put().await;
+        s.delete(&[VersionId::Null]).await;
+        let request = ListRequest { after: first.page.next.unwrap(), ..request };
+        let second = objects.list_versions(&s.bucket, request, first.next_version).await.unwrap();
+        assert_eq!(Vec::from_iter(second.page.items.iter().map(|(key, _)| key)), ["later"]);
+    })
+}
+
+#[test]
 fn a_failed_plain_write_on_one_replica_replaces_no_version() {
     needs_rule("versions_pass_all_plain_writes", || {
         unversioned(calm(), async |s| {
