@@ -190,3 +190,25 @@ def forced_deletions(rig):
         for node in rig.nodes:
             if (got := member.ask(node, heir, "GET", query={"versions": ""}).result())[0] != 200 or b"<Key>" in got[1]:
                 rig.breaches.append(("a new bucket is not empty", f"{name} at {node.endpoint.name}: {got}"))
+
+
+@scenario([0, 1, 2])
+def unaware_gateways(rig):
+    """Once versioning is enabled, a friend who may write destroys nothing, even through a node that has yet to hear of it."""
+    gateway, home = rig.add(3), rig.nodes[0]
+    friend = json.loads(home.cli("key", "create", "friend", "--json"))
+    grant = {"x-amz-grant-write": f"id={friend['access_key_id']}"}
+    harms = [("DELETE", "k", b"", None, {"versionId": "null"}), ("DELETE", "k"), ("PUT", "k", b"second")]
+    for turn, harm in enumerate(harms * 3):
+        member = Member(rig, home, f"member-{turn}")
+        member.expect(200, [home], member.key, "PUT", "", b"", grant, {"acl": ""})
+        sleep(ROUND_TRIP)
+        member.expect(200, [gateway], friend, "PUT", "other", b"other")
+        with rig.cut(gateway.site), rig.paused([gateway]):
+            sleep(turn // 3 * 2 + 1)
+            enable = lambda client: client.set_versioning(member.name, ENABLED)
+            rig.load.at(home.endpoint, enable, member.name, member.key, client=Swapper).result()
+            harming = member.ask(gateway, friend, *harm)
+        rig.tally[f"harms answered {harming.result()[0]}"] += 1
+        sleep(3)
+        member.expect(200, rig.nodes, member.key, "GET", "k", b"", None, {"versionId": "null"}, holding=b"first")

@@ -79,6 +79,7 @@ def odd_requests():
     yield ("DELETE", CANARY, {"versionId": "3HL4kqtJlcpXroDTDmJ"}), 400
     yield ("DELETE", CANARY, None, b"", {"if-match": '"other"'}), 412
     yield ("PUT", CANARY, None, b"odd", {"if-none-match": "*"}), 412
+    yield ("PUT", CANARY, None, b"odd", {"if-none-match": '"*"'}), 412
     yield ("DELETE", CANARY, None, b"a body"), 400
     for name, value in [
         ("content-range", "bytes 0-2/9"),
