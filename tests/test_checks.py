@@ -319,4 +319,7 @@ def test_a_conditional_write_may_be_left_in_doubt_only_by_a_plain_one():
     doubtful = replace(on("a", put("b", 2, 3, ok=False), 503), error="SlowDown: others are changing this object too")
     for rival, breaches in ((put("c", 2, 3), 0), (put("c", 0, 1), 1), (on("a", put("c", 2, 3)), 1)):
         assert len(list(wrong_outcomes([doubtful, rival], [], [], Counter()))) == breaches
+    for end, breaches in ((1, 0), (-40, 1)):
+        found = wrong_outcomes([doubtful, put("c", end - 1, end, ok=False)], [], [], Counter())
+        assert sum("conditional" in kind for kind, _ in found) == breaches
     assert any(wrong_outcomes([replace(doubtful, condition=""), put("c", 2, 3)], [], [], Counter()))

@@ -13,6 +13,7 @@ from dataclasses import dataclass, field
 
 ABSENT = "absent"
 EDITS = ("PUT tags", "PUT acl")  # These take turns, and may be told to slow down.
+STRAY = 30  # seconds for which a write that failed may still get in the way of a conditional one
 FIRST_SWITCH = "PUT first"  # A bucket's first setting of versioning needs all three replicas, and none may be moving.
 
 
@@ -158,8 +159,12 @@ def wrong_outcomes(requests, troubles, zones, tally, homes=None):
                 tally["edits that got no turn"] += 1
                 continue
             if request.condition and request.error.startswith("SlowDown: others"):
-                if any(rival.start < request.end and request.start < rival.latest for rival in plain_writes[request.key]):
+                earlier = [rival for rival in plain_writes[request.key] if rival.start < request.end]
+                if any(request.start < rival.end for rival in earlier):
                     tally["conditional writes left in doubt by plain ones"] += 1
+                    continue
+                if any(not rival.ok and request.start < rival.end + STRAY for rival in earlier):
+                    tally["conditional writes left in doubt by failed plain ones"] += 1
                     continue
             if request.verb.startswith(FIRST_SWITCH) and request.status == 503 and (away or homes is None):
                 tally["first settings of versioning that lacked a replica"] += 1
