@@ -70,3 +70,21 @@ The model (`testing/proofs/src/swaps.rs`) has up to three ballots, a stalled wri
 leaves out edits, aborts of fast writes, blocks and moves, which are in the scenarios. `cobble-sim run --swaps` adds racing creators and two contested keys to any mix, and `cobble-lab run swaps` does so on real nodes.
 
 The judge checks a key that has conditional requests by a search, since a swap ties a read to a write. It agrees with a search through every order on 200,000 random histories.
+
+## What the runs say
+
+| `cobble-sim run --swaps` | Commit | Seeds | Wrong answers | Other failures |
+|---|---|---|---|---|
+| alone | `426cc3f` | 400 | 0 | 5: a plain write among swaps got 503 (4), or took over 4 s (1) |
+| with `--shards` | `426cc3f` | 300 | 0 | 22: such a 503 (8); a creation (5) or a change of tags (5) took over 4 s; a reference was not released (3); a block that no quorum ever held had rotted, and its reference stayed (1) |
+
+An earlier build gave no wrong answer in 2,000 seeds, 500 each alone and with `--shards`, `--moves` and `--damage`. It did not yet demand that plain writes among swaps succeed.
+
+**These failures are not mended.** The three 503s that we traced were fast writes. One replica had not answered and another held something greater, so the writer had to abort. But a replica that has
+promised a swap refuses to, and a plain write had left a gap in the lineage. A replica could tell the writer, with its refusal, that it has promised nothing above the fast write. A reference stays for as long as
+its key is late at a replica, and a ballot from wrong clocks can make that long.
+
+`cobble-lab run swaps` on the same code gave no wrong answer in 81,288 requests, and **missed its gate**: 8 of 4,050 conditional writes at connected sites got 503 `SlowDown`, all during faults. No other request there failed.
+
+`peak` and `homes` were run at a tenth of their load on 12 nodes, three times each in turn with release 0.2, on one shared virtual machine. The waits and the bytes were the same within their spread, apart from one run that was void. The CPU for a request was higher
+in all six pairs, by 2 to 30%, but that of 0.2 itself ranged from 384 to 950 µs. That needs measuring on a quiet machine. Every vote on an object does look up one more row.
