@@ -90,4 +90,18 @@ The price: the first change needs every replica of the bucket.
   My first cure had the learner ask before each shard's first write, and a scenario that allows such a write one trip failed.
 - The latest stamp in a partition included the fence's own seal, so the first versions were stamped in the year 75,000, and their blocks were never freed.
 - A page that ended at the null version was resumed by the id `null`, and began the key again if that version had gone. One run in 3,000 found it.
+  I kept `null` for objects from before versioning, and the outside checker found the same fault there.
 - The model had no end: a PUT's renewal and the deletion of a last version can undo each other for ever. In the product, age settles that too.
+
+## What we measured
+
+| What | Result |
+|---|---|
+| The model | 411,204 states; all 14 broken variants are caught. It leaves out the fence, which scenarios test |
+| `cobble-sim run --versions` | Seeds 0 to 2,999 pass at `c5dcc30`, and 3,000 to 3,599 at `4181541` |
+| With `--shards` | 990 of 1,000 pass at `c5dcc30`, and 198 of the next 200 at `4181541`. In each of the twelve, a change of tags in the bucket without versions [waits over 4 s for a move](moving-shards.md). None gives a wrong answer |
+| The lab's scenario `versions` | No wrong answer in 3,226. With two planted bugs, 228 and 21 |
+| 100,000 PUTs of one key on real nodes, against a key with one version | Median GET 1.03 against 1.00 ms, LIST 5.6 against 5.9 ms. One run, on a busy machine |
+
+The random runs have no lifecycle rules for versions and no damaged rows. `cobble inspect` does not show the archive. With `--shards`, seed 538 at `f5dc7b1` left a LIST of the bucket
+without versions unanswered for 4 s; nobody has found out why.
