@@ -1,11 +1,36 @@
 # The outside checks' history
 
-How each scenario works, what it found, and its results up to `2e8aaad`, which is "the last build" here. [docs/promises.md](../docs/promises.md) has the latest results.
+How each scenario works, what it found, and its earlier results. [docs/promises.md](../docs/promises.md) has the latest.
+
+## Release 0.2
+
+Two rounds ran all 94 scenarios once each, on eight virtual machines of 8 cores, up to eight at a time on each. That kept the cores 75 to 95% busy,
+which is harsher than any round before. `monthly.py` ran its scenarios singly, so each had the 470 s that a whole round otherwise has.
+
+| Build | Passed | Requests | Wrong answers | Failed |
+|---|---|---|---|---|
+| `265f416` | 89 | 3,254,516 | 0 | `churn`, `storm`, `moves+edits`, `amnesia+edits`, `wide_disks` |
+| `a237037`, the release | 89 | 3,012,735 | 0 | the first four again, and `overload` |
+
+- **The four** shared one machine with `wide_moves`, and in each a move or a refill took over 120 s. Our first guess was that repair gave way too much.
+  But its throttles were open, and the runs failed without them too: each node had about a tenth of a core. With a machine to themselves, the four passed at `265f416`.
+  `6bdc213`, from before the present storage engine, failed three of them in the same crowd, so this is mostly not new. The limit was not changed, and they stand as failed.
+- **`wide_disks`** failed because `cobble wait` did not return in 120 s after a site had been refilled. It passed in the release.
+- **`overload`** passed at `265f416`. In the release, two downloads of over 1 MiB got their 200, and their second block was then refused as excess load.
+- **`paused_gateways`** passed both times, but its last look at the replicas ended 161 and 181 s after the load. A look that begins within the 120 s counts, so those runs do not show convergence within 120 s.
+- The lab called two passes of the release void, since 2% of packets were late: `parity_on_three` and `thin_line`. Their answers count, but their waits do not.
+- `homes` and `rot_on_three`, which had failed at `2e8aaad`, passed both times.
+- `machines.py` first cut the power under the present storage engine here: 6 times in 177,875 requests at `265f416`, and 7 times in 61,710 in the release.
+  With one machine destroyed amid uploads and the others' power then cut, 7,641 and 2,907 acknowledged uploads were all read back.
+
+## Before release 0.2
+
+The rest of this page ends at `2e8aaad`, which it calls "the last build".
 
 Every promise of the [README](../README.md) and of these guides, with the check that would catch its breach. The list and
 the programs in [`testing/checks/`](../testing/checks) were written from the documents alone, without reading `crates/`.
 
-**Latest result, of the last build: 24 of the 26 [monthly faults](#the-monthly-faults) passed.** No answer was wrong, and no request failed that had to succeed.
+**The result of the last build: 24 of the 26 [monthly faults](#the-monthly-faults) passed.** No answer was wrong, and no request failed that had to succeed.
 After damage on all three nodes, recovery did not end after `accept-loss`, and too few of a bucket's keys were kept at its home.
 The run before, at `5fec35e`, passed 20 and **lost acknowledged objects**. That defect is mended, and one run since has not shown it.
 
