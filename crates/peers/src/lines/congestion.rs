@@ -23,6 +23,8 @@ const FAST_RISE: f64 = 10.0;
 const SLOW_RISE: f64 = 2.0;
 const FALL: f64 = 0.8;
 const SLOW_FALL: f64 = 0.3;
+/// By this factor, since members wait for those.
+const DETOURS_END_SOONER: f64 = 3.0;
 
 #[derive(Clone, Copy, Default)]
 pub(super) struct Level(f64);
@@ -32,7 +34,10 @@ impl Level {
         let by = |rate: f64| self.0 + rate * elapsed.as_secs_f64();
         self.0 = match queue {
             _ if queue > LONG_QUEUE => by(FAST_RISE * queue.div_duration_f64(LONG_QUEUE).min(2.0)).min(MOST),
-            _ if self.0 > STEERING => by(if queue > SHORT_QUEUE { -SLOW_FALL } else { -FALL }),
+            _ if self.0 > STEERING => {
+                let fall = if queue > SHORT_QUEUE { SLOW_FALL } else { FALL };
+                by(-fall * if self.0 > SHEDDING { DETOURS_END_SOONER } else { 1.0 })
+            }
             _ if queue > SHORT_QUEUE => by(SLOW_RISE).min(STEERING),
             _ => by(-SLOW_FALL).max(0.0),
         };

@@ -6,7 +6,7 @@
 //! As the congestion level on a line rises, things give way in this order:
 //!
 //! 1. What costs nobody anything: bodies are sent by other sites, and the site fetches a small body once for all nodes.
-//! 2. Third copies, and repair, whose `pages` have a window and whose blocks pass a `throttle`.
+//! 2. Third copies, and repair, whose `pages` and blocks pass one `throttle`.
 //! 3. Members' `transfers` of blocks, which take turns.
 //! 4. Members' small requests: `admission` holds them briefly, and refuses the rest.
 //! 5. If the line overflows even so it is **saturated**, and other sites ask this one only what they must.
@@ -47,6 +47,7 @@ const TICK: Duration = Duration::from_millis(100);
 /// While so few peers are heard that no line can be in trouble.
 const IDLE_TICK: Duration = Duration::from_millis(500);
 const IDLE_PEERS: usize = 3;
+const LONGEST_ALLOWANCE: Duration = Duration::from_millis(500);
 /// A downlink that has reached this congestion level counts as thin, even after saving bytes has relieved it.
 const THIN_LEVEL: u8 = 3;
 const THIN_FOR: Duration = Duration::from_secs(600);
@@ -148,6 +149,13 @@ impl Lines {
         Reading::is_full(self.state.lock().readings)
     }
 
+    /// How much later than usual an answer may come. On a full line all are late, and asking others would fill it more.
+    pub fn allowance(&self, own: NodeId, peer: NodeId) -> Duration {
+        let readings @ [outward, inward] = self.state.lock().readings;
+        let applies = Reading::is_full(readings) && !self.share_a_site(own, peer);
+        if applies { LONGEST_ALLOWANCE.min(outward.queue + inward.queue) } else { Duration::ZERO }
+    }
+
     /// Whether this site's downlink is worth saving bytes on, at some cost in CPU.
     pub fn is_thin(&self) -> bool {
         self.state.lock().thin_until.is_some_and(|until| Instant::now() < until)
@@ -216,6 +224,11 @@ impl Lines {
         } else {
             congestion::room(self.congestion(from).up.max(self.congestion(to).down))
         }
+    }
+
+    /// Whether this site's downlink is turning third copies away.
+    fn is_shedding(&self) -> bool {
+        self.state.lock().levels[Direction::In as usize].is_shedding()
     }
 
     /// Runs a member's small request if this site's line has room for it. It may be dropped before its end.

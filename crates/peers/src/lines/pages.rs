@@ -114,7 +114,12 @@ impl Drop for Page<'_> {
 impl Lines {
     /// Waits until a page of at most `wanted` bytes may be fetched from `source`.
     pub async fn admit_page(&self, source: NodeId, wanted: usize) -> Page<'_> {
-        self.pacer.turn(source, wanted).await
+        let mut page = self.pacer.turn(source, wanted).await;
+        if self.is_shedding() {
+            self.admit_repair_from(source, page.bytes as u32).await;
+            page.began = Instant::now();
+        }
+        page
     }
 }
 

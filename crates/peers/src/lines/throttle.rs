@@ -1,4 +1,4 @@
-//! The rate at which repair's blocks may begin to cross this site's line.
+//! The rate at which repair's blocks and pages of entries may begin to cross this site's line.
 //!
 //! The transport makes each long transfer yield to members. But many at their slowest still fill a thin line, and a
 //! small block is over before it has learnt anything. So while the line's queue is long, repair gets less than it has

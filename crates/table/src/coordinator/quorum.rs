@@ -434,7 +434,11 @@ impl<'a, Q: QuorumRequest, F: Fn(usize) -> Q> QuorumRound<'a, Q, F> {
     fn ask(&mut self, node: NodeId, request: At<Q>, detour: Duration, now: Instant) {
         let table = self.table.clone();
         let leeway = request.1.priority().leeway();
-        let late_at = now + table.peers.health.asking_for(node, Q::DISK, now) + leeway + detour;
+        let late_at = now
+            + table.peers.health.asking_for(node, Q::DISK, now)
+            + leeway
+            + detour
+            + table.peers.lines.allowance(table.peers.id(), node);
 
         let call = table.peers.call(node, &request);
         let reply = async move {
