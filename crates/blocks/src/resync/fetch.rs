@@ -126,15 +126,17 @@ impl AuditTrigger {
                     if duty.erases { has_blocks && (before.is_some() || seen.is_none()) } else { before != Some(duty) };
                 if is_news {
                     // A replica that only stays on through a move is given no references that it did not have.
-                    let stays = before.is_some_and(|before| before.has_joined);
+                    let is_joining = duty.resyncs && !before.is_some_and(|before| before.has_joined);
                     backlog.ledger(partition, |ledger| {
                         ledger.complete_since = None;
-                        if duty.resyncs && !stays {
+                        if is_joining {
                             ledger.doubt_all();
                         }
                     });
                     backlog.audit_soon(partition);
-                    backlog.forget_rate();
+                    if is_joining {
+                        backlog.forget_rate();
+                    }
                 }
             }
         }

@@ -144,3 +144,27 @@ fn a_read_does_not_try_one_holder_after_another_in_a_site_that_has_just_gone_sil
         })
     });
 }
+
+#[test]
+fn the_estimate_of_a_drain_is_steady_while_its_partitions_end_one_by_one() {
+    Setup { partitions: 256, ..Setup::default() }.run(async |w| {
+        store(w, w.site(0)[0], "k", noise(w, 400, LARGE / 4)).await.settles(w).await;
+        let (leaving, new) = (w.site(2)[0], w.add_node(3).await);
+        w.until("the new node is ready", async || w.is_ready(new)).await;
+        w.wait(15).await;
+        w.net().choke(&w.site_of(new), Some(100_000));
+        w.remove(w.site(0)[0], &[leaving]).await.unwrap();
+        w.entries_have_moved().await;
+        w.wait(30).await;
+        let mut estimates = Vec::new();
+        while blocks_on(w, new) < 390 {
+            estimates.push((w.cluster(new).block_backlog().time_left, w.elapsed()));
+            w.wait(1).await;
+        }
+        w.until("it has every block", async || blocks_on(w, new) == 400).await;
+        assert!(estimates.len() > 100);
+        for (said, took) in estimates.into_iter().map(|(said, at)| (said, w.elapsed() - at)) {
+            assert!(said.is_some_and(|said| said > took / 2 && said < took * 2), "it said {said:?} and took {took:?}");
+        }
+    });
+}
