@@ -53,6 +53,8 @@ Older entries use words that the code has since dropped. [words.md](words.md) tr
 - [large-sites.md](large-sites.md): the storms of dials, handshakes and warnings among 1,000 nodes
 - [full-line.md](full-line.md): a thin line that fell behind once, and stayed full
 - [thin-lines.md](thin-lines.md): what gives way on a line that is offered too much, and in which order
+- [near-blocks.md](near-blocks.md): writing a thumbnail in one trip
+- [lines-measured.md](lines-measured.md): what home lines carry, what that costs, and each heuristic taken out in turn
 - [rows.md](rows.md): entries in RocksDB
 - [spinning-disks.md](spinning-disks.md): a log of our own for small bodies, against RocksDB used well
 - [old-desktops.md](old-desktops.md): dividing the keys between the replicas' caches, and what old desktops then carry

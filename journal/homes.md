@@ -39,6 +39,8 @@ far site. Their p99 is no worse than with random triples, since the sites that a
 
 ## Measured
 
+[Later runs](lines-measured.md#homes) cover both maps, and near blocks.
+
 `6bdc213` and `579c44e` in turn, three times each, untuned, on one machine of 32 cores, on the world map. The newer build also has
 the [row store](spinning-disks.md) and the care for [thin lines](thin-lines.md), so not all of the difference is owed to homes. No run was
 void, failed a request at a connected site or gave a wrong answer. In one `peak` run of `6bdc213` five keys still differed 20 s after the load.

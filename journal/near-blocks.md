@@ -43,3 +43,10 @@ when two of the block's three replicas have just failed, as a small one does.
 A hash now names 64 candidates. They are ranked by their replicas' health and by having one in the gateway's site, as before;
 then by room on their lines; then by how many are over 3 points fuller than the mean; and only then by nearness: a replica in the
 bucket's home, one in the site of B′, and the rest in sites that hold the bucket's shards.
+
+## Measured
+
+In [`homes`](lines-measured.md#homes) the median PUT of such an object takes 0.45 to 0.6 of its old time, and the median GET 0.71 to 0.75.
+
+That is one trip only up to about 125 kB, which starts at 20 Mbit/s where both lines are free. Photos did too at first. But in the transport's test four
+of 450 kB at once held a small call up for 460 ms, so they start with a small window again, and 250 kB take about three round trips.

@@ -4,6 +4,9 @@
 has no window, so a full line dropped packets of all of them. Each loss was sent again, each late answer sent a body to a third
 replica, and lines were offered two or three times their rate. A choked site held its clients for 20 s.
 
+[Later runs](lines-measured.md) replace the figures below, and two things that are listed as not built have been since: [uploads in one trip](near-blocks.md), and
+one copy out of a thin line for any key.
+
 The figures here are from one machine of 32 cores, with untuned builds and phases of 10 or 15 s. **They are single runs**, unless a
 cell has two. The clients sit inside the sites. In life members' own downloads cross the same lines, so every byte saved
 here is theirs, and the lines carry less than this.
