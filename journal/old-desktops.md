@@ -6,11 +6,16 @@ about everything above it, and has the measurements.
 
 ## The rig
 
-Each site was a virtual machine with 3 cores, running one node inside `cobble-lab desktop` with 1.5 GB of memory, and that
-site's members. Six sites, 40 to 228 ms apart, held 2.4 million objects: 1.2 million or more on each node. The load was
-`old-desktops`. Many such clusters ran side by side, each on its own machines, whose speeds differ. The disk is emulated:
-every operation takes 1/150 s, in order of arrival. Waits are the p99 of small GETs and PUTs in milliseconds. On fast
-disks they were 208 and 209 (one run).
+Each site was a virtual machine, running one node inside `cobble-lab desktop` with 1.5 GB of memory, and that site's
+members. Six sites, 40 to 228 ms apart, held 2.4 million objects: 1.2 million on the average node, and 0.9 to 1.5 million on
+each, since buckets lie near their homes. The load was `old-desktops`. Many such clusters ran side by side, each on its own
+machines, whose speeds differ. The disk is emulated: every operation takes 1/150 s, in order of arrival. Waits are the p99 of
+small GETs and PUTs in milliseconds.
+
+Up to `d1e9314` the machines had 3 cores, and fast disks gave 208 and 209. From `265f416` on they had 2, the links were those of the
+lab (jitter, and 0.05% loss), and fast disks gave 219 and 223. Their clocks were then steered to within 13 ms of each other, and the judge was
+told the measured error. The caches were warmed by two rounds of `warm`. The collection delay was 10 minutes, so that the sweep
+of references worked six times as hard as by default, and purges took place.
 
 ## The engine was not enough
 
@@ -40,7 +45,7 @@ requests, and an SSD mostly idle.
 **A wrong guess:** that the weight was what mattered. From 3 to 10 it changed nothing, because the lab warmed the caches
 with a flood. That made links look shaky, reads went elsewhere, and every cache filled with everybody's keys. Caches take
 longer to learn than a run lasts, so how they were warmed decides the result. The later runs were also warmed for some
-minutes at an even 6,000 to 8,000 reads a second. `cobble-lab run` still warms by flood alone, and so shows worse waits.
+minutes at an even 6,000 to 8,000 reads a second. The lab now warms at an even rate too.
 
 **A disk's time is kept apart from the link's.** Otherwise each seek is a late answer, which is hedged with a second
 seek. A hedge to a slow disk now asks only for the stamp, while the replica that has the body to send is not yet late.
@@ -69,99 +74,159 @@ died the same way at lower load, so a larger cache is not the way to fewer seeks
 - Caches shrink once the node holds five eighths of its memory.
 - A disk whose queue has long been full refuses further seeks at once. The gateway then asks the third replica, and last
   the one that gave only a stamp. Only then is the member refused. A long queue of block reads refuses too.
-- A read leaves the queue when its caller on the same node has gone. The transport does not tell a replica that a
-  remote caller has, so there only the queue's bound holds.
+- A read leaves the queue when its caller on the same node has gone.
 
-One cluster was then taken through rising loads, for 40 s each. It carries about 1.25 times the peak.
+## What `d1e9314` still missed
 
-| Offered | Answered a second | GET | PUT | Failed |
-|---|---|---|---|---|
-| 1 | 1,921 | 292 | 309 | none |
-| 1.25 | 2,397 | 467 | 349 | 1 GET |
-| 1.5 | 2,822 | | 427 | 2.7% of GETs, 99% of them within 0.8 s |
-| 3 | 4,637 | | | 23% of GETs within 2.0 s, 4.5% of PUTs within 3.0 s |
-| 1 again, from 10 to 40 s after | 1,781 | | 787 | 9% of GETs |
+| In three clusters, or as noted | |
+|---|---|
+| The whole load | GET 318 to 331, PUT 354 to 361: up to 152 ms over fast disks |
+| A site cut for 82 s | 1, 8 and 0 of 138,000 requests failed, and the site had not caught up two minutes after its return |
+| 39 minutes (one cluster) | GET rose from 381 to 506, and 383 of 4.5 million failed. An earlier build failed 11,045 in an hour |
+| Three times the load (one cluster) | Refusals took 2 to 3 s, and from 10 to 40 s afterwards 9% of GETs still failed |
 
-No node died, and work did not collapse. Two bars are missed. Refusals at three times take 2 s or more, since the
-gateway delays them on purpose once it is crowded, and 1 failure in 25 was a closed connection instead of a 503. **And the
-cluster is not well 10 s later.** A node had reached 1,047 MiB, so its cache had probably given way, and a cache takes
-minutes to learn again. Of two earlier runs, one refused 3 GETs in that time and one 355.
+The judge of those runs also found 24 answers wrong, having been told that the clocks agreed within 50 ms. They were then measured to be
+up to 251 ms apart, and told that, it passed the same records. That is why the clocks are now steered.
+
+These were the cures. The measurements of each alone were lost, so only their sum is known: it is the column of `265f416` below.
+
+| Problem | Cure | Commit |
+|---|---|---|
+| Every node crept up to 900 MiB, where its caches give way. Values that were allocated one by one left gaps that no eviction closed | Values lie end to end in segments. A miss is one seek whatever its size, so small values stay longer (GreedyDual-Size) | `bc5758d` |
+| Threads that one burst had started took jobs in turn, so none ever ended, and each kept megabytes | Idle threads end | `603b76c` |
+| A wait for a core was taken for a slow disk, which spaced out syncs and sent reads far away | The thread's time in the run queue is subtracted | `382ede6` |
+| Nodes in a crowded region hold half again as much, on the same one disk | They come first for fewer of their keys | `896477c` |
+| A queue of 25 reads is usual at nine tenths of a disk's capacity, and was refused | It may reach 600 ms | `f14ea06` |
+| Small blocks waited for the nearest disk, however long its queue | They come from another site when that is sooner | `1071922` |
+| A replica went on seeking for gateways that had given up | The transport tells it, and the read leaves the queue | `d713923`, `9adc604` |
+| Every refusal of a crowded gateway was delayed by 2 s | Only those beyond 1,000 a second are | `a430dc1` |
+| Repair got 8 operations a second, even on an idle disk | Its reads also take the time that members leave | `af44a3d` |
+| Scattered gaps took dozens of trips each | They are named hundreds at a time | `4c1bf44` |
+| A long compaction left no log prepared, so that each sync cost twice as much | It stops to prepare one | `348ec84` |
+| Housekeeping scanned buckets that had neither rules nor parts | It does not | `cc1758d` |
+| A cold node stopped reading its index at 48 MiB | The caches get their size first | `d23d890` |
+
+## The patrol stalled the syncs
+
+`265f416` failed nothing, but its PUTs took 190 ms longer than on fast disks. The slow ones came in bunches, all through one replica,
+for 300 to 900 ms. A trace of the block device showed the log's write waiting behind dozens of 4 kB reads of the index.
+
+Linux had evicted scattered pages of the index, and the patrol that keeps it warm reads a megabyte at a time. The kernel sends one
+request for each gap, all at once. Compaction had met the same thing, and been cured of it; the patrol had not. Now, on a slow disk that is in use:
+
+- The patrol looks for a gap 32 kB at a time. If it finds one, it drops the megabyte and reads it with one request.
+- Values leave the page cache once they are in our own cache, and so does a newly sorted file. They only pushed the index out.
+- The patrol reads each megabyte twice, since Linux protects a page only after its second read.
+
+In a minute's trace the longest pause between two syncs fell from 128 to 253 ms (four nodes) to 94 to 113 (three), and the p99 of PUTs by about 100 ms in two clusters of three.
+**The price is bytes:** a request now costs 11 kB of reading, not 5, in about as many operations, because a megabyte is read for each gap.
+
+**Two wrong guesses.** The second read was meant to end that. It did not: without it (`75f288d`, one run) a request read the same 11 kB, and waits were 249 and 332.
+Why these machines evict pages that are read twice a minute was not found. The other guess was that the 60 ms between syncs made the tail. They make the median, which is 60 ms over fast disks.
+Locking the index in memory was not tried. It needs a privilege, and a machine that is short of memory could not take it back.
 
 ## The result
 
-Three clusters each, at `d1e9314` without the choice of shards by home. `6bdc213` ran an hour earlier, on other machines
-of the same kind, warmed by flood alone and still repairing gaps from its fill. The phases followed each other, and lasted 40 to 120 s.
+`770ab2c` has the store of release 0.2. Three sets of machines ran the builds in turn: `265f416`, `75f288d`, `770ab2c` on one; `265f416`, `6bdc213`, `770ab2c` on
+the second; `6bdc213` twice and `770ab2c` on the third. The phases followed each other, and lasted 40 to 120 s. No answer was wrong. The fast disks are one run of `265f416`.
+**Bold** misses the bar, which is 120 ms over fast disks.
 
-| | `6bdc213`: GET | PUT | Now: GET | PUT | Now: failed |
-|---|---|---|---|---|---|
-| A quarter of the load | 381, 324, 304 | 1,547, 1,047, 594 | 238, 238, 239 | 277, 274, 305 | 0 |
-| Half | 19,948, 2,677, 1,100 | failed, 4,022, 1,877 | 238, 233, 237 | 300, 281, 300 | 0 |
-| All | 54, 48, 52% failed | 96, 92, 92% failed | 318, 323, 331 | 358, 354, 361 | 0 |
-| All, beside photos | 68 to 69% failed | all failed | 294, 324, 302 | 326, 322, 341 | 0 |
-| All, a site cut for 82 s | not measured | | 343, 425, 411 | 347, 359, 384 | 1, 8, 0 of 138,000 |
-| All, while it catches up | not measured | | 315, 361, 385 | 336, 352, 413 | 0 |
+| GET / PUT | Fast disks | `6bdc213` | `265f416` | `770ab2c` |
+|---|---|---|---|---|
+| A quarter of the load | 218 / 224 | **1,176 / 1,566**, 242 / **595**, 238 / **570** | 241 / 333, 247 / **350** | 241 / 290, 239 / 280, 241 / 286 |
+| Half | 219 / 224 | **14, 4 and 11% failed** | 245 / 310, 252 / **384** | 240 / 314, 229 / 296, 242 / 298 |
+| All | 219 / 223 | **70, 71 and 73% failed** | 275 / **408**, 287 / **415** | 243 / 313, 243 / 310, 320 / **392** |
+| All, beside photos | 222 / 228 | **65 to 68% failed** | 266 / 348, 275 / **356** | 245 / 318, 248 / 329, **364 / 397** |
+| All, a site cut for 60 s | 244 / 252 | | **379** / 364, **386 / 426** | 267 / 336, 347 / 359, **446** / 366 |
+| All, the minute in which it catches up | 220 / 225 | | 271 / **373**, 271 / **352** | 245 / 318, 243 / 307, 255 / 325 |
+| One and a half times | | | **408 / 387**, **752 / 447** | **464 / 366**, **489 / 394**, **432 / 371** |
 
-**The bar is 120 ms over fast disks, and is met at half the load but missed at all of it:** GETs take 110 to 123 ms more,
-and PUTs 145 to 152. A disk then does 80 reads, 23 writes and 18 flushes a second, which is 81% of its time, and the
-busiest is at 85 to 90%. A queue that full has this tail. The run of rising loads above, warmed more calmly, did meet
-the bar, at 84 and 100 ms.
+At `770ab2c` no request failed at a connected site in any of these phases, and the site that was cut had caught up 20 to 50 s after its return. **Two clusters met the bar in every
+phase up to the whole load, and the third missed it for four minutes.** Its medians were 13 to 30 ms higher in the first three of them, with no more work on its disks, so we suspect its machines; that was not shown.
+At one and a half times the load, `265f416` failed 0 and 3 requests, and `75f288d` 498. PUTs of over 16 kB, which take a block, have a p99 of 694 to 968 ms, against 409 on fast disks.
 
-The site that was cut had not caught up two minutes after its return: it pulled 60 to 230 entries a second
-from disks that give background work 8 operations a second.
+The comparison is a little unfair to `6bdc213`. Filling it leaves gaps, which it was still repairing in its first run. The other two were filled more slowly, and left fewer.
 
 | For each request, all disks together | Operations | Seeks | Read | Written |
 |---|---|---|---|---|
-| `6bdc213` at a quarter | 1.85 to 1.86 | 1.43 to 1.66 | 9.0 to 10.5 kB | 10.9 to 13.2 kB |
-| Now, at a quarter | 0.76 to 0.89 | 0.46 to 0.61 | 3.7 to 6.4 kB | 5.2 to 13.6 kB |
-| Now, at all of it | 0.38 | 0.31 to 0.32 | 4.9 to 5.2 kB | 9.5 to 9.9 kB |
+| `6bdc213` at a quarter | 1.80 to 1.85 | 1.30 to 1.72 | 6 to 12 kB | 12 to 16 kB |
+| `770ab2c` at a quarter | 0.72 to 1.22 | 0.41 to 0.94 | 29 to 34 kB | 5 to 13 kB |
+| `770ab2c` at all of it | 0.37 to 0.40 | 0.30 to 0.34 | 11 to 12 kB | 10 to 12 kB |
 
-With one slow disk among the six sites, an earlier build took 210 and 232 ms at the whole load, and failed nothing.
+A disk then does 76 to 87 reads, 23 writes and 19 flushes a second. That includes the sweep of references, which takes the time that members leave, so how busy a disk is says little.
 
-**Over an hour it gets worse, and the bars are missed.** These ran with a collection delay of 10 minutes, so that purges and
-sweeps were at work. The earlier builds lack the cures for the patrol and for compaction. GET and PUT, by ten minutes:
+### For an hour
 
-| | First | Last | Failed | Reads a second |
-|---|---|---|---|---|
-| As above, the whole load, 39 minutes | 381, 335 | 506, 394 | 383 of 4.5 million | 86 to 92 |
-| An earlier build, the whole load, an hour | 334, 372 | 888, 529 | 11,045 of 6.9 million | 79 to 98 |
-| An earlier build, three quarters, an hour | 243, 399 | 342, 634 | 37 of 5.2 million | 61 to 75 |
+At the whole load, with compaction, purges and the sweep at work. The uploads add half again to what a node stores. One run of each, by ten minutes:
 
-Every node crept up to 880 to 920 MiB, where its caches give way. An hour's uploads also add half again to what a node
-stores, and to its index. Which of the two matters more was not measured.
+| | GET | PUT | Failed |
+|---|---|---|---|
+| `265f416` | 283, 267, 272, 273, 303, 265 | **391, 345, 367, 358, 387, 360** | 0 of 6.9 million |
 
-**In three runs the judge found 24 answers wrong,** having been told that the machines' clocks agree within 50 ms. In
-those clusters they were then measured to be 162, 184 and 251 ms apart. Each of the 13 cases that we read lay within that
-error, and involved a machine whose clock was ahead. Told the measured error, the judge passes the same records. So these
-runs could not show an answer that was stale by less than that.
+Waits no longer rise, and the two nodes that were watched throughout stayed under 800 MiB.
 
-## One node at its real size
+### Twice what the disks carry
 
-Three sites of one node, with 6 cores, 4 GiB and 102 partitions. Each held 10 million objects of 1.5 kB, or of 1 kB where
-the catch-up had real bodies. One node had the slow disk, and the others stood for a hundred peers. Each figure is one
-run, under the node's share of the peak, with no limit on the line. The builds were from before `d1e9314`.
+The clusters carry one and a half times the peak, 2,880 requests a second, and were offered three times for 40 s. At `770ab2c`:
 
 | | |
 |---|---|
-| A cold start: serving | 3 to 4 s |
-| ready to repair, with its index read | 2.6 and 3 minutes; 7 with one background lookup at a time, as now |
-| the cluster's GET p99 until then | 270 to 400 ms, against 120 |
-| A LIST of 1,000 keys, over 116 ms | 252 ms at first, then 125 to 128 |
-| A refill of 15 GB | 25.5 minutes, with members' p99 at 125 ms; about 8 on a fast disk with no load |
-| Catch-up of 4 million changes, half of them deletes and overwrites, with bodies of 100 B | 6.2 minutes after it was ready to repair |
-| The same with bodies of 1.5 kB, 4.5 GB in all | 13.9 minutes |
-| Purging the million tombstones | 5 minutes |
-| Scrubbing | one partition of 45,000 entries in 7.6 minutes, at which pace all would take 28 hours |
-| Memory during all of these, page cache aside | under 500 MiB; few bodies were read from this node |
+| Answered | 4,405 to 4,730 a second, since requests that need no seek go on |
+| Refused | 18 to 23%: 99% of the GETs within 1.2 to 1.4 s, and of the PUTs within 0.4 s |
+| With a closed connection in place of a 503 | **2 to 4 in 1,000 of those**; the gateway's bound on connections closes the oldest |
+| The 10 s after | 11 to 35 more were refused |
+| From 10 to 50 s after | none failed; 248 / 325, 278 / **361**, 243 / 316 |
+| `cobble doctor` | named all six disks as the limit during the overload, and none before it or after |
 
-A site has ten minutes to catch up. That holds for a node that kept running, and not from a cold start. Its tenth of a
-200 Mbit/s line would also need 30 minutes for the real bodies.
+## 120 old desktops on home lines
 
-A cold node is slow to read its index. By reading the code, the patrol that warms it could begin before the caches had
-their size, and then stopped at 48 MiB. They now get their size first. What that gains has not been measured.
+This is `homes` at half the peak, 19,200 requests a second, with all 12 sites, their real lines, and 120 nodes on a machine each, most of one core.
+It ran once, at `770ab2c`. It is smaller than the yardstick in one way: a node held 450,000 objects on average, and not 1.2 million, since those machines
+could fill no more in the time that they were there. It had 800 MiB, which leaves its cache about the same share of them. It is harsher in another: **the
+caches were cold.** The nodes had been restarted, and had a minute of this load before the first phase. Each disk did 57 to 68 reads a second, against 34 to 51
+for a warm one at this load.
+
+| 40 s each | GET | PUT | The bar: 1.25 trips + 120 ms | Failed |
+|---|---|---|---|---|
+| Healthy | 343 | 381 | 440 | 0 of 768,000 |
+| A site cut | 402 | 442 | 495 | 0 of 680,000 |
+| Healed | **978** | **1,053** | 456 | **37** of 763,000 |
+| Another choked | 418 | **459** | 456 | 0 of 684,000 |
+| The 20 s after that | 406 | **460** | 456 | **13** of 379,000 |
+| The whole peak | failed | failed | | 27%, and the load itself fell behind |
+
+**So it misses the gate.** The 37, and that phase's p99, are of one stall of 6 s, half a minute after the healing. It began in the second in which
+we ran a command on all 120 machines, which probably took their one core; that was not checked by a second run. The 13 were refused within one second, 2 s after the choke
+ended. Nine more were refused in the first minute, which is not reported. At the whole peak the cold disks were full.
+
+The judge first found 1,017 answers wrong. One of the 120 processes that filled the store had given up, after a minute of refusals from machines that were
+short of CPU, and the judge took its keys for written. That is also why warming failed. Told that those keys, 1 in 120, may not have been written, it found none wrong in 6.1 million.
+
+## One node at its real size
+
+Three sites of one node, 80 ms apart, with 4 cores, 4 GiB and 102 partitions. Each held 10 million objects of 1.5 kB, which is 15 GB. One node had the slow disk, and the others
+stood for a hundred peers, so few bodies were read from it. Each figure is one run, under the node's share of the peak, with no limit on the line. The node was killed, missed
+4 million changes, half of them deletes and overwrites, and started with an empty page cache. One of its peers was still repairing gaps of its own.
+
+| | | Commit |
+|---|---|---|
+| Serving, after that start | 4.1 s, and 5.6 | `265f416`, `75f288d` |
+| Repairing, with its index read | within a minute; it had been 3 to 7 | both |
+| Caught up, with bodies of 100 B | **11 minutes** after the start, against a bar of 10 | `75f288d` |
+| With bodies of 1.5 kB, 4.5 GB in all | **3.5 million in 11.7 minutes**, when the rig's disk of 22 GB was nearly full. An earlier build, with room, took 13.9 for all | `265f416` |
+| A LIST of 1,000 keys through it, while it is behind | 1.0 to 2.3 s | both |
+| The same, as it finishes | 0.3 s | `75f288d` |
+| A refill of 15 GB | 25.5 minutes, with members' p99 at 125 ms | before `d1e9314` |
+| Purging the million tombstones | 5 minutes | before `d1e9314` |
+| Scrubbing | one partition of 45,000 entries in 7.6 minutes, at which pace all would take 28 hours | before `d1e9314` |
+| Memory, page cache aside | under 500 MiB | both |
+
+While it caught up, its disk was busy 98% of the time, with 70 to 90 reads a second of about 25 kB, 40 writes and 20 flushes. The reads are probably the old heads that each change
+replaces, and so the limit. Earlier builds took 6.2 minutes, but after a start of 3 to 7. Its tenth of a 200 Mbit/s line would also need 30 minutes for the real bodies.
 
 ## What is left
 
-- Gaps that are scattered through a partition, such as dropped third copies leave, are repaired at 1,000 to 2,500 entries
-  a second on fast disks, against 20,000 for one stretch. The source reads every body in a span to send a few.
-- What a node holds besides its caches, 300 to 400 MiB, is as much as the cache of bodies. Less of it would mean fewer seeks.
-- Blocks are read from the nearest holder, and their caches are not divided. They cost 7 reads a second.
+- The patrol reads megabytes again that it has just read. Keeping the index in the node's own cache would end that, at the cost of the bodies' share.
+- When a site is cut, its keys go to replicas that have not cached them. That is the worst phase for GETs.
+- The caches start empty after every restart, and take far longer to fill than the index does.
+- Blocks are read from the nearest holder, and their caches are not divided. They cost 4 to 10 reads a second.
