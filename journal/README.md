@@ -57,7 +57,7 @@ Older entries use words that the code has since dropped. [words.md](words.md) tr
 - [lines-measured.md](lines-measured.md): what home lines carry, what that costs, and each heuristic taken out in turn
 - [rows.md](rows.md): entries in RocksDB
 - [spinning-disks.md](spinning-disks.md): a log of our own for small bodies, against RocksDB used well
-- [old-desktops.md](old-desktops.md): dividing the keys between the replicas' caches, and what old desktops then carry
+- [old-desktops.md](old-desktops.md): dividing the keys between the replicas' caches, keeping the index in memory, and what old desktops then carry
 - [block-files.md](block-files.md): one file for each block, or packs
 - [cpu.md](cpu.md): where the CPU goes
 - [memory.md](memory.md): a leak that was two allocators

@@ -163,7 +163,7 @@ At the whole load, with compaction, purges and the sweep at work. The uploads ad
 |---|---|---|---|
 | `265f416` | 283, 267, 272, 273, 303, 265 | **391, 345, 367, 358, 387, 360** | 0 of 6.9 million |
 
-Waits no longer rise, and the two nodes that were watched throughout stayed under 800 MiB.
+Waits no longer rise, and the fullest node held at most 801 MiB.
 
 ### Twice what the disks carry
 
@@ -211,7 +211,7 @@ stood for a hundred peers, so few bodies were read from it. Each figure is one r
 | | | Commit |
 |---|---|---|
 | Serving, after that start | 4.1 s, and 5.6 | `265f416`, `75f288d` |
-| Repairing, with its index read | within a minute; it had been 3 to 7 | both |
+| Repairing | within a minute; it had been 3 to 7 | both |
 | Caught up, with bodies of 100 B | **11 minutes** after the start, against a bar of 10 | `75f288d` |
 | With bodies of 1.5 kB, 4.5 GB in all | **3.5 million in 11.7 minutes**, when the rig's disk of 22 GB was nearly full. An earlier build, with room, took 13.9 for all | `265f416` |
 | A LIST of 1,000 keys through it, while it is behind | 1.0 to 2.3 s | both |
