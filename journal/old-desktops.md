@@ -212,10 +212,10 @@ stood for a hundred peers, so few bodies were read from it. Each figure is one r
 |---|---|---|
 | Serving, after that start | 4.1 s, and 5.6 | `265f416`, `75f288d` |
 | Repairing | within a minute; it had been 3 to 7 | both |
-| Caught up, with bodies of 100 B | **11 minutes** after the start, against a bar of 10 | `75f288d` |
+| Caught up, with bodies of 100 B | **11.5 minutes** after the start, against a bar of 10 | `75f288d` |
 | With bodies of 1.5 kB, 4.5 GB in all | **3.5 million in 11.7 minutes**, when the rig's disk of 22 GB was nearly full. An earlier build, with room, took 13.9 for all | `265f416` |
 | A LIST of 1,000 keys through it, while it is behind | 1.0 to 2.3 s | both |
-| The same, as it finishes | 0.3 s | `75f288d` |
+| The same once it has caught up | 0.21 to 0.22 s | `75f288d` |
 | A refill of 15 GB | 25.5 minutes, with members' p99 at 125 ms | before `d1e9314` |
 | Purging the million tombstones | 5 minutes | before `d1e9314` |
 | Scrubbing | one partition of 45,000 entries in 7.6 minutes, at which pace all would take 28 hours | before `d1e9314` |
