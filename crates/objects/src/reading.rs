@@ -1,15 +1,16 @@
 //! A body on its way out. Blocks are fetched ahead of the reader and handed over in order. A block that cannot be had
 //! ends the stream with an error, so a reader never gets a body with a gap in it.
 
-use std::{collections::VecDeque, ops::Range, sync::Arc};
+use std::{collections::VecDeque, ops::Range, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use cobble_cluster::Direction;
+use cobble_cluster::{Direction, Error::Overloaded};
 use cobble_model::BlockRef;
 use futures::{
     StreamExt,
     stream::{self, BoxStream},
 };
+use tokio::time::{Instant, sleep};
 
 use crate::{
     Error, Object, Objects, Result, Segment,
@@ -17,6 +18,10 @@ use crate::{
     table::{Page, Table, overlapping},
     window::Window,
 };
+
+/// How long a download that has begun waits for busy holders. Clients wait a minute for the next byte.
+const BUSY_TIMEOUT: Duration = Duration::from_secs(20);
+const BUSY_PAUSE: Duration = Duration::from_millis(500);
 
 struct Reader {
     objects: Arc<Objects>,
@@ -34,10 +39,13 @@ impl Reader {
         while !self.window.is_full() {
             if let Some((block, piece)) = self.blocks.pop_front() {
                 let cluster = self.objects.cluster.clone();
-                if !std::mem::replace(&mut self.has_begun, true) && !cluster.has_block_in_site(&block) {
+                let is_first = !std::mem::replace(&mut self.has_begun, true);
+                if is_first && !cluster.has_block_in_site(&block) {
                     cluster.admit_transfer(Direction::In, block.len as usize).await?;
                 }
-                self.window.start(async move { slice(&cluster.read_block(&block).await?, piece) });
+                let limit = if is_first { Duration::ZERO } else { BUSY_TIMEOUT };
+                self.window
+                    .start(async move { slice(&while_busy(limit, || cluster.read_block(&block)).await?, piece) });
             } else if let Some((page, piece)) = self.pages.pop_front() {
                 self.blocks = overlapping(&self.objects.load_page(page).await?, piece).into();
             } else {
@@ -51,6 +59,20 @@ impl Reader {
             None => {}
         }
         Ok(bytes)
+    }
+}
+
+/// Only the first block can be refused with a 503. To give up on a later one wastes all that has been sent.
+async fn while_busy<T, F: Future<Output = cobble_cluster::Result<T>>>(
+    limit: Duration,
+    read: impl Fn() -> F,
+) -> Result<T> {
+    let began = Instant::now();
+    loop {
+        match read().await {
+            Err(Overloaded) if began.elapsed() < limit => sleep(BUSY_PAUSE).await,
+            read => return Ok(read?),
+        }
     }
 }
 
@@ -81,5 +103,14 @@ impl Objects {
             Some((_, segments)) => self.load(segments).await,
             None => Ok(Vec::new()),
         }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_busy_holder_is_asked_again_until_the_limit() {
+    for (limit, is_read) in [(Duration::ZERO, false), (Duration::from_secs(2), false), (BUSY_TIMEOUT, true)] {
+        let free_at = Instant::now() + Duration::from_secs(5);
+        let read = || std::future::ready(if Instant::now() < free_at { Err(Overloaded) } else { Ok(()) });
+        assert_eq!(while_busy(limit, read).await.is_ok(), is_read);
     }
 }
