@@ -66,12 +66,12 @@ impl AdmissionState {
         self.limit.is_none_or(|limit| (self.in_progress as f64) < limit.round())
     }
 
-    /// Whether requests in progress should be given up. A line that is only lossy overflows too, so only while others
-    /// are being refused.
+    /// Whether requests in progress should be given up. A line that is only lossy overflows too, so only while it is
+    /// saturated or others are being refused.
     fn is_in_excess(&self) -> bool {
         self.calm_ticks == 0
             && self.limit.is_some_and(|limit| self.in_progress as f64 > limit * 2.0)
-            && self.is_refusing()
+            && (self.is_saturated || self.is_refusing())
     }
 
     fn is_refusing(&self) -> bool {
