@@ -14,6 +14,7 @@ mod layout;
 mod losses;
 mod merkle;
 pub(crate) mod positions;
+mod promise_filter;
 mod range;
 mod rebuild;
 mod registers;
@@ -76,6 +77,7 @@ impl Replica {
         observer: Arc<dyn Observer>,
         formats: Arc<Formats>,
     ) -> Result<Self, DiskError> {
+        let store: Arc<dyn Store> = Arc::new(promise_filter::PromiseFilter::new(store));
         let state = State::load(&*store, id, has_served).await?;
         let batches = load_batches(&*store, &formats).await?;
         let position = Arc::new(Mutex::new(state.disk.history.position(batches)));

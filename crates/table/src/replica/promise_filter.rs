@@ -1,0 +1,129 @@
+//! A wrapper around the store that spares the lookup of a [swap's promise](super::swap) where there is none. Every vote
+//! on an object asks for one, and most partitions never have any.
+//!
+//! Invariant: a partition counts as free of promises only if a scan has found none, and no commit since the start has
+//! had one. A commit is noted before its rows can be read.
+
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicU8, Ordering::SeqCst},
+    },
+    time::Duration,
+};
+
+use bytes::Bytes;
+use cobble_host::{Batch, Row, Rows, Scan, Store, disk::DiskFuture};
+use cobble_model::{Kind, PartitionId};
+
+use super::rows;
+
+const UNKNOWN: u8 = 0;
+const HAS_NONE: u8 = 1;
+const MAY_HAVE_SOME: u8 = 2;
+
+pub(super) struct PromiseFilter {
+    /// One of the constants above for each partition.
+    known: Arc<[AtomicU8]>,
+    rows: Arc<dyn Store>,
+}
+
+/// The partition whose promise this row is, if it is one.
+fn promised_in(row: &Bytes) -> Option<PartitionId> {
+    rows::key_of_head(row).filter(|key| key.name.first() == Some(&Kind::SWAP_PROMISE.0)).map(|key| key.partition)
+}
+
+impl PromiseFilter {
+    pub(super) fn new(rows: Arc<dyn Store>) -> Self {
+        Self { known: (0..=u16::MAX).map(|_| AtomicU8::new(UNKNOWN)).collect(), rows }
+    }
+
+    fn state_of(&self, row: &Bytes) -> Option<(PartitionId, u8)> {
+        promised_in(row).map(|partition| (partition, self.known[usize::from(partition.0)].load(SeqCst)))
+    }
+}
+
+impl Rows for PromiseFilter {
+    fn get(&self, mut keys: Vec<Bytes>) -> DiskFuture<Vec<Option<Bytes>>> {
+        let (mut skipped, mut unknown, mut position) = (Vec::new(), None, 0);
+        keys.retain(|key| {
+            match self.state_of(key) {
+                Some((_, HAS_NONE)) => skipped.push(position),
+                Some((partition, UNKNOWN)) => unknown = Some(partition),
+                _ => {}
+            }
+            position += 1;
+            skipped.last() != Some(&(position - 1))
+        });
+        let found = self.rows.get(keys);
+        if skipped.is_empty() && unknown.is_none() {
+            return found;
+        }
+        let unknown = unknown.map(|partition| (partition, self.known.clone(), self.rows.clone()));
+        Box::pin(async move {
+            let mut values = found.await?;
+            skipped.into_iter().for_each(|position| values.insert(position, None));
+            if let Some((partition, known, store)) = unknown {
+                let any = Box::pin(rows::scan_heads(&*store, partition, &[], &[Kind::SWAP_PROMISE.0], 1)).await;
+                let is_free = any.is_ok_and(|any| any.is_empty());
+                let state = if is_free { HAS_NONE } else { MAY_HAVE_SOME };
+                let _ = known[usize::from(partition.0)].compare_exchange(UNKNOWN, state, SeqCst, SeqCst);
+            }
+            Ok(values)
+        })
+    }
+
+    fn scan(&self, scan: Scan) -> DiskFuture<Vec<Row>> {
+        self.rows.scan(scan)
+    }
+
+    fn background(&self) -> Arc<dyn Rows> {
+        self.rows.background()
+    }
+}
+
+impl Store for PromiseFilter {
+    fn size(&self) -> u64 {
+        self.rows.size()
+    }
+
+    fn free(&self) -> u64 {
+        self.rows.free()
+    }
+
+    fn is_failing(&self) -> bool {
+        self.rows.is_failing()
+    }
+
+    fn reclaim(&self) -> DiskFuture<()> {
+        self.rows.reclaim()
+    }
+
+    fn commit(&self, batch: Batch) -> DiskFuture<()> {
+        for partition in batch.rows.iter().filter_map(|(row, _)| promised_in(row)) {
+            self.known[usize::from(partition.0)].store(MAY_HAVE_SOME, SeqCst);
+        }
+        self.rows.commit(batch)
+    }
+
+    fn snapshot(&self) -> Arc<dyn Rows> {
+        self.rows.snapshot()
+    }
+
+    fn get_cached(&self, key: &[u8]) -> Option<Bytes> {
+        self.rows.get_cached(key)
+    }
+
+    fn preload(&self, mut keys: Vec<Bytes>) -> DiskFuture<()> {
+        keys.retain(|key| !matches!(self.state_of(key), Some((_, HAS_NONE))));
+        self.rows.preload(keys)
+    }
+
+    fn wait(&self) -> Duration {
+        self.rows.wait()
+    }
+
+    fn until_next_sync(&self) -> Duration {
+        self.rows.until_next_sync()
+    }
+}
