@@ -127,3 +127,29 @@ impl Store for PromiseFilter {
         self.rows.until_next_sync()
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_promise_is_found_whether_it_was_made_before_the_start_or_since() {
+    use cobble_fakes::{Clock, Dice, Disk, Process};
+    use cobble_model::Key;
+
+    let row = |partition, kind| rows::head_key(&Key::new(PartitionId(partition), kind, &[b"k"]));
+    let head = rows::HEAD.encode(&rows::Head { stamp: Default::default(), head: None, past: Default::default() });
+    let put = |row| Batch { rows: vec![(row, Some(head.clone()))], ..Batch::default() };
+    let clock = Arc::new(Clock::new(tokio::time::Instant::now()));
+    let disk = Disk::new(Dice::new(0)).mount(Process::new(Dice::new(0), clock, tracing::Span::none()));
+    disk.commit(put(row(0, Kind::SWAP_PROMISE))).await.unwrap();
+    disk.commit(put(row(1, Kind::OBJECT))).await.unwrap();
+
+    let filter = PromiseFilter::new(disk);
+    let finds = async |partition| {
+        let values = filter.get(vec![row(partition, Kind::SWAP_PROMISE), row(partition, Kind::OBJECT)]).await.unwrap();
+        Vec::from_iter(values.iter().map(Option::is_some))
+    };
+    for _ in 0..2 {
+        assert_eq!([finds(0).await, finds(1).await], [[true, false], [false, true]]);
+    }
+    assert_eq!(filter.known[1].load(SeqCst), HAS_NONE);
+    filter.commit(put(row(1, Kind::SWAP_PROMISE))).await.unwrap();
+    assert_eq!(finds(1).await, [true, true]);
+}
