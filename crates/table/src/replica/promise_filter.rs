@@ -1,5 +1,5 @@
 //! A wrapper around the store that spares the lookup of a [swap's promise](super::swap) where there is none. Every vote
-//! on an object asks for one, and most partitions never have any.
+//! on an object asks for one, and most partitions never have any. It changes no answer, so the simulator does without it.
 //!
 //! Invariant: a partition counts as free of promises only if a scan has found none, and no commit since the start has
 //! had one. A commit is noted before its rows can be read.
@@ -22,7 +22,7 @@ const UNKNOWN: u8 = 0;
 const HAS_NONE: u8 = 1;
 const MAY_HAVE_SOME: u8 = 2;
 
-pub(super) struct PromiseFilter {
+pub struct PromiseFilter {
     /// One of the constants above for each partition.
     known: Arc<[AtomicU8]>,
     rows: Arc<dyn Store>,
@@ -34,7 +34,7 @@ fn promised_in(row: &Bytes) -> Option<PartitionId> {
 }
 
 impl PromiseFilter {
-    pub(super) fn new(rows: Arc<dyn Store>) -> Self {
+    pub fn new(rows: Arc<dyn Store>) -> Self {
         Self { known: (0..=u16::MAX).map(|_| AtomicU8::new(UNKNOWN)).collect(), rows }
     }
 
@@ -89,6 +89,10 @@ impl Store for PromiseFilter {
 
     fn free(&self) -> u64 {
         self.rows.free()
+    }
+
+    fn may_have_losses(&self) -> bool {
+        self.rows.may_have_losses()
     }
 
     fn is_failing(&self) -> bool {
