@@ -191,6 +191,27 @@ process uses over 0.6 of a core it hands each new request to three more. It goes
 on 8 cores, offered 3,800 requests a second each, one thread refused 15 and 16% of them, and four threads 10% and none. That costs 390 to 423 µs a request and not 310.
 `threads` in `cobble.toml` now only fixes the number of those extra threads, so there is one mechanism and not two.
 
+### Where the rest of the loss lies
+
+Tuned, as both would be shipped, `6bdc213` and `265f416` cost 698/798, 719/809 and 687/776. Profiled side by side, two fifths of the difference is in the kernel, most of that in handing out fresh pages: the
+row store writes each body into the page cache three times, as zeros, in the log and sorted. So we took things away, to see what any tuning of them could gain at most. The pairs are as above, on three machines.
+
+| Change | Pairs | Why it was not kept |
+|---|---|---|
+| Logs are never sorted | 1,034/977, 963/918, 929/880 | Repair on a spinning disk would seek for each body |
+| Logs are not filled with zeros first | 966/947, 918/906, 1,045/1,013 | A sync would cost such a disk twice the operations |
+| The first log has 16 MiB | 910/899, 976/958, 962/941 | It helps only a store's first minute |
+| Bodies are not compressed | 1,047/1,051, 836/826 | No gain |
+| Syncs that nobody waits for wait 45 ms, not 12 | 982/977, 942/942, 938/941 | No gain |
+| One thread for all commits | 970/966, 953/950, 967/974 | No gain |
+| Idle threads live for 2 s, not 50 ms | 943/912, 848/834, 935/916 | 30 MiB more, which an old desktop needs for its cache |
+| Freed pages are kept for 200 ms | 874/850, 953/934, 942/923 | 10 MiB more, and [some 70 in a long run](memory.md) |
+| The last three at 300 and 200 ms, a first log of 8 MiB, and one lookup less in sorting | 848/816, 972/925, 953/916 | 50 MiB more |
+| Naps of 3 ms | 891/835, 903/833, 972/915 | 5 ms more at the p50, and up to 5 (GET) or 12 (PUT) at the p99 |
+
+**So release 0.2 costs an eighth more CPU than `6bdc213`, and misses the bar.** Half of that buys four times the load on a spinning disk. The rest could be bought back with memory and with longer naps, and
+both are scarcer than CPU: a node's share of the peak takes a quarter of one of these cores.
+
 ## Deleting a batch
 
 A batch of 1,000 keys was meant to take two trips: two halves of one trip each. It had never been timed. Of some 4,000 packets

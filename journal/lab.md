@@ -13,7 +13,7 @@ nodes need, and it must not flatter the store.
 | netem on veth pairs | The obvious tool, but many kernels for containers are built without it, and ours was. |
 | **A TUN device in each site's namespace, and a forwarder** | Chosen. Works on any Linux with namespaces, and sees every byte. |
 
-The forwarder visits its devices on a 250 µs tick, and does not wake for each packet. A wake-up is charged to the
+The forwarder visits its devices on a tick of 250 µs (now 500), and does not wake for each packet. A wake-up is charged to the
 process that sent the packet, which would add the lab's cost to the store's CPU figure. The tick costs under 1 ms of
 round trip. One bias remains, in the store's favour: the kernel's receive path runs in the forwarder's `write`, so it
 counts as the lab's CPU. Reports show that column beside the nodes'.

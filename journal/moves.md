@@ -130,3 +130,50 @@ that holder. The fetch itself goes on, so on a slow link the next attempt finds 
 
 With these fixes `reshape`, `relocate` and `operators` passed once each, and at `8d69470` so did `grow-faults`: 282,911
 requests, no wrong answer, and no failure at a connected site.
+
+## Waits during a move on home lines
+
+An outside run on home lines, with objects of 20 to 30 kB and some keys that were often rewritten, saw the small GET p99 rise from 1.1 to 1.65 trips when an eighth more
+nodes were added. Its small PUT p99 was 1.6 to 1.9 throughout. We did not have its load. `grow-homes`, our first guess, gave 1.00 to 1.07 and 1.06 to 1.18. `grow-lines`, in which an eighth of the
+PUTs are of keys being rewritten, gives the same PUTs and part of the GETs' rise. The report now shows such keys apart. These are four runs with the reads of `265f416`, on machines of 8 cores, in trips:
+
+| Small p99 | Before the move | In its first 30 s |
+|---|---|---|
+| PUT | 1.66 to 1.72 | 1.52 to 1.92 |
+| Of keys being rewritten | 2.16 to 2.20 | 2.24 to 2.33 |
+| Of all other keys | 1.09 to 1.12 | 1.08, 1.13, 1.22, 1.35 |
+| GET | 1.07 to 1.10 | 1.11, 1.20, 1.24, 1.40 |
+| Of keys being rewritten | 1.24 to 1.37 | 1.24 to 1.77 |
+| Of all other keys | 1.04 to 1.08 | 1.09, 1.10, 1.12, 1.26 |
+
+**Rewritten keys explain all of the PUTs' wait at rest.** They take [two trips](one-trip-writes.md), and are the p99 as soon as they are a few percent of the PUTs. The size of the other objects plays no part.
+
+For the rest, a throwaway build logged each call of every request that took over 330 ms. A move adds four kinds of second trip:
+
+| Cause | Lasts | |
+|---|---|---|
+| The nearest replica was a learner. It was asked for the body, had none, and the read began again | as long as it pulls | Gone: a learner is never asked first |
+| A learner was in the nearest quorum, and the read wrote the entry back to it | the same | Gone: a read asks all replicas, and if only a learner disagrees it waits for the last that stays |
+| A learner did not count yet, so another replica was asked afterwards | a trip or two | Gone for reads, which have asked that one already |
+| The request crossed the news of an epoch, and was refused for its old placement | a trip for each epoch | Left. That refusal is what makes a move safe |
+
+The last is most likely why PUTs of other keys rose in two of the four runs, together with the CPU that joining takes on a small machine. On 32 cores they
+went from 1.09 to 1.10.
+
+**With little data the change shows nothing,** because the learners have pulled everything in two seconds. The GET p99 was 1.12, 1.21 and 1.32 with it, beside 1.11, 1.20 and 1.40. With 100,000 objects it
+was 1.12 beside 1.11. A full node pulls for minutes, so we held the pull back for 28 s, and ran `grow-lines --set load.shared_write_share=0.02 --set load.mean_bytes=10000` in turns:
+
+| Small GETs while learners are empty | Asking the nearest | Asking all (`1a6fcea`) |
+|---|---|---|
+| p99, trips | 1.19, 1.11, 1.27 | 1.10, 1.19, 1.19 |
+| p99 of the worst site, ms | 505, 543, 549 | 309, 387, 347 |
+| p99.9, ms | 510, 546, 551 | 392, 481, 443 |
+| p50, ms | 122, 122, 125 | 127, 131, 136 |
+
+We kept it for the far sites. It costs a read in a moving partition one or two more small calls, and a near site some of its p50, since a write-back to a learner next door was quick.
+Asking only the two replicas that stay would save those calls, but every read would wait for the farther of them.
+
+**Draining.** In that outside run two removed nodes with little data had not drained after 70 s. Here two take 15 to 20 s under load, blocks included, in each of four runs, and one of them is behind a line of 20 Mbit/s. Reports now
+give that time. So we did not reproduce it, and changed nothing for it. On a machine that is out of CPU, a move does take minutes.
+
+Wrong guess: that a slow join alone would put the p99 at two trips. The first read of each key writes it to the learner, and most reads are of few keys.
