@@ -115,6 +115,11 @@ among 240, nearly half of it in waking up for one of some twenty timers. On its 
 With 300 nodes on 8 cores at 0.07 of the peak, learning from all calls halved the probes of the healthy phase, from 700 to 2,700 a second to 200 to 700. The GET p99 with a site cut was 1,348 and 428 ms without it, and 385
 and 542 with it, which shows nothing. In those runs the waits came exactly when packets lay in the sockets for over 200 ms, so the nodes were waiting for a core. Disks and the lines' admission had next to no part.
 
+## The whole peak on separate machines
+
+If the trace is right, the waits go once each node can have a core when it wants one. They do: with 25 nodes on each of 40 machines, at the whole peak, a cut and a heal
+[failed no request](benchmark-history.md#release-02), and the slowest 1% waited 1.02 trips with the site cut. The cut shows for one second.
+
 ## What is left
 
 A request among 1,000 nodes still costs 1,800 to 2,200 µs at these loads, for nodes that each serve ten a second on cold caches.
