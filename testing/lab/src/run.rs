@@ -181,6 +181,8 @@ fn run_stage(
         let mut load = rig.sandbox.command(format!("/proc/{}/exe", std::process::id()));
         load.args(format!("load {stage} --site {site} --part {part} --parts {parts} --plan").split(' '))
             .arg(&plan_file);
+        // Every 404 and 503 is an error, and a backtrace for each would cost more than the request.
+        load.env("RUST_LIB_BACKTRACE", "0");
         rig.spawn(site, load.args(cluster.endpoints(site).iter().map(ToString::to_string)).stdout(Stdio::piped()))
     };
     let mut clients = plan.senders().map(start).collect::<Result<Vec<Child>>>()?;
