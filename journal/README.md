@@ -68,7 +68,8 @@ Older entries use words that the code has since dropped. [words.md](words.md) tr
 
 - [simulator.md](simulator.md): the simulator, and what it found
 - [outside-checks.md](outside-checks.md): the checks of the promises, and every defect that they found
-- [benchmark-history.md](benchmark-history.md): every published run, beside the first version and Garage
+- [benchmark-history.md](benchmark-history.md): every published run before release 0.2, beside the first version and Garage
+- [release-0.2.md](release-0.2.md): the runs of that release, which is commit `a237037`
 - [judge.md](judge.md): deciding whether a history is linearizable
 - [lab.md](lab.md): an emulated WAN on one machine
 - [rules.md](rules.md): every rule, and the story that fails without it

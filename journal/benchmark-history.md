@@ -1,6 +1,7 @@
 # The benchmarks' history
 
-Every published run up to `3ddf0ea`. "Today" is the build that each section names. [docs/benchmarks.md](../docs/benchmarks.md) has the latest figures.
+Every published run up to `3ddf0ea`, and then those of [release 0.2](release-0.2.md), which have a page of their own. "Today" is the build that each section names.
+[docs/benchmarks.md](../docs/benchmarks.md) has the latest figures.
 
 Cobble's main job is to serve small objects quickly through every connected site while one site is cut off or choked.
 This page measures that for today's version, for the [baseline](baseline.md) and for Garage 2.3, the closest
@@ -10,8 +11,6 @@ separated by slashes, and **bold** figures miss their bar.
 **The figures for "today" on this page are from before** the row store, the homes of buckets and the care for thin lines.
 Later ones are in the journal: [old desktops](old-desktops.md), [thin lines](thin-lines.md) and
 [homes](homes.md).
-
-![The slowest 1% of small requests in each second, three runs of each store](../docs/peak.svg)
 
 | On a small machine | Bar | Today | Baseline | Garage 2.3 |
 |---|---|---|---|---|

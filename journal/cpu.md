@@ -209,8 +209,8 @@ row store writes each body into the page cache three times, as zeros, in the log
 | The last three at 300 and 200 ms, a first log of 8 MiB, and one lookup less in sorting | 848/816, 972/925, 953/916 | 50 MiB more |
 | Naps of 3 ms | 891/835, 903/833, 972/915 | 5 ms more at the p50, and up to 5 (GET) or 12 (PUT) at the p99 |
 
-**So release 0.2 costs an eighth more CPU than `6bdc213`, and misses the bar.** Half of that buys four times the load on a spinning disk. The rest could be bought back with memory and with longer naps, and
-both are scarcer than CPU: a node's share of the peak takes a quarter of one of these cores.
+**So release 0.2 costs a seventh more CPU than `6bdc213`, and misses the bar.** About half of that buys four times the load on a spinning disk. The rest could be bought back with memory and with longer naps, and
+both are scarcer than CPU: a node's share of the peak takes a quarter of one of these cores. [Release 0.2's runs](release-0.2.md#the-whole-peak) have the cost at the whole peak.
 
 ## Deleting a batch
 

@@ -69,6 +69,10 @@ each way of saving those would change the nodes' figure too, so none was built:
 | Segmentation and checksum offload on the devices | Moves the cutting of packets out of the nodes' CPU time. |
 | A load that polls its sockets | The nodes would no longer pay for waking it. |
 
+**A second round** replaced hyper's client with one of our own, 140 lines around `httparse`, since a task and two channels for each connection were always cold. The load now naps a millisecond when it is out of work, which
+counts in the waits, and runs at real-time priority. The tick became 500 µs. At the whole peak the load went from 3.8 cores to 2.6, and from 11% of its requests late to under 0.5%. That is a third less, and not the half that the commit
+claims. The links still take 2.6 cores, and at a few thousand requests a second nothing was saved. With `RUST_BACKTRACE` set, the load had also taken a backtrace for every 404 and 503, just when the machine was fullest.
+
 **Inspecting replicas took 39 s for 44,000 keys**, and minutes at the whole peak. We guessed at JSON and locks, but the
 machine was 92% idle. A node naps up to 2 ms between looks for work, and an inspection made one trip to the disk's
 threads for each of 4,096 partitions, and one for each entry. It now skips the partitions in which the disk holds

@@ -118,7 +118,7 @@ and 542 with it, which shows nothing. In those runs the waits came exactly when 
 ## The whole peak on separate machines
 
 If the trace is right, the waits go once each node can have a core when it wants one. They do: with 25 nodes on each of 40 machines, at the whole peak, a cut and a heal
-[failed no request](benchmark-history.md#release-02), and the slowest 1% waited 1.02 trips with the site cut. The cut shows for one second.
+[failed no request](release-0.2.md#a-thousand-nodes) in two runs, and the slowest 1% waited 1.02 and 1.05 trips with the site cut. The cut shows for one second.
 
 ## What is left
 
