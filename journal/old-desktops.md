@@ -13,7 +13,7 @@ machines, whose speeds differ. The disk is emulated: every operation takes 1/150
 small GETs and PUTs in milliseconds.
 
 Up to `d1e9314` the machines had 3 cores, and fast disks gave 208 and 209. From `265f416` on they had 2, the links were those of the
-lab (jitter, and 0.05% loss), and fast disks gave 219 and 223. Their clocks were then steered to within 13 ms of each other, and the judge was
+lab (jitter, and 0.05% loss), and fast disks gave 219 and 223. Their clocks were then steered to within 17 ms of each other, and the judge was
 told the measured error. The caches were warmed by two rounds of `warm`. The collection delay was 10 minutes, so that the sweep
 of references worked six times as hard as by default, and purges took place.
 
@@ -128,7 +128,7 @@ Locking the index in memory was not tried. It needs a privilege, and a machine t
 ## The result
 
 `770ab2c` has the store of release 0.2. Three sets of machines ran the builds in turn: `265f416`, `75f288d`, `770ab2c` on one; `265f416`, `6bdc213`, `770ab2c` on
-the second; `6bdc213` twice and `770ab2c` on the third. The phases followed each other, and lasted 40 to 120 s. No answer was wrong. The fast disks are one run of `265f416`.
+the second; `6bdc213` twice and `770ab2c` on the third. The phases followed each other, and lasted 40 to 120 s. No answer was wrong. After the last run on the third set, every key that it had written was read again, and the replicas of all 2.6 million agreed. The fast disks are one run of `265f416`.
 **Bold** misses the bar, which is 120 ms over fast disks.
 
 | GET / PUT | Fast disks | `6bdc213` | `265f416` | `770ab2c` |
@@ -162,8 +162,10 @@ At the whole load, with compaction, purges and the sweep at work. The uploads ad
 | | GET | PUT | Failed |
 |---|---|---|---|
 | `265f416` | 283, 267, 272, 273, 303, 265 | **391, 345, 367, 358, 387, 360** | 0 of 6.9 million |
+| `75f288d` | 251, 250, 256, 279, **361, 380** | 329, 329, 341, **370, 463, 467** | 0 of 6.9 million |
 
-Waits no longer rise, and the fullest node held at most 801 MiB.
+**Neither met the bar for the whole hour.** At `265f416` waits did not rise, and the fullest node held at most 801 MiB. `75f288d` was better for half an hour and worse in the last
+20 minutes, in which its medians rose too, while its disks did about as much as before. Whether the machines or the change to the patrol did that was not found out. `770ab2c` has not run for an hour.
 
 ### Twice what the disks carry
 
@@ -206,7 +208,7 @@ short of CPU, and the judge took its keys for written. That is also why warming 
 
 Three sites of one node, 80 ms apart, with 4 cores, 4 GiB and 102 partitions. Each held 10 million objects of 1.5 kB, which is 15 GB. One node had the slow disk, and the others
 stood for a hundred peers, so few bodies were read from it. Each figure is one run, under the node's share of the peak, with no limit on the line. The node was killed, missed
-4 million changes, half of them deletes and overwrites, and started with an empty page cache. One of its peers was still repairing gaps of its own.
+4 million changes, half of them deletes and overwrites, and started with an empty page cache. One of its peers was still repairing gaps of its own. The flood that made those changes had 1 to 11% of members' requests refused.
 
 | | | Commit |
 |---|---|---|
@@ -216,7 +218,9 @@ stood for a hundred peers, so few bodies were read from it. Each figure is one r
 | With bodies of 1.5 kB, 4.5 GB in all | **3.5 million in 11.7 minutes**, when the rig's disk of 22 GB was nearly full. An earlier build, with room, took 13.9 for all | `265f416` |
 | A LIST of 1,000 keys through it, while it is behind | 1.0 to 2.3 s | both |
 | The same once it has caught up | 0.21 to 0.22 s | `75f288d` |
-| A refill of 15 GB | 25.5 minutes, with members' p99 at 125 ms | before `d1e9314` |
+| Members' p99 while it catches up, by two minutes | 94 to 182 ms, and none failed after its first minute | `75f288d` |
+| A refill of 12.3 million entries | 9.7 million in 21 minutes, when the run ended. Members' p99 was 95 to 340 ms, and none failed | `75f288d` |
+| A whole refill of 15 GB | 25.5 minutes | before `d1e9314` |
 | Purging the million tombstones | 5 minutes | before `d1e9314` |
 | Scrubbing | one partition of 45,000 entries in 7.6 minutes, at which pace all would take 28 hours | before `d1e9314` |
 | Memory, page cache aside | under 500 MiB | both |
@@ -226,6 +230,7 @@ replaces, and so the limit. Earlier builds took 6.2 minutes, but after a start o
 
 ## What is left
 
+- Why waits rose late in the second hour's run.
 - The patrol reads megabytes again that it has just read. Keeping the index in the node's own cache would end that, at the cost of the bodies' share.
 - When a site is cut, its keys go to replicas that have not cached them. That is the worst phase for GETs.
 - The caches start empty after every restart, and take far longer to fill than the index does.
