@@ -17,8 +17,13 @@ lines scaled down alike, on 8 cores. Its packets take longer on a line, so its w
 | World, 60, 15 s | `265f416` | 1.24, 1.27 | 1.07, 1.08 | 1.35, 1.26 (void) | 1.17, 1.13 (void) | 0 | 3 |
 | World, 48, 30 s | `265f416` | 1.37, 1.70 | 1.08, 1.09 | 1.46, 1.50 | **1.52, 2.01** | **2** | 309 |
 | Continent, 60, 12 s | `265f416` | 1.39, 1.49 | 0.83, 0.98 | 1.29, 1.29 | 0.82, 0.83 | 0 | 10 |
+| World, 60, 12 s | `804e34d` | 1.56, 2.03 | 1.12, 1.17 | 1.46, 1.55 | 1.16, 1.12 | 0 | 70 |
+| Continent, 60, 12 s | `804e34d` | 1.41, 1.52 | 0.85, 0.98 | 1.26, 1.26 | 0.82, 0.83 | **1, in the warm-up** | 5 |
 
-The replicas agreed 20 to 40 s after the load, so the thinnest sites still fall behind with their third copies for as long as it lasts.
+That one GET came in the second in which the load begins with empty caches. We suspect `804e34d`, which gives up old requests as soon as a line looks saturated,
+and not only once another has been refused. We have not confirmed it. With every site up, the p99 is mostly over 1.25 trips, since the lines then carry a quarter more.
+
+At `265f416` the replicas agreed 20 to 40 s after the load, so the thinnest sites still fall behind with their third copies for as long as it lasts.
 
 **Three quarters is out of reach.** We counted bytes by call in a shrunk run. Of 219 Mbit/s, 77 were small writes and their repair, 35 the two copies of new blocks,
 75 reads and their bodies, and 32 the packets' own overhead. No body crossed more often than it had to, by any amount that we could see. Half as much again is 1,100 Mbit/s, on lines of 1,120 in all.
@@ -63,9 +68,12 @@ need 21 of the 32 cores, so those runs cannot tell the lines' limit from the mac
 | `6bdc213` | 973 to 1,027 | 17 | 20 to 30 | 1.51 to 1.67 | 306 to 329 ms |
 | 0.2 | 882 to 1,030 | 1.9 to 2.5 | 1.8 | 1.05 to 1.15 | 197 to 242 ms, as before it |
 
+At full size, `804e34d` was offered 2,490 requests a second in one run, on a line that carries about 1,080. It answered 1,212, and refused the rest within 1.8 s. Other sites stayed
+at 1.05 trips, and nothing that was due after the surge failed.
+
 A request now waits 1.75 s for a permit, and not 1.2. Nearly all cuts of the limit in a load that fits come in its first two seconds, when caches are empty, and
 a longer wait rides them out. That is reasoning: neither wait failed a request in the two pairs that we ran. It has a price. In the first 10 s of a choke to a sixteenth, the choked site's
-refusals take **2.7 s** at p99, and took 2.2.
+refusals take **2.7 s** at p99, and took 2.2. `804e34d` is meant to shorten that, which only the simulator has shown.
 
 ## Repair beside photos
 
