@@ -37,6 +37,8 @@ const TIMEOUT: Duration = Duration::from_millis(1750);
 const SHORT_TIMEOUT: Duration = Duration::from_millis(200);
 /// A request that was let in before the limit fell is given up at this age, while far too many are still in progress.
 const LONGEST_IN_EXCESS: Duration = Duration::from_millis(1500);
+/// Those are given up before any request that waits is refused, since they are older still.
+const LONG_WAIT: Duration = Duration::from_millis(1000);
 const LOOK_EVERY: Duration = Duration::from_millis(50);
 
 #[derive(Default)]
@@ -55,7 +57,8 @@ struct AdmissionState {
     calm_ticks: u32,
     /// Ticks of overflow since the last calm one.
     full_ticks: u32,
-    /// When a small request was last refused.
+    /// When a small request had last waited for [`LONG_WAIT`], and when one was last refused.
+    last_long_wait: Option<Instant>,
     last_refusal: Option<Instant>,
     /// From when the line overflows with the limit at its least, until nobody is refused any more.
     is_saturated: bool,
@@ -66,12 +69,12 @@ impl AdmissionState {
         self.limit.is_none_or(|limit| (self.in_progress as f64) < limit.round())
     }
 
-    /// Whether requests in progress should be given up. A line that is only lossy overflows too, so only while it is
-    /// saturated or others are being refused.
+    /// Whether requests in progress should be given up. A line that is only lossy overflows too, so only while others
+    /// wait for long, or are refused.
     fn is_in_excess(&self) -> bool {
         self.calm_ticks == 0
             && self.limit.is_some_and(|limit| self.in_progress as f64 > limit * 2.0)
-            && (self.is_saturated || self.is_refusing())
+            && (self.is_refusing() || self.last_long_wait.is_some_and(|at| at.elapsed() < LONG_WAIT))
     }
 
     fn is_refusing(&self) -> bool {
@@ -166,7 +169,15 @@ impl Admission {
                 }
             }
         };
-        let permit = Box::pin(self.within_timeout(in_turn)).await;
+        let noting_long_wait = async {
+            let mut in_turn = std::pin::pin!(in_turn);
+            if let Ok(permit) = timeout(LONG_WAIT, &mut in_turn).await {
+                return permit;
+            }
+            self.state.lock().last_long_wait = Some(Instant::now());
+            in_turn.await
+        };
+        let permit = Box::pin(self.within_timeout(noting_long_wait)).await;
         permit.inspect_err(|_| self.state.lock().last_refusal = Some(Instant::now()))
     }
 
