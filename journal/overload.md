@@ -104,3 +104,11 @@ After the shared checks alone we could see no gain at all in four runs, and then
 
 **What remains.** A core that is too small is still too small, and large requests are the first to suffer, since a node takes its own lag for a
 full line. Nudges still grow with the calls that wait. Spacing them out would let a callee forget a reply on a lossy line.
+
+## What gave way in the wrong place
+
+- **A download was broken off after its first block,** because every holder of the second was busy. A refusal there saves nothing, and wastes what was sent. Later blocks now wait for up to 20 s.
+- **`cobble wait` did not end among 36 busy nodes.** It wanted a moment at which no node had any backlog, and third copies that were dropped are one. It now passes over backlogs that last under 15 s.
+- **A full line refused some requests after 2.05 s.** Those in excess were given up only at the first refusal of a waiting one, which a longer wait had put off. We first blamed the requests that had waited, and
+  then the length of the wait; neither changed the figure. Giving up as soon as the line is saturated did (`804e34d`), but one lab run then refused a request at a cold start. Now some request must have waited a second.
+  That last form has run in the simulator and the outside checks, and not under `lines`.
