@@ -307,6 +307,13 @@ def test_the_histories_of_a_true_stack_of_versions_pass():
         assert not list(wrong_versions(history + [put("first", 99, 99, ok=False)], Counter()))
 
 
+def test_a_listing_may_lack_the_null_version_only_if_it_was_replaced_between_two_pages_of_its_key():
+    before, replacing = [made(NULL, put("a", 0, 1)), B], [made(NULL, put("c", 4, 5))]
+    for writes, split, is_wrong in ((replacing, ["k"], False), (replacing, ["j"], True), ([], ["k"], True)):
+        lacking = replace(versions([("2", "b")], 4, 5), pages=2, split=split)
+        assert any(wrong_versions([*before, *writes, lacking], Counter())) == is_wrong
+
+
 def test_a_write_gets_an_id_just_while_versioning_is_enabled():
     switches = [Request("PUT Enabled", "switched/", 2, 3, True), Request("PUT Suspended", "switched/", 6, 7, True)]
     for start, allowed in ((0, [NULL]), (2, [NULL, "1"]), (4, ["1"]), (6, [NULL, "1"]), (8, [NULL])):

@@ -39,6 +39,7 @@ class Request:
     condition: str = ""  # of a write: see `swaps.py`
     version: str = ""  # the id that it named or was told
     pages: int = 0  # of a listing of versions
+    split: list = field(default_factory=list)  # the keys at which one of those pages ended, and another followed
 
     @property
     def latest(self):

@@ -139,6 +139,7 @@ class Swapper(Editor):
                 request.pages += 1
                 markers = zip(("key-marker", "version-id-marker"), tags("NextKeyMarker", xml) + tags("NextVersionIdMarker", xml))
                 resume = dict(markers) if tags("IsTruncated", xml) == ["true"] else None
+                request.split += [request.listed[-1][0]] if resume and request.listed else []
 
         return self.record("LIST versions", prefix, action)
 

@@ -158,7 +158,9 @@ class Key:
                     view(request, "GET", self.ids[name], etag=name, digest=digest, size=maker.size if size is None else size)
                     shown.add(self.ids[name])
             if sighting.whole:
-                for version in {*self.ids.values()} - shown:
+                # Between two pages a new null version may replace the old one, and lie where the listing has been.
+                is_split = self.own[0].key in request.split
+                for version in {*self.ids.values()} - shown - ({NULL} if is_split else set()):
                     view(request, "GET", version, etag=ABSENT)
 
         for name, life in self.lives.items():
@@ -182,9 +184,11 @@ class Key:
             # The version without an id may be replaced between two pages. A marker without one has no name.
             for new, old in itertools.pairwise(name for name in names if name != NULL):
                 older[new].setdefault(old, request)
+            there = [n for n, life in self.lives.items() if life.born < request.start and request.end < life.threatened]
+            if sighting.whole and (missing := set(there) - set(names)):
+                yield "lost write", f"{request} lacks {missing}"
             if not sighting.current:
                 continue
-            there = [n for n, life in self.lives.items() if life.born < request.start and request.end < life.threatened]
             if names and names != [NULL]:
                 made = request.etag if request.verb == "PUT" else None
                 older[names[0]] |= {name: request for name in there if name not in (names[0], made)}
