@@ -2,6 +2,38 @@
 
 How each scenario works, what it found, and its earlier results. [docs/promises.md](../docs/promises.md) has the latest.
 
+## After release 0.2
+
+**Conditions and versions.** `+swaps` adds seven clients at each node to any scenario, in buckets of their own. They race to create keys, count by read and compare-and-set,
+mix conditional and plain writes, and make and delete versions, also while a bucket's versioning is switched on and off. `swaps.py` searches for a full order of each key's
+requests. A search over stacks of versions would grow too fast, so `versions.py` judges each version as a register, and looks for a cycle in their order.
+
+On real nodes, `mayhem+swaps` caught four [planted bugs](planted-bugs.md), each at its first run: `swap_heeds_promises` (4 keys with no order), `swap_tests_its_base` (133),
+`current_version_is_archived_first` (2,733 reports of a lost version) and `step_follows_the_head_that_it_read` (621).
+
+| Found | At | Since |
+|---|---|---|
+| Plain writes got 503 while a bucket was first given versioning | `b2de8dd` | mended |
+| Conditional writes, and a few plain ones, got 503 when they met on one key | `be68fc9` | rarer, and documented. No plain one failed so at `ac49479` |
+| Racing deletions of a `null` version got 503 | `b2de8dd`, `c5dcc30` | not wholly mended, and still counts as a breach. Not seen at `ac49479` |
+| The pages of a listing gave a key's versions out of order, once its `null` version had gone | `c5dcc30` | mended |
+| Through a node that had not heard of versioning, a mere writer could delete the `null` version. Review found this, and `unaware_gateways` shows it | `c5dcc30` | mended |
+| One of 84 frozen uploads failed in `paused_gateways`, after a freeze of 24 s | `c5dcc30` | no fix. It passed at `ac49479` |
+| One page of a listing showed neither the old nor the new `null` version | `ac49479` | open |
+| Changes of one bucket's lifecycle rules from many nodes starve. `churn` had waits of 20 to 30 s at `265f416` too | `ac49479` | open |
+
+`ac49479` ran the 94 earlier scenarios in the same crowds as release 0.2, and passed 88. The four that had been too slow still were, and so was `empty_disks+edits` beside them.
+`overload` passed. Of the 32 new runs it passed 28. `old_disks+swaps` passed afterwards on a machine with room, which shows the cause and does not undo its failure.
+`9e8e533` then passed `thin_line`, `overload`, `cuts`, `crashes+swaps`, `mayhem+swaps`, `rot_on_two+swaps` and the upgrade from 0.2, with 172,876 requests. No other ran on it.
+
+**Rules that were changed after they had failed a run.**
+
+- A conditional write's `SlowDown` is excused if a plain write of its key overlapped it, or failed up to 30 s before. A first PutBucketVersioning may get 503 while
+  a site is away, or in a run with a move. Both limits are in [s3.md](../docs/s3.md). At `ac49479` they excused 10 and 16 requests.
+- A listing may lack the `null` version if that was being replaced, and a page ended at its key. No store could do better, since the new one lies where the listing has been.
+  We first took both failures of this rule for that case, but in one of them no page had ended there.
+- A malformed version id must now get 400, as on S3, and no longer 501.
+
 ## Release 0.2
 
 Two rounds ran all 94 scenarios once each, on eight virtual machines of 8 cores, up to eight at a time on each. That kept the cores 75 to 95% busy,
