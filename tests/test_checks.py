@@ -312,6 +312,9 @@ def test_a_listing_may_lack_the_null_version_only_if_it_was_replaced_between_two
     for writes, split, is_wrong in ((replacing, ["k"], False), (replacing, ["j"], True), ([], ["k"], True)):
         lacking = replace(versions([("2", "b")], 4, 5), pages=2, split=split)
         assert any(wrong_versions([*before, *writes, lacking], Counter())) == is_wrong
+    racing = [made(NULL, put("a", 0, 2)), made(NULL, put("c", 1, 3)), B]
+    long_after = replace(versions([("2", "b")], 100, 101), pages=2, split=["k"])
+    assert any(wrong_versions([*racing, long_after], Counter()))
 
 
 def test_a_write_gets_an_id_just_while_versioning_is_enabled():

@@ -160,6 +160,7 @@ class Key:
             if sighting.whole:
                 # Between two pages a new null version may replace the old one, and lie where the listing has been.
                 is_split = self.own[0].key in request.split
+                is_split &= any(write.start < request.end and write.latest > request.start for write in nameless)
                 for version in {*self.ids.values()} - shown - ({NULL} if is_split else set()):
                     view(request, "GET", version, etag=ABSENT)
 
