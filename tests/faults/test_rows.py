@@ -136,6 +136,10 @@ def test_status_offers_to_lose_a_site_only_if_writes_would_go_on(new_cluster, wh
         spoil(gent, table, table.stat().st_size // 2, "flipped_bit" if control else "bad_sector")
     for batch in range(8):
         lyon.store(f"more{batch}-", 1000, 16_000)
+        # A compaction may have read the table just before it was spoilt.
+        if where == "index" and not control and not table.exists() and not gent.sector_met.exists():
+            table = largest_table(gent)
+            spoil(gent, table, table.stat().st_size // 2, "bad_sector")
     need(control or eventually(gent.sector_met.exists, 30), "a compaction to read the sector")
     time.sleep(30)
     headline = lyon.headline()
