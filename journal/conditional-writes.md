@@ -96,3 +96,15 @@ three tests then failed. The filter now lies in the binary's wiring, so **those 
 - `an_edit_is_not_outbid_for_ever_by_watermarks_that_are_ahead_of_the_clock` passed without its rule.
 - In `partitions_that_a_thief_has_moved_away_give_no_answer_until_the_loss_is_accepted`, keys were gone. Without the filter that happens in 2 of 30 seeds. In both, the thief's move of some
   partitions had ended before the scenario stopped it, so the honest nodes no longer held them.
+
+**With the filter, other buckets still pay.** `a237037` and `9e8e533` ran in turn, three times each, untuned, with 48 nodes on 32 cores. No request failed. The host disturbed the newer build's first two runs, and the third pair differs by 6 to 8%
+with a site cut. We have not profiled it, so it may be accounts or versions as well as conditional writes.
+
+| With a site cut | `a237037` | `9e8e533` |
+|---|---|---|
+| `peak --scale 0.2`: CPU for a request, µs | 883, 869, 927 | 1,094, 1,097, 1,001 |
+| its small GET p99, trips | 1.00 in all | 1.02, 1.01, 1.00 |
+| its small PUT p99, trips | 0.96, 0.94, 1.07 | 1.06, 1.05, 0.99 |
+| a node's memory, MiB | 91 | 98 |
+| `homes --scale 0.25`: CPU for a request, µs | 813, 823, 855 | 897, 993, 905 |
+| its small GET and PUT p99, trips | 0.92, 0.94 | 0.92 to 0.93, 0.94 |
