@@ -75,3 +75,14 @@ steps it did not recur in 64 tries, which took at least 0.07 s too long, so the 
 
 Our first cure dated the files in whole seconds. Review rejected it, since an object that is dated a second early would then have passed. The test now waits for
 the next second, and checks each object's date from both sides.
+
+## Conditions in policies, and public access blocks
+
+Tools read a bucket's settings before they use it, and stopped at our 501. They now get the answer that S3 gives where nothing was set. Nothing here was measured.
+
+| Question | Chosen | Not chosen |
+|---|---|---|
+| Who says that a request used TLS? | The connection, or `X-Forwarded-Proto`. A client that lies exposes only what it could have fetched over TLS | The connection alone, which would deny everything behind a proxy that ends TLS |
+| Whose address is `aws:SourceIp`? | The one that connected | `X-Forwarded-For`. Here a lie gains rights, and nothing says which proxies to trust |
+| Does a new bucket block public access? | No, since members host websites | Yes, as on S3 |
+| When may a policy have the new conditions? | After the cluster has switched its format | At once. A node of 0.2 could not read it, and would refuse that bucket's requests |
