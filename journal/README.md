@@ -81,3 +81,8 @@ Older entries use words that the code has since dropped. [words.md](words.md) tr
 - [planted-bugs.md](planted-bugs.md): ten bugs put in on purpose, and which checks catch or miss each
 - [security-review.md](security-review.md): the transport and the signatures, read as an attacker would
 - [wire-review.md](wire-review.md): the price of our own transport: a specification, fuzzing, contained panics and checked dependencies
+
+## Bugs, one by one
+
+Each file tells how a bug showed, what caused it, how it was mended, what that cost, and which test shows it.
+
