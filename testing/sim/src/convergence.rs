@@ -22,9 +22,12 @@ impl World {
 
     /// What a running node itself holds for a key.
     pub async fn held(&self, node: NodeId, key: &str) -> Option<Entry> {
-        let key = self.key(key);
+        self.held_at(node, &self.key(key)).await
+    }
+
+    pub(crate) async fn held_at(&self, node: NodeId, key: &Key) -> Option<Entry> {
         let next = self.cluster(node).local_entries(key.partition, key.name.clone(), 1).await.expect("a readable disk");
-        next.into_iter().find(|(found, _)| *found == key).map(|(_, entry)| entry)
+        next.into_iter().find(|(found, _)| found == key).map(|(_, entry)| entry)
     }
 
     /// Everything that a running node itself holds in a partition.

@@ -18,6 +18,7 @@ mod record;
 mod setup;
 mod shard_moves;
 mod swaps;
+mod trail;
 mod versions;
 mod world;
 

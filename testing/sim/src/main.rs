@@ -59,6 +59,9 @@ enum Command {
         /// Skips the seeds in which no tags change and nothing expires
         #[arg(long)]
         only_edits: bool,
+        /// Fails a seed for a known failure too, instead of only printing it
+        #[arg(long)]
+        strict: bool,
     },
     /// Runs one seed again, exactly as before, and prints what happens
     Replay {
@@ -82,10 +85,10 @@ fn main() -> anyhow::Result<ExitCode> {
     };
     let mix = &if swaps { mix.with_swaps() } else { mix.clone() };
     match command {
-        Command::Run { seeds, first, threads, only_edits } => {
+        Command::Run { seeds, first, threads, only_edits, strict } => {
             rayon::ThreadPoolBuilder::new().num_threads(threads).build_global()?;
             let wanted = (first..u64::MAX).filter(|&seed| !only_edits || explore::has_edits(seed));
-            Ok(run(mix, wanted.take(seeds).collect(), without.as_deref()))
+            Ok(run(mix, wanted.take(seeds).collect(), without.as_deref(), strict))
         }
         Command::Replay { seed, level } => {
             tracing_subscriber::fmt().with_max_level(level).with_timer(Simulated).with_target(false).init();
@@ -96,12 +99,12 @@ fn main() -> anyhow::Result<ExitCode> {
     }
 }
 
-fn run(mix: &Mix, seeds: Vec<u64>, without: Option<&str>) -> ExitCode {
+fn run(mix: &Mix, seeds: Vec<u64>, without: Option<&str>, is_strict: bool) -> ExitCode {
     thread_local! {
-        /// A node's panic ends the run with a second one, which says less.
-        static FIRST_PANIC: RefCell<Option<String>> = const { RefCell::new(None) };
+        /// A node's panic ends the run with a second one, and the judge may add a third.
+        static PANICS: RefCell<Vec<String>> = const { RefCell::new(Vec::new()) };
     }
-    set_hook(Box::new(|panic| FIRST_PANIC.with_borrow_mut(|first| _ = first.get_or_insert(panic.to_string()))));
+    set_hook(Box::new(|panic| PANICS.with_borrow_mut(|panics| panics.push(panic.to_string()))));
 
     let total = seeds.len() as u64;
     let progress = ProgressBar::new(total);
@@ -113,9 +116,13 @@ fn run(mix: &Mix, seeds: Vec<u64>, without: Option<&str>) -> ExitCode {
                 !seed.is_multiple_of(REPLAY_EVERY) || explore::run_in(mix, seed) == report,
                 "the seed does not replay"
             );
+            for (failure, story) in &report.known_failures {
+                progress.suspend(|| println!("seed {seed} has the known failure {failure:?}: {story}\n"));
+            }
+            assert!(!is_strict || report.known_failures.is_empty(), "--strict allows no known failure");
             report
         });
-        if let Some(panic) = FIRST_PANIC.take() {
+        for panic in PANICS.take() {
             progress.suspend(|| println!("seed {seed} {panic}\n"));
         }
         outcome.ok()

@@ -1,12 +1,13 @@
 //! Running a scenario in a fresh world.
 
 use std::{
-    panic::{AssertUnwindSafe, catch_unwind},
+    panic::{AssertUnwindSafe, catch_unwind, resume_unwind},
     time::Duration,
 };
 
 use cobble_cluster::Tuning;
 use cobble_model::mutation;
+use futures::FutureExt;
 use tokio::{
     runtime::{Builder, RngSeed},
     time::timeout,
@@ -48,7 +49,7 @@ impl Setup {
     /// Starts the cluster, gives it a layout, runs the scenario, and judges every request that it recorded.
     ///
     /// # Panics
-    /// If the scenario or any node does, or if the record is not linearizable.
+    /// If the record is not linearizable, or else if the scenario or any node does. So no other failure hides a wrong answer.
     pub fn run<T>(mut self, scenario: impl AsyncFnOnce(&World) -> T) -> T {
         self.tuning.quiet_after = self.tuning.quiet_after.filter(|_| self.fast_writes);
         let runtime = Builder::new_current_thread()
@@ -60,13 +61,16 @@ impl Setup {
         let whole = async {
             let world = World::new(self);
             let _ending = Ending(&world);
-            world.found().await;
-            let outcome = timeout(LONGEST_SCENARIO, scenario(&world)).await.expect("the scenario never ended");
+            let story = async {
+                world.found().await;
+                timeout(LONGEST_SCENARIO, scenario(&world)).await.expect("the scenario never ended")
+            };
+            let outcome = AssertUnwindSafe(until_a_task_panics(story)).catch_unwind().await;
             let verdict = world.record.lock().verdict();
             assert!(verdict.is_clean(), "{verdict}");
-            outcome
+            outcome.unwrap_or_else(|panic| resume_unwind(panic))
         };
-        runtime.block_on(until_a_task_panics(whole))
+        runtime.block_on(whole)
     }
 }
 

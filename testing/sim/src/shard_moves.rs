@@ -2,10 +2,10 @@
 
 use std::sync::Arc;
 
-use cobble_model::{Kind, NodeId, PartitionId, reference::Reference};
+use cobble_model::{Key, Kind, NodeId, PartitionId, reference::Reference};
 use cobble_objects::{Bucket, Destination};
 
-use crate::{Started, World};
+use crate::{Started, World, world::PATIENCE};
 
 impl World {
     /// Returns once the move has begun.
@@ -30,6 +30,11 @@ impl World {
 
     /// Waits until no hold is left, and no block is kept for an entry that does not exist. All nodes must be running.
     pub async fn moves_leave_nothing_behind(&self) {
+        self.moves_leave_nothing_but(async |_| false).await;
+    }
+
+    /// The same, but once all patience is spent, references may be left whose object `is_excused`. Returns those.
+    pub(crate) async fn moves_leave_nothing_but(&self, is_excused: impl AsyncFn(&Key) -> bool) -> Vec<Reference> {
         self.buckets_have_moved().await;
         for node in self.nodes() {
             // Those of a bucket that was deleted in mid-move may have to wait for housekeeping.
@@ -38,6 +43,7 @@ impl World {
         // A deadline that wrong clocks have put further ahead than this keeps its block until the time has come.
         let soon =
             self.nodes().into_iter().map(|node| self.cluster(node).now().micros()).min().unwrap_or(0) + 120_000_000;
+        let began = self.elapsed();
         self.until_ok(async || {
             let mut live = std::collections::BTreeMap::new();
             for partition in (0..self.setup().partitions).map(PartitionId) {
@@ -47,15 +53,21 @@ impl World {
                 entries.retain(|(key, it)| it.content.is_some() || key.kind().is_expiry_marker(it.version()));
                 live.extend(entries.into_iter().map(|(key, it)| (key, (it.stamp, it.content.unwrap_or_default()))));
             }
-            let is_needless = |Reference { claim, .. }| {
+            let is_needless = |Reference { claim, .. }: &Reference| {
                 claim.deadline < soon && live.get(&claim.object).is_none_or(|it| !claim.covers(it.0))
             };
-            let is_left = |key, content| Reference::parse(key, content).is_some_and(is_needless);
-            match live.iter().find(|(key, (_, content))| key.kind() == Kind::HOLD || is_left(key, content)) {
-                Some((key, (_, content))) => Err(format!("left behind: {key:?}, {:?}", Reference::parse(key, content))),
-                None => Ok(()),
+            if let Some(hold) = live.keys().find(|key| key.kind() == Kind::HOLD) {
+                return Err(format!("left behind: {hold:?}"));
             }
+            let references = live.iter().filter_map(|(key, (_, content))| Reference::parse(key, content));
+            let left: Vec<Reference> = references.filter(is_needless).collect();
+            for reference in &left {
+                if self.elapsed() - began < PATIENCE || !is_excused(&reference.claim.object).await {
+                    return Err(format!("left behind: {reference:?}"));
+                }
+            }
+            Ok(left)
         })
-        .await;
+        .await
     }
 }

@@ -14,11 +14,12 @@ use crate::{
     Failure, Setup,
     fake::{Calls, Clock, Dice, Disk, Image, Network, Process, Trap},
     record::Record,
+    trail::Trail,
 };
 
 const CAPACITY: u64 = 1 << 40;
 /// How long [`World::until`] waits, and how often it looks.
-const PATIENCE: Duration = Duration::from_secs(600);
+pub(crate) const PATIENCE: Duration = Duration::from_secs(600);
 const GLANCE: Duration = Duration::from_millis(200);
 
 struct Machine {
@@ -48,6 +49,8 @@ pub struct World {
     net: Arc<Network>,
     machines: Arc<Mutex<BTreeMap<NodeId, Machine>>>,
     pub(crate) record: Arc<Mutex<Record>>,
+    /// That of the request which is just being started, if anybody follows it.
+    trail: Arc<Mutex<Option<Trail>>>,
 }
 
 impl World {
@@ -55,7 +58,8 @@ impl World {
         let dice = Dice::new(setup.seed);
         let net = Network::new(dice.clone(), cobble_cluster::message_name);
         let began = Instant::now();
-        Self { setup: setup.into(), dice, began, net, machines: Arc::default(), record: Record::new(began) }
+        let record = Record::new(began);
+        Self { setup: setup.into(), dice, began, net, machines: Arc::default(), record, trail: Arc::default() }
     }
 
     /// What an operator does on the first day.
@@ -215,8 +219,15 @@ impl World {
         E: Into<Failure> + Send + 'static,
     {
         let running = self.machine(node, |machine| machine.process.clone().zip(machine.cluster.clone()));
-        let started = running.map(|(process, cluster)| process.run(work(cluster)));
+        let trail = self.trail.lock().take().unwrap_or_else(|| Trail::new(&[]));
+        let started = running.map(|(process, cluster)| process.run(trail.follow(Box::pin(work(cluster)))));
         async { started.ok_or(Failure::Down)?.await.ok_or(Failure::Down)?.map_err(Into::into) }
+    }
+
+    /// Has the one request that `start` starts leave its branches in `trail`.
+    pub(crate) fn following<T>(&self, trail: &Trail, start: impl FnOnce() -> T) -> T {
+        *self.trail.lock() = Some(trail.clone());
+        start()
     }
 
     /// Cuts the node's power, if it is on.

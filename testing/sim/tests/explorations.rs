@@ -109,3 +109,21 @@ fn a_panic_in_a_task_that_nobody_awaits_fails_the_run() {
         w.wait(1).await;
     });
 }
+
+#[test]
+fn a_failure_of_the_scenario_does_not_hide_a_wrong_answer() {
+    let stale_read = || {
+        let _without = mutation::without("stamp_above_what_was_heard");
+        Setup::default().run(async |w| {
+            let [a, b, c] = w.replicas("k");
+            w.put(a, "k").await.unwrap();
+            [a, b, c].into_iter().for_each(|node| w.clock(node).set_error(-3600));
+            w.wait(10).await;
+            w.delete(b, "k").await.unwrap();
+            w.get(c, "k").await.unwrap();
+            panic!("on purpose")
+        })
+    };
+    let panic = catch_unwind(stale_read).unwrap_err();
+    assert!(panic.downcast_ref::<String>().is_some_and(|why| why.contains("violations")));
+}

@@ -338,6 +338,7 @@ impl<C: Fn(u64) -> F + Send + Sync, F: Future<Output = Result<()>> + Send> Decis
             Some(_) if is_final => return Err(self.outbid(&votes)),
             _ if is_final || refuses_writes(base.seal) => return Err(Error::Moved.into()),
             _ if votes.answers().any(|answer| answer.outbid_by.is_some()) => {
+                reached("swap_loses_a_ballot");
                 self.swap.is_outbid = true;
                 return Err(self.outbid(&votes));
             }
@@ -380,7 +381,10 @@ impl<C: Fn(u64) -> F + Send + Sync, F: Future<Output = Result<()>> + Send> Decis
         match accepted {
             Ok(()) => self.found.seal = seals.answers().copied().fold(base.seal, u64::max),
             // The next prepare shows why.
-            Err(Error::Undecided | Error::Expired) => return Err(Stop::Outbid(ballot)),
+            Err(Error::Undecided | Error::Expired) => {
+                reached("swap_loses_a_ballot");
+                return Err(Stop::Outbid(ballot));
+            }
             Err(error) => return Err(error.into()),
         }
         Ok(())

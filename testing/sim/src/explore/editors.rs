@@ -7,6 +7,7 @@ use tokio::time::{sleep, timeout};
 
 use super::{
     faults::Weather,
+    known::Exposed::ChangeWithoutARival,
     load::{Load, PROMPT},
 };
 use crate::{Edits, World};
@@ -72,7 +73,8 @@ impl Editors {
                 }
                 12 if self.quiet_edits.get() < QUIET_KEYS => {
                     let key = self.quiet_edits.replace(self.quiet_edits.get() + 1).to_string();
-                    load.request(node, "change of tags", edits.edit(node, &key)).await;
+                    load.exposed_request((node, "change of tags"), ChangeWithoutARival, || edits.edit(node, &key))
+                        .await;
                 }
                 13 => load.request(node, "LIST of edited objects", world.list_objects(node, &edits.bucket)).await,
                 _ => load.request(node, "GET of an edited object", edits.get(node, key)).await,

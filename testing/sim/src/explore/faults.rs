@@ -146,6 +146,10 @@ impl<'a> Weather<'a> {
         !self.is_storm && !was_troubled
     }
 
+    pub fn has_had_wrong_clocks(&self) -> bool {
+        [Fault::ClockJump, Fault::AllClocksJump].iter().any(|it| self.counts.borrow().contains_key(&format!("{it:?}")))
+    }
+
     pub fn is_over(&self) -> bool {
         self.is_over.get()
     }

@@ -2,15 +2,23 @@
 
 use std::{
     cell::{Cell, RefCell},
+    pin::pin,
     time::Duration,
 };
 
 use cobble_model::NodeId;
 use futures::future::join_all;
 use tokio::time::{sleep, timeout};
+use tracing::warn;
 
-use super::{Report, faults::Weather, members::Members, register::Ledger};
-use crate::{Failure, World};
+use super::{
+    Report,
+    faults::Weather,
+    known::{CAUSES, End, Exposed, LONGEST_WAIT, Miss},
+    members::Members,
+    register::Ledger,
+};
+use crate::{Started, World, trail::Trail};
 
 /// A dozen of the slowest round trips, and less than any silent connection takes to fail.
 pub const PROMPT: Duration = Duration::from_secs(4);
@@ -24,6 +32,8 @@ pub struct Load<'a> {
     ledger: Ledger,
     members: Members,
     report: RefCell<Report>,
+    /// Requests that were owed a prompt success, and had none for a reason that is not known.
+    missed: RefCell<Vec<String>>,
 }
 
 impl<'a> Load<'a> {
@@ -37,6 +47,7 @@ impl<'a> Load<'a> {
             ledger: Ledger::default(),
             members: Members::new(world).await,
             report: RefCell::default(),
+            missed: RefCell::default(),
         }
     }
 
@@ -44,7 +55,10 @@ impl<'a> Load<'a> {
         join_all((0..self.world.dice().within(self.weather.mix.clients.clone())).map(|_| self.client())).await;
     }
 
+    /// # Panics
+    /// If a request has missed what it was owed.
     pub fn report(&self) -> Report {
+        assert!(self.missed.borrow().is_empty(), "{}", self.missed.borrow().join("\n"));
         self.report.take()
     }
 
@@ -91,21 +105,51 @@ impl<'a> Load<'a> {
         join_all((0..6).map(|_| read(dice.pick(&world.nodes())))).await;
     }
 
-    /// A client that has waited too long turns to its next request, and the last one goes on without it.
-    pub async fn request<T>(&self, node: NodeId, what: &str, request: impl Future<Output = Result<T, Failure>>) {
-        let start = self.world.elapsed();
-        let failure = match timeout(PROMPT, request).await {
-            Ok(answer) => answer.err().map(|failure| failure.to_string()),
-            Err(_) => Some(format!("no answer within {PROMPT:?}")),
+    /// A client that has waited too long turns to its next request, and the last one goes on without it. Only one that
+    /// was owed an answer waits a while longer, to report how it ended.
+    pub async fn request<T>(&self, node: NodeId, what: &str, request: impl Started<T>) {
+        self.await_answer((node, what), None, request).await;
+    }
+
+    /// The same, for a request that can meet a [known failure](super::known).
+    pub async fn exposed_request<T, F: Started<T>>(
+        &self,
+        (node, what): (NodeId, &str),
+        kind: Exposed,
+        start: impl FnOnce() -> F,
+    ) {
+        let trail = Trail::new(CAUSES);
+        let request = self.world.following(&trail, start);
+        self.await_answer((node, what), Some((kind, &trail)), request).await;
+    }
+
+    async fn await_answer<T>(
+        &self,
+        (node, what): (NodeId, &str),
+        exposed: Option<(Exposed, &Trail)>,
+        request: impl Started<T>,
+    ) {
+        let (start, mut request) = (self.world.elapsed(), pin!(request));
+        let answer = timeout(PROMPT, &mut request).await;
+        self.report.borrow_mut().requests += 1;
+        let end = match (answer, self.weather.is_promised(node, start)) {
+            (Ok(Ok(_)), is_promised) => return self.report.borrow_mut().promised_requests += u64::from(is_promised),
+            (_, false) => return self.report.borrow_mut().failed_requests += 1,
+            (Ok(Err(failure)), true) => End::Failed(failure),
+            (Err(_), true) => match timeout(LONGEST_WAIT - PROMPT, request).await {
+                Ok(Ok(_)) => End::Succeeded,
+                _ if !self.weather.is_promised(node, start) => End::Struck,
+                Ok(Err(failure)) => End::Failed(failure),
+                Err(_) => End::Unanswered,
+            },
         };
-        let mut report = self.report.borrow_mut();
-        report.requests += 1;
-        match (failure, self.weather.is_promised(node, start)) {
-            (Some(failure), true) => {
-                panic!("with one site in trouble, a {what} through {node:?} at {start:?}: {failure}")
-            }
-            (Some(_), false) => report.failed_requests += 1,
-            (None, is_promised) => report.promised_requests += u64::from(is_promised),
+        let branches = exposed.map(|(_, trail)| trail.taken()).unwrap_or_default();
+        let miss = Miss { end, took: self.world.elapsed() - start, branches };
+        let story = format!("with one site in trouble, a {what} through {node:?} at {start:?}: {miss:?}");
+        warn!("{story}");
+        match exposed.and_then(|(kind, _)| miss.known_failure(kind)) {
+            Some(known) => self.report.borrow_mut().known_failures.push((known, story)),
+            None => self.missed.borrow_mut().push(story),
         }
     }
 

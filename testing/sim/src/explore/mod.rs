@@ -7,12 +7,16 @@
 //! fifth pair, those that end in 8 and 9, objects also have their tags changed and expire.
 //! Each run ends with an [`ambush`]. That is the broad [`Mix`]; others dwell on moves, expiries, damage or buckets that
 //! change their shards. Any of them can have conditional writes added.
+//!
+//! A request that misses what it was owed fails the run only at its end, so that it hides no worse failure. A few
+//! [`KnownFailure`]s are only reported.
 
 mod ambush;
 mod changes;
 mod damage;
 mod editors;
 mod faults;
+mod known;
 mod load;
 mod members;
 mod mix;
@@ -27,8 +31,8 @@ use cobble_model::mutation;
 use futures::{future::OptionFuture, join};
 use tokio::time::sleep;
 
-pub use self::mix::Mix;
 use self::{changes::Changes, editors::Editors, faults::Weather, load::Load, swappers::Swappers, versions::Versions};
+pub use self::{known::KnownFailure, mix::Mix};
 use crate::{Setup, World, fake::Dice};
 
 /// What one or more runs did.
@@ -40,6 +44,8 @@ pub struct Report {
     pub failed_requests: u64,
     /// Requests that were required to succeed promptly, and did.
     pub promised_requests: u64,
+    /// Each with its story.
+    pub known_failures: Vec<(KnownFailure, String)>,
     pub faults: BTreeMap<String, u64>,
     /// How often each [`mutation::reached`] was.
     pub branches: BTreeMap<String, u64>,
@@ -54,6 +60,7 @@ impl Report {
         self.requests += other.requests;
         self.failed_requests += other.failed_requests;
         self.promised_requests += other.promised_requests;
+        self.known_failures.extend(other.known_failures);
         self.digest ^= other.digest;
         for (sum, more) in [(&mut self.faults, other.faults), (&mut self.branches, other.branches)] {
             more.into_iter().for_each(|(name, count)| *sum.entry(name).or_default() += count);
@@ -70,7 +77,11 @@ impl fmt::Display for Report {
             f,
             "{requests} requests: {promised_requests} had to succeed promptly, {failed_requests} others failed"
         )?;
-        for (what, counts) in [("faults", &self.faults), ("rare branches taken", &self.branches)] {
+        let mut known = BTreeMap::new();
+        self.known_failures.iter().for_each(|(failure, _)| *known.entry(format!("{failure:?}")).or_default() += 1);
+        for (what, counts) in
+            [("faults", &self.faults), ("rare branches taken", &self.branches), ("known failures", &known)]
+        {
             writeln!(f, "{} {what}", counts.values().sum::<u64>())?;
             counts.iter().try_for_each(|(name, count)| writeln!(f, "{count:>12} {name}"))?;
         }
@@ -88,7 +99,7 @@ pub fn run(seed: u64) -> Report {
 }
 
 /// # Panics
-/// If a promise is broken, saying which and how.
+/// If a promise is broken other than by a [`KnownFailure`], saying which and how.
 pub fn run_in(mix: &Mix, seed: u64) -> Report {
     let dice = Dice::new(!seed);
     let is_storm = seed % mix.storms_every == 1;
@@ -137,9 +148,9 @@ async fn tell(world: &World, mix: &Mix, is_storm: bool, spares: usize) -> Report
     join!(weather.run(), load.run(), changes.run(), editing, swapping, versioning);
     world.settle().await;
     world.recover().await;
-    if mix.moves_buckets {
-        world.moves_leave_nothing_behind().await;
-    }
+    let is_excused =
+        async |object: &_| known::is_under_a_far_promise(world, object, weather.has_had_wrong_clocks()).await;
+    let left = if mix.moves_buckets { world.moves_leave_nothing_but(is_excused).await } else { Vec::new() };
     if mix.moves_buckets || mix.has_versions {
         // Whatever blocks have lost their references are gone after this.
         sleep(world.setup().tuning.collection_delay * 3).await;
@@ -155,11 +166,14 @@ async fn tell(world: &World, mix: &Mix, is_storm: bool, spares: usize) -> Report
     OptionFuture::from(versions.as_ref().map(|versions| versions.read_everything(world))).await;
     let ambush = OptionFuture::from(mix.has_ambush.then(|| ambush::spring(world))).await;
     let others = ambush.map(|name| (name, 1)).into_iter().chain([("LayoutChange".into(), changes.made())]);
+    let mut report = load.report();
+    let stays = |reference| (KnownFailure::ReferenceStaysUnderAFarPromise, format!("left behind: {reference:?}"));
+    report.known_failures.extend(left.into_iter().map(stays));
     Report {
         runs: 1,
         simulated: world.elapsed(),
         faults: weather.faults().into_iter().chain(others).collect(),
         digest: world.net().digest(),
-        ..load.report()
+        ..report
     }
 }

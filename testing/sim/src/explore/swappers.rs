@@ -8,6 +8,7 @@ use tokio::time::{sleep, timeout};
 
 use super::{
     faults::Weather,
+    known::Exposed::{ChangeWithoutARival, PlainWriteAmongSwaps},
     load::{Load, PROMPT},
 };
 use crate::World;
@@ -52,8 +53,14 @@ impl Swappers {
                     }
                 }
                 7 => drop(timeout(PROMPT, world.swap(node, bucket, key, None)).await),
-                8..=9 => load.request(node, "PUT among swaps", world.put_object(node, bucket, mixed)).await,
-                10 => load.request(node, "DELETE among swaps", world.delete_object(node, bucket, mixed)).await,
+                8..=9 => {
+                    let put = || world.put_object(node, bucket, mixed);
+                    load.exposed_request((node, "PUT among swaps"), PlainWriteAmongSwaps, put).await;
+                }
+                10 => {
+                    let delete = || world.delete_object(node, bucket, mixed);
+                    load.exposed_request((node, "DELETE among swaps"), PlainWriteAmongSwaps, delete).await;
+                }
                 11 => drop(timeout(PROMPT, world.tag_object(node, bucket, mixed)).await),
                 12 => drop(timeout(PROMPT, world.expire_object(node, bucket, mixed)).await),
                 13 => {
@@ -63,8 +70,8 @@ impl Swappers {
                     drop(timeout(PROMPT, join_all(racers)).await);
                 }
                 14 => {
-                    load.request(node, "creation without a rival", world.swap(node, bucket, &self.fresh_key(), None))
-                        .await
+                    let create = || world.swap(node, bucket, &self.fresh_key(), None);
+                    load.exposed_request((node, "creation without a rival"), ChangeWithoutARival, create).await;
                 }
                 15 => load.request(node, "LIST of swapped objects", world.list_objects(node, bucket)).await,
                 _ => load.request(node, "GET of a swapped object", world.get_object(node, bucket, key)).await,

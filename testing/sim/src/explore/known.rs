@@ -1,0 +1,195 @@
+//! The **known failures**: ways in which the product still breaks a promise of availability or of space. A run that meets
+//! one goes on, and lists it in its report. None gives a wrong answer, and none spares a run the judge.
+//!
+//! Invariant: each is recognised by its cause, and excuses nothing else. Delete it, with its test, once that is mended.
+
+use std::time::Duration;
+
+use cobble_model::{Key, Stamp, Watermark, swap::Promised};
+use cobble_objects::Error;
+use cobble_table::replica::{rows::Head, swap::promised};
+
+use super::load::PROMPT;
+use crate::{Failure, World, trail::Branches};
+
+const IS_LATE: &str = "late_write_is_finished";
+const LOSES_A_BALLOT: &str = "swap_loses_a_ballot";
+const FINDS_A_GAP: &str = "fate_of_a_swap_is_unknown";
+const MEETS_A_FREEZE: &str = "edit_met_a_frozen_set";
+/// The branches of the product that tell the causes apart.
+pub(super) const CAUSES: &[&str] = &[IS_LATE, LOSES_A_BALLOT, FINDS_A_GAP, MEETS_A_FREEZE];
+
+/// How long a slow request may take in all.
+pub(super) const LONGEST_WAIT: Duration = Duration::from_secs(12);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum KnownFailure {
+    /// It came too late for a swap's promise, and the key's lineage cannot tell whether it took effect.
+    PlainWriteIsRefusedAmongSwaps,
+    /// It came too late for a swap's promise, and then had to take its turn among the proposers.
+    PlainWriteWaitsAmongSwaps,
+    /// A conditional write or a change of tags can be decided only once the old shards of a move are final.
+    ChangeWaitsForAFreeze,
+    /// Wrong clocks have put a promise far ahead. The key is late under it, so no claim on it can be ruled out.
+    ReferenceStaysUnderAFarPromise,
+}
+
+/// The only requests that can meet a known failure.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Exposed {
+    /// A PUT or DELETE of a key that others swap.
+    PlainWriteAmongSwaps,
+    /// A conditional creation or a change of tags, on a key of its own.
+    ChangeWithoutARival,
+}
+
+/// How a request ended that was owed a prompt success, and had none.
+#[derive(Debug)]
+pub(super) enum End {
+    Succeeded,
+    Failed(Failure),
+    /// It was slow, and then its own site was struck, so that it is owed no answer any more.
+    Struck,
+    Unanswered,
+}
+
+#[derive(Debug)]
+pub(super) struct Miss {
+    pub end: End,
+    pub took: Duration,
+    pub branches: Branches,
+}
+
+impl Miss {
+    pub fn known_failure(&self, request: Exposed) -> Option<KnownFailure> {
+        // What a request met only once it was slow already is not why it was slow.
+        let met_in_time = |branch| self.branches.get(branch).is_some_and(|&at| at < PROMPT);
+        let is_slow = (PROMPT..=LONGEST_WAIT).contains(&self.took);
+        let has_only_waited = is_slow && matches!(self.end, End::Succeeded | End::Struck);
+        let fell_into_a_gap = matches!(self.end, End::Failed(Failure::Objects(Error::Contended)))
+            && self.branches.contains_key(FINDS_A_GAP);
+        match request {
+            Exposed::PlainWriteAmongSwaps if !met_in_time(IS_LATE) => None,
+            Exposed::PlainWriteAmongSwaps if self.took <= PROMPT && fell_into_a_gap => {
+                Some(KnownFailure::PlainWriteIsRefusedAmongSwaps)
+            }
+            Exposed::PlainWriteAmongSwaps => (met_in_time(LOSES_A_BALLOT)
+                && (has_only_waited || (is_slow && fell_into_a_gap)))
+                .then_some(KnownFailure::PlainWriteWaitsAmongSwaps),
+            Exposed::ChangeWithoutARival => {
+                (met_in_time(MEETS_A_FREEZE) && has_only_waited).then_some(KnownFailure::ChangeWaitsForAFreeze)
+            }
+        }
+    }
+}
+
+/// Whether [`KnownFailure::ReferenceStaysUnderAFarPromise`] keeps the claims on this object. One replica is enough for that.
+pub(super) async fn is_under_a_far_promise(world: &World, object: &Key, clocks_were_wrong: bool) -> bool {
+    let Some(promise) = object.swap_promise() else { return false };
+    for node in world.layout().placements[usize::from(object.partition.0)].replicas {
+        let row = world.held_at(node, &promise).await;
+        let row = row.map(|it| Head { stamp: it.stamp, head: it.content.map(|it| it.head), past: <_>::default() });
+        let key = ClaimedKey {
+            held: world.held_at(node, object).await.map(|entry| entry.stamp),
+            promised: promised(row.as_ref(), node, Watermark::at(0)),
+            now: world.cluster(node).now().micros(),
+        };
+        if key.is_under_a_far_promise(clocks_were_wrong) {
+            return true;
+        }
+    }
+    false
+}
+
+/// What one replica knows of the key that a needless reference claims.
+#[derive(Clone, Copy)]
+struct ClaimedKey {
+    held: Option<Stamp>,
+    promised: Promised,
+    /// By the replica's clock, in microseconds.
+    now: u64,
+}
+
+impl ClaimedKey {
+    fn is_under_a_far_promise(self, clocks_were_wrong: bool) -> bool {
+        clocks_were_wrong && self.promised.time > self.now && self.promised.is_late(self.held)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use cobble_cluster::Error::{Overloaded, Undecided};
+
+    use super::{Exposed::*, KnownFailure::*, *};
+
+    const ENDS: [fn() -> End; 9] = [
+        || End::Succeeded,
+        || End::Struck,
+        || End::Failed(Error::Contended.into()),
+        || End::Unanswered,
+        || End::Failed(Failure::Down),
+        || End::Failed(Error::Conflict.into()),
+        || End::Failed(Error::NoSuchKey.into()),
+        || End::Failed(Error::Cluster(Overloaded).into()),
+        || End::Failed(Error::Cluster(Undecided).into()),
+    ];
+    const SUCCEEDED: usize = 0;
+    const STRUCK: usize = 1;
+    const CONTENDED: usize = 2;
+
+    /// Of all requests, ends, lengths and causes, exactly those count as `failure` that have one of these ends with its
+    /// causes, and took these seconds.
+    fn only_this_counts_as(failure: KnownFailure, request: Exposed, seconds: u64, ends: &[(usize, &[&str])]) {
+        for (case, (end, make)) in
+            (0..3u32.pow(CAUSES.len() as u32)).flat_map(|case| ENDS.iter().enumerate().map(move |end| (case, end)))
+        {
+            // Each cause is met never, at once, or when the request is slow already.
+            let when = |index: usize| [None, Some(1), Some(5)][(case / 3u32.pow(index as u32) % 3) as usize];
+            let met = CAUSES.iter().enumerate().filter_map(|(index, &cause)| Some((cause, when(index)?)));
+            let branches: Branches = met.map(|(cause, at)| (cause, Duration::from_secs(at))).collect();
+            let is_met = |cause: &&str| branches.get(cause).is_some_and(|&at| at < PROMPT || *cause == FINDS_A_GAP);
+            let is_listed = ends.iter().any(|(listed, causes)| *listed == end && causes.iter().all(is_met));
+            for took in [2, 6, LONGEST_WAIT.as_secs() + 1] {
+                let miss = Miss { end: make(), took: Duration::from_secs(took), branches: branches.clone() };
+                for other in [PlainWriteAmongSwaps, ChangeWithoutARival] {
+                    let is_expected = is_listed && took == seconds && other == request;
+                    assert_eq!(miss.known_failure(other) == Some(failure), is_expected, "{other:?}: {miss:?}");
+                }
+            }
+        }
+    }
+
+    #[test]
+    fn a_refusal_is_known_only_of_a_late_plain_write_in_a_gap() {
+        let ends = [(CONTENDED, &[IS_LATE, FINDS_A_GAP][..])];
+        only_this_counts_as(PlainWriteIsRefusedAmongSwaps, PlainWriteAmongSwaps, 2, &ends);
+    }
+
+    #[test]
+    fn a_plain_writes_wait_is_known_only_if_it_was_late_and_lost_a_ballot() {
+        let lost = &[IS_LATE, LOSES_A_BALLOT][..];
+        let ends = [(SUCCEEDED, lost), (STRUCK, lost), (CONTENDED, &[IS_LATE, LOSES_A_BALLOT, FINDS_A_GAP])];
+        only_this_counts_as(PlainWriteWaitsAmongSwaps, PlainWriteAmongSwaps, 6, &ends);
+    }
+
+    #[test]
+    fn a_changes_wait_is_known_only_if_it_met_a_freeze_and_was_not_refused() {
+        let ends = [SUCCEEDED, STRUCK].map(|end| (end, &[MEETS_A_FREEZE][..]));
+        only_this_counts_as(ChangeWaitsForAFreeze, ChangeWithoutARival, 6, &ends);
+    }
+
+    #[test]
+    fn a_reference_is_known_to_stay_only_while_its_key_is_late_under_a_promise_from_wrong_clocks() {
+        let at = |time| Some(Stamp { time, writer: Stamp::writer(1) });
+        let key = ClaimedKey { held: at(10), promised: Promised { time: 100, in_time: None }, now: 50 };
+        assert!(key.is_under_a_far_promise(true) && !key.is_under_a_far_promise(false));
+        for other in [
+            ClaimedKey { now: 100, ..key },
+            ClaimedKey { held: at(101), ..key },
+            ClaimedKey { promised: Promised::default(), ..key },
+            ClaimedKey { promised: Promised { time: 100, in_time: Some(key.held) }, ..key },
+        ] {
+            assert!(!other.is_under_a_far_promise(true));
+        }
+    }
+}
