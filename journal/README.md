@@ -86,3 +86,4 @@ Older entries use words that the code has since dropped. [words.md](words.md) tr
 
 Each file tells how a bug showed, what caused it, how it was mended, what that cost, and which test shows it.
 
+- [bug-28-filter-of-promises.md](bug-28-filter-of-promises.md): a slow lookup could miss a partition's first promise

@@ -90,7 +90,7 @@ its key is late at a replica, and a ballot from wrong clocks can make that long.
 in all six pairs, by 2 to 30%, but that of 0.2 itself ranged from 384 to 950 µs. That needs measuring on a quiet machine. Every vote on an object did look up one more row.
 
 **So a node now remembers which partitions have no promise** (`table/src/replica/promise_filter.rs`), and skips that lookup there. At `55ad2a6` the simulator ran the filter too. Its one extra scan reshuffled every seed, and
-three tests then failed. The filter now lies in the binary's wiring, so **those tests pass with their earlier draws, and not because anything was mended:**
+three tests then failed. For a while the filter lay in the binary's wiring, so that those tests passed with their earlier draws. It is [back under the simulator](bug-28-filter-of-promises.md). The three were:
 
 - Two of the 32 seeds with conditional writes met failures from the table above: a slow change of tags, and a reference that stayed.
 - `an_edit_is_not_outbid_for_ever_by_watermarks_that_are_ahead_of_the_clock` passed without its rule.

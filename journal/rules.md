@@ -96,6 +96,7 @@ The scenarios are in `swaps.rs` and `swaps_in_moves.rs`, and the model is `swaps
 | A swap is made only if its test passes | `swap_tests_its_base` | random runs |
 | Of racing creators one wins | `swap_heeds_promises` | `of_racing_creators_exactly_one_wins_and_nothing_is_left_behind`, and the model |
 | What is late gets no vote | `late_write_gets_no_vote`, `late_stays_late`, `in_time_speaks_for_one_replica` | the model |
+| A lookup finds a promise that was made while it waited | `filter_looks_again` | `a_lookup_that_waits_through_a_partitions_first_promise_does_not_vote_for_a_late_entry` |
 | What is late is not read or listed | `late_entry_is_not_read`, `late_entry_is_not_listed` | `a_failed_write_that_surfaces_is_not_read_and_then_buried` |
 | Nor is it the middle of three replies | `median_heeds_swaps` | `the_middle_of_three_replies_is_not_returned_if_a_swap_will_bury_it` |
 | A write is not ordered unseen before a swap | `swap_supersedes_nothing` | `a_write_that_a_swap_overtakes_is_made_after_it`, and the model |

@@ -4,7 +4,7 @@ use std::{fs, iter, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result};
 use cobble_admin::{History, Machine, api::Disk};
-use cobble_cluster::{Cluster, PromiseFilter};
+use cobble_cluster::Cluster;
 use cobble_disk::{BlockDisks, DiskState, Reserve, RocksStore, StagedBlocks};
 use cobble_host::{Host, RealRuntime, Store};
 use cobble_model::NodeId;
@@ -36,8 +36,6 @@ pub struct RealMachine {
     host_name: String,
     network: Arc<Network>,
     store: Arc<TimedStore>,
-    /// The same store. Every commit must pass through this one filter.
-    filtered: Arc<PromiseFilter>,
     blocks: Arc<BlockDisks>,
     staged: StagedBlocks,
 }
@@ -70,8 +68,7 @@ impl RealMachine {
         tokio::spawn(tend(reserve, store.clone()));
         let of_kernel = || fs::read_to_string(HOST_NAME_FILE).unwrap_or_default().trim().to_owned();
         let host_name = settings.host_name.clone().unwrap_or_else(of_kernel);
-        let filtered = Arc::new(PromiseFilter::new(store.clone()));
-        Ok(Self { folder: folder.clone(), host_name, network, store, filtered, blocks, staged })
+        Ok(Self { folder: folder.clone(), host_name, network, store, blocks, staged })
     }
 
     pub fn rows(&self) -> &RocksStore {
@@ -82,7 +79,7 @@ impl RealMachine {
         Host {
             runtime: Arc::new(RealRuntime),
             net: self.network.clone(),
-            store: self.filtered.clone(),
+            store: self.store.clone(),
             blocks: Arc::new(self.staged.clone()),
         }
     }

@@ -49,7 +49,6 @@ pub(crate) use self::merkle::View;
 pub use self::{
     layout::FetchLayout,
     losses::{add_copies, take_in_losses},
-    promise_filter::PromiseFilter,
     room::reclaim_while_full,
     state::{PartitionState, State},
     tallies::Tally,
@@ -78,6 +77,7 @@ impl Replica {
         observer: Arc<dyn Observer>,
         formats: Arc<Formats>,
     ) -> Result<Self, DiskError> {
+        let store: Arc<dyn Store> = Arc::new(promise_filter::PromiseFilter::new(store));
         let state = State::load(&*store, id, has_served).await?;
         let batches = load_batches(&*store, &formats).await?;
         let position = Arc::new(Mutex::new(state.disk.history.position(batches)));

@@ -1,8 +1,8 @@
 //! A wrapper around the store that spares the lookup of a [swap's promise](super::swap) where there is none. Every vote
-//! on an object asks for one, and most partitions never have any. It changes no answer, so the simulator does without it.
+//! on an object asks for one, and most partitions never have any.
 //!
 //! Invariant: a partition counts as free of promises only if a scan has found none, and no commit since the start has
-//! had one. A commit is noted before its rows can be read.
+//! had one. A commit is noted before its rows can be read. A lookup finds each promise that was made before the entry that it finds.
 
 use std::{
     sync::{
@@ -14,7 +14,7 @@ use std::{
 
 use bytes::Bytes;
 use cobble_host::{Batch, Row, Rows, Scan, Store, disk::DiskFuture};
-use cobble_model::{Kind, PartitionId};
+use cobble_model::{Kind, PartitionId, mutation::rule};
 
 use super::rows;
 
@@ -22,7 +22,7 @@ const UNKNOWN: u8 = 0;
 const HAS_NONE: u8 = 1;
 const MAY_HAVE_SOME: u8 = 2;
 
-pub struct PromiseFilter {
+pub(super) struct PromiseFilter {
     /// One of the constants above for each partition.
     known: Arc<[AtomicU8]>,
     rows: Arc<dyn Store>,
@@ -34,7 +34,7 @@ fn promised_in(row: &Bytes) -> Option<PartitionId> {
 }
 
 impl PromiseFilter {
-    pub fn new(rows: Arc<dyn Store>) -> Self {
+    pub(super) fn new(rows: Arc<dyn Store>) -> Self {
         Self { known: (0..=u16::MAX).map(|_| AtomicU8::new(UNKNOWN)).collect(), rows }
     }
 
@@ -48,22 +48,26 @@ impl Rows for PromiseFilter {
         let (mut skipped, mut unknown, mut position) = (Vec::new(), None, 0);
         keys.retain(|key| {
             match self.state_of(key) {
-                Some((_, HAS_NONE)) => skipped.push(position),
+                Some((partition, HAS_NONE)) => skipped.push((position, partition, key.clone())),
                 Some((partition, UNKNOWN)) => unknown = Some(partition),
                 _ => {}
             }
             position += 1;
-            skipped.last() != Some(&(position - 1))
+            skipped.last().is_none_or(|(last, ..)| *last != position - 1)
         });
         let found = self.rows.get(keys);
         if skipped.is_empty() && unknown.is_none() {
             return found;
         }
-        let unknown = unknown.map(|partition| (partition, self.known.clone(), self.rows.clone()));
+        let (known, store) = (self.known.clone(), self.rows.clone());
         Box::pin(async move {
             let mut values = found.await?;
-            skipped.into_iter().for_each(|position| values.insert(position, None));
-            if let Some((partition, known, store)) = unknown {
+            for (position, partition, key) in skipped {
+                // The lookup may have waited while the partition had its first promise, and the entry became late.
+                let is_free = known[usize::from(partition.0)].load(SeqCst) == HAS_NONE || !rule("filter_looks_again");
+                values.insert(position, if is_free { None } else { store.get(vec![key]).await?.pop().flatten() });
+            }
+            if let Some(partition) = unknown {
                 let any = Box::pin(rows::scan_heads(&*store, partition, &[], &[Kind::SWAP_PROMISE.0], 1)).await;
                 let is_free = any.is_ok_and(|any| any.is_empty());
                 let state = if is_free { HAS_NONE } else { MAY_HAVE_SOME };
@@ -89,10 +93,6 @@ impl Store for PromiseFilter {
 
     fn free(&self) -> u64 {
         self.rows.free()
-    }
-
-    fn may_have_losses(&self) -> bool {
-        self.rows.may_have_losses()
     }
 
     fn is_failing(&self) -> bool {
@@ -154,6 +154,8 @@ async fn a_promise_is_found_whether_it_was_made_before_the_start_or_since() {
         assert_eq!([finds(0).await, finds(1).await], [[true, false], [false, true]]);
     }
     assert_eq!(filter.known[1].load(SeqCst), HAS_NONE);
+    let begun_before = filter.get(vec![row(1, Kind::OBJECT), row(1, Kind::SWAP_PROMISE)]);
     filter.commit(put(row(1, Kind::SWAP_PROMISE))).await.unwrap();
+    assert!(begun_before.await.unwrap().iter().all(Option::is_some));
     assert_eq!(finds(1).await, [true, true]);
 }

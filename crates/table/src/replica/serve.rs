@@ -194,7 +194,7 @@ async fn held(
     }))
 }
 
-/// The heads of the key, of its seal and of its promise.
+/// The heads of the key, of its seal and of its promise. The promise is read last, so that it is no older than the entry.
 async fn head_and_guards(rows: &dyn Rows, key: &Key) -> Result<[Option<Head>; 3], DiskError> {
     let (seal, promise) = (key.seal(), key.swap_promise());
     let mut heads = rows::heads(rows, [key].into_iter().chain(&seal).chain(&promise)).await?.into_iter();

@@ -232,6 +232,39 @@ fn a_failed_write_that_surfaces_is_not_read_and_then_buried() {
 }
 
 #[test]
+fn a_lookup_that_waits_through_a_partitions_first_promise_does_not_vote_for_a_late_entry() {
+    needs_rule("filter_looks_again", || {
+        scene(Setup::default(), async |s| {
+            let ([a, b, c], [x, y]) = (s.replicas, s.gateways);
+            let from = s.put(x).await.ok();
+            s.until_equal(&s.replicas).await;
+            let (repair, missing) = (s.w.stop_repair(), missing_writes(s.w, &[a, b]));
+            s.put(x).await.unwrap_err();
+            s.w.wait(10).await;
+
+            let _unheard = s.lose("Read", y, &[a]);
+            let (first, _later) = (s.w.net().hold(s.calls("Read", y, &[b]).first(1)), s.lose("PrepareSwap", x, &[c]));
+            let read = s.get(y);
+            first.catches(1).await;
+            s.w.disk(b).lag_lookups(Duration::from_secs(7));
+            first.release();
+            sleep(Duration::from_millis(400)).await;
+            s.w.disk(b).lag_lookups(Duration::ZERO);
+
+            // The swap misses the failed write and reaches one replica. Then repair brings that write to the slow one.
+            let lost = s.lose("AcceptSwap", x, &[b, c]);
+            drop(s.swap(x, from));
+            lost.catches(2).await;
+            s.w.wait(1).await;
+            s.w.crash(x);
+            s.w.isolate(&[a]);
+            drop((repair, missing));
+            read.await.unwrap();
+        })
+    });
+}
+
+#[test]
 fn a_write_that_a_swap_overtakes_is_made_after_it() {
     needs_rule("swap_supersedes_nothing", || {
         scene(Setup::default(), async |s| {
