@@ -1,6 +1,6 @@
 //! Looking at what each replica holds, without repairing anything.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
 use cobble_model::{Entry, Key, Kind, Layout, NodeId, PartitionId, reference::Reference};
@@ -62,13 +62,15 @@ impl World {
             let referenced = self.live_references(partition).await;
             let is_mended = async || {
                 let replicas = self.layout().placements[usize::from(partition.0)].replicas;
-                for hash in
-                    referenced.intersection(&self.live_references(partition).await).filter_map(Reference::hash_of)
-                {
+                let still_live = self.live_references(partition).await;
+                for Reference { block, claim } in referenced.keys().filter_map(|key| still_live.get(key)) {
+                    let hash = block.hash;
                     if let Some(node) =
                         replicas.iter().find(|&&node| !self.disk(node).image().has_intact(partition, hash))
                     {
-                        return Err(format!("{node:?} lacks block {hash:?} of {partition:?}"));
+                        return Err(format!(
+                            "{node:?} lacks block {hash:?} of {partition:?}, which is kept for {claim:?}"
+                        ));
                     }
                 }
                 Ok(())
@@ -77,12 +79,12 @@ impl World {
         }
     }
 
-    async fn live_references(&self, partition: PartitionId) -> BTreeSet<Key> {
-        let mut references = BTreeSet::new();
+    async fn live_references(&self, partition: PartitionId) -> BTreeMap<Key, Reference> {
+        let mut references = BTreeMap::new();
         for node in self.layout().placements[usize::from(partition.0)].voters() {
             let entries = self.entries(node, partition).await.into_iter();
-            let live = entries.filter(|(key, entry)| key.kind() == Kind::REFERENCE && entry.content.is_some());
-            references.extend(live.map(|(key, _)| key));
+            let live = entries.filter_map(|(key, entry)| Some((Reference::parse(&key, &entry.content?)?, key)));
+            references.extend(live.map(|(reference, key)| (key, reference)));
         }
         references
     }
