@@ -26,5 +26,5 @@ pub use client::{Failure, Page, Started};
 pub use cobble_fakes as fake;
 pub use edits::Edits;
 pub use fake::Calls;
-pub use setup::{Setup, needs_rule};
+pub use setup::{Setup, Shows, known_issue, needs_rule};
 pub use world::World;

@@ -2,6 +2,7 @@
 
 mod absence;
 mod accounts;
+mod aftermath;
 mod agreement;
 mod availability;
 mod blocks;
