@@ -155,6 +155,19 @@ def test_signed_chunks(cluster, s3, bucket, url):
     assert put(url, 3, [b"abc", b"def", b""]).code == "IncompleteBody"
 
 
+def test_an_upload_without_a_length_is_not_stored_empty(cluster, s3, bucket, url):
+    upload = s3.create_multipart_upload(Bucket=bucket, Key="k")["UploadId"]
+    for target in url, f"{url}?partNumber=1&uploadId={upload}":
+        refusal = answer(begin("PUT", target, Signer(cluster.key, "PUT", target).headers, b"a body"))
+        assert (refusal.status, refusal.code) == (411, "MissingContentLength")
+
+
+@pytest.mark.parametrize("encoding", ["aws-chunked", "gzip, AWS-chunked"])
+def test_chunks_that_the_signature_does_not_announce_are_not_stored_with_their_framing(cluster, url, encoding):
+    signer = Signer(cluster.key, "PUT", url, {"Content-Encoding": encoding})
+    assert send("PUT", url, signer.headers, b"3\r\nabc\r\n0\r\n\r\n").code == "InvalidArgument"
+
+
 def test_a_huge_signed_chunk_is_refused_before_it_is_read(cluster, url):
     signer = in_chunks(cluster.key, url, 400 * MIB)
     start = f"{400 * MIB:x};chunk-signature={'0' * 64}\r\n".encode()

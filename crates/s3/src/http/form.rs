@@ -22,11 +22,12 @@ use s3s::{
     dto::{PostResponse, Tagging},
     post_policy::{PostPolicy, PostPolicyCondition},
 };
-use s3s_multipart::{Boundary, Multipart, parse_content_disposition};
 use s3s_sigv4::{AmzDate, CredentialV4};
 
 use super::{
-    Client, Exchange, Request, Response, identify, names, response,
+    Client, Exchange, Request, Response,
+    form_parts::{File, MAX_FIELDS, open, utf8},
+    identify, names, response,
     signature::{Keyring, Keys, V4_ALGORITHM, check_match, check_v2_is_on},
 };
 use crate::{
@@ -35,7 +36,7 @@ use crate::{
     attributes::{MAX_OBJECT_TAGS, tags_from_xml},
     call::{Call, Context},
     dates::from_timestamp,
-    error::{Refusal, Result},
+    error::Result,
     headers::{header_name, header_value, location, text},
     intake::Claims,
     json,
@@ -44,12 +45,6 @@ use crate::{
     strict::{grammar, operations, xml},
     unsupported,
 };
-
-/// Of everything before the file, which is held in memory. S3 allows 20 KiB.
-const MAX_PREAMBLE: usize = 64 << 10;
-
-/// What a field counts for besides its value and its headers.
-const FIELD_OVERHEAD: usize = 32;
 
 const FILE_NAME: &str = "${filename}";
 
@@ -161,63 +156,6 @@ fn parse_policy(encoded: &str) -> Result<PostPolicy> {
     PostPolicy::from_json(&json).map_err(|error| unreadable(&error))
 }
 
-fn malformed(error: impl Display) -> Refusal {
-    refusal!(MalformedPOSTRequest, "The form cannot be read: {error}")
-}
-
-struct File {
-    name: String,
-    pieces: BoxStream<'static, Result<Bytes>>,
-}
-
-fn utf8(bytes: impl Into<Vec<u8>>) -> Result<String> {
-    String::from_utf8(bytes.into()).map_err(malformed)
-}
-
-/// Reads up to the start of the file.
-async fn open(
-    body: impl Stream<Item = Result<Bytes, s3s::StdError>> + Send + Unpin + 'static,
-    content_type: &str,
-) -> Result<(Fields, File)> {
-    let kind: mime::Mime = content_type.parse().map_err(malformed)?;
-    let boundary = kind.get_param(mime::BOUNDARY).map_or("", |boundary| boundary.as_str());
-    let boundary = Boundary::new(boundary.as_bytes()).map_err(malformed)?;
-    let mut form = Multipart::new(body.map_err(s3s_multipart::Error::stream_read_failed), &boundary, MAX_PREAMBLE);
-    let (mut fields, mut size) = (BTreeMap::new(), 0);
-    let mut count = |bytes: usize| {
-        size += bytes;
-        require!(
-            size <= MAX_PREAMBLE,
-            MaxPostPreDataLengthExceededError,
-            "At most {MAX_PREAMBLE} bytes precede the file."
-        );
-        Ok(())
-    };
-    while let Some(mut part) = form.next_part().await.map_err(malformed)? {
-        let (mut name, mut file_name, mut value) = (String::new(), String::new(), Vec::new());
-        count(FIELD_OVERHEAD)?;
-        while let Some(header) = part.next_header().await.map_err(malformed)? {
-            count(header.value.len())?;
-            let is_disposition = header.name.eq_ignore_ascii_case("content-disposition");
-            if let Some(names) = parse_content_disposition(header.value).filter(|_| is_disposition) {
-                name = utf8(names.name.unwrap_or_default())?.to_ascii_lowercase();
-                file_name = utf8(names.file_name.unwrap_or_default())?;
-            }
-        }
-        require!(!name.is_empty(), MalformedPOSTRequest, "A field of the form has no name.");
-        if name == "file" {
-            let pieces = part.take_data_stream().map_err(malformed)?.map_err(malformed).boxed();
-            return Ok((Fields(fields), File { name: file_name, pieces }));
-        }
-        while let Some(piece) = part.next_data().await.map_err(malformed)? {
-            count(piece.len())?;
-            value.extend_from_slice(&piece);
-        }
-        require!(fields.insert(name, utf8(value)?).is_none(), InvalidArgument, "The form has a field twice.");
-    }
-    Err(refusal!(InvalidArgument, "The form has no file."))
-}
-
 /// The file's bytes, ending in an error if there are too many or too few.
 fn sized(file: File, (least, most): (u64, u64)) -> impl Stream<Item = Result<Bytes>> {
     stream::try_unfold((file, 0), move |(mut file, size)| async move {
@@ -249,7 +187,8 @@ impl Form {
         bucket: &str,
         keys: &impl Keys,
     ) -> Result<Self> {
-        let (mut fields, file) = open(body, content_type).await?;
+        let (fields, file) = open(body, content_type).await?;
+        let mut fields = Fields(fields);
         let (key, file_name) = (fields.required("key")?, file.name.rsplit(['/', '\\']).next().unwrap_or_default());
         // The name can be asked for many times over.
         let names = key.matches(FILE_NAME).count() * file_name.len();
@@ -281,7 +220,7 @@ pub(super) async fn upload(
     let (request, body) = request.into_parts();
     exchange.name("PostObject");
     let length = hyper::body::Body::size_hint(&body).exact();
-    exchange.hold(context.admission.enter(&stranger, Some(2 * MAX_PREAMBLE as u64)).await?);
+    exchange.hold(context.admission.enter(&stranger, Some(2 * MAX_FIELDS as u64)).await?);
     let content_type = text(&request.headers, CONTENT_TYPE).unwrap_or_default();
     let keys = Keyring::new(context, &stranger);
     let Form { signer, key, headers, file, fields } = Form::read(body, content_type, &bucket, &keys).await?;
@@ -326,37 +265,7 @@ mod tests {
 
     use super::*;
 
-    fn part(name: &str, value: &[u8]) -> Vec<u8> {
-        [format!("--edge\r\nContent-Disposition: form-data; name=\"{name}\"\r\n\r\n").as_bytes(), value, b"\r\n"]
-            .concat()
-    }
-
-    fn read(body: &[u8], piece: usize) -> Result<(Fields, Vec<u8>)> {
-        let pieces: Vec<_> = body.chunks(piece).map(|piece| Ok(Bytes::copy_from_slice(piece))).collect();
-        futures::executor::block_on(async {
-            let (fields, file) = open(stream::iter(pieces), "multipart/form-data; boundary=edge").await?;
-            Ok((fields, sized(file, (0, u64::MAX)).map_ok(Vec::from).try_concat().await?))
-        })
-    }
-
-    #[test]
-    fn only_the_file_may_be_large() {
-        let large = vec![b'x'; 4 * MAX_PREAMBLE];
-        assert_eq!(read(&[part("file", &large), b"--edge--".into()].concat(), usize::MAX).unwrap().1, large);
-        assert!(read(&[part("key", &large), part("file", b""), b"--edge--".into()].concat(), usize::MAX).is_err());
-    }
-
     proptest! {
-        #[test]
-        fn a_form_gives_its_whole_file_or_fails(file: Vec<u8>, piece in 1..99usize, cut: Option<prop::sample::Index>) {
-            let mut body = [part("Key", b"a"), part("file", &file), part("submit", b"go"), b"--edge--".into()].concat();
-            body.truncate(cut.map_or(usize::MAX, |cut| cut.index(body.len())));
-            match read(&body, piece) {
-                Ok((fields, bytes)) => prop_assert_eq!((fields.get("key"), bytes), (Some("a"), file)),
-                Err(_) => prop_assert!(cut.is_some()),
-            }
-        }
-
         #[test]
         fn a_field_that_the_policy_does_not_mention_is_refused(
             name in "acl|x-amz-[a-z-]{1,9}|[a-z]{1,4}", value: String,

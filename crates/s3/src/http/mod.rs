@@ -5,6 +5,7 @@ mod api;
 mod connection;
 mod exchange;
 pub(crate) mod form;
+mod form_parts;
 mod http2;
 mod iam;
 mod metrics;
@@ -185,7 +186,9 @@ impl Shared {
             let operation = strict::operations::identify(&head.method, target, &sender.query, &head.headers)?;
             exchange.name(operation.name);
             sender.change = Some(operation.name);
-            if !matches!(operation.payload, Payload::Streamed) {
+            if matches!(operation.payload, Payload::Streamed) {
+                strict::check_framing(&head, &body)?;
+            } else {
                 let call = Call::plain(
                     &self.context,
                     sender.payer.clone(),

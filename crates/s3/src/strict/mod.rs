@@ -14,9 +14,9 @@ pub(crate) mod xml;
 use bytes::Bytes;
 use futures::TryStreamExt;
 use hyper::{
-    HeaderMap,
+    HeaderMap, Version,
     body::Body as _,
-    header::{CONTENT_LENGTH, HeaderValue},
+    header::{CONTENT_ENCODING, CONTENT_LENGTH, HeaderValue, TRANSFER_ENCODING},
     http::request::Parts,
 };
 use s3s::{Body, header::X_AMZ_COPY_SOURCE};
@@ -26,7 +26,7 @@ use crate::{
     admission::Permit,
     call::Call,
     error::Result,
-    headers::{header_value, is_chunked},
+    headers::{CHUNKED_PAYLOAD, header_value, is_chunked},
     intake::{Claims, LONGEST_PIECE_IN_PLACE},
 };
 
@@ -77,6 +77,24 @@ pub(crate) async fn prepare(
     head.headers.insert(CONTENT_LENGTH, HeaderValue::from(plain.len()));
     *body = plain.into();
     Ok(turn)
+}
+
+/// An object or a part must say where its bytes end, and whether they come in chunks. Otherwise it would be stored empty,
+/// or with its chunks' framing.
+pub(crate) fn check_framing(head: &Parts, body: &Body) -> Result<()> {
+    let headers = &head.headers;
+    let has_end = head.version >= Version::HTTP_2
+        || [CONTENT_LENGTH, TRANSFER_ENCODING].iter().any(|name| headers.contains_key(name));
+    require!(has_end, MissingContentLength, "An upload needs a Content-Length, even if that is 0.");
+    let mut encodings =
+        headers.get_all(CONTENT_ENCODING).iter().flat_map(|value| value.as_bytes().split(|&byte| byte == b','));
+    let says_chunked = encodings.any(|encoding| encoding.trim_ascii().eq_ignore_ascii_case(b"aws-chunked"));
+    require!(
+        !says_chunked || is_chunked(headers) || body.size_hint().exact() == Some(0),
+        InvalidArgument,
+        "A body that is aws-chunked needs an x-amz-content-sha256 that begins with {CHUNKED_PAYLOAD}."
+    );
+    Ok(())
 }
 
 /// As Amazon does, and as clients that encode the source like a form rely on. A plus is `%2B` everywhere.
