@@ -87,3 +87,6 @@ Older entries use words that the code has since dropped. [words.md](words.md) tr
 Each file tells how a bug showed, what caused it, how it was mended, what that cost, and which test shows it.
 
 - [bug-28-filter-of-promises.md](bug-28-filter-of-promises.md): a slow lookup could miss a partition's first promise
+- [bug-11-form-cut-short.md](bug-11-form-cut-short.md): a form's file was cut short, with 204
+- [bug-68-unframed-bodies.md](bug-68-unframed-bodies.md): an upload without a length was stored empty
+- [bug-lost-click.md](bug-lost-click.md): the dashboard lost clicks, and a browser test failed now and then

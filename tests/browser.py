@@ -46,15 +46,23 @@ class Browser:
         script = """const [text, beside] = arguments;
             return [...(document.querySelector("dialog[open]") ?? document).querySelectorAll("button:enabled, a")].filter(e =>
                 e.checkVisibility() && e.textContent === text && (e.closest("tr") ?? e).textContent.includes(beside))"""
+        self.click_one(f"one button {text} beside {beside!r}", script, text, beside)
+
+    def click(self, selector):
+        """On the first element that matches."""
+        self.click_one(selector, "return [...document.querySelectorAll(arguments[0])].slice(0, 1)", selector)
+
+    def click_one(self, what, script, *arguments):
+        """The page may be drawn again between the finding and the click, which then has not happened."""
 
         def clicked():
-            found = self.driver.execute_script(script, text, beside)
+            found = self.driver.execute_script(script, *arguments)
             try:
                 return len(found) == 1 and found[0].click() is None
             except (ElementNotInteractableException, StaleElementReferenceException):
                 return False
 
-        wait_for(f"one button {text} beside {beside!r}", clicked)
+        wait_for(what, clicked)
 
     def type(self, selector, text):
         wait_for(selector, lambda: self.texts(selector))

@@ -7,12 +7,14 @@ import json
 import os
 import re
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 from http.server import HTTPServer, BaseHTTPRequestHandler
 
 import pytest
 from harness import http, wait_for
 from members import refusal
+from selenium.webdriver import ActionChains
 from selenium.webdriver.common.by import By
 from test_suspensions import SETTINGS, Site, soon  # noqa: F401
 from wire import keys, read, refused, send
@@ -36,7 +38,7 @@ def open_page(browser, kind, name, search=None):
     browser.press(f"{kind.title()}s")
     browser.type(f"#{kind}-search", search or name)
     wait_for("the search", lambda: first_cells(browser, f"#{kind}-list") == [name])
-    browser.driver.find_element(By.CSS_SELECTOR, f"#{kind}-list a").click()
+    browser.click(f"#{kind}-list a")
     browser.wait_for(f"#{kind}-view h1", name)
 
 
@@ -45,6 +47,18 @@ def handed_over(browser, verb, **fields):
     browser.press("Done")
     wait_for("the secret to leave the page", lambda: lines[2] not in browser.driver.page_source)
     return {"access_key_id": lines[1], "secret_access_key": lines[2]}
+
+
+def test_a_click_is_not_lost_if_the_list_is_fetched_again_meanwhile(dashboard):
+    dashboard.press("Accounts")
+    dashboard.wait_for("#account-list", "tests")
+    link = dashboard.driver.find_element(By.CSS_SELECTOR, "#account-list a")
+    name = link.text
+    ActionChains(dashboard.driver).click_and_hold(link).perform()
+    dashboard.driver.execute_script("dispatchEvent(new Event('refresh'))")
+    time.sleep(0.5)
+    ActionChains(dashboard.driver).release().perform()
+    dashboard.wait_for("#account-view h1", name)
 
 
 def test_accounts_are_searched_and_paged_with_their_usage(new_cluster, browser):

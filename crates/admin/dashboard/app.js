@@ -9,6 +9,7 @@ import { showNodes } from "./nodes.js";
 import { showOverview } from "./overview.js";
 
 const REFRESH_MS = 3000;
+const LONGEST_PRESS_MS = 5000;
 
 /** Each `show` fetches what it needs, and returns a function that draws it. Only live views are fetched unasked. */
 const VIEWS = {
@@ -25,6 +26,17 @@ let lastHeard = null;
 /** Counts refreshes, so that a slow answer never draws over a later one. */
 let latest = 0;
 let inProgress = 0;
+/** Resolves once the button is up again. A click is lost if its link is drawn anew while it is being pressed. */
+let released;
+
+addEventListener("pointerdown", ({ button }) => {
+  if (button !== 0) return;
+  released = new Promise((resolve) => {
+    for (const end of ["pointerup", "pointercancel"]) addEventListener(end, () => setTimeout(resolve), { once: true });
+    // A menu or a dialog of the browser's own may keep the release to itself.
+    setTimeout(resolve, LONGEST_PRESS_MS);
+  });
+});
 
 function route() {
   const [name, subject] = location.hash.slice(1).split("/");
@@ -41,6 +53,7 @@ async function refresh(isAsked) {
   byId("dashboard").ariaBusy = isAsked;
   try {
     const [draw] = await Promise.all([VIEWS[name].show({ subject: decodeURIComponent(subject), isAsked }), introduce()]);
+    await released;
     if (turn !== latest) return;
     for (const view of Object.keys(VIEWS)) byId(`${view}-view`).hidden = view !== name;
     for (const tab of byId("tabs").children) tab.ariaCurrent = tab.hash === `#${VIEWS[name].tab}` ? "page" : null;
