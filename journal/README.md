@@ -90,3 +90,4 @@ Each file tells how a bug showed, what caused it, how it was mended, what that c
 - [bug-11-form-cut-short.md](bug-11-form-cut-short.md): a form's file was cut short, with 204
 - [bug-68-unframed-bodies.md](bug-68-unframed-bodies.md): an upload without a length was stored empty
 - [bug-lost-click.md](bug-lost-click.md): the dashboard lost clicks, and a browser test failed now and then
+- [Lookups fought with changes of a bucket or an account](bug-12-lookups-took-ballots.md)

@@ -52,6 +52,15 @@ to take out, because the wrong way would be code that we do not have. The scenar
 | It shows a common prefix only for a live key | `list_merges_tombstones` | `a_common_prefix_is_not_shown_for_a_deleted_key` |
 | A proposer that keeps losing goes before younger ones | `oldest_proposer_goes_first` | `six_gateways_that_change_one_register_without_a_pause_all_get_their_turns` |
 | A register keeps its promises | `promises_are_kept` | `a_claim_that_was_overtaken_between_its_two_trips_loses` |
+| A lookup finishes a half-made change before it returns it | `lookup_finishes_changes` | `a_half_made_change_that_one_lookup_saw_is_seen_by_all_later_ones` |
+| A value that repair has copied past a promise is not thereby chosen | `copy_past_a_promise_is_no_vote` | `a_lookup_returns_no_value_that_repair_has_copied_past_a_promise`, and the model |
+| Lookups share a ballot only for one value, and only once a quorum has promised it | `finishing_ballot_names_its_value`, `finishing_ballot_needs_its_promises` | the model in `testing/proofs/src/registers.rs` |
+| A value that is known to be chosen is returned whatever has been promised since | `lookup_passes_a_change` | `a_dead_proposers_promise_holds_up_no_lookup_of_a_gossiped_value` |
+| A lookup does not outbid a change that may be alive | `lookup_waits_for_a_change` | `a_lookup_does_not_outbid_a_change_that_is_between_its_two_trips` |
+| Unless changes keep beginning and never end | `overdue_lookup_goes_first` | `changes_that_are_begun_and_given_up_without_end_do_not_stall_a_lookup` |
+| A node runs few lookups of one register at a time | `lookups_are_shared` | `a_node_runs_only_a_few_lookups_of_one_register_at_a_time` |
+| A lookup shares only the answer of one that began later | `shared_lookup_began_later` | `a_lookup_never_shares_the_answer_of_one_that_began_before_it` |
+| Reads that meet a dead deletion do not fight over the bucket | `one_read_fails_a_deletion` | `a_crowd_of_reads_that_meet_a_dead_deletions_seal_does_not_fight_over_the_bucket` |
 | Uploads that begin together share one quota | `uploads_reserve_their_room` | `through_one_node_a_quota_holds_however_many_uploads_begin_together` |
 | A restart gives no new room | `last_room_needs_a_count` | `a_restart_gives_no_new_room_and_a_deletion_does` |
 | Nodes hear of each other's uploads | `counts_are_published` | `through_many_nodes_in_turn_a_quota_is_passed_by_a_tenth_at_most` |

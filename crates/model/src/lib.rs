@@ -15,6 +15,7 @@ pub mod position;
 pub mod quorum;
 pub mod ranges;
 pub mod reference;
+pub mod register;
 pub mod safety;
 pub mod shard_move;
 pub mod shards;

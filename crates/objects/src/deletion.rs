@@ -8,10 +8,18 @@
 //! answer to the write reports the number. A gateway that is told of an attempt whose end it has not seen consults the
 //! register, where it and the attempt race to decide, and exactly one of them wins.
 
-use cobble_model::{Date, Kind};
-use serde::{Deserialize, Serialize};
+use std::{
+    future::poll_fn,
+    pin::pin,
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
+    task::Poll,
+};
 
-use crate::{Bucket, Error, Objects, Result, bucket::same_bucket};
+use cobble_model::{Date, Kind, mutation::rule};
+use serde::{Deserialize, Serialize};
+use tokio::time::interval;
+
+use crate::{Bucket, Error, Objects, Result, bucket::same_bucket, entries::GLANCE};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum State {
@@ -147,12 +155,39 @@ impl Objects {
         let consult = async {
             let mut current = self.record_that(bucket, |newer| newer.state.has_outlived(seal)).await?;
             if shows == Shows::AnObject && !current.state.has_outlived(seal) {
-                current = self.change_bucket(bucket, |held| held.state.fail(seal)).await?;
+                current = self.fail_attempt(bucket, seal).await?;
             }
             if current.exists() { Ok(()) } else { Err(Error::NoSuchBucket) }
         };
         // Boxed, so that this rare path does not enlarge the future of every request.
         Box::pin(consult).await
+    }
+
+    /// Any read may come to this, and one change is enough for them all. So they take turns on each node, and stop
+    /// competing for the register once gossip says that the attempt has failed.
+    async fn fail_attempt(&self, bucket: &Bucket, attempt: u64) -> Result<Bucket> {
+        // Whoever makes the change must go on, to spread it.
+        let makes_the_change = AtomicBool::new(!rule("one_read_fails_a_deletion"));
+        let known = || {
+            let known = self.cached::<Bucket>(&bucket.name).filter(|_| !makes_the_change.load(Relaxed))?;
+            (known.id == bucket.id && known.state.has_outlived(attempt)).then_some(known)
+        };
+        let mut fail = pin!(async {
+            let queue = self.queues.of(&bucket.holding_key(1));
+            let _turn = queue.lock().await;
+            let fail = |held: &mut Bucket| {
+                makes_the_change.fetch_or(!held.state.has_outlived(attempt), Relaxed);
+                held.state.fail(attempt);
+            };
+            self.change_bucket(bucket, fail).await
+        });
+        // It looks before each step of the change, so a read whose turn comes too late sends nothing.
+        let mut glances = interval(GLANCE);
+        poll_fn(|context| {
+            while glances.poll_tick(context).is_ready() {}
+            known().map_or_else(|| fail.as_mut().poll(context), |known| Poll::Ready(Ok(known)))
+        })
+        .await
     }
 }
 

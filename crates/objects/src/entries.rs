@@ -26,7 +26,7 @@ use tokio::time::{sleep, timeout};
 use crate::{Bucket, Error, Objects, Result, deletion::Shows, shards::Move};
 
 /// How often a request that waits for a newer record looks whether gossip has brought it.
-const GLANCE: Duration = Duration::from_millis(10);
+pub(crate) const GLANCE: Duration = Duration::from_millis(10);
 /// A lookup over the longest links.
 const LONGEST_TURN: Duration = Duration::from_millis(400);
 /// Those of many moves at once. Forgetting one costs a call.
@@ -197,7 +197,7 @@ impl Objects {
     }
 
     /// A later record that `explains` what a request has met, or else the one in force. Gossip is usually about to bring
-    /// it. Requests take turns at asking the register meanwhile, since a crowd there would hold up the move.
+    /// it. Requests take turns at asking the register meanwhile, so that most of them need not.
     pub(crate) async fn record_that(&self, bucket: &Bucket, explains: impl Fn(&Bucket) -> bool) -> Result<Bucket> {
         reached("request_met_a_seal");
         let by_quorum = async {

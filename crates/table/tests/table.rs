@@ -105,6 +105,6 @@ async fn three_nodes_that_claim_one_register_all_learn_the_same_winner() {
         table.agree_on(b"name", |held| held.is_none().then(|| own.clone())).await.unwrap().unwrap().value
     };
     let winners = join_all(tables.iter().map(claim)).await;
-    let read = tables[1].read_register(b"name").await.unwrap().unwrap();
+    let read = tables[1].read_register(b"name", |_| false).await.unwrap().unwrap();
     assert_eq!(winners, vec![read.value; 3]);
 }

@@ -12,6 +12,7 @@ mod fast_writes;
 mod fast_writes_in_a_move;
 mod forgetting;
 mod moves;
+mod registers;
 mod shard_moves;
 mod swaps;
 mod versions;

@@ -23,16 +23,19 @@ impl Cluster {
         name: &[u8],
         change: impl FnMut(Option<&Bytes>) -> Option<Bytes> + Send,
     ) -> Result<Option<Bytes>> {
-        Ok(self.spread_if_new(name, self.table.agree_on(name, change).await?).await?.map(|record| record.value))
+        let Some(record) = self.table.agree_on(name, change).await?.map(record) else { return Ok(None) };
+        self.spread(name, gossiped(name, &record)).await?;
+        Ok(Some(record.value))
     }
 
-    /// A register's value, by quorum.
+    /// A register's value, by quorum. This node's gossip map then has it too. It is not pushed to the others, since
+    /// every node that is asked during a change would do so. If the change's own node has died, they pull it.
     pub async fn lookup(self: &Arc<Self>, name: &[u8]) -> Result<Option<Bytes>> {
         let Some(record) = self.read_register(name).await? else { return Ok(None) };
         let held = self.gossip.version(name);
         // A tombstone that has left the gossip map stays away, however often somebody asks for its name.
         if held < record.version && (held > 0 || record.kind != RecordKind::Tombstone) {
-            self.spread(name, gossiped(name, &record)).await?;
+            self.save_soon(self.remember_certain(&vec![(Bytes::copy_from_slice(name), gossiped(name, &record))]));
         }
         Ok(Some(record.value))
     }
@@ -48,24 +51,17 @@ impl Cluster {
 
     /// The value of such a register, by quorum.
     pub async fn lookup_quietly(&self, name: &[u8]) -> Result<Option<Bytes>> {
-        Ok(self.table.read_register(name).await?.map(|agreed| agreed.value))
+        Ok(self.table.read_register(name, |_| false).await?.map(|agreed| agreed.value))
     }
 
-    pub(super) async fn read_register(self: &Arc<Self>, name: &[u8]) -> Result<Option<GossipRecord>> {
-        self.spread_if_new(name, self.table.read_register(name).await?).await
-    }
-
-    async fn spread_if_new(self: &Arc<Self>, name: &[u8], agreed: Option<Agreed>) -> Result<Option<GossipRecord>> {
-        let Some(agreed) = agreed else { return Ok(None) };
-        let (is_new, record) = (agreed.is_new, record(agreed));
-        if is_new {
-            self.spread(name, gossiped(name, &record)).await?;
-        }
-        Ok(Some(record))
+    pub(super) async fn read_register(&self, name: &[u8]) -> Result<Option<GossipRecord>> {
+        // Only values that were chosen are ever gossiped.
+        let is_chosen = |agreed: &Agreed| self.gossip.map.read().get(name) == Some(&record(agreed.clone()));
+        Ok(self.table.read_register(name, is_chosen).await?.map(record))
     }
 }
 
-fn record(Agreed { ballot, value, .. }: Agreed) -> GossipRecord {
+fn record(Agreed { ballot, value }: Agreed) -> GossipRecord {
     let kind = if value.starts_with(DELETED) { RecordKind::Tombstone } else { RecordKind::Register };
     GossipRecord { version: ballot.round, kind, value }
 }

@@ -8,6 +8,7 @@ mod decide;
 mod fast_write;
 mod fence;
 mod list;
+mod lookup;
 mod median;
 mod quorum;
 mod read;
@@ -53,6 +54,7 @@ pub(crate) struct Coordinator {
     /// What each replica with a slow disk last said that it holds, in bytes.
     sizes: Mutex<BTreeMap<NodeId, f64>>,
     restamp: OnceLock<Restamp>,
+    lookups: lookup::Lookups,
 }
 
 impl Coordinator {
@@ -64,6 +66,7 @@ impl Coordinator {
             acknowledged: Default::default(),
             sizes: Mutex::default(),
             restamp: OnceLock::new(),
+            lookups: Default::default(),
         }
     }
 }

@@ -1,11 +1,11 @@
 //! Compare-and-set registers, by leaderless single-key Paxos (CASPaxos).
 //!
-//! They decide what two gateways must never both win, such as a bucket's name.
+//! They decide what two gateways must never both win, such as a bucket's name. [`lookup`](super::lookup) reads them.
 
 use std::sync::Arc;
 
 use bytes::Bytes;
-use cobble_model::{Ballot, PartitionId, mutation::rule};
+use cobble_model::{Ballot, PartitionId};
 use cobble_peers::{
     Result,
     paxos::{Decision, Phase, Stop, require_promises},
@@ -22,8 +22,6 @@ use crate::{
 pub struct Agreed {
     pub ballot: Ballot,
     pub value: Bytes,
-    /// Whether it was this call that had the value chosen under this ballot.
-    pub is_new: bool,
 }
 
 impl Table {
@@ -36,24 +34,6 @@ impl Table {
     ) -> Result<Option<Agreed>> {
         let (name, partition) = (Bytes::copy_from_slice(name), PartitionId::of(name, self.partitions()));
         self.peers.propose(Change { table: self, name, partition, change }, Ballot::default()).await
-    }
-
-    /// A register's value, by quorum. It finishes a change that it finds half made.
-    pub async fn read_register(self: &Arc<Self>, name: &[u8]) -> Result<Option<Agreed>> {
-        let peek = || Prepare { name: Bytes::copy_from_slice(name), ballot: None };
-        let votes = self.gather(PartitionId::of(name, self.partitions()), Fanout::All, peek).await?;
-        let Some(latest) = votes.answers().filter_map(|register| register.accepted.as_ref()).max() else {
-            return Ok(None);
-        };
-        // Repair may copy an accepted value past a later promise, so only replicas with no later promise count as
-        // having accepted it.
-        let (ballot, value) = latest.clone();
-        let is_chosen =
-            votes.answers().all(|register| register.promised == ballot && register.accepted.as_ref() == Some(latest));
-        if !is_chosen && rule("lookup_finishes_changes") {
-            return self.agree_on(name, |_| None).await;
-        }
-        Ok(Some(Agreed { ballot, value, is_new: false }))
     }
 }
 
@@ -85,6 +65,6 @@ impl<F: FnMut(Option<&Bytes>) -> Option<Bytes> + Send> Decision for Change<'_, F
     }
 
     async fn commit(&mut self, ballot: Ballot, value: Bytes) -> Phase<Option<Agreed>, Self> {
-        Ok(Some(Agreed { ballot, value, is_new: true }))
+        Ok(Some(Agreed { ballot, value }))
     }
 }

@@ -23,6 +23,7 @@ mod housekeeping;
 mod joins;
 mod lines;
 mod listings;
+mod lookups;
 mod moves;
 mod moving_blocks;
 mod nonsense;
