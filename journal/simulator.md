@@ -193,6 +193,44 @@ later one change of tags, which is owed a prompt answer. None of the failures be
 None gave a wrong answer. The faults share their dice with the network, so any change to the product draws a seed anew. That an old
 seed now passes proves nothing; a story does. Clean sweeps also leave room for a failure in every 100,000 seeds or so, as `a619e0d` shows.
 
+## Running a seed to its end
+
+A seed used to stop at its first slow or refused request, before the judge had seen its record. Conditional writes and moving buckets made that a few seeds in a hundred, so nearly any
+change could fail the tests for a cause that was known. Now such a request is noted, the run goes on, and it fails at the end. The judge gives its verdict even after a panic, and that comes first.
+
+Four failures are only reported (`testing/sim/src/explore/known.rs`). `cobble-sim run` prints and counts them, and fails them with `--strict`. A request is excused by the branches that its own task took,
+which `trail.rs` notes, and a cause that it met after the first 4 s is no cause. A slow one must end within 12 s. Delete each when its cause is mended.
+
+| | Known failure | Excused only if |
+|---|---|---|
+| A | `PlainWriteIsRefusedAmongSwaps` | A PUT or DELETE of the key that others swap was late, could not tell its fate from the lineage, and got `Contended` within 4 s |
+| B | `PlainWriteWaitsAmongSwaps` | Such a write was late and lost a ballot. Then it succeeded, or ended as in A |
+| C | `ChangeWaitsForAFreeze` | A creation or a change of tags with no rival met a frozen set, and then succeeded |
+| D | `ReferenceStaysUnderAFarPromise` | Clocks have jumped in this run. After the usual ten minutes, the claimed key is still late at a replica under a promise that is ahead of its clock |
+
+In B and C, a request whose own site is struck while it waits is owed no answer any more.
+
+Scenarios of open bugs are marked with `known_issue`, which accepts only the failure with the given message. Each of them, and its control, ended as expected on 100 other seeds.
+
+These fresh seeds, from 7000000 and 7100000, ran once the [filter of promises](bug-28-filter-of-promises.md) was back. **None gave a wrong answer, or any other failure.** The table counts seeds. The longest wait was 6.3 s.
+
+| Mix | Seeds without `--swaps`, of which none met A to D | Seeds with it | A | B | C | D |
+|---|---|---|---|---|---|---|
+| The broad one | 60 | 200 | 3 | 2 | | |
+| `--damage` | 60 | 60 | 1 | | | |
+| `--expiries` | 40 | 40 | 1 | | | |
+| `--moves` | 16 | 16 | 2 | | | |
+| `--versions` | 40 | 40 | | | | |
+| `--shards` | 60 | 200 | 2 | 1 | 5 | |
+| `--versions --shards` | 30 | 200 | 6 | | 8 | 2 |
+
+**Two failures of another kind are open, and nothing excuses them.** They showed one commit earlier, without the filter, in 150 fresh seeds and 14 old ones. The judge found nothing wrong in either.
+
+| Seed | What happens | What we know |
+|---|---|---|
+| `--versions --shards --swaps` 5000064 | A LIST takes 4.4 s with one site in trouble | A creation that took 11.1 s (C) had hidden it. Its bucket was moving, and its gateway kept reading and preparing swaps meanwhile. So it looks like a wait for a late key to be settled, which we did not confirm |
+| `--shards --swaps` 6000059 | After wrong clocks and rotten blocks, a replica lacks a referenced block for good | It passes without `late_entry_frees_nothing`. So it looks like D, for a failed upload whose only copy had rotted |
+
 ## Planted bugs
 
 [planted-bugs.md](planted-bugs.md) says which of ten the stories, the models and random runs catch, and which they miss.
