@@ -168,3 +168,30 @@ impl<'a> Load<'a> {
         self.members.read_everything(world, world.dice().pick(&world.nodes())).await;
     }
 }
+
+#[test]
+fn a_miss_fails_the_run_at_its_end_unless_that_very_request_met_a_known_cause() {
+    let run = |kind: Option<Exposed>, has_met_the_freeze: bool| {
+        crate::Setup::default().run(async |world| {
+            let (node, weather) = (world.nodes()[0], Weather::new(world, &super::Mix::BROAD, false));
+            let load = Load::new(world, &weather).await;
+            let slow = |meets_the_freeze: bool| {
+                world.on(node, move |_| async move {
+                    meets_the_freeze.then(|| cobble_model::mutation::reached("edit_met_a_frozen_set"));
+                    sleep(2 * PROMPT).await;
+                    Ok::<_, crate::Failure>(())
+                })
+            };
+            let _another = slow(true);
+            match kind {
+                Some(kind) => load.exposed_request((node, "change"), kind, || slow(has_met_the_freeze)).await,
+                None => load.request(node, "GET", slow(has_met_the_freeze)).await,
+            }
+            let report = std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| load.report()));
+            report.ok().map(|report| report.known_failures.len())
+        })
+    };
+    assert_eq!(run(Some(Exposed::ChangeWithoutARival), true), Some(1));
+    assert_eq!(run(Some(Exposed::ChangeWithoutARival), false), None);
+    assert_eq!(run(None, true), None);
+}
