@@ -91,3 +91,5 @@ Each file tells how a bug showed, what caused it, how it was mended, what that c
 - [bug-68-unframed-bodies.md](bug-68-unframed-bodies.md): an upload without a length was stored empty
 - [bug-lost-click.md](bug-lost-click.md): the dashboard lost clicks, and a browser test failed now and then
 - [Lookups fought with changes of a bucket or an account](bug-12-lookups-took-ballots.md)
+- [A request that its client had given up undid later writes](bug-02-given-up-requests.md)
+- [A request outlasted the key that had signed it](bug-14-rights-at-the-commit.md)

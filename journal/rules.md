@@ -376,6 +376,12 @@ The scenarios are in `versions/`. The model is `versions.rs` in `testing/proofs`
 | No gateway reads from a suspended bucket unawares | `suspension_seals_the_shards` | `a_gateway_that_missed_a_suspension_learns_of_it_by_its_first_read_and_a_move_goes_on` |
 | A deletion by force outlives the node that began it | `forced_deletions_are_resumed` | `a_forced_deletion_is_finished_by_another_node_and_frees_every_block` |
 
+## Requests that are given up
+
+| Invariant or trap | Rule | Scenario |
+|---|---|---|
+| No content leaves under a stamp or ballot that was fixed after its client had left | `last_look` | `a_fast_write_that_was_given_up_takes_no_new_stamp`, and the others in `last_look.rs` |
+
 ## The ones that were hard to stage
 
 For a long time six of these failed only in a model, or nowhere. We had written that in the running code "another rule

@@ -26,7 +26,9 @@ pub use cobble_blocks::{BlockBacklog, Upload};
 pub use cobble_host::Room;
 use cobble_host::{DiskError, Host, Service};
 use cobble_model::NodeId;
-pub use cobble_peers::{Contact, Direction, Error, Generation, LateWrite, Link, NodeRecord, Release, Result, Times};
+pub use cobble_peers::{
+    Contact, Direction, Error, Generation, LateWrite, Link, NodeRecord, Release, Result, Times, requester,
+};
 use cobble_peers::{Formats, Node, Peers, lines, rpc::Router};
 pub use cobble_table::{
     EntryBacklog,

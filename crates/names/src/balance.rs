@@ -16,10 +16,18 @@ use std::{
 use cobble_cluster::Cluster;
 use cobble_model::{NodeId, record};
 use parking_lot::Mutex;
+use rustix::{
+    event::{PollFd, PollFlags, Timespec, poll},
+    io::retry_on_intr,
+    net::sockopt,
+};
 use serde::{Deserialize, Serialize};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt, copy},
-    net::TcpStream,
+    net::{
+        TcpStream,
+        tcp::{ReadHalf, WriteHalf},
+    },
     time::{Instant, sleep, timeout},
 };
 
@@ -38,6 +46,9 @@ const REST: Duration = Duration::from_secs(5);
 const WATCH_EVERY: Duration = Duration::from_secs(1);
 /// How long the rest of a refused request is thrown away, so that the client gets to read why.
 const LINGER: Duration = Duration::from_secs(2);
+/// How often a silent client is probed. The node that serves it cannot tell that it has vanished.
+const PROBE_EVERY: Duration = Duration::from_secs(5);
+const PIECE: usize = 8 << 10;
 
 /// How a node takes handovers.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -146,12 +157,33 @@ impl Balancer {
     }
 }
 
+/// Whether the other end has closed the connection, or its own half of it, even if not all that it sent has been read.
+pub fn has_hung_up(stream: &TcpStream) -> bool {
+    retry_on_intr(|| poll(&mut [PollFd::new(stream, PollFlags::RDHUP)], Some(&Timespec::default()))) != Ok(0)
+}
+
+/// Passes on what the client sends. Once it has hung up, the end of its request leaves together with that news, or the
+/// neighbour could carry out a request that was given up long ago.
+async fn pass_on(client: &mut ReadHalf<'_>, neighbour: &mut WriteHalf<'_>) -> io::Result<()> {
+    let mut piece = vec![0; PIECE];
+    while let length @ 1.. = client.read(&mut piece).await? {
+        if has_hung_up(client.as_ref()) {
+            sockopt::set_tcp_cork(neighbour.as_ref(), true)?;
+        }
+        neighbour.write_all(&piece[..length]).await?;
+    }
+    Ok(())
+}
+
 /// Ends when the neighbour has no more to say, so that its limits on idle and slow clients bound this side too.
 async fn relay(client: &mut TcpStream, neighbour: &mut TcpStream) {
+    let _ = sockopt::set_tcp_keepidle(&*client, PROBE_EVERY)
+        .and(sockopt::set_tcp_keepintvl(&*client, PROBE_EVERY))
+        .and(sockopt::set_socket_keepalive(&*client, true));
     let ((mut from_client, mut to_client), (mut from_neighbour, mut to_neighbour)) =
         (client.split(), neighbour.split());
     let requests = async {
-        let _ = copy(&mut from_client, &mut to_neighbour).await;
+        let _ = pass_on(&mut from_client, &mut to_neighbour).await;
         let _ = to_neighbour.shutdown().await;
         std::future::pending().await
     };

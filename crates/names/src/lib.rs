@@ -42,7 +42,7 @@ use self::{calls::NameCall, ports::Listeners, sites::Sites};
 #[cfg(any(test, feature = "fuzz"))]
 pub use self::dns::fuzz;
 pub use self::{
-    balance::{Balancer, HANDOVER, Share},
+    balance::{Balancer, HANDOVER, Share, has_hung_up},
     dns::delegation::Delegate,
     ports::{Arrivals, PublicPorts, listen},
     register::Register,

@@ -5,7 +5,10 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use cobble_cluster::Error::{Expired, Fenced};
+use cobble_cluster::{
+    Error::{Expired, Fenced},
+    requester::regardless,
+};
 use cobble_model::{
     Content, Date, Entry, Key, Stamp, Watermark,
     format::encoded_len,
@@ -287,7 +290,7 @@ impl Objects {
     /// Makes the writes that a step has just dictated. They free room, and no answer waits for them to succeed: the
     /// key's next step or housekeeping makes them otherwise.
     pub(crate) async fn follow_up(&self, bucket: &Bucket, key: &str) {
-        if let Err(error) = self.complete_writes(bucket, key, false).await {
+        if let Err(error) = regardless(self.complete_writes(bucket, key, false)).await {
             tracing::debug!(bucket = bucket.name, %error, "left a deleted version to housekeeping");
         }
     }

@@ -36,7 +36,7 @@ pub struct Tag {
 }
 
 /// What is open to those who have no grant: S3's canned ACLs.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Acl {
     #[default]
     Private,

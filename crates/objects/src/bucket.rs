@@ -8,6 +8,7 @@ use std::{
 };
 
 use bytes::Bytes;
+use cobble_cluster::requester::regardless;
 use cobble_model::{
     BucketId, Date, PartitionId, Site,
     mutation::rule,
@@ -211,7 +212,7 @@ impl Objects {
         };
         let made = self.change(name, make).await?.ok_or(Error::NoSuchBucket)?;
         if made.id != bucket.id {
-            self.cluster.write(&holding, None).await?;
+            regardless(self.cluster.write(&holding, None)).await?;
             if !made.exists() {
                 return Err(Error::BucketReplaced);
             }

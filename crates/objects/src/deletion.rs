@@ -15,6 +15,7 @@ use std::{
     task::Poll,
 };
 
+use cobble_cluster::requester::regardless;
 use cobble_model::{Date, Kind, mutation::rule};
 use serde::{Deserialize, Serialize};
 use tokio::time::interval;
@@ -124,12 +125,12 @@ impl Objects {
                 held.settings = Default::default();
             }
         });
-        match ended.await {
+        match regardless(ended).await {
             Ok(ended) if ended.exists() => return Err(Error::BucketNotEmpty),
             Ok(_) | Err(Error::BucketReplaced | Error::NoSuchBucket) => {}
             Err(error) => return Err(error),
         }
-        if let Err(error) = self.clear_deleted(&begun).await {
+        if let Err(error) = regardless(self.clear_deleted(&begun)).await {
             tracing::debug!(bucket = bucket.name, %error, "left a deleted bucket's uploads to housekeeping");
         }
         Ok(())
@@ -160,7 +161,7 @@ impl Objects {
             if current.exists() { Ok(()) } else { Err(Error::NoSuchBucket) }
         };
         // Boxed, so that this rare path does not enlarge the future of every request.
-        Box::pin(consult).await
+        Box::pin(regardless(consult)).await
     }
 
     /// Any read may come to this, and one change is enough for them all. So they take turns on each node, and stop

@@ -4,7 +4,7 @@
 use std::{mem, sync::Arc};
 
 use bytes::Bytes;
-use cobble_cluster::{Direction, Upload};
+use cobble_cluster::{Direction, Upload, requester::note_progress};
 use cobble_model::{BLOCK_SIZE, BlockRef, Key, Site};
 
 use crate::{
@@ -45,6 +45,7 @@ impl Transfer {
         }
         while self.window.is_full() {
             self.stored.extend(self.window.next().await?);
+            note_progress();
         }
         let upload = self.upload.clone();
         self.window.start(async move { Ok(upload.put(block.into()).await?) });
@@ -120,6 +121,7 @@ impl Draft {
         }
         while let Some(block) = transfer.window.next().await? {
             transfer.stored.push(block);
+            note_progress();
         }
         let blocks = table::store(&transfer.upload, transfer.stored).await?;
         Ok((transfer.upload, blocks))

@@ -5,6 +5,7 @@
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
+use cobble_cluster::requester::regardless;
 use cobble_model::{
     BucketId, Content, Entry, Key, Kind, PartitionId, Placement, Site,
     mutation::{reached, rule},
@@ -301,11 +302,14 @@ impl Objects {
         };
         let bucket = self.current(bucket).await?;
         let Some(moving) = bucket.overlay().filter(|_| !bucket.has_frozen(place)) else { return Ok(bucket) };
-        match (moving.stage, bucket.state) {
-            (_, State::Deleting { attempt }) => self.change_bucket(&bucket, |held| held.state.fail(attempt)).await,
-            (Stage::Freezing, _) => self.freeze(&bucket, moving, EDITORS_LIMIT).await,
-            _ => self.reopen(bucket).await,
-        }
+        let step = async {
+            match (moving.stage, bucket.state) {
+                (_, State::Deleting { attempt }) => self.change_bucket(&bucket, |held| held.state.fail(attempt)).await,
+                (Stage::Freezing, _) => self.freeze(&bucket, moving, EDITORS_LIMIT).await,
+                _ => self.reopen(bucket.clone()).await,
+            }
+        };
+        regardless(step).await
     }
 
     /// A listing of the bucket shows in the old set exactly what has yet to be copied. So whoever takes over repeats no

@@ -3,6 +3,7 @@
 
 use std::sync::Arc;
 
+use cobble_cluster::requester::regardless;
 use cobble_model::{Content, Key, Stamp, format::encoded_len, mutation::rule};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
@@ -177,7 +178,7 @@ impl Objects {
         let content = data.content(&head, &upload.attributes, self.cluster.format());
         let replaced =
             self.replace(&upload.bucket, references.key(), (Some(content), Some(&references)), condition).await?;
-        self.end_multipart(upload).await?;
+        regardless(self.end_multipart(upload)).await?;
         Ok(replaced.summary(&head))
     }
 

@@ -3,6 +3,8 @@
 use cobble_host::DiskError;
 use cobble_model::{Site, Stamp, format::Undecodable, layout};
 
+use crate::requester::Withdrawn;
+
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
 /// Why a request failed. A write that failed may still take effect.
@@ -37,6 +39,8 @@ pub enum Error {
     Late(LateWrite),
     #[error("no reachable node has a block of this object; it may have been replaced while it was being read")]
     MissingBlock,
+    #[error(transparent)]
+    Withdrawn(#[from] Withdrawn),
     #[error("{0}")]
     Refused(String),
 }

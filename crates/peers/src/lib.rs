@@ -18,6 +18,7 @@ mod nodes;
 mod overload;
 pub mod paxos;
 pub mod quorum;
+pub mod requester;
 pub mod rpc;
 mod silence;
 

@@ -5,7 +5,8 @@
 //! canned ACL or a policy's Allow. A public access block can void the last two.
 //!
 //! Requests for objects are judged by this node's copy of the bucket, without a trip. Before a signed one is refused,
-//! it is judged again by the bucket as it is now, so a new grant works at once through every node.
+//! it is judged again by the bucket as it is now, so a new grant works at once through every node. Each right that is
+//! found for a change is noted, and [judged again](crate::pending) at its commit.
 
 use std::sync::Arc;
 
@@ -23,7 +24,7 @@ pub(crate) const MAX_KEY_BYTES: usize = 1024;
 const EXPECTED_OWNER: &str = "x-amz-expected-bucket-owner";
 
 /// The kind of right that an action needs, when no policy speaks of it.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Need {
     Find,
     List,
@@ -36,7 +37,7 @@ enum Need {
     Own,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Action {
     /// As policies spell it.
     name: &'static str,
@@ -90,6 +91,14 @@ impl Action {
     }
 }
 
+/// Something that a caller has been found to be allowed in a bucket.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Right {
+    Act { action: Action, key: Option<String>, object_acl: Acl },
+    PublicAcl,
+    PublicPolicy,
+}
+
 pub(crate) fn denied() -> Refusal {
     refusal!(AccessDenied, "Access Denied")
 }
@@ -123,11 +132,37 @@ impl Call<'_> {
     /// change a bucket's settings to make one that is open to others.
     pub(crate) fn check_may_create(&self, bucket: &str, is_private: bool) -> Result<()> {
         let may_write = self.scope().touches(bucket) && self.scope().access != Access::ReadOnly;
+        self.rely_on_key();
         if self.may_configure(bucket) || (may_write && is_private) { Ok(()) } else { Err(out_of_scope()) }
     }
 
-    /// `key` is absent for an action on the bucket. `object_acl` opens more than the bucket does, for reading only.
+    pub(crate) fn has(&self, bucket: &Bucket, right: &Right) -> Result<bool> {
+        match right {
+            Right::Act { action, key, object_acl } => self.allows(bucket, *action, key.as_deref(), *object_acl),
+            Right::PublicAcl => Ok(!self.context.rules.blocks(bucket, |block| block.block_public_acls)?),
+            Right::PublicPolicy => Ok(!self.context.rules.blocks(bucket, |block| block.block_public_policy)?),
+        }
+    }
+
+    /// The same, for a right that the request is going to use.
+    pub(crate) fn claim(&self, bucket: &Bucket, right: Right) -> Result<bool> {
+        let has = self.has(bucket, &right)?;
+        if has {
+            self.rely_on(bucket, || right);
+        }
+        Ok(has)
+    }
+
     fn judge(&self, bucket: &Bucket, action: Action, key: Option<&str>, object_acl: Acl) -> Result<bool> {
+        let allows = self.allows(bucket, action, key, object_acl)?;
+        if allows {
+            self.rely_on(bucket, || Right::Act { action, key: key.map(Into::into), object_acl });
+        }
+        Ok(allows)
+    }
+
+    /// `key` is absent for an action on the bucket. `object_acl` opens more than the bucket does, for reading only.
+    fn allows(&self, bucket: &Bucket, action: Action, key: Option<&str>, object_acl: Acl) -> Result<bool> {
         if !self.is_in_scope(&bucket.name, action, key) {
             return Ok(false);
         }
@@ -157,7 +192,7 @@ impl Call<'_> {
 
     /// Whether the bucket, or an object in it, may be given this ACL.
     pub(crate) fn may_set_acl(&self, bucket: &Bucket, acl: Acl) -> Result<bool> {
-        Ok(acl == Acl::Private || !self.context.rules.blocks(bucket, |block| block.block_public_acls)?)
+        Ok(acl == Acl::Private || self.claim(bucket, Right::PublicAcl)?)
     }
 
     /// Whatever a policy says.

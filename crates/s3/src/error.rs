@@ -1,6 +1,6 @@
 //! Every failure, as the S3 error that a client gets.
 
-use cobble_cluster::Error as ClusterError;
+use cobble_cluster::{Error as ClusterError, requester::Withdrawn};
 use cobble_objects::Error;
 use hyper::StatusCode;
 use s3s::{S3Error, S3ErrorCode};
@@ -78,7 +78,9 @@ impl From<Error> for Refusal {
             Error::BucketNotEmpty => S3ErrorCode::BucketNotEmpty,
             Error::TooManyBuckets(_) | Error::RecordsTooLarge(_) => S3ErrorCode::TooManyBuckets,
             Error::QuotaExceeded(_) => return Self::custom(StatusCode::FORBIDDEN, "QuotaExceeded", message),
-            Error::BeingDeleted => S3ErrorCode::AccessDenied,
+            Error::BeingDeleted | Error::Cluster(ClusterError::Withdrawn(Withdrawn::Forbidden)) => {
+                S3ErrorCode::AccessDenied
+            }
             Error::NeedsUpgrade => S3ErrorCode::NotImplemented,
             Error::Unreadable => S3ErrorCode::InternalError,
             Error::Cluster(ClusterError::DiskFull) => {

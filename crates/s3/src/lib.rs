@@ -8,6 +8,7 @@
 //! 3. The `s3s` library parses the rest, and `http::api` hands each operation to a function in `ops`.
 //! 4. An operation gets its bucket only from `access`, which decides whether the caller may, and then calls
 //!    `cobble_objects`.
+//! 5. At the commit of a change, `pending` judges its rights again, and `presence` tells whether its client still waits.
 //!
 //! `rules` holds the small languages that members configure buckets in. Whatever S3 offers and Cobble does not is
 //! refused with 501, by `strict`, `unsupported` or `s3s`, and is never ignored.
@@ -34,6 +35,8 @@ mod intake;
 mod json;
 mod ops;
 mod overload;
+mod pending;
+mod presence;
 mod rules;
 mod settings;
 mod standing;

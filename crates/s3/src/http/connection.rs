@@ -20,15 +20,13 @@ use crate::{
     access::MAX_KEY_BYTES,
     admission::{Payer, Slot},
     headers::{scheme, text},
+    presence::{DEAF_TIMEOUT, Line, Socket},
     rules::policy_conditions::Source,
 };
 
 /// How long a connection may wait for a whole request head, idle time included. Clients keep idle connections for up
 /// to 90 seconds, and a request fails if the server closes one just as it is reused.
 const HEAD_TIMEOUT: Duration = Duration::from_secs(100);
-
-/// How long a client may leave a response unread.
-pub(super) const DEAF_TIMEOUT: Duration = Duration::from_secs(120);
 
 /// Also the longest request head. A body is read in pieces of up to this size.
 const MAX_BUFFER: usize = 64 << 10;
@@ -58,6 +56,7 @@ pub(super) struct Client {
     /// Whether it came to port 80 or 443 of this site.
     pub is_public: bool,
     pub since: Instant,
+    pub line: Line,
 }
 
 impl Client {
@@ -132,7 +131,7 @@ impl Server {
 impl Shared {
     fn admit(&self, ip: IpAddr, is_public: bool) -> Arc<Client> {
         let slot = self.context.admission.connect(ip);
-        Arc::new(Client { address: Payer::at(ip), slot, ip, is_public, since: Instant::now() })
+        Arc::new(Client { address: Payer::at(ip), slot, ip, is_public, since: Instant::now(), line: Line::new() })
     }
 
     async fn connect(
@@ -160,6 +159,7 @@ impl Shared {
             client = self.admit(names.balancer().take_over(&mut stream).await?, true);
             first = client.first_byte(&stream, &mut stopping).await?;
         }
+        let stream = client.line.attach(stream);
         match first {
             Some(TLS_HANDSHAKE) => {
                 client.unless_evicted(Box::pin(self.converse_securely(stream, &client, stopping))).await
@@ -171,7 +171,7 @@ impl Shared {
 
     async fn converse_securely(
         self: &Arc<Self>,
-        stream: TcpStream,
+        stream: Socket,
         client: &Arc<Client>,
         stopping: watch::Receiver<()>,
     ) -> io::Result<()> {

@@ -22,6 +22,7 @@ use tokio::time::{Instant, Sleep, sleep_until};
 use crate::{
     admission::Permit,
     error::{Refusal, Result},
+    presence::Presence,
 };
 
 /// How long a client may keep the server waiting for its body, at a stretch.
@@ -39,6 +40,8 @@ pub(crate) struct Exchange {
     fault: OnceLock<Fault>,
     /// To its end, and it was not empty.
     has_read_body: AtomicBool,
+    /// Only if the request may change something.
+    pub(super) presence: Option<Arc<Presence>>,
 }
 
 #[derive(Clone, Copy, Debug, thiserror::Error)]
@@ -50,6 +53,14 @@ enum Fault {
 }
 
 impl Exchange {
+    pub(super) fn new(presence: Option<Presence>) -> Arc<Self> {
+        Arc::new(Self { presence: presence.map(Arc::new), ..Self::default() })
+    }
+
+    fn note_piece(&self, is_last: bool) {
+        self.presence.iter().for_each(|presence| presence.note_piece(is_last));
+    }
+
     pub(crate) fn of(extensions: &mut Extensions) -> Result<Arc<Self>> {
         extensions.get().cloned().ok_or_else(|| refusal!(InternalError, "The request lost its bookkeeping."))
     }
@@ -102,6 +113,7 @@ pub(super) struct RequestBody {
 impl RequestBody {
     pub(super) fn wrap(incoming: Incoming, exchange: &Arc<Exchange>) -> s3s::Body {
         if incoming.is_end_stream() {
+            exchange.note_piece(true);
             return s3s::Body::empty();
         }
         s3s::Body::http_body(Self { incoming, exchange: exchange.clone(), timeout: TIMEOUT, timer: None })
@@ -122,6 +134,7 @@ impl Body for RequestBody {
             Poll::Ready(Some(Err(_))) => return self.fail(Fault::BrokenOff),
             Poll::Ready(None) => {
                 self.exchange.has_read_body.store(true, Relaxed);
+                self.exchange.note_piece(true);
                 return Poll::Ready(None);
             }
             Poll::Pending => {
@@ -131,6 +144,7 @@ impl Body for RequestBody {
             }
         };
         self.exchange.has_read_body.store(self.incoming.is_end_stream(), Relaxed);
+        self.exchange.note_piece(self.incoming.is_end_stream());
         if let Some(timer) = self.timer.take() {
             self.timeout = timer.deadline().saturating_duration_since(Instant::now());
         }

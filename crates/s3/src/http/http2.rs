@@ -25,16 +25,16 @@ use hyper::{
 use hyper_util::rt::{TokioIo, TokioTimer};
 use s3s::Body;
 use tokio::{
-    net::TcpStream,
     sync::{Notify, watch},
     time::{sleep, timeout},
 };
 use tokio_rustls::server::TlsStream;
 
-use super::{
-    Client, Response, Shared, connection::DEAF_TIMEOUT, names::site_host, response, steering::MAX_AGE, website,
+use super::{Client, Response, Shared, names::site_host, response, steering::MAX_AGE, website};
+use crate::{
+    headers::header_value,
+    presence::{DEAF_TIMEOUT, Socket},
 };
-use crate::headers::header_value;
 
 const MAX_STREAMS: u32 = 16;
 /// Of a request's head, and of what a stream has waiting to be sent.
@@ -62,7 +62,7 @@ struct Signs {
 impl Shared {
     pub(super) async fn converse_in_http2(
         self: &Arc<Self>,
-        stream: TlsStream<TcpStream>,
+        stream: TlsStream<Socket>,
         client: &Arc<Client>,
         mut stopping: watch::Receiver<()>,
     ) -> io::Result<()> {

@@ -17,7 +17,7 @@ mod steering;
 mod tls;
 mod website;
 
-use std::sync::Arc;
+use std::{pin::pin, sync::Arc};
 
 use cobble_certificates::Certificates;
 use cobble_names::Names;
@@ -45,6 +45,7 @@ use crate::{
     call::{Call, Context, Query, Sender, SigningKey},
     error::{Refusal, Result},
     headers::{FORWARDED_SCHEME, text},
+    pending::Pending,
     rules::{Rules, cors},
     strict::{self, operations::Payload},
     unsupported,
@@ -101,14 +102,19 @@ impl Shared {
         if let Some(response) = self.intercept(&request, client) {
             return response;
         }
-        let (started, exchange) = (Instant::now(), Arc::new(Exchange::default()));
+        let presence = || client.line.presence(signature::lag(request.headers(), self.context.objects.now()));
+        let (started, exchange) = (Instant::now(), Exchange::new((!request.method().is_safe()).then(presence)));
         let expects_continue = request.headers().contains_key(EXPECT);
         let request = request.map(|body| RequestBody::wrap(body, &exchange));
         let came_by_name = names::is_name(text(request.headers(), HOST).unwrap_or_default());
 
         let id = self.request_ids.next();
         let span = tracing::debug_span!("request", %id);
-        let mut response = self.route(request, client, &exchange).instrument(span).await;
+        let routed = pin!(self.route(request, client, &exchange).instrument(span));
+        let mut response = match exchange.presence.clone() {
+            Some(presence) => Pending::serve(self.context.clone(), presence, routed).await,
+            None => routed.await,
+        };
         self.request_ids.conclude(id, exchange.operation(), started, &mut response);
         exchange.finish(response.body_mut());
         self.metrics.record(exchange.operation(), response.status(), started.elapsed());
@@ -117,6 +123,7 @@ impl Shared {
         let is_last = expects_continue && !exchange.has_read_body();
         let is_last = (came_by_name && self.should_move_on(client, &response, started).await) || is_last;
         response.headers_mut().extend(is_last.then(|| (CONNECTION, HeaderValue::from_static("close"))));
+        client.line.note_answer();
         response
     }
 

@@ -179,6 +179,12 @@ fn sent_at(headers: &HeaderMap) -> Result<Date> {
     date.ok_or_else(|| refusal!(AccessDenied, "A signed request needs a valid Date or x-amz-date header."))
 }
 
+/// By how many seconds the date of a request with a signed header is behind `now`.
+pub(super) fn lag(headers: &HeaderMap, now: Date) -> Option<i64> {
+    let sent = headers.contains_key(AUTHORIZATION).then(|| sent_at(headers).ok())??;
+    now.seconds().checked_signed_diff(sent.seconds()).filter(|lag| lag.unsigned_abs() <= MAX_SKEW.as_secs())
+}
+
 /// What the two forms of version 4 have in common.
 struct V4<'a> {
     service: &'a str,

@@ -4,11 +4,10 @@
 use std::{io, sync::Arc};
 
 use rustls::{ServerConfig, server::Acceptor, sign::SingleCertAndKey};
-use tokio::net::TcpStream;
 use tokio_rustls::{LazyConfigAcceptor, server::TlsStream};
 
 use super::{Client, Shared, website};
-use crate::admission::COST_OF_LOOKUP;
+use crate::{admission::COST_OF_LOOKUP, presence::Socket};
 
 pub(super) const HTTP2: &[u8] = b"h2";
 
@@ -20,7 +19,7 @@ pub(super) fn common_config() -> ServerConfig {
 }
 
 impl Shared {
-    pub(super) async fn shake_hands(&self, stream: TcpStream, client: &Client) -> io::Result<TlsStream<TcpStream>> {
+    pub(super) async fn shake_hands(&self, stream: Socket, client: &Client) -> io::Result<TlsStream<Socket>> {
         let start = LazyConfigAcceptor::new(Acceptor::default(), stream).await?;
         self.context.admission.charge(&client.address, COST_OF_LOOKUP).await.map_err(io::Error::other)?;
         let hello = start.client_hello();

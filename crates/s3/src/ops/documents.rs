@@ -10,7 +10,7 @@ use s3s::dto::*;
 
 use super::{Reply, reply};
 use crate::{
-    access::Action,
+    access::{Action, Right},
     attributes::{MAX_BUCKET_TAGS, tags_from_xml},
     call::Call,
     error::{Refusal, Result},
@@ -83,7 +83,7 @@ fn check_fit(call: &Call<'_>, bucket: &Bucket, document: Document, text: &[u8]) 
     let mut is_new = document == Document::PublicAccessBlock;
     if document == Document::Policy {
         let policy = Policy::parse(text)?;
-        let is_blocked = policy.is_public() && call.context.rules.blocks(bucket, |block| block.block_public_policy)?;
+        let is_blocked = policy.is_public() && !call.claim(bucket, Right::PublicPolicy)?;
         require!(!is_blocked, AccessDenied, "The bucket blocks public policies.");
         is_new = !policy.has_only_prefix_conditions();
     }

@@ -3,7 +3,7 @@
 //!
 //! Invariant: an edit takes effect directly after the version that it was made from, or not at all.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use cobble_model::{
     Ballot, Content, Entry, Key, Stamp, Watermark,
@@ -13,6 +13,7 @@ use cobble_model::{
 use cobble_peers::{
     Error, Result,
     paxos::{Decision, Phase, Stop, require_promises},
+    requester::last_look,
 };
 
 use super::{Swapped, quorum::Fanout};
@@ -90,6 +91,11 @@ impl Decision for EditProposer<'_> {
         }
         require_promises(ballot, promises.iter().map(to_outbid))?;
         let proposal = edit::pending(&promises).unwrap_or(&self.own);
+        if *proposal == self.own {
+            // A stamp does not tell when its version was edited.
+            let (seen, now) = (self.own.of, self.table.peers.now());
+            last_look(if seen.edits() == 0 { now.since(seen.date()) } else { Duration::ZERO }).await?;
+        }
         Ok((proposal.clone(), edit::stamp(proposal, *proposal == self.own, &promises)))
     }
 

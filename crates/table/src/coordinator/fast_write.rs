@@ -13,7 +13,7 @@ use cobble_model::{
     mutation::{reached, rule},
     shard_move::turns_writes_away,
 };
-use cobble_peers::{DiskWork, Error, LateWrite, Result, Status};
+use cobble_peers::{DiskWork, Error, LateWrite, Result, Status, requester};
 use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 use tokio::time::Instant;
 
@@ -121,7 +121,7 @@ impl Table {
     pub fn begin_fast_write(&self, key: &Key, content: Option<Content>, writer: u64) -> Option<PendingWrite> {
         let votes = self.no_votes(key.partition).ok().filter(|_| self.should_write_fast(key))?;
         let entry = Entry { stamp: Stamp::tentative(self.peers.now().micros(), writer), content };
-        Some(PendingWrite { key: key.clone(), entry, votes, asked_at: Instant::now() })
+        requester::passes_at_once().then(|| PendingWrite { key: key.clone(), entry, votes, asked_at: Instant::now() })
     }
 
     /// The replica in another site whose vote would make a quorum with that of one in this site, if both are well.

@@ -5,10 +5,11 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use cobble_model::{Ballot, PartitionId};
+use cobble_model::{Ballot, Date, PartitionId};
 use cobble_peers::{
     Result,
     paxos::{Decision, Phase, Stop, require_promises},
+    requester::last_look,
 };
 
 use super::quorum::Fanout;
@@ -54,8 +55,12 @@ impl<F: FnMut(Option<&Bytes>) -> Option<Bytes> + Send> Decision for Change<'_, F
         let promises = self.table.gather(self.partition, Fanout::All, prepare).await?;
         require_promises(ballot, promises.answers().map(|register| register.promised))?;
         let current = promises.answers().filter_map(|register| register.accepted.as_ref()).max();
-        let current = current.map(|(_, value)| value);
-        (self.change)(current).or_else(|| current.cloned()).ok_or(Stop::Done(None))
+        let (changed_at, current) = current.map(|(ballot, value)| (ballot.round, value)).unzip();
+        let value = (self.change)(current).or_else(|| current.cloned()).ok_or(Stop::Done(None))?;
+        if Some(&value) != current {
+            last_look(self.table.peers.now().since(Date::from_micros(changed_at.unwrap_or(0)))).await?;
+        }
+        Ok(value)
     }
 
     async fn accept(&mut self, ballot: Ballot, value: &Bytes) -> Phase<(), Self> {

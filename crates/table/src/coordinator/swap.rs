@@ -17,6 +17,7 @@ use cobble_model::{
 use cobble_peers::{
     Error, Result,
     paxos::{Decision, Phase, Stop},
+    requester::last_look,
 };
 use futures::{FutureExt, future::join_all};
 use tokio::time::timeout;
@@ -347,6 +348,8 @@ impl<C: Fn(u64) -> F + Send + Sync, F: Future<Output = Result<()>> + Send> Decis
                 let kept = base.live().filter(|_| self.swap.keeps_blocks).map(|(stamp, _)| stamp.upload());
                 let stamp = Stamp::swapped(time, kept.unwrap_or(self.upload));
                 (self.cover)(time).await?;
+                let held = base.version.map(|version| version.stamp);
+                last_look(table.unchanged_for(held, base.resolved)).await?;
                 return Ok(Proposed { entry: Entry { stamp, content: self.swap.content.clone() }, base, outcome });
             }
         }

@@ -4,14 +4,14 @@
 //! A write that failed is never undone and never sent again under another stamp, since it may have landed.
 //! After [`Error::Late`], a [swap](super::swap) can find out whether it has, and finish it.
 
-use std::{ops::ControlFlow, sync::Arc};
+use std::{ops::ControlFlow, sync::Arc, time::Duration};
 
 use cobble_model::{
     Content, Entry, Key, NodeId, Stamp, Watermark, mutant,
     mutation::rule,
     shard_move::{refuses_plain_writes, turns_writes_away},
 };
-use cobble_peers::{Error, LateWrite, Result};
+use cobble_peers::{Error, LateWrite, Result, requester};
 use tokio::time::Instant;
 
 use super::{Votes, quorum::Fanout};
@@ -113,6 +113,11 @@ impl Table {
 
     /// A write's second trip, after a first that learned `heard`.
     pub async fn store_after(self: &Arc<Self>, heard: &Heard, key: &Key, entry: Entry) -> Result<Written> {
+        if !requester::passes_at_once() {
+            // The first trip may be from before whatever has held the request up.
+            let Heard { held, announced, .. } = Box::pin(self.ask(key)).await?;
+            requester::last_look(self.unchanged_for(held, announced.max(heard.announced))).await?;
+        }
         let written = self.store(key, entry.clone()).await?;
         // Remembering a busy key spares the next write a fast write that would be refused, and the next read the
         // content.
@@ -120,6 +125,11 @@ impl Table {
             self.coordinator.settled.insert(key.clone(), entry);
         }
         Ok(written)
+    }
+
+    /// How long ago a key was last written. Where nothing is `held`, a tombstone may have been purged below `watermark`.
+    pub(super) fn unchanged_for(&self, held: Option<Stamp>, watermark: Watermark) -> Duration {
+        self.peers.now().since(held.unwrap_or(watermark.last_stamp()).date())
     }
 
     /// A write's first trip.

@@ -21,6 +21,7 @@ mod forgetting;
 mod gossip;
 mod housekeeping;
 mod joins;
+mod last_look;
 mod lines;
 mod listings;
 mod lookups;

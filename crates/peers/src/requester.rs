@@ -1,0 +1,74 @@
+//! Whoever has asked for the change that a task is making, and the **last look** at whether it is still to be made.
+//!
+//! Invariant: a request's content is sent under a stamp or a ballot only if its requester, asked after that was fixed,
+//! still wanted the change and still had the right to it. So whatever a client writes once it has given up comes later.
+//!
+//! A refusal ends the request between two steps of a protocol, which is as safe as the gateway dying there. Work that no
+//! client has asked for has no requester, and neither has a task that a request spawns.
+
+use std::{sync::Arc, time::Duration};
+
+use cobble_model::mutation::rule;
+use futures::future::BoxFuture;
+
+use crate::Result;
+
+pub trait Requester: Send + Sync {
+    /// Whether [`Self::look`] would pass without a wait, however lately the key was written.
+    fn passes_at_once(&self) -> bool;
+
+    /// `unchanged_for` is the age of what the change would replace.
+    fn look(&self, unchanged_for: Duration) -> BoxFuture<'_, Result<()>>;
+
+    /// The request is slow, and has not stood still.
+    fn note_progress(&self);
+}
+
+/// Why a change is not made after all.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Withdrawn {
+    #[error("the client closed its connection before the change was made; keep it open until the answer has come")]
+    HungUp,
+    #[error("the request was held up for long, and would replace a later write; send it again if that is meant")]
+    Overdue,
+    /// Nothing of the request has been sent.
+    #[error("the right to this change ended while the request was under way")]
+    Forbidden,
+    #[error("the right to this change ended while it was being made, and it may yet take effect")]
+    ForbiddenMeanwhile,
+}
+
+tokio::task_local! {
+    static REQUESTER: Option<Arc<dyn Requester>>;
+}
+
+fn current() -> Option<Arc<dyn Requester>> {
+    REQUESTER.try_with(Clone::clone).ok().flatten()
+}
+
+/// Runs a request, each of whose writes, swaps, edits and changes of a register takes a last look.
+pub fn on_behalf_of<F: Future>(requester: Arc<dyn Requester>, request: F) -> impl Future<Output = F::Output> {
+    REQUESTER.scope(Some(requester), request)
+}
+
+/// Runs a part of a request that takes no last look: the node's own bookkeeping, or what is left to do of a change that
+/// has been decided.
+pub fn regardless<F: Future>(work: F) -> impl Future<Output = F::Output> {
+    REQUESTER.scope(None, work)
+}
+
+/// The last look, where nothing is known of what the change would replace. If it fails, find out and call [`last_look`].
+pub fn passes_at_once() -> bool {
+    current().is_none_or(|requester| requester.passes_at_once() || !rule("last_look"))
+}
+
+pub async fn last_look(unchanged_for: Duration) -> Result<()> {
+    match current().filter(|_| rule("last_look")) {
+        Some(requester) => requester.look(unchanged_for).await,
+        None => Ok(()),
+    }
+}
+
+pub fn note_progress() {
+    current().inspect(|requester| requester.note_progress());
+}

@@ -1,0 +1,171 @@
+//! A change between its request and its commit, and the [last look](cobble_cluster::requester) at it.
+//!
+//! Invariant: a change is made only if its client [still waits](crate::presence), and every right that `access` has found
+//! for it still holds. The signature is not judged again, so an upload may outlast its presigned URL.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    future::pending,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use cobble_cluster::requester::{Requester, Withdrawn, on_behalf_of};
+use cobble_objects::{AccountState, Bucket, Signer};
+use futures::{FutureExt, future::BoxFuture};
+use hyper::{HeaderMap, StatusCode};
+use parking_lot::Mutex;
+use tokio::time::Instant;
+
+use crate::{
+    access::{Right, denied},
+    admission::Payer,
+    call::{Call, Context, SigningKey},
+    error::Result,
+    presence::Presence,
+    rules::policy_conditions::Source,
+};
+
+tokio::task_local! {
+    static PENDING: Arc<Pending>;
+}
+
+pub(crate) struct Pending {
+    context: Arc<Context>,
+    presence: Arc<Presence>,
+    grounds: Mutex<Option<Grounds>>,
+    /// When the latest judgement began, and what it found. The keys of a batch share one.
+    verdict: tokio::sync::Mutex<Option<(Instant, cobble_cluster::Result<()>)>>,
+    /// Whether something may have been changed already.
+    has_passed: AtomicBool,
+}
+
+/// What has allowed a request.
+struct Grounds {
+    payer: Payer,
+    key: SigningKey,
+    source: Source,
+    /// By the name of each bucket: the record by which these rights were last found.
+    rights: BTreeMap<String, (Arc<Bucket>, BTreeSet<Right>)>,
+}
+
+impl Call<'_> {
+    /// Has the signer's key and account judged again at the commit, if the request changes anything.
+    pub(crate) fn rely_on_key(&self) {
+        self.with_grounds(|_| {});
+    }
+
+    /// The same, for a right in a bucket too.
+    pub(crate) fn rely_on(&self, bucket: &Bucket, right: impl FnOnce() -> Right) {
+        self.with_grounds(|grounds| {
+            let first = || (Arc::new(bucket.clone()), BTreeSet::new());
+            grounds.rights.entry(bucket.name.clone()).or_insert_with(first).1.insert(right());
+        });
+    }
+
+    fn with_grounds(&self, note: impl FnOnce(&mut Grounds)) {
+        let Self { payer, key, source, .. } = self;
+        let first = || Grounds { payer: payer.clone(), key: key.clone(), source: source.clone(), rights: [].into() };
+        let _ = PENDING.try_with(|pending| note(pending.grounds.lock().get_or_insert_with(first)));
+    }
+}
+
+impl Pending {
+    /// Serves a request that may change something.
+    pub(crate) async fn serve<T>(
+        context: Arc<Context>,
+        presence: Arc<Presence>,
+        request: impl Future<Output = T>,
+    ) -> T {
+        let (grounds, verdict, has_passed) = Default::default();
+        let this = Arc::new(Self { context, presence: presence.clone(), grounds, verdict, has_passed });
+        let response = tokio::select! {
+            biased;
+            response = PENDING.scope(this.clone(), on_behalf_of(this, request)) => response,
+            never = presence.probe_when_slow().then(|()| pending()) => never,
+        };
+        presence.stop_probing();
+        response
+    }
+
+    /// It takes a trip only where a new request would.
+    async fn judge_again(&self) -> Result<()> {
+        let noted = |it: &Grounds| {
+            (it.payer.clone(), it.key.clone(), it.source.clone(), it.rights.keys().cloned().collect::<Vec<_>>())
+        };
+        let Some((payer, key_then, source, names)) = self.grounds.lock().as_ref().map(noted) else { return Ok(()) };
+        let mut call = Call::plain(&self.context, payer, None, source, HeaderMap::new());
+        if let Some(then) = &key_then {
+            let Signer { key, account_state, .. } = self.context.key(&call.payer, &then.id).await?;
+            let works = account_state == AccountState::Active && key.works_at(call.objects().times().await?.later());
+            call.key = Some(works.then(|| Arc::new(key)).ok_or_else(denied)?);
+        }
+        for name in names {
+            let now = match self.context.bucket(&call.payer, &name).await {
+                // The change finds out by itself that its bucket has gone.
+                Err(refusal) if refusal.status() == StatusCode::NOT_FOUND => continue,
+                found => found?,
+            };
+            let mut grounds = self.grounds.lock();
+            let Some((then, rights)) = grounds.as_mut().and_then(|it| it.rights.get_mut(&name)) else { continue };
+            if then.id == now.id && (then.settings != now.settings || call.key != key_then) {
+                for right in &*rights {
+                    call.has(&now, right)?.then_some(()).ok_or_else(denied)?;
+                }
+                *then = now;
+            }
+        }
+        self.grounds.lock().iter_mut().for_each(|grounds| grounds.key = call.key.clone());
+        Ok(())
+    }
+
+    async fn check_rights(&self) -> cobble_cluster::Result<()> {
+        let asked = Instant::now();
+        let mut verdict = self.verdict.lock().await;
+        if let Some((_, found)) = verdict.as_ref().filter(|(began, _)| *began > asked) {
+            return found.clone();
+        }
+        let began = Instant::now();
+        let found = self.judge_again().await.map_err(|refusal| match refusal.status().is_server_error() {
+            true => cobble_cluster::Error::Refused(refusal.0.message().unwrap_or_default().into()),
+            false => Withdrawn::Forbidden.into(),
+        });
+        verdict.insert((began, found)).1.clone()
+    }
+
+    /// All of the look that does not depend on what the change would replace.
+    async fn check(&self) -> cobble_cluster::Result<()> {
+        match self.check_rights().await {
+            // A 403 says that nothing has changed.
+            Err(cobble_cluster::Error::Withdrawn(_)) if self.has_passed.load(Relaxed) => {
+                return Err(Withdrawn::ForbiddenMeanwhile.into());
+            }
+            judged => judged?,
+        }
+        self.presence.check_connected()?;
+        self.has_passed.store(true, Relaxed);
+        Ok(())
+    }
+}
+
+impl Requester for Pending {
+    fn passes_at_once(&self) -> bool {
+        // Without `unconstrained`, a task that has been busy for long would seem to have to wait.
+        !self.presence.is_doubted() && matches!(tokio::task::unconstrained(self.check()).now_or_never(), Some(Ok(())))
+    }
+
+    fn look(&self, unchanged_for: Duration) -> BoxFuture<'_, cobble_cluster::Result<()>> {
+        Box::pin(async move {
+            self.presence.check_connected()?;
+            self.presence.dispel_doubt(unchanged_for).await?;
+            self.check().await
+        })
+    }
+
+    fn note_progress(&self) {
+        self.presence.note_progress();
+    }
+}

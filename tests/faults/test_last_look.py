@@ -1,0 +1,190 @@
+"""Requests whose clients have left, or whose rights have ended, by the time that they are committed."""
+
+import json
+import os
+import re
+import signal
+import socket
+import subprocess
+import time
+from contextlib import contextmanager
+from datetime import datetime, timedelta, timezone
+from http.client import HTTPResponse
+from unittest.mock import patch
+
+import pytest
+from botocore.auth import S3SigV4Auth, S3SigV4QueryAuth
+from botocore.awsrequest import AWSRequest
+from harness import STRANGER, eventually, finish, need
+
+
+def wire(node, method, path, body=b"", headers=None, clock=0):
+    """The bytes of a request from a client whose clock is so many seconds ahead."""
+    request = AWSRequest(method, f"http://127.0.0.1:{node.port}{path}", headers, body)
+    with patch("botocore.auth.get_current_datetime", lambda: datetime.now(timezone.utc) + timedelta(seconds=clock)):
+        S3SigV4Auth(node.cluster.key, "s3", "us-east-1").add_auth(request)
+    fields = {"Host": f"127.0.0.1:{node.port}", "Content-Length": len(body), **request.headers}
+    head = "".join(f"{name}: {value}\r\n" for name, value in fields.items())
+    return f"{method} {path} HTTP/1.1\r\n{head}\r\n".encode() + body
+
+
+def connect(node):
+    return socket.create_connection(("127.0.0.1", node.port), 60)
+
+
+def status_of(connection):
+    """0 if the connection ends without an answer."""
+    try:
+        (response := HTTPResponse(connection)).begin()
+        response.read()
+    except ConnectionError:
+        return 0
+    return response.status
+
+
+def done(node, *request):
+    reply = node.s3(*request)
+    return need(200 <= reply.status < 300 and reply, f"{request[:2]} to succeed, and got {reply}")
+
+
+@contextmanager
+def frozen(node):
+    node.process.send_signal(signal.SIGSTOP)
+    os.waitid(os.P_PID, node.process.pid, os.WSTOPPED)
+    try:
+        yield
+    finally:
+        node.process.send_signal(signal.SIGCONT)
+
+
+def tags(value):
+    return f"<Tagging><TagSet><Tag><Key>a</Key><Value>{value}</Value></Tag></TagSet></Tagging>".encode()
+
+
+def upload_of(node, path):
+    """The path of an upload that has one part, and the body that completes it."""
+    upload = f"{path}?uploadId=" + re.search(r"<UploadId>(.*?)<", done(node, "POST", f"{path}?uploads").body.decode())[1]
+    done(node, "PUT", f"{upload}&partNumber=1", b"part")
+    etag = re.search(r"<ETag>.*?</ETag>", done(node, "GET", upload).body.decode())[0]
+    part = f"<Part><PartNumber>1</PartNumber>{etag}</Part>"
+    return upload, f"<CompleteMultipartUpload>{part}</CompleteMultipartUpload>".encode()
+
+
+def form(key):
+    fields = {'name="key"': key, 'name="file"; filename="a"': "first"}
+    parts = (f"--edge\r\nContent-Disposition: form-data; {name}\r\n\r\n{value}\r\n" for name, value in fields.items())
+    return ("".join(parts) + "--edge--\r\n").encode(), {"Content-Type": "multipart/form-data; boundary=edge"}
+
+
+@pytest.mark.parametrize("is_versioned", [False, True])
+def test_no_kind_of_change_is_made_once_its_client_has_hung_up(new_cluster, is_versioned):
+    """The client only shuts its own half, so that it can tell when the node has dealt with the request."""
+    lyon, gent, _ = new_cluster().nodes
+    if is_versioned:
+        done(gent, "PUT", "/photos?versioning", b"<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>")
+    done(gent, "PUT", "/photos?acl", b"", {"x-amz-acl": "public-read-write"})
+    done(gent, "PUT", "/photos/k", b"second")
+    done(gent, "PUT", "/photos/source", b"first")
+    done(gent, "PUT", "/empty")
+    upload, completion = upload_of(gent, "/photos/k")
+    need(eventually(lambda: lyon.s3("GET", "/photos", key=STRANGER).status == 200, 30), "lyon to know the bucket")
+    requests = {
+        "put": ("PUT", "/photos/k", b"first"),
+        "put of one block": ("PUT", "/photos/k", bytes(20_000)),
+        "conditional put": ("PUT", "/photos/k", b"first", {"If-Match": "*"}),
+        "delete": ("DELETE", "/photos/k"),
+        "batch": ("POST", "/photos?delete", b"<Delete><Object><Key>k</Key></Object></Delete>"),
+        "tags": ("PUT", "/photos/k?tagging", tags("first")),
+        "copy": ("PUT", "/photos/k", b"", {"x-amz-copy-source": "photos/source"}),
+        "copy onto itself": ("PUT", "/photos/k", b"", {"x-amz-copy-source": "photos/k", "x-amz-tagging-directive": "REPLACE", "x-amz-tagging": "a=b"}),
+        "part": ("PUT", f"{upload}&partNumber=1", b"another part"),
+        "completion": ("POST", upload, completion),
+        "abort": ("DELETE", upload),
+        "form": ("POST", "/photos", *form("k")),
+        "settings": ("PUT", "/photos?tagging", tags("first")),
+        "new bucket": ("PUT", "/another"),
+        "end of a bucket": ("DELETE", "/empty"),
+    }  # fmt: skip
+    paths = ["/", "/photos?versions", "/photos/k", "/photos/k?tagging", upload]
+    state = lambda: [done(gent, "GET", path) for path in paths] + [gent.s3("GET", "/photos?tagging").status]
+    before, connections = state(), {}
+    with frozen(lyon):
+        for name, request in requests.items():
+            connections[name] = connect(lyon)
+            connections[name].sendall(wire(lyon, *request))
+            connections[name].shutdown(socket.SHUT_WR)
+    assert {name: status_of(it) for name, it in connections.items()} == dict.fromkeys(requests, 503)
+    assert state() == before
+
+
+def test_an_old_request_replaces_a_newer_write_only_if_its_client_is_known_to_wait(new_cluster):
+    """Each waits in a frozen node, or is held back on its way. No end of a connection gets through."""
+    lyon, gent, _ = new_cluster().nodes
+    names = ["vanished", "waiting", "late", "late and alone"]
+    connections = {name: connect(lyon) for name in names}
+    paths = {name: "/photos/" + name.replace(" ", "-") for name in names}
+    for connection in connections.values():
+        connection.sendall(wire(lyon, "HEAD", "/photos"))
+        need(b" 200 " in connection.recv(65536), "the connection to be accepted")
+    began, requests = time.monotonic(), {name: wire(lyon, "PUT", paths[name], b"first") for name in names}
+    with frozen(lyon):
+        for name in names[:2]:
+            connections[name].sendall(requests[name])
+        for name in names[:3]:
+            need(eventually(lambda: gent.s3("PUT", paths[name], b"second").status == 200, 30), "a newer write")
+        port = connections["vanished"].getsockname()[1]
+        rules = f"type filter hook input priority 0; tcp sport {port} drop; tcp dport {port} drop;"
+        subprocess.run(["nft", f"table inet line {{ chain cut {{ {rules} }}; }}"], check=True)
+        time.sleep(12)
+    waiting = status_of(connections["waiting"])
+    assert waiting == 200 or time.monotonic() > began + 29
+    time.sleep(max(0, began + 33 - time.monotonic()))
+    for name in names[2:]:
+        connections[name].sendall(requests[name])
+    assert [status_of(connections[name]) for name in names[2:]] == [503, 200]
+    held = [gent.s3("GET", paths[name]).body for name in names]
+    assert held == [b"second", b"first" if waiting == 200 else b"second", b"second", b"first"]
+
+
+@pytest.mark.parametrize("minutes", [-14, 14])
+def test_a_client_whose_clock_is_off_replaces_what_was_just_written(lyon, minutes):
+    for body in (b"one", b"two"):
+        done(lyon, "PUT", "/photos/k", b"other")
+        with connect(lyon) as connection:
+            connection.sendall(wire(lyon, "PUT", "/photos/k", body, clock=60 * minutes))
+            assert status_of(connection) == 200
+        assert lyon.s3("GET", "/photos/k").body == body
+
+
+@pytest.mark.parametrize("ending", ["policy", "acl", "block", "account", "bucket", "control"])
+def test_an_upload_does_not_outlast_its_right(lyon, ending):
+    """The node has judged the request by the time that it asks for the body."""
+    done(lyon, "PUT", "/photos?acl", b"", {"x-amz-acl": "public-read-write"})
+    headers = {"Expect": "100-continue"} | ({"x-amz-acl": "public-read"} if ending == "block" else {})
+    upload = lyon.begin("PUT", "/photos/k", 4, headers, key=STRANGER if ending == "acl" else None)
+    need(upload.sock.recv(100).startswith(b"HTTP/1.1 100"), "to be asked for the body")
+    deny = {"Effect": "Deny", "Principal": "*", "Action": "s3:PutObject", "Resource": "arn:aws:s3:::photos/*"}
+    block = b"<PublicAccessBlockConfiguration><BlockPublicAcls>true</BlockPublicAcls></PublicAccessBlockConfiguration>"
+    if ending in ("account", "bucket"):
+        need(lyon.cli(ending, "suspend", "photos", *["--reason", "a test"] * (ending == "bucket")), "a suspension")
+    else:
+        change = {
+            "policy": ("/photos?policy", json.dumps({"Statement": deny}).encode()),
+            "block": ("/photos?publicAccessBlock", block),
+        }
+        done(lyon, "PUT", *change.get(ending, ("/photos?acl", b"", {"x-amz-acl": "private"})))
+    assert finish(upload, b"body").status == (200 if ending == "control" else 403)
+    if ending in ("account", "bucket"):
+        need(lyon.cli(ending, "restore", "photos"), "the suspension to end")
+    assert lyon.s3("GET", "/photos/k").status == (200 if ending == "control" else 404)
+
+
+def test_an_upload_outlasts_its_presigned_url(lyon):
+    request = AWSRequest("PUT", f"http://127.0.0.1:{lyon.port}/photos/k")
+    S3SigV4QueryAuth(lyon.cluster.key, "s3", "us-east-1", expires=10).add_auth(request)
+    path = request.url.split(str(lyon.port), 1)[1]
+    upload = lyon.begin("PUT", path, 4, {"Expect": "100-continue"}, key=STRANGER)
+    need(upload.sock.recv(100).startswith(b"HTTP/1.1 100"), "to be asked for the body")
+    time.sleep(11)
+    assert lyon.s3("PUT", path, key=STRANGER).status == 403
+    assert finish(upload, b"body").status == 200
