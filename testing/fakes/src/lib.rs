@@ -17,6 +17,12 @@ pub use process::until_a_task_panics;
 pub use process::{Clock, Process};
 use rand::{Rng, SeedableRng, distr::uniform::SampleUniform, rngs::SmallRng};
 
+/// Adds the number in `COBBLE_SEED_SHIFT` to a test's seed, which shows whether the test passes only by its draw.
+pub fn shifted(seed: u64) -> u64 {
+    let Ok(shift) = std::env::var("COBBLE_SEED_SHIFT") else { return seed };
+    seed.wrapping_add(shift.parse().expect("COBBLE_SEED_SHIFT must be a whole number"))
+}
+
 /// The one source of randomness in a run. Clones share it.
 #[derive(Clone)]
 pub struct Dice(Arc<Mutex<SmallRng>>);

@@ -13,7 +13,7 @@ use tokio::{
     time::timeout,
 };
 
-use crate::{World, fake::until_a_task_panics};
+use crate::{World, fake::{shifted, until_a_task_panics}};
 
 /// A scenario that lasts this long in simulated time is stuck.
 const LONGEST_SCENARIO: Duration = Duration::from_secs(6 * 3600);
@@ -51,6 +51,7 @@ impl Setup {
     /// # Panics
     /// If the record is not linearizable, or else if the scenario or any node does. So no other failure hides a wrong answer.
     pub fn run<T>(mut self, scenario: impl AsyncFnOnce(&World) -> T) -> T {
+        self.seed = shifted(self.seed);
         self.tuning.quiet_after = self.tuning.quiet_after.filter(|_| self.fast_writes);
         let runtime = Builder::new_current_thread()
             .enable_time()

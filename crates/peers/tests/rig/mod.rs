@@ -4,7 +4,7 @@
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use cobble_fakes::{Clock, Dice, Disk, Network, Process};
+use cobble_fakes::{Clock, Dice, Disk, Network, Process, shifted};
 use cobble_host::{Host, Service};
 use cobble_model::{Format, NodeId, Site};
 use cobble_peers::{Formats, Generation, Node, NodeRecord, Peers, rpc::Router};
@@ -25,7 +25,7 @@ pub struct Rig {
 
 impl Rig {
     pub fn new() -> Self {
-        let dice = Dice::new(1);
+        let dice = Dice::new(shifted(1));
         Self { net: Network::new(dice.clone(), |_| "call"), dice }
     }
 
