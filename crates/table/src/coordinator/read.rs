@@ -173,8 +173,10 @@ impl<'a> Reader<'a> {
         match table.complete_quorum(&mut votes, fanout, &self.doubted, request).await {
             // Those that have no time for the content still give a stamp, and the one that gave a stamp may have time.
             Err(Error::Overloaded) if attempt == 0 && votes.content_of.is_some() && votes.were_disks_busy => {
-                let gave_a_stamp = votes.votes.first().filter(|_| rule("third_disk_is_tried"));
-                self.last_resort = Some(gave_a_stamp.ok_or(Error::Overloaded)?.node);
+                // Both refusals may have come before its answer.
+                let unheard = || votes.asked.get(1).copied().filter(|_| rule("third_disk_is_tried_unheard"));
+                let spared = votes.votes.first().map(|vote| vote.node).or_else(unheard);
+                self.last_resort = Some(spared.filter(|_| rule("third_disk_is_tried")).ok_or(Error::Overloaded)?);
                 Ok(None)
             }
             gathered => gathered.map(|()| Some((votes, third))),

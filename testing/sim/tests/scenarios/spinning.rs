@@ -3,9 +3,11 @@
 use std::time::Duration;
 
 use cobble_cluster::Error;
-use cobble_sim::{Failure, Setup, World, needs_rule};
+use cobble_sim::{Calls, Failure, Setup, World, needs_rule};
 use futures::future::join_all;
 use tokio::time::sleep;
+
+use crate::staging::place;
 
 const SEEK: Duration = Duration::from_millis(20);
 /// What three disks can do in a second.
@@ -64,6 +66,20 @@ fn a_read_succeeds_while_any_one_disk_has_time() {
                 assert_eq!(read(w, 0..60, 20).await, []);
             });
         }
+    });
+}
+
+#[test]
+fn a_read_succeeds_although_two_disks_refuse_it_before_the_third_replica_has_answered() {
+    needs_rule("third_disk_is_tried_unheard", || {
+        Setup::default().run(async |w| {
+            let [gateway, free, far] = [0, 1, 2].map(|site| w.site(site)[0]);
+            place(w, gateway, free, far);
+            fill(w, 1).await;
+            [gateway, far].into_iter().for_each(|node| w.disk(node).refuse_seeks());
+            let _late = w.net().hold(Calls::named("Read").to(free).replies().first(1));
+            assert_eq!(read(w, 0..1, 1).await, []);
+        })
     });
 }
 
