@@ -26,6 +26,7 @@ use crate::{
         Holding, MAX_BATCH, ReadBlock, RelayBlock, RuleOutClaims, ScreenClaims,
     },
     store::{format::Verified, references::record},
+    transfer::steering::SLOW_DISK,
 };
 
 pub fn routes(router: &mut Router<Blocks>) {
@@ -110,9 +111,14 @@ async fn fetch(blocks: Arc<Blocks>, peer: NodeId, call: FetchBlock) -> Result<Op
 async fn hint(blocks: Arc<Blocks>, gateway: NodeId, at: At<HintBlock>) -> Result<Voted<Condition>, Refusal> {
     let At(partition_epoch, HintBlock { block, claim, time, sources }) = at;
     require(block.partition == partition_epoch.partition && sources.len() <= MAX_BATCH)?;
-    let vote = blocks
+    let mut vote = blocks
         .vote_for_reference(gateway, (partition_epoch, SyncPriority::Soon), Reference { block, claim }, time)
         .await?;
+    // A node that only ever makes third copies has no other occasion to tell that its disk is slow.
+    if vote.disk.spent() >= SLOW_DISK && mutation::rule("third_copy_reports_a_slow_disk") {
+        blocks.holdings.note_disk_time(vote.disk.spent());
+        vote.answer = blocks.condition();
+    }
     blocks.backlog.hint(block, sources);
     Ok(vote)
 }

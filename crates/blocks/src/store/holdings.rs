@@ -97,9 +97,18 @@ impl Holdings {
         let load = self.load.lock();
         load.recent_time().max(load.under_way.values().next().map(Instant::elapsed)).unwrap_or_default()
     }
+
+    /// For an operation that needed no permit.
+    pub(crate) fn note_disk_time(&self, took: Duration) {
+        self.load.lock().note(took);
+    }
 }
 
 impl Load {
+    fn note(&mut self, took: Duration) {
+        self.recent = Some((self.recent_time().map_or(took, |time| (time * 3 + took) / 4), Instant::now()));
+    }
+
     fn recent_time(&self) -> Option<Duration> {
         self.recent.filter(|(_, at)| at.elapsed() < DISK_TIME_LIFE).map(|(time, _)| time)
     }
@@ -110,7 +119,7 @@ impl Drop for DiskPermit<'_> {
         let mut load = self.load.lock();
         let took = load.under_way.remove(&self.number).map(|began| began.elapsed()).unwrap_or_default();
         load.bytes -= self.bytes;
-        load.recent = Some((load.recent_time().map_or(took, |time| (time * 3 + took) / 4), Instant::now()));
+        load.note(took);
     }
 }
 

@@ -34,7 +34,7 @@ const SLOW_FACTOR: f64 = 4.0;
 /// What any transfer is allowed besides its bytes' time, for a cold link and a disk.
 const SLOW_AFTER: Duration = Duration::from_secs(1);
 /// A disk that takes this long for a block is slow, and one that takes the longer time may be hung.
-const SLOW_DISK: Duration = Duration::from_millis(400);
+pub(crate) const SLOW_DISK: Duration = Duration::from_millis(400);
 pub(super) const STALLED_DISK: Duration = Duration::from_secs(1);
 /// A node in a bad condition is asked this often whether it has recovered, for as long as blocks might go there.
 const RECHECK_AFTER: Duration = Duration::from_secs(2);
