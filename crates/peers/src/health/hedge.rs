@@ -76,6 +76,8 @@ impl Health {
             Status::Up | Status::Degraded if peer.likely() < slowest => false,
             Status::Up => is_risky || is_nearer,
             Status::Degraded => is_nearer,
+            // Its queue is why it was late, and heartbeats show when that has gone.
+            Status::Suspect if peer.is_saturated() => false,
             Status::Suspect | Status::Unheard | Status::Away => return peer.take_second_chance(),
         };
         let hedges = may_help && credit >= ROUNDS_PER_HEDGE && !tracks.is_slow_everywhere();

@@ -187,13 +187,17 @@ impl PeerTrack<'_> {
             Status::Unheard
         } else if self.node.suspect || site.track.suspect {
             Status::Suspect
-        } else if self.is_remote && site.link.congestion(now).is_saturated && rule("saturated_site_is_spared") {
+        } else if self.is_saturated() {
             Status::Saturated
         } else if self.is_remote && (site.is_often_late() || site.link.is_queued()) {
             Status::Degraded
         } else {
             Status::Up
         }
+    }
+
+    fn is_saturated(&self) -> bool {
+        self.is_remote && self.site.link.congestion(self.now).is_saturated && rule("saturated_site_is_spared")
     }
 
     fn is_reported_away(&self) -> bool {

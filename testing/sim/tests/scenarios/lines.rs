@@ -340,8 +340,8 @@ async fn reads_sent_to_a_saturated_line(w: &World, bodies_per_second: u64) -> u6
 #[test]
 fn other_sites_leave_a_saturated_line_to_its_own_members() {
     needs_rule("saturated_site_is_spared", || {
-        // Behind the shorter queue of the faster line, the first site still answers sooner than any other.
-        for bodies_per_second in [50, 100] {
+        // Behind the shorter queue of the fastest line, the first site still answers sooner than any other.
+        for bodies_per_second in [50, 100, 200] {
             sites(4).run(async |w| assert_eq!(reads_sent_to_a_saturated_line(w, bodies_per_second).await, 0));
         }
     });
