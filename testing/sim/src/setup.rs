@@ -13,7 +13,10 @@ use tokio::{
     time::timeout,
 };
 
-use crate::{World, fake::{shifted, until_a_task_panics}};
+use crate::{
+    World,
+    fake::{shifted, until_a_task_panics},
+};
 
 /// A scenario that lasts this long in simulated time is stuck.
 const LONGEST_SCENARIO: Duration = Duration::from_secs(6 * 3600);

@@ -33,6 +33,8 @@ const RETRY_PAUSE: Duration = Duration::from_millis(100);
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(8);
 /// How long a round that has its quorum waits for the other answers, where they matter.
 const LAST_ANSWERS: Duration = Duration::from_secs(2);
+/// A call that repeats a failed one shows its replica to be busy only once it has been late for this long.
+const LATE_RETRY: Duration = Duration::from_secs(1);
 
 /// Whom a round asks at first.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -188,8 +190,10 @@ impl<Q: QuorumRequest, F: Fn(usize) -> Q> Round for QuorumRound<'_, Q, F> {
         let missing = || self.voters.iter().filter(is_missing);
         for telling in [Refusal::Late, Refusal::BelowWatermark, Refusal::DiskFull, Refusal::Busy, Refusal::DiskBusy] {
             let refused = CallState::Failed(telling.clone().into());
-            if missing().any(|voter| *self.calls.state(voter.node) == refused && !self.table.peers.is_away(voter.node))
-            {
+            // A long queue on this site's own line refuses calls, and also makes the other sites look away.
+            let is_own_line = telling == Refusal::Busy && self.table.peers.lines.is_full();
+            let is_believed = |node| is_own_line || !self.table.peers.is_away(node);
+            if missing().any(|voter| *self.calls.state(voter.node) == refused && is_believed(voter.node)) {
                 return telling.into();
             }
         }
@@ -197,7 +201,7 @@ impl<Q: QuorumRequest, F: Fn(usize) -> Q> Round for QuorumRound<'_, Q, F> {
         // the cause if the others are too few for a quorum anyway.
         let answers = |node| self.table.peers.is_up(node);
         let is_there = |node| answers(node) || missing().all(|voter| voter.node != node);
-        if missing().any(|voter| self.calls.state(voter.node).is_lagging() && answers(voter.node))
+        if missing().any(|voter| self.keeps_waiting(voter.node) && answers(voter.node))
             && (is_quorum(self.votes.placement(), is_there) || !rule("absent_sites_are_named_first"))
         {
             return Error::Overloaded;
@@ -287,6 +291,15 @@ impl<'a, Q: QuorumRequest, F: Fn(usize) -> Q> QuorumRound<'a, Q, F> {
             self.votes.asked.push(node);
             self.ask(node, At(self.votes.partition_epoch(), request), detour, now);
         }
+    }
+
+    /// Time may run out at any moment of the last retry, which says less than the failures before it.
+    fn keeps_waiting(&self, node: NodeId) -> bool {
+        let is_retry = self.votes.asked.iter().filter(|&&asked| asked == node).count() > 1;
+        self.calls.record(node).is_some_and(|call| {
+            call.state.is_lagging()
+                && !(is_retry && call.since.elapsed() < LATE_RETRY && rule("late_retry_is_no_overload"))
+        })
     }
 
     fn is_due(&self, node: NodeId) -> bool {

@@ -8,8 +8,9 @@ use cobble_model::NodeId;
 use cobble_sim::{Calls, Setup, World, fake::Trap, needs_rule};
 
 use crate::staging::{
-    SEVERAL_COLLECTIONS, assert_held_nowhere, collecting, damage, lagging_closed_watermarks, missing_writes, outsider,
-    place, put_unknown_to, recover, stop_anti_entropy, stop_pulls, unknown_to, until_purged, without, write_only_to,
+    SEVERAL_COLLECTIONS, add_successor, assert_held_nowhere, collecting, damage, lagging_closed_watermarks,
+    missing_writes, outsider, place, put_unknown_to, recover, stop_anti_entropy, stop_pulls, unknown_to, until_purged,
+    without, write_only_to,
 };
 
 /// Purges a tombstone in less time than a gateway waits for a replica.
@@ -198,8 +199,7 @@ fn a_learner_refuses_a_stalled_write_that_was_deleted_and_purged_before_the_move
     needs_rule("learner_takes_closed_watermark", || {
         hurried().run(async |w| {
             let ([a, b, c], gateway) = (w.replicas("k"), outsider(w, "k"));
-            let site = (0..4).find(|&site| w.site(site) == [c]).unwrap();
-            let learner = w.add_node(site).await;
+            let learner = add_successor(w, c).await;
             w.wait(5).await;
             let stalled = w.net().hold(Calls::named("Store").from(gateway).to(b).to(c));
             drop(w.put(gateway, "k"));

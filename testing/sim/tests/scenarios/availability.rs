@@ -6,7 +6,9 @@ use cobble_cluster::{Error, Staged};
 use cobble_model::NodeId;
 use cobble_sim::{Calls, Failure, Setup, World, needs_rule};
 
-use crate::staging::{SEVERAL_COLLECTIONS, collecting, outsider, place, stop_anti_entropy, stop_pulls, write_only_to};
+use crate::staging::{
+    SEVERAL_COLLECTIONS, collecting, outsider, place, set_round_trip, stop_anti_entropy, stop_pulls, write_only_to,
+};
 
 /// Three of the slowest round trips and a little more: a write's two, and one to notice that a replica is late.
 const WITHOUT_A_TIMEOUT: Duration = Duration::from_millis(1200);
@@ -100,6 +102,23 @@ fn a_request_ends_although_two_replicas_keep_failing_it_in_turn_and_answer_probe
             assert!(matches!(written, Ok(Err(Failure::Cluster(Error::NoQuorum { .. })))), "{written:?}");
         });
     }
+}
+
+#[test]
+fn replicas_that_kept_failing_a_request_are_not_called_busy_because_its_last_retry_was_late() {
+    needs_rule("late_retry_is_no_overload", || {
+        Setup::default().run(async |w| {
+            let failing = w.net().lose(Calls::named("Store").replies());
+            let put = w.put(w.nodes()[0], "k");
+            failing.catches(1).await;
+            // The request is given up after 20 s.
+            tokio::time::sleep(Duration::from_millis(19_300)).await;
+            let _late = w.net().hold(Calls::named("Store").replies());
+            failing.release();
+            let written = put.await;
+            assert!(matches!(written, Err(Failure::Cluster(Error::NoQuorum { .. }))), "{written:?}");
+        })
+    });
 }
 
 #[test]
@@ -377,23 +396,33 @@ fn a_refusal_names_the_absent_sites_although_the_last_replica_is_late() {
 
 #[test]
 fn a_gateway_that_was_paused_in_a_write_hears_its_quorum_out_with_a_site_away() {
+    let setup = Setup { fast_writes: true, sites: 4, partitions: 1, ..Setup::default() };
+    let write_with_a_pause = async |w: &World, (away, millis): (usize, u64), (away_for, seconds): (u64, u64)| {
+        let (replicas, gateway) = (w.replicas("k"), outsider(w, "k"));
+        w.wait(10).await;
+        w.isolate(&[replicas[away]]);
+        w.wait(away_for).await;
+        let put = w.put(gateway, "k");
+        tokio::time::sleep(Duration::from_millis(millis)).await;
+        w.pause(gateway);
+        w.wait(seconds).await;
+        w.resume(gateway);
+        let value = put.await.unwrap();
+        assert_eq!(w.get(gateway, "k").await.unwrap(), Some(value));
+    };
     needs_rule("own_pause_is_no_silence", || {
+        // The worst moment: the nearest replica is late already, and both others have been asked and not yet heard.
+        setup.clone().run(async |w| {
+            for (replica, millis) in w.replicas("k").into_iter().zip([10, 300, 300]) {
+                set_round_trip(w, outsider(w, "k"), replica, millis);
+            }
+            w.wait(30).await;
+            write_with_a_pause(w, (0, 200), (0, 60)).await;
+        });
         let moments = (0..3).flat_map(|away| [1, 30, 100, 200].map(|millis| (away, millis)));
         let spells = [(1, 6), (1, 10), (1, 25), (1, 60), (10, 6), (10, 10), (10, 25), (10, 60)];
-        for ((away, millis), (away_for, seconds)) in moments.flat_map(|moment| spells.map(|spell| (moment, spell))) {
-            Setup { fast_writes: true, sites: 4, partitions: 1, ..Setup::default() }.run(async |w| {
-                let (replicas, gateway) = (w.replicas("k"), outsider(w, "k"));
-                w.wait(10).await;
-                w.isolate(&[replicas[away]]);
-                w.wait(away_for).await;
-                let put = w.put(gateway, "k");
-                tokio::time::sleep(Duration::from_millis(millis)).await;
-                w.pause(gateway);
-                w.wait(seconds).await;
-                w.resume(gateway);
-                let value = put.await.unwrap();
-                assert_eq!(w.get(gateway, "k").await.unwrap(), Some(value));
-            })
+        for (moment, spell) in moments.flat_map(|moment| spells.map(|spell| (moment, spell))) {
+            setup.clone().run(async |w| write_with_a_pause(w, moment, spell).await);
         }
     });
 }

@@ -7,7 +7,8 @@ use cobble_model::NodeId;
 use cobble_sim::{Calls, Setup, World, fake::Trap, needs_rule};
 
 use crate::staging::{
-    SEVERAL_COLLECTIONS, YEAR, collecting, needs_rule_if_unaware, outsider, place, recover, set_clocks, until_purged,
+    SEVERAL_COLLECTIONS, YEAR, collecting, needs_rule_if_unaware, outsider, place, recover, set_clocks, set_round_trip,
+    until_purged,
 };
 
 /// All clocks are a year ahead for a while, and one replica's watermarks miss that. The others' are left in the future.
@@ -68,10 +69,11 @@ fn an_edit_is_not_outbid_for_ever_by_watermarks_that_are_ahead_of_the_clock() {
         let tuning = Tuning { collection_delay: Duration::from_millis(100), ..Tuning::default() };
         Setup { tuning, ..collecting() }.run(async |w| {
             let ([a, b, c], gateway, key) = (w.replicas("k"), outsider(w, "k"), w.key("k"));
-            // Several rounds of watermarks fit between two prepares.
-            place(w, a, b, gateway);
-            place(w, b, c, gateway);
-            place(w, c, a, gateway);
+            // A round of watermarks takes up to 300 ms, so at least two fit between two prepares.
+            for (replica, next) in [(a, b), (b, c), (c, a)] {
+                set_round_trip(w, replica, next, 40);
+                set_round_trip(w, replica, gateway, 800);
+            }
             w.put(a, "k").await.unwrap();
             let held = w.held(a, "k").await.unwrap();
             set_clocks(w, &w.nodes(), -YEAR).await;

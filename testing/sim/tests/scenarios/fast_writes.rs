@@ -9,8 +9,8 @@ use cobble_sim::{Calls, Setup, Started, World, fake::Trap, needs_rule};
 use tokio::time::timeout;
 
 use crate::staging::{
-    YEAR, collecting, missing_writes, outsider, put_and_drop_what_is_unsynced, recover, set_clocks, stop_anti_entropy,
-    unaware_of_setbacks, until_purged, without,
+    YEAR, collecting, missing_writes, outsider, put_and_drop_what_is_unsynced, recover, set_clocks, set_round_trip,
+    stop_anti_entropy, unaware_of_setbacks, until_purged, without,
 };
 
 fn with_fast_writes(scenario: impl AsyncFnOnce(&World)) {
@@ -84,6 +84,8 @@ fn a_reader_confirms_the_fast_write_of_a_gateway_that_died() {
 fn a_read_that_meets_a_fast_write_ends_on_its_writers_word_and_not_before() {
     with_fast_writes(async |w| {
         let [a, b, c] = w.replicas("k");
+        // Over shorter links the read would use up its attempts within the two seconds.
+        [a, b].into_iter().for_each(|node| set_round_trip(w, c, node, 300));
         let _repair = w.stop_repair();
         w.disk(c).fill();
         let _deaf = w.net().lose(Calls::named("Read").to(b));
@@ -280,9 +282,10 @@ pub fn with_an_outsider(scenario: impl AsyncFnOnce(&World, [NodeId; 3], NodeId))
 
 /// Two replicas take a fast write, a reader returns it, and it is deleted. The writer hears nothing of the second ever,
 /// and nothing of the other two until the traps are released.
-pub async fn read_and_delete_behind_the_writer(w: &World, [a, b, c]: [NodeId; 3]) -> ([Trap; 2], Trap) {
-    let [unheard, never_heard] = [a, b].map(|replica| w.net().lose(Calls::named("FastWrite").to(replica).replies()));
-    let late = w.net().hold(Calls::named("FastWrite").to(c));
+pub async fn read_and_delete_behind_the_writer(w: &World, [a, b, c]: [NodeId; 3], writer: NodeId) -> ([Trap; 2], Trap) {
+    let fast_writes = |replica| Calls::named("FastWrite").from(writer).to(replica);
+    let [unheard, never_heard] = [a, b].map(|replica| w.net().lose(fast_writes(replica).replies()));
+    let late = w.net().hold(fast_writes(c));
     unheard.catches(1).await;
     never_heard.catches(1).await;
     assert!(without(w, c, async || w.get(a, "k").await.unwrap()).await.is_some());
@@ -295,7 +298,7 @@ fn a_replica_that_has_restarted_still_knows_of_the_fast_write_that_a_deletion_re
     needs_rule("remember_replaced_fast_writes", || {
         with_an_outsider(async |w, [a, b, c], gateway| {
             let put = w.put(gateway, "k");
-            let (stalled, _unheard) = read_and_delete_behind_the_writer(w, [a, b, c]).await;
+            let (stalled, _unheard) = read_and_delete_behind_the_writer(w, [a, b, c], gateway).await;
             w.crash(b);
             w.restart(a).await;
             drop(stalled);

@@ -6,7 +6,7 @@ use cobble_sim::{Calls, Setup, needs_rule};
 
 use crate::{
     fast_writes::{fast_write_below_a_rival, missing_everything, read_and_delete_behind_the_writer, with_an_outsider},
-    staging::{missing_writes, place},
+    staging::{add_successor, missing_writes, place},
 };
 
 #[test]
@@ -39,10 +39,10 @@ fn a_fast_write_from_just_before_a_move_is_aborted_with_a_replica_down() {
 fn a_fast_write_that_was_read_and_deleted_before_a_move_does_not_come_back_after_it() {
     needs_rule("early_fast_write_has_no_past", || {
         with_an_outsider(async |w, [a, b, c], gateway| {
-            let learner = w.add_node((0..4).find(|&site| w.site(site) == [a]).unwrap()).await;
+            let learner = add_successor(w, a).await;
             w.wait(10).await;
             let put = w.put(gateway, "k");
-            let (stalled, _unheard) = read_and_delete_behind_the_writer(w, [a, b, c]).await;
+            let (stalled, _unheard) = read_and_delete_behind_the_writer(w, [a, b, c], gateway).await;
 
             let joining = w.net().hold(Calls::named("Open").from(learner));
             w.remove(b, &[a]).await.unwrap();

@@ -8,7 +8,7 @@ use cobble_sim::{Calls, Edits, Failure, Setup, World, fake::Trap, needs_rule};
 use futures::future::{join_all, try_join_all};
 use tokio::time::{Instant, sleep};
 
-use crate::staging::{SEVERAL_COLLECTIONS, collecting, missing_writes, place, set_clocks};
+use crate::staging::{SEVERAL_COLLECTIONS, collecting, missing_writes, place, set_clocks, set_round_trip};
 
 /// One partition on three replicas, and a fourth node, which moves the bucket. The record is from before the move,
 /// and gateways use the record that they are given, as if no gossip had reached them.
@@ -449,6 +449,8 @@ fn a_bucket_can_be_deleted_in_mid_move_only_if_both_sets_together_are_empty() {
 fn a_new_replica_takes_no_write_for_a_shard_that_its_bucket_has_left() {
     needs_rule("learner_takes_seals", || {
         scene(true, async |s| {
+            // Were the two that stay nearer, they would be asked alone.
+            set_round_trip(s.w, s.mover, s.replicas[2], 10);
             s.moved().await;
             let _not_joined = s.w.net().lose(Calls::named("Open"));
             s.w.remove(s.mover, &s.replicas[2..]).await.unwrap();

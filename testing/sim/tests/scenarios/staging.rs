@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use cobble_cluster::Tuning;
+use cobble_cluster::{Staged, Tuning};
 use cobble_judge::Value;
 use cobble_model::{Content, Format, Key, Kind, NodeId, PartitionId, format::FormatState, mutation};
 use cobble_sim::{Calls, Setup, Started, World, fake::Trap, needs_rule};
@@ -112,6 +112,14 @@ pub fn outsider(w: &World, key: &str) -> NodeId {
     w.nodes_except(&w.replicas(key))[0]
 }
 
+/// Adds a node to the site of `leaver`. Once that is removed, no other can take its place among the replicas of "k".
+pub async fn add_successor(w: &World, leaver: NodeId) -> NodeId {
+    for idle in w.nodes_except(&w.replicas("k")) {
+        w.stage(leaver, idle, Staged::Remove).await.unwrap();
+    }
+    w.add_node((0..w.setup().sites).find(|&site| w.site(site) == [leaver]).unwrap()).await
+}
+
 /// Keeps replicas from comparing, but lets them join.
 pub fn stop_anti_entropy(w: &World) -> Trap {
     w.net().lose(Calls::named("Compare"))
@@ -141,11 +149,14 @@ pub fn stop_pulls(w: &World, puller: NodeId, source: NodeId) -> Trap {
     w.net().lose(Calls::named("Compare").from(puller).to(source))
 }
 
+pub fn set_round_trip(w: &World, one: NodeId, other: NodeId, millis: u64) {
+    w.net().set_round_trip(&w.site_of(one), &w.site_of(other), Duration::from_millis(millis));
+}
+
 /// Makes `near` answer `node` before `far` does.
 pub fn place(w: &World, node: NodeId, near: NodeId, far: NodeId) {
-    for (peer, millis) in [(near, 40), (far, 200)] {
-        w.net().set_round_trip(&w.site_of(node), &w.site_of(peer), Duration::from_millis(millis));
-    }
+    set_round_trip(w, node, near, 40);
+    set_round_trip(w, node, far, 200);
 }
 
 /// Overwrites or removes all rows of these tables: small rows, large rows, or the index.

@@ -152,9 +152,28 @@ async fn race(s: &Scene<'_>, away: &[NodeId]) {
     }
 }
 
+/// The rival has its promises, and one replica has accepted its swap, which repair will spread.
+async fn accept_comes_after_a_rivals_promise(s: &Scene<'_>) {
+    let ([a, b, c], [x, y], repair) = (s.replicas, s.gateways, s.w.stop_repair());
+    let (overtaken, first) = (s.hold("AcceptSwap", x, &[]), s.swap(x, None));
+    overtaken.catches(3).await;
+    let (stalled, second) = (s.hold("AcceptSwap", y, &[a, c]), s.swap(y, None));
+    stalled.catches(2).await;
+    s.w.pause(y);
+    s.w.until("one replica has accepted the rival's", async || s.held(b).await.is_some()).await;
+    overtaken.release();
+    let first = first.await.unwrap();
+    repair.release();
+    s.until_equal(&s.replicas).await;
+    stalled.release();
+    s.w.resume(y);
+    assert_ne!(first.is_some(), second.await.unwrap().is_some());
+}
+
 #[test]
 fn of_racing_creators_exactly_one_wins_and_nothing_is_left_behind() {
     needs_rule("swap_heeds_promises", || {
+        scene(Setup::default(), accept_comes_after_a_rivals_promise);
         for seed in 0..12 {
             scene(Setup { seed, fast_writes: true, ..collecting() }, async |s| {
                 race(s, &[]).await;
@@ -272,6 +291,8 @@ fn a_write_that_a_swap_overtakes_is_made_after_it() {
             let (stalled, put) = (s.hold("Store", x, &[]), s.put(x));
             stalled.catches(3).await;
             s.swap(y, None).await.unwrap().unwrap();
+            // A replica that had only promised so far would refuse the write as late.
+            s.until_equal(&s.replicas).await;
             stalled.release();
             assert_eq!(Some(put.await.unwrap()), s.get(y).await.unwrap());
         })

@@ -100,6 +100,7 @@ fn a_swap_that_is_late_when_its_shard_freezes_is_read_listed_and_acknowledged() 
                 let first = s.w.swap(x, &new, "k", None);
                 stalled.catches(2).await;
                 s.w.pause(x);
+                s.w.until("the first replica has accepted it", async || s.held(a).await.is_some()).await;
                 let unheard =
                     (s.lose("PrepareSwap", y, &[a]), s.lose("AcceptSwap", y, &[]), s.lose("AcceptSwap", x, &[]));
                 s.w.swap(y, &new, "k", None).await.unwrap_err();

@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use cobble_cluster::{Staged, TrustList};
 use cobble_host::Service;
 use cobble_model::{Epoch, Layout, NodeId, layout::Step};
-use cobble_sim::{Calls, Failure, Setup, World, needs_rule};
+use cobble_sim::{Calls, Failure, Setup, World, fake::Trap, needs_rule};
 use futures::future::join_all;
 
 const DAY: Duration = Duration::from_secs(24 * 3600);
@@ -101,15 +101,28 @@ fn two_sites_of_three_undo_a_thiefs_invitations_layout_and_expulsions_and_lose_n
     });
 }
 
+/// Has the entries of all partitions move in one step. No move ends until the trap is released.
+async fn move_entries_and_no_further(w: &World) -> Trap {
+    let (progress, rebalancer) = (Calls::named("AskProgress"), w.layout().voters[0].node);
+    let _stand_ins = w.net().lose(w.nodes_except(&[rebalancer]).into_iter().fold(progress.clone(), Calls::from));
+    let unasked = w.net().hold(progress.clone().from(rebalancer));
+    w.wait(60).await;
+    // A poll that has only just begun has the time to hear every learner.
+    unasked.catches(unasked.caught() + 1).await;
+    unasked.release();
+    w.entries_have_moved().await;
+    assert!(w.layout().placements.iter().all(|placement| placement.is_moving()));
+    w.net().lose(progress)
+}
+
 #[test]
 fn partitions_that_a_thief_has_moved_away_give_no_answer_until_the_loss_is_accepted() {
     Setup::default().run(async |w| {
         assert!(put_all(w, w.site(0)[0]).await);
         w.converge().await;
         let (honest, stolen) = begin_to_carry_off(w).await;
-        w.entries_have_moved().await;
         // The draining replicas still hold their entries.
-        let unfinished = w.net().lose(Calls::named("AskProgress"));
+        let unfinished = move_entries_and_no_further(w).await;
         w.wait(5).await;
         expel(w, stolen, &honest).await;
         w.nodes_except(&honest).into_iter().for_each(|node| w.crash(node));

@@ -288,21 +288,25 @@ fn an_accepted_loss_frees_no_block_whose_reference_it_took() {
 #[test]
 fn the_version_that_an_accepted_loss_brings_back_still_has_its_blocks() {
     needs_rule("release_waits_for_the_third", || {
-        Setup { sites: 3, ..collecting() }.run(async |w| {
-            let [a, b, c] = w.replicas("k");
-            let stored = store(w, a, "k", noise(w, 20, SMALL)).await;
-            w.wait(MANY_COLLECTIONS).await;
-            w.crash(c);
-            delete(w, a, "k").await.unwrap();
-            w.wait(MANY_COLLECTIONS).await;
-            stored.assert_copies(w, 3);
-            [a, b].into_iter().for_each(|node| w.wipe(node));
-            w.heal().await;
-            w.wait(30).await;
-            accept_loss(w, c, true).await.unwrap();
-            w.wait(MANY_COLLECTIONS).await;
-            assert!(w.held(a, "k").await.is_some_and(|entry| entry.content.is_some()));
-            stored.assert_readable(w, a).await;
+        // One replica sweeps all references of an upload, so each is the third in turn.
+        (0..3).for_each(|turn| {
+            Setup { sites: 3, ..collecting() }.run(async |w| {
+                let replicas = w.replicas("k");
+                let stored = store(w, replicas[0], "k", noise(w, 20, SMALL)).await;
+                let [a, b, c] = [0, 1, 2].map(|index| replicas[(index + turn) % 3]);
+                w.wait(MANY_COLLECTIONS).await;
+                w.crash(c);
+                delete(w, a, "k").await.unwrap();
+                w.wait(MANY_COLLECTIONS).await;
+                stored.assert_copies(w, 3);
+                [a, b].into_iter().for_each(|node| w.wipe(node));
+                w.heal().await;
+                w.wait(30).await;
+                accept_loss(w, c, true).await.unwrap();
+                w.wait(MANY_COLLECTIONS).await;
+                assert!(w.held(a, "k").await.is_some_and(|entry| entry.content.is_some()));
+                stored.assert_readable(w, a).await;
+            })
         })
     });
 }

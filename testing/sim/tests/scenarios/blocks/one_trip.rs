@@ -191,6 +191,18 @@ fn blocks_in(w: &World, site: &Site) -> usize {
     w.nodes().into_iter().filter(|&node| w.site_of(node) == *site).map(|node| blocks_on(w, node)).sum()
 }
 
+/// The site that has the fewest partitions in common with `home`, but no fewer than the mean. A block can lie in two
+/// sites only if one of its candidates does, so between sites that share few partitions it often cannot.
+fn site_with_an_average_share_in_common(w: &World, home: usize) -> usize {
+    let (layout, others) = (w.layout(), (0..w.setup().sites).filter(|&site| site != home));
+    let shared = |site| {
+        let pair = [home, site].map(|site| w.site(site)[0]);
+        layout.placements.iter().filter(|at| pair.iter().all(|node| at.replicas.contains(node))).count()
+    };
+    let mean = others.clone().map(shared).sum::<usize>().div_ceil(others.clone().count());
+    others.filter(|&site| shared(site) >= mean).min_by_key(|&site| shared(site)).unwrap()
+}
+
 #[test]
 fn blocks_that_come_through_a_far_site_lie_in_their_buckets_home_too() {
     needs_rule("blocks_lie_near_their_home", || {
@@ -198,11 +210,12 @@ fn blocks_that_come_through_a_far_site_lie_in_their_buckets_home_too() {
             w.wait(30).await;
             let bucket = w.create_bucket(w.site(0)[0], "photos").await.unwrap();
             w.wait(30).await;
+            let far = site_with_an_average_share_in_common(w, 0);
             for (key, body) in noise(w, 40, THUMBNAIL).into_iter().enumerate() {
-                put_object(w, w.site(7)[0], &bucket, key, body).await.unwrap();
+                put_object(w, w.site(far)[0], &bucket, key, body).await.unwrap();
             }
             w.converge().await;
-            let [at_home, at_gateway] = [0, 7].map(|site| blocks_in(w, &w.site_name(site)));
+            let [at_home, at_gateway] = [0, far].map(|site| blocks_in(w, &w.site_name(site)));
             assert!(at_home >= 32 && at_gateway >= 39, "{at_home} and {at_gateway} of 40");
         })
     });

@@ -9,7 +9,7 @@ use cobble_sim::{Failure, Setup, needs_rule};
 use futures::future::{join, join_all};
 
 use super::{Scene, calm, unversioned};
-use crate::staging::{missing_writes, without};
+use crate::staging::{missing_writes, set_round_trip, without};
 
 impl Scene<'_> {
     /// Leaves on one replica a plain DELETE of "k" that has failed, from a gateway whose clock is a minute ahead.
@@ -148,6 +148,8 @@ fn a_new_replica_that_has_pulled_nothing_yet_takes_no_plain_write() {
     needs_rule("learner_takes_the_fence", || {
         unversioned(calm(), async |s| {
             let old = s.w.replicas("");
+            // Were the two that stay nearer, they would be asked alone.
+            set_round_trip(s.w, s.far, old[2], 10);
             s.set(Versioning::Enabled).await;
             let first = s.put().await;
             s.w.wait(30).await;
