@@ -72,6 +72,7 @@ Older entries use words that the code has since dropped. [words.md](words.md) tr
 ## How we know
 
 - [simulator.md](simulator.md): the simulator, and what it found
+- [seeds.md](seeds.md): scenarios that passed only with some seeds, and five small bugs behind them
 - [outside-checks.md](outside-checks.md): the checks of the promises, and every defect that they found
 - [benchmark-history.md](benchmark-history.md): every published run before release 0.2, beside the first version and Garage
 - [release-0.2.md](release-0.2.md): the runs of that release, which is commit `a237037`

@@ -233,6 +233,9 @@ That repair yields on the line is the transport's work, and is tested in `crates
 | Scattered gaps are fetched hundreds of entries at a time | `scattered_gaps_are_one_fetch` | `gaps_that_are_scattered_through_a_partition_take_few_calls` |
 | A bucket without rules or parts costs no scans | `bucket_without_rules_is_not_scanned` | `a_bucket_without_rules_is_scanned_only_if_it_has_parts` |
 | A read is refused only when no replica has time | `third_disk_is_tried` | `a_read_succeeds_while_any_one_disk_has_time` |
+| Also if two refuse before the third has answered | `third_disk_is_tried_unheard` | `a_read_succeeds_although_two_disks_refuse_it_before_the_third_replica_has_answered` |
+| Replicas that fail every call are not called busy | `late_retry_is_no_overload` | `replicas_that_kept_failing_a_request_are_not_called_busy_because_its_last_retry_was_late` |
+| A slow disk that only makes third copies is avoided too | `third_copy_reports_a_slow_disk` | `a_slow_disk_that_only_makes_third_copies_is_steered_around` |
 | A small block does not wait for a slow local disk | `small_block_comes_from_the_sooner_site` | `a_small_block_comes_from_another_site_while_the_local_disk_is_slow` |
 | A lost body fails no read that others can serve | `read_goes_around_a_lost_body` | `a_body_that_nobody_else_has_is_read_around_and_given_up` |
 | No resolved watermark passes what a replica could not send | `damage_holds_resolved_watermarks` | `no_resolved_watermark_passes_an_entry_that_its_only_holders_cannot_send` |

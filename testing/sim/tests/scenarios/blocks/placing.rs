@@ -187,6 +187,27 @@ fn gateways_learn_to_steer_around_full_and_slow_disks() {
 }
 
 #[test]
+fn a_slow_disk_that_only_makes_third_copies_is_steered_around() {
+    needs_rule("third_copy_reports_a_slow_disk", || {
+        Setup { sites: 5, partitions: 64, ..Setup::default() }.run(async |w| {
+            let (gateway, slow) = (w.site(0)[0], w.site(4)[0]);
+            for other in w.nodes_except(&[gateway]) {
+                crate::staging::set_round_trip(w, gateway, other, if other == slow { 40 } else { 10 });
+            }
+            w.wait(30).await;
+            w.disk(slow).slow_down(500);
+            let for_the_slow_disk = async || {
+                let blocks = Draft::begin(w, gateway, "k").put(&noise(w, 40, SMALL)).await.unwrap();
+                blocks.iter().filter(|block| replicas(w, block).contains(&slow)).count()
+            };
+            assert!(for_the_slow_disk().await > 0);
+            w.wait(9).await;
+            assert_eq!(for_the_slow_disk().await, 0);
+        })
+    });
+}
+
+#[test]
 fn without_a_quorum_an_upload_is_refused_promptly_and_says_why() {
     Setup::default().run(async |w| {
         let gateway = w.site(0)[0];

@@ -19,6 +19,8 @@ impl Scene<'_> {
 
     /// The gateway of a request dies after its step, before it has written to the archive.
     async fn without_its_writes<F>(&self, request: impl FnOnce() -> F) {
+        // If the replicas differed, the first to be lost would be a write-back from before the step.
+        self.w.converge().await;
         let lost = self.w.net().lose(Calls::named("Store").from(self.far));
         let _request = request();
         lost.catches(1).await;

@@ -1,0 +1,47 @@
+# Scenarios that passed only with some seeds
+
+**The problem.** A scenario's seed draws its round trips, its layout and its disks' times. Nearly any change to the product draws them anew, so a scenario that
+passes only with some draws fails for somebody who has not touched it. Under fifteen other seeds, about seven of 485 failed each time. None failed by the judge's verdict.
+
+`COBBLE_SEED_SHIFT` adds a number to the seed of every simulated world, also in the tests of `peers`, `table` and `blocks`:
+
+```sh
+for shift in $(seq 1000 1000 30000); do
+  COBBLE_SEED_SHIFT=$shift cargo nextest run --release --ignore-rust-version --workspace --test scenarios NAME
+done
+```
+
+## Where the system was at fault
+
+None of these changes a format or adds a trip to a request that succeeded before.
+
+| Scenario | Cause | Fix |
+|---|---|---|
+| `a_read_succeeds_while_any_one_disk_has_time` | Two disks refused before the stamp of the third replica had arrived. The read tried again only with a replica that had answered, and so gave up | It tries the one that it had asked for a stamp. Where all three are busy, that refusal comes a trip later |
+| `a_request_ends_although_two_replicas_keep_failing_it…` | Time ran out while the last of many retries was a few milliseconds late, so the error said "overloaded" and named no site | A retry shows a busy replica only once it is a second late |
+| `gateways_learn_to_steer_around_full_and_slow_disks` | A node timed its disk only for blocks that a gateway sent it. One that was far from the gateway made only third copies, and called itself fit | A slow sync of a third copy's reference counts too |
+| `other_sites_leave_a_saturated_line…` | A saturated site answers late, which made it a suspect, and a suspect is sent a trial read every second | Not while it says that it is saturated |
+| The same | Calls that the own line's queue had refused were blamed on the other sites, which that queue made look away | While the own line is full, such a refusal is an overload |
+
+## Where the staging was
+
+No assertion or limit has changed.
+
+| Scenario | What some draws did | Staging now |
+|---|---|---|
+| `a_replica_that_has_restarted_still_knows…`, `a_fast_write_that_was_read_and_deleted_before_a_move…` | After a slow read the deletion was a fast write too, and fell into the traps meant for the writer | The traps name the writer |
+| The second of those, `a_learner_refuses_a_stalled_write…` | The planner gave the leaver's place to the idle fourth site, and not to the new node | Idle nodes leave the layout too |
+| `partitions_that_a_thief_has_moved_away…` | Partitions moved in several steps, and the first ones' moves ended before the last had begun | All move in one step |
+| `an_edit_is_not_outbid_for_ever…` | A round of watermarks takes 300 ms, so two prepares sometimes fitted into one | The gateway is 800 ms away, not 200 |
+| `other_sites_leave_a_saturated_line…` | Behind its queue the site was no nearer than the others, and so was spared without the rule | A third, faster line |
+| `blocks_that_come_through_a_far_site…` | The two sites had 7 partitions of 256 in common, so a sixth of the blocks had no candidate in both | The gateway's site has an average number in common with the home |
+| `more_than_a_quorum_can_take…` | See below | One site is far from the other two |
+| `a_new_replica_takes_no_write…`, `a_new_replica_that_has_pulled_nothing_yet…` | The two replicas that stay were the nearest, so the learner was not asked | The leaver is the nearest |
+| `the_version_that_an_accepted_loss_brings_back…` | The replica that was down was the one that sweeps that upload | Each is down in turn |
+| `a_gateway_that_was_paused_in_a_write…`, `of_racing_creators_exactly_one_wins_and…` | None of their many runs met the order that needs the rule | That order is staged as well |
+| `a_write_that_a_swap_overtakes…`, `a_swap_that_is_late_when_its_shard_freezes…`, four that use `without_its_writes` | A message to the furthest replica was still on its way | They wait for it |
+| `a_body_that_nobody_else_has…`, `a_stray_on_an_old_disk…` | The first fill after the start pulled a write that only one replica was to have | They wait for that fill |
+| `a_read_that_meets_a_fast_write_ends…` | Over short links the read used up its attempts before the writer was let go | The links are long |
+
+**A burst can waste most of what the disks take.** Each replica refuses on its own what does not fit its queue. When three gateways that are replicas send 3,000 writes each in the
+same instant, each queue may fill with different writes. In one draw of fifteen only 421 reached two replicas, and the rest were told to slow down. That is not mended.
