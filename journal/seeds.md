@@ -35,13 +35,27 @@ No assertion or limit has changed.
 | `an_edit_is_not_outbid_for_ever…` | A round of watermarks takes 300 ms, so two prepares sometimes fitted into one | The gateway is 800 ms away, not 200 |
 | `other_sites_leave_a_saturated_line…` | Behind its queue the site was no nearer than the others, and so was spared without the rule | A third, faster line |
 | `blocks_that_come_through_a_far_site…` | The two sites had 7 partitions of 256 in common, so a sixth of the blocks had no candidate in both | The gateway's site has an average number in common with the home |
-| `more_than_a_quorum_can_take…` | See below | One site is far from the other two |
+| `more_than_a_quorum_can_take…` | See below | The first trips of two gateways are held for 1.4 s |
 | `a_new_replica_takes_no_write…`, `a_new_replica_that_has_pulled_nothing_yet…` | The two replicas that stay were the nearest, so the learner was not asked | The leaver is the nearest |
 | `the_version_that_an_accepted_loss_brings_back…` | The replica that was down was the one that sweeps that upload | Each is down in turn |
 | `a_gateway_that_was_paused_in_a_write…`, `of_racing_creators_exactly_one_wins_and…` | None of their many runs met the order that needs the rule | That order is staged as well |
 | `a_write_that_a_swap_overtakes…`, `a_swap_that_is_late_when_its_shard_freezes…`, four that use `without_its_writes` | A message to the furthest replica was still on its way | They wait for it |
 | `a_body_that_nobody_else_has…`, `a_stray_on_an_old_disk…` | The first fill after the start pulled a write that only one replica was to have | They wait for that fill |
+| `a_slow_reader_does_not_bring_back_an_expiry…` | The replica's cleared watermark had no way left to rise, so it never looked at its marker | It lags at first |
 | `a_read_that_meets_a_fast_write_ends…` | Over short links the read used up its attempts before the writer was let go | The links are long |
 
 **A burst can waste most of what the disks take.** Each replica refuses on its own what does not fit its queue. When three gateways that are replicas send 3,000 writes each in the
 same instant, each queue may fill with different writes. In one draw of fifteen only 421 reached two replicas, and the rest were told to slow down. That is not mended.
+
+## Still open
+
+These failed in one or two of fifteen draws, and have not been traced or mended.
+
+| Scenario | How it fails |
+|---|---|
+| `a_bucket_moves_under_fifty_creations_a_second`, `of_racing_creators_exactly_one_wins_in_every_stage…` | A creation gets "the bucket moved to other shards". In the first it had waited 9 s |
+| `a_read_is_one_seek_and_overloaded_disks…` | A refusal takes 1.2 s |
+| `a_put_under_a_roomy_quota_makes_no_count…` | One node counts the bucket after twenty minutes |
+| `a_third_copy_comes_from_the_holder_whose_line_is_free`, `a_write_takes_a_slightly_longer_trip…` | A body goes another way |
+| `a_voter_whose_empty_disk_was_also_full…`, `a_gateway_that_missed_the_whole_move…`, `a_write_under_clocks_that_went_back…`, `an_upload_that_has_ended…`, `a_change_of_tags_that_finishes_an_expiry…`, `an_object_that_expires_while_a_site_is_away…`, `an_edit_is_read_although_the_nearest…` | They pass without their rules |
+| `the_write_back_of_a_tombstone_that_its_holder_has_purged…`, `a_read_finds_a_version_that_is_promoted…`, `a_listing_shows_once_a_version…` | They never come to their rules |

@@ -7,8 +7,8 @@ use cobble_sim::{Calls, Failure, Setup, World, needs_rule};
 use futures::future::join_all;
 
 use crate::staging::{
-    BULK_ENTRY_BYTES, SEVERAL_COLLECTIONS, collecting, missing_writes, outsider, set_round_trip, stop_anti_entropy,
-    unknown_to, write_in_bulk, write_only_to,
+    BULK_ENTRY_BYTES, SEVERAL_COLLECTIONS, collecting, missing_writes, outsider, stop_anti_entropy, unknown_to,
+    write_in_bulk, write_only_to,
 };
 
 const REPAIR_CALLS: [&str; 6] = ["Compare", "Summarise", "Fill", "Open", "Descend", "Fetch"];
@@ -267,14 +267,15 @@ fn a_partition_that_is_never_quiet_is_repaired_all_the_same() {
 fn more_than_a_quorum_can_take_is_told_to_slow_down_and_the_rest_succeeds() {
     Setup::default().run(async |w| {
         let nodes = w.nodes();
-        // Each replica takes what reaches it first. Where that is its own gateway's writes on all three, few are taken
-        // twice. So one site is far enough that the others' writes reach it before its own have made their first trip.
-        for (one, other, millis) in [(0, 1, 40), (0, 2, 300), (1, 2, 300)] {
-            set_round_trip(w, nodes[one], nodes[other], millis);
-        }
         nodes.iter().for_each(|&node| w.disk(node).slow_down(300));
         let puts = (0..9_000).map(|n| w.put(nodes[n % 3], &format!("k{n}")));
-        let outcomes = join_all(puts.collect::<Vec<_>>()).await;
+        // Each replica takes what reaches it first. If that is its own gateway's writes on all three, few are taken
+        // twice. So those of one gateway, which are too many already, come first everywhere.
+        let later = w.net().hold(Calls::named("Ask").from(nodes[1]).from(nodes[2]));
+        let puts: Vec<_> = puts.collect();
+        tokio::time::sleep(Duration::from_millis(1400)).await;
+        later.release();
+        let outcomes = join_all(puts).await;
         let refused: Vec<&Failure> = outcomes.iter().filter_map(|outcome| outcome.as_ref().err()).collect();
         assert!(!refused.is_empty() && outcomes.len() - refused.len() > 1000, "{} refused", refused.len());
         let other: Vec<_> =

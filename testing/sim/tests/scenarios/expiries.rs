@@ -435,7 +435,11 @@ fn an_old_object_can_be_edited_while_its_learners_hold_nothing() {
 fn a_slow_reader_does_not_bring_back_an_expiry_that_was_buried_and_lost() {
     needs_rule("burial_waits_for_its_proposal", || {
         with_old_object(async |w, edits, replicas @ [a, b, c], [x, y]| {
+            // A replica looks at its markers when its cleared watermark rises, so that must have some way left to go.
+            let lagging = [b, c].map(|node| crate::staging::stop_pulls(w, a, node));
+            w.wait(10).await;
             let apart = stop_anti_entropy(w);
+            drop(lagging);
             w.wait(SEVERAL_COLLECTIONS).await;
             let lost = w.net().lose(Calls::named("CommitEdit").to(b).to(c));
             edits.expire(x, "k").await.unwrap_err();
