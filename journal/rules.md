@@ -50,6 +50,7 @@ to take out, because the wrong way would be code that we do not have. The scenar
 | A listing merges tombstones before it drops them | `list_merges_tombstones` | `a_listing_hides_a_key_whose_deletion_one_replica_missed` |
 | It shows nothing past the lowest cut of any reply | `list_stops_at_lowest_cut` | `a_listing_skips_no_key_behind_tombstones_that_fill_one_replicas_page` |
 | It shows a common prefix only for a live key | `list_merges_tombstones` | `a_common_prefix_is_not_shown_for_a_deleted_key` |
+| And always, even if the key of the same name is deleted | `tombstone_is_no_common_prefix`, `prefix_outlasts_the_tombstone_of_its_name` | `every_listing_shows_a_folder_whose_own_key_is_deleted`, `every_listing_shows_every_folder_while_its_bucket_moves` |
 | A proposer that keeps losing goes before younger ones | `oldest_proposer_goes_first` | `six_gateways_that_change_one_register_without_a_pause_all_get_their_turns` |
 | A register keeps its promises | `promises_are_kept` | `a_claim_that_was_overtaken_between_its_two_trips_loses` |
 | A lookup finishes a half-made change before it returns it | `lookup_finishes_changes` | `a_half_made_change_that_one_lookup_saw_is_seen_by_all_later_ones` |

@@ -79,6 +79,11 @@ impl Listed {
         }
     }
 
+    /// Whether it is this common prefix. A deleted key that ends in the delimiter has the same name as its own.
+    fn is_prefix(&self, group: &[u8]) -> bool {
+        self.name() == group && (matches!(self, Self::Prefix(_)) || !rule("tombstone_is_no_common_prefix"))
+    }
+
     /// The first name that this item does not stand for.
     fn end(&self) -> Bytes {
         match self {
@@ -117,7 +122,13 @@ impl Table {
             for (shard, listing) in try_join_all(steps).await? {
                 let shown =
                     listing.items.into_iter().filter(|item| shows_tombstones || !matches!(item, Listed::Deleted(_)));
-                items.extend(shown.map(|item| (item.name().clone(), item)));
+                for item in shown {
+                    if !items.get(item.name()).is_some_and(|held| held.is_prefix(item.name()))
+                        || !rule("prefix_outlasts_the_tombstone_of_its_name")
+                    {
+                        items.insert(item.name().clone(), item);
+                    }
+                }
                 (seal, resolved) = (seal.max(listing.seal), resolved.max(listing.resolved));
                 passed_over += listing.passed_over;
                 match listing.next {
@@ -168,7 +179,7 @@ impl Table {
             }
             let is_tombstone = entry.as_ref().is_some_and(|entry| entry.content.is_none());
             match (entry.and_then(|entry| Some((entry.stamp, entry.content?.head))), range.group(&key.name)) {
-                (_, Some(group)) if items.last().is_some_and(|item| item.name() == group) => {}
+                (_, Some(group)) if items.last().is_some_and(|item| item.is_prefix(group)) => {}
                 (Some(_), Some(group)) => items.push(Listed::Prefix(key.name.slice(..group.len()))),
                 (Some((stamp, head)), None) => items.push(Listed::Entry { key, stamp, head }),
                 (None, _) => {

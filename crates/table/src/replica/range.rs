@@ -113,7 +113,8 @@ async fn doubt_what_is_late(replica: &Replica, prefix: &Key, range: &Range, page
             Err(at) => {
                 let stands_for_it = |row: &PageRow| {
                     let group = range.group(&name[1..]).map(|group| &group[range.prefix.len()..]);
-                    row.head.is_some() && group.is_some_and(|group| row.suffix.starts_with(group))
+                    ends_its_group(&name[1..], row.head.as_deref())
+                        && group.is_some_and(|group| row.suffix.starts_with(group))
                 };
                 if promised.is_late(None) && !page.rows[..at].last().is_some_and(stands_for_it) {
                     page.rows

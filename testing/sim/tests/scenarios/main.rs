@@ -16,6 +16,7 @@ mod entries;
 mod expiries;
 mod fast_writes;
 mod fast_writes_in_moves;
+mod folders;
 mod forced_deletions;
 mod forgetting;
 mod gossip;
