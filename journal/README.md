@@ -95,3 +95,4 @@ Each file tells how a bug showed, what caused it, how it was mended, what that c
 - [A request that its client had given up undid later writes](bug-02-given-up-requests.md)
 - [A request outlasted the key that had signed it](bug-14-rights-at-the-commit.md)
 - [bug-01-folders.md](bug-01-folders.md): a listing left out a folder whose own key had been deleted
+- [bug-06-null-version.md](bug-06-null-version.md): a listing of versions showed neither the old `null` version nor the new

@@ -1,12 +1,17 @@
 //! Listing versions: the heads, then the archive, and then the heads again.
 //!
 //! Invariant: a version that exists all through a listing is shown exactly once. One that has entered the archive since
-//! its head was read is shown from the head. One that has left it for the head is noticed by the second look.
+//! its head was read is shown from the head. One that has left it for the head is noticed by the second look. So
+//! is a null version that has left it because a new one replaced it: a page that covers its whole key shows one of the two.
 
 use std::collections::{BTreeMap, VecDeque};
 
 use cobble_cluster::Listed;
-use cobble_model::{Kind, mutation::reached, versions::Number};
+use cobble_model::{
+    Kind,
+    mutation::{reached, rule},
+    versions::Number,
+};
 
 use crate::{
     Bucket, Error, ListRequest, Objects, Page, Result, Summary, VersionId,
@@ -17,7 +22,7 @@ use crate::{
     versioning::History,
 };
 
-/// How often a page begins again because its very first key has had a version promoted.
+/// How often a page begins again because its very first key has had a version promoted, or an old null one replaced.
 const ATTEMPTS: usize = 8;
 
 #[derive(Clone, Copy, Debug)]
@@ -42,6 +47,22 @@ pub struct VersionPage {
 enum Item {
     Version(String, ListedVersion),
     Prefix(String),
+}
+
+/// A key whose archive has been listed.
+struct Walked {
+    /// As it was before that.
+    history: History,
+    /// Whether its null version was an old one, which the page does not show.
+    lacks_null: bool,
+}
+
+impl Walked {
+    /// Whether the page may lack a version that the key has had all along, given a `later` history.
+    fn is_outdated_by(&self, later: &History) -> bool {
+        let is_replaced = self.lacks_null && later.null.is_some() && rule("listing_follows_the_null_version");
+        self.history.may_have_promoted(later) || (is_replaced && later.null != self.history.null)
+    }
 }
 
 /// A walk over the archive, which is begun only where a head has a history.
@@ -123,7 +144,7 @@ impl Objects {
         self.confirm(bucket, heads.step, Shows::an_object_if(!listed.is_empty())).await?;
 
         let mut archive = Archive { bucket, scan: scan(ARCHIVED), fetched: VecDeque::new() };
-        let (mut items, mut histories, mut looked_at) = (Vec::new(), BTreeMap::new(), 0);
+        let (mut items, mut walked, mut looked_at) = (Vec::new(), BTreeMap::new(), 0);
         for item in listed {
             if items.len() >= wanted {
                 break;
@@ -147,14 +168,17 @@ impl Objects {
             }
             if history.current != Number::default() {
                 let below = marker.map_or(history.current, |marker| marker.min(history.current));
+                let start = items.len();
                 archive.add(&key, (&history, below), &mut items, wanted).await?;
-                histories.insert(key, history);
+                let is_null = |item: &Item| matches!(item, Item::Version(_, it) if Some(it.number) == history.null);
+                let lacks_null = history.null.is_some_and(|null| null < below) && !items[start..].iter().any(is_null);
+                walked.insert(key, Walked { history, lacks_null });
             }
         }
 
         let mut has_more = items.len() > request.limit;
         items.truncate(request.limit);
-        if let Some(key) = first_promoted(second_look, looked_at, &histories).await? {
+        if let Some(key) = first_outdated(second_look, looked_at, &walked).await? {
             reached("version_listing_met_a_promotion");
             items.retain(|(Item::Version(name, _) | Item::Prefix(name))| *name < key);
             if items.is_empty() && request.limit > 0 {
@@ -166,19 +190,19 @@ impl Objects {
     }
 }
 
-/// The first of the keys whose archive may have lost a version to its head, since they had these histories.
-async fn first_promoted(
+/// The first of these keys whose archive may have lost a version to its head.
+async fn first_outdated(
     mut heads: Scan<'_>,
     count: usize,
-    histories: &BTreeMap<String, History>,
+    walked: &BTreeMap<String, Walked>,
 ) -> Result<Option<String>> {
-    let Some(last) = histories.keys().next_back() else { return Ok(None) };
+    let Some(last) = walked.keys().next_back() else { return Ok(None) };
     loop {
         let listed = heads.take(count).await?;
         for item in &listed {
             let key = names::parse_object(item.name())?;
-            if let (Listed::Entry { head, .. }, Some(history)) = (item, histories.get(&key))
-                && Head::decode(head)?.history.is_some_and(|later| history.may_have_promoted(&later))
+            if let (Listed::Entry { head, .. }, Some(walked)) = (item, walked.get(&key))
+                && Head::decode(head)?.history.is_some_and(|later| walked.is_outdated_by(&later))
             {
                 return Ok(Some(key));
             } else if key >= *last {

@@ -2,7 +2,7 @@
 
 use cobble_judge::{
     History, Kind, Version,
-    VersionAction::{self, Current, Deleted, FailedToDelete, FailedToMake, Listed, Made, Read},
+    VersionAction::{self, Current, Deleted, FailedToDelete, FailedToMake, Listed, ListedInPages, Made, Read},
     VersionOp,
 };
 
@@ -81,4 +81,22 @@ fn a_request_makes_one_version_and_listings_keep_their_order() {
 fn a_null_version_takes_the_place_of_the_last() {
     let (first, second) = (version("null", 3), version("null", 4));
     assert_eq!(judged([Made(first.clone()), Made(second), Read("null".into(), Some(first))]), Some(Kind::StaleRead));
+}
+
+#[test]
+fn a_listing_may_lack_the_null_version_only_if_it_was_replaced_between_two_pages() {
+    let (old, new) = (version("null", 3), version("null", 4));
+    // The old one is replaced from time 10 to 20.
+    let is_clean = |start, action| {
+        let mut history = History::default();
+        for (start, end, action) in
+            [(0, 1, Made(old.clone())), (2, 3, Made(a())), (10, 20, Made(new.clone())), (start, start + 2, action)]
+        {
+            history.record_version("k", VersionOp { client: 0, start, end, action });
+        }
+        history.check().is_clean()
+    };
+    assert!(is_clean(15, Listed(vec![a(), old.clone()])) && is_clean(15, Listed(vec![new.clone(), a()])));
+    assert!(!is_clean(15, Listed(vec![a()])) && !is_clean(15, Listed(vec![new.clone(), a(), old.clone()])));
+    assert_eq!([5, 15, 25].map(|start| is_clean(start, ListedInPages(vec![a()]))), [false, true, false]);
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use cobble_objects::VersionId;
+use cobble_objects::{VersionId, Versioning};
 use cobble_sim::{Calls, fake::Trap, needs_rule};
 
 use super::{Scene, calm, scene, scene_in};
@@ -167,6 +167,31 @@ fn a_listing_shows_once_a_version_that_is_promoted_or_archived_between_its_trips
             })
         };
         if promotes { needs_rule("reader_follows_a_promotion", scenario) } else { scenario() }
+    }
+}
+
+/// It is the judge that objects.
+#[test]
+fn a_listing_shows_a_null_version_that_is_replaced_between_its_trips() {
+    for keys in [&["k"][..], &["before", "k"]] {
+        needs_rule("listing_follows_the_null_version", || {
+            scene_in(calm(), async |s| {
+                for setting in [Versioning::Suspended, Versioning::Enabled] {
+                    s.set(setting).await;
+                    for key in keys {
+                        s.w.put_version(s.near, &s.bucket, key).await.unwrap();
+                    }
+                }
+                let bucket = s.set(Versioning::Suspended).await;
+                s.w.wait(5).await;
+                let held = s.w.net().hold(Calls::named("Range").from(s.far).replies());
+                let listing = s.w.list_versions(s.far, &bucket, (keys, 10));
+                held.catches(3).await;
+                assert_eq!(s.put().await, VersionId::Null);
+                held.release();
+                listing.await.unwrap();
+            })
+        });
     }
 }
 
