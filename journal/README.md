@@ -96,3 +96,4 @@ Each file tells how a bug showed, what caused it, how it was mended, what that c
 - [A request outlasted the key that had signed it](bug-14-rights-at-the-commit.md)
 - [bug-01-folders.md](bug-01-folders.md): a listing left out a folder whose own key had been deleted
 - [bug-06-null-version.md](bug-06-null-version.md): a listing of versions showed neither the old `null` version nor the new
+- [bug-05-removed-rule.md](bug-05-removed-rule.md): a lifecycle rule went on deleting after its removal

@@ -339,6 +339,7 @@ The scenarios are in `versions/`. The model is `versions.rs` in `testing/proofs`
 | Wrong clocks end no version early | `version_is_dated_by_the_later_time` | `a_version_that_is_made_while_most_clocks_are_behind_ends_nothing_early` |
 | One key holds up no other's expiry | `expiry_passes_over_a_key` | `rules_free_full_disks_although_those_take_no_marker` |
 | Lifecycle rules spare what was restored | `expiry_spares_a_restored_version` | `a_version_that_is_restored_after_the_rules_were_applied_to_it_stays` |
+| A rule deletes nothing once its removal is acknowledged | `deletion_needs_a_lease_on_its_rule`, `change_of_rules_outlasts_their_leases` | `a_rule_deletes_nothing_once_its_removal_or_change_is_acknowledged`, `nor_at_a_node_that_was_frozen_at_any_point_of_its_pass` |
 
 ## Upgrades
 

@@ -4,13 +4,15 @@
 //! Each bucket is tidied once a day, in an hour that its id picks, by its **steward**: the first reachable replica of
 //! its first shard. Two nodes may both think that they are the steward, which only wastes work. An expiry is an
 //! edit of the version that was examined, so it removes no other. One that is not made is tried again the next day.
+//! Whatever a rule deletes, it deletes under a [lease](crate::rule_lease).
 //! A bucket without rules is not scanned unless a partition's housekeeper, in its own hour, finds parts of it on its disk.
 //! When most clocks have jumped, ages are judged by the earlier of the two times.
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use cobble_model::{Date, Kind, PartitionId, mutation::rule};
-use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
+use futures::future::try_join_all;
+use parking_lot::Mutex;
 
 use crate::{
     Bucket, MultipartId, Object, Objects, Result, Summary,
@@ -20,9 +22,6 @@ use crate::{
 
 /// Several times an hour, so that no bucket's hour is slept through.
 const WAKE_EVERY: Duration = Duration::from_secs(20 * 60);
-
-/// Few, to leave the links to members.
-const EXPIRIES_AT_ONCE: usize = 16;
 
 /// Passes that members can set off at once on one node, by changing their rules.
 pub(crate) const PROMPT_PASSES: usize = 4;
@@ -115,18 +114,18 @@ impl Objects {
     async fn expire_under(&self, bucket: &Bucket, prefix: &str, now: Date) -> Result<()> {
         let mut scan = self.scan_bucket(bucket, Kind::OBJECT, prefix.as_bytes());
         while let Some(rows) = scan.page().await? {
-            // The rules are read after the rows, so a rule that was removed never touches what was stored since.
-            let bucket = &self.current(bucket).await?;
-            if bucket.fence.is_some() {
+            let expire = |bucket: Arc<Bucket>, row| async move { self.expire_if_due(&bucket, row, now).await };
+            if self.apply_rules(bucket, &rows, expire).await?.fence.is_some() {
                 break;
             }
-            let expire = |row| self.expire_if_due(bucket, row, now);
-            stream::iter(rows).map(Ok).try_for_each_concurrent(EXPIRIES_AT_ONCE, expire).await?;
         }
         Ok(())
     }
 
-    async fn expire_if_due(&self, bucket: &Bucket, row: Row, now: Date) -> Result<()> {
+    async fn expire_if_due(&self, bucket: &Bucket, row: &Row, now: Date) -> Result<()> {
+        if bucket.fence.is_some() {
+            return Ok(());
+        }
         let (key, summary) = (names::parse_object(&row.key.name)?, Summary::decode(&row.head, row.stamp)?);
         let is_due = |tags: &[_]| bucket.settings.expiry(&key, &summary, tags).is_some_and(|(time, _)| time <= now);
         let mut due = is_due(&[]);
@@ -166,19 +165,25 @@ impl Objects {
         }
         let mut scan = self.scan_bucket(bucket, MULTIPART, b"");
         while let Some(rows) = scan.page().await? {
-            for row in rows {
-                let (key, id) = names::parse_multipart(&row.key.name)?;
-                if bucket.settings.abandonment(&key, id.initiated()).is_some_and(|(time, _)| time <= now) {
-                    self.write_entry(bucket, &row.key, None).await?;
-                } else {
-                    orphans.remove(&id);
-                }
-            }
+            let orphans = &Mutex::new(&mut orphans);
+            let abandon = |bucket: Arc<Bucket>, row| async move {
+                self.abandon_if_due(&bucket, row, now).await.map(|kept| _ = kept.map(|id| orphans.lock().remove(&id)))
+            };
+            self.apply_rules(bucket, &rows, abandon).await?;
         }
         for id in orphans {
             self.remove_parts(bucket, id).await?;
         }
         Ok(())
+    }
+
+    /// Returns the upload's id if it goes on.
+    async fn abandon_if_due(&self, bucket: &Bucket, row: &Row, now: Date) -> Result<Option<MultipartId>> {
+        let (key, id) = names::parse_multipart(&row.key.name)?;
+        if bucket.settings.abandonment(&key, id.initiated()).is_none_or(|(time, _)| time > now) {
+            return Ok(Some(id));
+        }
+        self.write_entry(bucket, &row.key, None).await.map(|_| None)
     }
 
     async fn uploads_with_parts(&self, bucket: &Bucket) -> Result<BTreeSet<MultipartId>> {

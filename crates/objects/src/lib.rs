@@ -39,6 +39,7 @@ mod part;
 mod quota;
 mod reading;
 mod record;
+mod rule_lease;
 mod scan;
 mod shards;
 mod suspension;

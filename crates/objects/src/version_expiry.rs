@@ -4,7 +4,7 @@
 //! Invariant: a listing only suggests what is due. Each rule is judged again on the head that its step replaces, so a
 //! version that a member has restored or retagged meanwhile stays.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, sync::Arc};
 
 use cobble_cluster::Error::{DiskFull, MissingBlock};
 use cobble_model::{Date, Kind, mutation::rule, versions::Number};
@@ -23,7 +23,7 @@ const KEYS_AT_ONCE: usize = 16;
 type Rank = (u32, Date);
 
 /// What one page shows of a key.
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct Versions {
     /// With whether it is the key's only version.
     current: Option<(ListedVersion, bool)>,
@@ -61,12 +61,11 @@ impl Objects {
                     }
                 }
             }
-            // The rules are read after the rows, so a rule that was removed never touches what was stored since.
-            let bucket = &self.current(bucket).await?;
-            let expire = |(key, versions): (String, Versions)| async move {
-                pass_over_one_key(self.expire_versions_of(bucket, &key, versions, now).await)
+            let expire = |bucket: Arc<Bucket>, item: &(String, Versions)| {
+                let (key, versions) = item.clone();
+                async move { pass_over_one_key(self.expire_versions_of(&bucket, &key, versions, now).await) }
             };
-            stream::iter(keys).map(Ok).try_for_each_concurrent(KEYS_AT_ONCE, expire).await?;
+            self.apply_rules(bucket, &Vec::from_iter(keys), expire).await?;
             let Some(next) = page.next else { return Ok(()) };
             (request.after, after_version) = (next, next_version);
         }

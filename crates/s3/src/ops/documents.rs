@@ -1,10 +1,8 @@
 //! A bucket's documents: CORS rules, lifecycle rules, policy, public access block, tags and website. Each is checked
 //! when it is put, and kept in the bucket's record in the form in which it is read back.
 
-use std::sync::Arc;
-
 use bytes::Bytes;
-use cobble_objects::{Acl, Bucket, Document, Format};
+use cobble_objects::{Acl, Bucket, BucketSettings, Document, Format};
 use hyper::StatusCode;
 use s3s::dto::*;
 
@@ -56,7 +54,7 @@ async fn change(
     document: Document,
     text: Option<Bytes>,
     lifecycle: Lifecycle,
-) -> Result<Arc<Bucket>> {
+) -> Result<()> {
     let action = match (document, &text) {
         (Document::Policy, None) => "s3:DeleteBucketPolicy",
         (Document::Website, None) => "s3:DeleteBucketWebsite",
@@ -68,14 +66,17 @@ async fn change(
     if let Some(text) = &text {
         check_fit(call, &bucket, document, text)?;
     }
-    let configured = call.objects().configure_within_limits(&bucket, |settings| {
+    let edit = |settings: &mut BucketSettings| {
         settings.documents.remove(&document);
         settings.documents.extend(text.clone().map(|text| (document, text)));
         if document == Document::Lifecycle {
             Lifecycle { rules: settings.lifecycle, version_rules: settings.version_rules } = lifecycle.clone();
         }
-    });
-    Ok(configured.await?)
+    };
+    Ok(match document {
+        Document::Lifecycle => call.objects().configure_lifecycle(&bucket, edit).await,
+        _ => call.objects().configure_within_limits(&bucket, edit).await.map(drop),
+    }?)
 }
 
 /// Refuses a document that this bucket or this cluster cannot take.
@@ -126,8 +127,7 @@ pub(crate) async fn put_bucket_lifecycle_configuration(
     if !rules.version_rules.is_empty() {
         call.objects().require_format(Format::ACCOUNTS_AND_VERSIONS)?;
     }
-    let bucket = change(call, &input.bucket, Document::Lifecycle, Some(to_xml(&configuration)?), rules).await?;
-    call.objects().tidy_soon(bucket);
+    change(call, &input.bucket, Document::Lifecycle, Some(to_xml(&configuration)?), rules).await?;
     reply(PutBucketLifecycleConfigurationOutput::default())
 }
 

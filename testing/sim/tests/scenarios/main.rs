@@ -31,6 +31,7 @@ mod moving_blocks;
 mod nonsense;
 mod quotas;
 mod registers;
+mod removed_rules;
 mod replacement;
 mod room;
 mod shard_moves;

@@ -1,0 +1,25 @@
+# A lifecycle rule went on deleting after its removal
+
+**How it showed.** A member sees a wrong rule take their photos, and removes it. That got 204, and the rest of the page in hand, up to 1,024 objects, was deleted all the same.
+A node that was frozen finished its page whenever it thawed.
+
+**The cause.** A pass read the rules once for each page, and for uploads once in all.
+
+**The fix** (`objects/src/rule_lease.rs`). A quorum's reading of the rules is a lease of 3 s, from when the reading began. A pass renews it every second. If it finds other rules it begins nothing more,
+and lets what is under way end. When the lease runs out, all its work is dropped before it can take another step, and with it the calls that the transport is still sending. What is left of the page is then judged by a new
+reading. A change of the rules waits 3 s before it is acknowledged, unless it gives the bucket its first. Objects, versions, markers and uploads all go this way.
+
+| Option | Why not |
+|---|---|
+| Look at the gossip map before each deletion | A node that thaws acts before it hears. And a deletion takes three to seven trips after that look |
+| Drop the work as soon as the change is heard | It leaves half-made deletions behind with no fault at all |
+| Have replicas check the rules | They would have to be told in every shard, and each kind of write would need a new call |
+
+**The cost.** Changing or removing rules takes 3 s more. A pass that is deleting reads the bucket's register once a second. A node that needs over 1.5 s for that deletes
+little or nothing, and gives its pass up after five leases without progress. No format changed. A node of 0.2 takes no leases.
+
+**What is left.** A deletion that was sent under the lease, and is held up on its way or has reached only one replica, may show later, as any write may whose gateway failed. That
+is at most 16 keys for each pass. The clock of a suspended machine stands still, and so does its lease.
+
+**Tests.** The scenarios in `removed_rules.rs` remove or change a rule in mid-pass, for each kind of deletion, and with the node frozen at eight points of it. On real
+nodes: `test_a_lifecycle_rule_deletes_nothing_more_once_it_is_removed`.

@@ -1,0 +1,171 @@
+//! A lifecycle rule is removed or changed in the middle of a pass, and deletes nothing after that is acknowledged.
+
+use std::{sync::Arc, time::Duration};
+
+use cobble_model::NodeId;
+use cobble_objects::{Attributes, Bucket, DAY, Expiry, ListRequest, Rule, VersionRule, Versioning};
+use cobble_sim::{Setup, World, needs_rule};
+use futures::future::join_all;
+use tokio::time::sleep;
+
+const TRIP: Duration = Duration::from_millis(300);
+const KEYS: usize = 300;
+
+/// What the rule deletes.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Doomed {
+    Objects,
+    Uploads,
+    CurrentVersions,
+    OldVersions,
+    Markers,
+}
+
+const ALL: [Doomed; 5] =
+    [Doomed::Objects, Doomed::Uploads, Doomed::CurrentVersions, Doomed::OldVersions, Doomed::Markers];
+
+impl Doomed {
+    fn rules(self, prefix: &str) -> (Vec<Rule>, Vec<VersionRule>) {
+        let filter = Rule { prefix: prefix.into(), ..Rule::default() };
+        match self {
+            Self::Objects | Self::CurrentVersions => {
+                (vec![Rule { expiry: Some(Expiry::AfterDays(1)), ..filter }], vec![])
+            }
+            Self::Uploads => (vec![Rule { abort_after_days: Some(1), ..filter }], vec![]),
+            Self::OldVersions => (vec![], vec![VersionRule { filter, keep_days: Some(1), ..VersionRule::default() }]),
+            Self::Markers => {
+                (vec![], vec![VersionRule { filter, removes_lone_markers: true, ..VersionRule::default() }])
+            }
+        }
+    }
+}
+
+/// The member's node is a replica, and the one that makes the pass is not.
+struct Scene<'a> {
+    w: &'a World,
+    bucket: Arc<Bucket>,
+    doomed: Doomed,
+    member: NodeId,
+    tidier: NodeId,
+}
+
+impl Scene<'_> {
+    async fn store(&self, key: String) {
+        let (gateway, bucket) = (self.w.objects(self.member), &self.bucket);
+        match self.doomed {
+            Doomed::Uploads => {
+                _ = gateway.begin_multipart(bucket, &key, None, None, &Attributes::default()).await.unwrap()
+            }
+            Doomed::Markers => gateway.delete(bucket, &key).await.unwrap(),
+            _ => {
+                for _ in 0..if self.doomed == Doomed::OldVersions { 2 } else { 1 } {
+                    gateway.put(bucket, &key, "body".into()).await.unwrap();
+                }
+            }
+        }
+    }
+
+    /// How many of the doomed are still there.
+    async fn left(&self) -> usize {
+        let (gateway, bucket) = (self.w.objects(self.member), &self.bucket);
+        let request = ListRequest { limit: 1000, ..ListRequest::default() };
+        match self.doomed {
+            Doomed::Uploads => gateway.list_multiparts(bucket, request, None).await.unwrap().items.len(),
+            Doomed::Objects | Doomed::CurrentVersions => gateway.list(bucket, request).await.unwrap().items.len(),
+            Doomed::Markers => gateway.list_versions(bucket, request, None).await.unwrap().page.items.len(),
+            Doomed::OldVersions => gateway.list_versions(bucket, request, None).await.unwrap().page.items.len() - KEYS,
+        }
+    }
+
+    /// As a member does.
+    async fn change_rules(&self, rules: (Vec<Rule>, Vec<VersionRule>)) {
+        let bucket = self.bucket.clone();
+        let change = self.w.as_member(self.member, |it| async move {
+            it.configure_lifecycle(&bucket, |it| (it.lifecycle, it.version_rules) = rules.clone()).await
+        });
+        change.await.unwrap();
+    }
+
+    /// What is left now is left for good, whatever `then` sets going again.
+    async fn nothing_more_goes(&self, then: impl AsyncFnOnce()) {
+        let left = self.left().await;
+        assert!(left > 0, "the pass over {:?} had ended", self.doomed);
+        then().await;
+        self.w.wait(60).await;
+        assert_eq!(self.left().await, left, "{:?}", self.doomed);
+    }
+}
+
+/// The scenario begins once the pass has deleted something.
+fn in_mid_pass(doomed: Doomed, scenario: impl AsyncFnOnce(&Scene)) {
+    Setup { sites: 4, partitions: 1, ..Setup::default() }.run(async |w| {
+        let (member, tidier) = (w.replicas("")[0], w.nodes_except(&w.replicas(""))[0]);
+        for (a, b) in w.nodes().into_iter().flat_map(|a| w.nodes_except(&[a]).into_iter().map(move |b| (a, b))) {
+            w.net().set_round_trip(
+                &w.site_of(a),
+                &w.site_of(b),
+                if a == tidier || b == tidier { TRIP } else { TRIP / 30 },
+            );
+        }
+        w.wait(60).await;
+        let mut bucket = w.create_bucket(member, "photos").await.unwrap();
+        if !matches!(doomed, Doomed::Objects | Doomed::Uploads) {
+            bucket = w.set_versioning(member, &bucket, Versioning::Enabled).await.unwrap();
+        }
+        let s = Scene { w, bucket: bucket.clone(), doomed, member, tidier };
+        join_all((0..KEYS).map(|number| s.store(format!("{number:03}")))).await;
+        w.objects(member).configure(&bucket, |it| (it.lifecycle, it.version_rules) = doomed.rules("")).await.unwrap();
+        let _pass = w.as_member(tidier, |it| async move { it.tidy(&bucket, it.now() + 3 * DAY).await });
+        w.until("the pass has begun", async || s.left().await < KEYS).await;
+        scenario(&s).await;
+    });
+}
+
+#[test]
+fn a_rule_deletes_nothing_once_its_removal_or_change_is_acknowledged() {
+    for rule in ["deletion_needs_a_lease_on_its_rule", "change_of_rules_outlasts_their_leases"] {
+        needs_rule(rule, || {
+            for doomed in ALL {
+                for new in [Default::default(), doomed.rules("other/")] {
+                    in_mid_pass(doomed, async |s| {
+                        s.change_rules(new).await;
+                        s.nothing_more_goes(async || ()).await;
+                    });
+                }
+            }
+        });
+    }
+}
+
+#[test]
+fn nor_at_a_node_that_was_frozen_at_any_point_of_its_pass() {
+    for doomed in ALL {
+        needs_rule("deletion_needs_a_lease_on_its_rule", || {
+            for half_trips in 0..8 {
+                in_mid_pass(doomed, async |s| {
+                    sleep(TRIP / 2 * half_trips).await;
+                    s.w.pause(s.tidier);
+                    s.change_rules(Default::default()).await;
+                    s.nothing_more_goes(async || s.w.resume(s.tidier)).await;
+                });
+            }
+        });
+    }
+}
+
+#[test]
+fn a_pass_that_was_frozen_goes_on_by_rules_that_still_apply() {
+    for doomed in ALL {
+        in_mid_pass(doomed, async |s| {
+            s.w.pause(s.tidier);
+            let (mut rules, version_rules) = doomed.rules("");
+            rules.push(Rule { id: "another".into(), ..Rule::default() });
+            let configure = s.w.objects(s.member);
+            let rules = (rules, version_rules);
+            configure.configure(&s.bucket, |it| (it.lifecycle, it.version_rules) = rules.clone()).await.unwrap();
+            s.w.wait(5).await;
+            s.w.resume(s.tidier);
+            s.w.until("the pass has ended", async || s.left().await == 0).await;
+        });
+    }
+}
