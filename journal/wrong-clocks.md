@@ -79,7 +79,7 @@ or a day ahead, which left all clocks wrong. The code before failed both, with t
 | A request signed in its header | either time: it must be dated within 15 minutes of one |
 | A presigned URL of version 4 | the steady time, or the median if that is later |
 | The end of an access key, an invitation, a form or a URL of version 2 | the later time, so that nothing expired works again |
-| The date of a version or an unfinished upload, from which lifecycle rules count | the later time |
+| The date of an object, a version or an unfinished upload, from which lifecycle rules count | the later time, and [of two sites that differ the later one's](bug-09-back-dating.md) |
 | Expiring objects and aborting uploads | the earlier time, and never one that only half of the reachable clocks have passed |
 
 No cluster without an outside clock can do better than this in the following cases. Wrong clocks are believed once the day is over, or if

@@ -60,6 +60,8 @@ def test_one_clock_that_is_behind_does_not_make_new_objects_expire(new_cluster, 
     need(eventually(lambda: lyon.s3("PUT", "/photos/probe", b"x").status == 200, 30), "uploads with two sites")
     backup = lyon.store("backup", 1, 100)
     date = re.search(r"<LastModified>(.*?)<", lyon.s3("GET", "/photos?list-type=2&prefix=backup").body.decode())[1]
+    age = botocore.auth.get_current_datetime() - datetime.datetime.fromisoformat(date).replace(tzinfo=None)
+    assert abs(age) < datetime.timedelta(hours=1), f"it is dated {date}, and so {age} old"
 
     machines[1].shift_clock(3 * DAY)
     porto.start()

@@ -2,10 +2,7 @@
 
 use std::sync::Arc;
 
-use crate::{
-    Attributes, Bucket, Condition, Object, Objects, Result, Summary, Usage,
-    object::{Data, Head},
-};
+use crate::{Attributes, Bucket, Condition, Object, Objects, Result, Summary, Usage, object::Data};
 
 impl Objects {
     /// Stores `source` again under `key`, with other attributes. No block moves.
@@ -19,7 +16,7 @@ impl Objects {
     ) -> Result<Summary> {
         self.note_request(bucket);
         let Summary { size, etag, .. } = source.summary;
-        let (key, head) = (bucket.object_key(key), Head::new(size, etag, attributes));
+        let (key, head) = (bucket.object_key(key), self.new_head(size, etag, attributes).await?);
         let mut room = self.reserve(bucket, Usage::of_entry(&key, size, head.metadata)).await?;
         let replaced = match &source.data {
             Data::Inline(_) => {

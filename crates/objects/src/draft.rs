@@ -129,7 +129,7 @@ impl Draft {
 
     /// Makes the body the key's newest version.
     pub async fn commit(mut self, etag: Etag, attributes: &Attributes) -> Result<Summary> {
-        let head = Head::new(self.size, etag, attributes);
+        let head = self.objects.new_head(self.size, etag, attributes).await?;
         self.room.cover(Usage::of_entry(&self.key, head.size, head.metadata)).await?;
         let replaced = if self.size <= INLINE_LIMIT as u64 {
             let content = Data::Inline(mem::take(&mut self.buffer).into()).content(

@@ -13,7 +13,7 @@ use crate::{
     Segment, Summary, Usage,
     deletion::Shows,
     names::{self, AFTER_ALL_TEXT, MULTIPART, PART},
-    object::{Data, Head, Manifest},
+    object::{Data, Manifest},
     part::{BLOCKS, Counted, MultipartId, PARTS_AT_ONCE, Part, head_of_part},
     scan::Scan,
     table,
@@ -92,7 +92,7 @@ impl Objects {
         attributes: &Attributes,
     ) -> Result<MultipartId> {
         let id =
-            MultipartId(Stamp { time: self.times().await?.later().micros(), writer: self.cluster.random() }.into());
+            MultipartId(Stamp { time: self.times().await?.latest().micros(), writer: self.cluster.random() }.into());
         let (key, metadata) = (bucket.multipart_key(key, id), encoded_len(attributes));
         let mut room = self.reserve(bucket, Usage::of_entry(&key, 0, metadata)).await?;
         let head = UPLOAD_HEAD.encode(&Counted { size: 0, metadata, head: UploadSummary { id, initiator, checksum } });
@@ -167,7 +167,7 @@ impl Objects {
         let key = upload.bucket.object_key(&upload.key);
         let references = self.cluster.begin_upload(key, upload.bucket.salt());
         let segments: Vec<_> = parts.iter().map(|part| part.segment.clone()).collect();
-        let head = Head::new(segments.iter().map(|segment| segment.size).sum(), etag, &upload.attributes);
+        let head = self.new_head(segments.iter().map(|segment| segment.size).sum(), etag, &upload.attributes).await?;
 
         let load = |part: Part| async move { self.load(&part.blocks.ok_or(Error::NoSuchUpload)?).await };
         let blocks: Vec<_> = stream::iter(parts).map(load).buffered(PARTS_AT_ONCE).try_concat().await?;

@@ -204,6 +204,12 @@ impl Object {
 }
 
 impl Objects {
+    /// The head of an object that is about to be stored. While the clocks are in doubt its stamp may lie in the past, so
+    /// it carries its own date.
+    pub(crate) async fn new_head(&self, size: u64, etag: Etag, attributes: &Attributes) -> Result<Head> {
+        Ok(Head { modified: self.times().await?.date_beside_stamp(), ..Head::new(size, etag, attributes) })
+    }
+
     /// `None` also if the current version is a delete marker.
     pub async fn get(&self, bucket: &Bucket, key: &str) -> Result<Option<Object>> {
         Ok(self.get_current(bucket, key).await?.filter(|object| !object.summary.is_marker))

@@ -99,7 +99,8 @@ impl Objects {
         let attempt = |seen| async move {
             check(&seen)?;
             // Lifecycle rules count from this date, so it must not follow clocks that have jumped back.
-            let now = if rule("version_is_dated_by_the_later_time") { self.times().await?.later() } else { self.now() };
+            let now =
+                if rule("version_is_dated_by_the_later_time") { self.times().await?.latest() } else { self.now() };
             let new = Version { head: Head { modified: Some(now), ..new.head.clone() }, body: new.body.clone() };
             if seen.bucket.versioning().is_none() && seen.history().is_none_or(|it| *it == History::unversioned()) {
                 // The fence is up, but the attempt to enable versioning has not ended, or has failed.

@@ -40,6 +40,10 @@ pub struct Times {
     pub steady: Date,
     /// The latest time that more than half of the reachable clocks have passed.
     passed: Date,
+    /// The latest time that at least half of the reachable sites say has come.
+    reached: Date,
+    /// Whether there is a steady time. Otherwise `steady` is only the median.
+    is_steady: bool,
 }
 
 impl Times {
@@ -56,6 +60,26 @@ impl Times {
     /// The time by which to refuse a URL or a key that has run out.
     pub fn later(self) -> Date {
         self.median.max(self.steady)
+    }
+
+    /// The date of what is stored now. Lifecycle rules count from it, so of two clocks it takes the one that is ahead.
+    pub fn latest(self) -> Date {
+        self.later().max(if rule("date_heeds_the_later_clock") { self.reached } else { Date::UNIX_EPOCH })
+    }
+
+    /// No write that this node stamps from now on lies before this time, whatever another node's clock says.
+    pub fn least_stamp(self) -> Date {
+        if self.is_steady && rule("stamp_heeds_the_steady_time") {
+            self.earlier() - AGREEMENT
+        } else {
+            Date::UNIX_EPOCH
+        }
+    }
+
+    /// The date that a new object must carry, unless its stamp is sure to be as good.
+    pub fn date_beside_stamp(self) -> Option<Date> {
+        let is_as_good = self.is_steady && self.latest().since(self.earlier()) < AGREEMENT;
+        (!is_as_good && rule("doubtful_stamp_is_no_date")).then(|| self.latest())
     }
 }
 
@@ -117,6 +141,8 @@ struct ClockState {
     reading: ClockReading,
     /// How far the median is ahead of the lower one of two middle clocks.
     disputed: Duration,
+    /// How far the median is behind the upper middle one of the sites' steady times, or without any, of their clocks.
+    lag: Duration,
     /// In microseconds: a jump that has lost its majority only because a site went away. It may have been a correction,
     /// so [`Times`] still show it. Stamps do not follow it, since nobody can correct an absent clock.
     orphaned_jump: i64,
@@ -134,6 +160,7 @@ impl ClusterClock {
             first_answer: None,
             reading: ClockReading::new(Clocks { wall: own, steady: None }),
             disputed: Duration::ZERO,
+            lag: Duration::ZERO,
             orphaned_jump: 0,
             has_jumped: false,
             is_agreed: false,
@@ -185,6 +212,8 @@ impl ClusterClock {
 
         state.reading = ClockReading::new(Clocks { wall: median, steady });
         state.disputed = median.since(low);
+        let steady_times = readings.iter().filter_map(|clocks| clocks.steady.filter(Steady::is_in_force));
+        state.lag = middles(steady_times).map_or(high, |[_, upper]| upper.time).since(median);
         state.is_agreed = is_most_of(readings.len());
         state.has_jumped = (steady.is_some() && !is_confirmed) || (state.has_jumped && !state.is_agreed);
         let with_absent = state.sites.values().map(|reading| reading.now().wall).chain([own]);
@@ -201,6 +230,8 @@ impl ClusterClock {
             median: Date::from_micros(wall.micros().saturating_add_signed(state.orphaned_jump)),
             steady: steady.map_or(wall, |steady| steady.time),
             passed: wall - state.disputed,
+            reached: wall + state.lag,
+            is_steady: steady.is_some(),
         }
     }
 

@@ -268,7 +268,8 @@ impl Upload {
         // As in S3, of two uploads that overlap the one that ends last wins, so the stamp has the time of the end.
         let stamp = |heard: Heard| {
             let latest = heard.time.saturating_add(heard.asked_at.elapsed().as_micros() as u64);
-            Heard { time: blocks.peers.now().micros().clamp(heard.time, latest), ..heard }.next_stamp(id.writer())
+            let time = blocks.peers.now().micros().clamp(heard.time, latest);
+            Heard { time: time.max(blocks.peers.times().least_stamp().micros()), ..heard }.next_stamp(id.writer())
         };
         self.claims.renew_through(stamp(heard).time).await?;
         if blocks.table.has_grown_old(&heard) {

@@ -32,7 +32,8 @@ pub struct Written {
 pub struct Heard {
     pub held: Option<Stamp>,
     pub announced: Watermark,
-    /// The median of the clocks, so that one dead battery stamps nothing in the year 2100.
+    /// The median of the clocks, so that one dead battery stamps nothing in the year 2100. Of two clocks that is the
+    /// lower one, so it is at least this node's [steady time](cobble_peers::Times::least_stamp).
     pub time: u64,
     pub asked_at: Instant,
     pub seal: u64,
@@ -147,7 +148,7 @@ impl Table {
         Heard {
             held: votes.answers().filter_map(|asked| asked.held).max(),
             announced: Watermark::at(votes.answers().map(|asked| asked.announced).max().unwrap_or(0)),
-            time: clocks[(clocks.len() - 1) / 2],
+            time: clocks[(clocks.len() - 1) / 2].max(self.peers.times().least_stamp().micros()),
             asked_at,
             seal: votes.answers().map(|asked| asked.seal).max().unwrap_or(0),
         }

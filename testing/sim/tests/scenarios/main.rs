@@ -11,6 +11,7 @@ mod catch_up;
 mod clocks;
 mod copies;
 mod damage;
+mod dates;
 mod edits;
 mod entries;
 mod expiries;

@@ -1,0 +1,152 @@
+//! No single wrong clock makes an object, a version or an upload older than it is.
+
+use std::{sync::Arc, time::Duration};
+
+use cobble_model::{BLOCK_SIZE, Date, NodeId};
+use cobble_objects::{
+    Attributes, Bucket, Condition, DAY, Etag, Expiry, INLINE_LIMIT, ListRequest, Objects, Rule, Versioning,
+};
+use cobble_sim::{Calls, Setup, World, needs_rule};
+use futures::future::join_all;
+
+use crate::staging::YEAR;
+
+/// How far a date may be from the truth.
+const SLACK: Duration = Duration::from_secs(3);
+
+/// Three sites, and a bucket with versions and one without.
+struct Scene<'a> {
+    w: &'a World,
+    buckets: [Arc<Bucket>; 2],
+    nodes: [NodeId; 3],
+    /// The right time when the world was made.
+    epoch: Date,
+}
+
+fn scene(scenario: impl AsyncFnOnce(&Scene)) {
+    Setup { partitions: 1, fast_writes: true, ..Setup::default() }.run(async |w| {
+        let nodes = w.replicas("");
+        let [plain, versioned] =
+            [w.create_bucket(nodes[0], "plain").await, w.create_bucket(nodes[0], "versioned").await];
+        let versioned = w.set_versioning(nodes[0], &versioned.unwrap(), Versioning::Enabled).await;
+        w.wait(10).await;
+        let epoch = w.cluster(nodes[0]).now() - w.elapsed();
+        scenario(&Scene { w, buckets: [plain.unwrap(), versioned.unwrap()], nodes, epoch }).await;
+    });
+}
+
+/// Makes an object in each way that there is, and begins an upload. Returns all their dates.
+async fn store_everything(
+    gateway: Arc<Objects>,
+    bucket: Arc<Bucket>,
+    prefix: String,
+) -> cobble_objects::Result<Vec<Date>> {
+    let (key, plain) = (|name: &str| format!("{prefix}{name}"), Attributes::default());
+    for (name, size) in [("small", 1), ("one block", INLINE_LIMIT + 1), ("large", BLOCK_SIZE + 1)] {
+        gateway.put(&bucket, &key(name), vec![7; size].into()).await?;
+    }
+    let mut conditional = gateway.draft(&bucket, &key("conditional"));
+    conditional.condition = Condition::absent();
+    conditional.commit(Etag::default(), &plain).await?;
+    let source = gateway.get(&bucket, &key("large")).await?.unwrap();
+    gateway.copy(&source, &bucket, &key("copy"), &plain, &Condition::default()).await?;
+
+    let id = gateway.begin_multipart(&bucket, &key("assembled"), None, None, &plain).await?;
+    let upload = gateway.multipart(&bucket, &key("assembled"), id).await?;
+    let mut part = gateway.draft_part(&upload, 1);
+    part.body.write(b"a part").await?;
+    let part = part.commit(Etag::default(), None, None).await?;
+    gateway.complete(upload, vec![part], Etag::default()).await?;
+
+    let page = gateway.list(&bucket, ListRequest { prefix, limit: 10, ..ListRequest::default() }).await?;
+    assert_eq!(page.items.len(), 6);
+    Ok(page.items.iter().map(|(_, summary)| summary.modified).chain([id.initiated()]).collect())
+}
+
+impl Scene<'_> {
+    fn truth(&self) -> Date {
+        self.epoch + self.w.elapsed()
+    }
+
+    /// What is stored through these nodes has the right date.
+    async fn dates_are_right(&self, gateways: &[NodeId]) {
+        for (&gateway, bucket) in gateways.iter().flat_map(|it| self.buckets.iter().map(move |bucket| (it, bucket))) {
+            let (began, bucket) = (self.truth(), bucket.clone());
+            let dates =
+                self.w.as_member(gateway, |it| store_everything(it, bucket, format!("{gateway:?}/"))).await.unwrap();
+            let right = began - SLACK..self.truth() + SLACK;
+            assert!(dates.iter().all(|date| right.contains(date)), "{dates:?} are not in {right:?}");
+        }
+    }
+
+    /// The third site stays away while these nodes start, the second with a clock that is wrong by `error` seconds.
+    async fn restart_without_the_third(&self, nodes: &[NodeId], error: i64) {
+        let [_, wrong, away] = self.nodes;
+        nodes.iter().chain([&away]).for_each(|&node| self.w.crash(node));
+        self.w.wait(600).await;
+        self.w.clock(wrong).set_error(error);
+        join_all(nodes.iter().map(|&node| self.w.restart(node))).await;
+        self.w.wait(20).await;
+    }
+}
+
+#[test]
+fn one_of_the_two_clocks_that_return_from_a_blackout_dates_nothing_back() {
+    for rule in ["doubtful_stamp_is_no_date", "date_heeds_the_later_clock"] {
+        needs_rule(rule, || {
+            scene(async |s| {
+                let (w, [right, wrong, away]) = (s.w, s.nodes);
+                s.restart_without_the_third(&[right, wrong], -20 * YEAR).await;
+                s.dates_are_right(&[right, wrong]).await;
+
+                w.clock(wrong).set_error(0);
+                w.restart(away).await;
+                w.wait(60).await;
+                let (gateway, bucket) = (w.objects(right), &s.buckets[0]);
+                let a_day = Rule { expiry: Some(Expiry::AfterDays(1)), ..Rule::default() };
+                gateway.configure(bucket, |it| it.lifecycle = vec![a_day.clone()]).await.unwrap();
+                for (days, left) in [(0, 12), (2, 0)] {
+                    gateway.tidy(bucket, s.truth() + days * DAY).await.unwrap();
+                    let all = ListRequest { limit: 100, ..ListRequest::default() };
+                    assert_eq!(gateway.list(bucket, all).await.unwrap().items.len(), left);
+                }
+            })
+        });
+    }
+}
+
+/// A node that starts with its clock ahead cannot tell that from a steady time that has crept back, and goes by its clock.
+#[test]
+fn a_node_that_knows_the_time_dates_rightly_beside_a_wrong_clock() {
+    for (error, gateways) in [(-20 * YEAR, 2), (20 * YEAR, 1)] {
+        scene(async |s| {
+            s.restart_without_the_third(&s.nodes[1..2], error).await;
+            s.dates_are_right(&s.nodes[..gateways]).await;
+        });
+    }
+}
+
+#[test]
+fn a_replica_that_has_heard_no_other_clock_yet_dates_nothing_back() {
+    needs_rule("stamp_heeds_the_steady_time", || {
+        scene(async |s| {
+            let _deaf = s.w.net().lose(Calls::named("Heartbeat").from(s.nodes[1]));
+            s.restart_without_the_third(&s.nodes[1..2], -20 * YEAR).await;
+            s.dates_are_right(&s.nodes[..1]).await;
+        })
+    });
+}
+
+#[test]
+fn nor_does_a_clock_that_has_crept_back_while_a_site_is_away() {
+    needs_rule("date_heeds_the_later_clock", || {
+        scene(async |s| {
+            s.restart_without_the_third(&[], 0).await;
+            for step in 1..=20 {
+                s.w.clock(s.nodes[1]).set_error(-30 * step);
+                s.w.wait(10).await;
+            }
+            s.dates_are_right(&s.nodes[..2]).await;
+        })
+    });
+}
