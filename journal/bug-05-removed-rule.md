@@ -9,6 +9,9 @@ A node that was frozen finished its page whenever it thawed.
 and lets what is under way end. When the lease runs out, all its work is dropped before it can take another step, and with it the calls that the transport is still sending. What is left of the page is then judged by a new
 reading. A change of the rules waits 3 s before it is acknowledged, unless it gives the bucket its first. Objects, versions, markers and uploads all go this way.
 
+A node may stop with an expiry chosen and not yet committed. The object is still there, and a change of its tags used to finish that expiry. If no rule expires the object any more, it now settles the key
+instead, which is a swap like any other, and begins again. That takes format 7, and such a change five trips more. Every other seed of the random runs with expiries goes this way.
+
 | Option | Why not |
 |---|---|
 | Look at the gossip map before each deletion | A node that thaws acts before it hears. And a deletion takes three to seven trips after that look |

@@ -342,6 +342,7 @@ The scenarios are in `versions/`. The model is `versions.rs` in `testing/proofs`
 | One key holds up no other's expiry | `expiry_passes_over_a_key` | `rules_free_full_disks_although_those_take_no_marker` |
 | Lifecycle rules spare what was restored | `expiry_spares_a_restored_version` | `a_version_that_is_restored_after_the_rules_were_applied_to_it_stays` |
 | A rule deletes nothing once its removal is acknowledged | `deletion_needs_a_lease_on_its_rule`, `change_of_rules_outlasts_their_leases` | `a_rule_deletes_nothing_once_its_removal_or_change_is_acknowledged`, `nor_at_a_node_that_was_frozen_at_any_point_of_its_pass` |
+| Nor through a change of tags that meets its half-made expiry | `edit_buries_an_expiry_without_a_rule` | `nor_does_a_change_of_an_object_finish_the_expiry_that_such_a_node_left_half_made` |
 
 ## Upgrades
 

@@ -104,6 +104,10 @@ impl Cluster {
         self.table.edit(key, seen, content).await
     }
 
+    pub async fn edit_sparing(&self, key: &Key, seen: Stamp, content: Option<Content>, spares: bool) -> Result<Edited> {
+        self.table.edit_sparing(key, seen, content, spares).await
+    }
+
     pub async fn read(&self, key: &Key) -> Result<Found> {
         self.table.read(key).await
     }

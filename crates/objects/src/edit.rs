@@ -7,7 +7,7 @@
 use std::{collections::BTreeMap, ops::ControlFlow, sync::Arc, time::Duration};
 
 use cobble_cluster::Edited;
-use cobble_model::{Key, Stamp, format::encoded_len, mutation::rule};
+use cobble_model::{Format, Key, Stamp, format::encoded_len, mutation::rule};
 use futures::{FutureExt, future::try_join};
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
@@ -107,13 +107,16 @@ impl Objects {
             }
             let (began, Object { summary, mut attributes, stamp, place, editors, data, .. }) = (Instant::now(), object);
             let had = encoded_len(&attributes);
+            let expiry = bucket.settings.expiry(key, &summary, &attributes.tags);
+            let spares = expiry.is_none_or(|(time, _)| time > self.now())
+                && self.cluster.has_format(Format::ACCOUNTS_AND_VERSIONS);
             change(&mut attributes);
             let editors = Editors([editor].into_iter().chain(editors.0).take(MAX_EDITORS).collect());
             let modified = Some(summary.modified).filter(|&modified| modified != stamp.date());
             let head = Head { editors, modified, ..Head::new(summary.size, summary.etag, &attributes) };
             room.cover(Usage { metadata: head.metadata.saturating_sub(had), ..Usage::default() }).await?;
             let content = data.content(&head, &attributes, self.cluster.format());
-            let current = match room.spend(self.edit_entry(bucket, (&place, stamp), Some(content))).await? {
+            let current = match room.spend(self.edit_entry(bucket, (&place, stamp), Some(content), spares)).await? {
                 None => self.get_current(bucket, key).await?,
                 Some(Edited::Made) => return Ok(ControlFlow::Break(())),
                 Some(Edited::Unknown) if rule("edit_looks_for_itself") => {
@@ -184,6 +187,6 @@ impl Objects {
 
     /// Deletes this version, if it has been neither replaced nor edited.
     pub async fn expire(&self, bucket: &Bucket, seen: &Object) -> Result<Edited> {
-        Ok(self.edit_entry(bucket, (&seen.place, seen.stamp), None).await?.unwrap_or(Edited::NotMade))
+        Ok(self.edit_entry(bucket, (&seen.place, seen.stamp), None, false).await?.unwrap_or(Edited::NotMade))
     }
 }

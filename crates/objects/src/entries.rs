@@ -347,16 +347,17 @@ impl Objects {
     }
 
     /// Edits the version that a read found at `place`. With `None` the edit is not made, because the version has moved,
-    /// and a new read finds it where it can be edited.
+    /// and a new read finds it where it can be edited. `spares` says that no rule expires it now.
     pub(crate) async fn edit_entry(
         &self,
         bucket: &Bucket,
         (place, seen): (&Key, Stamp),
         content: Option<Content>,
+        spares: bool,
     ) -> Result<Option<Edited>> {
         let (mut bucket, mut may_be_made) = (self.known_later(bucket).unwrap_or_else(|| bucket.clone()), false);
         while !bucket.has_frozen(place) {
-            match self.cluster.edit(place, seen, content.clone()).await {
+            match self.cluster.edit_sparing(place, seen, content.clone(), spares).await {
                 Err(Moved) => {}
                 Err(MovedMeanwhile(_)) => may_be_made = true,
                 Ok(Edited::NotMade) if may_be_made => return Ok(Some(Edited::Unknown)),

@@ -137,7 +137,7 @@ impl Objects {
             due = object.is_some_and(|object| object.stamp == row.stamp && is_due(&object.attributes.tags));
         }
         if due {
-            self.edit_entry(bucket, (&row.key, row.stamp), None).await?;
+            self.edit_entry(bucket, (&row.key, row.stamp), None, false).await?;
         }
         Ok(())
     }

@@ -8,7 +8,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use cobble_judge::{Action, Value};
 use cobble_model::NodeId;
-use cobble_objects::{Attributes, Bucket, Edited, Error, Object, Objects, Tag};
+use cobble_objects::{Attributes, Bucket, Date, Edited, Error, Expiry, Object, Objects, Rule, Tag};
 use parking_lot::Mutex;
 use tokio::time::timeout;
 
@@ -125,7 +125,16 @@ impl Visit {
 }
 
 impl Edits {
+    /// Its requests go by a record in which a rule expires everything. No pass of housekeeping ever sees that.
     pub async fn new(world: &World) -> Self {
+        let mut edits = Self::without_a_rule(world).await;
+        let rule = Rule { expiry: Some(Expiry::At(Date::UNIX_EPOCH)), ..Rule::default() };
+        Arc::make_mut(&mut edits.bucket).settings.lifecycle = vec![rule];
+        edits
+    }
+
+    /// To its edits, each expiry is that of a rule which has been removed since.
+    pub async fn without_a_rule(world: &World) -> Self {
         let bucket = world.create_bucket(world.nodes()[0], "edited").await.expect("nothing has failed yet");
         Self { world: world.clone(), bucket, histories: Arc::default() }
     }

@@ -42,6 +42,8 @@ struct EditProposer<'a> {
     key: &'a Key,
     own: Proposal<Content>,
     has_proposed: bool,
+    /// Whether it buries a half-made expiry, where it would otherwise finish it.
+    spares: bool,
 }
 
 impl Table {
@@ -50,11 +52,25 @@ impl Table {
     /// Two different edits of one version must differ in their heads, by which repair tells them apart. The content
     /// must name no block that the version does not: it keeps that one's [upload](cobble_model::UploadId).
     pub async fn edit(self: &Arc<Self>, key: &Key, seen: Stamp, content: Option<Content>) -> Result<Edited> {
+        self.edit_sparing(key, seen, content, false).await
+    }
+
+    /// The same. With `spares`, the version is no longer meant to expire. An expiry that was left half made is then not
+    /// finished, but buried by a [swap](super::swap), and this edit is not made.
+    pub async fn edit_sparing(
+        self: &Arc<Self>,
+        key: &Key,
+        seen: Stamp,
+        content: Option<Content>,
+        spares: bool,
+    ) -> Result<Edited> {
         if content.is_some() && !seen.can_be_edited() {
             return Err(Error::Refused("this version has been edited too often; copy it onto itself first".into()));
         }
         let own = Proposal { of: seen, content };
-        self.peers.propose(EditProposer { table: self, key, own, has_proposed: false }, Ballot::stored_as(seen)).await
+        self.peers
+            .propose(EditProposer { table: self, key, own, has_proposed: false, spares }, Ballot::stored_as(seen))
+            .await
     }
 }
 
@@ -95,6 +111,14 @@ impl Decision for EditProposer<'_> {
             // A stamp does not tell when its version was edited.
             let (seen, now) = (self.own.of, self.table.peers.now());
             last_look(if seen.edits() == 0 { now.since(seen.date()) } else { Duration::ZERO }).await?;
+        }
+        if self.spares && proposal.content.is_none() && rule("edit_buries_an_expiry_without_a_rule") {
+            // Settling finds the expiry if a reader may have seen it, and otherwise stamps the version above it.
+            return Err(match Box::pin(self.table.settle(self.key, vec![proposal.of.edited()])).await {
+                Ok(_) => Stop::Done(if self.has_proposed { Edited::Unknown } else { Edited::NotMade }),
+                Err(Error::Moved) if self.has_proposed => Error::MovedMeanwhile(self.own.of).into(),
+                Err(error) => error.into(),
+            });
         }
         Ok((proposal.clone(), edit::stamp(proposal, *proposal == self.own, &promises)))
     }

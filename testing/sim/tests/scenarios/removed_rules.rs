@@ -3,8 +3,8 @@
 use std::{sync::Arc, time::Duration};
 
 use cobble_model::NodeId;
-use cobble_objects::{Attributes, Bucket, DAY, Expiry, ListRequest, Rule, VersionRule, Versioning};
-use cobble_sim::{Setup, World, needs_rule};
+use cobble_objects::{Acl, Attributes, Bucket, DAY, Expiry, ListRequest, Rule, VersionRule, Versioning};
+use cobble_sim::{Calls, Setup, World, needs_rule};
 use futures::future::join_all;
 use tokio::time::sleep;
 
@@ -151,6 +151,30 @@ fn nor_at_a_node_that_was_frozen_at_any_point_of_its_pass() {
             }
         });
     }
+}
+
+#[test]
+fn nor_does_a_change_of_an_object_finish_the_expiry_that_such_a_node_left_half_made() {
+    needs_rule("edit_buries_an_expiry_without_a_rule", || {
+        in_mid_pass(Doomed::Objects, async |s| {
+            let accepted = s.w.net().hold(Calls::named("Propose").from(s.tidier).replies());
+            accepted.catches(3).await;
+            s.w.pause(s.tidier);
+            accepted.release();
+            s.change_rules(Default::default()).await;
+            let publish = async |number| {
+                let (gateway, key) = (s.w.objects(s.member), format!("{number:03}"));
+                if let Some(object) = gateway.get(&s.bucket, &key).await.unwrap() {
+                    gateway.edit(&s.bucket, &key, object, |it| it.acl = Acl::PublicRead).await.unwrap();
+                }
+            };
+            s.nothing_more_goes(async || {
+                join_all((0..KEYS).map(publish)).await;
+                s.w.resume(s.tidier);
+            })
+            .await;
+        })
+    });
 }
 
 #[test]
