@@ -11,6 +11,8 @@ import pytest
 sys.path.append(str(Path(__file__).resolve().parent.parent / "testing/checks"))
 from edits import wrong_edits
 from history import ABSENT, Request, Trouble, differences, wrong_answers, wrong_outcomes
+from retries import wrong_stories
+from rights import obeyed
 from swappers import wrong_ids
 from swaps import ANY, fits, wrong_swaps
 from versions import MARKER, NULL, wrong_versions
@@ -333,3 +335,32 @@ def test_a_conditional_write_may_be_left_in_doubt_only_by_a_plain_one():
         found = wrong_outcomes([doubtful, put("c", end - 1, end, ok=False)], [], [], Counter())
         assert sum("conditional" in kind for kind, _ in found) == breaches
     assert any(wrong_outcomes([replace(doubtful, condition=""), put("c", 2, 3)], [], [], Counter()))
+
+
+def step(verb, value, start, end, status=200):
+    return Request(verb, "k", start, end, status == 200, value, status=status, error="" if status else "hung up")
+
+
+GIVEN_UP = [put("a", 0, 1), step("PUT", "b", 2, 3, 0), put("b", 4, 5)]
+COMPLETED_TWICE = [step("COMPLETE", "a", 0, 1), step("COMPLETE", "a", 0, 4), delete(2, 3)]
+STORIES = [  # what a read at the end may show, and what it may not
+    ("an attempt undid a later write (hung up)", [*GIVEN_UP, put("c", 6, 7)], "c", "b"),
+    ("an attempt undid a later write (hung up)", [step("DELETE", ABSENT, 0, 1, 0), delete(2, 3), put("a", 4, 5)], "a", ABSENT),
+    ("a write was undone", [put("a", 0, 1), put("b", 2, 3), step("PUT", "c", 4, 5, 0)], "c", "a"),
+    ("a write was undone", [put("a", 0, 1)], "a", ABSENT),
+    ("a copy onto itself undid a write", [put("a", 0, 1), step("COPY onto itself", "", 2, 5), put("b", 3, 4)], "b", "a"),
+    ("an upload took effect again", COMPLETED_TWICE, ABSENT, "a"),
+    ("an aborted upload took effect", [step("COMPLETE", "a", 0, 1, 0), step("ABORT", "a", 2, 3)], ABSENT, "a"),
+]
+
+
+@pytest.mark.parametrize("kind, story, right, wrong", STORIES)
+def test_nothing_may_undo_a_later_write(kind, story, right, wrong):
+    assert not list(wrong_stories([*story, get(right, 8, 9)]))
+    assert [found for found, _ in wrong_stories([*story, get(wrong, 8, 9)])] == [kind]
+
+
+def test_a_right_that_has_ended_may_neither_succeed_nor_store():
+    early, late, refused = get("a", 0, 3), get("a", 2, 3), put("b", 2, 3, ok=False)
+    assert obeyed([early, late, refused], 1, set()) == [late]
+    assert obeyed([early, refused], 1, {"k"}) == [refused]

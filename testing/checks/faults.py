@@ -17,6 +17,8 @@ import dates  # noqa: F401  (adds its scenarios)
 import expiries  # noqa: F401  (adds its scenarios)
 import large  # noqa: F401  (adds its scenarios)
 import pauses  # noqa: F401  (adds its scenarios)
+import retries  # noqa: F401  (adds its scenarios)
+import rights  # noqa: F401  (adds its scenarios)
 import wide  # noqa: F401  (adds its scenarios)
 from editors import editing_crew
 from edits import doomed
