@@ -64,7 +64,7 @@ async fn change(
     let fits = text.as_ref().is_none_or(|text| text.len() <= MAX_DOCUMENT);
     require!(fits, MaxMessageLengthExceeded, "A bucket's document may have {MAX_DOCUMENT} bytes.");
     if let Some(text) = &text {
-        check_fit(call, &bucket, document, text)?;
+        check_fit(call, &bucket, document, text).await?;
     }
     let edit = |settings: &mut BucketSettings| {
         settings.documents.remove(&document);
@@ -80,12 +80,16 @@ async fn change(
 }
 
 /// Refuses a document that this bucket or this cluster cannot take.
-fn check_fit(call: &Call<'_>, bucket: &Bucket, document: Document, text: &[u8]) -> Result<()> {
+async fn check_fit(call: &Call<'_>, bucket: &Bucket, document: Document, text: &[u8]) -> Result<()> {
     let mut is_new = document == Document::PublicAccessBlock;
     if document == Document::Policy {
         let policy = Policy::parse(text)?;
         let is_blocked = policy.is_public() && !call.claim(bucket, Right::PublicPolicy)?;
         require!(!is_blocked, AccessDenied, "The bucket blocks public policies.");
+        for id in policy.check_denials(&bucket.name)? {
+            let is_known = call.context.account(&call.payer, id).await?.is_some();
+            require!(is_known, MalformedPolicy, "A Deny names {id}, which is no account's id. See `aws iam get-user`.");
+        }
         is_new = !policy.has_only_prefix_conditions();
     }
     Ok(if is_new { call.objects().require_format(Format::ACCOUNTS_AND_VERSIONS) } else { Ok(()) }?)

@@ -5,6 +5,7 @@ pub(crate) mod cors;
 pub(crate) mod lifecycle;
 pub(crate) mod policy;
 pub(crate) mod policy_conditions;
+mod policy_denials;
 pub(crate) mod website;
 
 use std::sync::Arc;

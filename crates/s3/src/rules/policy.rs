@@ -2,13 +2,16 @@
 //! [conditions](super::policy_conditions). A policy that says anything more is refused whole, since leaving out part of
 //! one could open what it means to close.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::Deserialize;
 use serde_json::Value;
 use wildmatch::WildMatch;
 
-use super::policy_conditions::{Condition, Source, pattern};
+use super::{
+    policy_conditions::{Condition, Source, pattern},
+    policy_denials,
+};
 use crate::{
     error::{Refusal, Result},
     json::check_no_repeats,
@@ -182,6 +185,20 @@ impl Policy {
         Ok(Self(statements))
     }
 
+    /// Refuses a Deny that [could never apply](policy_denials) in this bucket. Returns the accounts that those name, which
+    /// must exist.
+    pub(crate) fn check_denials(&self, bucket: &str) -> Result<BTreeSet<&str>> {
+        let mut accounts = BTreeSet::new();
+        for Statement { effect, principals, actions, resources, conditions } in &self.0 {
+            if *effect == Effect::Deny {
+                require!(!principals.as_ref().is_some_and(Vec::is_empty), MalformedPolicy, "A Deny names nobody.");
+                policy_denials::check(bucket, actions, resources, conditions)?;
+                accounts.extend(principals.iter().flatten().map(String::as_str));
+            }
+        }
+        Ok(accounts)
+    }
+
     /// Whether it allows something to anybody who asks.
     pub(crate) fn is_public(&self) -> bool {
         self.0.iter().any(|statement| {
@@ -193,7 +210,7 @@ impl Policy {
 
     /// Whether release 0.2 understands it too.
     pub(crate) fn has_only_prefix_conditions(&self) -> bool {
-        self.0.iter().flat_map(|statement| &statement.conditions).all(Condition::is_plain_prefix)
+        self.0.iter().flat_map(|statement| &statement.conditions).all(Condition::needs_a_prefix)
     }
 
     /// Whether it allows the action on anything at all.

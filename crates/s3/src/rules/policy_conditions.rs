@@ -91,6 +91,17 @@ impl Condition {
         matches.map_or(self.if_absent, |matches| matches != self.is_negated)
     }
 
+    /// False if it asks for one of no values.
+    pub(super) fn can_hold(&self) -> bool {
+        self.if_absent
+            || match &self.test {
+                Test::Equals(_, values) => !values.is_empty(),
+                Test::Like(_, patterns) => !patterns.is_empty(),
+                Test::Address(networks) => !networks.is_empty(),
+                Test::Secure(values) => !values.is_empty(),
+            }
+    }
+
     pub(super) fn patterns(&self) -> &[WildMatch] {
         if let Test::Like(_, patterns) = &self.test { patterns } else { &[] }
     }
@@ -102,8 +113,8 @@ impl Condition {
         matches!(&self.test, Test::Address(networks) if !self.is_negated && networks.iter().all(is_narrow))
     }
 
-    /// Whether release 0.2 understands it too.
-    pub(super) fn is_plain_prefix(&self) -> bool {
+    /// Whether it holds only for listings. Release 0.2 understands no other condition.
+    pub(super) fn needs_a_prefix(&self) -> bool {
         matches!(self.test, Test::Equals(Text::Prefix, _) | Test::Like(Text::Prefix, _)) && !self.if_absent
     }
 }
