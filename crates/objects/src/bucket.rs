@@ -3,14 +3,14 @@
 //! Entries are named by a random prefix, so a later bucket of the same name starts empty whatever is left over.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     sync::{Arc, OnceLock},
 };
 
 use bytes::Bytes;
 use cobble_cluster::requester::regardless;
 use cobble_model::{
-    BucketId, Date, PartitionId, Site,
+    BucketId, Date, Format, PartitionId, Site,
     mutation::rule,
     shards::{self, FIRST_SHARDS, Home, MAX_SHARDS},
 };
@@ -72,6 +72,24 @@ pub struct BucketSettings {
     /// What the enabled lifecycle rules say of versions.
     #[serde(skip)]
     pub version_rules: Vec<VersionRule>,
+    /// The accounts that have an owner's rights only because a member said so. Nobody has asked them.
+    #[serde(skip)]
+    pub(crate) unasked: BTreeSet<String>,
+}
+
+impl BucketSettings {
+    /// The accounts that answer for the bucket beside its owner: those that an operator has given an owner's rights, or
+    /// that had them in release 0.2.
+    pub fn heirs(&self) -> impl Iterator<Item = &String> {
+        self.grants.iter().filter(|(id, rights)| rights.owner && !self.unasked.contains(*id)).map(|(id, _)| id)
+    }
+
+    /// Sets one account's rights, as an operator does.
+    pub fn grant(&mut self, id: &str, rights: Rights) {
+        self.unasked.remove(id);
+        self.grants.insert(id.to_owned(), rights);
+        self.grants.retain(|_, rights| *rights != Rights::default());
+    }
 }
 
 /// What another account may do in a bucket.
@@ -236,6 +254,15 @@ impl Objects {
             self.sample_cached(SAMPLED_BUCKETS).filter(Bucket::exists).flat_map(|bucket| bucket.shards.partitions);
         let wanted = wanted.clamp(1, MAX_SHARDS).into();
         Ok(shards::choose(&layout, home.as_ref(), existing, wanted, self.cluster.random()))
+    }
+
+    /// Replaces all grants, as a member does. That makes no new [heir](BucketSettings::heirs), once the format can say so.
+    pub fn replace_grants(&self, settings: &mut BucketSettings, grants: BTreeMap<String, Rights>) {
+        if self.require_format(Format::ACCOUNTS_AND_VERSIONS).is_ok() {
+            let owners = grants.iter().filter(|(_, rights)| rights.owner).map(|(id, _)| id);
+            settings.unasked = owners.filter(|&id| settings.heirs().all(|heir| heir != id)).cloned().collect();
+        }
+        settings.grants = grants;
     }
 
     /// Changes a bucket's settings, as an operator may. `edit` may run several times.

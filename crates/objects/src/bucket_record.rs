@@ -1,5 +1,7 @@
 //! How a bucket's record is stored. A bucket that uses nothing new keeps the first form, which every release reads.
 
+use std::collections::BTreeSet;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -19,11 +21,13 @@ struct Additions {
     version_rules: Vec<VersionRule>,
     standing: Standing,
     fence: Option<Fence>,
+    unasked: BTreeSet<String>,
 }
 
 impl Additions {
     fn exchange_with(&mut self, bucket: &mut Bucket) {
-        let Self { versioning, version_rules, standing, fence } = self;
+        let Self { versioning, version_rules, standing, fence, unasked } = self;
+        std::mem::swap(unasked, &mut bucket.settings.unasked);
         std::mem::swap(fence, &mut bucket.fence);
         std::mem::swap(versioning, &mut bucket.settings.versioning);
         std::mem::swap(version_rules, &mut bucket.settings.version_rules);

@@ -26,7 +26,7 @@ impl Context {
         if is_served { Ok(bucket) } else { Err(disabled()) }
     }
 
-    /// The public is served only while somebody answers for the bucket: its owner, or one who may act as the owner.
+    /// The public is served only while somebody answers for the bucket: its owner, or one whom operators let act as the owner.
     async fn serves_others(&self, payer: &Payer, bucket: &Bucket) -> Result<bool> {
         let is_active = |account: &Account| account.state == AccountState::Active;
         let has_a_key = |account: &Account| account.keys.iter().any(|key| key.works_at(self.objects.now()));
@@ -34,7 +34,7 @@ impl Context {
         if payer.member().is_some() || has_a_key(&owner) {
             return Ok(true);
         }
-        for (id, _) in bucket.settings.grants.iter().filter(|(_, rights)| rights.owner) {
+        for id in bucket.settings.heirs() {
             if self.account(payer, id).await?.is_some_and(|heir| is_active(&heir) && has_a_key(&heir)) {
                 return Ok(true);
             }

@@ -144,10 +144,7 @@ async fn grant(State(admin): State<Arc<Admin>>, Path(name): Path<String>, Json(g
         false => admin.objects.account_named(&grant.access_key_id).await?.id,
     };
     let rights = Rights { read: grant.read, write: grant.write, owner: grant.owner };
-    let configured = admin.objects.configure(&bucket, |settings| {
-        settings.grants.insert(id.clone(), rights);
-        settings.grants.retain(|_, rights| *rights != Rights::default());
-    });
+    let configured = admin.objects.configure(&bucket, |settings| settings.grant(&id, rights));
     Ok(Json(describe(&admin, &*configured.await?)))
 }
 

@@ -153,9 +153,12 @@ pub(crate) async fn put_bucket_acl(call: &Call<'_>, input: PutBucketAclInput) ->
     let bucket = call.current_bucket(&input.bucket, Action::administer("s3:PutBucketAcl")).await?;
     let wanted = requested(call, &bucket.owner, input.access_control_policy).await?.ok_or_else(missing)?;
     require!(call.may_set_acl(&bucket, wanted.0)?, AccessDenied, "The bucket blocks public ACLs.");
-    call.objects()
-        .configure_within_limits(&bucket, |settings| (settings.acl, settings.grants) = wanted.clone())
-        .await?;
+    let objects = call.objects();
+    let configured = objects.configure_within_limits(&bucket, |settings| {
+        settings.acl = wanted.0;
+        objects.replace_grants(settings, wanted.1.clone());
+    });
+    configured.await?;
     reply(PutBucketAclOutput {})
 }
 

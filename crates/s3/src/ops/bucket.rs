@@ -1,6 +1,6 @@
 //! Making, finding and deleting buckets. There is one region, which answers to any name.
 
-use cobble_objects::{Acl, BucketSettings, MAX_SHARDS, NewBucket};
+use cobble_objects::{Acl, MAX_SHARDS, NewBucket};
 use s3s::dto::*;
 
 use super::{Reply, acl, reply};
@@ -32,7 +32,8 @@ pub(crate) async fn create_bucket(call: &Call<'_>, input: CreateBucketInput) -> 
     }
     let (acl, grants) = acl::requested(call, owner, None).await?.unwrap_or_default();
     call.check_may_create(&input.bucket, acl == Acl::Private && grants.is_empty())?;
-    new.settings = BucketSettings { acl, grants: grants.clone(), ..BucketSettings::default() };
+    new.settings.acl = acl;
+    call.objects().replace_grants(&mut new.settings, grants.clone());
 
     // Asking again for one's own bucket succeeds, as in S3's first region, unless that would hide a difference.
     call.context.check_name_is_in_service(&call.payer, &input.bucket).await?;
