@@ -29,7 +29,7 @@ No assertion or limit has changed.
 
 | Scenario | What some draws did | Staging now |
 |---|---|---|
-| `a_replica_that_has_restarted_still_knows…`, `a_fast_write_that_was_read_and_deleted_before_a_move…` | After a slow read the deletion was a fast write too, and fell into the traps meant for the writer | The traps name the writer |
+| `a_replica_that_has_restarted_still_knows…`, `a_fast_write_that_was_read_and_deleted_before_a_move…` | After a slow read the deletion was a fast write too, and fell into the traps meant for the writer | The traps name the writer, and the deletion's third copy is awaited |
 | The second of those, `a_learner_refuses_a_stalled_write…` | The planner gave the leaver's place to the idle fourth site, and not to the new node | Idle nodes leave the layout too |
 | `partitions_that_a_thief_has_moved_away…` | Partitions moved in several steps, and the first ones' moves ended before the last had begun | All move in one step |
 | `an_edit_is_not_outbid_for_ever…` | A round of watermarks takes 300 ms, so two prepares sometimes fitted into one | The gateway is 800 ms away, not 200 |
@@ -38,10 +38,10 @@ No assertion or limit has changed.
 | `more_than_a_quorum_can_take…` | See below | The first trips of two gateways are held for 1.4 s |
 | `a_new_replica_takes_no_write…`, `a_new_replica_that_has_pulled_nothing_yet…` | The two replicas that stay were the nearest, so the learner was not asked | The leaver is the nearest |
 | `the_version_that_an_accepted_loss_brings_back…` | The replica that was down was the one that sweeps that upload | Each is down in turn |
-| `a_gateway_that_was_paused_in_a_write…`, `of_racing_creators_exactly_one_wins_and…` | None of their many runs met the order that needs the rule | That order is staged as well |
+| `a_gateway_that_was_paused_in_a_write…`, `of_racing_creators_exactly_one_wins_and…` | None of their many runs met the order that needs the rule | That order is staged as well. The second still passed without its rule in one draw of twelve |
 | `a_write_that_a_swap_overtakes…`, `a_swap_that_is_late_when_its_shard_freezes…`, four that use `without_its_writes` | A message to the furthest replica was still on its way | They wait for it |
 | `a_body_that_nobody_else_has…`, `a_stray_on_an_old_disk…` | The first fill after the start pulled a write that only one replica was to have | They wait for that fill |
-| `a_slow_reader_does_not_bring_back_an_expiry…` | The replica's cleared watermark had no way left to rise, so it never looked at its marker | It lags at first |
+| `a_slow_reader_does_not_bring_back_an_expiry…` | The replica's cleared watermark had no way left to rise, so it never looked at its marker | It lags at first. One draw of thirty still passes without the rule |
 | `a_read_that_meets_a_fast_write_ends…` | Over short links the read used up its attempts before the writer was let go | The links are long |
 
 **A burst can waste most of what the disks take.** Each replica refuses on its own what does not fit its queue. When three gateways that are replicas send 3,000 writes each in the
@@ -57,5 +57,6 @@ These failed in one or two of fifteen draws, and have not been traced or mended.
 | `a_read_is_one_seek_and_overloaded_disks…` | A refusal takes 1.2 s |
 | `a_put_under_a_roomy_quota_makes_no_count…` | One node counts the bucket after twenty minutes |
 | `a_third_copy_comes_from_the_holder_whose_line_is_free`, `a_write_takes_a_slightly_longer_trip…` | A body goes another way |
+| `shards_come_back_to_a_home…` | Its last assertion fails |
 | `a_voter_whose_empty_disk_was_also_full…`, `a_gateway_that_missed_the_whole_move…`, `a_write_under_clocks_that_went_back…`, `an_upload_that_has_ended…`, `a_change_of_tags_that_finishes_an_expiry…`, `an_object_that_expires_while_a_site_is_away…`, `an_edit_is_read_although_the_nearest…` | They pass without their rules |
-| `the_write_back_of_a_tombstone_that_its_holder_has_purged…`, `a_read_finds_a_version_that_is_promoted…`, `a_listing_shows_once_a_version…` | They never come to their rules |
+| `the_write_back_of_a_tombstone_that_its_holder_has_purged…`, `a_read_finds_a_version_that_is_promoted…`, `a_listing_shows_once_a_version…`, `a_deletion_that_never_reached_the_archive_holds`, `a_lookup_does_not_outbid_a_change…` (in two draws of four) | They never come to their rules |

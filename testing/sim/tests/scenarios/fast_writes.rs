@@ -290,6 +290,7 @@ pub async fn read_and_delete_behind_the_writer(w: &World, [a, b, c]: [NodeId; 3]
     never_heard.catches(1).await;
     assert!(without(w, c, async || w.get(a, "k").await.unwrap()).await.is_some());
     w.delete(a, "k").await.unwrap();
+    w.until("the third replica will refuse the fast write", async || w.held(c, "k").await.is_some()).await;
     ([unheard, late], never_heard)
 }
 
