@@ -15,7 +15,8 @@ from unittest.mock import patch
 import pytest
 from botocore.auth import S3SigV4Auth, S3SigV4QueryAuth
 from botocore.awsrequest import AWSRequest
-from harness import STRANGER, eventually, finish, need
+from harness import STRANGER, eventually, finish, need, slow
+from steps import MB, add_setting
 
 
 def wire(node, method, path, body=b"", headers=None, clock=0):
@@ -188,3 +189,18 @@ def test_an_upload_outlasts_its_presigned_url(lyon):
     time.sleep(11)
     assert lyon.s3("PUT", path, key=STRANGER).status == 403
     assert finish(upload, b"body").status == 200
+
+
+@slow
+def test_an_upload_on_a_slow_line_wins_if_its_client_waits(new_cluster):
+    """Its last blocks leave over half a minute after its last byte has come."""
+    lyon, gent, _ = new_cluster().nodes
+    add_setting(lyon, "site_send_mbit = 2")
+    lyon.restart()
+    body = os.urandom(9 * MB)
+    upload = lyon.begin("PUT", "/photos/film", len(body))
+    upload.sock.settimeout(300)
+    upload.send(body)
+    done(gent, "PUT", "/photos/film", b"between")
+    assert finish(upload, b"").status == 200
+    assert gent.s3("GET", "/photos/film").body == body

@@ -10,6 +10,7 @@ use cobble_model::{BlockRef, NodeId, mutation, quorum::is_quorum, reference::Cla
 use cobble_peers::{
     Direction, Error, Result,
     quorum::{CallState, Calls, Event, Plan, Round, gather},
+    requester::note_progress,
 };
 use cobble_table::{coordinator::Votes, replica::calls::Voted};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
@@ -51,7 +52,7 @@ impl Blocks {
                 if kept { Ok(block) } else { self.place_again(block, claim, home).boxed().await }
             };
             let settled = stream::iter(blocks.iter().copied().zip(kept).collect::<Vec<_>>()).map(settle);
-            adopted.extend(settled.buffered(MAX_MOVING).try_collect::<Vec<_>>().await?);
+            adopted.extend(settled.buffered(MAX_MOVING).inspect_ok(|_| note_progress()).try_collect::<Vec<_>>().await?);
         }
         Ok(adopted)
     }
