@@ -100,3 +100,4 @@ Each file tells how a bug showed, what caused it, how it was mended, what that c
 - [bug-09-back-dating.md](bug-09-back-dating.md): one clock that was behind dated new objects back, and a rule deleted them early
 - [A Deny that could never apply was accepted](bug-17-deny-that-never-applies.md)
 - [A grant that nobody asked for kept a revoked member's site public](bug-18-unasked-grant.md)
+- [Changes of one bucket's settings starved](bug-61-settings-starved.md)

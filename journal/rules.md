@@ -54,6 +54,8 @@ to take out, because the wrong way would be code that we do not have. The scenar
 | It shows a common prefix only for a live key | `list_merges_tombstones` | `a_common_prefix_is_not_shown_for_a_deleted_key` |
 | And always, even if the key of the same name is deleted | `tombstone_is_no_common_prefix`, `prefix_outlasts_the_tombstone_of_its_name` | `every_listing_shows_a_folder_whose_own_key_is_deleted`, `every_listing_shows_every_folder_while_its_bucket_moves` |
 | A proposer that keeps losing goes before younger ones | `oldest_proposer_goes_first` | `six_gateways_that_change_one_register_without_a_pause_all_get_their_turns` |
+| Also where ballots are ahead of the clock | `turns_follow_ballots_that_are_ahead` | `six_sites_take_turns_at_a_register_whose_ballots_are_an_hour_ahead` |
+| A node's changes of one register share a ballot | `changes_share_a_ballot` | `twenty_changes_through_each_of_twelve_sites_all_take_effect_in_one_order` |
 | A register keeps its promises | `promises_are_kept` | `a_claim_that_was_overtaken_between_its_two_trips_loses` |
 | A lookup finishes a half-made change before it returns it | `lookup_finishes_changes` | `a_half_made_change_that_one_lookup_saw_is_seen_by_all_later_ones` |
 | A value that repair has copied past a promise is not thereby chosen | `copy_past_a_promise_is_no_vote` | `a_lookup_returns_no_value_that_repair_has_copied_past_a_promise`, and the model |

@@ -72,7 +72,6 @@ def test_changes_of_one_objects_tags_from_six_clients_all_succeed(new_cluster, p
     assert set(answers) == {200}, dict(answers)
 
 
-@known_issue(61)
 @with_control
 def test_changes_of_one_buckets_settings_through_many_nodes_all_succeed(new_cluster, control):
     """Five clients at each of six sites set the bucket's tags, once. In the control they go one after another."""

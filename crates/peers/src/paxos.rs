@@ -6,6 +6,9 @@
 //! Proposers that compete take turns by age. A ballot's round is a time, and one that has been losing for long sets it a
 //! little in the future. Younger ballots are then refused without disturbing it, and their proposers wait for that time
 //! to pass. Otherwise a site far from the acceptors could lose to the near ones for ever. Wrong clocks only spoil the order.
+//!
+//! Clocks that were once ahead leave ballots in the future, where no lead would reach them. Proposers that meet a rival
+//! there keep their turns by the time of its ballot.
 
 use std::time::Duration;
 
@@ -60,6 +63,11 @@ pub trait Decision {
     /// Acts on the chosen value.
     fn commit(&mut self, ballot: Ballot, value: Self::Value)
     -> impl Future<Output = Phase<Self::Outcome, Self>> + Send;
+
+    /// Whether the ballot that has just lost, after this many others, is known to have met a proposer at work.
+    fn has_met_a_rival(&self, _losses: u32) -> bool {
+        false
+    }
 }
 
 /// Stops the ballot unless it is the one that each acceptor of a quorum has `promised`.
@@ -72,16 +80,24 @@ impl Peers {
     /// value that was proposed may still be chosen.
     pub async fn propose<D: Decision>(&self, mut decision: D, mut highest: Ballot) -> Result<D::Outcome> {
         let (born, mut losses) = (Instant::now(), 0);
+        // In microseconds: how far ahead of the clock the rivals' time is.
+        let mut shift = 0;
+        let now = |shift| self.now().micros().saturating_add(shift);
         while losses < MIN_BALLOTS || born.elapsed() < CONTENTION_TIMEOUT {
             let (began, is_senior) = (Instant::now(), losses > 0 && rule("oldest_proposer_goes_first"));
             let lead = if is_senior { MAX_LEAD.min((began - born) / AGE_PER_LEAD) } else { Duration::ZERO };
-            let ballot = Ballot::after(highest, (self.now() + lead).micros(), self.random());
+            let ballot = Ballot::after(highest, now(shift).saturating_add(lead.as_micros() as u64), self.random());
             highest = match try_ballot(&mut decision, ballot).await {
                 Ok(outcome) | Err(Stop::Done(outcome)) => return Ok(outcome),
                 Err(Stop::Failed(error)) => return Err(error),
                 Err(Stop::Outbid(other)) => other.max(ballot),
             };
-            let rivals_lead = Duration::from_micros(highest.round.saturating_sub(self.now().micros()));
+            let lost_at = now(0);
+            if decision.has_met_a_rival(losses) && rule("turns_follow_ballots_that_are_ahead") {
+                // As if that ballot had the greatest lead, so that this proposer gets ahead of nobody who was there before.
+                shift = shift.max(highest.round.saturating_sub(lost_at).saturating_sub(MAX_LEAD.as_micros() as u64));
+            }
+            let rivals_lead = Duration::from_micros(highest.round.saturating_sub(lost_at.saturating_add(shift)));
             let rivals_turn = if highest > ballot && rivals_lead <= MAX_LEAD { rivals_lead } else { Duration::ZERO };
             self.back_off(began, losses.min(MAX_DOUBLINGS)).await;
             sleep(rivals_turn).await;

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use cobble_table::coordinator::Agreed;
+use cobble_table::coordinator::{Agreed, Changed};
 
 use super::{GossipRecord, RecordKind};
 use crate::{Cluster, Result};
@@ -23,12 +23,12 @@ impl Cluster {
         name: &[u8],
         change: impl FnMut(Option<&Bytes>) -> Option<Bytes> + Send,
     ) -> Result<Option<Bytes>> {
-        let Some(record) = self.table.agree_on(name, change).await?.map(record) else { return Ok(None) };
-        self.spread(name, gossiped(name, &record)).await?;
-        Ok(Some(record.value))
+        let Some(Changed { value, agreed }) = self.table.agree_on(name, change).await? else { return Ok(None) };
+        self.spread(name, gossiped(name, &record(agreed))).await?;
+        Ok(Some(value))
     }
 
-    /// A register's value, by quorum. This node's gossip map then has it too. It is not pushed to the others, since
+    /// A register's value, by quorum, which this node's gossip map then has too. It is not pushed to the others, since
     /// every node that is asked during a change would do so. If the change's own node has died, they pull it.
     pub async fn lookup(self: &Arc<Self>, name: &[u8]) -> Result<Option<Bytes>> {
         let Some(record) = self.read_register(name).await? else { return Ok(None) };
@@ -46,7 +46,7 @@ impl Cluster {
         name: &[u8],
         change: impl FnMut(Option<&Bytes>) -> Option<Bytes> + Send,
     ) -> Result<Option<Bytes>> {
-        Ok(self.table.agree_on(name, change).await?.map(|agreed| agreed.value))
+        Ok(self.table.agree_on(name, change).await?.map(|changed| changed.value))
     }
 
     /// The value of such a register, by quorum.

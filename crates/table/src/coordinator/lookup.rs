@@ -51,7 +51,8 @@ impl Table {
         is_chosen: impl Fn(&Agreed) -> bool + Send + Sync,
     ) -> Result<Option<Agreed>> {
         let name = Bytes::copy_from_slice(name);
-        self.coordinator.lookups.share(&name, self.look_up(&name, is_chosen)).await
+        let lookups = self.coordinator.lookups.enter(&name);
+        lookups.share(self.look_up(&name, is_chosen)).await
     }
 
     async fn look_up(self: &Arc<Self>, name: &Bytes, is_chosen: impl Fn(&Agreed) -> bool) -> Result<Option<Agreed>> {
@@ -111,11 +112,8 @@ fn finishing_ballot(latest: Ballot, (promised, since): (Ballot, Instant), began:
     Some(finishing_after(promised.round.saturating_add(lead.as_micros() as u64), latest))
 }
 
-/// The lookups that this node has been asked for, by register.
-#[derive(Default)]
-pub(super) struct Lookups(Mutex<BTreeMap<Bytes, (usize, Arc<Crowd>)>>);
-
-struct Crowd {
+/// This node's lookups of one register.
+pub(super) struct Lookups {
     turns: Semaphore,
     progress: Mutex<Progress>,
 }
@@ -128,22 +126,16 @@ struct Progress {
     newest: Option<(u64, Result<Option<Agreed>>)>,
 }
 
-/// One caller's place in a crowd, which goes when its last caller does.
-struct Place<'a> {
-    lookups: &'a Lookups,
-    name: &'a Bytes,
-    crowd: Arc<Crowd>,
+impl Default for Lookups {
+    fn default() -> Self {
+        Self { turns: Semaphore::new(AT_ONCE), progress: Mutex::default() }
+    }
 }
 
 impl Lookups {
     /// The outcome of `lookup`, or of another that began after this call did.
-    async fn share(
-        &self,
-        name: &Bytes,
-        lookup: impl Future<Output = Result<Option<Agreed>>>,
-    ) -> Result<Option<Agreed>> {
-        let place = self.enter(name);
-        let Crowd { turns, progress } = &*place.crowd;
+    async fn share(&self, lookup: impl Future<Output = Result<Option<Agreed>>>) -> Result<Option<Agreed>> {
+        let Self { turns, progress } = self;
         let begun_before = progress.lock().begun;
         let _turn = if rule("lookups_are_shared") { turns.acquire().await.ok() } else { None };
         let number = {
@@ -162,23 +154,5 @@ impl Lookups {
             *newest = Some((number, outcome.clone()));
         }
         outcome
-    }
-
-    fn enter<'a>(&'a self, name: &'a Bytes) -> Place<'a> {
-        let empty = || (0, Arc::new(Crowd { turns: Semaphore::new(AT_ONCE), progress: Mutex::default() }));
-        let mut crowds = self.0.lock();
-        let (callers, crowd) = crowds.entry(name.clone()).or_insert_with(empty);
-        *callers += 1;
-        Place { lookups: self, name, crowd: crowd.clone() }
-    }
-}
-
-impl Drop for Place<'_> {
-    fn drop(&mut self) {
-        let mut crowds = self.lookups.0.lock();
-        match crowds.get_mut(self.name) {
-            Some((callers, _)) if *callers > 1 => *callers -= 1,
-            _ => drop(crowds.remove(self.name)),
-        }
     }
 }

@@ -4,6 +4,7 @@
 
 mod acknowledged;
 mod compare_and_set;
+mod crowds;
 mod decide;
 mod fast_write;
 mod fence;
@@ -36,7 +37,7 @@ pub use self::{
     list::{ListQuery, Listed, Listing},
     quorum::Fanout,
     read::Found,
-    register::Agreed,
+    register::{Agreed, Changed},
     swap::{Restamp, ShardIs, Swap, Swapped, Test},
     votes::{Vote, Votes},
     write::{Heard, Written},
@@ -54,7 +55,8 @@ pub(crate) struct Coordinator {
     /// What each replica with a slow disk last said that it holds, in bytes.
     sizes: Mutex<BTreeMap<NodeId, f64>>,
     restamp: OnceLock<Restamp>,
-    lookups: lookup::Lookups,
+    lookups: crowds::Crowds<lookup::Lookups>,
+    changes: crowds::Crowds<register::Queue>,
 }
 
 impl Coordinator {
@@ -67,6 +69,7 @@ impl Coordinator {
             sizes: Mutex::default(),
             restamp: OnceLock::new(),
             lookups: Default::default(),
+            changes: Default::default(),
         }
     }
 }

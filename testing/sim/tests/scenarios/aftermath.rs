@@ -141,9 +141,7 @@ fn change_rules_from_six_sites(after_wrong_clocks: bool) {
 
 #[test]
 fn changes_of_a_buckets_rules_take_turns_after_the_clocks_have_been_ahead() {
-    known_issue(Shows::OnSomeDraws, "a change among others: Objects(Cluster(Overloaded))", || {
-        change_rules_from_six_sites(true)
-    });
+    change_rules_from_six_sites(true);
 }
 
 #[test]

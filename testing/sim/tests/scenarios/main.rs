@@ -36,6 +36,7 @@ mod removed_rules;
 mod replacement;
 mod room;
 mod shard_moves;
+mod shared_ballots;
 mod spinning;
 mod staging;
 mod swaps;

@@ -1,0 +1,154 @@
+//! Many changes of one register at once, also after the clocks have been ahead.
+
+use std::{sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use cobble_cluster::requester::{Requester, Withdrawn, on_behalf_of};
+use cobble_model::NodeId;
+use cobble_sim::{Calls, Setup, Shows, Started, World, known_issue, needs_rule};
+use futures::future::{BoxFuture, join_all};
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::staging::set_clocks;
+
+const NAME: &[u8] = b"name";
+
+fn with(value: Option<&Bytes>, mark: u8) -> Option<Bytes> {
+    let value = value.map_or(&[][..], |value| value);
+    (!value.contains(&mark)).then(|| [value, &[mark]].concat().into())
+}
+
+fn append(w: &World, node: NodeId, mark: u8) -> impl Started<Option<Bytes>> + use<> {
+    w.on(node, move |cluster| async move { cluster.change(NAME, |value| with(value, mark)).await })
+}
+
+#[test]
+fn twenty_changes_through_each_of_twelve_sites_all_take_effect_in_one_order() {
+    needs_rule("changes_share_a_ballot", || {
+        Setup { sites: 12, ..Setup::default() }.run(async |w| {
+            let nodes = w.nodes().repeat(20);
+            let results = join_all((0..).zip(&nodes).map(|(mark, &node)| append(w, node, mark))).await;
+            let last = w.cluster(nodes[0]).gossip().get(NAME).unwrap();
+            assert_eq!(last.len(), nodes.len());
+            for (result, mark) in results.into_iter().zip(0..) {
+                let result = result.unwrap().unwrap();
+                assert!(result.contains(&mark) && last.starts_with(&result));
+            }
+        })
+    });
+}
+
+#[test]
+fn each_change_of_a_shared_ballot_is_told_its_own_result_and_the_last_is_gossiped() {
+    Setup::default().run(async |w| {
+        let results = join_all((0..3).map(|mark| append(w, w.nodes()[0], mark))).await;
+        let mut lengths: Vec<_> = results.into_iter().map(|result| result.unwrap().unwrap().len()).collect();
+        lengths.sort();
+        assert_eq!(lengths, [1, 2, 3]);
+        w.nodes().into_iter().for_each(|node| assert_eq!(w.cluster(node).gossip().get(NAME).unwrap().len(), 3));
+    });
+}
+
+#[test]
+fn a_change_goes_on_when_those_before_and_beside_it_are_given_up_at_any_moment() {
+    for millis in (0..400).step_by(25) {
+        Setup::default().run(async |w| {
+            let node = w.nodes()[0];
+            let give_up = |mark| {
+                w.on(node, move |cluster| async move {
+                    let change = cluster.change(NAME, |value| with(value, mark));
+                    timeout(Duration::from_millis(millis), change).await.unwrap_or(Ok(None))
+                })
+            };
+            let (_first, _second, patient) = (give_up(0), give_up(1), append(w, node, 2));
+            assert!(patient.await.unwrap().unwrap().contains(&2));
+        });
+    }
+}
+
+/// One whose right has ended, which its last look takes this long to find.
+struct Revoked(Duration);
+
+impl Requester for Revoked {
+    fn passes_at_once(&self) -> bool {
+        false
+    }
+
+    fn look(&self, _: Duration) -> BoxFuture<'_, cobble_cluster::Result<()>> {
+        Box::pin(async {
+            sleep(self.0).await;
+            Err(Withdrawn::Forbidden.into())
+        })
+    }
+
+    fn note_progress(&self) {}
+}
+
+#[test]
+fn each_change_of_a_shared_ballot_has_its_own_last_look() {
+    for (revoked, look) in [(0, 0), (1, 0), (2, 0), (0, 1500), (1, 1500)] {
+        Setup::default().run(async |w| {
+            let node = w.nodes()[0];
+            let change = |mark| {
+                w.on(node, move |cluster| async move {
+                    let change = cluster.change(NAME, |value| with(value, mark));
+                    match mark == revoked {
+                        true => on_behalf_of(Arc::new(Revoked(Duration::from_millis(look))), change).await,
+                        false => change.await,
+                    }
+                })
+            };
+            let results = join_all((0..3).map(change)).await;
+            let last = w.on(node, |cluster| async move { cluster.lookup(NAME).await }).await.unwrap().unwrap();
+            for (result, mark) in results.into_iter().zip(0..) {
+                assert_eq!((result.is_ok(), last.contains(&mark)), (mark != revoked, mark != revoked));
+            }
+        });
+    }
+}
+
+#[test]
+fn changes_that_wait_for_one_without_a_quorum_fail_with_it() {
+    Setup::default().run(async |w| {
+        let _silence = w.net().hold(Calls::named("Prepare"));
+        let began = Instant::now();
+        append(w, w.nodes()[0], 0).await.unwrap_err();
+        let (one, began) = (began.elapsed(), Instant::now());
+        assert!(join_all((0..50).map(|mark| append(w, w.nodes()[0], mark))).await.iter().all(Result::is_err));
+        assert!(began.elapsed() < 4 * one);
+    });
+}
+
+#[test]
+fn six_sites_take_turns_at_a_register_whose_ballots_are_an_hour_ahead() {
+    needs_rule("turns_follow_ballots_that_are_ahead", || {
+        for seed in 0..4 {
+            Setup { seed, sites: 6, partitions: 1, ..Setup::default() }.run(async |w| {
+                let set = |node| w.on(node, |cluster| async move { cluster.change(NAME, |_| Some("x".into())).await });
+                set_clocks(w, &w.nodes(), 3600).await;
+                set(w.nodes()[0]).await.unwrap();
+                set_clocks(w, &w.nodes(), 0).await;
+                let keep_changing = async |node| {
+                    let began = Instant::now();
+                    while began.elapsed().as_secs() < 120 {
+                        set(node).await.unwrap();
+                        sleep(Duration::from_millis(200)).await;
+                    }
+                };
+                join_all(w.nodes().into_iter().map(keep_changing)).await;
+            });
+        }
+    });
+}
+
+/// Nodes do not share ballots with each other, and about 30 get their turns in the time that a change waits.
+#[test]
+fn changes_through_120_nodes_at_once_all_succeed() {
+    known_issue(Shows::Always, "Overloaded", || {
+        Setup { sites: 12, nodes_per_site: 10, ..Setup::default() }.run(async |w| {
+            for result in join_all((0..).zip(w.nodes()).map(|(mark, node)| append(w, node, mark))).await {
+                result.unwrap();
+            }
+        })
+    });
+}
