@@ -3,7 +3,9 @@
 //! A test that passes proves little unless it fails when the safeguard that it is about is gone, and unless it really
 //! reaches the branch in question. So each safeguard is wrapped in [`rule`], and each rare branch calls [`reached`].
 //!
-//! Without the feature `mutation` both are constants that the compiler removes. With it they consult a table that
+//! Nor does a small world reach what lies beyond a large page or cap, so each of those is a [`Limit`].
+//!
+//! Without the feature `mutation` all are constants that the compiler removes. With it they consult a table that
 //! belongs to the calling thread, which suits the simulator: a whole cluster runs on one thread, and other tests see
 //! nothing. The feature `plant` is for real processes: the rule that `COBBLE_WITHOUT` names is off on every thread.
 
@@ -38,6 +40,24 @@ pub fn reached(name: &'static str) {
     switchboard::count(name);
 }
 
+/// A page size, a batch or a cap, which a test can make small enough to cross.
+pub struct Limit {
+    real: usize,
+    small: usize,
+}
+
+impl Limit {
+    /// The product has only the `real` value.
+    pub const fn new(real: usize, small: usize) -> Self {
+        Self { real, small }
+    }
+
+    #[inline]
+    pub fn get(&self) -> usize {
+        if switchboard::has_small_limits() { self.small } else { self.real }
+    }
+}
+
 /// Code that is wrong on purpose, for a test to switch in. It is compiled only where rules can be taken out.
 #[cfg(any(feature = "mutation", feature = "plant"))]
 #[macro_export]
@@ -53,7 +73,7 @@ macro_rules! mutant {
 }
 
 #[cfg(feature = "mutation")]
-pub use switchboard::{Without, take_counts, times, without};
+pub use switchboard::{Without, set_small_limits, take_counts, times, without};
 
 #[cfg(not(feature = "mutation"))]
 mod switchboard {
@@ -64,15 +84,34 @@ mod switchboard {
 
     #[inline]
     pub fn count(_: &'static str) {}
+
+    #[inline]
+    pub fn has_small_limits() -> bool {
+        false
+    }
 }
 
 #[cfg(feature = "mutation")]
 mod switchboard {
-    use std::{cell::RefCell, collections::BTreeMap, marker::PhantomData};
+    use std::{
+        cell::{Cell, RefCell},
+        collections::BTreeMap,
+        marker::PhantomData,
+    };
 
     thread_local! {
         static TAKEN_OUT: RefCell<Vec<String>> = const { RefCell::new(Vec::new()) };
         static COUNTS: RefCell<BTreeMap<&'static str, u64>> = const { RefCell::new(BTreeMap::new()) };
+        static HAS_SMALL_LIMITS: Cell<bool> = const { Cell::new(false) };
+    }
+
+    pub fn has_small_limits() -> bool {
+        HAS_SMALL_LIMITS.get()
+    }
+
+    /// Chooses between the real and the small value of every [`Limit`](super::Limit), on this thread.
+    pub fn set_small_limits(small: bool) {
+        HAS_SMALL_LIMITS.set(small);
     }
 
     pub fn is_in_force(name: &'static str) -> bool {

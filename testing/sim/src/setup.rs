@@ -32,6 +32,8 @@ pub struct Setup {
     pub fast_writes: bool,
     pub tuning: Tuning,
     pub has_layout: bool,
+    /// Whether pages, batches and caps are so small that a few keys cross them.
+    pub small_limits: bool,
 }
 
 impl Default for Setup {
@@ -44,6 +46,7 @@ impl Default for Setup {
             fast_writes: false,
             tuning: Tuning::default(),
             has_layout: true,
+            small_limits: false,
         }
     }
 }
@@ -56,6 +59,7 @@ impl Setup {
     pub fn run<T>(mut self, scenario: impl AsyncFnOnce(&World) -> T) -> T {
         self.seed = shifted(self.seed);
         self.tuning.quiet_after = self.tuning.quiet_after.filter(|_| self.fast_writes);
+        mutation::set_small_limits(self.small_limits);
         let runtime = Builder::new_current_thread()
             .enable_time()
             .start_paused(true)

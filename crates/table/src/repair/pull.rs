@@ -8,7 +8,7 @@ use cobble_host::DiskError;
 use cobble_model::{
     Entry, Key, NodeId, Stamp, Watermark,
     damage::ALL_NAMES,
-    mutation::{reached, rule},
+    mutation::{Limit, reached, rule},
     tree::{Fingerprint, Item, Span},
     watermarks::{join_drops, takes_pulled},
 };
@@ -39,8 +39,8 @@ use crate::{
 const FEW_ITEMS: u64 = 24;
 /// It lists up to this many if at least twice as many are missing.
 const MANY_ITEMS: u64 = 512;
-/// No request lists more, even if they share one time and cannot be split.
-const MAX_NAMED: usize = 100_000;
+/// No request lists more. Spans are split by the source's items, so this replica may have any number in one.
+const MAX_NAMED: Limit = Limit::new(100_000, 4);
 /// A span with more entries than this is split even if all are missing, so that several pages can travel at once.
 const MAX_STREAM: u64 = 4096;
 /// What a missing entry is taken to weigh when the first page of a span is sized.
@@ -242,7 +242,7 @@ impl Pull {
         let mut wanted_bytes = usize::try_from(theirs.count).unwrap_or(usize::MAX).saturating_mul(ENTRY_BYTES);
         loop {
             let mut turn = table.peers.lines.admit_page(source, wanted_bytes).await;
-            let have = unmatched.iter().take(MAX_NAMED).map(|item| item.id).collect();
+            let have = unmatched.iter().take(MAX_NAMED.get()).map(|item| item.id).collect();
             let call = Fetch { place: self.place(span), bookmark, have, max_bytes: turn.bytes as u32 };
             let fetched = table.peers.call(source, &call).await?;
             turn.arrived();
@@ -250,13 +250,17 @@ impl Pull {
             let _unpacked = table.repair.unpacked_bytes.acquire_many(turn.bytes as u32).await;
             let page = table.work_on_page(move || unpack(partition_epoch, &fetched.page)).await.flatten();
             let (mut entries, sent) = page.ok_or(PullError::Inconsistent)?;
-            entries.retain(|(key, _)| {
-                !self.damage.damaged_ranges.contains(&key.name) || !rule("untrusted_entries_are_not_pulled")
-            });
+            let has_unnamed = unmatched.len() > MAX_NAMED.get();
             let shared: BTreeSet<usize> = fetched.shared.into_iter().map(|position| position as usize).collect();
             let (matched, rest): (Vec<_>, Vec<_>) = (0..).zip(unmatched).partition(|(at, _)| shared.contains(at));
             seen = seen + sent + matched.iter().map(|(_, item)| item.fingerprint()).sum();
             unmatched = rest.into_iter().map(|(_, item)| item).collect();
+            if has_unnamed && rule("what_was_sent_is_no_extra") {
+                leave_out_what_both_hold(&mut entries, &mut unmatched);
+            }
+            entries.retain(|(key, _)| {
+                !self.damage.damaged_ranges.contains(&key.name) || !rule("untrusted_entries_are_not_pulled")
+            });
             let outranked = table.take_pulled(self.terms, self.mode, entries).await?;
             self.surplus.lock().outranked.extend(outranked);
 
@@ -270,7 +274,10 @@ impl Pull {
             let _ = table.peers.call(source, &ReportBadTree(partition_epoch.partition)).await;
             return Err(PullError::Inconsistent);
         }
-        let extras: BTreeSet<Item> = unmatched.into_iter().take(MAX_NAMED).collect();
+        if !rule("unnamed_extras_count") {
+            unmatched.truncate(MAX_NAMED.get());
+        }
+        let extras = BTreeSet::from_iter(unmatched);
         if matches!(self.mode, Mode::Join { .. }) {
             self.surplus.lock().extras.extend(&extras);
         }
@@ -392,6 +399,14 @@ fn are_gaps_everywhere(differing: &[ComparedSpan], theirs: Fingerprint, mine: Fi
         && lacking().map(ComparedSpan::missing).sum::<u64>() * FEW_ITEMS >= mine.count
         && mine.count <= MANY_ITEMS
         && theirs.count <= MAX_STREAM
+}
+
+/// The source also sends what this replica holds and had no room to name.
+fn leave_out_what_both_hold(sent: &mut Vec<(Key, Entry)>, unmatched: &mut Vec<Item>) {
+    let id = |(key, entry): &(Key, Entry)| index::item(key, entry.stamp, entry.head()).id;
+    let mut news: BTreeSet<_> = sent.iter().map(id).collect();
+    unmatched.retain(|item| !news.remove(&item.id));
+    sent.retain(|sent| news.contains(&id(sent)));
 }
 
 fn unpack(partition_epoch: PartitionEpoch, packed: &Compressed<EntryPage>) -> Option<(Vec<(Key, Entry)>, Fingerprint)> {

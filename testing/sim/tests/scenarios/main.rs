@@ -26,6 +26,7 @@ mod joins;
 mod last_look;
 mod lines;
 mod listings;
+mod long_runs_of_deletions;
 mod lookups;
 mod moves;
 mod moving_blocks;
