@@ -185,7 +185,6 @@ def test_a_disk_image_that_is_rolled_back_brings_no_deleted_object_back(new_clus
 
 
 @slow
-@known_issue(43)
 @with_control
 def test_read_errors_that_pass_do_not_turn_a_folder_into_a_copy(new_cluster, control):
     """While porto is away, gent starts once without being able to read its two records of lineage, or in the control one of them.

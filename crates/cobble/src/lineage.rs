@@ -5,23 +5,29 @@
 //! **lineage**, a random number that the rows remember. A reboot changes neither, nor does renaming the folder.
 //!
 //! Each start and stop makes a new anchor, so a tool that skips equal files cannot skip it. The old one is deleted
-//! last, so a crash at any point leaves a record that agrees with its anchor.
+//! last, so a crash at any point leaves a record that agrees with its anchor. A backup from the run that a
+//! crash has ended holds that same anchor. Then it is the row store that notices, and the lineage is [ended](end).
 
 use std::{
     fs::{self, File},
+    io,
     path::Path,
+    time::{Duration, Instant},
 };
 
 use anyhow::Result;
 use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
 use serde::{Deserialize, Serialize};
 
-use crate::folder::{read_checked, write_checked};
+use crate::folder::{try_read_checked, write_checked};
 
 const ANCHOR: &str = "anchor.";
 const RECORD: &str = "lineage";
 /// For when the record is damaged. One that has been deleted means a copy.
 const SPARE: &str = "lineage-spare";
+/// A start waits this long for read errors to pass. A copy counts nowhere while a site is away, which costs more.
+const PATIENCE: Duration = Duration::from_secs(60);
+const RETRY_PAUSE: Duration = Duration::from_millis(100);
 
 #[derive(Serialize, Deserialize)]
 struct LineageRecord {
@@ -34,28 +40,60 @@ struct LineageRecord {
 /// The inode, and the time of change.
 type FileIdentity = (u64, i64, u32);
 
-fn fingerprint(file: &Path) -> Result<FileIdentity> {
+fn fingerprint(file: &Path) -> io::Result<FileIdentity> {
     let stat = statx(CWD, file, AtFlags::empty(), StatxFlags::INO | StatxFlags::CTIME)?;
     Ok((stat.stx_ino, stat.stx_ctime.tv_sec, stat.stx_ctime.tv_nsec))
 }
 
 /// `None` unless the folder is known to be the one that was used last.
-fn recorded(meta: &Path) -> Option<u64> {
-    let spare = || read_checked(&meta.join(SPARE)).filter(|_| meta.join(RECORD).exists());
-    let record: LineageRecord = read_checked(&meta.join(RECORD)).or_else(spare)?;
-    fingerprint(&meta.join(&record.anchor)).is_ok_and(|found| found == record.fingerprint).then_some(record.lineage)
+fn recorded(meta: &Path) -> io::Result<Option<u64>> {
+    if !meta.join(RECORD).try_exists()? {
+        return Ok(None);
+    }
+    let mut outcome = Ok(None);
+    for name in [RECORD, SPARE] {
+        match try_read_checked::<LineageRecord>(&meta.join(name)) {
+            Ok(Some(record)) => {
+                let anchor = meta.join(record.anchor);
+                let agrees = anchor.try_exists()? && fingerprint(&anchor)? == record.fingerprint;
+                return Ok(agrees.then_some(record.lineage));
+            }
+            Ok(None) => {}
+            Err(error) => outcome = Err(error),
+        }
+    }
+    outcome
 }
 
 /// The folder's lineage, which is new if the folder may be a copy.
-pub fn at_start(meta: &Path) -> u64 {
-    let lineage = recorded(meta).unwrap_or_else(rand::random);
+pub async fn at_start(meta: &Path) -> u64 {
+    let (began, mut found) = (Instant::now(), recorded(meta));
+    if let Err(error) = &found {
+        tracing::warn!(
+            "cannot read {} ({error}), and waits for that to pass; check this disk",
+            meta.join(RECORD).display()
+        );
+    }
+    while found.is_err() && began.elapsed() < PATIENCE {
+        tokio::time::sleep(RETRY_PAUSE).await;
+        found = recorded(meta);
+    }
+    let lineage = found.ok().flatten().unwrap_or_else(rand::random);
     renew(meta, lineage);
     lineage
 }
 
+/// Makes the folder count as a copy, also after a power cut and on a full disk.
+pub fn end(meta: &Path) -> io::Result<()> {
+    match fs::remove_file(meta.join(RECORD)) {
+        Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error),
+        _ => File::open(meta)?.sync_all(),
+    }
+}
+
 /// Any doubt is left to the next start, since a node may be stopping because its disk fails.
 pub fn at_stop(meta: &Path) {
-    recorded(meta).into_iter().for_each(|lineage| renew(meta, lineage));
+    recorded(meta).into_iter().flatten().for_each(|lineage| renew(meta, lineage));
 }
 
 fn renew(meta: &Path, lineage: u64) {
@@ -74,24 +112,24 @@ fn record_anew(meta: &Path, lineage: u64) -> Result<()> {
     Ok(earlier.into_iter().try_for_each(|name| fs::remove_file(meta.join(name)))?)
 }
 
-#[test]
-fn a_damaged_record_keeps_the_lineage_and_a_deleted_one_does_not() {
+#[tokio::test]
+async fn a_damaged_record_keeps_the_lineage_and_a_deleted_one_does_not() {
     let meta = tempfile::tempdir().unwrap();
-    let (lineage, record) = (at_start(meta.path()), meta.path().join(RECORD));
+    let (lineage, record) = (at_start(meta.path()).await, meta.path().join(RECORD));
     for at in 0..40 {
         let mut bytes = fs::read(&record).unwrap();
         bytes[at] ^= 1;
         fs::write(&record, bytes).unwrap();
-        assert_eq!(at_start(meta.path()), lineage);
+        assert_eq!(at_start(meta.path()).await, lineage);
     }
     fs::remove_file(record).unwrap();
-    assert_ne!(at_start(meta.path()), lineage);
+    assert_ne!(at_start(meta.path()).await, lineage);
 }
 
-#[test]
-fn read_errors_that_pass_keep_the_lineage() {
+#[tokio::test]
+async fn read_errors_that_pass_keep_the_lineage() {
     let meta = tempfile::tempdir().unwrap();
-    let lineage = at_start(meta.path());
+    let lineage = at_start(meta.path()).await;
     let [record, spare, aside] = [RECORD, SPARE, "aside"].map(|name| meta.path().join(name));
     // A link to a folder cannot be read.
     fs::remove_file(spare).and(fs::rename(&record, &aside)).and(std::os::unix::fs::symlink(".", &record)).unwrap();
@@ -99,22 +137,22 @@ fn read_errors_that_pass_keep_the_lineage() {
         std::thread::sleep(std::time::Duration::from_millis(200));
         fs::rename(aside, record).unwrap();
     });
-    assert_eq!(at_start(meta.path()), lineage);
+    assert_eq!(at_start(meta.path()).await, lineage);
     recovery.join().unwrap();
 }
 
-#[test]
-fn a_stop_neither_spoils_a_record_that_it_cannot_read_nor_accepts_one_that_was_put_back() {
+#[tokio::test]
+async fn a_stop_neither_spoils_a_record_that_it_cannot_read_nor_accepts_one_that_was_put_back() {
     let meta = tempfile::tempdir().unwrap();
-    let (lineage, files) = (at_start(meta.path()), [RECORD, SPARE].map(|name| meta.path().join(name)));
+    let (lineage, files) = (at_start(meta.path()).await, [RECORD, SPARE].map(|name| meta.path().join(name)));
     let backup = fs::read(&files[0]).unwrap();
     let write = |bytes: &[u8]| files.iter().for_each(|file| fs::write(file, bytes).unwrap());
     write(b"unreadable for a while");
     at_stop(meta.path());
     write(&backup);
-    assert_eq!(at_start(meta.path()), lineage);
+    assert_eq!(at_start(meta.path()).await, lineage);
 
     write(&backup);
     at_stop(meta.path());
-    assert_ne!(at_start(meta.path()), lineage);
+    assert_ne!(at_start(meta.path()).await, lineage);
 }

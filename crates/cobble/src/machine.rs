@@ -12,7 +12,7 @@ use cobble_net::{Cap, Network, NodeKey};
 
 use crate::{
     folder::{Folder, read_checked, write_checked},
-    memory, rot,
+    lineage, memory, rot,
     serve::port_advice,
     settings::Settings,
     spare_layout,
@@ -52,6 +52,9 @@ impl RealMachine {
             RocksStore::open_with_caches(&folder.rows(), memory::for_caches(memory::limit())).with_context(|| {
                 format!("cannot open {}: check its disk, and that it has room", folder.rows().display())
             })?;
+        if store.was_put_back() {
+            lineage::end(&folder.meta()).with_context(|| format!("cannot write to {}", folder.meta().display()))?;
+        }
         let disks: Vec<_> = iter::once(folder.blocks())
             .chain(settings.data_disks.iter().map(|disk| folder.path().join(disk)))
             .collect();

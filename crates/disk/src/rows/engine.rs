@@ -35,6 +35,7 @@ use super::{
     is_large,
     log::{Log, Spare},
     lookups::LookupCache,
+    marks::{CLAIM_ROWS, Claim, Marks},
     options,
     parity::{self, Outcome, Parity},
     receipt::Receipt,
@@ -89,6 +90,8 @@ pub struct Engine {
     pub changing_index: Mutex<()>,
     riders: Mutex<Vec<Rider>>,
     receipt: Receipt,
+    marks: Marks,
+    pub was_put_back: bool,
     parity: Mutex<Parity>,
     /// How many large rows have been deleted since compaction last counted. An erased range counts as all.
     pub removed: AtomicU64,
@@ -127,6 +130,10 @@ impl Engine {
             found.map(|found| record::replay(&files.current(), found, synced)).unwrap_or_default();
         let has_gap = has_gap || files.lost_log.is_some_and(|log| log >= checkpoint.last.0);
         checkpoint.last = commits.last().map_or(checkpoint.last, |commit| commit.at);
+        let claim = last_claim(&db, &commits);
+        // A store that has lost everything says so, and may show any old claim.
+        let is_in_doubt = has_gap || has_lost_all || losses == ALL_KEYS.into();
+        let was_put_back = !is_in_doubt && claim.is_some_and(|claim| !claim.holds_in(dir));
 
         let engine = Self {
             db,
@@ -143,6 +150,8 @@ impl Engine {
             changing_index: Mutex::default(),
             riders: Mutex::default(),
             receipt,
+            marks: Marks::open(dir, claim).map_err(file_error)?,
+            was_put_back,
             parity: Mutex::default(),
             removed: 0.into(),
             size: 0.into(),
@@ -195,7 +204,8 @@ impl Engine {
             riders.into_iter().for_each(|rider| drop(rider.send(Ok(()))));
             return Ok(());
         }
-        let outcome = self.append(&mut log, batch);
+        batch.rows.extend(self.marks.claim());
+        let outcome = self.append(&mut log, batch).inspect(|()| self.marks.break_earlier_claim());
         riders.into_iter().for_each(|rider| drop(rider.send(outcome.clone())));
         outcome
     }
@@ -326,6 +336,18 @@ impl Engine {
         self.index_cache.lock().set_capacity(for_index as usize);
         self.values.resize(bytes - for_index);
         self.cache_size.store(bytes, Relaxed);
+    }
+}
+
+/// The claim of the last commit, which is in the index or among those that are to be replayed.
+fn last_claim(db: &DB, commits: &[Commit]) -> Option<Claim> {
+    let mut rows = commits.iter().flat_map(|commit| &commit.rows);
+    match rows.rfind(|(key, _)| key == CLAIM_ROWS[0]) {
+        Some((_, claim)) => decode(claim.as_ref()?).ok(),
+        // A salvage may have left an older one at either end.
+        None => {
+            CLAIM_ROWS.iter().filter_map(|key| decode::<Claim>(&db.get(key).ok()??).ok()).max_by_key(|it| it.number)
+        }
     }
 }
 

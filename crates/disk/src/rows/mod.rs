@@ -11,6 +11,7 @@ mod engine;
 mod files;
 mod log;
 mod lookups;
+mod marks;
 pub(crate) mod options;
 mod parity;
 mod patrol;
@@ -76,6 +77,12 @@ impl RocksStore {
         engine.set_cache_size(cache_size);
         let upkeep = Upkeep::start(engine.clone(), ask, tasks).map_err(file_error)?;
         Ok(Self { upkeep, view: View::live(engine.clone()), engine })
+    }
+
+    /// Whether the rows were found in an earlier state than they have had, or in other files. The first commit erases
+    /// the evidence.
+    pub fn was_put_back(&self) -> bool {
+        self.engine.was_put_back
     }
 
     /// Whether the index is damaged. That in time stops all commits, until the store is opened again and salvages it.

@@ -216,6 +216,30 @@ async fn after_a_power_cut_a_flipped_bit_in_the_last_commit_is_damage_and_a_torn
     }
 }
 
+#[test]
+fn rows_that_are_put_back_by_one_commit_are_noticed_and_a_crash_is_not() {
+    for commits in 1..=4 {
+        let rig = Rig::new();
+        rig.put([0]);
+        let rig = rig.crash_and(|| ());
+        assert!(!rig.engine.was_put_back);
+        (1..commits).for_each(|number| _ = rig.put([number]));
+        let (log, _) = rig.put([commits]);
+        let backup = [log, rig.dir.path().join("receipt")].map(|file| (fs::read(&file).unwrap(), file));
+        // Some file systems keep whole seconds.
+        std::thread::sleep(Duration::from_millis(1100));
+        rig.put([9]);
+        let rig = rig.crash_and(|| backup.iter().for_each(|(bytes, file)| fs::write(file, bytes).unwrap()));
+        assert!(rig.engine.was_put_back && rig.engine.db.get(b"!a").unwrap().is_none());
+
+        // The evidence lasts until the next commit.
+        let rig = rig.crash_and(|| ());
+        assert!(rig.engine.was_put_back);
+        rig.put([9]);
+        assert!(!rig.crash_and(|| ()).engine.was_put_back);
+    }
+}
+
 #[tokio::test]
 async fn a_gap_in_the_log_is_listed_as_a_loss_and_the_commits_after_it_are_kept() {
     let rig = Rig::new();
