@@ -110,6 +110,11 @@ impl Cluster {
         Ok(cluster)
     }
 
+    /// Resolves if this node can never take its cluster's layout, and so has to stop.
+    pub async fn until_wrong_partitions(&self) -> DiskError {
+        self.table.until_wrong_partitions().await
+    }
+
     /// Whether this node can take members' requests.
     pub fn is_ready(&self) -> bool {
         let state = self.table.replica.state();

@@ -26,6 +26,8 @@ pub const SERVICE_FOLDER: &str = "/var/lib/cobble";
 /// What `init` makes. Each holds secrets or members' data.
 pub const PRIVATE: [&str; 5] = ["cobble.toml", "node.key", "admin.token", "meta", "blocks"];
 const ROOT: u32 = 0;
+/// All that a new file system holds.
+const MADE_BY_MKFS: &str = "lost+found";
 
 #[derive(Clone, clap::Args)]
 pub struct Folder {
@@ -90,6 +92,13 @@ impl Folder {
         );
         for folder in [self.meta(), self.blocks()] {
             create_private(&folder)?;
+            let mut files = fs::read_dir(&folder).with_context(|| format!("cannot read {}", folder.display()))?;
+            ensure!(
+                files.all(|file| file.is_ok_and(|file| file.file_name() == MADE_BY_MKFS)),
+                "{} holds data: if the node has lost its cobble.toml, copy another node's and correct the zone, the \
+                 capacity and the addresses; for a new node, choose another --dir, or empty this one",
+                folder.display()
+            );
         }
         let key_file = self.path.join("node.key");
         if !key_file.exists() {
@@ -291,14 +300,19 @@ pub fn write_checked(path: &Path, value: &impl Serialize) -> Result<()> {
 pub fn read_checked<T: DeserializeOwned>(path: &Path) -> Option<T> {
     const TRIES: usize = 20;
     const PAUSE: Duration = Duration::from_millis(100);
-    let read = |_| match fs::read(path) {
-        Err(error) if error.kind() != io::ErrorKind::NotFound => {
-            thread::sleep(PAUSE);
-            None
-        }
-        found => Some(found.ok()),
-    };
-    let text = String::from_utf8((0..TRIES).find_map(read)??).ok()?;
+    (0..TRIES).find_map(|_| try_read_checked(path).inspect_err(|_| thread::sleep(PAUSE)).ok())?
+}
+
+/// `None` if the file is missing, or fails its checksum.
+pub fn try_read_checked<T: DeserializeOwned>(path: &Path) -> io::Result<Option<T>> {
+    match fs::read(path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+        found => found.map(checked),
+    }
+}
+
+fn checked<T: DeserializeOwned>(bytes: Vec<u8>) -> Option<T> {
+    let text = String::from_utf8(bytes).ok()?;
     let (json, checksum) = text.split_once('\n')?;
     serde_json::from_str(json).ok().filter(|_| checksum.parse() == Ok(short_hash(&[json.as_bytes()])))
 }

@@ -90,6 +90,12 @@ impl Serve {
 
         let machine = RealMachine::open(folder, &settings, &key).await?;
         let trust_list = folder.trust_list()?;
+        let meta = folder.meta();
+        let lineage = tokio::select! {
+            biased;
+            lineage = lineage::at_start(&meta) => lineage,
+            () = stop.clone() => return Ok(()),
+        };
         let identity = cobble_cluster::Settings {
             id: key.id(),
             site: settings.site.as_str().into(),
@@ -97,14 +103,14 @@ impl Serve {
             origin: settings.origin()?,
             known: folder.peers(),
             trust_list: trust_list.clone(),
-            lineage: lineage::at_start(&folder.meta()),
+            lineage,
             labelled_format,
             tuning: settings.tuning.clone(),
         };
         let cluster = Cluster::start(machine.host(), identity)
             .await
             .map_err(|error| rot::diagnose(error, machine.rows().has_asked_for_salvage()))
-            .with_context(|| format!("cannot start from {}", folder.meta().display()))?;
+            .with_context(|| format!("cannot start from {}", meta.display()))?;
         tokio::spawn(crate::spare_layout::keep_saved(folder.clone(), machine.host().store, cluster.clone()));
         tokio::spawn(keep_label(cluster.clone(), folder.clone(), labelled_format));
         tokio::spawn(nap.follow_round_trips(cluster.clone()));
@@ -140,6 +146,7 @@ impl Serve {
         tokio::select! {
             () = until_another_trust_list(folder, trust_list) => outcome = Err(Restart::TrustList.into()),
             () = until_another_way_in(folder, way_in, &cluster) => outcome = Err(Restart::Join.into()),
+            wrong = cluster.until_wrong_partitions() => outcome = Err(wrong.into()),
             error = rot::watch(&machine) => outcome = Err(error),
             () = s3.serve(s3_port, arrivals, stop.clone()) => {}
             () = stop.then(|()| tokio::time::sleep(DRAIN_TIME)) => {
@@ -148,7 +155,7 @@ impl Serve {
         }
         futures::join!(cluster.announce_stop(), admin.save_history());
         machine.close().await;
-        lineage::at_stop(&folder.meta());
+        lineage::at_stop(&meta);
         tracing::info!("stopped");
         outcome
     }

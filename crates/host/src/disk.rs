@@ -36,6 +36,11 @@ pub enum DiskError {
     /// No store says this either, but a node that finds at its start that a newer release has used the store.
     #[error("the data has format {0}, which this node cannot read: install the newer release again")]
     NewerFormat(Format),
+    /// Nor this. With the wrong number, a node would look for every name in another partition than the others do.
+    #[error(
+        "the cluster has {of_layout} partitions, and cobble.toml says {of_settings}: put `partitions = {of_layout}` there"
+    )]
+    WrongPartitions { of_layout: usize, of_settings: u16 },
     #[error("the disk failed: {0}")]
     Io(String),
 }

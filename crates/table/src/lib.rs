@@ -21,7 +21,10 @@ use std::{sync::Arc, time::Duration};
 
 use cobble_host::{DiskError, Room, Store};
 use cobble_peers::{Peers, rpc::Router};
-use tokio::{sync::Mutex, time::sleep};
+use tokio::{
+    sync::{Mutex, watch},
+    time::sleep,
+};
 
 #[cfg(feature = "fuzz")]
 pub use self::repair::fuzz_packed;
@@ -61,6 +64,7 @@ pub struct Table {
     observer: Arc<dyn Observer>,
     pub replica: Replica,
     fetching_layout: Mutex<()>,
+    wrong_partitions: watch::Sender<Option<DiskError>>,
     pub witness: Witness,
     scrub_requests: ScrubRequests,
     resyncing: Resyncing,
@@ -94,10 +98,11 @@ impl Table {
             peers.formats.clone(),
         )
         .await?;
-        Ok(Arc::new(Self {
+        let table = Arc::new(Self {
             witness: Witness::load(&*replica.store).await?,
             room: Box::new(room),
             fetching_layout: Mutex::default(),
+            wrong_partitions: watch::Sender::default(),
             scrub_requests: ScrubRequests::default(),
             resyncing: Resyncing::default(),
             coordinator: Coordinator::new(),
@@ -107,7 +112,9 @@ impl Table {
             settings,
             observer,
             replica,
-        }))
+        });
+        table.layout().map_or(Ok(()), |layout| table.check_partitions(&layout))?;
+        Ok(table)
     }
 
     /// Starts the background tasks.

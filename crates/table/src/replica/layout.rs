@@ -1,8 +1,9 @@
 //! The layout that this node holds. Only agreed layouts travel, so the one with the higher epoch is always right. A
-//! layout of another generation is never taken.
+//! layout of another generation is never taken, nor one with another number of partitions than this node hashes by.
 
 use std::{sync::Arc, time::Duration};
 
+use cobble_host::DiskError;
 use cobble_model::{Epoch, Layout, NodeId};
 use cobble_peers::rpc::{Call, Refusal, Router};
 use futures::future::select;
@@ -58,6 +59,27 @@ impl Table {
         if layout.epoch.generation() != self.peers.generation.number {
             return Err(Refusal::Denied("the layout is of another generation".into()));
         }
+        if let Err(wrong) = self.check_partitions(&layout) {
+            // A layout that this node already holds has proved its number right.
+            self.wrong_partitions.send_replace(self.layout().is_none().then_some(wrong));
+            return Err(Refusal::Denied("the layout has another number of partitions".into()));
+        }
         self.replica.update(Vec::new(), |txn| txn.adopt_layout(layout)).await
+    }
+
+    pub(crate) fn check_partitions(&self, layout: &Layout) -> Result<(), DiskError> {
+        let (of_layout, of_settings) = (layout.placements.len(), self.partitions());
+        if of_layout == usize::from(of_settings) {
+            Ok(())
+        } else {
+            Err(DiskError::WrongPartitions { of_layout, of_settings })
+        }
+    }
+
+    /// Resolves if this node has no layout, and can never take its cluster's.
+    pub async fn until_wrong_partitions(&self) -> DiskError {
+        let found =
+            self.wrong_partitions.subscribe().wait_for(Option::is_some).await.ok().and_then(|found| found.clone());
+        found.expect("the table holds the sender")
     }
 }

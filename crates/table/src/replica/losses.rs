@@ -52,6 +52,9 @@ pub async fn take_in_losses(store: &dyn Store, partitions: u16) -> Result<(), Di
     let has_forgotten = has_forgotten && rule("lost_bookkeeping_means_an_old_disk");
     store.commit(restore_bookkeeping(store, &lost, has_forgotten).await?).await?;
 
+    // The settings' number has yet to be checked against it.
+    let layout = rows::get(store, Keyspace::Layout.key(&[]), rows::LAYOUT).await?;
+    let partitions = layout.map_or(partitions, |layout| layout.placements.len() as u16);
     let mut batch = Batch::default();
     for partition in (0..partitions).map(PartitionId) {
         let [heads, versions, items, expiry_markers] =
