@@ -4,13 +4,13 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use cobble_host::Class;
-use cobble_model::{BlockRef, NodeId, reference::Claim};
+use cobble_model::{BlockRef, NodeId, mutation::Limit, reference::Claim};
 use cobble_peers::rpc::Call;
 use cobble_table::replica::calls::{At, FastWrite, FastWriteVote, PartitionEpoch, QuorumRequest, Voted};
 use serde::{Deserialize, Serialize};
 
 /// The most blocks or claims that one call names: 12 to 20 kB.
-pub(super) const MAX_BATCH: usize = 256;
+pub(super) const MAX_BATCH: Limit = Limit::new(256, 6);
 
 /// How well a node could take a block now, by its own account.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]

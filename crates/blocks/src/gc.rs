@@ -10,7 +10,11 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use cobble_host::DiskError;
-use cobble_model::{Entry, Key, Kind, NodeId, PartitionId, Stamp, UploadId, mutation, reference::Reference};
+use cobble_model::{
+    Entry, Key, Kind, NodeId, PartitionId, Stamp, UploadId,
+    mutation::{self, Limit},
+    reference::Reference,
+};
 use cobble_table::{
     coordinator::Fanout,
     replica::{Txn, rows},
@@ -24,9 +28,9 @@ use crate::{
 };
 
 /// References that are read at a time: a third of a full partition's. The more, the closer they lie on the disk.
-const PAGE: usize = 16_384;
+const PAGE: Limit = Limit::new(16_384, 3);
 /// References that are asked about together. With 120 nodes, that is dozens for each.
-const MAX_IN_SWEEP: usize = 4096;
+const MAX_IN_SWEEP: Limit = Limit::new(4096, 8);
 const MAX_CALLS: usize = 32;
 /// How many references that turn out to be needed are checked in a collection delay. Each costs about 80 bytes of WAN,
 /// for nothing. With a delay of an hour this is 2 kB/s, and takes a node through its third of 5 million in 17 hours.
@@ -52,7 +56,7 @@ pub(super) async fn run(blocks: Arc<Blocks>) {
                     Ok(next) => from = next,
                     Err(error) => tracing::warn!("cannot read the references of partition {}: {error}", partition.0),
                 }
-                if overdue.len() >= MAX_IN_SWEEP {
+                if overdue.len() >= MAX_IN_SWEEP.get() {
                     sleep(time_per_live * blocks.release_dead(std::mem::take(&mut overdue)).await).await;
                 }
             }
@@ -70,7 +74,10 @@ fn batches<G: Ord + Copy>(
     for reference in references {
         group(&reference).inspect(|&group| groups.entry(group).or_default().push(reference));
     }
-    groups.iter().flat_map(|(&group, all)| all.chunks(MAX_BATCH).map(move |batch| (group, batch.to_vec()))).collect()
+    groups
+        .iter()
+        .flat_map(|(&group, all)| all.chunks(MAX_BATCH.get()).map(move |batch| (group, batch.to_vec())))
+        .collect()
 }
 
 impl Blocks {
@@ -87,8 +94,8 @@ impl Blocks {
             return Ok(None);
         };
         let (store, running) = (&*self.table.replica.store.background(), self.running_deadlines());
-        let page = rows::scan_heads(store, partition, from, &[Kind::REFERENCE.0], PAGE).await?;
-        let next = page.last().filter(|_| page.len() == PAGE).map(|(name, _)| rows::successor(name));
+        let page = rows::scan_heads(store, partition, from, &[Kind::REFERENCE.0], PAGE.get()).await?;
+        let next = page.last().filter(|_| page.len() == PAGE.get()).map(|(name, _)| rows::successor(name));
         let is_due = |(UploadId(upload), deadline)| upload % 3 == share as u64 && !running.contains(&deadline);
         let live = page.into_iter().filter(|(_, head)| head.head.is_some());
         let mut due: Vec<_> = live.map(|(name, head)| (Key { partition, name }, head.stamp)).collect();
@@ -114,7 +121,7 @@ impl Blocks {
         let by_partition = batches(screened.concat().await, |reference| Some(reference.claim.object.partition));
         let proving = stream::iter(by_partition).map(|(partition, batch)| self.prove_dead(partition, batch));
         let dead = proving.buffer_unordered(MAX_CALLS).concat().await;
-        for batch in dead.chunks(MAX_BATCH) {
+        for batch in dead.chunks(MAX_BATCH.get()) {
             self.release(batch.iter().map(Reference::key).collect()).await;
         }
         self.backlog.count(|totals| totals.references_checked += count as u64);

@@ -110,7 +110,7 @@ async fn fetch(blocks: Arc<Blocks>, peer: NodeId, call: FetchBlock) -> Result<Op
 /// Takes a hint. Nobody counts this vote.
 async fn hint(blocks: Arc<Blocks>, gateway: NodeId, at: At<HintBlock>) -> Result<Voted<Condition>, Refusal> {
     let At(partition_epoch, HintBlock { block, claim, time, sources }) = at;
-    require(block.partition == partition_epoch.partition && sources.len() <= MAX_BATCH)?;
+    require(block.partition == partition_epoch.partition && sources.len() <= MAX_BATCH.get())?;
     let mut vote = blocks
         .vote_for_reference(gateway, (partition_epoch, SyncPriority::Soon), Reference { block, claim }, time)
         .await?;
@@ -126,7 +126,7 @@ async fn hint(blocks: Arc<Blocks>, gateway: NodeId, at: At<HintBlock>) -> Result
 async fn adopt(blocks: Arc<Blocks>, gateway: NodeId, call: AdoptBlocks) -> Result<Vec<Option<Voted<()>>>, Refusal> {
     let AdoptBlocks { blocks: refs, claim, time } = call;
     require(
-        refs.len() <= MAX_BATCH
+        refs.len() <= MAX_BATCH.get()
             && refs.iter().all(|(partition_epoch, block)| partition_epoch.partition == block.partition),
     )?;
     let _turn = blocks.holdings.take_permit(size_of_val(&refs[..]))?;
@@ -164,7 +164,7 @@ async fn adopt(blocks: Arc<Blocks>, gateway: NodeId, call: AdoptBlocks) -> Resul
 }
 
 async fn has(blocks: Arc<Blocks>, _: NodeId, HasBlocks(refs): HasBlocks) -> Result<Vec<Option<bool>>, Refusal> {
-    require(refs.len() <= MAX_BATCH)?;
+    require(refs.len() <= MAX_BATCH.get())?;
     let mut held = Vec::with_capacity(refs.len());
     for block in &refs {
         held.push(blocks.has_block(block).await);
@@ -194,7 +194,7 @@ async fn ruled_out(
 }
 
 async fn screen(blocks: Arc<Blocks>, _: NodeId, ScreenClaims(claims): ScreenClaims) -> Result<Vec<bool>, Refusal> {
-    require(claims.len() <= MAX_BATCH)?;
+    require(claims.len() <= MAX_BATCH.get())?;
     let state = blocks.table.replica.state();
     let is_known =
         |claim: &Claim| !state.hides(&claim.object) && !claim.object.swap_promise().is_some_and(|it| state.hides(&it));
@@ -208,7 +208,8 @@ async fn screen(blocks: Arc<Blocks>, _: NodeId, ScreenClaims(claims): ScreenClai
 async fn rule_out(blocks: Arc<Blocks>, asker: NodeId, at: At<RuleOutClaims>) -> Result<Voted<Vec<bool>>, Refusal> {
     let At(partition_epoch, RuleOutClaims(claims)) = at;
     require(
-        claims.len() <= MAX_BATCH && claims.iter().all(|claim| claim.object.partition == partition_epoch.partition),
+        claims.len() <= MAX_BATCH.get()
+            && claims.iter().all(|claim| claim.object.partition == partition_epoch.partition),
     )?;
     let (store, claims) = (&*blocks.table.replica.store.background(), &claims);
     let vote = blocks.table.vote_reading(asker, partition_epoch, |state| {

@@ -42,7 +42,7 @@ pub fn reached(name: &'static str) {
 
 /// A page size, a batch or a cap, which a test can make small enough to cross.
 pub struct Limit {
-    real: usize,
+    pub real: usize,
     small: usize,
 }
 
@@ -55,6 +55,10 @@ impl Limit {
     #[inline]
     pub fn get(&self) -> usize {
         if switchboard::has_small_limits() { self.small } else { self.real }
+    }
+
+    pub fn count(&self) -> u64 {
+        self.get() as u64
     }
 }
 

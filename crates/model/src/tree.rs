@@ -12,13 +12,13 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Stamp, id::short_hash};
+use crate::{Stamp, id::short_hash, mutation::Limit};
 
 /// Items in a full leaf. Ten million entries then take 40,000 leaves of 48 bytes.
-const LEAF_ITEMS: u64 = 256;
+const LEAF_ITEMS: Limit = Limit::new(256, 4);
 
 /// A leaf that late arrivals have filled beyond this is built again.
-const OVERGROWN: u64 = 4 * LEAF_ITEMS;
+const OVERGROWN: Limit = Limit::new(1024, 8);
 
 /// The parts that a range is split into. Eight cost fewer bytes for each difference found than sixteen.
 const FAN_OUT: u64 = 8;
@@ -156,7 +156,7 @@ impl Tree {
     pub fn insert(&mut self, item: Item) {
         let mut index = self.seek(item.time);
         if !self.leaves.get(index).is_some_and(|leaf| leaf.span.contains(item.time)) {
-            if index > 0 && self.leaves[index - 1].count() < LEAF_ITEMS {
+            if index > 0 && self.leaves[index - 1].count() < LEAF_ITEMS.count() {
                 index -= 1;
                 self.leaves[index].span.last = item.time;
             } else {
@@ -181,7 +181,7 @@ impl Tree {
         let thin = *leaf;
         if thin.count() == 0 {
             self.leaves.remove(index);
-        } else if index > 0 && self.leaves[index - 1].count() + thin.count() <= LEAF_ITEMS / 2 {
+        } else if index > 0 && self.leaves[index - 1].count() + thin.count() <= LEAF_ITEMS.count() / 2 {
             self.leaves.remove(index);
             let before = &mut self.leaves[index - 1];
             (before.lasting, before.mortal) = (before.lasting + thin.lasting, before.mortal + thin.mortal);
@@ -191,14 +191,14 @@ impl Tree {
 
     /// The spans of the leaves that have grown too large to read quickly, and can be split.
     pub fn overgrown(&self) -> impl Iterator<Item = Span> + '_ {
-        let splittable = |leaf: &&Leaf| leaf.count() > OVERGROWN && leaf.span.first < leaf.span.last;
+        let splittable = |leaf: &&Leaf| leaf.count() > OVERGROWN.count() && leaf.span.first < leaf.span.last;
         self.leaves.iter().filter(splittable).map(|leaf| leaf.span)
     }
 
     /// Adds all the items of one time to a tree that is being built in order. If they overfill a leaf they get one
     /// of their own, so that no leaf of the result is [overgrown](Self::overgrown).
     pub fn extend(&mut self, same_time: &[Item]) {
-        if let Some(first) = same_time.first().filter(|_| same_time.len() as u64 > LEAF_ITEMS) {
+        if let Some(first) = same_time.first().filter(|_| same_time.len() > LEAF_ITEMS.get()) {
             let (span, none) = (Span::at(first.time), Fingerprint::default());
             self.leaves.push(Leaf { span, lasting: none, mortal: none });
         }

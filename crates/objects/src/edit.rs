@@ -7,7 +7,11 @@
 use std::{collections::BTreeMap, ops::ControlFlow, sync::Arc, time::Duration};
 
 use cobble_cluster::Edited;
-use cobble_model::{Format, Key, Stamp, format::encoded_len, mutation::rule};
+use cobble_model::{
+    Format, Key, Stamp,
+    format::encoded_len,
+    mutation::{Limit, rule},
+};
 use futures::{FutureExt, future::try_join};
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
@@ -26,7 +30,7 @@ use crate::{
 const CONTENTION_TIMEOUT: Duration = Duration::from_secs(10);
 /// How many edits a version remembers: more than fit into the longest pause of a request that lost a ballot. They add
 /// 160 bytes to a listing's row.
-const MAX_EDITORS: usize = 32;
+const MAX_EDITORS: Limit = Limit::new(32, 8);
 
 /// Makes the edits of one key through one gateway run one after another. Many at once over long links would outbid each
 /// other until all gave up.
@@ -111,7 +115,7 @@ impl Objects {
             let spares = expiry.is_none_or(|(time, _)| time > self.now())
                 && self.cluster.has_format(Format::ACCOUNTS_AND_VERSIONS);
             change(&mut attributes);
-            let editors = Editors([editor].into_iter().chain(editors.0).take(MAX_EDITORS).collect());
+            let editors = Editors([editor].into_iter().chain(editors.0).take(MAX_EDITORS.get()).collect());
             let modified = Some(summary.modified).filter(|&modified| modified != stamp.date());
             let head = Head { editors, modified, ..Head::new(summary.size, summary.etag, &attributes) };
             room.cover(Usage { metadata: head.metadata.saturating_sub(had), ..Usage::default() }).await?;

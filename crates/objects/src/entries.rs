@@ -13,7 +13,7 @@ use cobble_cluster::{
 };
 use cobble_model::{
     BucketId, Content, Entry, Key, Kind, PartitionId, Stamp, Watermark,
-    mutation::{reached, rule},
+    mutation::{Limit, reached, rule},
     shard_move::{self, Access},
 };
 use futures::{
@@ -30,7 +30,7 @@ pub(crate) const GLANCE: Duration = Duration::from_millis(10);
 /// A lookup over the longest links.
 const LONGEST_TURN: Duration = Duration::from_millis(400);
 /// Those of many moves at once. Forgetting one costs a call.
-const MAX_SEALED: usize = 4096;
+const MAX_SEALED: Limit = Limit::new(4096, 3);
 
 /// The old shards that this gateway has seen sealed on a quorum.
 #[derive(Default)]
@@ -160,7 +160,7 @@ impl Objects {
                 .seal_shard(shard, prefix, bucket.seal(&moving.other, Access::Draining, moving.first_step))
                 .await?;
             let mut sealed = self.sealed.0.lock();
-            if sealed.insert((prefix, shard)) && sealed.len() > MAX_SEALED {
+            if sealed.insert((prefix, shard)) && sealed.len() > MAX_SEALED.get() {
                 sealed.clear();
             }
         }

@@ -5,7 +5,11 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use cobble_cluster::{Error::Moved, ListQuery, Listed, Listing};
-use cobble_model::{Key, Kind, PartitionId, Stamp, mutation::rule, shard_move::Stage};
+use cobble_model::{
+    Key, Kind, PartitionId, Stamp,
+    mutation::{Limit, rule},
+    shard_move::Stage,
+};
 use futures::{
     FutureExt,
     future::{BoxFuture, try_join_all, try_join3},
@@ -19,9 +23,9 @@ use crate::{
 };
 
 /// The most items asked of the cluster at once.
-const SCAN_PAGE: usize = 1024;
+const SCAN_PAGE: Limit = Limit::new(1024, 3);
 /// The fewest that are asked of each set of a moving bucket, where any number of them may be deleted.
-const LEAST_OF_BOTH: usize = 128;
+const LEAST_OF_BOTH: Limit = Limit::new(128, 4);
 
 /// A live entry without its body.
 pub(crate) struct Row {
@@ -128,7 +132,7 @@ impl Scan<'_> {
         limit: usize,
     ) -> BoxFuture<'b, Result<(Listing, Signs)>> {
         async move {
-            let query = ListQuery { limit: limit.max(LEAST_OF_BOTH), ..self.query.clone() };
+            let query = ListQuery { limit: limit.max(LEAST_OF_BOTH.get()), ..self.query.clone() };
             let seal = query.seal.map(|attempt| bucket.seal(&moving.other, moving.stage.access(), attempt));
             let of_old =
                 ListQuery { seal, is_final: moving.stage == Stage::Copying, ..query_in(bucket, &moving.other, &query) };
@@ -188,7 +192,7 @@ impl Scan<'_> {
 
     /// The next rows, or `None` at the end.
     pub(crate) async fn page(&mut self) -> Result<Option<Vec<Row>>> {
-        Ok(Some(self.rows(SCAN_PAGE).await?).filter(|rows| !rows.is_empty()))
+        Ok(Some(self.rows(SCAN_PAGE.get()).await?).filter(|rows| !rows.is_empty()))
     }
 
     /// Only for sets whose size is bounded.

@@ -7,7 +7,7 @@
 use std::{ops::Range, sync::Arc};
 
 use cobble_cluster::Upload;
-use cobble_model::{BlockRef, format::Record, record};
+use cobble_model::{BlockRef, format::Record, mutation::Limit, record};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
@@ -17,10 +17,10 @@ use crate::{
 };
 
 /// About 2.5 KiB of block references, for objects of up to 64 MiB.
-const ROWS_IN_ENTRY: usize = 64;
+const ROWS_IN_ENTRY: Limit = Limit::new(64, 1);
 
 /// A row takes at most 100 bytes, so a page fits a block.
-const ROWS_IN_PAGE: usize = 8192;
+const ROWS_IN_PAGE: Limit = Limit::new(8192, 2);
 
 const PAGES_AT_ONCE: usize = 4;
 
@@ -99,11 +99,11 @@ pub(crate) fn overlapping<T: Row>(rows: &[T], range: Range<u64>) -> Vec<(T, Rang
 }
 
 pub(crate) async fn store<T: Paged>(upload: &Upload, rows: Vec<T>) -> Result<Table<T>> {
-    if rows.len() <= ROWS_IN_ENTRY {
+    if rows.len() <= ROWS_IN_ENTRY.get() {
         return Ok(Table::Rows(rows));
     }
     let mut pages = Vec::new();
-    for rows in rows.chunks(ROWS_IN_PAGE) {
+    for rows in rows.chunks(ROWS_IN_PAGE.get()) {
         pages.push(Page {
             block: upload.put(T::PAGE.encode(&rows.to_vec())).await?,
             span: rows.iter().map(Row::span).sum(),
@@ -158,7 +158,7 @@ mod tests {
     fn a_page_of_the_largest_rows_fits_a_block() {
         let checksum = Checksum { algorithm: Algorithm::Sha512, digest: vec![0; 64], composite: false };
         let row = Segment { number: u16::MAX, checksum: Some(checksum), nonce: Some([0; 16]), ..segment(u64::MAX) };
-        assert!(PAGE_OF_SEGMENTS.encode(&vec![row; ROWS_IN_PAGE]).len() <= BLOCK_SIZE);
+        assert!(PAGE_OF_SEGMENTS.encode(&vec![row; ROWS_IN_PAGE.get()]).len() <= BLOCK_SIZE);
     }
 
     proptest! {

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use cobble_model::{
     Stamp, Watermark,
-    mutation::{reached, rule},
+    mutation::{Limit, reached, rule},
     versions::{Number, Token},
 };
 use futures::future::try_join_all;
@@ -21,7 +21,7 @@ use crate::{
 };
 
 /// How many versions one step deletes. The head lists them until the next step.
-const REMOVALS_IN_STEP: usize = 64;
+const REMOVALS_IN_STEP: Limit = Limit::new(64, 2);
 /// How long a request goes on while others' steps keep coming first. It is less than clients wait.
 const CONTENTION_TIMEOUT: Duration = Duration::from_secs(20);
 /// It makes this many attempts even so, since one on a large object may take longer than that.
@@ -151,7 +151,7 @@ impl Objects {
         let mut order: Vec<_> = ids.iter().copied().enumerate().collect();
         order.sort_by_key(|(_, id)| *id);
         let mut outcomes = vec![Removal::Absent; ids.len()];
-        for some in order.chunks(REMOVALS_IN_STEP) {
+        for some in order.chunks(REMOVALS_IN_STEP.get()) {
             let mut left = some.to_vec();
             while !left.is_empty() {
                 let removals =

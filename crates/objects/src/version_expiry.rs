@@ -7,7 +7,11 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use cobble_cluster::Error::{DiskFull, MissingBlock};
-use cobble_model::{Date, Kind, mutation::rule, versions::Number};
+use cobble_model::{
+    Date, Kind,
+    mutation::{Limit, rule},
+    versions::Number,
+};
 use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::{
@@ -15,7 +19,7 @@ use crate::{
     names, object::Head, swap::Claims, versioning::History,
 };
 
-const PAGE: usize = 1000;
+const PAGE: Limit = Limit::new(1000, 3);
 /// Few, to leave the links to members.
 const KEYS_AT_ONCE: usize = 16;
 
@@ -41,12 +45,14 @@ fn pass_over_one_key(outcome: Result<()>) -> Result<()> {
 impl Objects {
     pub(crate) async fn expire_versions(&self, bucket: &Bucket, prefix: &str, now: Date) -> Result<()> {
         let (mut request, mut after_version) =
-            (ListRequest { prefix: prefix.into(), limit: PAGE, ..ListRequest::default() }, None);
+            (ListRequest { prefix: prefix.into(), limit: PAGE.get(), ..ListRequest::default() }, None);
         // The key that was listed last, the promotions that it had when it was first met, and its next version's rank.
         let mut last: Option<(String, u32, Rank)> = None;
+        // A marker with which a page has ended. Only the next one shows whether it is alone.
+        let mut undecided = None;
         loop {
             let VersionPage { page, next_version } = self.list_versions(bucket, request.clone(), after_version).await?;
-            let mut keys = BTreeMap::<String, Versions>::new();
+            let mut keys = BTreeMap::<String, Versions>::from_iter(undecided.take());
             for (key, version) in page.items {
                 let (versions, made) = (keys.entry(key.clone()).or_default(), version.summary.modified);
                 match last.as_mut().filter(|(last, ..)| *last == key && !version.is_current) {
@@ -60,6 +66,14 @@ impl Objects {
                         last = Some((key, version.promotions, (0, made)));
                     }
                 }
+            }
+            if let Some((key, Versions { current: Some((marker, _)), old })) = keys.last_key_value()
+                && marker.summary.is_marker
+                && old.is_empty()
+                && page.next.as_ref() == Some(key)
+                && rule("marker_at_the_end_of_a_page_expires")
+            {
+                undecided = Some((key.clone(), Versions { current: Some((*marker, true)), old: Vec::new() }));
             }
             let expire = |bucket: Arc<Bucket>, item: &(String, Versions)| {
                 let (key, versions) = item.clone();

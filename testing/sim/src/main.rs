@@ -43,6 +43,9 @@ struct Options {
     /// Dwells on the versions of objects. With --shards, their bucket moves too
     #[arg(long, global = true, conflicts_with_all = ["moves", "expiries", "damage"])]
     versions: bool,
+    /// Makes pages, batches and caps so small that every run crosses them
+    #[arg(long, global = true)]
+    small_limits: bool,
 }
 
 #[derive(Subcommand)]
@@ -73,7 +76,7 @@ enum Command {
 }
 
 fn main() -> anyhow::Result<ExitCode> {
-    let Options { command, without, moves, expiries, damage, shards, swaps, versions } = Options::parse();
+    let Options { command, without, moves, expiries, damage, shards, swaps, versions, small_limits } = Options::parse();
     let mix = match (moves, expiries) {
         (true, _) => &Mix::MOVES,
         (_, true) => &Mix::EXPIRIES,
@@ -84,6 +87,7 @@ fn main() -> anyhow::Result<ExitCode> {
         _ => &Mix::BROAD,
     };
     let mix = &if swaps { mix.with_swaps() } else { mix.clone() };
+    let mix = &if small_limits { mix.with_small_limits() } else { mix.clone() };
     match command {
         Command::Run { seeds, first, threads, only_edits, strict } => {
             rayon::ThreadPoolBuilder::new().num_threads(threads).build_global()?;

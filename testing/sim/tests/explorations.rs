@@ -52,6 +52,13 @@ fn the_first_seeds_with_conditional_writes_keep_every_promise() {
 }
 
 #[test]
+fn the_first_seeds_with_small_limits_keep_every_promise() {
+    use explore::Mix;
+    let mixes = [Mix::BROAD.with_swaps(), Mix::DAMAGE, Mix::EXPIRIES, Mix::SHARDS, Mix::MOVING_VERSIONS];
+    (0..20).into_par_iter().for_each(|seed| _ = explore::run_in(&mixes[seed as usize / 4].with_small_limits(), seed));
+}
+
+#[test]
 fn random_runs_find_planted_bugs_in_versions() {
     for rule in ["current_version_is_archived_first", "promotion_removes_a_stray_copy", "reader_follows_a_promotion"] {
         let fails = |seed| {

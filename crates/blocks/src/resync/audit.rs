@@ -8,7 +8,11 @@ use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use cobble_host::DiskError;
-use cobble_model::{BlockHash, BlockRef, Key, Kind, PartitionId, mutation, reference::Reference};
+use cobble_model::{
+    BlockHash, BlockRef, Key, Kind, PartitionId,
+    mutation::{self, Limit},
+    reference::Reference,
+};
 use cobble_table::replica::rows;
 use futures::{StreamExt, stream};
 
@@ -18,13 +22,13 @@ use crate::{
 };
 
 /// References that are read at a time.
-const PAGE: usize = 1024;
+const PAGE: Limit = Limit::new(1024, 2);
 /// The missing blocks that one audit names. Fetching them takes far longer than the next audit.
-const MAX_NAMED: usize = 256;
+const MAX_NAMED: Limit = Limit::new(256, 3);
 /// The objects with a lost block that one partition names for the operators.
 const MAX_LOST_OBJECTS: usize = 8;
 /// Blocks that are freed at once, so that they share syncs.
-const MAX_FREEING: usize = 16;
+const MAX_FREEING: Limit = Limit::new(16, 2);
 /// The pause before something that failed or had to wait is looked at again.
 pub(super) const RETRY_PAUSE: Duration = Duration::from_secs(2);
 
@@ -35,6 +39,8 @@ pub(super) struct AuditFindings {
     pub missing_bytes: u64,
     /// A fair sample of the missing blocks, or all if they are few.
     pub named: Vec<BlockRef>,
+    /// No sample shows that all the missing blocks are lost, and a move waits for that.
+    names_all: bool,
     /// Whether a missing block was left out since it may still be on its way.
     pub awaits_more: bool,
     /// When there will be more to do even if nothing else happens.
@@ -59,7 +65,8 @@ struct BlockNeed {
 impl Blocks {
     pub(super) async fn audit(self: &Arc<Self>, partition: PartitionId) -> Result<AuditFindings, DiskError> {
         let duty = self.duty(partition);
-        let mut findings = AuditFindings { duty, ..AuditFindings::default() };
+        let names_all = self.backlog.ledger(partition, |ledger| ledger.found_only_lost);
+        let mut findings = AuditFindings { duty, names_all, ..AuditFindings::default() };
         if !duty.resyncs && !duty.erases && !duty.keeps_all {
             return Ok(findings);
         }
@@ -113,7 +120,7 @@ impl Blocks {
         }
         findings.missing += 1;
         findings.missing_bytes += u64::from(block.len);
-        if findings.named.len() < MAX_NAMED {
+        if findings.named.len() < MAX_NAMED.get() || findings.names_all && mutation::rule("every_lost_block_is_named") {
             findings.named.push(block);
         } else if let Some(named) = findings.named.get_mut((self.peers.random() % findings.missing) as usize) {
             *named = block;
@@ -125,7 +132,8 @@ impl Blocks {
         let (store, mut objects) = (self.table.replica.store.background(), Vec::new());
         for &BlockRef { partition, hash, .. } in blocks.iter().take(MAX_LOST_OBJECTS) {
             let prefix = Key::new(partition, Kind::REFERENCE, &[&hash.0]).name;
-            for (name, head) in rows::scan_heads(&*store, partition, &[], &prefix, PAGE).await.unwrap_or_default() {
+            for (name, head) in rows::scan_heads(&*store, partition, &[], &prefix, PAGE.get()).await.unwrap_or_default()
+            {
                 let key = Key { partition, name };
                 let content = rows::content(&*store, &key, &head).await.ok().flatten();
                 objects.extend(content.and_then(|content| Some(Reference::parse(&key, &content)?.claim.object)));
@@ -154,7 +162,8 @@ impl Blocks {
         } else if duty.knows_all_references.is_none() {
             return true;
         }
-        let freeing = stream::iter(hashes).map(|hash| self.free(partition, duty, hash)).buffer_unordered(MAX_FREEING);
+        let freeing =
+            stream::iter(hashes).map(|hash| self.free(partition, duty, hash)).buffer_unordered(MAX_FREEING.get());
         freeing.fold(true, |all, freed| async move { all && freed }).await
     }
 
@@ -196,9 +205,10 @@ impl BlockNeeds {
             blocks.table.replica.state().partition(self.partition).damage.damaged_ranges.within(names.clone()).next();
         let range = range.filter(|_| self.skips_damaged_ranges);
         names.end = range.as_ref().map_or(names.end, |range| range.start.clone());
-        let page = rows::scan_heads_in(&*blocks.table.replica.store.background(), self.partition, names, PAGE).await?;
+        let page =
+            rows::scan_heads_in(&*blocks.table.replica.store.background(), self.partition, names, PAGE.get()).await?;
         self.has_skipped |= range.is_some();
-        self.from = page.get(PAGE - 1).map(|(name, _)| rows::successor(name)).or(range.map(|range| range.end));
+        self.from = page.get(PAGE.get() - 1).map(|(name, _)| rows::successor(name)).or(range.map(|range| range.end));
         self.page = page.into_iter().peekable();
         Ok(())
     }

@@ -11,7 +11,10 @@ use std::{
     time::Duration,
 };
 
-use cobble_model::{BlockRef, NodeId, PartitionId, mutation};
+use cobble_model::{
+    BlockRef, NodeId, PartitionId,
+    mutation::{self, Limit},
+};
 use cobble_peers::{
     Direction,
     rpc::{Failure, Refusal},
@@ -38,15 +41,15 @@ const TICK: Duration = Duration::from_millis(250);
 /// Third copies that are fetched at once. Eight mean blocks fill half the fastest line at the longest round trip.
 const MAX_FETCHING: usize = 8;
 /// Partitions that are audited at once. Nothing is fetched meanwhile.
-const MAX_AUDITING: usize = 4;
+const MAX_AUDITING: Limit = Limit::new(4, 2);
 /// The missing blocks that one round names, and the time after which it starts no more fetches.
-const MAX_IN_ROUND: usize = 2048;
+const MAX_IN_ROUND: Limit = Limit::new(2048, 5);
 const ROUND_TIME: Duration = Duration::from_secs(15);
 /// The pause before blocks that no reachable holder has, or that do not fit here, are asked for again.
 /// A node's return ends it.
 const UNAVAILABLE_PAUSE: Duration = Duration::from_secs(60);
 /// Lost blocks that one round looks for in their other candidate partitions.
-const MAX_SOUGHT: usize = 32;
+const MAX_SOUGHT: Limit = Limit::new(32, 2);
 /// Fetching pauses while the disks take this long for a block, which means that members are waiting for them too.
 const BUSY_DISK: Duration = Duration::from_millis(250);
 /// A fetch waits this long for room on the line, since its round has other work too.
@@ -217,8 +220,8 @@ impl Blocks {
             backlog.ledger(partition, |ledger| ledger.due = None);
             self.audit(partition).map(move |outcome| (partition, outcome))
         };
-        for some in due.chunks(MAX_AUDITING) {
-            if named >= MAX_IN_ROUND {
+        for some in due.chunks(MAX_AUDITING.get()) {
+            if named >= MAX_IN_ROUND.get() {
                 return (audited, some[0].1.missing == 0);
             }
             for (partition, outcome) in join_all(some.iter().map(audit)).await {
@@ -266,7 +269,7 @@ impl Blocks {
             let call = |indexes: &[usize]| {
                 self.peers.call(node, &HasBlocks(indexes.iter().map(|&at| wanted[at].block).collect()))
             };
-            self.while_answering(node, try_join_all(indexes.chunks(MAX_BATCH).map(call)))
+            self.while_answering(node, try_join_all(indexes.chunks(MAX_BATCH.get()).map(call)))
         };
         let replies = join_all(by_node.iter().map(ask)).await;
         for ((&node, indexes), replies) in by_node.iter().zip(replies) {
@@ -283,7 +286,13 @@ impl Blocks {
     /// a reference there, with one copy that has since been lost. The block is then in the candidate where the gateway
     /// succeeded.
     async fn look_in_other_candidates(self: &Arc<Self>, wanted: &mut [MissingBlock]) {
-        let mut lost: Vec<_> = wanted.iter_mut().filter(|wanted| wanted.is_lost()).take(MAX_SOUGHT).collect();
+        let mut lost: Vec<_> = wanted.iter_mut().filter(|wanted| wanted.is_lost()).collect();
+        // Those that are lost for good must not keep the others from their turn.
+        if lost.len() > MAX_SOUGHT.get() && mutation::rule("lost_blocks_are_sought_in_turn") {
+            let first = self.peers.random() as usize % lost.len();
+            lost.rotate_left(first);
+        }
+        lost.truncate(MAX_SOUGHT.get());
         let mut aliases = Vec::new();
         for &MissingBlock { block, .. } in
             lost.iter().map(|lost| &**lost).filter(|_| mutation::rule("seek_in_other_candidates"))
@@ -371,6 +380,7 @@ impl Blocks {
             if findings.missing == outcome.fetched + outcome.lost && !findings.awaits_more {
                 ledger.complete_since = findings.duty.knows_all_references;
             }
+            ledger.found_only_lost = outcome.lost > 0 && outcome.lost == findings.named.len() as u64;
             let pause = match outcome {
                 _ if findings.missing == outcome.fetched => return,
                 _ if is_full => UNAVAILABLE_PAUSE,

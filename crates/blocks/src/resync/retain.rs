@@ -39,7 +39,7 @@ impl Blocks {
         let names = |hash: &BlockHash| rows::all_with(Key::new(partition, Kind::REFERENCE, &[&hash.0]).name);
         let held: Vec<BlockHash> = held.iter().copied().filter(|hash| lost.overlaps(names(hash))).collect();
         if stays || !mutation::rule("leaver_hands_on_what_it_keeps") {
-            for hashes in held.chunks(MAX_BATCH).filter(|_| stays) {
+            for hashes in held.chunks(MAX_BATCH.get()).filter(|_| stays) {
                 let references: Vec<_> = hashes.iter().map(|&hash| lasting_reference(partition, hash)).collect();
                 let (keys, now) = (references.iter().map(Reference::key).collect(), self.peers.now().micros());
                 let refer = move |txn: &mut Txn| {

@@ -8,7 +8,11 @@ use std::{
     time::Duration,
 };
 
-use cobble_model::{BlockRef, Entry, Epoch, Key, Kind, NodeId, PartitionId, mutation::rule, reference::Reference};
+use cobble_model::{
+    BlockRef, Entry, Epoch, Key, Kind, NodeId, PartitionId,
+    mutation::{Limit, rule},
+    reference::Reference,
+};
 use cobble_table::replica::Observer;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -19,8 +23,8 @@ use crate::Blocks;
 /// In microseconds. A reference may arrive by repair this long before its block arrives from the gateway.
 pub(crate) const ON_ITS_WAY: u64 = 10_000_000;
 /// References whose blocks are yet to be looked for, and third copies yet to be fetched: 400 and 100 kB.
-const MAX_EXPECTED: usize = 8192;
-const MAX_HINTED: usize = 1024;
+const MAX_EXPECTED: Limit = Limit::new(8192, 3);
+const MAX_HINTED: Limit = Limit::new(1024, 2);
 /// With more third copies than this to fetch, a node asks gateways to choose others.
 const BEHIND: usize = 32;
 /// The rate of resyncing is measured over stretches of about this long.
@@ -73,6 +77,8 @@ pub(crate) struct AuditState {
     pub holders: Vec<NodeId>,
     /// More are missing than it named.
     pub has_unnamed: bool,
+    /// All that it named were lost.
+    pub found_only_lost: bool,
     /// Blocks may have gone missing since the last audit.
     pub is_unchecked: bool,
     /// When [`Self::doubt_all`] was last called.
@@ -162,7 +168,7 @@ impl Backlog {
     /// Notes that this node may have been meant to hold the block since `time`.
     pub(super) fn expect(&self, block: BlockRef, time: u64) {
         let mut notes = self.notes.lock();
-        if notes.expected.len() < MAX_EXPECTED {
+        if notes.expected.len() < MAX_EXPECTED.get() {
             notes.expected.insert((time, block));
         } else {
             notes.ledgers.entry(block.partition).or_default().audit_by(Instant::now());
@@ -178,7 +184,7 @@ impl Backlog {
 
     pub(crate) fn hint(&self, block: BlockRef, sources: Vec<NodeId>) {
         let mut notes = self.notes.lock();
-        if notes.hinted.len() < MAX_HINTED && notes.claimed.insert(block) {
+        if notes.hinted.len() < MAX_HINTED.get() && notes.claimed.insert(block) {
             notes.hinted.push_back((block, sources));
             self.owing.notify_one();
         }

@@ -6,7 +6,10 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use cobble_host::DiskError;
-use cobble_model::{BLOCK_SIZE, BlockHash, BlockRef, PartitionId, mutation};
+use cobble_model::{
+    BLOCK_SIZE, BlockHash, BlockRef, PartitionId,
+    mutation::{self, Limit},
+};
 use cobble_peers::rpc::Refusal;
 use parking_lot::Mutex;
 use tokio::{
@@ -23,7 +26,7 @@ const MAX_WAITING_BYTES: usize = 64 * BLOCK_SIZE;
 /// refused.
 const LONG_QUEUE: (usize, Duration) = (32, Duration::from_millis(700));
 /// Damaged blocks that are remembered until they are replaced, in 4 MB. The next scrub finds any others again.
-const MAX_DAMAGED: usize = 65_536;
+const MAX_DAMAGED: Limit = Limit::new(65_536, 2);
 /// A measured disk time is forgotten after this, so that a node which gateways avoid gets another chance.
 const DISK_TIME_LIFE: Duration = Duration::from_secs(10);
 
@@ -200,7 +203,7 @@ impl Blocks {
             Ok(_) if damaged.remove(&(partition, hash)).is_some() => self.backlog.audit_soon(partition),
             Ok(_) => {}
             Err(damage) => {
-                let has_room = damaged.len() < MAX_DAMAGED;
+                let has_room = damaged.len() < MAX_DAMAGED.get();
                 if has_room && damaged.insert((partition, hash), damage).is_none() {
                     tracing::warn!("block {hash} is damaged on this node's disk, and will be fetched again");
                     self.backlog.found_damage(partition);

@@ -6,7 +6,12 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use cobble_model::{BlockRef, NodeId, mutation, quorum::is_quorum, reference::Claim};
+use cobble_model::{
+    BlockRef, NodeId,
+    mutation::{self, Limit},
+    quorum::is_quorum,
+    reference::Claim,
+};
 use cobble_peers::{
     Direction, Error, Result,
     quorum::{CallState, Calls, Event, Plan, Round, gather},
@@ -22,7 +27,7 @@ use crate::{
 };
 
 /// Blocks that are adopted in one trip: 4 GiB of body.
-const MAX_IN_TRIP: usize = 4096;
+const MAX_IN_TRIP: Limit = Limit::new(4096, 8);
 /// Blocks that are read and placed again at once.
 const MAX_MOVING: usize = 8;
 
@@ -46,7 +51,7 @@ impl Blocks {
         home: BlockHome,
     ) -> Result<Vec<BlockRef>> {
         let mut adopted = Vec::with_capacity(blocks.len());
-        for blocks in blocks.chunks(MAX_IN_TRIP) {
+        for blocks in blocks.chunks(MAX_IN_TRIP.get()) {
             let kept = self.refer_to(blocks, claim).await?;
             let settle = |(block, kept): (BlockRef, bool)| async move {
                 if kept { Ok(block) } else { self.place_again(block, claim, home).boxed().await }
@@ -82,7 +87,7 @@ impl Blocks {
                 let blocks = indexes.iter().map(|&index| (votes[index].partition_epoch(), blocks[index])).collect();
                 self.peers.call(node, &AdoptBlocks { blocks, claim: claim.clone(), time })
             };
-            let (calls, indexes): (Vec<_>, _) = (indexes.chunks(MAX_BATCH).map(call).collect(), indexes.clone());
+            let (calls, indexes): (Vec<_>, _) = (indexes.chunks(MAX_BATCH.get()).map(call).collect(), indexes.clone());
             hedged.start_transfer(node, (Direction::Out, indexes.len() * size_of::<BlockRef>()), async move {
                 let replies = futures::future::try_join_all(calls).await?;
                 Ok(indexes.into_iter().zip(replies.into_iter().flatten()).collect())

@@ -6,7 +6,7 @@
 
 use std::collections::VecDeque;
 
-use cobble_model::mutation::reached;
+use cobble_model::mutation::{Limit, reached};
 use cobble_peers::rpc::Router;
 use futures::{FutureExt, Stream, StreamExt, future::ready, stream};
 use tokio::sync::watch;
@@ -19,7 +19,7 @@ use crate::{
 
 /// How many acknowledgements are remembered. One is of use for a round trip, if it overtakes the read's other reply. At
 /// the peak a gateway gets a few a second.
-const MAX_REMEMBERED: usize = 64;
+const MAX_REMEMBERED: Limit = Limit::new(64, 2);
 
 /// The latest fast writes that replicas have reported as acknowledged, the newest first.
 pub(super) type RecentAcks = watch::Sender<VecDeque<Confirm>>;
@@ -27,7 +27,7 @@ pub(super) type RecentAcks = watch::Sender<VecDeque<Confirm>>;
 pub(crate) fn routes(router: &mut Router<Table>) {
     router.on(|table, _, Acknowledged(confirm)| async move {
         table.coordinator.acknowledged.send_modify(|recent_acks| {
-            recent_acks.truncate(MAX_REMEMBERED - 1);
+            recent_acks.truncate(MAX_REMEMBERED.get() - 1);
             recent_acks.push_front(confirm);
         });
         Ok(())

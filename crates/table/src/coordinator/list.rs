@@ -9,7 +9,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use bytes::Bytes;
 use cobble_model::{
     Content, Entry, Key, PartitionId, Stamp, Watermark,
-    mutation::rule,
+    mutation::{Limit, rule},
     verdict::{Holding, Verdict, Version, verdict},
     versions::is_delete_marker,
 };
@@ -26,7 +26,7 @@ use crate::{
 };
 
 /// How many names on which a shard's replicas differ are read at once.
-const SETTLING_READS: usize = 64;
+const SETTLING_READS: Limit = Limit::new(64, 4);
 /// What a row takes on the wire besides its name, roughly.
 const BYTES_PER_ROW: usize = 32;
 
@@ -165,7 +165,7 @@ impl Table {
             };
             Result::<_>::Ok((key, row.ends_group, found))
         };
-        let settled: Vec<_> = stream::iter(rows).map(settle).buffered(SETTLING_READS).try_collect().await?;
+        let settled: Vec<_> = stream::iter(rows).map(settle).buffered(SETTLING_READS.get()).try_collect().await?;
 
         let pages = votes.answers().map(|page| (page.seal, page.resolved));
         let (seal, resolved) = pages

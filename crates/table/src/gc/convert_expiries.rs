@@ -18,7 +18,7 @@ pub(super) async fn convert_expiry_markers(table: &Arc<Table>, partition: Partit
     let start = rows::expiry_marker_key(partition, b"");
     let (mut from, until) = (start.clone(), rows::prefix_end(&start));
     loop {
-        let scan = Scan { from, until: until.clone(), max_rows: ENTRIES_PER_CHANGE, max_bytes: usize::MAX };
+        let scan = Scan { from, until: until.clone(), max_rows: ENTRIES_PER_CHANGE.get(), max_bytes: usize::MAX };
         let found = table.replica.store.background().scan(scan).await?;
         let Some((last, _)) = found.last() else { return Ok(()) };
         from = rows::successor(last);

@@ -134,8 +134,8 @@ async fn purge(table: &Arc<Table>, partition: PartitionId, cleared: Watermark) -
     while let Some(leaf) = span {
         keys.extend(index::mortal_keys(&*rows, partition, leaf).await?);
         span = leaf.last.checked_add(1).and_then(next);
-        while keys.len() >= ENTRIES_PER_CHANGE || span.is_none() && !keys.is_empty() {
-            let some = keys.split_off(keys.len().saturating_sub(ENTRIES_PER_CHANGE));
+        while keys.len() >= ENTRIES_PER_CHANGE.get() || span.is_none() && !keys.is_empty() {
+            let some = keys.split_off(keys.len().saturating_sub(ENTRIES_PER_CHANGE.get()));
             let named = some.clone();
             let remove = move |txn: &mut Txn| remove_cleared(txn, partition, cleared, some);
             let purged = table.update_in_background(named, remove).await??;

@@ -9,6 +9,7 @@ use bytes::Bytes;
 use cobble_host::Class;
 use cobble_model::{
     Entry, NodeId, PartitionId, Stamp, Watermark,
+    mutation::Limit,
     ranges::{Ranges, only},
     tree::{ItemId, Span},
 };
@@ -26,12 +27,12 @@ use crate::{
 };
 
 /// With names of 1 KiB, this many take half a megabyte.
-pub(super) const MAX_RANGES: usize = 256;
+pub(super) const MAX_RANGES: Limit = Limit::new(256, 2);
 /// Two seconds of a line that is choked to 1 Mbit/s.
-const PAGE_BYTES: usize = 256 << 10;
+const PAGE_BYTES: Limit = Limit::new(256 << 10, 500);
 /// Of the largest entries, this many make two pages.
-pub(super) const MAX_ITEMS: usize = 32;
-const ROWS_PER_SCAN: usize = 256;
+pub(super) const MAX_ITEMS: Limit = Limit::new(32, 2);
+const ROWS_PER_SCAN: Limit = Limit::new(256, 2);
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct ReadExcerpt {
@@ -81,10 +82,10 @@ async fn serve_items(table: Arc<Table>, asker: NodeId, call: ReadItems) -> Resul
     let (state, own) = table.replica.unguarded_snapshot().await;
     state.placement(call.partition).filter(|at| at.voters().any(|node| node == asker)).ok_or(Refusal::NotCounting)?;
     let mut found = Vec::new();
-    for (time, id) in call.items.into_iter().take(MAX_ITEMS) {
+    for (time, id) in call.items.into_iter().take(MAX_ITEMS.get()) {
         let mut entries = Entries::new(call.partition, Span::at(time));
         while entries.bookmark().is_some() {
-            let mut page = entries.page(&*own, PAGE_BYTES).await?.into_iter();
+            let mut page = entries.page(&*own, PAGE_BYTES.get()).await?.into_iter();
             let wanted = page.find(|(key, entry)| index::item(key, entry.stamp, entry.head()).id == id);
             found.extend(wanted.map(|(key, entry)| (key.name, entry)));
         }
@@ -108,18 +109,19 @@ async fn serve(table: Arc<Table>, asker: NodeId, call: ReadExcerpt) -> Result<Ex
     let mut excerpt = Excerpt {
         incarnation: partition.incarnation(state.id),
         resolved: partition.watermarks.resolved,
-        damaged: damaged.shortened(PAGE_BYTES),
+        damaged: damaged.shortened(PAGE_BYTES.get()),
         entries: BTreeMap::new(),
         cut: None,
     };
     let mut bytes = 0;
-    for mut range in names.iter().take(MAX_RANGES) {
+    for mut range in names.iter().take(MAX_RANGES.get()) {
         while !range.is_empty() {
-            let heads = rows::scan_heads_in(&*own, partition_epoch.partition, range.clone(), ROWS_PER_SCAN).await;
+            let heads = rows::scan_heads_in(&*own, partition_epoch.partition, range.clone(), ROWS_PER_SCAN.get()).await;
             let heads = table.doubt_if_damaged(partition_epoch.partition, heads)?;
-            range.start = heads.get(ROWS_PER_SCAN - 1).map_or(range.end.clone(), |(last, _)| rows::successor(last));
+            range.start =
+                heads.get(ROWS_PER_SCAN.get() - 1).map_or(range.end.clone(), |(last, _)| rows::successor(last));
             for (name, head) in heads {
-                if bytes >= PAGE_BYTES {
+                if bytes >= PAGE_BYTES.get() {
                     return Ok(Excerpt { cut: Some(name), ..excerpt });
                 }
                 let key = partition_epoch.key(name);

@@ -18,7 +18,7 @@ use cobble_host::DiskError;
 use cobble_model::{
     Entry, Epoch, Key, Kind, NodeId, PartitionId, Stamp, Watermarks,
     damage::ALL_NAMES,
-    mutation::rule,
+    mutation::{Limit, rule},
     ranges::{Ranges, only},
     tree::{Item, Span},
 };
@@ -34,7 +34,7 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::{
     Table,
     repair::{
-        ENTRIES_PER_CHANGE, MAX_PAGE,
+        ENTRIES_PER_CHANGE, PAGE_BYTES,
         calls::{AskStatus, ReplicaStatus},
         pull::{Mode, Pull, PullError, Surplus},
         round::{PullOrder, pull_all},
@@ -48,7 +48,7 @@ use crate::{
 };
 
 /// Partitions that join together, and so begin to count together.
-const GROUP: usize = 256;
+const GROUP: Limit = Limit::new(256, 3);
 /// How long a join waits for an answer to its first trip.
 const ENQUIRY_LIMIT: Duration = Duration::from_secs(4);
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
@@ -97,7 +97,7 @@ impl Join {
     /// its way and was then dropped.
     async fn hide_missed(&mut self, table: &Table) -> Result<(), DiskError> {
         let (_, rows) = table.replica.unguarded_snapshot().await;
-        for some in self.outranked.chunks(ENTRIES_PER_CHANGE) {
+        for some in self.outranked.chunks(ENTRIES_PER_CHANGE.get()) {
             let held = rows::heads(&*rows, some.iter().map(|(key, _)| key)).await?;
             let missed =
                 some.iter().zip(held).filter(|((_, stamp), held)| held.as_ref().is_none_or(|it| it.stamp < *stamp));
@@ -116,7 +116,7 @@ impl Join {
         for time in BTreeSet::from_iter(strays.iter().map(|item| item.time)) {
             let mut entries = Entries::new(partition, Span::at(time));
             while entries.bookmark().is_some() {
-                let page = entries.page(&*rows, MAX_PAGE).await?.into_iter();
+                let page = entries.page(&*rows, PAGE_BYTES.get()).await?.into_iter();
                 let found = page.filter(|(key, entry)| strays.contains(&index::item(key, entry.stamp, entry.head())));
                 self.damaged_ranges.extend(found.map(|(key, _)| only(&key.name)));
             }
@@ -178,7 +178,7 @@ fn start_joins(table: &Arc<Table>, state: &State) -> bool {
         }
     }
     for (candidates, partition_epochs) in by_candidates {
-        for partition_epochs in partition_epochs.chunks(GROUP) {
+        for partition_epochs in partition_epochs.chunks(GROUP.get()) {
             let (table, candidates, partition_epochs) = (table.clone(), candidates.clone(), partition_epochs.to_vec());
             table.clone().peers.spawn(async move {
                 if let Err(error) = join_group(&table, candidates, &partition_epochs).await {

@@ -119,7 +119,7 @@ async fn fetch_missing(table: &Arc<Table>, partition: PartitionId) -> bool {
         return true;
     }
     let peers: Vec<NodeId> = state.placement(partition).into_iter().flat_map(|at| at.voters()).collect();
-    for wanted in missing.chunks(MAX_ITEMS).filter(|_| state.confirmed) {
+    for wanted in missing.chunks(MAX_ITEMS.get()).filter(|_| state.confirmed) {
         let mut found = BTreeMap::new();
         for &peer in peers.iter().filter(|&&peer| peer != state.id && !table.peers.is_away(peer)) {
             let items = wanted.iter().filter(|item| !found.contains_key(*item)).map(|item| (item.time, item.id));
@@ -199,7 +199,7 @@ impl<'a> Resync<'a> {
 
         let mut wanted = decidable(&self.damaged_ranges, &first).union(&self.lost_bodies);
         while !wanted.is_empty() && (may_force || !peers.is_empty()) {
-            let names: Ranges = wanted.iter().take(MAX_RANGES).collect();
+            let names: Ranges = wanted.iter().take(MAX_RANGES.get()).collect();
             let excerpts = self.ask(&peers, names.clone()).await;
             if excerpts.len() < peers.len() {
                 return Err(PullError::Overtaken);
@@ -308,7 +308,7 @@ impl<'a> Resync<'a> {
             }
         }
         while !resynced.is_empty() {
-            let some = resynced.split_off(resynced.len().saturating_sub(ENTRIES_PER_CHANGE));
+            let some = resynced.split_off(resynced.len().saturating_sub(ENTRIES_PER_CHANGE.get()));
             let keys = some.iter().map(|(key, ..)| key.clone()).collect();
             let restore = move |txn: &mut Txn| {
                 for (key, entry, lacks_item) in some {

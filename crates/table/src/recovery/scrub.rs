@@ -11,7 +11,7 @@ use cobble_model::{
     Key, PartitionId,
     damage::Damage,
     id::short_hash,
-    mutation::rule,
+    mutation::{Limit, rule},
     tree::{Fingerprint, Span},
 };
 use cobble_peers::rpc::Router;
@@ -27,8 +27,8 @@ use crate::{
     },
 };
 
-const PAGE_BYTES: usize = 256 << 10;
-const PAGE_ROWS: usize = 1024;
+const PAGE_BYTES: Limit = Limit::new(256 << 10, 300);
+const PAGE_ROWS: Limit = Limit::new(1024, 3);
 /// A routine scrub rests this many times as long as it reads, and so takes a tenth of a disk that is slow or busy.
 const REST: u32 = 9;
 /// The pause after each look at the partitions that readers have reported.
@@ -95,8 +95,8 @@ async fn adds_up(view: &View, damage: &Damage, rest: u32) -> Result<bool, DiskEr
     while from.is_some() || entries.bookmark().is_some() {
         let began = Instant::now();
         if let Some(name) = from {
-            let heads = rows::scan_heads(rows, partition, &name, &[], PAGE_ROWS).await?;
-            from = heads.get(PAGE_ROWS - 1).map(|(last, _)| rows::successor(last));
+            let heads = rows::scan_heads(rows, partition, &name, &[], PAGE_ROWS.get()).await?;
+            from = heads.get(PAGE_ROWS.get() - 1).map(|(last, _)| rows::successor(last));
             for (key, head) in heads.into_iter().map(|(name, head)| (Key { partition, name }, head)) {
                 if damage.damaged_ranges.contains(&key.name) && !index::has_item(rows, &key, &head).await? {
                     lost_bodies.insert(key.name);
@@ -105,7 +105,7 @@ async fn adds_up(view: &View, damage: &Damage, rest: u32) -> Result<bool, DiskEr
                 }
             }
         }
-        for (key, entry) in entries.page(rows, PAGE_BYTES).await? {
+        for (key, entry) in entries.page(rows, PAGE_BYTES.get()).await? {
             large = add(large, &key, entry.stamp, entry.head());
         }
         sleep(began.elapsed() * rest).await;

@@ -6,7 +6,11 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use cobble_model::{Epoch, NodeId, PartitionId, Watermarks, id::short_hash, mutation::rule};
+use cobble_model::{
+    Epoch, NodeId, PartitionId, Watermarks,
+    id::short_hash,
+    mutation::{Limit, rule},
+};
 use cobble_peers::rpc::{Refusal, Router};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
@@ -35,7 +39,7 @@ const FIRST_RETRY: Duration = Duration::from_millis(500);
 /// and until then go on leaving the replica out.
 const FIRST_FOLLOW_UP: Duration = Duration::from_secs(2);
 /// Partitions under one digest. Three nodes share 4,096, which then take 2 kB to compare.
-const GROUP: usize = 16;
+const GROUP: Limit = Limit::new(16, 2);
 
 struct PeerSchedule {
     shared: Vec<PartitionId>,
@@ -177,7 +181,7 @@ async fn compare(table: Arc<Table>, from: NodeId, Compare(theirs): Compare) -> R
     });
     let may_have_gaps = may_have_gaps.ok_or(Refusal::NotCounting)?;
     let difference =
-        Difference { weight: weight(&own), may_have_gaps, partitions: (own.len() <= GROUP).then_some(own) };
+        Difference { weight: weight(&own), may_have_gaps, partitions: (own.len() <= GROUP.get()).then_some(own) };
     Ok(Compared { difference: differs.then_some(difference), remembered: table.witness.memory_of(from) })
 }
 
@@ -187,7 +191,8 @@ async fn summarise(
     Summarise(theirs): Summarise,
 ) -> Result<Vec<PartitionSummary>, Refusal> {
     let own = summaries(&table, &table.repair.anti_entropy.shared(from));
-    let differing = own.chunks(GROUP).enumerate().filter(|&(index, group)| theirs.get(index) != Some(&digest(group)));
+    let differing =
+        own.chunks(GROUP.get()).enumerate().filter(|&(index, group)| theirs.get(index) != Some(&digest(group)));
     Ok(differing.flat_map(|(_, group)| group).copied().collect())
 }
 
@@ -297,7 +302,7 @@ async fn compare_and_pull(table: &Arc<Table>, peer: NodeId, mut own: Vec<Partiti
             anti_entropy.change(peer, |peer| (peer.owed, peer.differs) = (true, false));
             return Ok(true);
         }
-        Some(_) => table.peers.call(peer, &Summarise(own.chunks(GROUP).map(digest).collect())).await?,
+        Some(_) => table.peers.call(peer, &Summarise(own.chunks(GROUP.get()).map(digest).collect())).await?,
     };
     pull_differing(table, peer, own, partitions).await
 }
@@ -337,7 +342,7 @@ async fn pull_differing(
         orders.extend(ahead);
     }
     let mut finished = true;
-    for orders in orders.chunks(MAX_PARTITIONS) {
+    for orders in orders.chunks(MAX_PARTITIONS.get()) {
         let pulls = pull_all(table, peer, orders).await?;
         finished &= pulls.len() == orders.len();
         note_pulls(table, &state, pulls).await?;

@@ -14,7 +14,7 @@ use cobble_host::DiskError;
 use cobble_model::{
     NodeId, PartitionId,
     id::short_hash,
-    mutation::{reached, rule},
+    mutation::{Limit, reached, rule},
     tree::{Span, likeliest_gaps},
 };
 use cobble_peers::rpc::{Refusal, Router};
@@ -26,7 +26,7 @@ use futures::{
 use tokio::{sync::watch, time::timeout};
 
 use super::{
-    MAX_PAGE,
+    PAGE_BYTES,
     calls::{Compressed, Digest, EntryPage, Fill, PartitionList},
     pull::{Mode, PullError, Terms},
     source::status,
@@ -41,14 +41,14 @@ use crate::{
 };
 
 /// Partitions whose gaps are found and named together, and how many such bundles are filled at once.
-const BUNDLE: usize = 256;
-const MAX_BUNDLES: usize = 4;
-const MAX_GAPS: usize = 4;
+const BUNDLE: Limit = Limit::new(256, 3);
+const MAX_BUNDLES: Limit = Limit::new(4, 2);
+const MAX_GAPS: Limit = Limit::new(4, 2);
 /// Gaps are looked for in this many of each partition's newest leaves. A partition in which the source has more leaves
 /// than this to send is left to a pull, which is faster, and at that size as cheap.
 const FEW_LEAVES: usize = 2;
 /// The most that one partition adds to a page.
-const PARTITION_BYTES: usize = 64 << 10;
+const PARTITION_BYTES: Limit = Limit::new(64 << 10, 500);
 /// Partitions that a source reads at once.
 const READ_AHEAD: usize = 6;
 /// How long a comparison waits for the fills from other peers, which would make most of it needless.
@@ -73,8 +73,8 @@ pub(super) async fn fill(table: &Arc<Table>, source: NodeId, partitions: &[Parti
     };
     let (terms, claims): (Vec<Terms>, Vec<_>) = partitions.iter().filter_map(claim).unzip();
     let under_way = table.repair.fills.0.subscribe();
-    let bundles: Vec<_> = terms.chunks(BUNDLE).map(|bundle| fill_bundle(table, source, bundle)).collect();
-    stream::iter(bundles).buffer_unordered(MAX_BUNDLES).try_collect::<()>().await?;
+    let bundles: Vec<_> = terms.chunks(BUNDLE.get()).map(|bundle| fill_bundle(table, source, bundle)).collect();
+    stream::iter(bundles).buffer_unordered(MAX_BUNDLES.get()).try_collect::<()>().await?;
     drop((claims, under_way));
     let _ = timeout(OTHERS_LIMIT, table.repair.fills.0.closed()).await;
     Ok(())
@@ -103,12 +103,12 @@ async fn find_gaps(table: &Table, bundle: &[Terms]) -> Result<Vec<Span>, PullErr
         Ok::<_, DiskError>(times)
     };
     let times = try_join_all(views.iter().map(recent_times)).await?.concat();
-    Ok(likeliest_gaps(Span { first, last: table.peers.now().micros() }, times, MAX_GAPS))
+    Ok(likeliest_gaps(Span { first, last: table.peers.now().micros() }, times, MAX_GAPS.get()))
 }
 
 /// Returns how many of the partitions the page covered: at least one.
 async fn fetch_page(table: &Arc<Table>, source: NodeId, bundle: &[Terms], gaps: &[Span]) -> Result<usize, PullError> {
-    let mut turn = table.peers.lines.admit_page(source, MAX_PAGE).await;
+    let mut turn = table.peers.lines.admit_page(source, PAGE_BYTES.get()).await;
     let call = Fill {
         partitions: PartitionList::new(bundle.iter().map(|terms| terms.partition_epoch.partition)),
         terms: digest(bundle.iter().map(|terms| (terms.partition_epoch, terms.source_incarnation))),
@@ -137,7 +137,7 @@ fn digest(terms: impl Iterator<Item = (PartitionEpoch, u32)>) -> Digest {
 }
 
 async fn serve(table: Arc<Table>, puller: NodeId, call: Fill) -> Result<Compressed<Vec<EntryPage>>, Refusal> {
-    let partitions: Vec<PartitionId> = call.partitions.iter().take(BUNDLE).collect();
+    let partitions: Vec<PartitionId> = call.partitions.iter().take(BUNDLE.get()).collect();
     let (state, views) = table.replica.freeze(&partitions).await;
     let own_terms = |&partition: &PartitionId| {
         let partition_epoch = state
@@ -150,7 +150,7 @@ async fn serve(table: Arc<Table>, puller: NodeId, call: Fill) -> Result<Compress
         reached("fill_under_other_terms");
         return Err(Refusal::NotCounting);
     }
-    let gaps = call.gaps.into_iter().filter(|gap| gap.first <= gap.last).take(MAX_GAPS).collect::<Vec<_>>();
+    let gaps = call.gaps.into_iter().filter(|gap| gap.first <= gap.last).take(MAX_GAPS.get()).collect::<Vec<_>>();
     let read = async |view: Option<View>| {
         let view = view.ok_or(Refusal::NotCounting)?;
         if !state.partition(view.partition).damage.damaged_ranges.is_empty() && rule("untrusted_entries_are_not_pulled")
@@ -161,7 +161,7 @@ async fn serve(table: Arc<Table>, puller: NodeId, call: Fill) -> Result<Compress
         Ok::<_, Refusal>(table.doubt_if_damaged(view.partition, read_gaps(&view, &gaps, cleared).await)?)
     };
     let mut reads = stream::iter(views.into_iter().map(read).collect::<Vec<_>>()).buffered(READ_AHEAD);
-    let (mut pages, mut room) = (Vec::new(), (call.max_bytes as usize).clamp(1, MAX_PAGE));
+    let (mut pages, mut room) = (Vec::new(), (call.max_bytes as usize).clamp(1, PAGE_BYTES.get()));
     while room > 0
         && let Some((page, bytes)) = reads.try_next().await?
     {
@@ -177,7 +177,7 @@ async fn read_gaps(view: &View, gaps: &[Span], cleared: u64) -> Result<(EntryPag
     let (mut page, mut bytes) = (EntryPage::new(), 0);
     let leaves = |gap: Span| view.tree.stretches(gap, cleared).take(FEW_LEAVES + 1).count();
     for &gap in gaps.iter().filter(|&&gap| (1..=FEW_LEAVES).contains(&leaves(gap))) {
-        let Some(room) = PARTITION_BYTES.checked_sub(bytes).filter(|&room| room > 0) else { break };
+        let Some(room) = PARTITION_BYTES.get().checked_sub(bytes).filter(|&room| room > 0) else { break };
         for (key, entry) in Entries::new(view.partition, gap).page(&*view.rows, room).await? {
             if index::item(&key, entry.stamp, entry.head()).is_compared(cleared) {
                 bytes += key.name.len() + entry.content.as_ref().map_or(0, |it| it.head.len() + it.body.len());

@@ -20,9 +20,11 @@ mod watermarks;
 
 use std::time::Duration;
 
-use cobble_model::{Key, NodeId};
-pub(crate) use cobble_peers::lines::MAX_PAGE;
-use cobble_peers::rpc::{Refusal, Router};
+use cobble_model::{Key, NodeId, mutation::Limit};
+use cobble_peers::{
+    lines::MAX_PAGE,
+    rpc::{Refusal, Router},
+};
 use tokio::{sync::Semaphore, time::sleep};
 
 use crate::{
@@ -34,10 +36,12 @@ pub use backlog::EntryBacklog;
 #[cfg(feature = "fuzz")]
 pub use calls::fuzz_packed;
 
+/// The most that is read of a partition at a time.
+pub(crate) const PAGE_BYTES: Limit = Limit::new(MAX_PAGE, 3000);
 /// Entries in one change, which then holds up members' writes by a few milliseconds at most.
-pub(crate) const ENTRIES_PER_CHANGE: usize = 1024;
+pub(crate) const ENTRIES_PER_CHANGE: Limit = Limit::new(1024, 6);
 /// Repair's entries that may wait for the writer: a change being synced, and one ready to follow it.
-const WAITING_ENTRIES: usize = 2 * ENTRIES_PER_CHANGE;
+const WAITING_ENTRIES: usize = 2 * ENTRIES_PER_CHANGE.real;
 /// A smaller change counts as this many, so that repair takes at most 128 places in the writer's queue.
 const SMALLEST_CHANGE: usize = 16;
 /// A page takes several times the memory once it is unpacked, so it stays packed until the writer is nearly ready.
@@ -91,8 +95,11 @@ impl Table {
     ) -> Result<R, Refusal> {
         // The heads are then in memory, and neither the writer nor members' lookups wait behind their seeks.
         let _ = rows::heads(&*self.replica.store.background(), &keys).await;
-        let _turn =
-            self.repair.writer_turns.acquire_many(keys.len().clamp(SMALLEST_CHANGE, ENTRIES_PER_CHANGE) as u32).await;
+        let _turn = self
+            .repair
+            .writer_turns
+            .acquire_many(keys.len().clamp(SMALLEST_CHANGE, ENTRIES_PER_CHANGE.real) as u32)
+            .await;
         self.replica.update(keys, change).await
     }
 

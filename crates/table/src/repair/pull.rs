@@ -17,7 +17,7 @@ use futures::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
 
 use super::{
-    ENTRIES_PER_CHANGE, MAX_PAGE,
+    ENTRIES_PER_CHANGE, PAGE_BYTES,
     calls::{
         Compressed, Descend, EntryPage, Fetch, Outline, ReplicaStatus, ReportBadTree, SnapshotSpan, SourceDamage,
         SourceView,
@@ -36,13 +36,13 @@ use crate::{
 
 /// If this replica holds at most this many items of a span, it lists them to the source. Descending once more would
 /// cost as many bytes.
-const FEW_ITEMS: u64 = 24;
+const FEW_ITEMS: Limit = Limit::new(24, 12);
 /// It lists up to this many if at least twice as many are missing.
-const MANY_ITEMS: u64 = 512;
+const MANY_ITEMS: Limit = Limit::new(512, 32);
 /// No request lists more. Spans are split by the source's items, so this replica may have any number in one.
 const MAX_NAMED: Limit = Limit::new(100_000, 4);
 /// A span with more entries than this is split even if all are missing, so that several pages can travel at once.
-const MAX_STREAM: u64 = 4096;
+const MAX_STREAM: Limit = Limit::new(4096, 48);
 /// What a missing entry is taken to weigh when the first page of a span is sized.
 const ENTRY_BYTES: usize = 1024;
 /// A source that lacks this many of the newest entries is behind, and not merely waiting for writes in flight.
@@ -165,7 +165,8 @@ impl Pull {
         let spans: Vec<Span> = parts.iter().map(|&(span, _)| span).collect();
         for (&(span, theirs), mine) in parts.iter().zip(own.fingerprints(&spans, self.cleared).await?) {
             let part = ComparedSpan { span, theirs, mine };
-            let is_one_fetch = |both: &ComparedSpan| both.mine.count <= FEW_ITEMS && both.theirs.count <= MAX_STREAM;
+            let is_one_fetch =
+                |both: &ComparedSpan| both.mine.count <= FEW_ITEMS.count() && both.theirs.count <= MAX_STREAM.count();
             match differing.last_mut().and_then(|older| Some((older.joined_to(part).filter(is_one_fetch)?, older))) {
                 Some((both, older)) => *older = both,
                 None => differing.extend((mine != theirs).then_some(part)),
@@ -219,8 +220,8 @@ impl Pull {
             self.drop_extras(span, |_, _| true).await?;
             return Ok(Vec::new());
         }
-        let worth_naming = (theirs.count.saturating_sub(mine.count) / 2).clamp(FEW_ITEMS, MANY_ITEMS);
-        if mine.count > worth_naming || theirs.count > MAX_STREAM {
+        let worth_naming = (theirs.count.saturating_sub(mine.count) / 2).clamp(FEW_ITEMS.count(), MANY_ITEMS.count());
+        if mine.count > worth_naming || theirs.count > MAX_STREAM.count() {
             let parts = self.table.peers.call(self.terms.source, &Descend(self.place(span))).await?;
             let parts = parts.within(span).ok_or(PullError::Inconsistent)?;
             if parts.len() > 1 {
@@ -264,7 +265,7 @@ impl Pull {
             let outranked = table.take_pulled(self.terms, self.mode, entries).await?;
             self.surplus.lock().outranked.extend(outranked);
 
-            (bookmark, wanted_bytes) = (fetched.bookmark, MAX_PAGE);
+            (bookmark, wanted_bytes) = (fetched.bookmark, PAGE_BYTES.get());
             if bookmark.is_none() {
                 break;
             }
@@ -328,7 +329,7 @@ impl Table {
         entries.retain(|(key, entry)| room::admit(room, key, entry).is_ok());
         let outcome = if entries.len() == offered { Ok(()) } else { Err(Refusal::DiskFull.into()) };
         while !entries.is_empty() {
-            let some = entries.split_off(entries.len().saturating_sub(ENTRIES_PER_CHANGE));
+            let some = entries.split_off(entries.len().saturating_sub(ENTRIES_PER_CHANGE.get()));
             let (keys, count) = (some.iter().map(|(key, _)| key.clone()).collect(), some.len() as u64);
             let table = self.clone();
             let change = move |txn: &mut Txn| terms.check(txn.state()).map(|()| take(&table, txn, mode, some));
@@ -366,7 +367,7 @@ impl Table {
     ) -> Result<u64, PullError> {
         let mut removed = 0;
         while entries.bookmark().is_some() {
-            let page = entries.page(&*self.replica.store.background(), MAX_PAGE).await?.into_iter();
+            let page = entries.page(&*self.replica.store.background(), PAGE_BYTES.get()).await?.into_iter();
             if let Some((key, _)) = entries.unreadable.drain(..).find(|(key, _)| !self.has_lost_body(key)) {
                 return Ok(self.doubt_if_damaged(key.partition, Err(DiskError::BadValue(key.name)))?);
             }
@@ -396,9 +397,9 @@ impl Table {
 fn are_gaps_everywhere(differing: &[ComparedSpan], theirs: Fingerprint, mine: Fingerprint) -> bool {
     let lacking = || differing.iter().filter(|part| part.missing() > 0);
     lacking().map(|part| part.theirs.count).sum::<u64>() == theirs.count
-        && lacking().map(ComparedSpan::missing).sum::<u64>() * FEW_ITEMS >= mine.count
-        && mine.count <= MANY_ITEMS
-        && theirs.count <= MAX_STREAM
+        && lacking().map(ComparedSpan::missing).sum::<u64>() * FEW_ITEMS.count() >= mine.count
+        && mine.count <= MANY_ITEMS.count()
+        && theirs.count <= MAX_STREAM.count()
 }
 
 /// The source also sends what this replica holds and had no room to name.

@@ -2,7 +2,10 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use cobble_model::{NodeId, PartitionId, mutation::rule};
+use cobble_model::{
+    NodeId, PartitionId,
+    mutation::{Limit, rule},
+};
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use tokio::sync::{OwnedMutexGuard, Semaphore};
@@ -14,13 +17,13 @@ use super::{
 use crate::{Table, replica::calls::PartitionEpoch};
 
 /// Partitions in one snapshot. Their outlines, of some 300 bytes each, must fit in one message.
-pub(super) const MAX_PARTITIONS: usize = 4096;
+pub(super) const MAX_PARTITIONS: Limit = Limit::new(4096, 3);
 /// Partitions that are walked at once, so that many small differences share their round trips.
-const MAX_WALKS: usize = 256;
+const MAX_WALKS: Limit = Limit::new(256, 2);
 /// A partition that lacks this many entries is heavy. Only a few heavy ones are pulled from one source at a time, which
 /// leaves the others to the second source if its line is the faster.
-const HEAVY: u64 = 1024;
-const MAX_HEAVY_WALKS: usize = 4;
+const HEAVY: Limit = Limit::new(1024, 4);
+const MAX_HEAVY_WALKS: Limit = Limit::new(4, 1);
 
 /// One partition to pull.
 #[derive(Clone, Copy)]
@@ -61,7 +64,7 @@ pub(crate) async fn pull_all(table: &Arc<Table>, source: NodeId, orders: &[PullO
         let earlier = earlier.remove(&order.partition_epoch.partition);
         async move { (order, pull.survey(earlier).await, pull) }
     });
-    let surveyed: Vec<_> = stream::iter(surveys).buffered(MAX_WALKS).collect().await;
+    let surveyed: Vec<_> = stream::iter(surveys).buffered(MAX_WALKS.get()).collect().await;
     let mut walks = Vec::with_capacity(surveyed.len());
     for (order, survey, pull) in surveyed {
         let is_repair = matches!(order.mode, Mode::Merge);
@@ -72,12 +75,12 @@ pub(crate) async fn pull_all(table: &Arc<Table>, source: NodeId, orders: &[PullO
     }
     walks.sort_by_key(|&(missing, ..)| missing);
 
-    let heavy_turns = &Semaphore::new(MAX_HEAVY_WALKS);
+    let heavy_turns = &Semaphore::new(MAX_HEAVY_WALKS.get());
     let walks = walks.into_iter().map(|(missing, is_repair, pull)| async move {
         let partition = pull.terms.partition_epoch.partition;
-        let _turn = if missing >= HEAVY { heavy_turns.acquire().await.ok() } else { None };
+        let _turn = if missing >= HEAVY.count() { heavy_turns.acquire().await.ok() } else { None };
         let _claim = if is_repair && pull.differs() {
-            Some(table.repair.claims.take(partition, missing >= HEAVY).await?)
+            Some(table.repair.claims.take(partition, missing >= HEAVY.count()).await?)
         } else {
             None
         };
@@ -89,7 +92,7 @@ pub(crate) async fn pull_all(table: &Arc<Table>, source: NodeId, orders: &[PullO
         Some(pull)
     });
     let walks: Vec<_> = walks.collect();
-    Ok(stream::iter(walks).buffer_unordered(MAX_WALKS).filter_map(std::future::ready).collect().await)
+    Ok(stream::iter(walks).buffer_unordered(MAX_WALKS.get()).filter_map(std::future::ready).collect().await)
 }
 
 async fn open(table: &Arc<Table>, source: NodeId, orders: &[PullOrder]) -> Result<Vec<(PullOrder, Pull)>, PullError> {

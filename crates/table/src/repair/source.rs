@@ -8,7 +8,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use cobble_host::DiskError;
 use cobble_model::{
     NodeId, PartitionId,
-    mutation::{reached, rule},
+    mutation::{Limit, reached, rule},
     tree::{self, Fingerprint, Span, Split, Stretch},
 };
 use cobble_peers::rpc::{Refusal, Router};
@@ -17,7 +17,7 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use super::{
-    MAX_PAGE,
+    PAGE_BYTES,
     calls::{
         AskStatus, Compressed, Descend, EntryPage, Fetch, FetchedPage, Open, Opened, Outline, Parts, ReplicaStatus,
         SnapshotRequest, SnapshotSpan, SourceDamage, SourceView,
@@ -33,19 +33,19 @@ use crate::{
     },
 };
 
-const SCANS_AT_ONCE: usize = 16;
+const SCANS_AT_ONCE: Limit = Limit::new(16, 2);
 /// A snapshot that nobody has used for this long is let go. It outlasts the time limit of a call.
 const SNAPSHOT_IDLE: Duration = Duration::from_secs(120);
 /// Snapshots kept for one puller: one for its repair, and the rest for its joins.
-const SNAPSHOTS_PER_PULLER: usize = 64;
+const SNAPSHOTS_PER_PULLER: Limit = Limit::new(64, 4);
 /// A span of at most this many leaves is split between items, and a longer one between leaves.
 const FEW_LEAVES: usize = 2;
 
 /// What one reply spends on naming damage. Further damaged partitions are left for the next time.
-const MAX_DAMAGE_BYTES: usize = 1 << 20;
+const MAX_DAMAGE_BYTES: Limit = Limit::new(1 << 20, 200);
 
 /// Bounds the time that one page takes a slow disk.
-const MAX_READS_PER_PAGE: usize = 8;
+const MAX_READS_PER_PAGE: Limit = Limit::new(8, 3);
 
 struct Snapshot {
     used: Instant,
@@ -65,7 +65,7 @@ impl Snapshots {
         let mut theirs: Vec<_> = theirs.map(|(&id, kept)| (kept.used, kept.is_for_join, id)).collect();
         theirs.sort_unstable_by(|a, b| b.cmp(a));
         for (rank, (_, is_for_join, id)) in theirs.into_iter().enumerate() {
-            if rank + 1 >= SNAPSHOTS_PER_PULLER || !(is_for_join || snapshot.is_for_join) {
+            if rank + 1 >= SNAPSHOTS_PER_PULLER.get() || !(is_for_join || snapshot.is_for_join) {
                 open.remove(&id);
             }
         }
@@ -120,11 +120,11 @@ async fn enquire(table: Arc<Table>, puller: NodeId, call: AskStatus) -> Result<V
             join(replica.is_held(partition_epoch.partition), replica.has_left_shards(partition_epoch.partition)).await;
         Some(ReplicaStatus { is_held, has_left_shards, ..status })
     };
-    Ok(stream::iter(call.0).map(describe).buffered(SCANS_AT_ONCE).collect().await)
+    Ok(stream::iter(call.0).map(describe).buffered(SCANS_AT_ONCE.get()).collect().await)
 }
 
 async fn open(table: Arc<Table>, puller: NodeId, Open { mut requests, is_for_join }: Open) -> Result<Opened, Refusal> {
-    requests.truncate(MAX_PARTITIONS);
+    requests.truncate(MAX_PARTITIONS.get());
     reach_partition_epochs(&table, puller, requests.iter().map(|wanted| wanted.partition_epoch)).await;
     let joins: Vec<(PartitionEpoch, u32)> =
         requests.iter().filter_map(|wanted| Some((wanted.partition_epoch, wanted.incarnation?))).collect();
@@ -147,7 +147,7 @@ async fn open(table: Arc<Table>, puller: NodeId, Open { mut requests, is_for_joi
                 let damage = SourceDamage::new(&state.partition(partition).damage, is_for_join);
                 damage_bytes += damage.damaged_ranges.bytes() + damage.names.bytes();
                 let outline = table.doubt_if_damaged(partition, outline(wanted, &status, view, &mut snapshot).await);
-                let fits = damage.names.is_empty() || damage_bytes <= MAX_DAMAGE_BYTES;
+                let fits = damage.names.is_empty() || damage_bytes <= MAX_DAMAGE_BYTES.get();
                 outline.ok().filter(|_| fits).map(|outline| SourceView { status, damage, outline })
             }
             None => None,
@@ -242,9 +242,9 @@ async fn fetch(table: Arc<Table>, puller: NodeId, call: Fetch) -> Result<Fetched
     }
     let have: BTreeMap<_, u32> = call.have.into_iter().zip(0..).collect();
     let (mut page, mut shared) = (EntryPage::new(), Vec::new());
-    let mut room = (call.max_bytes as usize).clamp(1, MAX_PAGE);
+    let mut room = (call.max_bytes as usize).clamp(1, PAGE_BYTES.get());
     // What the puller has takes no room on the line, so as much again is read in its place.
-    for _ in 0..MAX_READS_PER_PAGE {
+    for _ in 0..MAX_READS_PER_PAGE.get() {
         let found = table.doubt_if_damaged(view.partition, entries.page(&*view.rows, room).await)?;
         room = 0;
         for (key, entry) in found {

@@ -6,16 +6,16 @@
 use std::collections::BTreeMap;
 
 use cobble_model::{
-    mutation::rule,
+    mutation::{Limit, rule},
     tree::{Fingerprint, Span},
 };
 
 /// Spans of one partition that are worked on at once. With the largest pages, four partitions fill
 /// 200 Mbit/s at 300 ms.
-const MAX_STEPS: usize = 16;
+const MAX_STEPS: Limit = Limit::new(16, 12);
 /// Spans in which the source has no more than this replica are first tried one at a time, this many of them. One may
 /// hide new entries that make all the others match.
-const CAUTIOUS_STEPS: usize = 8;
+const CAUTIOUS_STEPS: Limit = Limit::new(8, 2);
 
 /// A span as both sides see it.
 #[derive(Clone, Copy)]
@@ -63,9 +63,10 @@ impl SpanQueue {
 
     /// The next span to work on, unless it must wait for one to end.
     pub(super) fn begin_next(&mut self) -> Option<ComparedSpan> {
-        let is_time_for_later = self.running_first == 0 && (self.running == 0 || self.later_begun >= CAUTIOUS_STEPS);
+        let is_time_for_later =
+            self.running_first == 0 && (self.running == 0 || self.later_begun >= CAUTIOUS_STEPS.get());
         let (list, count) = match self.first.is_empty() {
-            _ if self.running >= MAX_STEPS => return None,
+            _ if self.running >= MAX_STEPS.get() => return None,
             false => (&mut self.first, &mut self.running_first),
             true if is_time_for_later => (&mut self.later, &mut self.later_begun),
             true => return None,

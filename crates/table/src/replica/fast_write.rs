@@ -8,7 +8,7 @@ use std::{
 use cobble_model::{
     Epoch, Key, NodeId, Stamp,
     fast_write::{FastWriteState, copy_is_pending, is_fresh, reports_confirmed, speaks_alone, trace},
-    mutation::rule,
+    mutation::{Limit, rule},
     shard_move::{refuses_fast_writes, refuses_plain_writes},
 };
 use cobble_peers::{
@@ -31,9 +31,9 @@ use crate::Table;
 
 /// How many fast writes are remembered: over a minute of a node's share of the peak, in under 2 MiB. A writer needs its
 /// own kept for a second or two.
-const MAX_STATES: usize = 16_384;
+const MAX_STATES: Limit = Limit::new(16_384, 32);
 /// How many readers are told when a fast write is acknowledged. Any more take their second trip.
-const MAX_READERS: usize = 32;
+const MAX_READERS: Limit = Limit::new(32, 1);
 
 /// What has become of the fast writes that this replica accepted lately.
 #[derive(Default)]
@@ -71,7 +71,7 @@ impl FastWriteStates {
             },
         );
         recent.oldest_first.push_back(fast_write);
-        if recent.oldest_first.len() > MAX_STATES
+        if recent.oldest_first.len() > MAX_STATES.get()
             && let Some(oldest) = recent.oldest_first.pop_front()
             && recent
                 .fast_write_states
@@ -116,7 +116,7 @@ impl FastWriteStates {
         if speaks_alone(*status, acknowledged.is_some()) {
             return acknowledged.or(Some(0));
         }
-        if readers.len() < MAX_READERS && !readers.contains(&reader) {
+        if readers.len() < MAX_READERS.get() && !readers.contains(&reader) {
             readers.push(reader);
         }
         None

@@ -10,7 +10,7 @@ use cobble_host::{Batch, DiskError, Row, Rows, Scan, Store, disk::DiskFuture};
 use cobble_model::{
     Entry, Key, PartitionId,
     damage::ALL_NAMES,
-    mutation::{reached, rule},
+    mutation::{Limit, reached, rule},
     ranges::Ranges,
 };
 use futures::{FutureExt, future::ready};
@@ -22,7 +22,7 @@ use super::{
 };
 
 /// How many damaged ranges a partition's state holds. Beyond this, neighbours are merged.
-const MAX_DAMAGED_RANGES: usize = 4096;
+const MAX_DAMAGED_RANGES: Limit = Limit::new(4096, 3);
 
 impl State {
     pub fn hides(&self, key: &Key) -> bool {
@@ -45,7 +45,7 @@ impl Txn {
             if !names.is_empty() {
                 reached("damaged_range_is_opened");
                 state.damage.damaged_ranges =
-                    state.damage.damaged_ranges.clone().union(names).coarsened(MAX_DAMAGED_RANGES);
+                    state.damage.damaged_ranges.clone().union(names).coarsened(MAX_DAMAGED_RANGES.get());
                 let step = u32::from(rule("damaged_range_takes_a_new_incarnation"));
                 state.hear_incarnation(id, state.incarnation(id).saturating_add(step));
             }

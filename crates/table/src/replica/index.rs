@@ -7,14 +7,14 @@ use bytes::Bytes;
 use cobble_host::{DiskError, Row, Rows, Scan};
 use cobble_model::{
     Entry, Key, PartitionId, Stamp,
-    mutation::rule,
+    mutation::{Limit, rule},
     tree::{Item, ItemId, Span},
     verdict::Version,
 };
 
 use super::rows::{self, Keyspace, PREFIX};
 
-const ITEMS_PER_SCAN: usize = 4096;
+const ITEMS_PER_SCAN: Limit = Limit::new(4096, 3);
 
 /// An entry as the Merkle tree sees it, given its head if it is live.
 pub(crate) fn item(key: &Key, stamp: Stamp, head: Option<&Bytes>) -> Item {
@@ -86,7 +86,7 @@ pub(crate) async fn visit_items(
 ) -> Result<(), DiskError> {
     let mut cursor = Cursor::new(Keyspace::Items, partition, span);
     while !cursor.is_done() {
-        for (key, value) in cursor.advance(rows, ITEMS_PER_SCAN, usize::MAX).await? {
+        for (key, value) in cursor.advance(rows, ITEMS_PER_SCAN.get(), usize::MAX).await? {
             let both = key.get(PREFIX..).and_then(|rest| rest.try_into().ok()).ok_or_else(malformed)?;
             let both = u128::from_be_bytes(both);
             visit(Item { time: (both >> 64) as u64, id: ItemId(both as u64), mortal: !value.is_empty() });
@@ -99,7 +99,7 @@ pub(crate) async fn visit_items(
 pub(crate) async fn mortal_keys(rows: &dyn Rows, partition: PartitionId, span: Span) -> Result<Vec<Key>, DiskError> {
     let (mut cursor, mut keys) = (Cursor::new(Keyspace::Items, partition, span), Vec::new());
     while !cursor.is_done() {
-        let names = cursor.advance(rows, ITEMS_PER_SCAN, usize::MAX).await?.into_iter().map(|(_, name)| name);
+        let names = cursor.advance(rows, ITEMS_PER_SCAN.get(), usize::MAX).await?.into_iter().map(|(_, name)| name);
         keys.extend(names.filter(|name| !name.is_empty()).map(|name| Key { partition, name }));
     }
     Ok(keys)

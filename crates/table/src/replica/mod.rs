@@ -35,7 +35,7 @@ use cobble_host::{DiskError, Runtime, Store};
 use cobble_model::{
     Entry, Key, Kind, NodeId, PartitionId,
     format::{FormatState, leading_fields},
-    mutation::rule,
+    mutation::{Limit, rule},
     position::LogPosition,
 };
 use cobble_peers::{Formats, Result, rpc::Router};
@@ -157,10 +157,10 @@ impl Table {
     /// The different beginnings, `len` bytes long, of the names of the live entries of one kind that this node holds in a
     /// partition. It asks no other replica, so it may be out of date.
     pub async fn local_prefixes(&self, partition: PartitionId, kind: Kind, len: usize) -> Result<Vec<Bytes>> {
-        const ROWS_PER_SCAN: usize = 256;
+        const ROWS_PER_SCAN: Limit = Limit::new(256, 2);
         let (store, mut from, mut prefixes) = (self.replica.store.background(), Bytes::new(), Vec::new());
         loop {
-            let heads = rows::scan_heads(&*store, partition, &from, &[kind.0], ROWS_PER_SCAN).await?;
+            let heads = rows::scan_heads(&*store, partition, &from, &[kind.0], ROWS_PER_SCAN.get()).await?;
             from = match (heads.iter().find(|(_, head)| head.head.is_some()), heads.last()) {
                 (Some((live, _)), _) => {
                     let prefix = live.slice(..len.min(live.len()));

@@ -4,7 +4,10 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use cobble_host::DiskError;
-use cobble_model::{Entry, Key, NodeId, Stamp, Watermark, mutation::rule};
+use cobble_model::{
+    Entry, Key, NodeId, Stamp, Watermark,
+    mutation::{Limit, rule},
+};
 use cobble_peers::rpc::{Refusal, Router};
 
 use super::{
@@ -17,9 +20,9 @@ use super::{
 use crate::Table;
 
 /// With names of 1 KiB, this keeps a page within one message.
-const MAX_ROWS: usize = 2000;
+const MAX_ROWS: Limit = Limit::new(2000, 6);
 /// With a delimiter most of what a scan reads may be skipped, so it reads little at a time.
-const GROUPED_SCAN_ROWS: usize = 16;
+const GROUPED_SCAN_ROWS: Limit = Limit::new(16, 2);
 
 pub(super) fn routes(router: &mut Router<Table>) {
     router.on(range);
@@ -51,8 +54,8 @@ async fn range(
 
 async fn page(replica: &Replica, prefix: &Key, range: &Range, resolved: Watermark) -> Result<Page, DiskError> {
     let (store, reports_confirmed) = (&*replica.store, replica.fast_write_states.confirmation_check());
-    let limit = (range.limit as usize).clamp(1, MAX_ROWS);
-    let step = if range.delimiter.is_some() { GROUPED_SCAN_ROWS } else { limit + 1 };
+    let limit = (range.limit as usize).clamp(1, MAX_ROWS.get());
+    let step = if range.delimiter.is_some() { GROUPED_SCAN_ROWS.get() } else { limit + 1 };
     let mut page = Page { rows: Vec::new(), cut: None, resolved, seal: 0 };
     let mut from = range.from.clone();
     // The page ends where a damaged range begins, and the gateway asks other replicas for what follows.
@@ -100,8 +103,8 @@ async fn doubt_what_is_late(replica: &Replica, prefix: &Key, range: &Range, page
     let beside = |name: &Bytes| Bytes::from([&promises[..1], name].concat());
     let mut names = rows::names_with(&promises, &beside(&range.from));
     names.end = page.cut.as_ref().map_or(names.end, beside);
-    let mut found = rows::scan_heads_in(&*replica.store, partition, names, MAX_ROWS + 1).await?;
-    if let Some((cut, _)) = found.split_off(found.len().min(MAX_ROWS)).pop() {
+    let mut found = rows::scan_heads_in(&*replica.store, partition, names, MAX_ROWS.get() + 1).await?;
+    if let Some((cut, _)) = found.split_off(found.len().min(MAX_ROWS.get())).pop() {
         page.rows.retain(|row| row.suffix < cut[promises.len()..]);
         page.cut = Some(cut.slice(1..));
     }

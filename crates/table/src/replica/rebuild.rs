@@ -14,7 +14,7 @@ use cobble_model::{
     Key, PartitionId, Stamp,
     damage::{ALL_NAMES, Damage, Salvaged},
     fast_write::ReplacedStamps,
-    mutation::{reached, rule},
+    mutation::{Limit, reached, rule},
     ranges::{Ranges, only},
     tree::{Item, ItemId, Span},
 };
@@ -26,10 +26,10 @@ use super::{
     rows::{self, Head, Keyspace},
 };
 
-const PAGE_BYTES: usize = 256 << 10;
-const FIXES_PER_CHANGE: usize = 1024;
+const PAGE_BYTES: Limit = Limit::new(256 << 10, 300);
+const FIXES_PER_CHANGE: Limit = Limit::new(1024, 2);
 /// How many lost bodies a partition's state lists. Any more become damaged ranges.
-const MAX_LOST_BODIES: usize = 4096;
+const MAX_LOST_BODIES: Limit = Limit::new(4096, 2);
 
 /// A version, as one row tells of it.
 #[derive(Clone, PartialEq, Eq)]
@@ -98,7 +98,7 @@ impl Inventory {
         }
         let mut entries = Entries::new(partition, Span::ALL);
         while entries.bookmark().is_some() {
-            for (key, entry) in entries.page(rows, PAGE_BYTES).await? {
+            for (key, entry) in entries.page(rows, PAGE_BYTES.get()).await? {
                 let version = Version { stamp: entry.stamp, head: entry.head().cloned() };
                 names.entry(key.name).or_default().versions.insert(entry.stamp, Some(version));
             }
@@ -230,7 +230,7 @@ impl Fix {
             // It is of another edit with the same stamp.
             txn.set_row(rows::version_key(&key, current.stamp), None);
         }
-        if is_lost && lost_bodies.len() < MAX_LOST_BODIES {
+        if is_lost && lost_bodies.len() < MAX_LOST_BODIES.get() {
             lost_bodies.insert(key.name.clone());
         } else if is_lost && !txn.state().partition(key.partition).damage.damaged_ranges.contains(&key.name) {
             damaged_ranges.extend([only(&key.name)]);
@@ -265,7 +265,7 @@ impl Replica {
         };
         self.update(Vec::new(), begin).await?;
         while !fixes.is_empty() {
-            let some = fixes.split_off(fixes.len().saturating_sub(FIXES_PER_CHANGE));
+            let some = fixes.split_off(fixes.len().saturating_sub(FIXES_PER_CHANGE.get()));
             let keys = some.iter().filter(|fix| !fix.found.head_is_garbled).map(|fix| fix.key.clone()).collect();
             let apply = move |txn: &mut Txn| {
                 let mut lost_bodies = txn.state().partition(partition).damage.lost_bodies.clone();

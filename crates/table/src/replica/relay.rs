@@ -6,7 +6,11 @@
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use cobble_model::{Entry, Stamp, id::short_hash, mutation::reached};
+use cobble_model::{
+    Entry, Stamp,
+    id::short_hash,
+    mutation::{Limit, reached},
+};
 use cobble_peers::rpc::{Refusal, Router};
 use futures::FutureExt;
 use tokio::{sync::watch, time::timeout};
@@ -15,7 +19,7 @@ use super::calls::{BodyRoute, RelayedBody};
 use crate::Table;
 
 /// Up to 1 MiB. A body is of use for half a round trip.
-const MAX_REMEMBERED: usize = 64;
+const MAX_REMEMBERED: Limit = Limit::new(64, 2);
 /// The longest detour, and a lost packet on it.
 const LONGEST_WAIT: Duration = Duration::from_millis(600);
 
@@ -25,7 +29,7 @@ pub(super) type Bodies = watch::Sender<VecDeque<(Stamp, Bytes)>>;
 pub(super) fn routes(router: &mut Router<Table>) {
     router.on(|table, _, RelayedBody(stamp, body)| async move {
         table.replica.relayed.send_modify(|bodies| {
-            bodies.truncate(MAX_REMEMBERED - 1);
+            bodies.truncate(MAX_REMEMBERED.get() - 1);
             bodies.push_front((stamp, body));
         });
         Ok(())

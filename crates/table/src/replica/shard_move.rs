@@ -4,21 +4,21 @@ use bytes::Bytes;
 use cobble_host::DiskError;
 use cobble_model::{
     BucketId, Kind, PartitionId,
-    mutation::rule,
+    mutation::{Limit, rule},
     shard_move::{Access, SWAPS_ONLY},
 };
 
 use super::{Replica, rows};
 
-const ROWS_PER_SCAN: usize = 1024;
+const ROWS_PER_SCAN: Limit = Limit::new(1024, 2);
 
 impl Replica {
     async fn heads_of(&self, partition: PartitionId, kind: Kind) -> Result<Vec<(Bytes, rows::Head)>, DiskError> {
         let mut all: Vec<(Bytes, rows::Head)> = Vec::new();
         loop {
             let from = all.last().map(|(name, _)| rows::successor(name)).unwrap_or_default();
-            let page = rows::scan_heads(&*self.store, partition, &from, &[kind.0], ROWS_PER_SCAN).await?;
-            let is_last = page.len() < ROWS_PER_SCAN;
+            let page = rows::scan_heads(&*self.store, partition, &from, &[kind.0], ROWS_PER_SCAN.get()).await?;
+            let is_last = page.len() < ROWS_PER_SCAN.get();
             all.extend(page);
             if is_last {
                 return Ok(all);

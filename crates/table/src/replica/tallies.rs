@@ -9,7 +9,7 @@
 use std::{iter::Sum, ops::Add, sync::Arc};
 
 use cobble_host::DiskError;
-use cobble_model::{BucketId, Key, Kind, PartitionId, format::leading_fields};
+use cobble_model::{BucketId, Key, Kind, PartitionId, format::leading_fields, mutation::Limit};
 use parking_lot::Mutex;
 use quick_cache::sync::Cache;
 use serde::{Deserialize, Serialize};
@@ -21,8 +21,8 @@ use super::{
 };
 
 /// A node's share of 100,000 buckets of 16 shards, in three kinds. They take about 20 MB.
-const MAX_COUNTS: usize = 3 * 40_000;
-const ROWS_PER_SCAN: usize = 4096;
+const MAX_COUNTS: Limit = Limit::new(3 * 40_000, 4);
+const ROWS_PER_SCAN: Limit = Limit::new(4096, 2);
 /// What an entry's stamps, its head and its place in the indices take on a disk, roughly.
 const BYTES_PER_ENTRY: u64 = 128;
 
@@ -108,7 +108,7 @@ pub(super) struct Tallies(Cache<Group, Arc<RunningCount>>);
 
 impl Default for Tallies {
     fn default() -> Self {
-        Self(Cache::new(MAX_COUNTS))
+        Self(Cache::new(MAX_COUNTS.get()))
     }
 }
 
@@ -139,9 +139,9 @@ impl Replica {
             let prefix = Key::new(partition, kind, &[&bucket.0]).name;
             let (mut sum, mut next) = (Tally::default(), Some(prefix.clone()));
             while let Some(from) = next {
-                let page = rows::scan_heads(&*snapshot, partition, &from, &prefix, ROWS_PER_SCAN).await?;
+                let page = rows::scan_heads(&*snapshot, partition, &from, &prefix, ROWS_PER_SCAN.get()).await?;
                 sum = sum + page.iter().map(|(name, row)| Tally::of_head(name, Some(row))).sum();
-                next = page.get(ROWS_PER_SCAN - 1).map(|(name, _)| rows::successor(name));
+                next = page.get(ROWS_PER_SCAN.get() - 1).map(|(name, _)| rows::successor(name));
             }
             Ok::<_, DiskError>(sum)
         };

@@ -9,7 +9,10 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use bytes::Bytes;
 use cobble_host::{Batch, DiskError, Store};
 use cobble_model::{
-    Entry, Key, Layout, PartitionId, Stamp, fast_write::ReplacedStamps, mutation::rule, position::LogPosition,
+    Entry, Key, Layout, PartitionId, Stamp,
+    fast_write::ReplacedStamps,
+    mutation::{Limit, rule},
+    position::LogPosition,
 };
 use cobble_peers::{Formats, rpc::Refusal};
 use parking_lot::Mutex;
@@ -30,7 +33,7 @@ use super::{
 /// Ten seconds of a node's share of the peak, and 32 MiB of the largest entries. Beyond it, changes are refused.
 pub(super) const MAX_WAITING: usize = 2048;
 /// Changes that share one sync.
-const MAX_BATCH: usize = 512;
+const MAX_BATCH: Limit = Limit::new(512, 6);
 
 /// Whether a member is waiting for this very sync. Of a write's three syncs, that is only the second to end. The others
 /// wait until the disk has to sync anyway, which saves its seeks and leaves it idle for the sync that matters.
@@ -291,7 +294,7 @@ pub(super) struct Writer {
 impl Writer {
     pub(super) async fn run(mut self, mut queue: mpsc::Receiver<Job>) {
         let mut jobs = Vec::new();
-        while queue.recv_many(&mut jobs, MAX_BATCH).await > 0 {
+        while queue.recv_many(&mut jobs, MAX_BATCH.get()).await > 0 {
             wait_for_company(&mut queue, &mut jobs, self.store.until_next_sync()).await;
             let state = self.state.borrow().clone();
             let mut txn = Txn {
@@ -358,9 +361,9 @@ impl Writer {
 /// enough.
 async fn wait_for_company(queue: &mut mpsc::Receiver<Job>, jobs: &mut Vec<Job>, rest: Duration) {
     let began = Instant::now();
-    while jobs.len() < MAX_BATCH {
+    while jobs.len() < MAX_BATCH.get() {
         let leeway = jobs.iter().map(|job| job.priority.leeway()).min().unwrap_or_default().max(rest);
-        let room = MAX_BATCH - jobs.len();
+        let room = MAX_BATCH.get() - jobs.len();
         if leeway.is_zero() || !matches!(timeout_at(began + leeway, queue.recv_many(jobs, room)).await, Ok(1..)) {
             break;
         }

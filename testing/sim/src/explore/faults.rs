@@ -121,7 +121,8 @@ impl<'a> Weather<'a> {
     pub fn new(world: &'a World, mix: &'a Mix, is_storm: bool) -> Self {
         let possible = [mix.faults, if is_storm { EVERYWHERE } else { &[] }].concat();
         let mut kinds: Vec<Fault> = (0..world.dice().within(2..=12)).map(|_| world.dice().pick(&possible)).collect();
-        let damages_all = mix.damages_rows && is_storm && world.dice().chance(0.6);
+        // Beyond their cap, damaged ranges are merged. Those of two sites then overlap, which needs an operator.
+        let damages_all = mix.damages_rows && is_storm && !mix.has_small_limits && world.dice().chance(0.6);
         kinds.retain(|fault| !(damages_all && fault.loses_data()));
         if mix.damages_rows {
             kinds.extend([Fault::BadValues, Fault::LostRows].repeat(kinds.len() / 2 + 1));

@@ -143,6 +143,10 @@ impl<'a> Load<'a> {
                 Err(_) => End::Unanswered,
             },
         };
+        // Small pages take many more trips. The request must still succeed.
+        if self.world.setup().small_limits && matches!(end, End::Succeeded | End::Struck) {
+            return;
+        }
         let branches = exposed.map(|(_, trail)| trail.taken()).unwrap_or_default();
         let miss = Miss { end, took: self.world.elapsed() - start, branches };
         let story = format!("with one site in trouble, a {what} through {node:?} at {start:?}: {miss:?}");

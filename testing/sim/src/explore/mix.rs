@@ -34,6 +34,8 @@ pub struct Mix {
     pub(super) has_swaps: bool,
     /// Whether members also use a bucket with versioning.
     pub(super) has_versions: bool,
+    /// Whether pages, batches and caps are so small that every run crosses them.
+    pub(super) has_small_limits: bool,
 }
 
 impl Mix {
@@ -58,6 +60,7 @@ impl Mix {
         moves_buckets: false,
         has_swaps: false,
         has_versions: false,
+        has_small_limits: false,
     };
 
     pub const DAMAGE: Self = Self { damages_rows: true, ..Self::BROAD };
@@ -92,11 +95,17 @@ impl Mix {
         has_versions: false,
         doomed_keys: 0,
         has_swaps: false,
+        has_small_limits: false,
     };
 
     /// The same, with conditional writes beside it.
     #[must_use]
     pub fn with_swaps(&self) -> Self {
         Self { has_swaps: true, ..self.clone() }
+    }
+
+    #[must_use]
+    pub fn with_small_limits(&self) -> Self {
+        Self { has_small_limits: true, ..self.clone() }
     }
 }

@@ -6,7 +6,7 @@
 //! In every third pair of seeds the layout keeps changing meanwhile, by operators' commands and by itself. In every
 //! fifth pair, those that end in 8 and 9, objects also have their tags changed and expire.
 //! Each run ends with an [`ambush`]. That is the broad [`Mix`]; others dwell on moves, expiries, damage or buckets that
-//! change their shards. Any of them can have conditional writes added.
+//! change their shards. Any of them can have conditional writes added, and its limits made small.
 //!
 //! A request that misses what it was owed fails the run only at its end, so that it hides no worse failure. A few
 //! [`KnownFailure`]s are only reported.
@@ -124,6 +124,7 @@ pub fn run_in(mix: &Mix, seed: u64) -> Report {
         partitions: dice.pick(&[1, 2, 4, 8]),
         tuning,
         has_layout: true,
+        small_limits: mix.has_small_limits,
     };
     // As if gossip never told a writer of a move.
     let _unaware = (mix.moves_buckets && is_storm).then(|| mutation::without("write_takes_the_latest_record"));

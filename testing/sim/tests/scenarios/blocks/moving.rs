@@ -168,3 +168,22 @@ fn the_estimate_of_a_drain_is_steady_while_its_partitions_end_one_by_one() {
         }
     });
 }
+
+#[test]
+fn a_move_ends_although_more_blocks_are_lost_than_one_audit_names() {
+    needs_rule("every_lost_block_is_named", || {
+        Setup { partitions: 1, small_limits: true, ..Setup::default() }.run(async |w| {
+            store(w, w.nodes()[0], "k", noise(w, 10, SMALL)).await.settles(w).await;
+            for node in w.nodes() {
+                w.crash(node);
+                w.disk(node).tamper(|image| image.blocks.clear());
+            }
+            w.heal().await;
+            let (old, new) = add_successors(w).await;
+            w.remove(old[0], &old).await.unwrap();
+            w.entries_have_moved().await;
+            w.wait(300).await;
+            assert_eq!(w.cluster(new[0]).moving_partitions(), 0);
+        })
+    });
+}

@@ -2,7 +2,7 @@
 
 use cobble_model::NodeId;
 use cobble_objects::{DAY, Expiry, ListRequest, Rule, Tag, VersionId, VersionRule};
-use cobble_sim::{Calls, Started, needs_rule};
+use cobble_sim::{Calls, Setup, Started, needs_rule};
 
 use super::{Scene, calm, scene, scene_in};
 use crate::staging::{SEVERAL_COLLECTIONS, YEAR, set_clocks, write_in_bulk};
@@ -163,5 +163,24 @@ fn rules_free_full_disks_although_those_take_no_marker() {
                 assert_eq!(s.left(key).await.len(), 1, "{key}");
             }
         })
+    });
+}
+
+#[test]
+fn a_marker_with_which_a_page_ends_goes_only_if_it_is_alone() {
+    needs_rule("marker_at_the_end_of_a_page_expires", || {
+        for older in [0, 1] {
+            scene_in(Setup { small_limits: true, ..calm() }, async |s| {
+                let gateway = s.w.objects(s.near);
+                s.store("a", 2).await;
+                s.store("k", older).await;
+                gateway.delete_if(&s.bucket, "k", &Default::default()).await.unwrap();
+                s.store("z", 1).await;
+                assert_eq!(s.left("k").await.len(), older + 1);
+                s.give_rules(&[], &[VersionRule { removes_lone_markers: true, ..VersionRule::default() }]).await;
+                s.tidy_as_in(s.far, 4).await.unwrap();
+                assert_eq!(s.left("k").await.len(), 2 * older);
+            })
+        }
     });
 }
