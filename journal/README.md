@@ -101,3 +101,7 @@ Each file tells how a bug showed, what caused it, how it was mended, what that c
 - [A Deny that could never apply was accepted](bug-17-deny-that-never-applies.md)
 - [A grant that nobody asked for kept a revoked member's site public](bug-18-unasked-grant.md)
 - [Changes of one bucket's settings starved](bug-61-settings-starved.md)
+- [bug-07-restored-after-a-crash.md](bug-07-restored-after-a-crash.md): a backup that was put back after a crash was not noticed
+- [bug-08-long-runs-of-deletions.md](bug-08-long-runs-of-deletions.md): a restored folder kept deleted objects beyond 200,000
+- [bug-10-wrong-number-of-partitions.md](bug-10-wrong-number-of-partitions.md): nothing checked `partitions` in `cobble.toml`
+- [bug-43-read-errors-made-a-copy.md](bug-43-read-errors-made-a-copy.md): read errors at one start turned a folder into a copy

@@ -38,4 +38,5 @@ count yet" was taken for such a one. The test's clients gave up first, in 52 of 
 ## What is left
 
 A snapshot of a disk or a machine restores inodes and times too. Only witnesses can expose it, or the operator, by deleting
-`meta/lineage`. The same holds for a copy of only some files under `meta/`.
+`meta/lineage`.
+A backup from the run that a crash ended holds the current anchor, and is [noticed by the rows](bug-07-restored-after-a-crash.md).
