@@ -73,6 +73,7 @@ Older entries use words that the code has since dropped. [words.md](words.md) tr
 
 - [simulator.md](simulator.md): the simulator, and what it found
 - [seeds.md](seeds.md): scenarios that passed only with some seeds, and five small bugs behind them
+- [small-limits.md](small-limits.md): pages, batches and caps that every random run crosses, and what lies beyond each
 - [outside-checks.md](outside-checks.md): the checks of the promises, and every defect that they found
 - [benchmark-history.md](benchmark-history.md): every published run before release 0.2, beside the first version and Garage
 - [release-0.2.md](release-0.2.md): the runs of that release, which is commit `a237037`
@@ -105,3 +106,5 @@ Each file tells how a bug showed, what caused it, how it was mended, what that c
 - [bug-08-long-runs-of-deletions.md](bug-08-long-runs-of-deletions.md): a restored folder kept deleted objects beyond 200,000
 - [bug-10-wrong-number-of-partitions.md](bug-10-wrong-number-of-partitions.md): nothing checked `partitions` in `cobble.toml`
 - [bug-43-read-errors-made-a-copy.md](bug-43-read-errors-made-a-copy.md): read errors at one start turned a folder into a copy
+- [bug-many-lost-blocks.md](bug-many-lost-blocks.md): many lost blocks kept a move from ending, and others from being sought
+- [bug-marker-at-the-end-of-a-page.md](bug-marker-at-the-end-of-a-page.md): a lone delete marker at the end of a page never expired

@@ -148,6 +148,8 @@ The scenarios are in `swaps.rs` and `swaps_in_moves.rs`, and the model is `swaps
 | A reference is acknowledged only with the bytes | `reference_needs_bytes` | `a_copy_moves_the_bytes_where_only_one_reachable_replica_has_them` |
 | A reader of a replaced version gets a delay | `readers_get_a_delay` | `a_reader_of_a_deleted_version_has_the_collection_delay_to_finish` |
 | A reference is noticed only once an audit can read it | `observer_hears_after_the_sync` | `a_block_whose_reference_comes_late_and_syncs_slowly_gets_its_third_copy` |
+| A move ends however many blocks are lost | `every_lost_block_is_named` | `a_move_ends_although_more_blocks_are_lost_than_one_audit_names` |
+| Each lost block is sought in its other candidates | `lost_blocks_are_sought_in_turn` | `blocks_that_are_lost_for_good_keep_no_other_from_being_sought` |
 
 ## Thin lines
 
@@ -347,6 +349,7 @@ The scenarios are in `versions/`. The model is `versions.rs` in `testing/proofs`
 | Lifecycle rules spare what was restored | `expiry_spares_a_restored_version` | `a_version_that_is_restored_after_the_rules_were_applied_to_it_stays` |
 | A rule deletes nothing once its removal is acknowledged | `deletion_needs_a_lease_on_its_rule`, `change_of_rules_outlasts_their_leases` | `a_rule_deletes_nothing_once_its_removal_or_change_is_acknowledged`, `nor_at_a_node_that_was_frozen_at_any_point_of_its_pass` |
 | Nor through a change of tags that meets its half-made expiry | `edit_buries_an_expiry_without_a_rule` | `nor_does_a_change_of_an_object_finish_the_expiry_that_such_a_node_left_half_made` |
+| A lone marker expires wherever a page ends | `marker_at_the_end_of_a_page_expires` | `a_marker_with_which_a_page_ends_goes_only_if_it_is_alone` |
 
 ## Upgrades
 
