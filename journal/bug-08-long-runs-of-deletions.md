@@ -6,11 +6,11 @@ while `status` said safe. After a second folder was restored, all three nodes se
 **The cause.** A pull splits spans by the *source's* items, so the puller may have any number in one span. It names at most 100,000 of them in a
 request, and only those could be found to be extras. The rest were neither dropped nor noted as strays.
 
-**The fix.** Every item that the source neither shares nor sends is an extra (`table/src/repair/pull.rs`). Lifting the limit alone would have lost
-data: the source sends again what was not named, and that would have been dropped as dead. So what it sends is first struck off the list.
+**The fix.** Every item that the source neither shares nor sends is an extra (`table/src/repair/pull.rs`). Lifting the limit alone would count live entries as
+extras, since the source sends again what was not named. Only the rule that keeps the edits of held writes would then save them. So what it sends is first struck off the list.
 
 **The cost.** None below the limit. No call or format has changed, so a source of release 0.2 serves such a join as well.
 
 **The tests.** `restored_folders_bring_back_none_of_very_many_deleted_objects`, and its twin
-`restored_folders_keep_all_of_very_many_objects_beside_deleted_ones`, which has more live entries than can be named. Each fails without its
-half of the fix. They run with small limits (`mutation::Limit`), where a request names four items.
+`restored_folders_keep_all_of_very_many_objects_beside_deleted_ones`, which has more live entries than can be named. The first fails without the fix. The twin
+passes without the striking off too, because of that other rule. They run with small limits (`mutation::Limit`), where a request names four items.

@@ -65,10 +65,8 @@ fn restored_folders_bring_back_none_of_very_many_deleted_objects() {
 
 #[test]
 fn restored_folders_keep_all_of_very_many_objects_beside_deleted_ones() {
-    needs_rule("what_was_sent_is_no_extra", || {
-        for pause in [0, 1].map(Duration::from_millis) {
-            restore_two_folders(pause, |number| number % 7 > 0);
-            restore_two_folders(pause, |number| number % 50 >= 25);
-        }
-    });
+    for pause in [0, 1].map(Duration::from_millis) {
+        restore_two_folders(pause, |number| number % 7 > 0);
+        restore_two_folders(pause, |number| number % 50 >= 25);
+    }
 }
