@@ -7,7 +7,8 @@ meets a cap ran in hardly any test.
 first. A scenario asks for the second with `Setup { small_limits: true }`, and a random run with `cobble-sim run --small-limits`, beside any other option. These runs come
 on top of the others, since small pages take many more trips: a request that is owed an answer has 12 s in them, and not 4.
 
-The small values cannot be as small as one likes. With pages of 500 bytes, repair fell behind a bucket that kept moving, and never caught up.
+The small values cannot be as small as one likes. With pages of 500 bytes, repair fell behind a bucket that kept moving, and never caught up. Even now `--shards`
+is near that edge: in one of 24 seeds a listing of a moving bucket took over 12 s. That seed was not traced, and CI moves buckets only under the lighter load of `--versions --shards`.
 
 Left as they are: limits that S3 or the guides state, those that only bound how much runs at once or is cached, and the writer's queue, which refuses by design.
 

@@ -54,7 +54,7 @@ fn the_first_seeds_with_conditional_writes_keep_every_promise() {
 #[test]
 fn the_first_seeds_with_small_limits_keep_every_promise() {
     use explore::Mix;
-    let mixes = [Mix::BROAD.with_swaps(), Mix::DAMAGE, Mix::EXPIRIES, Mix::SHARDS, Mix::MOVING_VERSIONS];
+    let mixes = [Mix::BROAD.with_swaps(), Mix::DAMAGE, Mix::EXPIRIES, Mix::VERSIONS, Mix::MOVING_VERSIONS];
     (0..20).into_par_iter().for_each(|seed| _ = explore::run_in(&mixes[seed as usize / 4].with_small_limits(), seed));
 }
 
