@@ -20,7 +20,8 @@ import pytest
 from harness import each, eventually, need
 from steps import kill, run
 
-POWER, FAILING_WRITES, FAILING_READS = range(3)  # The bytes of a disk's switch. The last two are chances, in 255.
+# The bytes of a disk's switch. Those for failing are chances, in 255. A disk that is lying flushes nothing.
+POWER, FAILING_WRITES, FAILING_READS, LYING = range(4)
 SECTOR = 512
 
 
@@ -36,7 +37,7 @@ def serve_disk(image, mountpoint, switch):
     def lose_the_cache():
         for offset, old, _ in reversed(unflushed):
             os.pwrite(disk, old, offset)
-        share, step = random.choice((0, 0.5, 0.9, 1)), random.choice((SECTOR, 8 * SECTOR))
+        share, step = 0 if switch[LYING] else random.choice((0, 0.5, 0.9, 1)), random.choice((SECTOR, 8 * SECTOR))
         for offset, _, new in unflushed:
             for at in range(0, len(new), step):
                 if offset + at >= 4096 and random.random() < share:  # No file system survives a torn superblock.
@@ -57,7 +58,7 @@ def serve_disk(image, mountpoint, switch):
                 return os.pread(disk, length, offset)
             unflushed.append((offset, os.pread(disk, length, offset), body[40:]))
             return struct.pack("II", os.pwrite(disk, body[40:], offset), 0)
-        if opcode == FSYNC:
+        if opcode == FSYNC and not switch[LYING]:
             unflushed.clear()
         return {
             INIT: struct.pack("4I2H2IH34x", 7, 31, 0, 1 << 5 | 1 << 22, 16, 12, 1 << 20, 1, 256),
@@ -81,7 +82,7 @@ class Disk:
     def __init__(self, folder, cleanup, megabytes=700):
         self.folder, self.is_mounted = folder, False
         image, self.device, switch = (folder.with_suffix(suffix) for suffix in (".image", ".device", ".switch"))
-        folder.mkdir(exist_ok=True), self.device.touch(), switch.write_bytes(bytes([1, 0, 0]))
+        folder.mkdir(exist_ok=True), self.device.touch(), switch.write_bytes(bytes([1, 0, 0, 0]))
         with switch.open("r+b") as file:
             self.switch = mmap.mmap(file.fileno(), 0)
         run("truncate", "--size", f"{megabytes}M", image)
@@ -95,7 +96,7 @@ class Disk:
         self.mount()
 
     def mount(self):
-        self.switch[:] = bytes([1, 0, 0])
+        self.switch[:] = bytes([1, 0, 0, 0])
         run("mount", "-o", "loop", self.device, self.folder)
         self.is_mounted = True
 

@@ -5,7 +5,7 @@ import shutil
 import time
 from itertools import product
 
-from harness import Node, eventually, finish, known_issue, need, slow, with_control
+from harness import Node, each, eventually, finish, known_issue, need, slow, with_control
 from steps import MB, add_setting, done, enable_versioning, move, stage, version_of
 from test_blocks import spoil
 
@@ -212,3 +212,25 @@ def test_a_version_whose_block_is_lost_can_be_deleted_and_its_bucket_then_moves_
     need(not control or move(lyon, 1), "a move")
     has_ended = eventually(lambda: stage(lyon) is None, 90)
     assert deleted.status == 204 and has_ended, f"DELETE gave {deleted}, and 90 s later the move is {stage(lyon)}"
+
+
+@known_issue(69)
+@with_control
+def test_status_reports_no_lost_block_that_only_a_failed_upload_named(new_cluster, control):
+    """An upload breaks off, or in the control never begins. Every data disk is then replaced, and no object has lost a byte."""
+    cluster = new_cluster()
+    lyon = cluster.nodes[0]
+    objects = lyon.store("note", 10, 100)
+    if not control:
+        upload = lyon.begin("PUT", "/photos/film", 20 * MB)
+        upload.send(body := os.urandom(10 * MB))
+        time.sleep(5)
+        upload.close()
+    each(lambda node: node.stop(), cluster.nodes)
+    need(control or lyon.find(body[:100_000], "blocks"), "its blocks to be stored")
+    for node in cluster.nodes:
+        node.wipe("blocks")
+        node.start()
+    need(eventually(lambda: not lyon.wrong_reads(objects), 60), "the nodes to restart")
+    time.sleep(10)
+    assert eventually(cluster.is_whole, 30), lyon.headline()

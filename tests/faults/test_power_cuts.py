@@ -10,8 +10,8 @@ from collections import Counter
 import pytest
 from harness import each, eventually, known_issue, need, slow, with_control
 from injector import findings, hold_the_same
-from power import SECTOR, cut_power, on_disks, power_on  # noqa: F401
-from steps import kill
+from power import LYING, SECTOR, cut_power, on_disks, power_on  # noqa: F401
+from steps import kill, run
 
 
 class Members:
@@ -178,3 +178,25 @@ def test_a_power_cut_that_spoils_the_sector_under_way_at_two_sites_needs_no_oper
     eventually(cluster.is_whole, 90)
     reads, writes = porto.wrong_reads(objects), porto.failed_writes()
     assert not reads and not writes, f"wrong reads {reads}, failed writes {writes}; {porto.headline()} {findings(porto)[:1]}"
+
+
+@slow
+@known_issue(72)
+@with_control
+def test_a_disk_that_lies_about_its_syncs_brings_no_deleted_object_back(on_disks, control):
+    """porto's disk keeps the deletions only in its cache, except in the control. gent is away during them, and lyon afterwards."""
+    cluster = on_disks()
+    lyon, gent, porto = cluster.nodes
+    doomed = lyon.store("doomed", 30, 1000)
+    need(eventually(lambda: hold_the_same(cluster.nodes), 60), "three copies")
+    gent.stop()
+    run("sync", "-f", porto.dir)
+    porto.disk.switch[LYING] = not control
+    need(set(each(lambda path: lyon.s3("DELETE", path).status, doomed)) == {204}, "its deletions to succeed")
+    cut_power(lyon, porto)
+    gent.start()
+    power_on(porto)
+    need(eventually(lambda: gent.status() and porto.status(), 60), "both to start")
+    time.sleep(8)
+    wrong = gent.wrong_reads(dict.fromkeys(doomed))
+    assert wrong.keys() <= {503}, f"deleted objects were read with {wrong}"

@@ -1,5 +1,6 @@
 """Rights that are taken away. They end at once, and nobody can prevent that."""
 
+import datetime
 import json
 import subprocess
 import threading
@@ -9,10 +10,13 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from itertools import count
 
+import botocore.auth
 import pytest
+from botocore.awsrequest import AWSRequest
 from botocore.credentials import Credentials
-from harness import STRANGER, Node, each, eventually, finish, need, with_control
-from steps import EVENLY_APART, FAR_APART, PUBLIC, done, iam, timed
+from harness import STRANGER, Node, each, eventually, finish, known_issue, need, with_control
+from machine import Machine
+from steps import EVENLY_APART, FAR_APART, PUBLIC, done, iam, kill, timed
 
 DISTANT = (50, 50, 50)  # Round trips of 100 ms.
 
@@ -332,3 +336,27 @@ def test_a_member_cannot_keep_her_site_public_past_the_revocation_of_her_last_ke
     need(lyon.cli("key", "revoke", mallory.access_key), "a revocation")
     status = lyon.s3("GET", "/mallory/bank.html", key=STRANGER).status
     assert status == 403, f"her page still gets {status}"
+
+
+@known_issue(70)
+@with_control
+def test_clocks_that_are_set_back_revive_no_presigned_url(new_cluster, monkeypatch, control):
+    """The URL ran out an hour ago. After a blackout every clock is 90 minutes behind, except in the control."""
+    cluster = new_cluster()
+    lyon = cluster.nodes[0]
+    (path,) = lyon.store("wedding", 1, 100)
+    link, signed = AWSRequest("GET", f"http://127.0.0.1:{lyon.port}{path}"), botocore.auth.get_current_datetime()
+    with monkeypatch.context() as earlier:
+        earlier.setattr(botocore.auth, "get_current_datetime", lambda: signed - datetime.timedelta(hours=2))
+        botocore.auth.S3SigV4QueryAuth(cluster.key, "s3", "us-east-1", expires=3600).add_auth(link)
+
+    def visit():
+        return lyon.s3("GET", f"/{link.url.split('/', 3)[3]}", key=STRANGER).status
+
+    need(visit() == 403, "the URL to have run out")
+    kill(*cluster.nodes)
+    for node in cluster.nodes:
+        Machine(node).shift_clock(0 if control else -90 * 60)
+        node.start()
+    need(eventually(cluster.is_whole, 60), "the nodes to restart")
+    assert (status := visit()) != 200, f"the URL gets {status}"
