@@ -350,6 +350,8 @@ STORIES = [  # what a read at the end may show, and what it may not
     ("a write was undone", [put("a", 0, 1)], "a", ABSENT),
     ("a copy onto itself undid a write", [put("a", 0, 1), step("COPY onto itself", "", 2, 5), put("b", 3, 4)], "b", "a"),
     ("an upload took effect again", COMPLETED_TWICE, ABSENT, "a"),
+    ("an upload took effect again", [*COMPLETED_TWICE, step("COMPLETE", "a", 5, 6)], ABSENT, "a"),
+    ("a write was undone", [put("a", 0, 1), step("COMPLETE", "b", 2, 3)], "b", "a"),
     ("an aborted upload took effect", [step("COMPLETE", "a", 0, 1, 0), step("ABORT", "a", 2, 3)], ABSENT, "a"),
 ]
 

@@ -42,23 +42,23 @@ def batch_deletion(key, padding=0):
 
 def undone(own):
     """Yields a kind of breach for each read of one key that shows what an acknowledged write had replaced."""
-    completed = {}
-    for request in sorted(own, key=lambda request: request.end):
-        if request.verb == "COMPLETE" and request.ok:
-            completed.setdefault(request.etag, request.end)
+    completions = [request for request in own if request.verb == "COMPLETE"]
+    completed = min((request for request in completions if request.ok), key=lambda request: request.end, default=None)
     writes = [Request("DELETE", "", -1, -1, True)] + [request for request in own if request.verb in WRITES]
-    over = lambda write: completed.get(write.etag, write.end)  # An upload takes effect once.
+    if completed:  # An upload takes effect once, between its first attempt and its first acknowledgement.
+        once = replace(completed, start=min(request.start for request in completions))
+        writes = [write for write in writes if write.verb != "COMPLETE"] + [once]
     for read in (request for request in own if request.verb in READS and request.ok):
         before = [write for write in writes if write.ok and write.end < read.start]
         sources = [write for write in writes if write.etag == read.etag and write.start < read.end]
-        if any(not any(over(source) < write.start and write.etag != read.etag for write in before) for source in sources):
+        if any(not any(source.end < write.start and write.etag != read.etag for write in before) for source in sources):
             continue
         failed = sorted({source.error if source.status == 0 else "answered with an error" for source in sources if not source.ok})
         if read.verb == "FOLDER":
             yield "a folder was not listed"
         elif any(request.verb == "COPY onto itself" for request in own):
             yield "a copy onto itself undid a write"
-        elif read.etag in completed:
+        elif completed and read.etag == completed.etag:
             yield "an upload took effect again"
         elif failed:
             yield f"an attempt undid a later write ({'; '.join(failed)})"
