@@ -374,11 +374,20 @@ The scenarios are in `versions/`. The model is `versions.rs` in `testing/proofs`
 | A name has one account | `a_name_has_one_claim` | `of_three_sites_that_create_one_name_at_once_one_wins` |
 | A revoked key leaves no heir, also through a gateway that has not heard | `keys_are_judged_in_the_change` | `a_gateway_that_has_not_heard_of_a_revocation_makes_no_key_for_the_thief` |
 | No node meets an account that it cannot read | `accounts_wait_for_their_format` | `a_second_key_waits_until_every_node_can_read_it` |
+| A node that returns judges rights by quorum | `returning_node_asks_a_quorum` | `a_site_that_was_stopped_paused_or_cut_off_obeys_no_key_that_was_revoked_meanwhile` |
+| A change of rights outwaits an absence that is too short to be noticed | `change_of_rights_waits_for_every_node` | `nor_does_a_node_that_was_away_only_while_the_revocation_was_made` |
+| A pull from a node that was away too proves nothing | `witness_must_be_caught_up` | `sites_that_were_away_together_do_not_take_each_others_word` |
+| Sites that are cut off together are away | `minority_is_away` | `two_sites_that_hear_only_each_other_are_away_and_acknowledge_no_revocation` |
+| And acknowledge no change of rights | `change_of_rights_needs_most_sites` | the same |
+| The sites of expelled nodes are no part of a majority | `expelled_sites_do_not_count` | `keys_can_be_ended_while_half_of_the_layouts_sites_are_expelled` |
+| Catching up finds deletions whose tombstones have gone | `catching_up_finds_what_was_deleted` | `a_node_that_returns_after_the_tombstone_has_gone_obeys_no_deleted_account` |
 
 ## A stolen node
 
 | Invariant or trap | Rule | Scenario |
 |---|---|---|
+| Whomever an expelled node invites stays out | `invitations_of_the_expelled_are_void` | `nodes_that_an_expelled_one_invites_stay_out_although_an_absent_site_has_let_them_in` |
+| A node that returns hears of expulsions first | `returning_node_hears_expulsions_first` | `a_site_that_returns_hears_of_an_expulsion_before_it_listens_to_a_nearer_thief` |
 | Nodes under different trust lists do not hear each other | `generations_do_not_mix` | `a_trust_list_needs_a_majority_of_its_sites_and_the_others_follow_later_with_every_answer_right` |
 | A trust list keeps a step that was chosen and not spread | `trust_list_takes_the_pending_step` | `a_step_that_was_chosen_and_that_only_an_absent_site_has_adopted_is_kept` |
 | It calls off moves to untrusted nodes | `moves_to_thieves_end` | `two_sites_of_three_undo_a_thiefs_invitations_layout_and_expulsions_and_lose_nothing` |

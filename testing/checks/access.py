@@ -9,7 +9,7 @@ from rig import wait_for
 from scenarios import CALM, scenario
 from swappers import ENABLED, Swapper
 
-ROUND_TRIP, RETURN = 1, 10  # seconds in which a change must have reached a node in reach, and one that returns
+ROUND_TRIP, RETURN = 1, 10  # seconds. After the second, a node that has returned must serve again
 OVERLAP = 8  # seconds
 
 
@@ -79,12 +79,11 @@ def rotations(rig):
                 rig.breaches.append(("no rotation succeeded with a quorum", name))
             for key in thirds:
                 member.expect(200, others, key, "PUT", "new", b"new")
-            sleep(ROUND_TRIP)
             member.expect(403, others, second, "GET", "k")
             sleep(max(0, rotated + OVERLAP + ROUND_TRIP - rig.load.now()))
             member.expect(403, others, member.key, "GET", "k")
             member.expect_nothing(absent, second)
-        sleep(RETURN)
+        member.expect_no_read(absent, RETURN)
         for restarted in (False, True):
             for key in (member.key, second):
                 member.expect(403, rig.nodes, key, "PUT", "late", b"late")
@@ -131,7 +130,7 @@ def add_only_keys(rig):
 
 @scenario([0, 1, 2, 3])
 def suspensions(rig):
-    """A suspension holds at every node in reach when its command returns, elsewhere soon after, and deletes nothing."""
+    """A suspension holds at every node when its command returns, and deletes nothing."""
     for turn, (name, absent, others) in enumerate(turns(rig)):
         member, what = Member(rig, absent, name), ("bucket", "account")[turn % 2]
 
@@ -146,10 +145,7 @@ def suspensions(rig):
             others[0].cli(what, "suspend", name)
             expect(403, others)
             member.expect(403, others, member.key, "DELETE", "k")
-        if what == "bucket":
-            member.expect_no_read(absent, RETURN)
-        else:
-            sleep(RETURN)
+        member.expect_no_read(absent, RETURN)
         expect(403, rig.nodes)
         with rig.down(others[:1]):
             pass

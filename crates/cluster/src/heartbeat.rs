@@ -2,7 +2,8 @@
 //!
 //! It calls the nodes of its own site in turn, over the LAN, and one other site each second. The reply says which nodes
 //! of that site are away, gives its clocks, and shows whether it has a newer layout or other gossip. A node or site
-//! that has stopped answering is called at every tick, so that its return is seen at once.
+//! that has stopped answering is called at every tick, so that its return is seen at once. When a site stops, all others
+//! are called once, so that a node soon knows if it is cut off from most of them.
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
@@ -58,10 +59,15 @@ pub(super) fn routes(router: &mut Router<Cluster>) {
 }
 
 pub(super) async fn run(cluster: Arc<Cluster>) {
+    let mut doubted = usize::MAX;
     // Nodes start at different points of the rotation, so that they do not all call the same one.
     for tick in (cluster.random() as u16 as usize).. {
         cluster.peers.adjust_clock();
-        for peer in heartbeat_targets(&cluster, tick) {
+        cluster.note_presence();
+        let sites = cluster.peers.membership.sites();
+        let in_doubt = sites.iter().filter(|&site| site != cluster.site() && cluster.peers.health.is_in_doubt(site));
+        let before = std::mem::replace(&mut doubted, in_doubt.count());
+        for peer in heartbeat_targets(&cluster, tick, doubted > before) {
             cluster.spawn(heartbeat(cluster.clone(), peer));
         }
         sleep(TICK).await;
@@ -69,7 +75,7 @@ pub(super) async fn run(cluster: Arc<Cluster>) {
     }
 }
 
-fn heartbeat_targets(cluster: &Cluster, tick: usize) -> BTreeSet<NodeId> {
+fn heartbeat_targets(cluster: &Cluster, tick: usize, to_every_site: bool) -> BTreeSet<NodeId> {
     let in_turn = |nodes: &[NodeId], turn: usize| turn.checked_rem(nodes.len()).map(|index| nodes[index]);
     let mut peers = BTreeSet::new();
     let mut suspects = cluster.site_mates();
@@ -77,10 +83,13 @@ fn heartbeat_targets(cluster: &Cluster, tick: usize) -> BTreeSet<NodeId> {
 
     let mut sites = cluster.peers.membership.sites();
     sites.retain(|site| site != cluster.site());
+    let (silent, sites): (Vec<_>, Vec<_>) = sites.into_iter().partition(|site| cluster.peers.health.is_in_doubt(site));
+    for site in &silent {
+        peers.extend(in_turn(&cluster.peers.membership.in_site(site), tick % ROTA + tick / ROTA));
+    }
+    // The sites that answer share all the turns, or a node would seem to be out of touch whenever some are silent.
     for (index, site) in sites.iter().enumerate() {
-        if cluster.peers.health.is_in_doubt(site) {
-            peers.extend(in_turn(&cluster.peers.membership.in_site(site), tick % ROTA + tick / ROTA));
-        } else if tick % (sites.len() * TICKS_PER_SITE) == index * TICKS_PER_SITE {
+        if to_every_site || tick % (sites.len() * TICKS_PER_SITE) == index * TICKS_PER_SITE {
             let relays = cluster.peers.relays(site);
             peers.extend(relays.first());
             // Otherwise a node that was missed once would be listed as down until a request happened to need it.
@@ -109,6 +118,7 @@ pub(crate) async fn heartbeat(cluster: Arc<Cluster>, peer: NodeId) {
 
     let round_trip = sent.elapsed();
     cluster.peers.health.answered(peer, Some(round_trip));
+    cluster.screen_soon();
     cluster.table.witness.hear(peer, reply.position);
     cluster.peers.health.report(peer, reply.away);
     let is_first = !cluster.peers.clock.has_heard();

@@ -56,6 +56,7 @@ pub struct Cluster {
     gossip: Gossip,
     /// Held while an invitation is being used.
     admitting: Mutex<()>,
+    screening: gossip::screening::Screening,
     join_problem: parking_lot::Mutex<Option<String>>,
     layouts: layout::Layouts,
     surveys: survey::Surveys,
@@ -89,6 +90,7 @@ impl Cluster {
             settings,
             gossip,
             admitting: Mutex::default(),
+            screening: Default::default(),
             join_problem: Default::default(),
             layouts: layout::Layouts::default(),
             surveys: survey::Surveys::default(),
@@ -99,7 +101,9 @@ impl Cluster {
         peers.belong_to(&cluster);
 
         membership::start(&cluster);
+        peers.spawn(gossip::screening::run(cluster.clone()));
         peers.spawn(heartbeat::run(cluster.clone()));
+        peers.spawn(gossip::catch_up::run(cluster.clone()));
         peers.spawn(lines::run(peers.clone()));
         peers.spawn(traffic::run(cluster.clone()));
         layout::start(&cluster);
@@ -154,7 +158,13 @@ impl Service for Cluster {
     }
 
     fn answer(self: Arc<Self>, from: NodeId, request: Bytes) -> BoxFuture<'static, Option<Bytes>> {
-        ROUTER.answer(&self, &self.peers, from, &request)
+        if !self.must_screen(from, &request) {
+            return ROUTER.answer(&self, &self.peers, from, &request);
+        }
+        Box::pin(async move {
+            self.screened().await;
+            ROUTER.answer(&self, &self.peers, from, &request).await
+        })
     }
 
     fn only_reads(&self, request: &[u8]) -> bool {

@@ -168,6 +168,11 @@ impl Objects {
         self.cached(name).filter(Bucket::exists).map(Arc::new)
     }
 
+    /// Makes this node's copy fit to judge rights by. If that took a lookup, it returns the size of the record.
+    pub async fn refresh_bucket(&self, name: &str) -> Result<Option<usize>> {
+        self.refresh::<Bucket>(name).await
+    }
+
     /// The bucket as it is now, by quorum.
     pub async fn current_bucket(&self, name: &str) -> Result<Arc<Bucket>> {
         self.lookup(name).await?.filter(Bucket::exists).map(Arc::new).ok_or(Error::NoSuchBucket)
@@ -271,7 +276,7 @@ impl Objects {
         bucket: &Bucket,
         edit: impl Fn(&mut BucketSettings) + Send + Sync,
     ) -> Result<Arc<Bucket>> {
-        let edited = self.change_bucket(bucket, |held| edit(&mut held.settings)).await?;
+        let edited = self.change_bucket_rights(bucket, |held| edit(&mut held.settings)).await?;
         if edited.exists() { Ok(Arc::new(edited)) } else { Err(Error::NoSuchBucket) }
     }
 
@@ -281,12 +286,24 @@ impl Objects {
         bucket: &Bucket,
         edit: impl Fn(&mut Bucket) + Send + Sync,
     ) -> Result<Bucket> {
-        let changed = self.change(&bucket.name, |held: Option<Bucket>| {
-            let mut held = held.filter(|held| held.id == bucket.id && held.exists())?;
-            edit(&mut held);
-            Some(held)
-        });
-        same_bucket(bucket, changed.await?)
+        same_bucket(bucket, self.change(&bucket.name, on_same(bucket, edit)).await?)
+    }
+
+    /// The same for an edit that may [take a right away](Self::change_rights).
+    pub(crate) async fn change_bucket_rights(
+        &self,
+        bucket: &Bucket,
+        edit: impl Fn(&mut Bucket) + Send + Sync,
+    ) -> Result<Bucket> {
+        same_bucket(bucket, self.change_rights(&bucket.name, on_same(bucket, edit)).await?)
+    }
+}
+
+fn on_same(bucket: &Bucket, edit: impl Fn(&mut Bucket)) -> impl Fn(Option<Bucket>) -> Option<Bucket> {
+    move |held| {
+        let mut held = held.filter(|held| held.id == bucket.id && held.exists())?;
+        edit(&mut held);
+        Some(held)
     }
 }
 

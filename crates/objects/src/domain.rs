@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use cobble_model::BucketId;
+use futures::TryFutureExt;
 use serde::{Deserialize, Serialize};
 
 use crate::{Bucket, Error, Objects, Result, record::Registered};
@@ -37,7 +38,7 @@ impl Objects {
     pub async fn set_domain(&self, host: &str, bucket: Option<&Bucket>) -> Result<()> {
         let host = host.to_ascii_lowercase();
         let target = bucket.map(|bucket| (bucket.name.clone(), bucket.id));
-        self.change(&host, |_| Some(Domain { host: host.clone(), bucket: target.clone() })).await?;
+        self.change_rights(&host, |_| Some(Domain { host: host.clone(), bucket: target.clone() })).await?;
         Ok(())
     }
 
@@ -60,9 +61,14 @@ impl Objects {
     }
 
     /// The bucket behind a host name in lower case, or `None` if no operator has assigned that name.
+    /// Both records are fit to judge rights by.
     pub async fn bucket_at(&self, host: &str) -> Option<Result<Arc<Bucket>>> {
+        self.cached::<Domain>(host)?.bucket?;
+        if let Err(error) = self.refresh::<Domain>(host).await {
+            return Some(Err(error));
+        }
         let (name, id) = self.cached::<Domain>(host)?.bucket?;
-        let bucket = self.bucket(&name).await;
+        let bucket = self.refresh_bucket(&name).and_then(|_| self.bucket(&name)).await;
         Some(bucket.and_then(|bucket| if bucket.id == id { Ok(bucket) } else { Err(Error::NoSuchBucket) }))
     }
 }

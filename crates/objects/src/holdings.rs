@@ -145,7 +145,7 @@ impl Objects {
             if more > 0 {
                 self.hold(&bucket.owner, &key, covered - seen.held_bytes).await?;
             }
-            let changed = self.change_bucket(bucket, |held| {
+            let changed = self.change_bucket_rights(bucket, |held| {
                 held.held_bytes = held.held_bytes.max(covered);
                 if lacking(held) == 0 {
                     edit(&mut held.settings);

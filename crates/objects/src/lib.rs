@@ -139,6 +139,11 @@ impl Objects {
         Ok(self.cluster.heard_times().await?)
     }
 
+    /// Whether this node has been stopped, paused or cut off since then, and so may have missed a change of rights.
+    pub fn was_away_since(&self, time: tokio::time::Instant) -> bool {
+        self.cluster.was_away_since(time)
+    }
+
     /// Refuses a feature whose records some node may be unable to read.
     pub fn require_format(&self, format: Format) -> Result<()> {
         if self.cluster.has_format(format) { Ok(()) } else { Err(Error::NeedsUpgrade) }

@@ -51,6 +51,11 @@ impl Objects {
             .filter_map(|bytes| T::from_value(&bytes).ok())
     }
 
+    /// Makes this node's copy fit to judge rights by. See [`Cluster::refresh`](cobble_cluster::Cluster::refresh).
+    pub(crate) async fn refresh<T: Registered>(&self, name: &str) -> Result<Option<usize>> {
+        Ok(self.cluster.refresh(&T::register(name)).await?)
+    }
+
     /// The record in force, by quorum.
     pub(crate) async fn lookup<T: Registered>(&self, name: &str) -> Result<Option<T>> {
         self.cluster.lookup(&T::register(name)).await?.as_ref().map(T::from_value).transpose()
@@ -63,9 +68,21 @@ impl Objects {
         name: &str,
         edit: impl Fn(Option<T>) -> Option<T> + Send + Sync,
     ) -> Result<Option<T>> {
-        let edit_bytes = |bytes: Option<&Bytes>| Some(edit(bytes.map(T::from_value).transpose().ok()?)?.to_value());
-        self.cluster.change(&T::register(name), edit_bytes).await?.as_ref().map(T::from_value).transpose()
+        self.cluster.change(&T::register(name), on_bytes(edit)).await?.as_ref().map(T::from_value).transpose()
     }
+
+    /// The same for a change that may take a right away. Once it has succeeded, no node allows by the earlier record.
+    pub(crate) async fn change_rights<T: Registered>(
+        &self,
+        name: &str,
+        edit: impl Fn(Option<T>) -> Option<T> + Send + Sync,
+    ) -> Result<Option<T>> {
+        self.cluster.change_rights(&T::register(name), on_bytes(edit)).await?.as_ref().map(T::from_value).transpose()
+    }
+}
+
+fn on_bytes<T: Registered>(edit: impl Fn(Option<T>) -> Option<T>) -> impl Fn(Option<&Bytes>) -> Option<Bytes> {
+    move |bytes| Some(edit(bytes.map(T::from_value).transpose().ok()?)?.to_value())
 }
 
 #[cfg(test)]

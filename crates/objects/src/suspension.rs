@@ -33,7 +33,7 @@ impl Objects {
                 held.standing = standing;
             }
         };
-        let changed = self.change_bucket(bucket, set).await?;
+        let changed = self.change_bucket_rights(bucket, set).await?;
         if !changed.exists() {
             return Err(Error::NoSuchBucket);
         } else if changed.standing != standing {

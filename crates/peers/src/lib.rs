@@ -33,7 +33,7 @@ pub use self::{
     error::{Error, LateWrite, Result},
     formats::{FormatNote, Formats},
     generation::Generation,
-    health::{CHEAP_SEEK, DiskReport, DiskWork, Health, Link, Status, TICK},
+    health::{CHEAP_SEEK, DiskReport, DiskWork, Health, Link, OUT_OF_TOUCH_AFTER, Status, TICK},
     lines::Direction,
     nodes::{Contact, Membership, NodeRecord, Release},
     overload::CpuThrottle,

@@ -168,6 +168,15 @@ impl Peers {
         self.membership.roll.read().expelled.contains(&node)
     }
 
+    pub fn expelled(&self) -> Vec<NodeId> {
+        self.membership.roll.read().expelled.iter().copied().collect()
+    }
+
+    /// Undoes [`Self::enrol`].
+    pub fn forget(&self, node: NodeId) {
+        self.membership.roll.write().remove(node);
+    }
+
     /// An expelled node becomes a stranger. Once that is lifted, it has to be [enrolled](Self::enrol) again.
     pub fn set_expelled(&self, node: NodeId, is_expelled: bool) {
         let mut roll = self.membership.roll.write();

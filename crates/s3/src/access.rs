@@ -10,7 +10,7 @@
 
 use std::sync::Arc;
 
-use cobble_objects::{Access, Acl, Bucket, Error, INLINE_LIMIT, Object, VersionId};
+use cobble_objects::{Access, AccountState, Acl, Bucket, Error, INLINE_LIMIT, KeyState, Object, VersionId};
 
 use crate::{
     call::Call,
@@ -251,8 +251,29 @@ impl Call<'_> {
     /// The bucket as it is now, by quorum, for an action on the bucket itself.
     pub(crate) async fn current_bucket(&self, name: &str, action: Action) -> Result<Arc<Bucket>> {
         let bucket = self.context.current_bucket(&self.payer, name).await?;
+        self.check_key_again().await?;
         let allowed = self.may(&bucket, action, None)? && self.expects_owner(&bucket, EXPECTED_OWNER);
         if allowed { Ok(bucket) } else { Err(denied()) }
+    }
+
+    /// For after a read. It may have waited for a line to come back, and then have found what was stored after the right
+    /// to see it was taken away. It takes a trip only on a node that has not caught up.
+    pub(crate) async fn check_again(&self, bucket: &Bucket, action: Action, key: Option<&str>) -> Result<()> {
+        let now = self.bucket_after_read(bucket).await?;
+        if self.may(&now, action, key)? { Ok(()) } else { Err(denied()) }
+    }
+
+    pub(crate) async fn check_key_again(&self) -> Result<()> {
+        let Some(then) = &self.key else { return Ok(()) };
+        let now = self.context.key(&self.payer, &then.id).await?;
+        let works = now.account_state == AccountState::Active && now.key.state == KeyState::Active;
+        if works { Ok(()) } else { Err(denied()) }
+    }
+
+    async fn bucket_after_read(&self, bucket: &Bucket) -> Result<Arc<Bucket>> {
+        self.check_key_again().await?;
+        let now = self.context.bucket(&self.payer, &bucket.name).await?;
+        if now.id == bucket.id { Ok(now) } else { Err(Error::BucketReplaced.into()) }
     }
 
     /// The object that the request is about.
@@ -290,7 +311,9 @@ impl Call<'_> {
                 admission.charge(&self.payer, 0).await?;
             }
             let found = self.objects().get_version(&bucket, key, version).await;
-            self.context.check_still_in_service(&bucket)?;
+            if found.is_ok() {
+                bucket = self.bucket_after_read(&bucket).await?;
+            }
             let was_replaced = matches!(found, Err(Error::BucketReplaced));
             match found {
                 Err(Error::BucketReplaced) if !is_current => {}

@@ -26,9 +26,11 @@ pub(crate) struct Context {
 }
 
 /// Anybody can make up the name of a bucket or a key, so whoever makes this node ask others about one pays for that.
+/// A node that has not caught up with the others asks them even about those that it knows.
 impl Context {
     /// This node's copy, if it has one. Here and below, the bucket is [in service](crate::standing).
     pub(crate) async fn bucket(&self, payer: &Payer, name: &str) -> Result<Arc<Bucket>> {
+        self.owe_for_lookup(payer, self.objects.refresh_bucket(name).await?);
         if let Some(bucket) = self.objects.known_bucket(name) {
             let served = self.in_service(payer, bucket).await;
             // A member is not refused on a copy that may be behind.
@@ -48,6 +50,9 @@ impl Context {
     }
 
     pub(crate) async fn key(&self, payer: &Payer, id: &str) -> Result<Signer> {
+        if let Some(account) = Account::id_of(id) {
+            self.owe_for_lookup(payer, self.objects.refresh_account(account).await?);
+        }
         if let Some(key) = self.objects.known_key(id) {
             return Ok(key);
         }
@@ -56,6 +61,7 @@ impl Context {
     }
 
     pub(crate) async fn account(&self, payer: &Payer, id: &str) -> Result<Option<Account>> {
+        self.owe_for_lookup(payer, self.objects.refresh_account(id).await?);
         if let Some(account) = self.objects.known_account(id) {
             return Ok(Some(account));
         }
@@ -64,6 +70,11 @@ impl Context {
             Err(Error::NoSuchAccount) => Ok(None),
             found => Ok(Some(found?)),
         }
+    }
+
+    /// For a record of this size, if one was looked up.
+    fn owe_for_lookup(&self, payer: &Payer, bytes: Option<usize>) {
+        bytes.inspect(|&bytes| self.admission.owe(payer, COST_OF_LOOKUP + 3 * bytes as u64));
     }
 
     /// For a lookup of the account of this key. Each of three replicas sends the whole record.

@@ -129,7 +129,12 @@ impl Pending {
             return found.clone();
         }
         let began = Instant::now();
-        let found = self.judge_again().await.map_err(|refusal| match refusal.status().is_server_error() {
+        let mut found = self.judge_again().await;
+        // Its lookups may have waited for a line to come back, and the first is then out of date.
+        if found.is_ok() && self.context.objects.was_away_since(began) {
+            found = self.judge_again().await;
+        }
+        let found = found.map_err(|refusal| match refusal.status().is_server_error() {
             true => cobble_cluster::Error::Refused(refusal.0.message().unwrap_or_default().into()),
             false => Withdrawn::Forbidden.into(),
         });

@@ -7,6 +7,7 @@
 
 mod agreement;
 mod blocks;
+mod catching_up;
 mod edits;
 mod fast_writes;
 mod fast_writes_in_a_move;

@@ -25,7 +25,7 @@ const MIN_ID_DIGITS: usize = 6;
 pub(super) fn routes() -> Routes {
     let nodes =
         Routes::new().routes(routes!(node)).routes(routes!(remove)).routes(routes!(restore)).routes(routes!(expel));
-    nodes.routes(routes!(invite)).routes(routes!(draft_trust_list))
+    nodes.routes(routes!(catch_up)).routes(routes!(invite)).routes(routes!(draft_trust_list))
 }
 
 /// Makes a join token, which works while this node runs
@@ -38,6 +38,12 @@ async fn invite(
     let token = admin.cluster.invite(wanted.uses, Duration::from_secs(wanted.valid_seconds)).await?;
     by.has_done("invite", &counted(wanted.uses, "node"));
     Ok(Json(Invitation { token: token.to_string() }))
+}
+
+/// Has this node learn of every account, key and bucket that there is. It fails without a majority of the sites
+#[utoipa::path(post, path = "/catch-up", responses((status = OK)))]
+async fn catch_up(State(admin): State<Arc<Admin>>) -> Answer<()> {
+    Ok(Json(admin.cluster.catch_up().await?))
 }
 
 /// The one node whose id starts like this

@@ -243,6 +243,22 @@ impl Map {
         Missing { leaves, from: from.clone(), until, held }
     }
 
+    /// The request for the next page of all that a peer has in these leaves.
+    pub(super) fn everything(leaves: &BTreeSet<u16>, from: RecordPlace) -> Missing {
+        Missing { leaves: leaves.clone(), from, until: None, held: Vec::new() }
+    }
+
+    /// The names in these leaves of the copies of registers that are no newer than `version`.
+    pub(super) fn older_registers(&self, leaves: &BTreeSet<u16>, version: u64) -> BTreeSet<Bytes> {
+        let is_older = |it: &GossipRecord| it.kind == RecordKind::Register && it.version <= version;
+        let start = RecordPlace::default();
+        self.walk(leaves, &start)
+            .map(|((_, name), _)| name)
+            .filter(|it| is_older(&self.records[*it]))
+            .cloned()
+            .collect()
+    }
+
     pub(super) fn page(&self, Missing { leaves, from, until, held }: Missing) -> GossipPage {
         let held: BTreeSet<u64> = held.into_iter().map(u64::from_le_bytes).collect();
         let in_range = self.walk(&leaves, &from).take_while(|(place, _)| until.as_ref().is_none_or(|end| *place < end));

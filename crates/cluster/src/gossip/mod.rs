@@ -3,16 +3,21 @@
 //!
 //! The higher version of a name wins. A change is pushed at once to one node of each site, which passes it on over its
 //! LAN. A node that missed it sees a different digest in a later heartbeat, and [pulls](pull) what it lacks. The map is
-//! only a cache: whatever must be agreed is agreed in a register first.
+//! only a cache: whatever must be agreed is agreed in a register first. Rights are judged by it only while the node is
+//! [caught up](catch_up).
 //!
 //! So a tombstone can be dropped after a while, however long some node has been away. A record that is older than a
 //! dropped tombstone is not taken from a peer, but read from its register, which never forgets.
 
+pub(crate) mod catch_up;
+pub(crate) mod expulsions;
 mod map;
 pub(crate) mod names;
 mod nodes;
 mod pull;
 mod registers;
+pub(crate) mod screening;
+mod to_all;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -39,7 +44,7 @@ use crate::{Cluster, Error, Result};
 pub use self::registers::DELETED;
 pub(crate) use self::{
     map::{GossipRecord, RecordKind},
-    pull::{compare, start_pull},
+    pull::{compare, pull_wholly, start_pull},
 };
 
 /// How long a relay waits for the rest of its site, and a publisher beyond a site's round trip.
@@ -59,6 +64,9 @@ pub struct Gossip {
     unsaved: Mutex<BTreeSet<Bytes>>,
     /// The sites whose digest differs from this node's, each with the time since which no pull has made progress.
     behind: Mutex<BTreeMap<Site, Instant>>,
+    catch_up: catch_up::CatchUp,
+    /// Held while [`Peers`](cobble_peers::Peers) is told who belongs, so that no older verdict follows a newer.
+    noting_nodes: Mutex<()>,
 }
 
 impl Gossip {
@@ -67,8 +75,8 @@ impl Gossip {
         for (key, value) in rows::whole_table(store, Keyspace::Gossip).await? {
             map.insert(&key[1..], &GOSSIPED.decode(&value)?);
         }
-        let (pulling, unsaved, behind) = Default::default();
-        Ok(Self { map: RwLock::new(map), pulling, unsaved, behind })
+        let (pulling, unsaved, behind, catch_up, noting_nodes) = Default::default();
+        Ok(Self { map: RwLock::new(map), pulling, unsaved, behind, catch_up, noting_nodes })
     }
 
     pub fn get(&self, name: &[u8]) -> Option<Bytes> {
@@ -82,6 +90,10 @@ impl Gossip {
 
     pub fn with_prefix(&self, prefix: &[u8]) -> Vec<(Bytes, Bytes)> {
         self.map.read().with_prefix(prefix).map(|(name, record)| (name.clone(), record.value.clone())).collect()
+    }
+
+    fn records(&self, prefix: &[u8]) -> GossipRecords {
+        self.map.read().with_prefix(prefix).map(|(name, record)| (name.clone(), record.clone())).collect()
     }
 
     /// The values under a prefix that pass a test, which must be quick.
@@ -129,7 +141,10 @@ impl Call for PushRecords {
 }
 
 pub(crate) fn routes(router: &mut Router<Cluster>) {
+    catch_up::routes(router);
     pull::routes(router);
+    screening::routes(router);
+    to_all::routes(router);
     router.on(|cluster, _, PushRecords { records, relay }| async move {
         let passed_on = async {
             if relay {
@@ -214,6 +229,11 @@ impl Cluster {
     /// Memory comes before the disk, so that a node with a hung disk still learns of a revoked key.
     fn remember(&self, records: &GossipRecords) -> (Vec<Bytes>, Vec<Bytes>) {
         self.merge_with(Map::merge, records)
+    }
+
+    /// Takes records from a peer, and saves them in the background.
+    fn take_records(self: &Arc<Self>, records: &GossipRecords) {
+        self.save_soon(self.remember(records).0);
     }
 
     fn remember_certain(&self, records: &GossipRecords) -> Vec<Bytes> {

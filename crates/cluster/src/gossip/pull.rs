@@ -5,7 +5,7 @@
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use cobble_model::NodeId;
+use cobble_model::{NodeId, mutation::rule};
 use cobble_peers::rpc::{Call, Failure, Refusal, Router};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
@@ -15,6 +15,7 @@ use super::{
     GossipRecords, PushRecords, RecordKind,
     map::{FANOUT, GossipPage, Map, Missing},
     registers::gossiped,
+    screening::AskExpulsions,
 };
 use crate::Cluster;
 
@@ -65,7 +66,7 @@ fn differing(ours: impl Iterator<Item = (u16, u64)>, theirs: Vec<u64>) -> BTreeS
     ours.zip(theirs).filter(|((_, ours), theirs)| ours != theirs).map(|((index, _), _)| index).collect()
 }
 
-async fn ask<C: Call>(cluster: &Arc<Cluster>, peer: NodeId, call: &C) -> Result<C::Reply, Failure> {
+pub(super) async fn ask<C: Call>(cluster: &Arc<Cluster>, peer: NodeId, call: &C) -> Result<C::Reply, Failure> {
     timeout(CALL_LIMIT, cluster.peers.call(peer, call)).await.unwrap_or(Err(Failure::Unreachable))
 }
 
@@ -88,10 +89,42 @@ pub(crate) fn start_pull(cluster: &Arc<Cluster>, peer: NodeId) {
 
 /// Takes whatever `peer` has newer, unless a pull is already under way.
 async fn pull(cluster: &Arc<Cluster>, peer: NodeId) -> Result<(), Failure> {
-    let gossip = &cluster.gossip;
-    let TreeSums { sums, dropped_through } = ask(cluster, peer, &BranchSums).await?;
+    cluster.screened().await;
+    let sums = ask(cluster, peer, &BranchSums).await?;
     // Only a peer that has answered gets the lock, or a silent one would keep an empty disk from finding the others.
-    let Ok(_alone) = gossip.pulling.try_lock() else { return Ok(()) };
+    let Ok(_alone) = cluster.gossip.pulling.try_lock() else { return Ok(()) };
+    take_newer(cluster, peer, sums).await
+}
+
+/// Once it has succeeded, this node holds all that `peer` did when it began, and nothing that `peer` knew to be deleted.
+pub(crate) async fn pull_wholly(cluster: &Arc<Cluster>, peer: NodeId) -> Result<(), Failure> {
+    cluster.screened().await;
+    let sums = ask(cluster, peer, &BranchSums).await?;
+    let (branch_sums, dropped_through) = (sums.sums.clone(), sums.dropped_through);
+    let alone = cluster.gossip.pulling.lock().await;
+    take_newer(cluster, peer, sums).await?;
+    drop(alone);
+
+    // The peer may have dropped the tombstone of a record that this node still has.
+    let map = &cluster.gossip.map;
+    let branches = differing((0..FANOUT).zip(map.read().branch_sums()), branch_sums);
+    if branches.is_empty() || dropped_through == 0 || !rule("catching_up_finds_what_was_deleted") {
+        return Ok(());
+    }
+    let sums = ask(cluster, peer, &LeafSums(branches.clone())).await?;
+    let leaves = differing(map.read().leaf_sums(&branches), sums);
+    let mut lacking = map.read().older_registers(&leaves, dropped_through);
+    let mut next = Some(Default::default());
+    while let Some(from) = next.filter(|_| !lacking.is_empty()) {
+        let page = ask(cluster, peer, &Map::everything(&leaves, Clone::clone(&from))).await?;
+        page.records.iter().for_each(|(name, _)| _ = lacking.remove(name));
+        next = page.next.filter(|next| *next > from);
+    }
+    check(cluster, peer, lacking.into_iter().collect()).await
+}
+
+async fn take_newer(cluster: &Arc<Cluster>, peer: NodeId, sums: TreeSums) -> Result<(), Failure> {
+    let (gossip, TreeSums { sums, dropped_through }) = (&cluster.gossip, sums);
     let branches = differing((0..FANOUT).zip(gossip.map.read().branch_sums()), sums);
     let mut leaves: BTreeSet<u16> = gossip.map.read().leaf_sums(&branches).map(|(leaf, _)| leaf).collect();
     // A node with fewer records than leaves, such as a new one, saves a trip by naming the records.
@@ -104,6 +137,17 @@ async fn pull(cluster: &Arc<Cluster>, peer: NodeId) -> Result<(), Failure> {
     while let Some(from) = next {
         let missing = Map::missing(&gossip.map.read(), &leaves, Clone::clone(&from));
         let page = ask(cluster, peer, &missing).await?;
+        // An expelled node must not be handed the keys that were made since, because they came in an earlier page.
+        if from == Default::default() && page.next.is_some() {
+            match ask(cluster, peer, &AskExpulsions).await {
+                Err(Failure::Refused(Refusal::UnknownCall(_))) => {}
+                expulsions => cluster.take_records(&expulsions?),
+            }
+        }
+        // It may have been expelled while this pull waited.
+        if cluster.is_expelled(peer) {
+            return Err(Failure::Unreachable);
+        }
         let (news, doubtful) = cluster.remember(&page.records);
         if !news.is_empty() {
             gossip.behind.lock().values_mut().for_each(|since| *since = Instant::now());
@@ -121,7 +165,7 @@ async fn pull(cluster: &Arc<Cluster>, peer: NodeId) -> Result<(), Failure> {
     Ok(())
 }
 
-/// Reads the registers of records that `peer` has and that may have been deleted, and tells it of those that were.
+/// Reads the registers of records that may have been deleted, and tells `peer` of those that were.
 async fn check(cluster: &Arc<Cluster>, peer: NodeId, doubtful: Vec<Bytes>) -> Result<(), Failure> {
     let read = |name: Bytes| async move {
         let record = cluster.read_register(&name).await.map_err(|_| Refusal::Busy)?;

@@ -28,6 +28,18 @@ impl Cluster {
         Ok(Some(value))
     }
 
+    /// Like [`Self::change`], for a register by which rights are judged. Once it has succeeded, no node goes by an older
+    /// value. For that it waits some seconds for a node that has only just fallen silent.
+    pub async fn change_rights(
+        self: &Arc<Self>,
+        name: &[u8],
+        change: impl FnMut(Option<&Bytes>) -> Option<Bytes> + Send,
+    ) -> Result<Option<Bytes>> {
+        let Some(Changed { value, agreed }) = self.table.agree_on(name, change).await? else { return Ok(None) };
+        self.spread_to_all(name, gossiped(name, &record(agreed))).await?;
+        Ok(Some(value))
+    }
+
     /// A register's value, by quorum, which this node's gossip map then has too. It is not pushed to the others, since
     /// every node that is asked during a change would do so. If the change's own node has died, they pull it.
     pub async fn lookup(self: &Arc<Self>, name: &[u8]) -> Result<Option<Bytes>> {

@@ -31,7 +31,7 @@ pub struct Token {
     pub cluster: u64,
     pub partitions: u16,
     pub generation: Generation,
-    founder: NodeId,
+    pub(crate) founder: NodeId,
     inviter: Contact,
     secret: [u8; 16],
 }
@@ -92,11 +92,6 @@ pub(crate) fn routes(router: &mut Router<Cluster>) {
 }
 
 impl Cluster {
-    /// The one node that all others have heard of. It matters only until there is a layout.
-    pub(crate) fn founder(&self) -> NodeId {
-        self.settings.origin.token.as_ref().map_or(self.id(), |token| token.founder)
-    }
-
     /// Why this node has yet to join its cluster, and what to do about it.
     pub fn join_problem(&self) -> Option<String> {
         self.join_problem.lock().clone().filter(|_| self.node_count() <= 1)
@@ -165,7 +160,7 @@ async fn admit(cluster: Arc<Cluster>, from: NodeId, Admit { secret, node }: Admi
         cluster.use_invitation(&secret, from).await?;
         // Sites that cannot be reached now learn of the new node when they return.
         let admitted = name_of(ADMITTED, from);
-        let _ = futures::join!(cluster.publish_record(&node), cluster.publish(&admitted, 1, cluster.audit_record()));
+        let _ = futures::join!(cluster.publish(&admitted, 1, cluster.audit_record()), cluster.publish_record(&node));
     }
     Ok(())
 }
@@ -183,6 +178,7 @@ pub(super) async fn stay_a_member(cluster: Arc<Cluster>) {
             cluster.peers.enrol(own.clone());
             let _ = cluster.publish_record(&own).await;
         }
+        cluster.record_expulsions();
         cluster.save_gossip();
         sleep(CHECK_EVERY).await;
     }

@@ -1,31 +1,27 @@
 //! Shutting a node out, and letting it back in.
 //!
-//! Each expulsion has a name of its own in the gossip map, which ends in a random number, and is lifted under that
-//! name. So no node can lift an expulsion before it is made, and a node that has heard of one no longer talks to its
-//! subject.
+//! Each expulsion has a name of its own in the gossip map, with a random number, and is lifted under that name. So no
+//! node can lift an expulsion before it is made, and a node that has heard of one no longer talks to its subject.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use cobble_model::{Date, NodeId};
-use futures::future::try_join_all;
-use serde::{Deserialize, Serialize};
+use futures::future::{join_all, try_join_all};
+use tokio::time::timeout;
 
 use crate::{
     Cluster, Result,
-    gossip::names::{EXPELLED, name_of},
+    gossip::{
+        self,
+        expulsions::{AuditRecord, DEED, LIFTED, ROLL_BYTES},
+        names::{EXPELLED, name_of},
+    },
 };
 
 pub(super) const IN_FORCE: u64 = 1;
-const LIFTED: u64 = 2;
-
-/// Which node admitted or expelled another, and when. It is not signed: it guides the draft of a trust list, and no
-/// more.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(super) struct AuditRecord {
-    pub by: NodeId,
-    pub at: Date,
-}
+/// How long a node that may not have heard of all nodes asks the others, before it makes a roll.
+const ROLL_WAIT: Duration = Duration::from_secs(5);
 
 /// The expulsion of a node that a trust list does not list. It is the same record whichever node makes it.
 pub(super) fn by_trust_list(node: NodeId, founder: NodeId) -> (Bytes, Bytes) {
@@ -37,9 +33,16 @@ impl Cluster {
         DEED.encode(&AuditRecord { by: self.id(), at: self.now() })
     }
 
-    /// Shuts a node out. Each other node stops talking to it as soon as it hears of this.
+    /// Shuts a node out, and all that it invites from now on. Each other node stops talking to them as soon as it hears
+    /// of this.
     pub async fn expel(self: &Arc<Self>, node: NodeId) -> Result<()> {
-        let name = [&name_of(EXPELLED, node)[..], &self.random().to_be_bytes()].concat();
+        if !self.is_caught_up() {
+            let mut relays = self.first_relays();
+            relays.retain(|&relay| relay != node && relay != self.id() && !self.peers.is_away(relay));
+            let _ = timeout(ROLL_WAIT, join_all(relays.into_iter().map(|it| gossip::pull_wholly(self, it)))).await;
+        }
+        let mut name = [&name_of(EXPELLED, node)[..], &self.random().to_be_bytes()].concat();
+        self.known_nodes().iter().for_each(|known| name.extend(&known.id.0[..ROLL_BYTES]));
         self.publish(&name, IN_FORCE, self.audit_record()).await
     }
 
@@ -59,6 +62,19 @@ impl Cluster {
             self.publish_soon(&name, IN_FORCE, audit_record);
         }
     }
-}
 
-cobble_model::record!(pub(super) const DEED: AuditRecord = "who admitted or expelled a node");
+    /// Records the expulsions that only follow from another. Release 0.2 heeds no others, and they must outlast the one
+    /// from which they follow. A node that is behind may have missed that it was lifted.
+    pub(super) fn record_expulsions(self: &Arc<Self>) {
+        let expelled = self.peers.expelled();
+        if expelled.is_empty() || !self.is_caught_up() {
+            return;
+        }
+        let in_force = self.expulsions_in_force();
+        for (name, audit_record) in expelled.into_iter().flat_map(|node| self.expulsions_among(&in_force, node)) {
+            if self.gossip.version(&name) == 0 {
+                self.publish_soon(&name, IN_FORCE, audit_record);
+            }
+        }
+    }
+}

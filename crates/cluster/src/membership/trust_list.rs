@@ -17,11 +17,12 @@ use cobble_host::{Batch, DiskError, Store};
 use cobble_model::{NodeId, format::digest_of, mutation::rule};
 use cobble_table::replica::rows::{self, Keyspace};
 
-use super::expulsion::{self, AuditRecord, IN_FORCE};
+use super::expulsion::{self, IN_FORCE};
 use crate::{
     Cluster, Error, Generation, NodeRecord, Result,
     gossip::{
         GossipRecord, RecordKind,
+        expulsions::{AuditRecord, DEED},
         names::{ADMITTED, EXPELLED, LIFE, MEMBER, NODE_RECORD, STAGED, name_of},
     },
 };
@@ -147,9 +148,7 @@ impl Cluster {
         let (mut nodes, layout) = (self.known_nodes(), self.layout().unwrap_or_default());
         nodes.sort_by(|a, b| a.site.cmp(&b.site));
         let is_thiefs = |thieves: &BTreeSet<NodeId>, audit_record: &Bytes| {
-            expulsion::DEED
-                .decode(audit_record)
-                .is_ok_and(|AuditRecord { by, at }| thieves.contains(&by) && at >= since)
+            DEED.decode(audit_record).is_ok_and(|AuditRecord { by, at }| thieves.contains(&by) && at >= since)
         };
         let mut thieves = BTreeSet::from_iter(stolen.iter().copied());
         let admission = |node: &NodeRecord| self.gossip.get(&name_of(ADMITTED, node.id)).unwrap_or_default();

@@ -9,7 +9,7 @@ use cobble_admin::{
     words::{counted, listed, size},
 };
 
-use super::{Output, keys, say, spinner, suspensions::Restriction, table};
+use super::{Output, keys, list, say, spinner, suspensions::Restriction, table};
 
 #[derive(clap::Args)]
 pub struct Account {
@@ -79,7 +79,7 @@ impl Account {
                 let limit = if all { String::new() } else { format!("&limit={limit}") };
                 let progress = spinner("Counting their objects");
                 let found: Accounts =
-                    client.get(&format!("accounts?search={}{limit}", escaped(&search.unwrap_or_default())))?;
+                    list(client, &format!("accounts?search={}{limit}", escaped(&search.unwrap_or_default())))?;
                 drop(progress);
                 if found.next.is_some() {
                     eprintln!("These are {} of {}. Give part of a name, or --all.", found.items.len(), found.total);

@@ -10,7 +10,7 @@ use cobble_admin::{
 use super::{
     Output,
     accounts::{Quota, amounts, describe_usage},
-    say, spinner,
+    list, say, spinner,
     suspensions::Restriction,
     table,
 };
@@ -85,7 +85,7 @@ struct Rights {
 impl Bucket {
     pub fn run(self, client: &Client) -> Result<()> {
         match self.action {
-            Action::List(output) => output.print(&client.get::<Page<api::Bucket>>("buckets")?.items, |buckets| {
+            Action::List(output) => output.print(&list::<Page<api::Bucket>>(client, "buckets")?.items, |buckets| {
                 let row = |bucket: &api::Bucket| [&bucket.name, &bucket.account, &bucket.created].map(String::clone);
                 table(["BUCKET", "OWNER", "MADE"], buckets.iter().map(row))
             }),

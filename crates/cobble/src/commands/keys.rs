@@ -17,7 +17,7 @@ use cobble_admin::{
 use super::{
     Output,
     accounts::{self, Quota, amounts, describe_buckets, describe_usage},
-    say, spinner, table,
+    list, say, spinner, table,
 };
 
 /// Each takes about a second between distant sites, so 40,000 accounts take 20 minutes.
@@ -132,7 +132,7 @@ impl Key {
                 hand_over(&key, &output)
             }
             KeyAction::Rotate(rotate) => rotate.run(client),
-            KeyAction::List(output) => output.print(&client.get::<Page<api::Key>>("keys")?.items, |keys| {
+            KeyAction::List(output) => output.print(&list::<Page<api::Key>>(client, "keys")?.items, |keys| {
                 let row = |key: &api::Key| {
                     let (state, expires) = (describe_state(key), key.expires.as_deref().unwrap_or("never"));
                     [&key.access_key_id, &key.account, &key.name, &state, &key.created, expires].map(str::to_owned)
@@ -167,6 +167,11 @@ impl Rotate {
         let rotation = Rotation { overlap_seconds: self.overlap.as_secs() };
         if let Some(id) = self.access_key_id {
             return hand_over(&client.post::<RotatedKey>(&format!("keys/{id}/rotate"), &rotation)?.key, &self.output);
+        }
+        if self.all
+            && let Err(error) = client.post::<()>("catch-up", &())
+        {
+            bail!("no key was rotated, since this node cannot be sure that it knows every account: {error}");
         }
         let accounts = match self.all {
             true => client.get::<Accounts>("accounts")?.items.into_iter().map(|it| (it.id, it.name)).collect(),

@@ -21,9 +21,10 @@ use std::{
 };
 
 use anyhow::{Result, ensure};
+use cobble_admin::Client;
 use console::{Alignment, measure_text_width, pad_str, style};
 use indicatif::ProgressBar;
-use serde::Serialize;
+use serde::{Serialize, de::DeserializeOwned};
 
 #[derive(clap::Args)]
 pub struct Output {
@@ -62,6 +63,16 @@ impl Consent {
 /// Like `println!`, but a closed pipe is an error and not a panic.
 pub fn say(text: impl Display) -> Result<()> {
     Ok(writeln!(io::stdout(), "{text}")?)
+}
+
+/// Gets a list of what the node has heard of, and says so if that may not be all.
+fn list<T: DeserializeOwned>(client: &Client, path: &str) -> Result<T> {
+    let caught_up = client.post::<()>("catch-up", &());
+    let list = client.get(path)?;
+    if let Err(error) = caught_up {
+        eprintln!("This list may be incomplete or out of date: {error}");
+    }
+    Ok(list)
 }
 
 /// Shows on a terminal that something is under way, until it is dropped.

@@ -99,6 +99,11 @@ impl Objects {
         self.cached::<StoredAccount>(id).map(Account::from).filter(Account::exists)
     }
 
+    /// Makes this node's copy fit to judge rights by. If that took a lookup, it returns the size of the record.
+    pub async fn refresh_account(&self, id: &str) -> Result<Option<usize>> {
+        self.refresh::<StoredAccount>(id).await
+    }
+
     /// Takes a trip only if this node has not heard of the account, and the id could be one of ours.
     pub async fn account(&self, id: &str) -> Result<Account> {
         if let Some(account) = self.known_account(id) {
@@ -158,7 +163,7 @@ impl Objects {
             self.storable(account)
         };
         let refusal = parking_lot::Mutex::new(None);
-        let changed = self.change(id, |held| {
+        let changed = self.change_rights(id, |held| {
             let (changed, error) = edited(held).map_or_else(|error| (None, Some(error)), |it| (Some(it), None));
             *refusal.lock() = error;
             changed

@@ -57,8 +57,8 @@ impl Objects {
             keys: vec![key],
         };
         self.storable(account.clone())?;
-        let made =
-            self.change(&account.id, |held: Option<StoredAccount>| held.is_none().then(|| account.clone().into()));
+        let made = self
+            .change_rights(&account.id, |held: Option<StoredAccount>| held.is_none().then(|| account.clone().into()));
         let made = Account::from(made.await?.ok_or(Error::NoSuchAccount)?);
         let is_ours = made.key(&account.id).is_some_and(|key| key.secret == account.keys[0].secret);
         if is_ours { Ok(Arc::new(made)) } else { Err(Error::NameTaken(name.into())) }

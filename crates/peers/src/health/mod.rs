@@ -9,6 +9,7 @@ mod delay;
 mod disks;
 mod hedge;
 mod pause;
+mod touch;
 
 use std::{collections::BTreeSet, time::Duration};
 
@@ -22,6 +23,7 @@ use crate::links::{LinkEstimate, SLACK, UNKNOWN_ROUND_TRIP};
 
 pub use self::disks::{CHEAP_SEEK, DiskReport, DiskWork};
 pub use self::pause::TICK;
+pub use self::touch::OUT_OF_TOUCH_AFTER;
 
 /// A node's own delay is trusted for this long. After that its site's stands in, so that a bad spell is forgotten.
 const DELAY_LIFE: Duration = Duration::from_secs(5);
@@ -142,6 +144,7 @@ struct Tracks {
     hedge_credit: u32,
     is_line_full: bool,
     pauses: pause::Pauses,
+    touch: touch::Touch,
 }
 
 const OWN_SITE: usize = 0;
@@ -259,6 +262,7 @@ impl Health {
             hedge_credit: MAX_HEDGE_CREDIT,
             is_line_full: false,
             pauses: Default::default(),
+            touch: Default::default(),
         };
         tracks.site_index(&own_site);
         Self(Mutex::new(tracks))
@@ -329,6 +333,9 @@ impl Health {
             peer.site.note_answered_call();
             peer.node.answered(peer.now);
             peer.site.track.answered(peer.now);
+            if peer.is_remote {
+                tracks.touch.note_answer(now);
+            }
         }
     }
 

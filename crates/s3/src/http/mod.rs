@@ -30,6 +30,7 @@ use hyper::{
         HeaderValue, IF_MATCH, IF_MODIFIED_SINCE, IF_NONE_MATCH, IF_UNMODIFIED_SINCE, ORIGIN, RANGE, VARY,
         X_CONTENT_TYPE_OPTIONS,
     },
+    http::request::Parts,
 };
 use prometheus_client::registry::Registry;
 use s3s::{Body, S3Error, service::S3Service};
@@ -42,12 +43,15 @@ use self::{
 };
 use crate::{
     admission::{Admission, COST_OF_UNSIGNED, Payer},
-    call::{Call, Context, Query, Sender, SigningKey},
+    call::{Call, Context, Query, SIGNATURE_PARAMETERS, Sender, SigningKey},
     error::{Refusal, Result},
     headers::{FORWARDED_SCHEME, text},
     pending::Pending,
     rules::{Rules, cors},
-    strict::{self, operations::Payload},
+    strict::{
+        self,
+        operations::{Payload, Target},
+    },
     unsupported,
 };
 
@@ -175,6 +179,9 @@ impl Shared {
         let query = Query::parse(head.uri.query());
         let keys = Keyring::new(&self.context, &client.address);
         let signer = signature::authenticate(&keys, &mut head, &query).await.and_then(|id| keys.signer(id));
+        if signer.as_ref().is_err_and(|refusal| refusal.status().is_server_error()) {
+            self.operation_of(&head, &query).inspect(|operation| exchange.name(operation));
+        }
         let (payer, key) = identify(&self.context, client, signer).await?;
         // The length is the one that HTTP enforces, and not one that the request merely claims.
         exchange.hold(self.context.admission.enter(&payer, body.size_hint().exact()).await?);
@@ -215,6 +222,18 @@ impl Shared {
         let mut response = self.api.call(request).await.map_err(|error| refusal!(InternalError, "{error}"))?;
         confine(response.headers_mut());
         Ok(response)
+    }
+
+    /// For the log, when a request's key could not be looked up. Of the reads it knows only the common ones.
+    fn operation_of(&self, head: &Parts, query: &Query) -> Option<&'static str> {
+        let (_, target) = names::target(&self.context.names.settings().s3_domains, head).ok()?;
+        let is_general = |name: &str| ["x-id", "versionId"].contains(&name) || SIGNATURE_PARAMETERS.contains(&name);
+        match (&head.method, target) {
+            (&Method::HEAD, Target::Object) => Some("HeadObject"),
+            (&Method::GET, Target::Object) => query.pairs().all(|(name, _)| is_general(name)).then_some("GetObject"),
+            (&Method::GET, Target::Bucket) => query.has("list-type").then_some("ListObjectsV2"),
+            (method, _) => Some(strict::operations::identify(method, target, query, &head.headers).ok()?.name),
+        }
     }
 
     async fn addressed_bucket(&self, client: &Client, name: Option<String>) -> Option<Arc<Bucket>> {

@@ -5,7 +5,9 @@
 
 mod user_name;
 
-use cobble_objects::{AccessKey, Account, Error, KeyState, MAX_BUCKETS, MAX_KEYS, Manager, NewKey, Quota};
+use cobble_objects::{
+    AccessKey, Account, AccountState, Error, KeyState, MAX_BUCKETS, MAX_KEYS, Manager, NewKey, Quota,
+};
 use hyper::StatusCode;
 use quick_xml::escape::escape;
 
@@ -50,6 +52,9 @@ pub(crate) async fn serve(context: &Context, payer: &Payer, signer: &str, parame
     context.charge_for_account(payer, signer).await?;
     let account = context.objects.current_account(Account::id_of(signer).unwrap_or_default()).await.map_err(refuse)?;
     let signer = account.key(signer).ok_or_else(|| refuse(Error::NoSuchAccount))?;
+    // The lookup may have waited for a line to come back.
+    let works = account.state == AccountState::Active && signer.state == KeyState::Active;
+    require!(works, InvalidAccessKeyId, "This access key was revoked or switched off, or its account suspended.");
     let user = parameters.get("UserName").map(|name| user_name::parse(&account, name)).transpose()?.flatten();
     let call = Call { context, payer, account: &account, signer, parameters };
     let result = match action {

@@ -65,6 +65,7 @@ pub(crate) async fn list_buckets(call: &Call<'_>, input: ListBucketsInput) -> Re
     admission.charge(&call.payer, COST_OF_LOOKUP).await?;
     let _turn = admission.admit(&call.payer, None)?;
     let mut buckets = call.objects().buckets_of(owner).await?;
+    call.check_key_again().await?;
     admission.owe(&call.payer, buckets.iter().map(|bucket| COST_OF_LOOKUP + cost_of_documents(bucket)).sum());
     buckets
         .retain(|bucket| bucket.name.starts_with(prefix) && bucket.name > after && call.scope().touches(&bucket.name));

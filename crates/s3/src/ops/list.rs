@@ -79,7 +79,7 @@ impl Listing {
 
     async fn objects(&self, call: &Call<'_>) -> Result<Page> {
         let page = call.objects().list(&self.bucket, self.request.clone()).await?;
-        call.context.check_still_in_service(&self.bucket)?;
+        call.check_again(&self.bucket, Action::LIST, None).await?;
         Ok(charged(call, page))
     }
 
@@ -189,7 +189,7 @@ pub(crate) async fn list_object_versions(
     let has_key = !listing.request.after.is_empty();
     require!(has_key || after_version.is_none(), InvalidArgument, "A version id marker needs a key marker.");
     let listed = call.objects().list_versions(&listing.bucket, listing.request.clone(), after_version).await?;
-    call.context.check_still_in_service(&listing.bucket)?;
+    call.check_again(&listing.bucket, Action::LIST_VERSIONS, None).await?;
     let (page, owner) = (charged(call, listed.page), Some(call.owner(&listing.bucket).await?));
     let mut items = Vec::new();
     let mut writer = xml::Serializer::new(&mut items);
@@ -246,7 +246,7 @@ pub(crate) async fn list_multipart_uploads(
     let after_id = input.upload_id_marker.as_deref().filter(|id| !id.is_empty()).map(str::parse).transpose();
     let after_id = after_id.map_err(|_| refusal!(InvalidArgument, "The upload id marker is not an upload id."))?;
     let page = call.objects().list_multiparts(&listing.bucket, listing.request.clone(), after_id).await?;
-    call.context.check_still_in_service(&listing.bucket)?;
+    call.check_again(&listing.bucket, Action::LIST_UPLOADS, None).await?;
     let (page, owner) = (charged(call, page), call.owner(&listing.bucket).await?);
     let uploads = page.items.iter().map(|(key, upload)| {
         let (checksum_algorithm, checksum_type) = multipart::checksum_names(upload.checksum);

@@ -144,6 +144,7 @@ pub(crate) async fn list_parts(call: &Call<'_>, input: ListPartsInput) -> Reply<
     let first = after.clamp(0, MAX_PARTS.into()) as u16 + 1;
     let _turn = call.hold(limit as u64 * BYTES_PER_PART)?;
     let found = call.objects().list_parts(&upload, first, limit + 1).await?;
+    call.check_again(&upload.bucket, Action::LIST_PARTS, Some(&input.key)).await?;
     let parts = found.iter().take(limit).map(|part| {
         let shown = dto::Part {
             part_number: Some(part.segment.number.into()),

@@ -1,0 +1,229 @@
+//! Knowing whether this node's gossip may be trusted to judge rights, and what to do while it may not.
+//!
+//! Invariant: a node that is **caught up** holds every change that [was spread to all](super::to_all). It stops being so
+//! by itself, once it is out of touch with the other sites or most of them are silent, and that is sooner than they stop
+//! waiting for it. After that, as after a start, it must pull from a node that is caught up. If there is none, it must
+//! pull from every node of a majority of the sites, since a majority had each change.
+//!
+//! Meanwhile each record is [read from its register](Cluster::refresh) before it is used.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
+
+use bytes::Bytes;
+use cobble_model::{Date, Layout, NodeId, Site, mutation::rule};
+use cobble_peers::{
+    OUT_OF_TOUCH_AFTER, TICK,
+    rpc::{Call, Failure, Refusal, Router},
+};
+use futures::{StreamExt, stream::FuturesUnordered};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, sleep};
+
+use super::pull::{ask, pull_wholly};
+use crate::{Cluster, Error, Result};
+
+/// How long after a node's return the others may still take it to be away, and not wait for it.
+const SETTLING: Duration = Duration::from_secs(2);
+
+/// When the latest lookup of a name began, and how it ended.
+type LastLookup = Arc<tokio::sync::Mutex<Option<(Instant, Result<()>)>>>;
+
+#[derive(Default)]
+pub(super) struct CatchUp {
+    presence: Mutex<Presence>,
+    /// Only of names that the gossip map has.
+    lookups: Mutex<BTreeMap<Bytes, LastLookup>>,
+}
+
+#[derive(Default)]
+struct Presence {
+    /// When this node was last in touch and yet may have been missing changes.
+    doubted: Option<Instant>,
+    /// The machine's clock at the latest tick. Only that one goes on while the machine sleeps.
+    ticked: Option<Date>,
+    /// The [`Cluster::present_since`] for which it has caught up.
+    caught_up: Option<Instant>,
+}
+
+impl Presence {
+    fn has_slept(&self, now: Date) -> bool {
+        self.ticked.is_some_and(|ticked| ticked.abs_diff(now) > OUT_OF_TOUCH_AFTER)
+    }
+}
+
+/// What a node's gossip is good for.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+enum GossipIs {
+    CaughtUp,
+    /// It has all that it ever saved.
+    Intact,
+    /// Its disk may be an old one.
+    InDoubt,
+}
+
+#[derive(Serialize, Deserialize)]
+struct AskCaughtUp;
+
+impl Call for AskCaughtUp {
+    const ID: u8 = 155;
+    type Reply = GossipIs;
+}
+
+pub(super) fn routes(router: &mut Router<Cluster>) {
+    router.on(|cluster, _, AskCaughtUp| async move { Ok(cluster.gossip_is()) });
+}
+
+/// The nodes of which this one has taken all that they had, and what that was good for.
+type Pulled = BTreeMap<NodeId, GossipIs>;
+
+impl Cluster {
+    /// Whether most of the layout's sites pass the test. Those of expelled nodes do not count, or a thief who has added
+    /// sites would keep his keys from being revoked.
+    pub(super) fn is_majority(&self, layout: &Layout, test: impl Fn(&Site) -> bool) -> bool {
+        let counts = |node: NodeId| !self.is_expelled(node) || !rule("expelled_sites_do_not_count");
+        let sites: BTreeSet<&Site> = layout.nodes.iter().filter(|it| counts(it.id)).map(|it| &it.site).collect();
+        2 * sites.iter().filter(|site| test(site)).count() > sites.len()
+    }
+
+    /// Since when this node has not been stopped, paused or cut off. `None` while it is.
+    fn present_since(&self) -> Option<Instant> {
+        let in_touch = self.peers.health.in_touch_since()?;
+        let presence = self.gossip.catch_up.presence.lock();
+        let since = presence.doubted.map_or(in_touch, |doubted| doubted.max(in_touch));
+        (!presence.has_slept(self.host.runtime.wall_clock())).then_some(since)
+    }
+
+    /// Whether this node may have missed a change since then.
+    pub fn was_away_since(&self, time: Instant) -> bool {
+        self.present_since().is_none_or(|since| since > time)
+    }
+
+    /// Whether this node holds every change of rights that has been acknowledged.
+    pub fn is_caught_up(&self) -> bool {
+        self.present_since().is_some_and(|since| self.gossip.catch_up.presence.lock().caught_up == Some(since))
+    }
+
+    /// Call it at every tick.
+    pub(crate) fn note_presence(&self) {
+        // Half of the sites cannot acknowledge a change without the other half.
+        let is_silent = |site: &Site| site != self.site() && self.peers.health.is_silent(site);
+        let is_in_minority = self.layout().is_some_and(|layout| self.is_majority(&layout, is_silent));
+        let (mut presence, now) = (self.gossip.catch_up.presence.lock(), self.host.runtime.wall_clock());
+        if (is_in_minority && rule("minority_is_away")) || presence.has_slept(now) {
+            presence.doubted = Some(Instant::now());
+        }
+        presence.ticked = Some(now);
+    }
+
+    /// Once it has returned, this node's copy of a register, if it has one, may be used to judge rights. It takes no
+    /// trip on a node that is caught up. Returns the size of the value if this call has read it, and not shared another's
+    /// lookup.
+    pub async fn refresh(self: &Arc<Self>, name: &[u8]) -> Result<Option<usize>> {
+        if self.is_caught_up() || self.gossip.version(name) == 0 || !rule("returning_node_asks_a_quorum") {
+            return Ok(None);
+        }
+        let arrived = Instant::now();
+        let last = self.gossip.catch_up.lookups.lock().entry(Bytes::copy_from_slice(name)).or_default().clone();
+        let mut last = last.lock().await;
+        // From then on every change has been brought here.
+        let is_settled = |time| self.present_since().is_some_and(|since| since + SETTLING <= time);
+        match &*last {
+            Some((began, outcome)) if *began >= arrived => return outcome.clone().map(|()| None),
+            Some((began, Ok(()))) if is_settled(*began) => return Ok(None),
+            _ => {}
+        }
+        let began = Instant::now();
+        let found = Box::pin(self.lookup(name)).await;
+        *last = Some((began, found.clone().map(drop)));
+        Ok(found?.map(|value| value.len()))
+    }
+
+    /// Takes all that a majority of the sites know now, or fails. For whatever acts on every record of a kind, since
+    /// no register can tell of a name that this node has not heard of.
+    pub async fn catch_up(self: &Arc<Self>) -> Result<()> {
+        let (layout, mut pulled) = (self.layout().ok_or(Error::NoLayout)?, Pulled::new());
+        if self.pull_until(&mut pulled, |pulled| self.covers_a_majority(&layout, pulled)).await {
+            return Ok(());
+        }
+        let is_lacking = |node: &NodeId| !pulled.contains_key(node);
+        Err(self.peers.unreachable(layout.nodes.iter().map(|node| node.id).filter(is_lacking)))
+    }
+
+    fn gossip_is(&self) -> GossipIs {
+        if self.is_caught_up() {
+            GossipIs::CaughtUp
+        } else if self.is_ready() && self.not_counting().is_empty() {
+            GossipIs::Intact
+        } else {
+            GossipIs::InDoubt
+        }
+    }
+
+    fn covers_a_majority(&self, layout: &Layout, pulled: &Pulled) -> bool {
+        self.is_majority(layout, |site| {
+            let nodes = || layout.nodes.iter().filter(|it| it.site == *site && !self.is_expelled(it.id));
+            nodes().any(|node| pulled.get(&node.id) == Some(&GossipIs::CaughtUp))
+                || (nodes().next().is_some() && nodes().all(|node| pulled.contains_key(&node.id)))
+        })
+    }
+
+    pub(crate) fn first_relays(&self) -> Vec<NodeId> {
+        self.peers.membership.sites().iter().filter_map(|site| self.peers.relays(site).first().copied()).collect()
+    }
+
+    /// Pulls from one node of each site, and then from all the others. Returns true as soon as that `is_enough`.
+    async fn pull_until(self: &Arc<Self>, pulled: &mut Pulled, is_enough: impl Fn(&Pulled) -> bool) -> bool {
+        let pull = |node| async move {
+            let is = match ask(self, node, &AskCaughtUp).await {
+                Err(Failure::Refused(Refusal::UnknownCall(_))) => GossipIs::Intact,
+                answer => answer.ok().filter(|&is| is != GossipIs::InDoubt)?,
+            };
+            pull_wholly(self, node).await.ok().map(|()| (node, is))
+        };
+        pulled.extend(Some((self.id(), self.gossip_is())).filter(|&(_, is)| is != GossipIs::InDoubt));
+        let relays = self.first_relays();
+        let others = self.nodes().iter().map(|node| node.id).filter(|node| !relays.contains(node)).collect();
+        for mut nodes in [relays, others] {
+            nodes.retain(|&node| node != self.id() && !pulled.contains_key(&node) && !self.peers.is_away(node));
+            let mut pulls: FuturesUnordered<_> = nodes.into_iter().map(pull).collect();
+            while !is_enough(pulled)
+                && let Some(done) = pulls.next().await
+            {
+                pulled.extend(done);
+            }
+        }
+        is_enough(pulled)
+    }
+}
+
+/// Catches up after each return.
+pub(crate) async fn run(cluster: Arc<Cluster>) {
+    let mut progress = None;
+    loop {
+        sleep(TICK).await;
+        let since = cluster.present_since().filter(|since| since.elapsed() >= SETTLING && !cluster.is_caught_up());
+        let Some((since, layout)) = since.zip(cluster.layout()) else { continue };
+        let mut pulled = progress.take().filter(|(of, _)| *of == since).map_or_else(Pulled::new, |(_, it)| it);
+        let is_enough = |pulled: &Pulled| {
+            let is_a_witness = |(&node, &is): (&NodeId, &GossipIs)| {
+                is == GossipIs::CaughtUp || (node != cluster.id() && !rule("witness_must_be_caught_up"))
+            };
+            pulled.iter().any(is_a_witness) || cluster.covers_a_majority(&layout, pulled)
+        };
+        if cluster.pull_until(&mut pulled, is_enough).await {
+            cluster.gossip.catch_up.presence.lock().caught_up = Some(since);
+            cluster.gossip.catch_up.lookups.lock().clear();
+            tracing::debug!("this node has caught up with the cluster's keys and buckets");
+        } else {
+            // These are asked again, in case one has caught up meanwhile.
+            cluster.first_relays().iter().for_each(|node| _ = pulled.remove(node));
+            progress = Some((since, pulled));
+            sleep(SETTLING).await;
+        }
+    }
+}
