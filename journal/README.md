@@ -110,4 +110,5 @@ Each file tells how a bug showed, what caused it, how it was mended, what that c
 - [bug-marker-at-the-end-of-a-page.md](bug-marker-at-the-end-of-a-page.md): a lone delete marker at the end of a page never expired
 - [bug-13-returning-node.md](bug-13-returning-node.md): a node that returned obeyed rights that had been taken away
 - [bug-15-expelled-node.md](bug-15-expelled-node.md): an expelled node got back in through a node that was away
+- [bug-reads-outlast-the-winner.md](bug-reads-outlast-the-winner.md): reads that met a dead deletion went on competing after one of them had won
 - [bug-16-rotating-all-keys.md](bug-16-rotating-all-keys.md): `key rotate --all` left out accounts that its node had not heard of

@@ -8,12 +8,7 @@
 //! answer to the write reports the number. A gateway that is told of an attempt whose end it has not seen consults the
 //! register, where it and the attempt race to decide, and exactly one of them wins.
 
-use std::{
-    future::poll_fn,
-    pin::pin,
-    sync::atomic::{AtomicBool, Ordering::Relaxed},
-    task::Poll,
-};
+use std::{future::poll_fn, pin::pin, task::Poll};
 
 use cobble_cluster::requester::regardless;
 use cobble_model::{Date, Kind, mutation::rule};
@@ -167,26 +162,26 @@ impl Objects {
     /// Any read may come to this, and one change is enough for them all. So they take turns on each node, and stop
     /// competing for the register once gossip says that the attempt has failed.
     async fn fail_attempt(&self, bucket: &Bucket, attempt: u64) -> Result<Bucket> {
-        // Whoever makes the change must go on, to spread it.
-        let makes_the_change = AtomicBool::new(!rule("one_read_fails_a_deletion"));
         let known = || {
-            let known = self.cached::<Bucket>(&bucket.name).filter(|_| !makes_the_change.load(Relaxed))?;
+            let known = self.cached::<Bucket>(&bucket.name)?;
             (known.id == bucket.id && known.state.has_outlived(attempt)).then_some(known)
         };
         let mut fail = pin!(async {
             let queue = self.queues.of(&bucket.holding_key(1));
             let _turn = queue.lock().await;
-            let fail = |held: &mut Bucket| {
-                makes_the_change.fetch_or(!held.state.has_outlived(attempt), Relaxed);
-                held.state.fail(attempt);
-            };
-            self.change_bucket(bucket, fail).await
+            self.change_bucket(bucket, |held| held.state.fail(attempt)).await
         });
         // It looks before each step of the change, so a read whose turn comes too late sends nothing.
-        let mut glances = interval(GLANCE);
+        let (mut glances, mut has_won) = (interval(GLANCE), !rule("one_read_fails_a_deletion"));
         poll_fn(|context| {
             while glances.poll_tick(context).is_ready() {}
-            known().map_or_else(|| fail.as_mut().poll(context), |known| Poll::Ready(Ok(known)))
+            if !has_won && let Some(known) = known() {
+                return Poll::Ready(Ok(known));
+            }
+            let step = fail.as_mut().poll(context);
+            // If this very step has brought the news, the change is its own. It must go on, to spread it.
+            has_won |= known().is_some();
+            step
         })
         .await
     }
