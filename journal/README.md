@@ -75,6 +75,7 @@ Older entries use words that the code has since dropped. [words.md](words.md) tr
 - [seeds.md](seeds.md): scenarios that passed only with some seeds, and five small bugs behind them
 - [small-limits.md](small-limits.md): pages, batches and caps that every random run crosses, and what lies beyond each
 - [outside-checks.md](outside-checks.md): the checks of the promises, and every defect that they found
+- [outside-checks-of-the-fixes.md](outside-checks-of-the-fixes.md): what the outside checks found once bugs 1 to 18 were mended
 - [benchmark-history.md](benchmark-history.md): every published run before release 0.2, beside the first version and Garage
 - [release-0.2.md](release-0.2.md): the runs of that release, which is commit `a237037`
 - [judge.md](judge.md): deciding whether a history is linearizable

@@ -1,0 +1,72 @@
+# The fixes of bugs 1 to 18, checked from outside
+
+**No acknowledged write was lost, and no answer was wrong. 347 of 397,389 requests failed though they had a quorum, about a third of them in ways that the fixes brought.**
+
+The build was `dcf0392` with the fixes of bugs 3, 4, 13, 15 and 16 as they stood before they were merged. Later changes were not checked. Each scenario ran once, with every
+node a process of its own. The runs shared cores that were 96 to 99% busy, so they were short of CPU and sent half as many requests as on an idle machine. Their clients never stood still for more than 1.7 s.
+
+## An independent checker
+
+It was written from the documents alone, and shares no code with the store or with `testing/checks/`. Its 27 scenarios cut, freeze and kill nodes, restore disks, falsify clocks
+and move buckets and partitions, and each ends by destroying a site. It excuses no failure while at most one site is away.
+
+| Breaches | `6f2fd36`, seed 8812345, on idle cores | With the fixes, seed 52001 |
+|---|---|---|
+| (Requests) | 832,527 | 397,389 |
+| A lost write, a stale or partial answer, or replicas that differ | 0 | 0 |
+| A second completion of an upload takes effect, or answers otherwise | 735 | 0 |
+| A listing leaves out a folder | 33 | 0 |
+| A listing has neither the old `null` version nor the new | 22 | 0 |
+| A request fails with a quorum | 469 | **347** |
+
+Of the 347, 132 are changes of tags and 80 are conditional writes on contended keys (bugs 57, 58 and 60). 19 are plain writes on such keys, or deletions of a `null` version (56 and 64).
+Seven were at a gateway that froze for 20 s (59), and one is a first PutBucketVersioning (67). The other 108 are new:
+
+1. **When a node's clock steps forward by 30 s or more, writes that are under way there get 503** "the request was held up for long" (100, in `clocks`, `clocks_back`, `mayhem` and `storm`).
+   So they do when a clock that was behind is corrected. It came with the fix of bug 2: `d934856` had it too, with seed 41003. Times are seconds.
+   ```text
+   43.83        the clock of lyon1 goes from an hour behind to right
+   44.27 44.66  PUT at lyon1 -> 503 ServiceUnavailable
+   ```
+   On `d934856` the same answer also went to seven uploads at a gateway that froze for 40 s, as [s3.md](../docs/s3.md#requests-that-are-given-up) says that it may.
+2. **A plain PUT or DELETE can get 503 `SlowDown` beside the completion of an upload** (8), on a key for which no client sets a condition. It looks like bug 56, and no build without the fix of bug 3 showed it.
+   ```text
+   22.21 24.82  complete an upload -> 200
+   22.75 23.93  PUT                -> 503 SlowDown
+   ```
+
+Before that round, 18 runs of `df22e09`, `d934856` and `dcf0392` (seeds 41001 to 41004, 520,893 requests) showed only bugs that those builds had yet to mend, and the first of these.
+
+## Given-up attempts, and old rights
+
+That checker lets a failed write take effect at any later time, and tries few rights. So `testing/checks/` has two more scenarios, which [docs/promises.md](../docs/promises.md#how-the-checks-work) describes. They take no seed.
+
+| `retries`: keys on which | `6f2fd36` | `d934856` | With the fixes |
+|---|---|---|---|
+| (Writes that were given up) | 1,031 | 930 | 1,148 |
+| an attempt undid a later write | 55 | 0 | 0 |
+| a folder was not listed | 9 | 0 | 0 |
+| a copy onto itself undid a write | 74 | 61 | 0 |
+| an upload took effect again, or made two versions | 101 | 82 | 0 |
+| an aborted upload took effect | 126 | 124 | 0 |
+| a second completion was refused | 154 | 174 | 0 |
+
+| `old_rights`: uses of an ended right | `6f2fd36` | `d934856` | With the fixes |
+|---|---|---|---|
+| (Tried) | 18,488 | 20,329 | 19,854 |
+| obeyed at a healthy node, after the body was held back | 360 | 0 | 0 |
+| obeyed at a node that had been frozen, cut off, stopped or killed | 192 | 122 | 0 |
+
+**A rule of `retries` was corrected after it had failed the last run,** on 143 keys. It took a repeated completion that got 200 for a new write, and so wanted the upload to replace
+the write that came between, which its other rule forbids. It now takes all completions of an upload as one write. The records were judged again, and not made again. The two earlier ones kept every count.
+
+**No breach does not mean no window.** A quarter of the tools reach their nodes over the WAN, where a cut can hide that they have hung up. These runs did not hit the window that s3.md describes, and do not aim at it.
+
+## Promises that none of these runs checked
+
+- **Objects:** the full size and the limits, strict reading of changes, checksums and SSE-C, the recipes for members' tools, lifecycle rules for old versions, and that a removed rule deletes nothing more.
+- **Rights:** that members are kept apart, scopes, a rotation's overlap and `rotate --all`, ACLs and conditions in policies, forced deletions, quotas, and that wrong clocks revive no URL and expire no object early.
+- **Operating:** two changes of layout at once, buckets' homes, replacing dead nodes, bad sectors, full disks, `accept-loss`, upgrades, sites that fail together, the cap on traffic, the freeing of space, and the webhook.
+- **Security and the one name:** everything, `expel` included.
+
+The older scenarios of `testing/checks/` aim at many of these, and were not run on this build.
