@@ -113,3 +113,4 @@ Each file tells how a bug showed, what caused it, how it was mended, what that c
 - [bug-15-expelled-node.md](bug-15-expelled-node.md): an expelled node got back in through a node that was away
 - [bug-reads-outlast-the-winner.md](bug-reads-outlast-the-winner.md): reads that met a dead deletion went on competing after one of them had won
 - [bug-16-rotating-all-keys.md](bug-16-rotating-all-keys.md): `key rotate --all` left out accounts that its node had not heard of
+- [bug-04-copy-onto-itself.md](bug-04-copy-onto-itself.md): a copy onto itself undid a write that came between

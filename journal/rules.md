@@ -407,6 +407,12 @@ The scenarios are in `versions/`. The model is `versions.rs` in `testing/proofs`
 |---|---|---|
 | No content leaves under a stamp or ballot that was fixed after its client had left | `last_look` | `a_fast_write_that_was_given_up_takes_no_new_stamp`, and the others in `last_look.rs` |
 
+## Copies
+
+| Invariant or trap | Rule | Scenario |
+|---|---|---|
+| A copy onto itself undoes nothing | `copy_onto_itself_replaces_what_it_read` | `a_copy_onto_itself_undoes_neither_a_write_of_the_same_bytes_nor_new_tags_nor_a_deletion` |
+
 ## The ones that were hard to stage
 
 For a long time six of these failed only in a model, or nowhere. We had written that in the running code "another rule

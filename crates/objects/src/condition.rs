@@ -13,6 +13,7 @@ use parking_lot::Mutex;
 use crate::{
     Bucket, Error, Etag, Object, Objects, Removal, Result, Summary, Usage, VersionId, Versioning,
     archive::{Seen, Version},
+    copy::Original,
     names,
     object::Head,
     swap::Claims,
@@ -31,6 +32,8 @@ pub struct Condition {
     pub modified: Option<Date>,
     /// No old version may be lost, as the null version is by a write while versioning is suspended.
     pub keeps_old_versions: bool,
+    /// It must still be this. Otherwise the request fails with [`Error::Conflict`].
+    pub original: Option<Box<Original>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -68,6 +71,15 @@ impl Condition {
             Some(Summary { is_marker: true, .. }) if is_deletion && !self.is_none() => Err(Error::PreconditionFailed),
             _ => self.check(current.filter(|current| !current.is_marker).as_ref()),
         }
+    }
+
+    /// The same for a key that may have versions.
+    pub(crate) fn check_head(&self, seen: &Seen<'_>, is_deletion: bool) -> Result<()> {
+        self.check_version(seen.summary(), is_deletion)?;
+        self.original.as_ref().map_or(Ok(()), |original| original.check_head(seen))?;
+        let has_old_null = seen.history().is_some_and(|it| it.null.is_some_and(|null| null != it.current));
+        let loses_it = has_old_null && seen.bucket.versioning() != Some(Versioning::Enabled);
+        if loses_it && self.keeps_old_versions { Err(Error::WouldLoseVersion) } else { Ok(()) }
     }
 
     pub fn check(&self, current: Option<&Summary>) -> Result<()> {
@@ -212,12 +224,7 @@ impl Objects {
         };
         let key = &names::parse_object(&place.name)?;
         let is_deletion = content.is_none();
-        let check = |seen: &Seen<'_>| {
-            condition.check_version(seen.summary(), is_deletion)?;
-            let has_old_null = seen.history().is_some_and(|it| it.null.is_some_and(|null| null != it.current));
-            let loses_it = has_old_null && seen.bucket.versioning() != Some(Versioning::Enabled);
-            if loses_it && condition.keeps_old_versions { Err(Error::WouldLoseVersion) } else { Ok(()) }
-        };
+        let check = |seen: &Seen<'_>| condition.check_head(seen, is_deletion);
         let made = match content {
             Some(content) => {
                 let new = Version::decode(Stamp::default(), content)?.0;
@@ -283,9 +290,10 @@ impl Objects {
     ) -> Result<Stamp> {
         let (why_not, is_deletion) = (Mutex::new(None), new.0.is_none());
         let test = |current: Option<(Stamp, &Bytes)>| {
-            let current = current.map(|(stamp, head)| Summary::decode(head, stamp)).transpose();
+            let summary = current.map(|(stamp, head)| Summary::decode(head, stamp)).transpose();
+            let is_original = |()| condition.original.as_ref().map_or(Ok(()), |original| original.check(current));
             let mut why_not = why_not.lock();
-            *why_not = current.and_then(|current| condition.check_version(current, is_deletion)).err();
+            *why_not = summary.and_then(|it| condition.check_version(it, is_deletion)).and_then(is_original).err();
             why_not.is_none()
         };
         let made = self.swap_entry(bucket, key, new, &test, Watermark::default()).await?;

@@ -2,9 +2,50 @@
 
 use std::sync::Arc;
 
-use crate::{Attributes, Bucket, Condition, Object, Objects, Result, Summary, Usage, object::Data};
+use bytes::Bytes;
+use cobble_model::{Format, Stamp, mutation::rule};
+
+use crate::{
+    Attributes, Bucket, Condition, Error, Object, Objects, Result, Summary, Usage,
+    archive::Seen,
+    body,
+    object::{Data, Editors, Head},
+};
+
+/// The version that a copy onto itself has read. Its date tells it from another write of the same bytes, and stays when
+/// its stamp changes.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Original {
+    summary: Summary,
+    editors: Editors,
+    attributes: Attributes,
+}
+
+fn require(is_unchanged: bool) -> Result<()> {
+    if is_unchanged || !rule("copy_onto_itself_replaces_what_it_read") { Ok(()) } else { Err(Error::Conflict) }
+}
+
+impl Original {
+    /// Without versioning, new tags show in the head's editors.
+    pub(crate) fn check(&self, current: Option<(Stamp, &Bytes)>) -> Result<()> {
+        let Some((stamp, head)) = current else { return require(false) };
+        let head = Head::decode(head)?;
+        require(head.summary(stamp) == self.summary && head.editors == self.editors)
+    }
+
+    pub(crate) fn check_head(&self, seen: &Seen<'_>) -> Result<()> {
+        let Some((current, _)) = &seen.current else { return require(false) };
+        require(seen.summary() == Some(self.summary) && body::decode(&current.body)?.0 == self.attributes)
+    }
+}
 
 impl Objects {
+    /// The condition for a copy that may replace only this version. There is none while the cluster cannot swap.
+    pub fn original(&self, Object { summary, editors, attributes, .. }: &Object) -> Option<Box<Original>> {
+        let original = || Original { summary: *summary, editors: editors.clone(), attributes: attributes.clone() };
+        self.cluster.has_format(Format::ACCOUNTS_AND_VERSIONS).then(|| original().into())
+    }
+
     /// Stores `source` again under `key`, with other attributes. No block moves.
     pub async fn copy(
         self: &Arc<Self>,

@@ -64,6 +64,7 @@ use cobble_cluster::Cluster;
 pub use cobble_cluster::{Edited, Times};
 pub use cobble_model::{Date, Format, shards::MAX_SHARDS};
 pub use condition::{Condition, Etags};
+pub use copy::Original;
 pub use draft::Draft;
 pub use error::{Error, Result};
 pub use forced_deletion::Doomed;

@@ -53,7 +53,7 @@ enum StoredHead {
 }
 
 /// A random number for each of a version's latest [edits](crate::edit), the last one first.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Editors(pub Vec<u32>);
 
 /// The head for a copy of the entry under another stamp.

@@ -1,9 +1,9 @@
 //! Copies within the store. A whole object is copied by referencing its blocks. The bytes pass through the gateway
 //! only when something must be computed from them: a part's ETag, another checksum, or another encryption.
 
-use std::{ops::Range, sync::Arc};
+use std::{ops::Range, sync::Arc, time::Duration};
 
-use cobble_objects::{Bucket, Field, Object, VersionId};
+use cobble_objects::{Bucket, Error, Field, Object, VersionId};
 use hyper::StatusCode;
 use s3s::{
     S3ErrorCode, S3Response,
@@ -12,6 +12,7 @@ use s3s::{
         UploadPartCopyInput, UploadPartCopyOutput,
     },
 };
+use tokio::time::Instant;
 
 use super::{
     Reply,
@@ -34,6 +35,11 @@ use crate::{
 
 /// A copy that moves no bytes still holds the list of the object's blocks, of 256 bytes for each MiB.
 const BYTES_PER_LISTED_BYTE: u64 = 4096;
+
+/// How long a copy onto itself goes on while others keep changing its object. It is less than clients wait.
+const CONTENTION_TIMEOUT: Duration = Duration::from_secs(15);
+/// It makes this many attempts even so, since one on a large object may take longer than that.
+const MIN_ATTEMPTS: u32 = 3;
 
 struct Source<'a> {
     bucket: Arc<Bucket>,
@@ -64,8 +70,36 @@ fn replaces(directive: Option<&str>) -> Result<bool> {
     Ok(directive == Some("REPLACE"))
 }
 
+/// A copy onto itself that finds its object changed begins again, from what is there by then.
 pub(crate) async fn copy_object(call: &Call<'_>, input: CopyObjectInput) -> Reply<CopyObjectOutput> {
-    let mut destination = Destination::new(call, &input.bucket, &input.key).await?;
+    let began = Instant::now();
+    for attempts in 1.. {
+        let mut destination = Destination::new(call, &input.bucket, &input.key).await?;
+        let copied = copy_to(call, &input, &mut destination).await;
+        let is_conflict = |refusal: &Refusal| *refusal.0.code() == S3ErrorCode::ConditionalRequestConflict;
+        if destination.terms.condition.original.is_none() || !copied.as_ref().is_err_and(is_conflict) {
+            return copied;
+        } else if attempts >= MIN_ATTEMPTS && began.elapsed() > CONTENTION_TIMEOUT {
+            break;
+        }
+    }
+    Err(Error::Contended.into())
+}
+
+async fn copy_to(
+    call: &Call<'_>,
+    input: &CopyObjectInput,
+    destination: &mut Destination<'_>,
+) -> Reply<CopyObjectOutput> {
+    // A write may replace the null version although that is not the current one, so that one must stay too.
+    let current = match &input.copy_source {
+        CopySource::Bucket { bucket, key, version_id: Some(id) }
+            if (&**bucket, &**key, &**id) == (&*input.bucket, destination.key, "null") =>
+        {
+            call.objects().get_version(&destination.bucket, destination.key, None).await?
+        }
+        _ => None,
+    };
     let Source { bucket, key, version, object, customer_key } = source(call, &input.copy_source).await?;
     let new_fields = replaces(call.header("x-amz-metadata-directive"))?;
     let new_tags = replaces(call.header("x-amz-tagging-directive"))?;
@@ -78,6 +112,8 @@ pub(crate) async fn copy_object(call: &Call<'_>, input: CopyObjectInput) -> Repl
     let is_onto_itself = (bucket.id, key) == (destination.bucket.id, destination.key)
         && version.and_then(|id| versions::shown(&bucket, id)).is_none();
     require!(changes || !is_onto_itself, InvalidRequest, "Copying an object onto itself must change something.");
+    let original = current.as_ref().or(is_onto_itself.then_some(&object));
+    destination.terms.condition.original = original.and_then(|original| call.objects().original(original));
     if !new_fields {
         let kept = object.attributes.fields.iter().filter(|(field, _)| *field != Field::WebsiteRedirect);
         destination.attributes.fields = kept.cloned().chain(redirect).collect();
@@ -96,7 +132,7 @@ pub(crate) async fn copy_object(call: &Call<'_>, input: CopyObjectInput) -> Repl
         destination.store(call, Claims::of_length(size).with_algorithm(algorithm)?, body).await?
     } else {
         destination.attributes.checksum = object.attributes.checksum.clone();
-        let Destination { bucket, key, attributes, terms, .. } = &destination;
+        let Destination { bucket, key, attributes, terms, .. } = &*destination;
         match call.objects().copy(&object, bucket, key, attributes, &terms.condition).await {
             copied if terms.have_stopped(&copied) => {
                 add_only::repeat(call, bucket, key, Sent::copy_of(call, &object).await?).await?

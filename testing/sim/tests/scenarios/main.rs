@@ -46,4 +46,5 @@ mod swaps;
 mod swaps_in_moves;
 mod theft;
 mod upgrades;
+mod uploads;
 mod versions;

@@ -1,0 +1,122 @@
+//! Multipart uploads, and copies onto themselves. These scenarios check their answers themselves, without the judge.
+
+mod copies;
+
+use std::{sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use cobble_model::NodeId;
+use cobble_objects::{Attributes, Bucket, Condition, Error, Etag, MultipartId, Objects, Summary, Versioning};
+use cobble_sim::{Failure, Setup, Started, World, needs_rule};
+use futures::{TryStreamExt, future::join_all};
+
+const UPLOADED: Etag = Etag { digest: [7; 16], parts: 1 };
+const MODES: [Option<Versioning>; 3] = [None, Some(Versioning::Enabled), Some(Versioning::Suspended)];
+const ROUND_TRIP: Duration = Duration::from_millis(40);
+
+/// One partition on three replicas, of which `near` is one, and a fourth node, `far`.
+struct Scene<'a> {
+    w: &'a World,
+    bucket: Arc<Bucket>,
+    near: NodeId,
+    far: NodeId,
+}
+
+#[derive(Clone, Debug)]
+struct Upload {
+    key: String,
+    id: MultipartId,
+}
+
+fn calm() -> Setup {
+    Setup { sites: 4, partitions: 1, ..Setup::default() }
+}
+
+fn scene(setup: Setup, versioning: Option<Versioning>, scenario: impl AsyncFnOnce(Scene)) {
+    setup.run(async |w| {
+        for (a, b) in (0..4).flat_map(|a| (0..a).map(move |b| (a, b))) {
+            w.net().set_round_trip(&w.site_name(a), &w.site_name(b), ROUND_TRIP);
+        }
+        let (replicas, mut bucket) = (w.replicas(""), w.create_bucket(w.nodes()[0], "photos").await.unwrap());
+        if let Some(to) = versioning {
+            bucket = w.set_versioning(replicas[0], &bucket, to).await.unwrap();
+        }
+        w.wait(3).await;
+        scenario(Scene { w, bucket, near: replicas[0], far: w.nodes_except(&replicas)[0] }).await;
+    });
+}
+
+async fn complete(objects: Arc<Objects>, bucket: Arc<Bucket>, it: Upload, on: Condition) -> Result<Summary, Error> {
+    let upload = objects.multipart(&bucket, &it.key, it.id).await?;
+    let parts = objects.parts(&upload, vec![1]).await?.into_iter().flatten().collect();
+    objects.complete_if(upload, parts, UPLOADED, &on).await
+}
+
+impl Scene<'_> {
+    fn at<T, F, W>(&self, node: NodeId, work: W) -> impl Started<T> + use<T, F, W>
+    where
+        W: FnOnce(Arc<Objects>, Arc<Bucket>) -> F,
+        F: Future<Output = Result<T, Error>> + Send + 'static,
+        T: Send + 'static,
+    {
+        let bucket = self.w.known_record(node, &self.bucket);
+        self.w.as_member(node, move |objects| work(objects, bucket))
+    }
+
+    /// Uploads with one part each, under keys of their own.
+    async fn uploads(&self, prefix: &str, count: usize) -> Vec<Upload> {
+        let begin = |key: String| {
+            self.at(self.near, |objects, bucket| async move {
+                let id = objects.begin_multipart(&bucket, &key, None, None, &Attributes::default()).await?;
+                let mut part = objects.draft_part(&objects.multipart(&bucket, &key, id).await?, 1);
+                part.body.write(b"uploaded").await?;
+                part.commit(Etag::default(), None, None).await.map(|_| Upload { key, id })
+            })
+        };
+        join_all((0..count).map(|number| begin(format!("{prefix}{number:02}")))).await.into_iter().flatten().collect()
+    }
+
+    fn complete_if(&self, node: NodeId, upload: &Upload, on: &Condition) -> impl Started<Summary> + use<> {
+        let (upload, on) = (upload.clone(), on.clone());
+        self.at(node, move |objects, bucket| complete(objects, bucket, upload, on))
+    }
+
+    fn complete(&self, node: NodeId, upload: &Upload) -> impl Started<Summary> + use<> {
+        self.complete_if(node, upload, &Condition::default())
+    }
+
+    async fn put_if(&self, upload: &Upload, body: &'static str, condition: Condition) {
+        let key = upload.key.clone();
+        let put = self.at(self.near, |objects, bucket| async move {
+            let mut draft = objects.draft(&bucket, &key);
+            draft.condition = condition;
+            draft.write(body.as_bytes()).await?;
+            draft.commit(Etag::default(), &Attributes::default()).await
+        });
+        put.await.unwrap();
+    }
+
+    async fn put(&self, upload: &Upload, body: &'static str) {
+        self.put_if(upload, body, Condition::default()).await;
+    }
+
+    async fn delete(&self, upload: &Upload) {
+        let key = upload.key.clone();
+        self.at(self.near, |objects, bucket| async move { objects.delete(&bucket, &key).await }).await.unwrap();
+    }
+
+    async fn get(&self, upload: &Upload) -> Option<(Summary, String)> {
+        let key = upload.key.clone();
+        let read = self.at(self.near, |objects, bucket| async move {
+            let Some(object) = objects.get(&bucket, &key).await? else { return Ok(None) };
+            let pieces: Vec<Bytes> = objects.body(&object, 0..object.summary.size).try_collect().await?;
+            Ok(Some((object.summary, String::from_utf8(pieces.concat()).unwrap())))
+        });
+        read.await.unwrap()
+    }
+
+    /// The key's body, which is empty if it has no object.
+    async fn held(&self, upload: &Upload) -> String {
+        self.get(upload).await.map(|(_, body)| body).unwrap_or_default()
+    }
+}
