@@ -104,7 +104,7 @@ and a story fail without that.
 | The outside check | Attempts were counted, not timed. With 20 clients in 12 sites on one key, some had no answer in 30 s | A change gives up after 10 s. One object still takes only about one change in 2 s over such links |
 | The model | We had made it a rule that bids and proposals below the fence are refused. The history is sound without it | It stays, for the marks' sake, but is not called a rule of edits |
 
-The model (`proofs/src/edits.rs`) was written before the gateway, and at first had no lost disk, which is how it missed
+The model (`proofs/src/edits/`) was written before the gateway, and at first had no lost disk, which is how it missed
 the reviewer's hole. It now has three attempts, a stalled write, a fence, floors, purges and a lost disk, in ten stories
 of up to 910,000 states, and catches each of eleven rules when it is taken out. It has no moves and no offers.
 

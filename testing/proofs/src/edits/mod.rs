@@ -5,13 +5,19 @@
 //! deletion. Any message may be lost or late, and one disk. Whatever a quorum holds, a reader may return, and what
 //! readers return must be one history: each edit follows the version that it was made from, with nothing between them.
 
+mod sparing;
+
 use cobble_model::{
     Ballot, Kind, Stamp, Watermark, Watermarks,
     edit::{self, Promise, Proposal},
-    mutation, verdict,
+    mutation,
+    swap::Base,
+    verdict,
     watermarks::takes_pulled,
 };
 use stateright::{Checker, HasDiscoveries, Model, Property};
+
+use self::sparing::{Answer, Settling};
 
 const ATTEMPTS: usize = 3;
 const OBJECT: Stamp = Stamp { time: 2, writer: Stamp::writer(1) };
@@ -50,6 +56,7 @@ struct Replica {
     voted: [bool; ATTEMPTS],
     /// Whether it has shown the slow reader its version, and has the same disk as then.
     has_shown: bool,
+    settling: Settling,
 }
 
 impl Replica {
@@ -82,6 +89,7 @@ impl Replica {
         if source.accepted.is_some_and(|(ballot, _)| takes_pulled(resolved, own, ballot.stamp())) {
             self.accepted = source.accepted;
         }
+        self.settling.pull(&source.settling);
     }
 }
 
@@ -91,6 +99,8 @@ enum Attempt {
     Bidding { seen: Version, first: Option<Promise<Edits>> },
     Proposing(Proposal<Edits>, Stamp),
     Committing(Proposal<Edits>, Stamp),
+    Settling { of: Stamp, first: Option<Answer> },
+    Restamping(Version, Base),
     Over,
 }
 
@@ -105,6 +115,8 @@ struct State {
     has_lost_a_disk: bool,
     has_purged: bool,
     has_converted: bool,
+    /// Whether two replicas have voted that the object has expired, at any times.
+    is_gone: bool,
     is_wrong: bool,
 }
 
@@ -142,6 +154,8 @@ struct Scenario {
     earlier_closed_watermark: u64,
     /// Whether a disk is lost, and a reader is slow.
     loses_a_disk: bool,
+    /// If edits spare the object: how long after its ballot each settles the key.
+    settles_after: Option<u64>,
     without: Option<&'static str>,
 }
 
@@ -154,7 +168,7 @@ impl State {
         is_second
     }
 
-    fn call(&mut self, attempt: usize, at: usize, expires: bool) -> Option<()> {
+    fn call(&mut self, attempt: usize, at: usize, expires: bool, settles_after: Option<u64>) -> Option<()> {
         let (ballot, replica) = (Ballot { round: BALLOTS[attempt], random: 0 }, &mut self.replicas[at]);
         match self.attempts[attempt] {
             Attempt::Unborn | Attempt::Over => return None,
@@ -169,6 +183,9 @@ impl State {
                     None => Attempt::Bidding { seen, first: Some(promise) },
                     Some(first) => self.propose(Proposal { of: seen.stamp, content }, &[first, promise]),
                 };
+                if settles_after.is_some() && first.is_some() {
+                    self.spare(attempt, seen.stamp, expires, &[first?, promise]);
+                }
             }
             Attempt::Proposing(proposal, stamp) => {
                 (ballot >= replica.promised()).then(|| replica.accepted = Some((ballot, proposal)))?;
@@ -179,8 +196,13 @@ impl State {
             // The call may reach any number of replicas, at any time.
             Attempt::Committing(Proposal { of, content }, stamp) => {
                 edit::may_commit(ballot, stamp, replica.stamp(), &replica.watermarks()).then_some(())?;
-                self.store(at, Version { stamp, content, of: Some(of) });
+                (replica.swap_promise().may_vote(stamp, replica.stamp()) || !mutation::rule("edit_heeds_swaps"))
+                    .then_some(())?;
+                let version = Version { stamp, content, of: Some(of) };
+                replica.settling.has_shown_expiry |= settles_after.is_some() && version.expires_the_object();
+                self.store(at, version);
             }
+            Attempt::Settling { .. } | Attempt::Restamping(..) => self.settle(attempt, at, settles_after?)?,
         }
         Some(())
     }
@@ -208,11 +230,14 @@ impl State {
     fn rejoin(&mut self, at: usize) {
         let [first, second] = [1, 2].map(|offset| self.replicas[(at + offset) % 3]);
         for (attempt, has_voted) in self.attempts.iter_mut().zip(self.replicas[at].voted) {
-            if let Attempt::Bidding { first, .. } = attempt {
-                first.take_if(|_| has_voted);
+            match attempt {
+                Attempt::Bidding { first, .. } if has_voted => *first = None,
+                Attempt::Settling { first, .. } if has_voted => *first = None,
+                _ => {}
             }
         }
-        let mut joined = Replica { voted: [false; ATTEMPTS], has_shown: false, ..first };
+        let mut joined = Replica { voted: [false; ATTEMPTS], has_shown: false, settling: Settling::default(), ..first };
+        joined.settling.pull(&first.settling);
         joined.pull(&second);
         joined.prepare = joined.prepare.max(second.prepare);
         joined.is_closed |= second.is_closed;
@@ -239,8 +264,9 @@ impl State {
         let is_old =
             |it: &Replica| it.held.is_some_and(|held| held.outline().live && held.stamp.time <= CLOSED_WATERMARK);
         self.is_wrong |= self.replicas.iter().any(|it| it.held.is_none()) && self.replicas.iter().any(is_old);
-        let is_on_a_quorum =
-            |version: &Version| self.replicas.iter().filter(|it| it.held == Some(*version)).count() > 1;
+        let is_on_a_quorum = |version: &Version| {
+            self.replicas.iter().filter(|it| it.held == Some(*version) && it.is_in_time()).count() > 1
+        };
         let Some(now) = self.replicas.iter().filter_map(|replica| replica.held).find(is_on_a_quorum) else { return };
         let is_still_expired = now.of.is_some() && now.of == self.read.of && now.content.is_none();
         let follows = now.stamp > self.read.stamp && now.of.is_none_or(|of| of == self.read.stamp);
@@ -268,6 +294,7 @@ impl Model for Scenario {
             has_lost_a_disk: false,
             has_purged: false,
             has_converted: false,
+            is_gone: false,
             is_wrong: false,
         }]
     }
@@ -299,7 +326,7 @@ impl Model for Scenario {
                 state.read.content?;
                 state.attempts[attempt] = Attempt::Bidding { seen: state.read, first: None };
             }
-            Step::Call { attempt, at } => state.call(attempt, at, self.expires[attempt]?)?,
+            Step::Call { attempt, at } => state.call(attempt, at, self.expires[attempt]?, self.settles_after)?,
             Step::Write { which, at } => {
                 let write = self.writes[which];
                 state.replicas[at].watermarks().admits(write.stamp).then(|| state.store(at, write))?;
@@ -332,6 +359,9 @@ impl Model for Scenario {
                 state.has_purged |= accepted.take_if(|(ballot, _)| ballot.round <= CLOSED_WATERMARK).is_some();
             }
         }
+        if self.settles_after.is_some() {
+            state.observe_settling();
+        }
         state.observe();
         state.replicas.sort_unstable();
         Some(state)
@@ -343,7 +373,10 @@ impl Model for Scenario {
             Property::sometimes("a proposal is purged", |_, state: &State| state.has_purged),
             Property::sometimes("an edit is read", |_, state: &State| state.read.of.is_some()),
             Property::sometimes("an expiry marker is buried", |scenario: &Self, state: &State| {
-                state.has_converted || !scenario.expires.contains(&EXPIRY)
+                state.has_converted || !scenario.expires.contains(&EXPIRY) || scenario.settles_after.is_some()
+            }),
+            Property::sometimes("the object is spared", |scenario: &Self, state: &State| {
+                (state.read.stamp.is_swapped() && state.read.content.is_some()) || scenario.settles_after.is_none()
             }),
         ]
     }
@@ -358,7 +391,14 @@ fn write(time: u64, content: Option<Edits>) -> Version {
 
 impl Scenario {
     fn of(expires: [Option<bool>; ATTEMPTS]) -> Self {
-        Self { expires, writes: Vec::new(), earlier_closed_watermark: 0, loses_a_disk: false, without: None }
+        Self {
+            expires,
+            writes: Vec::new(),
+            earlier_closed_watermark: 0,
+            loses_a_disk: false,
+            settles_after: None,
+            without: None,
+        }
     }
 
     /// The scenario must be sound, and go wrong without each of these rules.
