@@ -9,14 +9,17 @@ Versions and unfinished uploads were dated by their gateway's own time, which ma
 **The fix** (`peers/src/clock.rs`).
 
 - A date is the **latest** time: the upper middle one of the sites' steady times, or of their clocks if none has one, and never less than this node's own two times.
-- A stamp is never more than a second below the gateway's steady time and median. One clock that jumps ahead raises neither.
+- That time runs on by the monotonic clock for as long as the later of the two middle clocks bears it out, or no other site is heard. At first it did not. A clock crept back in steps of under a minute while
+  a site was away, the only other node restarted and took its steady time, and what was stored through the creeping node was dated back.
+- A stamp is never more than a second below the gateway's steady time and median. One clock that jumps ahead by over a minute raises neither. One that creeps ahead while only two
+  sites are up takes its own node's stamps and both nodes' dates with it.
 - An object carries its date in its head unless those two make its stamp as good. So nothing changes while the clocks agree, and a key's dates then still rise with its stamps.
 
 **The cost.** A date that is too late only puts an expiry off, so that is the side on which it errs. With two sites up, a clock that is ahead now dates objects ahead if they are stored through its own node after that has restarted,
 or through either after both have. Versions were so already in the first case. A dated head takes 8 bytes more, in a field that 0.2 reads. Just after a start, a write waits up to 2 s for other clocks, as a signed request already did.
 
-**What is left.** A clock creeps back in steps of under a minute while a site is away, and then the only other node restarts and takes its steady time. What is stored through the creeping node is then
-dated by it. That node sees just what it would if the other had started with its clock ahead.
+**What is left.** After such a creep and restart, both nodes carry the wrong steady time. If the creeping node then restarts too, what is stored through it is dated by its clock.
+It sees just what it would if the other had started with its clock ahead.
 
 **Tests.** The scenarios in `dates.rs` assert the date of each kind of write, through both nodes, and that a rule takes the objects after their day and not before. On real nodes:
 `test_one_clock_that_is_behind_does_not_make_new_objects_expire`.

@@ -142,6 +142,7 @@ struct ClockState {
     /// How far the median is ahead of the lower one of two middle clocks.
     disputed: Duration,
     /// How far the median is behind the upper middle one of the sites' steady times, or without any, of their clocks.
+    /// It falls only as far as the clocks bear that out.
     lag: Duration,
     /// In microseconds: a jump that has lost its majority only because a site went away. It may have been a correction,
     /// so [`Times`] still show it. Stamps do not follow it, since nobody can correct an absent clock.
@@ -213,7 +214,12 @@ impl ClusterClock {
         state.reading = ClockReading::new(Clocks { wall: median, steady });
         state.disputed = median.since(low);
         let steady_times = readings.iter().filter_map(|clocks| clocks.steady.filter(Steady::is_in_force));
-        state.lag = middles(steady_times).map_or(high, |[_, upper]| upper.time).since(median);
+        // A site that restarts takes this node's steady time, even if that has crept back. So what had been reached stays
+        // so for as long as the other's clock says the same, or no other is heard.
+        let is_alone = readings.len() == 1 && all_sites > 1;
+        let reached = (before.wall + state.lag).min(if is_alone { Date::MAX } else { high });
+        let reached = if rule("restart_takes_back_no_date") { reached } else { Date::UNIX_EPOCH };
+        state.lag = middles(steady_times).map_or(high, |[_, upper]| upper.time).max(reached).since(median);
         state.is_agreed = is_most_of(readings.len());
         state.has_jumped = (steady.is_some() && !is_confirmed) || (state.has_jumped && !state.is_agreed);
         let with_absent = state.sites.values().map(|reading| reading.now().wall).chain([own]);

@@ -88,6 +88,15 @@ impl Scene<'_> {
         join_all(nodes.iter().map(|&node| self.w.restart(node))).await;
         self.w.wait(20).await;
     }
+
+    /// The second node's clock loses ten minutes, in steps that are too small to count as jumps.
+    async fn creep_back_without_the_third(&self) {
+        self.restart_without_the_third(&[], 0).await;
+        for step in 1..=20 {
+            self.w.clock(self.nodes[1]).set_error(-30 * step);
+            self.w.wait(10).await;
+        }
+    }
 }
 
 #[test]
@@ -141,12 +150,24 @@ fn a_replica_that_has_heard_no_other_clock_yet_dates_nothing_back() {
 fn nor_does_a_clock_that_has_crept_back_while_a_site_is_away() {
     needs_rule("date_heeds_the_later_clock", || {
         scene(async |s| {
-            s.restart_without_the_third(&[], 0).await;
-            for step in 1..=20 {
-                s.w.clock(s.nodes[1]).set_error(-30 * step);
-                s.w.wait(10).await;
-            }
+            s.creep_back_without_the_third().await;
             s.dates_are_right(&s.nodes[..2]).await;
         })
     });
+}
+
+#[test]
+fn not_even_if_the_only_other_node_then_restarts_and_takes_its_time() {
+    for downtime in [0, 600] {
+        needs_rule("restart_takes_back_no_date", || {
+            scene(async |s| {
+                s.creep_back_without_the_third().await;
+                s.w.crash(s.nodes[0]);
+                s.w.wait(downtime).await;
+                s.w.restart(s.nodes[0]).await;
+                s.w.wait(20).await;
+                s.dates_are_right(&s.nodes[..2]).await;
+            })
+        });
+    }
 }
