@@ -19,10 +19,11 @@ instead, which is a swap like any other, and begins again. That takes format 7, 
 | Have replicas check the rules | They would have to be told in every shard, and each kind of write would need a new call |
 
 **The cost.** Changing or removing rules takes 3 s more. A pass that is deleting reads the bucket's register once a second. A node that needs over 1.5 s for that deletes
-little or nothing, and gives its pass up after five leases without progress. No format changed. A node of 0.2 takes no leases.
+little or nothing, and gives its pass up after five leases without progress. At first it then waited for the bucket's hour of the next day, when the same backup might
+fill its line again. It now tries again every 20 minutes. Round trips of 300 ms on a line that Cobble itself fills do not stall a pass. No format changed. A node of 0.2 takes no leases.
 
 **What is left.** A deletion that was sent under the lease, and is held up on its way or has reached only one replica, may show later, as any write may whose gateway failed. That
-is at most 16 keys for each pass. The clock of a suspended machine stands still, and so does its lease.
+is at most 16 keys for each pass that the removal interrupts. The clock of a suspended machine stands still, and so does its lease.
 
-**Tests.** The scenarios in `removed_rules.rs` remove or change a rule in mid-pass, for each kind of deletion, and with the node frozen at eight points of it. On real
-nodes: `test_a_lifecycle_rule_deletes_nothing_more_once_it_is_removed`.
+**Tests.** The scenarios in `removed_rules.rs` remove or change a rule in mid-pass, for each kind of deletion, and with the node frozen at eight points of it. `proofs/src/edits/sparing.rs` models the
+burial of an expiry, also with a lost disk. On real nodes: `test_a_lifecycle_rule_deletes_nothing_more_once_it_is_removed`.

@@ -23,6 +23,7 @@ to take out, because the wrong way would be code that we do not have. The scenar
 | A jump outlasts the absence of a site that made it | `absence_undoes_no_jump` | `clocks_that_were_set_right_do_not_go_back_when_one_of_them_leaves`, `nor_does_a_clock_that_was_left_ahead_then_expire_objects_early` |
 | Nothing is removed on one clock's word against another's | `removal_waits_for_most_clocks` | `not_even_when_it_has_restarted_and_forgotten_the_clock_that_left` |
 | One clock dates nothing back | `date_heeds_the_later_clock`, `doubtful_stamp_is_no_date` | `one_of_the_two_clocks_that_return_from_a_blackout_dates_nothing_back`, `nor_does_a_clock_that_has_crept_back_while_a_site_is_away` |
+| Not even after the other has restarted | `restart_takes_back_no_date` | `not_even_if_the_only_other_node_then_restarts_and_takes_its_time` |
 | Nor one that its node has not yet compared | `stamp_heeds_the_steady_time` | `a_replica_that_has_heard_no_other_clock_yet_dates_nothing_back` |
 | A few wrong clocks found no steady time | `steady_time_begins_with_most_sites` | `a_few_wrong_clocks_that_are_first_back_from_a_blackout_leave_no_time_behind` |
 | What is not synced is no copy | `sync_before_reply` | `a_write_that_is_not_yet_synced_counts_as_no_copy` |
@@ -95,7 +96,7 @@ to take out, because the wrong way would be code that we do not have. The scenar
 | A lost edit is not read under its successor's stamp | `edit_is_read_from_a_holder` | `a_slow_reader_does_not_take_a_lost_edit_for_the_one_that_got_its_stamp` |
 | Nor kept on an old disk | `tree_tells_edits_apart` | `an_old_disk_does_not_keep_a_lost_edit_for_the_one_that_got_its_stamp` |
 | An edit revives no purged object | `edit_revives_nothing` | `an_edit_that_stalled_until_a_deletion_was_purged_revives_nothing` |
-| A late gateway overwrites no later version's proposal | `edit_yields_to_later_proposals` | only the model, `proofs/src/edits.rs` |
+| A late gateway overwrites no later version's proposal | `edit_yields_to_later_proposals` | only the model, `proofs/src/edits/` |
 | A part is missing only if its upload is not | `missing_parts_need_their_upload` | `a_request_that_an_uploads_end_overtakes_does_not_take_its_parts_for_missing` |
 | The edits of one key through one gateway take turns | `edits_take_turns` | `a_crowd_over_long_links_gets_some_edits_made_whatever_the_seed` |
 | A change in a crowd is answered in time | `edit_gives_up_in_time` | `in_a_crowd_over_long_links_every_edit_is_answered_in_time` |
@@ -350,6 +351,7 @@ The scenarios are in `versions/`. The model is `versions.rs` in `testing/proofs`
 | A rule deletes nothing once its removal is acknowledged | `deletion_needs_a_lease_on_its_rule`, `change_of_rules_outlasts_their_leases` | `a_rule_deletes_nothing_once_its_removal_or_change_is_acknowledged`, `nor_at_a_node_that_was_frozen_at_any_point_of_its_pass` |
 | Nor through a change of tags that meets its half-made expiry | `edit_buries_an_expiry_without_a_rule` | `nor_does_a_change_of_an_object_finish_the_expiry_that_such_a_node_left_half_made` |
 | A lone marker expires wherever a page ends | `marker_at_the_end_of_a_page_expires` | `a_marker_with_which_a_page_ends_goes_only_if_it_is_alone` |
+| A pass that slow links have stalled does not wait a day | `stalled_pass_is_tried_again_soon` | `a_pass_whose_links_are_too_slow_for_a_lease_does_not_wait_for_the_same_hour_of_the_next_day` |
 
 ## Upgrades
 

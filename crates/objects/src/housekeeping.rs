@@ -4,18 +4,19 @@
 //! Each bucket is tidied once a day, in an hour that its id picks, by its **steward**: the first reachable replica of
 //! its first shard. Two nodes may both think that they are the steward, which only wastes work. An expiry is an
 //! edit of the version that was examined, so it removes no other. One that is not made is tried again the next day.
-//! Whatever a rule deletes, it deletes under a [lease](crate::rule_lease).
+//! Whatever a rule deletes, it deletes under a [lease](crate::rule_lease). A pass whose links are too slow for one is
+//! tried again at each waking, since they may be so at the same hour every day.
 //! A bucket without rules is not scanned unless a partition's housekeeper, in its own hour, finds parts of it on its disk.
 //! When most clocks have jumped, ages are judged by the earlier of the two times.
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, mem, sync::Arc, time::Duration};
 
 use cobble_model::{Date, Kind, PartitionId, mutation::rule};
 use futures::future::try_join_all;
 use parking_lot::Mutex;
 
 use crate::{
-    Bucket, MultipartId, Object, Objects, Result, Summary,
+    Bucket, Error, MultipartId, Object, Objects, Result, Summary,
     names::{self, BUCKET_PREFIX, MULTIPART, PART},
     scan::Row,
 };
@@ -27,14 +28,17 @@ const WAKE_EVERY: Duration = Duration::from_secs(20 * 60);
 pub(crate) const PROMPT_PASSES: usize = 4;
 
 pub(crate) async fn run(objects: Arc<Objects>) {
-    let mut done = None;
+    let (mut done, mut stalled) = (None, BTreeSet::new());
     loop {
         tokio::time::sleep(WAKE_EVERY).await;
         let hour = objects.now().seconds() / 3600;
         let first = done.map_or(hour, |done: u64| done + 1).max(hour.saturating_sub(23));
         let has_its_hour = |id: u64| (first..=hour).any(|hour| hour % 24 == id % 24);
+        let again = mem::take(&mut stalled);
+        let has_its_turn =
+            |bucket: &Bucket| has_its_hour(u64::from_le_bytes(bucket.id.0)) || again.contains(&bucket.id);
         // A deleted bucket is searched for what is left in it every time, since its record soon leaves the gossip map.
-        let is_due = |bucket: &Bucket| !bucket.exists() || has_its_hour(u64::from_le_bytes(bucket.id.0));
+        let is_due = |bucket: &Bucket| !bucket.exists() || has_its_turn(bucket);
         let due: Vec<_> =
             objects.all_cached().filter(|bucket| is_due(bucket) && objects.is_housekeeper(bucket)).collect();
         for bucket in due {
@@ -42,6 +46,9 @@ pub(crate) async fn run(objects: Arc<Objects>) {
                 if bucket.exists() { objects.tidy_now(&bucket).await } else { objects.clear_deleted(&bucket).await };
             if let Err(error) = result {
                 tracing::info!(bucket = bucket.name, %error, "housekeeping will try this bucket again");
+                if matches!(error, Error::Contended) && rule("stalled_pass_is_tried_again_soon") {
+                    stalled.insert(bucket.id);
+                }
             }
         }
         if let Err(error) = objects.lift_orphaned_holds().await {

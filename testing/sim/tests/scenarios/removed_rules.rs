@@ -2,11 +2,13 @@
 
 use std::{sync::Arc, time::Duration};
 
-use cobble_model::NodeId;
+use cobble_model::{Date, NodeId};
 use cobble_objects::{Acl, Attributes, Bucket, DAY, Expiry, ListRequest, Rule, VersionRule, Versioning};
 use cobble_sim::{Calls, Setup, World, needs_rule};
 use futures::future::join_all;
 use tokio::time::sleep;
+
+use crate::staging::set_round_trip;
 
 const TRIP: Duration = Duration::from_millis(300);
 const KEYS: usize = 300;
@@ -192,4 +194,47 @@ fn a_pass_that_was_frozen_goes_on_by_rules_that_still_apply() {
             s.w.until("the pass has ended", async || s.left().await == 0).await;
         });
     }
+}
+
+#[test]
+fn a_pass_goes_on_over_the_longest_links_while_its_line_is_full() {
+    for doomed in ALL {
+        in_mid_pass(doomed, async |s| {
+            s.w.net().choke(&s.w.site_of(s.tidier), Some(250_000));
+            s.w.net().set_packet_loss(0.02);
+            let other = s.w.create_bucket(s.member, "films").await.unwrap();
+            let _uploads = Vec::from_iter((0..8).map(|number| {
+                let other = other.clone();
+                s.w.as_member(s.tidier, move |it| async move {
+                    it.put(&other, &number.to_string(), vec![number; 2 << 20].into()).await
+                })
+            }));
+            s.w.until("the pass has ended", async || s.left().await == 0).await;
+        });
+    }
+}
+
+#[test]
+fn a_pass_whose_links_are_too_slow_for_a_lease_does_not_wait_for_the_same_hour_of_the_next_day() {
+    needs_rule("stalled_pass_is_tried_again_soon", || {
+        Setup { partitions: 1, ..Setup::default() }.run(async |w| {
+            let [a, b, c] = w.replicas("");
+            let set_links = |millis| [(a, b), (a, c), (b, c)].map(|(x, y)| set_round_trip(w, x, y, millis));
+            let (gateway, bucket) = (w.objects(a), w.create_bucket(a, "photos").await.unwrap());
+            w.wait(21 * 60).await;
+            gateway.put(&bucket, "k", "body".into()).await.unwrap();
+            let at_once = Rule { expiry: Some(Expiry::At(Date::UNIX_EPOCH)), ..Rule::default() };
+            gateway.configure(&bucket, |it| it.lifecycle = vec![at_once.clone()]).await.unwrap();
+
+            // The clocks jump past the bucket's hour, and to half a day before the next.
+            let hours = 24 + (u64::from_le_bytes(bucket.id.0) % 24 + 36 - gateway.now().seconds() / 3600 % 24) % 24;
+            w.nodes().into_iter().for_each(|node| w.clock(node).set_error(hours as i64 * 3600));
+            set_links(1800);
+            w.wait(25 * 60).await;
+            set_links(100);
+            assert!(gateway.get(&bucket, "k").await.unwrap().is_some(), "the pass has not stalled");
+            w.wait(25 * 60).await;
+            assert!(gateway.get(&bucket, "k").await.unwrap().is_none());
+        })
+    });
 }
