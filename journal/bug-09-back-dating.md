@@ -19,7 +19,7 @@ Versions and unfinished uploads were dated by their gateway's own time, which ma
 or through either after both have. Versions were so already in the first case. A dated head takes 8 bytes more, in a field that 0.2 reads. Just after a start, a write waits up to 2 s for other clocks, as a signed request already did.
 
 **What is left.** After such a creep and restart, both nodes carry the wrong steady time. If the creeping node then restarts too, what is stored through it is dated by its clock.
-It sees just what it would if the other had started with its clock ahead.
+It sees just what it would if the other had started with its clock ahead. `nor_if_the_node_whose_clock_has_crept_restarts_after_that` shows it, as a known issue.
 
 **Tests.** The scenarios in `dates.rs` assert the date of each kind of write, through both nodes, and that a rule takes the objects after their day and not before. On real nodes:
 `test_one_clock_that_is_behind_does_not_make_new_objects_expire`.

@@ -6,7 +6,7 @@ use cobble_model::{BLOCK_SIZE, Date, NodeId};
 use cobble_objects::{
     Attributes, Bucket, Condition, DAY, Etag, Expiry, INLINE_LIMIT, ListRequest, Objects, Rule, Versioning,
 };
-use cobble_sim::{Calls, Setup, World, needs_rule};
+use cobble_sim::{Calls, Setup, Shows, World, known_issue, needs_rule};
 use futures::future::join_all;
 
 use crate::staging::YEAR;
@@ -170,4 +170,20 @@ fn not_even_if_the_only_other_node_then_restarts_and_takes_its_time() {
             })
         });
     }
+}
+
+/// Both nodes then carry the wrong steady time, and the right clock looks like one that is ahead.
+#[test]
+fn nor_if_the_node_whose_clock_has_crept_restarts_after_that() {
+    known_issue(Shows::Always, "are not in", || {
+        scene(async |s| {
+            s.creep_back_without_the_third().await;
+            for node in [s.nodes[0], s.nodes[1]] {
+                s.w.crash(node);
+                s.w.restart(node).await;
+                s.w.wait(20).await;
+            }
+            s.dates_are_right(&s.nodes[..2]).await;
+        })
+    });
 }
