@@ -16,5 +16,5 @@ It counted a delete marker as such a row, which shows nothing. It now uses the s
 
 **Tests.** The scenarios in `folders.rs` compare listings of objects, versions and uploads with a model. Keys are made of `a`, `a/`, `/`, `0` and `é`, so they
 end in the delimiter, and are the first name after a folder. Prefixes, delimiters, markers and page sizes are drawn at random, one replica misses each change,
-and the bucket is at rest, in mid-move and moving on, with versions and without. Each half of the fix has a rule without which they fail. They found nothing
-wrong at the ends of pages. On real nodes: `test_a_folder_is_listed_after_the_empty_object_of_its_name_is_deleted` and `test_every_folder_is_listed_in_a_bucket_of_many_shards`.
+and the bucket is at rest, in mid-move and moving on, with versions and without. They found nothing wrong at the ends of pages. Each half of the fix has a rule, whose need
+sixty folders show, since random keys do so only on most draws. On real nodes: `test_a_folder_is_listed_after_the_empty_object_of_its_name_is_deleted` and `test_every_folder_is_listed_in_a_bucket_of_many_shards`.

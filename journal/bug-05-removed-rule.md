@@ -26,4 +26,5 @@ fill its line again. It now tries again every 20 minutes. Round trips of 300 ms 
 is at most 16 keys for each pass that the removal interrupts. The clock of a suspended machine stands still, and so does its lease.
 
 **Tests.** The scenarios in `removed_rules.rs` remove or change a rule in mid-pass, for each kind of deletion, and with the node frozen at eight points of it. `proofs/src/edits/sparing.rs` models the
-burial of an expiry, also with a lost disk. On real nodes: `test_a_lifecycle_rule_deletes_nothing_more_once_it_is_removed`.
+burial of an expiry, also with a lost disk. It also held beside a second edit or expiry, which takes 17 million states and so was run only once.
+On real nodes: `test_a_lifecycle_rule_deletes_nothing_more_once_it_is_removed`.

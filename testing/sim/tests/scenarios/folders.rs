@@ -7,7 +7,7 @@ use std::{
 
 use cobble_model::shard_move::Stage;
 use cobble_objects::{Attributes, Bucket, ListRequest, MultipartId, NewBucket, Page, VersionId, Versioning};
-use cobble_sim::{Calls, Setup, World, needs_rule};
+use cobble_sim::{Calls, Setup, World, fake::Trap, needs_rule};
 
 use crate::staging::unknown_to;
 
@@ -157,24 +157,33 @@ impl Model<'_> {
     }
 }
 
-fn listings_match_their_model(Shape { shards, has_versions, moves }: Shape) {
+impl Shape {
+    async fn create(self, w: &World) -> Arc<Bucket> {
+        let (node, new) = (w.nodes()[0], NewBucket { shards: Some(self.shards), ..NewBucket::default() });
+        let bucket = w.objects(node).create_bucket("photos", "a member", new).await.unwrap();
+        if self.has_versions { w.set_versioning(node, &bucket, Versioning::Enabled).await.unwrap() } else { bucket }
+    }
+}
+
+/// Writes go to the new shards, and the move goes no further until the trap is released.
+async fn stall_a_move(w: &World, bucket: &Arc<Bucket>) -> Trap {
+    let (node, stalled) = (w.nodes()[0], w.net().lose(Calls::named("Count")));
+    w.move_bucket(node, bucket, 4).await.unwrap();
+    let stage = || w.known_record(node, bucket).moving_to().map(|(stage, _)| stage);
+    w.until("writes go to the new shards", async || stage() >= Some(Stage::Draining)).await;
+    stalled
+}
+
+fn listings_match_their_model(shape: Shape) {
     for seed in 0..4 {
         Setup { seed, ..Setup::default() }.run(async |w| {
-            let (node, new) = (w.nodes()[0], NewBucket { shards: Some(shards), ..NewBucket::default() });
-            let mut bucket = w.objects(node).create_bucket("photos", "a member", new).await.unwrap();
-            if has_versions {
-                bucket = w.set_versioning(node, &bucket, Versioning::Enabled).await.unwrap();
-            }
             let (objects, versions, uploads) = Default::default();
-            let mut model = Model { w, bucket, objects, versions, uploads };
+            let mut model = Model { w, bucket: shape.create(w).await, objects, versions, uploads };
             model.change_and_check().await;
-            if moves {
-                let stalled = w.net().lose(Calls::named("Count"));
-                w.move_bucket(node, &model.bucket, 4).await.unwrap();
-                let stage = || w.known_record(node, &model.bucket).moving_to().map(|(stage, _)| stage);
-                w.until("writes go to the new shards", async || stage() >= Some(Stage::Draining)).await;
+            if shape.moves {
+                let stalled = stall_a_move(w, &model.bucket).await;
                 model.change_and_check().await;
-                assert!(w.known_record(node, &model.bucket).moving_to().is_some());
+                assert!(w.known_record(w.nodes()[0], &model.bucket).moving_to().is_some());
                 stalled.release();
                 model.change_and_check().await;
             }
@@ -182,23 +191,42 @@ fn listings_match_their_model(Shape { shards, has_versions, moves }: Shape) {
     }
 }
 
+/// There are so many that some folder's own key lies in a later shard than its object, whatever is drawn.
+fn folders_outlast_their_own_keys(shape: Shape) {
+    Setup::default().run(async |w| {
+        let (gateway, bucket) = (w.objects(w.nodes()[0]), shape.create(w).await);
+        let _stalled = if shape.moves { Some(stall_a_move(w, &bucket).await) } else { None };
+        let folders = Vec::from_iter((10..70).map(|number| format!("{number}/")));
+        for folder in &folders {
+            let id = gateway.put(&bucket, folder, "".into()).await.unwrap().version;
+            gateway.put(&bucket, &format!("{folder}a"), "body".into()).await.unwrap();
+            gateway.delete_versions(&bucket, folder, &[(id, &Default::default())]).await.unwrap();
+        }
+        let request = ListRequest { delimiter: "/".into(), limit: 1000, ..ListRequest::default() };
+        assert_eq!(gateway.list(&bucket, request.clone()).await.unwrap().prefixes, folders);
+        assert_eq!(gateway.list_versions(&bucket, request, None).await.unwrap().page.prefixes, folders);
+    });
+}
+
 #[test]
 fn every_listing_shows_a_folder_whose_own_key_is_deleted() {
     for has_versions in [false, true] {
-        needs_rule("tombstone_is_no_common_prefix", || {
-            listings_match_their_model(Shape { shards: 1, has_versions, moves: false })
-        });
+        let shape = Shape { shards: 1, has_versions, moves: false };
+        needs_rule("tombstone_is_no_common_prefix", || folders_outlast_their_own_keys(shape));
+        listings_match_their_model(shape);
     }
 }
 
 #[test]
 fn every_listing_shows_every_folder_while_its_bucket_moves() {
-    needs_rule("prefix_outlasts_the_tombstone_of_its_name", || {
-        listings_match_their_model(Shape { shards: 3, has_versions: false, moves: true })
-    });
+    let shape = Shape { shards: 3, has_versions: false, moves: true };
+    needs_rule("prefix_outlasts_the_tombstone_of_its_name", || folders_outlast_their_own_keys(shape));
+    listings_match_their_model(shape);
 }
 
 #[test]
 fn every_listing_shows_every_folder_while_a_bucket_with_versions_moves() {
-    listings_match_their_model(Shape { shards: 3, has_versions: true, moves: true });
+    let shape = Shape { shards: 3, has_versions: true, moves: true };
+    folders_outlast_their_own_keys(shape);
+    listings_match_their_model(shape);
 }
