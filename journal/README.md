@@ -114,3 +114,7 @@ Each file tells how a bug showed, what caused it, how it was mended, what that c
 - [bug-reads-outlast-the-winner.md](bug-reads-outlast-the-winner.md): reads that met a dead deletion went on competing after one of them had won
 - [bug-16-rotating-all-keys.md](bug-16-rotating-all-keys.md): `key rotate --all` left out accounts that its node had not heard of
 - [bug-04-copy-onto-itself.md](bug-04-copy-onto-itself.md): a copy onto itself undid a write that came between
+- [A read got 503 although one disk had time](bug-read-with-one-free-disk.md)
+- [A slow disk that only made third copies kept getting new blocks](bug-slow-disk-of-third-copies.md)
+- [A site whose line was saturated was still sent a read every second](bug-trial-reads-on-a-saturated-line.md)
+- [A 503 named the wrong cause](bug-wrong-cause-of-a-refusal.md)
