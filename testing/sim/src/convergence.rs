@@ -3,7 +3,10 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
-use cobble_model::{Entry, Key, Kind, Layout, NodeId, PartitionId, reference::Reference};
+use cobble_model::{
+    Entry, Key, Kind, Layout, NodeId, PartitionId,
+    reference::{Claim, Reference},
+};
 
 use crate::World;
 
@@ -63,8 +66,8 @@ impl World {
             let is_mended = async || {
                 let replicas = self.layout().placements[usize::from(partition.0)].replicas;
                 let still_live = self.live_references(partition).await;
-                for Reference { block, claim } in referenced.keys().filter_map(|key| still_live.get(key)) {
-                    let hash = block.hash;
+                for (key, claim) in referenced.keys().filter_map(|key| still_live.get_key_value(key)) {
+                    let hash = Reference::hash_of(key).expect("a reference");
                     if let Some(node) =
                         replicas.iter().find(|&&node| !self.disk(node).image().has_intact(partition, hash))
                     {
@@ -79,12 +82,16 @@ impl World {
         }
     }
 
-    async fn live_references(&self, partition: PartitionId) -> BTreeMap<Key, Reference> {
+    async fn live_references(&self, partition: PartitionId) -> BTreeMap<Key, Option<Claim>> {
         let mut references = BTreeMap::new();
         for node in self.layout().placements[usize::from(partition.0)].voters() {
             let entries = self.entries(node, partition).await.into_iter();
-            let live = entries.filter_map(|(key, entry)| Some((Reference::parse(&key, &entry.content?)?, key)));
-            references.extend(live.map(|(reference, key)| (key, reference)));
+            for (key, entry) in entries.filter(|(key, _)| key.kind() == Kind::REFERENCE) {
+                if let Some(content) = entry.content {
+                    let claim = Reference::parse(&key, &content).map(|reference| reference.claim);
+                    references.insert(key, claim);
+                }
+            }
         }
         references
     }
