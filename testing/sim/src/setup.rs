@@ -1,6 +1,7 @@
 //! Running a scenario in a fresh world.
 
 use std::{
+    cell::Cell,
     panic::{AssertUnwindSafe, catch_unwind, resume_unwind},
     time::Duration,
 };
@@ -20,6 +21,13 @@ use crate::{
 
 /// A scenario that lasts this long in simulated time is stuck.
 const LONGEST_SCENARIO: Duration = Duration::from_secs(6 * 3600);
+/// How many draws [`needs_rule`] looks at, and how far apart their seeds are.
+const DRAWS: u64 = 4;
+const BETWEEN_DRAWS: u64 = 1 << 32;
+
+thread_local! {
+    static REDRAWN_BY: Cell<u64> = const { Cell::new(0) };
+}
 
 /// The cluster that a scenario begins with.
 #[derive(Clone)]
@@ -57,7 +65,7 @@ impl Setup {
     /// # Panics
     /// If the record is not linearizable, or else if the scenario or any node does. So no other failure hides a wrong answer.
     pub fn run<T>(mut self, scenario: impl AsyncFnOnce(&World) -> T) -> T {
-        self.seed = shifted(self.seed);
+        self.seed = shifted(self.seed).wrapping_add(REDRAWN_BY.get());
         self.tuning.quiet_after = self.tuning.quiet_after.filter(|_| self.fast_writes);
         mutation::set_small_limits(self.small_limits);
         let runtime = Builder::new_current_thread()
@@ -92,14 +100,53 @@ impl Drop for Ending<'_> {
 }
 
 /// Runs a scenario twice: it must pass as the code stands, and fail once the named [`mutation::rule`] is taken out.
+///
+/// A draw that does not need the rule is followed by another, up to [`DRAWS`]. As the code stands, each of them must
+/// pass, so no failure is ever tried again, and the test cannot pass unless losing the rule would fail it.
 pub fn needs_rule(rule: &str, scenario: impl Fn()) {
-    scenario();
-    let _without = mutation::without(rule);
     let skipped_before = mutation::times(rule);
-    eprintln!("Now without the rule {rule:?}, so a failure should follow.");
-    let failed = catch_unwind(AssertUnwindSafe(scenario)).is_err();
-    assert!(mutation::times(rule) > skipped_before, "the scenario never came to a rule named {rule:?}");
-    assert!(failed, "the scenario passes without the rule {rule:?} too");
+    let is_needed = |draw| {
+        let _draw = Redrawn::by(draw * BETWEEN_DRAWS);
+        scenario();
+        let (_without, skipped_before) = (mutation::without(rule), mutation::times(rule));
+        eprintln!("Now without the rule {rule:?}, so a failure should follow.");
+        let failed = catch_unwind(AssertUnwindSafe(&scenario)).is_err();
+        let came_to_it = mutation::times(rule) > skipped_before;
+        assert!(came_to_it || !failed, "the scenario failed, and never came to a rule named {rule:?}");
+        failed
+    };
+    if !(0..DRAWS).any(is_needed) {
+        assert!(mutation::times(rule) > skipped_before, "the scenario never came to a rule named {rule:?}");
+        panic!("the scenario passes without the rule {rule:?} too");
+    }
+}
+
+/// Adds to the seed of every world that this thread runs, until it is dropped.
+struct Redrawn(u64);
+
+impl Redrawn {
+    fn by(shift: u64) -> Self {
+        Self(REDRAWN_BY.replace(REDRAWN_BY.get() + shift))
+    }
+}
+
+impl Drop for Redrawn {
+    fn drop(&mut self) {
+        REDRAWN_BY.set(self.0);
+    }
+}
+
+#[test]
+fn a_rule_is_shown_to_be_needed_only_if_every_draw_until_then_passes_with_it() {
+    let passes = |needed_from: u64, broken_in: u64| {
+        let scenario = || {
+            let draw = REDRAWN_BY.get() / BETWEEN_DRAWS;
+            assert!((mutation::rule("a_rule") || draw < needed_from) && draw != broken_in);
+        };
+        catch_unwind(|| needs_rule("a_rule", scenario)).is_ok()
+    };
+    assert!(passes(0, DRAWS) && passes(DRAWS - 1, DRAWS) && !passes(DRAWS, DRAWS));
+    assert!((0..=2).all(|broken_in| !passes(2, broken_in)));
 }
 
 /// How surely a scenario shows its bug. Nearly any change to the product draws every seed anew.
