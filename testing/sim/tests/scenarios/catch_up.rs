@@ -3,12 +3,12 @@
 use std::time::Duration;
 
 use cobble_cluster::{Error, Tuning};
-use cobble_sim::{Calls, Failure, Setup, World, needs_rule};
+use cobble_sim::{Calls, Failure, Setup, Shows, World, known_issue, needs_rule};
 use futures::future::join_all;
 
 use crate::staging::{
-    BULK_ENTRY_BYTES, SEVERAL_COLLECTIONS, collecting, missing_writes, outsider, stop_anti_entropy, unknown_to,
-    write_in_bulk, write_only_to,
+    BULK_ENTRY_BYTES, SEVERAL_COLLECTIONS, collecting, missing_writes, outsider, set_round_trip, stop_anti_entropy,
+    unknown_to, write_in_bulk, write_only_to,
 };
 
 const REPAIR_CALLS: [&str; 6] = ["Compare", "Summarise", "Fill", "Open", "Descend", "Fetch"];
@@ -263,27 +263,51 @@ fn a_partition_that_is_never_quiet_is_repaired_all_the_same() {
     });
 }
 
+/// Three gateways, which are the replicas, send 3,000 writes each at once to slow disks.
+async fn burst(w: &World, meanwhile: impl Future<Output = ()>) {
+    let nodes = w.nodes();
+    nodes.iter().for_each(|&node| w.disk(node).slow_down(300));
+    let puts: Vec<_> = (0..9_000).map(|n| w.put(nodes[n % 3], &format!("k{n}"))).collect();
+    meanwhile.await;
+    let outcomes = join_all(puts).await;
+    let refused: Vec<&Failure> = outcomes.iter().filter_map(|outcome| outcome.as_ref().err()).collect();
+    assert!(!refused.is_empty());
+    let other: Vec<_> =
+        refused.iter().filter(|failure| !matches!(failure, Failure::Cluster(Error::Overloaded))).collect();
+    assert!(other.is_empty(), "{} of {} were like {}", other.len(), refused.len(), other[0]);
+
+    w.wait(10).await;
+    w.put(nodes[0], "after").await.unwrap();
+    assert!(outcomes.len() - refused.len() > 1000, "too few of the burst succeeded: {} refused", refused.len());
+}
+
 #[test]
 fn more_than_a_quorum_can_take_is_told_to_slow_down_and_the_rest_succeeds() {
     Setup::default().run(async |w| {
-        let nodes = w.nodes();
-        nodes.iter().for_each(|&node| w.disk(node).slow_down(300));
-        let puts = (0..9_000).map(|n| w.put(nodes[n % 3], &format!("k{n}")));
-        // Each replica takes what reaches it first. If that is its own gateway's writes on all three, few are taken
-        // twice. So those of one gateway, which are too many already, come first everywhere.
-        let later = w.net().hold(Calls::named("Ask").from(nodes[1]).from(nodes[2]));
-        let puts: Vec<_> = puts.collect();
-        tokio::time::sleep(Duration::from_millis(1400)).await;
-        later.release();
-        let outcomes = join_all(puts).await;
-        let refused: Vec<&Failure> = outcomes.iter().filter_map(|outcome| outcome.as_ref().err()).collect();
-        assert!(!refused.is_empty() && outcomes.len() - refused.len() > 1000, "{} refused", refused.len());
-        let other: Vec<_> =
-            refused.iter().filter(|failure| !matches!(failure, Failure::Cluster(Error::Overloaded))).collect();
-        assert!(other.is_empty(), "{} of {} were like {}", other.len(), refused.len(), other[0]);
+        // The writes of one gateway, which are too many already, come first everywhere.
+        let later = w.net().hold(Calls::named("Ask").from(w.nodes()[1]).from(w.nodes()[2]));
+        let release = async {
+            tokio::time::sleep(Duration::from_millis(1400)).await;
+            later.release();
+        };
+        burst(w, release).await;
+    });
+}
 
-        w.wait(10).await;
-        w.put(nodes[0], "after").await.unwrap();
+/// Each replica takes what reaches it first. If that is its own gateway's writes on all three, few are taken twice.
+#[test]
+fn a_burst_through_all_three_replicas_at_once_does_not_waste_what_their_disks_take() {
+    known_issue(Shows::OnSomeDraws, "too few of the burst succeeded", || {
+        Setup::default().run(async |w| burst(w, async {}).await);
+    });
+    known_issue(Shows::OnSomeDraws, "too few of the burst succeeded", || {
+        Setup::default().run(async |w| {
+            for (one, other) in [(0, 1), (0, 2), (1, 2)] {
+                set_round_trip(w, w.nodes()[one], w.nodes()[other], 200);
+            }
+            w.wait(30).await;
+            burst(w, async {}).await;
+        });
     });
 }
 

@@ -222,6 +222,27 @@ fn blocks_that_come_through_a_far_site_lie_in_their_buckets_home_too() {
 }
 
 #[test]
+fn blocks_lie_in_their_buckets_home_where_they_can_however_little_it_shares_with_their_gateway() {
+    twelve_sites().run(async |w| {
+        w.wait(30).await;
+        let pair @ [home, far] = [0, 7].map(|site| w.site(site)[0]);
+        let bucket = w.create_bucket(home, "photos").await.unwrap();
+        w.wait(30).await;
+        for (key, body) in noise(w, 40, THUMBNAIL).into_iter().enumerate() {
+            put_object(w, far, &bucket, key, body).await.unwrap();
+        }
+        w.converge().await;
+        let (layout, at_gateway) = (w.layout(), w.disk(far).image().blocks);
+        let is_in_both = |at: &cobble_model::PartitionId| {
+            pair.iter().all(|node| layout.placements[usize::from(at.0)].replicas.contains(node))
+        };
+        let can = at_gateway.keys().filter(|(_, hash)| hash.candidates(w.setup().partitions).iter().any(is_in_both));
+        let (can, at_home, at_gateway) = (can.count(), blocks_on(w, home), at_gateway.len());
+        assert!(at_home * 40 >= can * 32 && at_gateway >= 39, "{at_home} of {can}, and {at_gateway} of 40");
+    });
+}
+
+#[test]
 fn the_nearest_site_does_not_fill_up_before_the_others() {
     needs_rule("blocks_spare_a_fuller_disk", || {
         run(6, 1, async |w, node| {
