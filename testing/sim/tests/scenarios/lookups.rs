@@ -9,7 +9,7 @@ use cobble_sim::{Calls, Setup, Started, World, fake::Trap, needs_rule};
 use futures::future::{join, join_all};
 use tokio::time::{Instant, sleep};
 
-use crate::staging::without;
+use crate::staging::{set_round_trip, without};
 
 const NAME: &[u8] = b"name";
 /// A few trips. Whoever competes for a register, or waits for a proposer that is dead, needs longer.
@@ -208,6 +208,9 @@ fn a_lookup_does_not_outbid_a_change_that_is_between_its_two_trips() {
     needs_rule("lookup_waits_for_a_change", || {
         Setup::default().run(async |w| {
             let [a, b] = [w.nodes()[0], w.nodes()[1]];
+            // So the lookup does not hear the one replica that has accepted the change.
+            set_round_trip(w, b, w.nodes()[2], 10);
+            w.wait(30).await;
             set_quietly(w, a, "first").await.unwrap();
             let second_trip = w.net().hold(Calls::named("Accept").from(a));
             let change = set_quietly(w, a, "second");

@@ -104,7 +104,9 @@ fn a_put_under_a_roomy_quota_makes_no_count_and_one_under_a_small_quota_waits_fo
     Setup { sites: 4, ..Setup::default() }.run(async |w| {
         let counts = || w.net().traffic(|_, _, name| name == "Count").messages;
         let bucket = bucket_with(w, bytes(50_000_000_000)).await;
-        w.wait(5).await;
+        // Housekeeping counts each bucket once a day, in the hour that its id picks. A run begins at midnight.
+        let is_tidied_soon = u64::from_le_bytes(bucket.id.0) % 24 < 2;
+        w.wait(if is_tidied_soon { 2 * 3600 } else { 5 }).await;
         let before = counts();
         for (key, node) in w.nodes().into_iter().cycle().enumerate().take(100) {
             put(w, node, &bucket, key, 5000).await.unwrap();

@@ -503,6 +503,11 @@ fn a_little_bucket_shrinks_to_one_shard_and_spreads_under_load_without_a_failure
 fn shards_come_back_to_a_home_that_a_change_of_layout_took_them_from() {
     Setup { sites: 5, partitions: 64, ..Setup::default() }.run(async |w| {
         let (home, other) = (w.nodes()[1], w.nodes()[0]);
+        // Shards lie in the home or near it. So no site is so near that it would do as well.
+        for site in (0..8).map(|site| w.site_name(site)).filter(|site| *site != w.site_of(home)) {
+            w.net().set_round_trip(&w.site_of(home), &site, Duration::from_millis(150));
+        }
+        w.wait(30).await;
         let bucket = w.create_bucket(home, "photos").await.unwrap();
         let value = w.put_object(home, &bucket, "k").await.unwrap();
         let at_home = || {
