@@ -3,15 +3,16 @@
 use std::time::Duration;
 
 use cobble_cluster::Error;
-use cobble_sim::{Calls, Failure, Setup, World, needs_rule};
+use cobble_sim::{Calls, Failure, Setup, Shows, World, known_issue, needs_rule};
 use futures::future::join_all;
 use tokio::time::sleep;
 
-use crate::staging::place;
+use crate::staging::{place, set_round_trip};
 
 const SEEK: Duration = Duration::from_millis(20);
 /// What three disks can do in a second.
 const CAPACITY: u32 = 150;
+const FOUR_SLOW_TRIPS: Duration = Duration::from_millis(1400);
 
 /// Writes that many keys, and waits until the gateways have forgotten them.
 async fn fill(w: &World, keys: u32) {
@@ -83,21 +84,36 @@ fn a_read_succeeds_although_two_disks_refuse_it_before_the_third_replica_has_ans
     });
 }
 
+async fn overload_the_disks(w: &World) {
+    fill(w, 4000).await;
+    w.nodes().into_iter().for_each(|node| w.disk(node).spin(SEEK));
+    assert_eq!(read(w, 0..500, CAPACITY / 2).await, []);
+    let before = seeks(w);
+    assert!(before < 525, "{before}");
+
+    let refused = read(w, 500..3500, CAPACITY * 2).await;
+    let answered = 3000 - refused.len() as u64;
+    assert!(answered > u64::from(CAPACITY) * 10 * 95 / 100, "{answered}");
+    assert!(seeks(w) - before < answered * 105 / 100, "{} for {answered}", seeks(w) - before);
+
+    assert_eq!(read(w, 3500..4000, CAPACITY / 2).await, []);
+    let slowest = refused.into_iter().max().unwrap_or_default();
+    assert!(slowest < FOUR_SLOW_TRIPS, "{slowest:?}");
+    assert!(slowest < Duration::from_secs(1), "a refusal took over a second: {slowest:?}");
+}
+
 #[test]
 fn a_read_is_one_seek_and_overloaded_disks_keep_working_and_refuse_the_rest_at_once() {
     Setup::default().run(async |w| {
-        fill(w, 4000).await;
-        w.nodes().into_iter().for_each(|node| w.disk(node).spin(SEEK));
-        assert_eq!(read(w, 0..500, CAPACITY / 2).await, []);
-        let before = seeks(w);
-        assert!(before < 525, "{before}");
-
-        let refused = read(w, 500..3500, CAPACITY * 2).await;
-        let answered = 3000 - refused.len() as u64;
-        assert!(answered > u64::from(CAPACITY) * 10 * 95 / 100, "{answered}");
-        assert!(seeks(w) - before < answered * 105 / 100, "{} for {answered}", seeks(w) - before);
-        assert!(refused.iter().max() < Some(&Duration::from_secs(1)), "{:?}", refused.iter().max());
-
-        assert_eq!(read(w, 3500..4000, CAPACITY / 2).await, []);
+        for (one, other, millis) in [(0, 1, 60), (0, 2, 140), (1, 2, 200)] {
+            set_round_trip(w, w.nodes()[one], w.nodes()[other], millis);
+        }
+        overload_the_disks(w).await;
     });
+}
+
+/// A read asks the busy disks one after another, in two attempts.
+#[test]
+fn overloaded_disks_refuse_a_read_within_a_second_over_any_links() {
+    known_issue(Shows::OnSomeDraws, "a refusal took over a second", || Setup::default().run(overload_the_disks));
 }

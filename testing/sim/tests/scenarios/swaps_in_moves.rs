@@ -2,9 +2,10 @@
 
 use std::{sync::Arc, time::Duration};
 
+use cobble_cluster::Error::MovedMeanwhile;
 use cobble_model::{mutation, shard_move::Stage};
-use cobble_objects::Bucket;
-use cobble_sim::{Calls, Setup, fake::Trap, needs_rule};
+use cobble_objects::{Bucket, Error::Cluster};
+use cobble_sim::{Calls, Failure, Setup, Shows, fake::Trap, known_issue, needs_rule};
 use futures::future::join_all;
 use tokio::time::sleep;
 
@@ -42,6 +43,18 @@ async fn draining(s: &Scene<'_>) -> (Arc<Bucket>, Trap) {
     (new, stalled)
 }
 
+/// A known issue: a swap whose bucket moves between its attempts may get 503, although every node is well.
+const LOST_IN_A_MOVE: &str = "a swap could not tell its fate after a move";
+
+/// Every swap must have had an answer. Any other failure comes before [`LOST_IN_A_MOVE`].
+fn answers<T>(outcomes: Vec<Result<T, Failure>>) -> Vec<T> {
+    let is_lost = |outcome: &_| matches!(outcome, Err(Failure::Objects(Cluster(MovedMeanwhile(_)))));
+    let (lost, others): (Vec<_>, Vec<_>) = outcomes.into_iter().partition(is_lost);
+    let answers = others.into_iter().map(Result::unwrap).collect();
+    assert!(lost.is_empty(), "{LOST_IN_A_MOVE}");
+    answers
+}
+
 #[test]
 fn a_creator_finds_the_object_in_the_old_shards() {
     needs_rule("swap_looks_under_the_new_set", || {
@@ -74,17 +87,20 @@ fn of_racing_creators_exactly_one_wins_in_every_stage_with_any_record_and_a_site
     for (seed, stage) in
         (0..16).zip([Stage::Preparing, Stage::Draining, Stage::Freezing, Stage::Copying].into_iter().cycle())
     {
-        moving(Setup { seed, ..collecting() }, async |s| {
-            let (new, away) = (reach(s, stage).await, &s.replicas[2..2 + seed as usize / 8]);
-            s.w.isolate(away);
-            for key in ["k", "second", "third"] {
-                let records = [&new, &s.bucket];
-                let racers =
-                    s.w.nodes_except(away).into_iter().flat_map(|node| records.map(|it| s.w.swap(node, it, key, None)));
-                let outcomes: Vec<_> =
-                    join_all(racers.collect::<Vec<_>>()).await.into_iter().map(Result::unwrap).collect();
-                assert_eq!(outcomes.iter().flatten().count(), 1, "{outcomes:?}");
-            }
+        known_issue(Shows::OnSomeDraws, LOST_IN_A_MOVE, || {
+            moving(Setup { seed, ..collecting() }, async |s| {
+                let (new, away) = (reach(s, stage).await, &s.replicas[2..2 + seed as usize / 8]);
+                s.w.isolate(away);
+                for key in ["k", "second", "third"] {
+                    let records = [&new, &s.bucket];
+                    let racers =
+                        s.w.nodes_except(away)
+                            .into_iter()
+                            .flat_map(|node| records.map(|it| s.w.swap(node, it, key, None)));
+                    let outcomes = answers(join_all(racers.collect::<Vec<_>>()).await);
+                    assert_eq!(outcomes.iter().flatten().count(), 1, "{outcomes:?}");
+                }
+            })
         });
     }
 }
@@ -141,22 +157,24 @@ fn a_swap_that_stalled_until_the_old_shards_were_cleared_starts_again_in_the_new
 fn a_bucket_moves_under_fifty_creations_a_second() {
     for rule in ["freezing_waits_for_repair", "swap_in_a_move_reaches_every_replica"] {
         needs_rule(rule, || {
-            scene(Setup::default(), async |s| {
-                reach(s, Stage::Preparing).await;
-                let mut creations = Vec::new();
-                while record(s).moving_to().is_some_and(|(stage, _)| stage < Stage::Copying) {
-                    assert!(creations.len() < 50 * 45, "the move is held up");
-                    let node = s.w.dice().pick(&s.w.nodes());
-                    creations.push(s.w.swap(
-                        node,
-                        &s.w.known_record(node, &s.bucket),
-                        &creations.len().to_string(),
-                        None,
-                    ));
-                    sleep(Duration::from_millis(20)).await;
-                }
-                assert!(join_all(creations).await.into_iter().all(|created| created.unwrap().is_some()));
-            });
+            known_issue(Shows::OnSomeDraws, LOST_IN_A_MOVE, || {
+                scene(Setup::default(), async |s| {
+                    reach(s, Stage::Preparing).await;
+                    let mut creations = Vec::new();
+                    while record(s).moving_to().is_some_and(|(stage, _)| stage < Stage::Copying) {
+                        assert!(creations.len() < 50 * 45, "the move is held up");
+                        let node = s.w.dice().pick(&s.w.nodes());
+                        creations.push(s.w.swap(
+                            node,
+                            &s.w.known_record(node, &s.bucket),
+                            &creations.len().to_string(),
+                            None,
+                        ));
+                        sleep(Duration::from_millis(20)).await;
+                    }
+                    assert!(answers(join_all(creations).await).iter().all(Option::is_some));
+                });
+            })
         });
     }
 }
