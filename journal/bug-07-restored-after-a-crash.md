@@ -24,7 +24,10 @@ synced. No clock is read, so one that jumps changes nothing. Rows of release 0.2
 commits, at most ten times a second, and on a disk that syncs within 50 ms for at most a twentieth of the time. Release 0.2 ignores the rows and the files.
 
 **What is left.** A power cut can undo the touches since the marks' last sync, which is 0.1 to 1 s and one sync ago. A backup passes for current if *every* commit that it lacks
-lies in that moment, and the tool skips the marks. After a kill or a stop there is no such moment. A snapshot below the file system is still noticed only by other nodes.
+lies in that moment, and the tool skips the marks. After a kill or a stop that moment is one tick of the file system's clock. A snapshot below the file system is still noticed only by other nodes.
+
+That is known issue 7, which `test_a_backup_from_the_last_moment_before_a_power_cut_is_noticed` shows. A second sync before every answer would close it, but by counting that is a commit of the journal, about three more operations on top of two, and two thirds of a busy spinning disk. The two syncs cannot run side by
+side: a disk that has kept the touch and lacks the commit would be either restored or merely cut off, and after a blackout the survivors would refuse to serve.
 
 **The tests.** `test_a_nightly_backup_that_is_restored_after_a_crash_brings_nothing_back`, `tests/faults/test_restores.py` for other tools and endings, and
 `rows_that_are_put_back_by_one_commit_are_noticed_and_a_crash_is_not`. `test_every_acknowledged_write_survives_power_cuts_at_all_sites` fails if a real power cut looks like a restore.

@@ -2,9 +2,12 @@
 
 import shutil
 import time
+from pathlib import Path
 
 import pytest
-from harness import each, eventually, need
+from harness import each, eventually, known_issue, need, slow, with_control
+from injector import hold_the_same
+from power import cut_power, on_disks  # noqa: F401
 
 
 def files(folder):
@@ -73,3 +76,46 @@ def test_a_backup_of_a_running_node_is_noticed(new_cluster, tool, ending):
     assert 200 not in gent.wrong_reads(dict.fromkeys(doomed))
     lyon.start()
     assert eventually(lambda: not porto.wrong_reads(dict.fromkeys(doomed)), 90)
+
+
+@slow
+@known_issue(7)
+@with_control
+def test_a_backup_from_the_last_moment_before_a_power_cut_is_noticed(on_disks, control):
+    """porto is backed up, takes a deletion and loses power, all within a moment. In the control some seconds pass before
+    the cut. gent is away from before the backup until after the deletion, and lyon from then on."""
+    cluster = on_disks()
+    lyon, gent, porto = cluster.nodes
+    doomed, rows = lyon.store("doomed", 20, 1000), porto.dir / "meta/rows"
+    need(eventually(lambda: hold_the_same(cluster.nodes), 60), "three copies")
+    gent.stop()
+
+    def read(names):
+        return {name: (rows / name).read_bytes() for name in names}
+
+    def touched():
+        return [mark.stat().st_ctime_ns for mark in sorted(rows.glob("mark-*"))]
+
+    for path in doomed:
+        need(eventually(lambda: lyon.s3("PUT", "/photos/other", b"first").status == 200, 60), "two nodes to serve")
+        time.sleep(3)
+        backup = read(files(rows))
+        need(lyon.s3("PUT", "/photos/other", b"second").status == 200, "a write to succeed")
+        backup, before = backup | read([max(rows.glob("values/*.log")).relative_to(rows), Path("receipt")]), touched()
+        need(lyon.s3("DELETE", path).status == 204, "the deletion to succeed")
+        time.sleep(3 if control else 0)
+        cut_power(porto)
+        porto.disk.mount()
+        if control or path == list(doomed)[-1] or all(now <= then for now, then in zip(touched(), before)):
+            break
+        porto.start()
+    lyon.stop()
+    for name, content in backup.items():
+        (target := cluster.root / "backup" / name).parent.mkdir(parents=True, exist_ok=True)
+        target.write_bytes(content)
+    restore(cluster.root / "backup", rows)
+    gent.start()
+    porto.start()
+    need(eventually(lambda: gent.status() and porto.status(), 60), "both to start")
+    time.sleep(8)
+    assert gent.s3("GET", path).status != 200, "the deleted object is back"
