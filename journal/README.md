@@ -107,7 +107,8 @@ Each file tells how a bug showed, what caused it, how it was mended, what that c
 - [bug-08-long-runs-of-deletions.md](bug-08-long-runs-of-deletions.md): a restored folder kept deleted objects beyond 200,000
 - [bug-10-wrong-number-of-partitions.md](bug-10-wrong-number-of-partitions.md): nothing checked `partitions` in `cobble.toml`
 - [bug-43-read-errors-made-a-copy.md](bug-43-read-errors-made-a-copy.md): read errors at one start turned a folder into a copy
-- [bug-many-lost-blocks.md](bug-many-lost-blocks.md): many lost blocks kept a move from ending, and others from being sought
+- [bug-many-lost-blocks.md](bug-many-lost-blocks.md): many lost blocks kept a move from ending
+- [bug-same-lost-blocks-sought.md](bug-same-lost-blocks-sought.md): blocks that were lost for good kept others from being sought
 - [bug-marker-at-the-end-of-a-page.md](bug-marker-at-the-end-of-a-page.md): a lone delete marker at the end of a page never expired
 - [bug-13-returning-node.md](bug-13-returning-node.md): a node that returned obeyed rights that had been taken away
 - [bug-15-expelled-node.md](bug-15-expelled-node.md): an expelled node got back in through a node that was away
