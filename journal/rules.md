@@ -221,7 +221,7 @@ That repair yields on the line is the transport's work, and is tested in `crates
 | † It takes their watermarks | `join_inherits_watermarks` | `nor_can_it_through_a_replica_that_has_lost_its_disk_since` |
 | † An old disk keeps nothing of its own | `join_keeps_no_strays` | `an_old_disk_keeps_nothing_that_its_peers_do_not_have` |
 | It drops what is dead, however much | `unnamed_extras_count` | `restored_folders_bring_back_none_of_very_many_deleted_objects` |
-| And nothing that it only had no room to name | - | `restored_folders_keep_all_of_very_many_objects_beside_deleted_ones` |
+| And doubts nothing that it only had no room to name | `what_was_sent_is_no_extra` | `a_restored_folder_doubts_none_of_very_many_objects_that_its_sources_hold` |
 | A disk behind a peer's memory is old | `old_disk_is_detected` | `an_old_disk_is_exposed_by_what_its_peers_remember` |
 | An intact one is never taken for old | `nothing_synced_proves_nothing` | `a_voter_whose_empty_disk_was_also_full_does_not_lose_its_vote_a_second_time` |
 | A node counts only once others have confirmed its position | `confirm_before_counting` | `no_disk_counts_before_its_peers_have_been_asked` |

@@ -256,7 +256,7 @@ impl Pull {
             let (matched, rest): (Vec<_>, Vec<_>) = (0..).zip(unmatched).partition(|(at, _)| shared.contains(at));
             seen = seen + sent + matched.iter().map(|(_, item)| item.fingerprint()).sum();
             unmatched = rest.into_iter().map(|(_, item)| item).collect();
-            if has_unnamed {
+            if has_unnamed && rule("what_was_sent_is_no_extra") {
                 leave_out_what_both_hold(&mut entries, &mut unmatched);
             }
             entries.retain(|(key, _)| {

@@ -8,6 +8,8 @@ use cobble_sim::{Setup, World, needs_rule};
 use futures::future::try_join_all;
 use tokio::time::sleep;
 
+use crate::staging::{recover, stop_anti_entropy, unknown_to};
+
 fn key(number: u64) -> Key {
     Key::new(PartitionId(0), Kind::OBJECT, &[b"the bulk", format!("{number:010}").as_bytes()])
 }
@@ -69,4 +71,28 @@ fn restored_folders_keep_all_of_very_many_objects_beside_deleted_ones() {
         restore_two_folders(pause, |number| number % 7 > 0);
         restore_two_folders(pause, |number| number % 50 >= 25);
     }
+}
+
+/// Each source lacks some objects, so the joiner names what it holds to both, and has room for only a few.
+#[test]
+fn a_restored_folder_doubts_none_of_very_many_objects_that_its_sources_hold() {
+    needs_rule("what_was_sent_is_no_extra", || {
+        Setup { sites: 3, partitions: 1, small_limits: true, ..Setup::default() }.run(async |w| {
+            let [a, b, c] = w.layout().placements[0].replicas;
+            let _repair = stop_anti_entropy(w);
+            let write =
+                async |numbers: &[u64]| write_all(w, a, numbers, Duration::ZERO, Some(Content::default())).await;
+            for first in (0..200).step_by(10) {
+                write(&Vec::from_iter(first..first + 8)).await;
+                w.wait(1).await;
+                unknown_to(w, b, async || write(&[first + 8]).await).await;
+                unknown_to(w, c, async || write(&[first + 9]).await).await;
+            }
+            let (held, doubts) = (w.cluster(a).entry_backlog().held, mutation::times("damaged_range_is_opened"));
+            w.move_folder(a);
+            recover(w, a).await;
+            assert_eq!(mutation::times("damaged_range_is_opened"), doubts, "entries were taken for strays");
+            assert_eq!(w.cluster(a).entry_backlog().held, held);
+        })
+    });
 }
