@@ -217,27 +217,31 @@ fn a_block_whose_reference_comes_late_and_syncs_slowly_gets_its_third_copy() {
 #[test]
 fn blocks_that_are_lost_for_good_keep_no_other_from_being_sought() {
     needs_rule("lost_blocks_are_sought_in_turn", || {
-        Setup { nodes_per_site: 3, partitions: 64, small_limits: true, ..Setup::default() }.run(async |w| {
-            w.wait(20).await;
-            let lost = store(w, w.site(0)[0], "lost", noise(w, 100, SMALL)).await;
-            lost.settles(w).await;
-            let refusing = [w.site(1)[0], w.site(1)[1], w.site(2)[0], w.site(2)[1]];
-            let refusals = w.net().lose(refusing.iter().fold(Calls::named("HoldBlock"), |calls, &node| calls.to(node)));
-            let no_copies = w.net().lose(Calls::named("FetchBlock"));
-            store(w, w.site(0)[0], "k", noise(w, 20, SMALL)).await;
-            w.wait(120).await;
-            for node in w.nodes() {
-                w.crash(node);
-                let stays = |hash| !w.site(0).contains(&node) && lost.blocks.iter().all(|block| block.hash != hash);
-                w.disk(node).tamper(|image| {
-                    image.blocks = image.blocks.clone().into_iter().filter(|((_, hash), _)| stays(*hash)).collect()
-                });
-            }
-            drop((refusals, no_copies));
-            w.heal().await;
-            let missing = || w.nodes().into_iter().map(|node| w.cluster(node).block_backlog().missing).sum::<u64>();
-            w.wait(2400).await;
-            assert_eq!(missing(), 3 * 100);
-        })
+        // In some worlds, no block that can be had comes behind those that cannot.
+        for seed in 0..6 {
+            Setup { seed, nodes_per_site: 3, partitions: 64, small_limits: true, ..Setup::default() }.run(async |w| {
+                w.wait(20).await;
+                let lost = store(w, w.site(0)[0], "lost", noise(w, 100, SMALL)).await;
+                lost.settles(w).await;
+                let refusing = [w.site(1)[0], w.site(1)[1], w.site(2)[0], w.site(2)[1]];
+                let refusals =
+                    w.net().lose(refusing.iter().fold(Calls::named("HoldBlock"), |calls, &node| calls.to(node)));
+                let no_copies = w.net().lose(Calls::named("FetchBlock"));
+                store(w, w.site(0)[0], "k", noise(w, 20, SMALL)).await;
+                w.wait(120).await;
+                for node in w.nodes() {
+                    w.crash(node);
+                    let stays = |hash| !w.site(0).contains(&node) && lost.blocks.iter().all(|block| block.hash != hash);
+                    w.disk(node).tamper(|image| {
+                        image.blocks = image.blocks.clone().into_iter().filter(|((_, hash), _)| stays(*hash)).collect()
+                    });
+                }
+                drop((refusals, no_copies));
+                w.heal().await;
+                let missing = || w.nodes().into_iter().map(|node| w.cluster(node).block_backlog().missing).sum::<u64>();
+                w.wait(2400).await;
+                assert_eq!(missing(), 3 * 100);
+            });
+        }
     });
 }
