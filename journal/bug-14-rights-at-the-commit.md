@@ -17,6 +17,9 @@ settings have changed, every noted right is judged again: also that to read a co
 The answer is 403 if nothing of the request has left the gateway. Otherwise it is 503, since an earlier attempt or another key of the batch may have taken effect, and the retry gets the 403.
 A change of a register that meets its own result takes no look, so a policy that locks its author out is not refused for that. IAM's changes already judged their signer within the account's own compare-and-set.
 
+That was not enough for a right to change the bucket's own ACL or policy. The look judges by the gateway's copy, which lacks a revocation that is in the same ballot or has only just been accepted. Whoever kept putting his own
+grant so put it back, and the revocation that had been acknowledged was void. A change of settings is now also judged within its compare-and-set, by the settings that it replaces (`Call::configure`), and gets 503 if those refuse it.
+
 ## What it cost
 
 By reading, and not measured: a change copies its bucket's record, and decodes it and its account's once more for each look. It takes no trip that a new request would not. An upload
@@ -26,4 +29,4 @@ What is left is the time from the look to the replicas, and the round trip in wh
 
 ## Tests
 
-`test_an_upload_does_not_outlast_its_right` and `test_an_upload_outlasts_its_presigned_url` in `tests/faults/test_last_look.py`. `test_a_request_that_was_held_back_does_not_outlast_its_key` first showed it.
+`test_an_upload_does_not_outlast_its_right`, `test_nobody_gives_himself_a_right_back_while_it_is_taken_away` and `test_an_upload_outlasts_its_presigned_url` in `tests/faults/test_last_look.py`. `test_a_request_that_was_held_back_does_not_outlast_its_key` first showed it.

@@ -408,6 +408,8 @@ The scenarios are in `versions/`. The model is `versions.rs` in `testing/proofs`
 | Invariant or trap | Rule | Scenario |
 |---|---|---|
 | No content leaves under a stamp or ballot that was fixed after its client had left | `last_look` | `a_fast_write_that_was_given_up_takes_no_new_stamp`, and the others in `last_look.rs` |
+| The deletion of a bucket takes another look before it ends | `deletion_looks_again` | `a_deletion_that_was_given_up_takes_no_later_settings_with_it` |
+| A change that was withdrawn before it was proposed gives its holding back | `withdrawn_change_holds_nothing` | `changes_that_were_given_up_take_none_of_their_owners_budget` |
 
 ## Copies
 

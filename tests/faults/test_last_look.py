@@ -2,10 +2,13 @@
 
 import json
 import os
+import random
 import re
 import signal
 import socket
+import ssl
 import subprocess
+import threading
 import time
 from contextlib import contextmanager
 from datetime import datetime, timedelta, timezone
@@ -13,17 +16,17 @@ from http.client import HTTPResponse
 from unittest.mock import patch
 
 import pytest
-from botocore.auth import S3SigV4Auth, S3SigV4QueryAuth
+from botocore.auth import S3SigV4Auth, S3SigV4QueryAuth, SigV4Auth
 from botocore.awsrequest import AWSRequest
 from harness import STRANGER, eventually, finish, need, slow
-from steps import MB, add_setting
+from steps import EVENLY_APART, MB, add_setting, iam, run
 
 
-def wire(node, method, path, body=b"", headers=None, clock=0):
+def wire(node, method, path, body=b"", headers=None, clock=0, service="s3"):
     """The bytes of a request from a client whose clock is so many seconds ahead."""
     request = AWSRequest(method, f"http://127.0.0.1:{node.port}{path}", headers, body)
     with patch("botocore.auth.get_current_datetime", lambda: datetime.now(timezone.utc) + timedelta(seconds=clock)):
-        S3SigV4Auth(node.cluster.key, "s3", "us-east-1").add_auth(request)
+        (S3SigV4Auth if service == "s3" else SigV4Auth)(node.cluster.key, service, "us-east-1").add_auth(request)
     fields = {"Host": f"127.0.0.1:{node.port}", "Content-Length": len(body), **request.headers}
     head = "".join(f"{name}: {value}\r\n" for name, value in fields.items())
     return f"{method} {path} HTTP/1.1\r\n{head}\r\n".encode() + body
@@ -118,6 +121,28 @@ def test_no_kind_of_change_is_made_once_its_client_has_hung_up(new_cluster, is_v
     assert state() == before
 
 
+@pytest.mark.parametrize("hangs_up", [True, False])
+def test_the_same_holds_over_tls_and_for_iam(lyon, tmp_path, hangs_up):
+    chain, key = tmp_path / "chain.pem", tmp_path / "key.pem"
+    subject = ["-subj", "/CN=lyon", "-addext", "subjectAltName=IP:127.0.0.1"]
+    run("openssl", "req", "-x509", "-newkey", "ec", "-pkeyopt", "ec_paramgen_curve:prime256v1", "-nodes", "-keyout", key, "-out", chain, *subject)
+    with (lyon.dir / "cobble.toml").open("a") as settings:
+        print(f'\n[[s3.certificates]]\nchain = "{chain}"\nkey = "{key}"', file=settings)
+    lyon.restart()
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    context.check_hostname, context.verify_mode = False, ssl.CERT_NONE
+    requests = [wire(lyon, "PUT", "/photos/k", b"first"), wire(lyon, "POST", "/", b"Action=CreateAccessKey", service="iam")]
+    connections = [context.wrap_socket(connect(lyon)) for _ in requests]
+    with frozen(lyon):
+        for connection, request in zip(connections, requests):
+            connection.sendall(request)
+            if hangs_up:
+                socket.socket.shutdown(connection, socket.SHUT_WR)  # Its own method would also end the decryption.
+    assert [status_of(connection) for connection in connections] == [503 if hangs_up else 200] * 2
+    assert lyon.s3("GET", "/photos/k").status == (404 if hangs_up else 200)
+    assert iam(lyon, lyon.cluster.key, "ListAccessKeys").body.count(b"<member>") == (1 if hangs_up else 2)
+
+
 def test_an_old_request_replaces_a_newer_write_only_if_its_client_is_known_to_wait(new_cluster):
     """Each waits in a frozen node, or is held back on its way. No end of a connection gets through."""
     lyon, gent, _ = new_cluster().nodes
@@ -178,6 +203,38 @@ def test_an_upload_does_not_outlast_its_right(lyon, ending):
     if ending in ("account", "bucket"):
         need(lyon.cli(ending, "restore", "photos"), "the suspension to end")
     assert lyon.s3("GET", "/photos/k").status == (200 if ending == "control" else 404)
+
+
+@pytest.mark.parametrize("by", ["acl", "policy"])
+def test_nobody_gives_himself_a_right_back_while_it_is_taken_away(new_cluster, by):
+    """Mallory keeps putting what gives her the right to put it, so some of her requests are always under way."""
+    cluster = new_cluster(delays_ms=EVENLY_APART)
+    lyon, mallory, has_ended = cluster.nodes[0], cluster.new_member("mallory"), threading.Event()
+    allow = {"Effect": "Allow", "Principal": {"AWS": mallory.access_key}, "Action": "s3:*", "Resource": "arn:aws:s3:::photos"}
+    grant, revocation = {
+        "acl": (("PUT", "/photos?acl", b"", {"x-amz-grant-full-control": f"id={mallory.access_key}"}), ("PUT", "/photos?acl", b"", {"x-amz-acl": "private"})),
+        "policy": (("PUT", "/photos?policy", json.dumps({"Statement": allow}).encode()), ("DELETE", "/photos?policy")),
+    }[by]  # fmt: skip
+
+    def insist(statuses):
+        while not has_ended.wait(random.random() / 4):
+            statuses.append(lyon.s3(*grant, key=mallory).status)
+
+    for _ in range(4):
+        need(eventually(lambda: lyon.s3(*grant).status in (200, 204), 60), "a grant")
+        has_ended.clear()
+        statuses = []
+        threads = [threading.Thread(target=insist, args=[statuses]) for _ in range(12)]
+        try:
+            for thread in threads:
+                thread.start()
+            need(eventually(lambda: sum(200 <= status < 300 for status in statuses) > 12, 60), "Mallory to have the right")
+            need(eventually(lambda: lyon.s3(*revocation).status in (200, 204), 60), "a revocation")
+        finally:
+            has_ended.set()
+            for thread in threads:
+                thread.join()
+        assert lyon.s3(*grant, key=mallory).status not in (200, 204)
 
 
 def test_an_upload_outlasts_its_presigned_url(lyon):

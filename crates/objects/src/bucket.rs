@@ -4,7 +4,10 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    sync::{Arc, OnceLock},
+    sync::{
+        Arc, OnceLock,
+        atomic::{AtomicU32, Ordering::Relaxed},
+    },
 };
 
 use bytes::Bytes;
@@ -227,13 +230,15 @@ impl Objects {
         self.hold(owner, &holding, bucket.held_bytes).await?;
         // A round that seemed lost may have made the bucket, and it may have been deleted since. Its id must not live
         // twice, so it only ever takes the place of the record that it first found.
-        let first_found = OnceLock::new();
+        let (first_found, times) = (OnceLock::new(), AtomicU32::new(0));
         let make = |held: Option<Bucket>| {
+            times.fetch_add(1, Relaxed);
             let (found, is_free) = (held.as_ref().map(|held| held.id), held.is_none_or(|held| !held.exists()));
             let is_first = *first_found.get_or_init(|| found) == found || !rule("bucket_id_lives_once");
             (is_free && is_first && found != Some(bucket.id)).then(|| bucket.clone())
         };
-        let made = self.change(name, make).await?.ok_or(Error::NoSuchBucket)?;
+        let made = self.release_if_withdrawn(Some(&holding), &times, self.change(name, make)).await?;
+        let made = made.ok_or(Error::NoSuchBucket)?;
         if made.id != bucket.id {
             regardless(self.cluster.write(&holding, None)).await?;
             if !made.exists() {

@@ -120,7 +120,10 @@ impl Objects {
                 held.settings = Default::default();
             }
         });
-        match regardless(ended).await {
+        // Settings and uploads may have been stored since the attempt began. If it is refused now, it stays open as after
+        // a gateway's death, until the first object makes it fail.
+        let takes_a_look = matches!(outcome, State::Deleted { .. }) && rule("deletion_looks_again");
+        match if takes_a_look { ended.await } else { regardless(ended).await } {
             Ok(ended) if ended.exists() => return Err(Error::BucketNotEmpty),
             Ok(_) | Err(Error::BucketReplaced | Error::NoSuchBucket) => {}
             Err(error) => return Err(error),

@@ -8,11 +8,14 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicU32, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
-use cobble_cluster::requester::regardless;
+use cobble_cluster::{Error::Withdrawn, requester::regardless};
 use cobble_model::{Content, Date, Key, mutation::rule};
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
@@ -92,6 +95,22 @@ impl Objects {
         judged
     }
 
+    /// Awaits a `change` that a new `holding` covers, and whose edit has run so many `times`. If it is withdrawn at its
+    /// first, it was never proposed, and nothing else would ever remove that holding.
+    pub(crate) async fn release_if_withdrawn<T>(
+        &self,
+        holding: Option<&Key>,
+        times: &AtomicU32,
+        change: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
+        let changed = change.await;
+        let is_withdrawn = matches!(changed, Err(Error::Cluster(Withdrawn(_))));
+        if is_withdrawn && times.load(Relaxed) == 1 && rule("withdrawn_change_holds_nothing") {
+            self.remove(holding.into_iter().cloned().collect()).await?;
+        }
+        changed
+    }
+
     async fn judge_holdings(&self, owner: &str) -> Result<()> {
         let holdings = self.holdings_at(names::holdings(owner, self.cluster.partitions())).await?;
         let now = self.now();
@@ -145,13 +164,15 @@ impl Objects {
             if more > 0 {
                 self.hold(&bucket.owner, &key, covered - seen.held_bytes).await?;
             }
+            let times = AtomicU32::new(0);
             let changed = self.change_bucket_rights(bucket, |held| {
+                times.fetch_add(1, Relaxed);
                 held.held_bytes = held.held_bytes.max(covered);
                 if lacking(held) == 0 {
                     edit(&mut held.settings);
                 }
             });
-            seen = match changed.await {
+            seen = match self.release_if_withdrawn((more > 0).then_some(&key), &times, changed).await {
                 Ok(changed) if changed.exists() => changed,
                 Ok(_) | Err(Error::NoSuchBucket | Error::BucketReplaced) if more > 0 => {
                     return self.remove(vec![key]).await.and(Err(Error::NoSuchBucket));

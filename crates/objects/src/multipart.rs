@@ -3,7 +3,7 @@
 
 use std::sync::Arc;
 
-use cobble_cluster::requester::regardless;
+use cobble_cluster::requester::{note_progress, regardless};
 use cobble_model::{Content, Key, Stamp, format::encoded_len, mutation::rule};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
@@ -138,6 +138,7 @@ impl Objects {
     pub async fn parts(&self, upload: &Multipart, numbers: Vec<u16>) -> Result<Vec<Option<Part>>> {
         let read = |number| async move {
             let (_, entry) = self.read_entry(&upload.bucket, &upload.part_key(number)).await?;
+            note_progress();
             let Some((stamp, Some(content))) = entry.map(|entry| (entry.stamp, entry.content)) else {
                 return Result::<_>::Ok(None);
             };

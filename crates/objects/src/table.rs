@@ -6,7 +6,7 @@
 
 use std::{ops::Range, sync::Arc};
 
-use cobble_cluster::Upload;
+use cobble_cluster::{Upload, requester::note_progress};
 use cobble_model::{BlockRef, format::Record, mutation::Limit, record};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
@@ -114,7 +114,7 @@ pub(crate) async fn store<T: Paged>(upload: &Upload, rows: Vec<T>) -> Result<Tab
 
 impl Objects {
     pub(crate) async fn load_page<T: Paged>(&self, page: Page) -> Result<Vec<T>> {
-        Ok(T::PAGE.decode(&self.cluster.read_block(&page.block).await?)?)
+        Ok(T::PAGE.decode(&self.cluster.read_block(&page.block).await.inspect(|_| note_progress())?)?)
     }
 
     pub(crate) async fn load<T: Paged>(&self, table: &Table<T>) -> Result<Vec<T>> {

@@ -3,6 +3,7 @@
 
 use std::time::Duration;
 
+use cobble_cluster::requester::note_progress;
 use cobble_model::{
     Stamp, Watermark,
     mutation::{Limit, reached, rule},
@@ -74,7 +75,10 @@ impl Objects {
             let seen = Seen { lead, age: began.elapsed(), ..self.read_head(&bucket, key).await? };
             bucket = seen.bucket.clone();
             match attempt(seen).await? {
-                Attempt::Done(outcome) => return Ok(outcome),
+                Attempt::Done(outcome) => {
+                    note_progress();
+                    return Ok(outcome);
+                }
                 _ if Instant::now() > deadline && attempts > MIN_ATTEMPTS => break,
                 Attempt::Lost if rule("oldest_request_takes_the_next_step") => lead = MAX_LEAD.min(began.elapsed() / 2),
                 Attempt::Lost | Attempt::Again => {}

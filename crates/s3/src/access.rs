@@ -8,9 +8,15 @@
 //! it is judged again by the bucket as it is now, so a new grant works at once through every node. Each right that is
 //! found for a change is noted, and [judged again](crate::pending) at its commit.
 
-use std::sync::Arc;
+use std::sync::{
+    Arc,
+    atomic::{AtomicBool, Ordering::Relaxed},
+};
 
-use cobble_objects::{Access, AccountState, Acl, Bucket, Error, INLINE_LIMIT, KeyState, Object, VersionId};
+use cobble_cluster::requester::Withdrawn;
+use cobble_objects::{
+    Access, AccountState, Acl, Bucket, BucketSettings, Error, INLINE_LIMIT, KeyState, Object, VersionId,
+};
 
 use crate::{
     call::Call,
@@ -274,6 +280,36 @@ impl Call<'_> {
         self.check_key_again().await?;
         let now = self.context.bucket(&self.payer, &bucket.name).await?;
         if now.id == bucket.id { Ok(now) } else { Err(Error::BucketReplaced.into()) }
+    }
+
+    /// Changes the settings of a bucket that came from [`Self::current_bucket`]. The caller is judged again by the very
+    /// settings that `edit` replaces. This node may not have heard of those yet, and whoever is losing a right there
+    /// could otherwise give it back to himself.
+    pub(crate) async fn configure(
+        &self,
+        bucket: &Bucket,
+        action: Action,
+        is_lifecycle: bool,
+        edit: impl Fn(&mut BucketSettings) + Send + Sync,
+    ) -> Result<()> {
+        let is_refused = AtomicBool::new(false);
+        let edit = |settings: &mut BucketSettings| {
+            let mut held = bucket.clone();
+            held.settings = settings.clone();
+            edit(settings);
+            // It may meet its own earlier result, which may have locked it out.
+            let may = *settings == held.settings || self.allows(&held, action, None, Acl::Private).unwrap_or(false);
+            if !may {
+                *settings = held.settings;
+            }
+            is_refused.store(!may, Relaxed);
+        };
+        match is_lifecycle {
+            true => self.objects().configure_lifecycle(bucket, edit).await?,
+            false => drop(self.objects().configure_within_limits(bucket, edit).await?),
+        }
+        let refusal = || Error::Cluster(Withdrawn::ForbiddenMeanwhile.into()).into();
+        if is_refused.into_inner() { Err(refusal()) } else { Ok(()) }
     }
 
     /// The object that the request is about.

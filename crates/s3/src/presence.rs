@@ -5,6 +5,7 @@
 //! answers those itself, so a request that has stood still for long replaces no newer write at all.
 
 use std::{
+    cmp,
     io::{self, IoSlice},
     pin::Pin,
     sync::{Arc, OnceLock, Weak},
@@ -29,6 +30,8 @@ pub(crate) const DEAF_TIMEOUT: Duration = Duration::from_secs(120);
 const DOUBTED_AFTER: Duration = Duration::from_secs(10);
 /// A request that has stood still for this long replaces no newer write. Most tools wait at least as long.
 const OVERDUE_AFTER: Duration = Duration::from_secs(30);
+/// More than the buffers between a client and this node hold.
+const MOST_BUFFERED: usize = 32 << 20;
 /// A signed date has whole seconds, and stamps come from several clocks.
 const CLOCKS_DIFFER: Duration = Duration::from_secs(2);
 
@@ -81,6 +84,7 @@ impl Line {
             heard: Mutex::new(Age::of(delay.unwrap_or(idle))),
             // A date alone refuses nothing, since a clock that is behind gives the same.
             moved: Mutex::new(Age::of(delay.unwrap_or_default().min(idle))),
+            mark: Mutex::new((Age::of(Duration::ZERO), 0)),
             ended: OnceLock::new(),
             probed_since: OnceLock::new(),
         }
@@ -125,6 +129,8 @@ pub(crate) struct Presence {
     heard: Mutex<Age>,
     /// Since the request last made progress.
     moved: Mutex<Age>,
+    /// A moment, and how many bytes have been read since.
+    mark: Mutex<(Age, usize)>,
     /// When the last byte of the request was read.
     ended: OnceLock<Instant>,
     probed_since: OnceLock<Instant>,
@@ -132,7 +138,15 @@ pub(crate) struct Presence {
 
 impl Presence {
     /// A piece of the request has been read.
-    pub(crate) fn note_piece(&self, is_last: bool) {
+    pub(crate) fn note_piece(&self, bytes: usize, is_last: bool) {
+        let (since, read) = &mut *self.mark.lock();
+        *read += bytes;
+        // The client was still sending at the mark, so a wait before that no longer counts against a long upload.
+        if *read > MOST_BUFFERED {
+            let mut moved = self.moved.lock();
+            *moved = cmp::min_by_key(*moved, *since, |age| age.get());
+            (*since, *read) = (Age::of(Duration::ZERO), 0);
+        }
         self.heard.lock().renew_within(DOUBTED_AFTER);
         self.note_progress();
         if is_last {
@@ -251,7 +265,7 @@ mod tests {
     async fn a_request_that_stood_still_replaces_only_what_is_older() {
         let presence = Line::new().presence(Some(0));
         advance(seconds(35)).await;
-        presence.note_piece(true);
+        presence.note_piece(MOST_BUFFERED + 1, true);
         assert!(is_overdue(&presence, 20).await);
         assert!(!is_overdue(&presence, 60).await);
     }
@@ -264,6 +278,17 @@ mod tests {
             presence.note_progress();
         }
         assert!(presence.is_doubted() && !is_overdue(&presence, 0).await);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_long_upload_gets_over_a_wait_once_more_has_come_than_buffers_hold() {
+        let presence = Line::new().presence(Some(0));
+        advance(seconds(35)).await;
+        for _ in 0..2 {
+            assert!(is_overdue(&presence, 0).await);
+            presence.note_piece(MOST_BUFFERED + 1, false);
+        }
+        assert!(!is_overdue(&presence, 0).await);
     }
 
     #[tokio::test(start_paused = true)]

@@ -150,13 +150,13 @@ pub(crate) async fn get_bucket_acl(call: &Call<'_>, input: GetBucketAclInput) ->
 }
 
 pub(crate) async fn put_bucket_acl(call: &Call<'_>, input: PutBucketAclInput) -> Reply<PutBucketAclOutput> {
-    let bucket = call.current_bucket(&input.bucket, Action::administer("s3:PutBucketAcl")).await?;
+    let action = Action::administer("s3:PutBucketAcl");
+    let bucket = call.current_bucket(&input.bucket, action).await?;
     let wanted = requested(call, &bucket.owner, input.access_control_policy).await?.ok_or_else(missing)?;
     require!(call.may_set_acl(&bucket, wanted.0)?, AccessDenied, "The bucket blocks public ACLs.");
-    let objects = call.objects();
-    let configured = objects.configure_within_limits(&bucket, |settings| {
+    let configured = call.configure(&bucket, action, false, |settings| {
         settings.acl = wanted.0;
-        objects.replace_grants(settings, wanted.1.clone());
+        call.objects().replace_grants(settings, wanted.1.clone());
     });
     configured.await?;
     reply(PutBucketAclOutput {})

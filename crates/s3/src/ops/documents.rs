@@ -73,10 +73,7 @@ async fn change(
             Lifecycle { rules: settings.lifecycle, version_rules: settings.version_rules } = lifecycle.clone();
         }
     };
-    Ok(match document {
-        Document::Lifecycle => call.objects().configure_lifecycle(&bucket, edit).await,
-        _ => call.objects().configure_within_limits(&bucket, edit).await.map(drop),
-    }?)
+    call.configure(&bucket, Action::administer(action), document == Document::Lifecycle, edit).await
 }
 
 /// Refuses a document that this bucket or this cluster cannot take.

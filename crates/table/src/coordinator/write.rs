@@ -128,9 +128,11 @@ impl Table {
         Ok(written)
     }
 
-    /// How long ago a key was last written. Where nothing is `held`, a tombstone may have been purged below `watermark`.
+    /// How long ago a key was last written. Where nothing is `held`, a tombstone may have been purged below `watermark`,
+    /// but not before that was enforced.
     pub(super) fn unchanged_for(&self, held: Option<Stamp>, watermark: Watermark) -> Duration {
-        self.peers.now().since(held.unwrap_or(watermark.last_stamp()).date())
+        let age = |stamp: Stamp| self.peers.now().since(stamp.date());
+        held.map_or_else(|| age(watermark.last_stamp()).max(self.settings.collection_delay / 2), age)
     }
 
     /// A write's first trip.

@@ -9,8 +9,8 @@ use std::{
 };
 
 use cobble_cluster::requester::{Requester, Withdrawn, on_behalf_of};
-use cobble_model::BLOCK_SIZE;
-use cobble_objects::{Acl, Bucket, Condition, Objects, Result, Versioning};
+use cobble_model::{BLOCK_SIZE, Kind, PartitionId};
+use cobble_objects::{Acl, Bucket, Condition, Document, NewBucket, Objects, Result, Versioning};
 use cobble_sim::{Calls, Setup, needs_rule};
 use futures::{FutureExt, future::BoxFuture};
 
@@ -121,4 +121,95 @@ fn an_edit_that_was_given_up_changes_no_later_version() {
 #[test]
 fn a_change_of_settings_that_was_given_up_undoes_no_later_one() {
     undoes_nothing(None, "Prepare", open_bucket::<true>, open_bucket::<false>);
+}
+
+#[test]
+fn a_deletion_that_was_given_up_takes_no_later_settings_with_it() {
+    needs_rule("deletion_looks_again", || {
+        Setup { sites: 4, partitions: 1, ..Setup::default() }.run(async |w| {
+            let (near, client) = (w.replicas("")[0], Arc::new(Client::default()));
+            let gateway = w.nodes_except(&w.replicas(""))[0];
+            let bucket = w.create_bucket(gateway, "photos").await.unwrap();
+            let beginning = w.net().hold(Calls::named("Accept").from(gateway));
+            let given_up = w.as_member(gateway, |objects| {
+                let bucket = bucket.clone();
+                on_behalf_of(client.clone(), async move { objects.delete_bucket(&bucket).await })
+            });
+            beginning.catches(1).await;
+            let listing = w.net().hold(Calls::named("Range").from(gateway));
+            beginning.release();
+            listing.catches(1).await;
+            client.has_left.store(true, Relaxed);
+            w.as_member(near, |objects| open_bucket::<true>(objects, bucket.clone())).await.unwrap();
+
+            listing.release();
+            given_up.await.unwrap_err();
+            let now = w.as_member(near, |objects| async move { objects.current_bucket("photos").await });
+            assert_eq!(now.await.unwrap().settings.acl, Acl::PublicRead);
+            w.delete_bucket(near, &bucket).await.unwrap();
+        });
+    });
+}
+
+#[test]
+fn changes_that_were_given_up_take_none_of_their_owners_budget() {
+    const HOLDING: Kind = Kind(12);
+    needs_rule("withdrawn_change_holds_nothing", || {
+        Setup { partitions: 1, ..Setup::default() }.run(async |w| {
+            let node = w.nodes()[0];
+            let bucket = w.create_bucket(node, "photos").await.unwrap();
+            let changes: [Change; 2] = [
+                |objects, bucket| {
+                    async move { objects.create_bucket("films", &bucket.owner, NewBucket::default()).await.map(drop) }
+                        .boxed()
+                },
+                |objects, bucket| {
+                    Box::pin(async move {
+                        let enlarged = objects.configure_within_limits(&bucket, |it| {
+                            it.documents.insert(Document::Policy, vec![0; 20_000].into());
+                        });
+                        enlarged.await.map(drop)
+                    })
+                },
+            ];
+            for change in changes {
+                let client = Arc::new(Client { has_left: true.into() });
+                w.as_member(node, |objects| on_behalf_of(client, change(objects, bucket.clone()))).await.unwrap_err();
+                w.wait(10).await;
+                let entries = w.entries(node, PartitionId(0)).await;
+                assert_eq!(entries.iter().filter(|(key, it)| key.kind() == HOLDING && it.content.is_some()).count(), 1);
+            }
+        });
+    });
+}
+
+/// A client that waits, for a request that has stood still for a while.
+struct Delayed(Duration);
+
+impl Requester for Delayed {
+    fn passes_at_once(&self) -> bool {
+        false
+    }
+
+    fn look(&self, unchanged_for: Duration) -> BoxFuture<'_, cobble_cluster::Result<()>> {
+        async move { (unchanged_for > self.0).then_some(()).ok_or(Withdrawn::Overdue.into()) }.boxed()
+    }
+
+    fn note_progress(&self) {}
+}
+
+#[test]
+fn a_key_that_was_never_written_does_not_seem_new_when_the_watermarks_rise() {
+    Setup { partitions: 1, ..Setup::default() }.run(async |w| {
+        let node = w.nodes()[0];
+        let bucket = w.create_bucket(node, "photos").await.unwrap();
+        for number in 0..10 {
+            w.wait(15 * 60).await;
+            let (client, bucket) = (Arc::new(Delayed(Duration::from_secs(20 * 60))), bucket.clone());
+            let put = w.as_member(node, |objects| {
+                on_behalf_of(client, async move { objects.put(&bucket, &number.to_string(), "x".into()).await })
+            });
+            put.await.unwrap();
+        }
+    });
 }
