@@ -29,5 +29,8 @@ lies in that moment, and the tool skips the marks. After a kill or a stop that m
 That is known issue 7, which `test_a_backup_from_the_last_moment_before_a_power_cut_is_noticed` shows. A second sync before every answer would close it, but by counting that is a commit of the journal, about three more operations on top of two, and two thirds of a busy spinning disk. The two syncs cannot run side by
 side: a disk that has kept the touch and lacks the commit would be either restored or merely cut off, and after a blackout the survivors would refuse to serve.
 
+**ZFS** makes a synced touch again after a power cut, with the time of that start, so each cut would have looked like a restore. The marks are therefore not synced there. ZFS saves them by itself, and
+the moment lasts about 5 s. With `sync=always`, or after a `sync` in those seconds, a power cut still makes the folder a copy. This is from reading how ZFS replays its log, and was not tried.
+
 **The tests.** `test_a_nightly_backup_that_is_restored_after_a_crash_brings_nothing_back`, `tests/faults/test_restores.py` for other tools and endings, and
 `rows_that_are_put_back_by_one_commit_are_noticed_and_a_crash_is_not`. `test_every_acknowledged_write_survives_power_cuts_at_all_sites` fails if a real power cut looks like a restore.

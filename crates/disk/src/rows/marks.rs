@@ -24,7 +24,7 @@ use std::{
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use rustix::fs::{Timespec, Timestamps, UTIME_NOW, futimens};
+use rustix::fs::{FsWord, Timespec, Timestamps, UTIME_NOW, futimens, statfs};
 use serde::{Deserialize, Serialize};
 
 use super::files::sync_folder;
@@ -37,9 +37,11 @@ const NAMES: [&str; 2] = ["mark-even", "mark-odd"];
 const REST: u32 = 20;
 const SHORTEST_REST: Duration = Duration::from_millis(100);
 const LONGEST_REST: Duration = Duration::from_secs(1);
-/// An error must last to count as a change.
-const TRIES: usize = 20;
+/// An error must last a minute to count as a change.
+const TRIES: usize = 600;
 const PAUSE: Duration = Duration::from_millis(100);
+/// After a power cut ZFS makes each synced touch again, at a new time. It saves the others as they were, within seconds.
+const ZFS: FsWord = 0x2fc1_2fc1;
 
 /// The earliest and the latest of some times of change, in nanoseconds. A clock may go back, so they have no order.
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
@@ -76,7 +78,8 @@ impl Claim {
             }
             found => Some(found.ok()),
         };
-        self.times.and((0..TRIES).find_map(look).flatten().map_or(Times::ANY, Times::of)) == self.times
+        let found = || (0..TRIES).find_map(look).flatten().map_or(Times::ANY, Times::of);
+        self.times == Times::ANY || self.times.and(found()) == self.times
     }
 }
 
@@ -133,7 +136,9 @@ impl Marks {
         let marks = Arc::new(NAMES.map(|name| Mark::open(folder, name)));
         marks.iter().for_each(Mark::sync);
         let ((ask_for_sync, asked), shared) = (mpsc::sync_channel(1), marks.clone());
-        thread::Builder::new().name("rows-marks".into()).spawn(move || keep_synced(&shared, &asked))?;
+        if !statfs(folder).is_ok_and(|found| found.f_type == ZFS) {
+            thread::Builder::new().name("rows-marks".into()).spawn(move || keep_synced(&shared, &asked))?;
+        }
         Ok(Self { marks, next: last.map_or(0, |last| last.number + 1).into(), ask_for_sync })
     }
 
@@ -177,4 +182,22 @@ fn a_claim_names_every_time_since_the_last_sync_and_no_other() {
     assert!(!earlier_claim.holds_in(folder.path()));
     mark.sync();
     assert!(claim().times == time());
+}
+
+#[test]
+fn errors_that_pass_after_some_seconds_break_no_claim() {
+    let (folder, above) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+    let mark = Mark::open(folder.path(), NAMES[0]);
+    mark.sync();
+    let claim = Claim { number: 0, times: mark.times.lock().possible };
+    // Nothing can be found through a link to itself.
+    let [link, sound] = ["rows", "sound"].map(|name| above.path().join(name));
+    std::os::unix::fs::symlink(&link, &link).and(std::os::unix::fs::symlink(folder.path(), &sound)).unwrap();
+    thread::scope(|scope| {
+        scope.spawn(|| {
+            thread::sleep(Duration::from_secs(3));
+            fs::rename(&sound, &link).unwrap();
+        });
+        assert!(claim.holds_in(&link));
+    });
 }
