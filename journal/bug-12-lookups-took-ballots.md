@@ -22,6 +22,9 @@ gateway would do during every change: it keeps it in its own map, from which the
 **A cousin.** A read that meets the seal of an unfinished DeleteBucket must make that attempt fail, which is a real change. Each such read ran its own ballots. They now take turns on each node, and stop
 once gossip says that one has succeeded.
 
+**Another.** Strangers who each hung up just before their answer used up the four turns and left nothing to share, so a lookup behind 6,000 of them took 15 s in the simulator. A lookup that has
+waited for its turn now runs to its end, whatever its caller does.
+
 **Cost.** No call, record or sync is new, so it works beside nodes of 0.2. Those go on taking ballots for their own lookups until they are upgraded. By design, and not measured:
 
 - Beyond four at once on one node, a lookup may wait one more trip.
@@ -30,5 +33,5 @@ once gossip says that one has succeeded.
 - If a proposer dies after its value is chosen and before it has told anybody, the value spreads with the next heartbeats after a lookup, and not before that lookup answers.
 
 **Tests.** The model in `testing/proofs/src/registers.rs` has repair, a lost disk and a move. `testing/sim/tests/scenarios/lookups.rs` has crowds on 3 and on 120 gateways, with a site away, and with a proposer that dies
-at every moment. On real nodes: `test_a_strangers_lookups_do_not_keep_a_bucket_from_being_closed`, `test_a_stolen_key_cannot_keep_itself_from_being_revoked`,
+at every moment. `thieves.rs` beside it has the strangers who hang up. On real nodes: `test_a_strangers_lookups_do_not_keep_a_bucket_from_being_closed`, `test_a_stolen_key_cannot_keep_itself_from_being_revoked`,
 `test_one_change_of_a_bucket_does_not_stall_its_owners_lookups` and `test_a_stranger_cannot_keep_a_public_bucket_from_being_closed`.

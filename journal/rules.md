@@ -58,6 +58,8 @@ to take out, because the wrong way would be code that we do not have. The scenar
 | Also where ballots are ahead of the clock | `turns_follow_ballots_that_are_ahead` | `six_sites_take_turns_at_a_register_whose_ballots_are_an_hour_ahead` |
 | A node's changes of one register share a ballot | `changes_share_a_ballot` | `twenty_changes_through_each_of_twelve_sites_all_take_effect_in_one_order` |
 | A register keeps its promises | `promises_are_kept` | `a_claim_that_was_overtaken_between_its_two_trips_loses` |
+| An operator's change goes before any number of members' | `urgent_change_jumps` | `a_thief_who_changes_keys_through_sixty_nodes_keeps_no_key_from_being_revoked` |
+| Also before those of its own node | `urgent_changes_queue_apart` | `a_revocation_does_not_wait_for_a_thiefs_slow_changes_through_its_own_node` |
 | A lookup finishes a half-made change before it returns it | `lookup_finishes_changes` | `a_half_made_change_that_one_lookup_saw_is_seen_by_all_later_ones` |
 | A value that repair has copied past a promise is not thereby chosen | `copy_past_a_promise_is_no_vote` | `a_lookup_returns_no_value_that_repair_has_copied_past_a_promise`, and the model |
 | Lookups share a ballot only for one value, and only once a quorum has promised it | `finishing_ballot_names_its_value`, `finishing_ballot_needs_its_promises` | the model in `testing/proofs/src/registers.rs` |
@@ -65,6 +67,7 @@ to take out, because the wrong way would be code that we do not have. The scenar
 | A lookup does not outbid a change that may be alive | `lookup_waits_for_a_change` | `a_lookup_does_not_outbid_a_change_that_is_between_its_two_trips` |
 | Unless changes keep beginning and never end | `overdue_lookup_goes_first` | `changes_that_are_begun_and_given_up_without_end_do_not_stall_a_lookup` |
 | A node runs few lookups of one register at a time | `lookups_are_shared` | `a_node_runs_only_a_few_lookups_of_one_register_at_a_time` |
+| Callers who leave do not use up those few turns | `shared_lookup_outlives_its_caller` | `strangers_who_each_leave_just_before_their_answer_do_not_stall_a_lookup` |
 | A lookup shares only the answer of one that began later | `shared_lookup_began_later` | `a_lookup_never_shares_the_answer_of_one_that_began_before_it` |
 | Reads that meet a dead deletion do not fight over the bucket | `one_read_fails_a_deletion` | `a_crowd_of_reads_that_meet_a_dead_deletions_seal_does_not_fight_over_the_bucket` |
 | Uploads that begin together share one quota | `uploads_reserve_their_room` | `through_one_node_a_quota_holds_however_many_uploads_begin_together` |

@@ -8,6 +8,7 @@
 
 use std::sync::Arc;
 
+use cobble_cluster::requester::urgently;
 use cobble_model::{Format, mutation::rule};
 use serde::{Deserialize, Serialize};
 
@@ -33,7 +34,7 @@ impl Objects {
                 held.standing = standing;
             }
         };
-        let changed = self.change_bucket_rights(bucket, set).await?;
+        let changed = urgently(self.change_bucket_rights(bucket, set)).await?;
         if !changed.exists() {
             return Err(Error::NoSuchBucket);
         } else if changed.standing != standing {

@@ -9,6 +9,9 @@
 //!
 //! Clocks that were once ahead leave ballots in the future, where no lead would reach them. Proposers that meet a rival
 //! there keep their turns by the time of its ballot.
+//!
+//! An [urgent](crate::requester::urgently) proposer that has waited for one turn **jumps** the queue, with a ballot beyond
+//! every lead. The others take that for a wrong clock's, and wait for as long as the greatest lead.
 
 use std::time::Duration;
 
@@ -23,6 +26,8 @@ const CONTENTION_TIMEOUT: Duration = Duration::from_secs(20);
 const AGE_PER_LEAD: u32 = 8;
 /// Several times what a ballot takes from the furthest site. One that is further ahead is not waited for.
 const MAX_LEAD: Duration = Duration::from_secs(2);
+/// Beyond the lead of any rival, also of one whose time is a whole lead ahead of this proposer's.
+const JUMP: Duration = MAX_LEAD.saturating_mul(4);
 /// With turns to keep them apart, proposers need to back off only this far.
 const MAX_DOUBLINGS: u32 = 2;
 /// It tries this many ballots even so, in case the time went on a pause of its own.
@@ -68,6 +73,11 @@ pub trait Decision {
     fn has_met_a_rival(&self, _losses: u32) -> bool {
         false
     }
+
+    /// Whether it may jump the queue. Its rivals must tell when they [have met one](Self::has_met_a_rival).
+    fn is_urgent(&self) -> bool {
+        false
+    }
 }
 
 /// Stops the ballot unless it is the one that each acceptor of a quorum has `promised`.
@@ -85,7 +95,10 @@ impl Peers {
         let now = |shift| self.now().micros().saturating_add(shift);
         while losses < MIN_BALLOTS || born.elapsed() < CONTENTION_TIMEOUT {
             let (began, is_senior) = (Instant::now(), losses > 0 && rule("oldest_proposer_goes_first"));
-            let lead = if is_senior { MAX_LEAD.min((began - born) / AGE_PER_LEAD) } else { Duration::ZERO };
+            let mut lead = if is_senior { MAX_LEAD.min((began - born) / AGE_PER_LEAD) } else { Duration::ZERO };
+            if decision.is_urgent() && began - born >= MAX_LEAD && rule("urgent_change_jumps") {
+                lead += JUMP;
+            }
             let ballot = Ballot::after(highest, now(shift).saturating_add(lead.as_micros() as u64), self.random());
             highest = match try_ballot(&mut decision, ballot).await {
                 Ok(outcome) | Err(Stop::Done(outcome)) => return Ok(outcome),

@@ -40,6 +40,7 @@ pub enum Withdrawn {
 
 tokio::task_local! {
     static REQUESTER: Option<Arc<dyn Requester>>;
+    static URGENT: ();
 }
 
 fn current() -> Option<Arc<dyn Requester>> {
@@ -55,6 +56,16 @@ pub fn on_behalf_of<F: Future>(requester: Arc<dyn Requester>, request: F) -> imp
 /// has been decided.
 pub fn regardless<F: Future>(work: F) -> impl Future<Output = F::Output> {
     REQUESTER.scope(None, work)
+}
+
+/// Runs an operator's change of a register, which goes before the others however many they are. A member must have no
+/// way to this, since a thief would have it too.
+pub fn urgently<F: Future>(change: F) -> impl Future<Output = F::Output> {
+    URGENT.scope((), change)
+}
+
+pub fn is_urgent() -> bool {
+    URGENT.try_with(|()| ()).is_ok()
 }
 
 /// The last look, where nothing is known of what the change would replace. If it fails, find out and call [`last_look`].

@@ -7,6 +7,7 @@ use axum::{
     extract::{Path, Query, State},
 };
 use bytes::Bytes;
+use cobble_cluster::requester::urgently;
 use cobble_objects::{Acl, Document, MAX_SHARDS, Rights, Standing};
 use serde::Deserialize;
 use utoipa::IntoParams;
@@ -144,7 +145,7 @@ async fn grant(State(admin): State<Arc<Admin>>, Path(name): Path<String>, Json(g
         false => admin.objects.account_named(&grant.access_key_id).await?.id,
     };
     let rights = Rights { read: grant.read, write: grant.write, owner: grant.owner };
-    let configured = admin.objects.configure(&bucket, |settings| settings.grant(&id, rights));
+    let configured = urgently(admin.objects.configure(&bucket, |settings| settings.grant(&id, rights)));
     Ok(Json(describe(&admin, &*configured.await?)))
 }
 

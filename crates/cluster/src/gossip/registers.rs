@@ -66,9 +66,10 @@ impl Cluster {
         Ok(self.table.read_register(name, |_| false).await?.map(|agreed| agreed.value))
     }
 
-    pub(super) async fn read_register(&self, name: &[u8]) -> Result<Option<GossipRecord>> {
+    pub(super) async fn read_register(self: &Arc<Self>, name: &[u8]) -> Result<Option<GossipRecord>> {
         // Only values that were chosen are ever gossiped.
-        let is_chosen = |agreed: &Agreed| self.gossip.map.read().get(name) == Some(&record(agreed.clone()));
+        let (cluster, key) = (self.clone(), Bytes::copy_from_slice(name));
+        let is_chosen = move |agreed: &Agreed| cluster.gossip.map.read().get(&key) == Some(&record(agreed.clone()));
         Ok(self.table.read_register(name, is_chosen).await?.map(record))
     }
 }

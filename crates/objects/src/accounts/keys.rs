@@ -5,6 +5,7 @@
 
 use std::{sync::Arc, time::Duration};
 
+use cobble_cluster::requester::urgently;
 use cobble_model::{Date, mutation::rule};
 use data_encoding::{BASE32_NOPAD, HEXLOWER};
 use serde::{Deserialize, Serialize};
@@ -16,7 +17,7 @@ use crate::{Error, Objects, Result};
 /// give up their places, and an operator's rotation is never refused.
 pub const MAX_KEYS: usize = 20;
 const MAX_NAME: usize = 128;
-/// In bytes, for a change by a member. That allows two a second, so that a thief cannot crowd out a revocation.
+/// In bytes, for a change by a member. That allows two a second through each node.
 const LEAST_CHARGE: u64 = 8 << 10;
 /// What follows the account's id in the id of each key but the first.
 pub(super) const SUFFIX_LENGTH: usize = 6;
@@ -287,7 +288,7 @@ impl Objects {
         }
         let now = self.times().await?.later();
         let last = parking_lot::Mutex::new(None);
-        self.edit_account(id, |account| {
+        let edited = self.edit_account(id, |account| {
             // A key that ends itself must not be refused when it meets its own earlier result.
             let mut last = last.lock();
             if last.as_ref() != Some(account) {
@@ -295,8 +296,8 @@ impl Objects {
                 *last = Some(account.clone());
             }
             Ok(())
-        })
-        .await
+        });
+        if matches!(manager, Manager::Operator) { urgently(edited).await } else { edited.await }
     }
 }
 

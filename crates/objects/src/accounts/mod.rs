@@ -12,6 +12,7 @@ mod stored;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use cobble_cluster::requester::urgently;
 use cobble_model::{Date, Format};
 use serde::{Deserialize, Serialize};
 
@@ -129,11 +130,11 @@ impl Objects {
 
     /// Deleting is final, and leaves the account's buckets as they are.
     pub async fn set_account_state(&self, id: &str, state: AccountState) -> Result<Arc<Account>> {
-        self.edit_account(id, |account| {
+        urgently(self.edit_account(id, |account| {
             account.state = state;
             account.keys.retain(|_| state != AccountState::Deleted);
             Ok(())
-        })
+        }))
         .await
     }
 

@@ -26,9 +26,9 @@ impl<T: Default> Crowds<T> {
 }
 
 impl<T> Deref for Place<'_, T> {
-    type Target = T;
+    type Target = Arc<T>;
 
-    fn deref(&self) -> &T {
+    fn deref(&self) -> &Arc<T> {
         &self.shared
     }
 }

@@ -12,10 +12,11 @@ use cobble_model::{
     mutation::{reached, rule},
     register::{Acceptor, Latest, finishing_after, is_finishing, judge},
 };
-use cobble_peers::{Error, Result};
+use cobble_peers::{Error, Peers, Result};
+use futures::FutureExt;
 use parking_lot::Mutex;
 use tokio::{
-    sync::Semaphore,
+    sync::{Semaphore, oneshot},
     time::{Instant, sleep},
 };
 
@@ -48,11 +49,12 @@ impl Table {
     pub async fn read_register(
         self: &Arc<Self>,
         name: &[u8],
-        is_chosen: impl Fn(&Agreed) -> bool + Send + Sync,
+        is_chosen: impl Fn(&Agreed) -> bool + Send + Sync + 'static,
     ) -> Result<Option<Agreed>> {
         let name = Bytes::copy_from_slice(name);
         let lookups = self.coordinator.lookups.enter(&name);
-        lookups.share(self.look_up(&name, is_chosen)).await
+        let (table, name) = (self.clone(), name.clone());
+        lookups.share(&self.peers, async move { table.look_up(&name, is_chosen).await }).await
     }
 
     async fn look_up(self: &Arc<Self>, name: &Bytes, is_chosen: impl Fn(&Agreed) -> bool) -> Result<Option<Agreed>> {
@@ -114,7 +116,7 @@ fn finishing_ballot(latest: Ballot, (promised, since): (Ballot, Instant), began:
 
 /// This node's lookups of one register.
 pub(super) struct Lookups {
-    turns: Semaphore,
+    turns: Arc<Semaphore>,
     progress: Mutex<Progress>,
 }
 
@@ -128,16 +130,20 @@ struct Progress {
 
 impl Default for Lookups {
     fn default() -> Self {
-        Self { turns: Semaphore::new(AT_ONCE), progress: Mutex::default() }
+        Self { turns: Semaphore::new(AT_ONCE).into(), progress: Mutex::default() }
     }
 }
 
 impl Lookups {
     /// The outcome of `lookup`, or of another that began after this call did.
-    async fn share(&self, lookup: impl Future<Output = Result<Option<Agreed>>>) -> Result<Option<Agreed>> {
-        let Self { turns, progress } = self;
-        let begun_before = progress.lock().begun;
-        let _turn = if rule("lookups_are_shared") { turns.acquire().await.ok() } else { None };
+    async fn share(
+        self: &Arc<Self>,
+        peers: &Peers,
+        lookup: impl Future<Output = Result<Option<Agreed>>> + Send + 'static,
+    ) -> Result<Option<Agreed>> {
+        let Self { turns, progress } = &**self;
+        let (begun_before, is_crowded) = (progress.lock().begun, turns.available_permits() == 0);
+        let turn = if rule("lookups_are_shared") { turns.clone().acquire_owned().await.ok() } else { None };
         let number = {
             let mut progress = progress.lock();
             if let Some((number, outcome)) = &progress.newest
@@ -148,11 +154,19 @@ impl Lookups {
             progress.begun += 1;
             progress.begun
         };
-        let outcome = lookup.await;
-        let newest = &mut progress.lock().newest;
-        if newest.as_ref().is_none_or(|(other, _)| *other < number) {
-            *newest = Some((number, outcome.clone()));
+        let lookups = self.clone();
+        let lookup = lookup.inspect(move |outcome| {
+            let (_turn, newest) = (turn, &mut lookups.progress.lock().newest);
+            if newest.as_ref().is_none_or(|(other, _)| *other < number) {
+                *newest = Some((number, outcome.clone()));
+            }
+        });
+        if !is_crowded || !rule("shared_lookup_outlives_its_caller") {
+            return lookup.await;
         }
-        outcome
+        // Callers who each left just before their answer would otherwise use up the turns, and leave nothing to share.
+        let (done, outcome) = oneshot::channel();
+        peers.spawn(lookup.map(|outcome| drop(done.send(outcome))));
+        outcome.await.unwrap_or(Err(Error::Overloaded))
     }
 }

@@ -57,6 +57,7 @@ pub(crate) struct Coordinator {
     restamp: OnceLock<Restamp>,
     lookups: crowds::Crowds<lookup::Lookups>,
     changes: crowds::Crowds<register::Queue>,
+    urgent_changes: crowds::Crowds<register::Queue>,
 }
 
 impl Coordinator {
@@ -70,6 +71,7 @@ impl Coordinator {
             restamp: OnceLock::new(),
             lookups: Default::default(),
             changes: Default::default(),
+            urgent_changes: Default::default(),
         }
     }
 }

@@ -5,6 +5,8 @@
 //! A node runs one ballot at a time for each register. The changes that wait for their turn **ride** in it: after the
 //! promises, each is handed the value that the one before it has made. Each runs in its own caller's task, so it is judged
 //! as that caller's, and any of them may be given up without harm to the others.
+//!
+//! Urgent changes have a queue of their own, as if they were another node's, so no member's request can hold them up.
 
 use std::{pin::pin, sync::Arc, time::Duration};
 
@@ -13,7 +15,7 @@ use cobble_model::{Ballot, Date, PartitionId, mutation::rule};
 use cobble_peers::{
     Error, Result,
     paxos::{Decision, Phase, Stop, require_promises},
-    requester::last_look,
+    requester::{is_urgent, last_look},
 };
 use parking_lot::Mutex;
 use tokio::{
@@ -92,7 +94,9 @@ impl Table {
         change: impl FnMut(Option<&Bytes>) -> Option<Bytes> + Send,
     ) -> Result<Option<Changed>> {
         let name = &Bytes::copy_from_slice(name);
-        let (queue, mut own) = (self.coordinator.changes.enter(name), Own { change, value: Ok(None) });
+        let is_apart = is_urgent() && rule("urgent_changes_queue_apart");
+        let queues = if is_apart { &self.coordinator.urgent_changes } else { &self.coordinator.changes };
+        let (queue, mut own) = (queues.enter(name), Own { change, value: Ok(None) });
         let (rider, mut messages) = mpsc::unbounded_channel();
         queue.riders.lock().push(rider);
         let mut turn = pin!(queue.turn.lock());
@@ -203,5 +207,9 @@ impl<F: FnMut(Option<&Bytes>) -> Option<Bytes> + Send> Decision for Change<'_, F
     fn has_met_a_rival(&self, losses: u32) -> bool {
         // A second ballot is above all that the first has met, so only a rival can make it lose.
         !self.was_at_rest || losses > 0
+    }
+
+    fn is_urgent(&self) -> bool {
+        is_urgent()
     }
 }

@@ -45,6 +45,7 @@ mod staging;
 mod swaps;
 mod swaps_in_moves;
 mod theft;
+mod thieves;
 mod upgrades;
 mod uploads;
 mod versions;
