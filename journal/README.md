@@ -119,3 +119,4 @@ Each file tells how a bug showed, what caused it, how it was mended, what that c
 - [A slow disk that only made third copies kept getting new blocks](bug-slow-disk-of-third-copies.md)
 - [A site whose line was saturated was still sent a read every second](bug-trial-reads-on-a-saturated-line.md)
 - [A 503 named the wrong cause](bug-wrong-cause-of-a-refusal.md)
+- [bug-overdue-by-a-clock-step.md](bug-overdue-by-a-clock-step.md): a step of the clock made fresh requests overdue

@@ -19,6 +19,7 @@ import pytest
 from botocore.auth import S3SigV4Auth, S3SigV4QueryAuth, SigV4Auth
 from botocore.awsrequest import AWSRequest
 from harness import STRANGER, eventually, finish, need, slow
+from machine import restarted_on_a_machine
 from steps import EVENLY_APART, MB, add_setting, iam, run
 
 
@@ -261,3 +262,12 @@ def test_an_upload_on_a_slow_line_wins_if_its_client_waits(new_cluster):
     done(gent, "PUT", "/photos/film", b"between")
     assert finish(upload, b"").status == 200
     assert gent.s3("GET", "/photos/film").body == body
+
+
+def test_a_clock_that_is_set_ahead_makes_no_request_overdue(lyon):
+    machine = restarted_on_a_machine(lyon)
+    done(lyon, "PUT", "/photos/note", b"before")
+    upload = lyon.begin("PUT", "/photos/note", 5)
+    time.sleep(1)
+    machine.shift_clock(120)
+    assert (reply := finish(upload, b"after")).status == 200, reply

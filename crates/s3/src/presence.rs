@@ -10,12 +10,13 @@ use std::{
     pin::Pin,
     sync::{Arc, OnceLock, Weak},
     task::{Context, Poll},
-    time::{Duration, SystemTime},
+    time::Duration,
 };
 
 use cobble_cluster::requester::Withdrawn;
 use cobble_names::has_hung_up;
 use parking_lot::Mutex;
+use rustix::time::{ClockId, clock_gettime};
 use socket2::{SockRef, TcpKeepalive};
 use tokio::{
     io::{AsyncRead, AsyncWrite, ReadBuf},
@@ -96,16 +97,21 @@ impl Line {
 struct Age {
     at_first: Duration,
     monotonic: Instant,
-    wall: SystemTime,
+    uptime: Duration,
+}
+
+/// It counts a suspension, as the wall clock does, but nobody can set it.
+fn uptime() -> Duration {
+    clock_gettime(ClockId::Boottime).try_into().unwrap_or_default()
 }
 
 impl Age {
     fn of(at_first: Duration) -> Self {
-        Self { at_first, monotonic: Instant::now(), wall: SystemTime::now() }
+        Self { at_first, monotonic: Instant::now(), uptime: uptime() }
     }
 
     fn get(self) -> Duration {
-        self.at_first + self.monotonic.elapsed().max(self.wall.elapsed().unwrap_or_default())
+        self.at_first + self.monotonic.elapsed().max(uptime().saturating_sub(self.uptime))
     }
 
     /// Begins again, unless it has passed `limit`: what comes after a long wait may have lain in a buffer all along.
