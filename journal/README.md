@@ -114,9 +114,11 @@ Each file tells how a bug showed, what caused it, how it was mended, what that c
 - [bug-15-expelled-node.md](bug-15-expelled-node.md): an expelled node got back in through a node that was away
 - [bug-reads-outlast-the-winner.md](bug-reads-outlast-the-winner.md): reads that met a dead deletion went on competing after one of them had won
 - [bug-16-rotating-all-keys.md](bug-16-rotating-all-keys.md): `key rotate --all` left out accounts that its node had not heard of
+- [bug-03-uploads-once.md](bug-03-uploads-once.md): a multipart upload could take effect twice, or after its abort
 - [bug-04-copy-onto-itself.md](bug-04-copy-onto-itself.md): a copy onto itself undid a write that came between
 - [A read got 503 although one disk had time](bug-read-with-one-free-disk.md)
 - [A slow disk that only made third copies kept getting new blocks](bug-slow-disk-of-third-copies.md)
 - [A site whose line was saturated was still sent a read every second](bug-trial-reads-on-a-saturated-line.md)
 - [A 503 named the wrong cause](bug-wrong-cause-of-a-refusal.md)
 - [bug-overdue-by-a-clock-step.md](bug-overdue-by-a-clock-step.md): a step of the clock made fresh requests overdue
+- [bug-62-orphan-parts.md](bug-62-orphan-parts.md): parts that nobody could see counted toward a quota

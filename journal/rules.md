@@ -356,6 +356,24 @@ The scenarios are in `versions/`. The model is `versions.rs` in `testing/proofs`
 | A lone marker expires wherever a page ends | `marker_at_the_end_of_a_page_expires` | `a_marker_with_which_a_page_ends_goes_only_if_it_is_alone` |
 | A pass that slow links have stalled does not wait a day | `stalled_pass_is_tried_again_soon` | `a_pass_whose_links_are_too_slow_for_a_lease_does_not_wait_for_the_same_hour_of_the_next_day` |
 
+## Multipart uploads and copies
+
+| Invariant or trap | Rule | Scenario |
+|---|---|---|
+| An upload is completed through its entry | `upload_takes_effect_once` | `a_repetition_undoes_no_write_that_replaced_the_object` |
+| An attempt replaces one stamp | `attempt_replaces_only_its_base` | `a_slow_attempt_does_not_take_a_deleted_object_for_the_absence_that_it_read` |
+| It stays listed while it may have been made | `attempt_leaves_only_on_proof` | `an_upload_of_which_nothing_tells_is_not_made_again_and_can_be_ended` |
+| A plain write after its base ends the upload | `plain_write_hides_a_completion` | `a_repetition_undoes_no_write_that_replaced_the_object` |
+| So does a step that replaces its object | `step_ends_the_upload_first` | `a_repetition_undoes_no_write_that_replaced_the_object` |
+| A conditional write leaves no doubt | `lineage_tells_of_an_attempt` | `a_conditional_write_in_between_is_neither_undone_nor_taken_to_have_replaced_the_upload` |
+| Nor does the purging of tombstones | `housekeeping_settles_attempts` | `housekeeping_finds_out_what_became_of_an_attempt_before_the_tombstones_go` |
+| Nor does a move | `move_settles_attempts` | `a_move_finds_out_what_became_of_an_attempt_before_it_leaves_the_tombstones_behind` |
+| A refused completion lists no attempt | `attempt_is_listed_after_a_look` | `a_completion_that_was_forbidden_does_not_come_to_count_as_made` |
+| An abort rules out every attempt first | `abort_waits_for_attempts` | `of_a_completion_and_an_abort_exactly_one_succeeds` |
+| A repetition gets the first answer | `completion_leaves_a_receipt` | `a_repeated_completion_gets_the_first_answer_whatever_has_become_of_the_key` |
+| Receipts do not pile up | `receipts_run_out` | `a_receipt_takes_no_room_keeps_no_bucket_and_runs_out` |
+| A copy onto itself undoes nothing | `copy_onto_itself_replaces_what_it_read` | `a_copy_onto_itself_undoes_neither_a_write_of_the_same_bytes_nor_new_tags_nor_a_deletion` |
+
 ## Upgrades
 
 | Must hold | Rule | Scenario |
@@ -413,12 +431,6 @@ The scenarios are in `versions/`. The model is `versions.rs` in `testing/proofs`
 | No content leaves under a stamp or ballot that was fixed after its client had left | `last_look` | `a_fast_write_that_was_given_up_takes_no_new_stamp`, and the others in `last_look.rs` |
 | The deletion of a bucket takes another look before it ends | `deletion_looks_again` | `a_deletion_that_was_given_up_takes_no_later_settings_with_it` |
 | A change that was withdrawn before it was proposed gives its holding back | `withdrawn_change_holds_nothing` | `changes_that_were_given_up_take_none_of_their_owners_budget` |
-
-## Copies
-
-| Invariant or trap | Rule | Scenario |
-|---|---|---|
-| A copy onto itself undoes nothing | `copy_onto_itself_replaces_what_it_read` | `a_copy_onto_itself_undoes_neither_a_write_of_the_same_bytes_nor_new_tags_nor_a_deletion` |
 
 ## The ones that were hard to stage
 

@@ -13,7 +13,7 @@ from http.client import HTTPConnection
 import pytest
 from botocore.auth import S3SigV4Auth
 from botocore.awsrequest import AWSRequest
-from harness import each, eventually, finish, known_issue, need, with_control
+from harness import each, eventually, finish, need, with_control
 from steps import MB, add_setting, done, kill, put, settle_versioning, versions
 
 # What a tool sends twice, what it sends next, and what the key must then hold.
@@ -99,7 +99,6 @@ def uploaded(node, path):
     return lambda through: through.s3("POST", f"{path}?uploadId={upload}", parts.encode())
 
 
-@known_issue(3)
 @with_control
 def test_an_upload_that_was_completed_and_then_deleted_stays_deleted(new_cluster, control):
     """A slow attempt through a far site is repeated through a near one, which succeeds, and the object is then deleted.
@@ -121,7 +120,6 @@ def test_an_upload_that_was_completed_and_then_deleted_stays_deleted(new_cluster
     assert not returned, f"the deleted object came back where the first attempt had a head start of {returned} s"
 
 
-@known_issue(3)
 @with_control
 def test_completing_twice_gives_the_same_answer_though_the_key_was_written_between(lyon, control):
     """A tool that lost the first answer is otherwise told that a saved upload has failed."""
@@ -149,7 +147,6 @@ class Upload:
         return node.s3("DELETE", self.path)
 
 
-@known_issue(3)
 @with_control
 @pytest.mark.parametrize("method", LATER_WRITES)
 def test_a_completion_that_is_repeated_after_its_gateway_died_undoes_no_later_write(new_cluster, method, control):
@@ -170,7 +167,6 @@ def test_a_completion_that_is_repeated_after_its_gateway_died_undoes_no_later_wr
     assert held(lyon, "/photos/film") == expected, f"the repetition got {status}, and the key holds {held(lyon, '/photos/film')}"
 
 
-@known_issue(3)
 @with_control
 def test_an_upload_whose_abort_succeeded_replaces_nothing(new_cluster, control):
     """A member cancels an upload of the wrong file while it is being completed. In the control, completion begins later."""
@@ -188,7 +184,6 @@ def test_an_upload_whose_abort_succeeded_replaces_nothing(new_cluster, control):
     assert not replaced, f"after 204 and a read of the old object, that was replaced where completion had a head start of {replaced} s"
 
 
-@known_issue(3)
 @with_control
 def test_an_upload_that_is_completed_twice_at_once_makes_one_version(new_cluster, control):
     """A client repeats a completion that is slow to answer. In the control it waits for the first answer."""

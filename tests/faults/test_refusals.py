@@ -152,7 +152,6 @@ def refusals(node, key, times):
 
 
 @slow
-@known_issue(62)
 @with_control
 def test_a_finished_upload_counts_once_after_its_node_was_restarted(new_cluster, control):
     """Under a quota of 100 MB, a member uploads 60 MB in parts. The node is killed just after it has answered."""
@@ -174,7 +173,6 @@ def test_a_finished_upload_counts_once_after_its_node_was_restarted(new_cluster,
     assert not refused, f"with 62 of 100 MB in use, {len(refused)} of 10 uploads got {set(refused)}"
 
 
-@known_issue(62)
 @with_control
 def test_a_part_that_ends_after_its_upload_was_aborted_takes_no_room(new_cluster, control):
     """Under a quota of 100 MB, a member aborts an upload while a part of 60 MB is on its way, and then aborts it again."""

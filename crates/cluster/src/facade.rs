@@ -246,6 +246,15 @@ impl Cluster {
         self.table.local_prefixes(partition, kind, len).await
     }
 
+    pub async fn local_names(
+        &self,
+        partition: PartitionId,
+        kind: Kind,
+        wanted: fn(&[u8]) -> bool,
+    ) -> Result<Vec<Bytes>> {
+        self.table.local_names(partition, kind, wanted).await
+    }
+
     pub async fn next_local_partition(&self, from: PartitionId) -> Result<Option<PartitionId>> {
         self.table.next_local_partition(from).await
     }

@@ -181,8 +181,15 @@ impl Kind {
     pub const SWAP_PROMISE: Self = Self(11);
     /// The lineage of the last swap of the object whose name follows, under that swap's stamp.
     pub const LINEAGE: Self = Self(15);
-    /// An object. This kind and all above it belong to a bucket, whose id follows in the name.
+    /// An object.
     pub const OBJECT: Self = Self(16);
+    /// The answer that a multipart upload got when it was [completed](crate::completion).
+    pub const RECEIPT: Self = Self(20);
+
+    /// Whether it belongs to a bucket, whose id follows in the name.
+    pub fn is_in_a_bucket(self) -> bool {
+        self.0 >= Self::OBJECT.0 && self != Self::RECEIPT
+    }
 
     /// Whether the watermarks apply. Entries of the other kinds pass every closed watermark and are never purged.
     pub fn is_collected(self) -> bool {
@@ -228,7 +235,7 @@ impl Key {
     /// The bucket that this entry belongs to, for the kinds that have one.
     pub fn bucket(&self) -> Option<BucketId> {
         let id = self.rest().first_chunk()?;
-        (self.kind().0 >= Kind::OBJECT.0).then_some(BucketId(*id))
+        self.kind().is_in_a_bucket().then_some(BucketId(*id))
     }
 
     /// The key of the seal that covers this entry.

@@ -2,6 +2,7 @@
 
 mod ballot;
 pub mod block;
+pub mod completion;
 pub mod damage;
 mod date;
 pub mod edit;

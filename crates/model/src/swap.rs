@@ -10,7 +10,9 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{NodeId, Stamp, Watermark, Watermarks, mutation::rule, verdict::Version, watermarks::absence_kills};
+use crate::{
+    NodeId, Stamp, UploadId, Watermark, Watermarks, mutation::rule, verdict::Version, watermarks::absence_kills,
+};
 
 /// How many stamps a [`Lineage`] lists: more swaps than fit into the longest pause of a proposer that lost a ballot.
 const MAX_LINEAGE: usize = 32;
@@ -181,6 +183,20 @@ impl Lineage {
         }
     }
 
+    /// Whether the version that followed `base` was a swap of this upload. `None` if it cannot tell.
+    pub fn was_followed_by(&self, base: Stamp, upload: UploadId) -> Option<bool> {
+        let later = || self.versions.iter().filter(|version| version.unedited() > base.unedited());
+        if later().any(|version| version.is_swapped() && version.upload() == upload) {
+            return Some(true);
+        }
+        let is_after_a_gap = later().next().is_some_and(|next| self.gaps.iter().any(|(_, end)| end == next));
+        (self.versions.first()?.unedited() <= base.unedited() && !is_after_a_gap).then_some(false)
+    }
+
+    pub fn has_plain_write_after(&self, base: Stamp) -> bool {
+        self.versions.iter().any(|version| version.is_plain() && version.unedited() > base.unedited())
+    }
+
     /// Whether none of the `attempts` can replace the last entry any more.
     pub fn has_passed(&self, attempts: &[Stamp]) -> bool {
         attempts.iter().all(|attempt| *attempt <= self.last) || !rule("refused_swap_buries_its_attempts")
@@ -230,6 +246,20 @@ mod tests {
         let after = Lineage::of(Some(plain(20)), Watermark::at(0), [].iter(), Some(&lineage(plain(4), [8, 12])));
         let fates = [8, 10, 14, 22].map(|time| after.then(swapped(24)).fate(&[swapped(time)], false));
         assert_eq!(fates, [Fate::Made(swapped(8)), Fate::NotMade, Fate::Unknown, Fate::NotMade]);
+    }
+
+    #[test]
+    fn a_lineage_tells_what_followed_a_version_unless_a_gap_does() {
+        let swaps = lineage(plain(4), [8, 12]);
+        let after = Lineage::of(Some(plain(20)), Watermark::at(0), [].iter(), Some(&swaps)).then(swapped(24));
+        let follows = |base, time| after.was_followed_by(base, swapped(time).upload());
+        assert_eq!([follows(plain(4), 8), follows(plain(4), 6)], [Some(true), Some(false)]);
+        assert_eq!([follows(swapped(12), 14), follows(plain(2), 6)], [None, None]);
+        assert_eq!([swapped(12), plain(20)].map(|base| after.has_plain_write_after(base)), [true, false]);
+
+        let purged = Lineage::of(None, Watermark::at(30), [].iter(), None);
+        assert_eq!(purged.was_followed_by(swapped(30), swapped(32).upload()), None);
+        assert!(!purged.has_plain_write_after(plain(4)));
     }
 
     #[test]

@@ -48,6 +48,8 @@ pub(crate) struct Seen<'a> {
     pub lead: Duration,
     /// How long the request has been trying.
     pub age: Duration,
+    /// Whether a step may replace only the entry with this very stamp.
+    pub is_exact: bool,
 }
 
 impl Version {
@@ -145,6 +147,7 @@ impl Objects {
             head: None,
             lead: Duration::ZERO,
             age: Duration::ZERO,
+            is_exact: false,
         };
         if let Some(Entry { stamp, content: Some(content) }) = entry {
             seen.head = Some(dated_head(&content.head, stamp)?);
@@ -280,8 +283,11 @@ impl Objects {
             held.is_ok_and(|held| held == seen.head) || !rule("step_follows_the_head_that_it_read")
         };
         let least = Watermark::at(if seen.lead.is_zero() { 0 } else { (self.now() + seen.lead).micros() });
-        match self.swap_entry(&seen.bucket, &seen.bucket.object_key(seen.key), (content, claims), &is_seen, least).await
-        {
+        if seen.bucket.versioning().is_some() && !matches!(claims, Claims::Kept) && rule("step_ends_the_upload_first") {
+            Box::pin(self.finish_upload_of(seen)).await?;
+        }
+        let (key, base) = (seen.bucket.object_key(seen.key), seen.stamp.filter(|_| seen.is_exact));
+        match self.swap_entry(&seen.bucket, &key, (content, claims), (&is_seen, base), least).await {
             Err(Error::Conflict | Error::Cluster(Fenced)) => Ok(false),
             made => Ok(made?.is_some()),
         }

@@ -30,6 +30,11 @@ pub enum Error {
     WouldLoseVersion,
     #[error("there is no such upload; it may have been completed or aborted")]
     NoSuchUpload,
+    #[error(
+        "an earlier request to complete this upload was interrupted, and the object has been changed since, so it may \
+         or may not have taken effect; abort the upload, and upload the file again if it is still wanted"
+    )]
+    UploadInDoubt,
     #[error("another account owns a bucket of this name; choose another name")]
     BucketTaken,
     #[error("the bucket still holds objects; delete them first")]

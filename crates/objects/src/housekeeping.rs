@@ -27,6 +27,20 @@ const WAKE_EVERY: Duration = Duration::from_secs(20 * 60);
 /// Passes that members can set off at once on one node, by changing their rules.
 pub(crate) const PROMPT_PASSES: usize = 4;
 
+/// It runs beside the daily passes, which may take longer than a tombstone is kept.
+pub(crate) async fn settle_uploads(objects: Arc<Objects>) {
+    while rule("housekeeping_settles_attempts") {
+        tokio::time::sleep(WAKE_EVERY).await;
+        for partition in (0..objects.cluster.partitions()).map(PartitionId) {
+            if objects.is_housekeeper_of(partition)
+                && let Err(error) = objects.settle_uploads_in(partition).await
+            {
+                tracing::info!(partition = partition.0, %error, "housekeeping will look at these uploads again");
+            }
+        }
+    }
+}
+
 pub(crate) async fn run(objects: Arc<Objects>) {
     let (mut done, mut stalled) = (None, BTreeSet::new());
     loop {
@@ -56,7 +70,8 @@ pub(crate) async fn run(objects: Arc<Objects>) {
         }
         let partitions = (0..objects.cluster.partitions()).filter(|&number| has_its_hour(number.into()));
         for partition in partitions.map(PartitionId).filter(|&partition| objects.is_housekeeper_of(partition)) {
-            if let Err(error) = objects.tidy_parts_in(partition).await {
+            if let Err(error) = objects.tidy_parts_in(partition).await.and(objects.remove_receipts_in(partition).await)
+            {
                 tracing::info!(partition = partition.0, %error, "housekeeping will try this partition again");
             }
         }
@@ -185,12 +200,15 @@ impl Objects {
     }
 
     /// Returns the upload's id if it goes on.
-    async fn abandon_if_due(&self, bucket: &Bucket, row: &Row, now: Date) -> Result<Option<MultipartId>> {
+    async fn abandon_if_due(&self, bucket: &Arc<Bucket>, row: &Row, now: Date) -> Result<Option<MultipartId>> {
         let (key, id) = names::parse_multipart(&row.key.name)?;
         if bucket.settings.abandonment(&key, id.initiated()).is_none_or(|(time, _)| time > now) {
             return Ok(Some(id));
         }
-        self.write_entry(bucket, &row.key, None).await.map(|_| None)
+        if let Some(upload) = self.find_multipart(bucket, &key, id).await? {
+            self.abort(upload).await?;
+        }
+        Ok(None)
     }
 
     async fn uploads_with_parts(&self, bucket: &Bucket) -> Result<BTreeSet<MultipartId>> {

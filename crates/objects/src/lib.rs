@@ -7,13 +7,16 @@
 //! This crate knows nothing of HTTP and decides nobody's rights. It reaches clocks, randomness and tasks only through
 //! the cluster, so it runs unchanged in the simulator.
 
+mod abort;
 mod accounts;
 mod archive;
+mod attempt;
 mod attributes;
 mod audit;
 mod body;
 mod bucket;
 mod bucket_record;
+mod completion;
 mod compression;
 mod condition;
 mod copy;
@@ -38,6 +41,7 @@ mod object;
 mod part;
 mod quota;
 mod reading;
+mod receipt;
 mod record;
 mod rule_lease;
 mod scan;
@@ -45,6 +49,7 @@ mod shards;
 mod suspension;
 mod swap;
 mod table;
+mod upload_entry;
 mod usage;
 mod version_changes;
 mod version_expiry;
@@ -74,11 +79,13 @@ pub use inspect::{Inspected, InspectedEntry};
 pub use lifecycle::{DAY, Expiry, Rule, VersionRule};
 pub use listing::{ListRequest, Page};
 pub use moving::Destination;
-pub use multipart::{ChecksumPlan, MAX_OBJECT_SIZE, MAX_PARTS, Multipart, PartDraft, UploadSummary};
+pub use multipart::{MAX_OBJECT_SIZE, MAX_PARTS, PartDraft};
 pub use object::{INLINE_LIMIT, Object, Segment, Summary};
 pub use part::{MultipartId, Part};
+pub use receipt::Receipt;
 pub use suspension::Standing;
 use tokio::sync::Semaphore;
+pub use upload_entry::{ChecksumPlan, Multipart, UploadSummary};
 pub use usage::{Quota, Usage};
 pub use version_changes::Removal;
 pub use version_listing::{ListedVersion, VersionPage};
@@ -120,6 +127,7 @@ impl Objects {
         });
         objects.cluster.gossip().watch(moving::is_moving);
         objects.cluster.spawn(housekeeping::run(objects.clone()));
+        objects.cluster.spawn(housekeeping::settle_uploads(objects.clone()));
         objects.cluster.spawn(fitting::run(objects.clone()));
         objects.cluster.spawn(forced_deletion::run(objects.clone()));
         objects

@@ -209,6 +209,7 @@ impl Objects {
             }
             Stage::Copying => {
                 self.copy_all(bucket, moving).await?;
+                self.settle_uploads_of(bucket, GOSSIP_TIME).await?;
                 self.enter(bucket, moving, Stage::Clearing).await?;
             }
             Stage::Clearing => {

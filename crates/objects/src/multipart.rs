@@ -1,68 +1,26 @@
 //! Multipart uploads. The upload and each of its parts is an entry of the bucket, so any gateway
 //! can take any part. Completing references the parts' blocks from the object's entry, and moves no byte.
+//! [`crate::completion`] ends an upload.
 
 use std::sync::Arc;
 
-use cobble_cluster::requester::{note_progress, regardless};
-use cobble_model::{Content, Key, Stamp, format::encoded_len, mutation::rule};
+use cobble_cluster::requester::note_progress;
+use cobble_model::{Content, Stamp, format::encoded_len, mutation::rule};
 use futures::{StreamExt, TryStreamExt, stream};
-use serde::{Deserialize, Serialize};
 
 use crate::{
-    Algorithm, Attributes, Bucket, Checksum, Condition, Draft, Error, Etag, ListRequest, Nonce, Objects, Page, Result,
-    Segment, Summary, Usage,
+    Attributes, Bucket, Checksum, Draft, Etag, ListRequest, Nonce, Objects, Page, Result, Segment, Usage,
     deletion::Shows,
     names::{self, AFTER_ALL_TEXT, MULTIPART, PART},
-    object::{Data, Manifest},
-    part::{BLOCKS, Counted, MultipartId, PARTS_AT_ONCE, Part, head_of_part},
+    part::{BLOCKS, MultipartId, PARTS_AT_ONCE, Part, head_of_part},
     scan::Scan,
-    table,
+    upload_entry::{ATTRIBUTES, ChecksumPlan, Multipart, UploadSummary, decode_head, first_head},
 };
 
 pub const MAX_PARTS: u16 = 10_000;
 
 /// Completing or copying an object holds its block list in memory: 40 MiB at this size.
 pub const MAX_OBJECT_SIZE: u64 = 1 << 40;
-
-cobble_model::record!(pub(crate) const ATTRIBUTES: Attributes = "body of a multipart upload");
-
-/// The checksum that the finished object is to have.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct ChecksumPlan {
-    pub algorithm: Algorithm,
-    pub composite: bool,
-}
-
-/// What a listing shows of an upload.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct UploadSummary {
-    pub id: MultipartId,
-    /// The id of the access key that began it, if any did.
-    pub initiator: Option<String>,
-    pub checksum: Option<ChecksumPlan>,
-}
-
-/// An upload that is under way.
-#[derive(Clone, Debug)]
-pub struct Multipart {
-    pub bucket: Arc<Bucket>,
-    pub key: String,
-    pub summary: UploadSummary,
-    /// Those of the finished object.
-    pub attributes: Attributes,
-}
-
-impl Multipart {
-    fn entry_key(&self) -> Key {
-        self.bucket.multipart_key(&self.key, self.summary.id)
-    }
-
-    fn part_key(&self, number: u16) -> Key {
-        self.bucket.part_key(self.summary.id, number)
-    }
-}
-
-cobble_model::record!(const UPLOAD_HEAD: Counted<UploadSummary> = "head of a multipart upload");
 
 /// A part's body on its way in.
 pub struct PartDraft {
@@ -95,18 +53,20 @@ impl Objects {
             MultipartId(Stamp { time: self.times().await?.latest().micros(), writer: self.cluster.random() }.into());
         let (key, metadata) = (bucket.multipart_key(key, id), encoded_len(attributes));
         let mut room = self.reserve(bucket, Usage::of_entry(&key, 0, metadata)).await?;
-        let head = UPLOAD_HEAD.encode(&Counted { size: 0, metadata, head: UploadSummary { id, initiator, checksum } });
+        let head = first_head(UploadSummary { id, initiator, checksum }, metadata);
         let content = Content { head, body: ATTRIBUTES.encode(attributes) };
         room.spend(self.write_entry(bucket, &key, Some(content))).await?;
         Ok(id)
     }
 
-    /// An id finds its upload only together with the bucket and key that it was made for.
-    pub async fn multipart(&self, bucket: &Arc<Bucket>, key: &str, id: MultipartId) -> Result<Multipart> {
-        let (_, entry) = self.read_entry(bucket, &bucket.multipart_key(key, id)).await?;
-        let content = entry.and_then(|entry| entry.content).ok_or(Error::NoSuchUpload)?;
-        let (summary, attributes) = (UPLOAD_HEAD.decode(&content.head)?.head, ATTRIBUTES.decode(&content.body)?);
-        Ok(Multipart { bucket: bucket.clone(), key: key.to_owned(), summary, attributes })
+    /// Removes the parts of an upload that has ended while one of them was on its way.
+    pub fn clear_late_parts(self: &Arc<Self>, upload: &Multipart) {
+        let (objects, bucket, key, id) = (self.clone(), upload.bucket.clone(), upload.key.clone(), upload.summary.id);
+        self.cluster.spawn(async move {
+            if let Ok(None) = objects.find_multipart(&bucket, &key, id).await {
+                objects.clear_parts(&bucket, id).await;
+            }
+        });
     }
 
     pub fn draft_part(self: &Arc<Self>, upload: &Multipart, number: u16) -> PartDraft {
@@ -127,7 +87,7 @@ impl Objects {
     }
 
     /// Parts are removed only after their upload has ended, so if it is still under way, none has been.
-    async fn confirm_under_way(&self, upload: &Multipart) -> Result<()> {
+    pub(crate) async fn confirm_under_way(&self, upload: &Multipart) -> Result<()> {
         if rule("missing_parts_need_their_upload") {
             self.multipart(&upload.bucket, &upload.key, upload.summary.id).await?;
         }
@@ -149,50 +109,6 @@ impl Objects {
             self.confirm_under_way(upload).await?;
         }
         Ok(parts)
-    }
-
-    /// Makes an object of `parts`, which came from [`Self::parts`], and ends the upload. The object takes the room
-    /// that the upload had, so no quota refuses it.
-    pub async fn complete(self: &Arc<Self>, upload: Multipart, parts: Vec<Part>, etag: Etag) -> Result<Summary> {
-        self.complete_if(upload, parts, etag, &Condition::default()).await
-    }
-
-    /// The same, on a condition. If that does not hold, the upload goes on.
-    pub async fn complete_if(
-        self: &Arc<Self>,
-        upload: Multipart,
-        parts: Vec<Part>,
-        etag: Etag,
-        condition: &Condition,
-    ) -> Result<Summary> {
-        let key = upload.bucket.object_key(&upload.key);
-        let references = self.cluster.begin_upload(key, upload.bucket.salt());
-        let segments: Vec<_> = parts.iter().map(|part| part.segment.clone()).collect();
-        let head = self.new_head(segments.iter().map(|segment| segment.size).sum(), etag, &upload.attributes).await?;
-
-        let load = |part: Part| async move { self.load(&part.blocks.ok_or(Error::NoSuchUpload)?).await };
-        let blocks: Vec<_> = stream::iter(parts).map(load).buffered(PARTS_AT_ONCE).try_concat().await?;
-        let blocks = references.adopt(&blocks).await?;
-        let (blocks, segments) =
-            futures::try_join!(table::store(&references, blocks), table::store(&references, segments))?;
-        let data = Data::Blocks(Arc::new(Manifest { blocks, assembly: Some((upload.summary.id, segments)) }));
-        let content = data.content(&head, &upload.attributes, self.cluster.format());
-        let replaced =
-            self.replace(&upload.bucket, references.key(), (Some(content), Some(&references)), condition).await?;
-        regardless(self.end_multipart(upload)).await?;
-        Ok(replaced.summary(&head))
-    }
-
-    /// Ends an upload, completed or not. Its parts are removed afterwards, by housekeeping if this node fails to.
-    pub async fn end_multipart(self: &Arc<Self>, upload: Multipart) -> Result<()> {
-        self.write_entry(&upload.bucket, &upload.entry_key(), None).await?;
-        let objects = self.clone();
-        self.cluster.spawn(async move {
-            if let Err(error) = objects.remove_parts(&upload.bucket, upload.summary.id).await {
-                tracing::debug!(bucket = upload.bucket.name, %error, "left an upload's parts to housekeeping");
-            }
-        });
-        Ok(())
     }
 
     /// The uploads under way, by key and then by age. With `after_id`, the later uploads of the key `request.after`
@@ -224,7 +140,7 @@ impl Objects {
                     scan.skip_to(past_prefix(common));
                     page.prefixes.push(common.to_owned());
                 } else {
-                    page.items.push((key, UPLOAD_HEAD.decode(&row.head)?.head));
+                    page.items.push((key, decode_head(&row.head)?.0.head));
                 }
             }
         }

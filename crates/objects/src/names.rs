@@ -6,10 +6,11 @@
 //! | old version | the key's shard | the set's prefix, key, 0, number |
 //! | multipart upload | the key's shard | the set's prefix, key, 0, upload id |
 //! | part | the upload's shard | the set's prefix, upload id, number |
+//! | receipt of an upload | by the upload | a hash of the bucket's id and the key, upload id |
 //! | holding | by the owner | account id, 0, bucket name, 0, bucket id, and for all but the first a random number |
 //! | operator's act | one for all | its [place in the log](crate::ActId) |
 
-use cobble_model::{Key, Kind, PartitionId, versions::Number};
+use cobble_model::{Key, Kind, PartitionId, id::short_hash, versions::Number};
 
 use crate::{Bucket, Error, MultipartId, Result};
 
@@ -98,6 +99,11 @@ impl Bucket {
 
     pub(crate) fn part_key(&self, id: MultipartId, number: u16) -> Key {
         self.key(PART, &[&id.0[..], &number.to_be_bytes()].concat())
+    }
+
+    pub(crate) fn receipt_key(&self, key: &str, id: MultipartId, partitions: u16) -> Key {
+        let object = short_hash(&[&self.id.0, key.as_bytes()]).to_be_bytes();
+        Key::new(PartitionId::of(&id.0, partitions), Kind::RECEIPT, &[&object, &id.0])
     }
 
     pub(crate) fn holding_key(&self, partitions: u16) -> Key {

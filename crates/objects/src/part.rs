@@ -1,17 +1,21 @@
 //! A part of a [multipart upload](crate::multipart) as an entry, and the id that ties it to its upload.
 
-use std::{fmt, str::FromStr};
+use std::{fmt, str::FromStr, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use cobble_model::{BlockRef, Date, Key, Stamp};
 use data_encoding::HEXLOWER;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
+use tokio::{sync::oneshot, time::timeout};
 
 use crate::{Bucket, Error, Etag, Objects, Result, Segment, names::PART, table::Table};
 
 /// An upload of up to this many parts is read, and later removed, in one round of trips.
 pub(crate) const PARTS_AT_ONCE: usize = 128;
+
+/// How long an answer waits for its upload's parts to go: a listing and two rounds of removals over the longest links.
+const REMOVAL_PATIENCE: Duration = Duration::from_secs(2);
 
 /// The time at which the upload began, then 64 random bits. So a key's uploads list in order of age.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -80,6 +84,19 @@ impl Objects {
     /// All the blocks that the body of a part's entry needs.
     pub(crate) async fn blocks_of_part(&self, body: &[u8]) -> Result<Vec<BlockRef>> {
         self.blocks_of(&BLOCKS.decode(body)?).await
+    }
+
+    /// For an upload that has ended. Its parts count toward the quota until they are gone, so the answer waits for that
+    /// if it is quick. What this node fails to remove is left to housekeeping.
+    pub(crate) async fn clear_parts(self: &Arc<Self>, bucket: &Arc<Bucket>, id: MultipartId) {
+        let (objects, bucket, (ends, ended)) = (self.clone(), bucket.clone(), oneshot::channel::<()>());
+        self.cluster.spawn(async move {
+            if let Err(error) = objects.remove_parts(&bucket, id).await {
+                tracing::debug!(bucket = bucket.name, %error, "left an upload's parts to housekeeping");
+            }
+            drop(ends);
+        });
+        _ = timeout(REMOVAL_PATIENCE, ended).await;
     }
 
     pub(crate) async fn remove_parts(&self, bucket: &Bucket, id: MultipartId) -> Result<()> {

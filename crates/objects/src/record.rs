@@ -90,7 +90,7 @@ mod tests {
     use proptest::prelude::*;
 
     use super::*;
-    use crate::{Bucket, Error, multipart::ATTRIBUTES};
+    use crate::{Bucket, Error, upload_entry::ATTRIBUTES};
 
     proptest! {
         #[test]

@@ -18,6 +18,7 @@ use cobble_model::{
     Content, Format, Key, Stamp, Watermark,
     mutation::{reached, rule},
     shard_move::{self, Access},
+    swap::Lineage,
 };
 use futures::future::try_join;
 use tokio::time::timeout;
@@ -50,7 +51,7 @@ struct Ended {
 }
 
 impl Objects {
-    /// Replaces the key's entry if that passes `test`, and returns the new stamp. `None` means that it did not pass, and
+    /// Replaces the key's entry if that passes `test` and has the stamp `base`, if any. Returns the new stamp. `None` means that it did not pass, and
     /// that nobody will ever see `content`. So does [`Error::Conflict`]. After any other error it may yet take effect.
     /// If `bucket` has a [fence](crate::versioning::Fence), the caller answers for the key's versions. The ballot
     /// passes `least`.
@@ -59,7 +60,7 @@ impl Objects {
         bucket: &Bucket,
         key: &Key,
         (content, claims): (Option<Content>, Claims<'_>),
-        test: Test<'_>,
+        (test, base): (Test<'_>, Option<Stamp>),
         least: Watermark,
     ) -> Result<Option<Stamp>> {
         self.require_format(Format::ACCOUNTS_AND_VERSIONS)?;
@@ -74,6 +75,7 @@ impl Objects {
             keeps_blocks: matches!(claims, Claims::Kept),
             frees_room: matches!(claims, Claims::Promoted(_)),
             passes_fence: bucket.fence.is_some(),
+            base,
             least,
             ..Swap::new(content, &test)
         };
@@ -87,6 +89,13 @@ impl Objects {
             }
             Swapped::Unknown => Err(Error::Contended),
         }
+    }
+
+    /// Where the key's entry lies, and the versions that led to it.
+    pub(crate) async fn lineage(&self, bucket: &Bucket, key: &Key) -> Result<(Key, Option<Lineage>)> {
+        let mut swap = Swap { passes_fence: true, ..Swap::new(None, &|_| false) };
+        let Ended { place, .. } = self.swap_anywhere(bucket, key, &mut swap, None).await?;
+        Ok((place, swap.lineage))
     }
 
     /// Finishes a plain write that was late at `place`: it has taken effect under `stamp`, or does now under another.

@@ -89,6 +89,7 @@ impl From<Error> for Refusal {
             Error::Contended | Error::ChangedTooOften | Error::Cluster(ClusterError::Overloaded) => {
                 S3ErrorCode::SlowDown
             }
+            Error::UploadInDoubt => S3ErrorCode::ServiceUnavailable,
             Error::NoSuchSite(_) | Error::NotAVersionId => S3ErrorCode::InvalidArgument,
             Error::BucketReplaced
             | Error::StillMoving

@@ -8,6 +8,7 @@
 mod agreement;
 mod blocks;
 mod catching_up;
+mod completions;
 mod edits;
 mod fast_writes;
 mod fast_writes_in_a_move;

@@ -219,6 +219,10 @@ impl Upload {
         Ok(adopted)
     }
 
+    pub fn id(&self) -> UploadId {
+        self.claims.id
+    }
+
     pub fn key(&self) -> &Key {
         &self.claims.key
     }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use cobble_objects::{
     Account, Attributes, Bucket, Checksum, ChecksumPlan, Etag, MAX_OBJECT_SIZE, MAX_PARTS, Multipart, MultipartId,
-    Object, Part, Summary,
+    Object, Part, Receipt, Summary,
 };
 use futures::Stream;
 use hyper::HeaderMap;
@@ -122,7 +122,9 @@ impl PartDestination {
         let intake = Intake { claims, key: self.customer_key.as_ref() };
         let mut draft = call.objects().draft_part(&self.upload, self.number);
         let received = intake.receive(call, body, &mut draft.body).await?;
-        Ok(draft.commit(received.etag, received.checksum, received.nonce).await?)
+        let part = draft.commit(received.etag, received.checksum, received.nonce).await;
+        call.objects().clear_late_parts(&self.upload);
+        Ok(part?)
     }
 
     pub(super) fn headers(&self) -> Result<HeaderMap> {
@@ -265,8 +267,9 @@ async fn assemble(
     if terms.have_stopped(&completed) {
         let sent = Sent { etag, sizes, is_encrypted: attributes.encryption.is_some() };
         let summary = add_only::repeat(call, &upload.bucket, &upload.key, sent).await?;
-        call.objects().end_multipart(upload).await?;
-        return Ok((summary, attributes));
+        let receipt =
+            call.objects().answer_multipart(upload, Receipt::new(summary, attributes.checksum.clone())).await?;
+        return Ok((receipt.summary(), attributes));
     }
     Ok((completed?, attributes))
 }
@@ -276,6 +279,24 @@ fn made(etag: Etag, listed: &[CompletedPart]) -> bool {
     let digests =
         listed.iter().map(|part| data_encoding::HEXLOWER.decode(part.e_tag.as_ref()?.value().as_bytes()).ok());
     digests.collect::<Option<Vec<_>>>().is_some_and(|digests| Md5::checksum(&digests.concat()) == etag.digest)
+}
+
+/// The object itself tells for as long as it stays, also once the receipt has run out.
+async fn earlier_answer(
+    call: &Call<'_>,
+    (bucket, key): (&Arc<Bucket>, &str),
+    id: MultipartId,
+    listed: &[CompletedPart],
+) -> Result<Option<(Summary, Attributes)>> {
+    let object = call.objects().get(bucket, key).await?.filter(|object: &Object| object.assembled_from() == Some(id));
+    let answer = match call.objects().receipt(bucket, key, id).await? {
+        Some(receipt) => {
+            let attributes = object.map(|object| object.attributes).unwrap_or_default();
+            Some((receipt.summary(), Attributes { checksum: receipt.checksum, ..attributes }))
+        }
+        None => object.map(|object| (object.summary, object.attributes)),
+    };
+    Ok(answer.filter(|(summary, _)| made(summary.etag, listed)))
 }
 
 pub(crate) async fn complete_multipart_upload(
@@ -293,9 +314,7 @@ pub(crate) async fn complete_multipart_upload(
     let (summary, attributes) = match assembled.await {
         // If the answer to an earlier request was lost, this one gets it again, also if that was still under way.
         Err(refusal) if [S3ErrorCode::NoSuchUpload, S3ErrorCode::PreconditionFailed].contains(refusal.0.code()) => {
-            let is_done = |object: &Object| object.assembled_from() == Some(id) && made(object.summary.etag, &listed);
-            let object = call.objects().get(&bucket, key).await?.filter(is_done).ok_or(refusal)?;
-            (object.summary, object.attributes)
+            earlier_answer(call, (&bucket, key), id, &listed).await?.ok_or(refusal)?
         }
         assembled => assembled?,
     };

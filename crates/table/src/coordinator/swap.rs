@@ -47,6 +47,10 @@ pub struct Swap<'a> {
     /// `None` deletes.
     pub content: Option<Content>,
     pub test: Test<'a>,
+    /// The only version that it may replace, live or not.
+    pub base: Option<Stamp>,
+    /// That of what the key held when it last looked.
+    pub lineage: Option<Lineage>,
     /// Whether the test passes everything, and the first attempt is above every write that ended before it began.
     pub is_blind: bool,
     /// Whether the content names the blocks of the entry that it replaces, and no others.
@@ -93,6 +97,8 @@ impl<'a> Swap<'a> {
         Self {
             content,
             test,
+            base: None,
+            lineage: None,
             is_blind: false,
             keeps_blocks: false,
             frees_room: false,
@@ -258,6 +264,9 @@ impl<C> SwapProposer<'_, '_, C> {
                 Some(Swapped::Unknown)
             }
             Fate::NotMade if !rule("swap_tests_its_base") => None,
+            Fate::NotMade if self.swap.base.is_some_and(|only| base.version.is_none_or(|it| it.stamp != only)) => {
+                Some(Swapped::Refused)
+            }
             Fate::NotMade => (!(self.swap.test)(base.live())).then_some(Swapped::Refused),
         }
     }
@@ -328,6 +337,7 @@ impl<C: Fn(u64) -> F + Send + Sync, F: Future<Output = Result<()>> + Send> Decis
             }
             self.swap.shard = ShardIs::Owner;
         }
+        self.swap.lineage = Some(base.lineage.clone());
         let outcome = self.outcome(&base);
         self.swap.has_met_fence |= !self.swap.passes_fence && refuses_plain_writes(base.seal, key.kind());
         let outcome = outcome.or(self.swap.has_met_fence.then_some(Swapped::Refused));

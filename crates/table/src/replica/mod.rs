@@ -55,6 +55,8 @@ pub use self::{
     writer::{Observer, SyncPriority, Txn},
 };
 
+const ROWS_PER_SCAN: Limit = Limit::new(256, 2);
+
 pub struct Replica {
     /// The store, behind the [`guard`] of the damaged ranges. Only the Merkle trees and resync look past that.
     pub store: Arc<dyn Store>,
@@ -157,7 +159,6 @@ impl Table {
     /// The different beginnings, `len` bytes long, of the names of the live entries of one kind that this node holds in a
     /// partition. It asks no other replica, so it may be out of date.
     pub async fn local_prefixes(&self, partition: PartitionId, kind: Kind, len: usize) -> Result<Vec<Bytes>> {
-        const ROWS_PER_SCAN: Limit = Limit::new(256, 2);
         let (store, mut from, mut prefixes) = (self.replica.store.background(), Bytes::new(), Vec::new());
         loop {
             let heads = rows::scan_heads(&*store, partition, &from, &[kind.0], ROWS_PER_SCAN.get()).await?;
@@ -170,6 +171,22 @@ impl Table {
                 (None, Some((last, _))) => rows::successor(last),
                 (None, None) => return Ok(prefixes),
             };
+        }
+    }
+
+    /// The names of this node's own live entries of one kind whose heads are `wanted`. They may be out of date.
+    pub async fn local_names(
+        &self,
+        partition: PartitionId,
+        kind: Kind,
+        wanted: fn(&[u8]) -> bool,
+    ) -> Result<Vec<Bytes>> {
+        let (store, mut from, mut names) = (self.replica.store.background(), Bytes::new(), Vec::new());
+        loop {
+            let heads = rows::scan_heads(&*store, partition, &from, &[kind.0], ROWS_PER_SCAN.get()).await?;
+            let Some((last, _)) = heads.last() else { return Ok(names) };
+            from = rows::successor(last);
+            names.extend(heads.into_iter().filter(|(_, row)| row.head.as_deref().is_some_and(wanted)).map(|it| it.0));
         }
     }
 }

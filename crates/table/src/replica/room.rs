@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use cobble_host::Room;
-use cobble_model::{Entry, Key, Kind, mutation::rule};
+use cobble_model::{Entry, Key, mutation::rule};
 use cobble_peers::rpc::Refusal;
 use tokio::time::{Instant, sleep};
 
@@ -14,7 +14,7 @@ const RECLAIM_PAUSE: Duration = Duration::from_secs(2);
 const REST_FACTOR: u32 = 9;
 
 pub(crate) fn admit(room: Room, key: &Key, entry: &Entry) -> Result<(), Refusal> {
-    let adds_data = entry.content.is_some() && key.kind().0 >= Kind::OBJECT.0;
+    let adds_data = entry.content.is_some() && key.kind().is_in_a_bucket();
     if adds_data && !room.takes_objects() && rule("entries_heed_room") { Err(Refusal::DiskFull) } else { Ok(()) }
 }
 

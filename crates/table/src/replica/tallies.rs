@@ -94,7 +94,7 @@ pub(super) struct Changes {
 
 impl Changes {
     pub(super) fn replace(&mut self, key: &Key, old: Option<&Head>, new: Option<&Head>) {
-        let Some(bucket) = key.rest().first_chunk().filter(|_| key.kind().0 >= Kind::OBJECT.0) else { return };
+        let Some(bucket) = key.rest().first_chunk().filter(|_| key.kind().is_in_a_bucket()) else { return };
         let difference = Tally::of_head(&key.name, new).combine(Tally::of_head(&key.name, old), u64::wrapping_sub);
         self.differences.push(((key.partition, key.kind(), BucketId(*bucket)), difference));
     }

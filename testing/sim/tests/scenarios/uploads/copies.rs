@@ -59,13 +59,14 @@ fn a_copy_onto_itself_knows_its_version_after_a_move() {
     for mode in MODES {
         scene(calm(), mode, async |s| {
             let upload = &s.uploads("k", 1).await[0];
-            s.complete(s.near, upload).await.unwrap();
+            let first = s.complete(s.near, upload).await.unwrap();
             let read = s.read(upload).await;
             s.w.move_bucket(s.near, &s.bucket, 1).await.unwrap();
             s.w.wait(1).await;
             s.w.buckets_have_moved().await;
             assert!(s.copy_onto_itself(upload, read).await);
             assert_eq!(s.held(upload).await, "uploaded");
+            assert_eq!(s.complete(s.near, upload).await.unwrap(), first);
         });
     }
 }

@@ -1,12 +1,16 @@
-//! Multipart uploads, and copies onto themselves. These scenarios check their answers themselves, without the judge.
+//! A multipart upload takes effect once or never. These scenarios check their answers themselves, without the judge.
 
 mod copies;
+mod deaths;
+mod races;
 
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use cobble_model::NodeId;
-use cobble_objects::{Attributes, Bucket, Condition, Error, Etag, MultipartId, Objects, Summary, Versioning};
+use cobble_model::{Kind, NodeId, PartitionId};
+use cobble_objects::{
+    Attributes, Bucket, Condition, Error, Etag, ListRequest, MultipartId, Objects, Summary, Usage, Versioning,
+};
 use cobble_sim::{Failure, Setup, Started, World, needs_rule};
 use futures::{TryStreamExt, future::join_all};
 
@@ -46,10 +50,23 @@ fn scene(setup: Setup, versioning: Option<Versioning>, scenario: impl AsyncFnOnc
     });
 }
 
+/// As the S3 front does it.
 async fn complete(objects: Arc<Objects>, bucket: Arc<Bucket>, it: Upload, on: Condition) -> Result<Summary, Error> {
-    let upload = objects.multipart(&bucket, &it.key, it.id).await?;
-    let parts = objects.parts(&upload, vec![1]).await?.into_iter().flatten().collect();
-    objects.complete_if(upload, parts, UPLOADED, &on).await
+    let completed = async {
+        let upload = objects.multipart(&bucket, &it.key, it.id).await?;
+        let parts = objects.parts(&upload, vec![1]).await?.into_iter().flatten().collect();
+        objects.complete_if(upload, parts, UPLOADED, &on).await
+    };
+    match completed.await {
+        Err(Error::NoSuchUpload) => {
+            objects.receipt(&bucket, &it.key, it.id).await?.map(|it| it.summary()).ok_or(Error::NoSuchUpload)
+        }
+        completed => completed,
+    }
+}
+
+fn is_gone<T>(outcome: &Result<T, Failure>) -> bool {
+    matches!(outcome, Err(Failure::Objects(Error::NoSuchUpload)))
 }
 
 impl Scene<'_> {
@@ -85,6 +102,13 @@ impl Scene<'_> {
         self.complete_if(node, upload, &Condition::default())
     }
 
+    fn abort(&self, node: NodeId, upload: &Upload) -> impl Started<()> + use<> {
+        let Upload { key, id } = upload.clone();
+        self.at(node, move |objects, bucket| async move {
+            objects.end_multipart(objects.multipart(&bucket, &key, id).await?).await
+        })
+    }
+
     async fn put_if(&self, upload: &Upload, body: &'static str, condition: Condition) {
         let key = upload.key.clone();
         let put = self.at(self.near, |objects, bucket| async move {
@@ -118,5 +142,87 @@ impl Scene<'_> {
     /// The key's body, which is empty if it has no object.
     async fn held(&self, upload: &Upload) -> String {
         self.get(upload).await.map(|(_, body)| body).unwrap_or_default()
+    }
+
+    async fn usage(&self) -> Usage {
+        self.w.wait(3).await;
+        self.at(self.near, |objects, bucket| async move { objects.bucket_usage(&bucket).await }).await.unwrap()
+    }
+
+    async fn receipts(&self) -> usize {
+        let entries = self.w.entries(self.near, PartitionId(0)).await;
+        entries.iter().filter(|(key, entry)| key.kind() == Kind::RECEIPT && entry.content.is_some()).count()
+    }
+}
+
+#[test]
+fn a_repeated_completion_gets_the_first_answer_whatever_has_become_of_the_key() {
+    needs_rule("completion_leaves_a_receipt", || {
+        for mode in MODES {
+            scene(calm(), mode, async |s| {
+                let upload = &s.uploads("k", 1).await[0];
+                let first = s.complete(s.far, upload).await.unwrap();
+                s.put(upload, "later").await;
+                assert_eq!(s.complete(s.near, upload).await.unwrap(), first);
+                assert_eq!(s.held(upload).await, "later");
+                s.delete(upload).await;
+                assert_eq!(s.complete(s.near, upload).await.unwrap(), first);
+                assert!(is_gone(&s.abort(s.near, upload).await));
+                assert_eq!(s.held(upload).await, "");
+            });
+        }
+    });
+}
+
+#[test]
+fn a_receipt_takes_no_room_keeps_no_bucket_and_runs_out() {
+    needs_rule("receipts_run_out", || {
+        scene(calm(), None, async |s| {
+            let upload = &s.uploads("k", 1).await[0];
+            s.complete(s.far, upload).await.unwrap();
+            s.delete(upload).await;
+            assert_eq!(s.usage().await, Usage::default());
+            let request = ListRequest { limit: 10, ..ListRequest::default() };
+            let listed =
+                s.at(s.near, |objects, bucket| async move { objects.list_multiparts(&bucket, request, None).await });
+            assert!(listed.await.unwrap().items.is_empty());
+            s.w.delete_bucket(s.near, &s.bucket).await.unwrap();
+            assert_eq!(s.receipts().await, 1);
+
+            // Its age is judged by the steady time, which a restart of every node sets anew.
+            s.w.nodes().into_iter().for_each(|node| s.w.crash(node));
+            s.w.nodes().into_iter().for_each(|node| s.w.clock(node).set_error(2 * 24 * 60 * 60));
+            join_all(s.w.nodes().into_iter().map(|node| s.w.restart(node))).await;
+            s.w.wait(30 * 60).await;
+            assert_eq!(s.receipts().await, 0);
+        });
+    });
+}
+
+#[test]
+fn a_completion_that_is_refused_leaves_its_upload_as_it_was() {
+    for mode in MODES {
+        scene(calm(), mode, async |s| {
+            for (number, upload) in s.uploads("k", 20).await.iter().enumerate() {
+                let completion = s.complete_if(s.far, upload, &Condition::absent());
+                tokio::time::sleep(ROUND_TRIP / 2 * number as u32).await;
+                let rival = s.at(s.near, {
+                    let key = upload.key.clone();
+                    |objects, bucket| async move {
+                        let mut draft = objects.draft(&bucket, &key);
+                        draft.condition = Condition::absent();
+                        draft.commit(Etag::default(), &Attributes::default()).await
+                    }
+                });
+                match (completion.await, rival.await) {
+                    (Ok(_), Err(Failure::Objects(Error::PreconditionFailed))) => {}
+                    (Err(Failure::Objects(Error::PreconditionFailed)), Ok(_)) => {
+                        s.complete(s.near, upload).await.unwrap();
+                    }
+                    outcomes => panic!("{outcomes:?}"),
+                }
+                assert_eq!(s.held(upload).await, "uploaded");
+            }
+        });
     }
 }

@@ -1,0 +1,53 @@
+//! The rules by which a multipart upload takes effect once or never. `journal/bug-03-uploads-once.md` has the argument.
+//!
+//! A completion first lists an **attempt** in the upload's entry, by compare-and-set. The attempt names one version of
+//! the object's entry, its **base**, and permits a [swap](crate::swap) of that very stamp and no other.
+//!
+//! Invariant: all listed attempts have one base, so at most one takes effect. An attempt leaves the list only on proof
+//! that it never will, and an upload is aborted only while the list is empty.
+
+use crate::mutation::rule;
+
+/// What has become of an attempt.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Outcome {
+    /// Its base is still there.
+    Pending,
+    Made,
+    /// It counts as made just before a plain write, which left no trace of whether it was.
+    Overwritten,
+    NotMade,
+    /// Only the gateway that made the attempt may know.
+    Unknown,
+}
+
+/// What a read of the object's entry shows of an attempt that was listed before the read began. The entry does not hold
+/// the upload's object.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Evidence {
+    pub has_stamp_of_base: bool,
+    /// It is the object that the base was, under another stamp or with other tags.
+    pub has_object_of_base: bool,
+    /// A plain write has taken effect since the base.
+    pub has_plain_write: bool,
+    /// Whether the attempt was made, if its gateway or the entry's lineage tells.
+    pub was_made: Option<bool>,
+}
+
+impl Evidence {
+    /// Under versioning, whoever replaces an upload's object first ends that upload. So while the upload's entry is
+    /// unchanged, an attempt whose object is not there was not made.
+    pub fn outcome(self, is_conditional: bool, is_versioned: bool) -> Outcome {
+        match self.was_made {
+            None if self.has_stamp_of_base => Outcome::Pending,
+            _ if self.has_stamp_of_base || self.has_object_of_base || is_versioned => Outcome::NotMade,
+            Some(true) => Outcome::Made,
+            // A condition may not have held by the time of that write.
+            _ if self.has_plain_write && !is_conditional && rule("plain_write_hides_a_completion") => {
+                Outcome::Overwritten
+            }
+            None if rule("attempt_leaves_only_on_proof") => Outcome::Unknown,
+            _ => Outcome::NotMade,
+        }
+    }
+}

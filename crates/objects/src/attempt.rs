@@ -1,0 +1,196 @@
+//! The attempts that an upload's entry lists, and finding out what has become of them. The rules are in
+//! [`cobble_model::completion`].
+//!
+//! Invariant: the upload's entry is read before the object's, and what is concluded from the two takes effect by a
+//! compare-and-set of the upload's entry as it was read.
+
+use std::time::Duration;
+
+use cobble_cluster::{Edited, Error::MovedMeanwhile, requester::regardless};
+use cobble_model::{
+    BucketId, Content, Date, Format, Stamp, UploadId,
+    completion::{Evidence, Outcome},
+    mutation::{reached, rule},
+};
+use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, sleep};
+
+use crate::{Error, Etag, Multipart, Objects, Receipt, Result, archive::Seen, swap::Claims};
+
+/// How long a request waits for another gateway to say what became of its attempt: a dozen of the longest trips.
+const DOUBT_TIMEOUT: Duration = Duration::from_secs(5);
+const DOUBT_PAUSE: Duration = Duration::from_millis(500);
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Attempt {
+    /// What the stamp of its swap will show.
+    pub writer: UploadId,
+    /// The set of shards in which its base lies.
+    pub set: Option<BucketId>,
+    pub base: Stamp,
+    /// Which object the base is, if any.
+    pub replaces: Option<(Date, Etag)>,
+    pub is_conditional: bool,
+    pub is_versioned: bool,
+    /// Its answer in a bucket without versioning.
+    pub receipt: Receipt,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Progress {
+    Attempts(Vec<Attempt>),
+    /// It has this answer, and writes no object.
+    Answered(Receipt),
+}
+
+/// How far an upload is, as the object's entry shows.
+pub(crate) enum Review {
+    /// The upload's entry has been changed, by this request or another, and must be read again.
+    Changed,
+    /// The attempts that have to stay listed. With `is_in_doubt`, one of them may have been made.
+    Open { attempts: Vec<Attempt>, is_in_doubt: bool },
+}
+
+/// Since when a request has been unable to tell what became of an attempt.
+#[derive(Default)]
+pub(crate) struct Doubt(Option<Instant>);
+
+impl Doubt {
+    /// Waits a moment, unless it has lasted too long.
+    pub(crate) async fn may_pass(&mut self) -> bool {
+        let may_pass = self.0.get_or_insert_with(Instant::now).elapsed() < DOUBT_TIMEOUT;
+        if may_pass {
+            sleep(DOUBT_PAUSE).await;
+        }
+        may_pass
+    }
+}
+
+impl Seen<'_> {
+    pub(crate) fn which_object(&self) -> Option<(Date, Etag)> {
+        self.summary().map(|it| (it.modified, it.etag))
+    }
+
+    pub(crate) fn is_frozen(&self) -> bool {
+        self.bucket.has_frozen(&self.place)
+    }
+
+    /// Whether it is a plain write that came after the attempt's base, or an edit of one.
+    fn is_plain_write_after(&self, attempt: &Attempt) -> bool {
+        let Some(stamp) = self.stamp.filter(|stamp| stamp.is_plain()) else { return false };
+        if self.place.bucket() == attempt.set {
+            return stamp.unedited() > attempt.base.unedited();
+        }
+        // A move's copy has such a stamp too, but an earlier date.
+        self.summary().map_or(stamp.edits() == 0, |it| it.modified == stamp.date())
+    }
+}
+
+impl Objects {
+    /// Nodes of earlier formats can neither swap nor read attempts. Until they are gone, the object's write and the
+    /// upload's end have nothing to bind them.
+    pub(crate) fn decides_uploads(&self) -> bool {
+        self.cluster.has_format(Format::ACCOUNTS_AND_VERSIONS) && rule("upload_takes_effect_once")
+    }
+
+    /// Ends the upload if it has taken effect. `refused` names an attempt that this request knows was not made.
+    pub(crate) async fn review(
+        &self,
+        upload: &Multipart,
+        seen: &Seen<'_>,
+        refused: Option<UploadId>,
+    ) -> Result<Review> {
+        let name = (seen.key, upload.summary.id);
+        let listed = match &upload.progress {
+            Progress::Attempts(listed) => listed,
+            Progress::Answered(receipt) => {
+                return self.finish(&seen.bucket, name, receipt).await.map(|()| Review::Changed);
+            }
+        };
+        if seen.assembly()?.is_some_and(|(id, _)| id == upload.summary.id) {
+            reached("completion_is_finished_by_another");
+            return self.finish_upload_of(seen).await.map(|()| Review::Changed);
+        }
+        let (mut attempts, mut is_in_doubt) = (Vec::new(), false);
+        for attempt in listed {
+            match self.outcome_of(attempt, seen, refused == Some(attempt.writer)).await? {
+                Outcome::Made => {
+                    return self.finish(&seen.bucket, name, &attempt.receipt).await.map(|()| Review::Changed);
+                }
+                Outcome::Overwritten => {
+                    reached("completion_was_overwritten");
+                    let answered = Progress::Answered(attempt.receipt.clone());
+                    if self.change_upload(upload, Some(answered)).await? == Edited::Made {
+                        self.finish(&seen.bucket, name, &attempt.receipt).await?;
+                    }
+                    return Ok(Review::Changed);
+                }
+                Outcome::NotMade => {}
+                outcome @ (Outcome::Pending | Outcome::Unknown) => {
+                    is_in_doubt |= outcome == Outcome::Unknown;
+                    attempts.push(attempt.clone());
+                }
+            }
+        }
+        Ok(Review::Open { attempts, is_in_doubt })
+    }
+
+    async fn outcome_of(&self, attempt: &Attempt, seen: &Seen<'_>, was_refused: bool) -> Result<Outcome> {
+        let has_stamp_of_base = (seen.place.bucket(), seen.stamp) == (attempt.set, Some(attempt.base));
+        let mut evidence = Evidence {
+            has_stamp_of_base,
+            has_object_of_base: attempt.replaces.is_some() && attempt.replaces == seen.which_object(),
+            has_plain_write: seen.is_plain_write_after(attempt),
+            was_made: (was_refused || (has_stamp_of_base && seen.is_frozen())).then_some(false),
+        };
+        let outcome = |evidence: Evidence| evidence.outcome(attempt.is_conditional, attempt.is_versioned);
+        if outcome(evidence) == Outcome::Unknown && rule("lineage_tells_of_an_attempt") {
+            let (place, lineage) = self.lineage(&seen.bucket, &seen.place).await?;
+            if let Some(lineage) = lineage.filter(|_| place.bucket() == attempt.set) {
+                evidence.was_made = lineage.was_followed_by(attempt.base, attempt.writer);
+                evidence.has_plain_write |= lineage.has_plain_write_after(attempt.base);
+            }
+        }
+        if outcome(evidence) == Outcome::Unknown {
+            tracing::debug!(?attempt, ?evidence, ?seen.place, ?seen.stamp, "nothing tells of an attempt");
+        }
+        Ok(outcome(evidence))
+    }
+
+    /// Replaces the upload's entry, if that is still as it was read. `None` deletes it.
+    pub(crate) async fn change_upload(&self, upload: &Multipart, progress: Option<Progress>) -> Result<Edited> {
+        let content = progress.map(|progress| upload.content_with(progress, self.cluster.random()));
+        let is_abort = content.is_none();
+        let edit = self.edit_entry(&upload.bucket, (&upload.place, upload.stamp), content, false);
+        // A completion looks before it lists an attempt, and again when it swaps the object.
+        let edited = if is_abort { edit.await? } else { regardless(edit).await? };
+        Ok(edited.unwrap_or(Edited::NotMade))
+    }
+
+    /// Says whether the upload is still there.
+    pub(crate) async fn read_again(&self, upload: &mut Multipart) -> Result<bool> {
+        let found = self.find_multipart(&upload.bucket, &upload.key, upload.summary.id).await?;
+        Ok(found.map(|found| *upload = found).is_some())
+    }
+
+    /// Lists only these attempts, and says whether there were others.
+    pub(crate) async fn prune(&self, upload: &Multipart, attempts: &[Attempt]) -> Result<bool> {
+        let kept = Progress::Attempts(attempts.to_vec());
+        if kept == upload.progress {
+            return Ok(false);
+        }
+        self.change_upload(upload, Some(kept)).await.map(|_| true)
+    }
+
+    /// Gives the object's entry a new stamp, unless somebody else changes it. Either way no attempt on the old stamp can
+    /// be made any more. A key that has no entry gets a tombstone.
+    pub(crate) async fn restamp(&self, seen: &Seen<'_>) -> Result<()> {
+        let current = seen.head.clone().zip(seen.current.as_ref());
+        let content = current.map(|(head, (version, _))| Content { head, body: version.body.clone() });
+        let claims = if content.is_some() { Claims::Kept } else { Claims::None };
+        match regardless(self.replace_head(seen, content, claims)).await {
+            Ok(_) | Err(Error::Contended | Error::Cluster(MovedMeanwhile(_))) => Ok(()),
+            Err(error) => Err(error),
+        }
+    }
+}

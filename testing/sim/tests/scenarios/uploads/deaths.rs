@@ -1,0 +1,292 @@
+//! A gateway dies between each two steps of a completion.
+
+use cobble_model::{mutation, shard_move::Stage};
+use cobble_objects::{DAY, Etags, Rule, VersionId};
+use cobble_sim::{Shows, known_issue};
+use tokio::time::sleep;
+
+use super::*;
+use crate::staging::{SEVERAL_COLLECTIONS, collecting};
+
+/// More half trips than the longest completion takes.
+const MOMENTS: usize = 48;
+
+impl Scene<'_> {
+    /// Begins to complete uploads half a trip apart, and then cuts their gateway's power. Each comes with its object, if
+    /// that can be read. With `replaces`, each key holds an object beforehand.
+    async fn interrupted(&self, replaces: bool, on: &Condition) -> Vec<(Upload, Option<Summary>)> {
+        let uploads = self.uploads(&format!("{replaces}/"), MOMENTS).await;
+        join_all(uploads.iter().filter(|_| replaces).map(|upload| self.put(upload, "earlier"))).await;
+        for upload in &uploads {
+            drop(self.complete_if(self.far, upload, on));
+            sleep(ROUND_TRIP / 2).await;
+        }
+        self.w.restart(self.far).await;
+        self.w.wait(1).await;
+        let objects = join_all(uploads.iter().map(|upload| self.get(upload))).await;
+        let made: Vec<_> = objects.into_iter().map(|it| it.map(|it| it.0).filter(|it| it.etag == UPLOADED)).collect();
+        assert!(made[0].is_some() && made[MOMENTS - 1].is_none(), "the moments span a whole completion");
+        uploads.into_iter().zip(made).collect()
+    }
+
+    /// Repeats the completion twice. It must give one answer, which names the object that was `made`, if any was.
+    async fn repeat(&self, upload: &Upload, made: Option<Summary>, on: &Condition) {
+        let answer = self.complete_if(self.near, upload, on).await.unwrap_or_else(|it| panic!("{upload:?}: {it:?}"));
+        assert_eq!(answer.version, made.unwrap_or(answer).version);
+        assert_eq!(self.complete_if(self.near, upload, on).await.unwrap(), answer);
+    }
+}
+
+fn in_every_mode(scenario: impl AsyncFn(&Scene, bool)) {
+    for mode in MODES {
+        scene(calm(), mode, async |s| {
+            for replaces in [false, true] {
+                scenario(&s, replaces).await;
+            }
+        });
+    }
+}
+
+fn holding(replaces: bool) -> Condition {
+    if replaces { Condition::matching(Etag::default()) } else { Condition::absent() }
+}
+
+#[test]
+fn the_next_request_finishes_what_a_dead_gateway_began_and_makes_one_version() {
+    for mode in MODES {
+        scene(calm(), mode, async |s| {
+            for (replaces, on) in [(false, Condition::absent()), (true, Condition::default())] {
+                for (upload, made) in s.interrupted(replaces, &on).await {
+                    s.repeat(&upload, made, &on).await;
+                    assert_eq!(s.held(&upload).await, "uploaded");
+                }
+            }
+            let (keys, earlier) = (2 * MOMENTS as u64, if mode == MODES[1] { MOMENTS as u64 } else { 0 });
+            let Usage { bytes, objects, uploads, .. } = s.usage().await;
+            assert_eq!((bytes, objects, uploads), (8 * keys + 7 * earlier, keys + earlier, 0));
+        });
+    }
+}
+
+#[test]
+fn a_repetition_undoes_no_write_that_replaced_the_object() {
+    for rule in ["upload_takes_effect_once", "plain_write_hides_a_completion", "step_ends_the_upload_first"] {
+        needs_rule(rule, || {
+            in_every_mode(async |s, replaces| {
+                let (on, later) = (Condition::default(), if replaces { "later" } else { "" });
+                for (upload, made) in s.interrupted(replaces, &on).await {
+                    if replaces {
+                        s.put(&upload, later).await
+                    } else {
+                        s.delete(&upload).await
+                    }
+                    s.repeat(&upload, made, &on).await;
+                    let held = s.held(&upload).await;
+                    assert!(held == later || (made.is_none() && held == "uploaded"), "{upload:?} holds {held}");
+                }
+            });
+        });
+    }
+}
+
+#[test]
+fn a_conditional_write_in_between_is_neither_undone_nor_taken_to_have_replaced_the_upload() {
+    needs_rule("lineage_tells_of_an_attempt", || {
+        in_every_mode(async |s, replaces| {
+            let on = if replaces { Condition::default() } else { Condition::absent() };
+            for (upload, made) in s.interrupted(replaces, &on).await {
+                let any = Condition { matches: Some(Etags::Any), ..Condition::default() };
+                s.put_if(&upload, "later", if made.is_some() { any } else { holding(replaces) }).await;
+                if made.is_none() && !replaces {
+                    let refused = s.complete_if(s.near, &upload, &on).await;
+                    assert!(matches!(refused, Err(Failure::Objects(Error::PreconditionFailed))), "{refused:?}");
+                }
+                s.repeat(&upload, made, &Condition::default()).await;
+                assert_eq!(s.held(&upload).await, if made.is_some() { "later" } else { "uploaded" });
+            }
+        });
+    });
+}
+
+/// Returns how many of the uploads that made no object were left in doubt, where each should get 412 and be aborted.
+async fn follow_with_plain_writes(s: &Scene<'_>, replaces: bool) -> usize {
+    let mut in_doubt = 0;
+    for (upload, made) in s.interrupted(replaces, &holding(replaces)).await {
+        s.delete(&upload).await;
+        s.put(&upload, "later").await;
+        if made.is_some() {
+            s.repeat(&upload, made, &holding(replaces)).await;
+        } else {
+            let refused = s.complete_if(s.near, &upload, &Condition::absent()).await;
+            match (refused, s.abort(s.near, &upload).await) {
+                (Err(Failure::Objects(Error::PreconditionFailed)), Ok(())) => {}
+                // With 412 the attempt was only half listed, and so never made. The abort's edit finishes the listing.
+                (Err(Failure::Objects(Error::UploadInDoubt | Error::PreconditionFailed)), aborted) => {
+                    assert!(is_gone(&aborted) && is_gone(&s.complete(s.near, &upload).await));
+                    in_doubt += 1;
+                }
+                outcomes => panic!("{outcomes:?}"),
+            }
+        }
+        assert_eq!(s.held(&upload).await, "later");
+    }
+    in_doubt
+}
+
+#[test]
+fn a_conditional_completion_that_a_plain_write_follows_is_not_made_again() {
+    in_every_mode(async |s, replaces| {
+        let in_doubt = follow_with_plain_writes(s, replaces).await;
+        assert!(in_doubt == 0 || s.bucket.versioning().is_none());
+    });
+}
+
+#[test]
+fn a_conditional_completion_that_was_not_made_can_be_aborted_after_a_plain_write() {
+    known_issue(Shows::Always, "left in doubt", || {
+        scene(calm(), None, async |s| assert_eq!(follow_with_plain_writes(&s, false).await, 0, "left in doubt"));
+    });
+}
+
+#[test]
+fn a_version_that_was_deleted_for_good_is_not_made_again() {
+    scene(collecting(), Some(Versioning::Enabled), async |s| {
+        let interrupted = s.interrupted(false, &Condition::default()).await;
+        for (Upload { key, .. }, made) in interrupted.clone() {
+            let id = made.map_or(VersionId::Null, |made| made.version);
+            let deletion = s.at(s.near, move |objects, bucket| async move {
+                objects.delete_versions(&bucket, &key, &[(id, &Condition::default())]).await
+            });
+            deletion.await.unwrap();
+        }
+        s.w.wait(SEVERAL_COLLECTIONS).await;
+        for (upload, made) in interrupted {
+            s.repeat(&upload, made, &Condition::default()).await;
+            assert_eq!(s.held(&upload).await, if made.is_some() { "" } else { "uploaded" });
+        }
+    });
+}
+
+#[test]
+fn an_abort_succeeds_exactly_where_the_object_was_not_made() {
+    in_every_mode(async |s, replaces| {
+        for (upload, made) in s.interrupted(replaces, &Condition::default()).await {
+            let (aborted, completed) = (s.abort(s.near, &upload).await, s.complete(s.near, &upload).await);
+            assert_eq!((aborted.is_ok(), completed.is_ok()), (made.is_none(), made.is_some()));
+            assert!(is_gone(&aborted) || is_gone(&completed));
+            assert_eq!(s.held(&upload).await == "uploaded", made.is_some());
+        }
+    });
+}
+
+#[test]
+fn a_lifecycle_rule_ends_every_upload_and_takes_no_answer_away() {
+    in_every_mode(async |s, replaces| {
+        let interrupted = s.interrupted(replaces, &Condition::default()).await;
+        let tidied = s.at(s.near, |objects, bucket| async move {
+            let rule = Rule { abort_after_days: Some(1), ..Rule::default() };
+            let bucket = objects.configure(&bucket, |settings| settings.lifecycle = vec![rule.clone()]).await?;
+            objects.tidy(&bucket, objects.now() + 3 * DAY).await
+        });
+        tidied.await.unwrap();
+        assert_eq!(s.usage().await.uploads, 0);
+        for (upload, made) in interrupted {
+            assert_eq!(s.complete(s.near, &upload).await.ok().map(|it| it.version), made.map(|it| it.version));
+            assert_eq!(s.held(&upload).await == "uploaded", made.is_some());
+        }
+    });
+}
+
+/// Every other key whose object was made is deleted, and all are repeated once `meanwhile` has removed the tombstones.
+async fn repeat_after(s: &Scene<'_>, meanwhile: impl Future) {
+    let interrupted = s.interrupted(false, &Condition::default()).await;
+    let is_deleted = |number: usize| number.is_multiple_of(2) && interrupted[number].1.is_some();
+    join_all((0..MOMENTS).filter(|&number| is_deleted(number)).map(|number| s.delete(&interrupted[number].0))).await;
+    meanwhile.await;
+    for (number, (upload, made)) in interrupted.iter().enumerate() {
+        s.repeat(upload, *made, &Condition::default()).await;
+        assert_eq!(s.held(upload).await, if is_deleted(number) { "" } else { "uploaded" });
+    }
+}
+
+#[test]
+fn housekeeping_finds_out_what_became_of_an_attempt_before_the_tombstones_go() {
+    needs_rule("housekeeping_settles_attempts", || {
+        let mut setup = calm();
+        setup.tuning.collection_delay = Duration::from_secs(25 * 60);
+        scene(setup, None, async |s| repeat_after(&s, s.w.wait(75 * 60)).await);
+    });
+}
+
+#[test]
+fn a_move_finds_out_what_became_of_an_attempt_before_it_leaves_the_tombstones_behind() {
+    needs_rule("move_settles_attempts", || {
+        for mode in MODES {
+            scene(calm(), mode, async |s| {
+                let moved = async {
+                    s.w.move_bucket(s.near, &s.bucket, 1).await.unwrap();
+                    s.w.wait(1).await;
+                    s.w.buckets_have_moved().await;
+                };
+                repeat_after(&s, moved).await;
+            });
+        }
+    });
+}
+
+fn die_during_a_move(mode: Option<Versioning>, stage: Stage) {
+    scene(calm(), mode, async |s| {
+        s.w.move_bucket(s.near, &s.bucket, 1).await.unwrap();
+        while s.w.known_record(s.near, &s.bucket).moving_to().is_none_or(|(now, _)| now != stage) {
+            sleep(ROUND_TRIP).await;
+        }
+        repeat_after(&s, async {}).await;
+    });
+}
+
+#[test]
+fn a_gateway_may_die_at_any_stage_of_a_move_under_versioning() {
+    for stage in [Stage::Draining, Stage::Freezing] {
+        MODES[1..].iter().for_each(|&mode| die_during_a_move(mode, stage));
+    }
+}
+
+/// The move does not see an attempt that is only half listed. A later edit finishes the listing, when the base is gone.
+#[test]
+fn a_gateway_may_die_at_any_stage_of_a_move_without_versioning() {
+    for stage in [Stage::Draining, Stage::Freezing] {
+        known_issue(Shows::OnSomeDraws, "UploadInDoubt", || die_during_a_move(None, stage));
+    }
+}
+
+#[test]
+fn an_upload_of_which_nothing_tells_is_not_made_again_and_can_be_ended() {
+    needs_rule("attempt_leaves_only_on_proof", || {
+        scene(collecting(), None, async |s| {
+            let interrupted = s.interrupted(false, &Condition::default()).await;
+            join_all(interrupted.iter().filter(|(_, made)| made.is_some()).map(|(upload, _)| s.delete(upload))).await;
+            s.w.wait(SEVERAL_COLLECTIONS).await;
+            for (upload, made) in &interrupted {
+                let repeated = s.complete(s.near, upload).await;
+                let is_made_now = made.is_none() && repeated.is_ok();
+                assert_eq!(s.held(upload).await, if is_made_now { "uploaded" } else { "" });
+                assert!(matches!(repeated, Ok(_) | Err(Failure::Objects(Error::UploadInDoubt))), "{repeated:?}");
+                assert!(is_gone(&s.abort(s.near, upload).await));
+            }
+            assert!(mutation::times("completion_is_in_doubt") > 0);
+            assert_eq!(s.usage().await.uploads, 0);
+        });
+    });
+}
+
+#[test]
+fn a_conditional_completion_that_was_interrupted_can_be_answered_after_a_plain_write() {
+    known_issue(Shows::Always, "UploadInDoubt", || {
+        scene(calm(), None, async |s| {
+            for (upload, made) in s.interrupted(false, &Condition::absent()).await {
+                s.put(&upload, "later").await;
+                s.repeat(&upload, made, &Condition::default()).await;
+            }
+        });
+    });
+}
