@@ -7,7 +7,10 @@ use cobble_objects::Bucket;
 use futures::future::join_all;
 use tokio::time::timeout;
 
-use super::load::{Load, PROMPT};
+use super::{
+    known::Exposed::PlainWriteAmongSwaps,
+    load::{Load, PROMPT},
+};
 use crate::World;
 
 pub struct Members {
@@ -31,8 +34,15 @@ impl Members {
         let any_copy = Some(self.copies.borrow()).filter(|copies| !copies.is_empty()).map(|copies| dice.pick(&copies));
         let existing = any_copy.filter(|_| dice.chance(0.3)).unwrap_or(key.into());
         match dice.within(0..=10) {
-            0..=2 => load.request(node, "PUT of an object", world.put_object(node, bucket, key)).await,
-            3..=4 => load.request(node, "DELETE of an object", world.delete_object(node, bucket, &existing)).await,
+            // Completing an upload swaps these keys.
+            0..=2 => {
+                let put = || world.put_object(node, bucket, key);
+                load.exposed_request((node, "PUT of an object"), PlainWriteAmongSwaps, put).await;
+            }
+            3..=4 => {
+                let delete = || world.delete_object(node, bucket, &existing);
+                load.exposed_request((node, "DELETE of an object"), PlainWriteAmongSwaps, delete).await;
+            }
             5..=7 => load.request(node, "GET of an object", world.get_object(node, bucket, &existing)).await,
             8 => load.request(node, "LIST of objects", world.list_objects(node, bucket)).await,
             // It is many requests, and so owed no single prompt answer.
