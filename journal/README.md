@@ -89,36 +89,36 @@ Older entries use words that the code has since dropped. [words.md](words.md) tr
 
 Each file tells how a bug showed, what caused it, how it was mended, what that cost, and which test shows it.
 
-- [bug-28-filter-of-promises.md](bug-28-filter-of-promises.md): a slow lookup could miss a partition's first promise
-- [bug-11-form-cut-short.md](bug-11-form-cut-short.md): a form's file was cut short, with 204
-- [bug-68-unframed-bodies.md](bug-68-unframed-bodies.md): an upload without a length was stored empty
-- [bug-lost-click.md](bug-lost-click.md): the dashboard lost clicks, and a browser test failed now and then
-- [Lookups fought with changes of a bucket or an account](bug-12-lookups-took-ballots.md)
-- [A request that its client had given up undid later writes](bug-02-given-up-requests.md)
-- [A request outlasted the key that had signed it](bug-14-rights-at-the-commit.md)
 - [bug-01-folders.md](bug-01-folders.md): a listing left out a folder whose own key had been deleted
-- [bug-06-null-version.md](bug-06-null-version.md): a listing of versions showed neither the old `null` version nor the new
-- [bug-05-removed-rule.md](bug-05-removed-rule.md): a lifecycle rule went on deleting after its removal
-- [bug-09-back-dating.md](bug-09-back-dating.md): one clock that was behind dated new objects back, and a rule deleted them early
-- [A Deny that could never apply was accepted](bug-17-deny-that-never-applies.md)
-- [A grant that nobody asked for kept a revoked member's site public](bug-18-unasked-grant.md)
-- [Changes of one bucket's settings starved](bug-61-settings-starved.md)
-- [bug-07-restored-after-a-crash.md](bug-07-restored-after-a-crash.md): a backup that was put back after a crash was not noticed
-- [bug-08-long-runs-of-deletions.md](bug-08-long-runs-of-deletions.md): a restored folder kept deleted objects beyond 200,000
-- [bug-10-wrong-number-of-partitions.md](bug-10-wrong-number-of-partitions.md): nothing checked `partitions` in `cobble.toml`
-- [bug-43-read-errors-made-a-copy.md](bug-43-read-errors-made-a-copy.md): read errors at one start turned a folder into a copy
-- [bug-many-lost-blocks.md](bug-many-lost-blocks.md): many lost blocks kept a move from ending
-- [bug-same-lost-blocks-sought.md](bug-same-lost-blocks-sought.md): blocks that were lost for good kept others from being sought
-- [bug-marker-at-the-end-of-a-page.md](bug-marker-at-the-end-of-a-page.md): a lone delete marker at the end of a page never expired
-- [bug-13-returning-node.md](bug-13-returning-node.md): a node that returned obeyed rights that had been taken away
-- [bug-15-expelled-node.md](bug-15-expelled-node.md): an expelled node got back in through a node that was away
-- [bug-reads-outlast-the-winner.md](bug-reads-outlast-the-winner.md): reads that met a dead deletion went on competing after one of them had won
-- [bug-16-rotating-all-keys.md](bug-16-rotating-all-keys.md): `key rotate --all` left out accounts that its node had not heard of
+- [bug-02-given-up-requests.md](bug-02-given-up-requests.md): a request that its client had given up undid later writes
 - [bug-03-uploads-once.md](bug-03-uploads-once.md): a multipart upload could take effect twice, or after its abort
 - [bug-04-copy-onto-itself.md](bug-04-copy-onto-itself.md): a copy onto itself undid a write that came between
-- [A read got 503 although one disk had time](bug-read-with-one-free-disk.md)
-- [A slow disk that only made third copies kept getting new blocks](bug-slow-disk-of-third-copies.md)
-- [A site whose line was saturated was still sent a read every second](bug-trial-reads-on-a-saturated-line.md)
-- [A 503 named the wrong cause](bug-wrong-cause-of-a-refusal.md)
-- [bug-overdue-by-a-clock-step.md](bug-overdue-by-a-clock-step.md): a step of the clock made fresh requests overdue
+- [bug-05-removed-rule.md](bug-05-removed-rule.md): a lifecycle rule went on deleting after its removal
+- [bug-06-null-version.md](bug-06-null-version.md): a listing of versions showed neither the old `null` version nor the new
+- [bug-07-restored-after-a-crash.md](bug-07-restored-after-a-crash.md): a backup that was put back after a crash was not noticed
+- [bug-08-long-runs-of-deletions.md](bug-08-long-runs-of-deletions.md): a restored folder kept deleted objects beyond 200,000
+- [bug-09-back-dating.md](bug-09-back-dating.md): one clock that was behind dated new objects back, and a rule deleted them early
+- [bug-10-wrong-number-of-partitions.md](bug-10-wrong-number-of-partitions.md): nothing checked `partitions` in `cobble.toml`
+- [bug-11-form-cut-short.md](bug-11-form-cut-short.md): a form's file was cut short, with 204
+- [bug-12-lookups-took-ballots.md](bug-12-lookups-took-ballots.md): lookups fought with changes of a bucket or an account
+- [bug-13-returning-node.md](bug-13-returning-node.md): a node that returned obeyed rights that had been taken away
+- [bug-14-rights-at-the-commit.md](bug-14-rights-at-the-commit.md): a request outlasted the key that had signed it
+- [bug-15-expelled-node.md](bug-15-expelled-node.md): an expelled node got back in through a node that was away
+- [bug-16-rotating-all-keys.md](bug-16-rotating-all-keys.md): `key rotate --all` left out accounts that its node had not heard of
+- [bug-17-deny-that-never-applies.md](bug-17-deny-that-never-applies.md): a Deny that could never apply was accepted
+- [bug-18-unasked-grant.md](bug-18-unasked-grant.md): a grant that nobody asked for kept a revoked member's site public
+- [bug-28-filter-of-promises.md](bug-28-filter-of-promises.md): a slow lookup could miss a partition's first promise
+- [bug-43-read-errors-made-a-copy.md](bug-43-read-errors-made-a-copy.md): read errors at one start turned a folder into a copy
+- [bug-61-settings-starved.md](bug-61-settings-starved.md): changes of one bucket's settings starved
 - [bug-62-orphan-parts.md](bug-62-orphan-parts.md): parts that nobody could see counted toward a quota
+- [bug-68-unframed-bodies.md](bug-68-unframed-bodies.md): an upload without a length was stored empty
+- [bug-lost-click.md](bug-lost-click.md): the dashboard lost clicks, and a browser test failed now and then
+- [bug-many-lost-blocks.md](bug-many-lost-blocks.md): many lost blocks kept a move from ending
+- [bug-marker-at-the-end-of-a-page.md](bug-marker-at-the-end-of-a-page.md): a lone delete marker at the end of a page never expired
+- [bug-overdue-by-a-clock-step.md](bug-overdue-by-a-clock-step.md): a step of the clock made fresh requests overdue
+- [bug-read-with-one-free-disk.md](bug-read-with-one-free-disk.md): a read got 503 although one disk had time
+- [bug-reads-outlast-the-winner.md](bug-reads-outlast-the-winner.md): reads that met a dead deletion went on competing after one of them had won
+- [bug-same-lost-blocks-sought.md](bug-same-lost-blocks-sought.md): blocks that were lost for good kept others from being sought
+- [bug-slow-disk-of-third-copies.md](bug-slow-disk-of-third-copies.md): a slow disk that only made third copies kept getting new blocks
+- [bug-trial-reads-on-a-saturated-line.md](bug-trial-reads-on-a-saturated-line.md): a site whose line was saturated was still sent a read every second
+- [bug-wrong-cause-of-a-refusal.md](bug-wrong-cause-of-a-refusal.md): a 503 named the wrong cause

@@ -41,7 +41,7 @@ A node that hands a connection on passes the end of a request and the end of its
 
 | What happened | What mends it |
 |---|---|
-| The deletion of a bucket looked only when it began. Settings and uploads that were stored after its client had left went with the bucket | It looks again before it ends. If that fails, the attempt stays open, as after a gateway's death |
+| The deletion of a bucket looked only when it began. Settings and uploads that were stored after its client had left went with the bucket | It looks again before it ends. If that fails, the attempt stays open, and the bucket cannot move until an object is stored in it (known issue 51) |
 | Each new bucket or larger document that was refused kept its holding, so that about 50 refused policies used up their owner's budget | A change that is withdrawn at its first ballot removes its holding. One that is withdrawn at a later ballot may yet be chosen, and keeps it |
 | A key with no entry seemed to have been written when the watermarks last rose, on the hour. So an upload that had once stood still for 30 s was refused if it spanned an hour's end | No tombstone is purged within half a collection delay. And 32 MiB of body, which no buffers hold, show that the client was there before they came |
 | Reading 10,000 parts from afar, or deleting a key's versions in many steps, did not count as progress. After 30 s the request was refused if anything had written its key, its own steps included | Both count now. This one is by reading, and has no test |

@@ -9,7 +9,7 @@ even a node that had been away for one second could miss it.
 **The fix** has two halves, like a lease.
 
 - A node is **caught up** only while other sites keep answering it, with no silence of 3 s, and no majority of the sites is silent (`cluster/src/gossip/catch_up.rs`). That covers a start, a pause and a cut alike. A
-  jump of the machine's clock counts too, since only that clock shows a machine's sleep. To catch up again it waits 2 s, for the others to notice its return, and
+  jump of the machine's clock counts too, since the monotonic clock does not show a machine's sleep. To catch up again it waits 2 s, for the others to notice its return, and
   pulls from a node that says that it is caught up. If there is none, as after a blackout, it pulls from every node of a majority of the sites. It also looks up
   each old record that the peer lacks, whose tombstone may have gone. Until then each key, account, bucket and domain is read from its register before it is used. Requests share those lookups.
 - A change of an account, a domain, or a bucket's settings or standing waits until each node has it, or has been silent for 4 s (`gossip/to_all.rs`). It fails unless a majority of the sites answers.
@@ -41,6 +41,8 @@ which release 0.2 can do without.
 - A node that the changing node and its own site take to be away, but which still hears some third site, is not waited for. It goes by the old record until its next heartbeat has brought a pull, in a second or two.
   So does a site that one other cannot reach even through a relay.
 - Two or more sites that are cut off together still hear each other. They notice that the rest is silent within about 4 s, which may be a moment after the rest has stopped waiting.
+- An expelled node's site counts only for those who have missed the expulsion. So if a cut leaves it with half of the sites, those stay caught up, while the other half is a majority and acknowledges
+  changes of rights. They go by the old records until the cut ends. That is part of known issue 15.
 - Nodes of release 0.2 keep the bug, and their changes do not wait.
 
 A request that fails because its key cannot be looked up is still logged under its operation, if that is a change or a common read.

@@ -38,7 +38,7 @@ could starve, and now and then a large GET ran out of time.
 
 The transport can slow each transfer, but cannot make them fewer, and the gateway can. It also knows the zones, which the
 transport does not. When the latest calls to most other zones have all waited in a queue, that queue is on the site's own
-line. [`blocks/crowd.rs`](../crates/blocks/src/transfer/admission.rs) acts on that.
+line. [`peers/src/lines/transfers.rs`](../crates/peers/src/lines/transfers.rs) acts on that.
 
 Each row adds to the one above. The figures are of the 25 s after the line is freed, on 8-core machines, two runs at a time.
 

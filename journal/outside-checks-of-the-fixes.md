@@ -23,7 +23,7 @@ Of the 347, 132 are changes of tags and 80 are conditional writes on contended k
 Seven were at a gateway that froze for 20 s (59), and one is a first PutBucketVersioning (67). The other 108 are new:
 
 1. **When a node's clock steps forward by 30 s or more, writes that are under way there get 503** "the request was held up for long" (100, in `clocks`, `clocks_back`, `mayhem` and `storm`).
-   So they do when a clock that was behind is corrected. It came with the fix of bug 2: `d934856` had it too, with seed 41003. Times are seconds.
+   So they do when a clock that was behind is corrected. It came with the fix of bug 2: `d934856` had it too, with seed 41003. It has since been [mended](bug-overdue-by-a-clock-step.md). Times are seconds.
    ```text
    43.83        the clock of lyon1 goes from an hour behind to right
    44.27 44.66  PUT at lyon1 -> 503 ServiceUnavailable

@@ -2,13 +2,14 @@
 
 import json
 import signal
+import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 
 import pytest
-from harness import STRANGER, Node, eventually, finish, need
-from steps import FAR_APART
+from harness import STRANGER, Node, each, eventually, finish, known_issue, need, slow
+from steps import FAR_APART, FOUR_SITES
 from test_revocations import cut_off
 
 OPEN_TO_ALL = json.dumps({"Statement": {"Effect": "Allow", "Principal": "*", "Action": "s3:*", "Resource": "*"}}).encode()
@@ -72,3 +73,25 @@ def test_a_node_that_knows_no_account_yet_does_not_claim_to_have_rotated_all_key
     while not graz.cli("key", "rotate", "--all", "--overlap", "0s", "--json"):
         assert time.monotonic() - began < 120, "the command keeps failing"
     assert gent.s3("GET", "/").status != 200
+
+
+@slow
+@known_issue(15)
+def test_half_of_the_sites_that_are_cut_off_with_a_stolen_node_obey_no_revoked_key(new_cluster):
+    """Without graz, the other half is a majority. porto has not heard of that."""
+    cluster = new_cluster(zones=FOUR_SITES)
+    lyon, gent, porto, graz = cluster.nodes
+    keys = {f"member{number}": cluster.new_member(f"member{number}") for number in range(12)}
+    stolen = next(node["id"] for node in lyon.status()["nodes"] if graz.zone in node.values())
+    time.sleep(5)  # Until every node has caught up after its start.
+    one, other = (f"{{ {first.port + 2}, {second.port + 2} }}" for first, second in ((lyon, gent), (porto, graz)))
+    rules = f"type filter hook input priority 0; udp sport {one} udp dport {other} drop; udp sport {other} udp dport {one} drop;"
+    subprocess.run(["nft", f"table inet line {{ chain cut {{ {rules} }}; }}"], check=True)
+    need(eventually(lambda: lyon.cli("expel", stolen, "--yes"), 60), "an expulsion")
+    time.sleep(6)
+    outcomes = each(lambda key: lyon.cli("key", "revoke", key.access_key), keys.values())
+    revoked = need([bucket for bucket, outcome in zip(keys, outcomes) if outcome], "a revocation")
+    time.sleep(6)
+    reads = [(bucket, number) for bucket in revoked for number in range(4)]
+    statuses = each(lambda it: porto.s3("GET", f"/{it[0]}/{it[1]}", key=keys[it[0]]).status, reads)
+    assert 404 not in statuses, statuses
