@@ -122,3 +122,5 @@ Each file tells how a bug showed, what caused it, how it was mended, what that c
 - [bug-slow-disk-of-third-copies.md](bug-slow-disk-of-third-copies.md): a slow disk that only made third copies kept getting new blocks
 - [bug-trial-reads-on-a-saturated-line.md](bug-trial-reads-on-a-saturated-line.md): a site whose line was saturated was still sent a read every second
 - [bug-wrong-cause-of-a-refusal.md](bug-wrong-cause-of-a-refusal.md): a 503 named the wrong cause
+- [bug-completion-that-stored-nothing.md](bug-completion-that-stored-nothing.md): a repeated completion got 200 and stored nothing
+- [bug-first-rules-waited.md](bug-first-rules-waited.md): a bucket's first lifecycle rules took 3 s to put

@@ -25,7 +25,7 @@ An attempt leaves the list only on proof that it was not made. Once its base is 
 | The key holds the upload's object, or its lineage shows the attempt's swap | made |
 | Its own gateway was refused, the key still holds the object that was the base, or the lineage shows another successor | not made |
 | The bucket has versioning, where a step first ends the upload whose object it replaces, and the upload is still there | not made |
-| A plain write followed the base, and the completion has no condition | it counts as made just before that write, which hides it either way |
+| A plain write followed the base, the completion has no condition, and it is [the request that asks](bug-completion-that-stored-nothing.md) | it counts as made just before that write, which hides it either way |
 
 The base was read after the completion was first sent, so the last row never puts it behind a write that had been acknowledged by then.
 
@@ -36,7 +36,7 @@ Receipts are entries of a kind of their own, outside the bucket's shards. So the
 A full disk takes them. They are removed after one to two days. After that a repetition succeeds only while the key holds the object, and writes nothing in any case.
 
 **What is left.** A plain write reads nothing and leaves no trace of what it replaced. In a bucket without versioning, nothing may therefore tell of an attempt whose gateway died or lost
-track of its swap: if it had a condition and a plain write followed, or if the evidence was purged, moved away or pushed out by 32 swaps before anybody looked. The upload is
+track of its swap: if a plain write followed, or if the evidence was purged, moved away or pushed out by 32 swaps before anybody looked. The upload is
 then **in doubt**. It is never made again. A completion gets 503, and an abort ends it and gets `NoSuchUpload`. The member has to upload the file again. Either guess would be
 a wrong answer in some history. A mark in the object's own entry would settle it, but every conditional write, edit, expiry and listing would have to know of that mark.
 
@@ -45,6 +45,9 @@ It was never made, but nothing says so any more. If its evidence has gone by the
 Three scenarios in `uploads/deaths.rs` are marked as known issues for all this.
 
 A completion that has stood still for 30 s takes a key without an entry, or its own new stamp, for a later write. It gets 503, and its repetition goes on.
+
+By reading only: while versioning is first being turned on, a gateway that knows of the fence and not yet of versioning replaces an upload's object without ending the upload. If the
+completing gateway had died, a repetition could make the object again. Having `replace_head` go by the fence should mend that, and is untried.
 
 **While a cluster is in format 6,** nodes of 0.2 can neither swap nor read an attempt. Completions and aborts then work as in 0.2, with this bug, until the upgrade has ended. Uploads that were begun
 before are covered from then on.

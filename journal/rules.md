@@ -363,12 +363,12 @@ The scenarios are in `versions/`. The model is `versions.rs` in `testing/proofs`
 | An upload is completed through its entry | `upload_takes_effect_once` | `a_repetition_undoes_no_write_that_replaced_the_object` |
 | An attempt replaces one stamp | `attempt_replaces_only_its_base` | `a_slow_attempt_does_not_take_a_deleted_object_for_the_absence_that_it_read` |
 | It stays listed while it may have been made | `attempt_leaves_only_on_proof` | `an_upload_of_which_nothing_tells_is_not_made_again_and_can_be_ended` |
-| A plain write after its base ends the upload | `plain_write_hides_a_completion` | `a_repetition_undoes_no_write_that_replaced_the_object` |
+| Only its own request takes an attempt for overwritten | `only_own_attempt_is_overwritten` | `a_repetition_undoes_no_write_that_replaced_the_object` |
 | So does a step that replaces its object | `step_ends_the_upload_first` | `a_repetition_undoes_no_write_that_replaced_the_object` |
 | A conditional write leaves no doubt | `lineage_tells_of_an_attempt` | `a_conditional_write_in_between_is_neither_undone_nor_taken_to_have_replaced_the_upload` |
 | Nor does the purging of tombstones | `housekeeping_settles_attempts` | `housekeeping_finds_out_what_became_of_an_attempt_before_the_tombstones_go` |
 | Nor does a move | `move_settles_attempts` | `a_move_finds_out_what_became_of_an_attempt_before_it_leaves_the_tombstones_behind` |
-| A refused completion lists no attempt | `attempt_is_listed_after_a_look` | `a_completion_that_was_forbidden_does_not_come_to_count_as_made` |
+| A refused completion lists no attempt | — | `a_completion_that_was_forbidden_does_not_come_to_count_as_made` |
 | An abort rules out every attempt first | `abort_waits_for_attempts` | `of_a_completion_and_an_abort_exactly_one_succeeds` |
 | A repetition gets the first answer | `completion_leaves_a_receipt` | `a_repeated_completion_gets_the_first_answer_whatever_has_become_of_the_key` |
 | Receipts do not pile up | `receipts_run_out` | `a_receipt_takes_no_room_keeps_no_bucket_and_runs_out` |

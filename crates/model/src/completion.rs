@@ -14,7 +14,7 @@ pub enum Outcome {
     /// Its base is still there.
     Pending,
     Made,
-    /// It counts as made just before a plain write, which left no trace of whether it was.
+    /// It counts as made just before a plain write that came while its request was under way.
     Overwritten,
     NotMade,
     /// Only the gateway that made the attempt may know.
@@ -30,6 +30,8 @@ pub struct Evidence {
     pub has_object_of_base: bool,
     /// A plain write has taken effect since the base.
     pub has_plain_write: bool,
+    /// It is the attempt of the request that reads. Any other may have failed for all to see before that write.
+    pub is_own: bool,
     /// Whether the attempt was made, if its gateway or the entry's lineage tells.
     pub was_made: Option<bool>,
 }
@@ -43,7 +45,10 @@ impl Evidence {
             _ if self.has_stamp_of_base || self.has_object_of_base || is_versioned => Outcome::NotMade,
             Some(true) => Outcome::Made,
             // A condition may not have held by the time of that write.
-            _ if self.has_plain_write && !is_conditional && rule("plain_write_hides_a_completion") => {
+            _ if self.has_plain_write
+                && !is_conditional
+                && (self.is_own || !rule("only_own_attempt_is_overwritten")) =>
+            {
                 Outcome::Overwritten
             }
             None if rule("attempt_leaves_only_on_proof") => Outcome::Unknown,

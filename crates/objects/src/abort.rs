@@ -11,7 +11,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::{
     Bucket, Error, Multipart, Objects, Receipt, Result,
-    attempt::{Doubt, Progress, Review},
+    attempt::{Doubt, Own, Progress, Review},
     names::{self, MULTIPART},
     upload_entry::has_progress,
 };
@@ -66,7 +66,7 @@ impl Objects {
                 }
                 _ => {
                     let seen = self.read_head(&upload.bucket, &upload.key).await?;
-                    let review = self.review(&upload, &seen, None).await?;
+                    let review = self.review(&upload, &seen, Own::default()).await?;
                     (Some(seen), review)
                 }
             };
@@ -135,7 +135,7 @@ impl Objects {
     }
 
     /// The same for the upload whose entry has this key. If it fails, the upload's next request tries again.
-    async fn settle_upload(&self, bucket: &Bucket, key: &Key) {
+    pub(crate) async fn settle_upload(&self, bucket: &Bucket, key: &Key) {
         let settle = async {
             let ((key, id), bucket) = (names::parse_multipart(&key.name)?, Arc::new(bucket.clone()));
             let Some(upload) = self.find_multipart(&bucket, &key, id).await? else { return Ok(()) };

@@ -6,7 +6,11 @@
 
 use std::time::Duration;
 
-use cobble_cluster::{Edited, Error::MovedMeanwhile, requester::regardless};
+use cobble_cluster::{
+    Edited,
+    Error::MovedMeanwhile,
+    requester::{last_look, regardless},
+};
 use cobble_model::{
     BucketId, Content, Date, Format, Stamp, UploadId,
     completion::{Evidence, Outcome},
@@ -51,6 +55,14 @@ pub(crate) enum Review {
     Open { attempts: Vec<Attempt>, is_in_doubt: bool },
 }
 
+/// A completion's own attempts.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Own {
+    pub latest: Option<UploadId>,
+    /// One that may be listed, and is known not to have been made.
+    pub refused: Option<UploadId>,
+}
+
 /// Since when a request has been unable to tell what became of an attempt.
 #[derive(Default)]
 pub(crate) struct Doubt(Option<Instant>);
@@ -93,13 +105,8 @@ impl Objects {
         self.cluster.has_format(Format::ACCOUNTS_AND_VERSIONS) && rule("upload_takes_effect_once")
     }
 
-    /// Ends the upload if it has taken effect. `refused` names an attempt that this request knows was not made.
-    pub(crate) async fn review(
-        &self,
-        upload: &Multipart,
-        seen: &Seen<'_>,
-        refused: Option<UploadId>,
-    ) -> Result<Review> {
+    /// Ends the upload if it has taken effect.
+    pub(crate) async fn review(&self, upload: &Multipart, seen: &Seen<'_>, own: Own) -> Result<Review> {
         let name = (seen.key, upload.summary.id);
         let listed = match &upload.progress {
             Progress::Attempts(listed) => listed,
@@ -113,12 +120,14 @@ impl Objects {
         }
         let (mut attempts, mut is_in_doubt) = (Vec::new(), false);
         for attempt in listed {
-            match self.outcome_of(attempt, seen, refused == Some(attempt.writer)).await? {
+            match self.outcome_of(attempt, seen, own).await? {
                 Outcome::Made => {
                     return self.finish(&seen.bucket, name, &attempt.receipt).await.map(|()| Review::Changed);
                 }
                 Outcome::Overwritten => {
                     reached("completion_was_overwritten");
+                    // A client that has given up may have made that write itself, knowing that the object was not there.
+                    last_look(Duration::ZERO).await?;
                     let answered = Progress::Answered(attempt.receipt.clone());
                     if self.change_upload(upload, Some(answered)).await? == Edited::Made {
                         self.finish(&seen.bucket, name, &attempt.receipt).await?;
@@ -135,12 +144,14 @@ impl Objects {
         Ok(Review::Open { attempts, is_in_doubt })
     }
 
-    async fn outcome_of(&self, attempt: &Attempt, seen: &Seen<'_>, was_refused: bool) -> Result<Outcome> {
+    async fn outcome_of(&self, attempt: &Attempt, seen: &Seen<'_>, own: Own) -> Result<Outcome> {
+        let was_refused = own.refused == Some(attempt.writer);
         let has_stamp_of_base = (seen.place.bucket(), seen.stamp) == (attempt.set, Some(attempt.base));
         let mut evidence = Evidence {
             has_stamp_of_base,
             has_object_of_base: attempt.replaces.is_some() && attempt.replaces == seen.which_object(),
             has_plain_write: seen.is_plain_write_after(attempt),
+            is_own: own.latest == Some(attempt.writer),
             was_made: (was_refused || (has_stamp_of_base && seen.is_frozen())).then_some(false),
         };
         let outcome = |evidence: Evidence| evidence.outcome(attempt.is_conditional, attempt.is_versioned);

@@ -7,7 +7,7 @@ use std::{sync::Arc, time::Duration};
 
 use cobble_cluster::{
     Edited,
-    Error::{MissingBlock, MovedMeanwhile},
+    Error::{DiskFull, MissingBlock, MovedMeanwhile, Withdrawn},
     Upload,
     requester::{last_look, regardless},
 };
@@ -21,7 +21,7 @@ use tokio::sync::Mutex;
 use crate::{
     Condition, Error, Etag, Multipart, Objects, Part, Receipt, Result, Summary,
     archive::{Seen, Version},
-    attempt::{Attempt, Doubt, Progress, Review},
+    attempt::{Attempt, Doubt, Own, Progress, Review},
     object::{Data, Head, Manifest},
     part::PARTS_AT_ONCE,
     swap::Claims,
@@ -41,8 +41,7 @@ struct Completion<'a> {
     new: Version,
     references: Upload,
     condition: &'a Condition,
-    /// Its attempt, if that may be listed and is known not to have been made.
-    refused: Option<UploadId>,
+    own: Own,
     doubt: Doubt,
 }
 
@@ -70,7 +69,8 @@ impl Objects {
         };
         let summary = if self.decides_uploads() {
             let new = Version::decode(Stamp::default(), content)?.0;
-            let completion = Completion { upload, new, references, condition, refused: None, doubt: Doubt::default() };
+            let completion =
+                Completion { upload, new, references, condition, own: Own::default(), doubt: Doubt::default() };
             Box::pin(self.complete_once(completion)).await?
         } else {
             let replaced =
@@ -113,7 +113,8 @@ impl Objects {
             Ok(Done(receipt.ok_or(Error::NoSuchUpload)?.summary()))
         };
         let outcome = self.change_versions(&upload.bucket, &upload.key, turn).await;
-        if let (Err(_), Completion { upload, refused: Some(writer), .. }) = (&outcome, completion.into_inner())
+        if let (Err(_), Completion { upload, own: Own { refused: Some(writer), .. }, .. }) =
+            (&outcome, completion.into_inner())
             && let Err(error) = self.withdraw(upload, writer).await
         {
             tracing::debug!(%error, "left a failed completion's attempt to the next request");
@@ -134,8 +135,8 @@ impl Objects {
     }
 
     async fn try_to_complete(&self, completion: &mut Completion<'_>, seen: Seen<'_>) -> Result<Turn<Summary>> {
-        let Completion { upload, new, references, condition, refused, doubt } = completion;
-        let Review::Open { mut attempts, is_in_doubt } = self.review(upload, &seen, *refused).await? else {
+        let Completion { upload, new, references, condition, own, doubt } = completion;
+        let Review::Open { mut attempts, is_in_doubt } = self.review(upload, &seen, *own).await? else {
             return Ok(Again);
         };
         if is_in_doubt {
@@ -152,10 +153,8 @@ impl Objects {
             let is_unchanged = now.is_some_and(|now| (&now.place, now.stamp) == (&upload.place, upload.stamp));
             return if is_unchanged { Err(refusal) } else { Ok(Again) };
         }
-        // A listed attempt may come to count as made, so a request that is refused must list none.
-        if rule("attempt_is_listed_after_a_look") {
-            last_look(seen.stamp.map_or(Duration::ZERO, |stamp| self.now().since(stamp.date()))).await?;
-        }
+        // A request that is refused neither lists an attempt nor gives the key a new stamp.
+        last_look(seen.stamp.map_or(Duration::ZERO, |stamp| self.now().since(stamp.date()))).await?;
         let Some(base) = self.base_for(&seen, &attempts, new.head.etag) else {
             if !self.prune(upload, &attempts).await? {
                 self.restamp(&seen).await?;
@@ -182,7 +181,7 @@ impl Objects {
         let listing =
             async { Ok(self.change_upload(upload, Some(Progress::Attempts(attempts))).await? == Edited::Made) };
         // Until the swap has ended, nobody knows. One that ended unknown may still be pending.
-        *refused = None;
+        *own = Own { latest: Some(writer), refused: None };
         match self.try_to_add(&seen, (new, Claims::New(references)), listing).await {
             Ok(Done((summary, frees_room))) => {
                 let receipt = Receipt::new(summary.ok_or(Error::Unreadable)?, checksum);
@@ -193,10 +192,15 @@ impl Objects {
                 Ok(Done(receipt.summary()))
             }
             Ok(turn) => {
-                *refused = (!was_unsure).then_some(writer);
+                own.refused = (!was_unsure).then_some(writer);
                 Ok(if matches!(turn, Lost) { Lost } else { Again })
             }
             Err(Error::Contended | Error::Cluster(MovedMeanwhile(_))) => Ok(Lost),
+            Err(error @ Error::Cluster(DiskFull | Withdrawn(_))) => {
+                // If the attempt stayed listed, the key's next plain write would leave the upload in doubt.
+                regardless(self.settle_upload(&seen.bucket, &upload.place)).await;
+                Err(error)
+            }
             Err(error) => Err(error),
         }
     }

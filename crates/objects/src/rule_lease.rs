@@ -91,10 +91,12 @@ impl Objects {
         bucket: &Bucket,
         edit: impl Fn(&mut BucketSettings) + Send + Sync,
     ) -> Result<()> {
-        let had_rules = AtomicBool::new(false);
+        let had_rules = AtomicBool::new(bucket.settings.has_rules());
         let configured = self.configure_within_limits(bucket, |settings| {
-            had_rules.fetch_or(settings.has_rules(), Relaxed);
+            let before = settings.clone();
             edit(settings);
+            // The edit is also tried on its own result.
+            had_rules.fetch_or(before.has_rules() && !before.has_the_rules_of(settings), Relaxed);
         });
         let bucket = configured.await?;
         // A removal that finds no rules may be the repetition of one that has only just taken effect.

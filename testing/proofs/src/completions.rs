@@ -128,6 +128,7 @@ impl Completions {
                 has_object_of_base: seen.version.holds != Holds::Nothing
                     && seen.version.holds == state.versions[base].holds,
                 has_plain_write: seen.version.is_plain && seen.stamp > Some(base),
+                is_own: writer == me,
                 was_made: (was_refused && writer == me).then_some(false),
             };
             match evidence.outcome(self.is_conditional, self.is_versioned) {

@@ -70,7 +70,7 @@ fn the_next_request_finishes_what_a_dead_gateway_began_and_makes_one_version() {
 
 #[test]
 fn a_repetition_undoes_no_write_that_replaced_the_object() {
-    for rule in ["upload_takes_effect_once", "plain_write_hides_a_completion", "step_ends_the_upload_first"] {
+    for rule in ["upload_takes_effect_once", "only_own_attempt_is_overwritten", "step_ends_the_upload_first"] {
         needs_rule(rule, || {
             in_every_mode(async |s, replaces| {
                 let (on, later) = (Condition::default(), if replaces { "later" } else { "" });
@@ -80,9 +80,15 @@ fn a_repetition_undoes_no_write_that_replaced_the_object() {
                     } else {
                         s.delete(&upload).await
                     }
-                    s.repeat(&upload, made, &on).await;
-                    let held = s.held(&upload).await;
-                    assert!(held == later || (made.is_none() && held == "uploaded"), "{upload:?} holds {held}");
+                    // Left in doubt, which is the known issue below, it must have stored nothing.
+                    let is_in_doubt = made.is_none()
+                        && s.bucket.versioning().is_none()
+                        && matches!(s.complete(s.near, &upload).await, Err(Failure::Objects(Error::UploadInDoubt)));
+                    if !is_in_doubt {
+                        s.repeat(&upload, made, &on).await;
+                    }
+                    let expected = if made.is_some() || is_in_doubt { later } else { "uploaded" };
+                    assert_eq!(s.held(&upload).await, expected, "{upload:?}");
                 }
             });
         });
@@ -280,13 +286,15 @@ fn an_upload_of_which_nothing_tells_is_not_made_again_and_can_be_ended() {
 }
 
 #[test]
-fn a_conditional_completion_that_was_interrupted_can_be_answered_after_a_plain_write() {
-    known_issue(Shows::Always, "UploadInDoubt", || {
-        scene(calm(), None, async |s| {
-            for (upload, made) in s.interrupted(false, &Condition::absent()).await {
-                s.put(&upload, "later").await;
-                s.repeat(&upload, made, &Condition::default()).await;
-            }
+fn a_completion_that_was_interrupted_can_be_answered_after_a_plain_write() {
+    for on in [Condition::default(), Condition::absent()] {
+        known_issue(Shows::Always, "UploadInDoubt", || {
+            scene(calm(), None, async |s| {
+                for (upload, made) in s.interrupted(false, &on).await {
+                    s.put(&upload, "later").await;
+                    s.repeat(&upload, made, &Condition::default()).await;
+                }
+            });
         });
-    });
+    }
 }

@@ -111,18 +111,16 @@ impl Requester for Revoked {
 
 #[test]
 fn a_completion_that_was_forbidden_does_not_come_to_count_as_made() {
-    needs_rule("attempt_is_listed_after_a_look", || {
-        for mode in MODES {
-            scene(calm(), mode, async |s| {
-                let upload = &s.uploads("k", 1).await[0];
-                let forbidden = s.at(s.far, |objects, bucket| {
-                    on_behalf_of(Arc::new(Revoked), complete(objects, bucket, upload.clone(), Condition::default()))
-                });
-                assert!(forbidden.await.is_err());
-                s.put(upload, "plain").await;
-                s.complete(s.near, upload).await.unwrap();
-                assert_eq!(s.held(upload).await, "uploaded");
+    for mode in MODES {
+        scene(calm(), mode, async |s| {
+            let upload = &s.uploads("k", 1).await[0];
+            let forbidden = s.at(s.far, |objects, bucket| {
+                on_behalf_of(Arc::new(Revoked), complete(objects, bucket, upload.clone(), Condition::default()))
             });
-        }
-    });
+            assert!(forbidden.await.is_err());
+            s.put(upload, "plain").await;
+            s.complete(s.near, upload).await.unwrap();
+            assert_eq!(s.held(upload).await, "uploaded");
+        });
+    }
 }
