@@ -48,3 +48,4 @@ which release 0.2 can do without.
 A request that fails because its key cannot be looked up is still logged under its operation, if that is a change or a common read.
 
 **Tests.** The model `testing/proofs/src/catching_up.rs`, the scenarios of `returning.rs`, and `tests/faults/test_returning.py`.
+`tests/faults/test_windows.py` shows what is left for a site that no relay reaches, and is expected to fail. On loopback, that site obeyed each of eight revoked keys, for up to 0.9 s.

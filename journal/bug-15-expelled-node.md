@@ -22,3 +22,4 @@ with its help stays. Only the nodes that he invites are put out again. No protoc
 needs a trust list, as before.
 
 **Tests.** The scenarios of `expulsions.rs`, and `test_an_expelled_node_cannot_come_back_through_a_site_that_was_away` in `tests/faults/`.
+`tests/faults/test_windows.py` shows what is left, and is expected to fail. There the thief and the node that was away are in two sites of three. With two of four his commands failed, but some of those keys were active afterwards all the same.

@@ -1,0 +1,99 @@
+"""Moments in which a node cannot know that a client has left, that a key was revoked, or that a node was expelled."""
+
+import socket
+import time
+from contextlib import contextmanager
+
+from harness import each, eventually, known_issue, need, slow, with_control
+from steps import FOUR_SITES, done, put, run
+from test_last_look import connect, frozen, status_of, wire
+from test_revocations import new_key
+
+
+@contextmanager
+def cut_between(*pairs):
+    """No packet passes directly between the two nodes of each pair."""
+    ways = [(one.port + 2, other.port + 2) for pair in pairs for one, other in (pair, pair[::-1])]
+    rules = "".join(f"udp sport {source} udp dport {target} drop; " for source, target in ways)
+    run("nft", f"table inet pairs {{ chain cut {{ type filter hook input priority 0; {rules}}}; }}")
+    try:
+        yield
+    finally:
+        run("nft", "delete table inet pairs")
+
+
+@slow
+@known_issue(2)
+@with_control
+def test_a_request_that_was_given_up_behind_a_proxy_replaces_no_later_write(new_cluster, control):
+    """The client waits 15 s for a frozen node, hangs up, and writes through another. The proxy keeps its own connection
+    open. In the control it passes the end on."""
+    lyon, gent, _ = new_cluster().nodes
+    request = wire(lyon, "PUT", "/photos/k", b"given up")
+    with socket.create_server(("127.0.0.1", 0)) as proxy, connect(lyon) as onward:
+        with frozen(lyon):
+            with socket.create_connection(proxy.getsockname()) as client, proxy.accept()[0] as accepted:
+                client.sendall(request)
+                onward.sendall(accepted.recv(len(request), socket.MSG_WAITALL))
+                time.sleep(15)
+            if control:
+                onward.shutdown(socket.SHUT_WR)
+            put(gent, "/photos/k", b"later")
+        status = status_of(onward)
+    held = done(gent.s3("GET", "/photos/k")).body
+    assert held == b"later", f"the proxy got {status}, and the key holds {held}"
+
+
+@slow
+@known_issue(13)
+@with_control
+def test_a_node_that_reaches_only_some_sites_obeys_no_revoked_key(new_cluster, control):
+    """The sites form a chain, so that no single relay joins its ends. lyon revokes keys, and each is then tried on porto.
+    In the control gent can relay."""
+    cluster = new_cluster(zones=FOUR_SITES)
+    lyon, gent, porto, graz = cluster.nodes
+    keys = [need(new_key(lyon, f"key{number}", "--account", "photos"), "a key") for number in range(8)]
+    works = lambda key: porto.s3("GET", "/", key=key).status == 200
+    obeyed_for = []
+    with cut_between((lyon, porto), (lyon, graz), *[] if control else [(gent, porto)]):
+        time.sleep(15)
+        for key in keys:
+            need(eventually(lambda: works(key), 30), "porto to serve")
+            need(eventually(lambda: lyon.cli("key", "revoke", key.access_key), 60), "a revocation")
+            revoked = time.monotonic()
+            if works(key):
+                eventually(lambda: not works(key), 60)
+                obeyed_for.append(round(time.monotonic() - revoked, 1))
+    assert not obeyed_for, f"porto obeyed revoked keys for so many seconds: {obeyed_for}"
+
+
+@slow
+@known_issue(15)
+@with_control
+def test_a_thief_makes_no_key_through_a_node_that_missed_his_expulsion(new_cluster, control):
+    """porto is stolen and expelled while one of gent's two nodes is off. That comes back, and for a while reaches only porto,
+    or in the control every node. The thief asks for keys to several accounts, since the two hold a quorum of only some."""
+    cluster = new_cluster(zones=("lyon", "gent", "porto", "gent"))
+    lyon, gent, porto, absent = cluster.nodes
+    members = [f"member{number}" for number in range(10)]
+    for member in members:
+        done(lyon.s3("PUT", f"/{member}/diary", b"dear diary", key=cluster.new_member(member)))
+    stolen = porto.status()["node_id"]
+    porto.stop()
+    absent.stop()
+    need(lyon.cli("expel", stolen, "--yes"), "an expulsion")
+    time.sleep(30)  # By now, nobody is still trying to tell it.
+
+    with cut_between(*[] if control else [(absent, lyon), (absent, gent)]):
+        porto.start()
+        absent.start()
+        need(eventually(lambda: porto.status() and absent.status(), 60), "both to run")
+        time.sleep(10)
+        made = each(lambda member: new_key(porto, "thief", "--account", member), members)
+    need(eventually(lambda: absent.s3("PUT", "/photos/k").status == 200, 60), "the absent node to serve")
+    keys = {member: key for member, key in zip(members, made) if key}
+
+    def diaries_read():
+        return [member for member, key in keys.items() if lyon.s3("GET", f"/{member}/diary", key=key).status == 200]
+
+    assert not (read := eventually(diaries_read, 20)), f"the thief made {len(keys)} keys, and on lyon reads the diaries of {read}"
