@@ -2,7 +2,7 @@
 
 **No acknowledged write was lost, and no answer was wrong. 347 of 397,389 requests failed though they had a quorum, about a third of them in ways that the fixes brought.**
 
-The build was `dcf0392` with the fixes of bugs 3, 4, 13, 15 and 16 as they stood before they were merged. Later changes were not checked. Each scenario ran once, with every
+The build was `dcf0392` with the fixes of bugs 3, 4, 13, 15 and 16 as they stood before they were merged. [A later round](#a-second-round) is below. Each scenario ran once, with every
 node a process of its own. The runs shared cores that were 96 to 99% busy, so they were short of CPU and sent half as many requests as on an idle machine. Their clients never stood still for more than 1.7 s.
 
 ## An independent checker
@@ -61,6 +61,21 @@ That checker lets a failed write take effect at any later time, and tries few ri
 the write that came between, which its other rule forbids. It now takes all completions of an upload as one write. The records were judged again, and not made again. The two earlier ones kept every count.
 
 **No breach does not mean no window.** A quarter of the tools reach their nodes over the WAN, where a cut can hide that they have hung up. These runs did not hit the window that s3.md describes, and do not aim at it.
+
+## A second round
+
+It ran on `fc3b278`, with seed 63001, on cores that were 84 to 98% busy. **None of 664,610 requests showed a lost write or a wrong answer, and 409 failed though they had a quorum.**
+The refusals after a step of the clock are gone. `retries` and `old_rights` passed.
+
+| Failures | What | Known issue |
+|---|---|---|
+| 389 | `SlowDown` on keys that others were changing. They were not traced one by one | 56 to 58, 60, 64 |
+| 14 | "held up for long", at a gateway that was frozen | the [price](../docs/s3.md#requests-that-are-given-up) of mending bug 2 |
+| 4 | other failures at that gateway | 59 |
+| 1 | a completion that a crash left in doubt | 3 |
+| 1 | a first PutBucketVersioning with a site away | 67 |
+
+Ceph's suite passed 530 of 883 there, one fewer than before, which led to [one more fix](bug-first-rules-waited.md). No checker saw [the completion that stored nothing](bug-completion-that-stored-nothing.md), which a reading of the code found.
 
 ## Promises that none of these runs checked
 
