@@ -176,6 +176,8 @@ impl Objects {
                 if !self.can_move(bucket) && rule("move_waits_for_its_replicas") {
                     return Err(Error::ReplicaAway);
                 }
+                // No lineage is read from a frozen set.
+                self.settle_uploads_of(bucket, Duration::ZERO).await?;
                 let ShardSet { prefix, partitions } = &moving.other;
                 let holds =
                     partitions.iter().map(|&shard| self.cluster.hold(shard, *prefix, bucket.name.clone().into()));
