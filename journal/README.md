@@ -78,6 +78,7 @@ Older entries use words that the code has since dropped. [words.md](words.md) tr
 - [outside-checks-of-the-fixes.md](outside-checks-of-the-fixes.md): what the outside checks found once bugs 1 to 18 were mended
 - [benchmark-history.md](benchmark-history.md): every published run before release 0.2, beside the first version and Garage
 - [release-0.2.md](release-0.2.md): the runs of that release, which is commit `a237037`
+- [costs-of-the-fixes.md](costs-of-the-fixes.md): what mending the worst bugs cost in waits and CPU
 - [judge.md](judge.md): deciding whether a history is linearizable
 - [lab.md](lab.md): an emulated WAN on one machine
 - [rules.md](rules.md): every rule, and the story that fails without it

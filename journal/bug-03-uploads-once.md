@@ -57,7 +57,7 @@ or lie in a shard that the bucket has left, and each case ends in the same quest
 
 ## What it costs
 
-These are counted from the code, and not measured. A completion takes about 16 round trips in place of 5, and three more for a new key. Three of them remove the parts before the answer (bug 62). An abort takes about 7 in place of 2.
+These are counted from the code, and [the waits that were measured](costs-of-the-fixes.md) agree. A completion takes about 16 round trips in place of 5, and three more for a new key. Three of them remove the parts before the answer (bug 62). An abort takes about 7 in place of 2.
 A completion is now a conditional write, so a plain PUT or DELETE of its key at that moment may have to be finished as a late one. Like any plain write among swaps,
 it then now and then gets 503 or takes several seconds, which the simulator has shown. Replacing a multipart object under versioning takes one more
 read. A receipt takes about 200 bytes, and a completion needs a quorum of the receipt's partition too. A move of a bucket with unfinished uploads takes 2 s longer. Format 7 gains a version of the upload's head, and the receipt.
