@@ -124,4 +124,4 @@ Each file tells how a bug showed, what caused it, how it was mended, what that c
 - [bug-trial-reads-on-a-saturated-line.md](bug-trial-reads-on-a-saturated-line.md): a site whose line was saturated was still sent a read every second
 - [bug-wrong-cause-of-a-refusal.md](bug-wrong-cause-of-a-refusal.md): a 503 named the wrong cause
 - [bug-completion-that-stored-nothing.md](bug-completion-that-stored-nothing.md): a repeated completion got 200 and stored nothing
-- [bug-first-rules-waited.md](bug-first-rules-waited.md): a bucket's first lifecycle rules took 3 s to put
+- [bug-first-rules-waited.md](bug-first-rules-waited.md): new lifecycle rules were applied before they were acknowledged

@@ -7,7 +7,7 @@ A node that was frozen finished its page whenever it thawed.
 
 **The fix** (`objects/src/rule_lease.rs`). A quorum's reading of the rules is a lease of 3 s, from when the reading began. A pass renews it every second. If it finds other rules it begins nothing more,
 and lets what is under way end. When the lease runs out, all its work is dropped before it can take another step, and with it the calls that the transport is still sending. What is left of the page is then judged by a new
-reading. A change of the rules waits 3 s before it is acknowledged, unless it gives the bucket its first. Objects, versions, markers and uploads all go this way.
+reading. A change of the rules waits 3 s before it is acknowledged. Objects, versions, markers and uploads all go this way.
 
 A node may stop with an expiry chosen and not yet committed. The object is still there, and a change of its tags used to finish that expiry. If no rule expires the object any more, it now settles the key
 instead, which is a swap like any other, and begins again. That takes format 7, and such a change five trips more. Every other seed of the random runs with expiries goes this way.
@@ -18,7 +18,7 @@ instead, which is a swap like any other, and begins again. That takes format 7, 
 | Drop the work as soon as the change is heard | It leaves half-made deletions behind with no fault at all |
 | Have replicas check the rules | They would have to be told in every shard, and each kind of write would need a new call |
 
-**The cost.** Changing or removing rules takes 3 s more. A pass that is deleting reads the bucket's register once a second. A node that needs over 1.5 s for that deletes
+**The cost.** Putting or removing rules takes 3 s more. A pass that is deleting reads the bucket's register once a second. A node that needs over 1.5 s for that deletes
 little or nothing, and gives its pass up after five leases without progress. At first it then waited for the bucket's hour of the next day, when the same backup might
 fill its line again. It now tries again every 20 minutes. Round trips of 300 ms on a line that Cobble itself fills do not stall a pass. No format changed. A node of 0.2 takes no leases.
 

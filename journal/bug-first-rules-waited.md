@@ -1,12 +1,15 @@
-# A bucket's first lifecycle rules took 3 s to put
+# New lifecycle rules were applied before they were acknowledged
 
-**How it showed.** Ceph's `test_lifecycle_expiration_date` failed, since an overdue object was gone before the rule was acknowledged. The bug came with
+**How it showed.** Ceph's `test_lifecycle_expiration_date` failed, since an overdue object was gone when the PUT of its rule was answered. The bug came with
 [the lease on rules](bug-05-removed-rule.md), and no release has it.
 
-**The cause.** First rules are to wait for no lease. But a change of settings is also tried on its own result, and there it found rules.
+**The cause.** The pass began before the 3 s for which a change of rules waits.
 
-**The fix.** Only the rules that the request first read count, and those that it really replaces.
+**A wrong fix.** A bucket's first rules were let off that wait. But rules that are put just after a removal look like the first, and the removed rule then deleted
+160 more objects after they had been acknowledged.
 
-**The cost.** None.
+**The fix.** Every change of rules waits, and the pass begins afterwards.
 
-**The test.** `only_a_buckets_first_rules_wait_for_no_lease`.
+**The cost.** A bucket's first rules take 3 s to put, too.
+
+**The tests.** Ceph's, and `nor_once_new_rules_are_acknowledged_that_were_put_just_after_its_removal` for the wrong fix.

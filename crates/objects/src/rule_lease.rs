@@ -91,21 +91,13 @@ impl Objects {
         bucket: &Bucket,
         edit: impl Fn(&mut BucketSettings) + Send + Sync,
     ) -> Result<()> {
-        let had_rules = AtomicBool::new(bucket.settings.has_rules());
-        let configured = self.configure_within_limits(bucket, |settings| {
-            let before = settings.clone();
-            edit(settings);
-            // The edit is also tried on its own result.
-            had_rules.fetch_or(before.has_rules() && !before.has_the_rules_of(settings), Relaxed);
-        });
-        let bucket = configured.await?;
-        // A removal that finds no rules may be the repetition of one that has only just taken effect.
-        let ends_rules = had_rules.load(Relaxed) || !bucket.settings.has_rules();
+        let bucket = self.configure_within_limits(bucket, edit).await?;
+        // Also if it found no rules, since they may have been removed only just now.
+        if rule("change_of_rules_outlasts_their_leases") {
+            sleep(LEASE).await;
+        }
         if bucket.settings.has_rules() {
             self.tidy_soon(bucket);
-        }
-        if ends_rules && rule("change_of_rules_outlasts_their_leases") {
-            sleep(LEASE).await;
         }
         Ok(())
     }

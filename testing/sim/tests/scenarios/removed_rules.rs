@@ -6,7 +6,7 @@ use cobble_model::{Date, NodeId};
 use cobble_objects::{Acl, Attributes, Bucket, DAY, Expiry, ListRequest, Rule, VersionRule, Versioning};
 use cobble_sim::{Calls, Setup, World, needs_rule};
 use futures::future::join_all;
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 
 use crate::staging::set_round_trip;
 
@@ -240,19 +240,12 @@ fn a_pass_whose_links_are_too_slow_for_a_lease_does_not_wait_for_the_same_hour_o
 }
 
 #[test]
-fn only_a_buckets_first_rules_wait_for_no_lease() {
-    Setup::default().run(async |w| {
-        for (one, other) in [(0, 1), (0, 2), (1, 2)] {
-            set_round_trip(w, w.nodes()[one], w.nodes()[other], 40);
-        }
-        let member = w.nodes()[0];
-        let bucket = w.create_bucket(member, "photos").await.unwrap();
-        for (prefix, waits) in [("first", false), ("second", true), ("second", true)] {
-            w.wait(5).await;
-            let bucket = w.known_record(member, &bucket);
-            let (scene, began) = (Scene { w, bucket, doomed: Doomed::Objects, member, tidier: member }, Instant::now());
-            scene.change_rules(Doomed::Objects.rules(prefix)).await;
-            assert_eq!(began.elapsed() >= Duration::from_secs(3), waits, "{prefix}");
-        }
+fn nor_once_new_rules_are_acknowledged_that_were_put_just_after_its_removal() {
+    needs_rule("change_of_rules_outlasts_their_leases", || {
+        in_mid_pass(Doomed::Objects, async |s| {
+            let removed = s.w.objects(s.member).configure(&s.bucket, |it| it.lifecycle.clear()).await.unwrap();
+            Scene { bucket: removed, ..*s }.change_rules(s.doomed.rules("other/")).await;
+            s.nothing_more_goes(async || ()).await;
+        });
     });
 }

@@ -83,7 +83,10 @@ fn a_repetition_undoes_no_write_that_replaced_the_object() {
                     // Left in doubt, which is the known issue below, it must have stored nothing.
                     let is_in_doubt = made.is_none()
                         && s.bucket.versioning().is_none()
-                        && matches!(s.complete(s.near, &upload).await, Err(Failure::Objects(Error::UploadInDoubt)));
+                        && match s.complete(s.near, &upload).await {
+                            Err(Failure::Objects(Error::UploadInDoubt)) => true,
+                            completed => completed.map(|_| false).unwrap(),
+                        };
                     if !is_in_doubt {
                         s.repeat(&upload, made, &on).await;
                     }
