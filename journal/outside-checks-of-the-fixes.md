@@ -77,6 +77,13 @@ The refusals after a step of the clock are gone. `retries` and `old_rights` pass
 
 Ceph's suite passed 530 of 883 there, one fewer than before, which led to [one more fix](bug-first-rules-waited.md). No checker saw [the completion that stored nothing](bug-completion-that-stored-nothing.md), which a reading of the code found.
 
+## A third round
+
+It ran on `b7e403b`, with seed 74001, on cores that were 67 to 100% busy. **None of 468,802 requests showed a lost write or a wrong answer, and 308 failed though they had a quorum.** Ceph's suite passed 531 again.
+
+They were of the same kinds, and one deletion of a `null` version had no answer in 35 s. Five of 5,216 completions were left in doubt. One of those met no fault: it was conditional, on a key
+that plain writes contended for, during a change of layout. That was not traced. At the frozen gateway, 14 of 34 refusals spoke of a later write where nobody else had written the key.
+
 ## Promises that none of these runs checked
 
 - **Objects:** the full size and the limits, strict reading of changes, checksums and SSE-C, the recipes for members' tools, lifecycle rules for old versions, and that a removed rule deletes nothing more.
