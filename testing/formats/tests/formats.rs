@@ -5,6 +5,7 @@ use std::{
     collections::BTreeSet,
     fs,
     path::{Path, PathBuf},
+    process::Command,
 };
 
 use cobble_model::{Format, format::fixtures};
@@ -48,7 +49,7 @@ impl Folder {
 
     fn releases(&self) -> Vec<Release> {
         let parse = |line: &str| match line.split(' ').collect::<Vec<_>>()[..] {
-            [version, "format", newest, checksum] => {
+            [version, "format", newest, checksum, "commit", _] => {
                 Release { version: version.into(), newest: Format(newest.parse().unwrap()), checksum: checksum.into() }
             }
             _ => panic!("releases.txt has a malformed line: {line}"),
@@ -91,11 +92,11 @@ impl Folder {
         }
     }
 
-    fn release(&self, version: &str, unreleased: Lines, newest: Format) {
+    fn release(&self, version: &str, commit: &str, unreleased: Lines, newest: Format) {
         assert!(self.releases().iter().all(|release| release.version != version), "{version} is released already");
         let file = format!("released/{version}.txt");
         self.write(&file, unreleased);
-        let line = format!("{version} format {newest} {}", blake3::hash(self.read(&file).as_bytes()));
+        let line = format!("{version} format {newest} {} commit {commit}", blake3::hash(self.read(&file).as_bytes()));
         self.write("releases.txt", self.read("releases.txt").lines().map(Into::into).chain([line]));
         self.write("unreleased.txt", []);
     }
@@ -105,6 +106,12 @@ impl Folder {
 fn names_an_unused_call(retired: &str, line: &str, oldest: Format) -> bool {
     let (last, name) = retired.split_once(' ').expect("a format and a name");
     Format(last.parse().unwrap()) < oldest && name.starts_with("call ") && line.starts_with(&format!("{name} "))
+}
+
+fn last_commit() -> String {
+    let git = |args: &[&str]| String::from_utf8(Command::new("git").args(args).output().unwrap().stdout).unwrap();
+    assert_eq!(git(&["status", "--porcelain"]), "", "commit everything first: the last commit becomes the release");
+    git(&["rev-parse", "HEAD"]).trim().into()
 }
 
 fn listed(lines: &Lines) -> String {
@@ -117,7 +124,7 @@ fn every_call_and_record_has_the_bytes_of_its_fixture() {
     let unreleased = folder.unreleased(&code, Format::OLDEST, Format::NEWEST).unwrap_or_else(|why| panic!("{why}"));
     match std::env::var("COBBLE_FORMATS").as_deref() {
         Ok("update") => folder.write("unreleased.txt", unreleased),
-        Ok("release") => folder.release(env!("CARGO_PKG_VERSION"), unreleased, Format::NEWEST),
+        Ok("release") => folder.release(env!("CARGO_PKG_VERSION"), &last_commit(), unreleased, Format::NEWEST),
         _ => {}
     }
     folder.check(&code, Format::OLDEST, Format::NEWEST).unwrap_or_else(|why| panic!("{why}"));
@@ -133,7 +140,7 @@ fn what_is_released_can_only_be_added_to_and_only_in_a_new_format() {
     };
     let (call, record, changed) = ("call 1 | u8 | 01", "record a | V1 u8 | 0001", "record a | V1 u16 | 0001");
     fails(&[call, record], five, five, "./run formats");
-    folder.release("0.2.0", lines(&[call, record]), five);
+    folder.release("0.2.0", "a", lines(&[call, record]), five);
     assert_eq!(folder.check(&lines(&[call, record]), five, five), Ok(()));
 
     fails(&[call, changed], five, six, "no longer has");
@@ -142,7 +149,7 @@ fn what_is_released_can_only_be_added_to_and_only_in_a_new_format() {
     fails(&[call, record], six, seven, "no format is left in common");
     assert_eq!(folder.unreleased(&lines(&[call, record, changed]), five, six), Ok(lines(&[changed])));
 
-    folder.release("0.3.0", Lines::new(), six);
+    folder.release("0.3.0", "b", Lines::new(), six);
     folder.write("retired.txt", ["5 call 1".into(), "5 record a".into()]);
     assert_eq!(folder.check(&lines(&[record]), six, seven), Ok(()));
     fails(&[record], five, six, "no longer has");

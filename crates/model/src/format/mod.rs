@@ -27,8 +27,10 @@ impl Format {
     pub const SHORT_MEDIA_TYPES: Self = Self(6);
     /// Accounts with several keys, conditional writes and objects' versions.
     pub const ACCOUNTS_AND_VERSIONS: Self = Self(7);
+    /// All that release 0.4 adds.
+    pub const RELEASE_0_4: Self = Self(8);
     /// The newest that this release reads.
-    pub const NEWEST: Self = Self::ACCOUNTS_AND_VERSIONS;
+    pub const NEWEST: Self = Self::RELEASE_0_4;
 
     /// Whether this release can work in it.
     pub fn is_supported(self) -> bool {
