@@ -404,7 +404,6 @@ The scenarios are in `versions/`. The model is `versions.rs` in `testing/proofs`
 
 | Invariant or trap | Rule | Scenario |
 |---|---|---|
-| An upload is completed through its entry | `upload_takes_effect_once` | `a_repetition_undoes_no_write_that_replaced_the_object` |
 | An attempt replaces one stamp | `attempt_replaces_only_its_base` | `a_slow_attempt_does_not_take_a_deleted_object_for_the_absence_that_it_read` |
 | It stays listed while it may have been made | `attempt_leaves_only_on_proof` | `an_upload_of_which_nothing_tells_is_not_made_again_and_can_be_ended` |
 | Only its own request takes an attempt for overwritten | `only_own_attempt_is_overwritten` | `a_repetition_undoes_no_write_that_replaced_the_object` |
@@ -441,7 +440,6 @@ The scenarios are in `versions/`. The model is `versions.rs` in `testing/proofs`
 |---|---|---|
 | A name has one account | `a_name_has_one_claim` | `of_three_sites_that_create_one_name_at_once_one_wins` |
 | A revoked key leaves no heir, also through a gateway that has not heard | `keys_are_judged_in_the_change` | `a_gateway_that_has_not_heard_of_a_revocation_makes_no_key_for_the_thief` |
-| No node meets an account that it cannot read | `accounts_wait_for_their_format` | `a_second_key_waits_until_every_node_can_read_it` |
 | A node that returns judges rights by quorum | `returning_node_asks_a_quorum` | `a_site_that_was_stopped_paused_or_cut_off_obeys_no_key_that_was_revoked_meanwhile` |
 | A change of rights outwaits an absence that is too short to be noticed | `change_of_rights_waits_for_every_node` | `nor_does_a_node_that_was_away_only_while_the_revocation_was_made` |
 | A pull from a node that was away too proves nothing | `witness_must_be_caught_up` | `sites_that_were_away_together_do_not_take_each_others_word` |

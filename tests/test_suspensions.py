@@ -252,12 +252,3 @@ def test_a_node_that_was_away_or_emptied_refuses_too(new_cluster):
     gent.start()
     gent.wait_ready()
     assert sites["bucket"].visits([lyon, gent]) == {403}
-
-
-def test_it_is_refused_while_some_node_could_not_honour_it(new_cluster):
-    cluster = new_cluster(settings="[tuning]\nnewest_format = 6", partitions=64).form()
-    bucket = cluster.new_bucket()
-    for kind, name in ("bucket", bucket), ("account", "tests"):
-        for command in ["suspend"], ["delete", "--yes"]:
-            assert "newer release" in cluster.nodes[0].cli(kind, *command, name, check=False).stderr
-    assert keys(cluster.s3(), bucket) == []

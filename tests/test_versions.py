@@ -242,30 +242,6 @@ def test_old_versions_keep_their_blocks_and_free_them_although_a_site_missed_it_
     wait_for("the last blocks to go", lambda: all(block_bytes(node) < MIB for node in cluster.nodes))
 
 
-def test_a_bucket_of_the_release_before_gains_versions_by_a_rolling_upgrade(new_cluster):
-    """Without COBBLE_PREVIOUS this release stands in, held to the format before versions."""
-    held_back, previous = "newest_format = 6", os.environ.get("COBBLE_PREVIOUS") or COBBLE
-    cluster = new_cluster(partitions=64, settings=f"[tuning]\n{held_back}", binary=previous).form()
-    bucket, body = cluster.new_bucket(), os.urandom(2 * MIB)
-    put(cluster.s3(), bucket, "k", body)
-    for node in cluster.nodes:
-        node.stop()
-        settings, node.binary = node.dir / "cobble.toml", COBBLE
-        settings.write_text(settings.read_text().replace(held_back, ""))
-        node.start()
-        cluster.wait_ready()
-        with refused("NotImplemented"):
-            set_versioning(cluster.s3(node), bucket)
-        assert all(versions(cluster.s3(other), bucket) == [("k", "null")] for other in cluster.nodes)
-
-    cluster.nodes[0].cli("upgrade", "finish", "--yes")
-    wait_for("the switch", lambda: all(node.status()["format"] > 6 for node in cluster.nodes))
-    s3 = cluster.s3()
-    set_versioning(s3, bucket)
-    new = put(cluster.s3(cluster.nodes[2]), bucket, "k", b"new")
-    assert versions(s3, bucket) == [("k", new), ("k", "null")] and read(s3, bucket, "k", VersionId="null") == body
-
-
 def test_a_restic_repository_whose_objects_were_all_deleted_is_restored_as_of_the_hour_before(cluster, s3, tmp_path):
     """By the recipes of the members' guide. Only `date` is told that an hour has passed."""
     guide = (ROOT / "docs/members.md").read_text()

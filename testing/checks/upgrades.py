@@ -20,7 +20,7 @@ from faults import play
 from rig import Node, Rig, wait_for
 from swappers import bucket_of
 
-MEDIA_TYPE = "image/png"
+MEDIA_TYPE = "image/heic"
 SLOW_START = 3  # seconds added to a start, which then takes as long as with ten million objects on a spinning disk
 PAUSE = 2  # seconds of load between two steps
 

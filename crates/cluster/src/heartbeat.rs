@@ -7,10 +7,10 @@
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
-use cobble_model::{Epoch, Format, NodeId, layout::Sites, position::LogPosition};
+use cobble_model::{Epoch, NodeId, layout::Sites, position::LogPosition};
 use cobble_peers::{
-    CalendarNote, Clocks, Node, TICK,
-    rpc::{Call, Failure, Router},
+    CalendarNote, Clocks, TICK,
+    rpc::{Call, Router},
 };
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
@@ -29,10 +29,6 @@ const ROTA: usize = 10;
 
 #[derive(Serialize, Deserialize)]
 struct Heartbeat;
-
-/// The heartbeat of the formats that have no calendar.
-#[derive(Serialize, Deserialize)]
-struct OldHeartbeat;
 
 #[derive(Serialize, Deserialize)]
 struct HeartbeatReply {
@@ -56,13 +52,7 @@ impl Call for Heartbeat {
     type Reply = (HeartbeatReply, Past);
 }
 
-impl Call for OldHeartbeat {
-    const ID: u8 = 2;
-    type Reply = HeartbeatReply;
-}
-
 pub(super) fn routes(router: &mut Router<Cluster>) {
-    router.on(|cluster, from, OldHeartbeat| async move { Ok(reply_to(&cluster, from)) });
     router.on(|cluster, from, Heartbeat| async move {
         let clock = &cluster.peers.clock;
         let has_watermarks_ahead = clock.is_agreed() && cluster.table.has_own_watermarks_ahead();
@@ -78,18 +68,6 @@ fn reply_to(cluster: &Cluster, from: NodeId) -> HeartbeatReply {
         epoch: cluster.table.epoch(),
         position: cluster.table.replica.position(),
         away: cluster.site_mates().into_iter().filter(|&mate| !cluster.is_up(mate)).collect(),
-    }
-}
-
-fn shares_a_calendar(cluster: &Cluster) -> bool {
-    cluster.format() >= Format::ACCOUNTS_AND_VERSIONS
-}
-
-async fn ask(cluster: &Cluster, peer: NodeId) -> Result<(HeartbeatReply, Option<Past>), Failure> {
-    if shares_a_calendar(cluster) {
-        cluster.peers.call(peer, &Heartbeat).await.map(|(reply, past)| (reply, Some(past)))
-    } else {
-        cluster.peers.call(peer, &OldHeartbeat).await.map(|reply| (reply, None))
     }
 }
 
@@ -144,7 +122,7 @@ fn heartbeat_targets(cluster: &Cluster, tick: usize, to_every_site: bool) -> BTr
 pub(crate) async fn heartbeat(cluster: Arc<Cluster>, peer: NodeId) {
     let sent = Instant::now();
     let late = cluster.peers.health.asking(peer, sent).max(TICK);
-    let mut call = Box::pin(ask(&cluster, peer));
+    let mut call = Box::pin(cluster.peers.call(peer, &Heartbeat));
     let (reply, in_time) = match timeout(late, &mut call).await {
         Ok(reply) => (reply.ok(), true),
         Err(_) => {
@@ -159,17 +137,12 @@ pub(crate) async fn heartbeat(cluster: Arc<Cluster>, peer: NodeId) {
     cluster.screen_soon();
     cluster.table.witness.hear(peer, reply.position);
     cluster.peers.health.report(peer, reply.away);
-    if let Some(Past { calendar, has_watermarks_ahead }) = past {
-        calendar.into_iter().for_each(|note| cluster.peers.clock.calendar().hear(note));
-        if has_watermarks_ahead {
-            cluster.peers.clock.hear_of_setback();
-        }
+    past.calendar.into_iter().for_each(|note| cluster.peers.clock.calendar().hear(note));
+    if past.has_watermarks_ahead {
+        cluster.peers.clock.hear_of_setback();
     }
     let is_first = !cluster.peers.clock.has_heard();
-    if past.is_none() && shares_a_calendar(&cluster) {
-        // This node has only now learned the format. By the clocks alone it would begin a calendar of its own.
-        cluster.clone().send_heartbeat(peer);
-    } else if let Some(site) = cluster.peers.site_of(peer).filter(|it| (in_time || is_first) && it != cluster.site()) {
+    if let Some(site) = cluster.peers.site_of(peer).filter(|it| (in_time || is_first) && it != cluster.site()) {
         cluster.peers.clock.observe(site, reply.clocks, round_trip);
         if is_first {
             cluster.peers.adjust_clock();

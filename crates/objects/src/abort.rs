@@ -39,18 +39,12 @@ impl Objects {
 
     /// The upload is gone afterwards. The result says whether it has certainly taken no effect.
     pub(crate) async fn abort(&self, upload: Multipart) -> Result<bool> {
-        if !self.decides_uploads() {
-            return self.write_entry(&upload.bucket, &upload.place, None).await.map(|_| true);
-        }
         Box::pin(self.grant(upload, Wish::Abort)).await
     }
 
     /// Ends an upload with this answer, without writing its object. Returns the answer that it has got.
     pub async fn answer_multipart(self: &Arc<Self>, upload: Multipart, receipt: Receipt) -> Result<Receipt> {
         let (bucket, key, id) = (upload.bucket.clone(), upload.key.clone(), upload.summary.id);
-        if !self.decides_uploads() {
-            return self.end_multipart(upload).await.map(|()| receipt);
-        }
         Box::pin(self.grant(upload, Wish::Answer(&receipt))).await?;
         self.receipt(&bucket, &key, id).await?.filter(|it| it.etag == receipt.etag).ok_or(Error::NoSuchUpload)
     }

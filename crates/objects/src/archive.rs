@@ -74,7 +74,7 @@ impl Version {
     pub(crate) fn amended(&self, Amendment { tags, acl }: &Amendment) -> Result<Self> {
         let (mut attributes, manifest, tail) = body::decode(&self.body)?;
         (attributes.tags, attributes.acl) = (tags.clone(), *acl);
-        let body = body::encode(&attributes, manifest, &tail, cobble_model::Format::ACCOUNTS_AND_VERSIONS);
+        let body = body::encode(&attributes, manifest, &tail, cobble_model::Format::RELEASE_0_3);
         Ok(Self { head: Head { metadata: encoded_len(&attributes), ..self.head.clone() }, body })
     }
 }

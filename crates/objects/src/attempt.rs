@@ -12,7 +12,7 @@ use cobble_cluster::{
     requester::{last_look, regardless},
 };
 use cobble_model::{
-    BucketId, Date, Format, Stamp, UploadId,
+    BucketId, Date, Stamp, UploadId,
     completion::{Evidence, Outcome},
     mutation::{reached, rule},
 };
@@ -101,12 +101,6 @@ impl Seen<'_> {
 }
 
 impl Objects {
-    /// Nodes of earlier formats can neither swap nor read attempts. Until they are gone, the object's write and the
-    /// upload's end have nothing to bind them.
-    pub(crate) fn decides_uploads(&self) -> bool {
-        self.cluster.has_format(Format::ACCOUNTS_AND_VERSIONS) && rule("upload_takes_effect_once")
-    }
-
     /// Ends the upload if it has taken effect.
     pub(crate) async fn review(&self, upload: &Multipart, seen: &Seen<'_>, own: Own) -> Result<Review> {
         let name = (seen.key, upload.summary.id);

@@ -4,7 +4,7 @@
 //! that its writer can read, so their order needs no clock, and whoever writes one removes those that have fallen
 //! [`KEPT`] behind it. Two that are written at once share a number, and both stay.
 
-use cobble_model::{Content, Date, Format, Key, PartitionId};
+use cobble_model::{Content, Date, Key, PartitionId};
 use serde::{Deserialize, Serialize};
 
 use crate::{Error, Objects, Result, names::AUDIT};
@@ -64,7 +64,6 @@ impl Objects {
 
     /// Returns once two sites have the entry.
     pub async fn log_act(&self, act: &Act) -> Result<ActId> {
-        self.require_format(Format::ACCOUNTS_AND_VERSIONS)?;
         let latest = self.acts(None, 1).await?.first().and_then(|(id, _)| id.first_chunk().copied());
         let number = latest.map_or(0, |place| (!u64::from_be_bytes(place)).saturating_add(1));
         if let Some(too_old) = number.checked_sub(KEPT) {

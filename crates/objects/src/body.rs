@@ -11,8 +11,7 @@ use crate::{Attributes, Error, Field, Result, object::Manifest};
 #[derive(Serialize, Deserialize)]
 enum Body<'a> {
     V1(Cow<'a, Attributes>, Option<Arc<Manifest>>),
-    /// Since [`Format::SHORT_MEDIA_TYPES`]. It begins with an index into [`MEDIA_TYPES`], and the attributes lack that
-    /// field.
+    /// It begins with an index into [`MEDIA_TYPES`], and the attributes lack that field.
     V2(u8, Attributes, Option<Arc<Manifest>>),
 }
 
@@ -20,7 +19,7 @@ record!(const BODY: enum Body<'static> = "body of an object");
 
 /// What SDKs and backup tools send by default, and what photo libraries and websites mostly hold. Nearly every object
 /// has one of these, on three disks and in every reply that crosses a line.
-const MEDIA_TYPES: [&str; 16] = [
+const MEDIA_TYPES: [&str; 24] = [
     "application/octet-stream",
     "binary/octet-stream",
     "application/json",
@@ -37,23 +36,32 @@ const MEDIA_TYPES: [&str; 16] = [
     "text/plain",
     "text/plain; charset=utf-8",
     "video/mp4",
+    "application/gzip",
+    "application/x-tar",
+    "font/woff2",
+    "image/avif",
+    "image/gif",
+    "image/heic",
+    "text/html; charset=utf-8",
+    "video/quicktime",
 ];
 
 fixture!("media types of format 6", bytes MEDIA_TYPES[..16].join(" ").as_bytes());
+fixture!("media types of format 8", bytes MEDIA_TYPES[16..24].join(" ").as_bytes());
 
 /// `tail` is the object's bytes, if it has no manifest. `format` is the one in force.
 pub(crate) fn encode(attributes: &Attributes, manifest: Option<Arc<Manifest>>, tail: &[u8], format: Format) -> Bytes {
-    let may_shorten = format >= Format::SHORT_MEDIA_TYPES || !rule("new_records_wait_for_their_format");
-    let body = match may_shorten.then(|| without_media_type(attributes)).flatten() {
+    let knows_all = format >= Format::RELEASE_0_4 || !rule("new_records_wait_for_their_format");
+    let body = match without_media_type(attributes, if knows_all { &MEDIA_TYPES } else { &MEDIA_TYPES[..16] }) {
         Some((media_type, others)) => Body::V2(media_type, others, manifest),
         None => Body::V1(Cow::Borrowed(attributes), manifest),
     };
     BODY.encode_with_tail(&body, tail)
 }
 
-fn without_media_type(attributes: &Attributes) -> Option<(u8, Attributes)> {
+fn without_media_type(attributes: &Attributes, known: &[&str]) -> Option<(u8, Attributes)> {
     let place = attributes.fields.iter().position(|(field, _)| *field == Field::ContentType)?;
-    let index = MEDIA_TYPES.iter().position(|known| known.as_bytes() == attributes.fields[place].1)?;
+    let index = known.iter().position(|known| known.as_bytes() == attributes.fields[place].1)?;
     let mut others = attributes.clone();
     others.fields.remove(place);
     Some((index as u8, others))
@@ -85,6 +93,8 @@ fn a_common_media_type_takes_one_byte_once_its_format_is_in_force() {
         assert_eq!((read, &tail[..]), (attributes, &b"tail"[..]));
         bytes.len()
     };
-    let saved = |media_type| size(media_type, Format::OLDEST) - size(media_type, Format::SHORT_MEDIA_TYPES);
-    assert_eq!(["application/octet-stream", "image/jpeg", "IMAGE/JPEG", ""].map(saved), [25, 11, 0, 0]);
+    let saved = |media_type: &str, format| size(&"?".repeat(media_type.len()), format) - size(media_type, format);
+    let media_types = ["application/octet-stream", "image/jpeg", "image/heic", "IMAGE/JPEG", ""];
+    assert_eq!(media_types.map(|it| saved(it, Format::RELEASE_0_3)), [25, 11, 0, 0, 0]);
+    assert_eq!(media_types.map(|it| saved(it, Format::RELEASE_0_4)), [25, 11, 11, 0, 0]);
 }

@@ -13,7 +13,7 @@ use std::{
 use bytes::Bytes;
 use cobble_cluster::requester::regardless;
 use cobble_model::{
-    BucketId, Date, Format, PartitionId, Site,
+    BucketId, Date, PartitionId, Site,
     mutation::rule,
     shards::{self, FIRST_SHARDS, Home, MAX_SHARDS},
 };
@@ -272,12 +272,10 @@ impl Objects {
         Ok(shards::choose(&layout, home.as_ref(), existing, wanted, self.cluster.random()))
     }
 
-    /// Replaces all grants, as a member does. That makes no new [heir](BucketSettings::heirs), once the format can say so.
+    /// Replaces all grants, as a member does. That makes no new [heir](BucketSettings::heirs).
     pub fn replace_grants(&self, settings: &mut BucketSettings, grants: BTreeMap<String, Rights>) {
-        if self.require_format(Format::ACCOUNTS_AND_VERSIONS).is_ok() {
-            let owners = grants.iter().filter(|(_, rights)| rights.owner).map(|(id, _)| id);
-            settings.unasked = owners.filter(|&id| settings.heirs().all(|heir| heir != id)).cloned().collect();
-        }
+        let owners = grants.iter().filter(|(_, rights)| rights.owner).map(|(id, _)| id);
+        settings.unasked = owners.filter(|&id| settings.heirs().all(|heir| heir != id)).cloned().collect();
         settings.grants = grants;
     }
 

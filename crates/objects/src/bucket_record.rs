@@ -10,7 +10,6 @@ use crate::{Bucket, Result, Standing, VersionRule, Versioning, record::Registere
 #[derive(Serialize, Deserialize)]
 enum Stored {
     V1(Bucket),
-    /// Since [`cobble_model::Format::ACCOUNTS_AND_VERSIONS`].
     V2(Bucket, Additions),
 }
 

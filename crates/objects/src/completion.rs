@@ -70,17 +70,10 @@ impl Objects {
             Err(Error::Cluster(MissingBlock)) => self.confirm_under_way(&upload).await.and(Err(MissingBlock.into()))?,
             content => content?,
         };
-        let summary = if self.decides_uploads() {
-            let new = Version::decode(Stamp::default(), content)?.0;
-            let completion =
-                Completion { upload, new, references, condition, own, doubt: Doubt::default(), has_restamped: false };
-            Box::pin(self.complete_once(completion)).await?
-        } else {
-            let replaced =
-                self.replace(&bucket, references.key(), (Some(content), Some(&references)), condition).await?;
-            regardless(self.write_entry(&bucket, &upload.place, None)).await?;
-            replaced.summary(&head)
-        };
+        let new = Version::decode(Stamp::default(), content)?.0;
+        let completion =
+            Completion { upload, new, references, condition, own, doubt: Doubt::default(), has_restamped: false };
+        let summary = Box::pin(self.complete_once(completion)).await?;
         self.clear_parts(&bucket, id).await;
         // Otherwise it has been completed with other parts.
         if summary.etag == etag { Ok(summary) } else { Err(Error::NoSuchUpload) }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use cobble_model::{Format, Stamp, mutation::rule};
+use cobble_model::{Stamp, mutation::rule};
 
 use crate::{
     Attributes, Bucket, Condition, Error, Object, Objects, Result, Summary, Usage,
@@ -40,10 +40,9 @@ impl Original {
 }
 
 impl Objects {
-    /// The condition for a copy that may replace only this version. There is none while the cluster cannot swap.
-    pub fn original(&self, Object { summary, editors, attributes, .. }: &Object) -> Option<Box<Original>> {
-        let original = || Original { summary: *summary, editors: editors.clone(), attributes: attributes.clone() };
-        self.cluster.has_format(Format::ACCOUNTS_AND_VERSIONS).then(|| original().into())
+    /// The condition for a copy that may replace only this version.
+    pub fn original(&self, Object { summary, editors, attributes, .. }: &Object) -> Box<Original> {
+        Box::new(Original { summary: *summary, editors: editors.clone(), attributes: attributes.clone() })
     }
 
     /// Stores `source` again under `key`, with other attributes. No block moves.

@@ -3,7 +3,7 @@
 //! Invariant: a change takes effect at most once, and no write that had failed before it began undoes it. So it is a swap,
 //! which gives the object a stamp above any such write.
 //!
-//! While nodes of earlier formats cannot swap, it is an [edit](cobble_model::edit), as an expiry always is. Another proposer
+//! An expiry is an [edit](cobble_model::edit), and the simulator can make a change one too, as its rival. Another proposer
 //! may finish that without its gateway's knowledge, so each version names the requests that made its latest changes, and a
 //! request looks for its own name before it tries again.
 
@@ -12,7 +12,7 @@ use std::{collections::BTreeMap, ops::ControlFlow, sync::Arc, time::Duration};
 use bytes::Bytes;
 use cobble_cluster::{Edited, Swap};
 use cobble_model::{
-    Content, Entry, Format, Key, Stamp,
+    Content, Entry, Key, Stamp,
     format::encoded_len,
     mutation::{Limit, rule},
 };
@@ -92,7 +92,7 @@ impl Objects {
         let limit = |limit| if rule("edit_gives_up_in_time") { limit } else { Duration::MAX };
         let edited = if object.is_versioned {
             Ok(Ok(ControlFlow::Continue(())))
-        } else if self.cluster.has_format(Format::ACCOUNTS_AND_VERSIONS) && rule("change_of_tags_is_a_swap") {
+        } else if rule("change_of_tags_is_a_swap") {
             timeout(limit(SWAP_TIMEOUT), Box::pin(self.swap_attributes(bucket, key, object, &change))).await
         } else {
             timeout(limit(CONTENTION_TIMEOUT), Box::pin(self.edit_in_turn(bucket, key, object, &change))).await
@@ -190,8 +190,7 @@ impl Objects {
             let (began, Object { summary, mut attributes, stamp, place, editors, data, .. }) = (Instant::now(), object);
             let had = encoded_len(&attributes);
             let expiry = bucket.settings.expiry(key, &summary, &attributes.tags);
-            let spares = expiry.is_none_or(|(time, _)| time > self.cluster.times().of_rules())
-                && self.cluster.has_format(Format::ACCOUNTS_AND_VERSIONS);
+            let spares = expiry.is_none_or(|(time, _)| time > self.cluster.times().of_rules());
             change(&mut attributes);
             let editors = Editors([editor].into_iter().chain(editors.0).take(MAX_EDITORS.get()).collect());
             let modified = Some(summary.modified).filter(|&modified| modified != stamp.date());

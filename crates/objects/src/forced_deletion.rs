@@ -10,7 +10,7 @@
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use cobble_model::{BucketId, Format, NodeId, PartitionId, mutation::rule};
+use cobble_model::{BucketId, NodeId, PartitionId, mutation::rule};
 use data_encoding::HEXLOWER;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -78,7 +78,6 @@ pub(crate) async fn run(objects: Arc<Objects>) {
 impl Objects {
     /// Returns once members are shut out. The rest goes on in the background.
     pub async fn delete_by_force(self: &Arc<Self>, doomed: Doomed) -> Result<()> {
-        self.require_format(Format::ACCOUNTS_AND_VERSIONS)?;
         self.set_worker(&doomed, Some(self.cluster.id())).await?;
         let closed = self.close(&doomed).await;
         self.work_on_order(doomed);

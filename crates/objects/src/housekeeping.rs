@@ -13,7 +13,7 @@ use std::{collections::BTreeSet, mem, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use cobble_cluster::{Edited, Error::Fenced};
-use cobble_model::{Date, Format, Kind, PartitionId, Stamp, mutation::rule};
+use cobble_model::{Date, Kind, PartitionId, Stamp, mutation::rule};
 use futures::future::try_join_all;
 use parking_lot::Mutex;
 
@@ -171,7 +171,7 @@ impl Objects {
     /// Deletes the listed version under whatever stamp it has by now. A conditional write that was refused changes that,
     /// and so does a move. Every other change shows in the head.
     async fn expire_by_swap(&self, bucket: &Bucket, row: &Row) -> Result<()> {
-        if !self.cluster.has_format(Format::ACCOUNTS_AND_VERSIONS) || !rule("expiry_outlasts_a_new_stamp") {
+        if !rule("expiry_outlasts_a_new_stamp") {
             return Ok(());
         }
         let listed = dated_head(&row.head, row.stamp)?;

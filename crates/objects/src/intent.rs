@@ -12,7 +12,7 @@ use cobble_cluster::{
     Error::{Moved, MovedMeanwhile},
     requester::regardless,
 };
-use cobble_model::{Format, Key, Kind, mutation::Limit};
+use cobble_model::{Key, Kind, mutation::Limit};
 use parking_lot::Mutex;
 
 use crate::{Bucket, Objects, Result, names::INTENT};
@@ -32,7 +32,7 @@ fn intent_for(key: &Key) -> Key {
 impl Objects {
     /// Comes before a plain write at `key`, which is in the new set, while the old one is open.
     pub(crate) async fn declare_intent(&self, bucket: &Bucket, key: &Key) -> Result<()> {
-        if key.kind() != Kind::OBJECT || !self.cluster.has_format(Format::ACCOUNTS_AND_VERSIONS) {
+        if key.kind() != Kind::OBJECT {
             return Ok(());
         }
         let intent = intent_for(key);

@@ -58,7 +58,6 @@ pub(crate) struct Head {
 #[derive(Serialize, Deserialize)]
 enum StoredHead {
     V1(Head),
-    /// This and the rest since [`Format::ACCOUNTS_AND_VERSIONS`].
     Versioned(Head, Box<History>),
     /// Replicas know it by [its index](cobble_model::versions::MARKER_TAG).
     Marker(Head, Option<Box<History>>),

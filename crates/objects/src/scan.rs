@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use cobble_cluster::{Error::Moved, ListQuery, Listed, Listing};
 use cobble_model::{
-    Format, Key, Kind, PartitionId, Stamp,
+    Key, Kind, PartitionId, Stamp,
     mutation::{Limit, rule},
     shard_move::Stage,
 };
@@ -71,10 +71,9 @@ impl Scan<'_> {
         self
     }
 
-    /// A node of an earlier format could not go on from where it stops.
+    /// Lets it stop in a long run of deleted keys.
     pub(crate) fn bounded(mut self) -> Self {
-        let is_bounded = self.objects.cluster.has_format(Format::ACCOUNTS_AND_VERSIONS) && rule("listing_ends_early");
-        self.query.patience = is_bounded.then(|| PATIENCE.get() as u64);
+        self.query.patience = rule("listing_ends_early").then(|| PATIENCE.get() as u64);
         self
     }
 

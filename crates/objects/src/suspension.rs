@@ -9,7 +9,7 @@
 use std::sync::Arc;
 
 use cobble_cluster::requester::urgently;
-use cobble_model::{Format, mutation::rule};
+use cobble_model::mutation::rule;
 use serde::{Deserialize, Serialize};
 
 use crate::{Bucket, Error, Objects, Result};
@@ -27,7 +27,6 @@ pub enum Standing {
 impl Objects {
     /// Fails if the bucket is condemned, and `standing` is anything else.
     pub async fn set_standing(&self, bucket: &Bucket, standing: Standing) -> Result<Arc<Bucket>> {
-        self.require_format(Format::ACCOUNTS_AND_VERSIONS)?;
         let set = |held: &mut Bucket| {
             if ![standing, Standing::Condemned].contains(&held.standing) {
                 held.state.force_step();

@@ -15,7 +15,7 @@ use cobble_cluster::{
     LateWrite, Rank, ShardIs, Swap, Swapped, Test, Upload, Written,
 };
 use cobble_model::{
-    Content, Date, Format, Key, Stamp, Watermark,
+    Content, Date, Key, Stamp, Watermark,
     mutation::{reached, rule},
     shard_move::{self, Access},
     swap::{FirstAttempt, Lineage},
@@ -94,7 +94,6 @@ impl Objects {
         swap: Swap<'_>,
         upload: Option<&Upload>,
     ) -> Result<Option<Stamp>> {
-        self.require_format(Format::ACCOUNTS_AND_VERSIONS)?;
         let (queue, arrived) = (self.queues.of(key), self.now());
         let _turn = timeout(QUEUE_TIMEOUT, queue.lock()).await.map_err(|_| Error::Conflict)?;
         let (is_live, test) = (swap.content.is_some() || swap.remake.is_some(), swap.test);

@@ -62,7 +62,6 @@ impl Multipart {
 #[derive(Serialize, Deserialize)]
 enum UploadHead {
     V1(Counted<UploadSummary>),
-    /// Since [`Format::ACCOUNTS_AND_VERSIONS`](cobble_model::Format::ACCOUNTS_AND_VERSIONS).
     Edited(Counted<UploadSummary>, Progress, u64),
 }
 
@@ -75,7 +74,7 @@ pub(crate) fn decode_head(head: &[u8]) -> Result<(Counted<UploadSummary>, Progre
     })
 }
 
-/// The head of an upload that has just begun, in a form that 0.2 reads too.
+/// The head of an upload that has just begun.
 pub(crate) fn first_head(summary: UploadSummary, metadata: u64) -> Bytes {
     UPLOAD_HEAD.encode(&UploadHead::V1(Counted { size: 0, metadata, head: summary }))
 }

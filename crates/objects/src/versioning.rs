@@ -10,7 +10,7 @@
 use std::{fmt, str::FromStr, sync::Arc, time::Duration};
 
 use cobble_model::{
-    BucketId, Format, Key, Kind, Watermark,
+    BucketId, Key, Kind, Watermark,
     mutation::rule,
     versions::{self, Number},
 };
@@ -104,7 +104,6 @@ impl Bucket {
 impl Objects {
     /// `bucket` is the record in force. The first change needs all the bucket's replicas, and later ones a quorum.
     pub async fn set_versioning(&self, bucket: &Bucket, versioning: Versioning) -> Result<Arc<Bucket>> {
-        self.require_format(Format::ACCOUNTS_AND_VERSIONS)?;
         let fenced = match bucket.versioning() {
             None => Some(self.raise_fence(bucket).await?),
             Some(_) => None,

@@ -1,6 +1,6 @@
 //! Conditional requests. Reads are judged here, in the order that RFC 9110 gives: a condition on the ETag overrides the one on the date.
 
-use cobble_objects::{Bucket, Condition, Date, Etags, Format, Summary};
+use cobble_objects::{Bucket, Condition, Date, Etags, Summary};
 use hyper::{HeaderMap, header::HeaderValue};
 
 use crate::{
@@ -112,7 +112,6 @@ impl Call<'_> {
         if condition.is_none() {
             return Ok(condition);
         }
-        self.objects().require_format(Format::ACCOUNTS_AND_VERSIONS)?;
         let Condition { matches, differs_from, size, modified, .. } = &condition;
         let names_an_etag = [matches, differs_from].into_iter().flatten().any(|etags| *etags != Etags::Any);
         let is_a_read = names_an_etag || size.is_some() || modified.is_some();

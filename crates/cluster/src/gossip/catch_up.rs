@@ -18,7 +18,7 @@ use cobble_model::{Date, Layout, NodeId, Site, layout::Sites, mutation::rule};
 use cobble_peers::{
     OUT_OF_TOUCH_AFTER, TICK,
     requester::is_urgent,
-    rpc::{Call, Failure, Refusal, Router},
+    rpc::{Call, Router},
 };
 use futures::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
@@ -187,7 +187,6 @@ impl Cluster {
             loop {
                 match self.peers.call(node, &AskExpulsions).await {
                     Ok(records) => return (node, records),
-                    Err(Failure::Refused(Refusal::UnknownCall(_))) => return (node, Vec::new()),
                     Err(_) => sleep(TICK).await,
                 }
             }
@@ -225,10 +224,7 @@ impl Cluster {
     /// Pulls from one node of each site, and then from all the others. Returns true as soon as that `is_enough`.
     async fn pull_until(self: &Arc<Self>, pulled: &mut Pulled, is_enough: impl Fn(&Pulled) -> bool) -> bool {
         let pull = |node| async move {
-            let is = match ask(self, node, &AskCaughtUp).await {
-                Err(Failure::Refused(Refusal::UnknownCall(_))) => GossipIs::Intact,
-                answer => answer.ok().filter(|&is| is != GossipIs::InDoubt)?,
-            };
+            let is = ask(self, node, &AskCaughtUp).await.ok().filter(|&is| is != GossipIs::InDoubt)?;
             pull_wholly(self, node).await.ok().map(|()| (node, is))
         };
         pulled.extend(Some((self.id(), self.gossip_is())).filter(|&(_, is)| is != GossipIs::InDoubt));

@@ -2,8 +2,8 @@
 //!
 //! An expelled node can go on inviting others, and whoever has missed the expulsion passes their records on. So its name
 //! ends with a **roll** of the nodes that belonged at the time. Any other is trusted only if the records of who admitted
-//! whom lead from it to the roll, and not to the subject. The roll is in the name because release 0.2 reads no other
-//! value, and so that no node can have the expulsion without it.
+//! whom lead from it to the roll, and not to the subject. The roll is in the name so that no node
+//! can have the expulsion without it.
 
 use bytes::Bytes;
 use cobble_model::{Date, NodeId, mutation::rule};

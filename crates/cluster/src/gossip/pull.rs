@@ -139,10 +139,7 @@ async fn take_newer(cluster: &Arc<Cluster>, peer: NodeId, sums: TreeSums) -> Res
         let page = ask(cluster, peer, &missing).await?;
         // An expelled node must not be handed the keys that were made since, because they came in an earlier page.
         if from == Default::default() && page.next.is_some() {
-            match ask(cluster, peer, &AskExpulsions).await {
-                Err(Failure::Refused(Refusal::UnknownCall(_))) => {}
-                expulsions => cluster.take_records(&expulsions?),
-            }
+            cluster.take_records(&ask(cluster, peer, &AskExpulsions).await?);
         }
         // It may have been expelled while this pull waited.
         if cluster.is_expelled(peer) {

@@ -12,7 +12,7 @@ use std::{
 
 use bytes::Bytes;
 use cobble_model::{Ballot, NodeId, PartitionId, mutation::rule};
-use cobble_peers::rpc::{Call, Failure, Refusal, Router};
+use cobble_peers::rpc::{Call, Refusal, Router};
 use futures::{StreamExt, future::try_join_all, stream};
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
@@ -158,7 +158,7 @@ impl Cluster {
         try_join_all(replicas.iter().map(fill)).await.map(drop)
     }
 
-    /// `None` if the node is away, or runs release 0.2.
+    /// `None` if the node is away.
     async fn copies_on(self: &Arc<Self>, node: NodeId, lost: &BTreeSet<PartitionId>) -> Result<Option<Copies>> {
         let is_away = || node != self.id() && self.peers.is_away(node);
         let mut all =
@@ -185,7 +185,6 @@ impl Cluster {
             while !is_excused() {
                 match self.peers.call(node, call).await {
                     Ok(reply) => return Some(reply),
-                    Err(Failure::Refused(Refusal::UnknownCall(_))) => break,
                     Err(_) => sleep(RETRY_PAUSE).await,
                 }
             }

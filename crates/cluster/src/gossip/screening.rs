@@ -9,7 +9,7 @@ use std::{cmp::Reverse, collections::BTreeSet, sync::Arc, time::Duration};
 use cobble_model::{NodeId, mutation::rule};
 use cobble_peers::{
     TICK,
-    rpc::{Call, Failure, Refusal, Router},
+    rpc::{Call, Router},
 };
 use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 use serde::{Deserialize, Serialize};
@@ -92,7 +92,7 @@ impl Cluster {
         while !awaited.is_empty()
             && let Ok(Some((node, reply))) = timeout_at(until, calls.next()).await
         {
-            if matches!(reply, Ok(_) | Err(Failure::Refused(Refusal::UnknownCall(_)))) {
+            if reply.is_ok() {
                 awaited.retain(|site| self.peers.site_of(node).as_ref() != Some(site));
             }
             reports.extend(reply.ok().map(|records| (node, records)));

@@ -155,14 +155,11 @@ impl Delivery {
         let peers = &self.cluster.peers;
         let mut missed = peers.membership.in_site(&site);
         for relay in peers.relays(&site) {
-            match timeout(SPREAD_WAIT / 2, peers.call(relay, &PushRecords(self.records.clone()))).await {
-                Ok(Ok(mates)) => {
-                    self.saved.lock().insert(site.clone());
-                    missed = mates;
-                    break;
-                }
-                Ok(Err(Failure::Refused(Refusal::UnknownCall(_)))) => break,
-                _ => {}
+            if let Ok(Ok(mates)) = timeout(SPREAD_WAIT / 2, peers.call(relay, &PushRecords(self.records.clone()))).await
+            {
+                self.saved.lock().insert(site.clone());
+                missed = mates;
+                break;
             }
         }
         missed.retain(|&node| node != peers.id() && Instant::now() < self.until);

@@ -9,7 +9,7 @@ use std::{
 };
 
 use cobble_model::{
-    Format, Layout, LayoutNode, NodeId, PartitionId,
+    Layout, LayoutNode, NodeId, PartitionId,
     layout::{self, Plan},
 };
 use cobble_peers::rpc::{Call, Router};
@@ -148,8 +148,7 @@ impl Cluster {
         let layout = self.layout().unwrap_or_default();
         let replicas: BTreeSet<_> =
             partitions.iter().flat_map(|&it| layout.placement(it)).flat_map(|it| it.replicas).collect();
-        self.format() >= Format::ACCOUNTS_AND_VERSIONS
-            && self.poll(replicas, &AskIfFull).await.into_iter().any(|(_, is_full)| is_full)
+        self.poll(replicas, &AskIfFull).await.into_iter().any(|(_, is_full)| is_full)
     }
 
     /// About how many bytes of blocks and entries one replica of one partition holds, on average.

@@ -63,7 +63,7 @@ impl Cluster {
         }
     }
 
-    /// Records the expulsions that only follow from another. Release 0.2 heeds no others, and they must outlast the one
+    /// Records the expulsions that only follow from another. They must outlast the one
     /// from which they follow. A node that is behind may have missed that it was lifted.
     pub(super) fn record_expulsions(self: &Arc<Self>) {
         let expelled = self.peers.expelled();

@@ -22,11 +22,8 @@ pub struct Format(pub u8);
 
 impl Format {
     /// The oldest that this release can work in. It is at most the newest of the release before.
-    pub const OLDEST: Self = Self(5);
-    /// An object's common media type takes one byte.
-    pub const SHORT_MEDIA_TYPES: Self = Self(6);
-    /// Accounts with several keys, conditional writes and objects' versions.
-    pub const ACCOUNTS_AND_VERSIONS: Self = Self(7);
+    pub const OLDEST: Self = Self::RELEASE_0_3;
+    pub const RELEASE_0_3: Self = Self(7);
     /// All that release 0.4 adds.
     pub const RELEASE_0_4: Self = Self(8);
     /// The newest that this release reads.

@@ -91,9 +91,6 @@ impl Objects {
         loop {
             let waiting = self.uses.0.lock().unreported.len();
             sleep(Duration::from_secs(waiting.clamp(1, LONGEST_PAUSE) as u64)).await;
-            if self.check_accounts_are_on().is_err() {
-                continue;
-            }
             let Some((account, days)) = self.next_unreported() else { return };
             if let Err(error) = self.report(&account, &days).await {
                 tracing::debug!(account, %error, "will report the use of these keys later");

@@ -13,7 +13,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use cobble_cluster::requester::urgently;
-use cobble_model::{Date, Format};
+use cobble_model::Date;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::last_use::Uses;
@@ -147,12 +147,7 @@ impl Objects {
 
     /// For the accounts that are made from now on.
     pub async fn set_default_quota(&self, quota: Quota) -> Result<()> {
-        self.check_accounts_are_on()?;
         self.change("", |_| Some(Defaults { quota })).await.map(drop)
-    }
-
-    fn check_accounts_are_on(&self) -> Result<()> {
-        self.require_format(Format::ACCOUNTS_AND_VERSIONS)
     }
 
     /// Changes nothing if `edit` fails. `edit` may run several times, and may meet its own earlier result.
@@ -172,7 +167,7 @@ impl Objects {
         let edited = |held: Option<StoredAccount>| {
             let mut account = held.map(Account::from).filter(Account::exists).ok_or(Error::NoSuchAccount)?;
             edit(&mut account)?;
-            self.storable(account)
+            Ok::<_, Error>(StoredAccount::from(account))
         };
         let refusal = parking_lot::Mutex::new(None);
         let changed = self.agree_on_rights(id, |held| {
@@ -183,14 +178,5 @@ impl Objects {
         let InForce { value, spread } = changed.await?;
         refusal.into_inner().map_or(Ok(()), Err)?;
         Ok(InForce { value: Arc::new(value.ok_or(Error::NoSuchAccount)?.into()), spread })
-    }
-
-    /// Fails if some node might be unable to read it.
-    fn storable(&self, account: Account) -> Result<StoredAccount> {
-        let stored = StoredAccount::from(account);
-        if !matches!(stored, StoredAccount::V1(_)) && cobble_model::mutation::rule("accounts_wait_for_their_format") {
-            self.check_accounts_are_on()?;
-        }
-        Ok(stored)
     }
 }

@@ -24,7 +24,6 @@ fn claim_of(name: &str) -> Vec<u8> {
 impl Objects {
     /// Makes an account with one key, which has the same name.
     pub async fn create_account(&self, name: &str) -> Result<Arc<Account>> {
-        self.check_accounts_are_on()?;
         self.create_named(name, NewKey::named(name)).await
     }
 
@@ -43,10 +42,7 @@ impl Objects {
         first.check()?;
         let mut id = format!("{ID_PREFIX}{}", BASE32_NOPAD.encode(&self.random::<16>()));
         id.truncate(ID_LENGTH);
-        let mut quota = Default::default();
-        if self.check_accounts_are_on().is_ok() {
-            (id, quota) = futures::try_join!(self.claim(name, &id), self.default_quota())?;
-        }
+        let (id, quota) = futures::try_join!(self.claim(name, &id), self.default_quota())?;
         let key = self.make_key(id.clone(), first);
         let account = Account {
             id,
@@ -56,7 +52,6 @@ impl Objects {
             quota,
             keys: vec![key],
         };
-        self.storable(account.clone())?;
         let made = self
             .agree_on_rights(&account.id, |held: Option<StoredAccount>| held.is_none().then(|| account.clone().into()));
         // A node that has not heard of the account looks it up, and the secret is shown only now.
@@ -66,7 +61,6 @@ impl Objects {
     }
 
     pub async fn rename_account(&self, id: &str, name: &str) -> Result<Arc<Account>> {
-        self.check_accounts_are_on()?;
         check_name(name)?;
         if self.claim(name, id).await? != id {
             return Err(Error::NameTaken(name.into()));

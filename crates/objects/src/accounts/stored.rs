@@ -1,7 +1,6 @@
 //! The versions of an account's record.
 //!
-//! An account that the first version can describe is always written in it. So there is nothing to migrate, and all that
-//! the older release could do also works in the middle of an upgrade.
+//! An account that the first version can describe is always written in it, since that is shorter and every node keeps it.
 
 use bytes::Bytes;
 use cobble_model::Date;
@@ -13,7 +12,6 @@ use crate::{Quota, Result, record::Registered};
 #[derive(Serialize, Deserialize)]
 pub(super) enum StoredAccount {
     V1(OneKey),
-    /// Since [`cobble_model::Format::ACCOUNTS_AND_VERSIONS`].
     V2(Account),
 }
 

@@ -115,7 +115,7 @@ async fn copy_to(
         && version.and_then(|id| versions::shown(&bucket, id)).is_none();
     require!(changes || !is_onto_itself, InvalidRequest, "Copying an object onto itself must change something.");
     let original = current.as_ref().or(is_onto_itself.then_some(&object));
-    destination.terms.condition.original = original.and_then(|original| call.objects().original(original));
+    destination.terms.condition.original = original.map(|original| call.objects().original(original));
     if !new_fields {
         let kept = object.attributes.fields.iter().filter(|(field, _)| *field != Field::WebsiteRedirect);
         destination.attributes.fields = kept.cloned().chain(redirect).collect();

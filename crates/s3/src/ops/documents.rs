@@ -2,7 +2,7 @@
 //! when it is put, and kept in the bucket's record in the form in which it is read back.
 
 use bytes::Bytes;
-use cobble_objects::{Acl, Bucket, BucketSettings, Document, Format};
+use cobble_objects::{Acl, Bucket, BucketSettings, Document};
 use hyper::StatusCode;
 use s3s::dto::*;
 
@@ -76,9 +76,8 @@ async fn change(
     call.configure(&bucket, Action::administer(action), document == Document::Lifecycle, edit).await
 }
 
-/// Refuses a document that this bucket or this cluster cannot take.
+/// Refuses a document that this bucket cannot take.
 async fn check_fit(call: &Call<'_>, bucket: &Bucket, document: Document, text: &[u8]) -> Result<()> {
-    let mut is_new = document == Document::PublicAccessBlock;
     if document == Document::Policy {
         let policy = Policy::parse(text)?;
         let is_blocked = policy.is_public() && !call.claim(bucket, Right::PublicPolicy)?;
@@ -87,9 +86,8 @@ async fn check_fit(call: &Call<'_>, bucket: &Bucket, document: Document, text: &
             let is_known = call.context.account(&call.payer, id).await?.is_some();
             require!(is_known, MalformedPolicy, "A Deny names {id}, which is no account's id. See `aws iam get-user`.");
         }
-        is_new = !policy.has_only_prefix_conditions();
     }
-    Ok(if is_new { call.objects().require_format(Format::ACCOUNTS_AND_VERSIONS) } else { Ok(()) }?)
+    Ok(())
 }
 
 async fn set<T: Default>(call: &Call<'_>, bucket: &str, document: Document, text: Option<Bytes>) -> Reply<T> {
@@ -125,9 +123,6 @@ pub(crate) async fn put_bucket_lifecycle_configuration(
 ) -> Reply<PutBucketLifecycleConfigurationOutput> {
     let mut configuration = input.lifecycle_configuration.unwrap_or_default();
     let rules = lifecycle::interpret(&mut configuration.rules)?;
-    if !rules.version_rules.is_empty() {
-        call.objects().require_format(Format::ACCOUNTS_AND_VERSIONS)?;
-    }
     change(call, &input.bucket, Document::Lifecycle, Some(to_xml(&configuration)?), rules).await?;
     reply(PutBucketLifecycleConfigurationOutput::default())
 }

@@ -220,11 +220,6 @@ impl Policy {
         })
     }
 
-    /// Whether release 0.2 understands it too.
-    pub(crate) fn has_only_prefix_conditions(&self) -> bool {
-        self.statements.iter().flat_map(|statement| &statement.conditions).all(Condition::needs_a_prefix)
-    }
-
     /// Whether it allows the action on anything at all.
     pub(crate) fn allows_somewhere(&self, caller: Option<&str>, action: &str) -> bool {
         let action = action.to_ascii_lowercase();

@@ -113,7 +113,7 @@ impl Condition {
         matches!(&self.test, Test::Address(networks) if !self.is_negated && networks.iter().all(is_narrow))
     }
 
-    /// Whether it holds only for listings. Release 0.2 understands no other condition.
+    /// Whether it holds only for listings.
     pub(super) fn needs_a_prefix(&self) -> bool {
         matches!(self.test, Test::Equals(Text::Prefix, _) | Test::Like(Text::Prefix, _)) && !self.if_absent
     }

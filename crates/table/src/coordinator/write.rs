@@ -7,7 +7,7 @@
 use std::{ops::ControlFlow, sync::Arc, time::Duration};
 
 use cobble_model::{
-    Content, Entry, Format, Key, NodeId, Stamp, Watermark, mutant,
+    Content, Entry, Key, NodeId, Stamp, Watermark, mutant,
     mutation::rule,
     shard_move::{refuses_plain_writes, turns_writes_away},
 };
@@ -129,8 +129,7 @@ impl Table {
             heard = heard.cleared_above(key, least)?;
             let ballot = heard.held.filter(|held| held.is_swapped()).map_or(0, |held| held.time).max(heard.promised);
             let lead = Duration::from_micros(ballot.saturating_sub(self.peers.now().micros()));
-            let is_swapped =
-                key.swap_promise().is_some() && self.peers.formats.state().format >= Format::ACCOUNTS_AND_VERSIONS;
+            let is_swapped = key.swap_promise().is_some();
             // Only wrong clocks put a ballot further ahead.
             if lead.is_zero() || lead > LONGEST_TURN || !is_swapped || !rule("write_waits_out_a_lead") {
                 return Ok(heard);
@@ -202,7 +201,7 @@ impl Table {
     /// The same, for an entry that full replicas may take.
     pub async fn store_ranked(self: &Arc<Self>, key: &Key, entry: Entry, rank: Rank) -> Result<Written> {
         let mut holders = self.no_votes(key.partition)?;
-        let source = if rank != Rank::New && self.tells_ranks() { Source::Ranked(rank) } else { Source::Writer };
+        let source = if rank != Rank::New { Source::Ranked(rank) } else { Source::Writer };
         self.store_as(source, &mut holders, key, &entry).await?;
         assert!(holders.is_quorum() || !rule("two_copies"), "a write is acknowledged before a quorum has it");
         Ok(Written { stamp: entry.stamp, seal: holders.seal() })
@@ -216,10 +215,6 @@ impl Table {
         entry: &Entry,
     ) -> Result<()> {
         self.store_as(Source::Writer, holders, key, entry).await
-    }
-
-    fn tells_ranks(&self) -> bool {
-        self.peers.formats.state().format >= Format::ACCOUNTS_AND_VERSIONS
     }
 
     async fn store_as(
@@ -244,7 +239,7 @@ impl Table {
         entry: &Entry,
     ) -> Result<()> {
         let store = |source| Store { name: key.name.clone(), entry: entry.clone(), source };
-        if self.tells_ranks() && rule("write_back_spares_a_full_replica") {
+        if rule("write_back_spares_a_full_replica") {
             match self.complete_past_closed_watermarks(holders, |holder| store(Source::Offer { holder })).await {
                 Err(Error::DiskFull) => {}
                 stored => return stored,

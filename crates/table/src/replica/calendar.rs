@@ -4,8 +4,8 @@
 use std::{sync::Arc, time::Duration};
 
 use cobble_host::Store;
-use cobble_model::{Format, record};
-use cobble_peers::{Calendar, CalendarNote, Formats, TICK};
+use cobble_model::record;
+use cobble_peers::{Calendar, CalendarNote, TICK};
 use tokio::time::sleep;
 
 use super::{
@@ -29,10 +29,6 @@ pub(super) async fn load(store: &dyn Store, calendar: &Calendar) {
     }
 }
 
-pub(super) fn unsaved(calendar: &Calendar, formats: &Formats, lag: Duration) -> Option<CalendarNote> {
-    calendar.unsaved(lag).filter(|_| formats.state().format >= Format::ACCOUNTS_AND_VERSIONS)
-}
-
 pub(super) fn add(txn: &mut Txn, note: CalendarNote) {
     txn.note(Keyspace::Disk.key(&[CALENDAR_ROW]), CALENDAR.encode(&note));
 }
@@ -40,7 +36,7 @@ pub(super) fn add(txn: &mut Txn, note: CalendarNote) {
 pub(crate) async fn save_while_idle(table: Arc<Table>) {
     loop {
         sleep(TICK).await;
-        if let Some(note) = unsaved(table.peers.clock.calendar(), &table.peers.formats, Calendar::SAVE_EVERY)
+        if let Some(note) = table.peers.clock.calendar().unsaved(Calendar::SAVE_EVERY)
             && table.replica.update(Vec::new(), move |txn| add(txn, note)).await.is_err()
         {
             sleep(PAUSE_AFTER_FAILURE).await;

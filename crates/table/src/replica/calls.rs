@@ -228,9 +228,9 @@ pub(crate) enum Source {
     Spare,
     /// A tombstone for a shard that no request can use any more.
     Eraser,
-    /// Since format 7: a [`Self::Copy`] that a full replica refuses, since another may complete the quorum.
+    /// A [`Self::Copy`] that a full replica refuses, since another may complete the quorum.
     Offer { holder: Option<NodeId> },
-    /// Since format 7: a [`Self::Writer`] whose entry a full replica may take.
+    /// A [`Self::Writer`] whose entry a full replica may take.
     Ranked(Rank),
 }
 

@@ -337,7 +337,7 @@ impl Writer {
         for (partition, newest) in std::mem::take(&mut txn.newest_while_joining) {
             txn.change_partition(partition, |state| state.past_unknown = state.past_unknown.max(newest));
         }
-        let date = calendar::unsaved(&self.calendar, &self.formats, calendar::LAG_WHEN_BUSY);
+        let date = self.calendar.unsaved(calendar::LAG_WHEN_BUSY);
         let date = date.filter(|_| !txn.batch.rows.is_empty()).inspect(|&note| calendar::add(&mut txn, note));
         let batches = self.position.lock().batches + u64::from(txn.counts);
         // The store says which format it has no later than it holds a row in that format.

@@ -2,8 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use cobble_cluster::Tuning;
-use cobble_model::{Format, NodeId};
+use cobble_model::NodeId;
 use cobble_objects::{Account, AccountState, Error, KeyState, Manager, NewKey};
 use cobble_sim::{Calls, Failure, Setup, Started, World, needs_rule};
 use futures::future::join_all;
@@ -141,19 +140,6 @@ fn a_second_key_works_at_once_through_a_gateway_that_knows_only_the_first() {
             w.as_member(stale, |objects| async move { objects.key(&second).await }).await.unwrap().account,
             first
         );
-    });
-}
-
-#[test]
-fn a_second_key_waits_until_every_node_can_read_it() {
-    needs_rule("accounts_wait_for_their_format", || {
-        let tuning = Tuning { newest_format: Format::SHORT_MEDIA_TYPES, ..Tuning::default() };
-        Setup { tuning, ..Setup::default() }.run(async |w| {
-            let a = w.nodes()[0];
-            let lone = w.as_member(a, |objects| async move { objects.create_lone_key(NewKey::named("ada")).await });
-            let added = add_key(w, a, &lone.await.unwrap().id).await;
-            assert!(matches!(added, Err(Failure::Objects(Error::NeedsUpgrade))));
-        })
     });
 }
 

@@ -2,9 +2,9 @@
 
 use std::{sync::Arc, time::Duration};
 
-use cobble_cluster::{Edited, Tuning};
+use cobble_cluster::Edited;
 use cobble_judge::Value;
-use cobble_model::{BLOCK_SIZE, Entry, Format, Key, Kind, NodeId, PartitionId, Stamp, mutation};
+use cobble_model::{BLOCK_SIZE, Entry, Key, Kind, NodeId, PartitionId, Stamp, mutation};
 use cobble_objects::{Attributes, Bucket, Condition, Error, Etag, Summary};
 use cobble_sim::{Calls, Failure, Setup, Started, World, fake::Trap, needs_rule};
 use futures::{TryStreamExt, future::join_all};
@@ -502,22 +502,5 @@ fn a_write_that_is_late_proves_no_block_dead() {
             s.w.wait(4 * SEVERAL_COLLECTIONS).await;
             assert_eq!(s.w.disk(a).image().blocks.len(), 1);
         })
-    });
-}
-
-#[test]
-fn swaps_are_refused_until_the_cluster_has_switched_to_their_format() {
-    let tuning = Tuning { newest_format: Format::SHORT_MEDIA_TYPES, ..Tuning::default() };
-    scene(Setup { tuning, ..Setup::default() }, async |s| {
-        let from = s.put(s.gateways[0]).await.ok();
-        for node in s.w.nodes() {
-            s.w.install_release(node, Format::OLDEST..=Format::NEWEST).await;
-            s.w.until("it is back", async || s.w.is_ready(node)).await;
-            assert!(matches!(s.swap(node, from).await, Err(Failure::Objects(Error::NeedsUpgrade))));
-        }
-        s.w.wait(10).await;
-        s.w.on(s.gateways[0], |cluster| async move { cluster.finish_upgrade(false).await }).await.unwrap();
-        s.w.wait(10).await;
-        s.swap(s.gateways[1], from).await.unwrap().unwrap();
     });
 }

@@ -14,7 +14,7 @@ use futures::{FutureExt, future::join};
 use crate::staging::recover;
 
 const BEFORE: Format = Format::OLDEST;
-const AFTER: Format = Format::SHORT_MEDIA_TYPES;
+const AFTER: Format = Format::RELEASE_0_4;
 const OLD: RangeInclusive<Format> = BEFORE..=BEFORE;
 const NEW: RangeInclusive<Format> = BEFORE..=AFTER;
 /// A release that has dropped the older format.
@@ -45,19 +45,22 @@ fn finish(w: &World, node: NodeId, force: bool) -> impl Started<Vec<NodeId>> + u
 }
 
 fn photo() -> Attributes {
-    Attributes { fields: vec![(Field::ContentType, "image/jpeg".into())], ..Attributes::default() }
+    Attributes { fields: vec![(Field::ContentType, "image/heic".into())], ..Attributes::default() }
 }
 
 fn put_photo(w: &World, node: NodeId, bucket: &Arc<Bucket>, key: &str) -> impl Started<u64> + use<> {
     w.put_object_with(node, bucket, key, photo())
 }
 
-/// The objects on this node whose bodies are in the newer format.
+/// The objects on this node whose bodies name a media type that only the newer format has.
 async fn newer_records(w: &World, node: NodeId) -> usize {
     let mut count = 0;
     for partition in (0..w.setup().partitions).map(PartitionId) {
         let entries = w.entries(node, partition).await.into_iter().filter(|(key, _)| key.kind() == Kind::OBJECT);
-        count += entries.filter_map(|(_, entry)| entry.content).filter(|content| content.body[0] > 0).count();
+        count += entries
+            .filter_map(|(_, entry)| entry.content)
+            .filter(|content| matches!(content.body[..], [1, 16..=255, ..]))
+            .count();
     }
     count
 }

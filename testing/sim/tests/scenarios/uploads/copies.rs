@@ -14,7 +14,7 @@ impl Scene<'_> {
     async fn copy_onto_itself(&self, upload: &Upload, read: Object) -> bool {
         let key = upload.key.clone();
         let copy = self.at(self.far, |objects, bucket| async move {
-            let condition = Condition { original: objects.original(&read), ..Condition::default() };
+            let condition = Condition { original: Some(objects.original(&read)), ..Condition::default() };
             let attributes = Attributes { acl: Acl::PublicRead, ..read.attributes.clone() };
             objects.copy(&read, &bucket, &key, &attributes, &condition).await
         });

@@ -70,7 +70,7 @@ fn the_next_request_finishes_what_a_dead_gateway_began_and_makes_one_version() {
 
 #[test]
 fn a_repetition_undoes_no_write_that_replaced_the_object() {
-    for rule in ["upload_takes_effect_once", "only_own_attempt_is_overwritten", "step_ends_the_upload_first"] {
+    for rule in ["only_own_attempt_is_overwritten", "step_ends_the_upload_first"] {
         needs_rule(rule, || {
             in_every_mode(async |s, replaces| {
                 let (on, later) = (Condition::default(), if replaces { "later" } else { "" });

@@ -255,14 +255,12 @@ fn versioning_waits_for_a_replica_that_is_being_restarted() {
 }
 
 #[test]
-fn a_cluster_of_the_last_release_gains_versions_by_a_rolling_upgrade() {
-    let (before, trial) = (Format::SHORT_MEDIA_TYPES, Duration::from_secs(100));
+fn a_bucket_of_the_last_release_gains_versions_after_a_rolling_upgrade() {
+    let (before, trial) = (Format::OLDEST, Duration::from_secs(100));
     let tuning = Tuning { newest_format: before, switch_format_after: trial, ..Tuning::default() };
     unversioned(Setup { tuning, ..calm() }, async |s| {
         s.put().await;
         for node in s.w.nodes() {
-            let refused = s.w.set_versioning(s.near, &s.bucket, Versioning::Enabled).await;
-            assert!(matches!(refused, Err(Failure::Objects(Error::NeedsUpgrade))));
             s.delete(&[VersionId::Null]).await;
             s.put().await;
             s.w.install_release(node, before..=Format::NEWEST).await;
