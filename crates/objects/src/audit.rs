@@ -7,7 +7,7 @@
 use cobble_model::{Content, Date, Key, PartitionId};
 use serde::{Deserialize, Serialize};
 
-use crate::{Error, Objects, Result, names::AUDIT};
+use crate::{Error, Objects, Result, schema::names::AUDIT};
 
 /// At three acts a day, nine years. They take at most 6 MB.
 const KEPT: u64 = 10_000;

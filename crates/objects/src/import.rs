@@ -9,9 +9,11 @@ use cobble_model::{
 
 use crate::{
     Attributes, Bucket, Etag,
-    object::{Data, Head, Manifest},
     record::Registered,
-    table::Table,
+    schema::{
+        object::{Data, Head, Manifest},
+        table::Table,
+    },
 };
 
 /// What an upload of one block leaves behind.

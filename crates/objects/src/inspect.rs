@@ -10,8 +10,11 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Bucket, Object, Objects, Result, names,
-    object::{Data, Manifest},
+    Bucket, Object, Objects, Result,
+    schema::{
+        names,
+        object::{Data, Manifest},
+    },
 };
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -7,104 +7,74 @@
 //! This crate knows nothing of HTTP and decides nobody's rights. It reaches clocks, randomness and tasks only through
 //! the cluster, so it runs unchanged in the simulator.
 
-mod abort;
 mod accounts;
-mod archive;
-mod attempt;
-mod attributes;
 mod audit;
-mod body;
-mod bucket;
-mod bucket_record;
-mod completion;
-mod compression;
-mod condition;
-mod copy;
-mod deletion;
-mod domain;
-mod draft;
-mod edit;
+mod buckets;
 mod entries;
 mod error;
-mod fitting;
-mod forced_deletion;
-mod holdings;
-mod housekeeping;
 mod import;
 mod inspect;
-mod intent;
-mod lifecycle;
-mod listing;
-mod moving;
-mod multipart;
-mod names;
-mod object;
-mod part;
 mod quota;
-mod reading;
-mod receipt;
+mod reads;
 mod record;
-mod revival;
-mod rule_lease;
-mod scan;
-mod shards;
-mod suspension;
-mod swap;
-mod table;
-mod upload_entry;
-mod usage;
-mod version_changes;
-mod version_expiry;
-mod version_listing;
-mod versioning;
+mod schema;
+mod upkeep;
+mod uploads;
+mod versions;
 mod window;
+mod writes;
 
 use std::sync::Arc;
 
 pub use accounts::{
     Access, AccessKey, Account, AccountState, KeyState, MAX_KEYS, Manager, NewKey, Place, Scope, Signer,
 };
-pub use attributes::{Acl, Algorithm, Attributes, Checksum, Encryption, Etag, Field, Nonce, Tag};
 pub use audit::{Act, ActId, Outcome};
-pub use bucket::{Bucket, BucketSettings, Document, NewBucket, Rights};
+pub use buckets::{catalog::NewBucket, holdings::MAX_BUCKETS};
 use cobble_cluster::Cluster;
 pub use cobble_cluster::{Edited, Times};
 pub use cobble_model::{Date, Format, shards::MAX_SHARDS};
-pub use condition::{Condition, Etags};
-pub use copy::Original;
-pub use draft::Draft;
 pub use error::{Error, Result};
-pub use forced_deletion::Doomed;
-pub use holdings::MAX_BUCKETS;
 pub use import::Uploaded;
 pub use inspect::{Inspected, InspectedEntry};
-pub use lifecycle::{DAY, Expiry, Rule, VersionRule};
-pub use listing::{ListRequest, Page};
-pub use moving::Destination;
-pub use multipart::{MAX_OBJECT_SIZE, MAX_PARTS, PartDraft};
-pub use object::{Began, INLINE_LIMIT, Object, Segment, Summary};
-pub use part::{MultipartId, Part};
-pub use receipt::Receipt;
+pub use reads::listing::{ListRequest, Page};
 pub use record::InForce;
-pub use suspension::Standing;
+pub use schema::{
+    attributes::{Acl, Algorithm, Attributes, Checksum, Encryption, Etag, Field, Nonce, Tag},
+    bucket::{Bucket, BucketSettings, Document, Rights},
+    bucket_state::Standing,
+    lifecycle::{DAY, Expiry, Rule, VersionRule},
+    object::{Began, INLINE_LIMIT, Object, Segment, Summary},
+    part::{MultipartId, Part},
+    receipt::Receipt,
+    upload::{ChecksumPlan, Multipart, UploadSummary},
+    usage::{Quota, Usage},
+    versioning::{VersionId, Versioning},
+};
 use tokio::sync::Semaphore;
-pub use upload_entry::{ChecksumPlan, Multipart, UploadSummary};
-pub use usage::{Quota, Usage};
-pub use version_changes::Removal;
-pub use version_listing::{ListedVersion, VersionPage};
-pub use versioning::{VersionId, Versioning};
+pub use upkeep::{forced_deletion::Doomed, moving::Destination};
+pub use uploads::multipart::{MAX_OBJECT_SIZE, MAX_PARTS, PartDraft};
+pub use versions::{
+    changes::Removal,
+    listing::{ListedVersion, VersionPage},
+};
+pub use writes::{
+    condition::{Condition, Etags},
+    copy::Original,
+    draft::Draft,
+};
 
 /// One node's view of everything that members store.
 pub struct Objects {
     cluster: Arc<Cluster>,
     transfers: window::Transfers,
-    queues: edit::Queues,
+    queues: entries::queues::Queues,
     sealed: entries::Sealed,
-    declared: intent::Declared,
-    moves: moving::Running,
-    deletions: forced_deletion::Running,
+    declared: entries::intent::Declared,
+    moves: upkeep::moving::Running,
+    deletions: upkeep::forced_deletion::Running,
     ledger: quota::QuotaLedger,
-    rate_limits: holdings::RateLimits,
+    rate_limits: buckets::holdings::RateLimits,
     bucket_names: inspect::BucketNames,
     prompt_passes: Arc<Semaphore>,
     account_lookups: Semaphore,
@@ -114,7 +84,7 @@ pub struct Objects {
 impl Objects {
     /// Also starts this node's share of the housekeeping.
     pub fn new(cluster: Arc<Cluster>) -> Arc<Self> {
-        cluster.restamp_with(|head, stamp| object::dated_head(head, stamp).ok());
+        cluster.restamp_with(|head, stamp| schema::object::dated_head(head, stamp).ok());
         let objects = Arc::new(Self {
             cluster,
             transfers: Default::default(),
@@ -126,16 +96,16 @@ impl Objects {
             ledger: Default::default(),
             rate_limits: Default::default(),
             bucket_names: Default::default(),
-            prompt_passes: Arc::new(Semaphore::new(housekeeping::PROMPT_PASSES)),
+            prompt_passes: Arc::new(Semaphore::new(upkeep::housekeeping::PROMPT_PASSES)),
             account_lookups: Semaphore::new(accounts::MAX_LOOKUPS),
             uses: Default::default(),
         });
-        objects.cluster.gossip().watch(moving::is_moving);
-        objects.cluster.spawn(housekeeping::run(objects.clone()));
-        objects.cluster.spawn(housekeeping::settle_uploads(objects.clone()));
-        objects.cluster.spawn(revival::run(objects.clone()));
-        objects.cluster.spawn(fitting::run(objects.clone()));
-        objects.cluster.spawn(forced_deletion::run(objects.clone()));
+        objects.cluster.gossip().watch(upkeep::moving::is_moving);
+        objects.cluster.spawn(upkeep::housekeeping::run(objects.clone()));
+        objects.cluster.spawn(upkeep::housekeeping::settle_uploads(objects.clone()));
+        objects.cluster.spawn(upkeep::revival::run(objects.clone()));
+        objects.cluster.spawn(upkeep::fitting::run(objects.clone()));
+        objects.cluster.spawn(upkeep::forced_deletion::run(objects.clone()));
         objects
     }
 

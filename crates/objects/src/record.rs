@@ -115,7 +115,7 @@ mod tests {
     use proptest::prelude::*;
 
     use super::*;
-    use crate::{Bucket, Error, upload_entry::ATTRIBUTES};
+    use crate::{Bucket, Error, schema::upload::ATTRIBUTES};
 
     proptest! {
         #[test]

@@ -1,0 +1,174 @@
+//! Finding, making and configuring buckets.
+
+use std::{
+    collections::BTreeMap,
+    sync::{
+        Arc, OnceLock,
+        atomic::{AtomicU32, Ordering::Relaxed},
+    },
+};
+
+use cobble_cluster::requester::regardless;
+use cobble_model::{
+    BucketId, PartitionId, Site,
+    mutation::rule,
+    shards::{self, FIRST_SHARDS, Home, MAX_SHARDS},
+};
+use futures::{StreamExt, TryStreamExt, stream};
+
+use crate::{
+    Error, Objects, Result, Standing,
+    schema::{
+        bucket::{Bucket, BucketSettings, Rights},
+        bucket_state::State,
+        shards::ShardSet,
+    },
+};
+
+const NO_HOME: &str = "none";
+/// Enough to tell each site's share of the shards within a tenth, in about a millisecond.
+const SAMPLED_BUCKETS: usize = 512;
+const LOOKUPS_AT_ONCE: usize = 64;
+
+#[derive(Default)]
+pub struct NewBucket {
+    /// A number to keep. Otherwise it follows the bucket's size and traffic.
+    pub shards: Option<u16>,
+    /// Its home, or `none`. Otherwise, as for any name of an Amazon region, its home is the site of this node.
+    pub location: Option<String>,
+    pub settings: BucketSettings,
+}
+
+impl Objects {
+    /// Takes a trip only if this node knows no such bucket. Its settings may be a moment behind, and it may just have
+    /// been deleted, which every operation on it then finds out.
+    pub async fn bucket(&self, name: &str) -> Result<Arc<Bucket>> {
+        match self.known_bucket(name) {
+            Some(bucket) => Ok(bucket),
+            None => Box::pin(self.current_bucket(name)).await,
+        }
+    }
+
+    /// This node's copy. It never takes a trip.
+    pub fn known_bucket(&self, name: &str) -> Option<Arc<Bucket>> {
+        self.cached(name).filter(Bucket::exists).map(Arc::new)
+    }
+
+    /// Makes this node's copy fit to judge rights by. If that took a lookup, it returns the size of the record.
+    pub async fn refresh_bucket(&self, name: &str) -> Result<Option<usize>> {
+        self.refresh::<Bucket>(name).await
+    }
+
+    /// The bucket as it is now, by quorum.
+    pub async fn current_bucket(&self, name: &str) -> Result<Arc<Bucket>> {
+        self.lookup(name).await?.filter(Bucket::exists).map(Arc::new).ok_or(Error::NoSuchBucket)
+    }
+
+    /// Every bucket that this node has heard of.
+    pub fn buckets(&self) -> Vec<Arc<Bucket>> {
+        self.all_cached().filter(Bucket::exists).map(Arc::new).collect()
+    }
+
+    /// The buckets that an account owns now, in order of name.
+    pub async fn buckets_of(&self, owner: &str) -> Result<Vec<Arc<Bucket>>> {
+        let names = self.holdings(owner).await?;
+        let lookups = names.into_iter().map(|name| async move { self.lookup::<Bucket>(&name).await });
+        let found: Vec<_> = stream::iter(lookups).buffered(LOOKUPS_AT_ONCE).try_collect().await?;
+        Ok(found
+            .into_iter()
+            .flatten()
+            .filter(|bucket| bucket.exists() && bucket.owner == owner)
+            .map(Arc::new)
+            .collect())
+    }
+
+    /// Makes a bucket. If `owner` already has one of this name, returns that one unchanged.
+    pub async fn create_bucket(&self, name: &str, owner: &str, new: NewBucket) -> Result<Arc<Bucket>> {
+        let owned = |bucket: Bucket| (bucket.owner == owner).then(|| Arc::new(bucket)).ok_or(Error::BucketTaken);
+        let mut found = self.lookup::<Bucket>(name).await?;
+        // A deletion that has failed may have ended on one replica. A ballot either finishes that or buries it.
+        let is_in_doubt = |it: &Bucket| it.owner == owner && matches!(it.state, State::Deleting { .. });
+        if found.as_ref().is_some_and(is_in_doubt) && rule("creation_settles_a_deletion") {
+            found = self.change(name, |_| None).await?;
+        }
+        if let Some(bucket) = found.filter(Bucket::exists) {
+            return owned(bucket);
+        }
+        let (home, id) = (self.home_named(new.location), BucketId(self.random()));
+        let mut bucket = Bucket {
+            name: name.to_owned(),
+            id,
+            owner: owner.to_owned(),
+            created: self.now(),
+            home: home.as_ref().map(Site::to_string),
+            shards: ShardSet {
+                prefix: id,
+                partitions: self.choose_shards(home, new.shards.unwrap_or(FIRST_SHARDS)).await?,
+            },
+            has_fixed_shards: new.shards.is_some(),
+            moving: None,
+            state: State::default(),
+            held_bytes: 0,
+            fence: None,
+            settings: new.settings,
+            standing: Standing::InService,
+        };
+        // The holding comes first, so that no bucket is ever missing from its owner's list.
+        let holding = bucket.holding_key(self.cluster.partitions());
+        bucket.held_bytes = bucket.record_bytes();
+        self.hold(owner, &holding, bucket.held_bytes).await?;
+        // A round that seemed lost may have made the bucket, and it may have been deleted since. Its id must not live
+        // twice, so it only ever takes the place of the record that it first found.
+        let (first_found, times) = (OnceLock::new(), AtomicU32::new(0));
+        let make = |held: Option<Bucket>| {
+            times.fetch_add(1, Relaxed);
+            let (found, is_free) = (held.as_ref().map(|held| held.id), held.is_none_or(|held| !held.exists()));
+            let is_first = *first_found.get_or_init(|| found) == found || !rule("bucket_id_lives_once");
+            (is_free && is_first && found != Some(bucket.id)).then(|| bucket.clone())
+        };
+        let made = self.release_if_withdrawn(Some(&holding), &times, self.change(name, make)).await?;
+        let made = made.ok_or(Error::NoSuchBucket)?;
+        if made.id != bucket.id {
+            regardless(self.cluster.write(&holding, None)).await?;
+            if !made.exists() {
+                return Err(Error::BucketReplaced);
+            }
+        }
+        owned(made)
+    }
+
+    pub(crate) fn home_named(&self, location: Option<String>) -> Option<Site> {
+        let named =
+            self.cluster.links().into_iter().map(|link| link.site).find(|site| location.as_deref() == Some(&site.0));
+        named.or_else(|| (location.as_deref() != Some(NO_HOME)).then(|| self.cluster.site().clone()))
+    }
+
+    pub(crate) async fn choose_shards(&self, home: Option<Site>, wanted: u16) -> Result<Vec<PartitionId>> {
+        let home = match home {
+            Some(site) => Some(Home { round_trips: self.cluster.round_trips_from(&site).await, site }),
+            None => None,
+        };
+        let layout = self.cluster.layout().ok_or(cobble_cluster::Error::NoLayout)?;
+        let existing =
+            self.sample_cached(SAMPLED_BUCKETS).filter(Bucket::exists).flat_map(|bucket| bucket.shards.partitions);
+        let wanted = wanted.clamp(1, MAX_SHARDS).into();
+        Ok(shards::choose(&layout, home.as_ref(), existing, wanted, self.cluster.random()))
+    }
+
+    /// Replaces all grants, as a member does. That makes no new [heir](BucketSettings::heirs).
+    pub fn replace_grants(&self, settings: &mut BucketSettings, grants: BTreeMap<String, Rights>) {
+        let owners = grants.iter().filter(|(_, rights)| rights.owner).map(|(id, _)| id);
+        settings.unasked = owners.filter(|&id| settings.heirs().all(|heir| heir != id)).cloned().collect();
+        settings.grants = grants;
+    }
+
+    /// Changes a bucket's settings, as an operator may. `edit` may run several times.
+    pub async fn configure(
+        &self,
+        bucket: &Bucket,
+        edit: impl Fn(&mut BucketSettings) + Send + Sync,
+    ) -> Result<Arc<Bucket>> {
+        let edited = self.change_bucket_rights(bucket, |held| edit(&mut held.settings)).await?;
+        if edited.exists() { Ok(Arc::new(edited)) } else { Err(Error::NoSuchBucket) }
+    }
+}

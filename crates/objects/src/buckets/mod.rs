@@ -1,0 +1,8 @@
+//! Buckets as wholes: their names, settings, standing and usage.
+
+pub(crate) mod catalog;
+pub(crate) mod domain;
+pub(crate) mod holdings;
+pub(crate) mod suspension;
+pub(crate) mod usage;
+pub(crate) mod versioning;

@@ -1,0 +1,87 @@
+//! Counting what buckets hold, by the replicas' running counts.
+
+use std::{collections::BTreeMap, ops::Add};
+
+use cobble_model::BucketId;
+use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
+
+use crate::{
+    Bucket, Error, Objects, Result,
+    entries::Signs,
+    schema::{shards::ShardSet, usage::Usage},
+};
+
+const SHARDS_AT_ONCE: usize = 128;
+
+impl Objects {
+    pub async fn bucket_usage(&self, bucket: &Bucket) -> Result<Usage> {
+        self.usage_of(std::slice::from_ref(bucket)).await
+    }
+
+    /// Of all the buckets that the account owns.
+    pub async fn account_usage(&self, id: &str) -> Result<Usage> {
+        self.usage_of(&self.known_buckets_of(id).await?).await
+    }
+
+    pub async fn usage_of(&self, buckets: &[Bucket]) -> Result<Usage> {
+        Ok(self.count(buckets).await?.0)
+    }
+
+    /// This node's copies of the buckets that an account owns.
+    pub async fn known_buckets_of(&self, owner: &str) -> Result<Vec<Bucket>> {
+        let buckets = self.holdings(owner).await?.into_iter().filter_map(|name| self.cached::<Bucket>(&name));
+        Ok(buckets.filter(|bucket| bucket.exists() && bucket.owner == owner).collect())
+    }
+
+    /// Also says whether the replicas of every shard agreed. Otherwise the latest writes may be missing.
+    pub(crate) async fn count(&self, buckets: &[Bucket]) -> Result<(Usage, bool)> {
+        let (mut buckets, mut sum, mut all_agreed) = (buckets.to_vec(), Usage::default(), true);
+        while !buckets.is_empty() {
+            let counts = self.count_sets(&buckets).await?;
+            for bucket in std::mem::take(&mut buckets) {
+                let of = |set: &ShardSet| counts.get(&set.prefix).copied().unwrap_or_default();
+                let (new, old) = (of(&bucket.shards), bucket.overlay().map(|it| of(&it.other)).unwrap_or_default());
+                let signs = Signs { seal: new.seal, old_seal: old.seal, ..Signs::default() };
+                match self.superseding(&bucket, signs).await {
+                    Ok(Some(newer)) => buckets.push(*newer),
+                    // Their sum would count each copy twice, and refuse members who have room.
+                    Ok(None) => sum = sum + new.usage.max(old.usage),
+                    Err(Error::NoSuchBucket | Error::BucketReplaced) => {}
+                    Err(error) => return Err(error),
+                }
+                all_agreed &= !new.is_disputed && !old.is_disputed;
+            }
+        }
+        Ok((sum, all_agreed))
+    }
+
+    async fn count_sets(&self, buckets: &[Bucket]) -> Result<BTreeMap<BucketId, Count>> {
+        let mut shards = Vec::new();
+        for bucket in buckets {
+            for set in [&bucket.shards].into_iter().chain(bucket.overlay().map(|it| &it.other)) {
+                for kinds in bucket.counted_kinds() {
+                    shards.extend(set.partitions.iter().map(|&shard| (shard, set.prefix, kinds)));
+                }
+            }
+        }
+        let count =
+            |(shard, prefix, kinds)| self.cluster.tally(shard, prefix, kinds).map_ok(move |it| (prefix, kinds, it));
+        let (mut tallies, mut counts) =
+            (stream::iter(shards).map(count).buffer_unordered(SHARDS_AT_ONCE), BTreeMap::new());
+        while let Some((prefix, kinds, (tallies, is_agreed, seal))) = tallies.try_next().await? {
+            let count: &mut Count = counts.entry(prefix).or_default();
+            let usages = kinds.into_iter().zip(tallies).map(|(kind, tally)| Usage::of(kind, tally));
+            let is_disputed = count.is_disputed || !is_agreed;
+            *count = Count { usage: usages.fold(count.usage, Usage::add), is_disputed, seal: count.seal.max(seal) };
+        }
+        Ok(counts)
+    }
+}
+
+/// Of one set of shards.
+#[derive(Clone, Copy, Default)]
+struct Count {
+    usage: Usage,
+    is_disputed: bool,
+    seal: u64,
+}

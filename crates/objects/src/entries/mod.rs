@@ -1,0 +1,398 @@
+//! Reading, writing and editing a bucket's entries, wherever they lie. Listings are in [`crate::entries::scan`].
+//!
+//! Invariant: an answer is given only if no seal or resolved watermark that it met shows the bucket's
+//! record to be out of date in a way that matters. Otherwise the request starts again with a newer record. A bucket at
+//! rest pays one comparison.
+
+pub(crate) mod freezing;
+pub(crate) mod intent;
+pub(crate) mod queues;
+pub(crate) mod scan;
+pub(crate) mod seals;
+pub(crate) mod swap;
+
+use std::{borrow::Cow, collections::BTreeSet, time::Duration};
+
+use cobble_cluster::{
+    Edited,
+    Error::{Fenced, Late, Moved, MovedMeanwhile},
+    Found, Rank, Upload, Written,
+};
+use cobble_model::{
+    BucketId, Content, Entry, Key, Kind, PartitionId, Stamp, Watermark,
+    mutation::{Limit, reached, rule},
+    shard_move::{self, Access},
+};
+use futures::{
+    FutureExt, TryFutureExt,
+    future::{try_join, try_join_all},
+};
+use parking_lot::Mutex;
+use tokio::time::{sleep, timeout};
+
+use crate::{Bucket, Error, Objects, Result, entries::seals::Shows, schema::shards::Move};
+
+/// How often a request that waits for a newer record looks whether gossip has brought it.
+pub(crate) const GLANCE: Duration = Duration::from_millis(10);
+/// A lookup over the longest links.
+const LONGEST_TURN: Duration = Duration::from_millis(400);
+/// Those of many moves at once. Forgetting one costs a call.
+const MAX_SEALED: Limit = Limit::new(4096, 3);
+
+/// The old shards that this gateway has seen sealed on a quorum.
+#[derive(Default)]
+pub(crate) struct Sealed(Mutex<BTreeSet<(BucketId, PartitionId)>>);
+
+/// What a request has met that may show its record of the bucket to be out of date.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Signs {
+    /// The highest seal in the set that takes writes, and in the old set.
+    pub seal: u64,
+    pub old_seal: u64,
+    /// The highest resolved watermark of a new shard under which the request looked.
+    pub resolved: Watermark,
+}
+
+impl Signs {
+    /// The latest step of a move, or attempt to delete the bucket.
+    pub(crate) fn step(self) -> u64 {
+        shard_move::number(self.seal).max(shard_move::number(self.old_seal))
+    }
+}
+
+fn shows(key: &Key, is_live: bool) -> Shows {
+    Shows::an_object_if(is_live && key.kind() == Kind::OBJECT)
+}
+
+impl Objects {
+    /// Runs a member's request once this site's line has room for it.
+    pub(crate) async fn admit<T>(&self, request: impl Future<Output = Result<T>>) -> Result<T> {
+        let judged = async {
+            match request.await {
+                Err(Error::Cluster(error)) => Err(error),
+                outcome => Ok(outcome),
+            }
+        };
+        self.cluster.admit(judged).await?
+    }
+
+    /// The key's newest entry, and where that lies.
+    pub(crate) async fn read_entry(&self, bucket: &Bucket, key: &Key) -> Result<(Key, Option<Entry>)> {
+        self.read_with_record(bucket, key).await.map(|(_, _, key, entry)| (key, entry))
+    }
+
+    /// The same, after a record that is no older than any seal which the read met.
+    pub(crate) async fn read_to_change(&self, bucket: &Bucket, key: &Key) -> Result<(Bucket, Key, Option<Entry>)> {
+        let mut bucket = self.latest(bucket).into_owned();
+        loop {
+            let (used, step, place, entry) = self.read_with_record(&bucket, key).await?;
+            if step <= used.state.step() || !rule("writer_heeds_a_change_of_versioning") {
+                return Ok((used.into_owned(), place, entry));
+            }
+            bucket = self.record_that(&used, |newer| newer.state.step() >= step).await?;
+        }
+    }
+
+    /// Also returns the record by which it read, and the number of the latest seal.
+    async fn read_with_record<'a>(
+        &self,
+        bucket: &'a Bucket,
+        key: &Key,
+    ) -> Result<(Cow<'a, Bucket>, u64, Key, Option<Entry>)> {
+        let mut bucket = Cow::Borrowed(bucket);
+        loop {
+            let key = bucket.current_place(key);
+            let read = match bucket.overlay() {
+                Some(moving) => Box::pin(self.read_both(&bucket, moving, key.clone())).await,
+                None => self
+                    .cluster
+                    .read(&key)
+                    .await
+                    .map_err(Error::from)
+                    .map(|Found { entry, seal, .. }| (key.clone(), entry, Signs { seal, ..Signs::default() })),
+            };
+            if let Err(Error::Cluster(Moved)) = read {
+                bucket = Cow::Owned(Box::pin(self.record_after_freezing(&bucket, &key)).await?);
+                continue;
+            }
+            let (key, entry, signs) = read?;
+            if let Some(newer) = self.superseding(&bucket, signs).await? {
+                bucket = Cow::Owned(*newer);
+                continue;
+            }
+            let is_live = entry.as_ref().is_some_and(|entry| entry.content.is_some());
+            self.confirm(&bucket, signs.step(), shows(&key, is_live)).await?;
+            return Ok((bucket, signs.step(), key, entry));
+        }
+    }
+
+    /// A read of `key` has found it late in a frozen shard, where it cannot be settled. Returns a record under which that
+    /// shard is final or open again.
+    pub(crate) async fn record_after_freezing(&self, bucket: &Bucket, key: &Key) -> Result<Bucket> {
+        let old = bucket.place(bucket.overlay().map_or(&bucket.shards, |moving| &moving.other), &key.name);
+        self.end_freezing(bucket, &old).await
+    }
+
+    async fn read_both(&self, bucket: &Bucket, moving: &Move, key: Key) -> Result<(Key, Option<Entry>, Signs)> {
+        let old_key = bucket.place(&moving.other, &key.name);
+        let read = async {
+            let new = self.cluster.read(&key);
+            let old = match bucket.has_frozen(&old_key) {
+                true => self.cluster.read_final(&old_key).left_future(),
+                false => self.cluster.read(&old_key).right_future(),
+            };
+            tokio::pin!(new, old);
+            let (new, old_found) = tokio::select! {
+                biased;
+                new = &mut new => (new?, None),
+                old = &mut old => (new.await?, Some(old)),
+            };
+            let signs = Signs { seal: new.seal, ..Signs::default() };
+            if new.entry.is_some() {
+                return Ok((key.clone(), new.entry, signs));
+            }
+            reached("read_from_the_old_set");
+            let old = if let Some(found) = old_found { found? } else { old.await? };
+            Ok((old_key.clone(), old.entry, Signs { old_seal: old.seal, resolved: new.resolved, ..signs }))
+        };
+        Ok(try_join(read, self.have_sealed(bucket, moving, old_key.partition)).await?.0)
+    }
+
+    /// Nothing that rests on the new set may be answered before this has returned for the old shard. From then on no
+    /// request with an older record can end without hearing of the move.
+    pub(crate) async fn have_sealed(&self, bucket: &Bucket, moving: &Move, shard: PartitionId) -> Result<()> {
+        let prefix = moving.other.prefix;
+        if !self.sealed.0.lock().contains(&(prefix, shard)) && rule("new_set_waits_for_the_seal") {
+            self.cluster
+                .seal_shard(shard, prefix, bucket.seal(&moving.other, Access::Draining, moving.first_step))
+                .await?;
+            let mut sealed = self.sealed.0.lock();
+            if sealed.insert((prefix, shard)) && sealed.len() > MAX_SEALED.get() {
+                sealed.clear();
+            }
+        }
+        Ok(())
+    }
+
+    /// Once it has returned, every read meets a seal that leads its gateway to this record or a later one. A gateway that
+    /// has not heard of a move reads the old set alone.
+    pub(crate) async fn seal_with_step(&self, bucket: &Bucket) -> Result<()> {
+        let (prefix, seal) = (bucket.shards.prefix, bucket.seal_of_shards(bucket.state.step()));
+        try_join_all(bucket.shards().iter().map(|&shard| self.cluster.seal_shard(shard, prefix, seal))).await?;
+        if let Some(moving) = bucket.overlay().filter(|_| rule("step_seals_the_old_set_too")) {
+            try_join_all(moving.other.partitions.iter().map(|&shard| self.have_sealed(bucket, moving, shard))).await?;
+        }
+        Ok(())
+    }
+
+    /// The record with which a request has to start again, if any.
+    pub(crate) async fn superseding(&self, bucket: &Bucket, signs: Signs) -> Result<Option<Box<Bucket>>> {
+        let has_left = Access::of(signs.seal) >= Access::Draining;
+        let is_news =
+            (has_left || shard_move::number(signs.old_seal) > bucket.state.step()) && rule("read_heeds_a_newer_seal");
+        let is_over = bucket.overlay().is_some_and(|moving| shard_move::is_over(signs.resolved, moving.base));
+        if !is_news && !is_over {
+            return Ok(None);
+        }
+        let explains = |newer: &Bucket| match (has_left, is_over) {
+            (true, _) => newer.shards.prefix != bucket.shards.prefix,
+            (_, true) => newer.route() != bucket.route(),
+            _ => newer.state.step() >= signs.step(),
+        };
+        let newer = Box::pin(self.record_that(bucket, explains)).await?;
+        Ok((newer.route() != bucket.route()).then(|| Box::new(newer)))
+    }
+
+    /// A later record that `explains` what a request has met, or else the one in force. Gossip is usually about to bring
+    /// it. Requests take turns at asking the register meanwhile, so that most of them need not.
+    pub(crate) async fn record_that(&self, bucket: &Bucket, explains: impl Fn(&Bucket) -> bool) -> Result<Bucket> {
+        reached("request_met_a_seal");
+        let by_quorum = async {
+            let queue = self.queues.of(&bucket.holding_key(1));
+            let _turn = timeout(LONGEST_TURN, queue.lock()).await;
+            self.current(bucket).await
+        };
+        tokio::select! {
+            biased;
+            newer = self.gossiped(bucket, explains) => Ok(newer),
+            current = by_quorum => current,
+        }
+    }
+
+    /// Waits until gossip has brought a later record that is `wanted`, which may be never.
+    pub(crate) async fn gossiped(&self, bucket: &Bucket, wanted: impl Fn(&Bucket) -> bool) -> Bucket {
+        loop {
+            match self.known_later(bucket).filter(&wanted) {
+                Some(newer) => return newer,
+                None => sleep(GLANCE).await,
+            }
+        }
+    }
+
+    /// This node's copy of the record, if a step has been taken since `bucket`.
+    fn known_later(&self, bucket: &Bucket) -> Option<Bucket> {
+        let known = self.cached::<Bucket>(&bucket.name)?;
+        (known.id == bucket.id && known.exists() && known.state.step() > bucket.state.step()).then_some(known)
+    }
+
+    /// `None` deletes.
+    pub(crate) async fn write_entry(&self, bucket: &Bucket, key: &Key, content: Option<Content>) -> Result<Stamp> {
+        let is_live = content.is_some();
+        let write = |key: Key, latest: &Bucket| {
+            let (content, above, expects_seal) =
+                (content.clone(), latest.least_stamp(), self.expects_seal(latest, &key));
+            async move {
+                let written = match expects_seal {
+                    true => Box::pin(self.cluster.write_in_two_trips(&key, content.clone())).await,
+                    false => self.cluster.write_above(&key, content.clone(), above).await,
+                };
+                match written {
+                    Err(MovedMeanwhile(stamp)) => {
+                        Box::pin(self.finish_in_old_set(bucket, &key, Entry { stamp, content }, None)).await
+                    }
+                    Err(Late(write)) => Box::pin(self.finish_late(bucket, (&key, write), content, None)).await,
+                    written => Ok(written?),
+                }
+            }
+        };
+        self.write_with(bucket, key, is_live, write).await
+    }
+
+    /// For a write that may lie in the old set, and so must not be sent to the new one as well. If no member's write is
+    /// there yet, this one began before them all, and may end where it began.
+    pub(crate) async fn finish_in_old_set(
+        &self,
+        bucket: &Bucket,
+        key: &Key,
+        entry: Entry,
+        upload: Option<&Upload>,
+    ) -> Result<Written> {
+        reached("write_ended_in_the_old_set");
+        self.require_unwritten_in_new_set(bucket, key, entry.stamp).await?;
+        match self.cluster.store_copy(key, entry.clone(), &[]).await {
+            Err(Late(write)) => Box::pin(self.finish_late(bucket, (key, write), entry.content, upload)).await,
+            stored => Ok(stored?),
+        }
+    }
+
+    pub(crate) async fn require_unwritten_in_new_set(&self, bucket: &Bucket, key: &Key, attempt: Stamp) -> Result<()> {
+        let is_leaving = |newer: &Bucket| newer.overlay().is_some_and(|it| Some(it.other.prefix) == key.bucket());
+        let newer = Some(self.record_that(bucket, is_leaving).await?).filter(is_leaving);
+        let newer = newer.ok_or(MovedMeanwhile(attempt))?;
+        // A tombstone is purged there only once the old set is frozen, which then refuses the write.
+        let new = newer.current_place(key);
+        match try_join(self.cluster.read(&new).err_into(), self.has_intent(&new)).await? {
+            (Found { entry: None, .. }, false) => Ok(()),
+            _ => Err(MovedMeanwhile(attempt).into()),
+        }
+    }
+
+    /// Writes the entry of an upload, whose bucket may have moved since it began.
+    pub(crate) async fn commit_entry(&self, bucket: &Bucket, upload: &Upload, content: Content) -> Result<Stamp> {
+        let commit = |key: Key, latest: &Bucket| {
+            let (content, above) = (content.clone(), latest.least_stamp());
+            async move {
+                let redirected = match key == *upload.key() || !rule("upload_claims_again") {
+                    true => None,
+                    false => Some(Box::pin(upload.redirect(key)).await?),
+                };
+                let upload = redirected.as_ref().unwrap_or(upload);
+                match upload.commit_above(content.clone(), above).await {
+                    Err(Late(write)) => {
+                        Box::pin(self.finish_late(bucket, (upload.key(), write), Some(content), Some(upload))).await
+                    }
+                    written => Ok(written?),
+                }
+            }
+        };
+        self.write_with(bucket, upload.key(), true, commit).await
+    }
+
+    /// The record for a write, whose request may have held `bucket` for as long as its body took to come.
+    pub(crate) fn latest<'a>(&self, bucket: &'a Bucket) -> Cow<'a, Bucket> {
+        let later = rule("write_takes_the_latest_record").then(|| self.known_later(bucket)).flatten();
+        later.map_or(Cow::Borrowed(bucket), Cow::Owned)
+    }
+
+    async fn write_with<F: Future<Output = Result<Written>>>(
+        &self,
+        bucket: &Bucket,
+        key: &Key,
+        is_live: bool,
+        write: impl Fn(Key, &Bucket) -> F,
+    ) -> Result<Stamp> {
+        let mut bucket = self.latest(bucket);
+        loop {
+            if bucket.is_fenced_against(key) {
+                return Err(Fenced.into());
+            }
+            let key = bucket.current_place(key);
+            let sealing = async {
+                let Some(moving) = bucket.overlay() else { return Ok(()) };
+                Box::pin(self.have_sealed(&bucket, moving, bucket.place(&moving.other, &key.name).partition)).await
+            };
+            // A write that fails must not be left in the new set while others can still use the old one unawares.
+            let written = match bucket.has_open_old_set(&key) {
+                true => {
+                    Box::pin(
+                        try_join(self.declare_intent(&bucket, &key), sealing).and_then(|_| write(key.clone(), &bucket)),
+                    )
+                    .await
+                }
+                false => try_join(write(key.clone(), &bucket), sealing).await.map(|(written, ())| written),
+            };
+            match written {
+                Err(Error::Cluster(Moved)) => bucket = Cow::Owned(self.record_after_move(&bucket).await?),
+                outcome => return self.conclude(&bucket, &key, is_live, outcome?).await,
+            }
+        }
+    }
+
+    /// The record for a write that the bucket's shards have turned away.
+    pub(crate) async fn record_after_move(&self, bucket: &Bucket) -> Result<Bucket> {
+        let has_moved = |newer: &Bucket| newer.shards.prefix != bucket.shards.prefix;
+        Ok(Some(Box::pin(self.record_that(bucket, has_moved)).await?).filter(has_moved).ok_or(Moved)?)
+    }
+
+    /// What follows every write, before it may be acknowledged.
+    pub(crate) async fn conclude(&self, bucket: &Bucket, key: &Key, is_live: bool, written: Written) -> Result<Stamp> {
+        let confirmed = self.confirm(bucket, shard_move::number(written.seal), shows(key, is_live)).await;
+        // The only write that is ever undone: nobody can read a deleted bucket.
+        if is_live && matches!(confirmed, Err(Error::NoSuchBucket | Error::BucketReplaced)) {
+            Box::pin(self.cluster.erase(key)).await?;
+        }
+        confirmed.map(|()| written.stamp)
+    }
+
+    /// Edits the version that a read found at `place`. With `None` the edit is not made, because the version has moved,
+    /// and a new read finds it where it can be edited. `spares` says that no rule expires it now.
+    pub(crate) async fn edit_entry(
+        &self,
+        bucket: &Bucket,
+        (place, seen): (&Key, Stamp),
+        content: Option<Content>,
+        spares: bool,
+    ) -> Result<Option<Edited>> {
+        let (mut bucket, mut may_be_made) = (self.known_later(bucket).unwrap_or_else(|| bucket.clone()), false);
+        while !bucket.has_frozen(place) {
+            match self.cluster.edit_sparing(place, seen, content.clone(), spares).await {
+                Err(Moved) => {}
+                Err(MovedMeanwhile(_)) => may_be_made = true,
+                Ok(Edited::NotMade) if may_be_made => return Ok(Some(Edited::Unknown)),
+                edited => return Ok(Some(edited?)),
+            }
+            bucket = Box::pin(self.end_freezing(&bucket, place)).await?;
+        }
+        if let Some(moving) = bucket.overlay().filter(|moving| place.bucket() == Some(moving.other.prefix)) {
+            let rank = if content.is_none() { Rank::Deletion } else { Rank::Successor };
+            Box::pin(self.copy_entry(&bucket, moving, place, rank)).await?;
+        }
+        let is_changed =
+            may_be_made && self.cluster.read_final(place).await?.entry.is_none_or(|entry| entry.stamp != seen);
+        Ok(is_changed.then_some(Edited::Unknown))
+    }
+
+    pub(crate) fn note_request(&self, bucket: &Bucket) {
+        self.cluster.note_request(bucket.id, &bucket.name);
+    }
+}

@@ -1,0 +1,114 @@
+//! A bucket's register, and what a request does when a shard's seal is newer than its record of the bucket. The rules are
+//! those of [deletion](crate::upkeep::deletion).
+
+use std::{future::poll_fn, pin::pin, task::Poll};
+
+use cobble_cluster::requester::regardless;
+use cobble_model::mutation::rule;
+use futures::StreamExt;
+use tokio::time::interval;
+
+use crate::{Bucket, Error, Objects, Result, entries::GLANCE};
+
+/// What an answer is about to tell the client.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Shows {
+    /// The bucket holds an object, so an attempt under way must fail.
+    AnObject,
+    NoObject,
+}
+
+impl Shows {
+    pub(crate) fn an_object_if(condition: bool) -> Self {
+        if condition { Self::AnObject } else { Self::NoObject }
+    }
+}
+
+impl Objects {
+    /// The record now in force for this very bucket.
+    pub(crate) async fn current(&self, bucket: &Bucket) -> Result<Bucket> {
+        let current = same_bucket(bucket, self.lookup(&bucket.name).await?)?;
+        if current.exists() { Ok(current) } else { Err(Error::NoSuchBucket) }
+    }
+
+    /// Checks that an answer from replicas whose seal has this number may be given. It nearly always may,
+    /// without a trip.
+    pub(crate) async fn confirm(&self, bucket: &Bucket, seal: u64, shows: Shows) -> Result<()> {
+        if bucket.state.has_outlived(seal) {
+            return Ok(());
+        }
+        let consult = async {
+            let mut current = self.record_that(bucket, |newer| newer.state.has_outlived(seal)).await?;
+            if shows == Shows::AnObject && !current.state.has_outlived(seal) {
+                current = self.fail_attempt(bucket, seal).await?;
+            }
+            if current.exists() { Ok(()) } else { Err(Error::NoSuchBucket) }
+        };
+        // Boxed, so that this rare path does not enlarge the future of every request.
+        Box::pin(regardless(consult)).await
+    }
+
+    /// Any read may come to this, and one change is enough for them all. So they take turns on each node, and stop
+    /// competing for the register once gossip says that the attempt has failed.
+    async fn fail_attempt(&self, bucket: &Bucket, attempt: u64) -> Result<Bucket> {
+        let known = || {
+            let known = self.cached::<Bucket>(&bucket.name)?;
+            (known.id == bucket.id && known.state.has_outlived(attempt)).then_some(known)
+        };
+        let mut fail = pin!(async {
+            let queue = self.queues.of(&bucket.holding_key(1));
+            let _turn = queue.lock().await;
+            self.change_bucket(bucket, |held| held.state.fail(attempt)).await
+        });
+        // It looks before each step of the change, so a read whose turn comes too late sends nothing.
+        let (mut glances, mut has_won) = (interval(GLANCE), !rule("one_read_fails_a_deletion"));
+        poll_fn(|context| {
+            while glances.poll_tick(context).is_ready() {}
+            if !has_won && let Some(known) = known() {
+                return Poll::Ready(Ok(known));
+            }
+            let step = fail.as_mut().poll(context);
+            // If this very step has brought the news, the change is its own. It must go on, to spread it.
+            has_won |= known().is_some();
+            step
+        })
+        .await
+    }
+}
+
+fn on_same(bucket: &Bucket, edit: impl Fn(&mut Bucket)) -> impl Fn(Option<Bucket>) -> Option<Bucket> {
+    move |held| {
+        let mut held = held.filter(|held| held.id == bucket.id && held.exists())?;
+        edit(&mut held);
+        Some(held)
+    }
+}
+
+/// The record `found` under the name of `bucket`, unless the name has since gone to another bucket.
+pub(crate) fn same_bucket(bucket: &Bucket, found: Option<Bucket>) -> Result<Bucket> {
+    match found {
+        Some(found) if found.id == bucket.id => Ok(found),
+        Some(found) if found.exists() => Err(Error::BucketReplaced),
+        _ => Err(Error::NoSuchBucket),
+    }
+}
+
+impl Objects {
+    /// Edits this very bucket, and neither a deleted one nor a later one of the same name.
+    pub(crate) async fn change_bucket(
+        &self,
+        bucket: &Bucket,
+        edit: impl Fn(&mut Bucket) + Send + Sync,
+    ) -> Result<Bucket> {
+        same_bucket(bucket, self.change(&bucket.name, on_same(bucket, edit)).await?)
+    }
+
+    /// The same for an edit that may [take a right away](Self::change_rights).
+    pub(crate) async fn change_bucket_rights(
+        &self,
+        bucket: &Bucket,
+        edit: impl Fn(&mut Bucket) + Send + Sync,
+    ) -> Result<Bucket> {
+        same_bucket(bucket, self.change_rights(&bucket.name, on_same(bucket, edit)).await?)
+    }
+}

@@ -1,0 +1,241 @@
+//! [Swapping](cobble_model::swap) an object's entry, wherever it lies while its bucket moves.
+//!
+//! Invariant: a key is swapped in one set of shards at a time. That is the old set until the new one has an entry for
+//! the key, or the old one is final. A request that has made an attempt in the old set leaves it only once it is final,
+//! and the attempt is known to have failed.
+
+use std::{
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
+    time::Duration,
+};
+
+use bytes::Bytes;
+use cobble_cluster::{
+    Error::{Fenced, Moved, MovedMeanwhile, Overloaded},
+    LateWrite, Rank, ShardIs, Swap, Swapped, Test, Upload, Written,
+};
+use cobble_model::{
+    Content, Date, Key, Stamp, Watermark,
+    mutation::{reached, rule},
+    shard_move::{self, Access},
+    swap::{FirstAttempt, Lineage},
+};
+use futures::future::try_join3;
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::{
+    Bucket, Error, Objects, Result,
+    entries::{Signs, seals::Shows},
+};
+
+/// How long a swap waits for those of the same key through this gateway.
+const QUEUE_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// How long a swap waits for a plain write that has declared its [intent](crate::entries::intent). The old set is final sooner,
+/// unless a site is away.
+const INTENT_TIMEOUT: Duration = Duration::from_secs(15);
+const INTENT_PAUSE: Duration = Duration::from_millis(100);
+
+/// What keeps the blocks that new content names.
+#[derive(Clone, Copy)]
+pub(crate) enum Claims<'a> {
+    /// It names none.
+    None,
+    New(&'a Upload),
+    /// It names those of the entry that it replaces, which the test must make sure of. A full disk takes it too.
+    Kept,
+    /// The same with more tags, which need room.
+    KeptAndGrown,
+    /// It is an old version that takes the place of a deleted one, so a full disk takes it too.
+    Promoted(&'a Upload),
+}
+
+impl Claims<'_> {
+    pub(crate) fn are_kept(self) -> bool {
+        matches!(self, Self::Kept | Self::KeptAndGrown)
+    }
+}
+
+/// A swap that has ended in one set of shards.
+struct Ended {
+    place: Key,
+    swapped: Swapped,
+    seal: u64,
+}
+
+impl Objects {
+    /// Replaces the key's entry if that passes `test` and has the stamp `base`, if any. Returns the new stamp. `None` means that it did not pass, and
+    /// that nobody will ever see `content`. So does [`Error::Conflict`]. After any other error it may yet take effect.
+    /// If `bucket` has a [fence](crate::schema::versioning::Fence), the caller answers for the key's versions. The ballot
+    /// passes `least`, and goes before those of requests that were `born` later.
+    pub(crate) async fn swap_entry(
+        &self,
+        bucket: &Bucket,
+        key: &Key,
+        (content, claims): (Option<Content>, Claims<'_>),
+        (test, base): (Test<'_>, Option<Stamp>),
+        (least, born): (Watermark, Option<Date>),
+    ) -> Result<Option<Stamp>> {
+        let swap = Swap {
+            keeps_blocks: claims.are_kept(),
+            frees_room: matches!(claims, Claims::Kept | Claims::Promoted(_)),
+            passes_fence: bucket.fence.is_some(),
+            base,
+            least,
+            born,
+            ..Swap::new(content, test)
+        };
+        let upload = if let Claims::New(upload) | Claims::Promoted(upload) = claims { Some(upload) } else { None };
+        self.swap_in_turn(bucket, key, swap, upload).await
+    }
+
+    /// The same for any `swap`, once those of the same key through this gateway have ended.
+    pub(crate) async fn swap_in_turn(
+        &self,
+        bucket: &Bucket,
+        key: &Key,
+        swap: Swap<'_>,
+        upload: Option<&Upload>,
+    ) -> Result<Option<Stamp>> {
+        let (queue, arrived) = (self.queues.of(key), self.now());
+        let _turn = timeout(QUEUE_TIMEOUT, queue.lock()).await.map_err(|_| Error::Conflict)?;
+        let (is_live, test) = (swap.content.is_some() || swap.remake.is_some(), swap.test);
+        let has_met_an_object = AtomicBool::new(false);
+        let test = |current: Option<(Stamp, &Bytes)>| {
+            has_met_an_object.store(current.is_some(), Relaxed);
+            test(current)
+        };
+        let mut swap = Swap { test: &test, born: swap.born.or(Some(arrived)), ..swap };
+        let Ended { place, swapped, seal } = self.swap_anywhere(bucket, key, &mut swap, upload).await?;
+        match swapped {
+            Swapped::Made(stamp) => self.conclude(bucket, &place, is_live, Written { stamp, seal }).await.map(Some),
+            Swapped::Refused => {
+                let shows = Shows::an_object_if(has_met_an_object.load(Relaxed));
+                self.confirm(bucket, shard_move::number(seal), shows).await.map(|()| None)
+            }
+            Swapped::Unknown => Err(Error::Contended),
+        }
+    }
+
+    /// Where the key's entry lies, and the versions that led to it.
+    pub(crate) async fn lineage(&self, bucket: &Bucket, key: &Key) -> Result<(Key, Option<Lineage>)> {
+        let mut swap = Swap { passes_fence: true, wants_lineage: true, ..Swap::new(None, &|_| false) };
+        let Ended { place, .. } = self.swap_anywhere(bucket, key, &mut swap, None).await?;
+        Ok((place, swap.lineage))
+    }
+
+    /// Finishes a plain write that was late at `place`: it has taken effect under `stamp`, or does now under another.
+    pub(crate) async fn finish_late(
+        &self,
+        bucket: &Bucket,
+        (place, LateWrite { stamp, has_passed_a_quorum }): (&Key, LateWrite),
+        content: Option<Content>,
+        upload: Option<&Upload>,
+    ) -> Result<Written> {
+        reached("late_write_is_finished");
+        // Only a first trip shows that the write began before its bucket left the shard.
+        let shard = if stamp.is_tentative() { ShardIs::Current } else { ShardIs::Owner };
+        let first = if has_passed_a_quorum { FirstAttempt::Blind } else { FirstAttempt::Unexplored };
+        let mut swap = Swap { attempts: vec![stamp], shard, first, is_plain: true, ..Swap::new(content, &|_| true) };
+        match self.swap_anywhere(bucket, place, &mut swap, upload).await? {
+            Ended { swapped: Swapped::Made(stamp), seal, .. } => Ok(Written { stamp, seal }),
+            _ => Err(Error::Contended),
+        }
+    }
+
+    /// If `swap` has attempts already, they were made at `key`.
+    async fn swap_anywhere(
+        &self,
+        bucket: &Bucket,
+        key: &Key,
+        swap: &mut Swap<'_>,
+        upload: Option<&Upload>,
+    ) -> Result<Ended> {
+        let (mut bucket, mut place, mut redirected) = (self.latest(bucket).into_owned(), key.clone(), None);
+        loop {
+            if swap.attempts.is_empty() {
+                let deletes = (swap.content.is_none() || swap.frees_room) && rule("deletion_copies_without_room");
+                let rank = if deletes { Rank::Deletion } else { Rank::New };
+                (place, swap.shard) = self.place_of_swap(&mut bucket, key, rank).await?;
+            }
+            swap.has_met_fence |= !swap.passes_fence && bucket.is_fenced_against(&place);
+            swap.least = swap.least.max(bucket.least_stamp());
+            if let Some(upload) = redirected.as_ref().or(upload).filter(|upload| *upload.key() != place) {
+                redirected = Some(Box::pin(upload.redirect(place.clone())).await?);
+            }
+            let outcome = match redirected.as_ref().or(upload) {
+                Some(upload) => upload.swap(swap).await,
+                None => self.cluster.swap(&place, swap).await,
+            };
+            match (outcome, swap.shard, swap.attempts.first().copied()) {
+                (Ok((swapped, seal)), _, attempt) => {
+                    if Access::of(seal) < Access::Frozen || !self.is_cleared(&mut bucket, &place).await? {
+                        let is_turned_away = swap.has_met_fence && swapped == Swapped::Refused;
+                        return if is_turned_away { Err(Fenced.into()) } else { Ok(Ended { place, swapped, seal }) };
+                    } else if let Some(attempt) = attempt {
+                        return Err(MovedMeanwhile(attempt).into());
+                    }
+                }
+                (Err(Moved), ShardIs::Current, Some(attempt)) => {
+                    self.require_unwritten_in_new_set(&bucket, &place, attempt).await?;
+                    swap.shard = ShardIs::Owner;
+                }
+                (Err(Moved), ShardIs::Current, None) => bucket = self.record_after_move(&bucket).await?,
+                (Err(Moved), ShardIs::Owner, _) => {
+                    bucket = Box::pin(self.end_freezing(&bucket, &place)).await?;
+                    swap.shard = if bucket.has_frozen(&place) { ShardIs::Final } else { ShardIs::Owner };
+                    swap.attempts.retain(|_| rule("swap_stays_with_its_attempts"));
+                }
+                (Err(Moved), ShardIs::Final, Some(attempt)) if self.is_cleared(&mut bucket, &place).await? => {
+                    return Err(MovedMeanwhile(attempt).into());
+                }
+                (Err(Moved), ShardIs::Final, _) => swap.attempts.clear(),
+                (Err(Overloaded), _, None) if swap.is_outbid => return Err(Error::Conflict),
+                (Err(error), ..) => return Err(error.into()),
+            }
+        }
+    }
+
+    /// Whether the entries of the set of `place` may have been erased by now. It brings `bucket` up to date.
+    async fn is_cleared(&self, bucket: &mut Bucket, place: &Key) -> Result<bool> {
+        *bucket = self.current(bucket).await?;
+        let mut used = [&bucket.shards].into_iter().chain(bucket.overlay().map(|moving| &moving.other));
+        Ok(used.all(|set| place.bucket() != Some(set.prefix)) && rule("swap_heeds_the_clearing"))
+    }
+
+    /// It costs a trip only while the bucket moves.
+    async fn place_of_swap(&self, bucket: &mut Bucket, key: &Key, rank: Rank) -> Result<(Key, ShardIs)> {
+        let began = Instant::now();
+        loop {
+            let new = bucket.current_place(key);
+            let Some(moving) = bucket.overlay() else { return Ok((new, ShardIs::Current)) };
+            let old = bucket.place(&moving.other, &new.name);
+            let read = async { Ok(self.cluster.read(&new).await?) };
+            let intent = async { Ok(!bucket.has_frozen(&old) && self.has_intent(&new).await?) };
+            let (found, has_intent, ()) =
+                try_join3(read, intent, self.have_sealed(bucket, moving, old.partition)).await?;
+            let signs = Signs { seal: found.seal, resolved: found.resolved, ..Signs::default() };
+            if let Some(newer) = self.superseding(bucket, signs).await? {
+                *bucket = *newer;
+                continue;
+            }
+            if found.entry.is_none() && rule("swap_looks_under_the_new_set") {
+                if has_intent {
+                    // The write shows soon if it is under way. One that has failed is buried once the old set is final.
+                    reached("swap_waits_for_an_intent");
+                    if began.elapsed() > INTENT_TIMEOUT {
+                        return Err(Error::Contended);
+                    }
+                    sleep(INTENT_PAUSE).await;
+                    *bucket = self.latest(bucket).into_owned();
+                    continue;
+                } else if !bucket.has_frozen(&old) {
+                    reached("swap_in_the_old_set");
+                    return Ok((old, ShardIs::Owner));
+                }
+                Box::pin(self.copy_entry(bucket, moving, &old, rank)).await?;
+            }
+            return Ok((new, ShardIs::Current));
+        }
+    }
+}

@@ -1,0 +1,118 @@
+//! A body on its way out. Blocks are fetched ahead of the reader and handed over in order. A block that cannot be had
+//! ends the stream with an error, so a reader never gets a body with a gap in it.
+
+use std::{collections::VecDeque, ops::Range, sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use cobble_cluster::{Direction, Error::Overloaded};
+use cobble_model::BlockRef;
+use futures::{
+    StreamExt,
+    stream::{self, BoxStream},
+};
+use tokio::time::{Instant, sleep};
+
+use crate::{
+    Error, Object, Objects, Result, Segment,
+    schema::{
+        object::Data,
+        table::{Page, Table, overlapping},
+    },
+    window::Window,
+};
+
+/// How long a download that has begun waits for busy holders. Clients wait a minute for the next byte.
+const BUSY_TIMEOUT: Duration = Duration::from_secs(20);
+const BUSY_PAUSE: Duration = Duration::from_millis(500);
+
+struct Reader {
+    objects: Arc<Objects>,
+    /// The pages of the block list that are still to be opened.
+    pages: VecDeque<(Page, Range<u64>)>,
+    /// The blocks that are still to be asked for.
+    blocks: VecDeque<(BlockRef, Range<u64>)>,
+    window: Window<Bytes>,
+    owed: u64,
+    has_begun: bool,
+}
+
+impl Reader {
+    async fn next(&mut self) -> Result<Option<Bytes>> {
+        while !self.window.is_full() {
+            if let Some((block, piece)) = self.blocks.pop_front() {
+                let cluster = self.objects.cluster.clone();
+                let is_first = !std::mem::replace(&mut self.has_begun, true);
+                if is_first && !cluster.has_block_in_site(&block) {
+                    cluster.admit_transfer(Direction::In, block.len as usize).await?;
+                }
+                let limit = if is_first { Duration::ZERO } else { BUSY_TIMEOUT };
+                self.window
+                    .start(async move { slice(&while_busy(limit, || cluster.read_block(&block)).await?, piece) });
+            } else if let Some((page, piece)) = self.pages.pop_front() {
+                self.blocks = overlapping(&self.objects.load_page(page).await?, piece).into();
+            } else {
+                break;
+            }
+        }
+        let bytes = self.window.next().await?;
+        match &bytes {
+            Some(bytes) => self.owed = self.owed.saturating_sub(bytes.len() as u64),
+            None if self.owed > 0 => return Err(Error::Unreadable),
+            None => {}
+        }
+        Ok(bytes)
+    }
+}
+
+/// Only the first block can be refused with a 503. To give up on a later one wastes all that has been sent.
+async fn while_busy<T, F: Future<Output = cobble_cluster::Result<T>>>(
+    limit: Duration,
+    read: impl Fn() -> F,
+) -> Result<T> {
+    let began = Instant::now();
+    loop {
+        match read().await {
+            Err(Overloaded) if began.elapsed() < limit => sleep(BUSY_PAUSE).await,
+            read => return Ok(read?),
+        }
+    }
+}
+
+fn slice(bytes: &Bytes, range: Range<u64>) -> Result<Bytes> {
+    let piece = bytes.get(range.start as usize..range.end as usize).ok_or(Error::Unreadable)?;
+    Ok(bytes.slice_ref(piece))
+}
+
+impl Objects {
+    /// The bytes in `range`, which must lie within the object.
+    pub fn body(self: &Arc<Self>, object: &Object, range: Range<u64>) -> BoxStream<'static, Result<Bytes>> {
+        let owed = range.end.saturating_sub(range.start);
+        let (pages, blocks) = match &object.data {
+            Data::Inline(bytes) => return stream::iter([slice(bytes, range)]).boxed(),
+            Data::Blocks(manifest) => match &manifest.blocks {
+                Table::Rows(blocks) => (VecDeque::new(), overlapping(blocks, range).into()),
+                Table::Pages(pages) => (overlapping(pages, range).into(), VecDeque::new()),
+            },
+        };
+        let reader =
+            Reader { objects: self.clone(), pages, blocks, window: Window::new(self.clone()), owed, has_begun: false };
+        stream::try_unfold(reader, |mut reader| async { Ok(reader.next().await?.map(|bytes| (bytes, reader))) }).boxed()
+    }
+
+    /// The parts of a multipart object in order, and none for any other.
+    pub async fn segments(&self, object: &Object) -> Result<Vec<Segment>> {
+        match object.assembly() {
+            Some((_, segments)) => self.load(segments).await,
+            None => Ok(Vec::new()),
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_busy_holder_is_asked_again_until_the_limit() {
+    for (limit, is_read) in [(Duration::ZERO, false), (Duration::from_secs(2), false), (BUSY_TIMEOUT, true)] {
+        let free_at = Instant::now() + Duration::from_secs(5);
+        let read = || std::future::ready(if Instant::now() < free_at { Err(Overloaded) } else { Ok(()) });
+        assert_eq!(while_busy(limit, read).await.is_ok(), is_read);
+    }
+}

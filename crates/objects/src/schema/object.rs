@@ -1,0 +1,296 @@
+//! An object as an entry: the head is what a listing shows, and the body is the attributes and then either the bytes
+//! themselves or a manifest of the blocks that hold them.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use cobble_model::{BlockRef, Content, Date, Entry, Format, Key, Stamp, format::encoded_len};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Attributes, Checksum, Etag, MultipartId, Nonce, Objects, Result, VersionId,
+    schema::{body, compression, table::Table, versioning::History},
+};
+
+/// A body of up to this many bytes lives in its entry.
+pub const INLINE_LIMIT: usize = 16 << 10;
+
+/// What a listing shows of an object.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Summary {
+    pub size: u64,
+    pub etag: Etag,
+    /// When it was stored. Lifecycle rules count from this, and clients are shown [`Self::last_modified`].
+    pub modified: Date,
+    pub began: Option<Began>,
+    pub version: VersionId,
+    /// Only the operations that deal in versions ever show a delete marker.
+    pub is_marker: bool,
+}
+
+/// When the upload in parts began that an object came from.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Began {
+    pub date: Date,
+    /// Whether the key changed in that second or later, so that another of its objects may have shown the same date.
+    pub is_ambiguous: bool,
+}
+
+/// The first two fields are what the cluster adds up when it tallies heads.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Head {
+    pub size: u64,
+    /// The size of the attributes.
+    pub metadata: u64,
+    pub etag: Etag,
+    pub editors: Editors,
+    /// Otherwise it is the time of the entry's stamp, which a move does not keep.
+    pub modified: Option<Date>,
+    /// In a key's own entry, once that has been changed under versioning.
+    #[serde(skip)]
+    pub history: Option<Box<History>>,
+    #[serde(skip)]
+    pub is_marker: bool,
+    #[serde(skip)]
+    pub began: Option<Began>,
+}
+
+#[derive(Serialize, Deserialize)]
+enum StoredHead {
+    V1(Head),
+    Versioned(Head, Box<History>),
+    /// Replicas know it by [its index](cobble_model::versions::MARKER_TAG).
+    Marker(Head, Option<Box<History>>),
+    Assembled(Head, Option<Box<History>>, Began),
+}
+
+/// A random number for each of a version's latest [edits](crate::writes::edit), the last one first.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Editors(pub Vec<u32>);
+
+/// The head for a copy of the entry under another stamp.
+pub(crate) fn dated_head(head: &[u8], stamp: Stamp) -> Result<Bytes> {
+    Ok(Head::decode(head)?.dated(stamp).encode())
+}
+
+cobble_model::record!(const HEAD: enum StoredHead = "head of an object");
+
+impl Head {
+    pub(crate) fn new(size: u64, etag: Etag, attributes: &Attributes) -> Self {
+        Self {
+            size,
+            metadata: encoded_len(attributes),
+            etag,
+            editors: Editors::default(),
+            modified: None,
+            history: None,
+            is_marker: false,
+            began: None,
+        }
+    }
+
+    pub(crate) fn encode(mut self) -> Bytes {
+        HEAD.encode(&match (self.history.take(), self.is_marker, self.began) {
+            (None, false, None) => StoredHead::V1(self),
+            (Some(history), false, None) => StoredHead::Versioned(self, history),
+            (history, false, Some(began)) => StoredHead::Assembled(self, history, began),
+            (history, true, _) => StoredHead::Marker(self, history),
+        })
+    }
+
+    pub(crate) fn decode(bytes: &[u8]) -> Result<Self> {
+        Ok(match HEAD.decode(bytes)? {
+            StoredHead::V1(head) => head,
+            StoredHead::Versioned(head, history) => Self { history: Some(history), ..head },
+            StoredHead::Marker(head, history) => Self { history, is_marker: true, ..head },
+            StoredHead::Assembled(head, history, began) => Self { history, began: Some(began), ..head },
+        })
+    }
+
+    /// With a date that no longer depends on this stamp.
+    pub(crate) fn dated(self, stamp: Stamp) -> Self {
+        Self { modified: self.modified.or(Some(stamp.date())), ..self }
+    }
+
+    pub(crate) fn summary(&self, stamp: Stamp) -> Summary {
+        Summary {
+            size: self.size,
+            etag: self.etag,
+            modified: self.modified.unwrap_or(stamp.date()),
+            began: self.began,
+            version: self.history.as_ref().map_or(VersionId::Null, |it| VersionId::of(it.current, it)),
+            is_marker: self.is_marker,
+        }
+    }
+}
+
+impl Summary {
+    /// As on S3, an object that was uploaded in parts shows the start of its upload.
+    pub fn last_modified(&self) -> Date {
+        self.began.map_or(self.modified, |began| began.date.min(self.modified))
+    }
+
+    pub(crate) fn decode(head: &[u8], stamp: Stamp) -> Result<Self> {
+        Ok(Head::decode(head)?.summary(stamp))
+    }
+}
+
+/// One part of a multipart object.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Segment {
+    pub size: u64,
+    pub number: u16,
+    pub checksum: Option<Checksum>,
+    pub nonce: Option<Nonce>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Manifest {
+    pub blocks: Table<BlockRef>,
+    /// For a multipart object: the upload that it came from, and its parts.
+    pub assembly: Option<(MultipartId, Table<Segment>)>,
+}
+
+#[derive(Clone, Debug)]
+pub(crate) enum Data {
+    Inline(Bytes),
+    Blocks(Arc<Manifest>),
+}
+
+impl Data {
+    pub(crate) fn content(&self, head: &Head, attributes: &Attributes, format: Format) -> Content {
+        let (manifest, tail) = match self {
+            Self::Inline(bytes) => (None, compression::compress(bytes)),
+            Self::Blocks(manifest) => (Some(manifest.clone()), Default::default()),
+        };
+        Content { head: head.clone().encode(), body: body::encode(attributes, manifest, &tail, format) }
+    }
+}
+
+/// One version of an object.
+#[derive(Clone, Debug)]
+pub struct Object {
+    pub summary: Summary,
+    pub attributes: Attributes,
+    pub stamp: Stamp,
+    /// Where the entry with that stamp lies.
+    pub(crate) place: Key,
+    pub(crate) editors: Editors,
+    /// Whether it can be changed only by a [step](crate::versions::archive).
+    pub(crate) is_versioned: bool,
+    pub(crate) data: Data,
+}
+
+impl Object {
+    /// `None` for a tombstone.
+    pub(crate) fn decode(place: Key, entry: Entry) -> Result<Option<Self>> {
+        let Some(content) = entry.content else { return Ok(None) };
+        let head = Head::decode(&content.head)?;
+        let summary = head.summary(entry.stamp);
+        let (attributes, manifest, tail) = body::decode(&content.body)?;
+        let data = match manifest {
+            Some(manifest) => Data::Blocks(manifest),
+            None => Data::Inline(compression::decompress(tail, summary.size)?),
+        };
+        Ok(Some(Self {
+            summary,
+            attributes,
+            stamp: entry.stamp,
+            place,
+            editors: head.editors,
+            is_versioned: head.history.is_some(),
+            data,
+        }))
+    }
+
+    /// The whole body, if it came with the entry.
+    pub fn inline(&self) -> Option<&Bytes> {
+        match &self.data {
+            Data::Inline(bytes) => Some(bytes),
+            Data::Blocks(_) => None,
+        }
+    }
+
+    /// The multipart upload that it was assembled from, if any.
+    pub fn assembled_from(&self) -> Option<MultipartId> {
+        self.assembly().map(|(id, _)| *id)
+    }
+
+    pub(crate) fn assembly(&self) -> Option<&(MultipartId, Table<Segment>)> {
+        match &self.data {
+            Data::Inline(_) => None,
+            Data::Blocks(manifest) => manifest.assembly.as_ref(),
+        }
+    }
+}
+
+impl Objects {
+    /// The head of an object that is about to be stored. While the clocks are in doubt its stamp may lie in the past, so
+    /// it carries its own date.
+    pub(crate) async fn new_head(&self, size: u64, etag: Etag, attributes: &Attributes) -> Result<Head> {
+        Ok(Head { modified: self.times().await?.date_beside_stamp(), ..Head::new(size, etag, attributes) })
+    }
+
+    /// All the blocks that the body of an object's entry needs.
+    pub(crate) async fn blocks_of_object(&self, body: &Bytes) -> Result<Vec<BlockRef>> {
+        let Some(manifest) = body::decode(body)?.1 else { return Ok(Vec::new()) };
+        let pages_of_parts = manifest.assembly.iter().flat_map(|(_, segments)| segments.pages());
+        Ok(self.blocks_of(&manifest.blocks).await?.into_iter().chain(pages_of_parts.map(|page| page.block)).collect())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Bucket;
+    use crate::{Error, Field};
+
+    fn decode(entry: Entry) -> Result<Option<Object>> {
+        Object::decode(Bucket::example([0; 8]).object_key("photo"), entry)
+    }
+
+    fn entry(data: &Data, size: u64, attributes: &Attributes) -> Entry {
+        let content = data.content(&Head::new(size, Etag::default(), attributes), attributes, Format::NEWEST);
+        Entry { stamp: Stamp { time: 99, writer: 1 }, content: Some(content) }
+    }
+
+    #[test]
+    fn a_small_object_costs_few_bytes_besides_its_body() {
+        let attributes = Attributes { fields: vec![(Field::ContentType, b"image/png".into())], ..Default::default() };
+        let mut photo = [0; 5000];
+        blake3::Hasher::new().finalize_xof().fill(&mut photo);
+        let entry = entry(&Data::Inline(photo.to_vec().into()), 5000, &attributes);
+        let content = entry.content.clone().unwrap();
+        assert_eq!((content.head.len(), content.body.len() - 5000), (23, 8));
+
+        let object = decode(entry).unwrap().unwrap();
+        assert_eq!((object.summary.modified.micros(), &object.attributes), (99, &attributes));
+        assert_eq!(object.inline().unwrap()[..], photo);
+    }
+
+    #[test]
+    fn replicas_can_tell_a_delete_marker() {
+        let (name, head) =
+            (Bucket::example([0; 8]).object_key("photo").name, Head::new(2, Etag::default(), &Attributes::default()));
+        for (is_marker, history) in
+            [true, false].into_iter().flat_map(|it| [(it, None), (it, Some(History::unversioned().into()))])
+        {
+            let head = Head { is_marker, history, ..head.clone() }.encode();
+            assert_eq!(cobble_model::versions::is_delete_marker(&name, &head), is_marker);
+        }
+    }
+
+    #[test]
+    fn a_small_text_is_compressed_in_its_entry() {
+        let page = Bytes::from(b"<li>one more line</li>".repeat(200));
+        let entry = entry(&Data::Inline(page.clone()), page.len() as u64, &Attributes::default());
+        assert!(entry.content.as_ref().unwrap().body.len() < 100);
+        assert_eq!(decode(entry).unwrap().unwrap().inline(), Some(&page));
+    }
+
+    #[test]
+    fn a_body_of_the_wrong_length_is_never_served() {
+        let entry = entry(&Data::Inline(vec![7; 10].into()), 11, &Attributes::default());
+        assert!(matches!(decode(entry), Err(Error::Unreadable)));
+    }
+}

@@ -1,0 +1,106 @@
+//! A [multipart upload](crate::uploads::multipart) as an entry.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use cobble_model::{BucketId, Content, Date, Key, Stamp, UploadId};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Algorithm, Attributes, Bucket, Etag, Receipt, Result,
+    schema::part::{Counted, MultipartId},
+};
+
+cobble_model::record!(pub(crate) const ATTRIBUTES: Attributes = "body of a multipart upload");
+
+/// The checksum that the finished object is to have.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ChecksumPlan {
+    pub algorithm: Algorithm,
+    pub composite: bool,
+}
+
+/// What a listing shows of an upload.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct UploadSummary {
+    pub id: MultipartId,
+    /// The id of the access key that began it, if any did.
+    pub initiator: Option<String>,
+    pub checksum: Option<ChecksumPlan>,
+}
+
+/// An upload that is under way.
+#[derive(Clone, Debug)]
+pub struct Multipart {
+    pub bucket: Arc<Bucket>,
+    pub key: String,
+    pub summary: UploadSummary,
+    /// Those of the finished object.
+    pub attributes: Attributes,
+    pub(crate) progress: Progress,
+    /// Where its entry lies, and that entry's stamp and body.
+    pub(crate) place: Key,
+    pub(crate) stamp: Stamp,
+    pub(crate) body: Bytes,
+    /// What it counts toward a quota.
+    pub(crate) metadata: u64,
+}
+
+impl Multipart {
+    /// `editor` is a random number, since two edits of one entry must differ in their heads.
+    pub(crate) fn content_with(&self, progress: Progress, editor: u64) -> Content {
+        let counted = Counted { size: 0, metadata: self.metadata, head: self.summary.clone() };
+        Content { head: UPLOAD_HEAD.encode(&UploadHead::Edited(counted, progress, editor)), body: self.body.clone() }
+    }
+
+    pub(crate) fn part_key(&self, number: u16) -> Key {
+        self.bucket.part_key(self.summary.id, number)
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+enum UploadHead {
+    V1(Counted<UploadSummary>),
+    Edited(Counted<UploadSummary>, Progress, u64),
+}
+
+cobble_model::record!(const UPLOAD_HEAD: enum UploadHead = "head of a multipart upload");
+
+pub(crate) fn decode_head(head: &[u8]) -> Result<(Counted<UploadSummary>, Progress)> {
+    Ok(match UPLOAD_HEAD.decode(head)? {
+        UploadHead::V1(counted) => (counted, Progress::Attempts(Vec::new())),
+        UploadHead::Edited(counted, progress, _) => (counted, progress),
+    })
+}
+
+/// The head of an upload that has just begun.
+pub(crate) fn first_head(summary: UploadSummary, metadata: u64) -> Bytes {
+    UPLOAD_HEAD.encode(&UploadHead::V1(Counted { size: 0, metadata, head: summary }))
+}
+
+/// Whether this is the head of an upload that some request has begun to complete.
+pub(crate) fn has_progress(head: &[u8]) -> bool {
+    decode_head(head).is_ok_and(|(_, progress)| progress != Progress::Attempts(Vec::new()))
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Attempt {
+    /// What the stamp of its swap will show.
+    pub writer: UploadId,
+    /// The set of shards in which its base lies.
+    pub set: Option<BucketId>,
+    pub base: Stamp,
+    /// Which object the base is, if any.
+    pub replaces: Option<(Date, Etag)>,
+    pub is_conditional: bool,
+    pub is_versioned: bool,
+    /// Its answer in a bucket without versioning.
+    pub receipt: Receipt,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Progress {
+    Attempts(Vec<Attempt>),
+    /// It has this answer, and writes no object.
+    Answered(Receipt),
+}

@@ -1,0 +1,257 @@
+//! What nobody asks for: expiring objects, giving up old uploads, removing what failed requests left behind, and
+//! [fitting](crate::upkeep::fitting) the shards to the bucket.
+//!
+//! Each bucket is tidied once a day, in an hour that its id picks, by its **steward**: the first reachable replica of
+//! its first shard. Two nodes may both think that they are the steward, which only wastes work. An expiry is an
+//! edit of the version that was examined, so it removes no other. If that version has only had a new stamp, a swap follows.
+//! Whatever a rule deletes, it deletes under a [lease](crate::upkeep::rule_lease). A pass whose links are too slow for one is
+//! tried again at each waking, since they may be so at the same hour every day.
+//! A bucket without rules is not scanned unless a partition's housekeeper, in its own hour, finds parts of it on its disk.
+//! Ages are judged by a [time that no clock can bring forward](cobble_cluster::Times::of_rules).
+
+use std::{collections::BTreeSet, mem, sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use cobble_cluster::{Edited, Error::Fenced};
+use cobble_model::{Date, Kind, PartitionId, Stamp, mutation::rule};
+use futures::future::try_join_all;
+use parking_lot::Mutex;
+
+use crate::{
+    Bucket, Error, MultipartId, Object, Objects, Result, Summary,
+    entries::{scan::Row, swap::Claims},
+    schema::{
+        names::{self, BUCKET_PREFIX, MULTIPART, PART},
+        object::dated_head,
+    },
+};
+
+/// Several times an hour, so that no bucket's hour is slept through.
+const WAKE_EVERY: Duration = Duration::from_secs(20 * 60);
+
+/// Passes that members can set off at once on one node, by changing their rules.
+pub(crate) const PROMPT_PASSES: usize = 4;
+
+/// It runs beside the daily passes, which may take longer than a tombstone is kept.
+pub(crate) async fn settle_uploads(objects: Arc<Objects>) {
+    while rule("housekeeping_settles_attempts") {
+        tokio::time::sleep(WAKE_EVERY).await;
+        for partition in (0..objects.cluster.partitions()).map(PartitionId) {
+            if objects.is_housekeeper_of(partition)
+                && let Err(error) = objects.settle_uploads_in(partition).await
+            {
+                tracing::info!(partition = partition.0, %error, "housekeeping will look at these uploads again");
+            }
+        }
+    }
+}
+
+pub(crate) async fn run(objects: Arc<Objects>) {
+    let (mut done, mut stalled) = (None, BTreeSet::new());
+    loop {
+        tokio::time::sleep(WAKE_EVERY).await;
+        let hour = objects.now().seconds() / 3600;
+        let first = done.map_or(hour, |done: u64| done + 1).max(hour.saturating_sub(23));
+        let has_its_hour = |id: u64| (first..=hour).any(|hour| hour % 24 == id % 24);
+        let again = mem::take(&mut stalled);
+        let has_its_turn =
+            |bucket: &Bucket| has_its_hour(u64::from_le_bytes(bucket.id.0)) || again.contains(&bucket.id);
+        // A deleted bucket is searched for what is left in it every time, since its record soon leaves the gossip map.
+        let is_due = |bucket: &Bucket| !bucket.exists() || has_its_turn(bucket);
+        let due: Vec<_> =
+            objects.all_cached().filter(|bucket| is_due(bucket) && objects.is_housekeeper(bucket)).collect();
+        for bucket in due {
+            let result =
+                if bucket.exists() { objects.tidy_now(&bucket).await } else { objects.clear_deleted(&bucket).await };
+            if let Err(error) = result {
+                tracing::info!(bucket = bucket.name, %error, "housekeeping will try this bucket again");
+                if matches!(error, Error::Contended) && rule("stalled_pass_is_tried_again_soon") {
+                    stalled.insert(bucket.id);
+                }
+            }
+        }
+        if let Err(error) = objects.lift_orphaned_holds().await {
+            tracing::debug!(%error, "housekeeping will look at the holds again");
+        }
+        let partitions = (0..objects.cluster.partitions()).filter(|&number| has_its_hour(number.into()));
+        for partition in partitions.map(PartitionId).filter(|&partition| objects.is_housekeeper_of(partition)) {
+            if let Err(error) = objects.tidy_parts_in(partition).await.and(objects.remove_receipts_in(partition).await)
+            {
+                tracing::info!(partition = partition.0, %error, "housekeeping will try this partition again");
+            }
+        }
+        done = Some(hour);
+    }
+}
+
+impl Objects {
+    pub(crate) fn is_housekeeper(&self, bucket: &Bucket) -> bool {
+        bucket.shards().first().is_some_and(|&shard| self.is_housekeeper_of(shard))
+    }
+
+    pub(crate) fn is_housekeeper_of(&self, partition: PartitionId) -> bool {
+        let me = self.cluster.id();
+        let housekeeper = self.cluster.layout().and_then(|layout| {
+            let replicas = layout.placement(partition)?.replicas;
+            replicas.into_iter().find(|&node| node == me || self.cluster.is_up(node))
+        });
+        housekeeper == Some(me)
+    }
+
+    /// Applies new lifecycle rules in the background, without waiting for the bucket's hour.
+    pub fn tidy_soon(self: &Arc<Self>, bucket: Arc<Bucket>) {
+        let Ok(turn) = self.prompt_passes.clone().try_acquire_owned() else { return };
+        let objects = self.clone();
+        self.cluster.spawn(async move {
+            if let Err(error) = objects.tidy_now(&bucket).await {
+                tracing::debug!(bucket = bucket.name, %error, "left new lifecycle rules to the bucket's steward");
+            }
+            drop(turn);
+        });
+    }
+
+    async fn tidy_now(self: &Arc<Self>, bucket: &Bucket) -> Result<()> {
+        self.tidy(bucket, self.times().await?.of_rules()).await
+    }
+
+    /// Does everything that is due in this bucket at the time `now`.
+    pub async fn tidy(self: &Arc<Self>, bucket: &Bucket, now: Date) -> Result<()> {
+        let bucket = self.current(bucket).await?;
+        if !bucket.settings.lifecycle.is_empty() || !rule("bucket_without_rules_is_not_scanned") {
+            self.tidy_uploads(&bucket, now).await?;
+        }
+        let rules = bucket.settings.lifecycle.iter().filter(|rule| rule.expiry.is_some());
+        let version_rules = bucket.settings.version_rules.iter().filter(|_| bucket.versioning().is_some());
+        let rules = rules.chain(version_rules.map(|rule| &rule.filter));
+        let prefixes: BTreeSet<_> = rules.map(|rule| rule.prefix.as_str()).collect();
+        for &prefix in &prefixes {
+            if !prefixes.iter().any(|&wider| wider != prefix && prefix.starts_with(wider)) {
+                match bucket.fence {
+                    Some(_) => Box::pin(self.expire_versions(&bucket, prefix, now)).await?,
+                    None => self.expire_under(&bucket, prefix, now).await?,
+                }
+            }
+        }
+        if bucket.versioning().is_some() && rule("housekeeping_completes_deletions") {
+            self.complete_all_writes(&bucket).await?;
+        }
+        self.fit(&bucket, now).await
+    }
+
+    async fn expire_under(&self, bucket: &Bucket, prefix: &str, now: Date) -> Result<()> {
+        let mut scan = self.scan_bucket(bucket, Kind::OBJECT, prefix.as_bytes());
+        while let Some(rows) = scan.page().await? {
+            let expire = |bucket: Arc<Bucket>, row| async move { self.expire_if_due(&bucket, row, now).await };
+            if self.apply_rules(bucket, &rows, expire).await?.fence.is_some() {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    async fn expire_if_due(&self, bucket: &Bucket, row: &Row, now: Date) -> Result<()> {
+        if bucket.fence.is_some() {
+            return Ok(());
+        }
+        let (key, summary) = (names::parse_object(&row.key.name)?, Summary::decode(&row.head, row.stamp)?);
+        let is_due = |tags: &[_]| bucket.settings.expiry(&key, &summary, tags).is_some_and(|(time, _)| time <= now);
+        let mut due = is_due(&[]);
+        let mut rules = bucket.settings.lifecycle.iter();
+        if !due && rules.any(|rule| rule.expires(&key, &summary).is_some_and(|time| time <= now)) {
+            // It depends on the tags, which a listing does not show.
+            let entry = self.cluster.read(&row.key).await?.entry;
+            let object = entry.map(|entry| Object::decode(row.key.clone(), entry)).transpose()?.flatten();
+            due = object.is_some_and(|object| object.stamp == row.stamp && is_due(&object.attributes.tags));
+        }
+        if due && self.edit_entry(bucket, (&row.key, row.stamp), None, false).await? != Some(Edited::Made) {
+            Box::pin(self.expire_by_swap(bucket, row)).await?;
+        }
+        Ok(())
+    }
+
+    /// Deletes the listed version under whatever stamp it has by now. A conditional write that was refused changes that,
+    /// and so does a move. Every other change shows in the head.
+    async fn expire_by_swap(&self, bucket: &Bucket, row: &Row) -> Result<()> {
+        if !rule("expiry_outlasts_a_new_stamp") {
+            return Ok(());
+        }
+        let listed = dated_head(&row.head, row.stamp)?;
+        let is_listed = |current: Option<(Stamp, &Bytes)>| {
+            current.is_some_and(|(stamp, head)| dated_head(head, stamp).is_ok_and(|head| head == listed))
+        };
+        // A swap that is refused would still get in the way of the key's writers.
+        let (_, entry) = self.read_entry(bucket, &row.key).await?;
+        if !is_listed(entry.as_ref().and_then(|entry| Some((entry.stamp, entry.head()?)))) {
+            return Ok(());
+        }
+        match self.swap_entry(bucket, &row.key, (None, Claims::None), (&is_listed, None), Default::default()).await {
+            Ok(_) | Err(Error::Contended | Error::Conflict | Error::Cluster(Fenced)) => Ok(()),
+            Err(error) => Err(error),
+        }
+    }
+
+    /// A bucket without rules can only have parts that came too late. Few have any parts, and this node can tell which.
+    async fn tidy_parts_in(&self, partition: PartitionId) -> Result<()> {
+        let prefixes = self.cluster.local_prefixes(partition, PART, BUCKET_PREFIX).await?;
+        if prefixes.is_empty() {
+            return Ok(());
+        }
+        let has_parts = |bucket: &Bucket| prefixes.contains(&bucket.prefix(PART, b"").into());
+        let is_due = |bucket: &Bucket| bucket.exists() && bucket.settings.lifecycle.is_empty() && has_parts(bucket);
+        for bucket in self.all_cached().filter(|bucket| is_due(bucket)).collect::<Vec<_>>() {
+            self.tidy_uploads(&self.current(&bucket).await?, self.times().await?.of_rules()).await?;
+        }
+        Ok(())
+    }
+
+    /// Gives up the uploads that a rule says to, and removes the parts that have no upload.
+    async fn tidy_uploads(&self, bucket: &Bucket, now: Date) -> Result<()> {
+        // Parts are listed first. Each had its upload by then, so an upload that is missing afterwards has ended.
+        let mut orphans = self.uploads_with_parts(bucket).await?;
+        if orphans.is_empty() && bucket.settings.lifecycle.is_empty() {
+            return Ok(());
+        }
+        let mut scan = self.scan_bucket(bucket, MULTIPART, b"");
+        while let Some(rows) = scan.page().await? {
+            let orphans = &Mutex::new(&mut orphans);
+            let abandon = |bucket: Arc<Bucket>, row| async move {
+                self.abandon_if_due(&bucket, row, now).await.map(|kept| _ = kept.map(|id| orphans.lock().remove(&id)))
+            };
+            self.apply_rules(bucket, &rows, abandon).await?;
+        }
+        for id in orphans {
+            self.remove_parts(bucket, id).await?;
+        }
+        Ok(())
+    }
+
+    /// Returns the upload's id if it goes on.
+    async fn abandon_if_due(&self, bucket: &Arc<Bucket>, row: &Row, now: Date) -> Result<Option<MultipartId>> {
+        let (key, id) = names::parse_multipart(&row.key.name)?;
+        if bucket.settings.abandonment(&key, id.initiated()).is_none_or(|(time, _)| time > now) {
+            return Ok(Some(id));
+        }
+        if let Some(upload) = self.find_multipart(bucket, &key, id).await? {
+            self.abort(upload).await?;
+        }
+        Ok(None)
+    }
+
+    async fn uploads_with_parts(&self, bucket: &Bucket) -> Result<BTreeSet<MultipartId>> {
+        let mut ids = BTreeSet::new();
+        let mut scan = self.scan_bucket(bucket, PART, b"");
+        while let Some(rows) = scan.page().await? {
+            for row in rows {
+                ids.insert(names::parse_part(&row.key.name)?.0);
+            }
+        }
+        Ok(ids)
+    }
+
+    /// Removes whatever is left in a deleted bucket: unfinished uploads, and writes that came too late.
+    pub(crate) async fn clear_deleted(&self, bucket: &Bucket) -> Result<()> {
+        let lifting = try_join_all(bucket.new_set().map(|set| self.lift_holds(set)));
+        let erasing = try_join_all(bucket.sets().map(|set| self.erase_set(set)));
+        futures::try_join!(self.release_holdings(bucket), lifting, erasing).map(drop)
+    }
+}

@@ -1,0 +1,175 @@
+//! Lifecycle rules in a bucket with versioning: current versions get a delete marker, and old versions and lone markers
+//! go for good.
+//!
+//! Invariant: a listing only suggests what is due. Each rule is judged again on the head that its step replaces, so a
+//! version that a member has restored or retagged meanwhile stays.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use cobble_cluster::Error::{DiskFull, MissingBlock};
+use cobble_model::{
+    Date, Kind,
+    mutation::{Limit, rule},
+    versions::Number,
+};
+use futures::{StreamExt, TryStreamExt, stream};
+
+use crate::{
+    Bucket, Error, ListRequest, ListedVersion, Object, Objects, Result, Summary, Tag, VersionPage,
+    entries::swap::Claims,
+    schema::{names, object::Head, versioning::History},
+    versions::archive::Seen,
+};
+
+const PAGE: Limit = Limit::new(1000, 3);
+/// Few, to leave the links to members.
+const KEYS_AT_ONCE: usize = 16;
+
+/// An old version's place among its key's: how many old versions are newer, and when the next one was made.
+type Rank = (u32, Date);
+
+/// What one page shows of a key.
+#[derive(Clone, Default)]
+struct Versions {
+    /// With whether it is the key's only version.
+    current: Option<(ListedVersion, bool)>,
+    old: Vec<(ListedVersion, Rank)>,
+}
+
+/// A key that is busy, has lost a block or needs room for a marker waits for another day, and holds up no other.
+fn pass_over_one_key(outcome: Result<()>) -> Result<()> {
+    match outcome {
+        Err(Error::Contended | Error::Cluster(DiskFull | MissingBlock)) if rule("expiry_passes_over_a_key") => Ok(()),
+        outcome => outcome,
+    }
+}
+
+impl Objects {
+    pub(crate) async fn expire_versions(&self, bucket: &Bucket, prefix: &str, now: Date) -> Result<()> {
+        let (mut request, mut after_version) =
+            (ListRequest { prefix: prefix.into(), limit: PAGE.get(), ..ListRequest::default() }, None);
+        // The key that was listed last, the promotions that it had when it was first met, and its next version's rank.
+        let mut last: Option<(String, u32, Rank)> = None;
+        // A marker with which a page has ended. Only the next one shows whether it is alone.
+        let mut undecided = None;
+        loop {
+            let VersionPage { page, next_version } =
+                self.page_of_versions(bucket, request.clone(), after_version, false).await?;
+            let mut keys = BTreeMap::<String, Versions>::from_iter(undecided.take());
+            for (key, version) in page.items {
+                let (versions, made) = (keys.entry(key.clone()).or_default(), version.summary.modified);
+                match last.as_mut().filter(|(last, ..)| *last == key && !version.is_current) {
+                    Some((_, promotions, rank)) => {
+                        versions.current.iter_mut().for_each(|(_, is_alone)| *is_alone = false);
+                        versions.old.push((ListedVersion { promotions: *promotions, ..version }, *rank));
+                        *rank = (rank.0 + 1, made);
+                    }
+                    None => {
+                        versions.current = Some((version, page.next.as_ref() != Some(&key)));
+                        last = Some((key, version.promotions, (0, made)));
+                    }
+                }
+            }
+            if let Some((key, Versions { current: Some((marker, _)), old })) = keys.last_key_value()
+                && marker.summary.is_marker
+                && old.is_empty()
+                && page.next.as_ref() == Some(key)
+                && rule("marker_at_the_end_of_a_page_expires")
+            {
+                undecided = Some((key.clone(), Versions { current: Some((*marker, true)), old: Vec::new() }));
+            }
+            let expire = |bucket: Arc<Bucket>, item: &(String, Versions)| {
+                let (key, versions) = item.clone();
+                async move { pass_over_one_key(self.expire_versions_of(&bucket, &key, versions, now).await) }
+            };
+            self.apply_rules(bucket, &Vec::from_iter(keys), expire).await?;
+            let Some(next) = page.next else { return Ok(()) };
+            (request.after, after_version) = (next, next_version);
+        }
+    }
+
+    async fn expire_versions_of(
+        &self,
+        bucket: &Bucket,
+        key: &str,
+        Versions { current, mut old }: Versions,
+        now: Date,
+    ) -> Result<()> {
+        // Without tags, it says whether some might make it due.
+        let is_due = |summary: &Summary, rank: Rank, tags: Option<&[Tag]>| {
+            let rules =
+                bucket.settings.version_rules.iter().filter(|it| tags.is_none_or(|tags| it.filter.matches(tags)));
+            rules.filter_map(|it| it.expires(key, summary, rank)).any(|time| time <= now)
+        };
+        old.retain(|(version, rank)| is_due(&version.summary, *rank, None));
+        let is_still_due = |index: usize, object: &Object, history: &History, newest: &[Number]| {
+            let (listed, mut rank) = old[index];
+            if rule("expiry_counts_newer_versions_again") {
+                rank.0 = newest.iter().filter(|&&number| number > listed.number).count() as u32;
+            }
+            let is_as_listed = history
+                .null
+                .filter(|_| listed.summary.version == crate::VersionId::Null)
+                .is_none_or(|null| null == listed.number);
+            let is_still_old = history.promotions == listed.promotions || !rule("expiry_spares_a_restored_version");
+            is_as_listed && is_still_old && is_due(&object.summary, rank, Some(&object.attributes.tags))
+        };
+        let ids: Vec<_> = old.iter().map(|(version, _)| version.summary.version).collect();
+        let kept = bucket.settings.version_rules.iter().map(|it| it.keep_newest as usize).max().unwrap_or(0);
+        self.remove_versions(bucket, key, &ids, kept, is_still_due).await?;
+        match current {
+            Some((marker, true)) if marker.summary.is_marker => self.expire_lone_marker(bucket, key, marker, now).await,
+            Some((version, _)) if !version.summary.is_marker => self.expire_current(bucket, key, version, now).await,
+            _ => Ok(()),
+        }
+    }
+
+    /// As in S3, a rule that expires objects after some days does the same to lone markers.
+    async fn expire_lone_marker(&self, bucket: &Bucket, key: &str, marker: ListedVersion, now: Date) -> Result<()> {
+        let (settings, summary) = (&bucket.settings, &marker.summary);
+        let is_due = settings.version_rules.iter().any(|it| it.removes_lone_markers && it.filter.applies(key, summary))
+            || settings.expiry(key, summary, &[]).is_some_and(|(time, _)| time <= now);
+        if is_due {
+            // Versions are only ever added above it, so it is alone whenever it is the current one.
+            let is_alone = |_, object: &Object, history: &History, _: &[_]| {
+                object.summary == *summary && history.current == marker.number
+            };
+            self.remove_versions(bucket, key, &[summary.version], 0, is_alone).await?;
+        }
+        Ok(())
+    }
+
+    async fn expire_current(&self, bucket: &Bucket, key: &str, listed: ListedVersion, now: Date) -> Result<()> {
+        let mut rules = bucket.settings.lifecycle.iter();
+        if !rules.any(|rule| rule.expires(key, &listed.summary).is_some_and(|time| time <= now)) {
+            return Ok(());
+        }
+        let is_still_due = |seen: &Seen<'_>| {
+            let (version, history) = seen.current.as_ref().ok_or(Error::NoSuchKey)?;
+            let Object { summary, attributes, .. } = seen.object(version, history.current, history)?;
+            let is_due = bucket.settings.expiry(key, &summary, &attributes.tags).is_some_and(|(time, _)| time <= now);
+            if is_due && summary == listed.summary { Ok(()) } else { Err(Error::NoSuchKey) }
+        };
+        match self.add_version(bucket, key, (self.delete_marker(), Claims::None), is_still_due).await {
+            Ok(_) | Err(Error::NoSuchKey) => Ok(()),
+            Err(error) => Err(error),
+        }
+    }
+
+    /// Makes the writes to the archive that requests have left undone, so that deleted versions take no more room.
+    pub(crate) async fn complete_all_writes(&self, bucket: &Bucket) -> Result<()> {
+        let mut scan = self.scan_bucket(bucket, Kind::OBJECT, b"");
+        while let Some(rows) = scan.page().await? {
+            let mut keys = Vec::new();
+            for row in rows {
+                if Head::decode(&row.head)?.history.is_some_and(|it| !it.removed.is_empty() || it.amended.is_some()) {
+                    keys.push(names::parse_object(&row.key.name)?);
+                }
+            }
+            let complete =
+                |key: String| async move { pass_over_one_key(self.complete_writes(bucket, &key, true).await) };
+            stream::iter(keys).map(Ok).try_for_each_concurrent(KEYS_AT_ONCE, complete).await?;
+        }
+        Ok(())
+    }
+}

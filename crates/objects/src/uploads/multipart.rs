@@ -1,0 +1,186 @@
+//! Multipart uploads. The upload and each of its parts is an entry of the bucket, so any gateway
+//! can take any part. Completing references the parts' blocks from the object's entry, and moves no byte.
+//! [`crate::uploads::completion`] ends an upload.
+
+use std::sync::Arc;
+
+use cobble_cluster::requester::note_progress;
+use cobble_model::{Content, Entry, Stamp, format::encoded_len, mutation::rule};
+use futures::{StreamExt, TryStreamExt, stream};
+
+use crate::{
+    Attributes, Bucket, Checksum, Draft, Error, Etag, ListRequest, Multipart, Nonce, Objects, Page, Result, Segment,
+    Usage,
+    entries::{scan::Scan, seals::Shows},
+    reads::listing::spell,
+    schema::{
+        names::{self, AFTER_ALL_TEXT, MULTIPART, PART},
+        part::{BLOCKS, Counted, MultipartId, Part, head_of_part},
+        upload::{ATTRIBUTES, ChecksumPlan, UploadSummary, decode_head, first_head},
+    },
+    uploads::parts::PARTS_AT_ONCE,
+};
+
+pub const MAX_PARTS: u16 = 10_000;
+
+/// Completing or copying an object holds its block list in memory: 40 MiB at this size.
+pub const MAX_OBJECT_SIZE: u64 = 1 << 40;
+
+/// A page of uploads ends once it has fetched this many bytes that its common prefixes stand for.
+const MAX_ROLLED_UP: u64 = 1 << 20;
+
+/// A part's body on its way in.
+pub struct PartDraft {
+    pub body: Draft,
+    number: u16,
+}
+
+impl PartDraft {
+    pub async fn commit(self, etag: Etag, checksum: Option<Checksum>, nonce: Option<Nonce>) -> Result<Part> {
+        let Self { mut body, number } = self;
+        body.reserve(body.size).await?;
+        let (upload, blocks) = body.flush().await?;
+        let segment = Segment { size: body.size, number, checksum, nonce };
+        let content = Content { head: head_of_part(&segment, etag, None), body: BLOCKS.encode(&blocks) };
+        let stamp = body.room.spend(body.objects.commit_entry(&body.bucket, &upload, content)).await?;
+        Ok(Part { segment, etag, modified: stamp.date(), blocks: Some(blocks) })
+    }
+}
+
+impl Objects {
+    pub async fn begin_multipart(
+        self: &Arc<Self>,
+        bucket: &Bucket,
+        key: &str,
+        initiator: Option<String>,
+        checksum: Option<ChecksumPlan>,
+        attributes: &Attributes,
+    ) -> Result<MultipartId> {
+        let id =
+            MultipartId(Stamp { time: self.times().await?.latest().micros(), writer: self.cluster.random() }.into());
+        let (key, metadata) = (bucket.multipart_key(key, id), encoded_len(attributes));
+        let mut room = self.reserve(bucket, Usage::of_entry(&key, 0, metadata)).await?;
+        let head = first_head(UploadSummary { id, initiator, checksum }, metadata);
+        let content = Content { head, body: ATTRIBUTES.encode(attributes) };
+        room.spend(self.write_entry(bucket, &key, Some(content))).await?;
+        Ok(id)
+    }
+
+    /// Removes the parts of an upload that has ended while one of them was on its way.
+    pub fn clear_late_parts(self: &Arc<Self>, upload: &Multipart) {
+        let (objects, bucket, key, id) = (self.clone(), upload.bucket.clone(), upload.key.clone(), upload.summary.id);
+        self.cluster.spawn(async move {
+            if let Ok(None) = objects.find_multipart(&bucket, &key, id).await {
+                objects.clear_parts(&bucket, id).await;
+            }
+        });
+    }
+
+    pub fn draft_part(self: &Arc<Self>, upload: &Multipart, number: u16) -> PartDraft {
+        PartDraft { body: Draft::new(self, &upload.bucket, upload.part_key(number)), number }
+    }
+
+    fn scan_parts(&self, upload: &Multipart) -> Scan<'_> {
+        self.scan_bucket(&upload.bucket, PART, &upload.summary.id.0)
+    }
+
+    /// Up to `limit` parts, from number `first` on.
+    pub async fn list_parts(&self, upload: &Multipart, first: u16, limit: usize) -> Result<Vec<Part>> {
+        let mut scan = self.scan_parts(upload);
+        scan.skip_to(upload.part_key(first).name.into());
+        let rows = scan.rows(limit).await?;
+        self.confirm_under_way(upload).await?;
+        rows.iter().map(|row| Part::decode_head(&row.head, row.stamp)).collect()
+    }
+
+    /// Parts are removed only after their upload has ended, so if it is still under way, none has been.
+    pub(crate) async fn confirm_under_way(&self, upload: &Multipart) -> Result<()> {
+        if rule("missing_parts_need_their_upload") {
+            self.multipart(&upload.bucket, &upload.key, upload.summary.id).await?;
+        }
+        Ok(())
+    }
+
+    /// The parts with these numbers, ready to be assembled. `None` stands for one that was never stored.
+    pub async fn parts(&self, upload: &Multipart, numbers: Vec<u16>) -> Result<Vec<Option<Part>>> {
+        let read = |number| async move {
+            let (_, entry) = self.read_entry(&upload.bucket, &upload.part_key(number)).await?;
+            note_progress();
+            let Some((stamp, Some(content))) = entry.map(|entry| (entry.stamp, entry.content)) else {
+                return Result::<_>::Ok(None);
+            };
+            Ok(Some(Part { blocks: Some(BLOCKS.decode(&content.body)?), ..Part::decode_head(&content.head, stamp)? }))
+        };
+        let parts: Vec<_> = stream::iter(numbers).map(read).buffered(PARTS_AT_ONCE).try_collect().await?;
+        if parts.iter().any(Option::is_none) {
+            self.confirm_under_way(upload).await?;
+        }
+        Ok(parts)
+    }
+
+    /// The uploads under way, by key and then by age. With `after_id`, the later uploads of the key `request.after`
+    /// are listed too.
+    pub async fn list_multiparts(
+        &self,
+        bucket: &Bucket,
+        request: ListRequest,
+        after_id: Option<MultipartId>,
+    ) -> Result<Page<UploadSummary>> {
+        let past_prefix = |common: &str| bucket.prefix(MULTIPART, &[common.as_bytes(), &[AFTER_ALL_TEXT]].concat());
+        let mut scan = self.scan_bucket(bucket, MULTIPART, request.prefix.as_bytes()).bounded();
+        let spelled = request.position().map(|position| bucket.prefix(MULTIPART, &position));
+        scan.skip_to(spelled.or_else(|| request.roll_up(&request.after).map(past_prefix)).unwrap_or_else(|| {
+            let last = bucket.multipart_key(&request.after, after_id.unwrap_or(MultipartId([u8::MAX; 16])));
+            [&last.name[..], &[0]].concat()
+        }));
+        // Names end in an id, where the cluster might find the delimiter by chance, so keys are rolled up here.
+        let mut page = Page::new();
+        'scan: loop {
+            // One more than is wanted tells whether the page is the last.
+            for row in scan.rows((request.limit - page.len()).saturating_add(1)).await? {
+                let (key, _) = names::parse_multipart(&row.key.name)?;
+                let common = request.roll_up(&key);
+                if common.is_some() && common == page.prefixes.last().map(String::as_str) {
+                    page.passed_over += (row.key.name.len() + row.head.len()) as u64;
+                    continue;
+                } else if page.len() == request.limit {
+                    page.truncate_here();
+                    break 'scan;
+                } else if let Some(common) = common {
+                    scan.skip_to(past_prefix(common));
+                    page.prefixes.push(common.to_owned());
+                } else {
+                    page.items.push((key, decode_head(&row.head)?.0.head));
+                }
+            }
+            let Some(position) = scan.position() else { break };
+            if scan.is_spent() || page.passed_over > MAX_ROLLED_UP {
+                if request.limit > 0 {
+                    page.end_early(spell(position));
+                }
+                break;
+            }
+        }
+        page.passed_over += scan.passed_over;
+        self.confirm(bucket, scan.step, Shows::NoObject).await?;
+        Ok(page)
+    }
+
+    /// An id finds its upload only together with the bucket and key that it was made for.
+    pub async fn multipart(&self, bucket: &Arc<Bucket>, key: &str, id: MultipartId) -> Result<Multipart> {
+        self.find_multipart(bucket, key, id).await?.ok_or(Error::NoSuchUpload)
+    }
+
+    pub(crate) async fn find_multipart(
+        &self,
+        bucket: &Arc<Bucket>,
+        key: &str,
+        id: MultipartId,
+    ) -> Result<Option<Multipart>> {
+        let (place, entry) = self.read_entry(bucket, &bucket.multipart_key(key, id)).await?;
+        let Some(Entry { stamp, content: Some(Content { head, body }) }) = entry else { return Ok(None) };
+        let (Counted { metadata, head: summary, .. }, progress) = decode_head(&head)?;
+        let (bucket, key, attributes) = (bucket.clone(), key.to_owned(), ATTRIBUTES.decode(&body)?);
+        Ok(Some(Multipart { bucket, key, summary, attributes, progress, place, stamp, body, metadata }))
+    }
+}

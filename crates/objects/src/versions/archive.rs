@@ -1,0 +1,343 @@
+//! A versioned key: its head, and the archive of its old versions. The rules are in [`cobble_model::versions`].
+//!
+//! Invariant: the archive is written only as a head dictates, and a step is taken only from a head whose writes are done.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use cobble_cluster::{
+    Error::{Expired, Fenced},
+    Rank,
+    requester::regardless,
+};
+use cobble_model::{
+    Content, Date, Entry, Key, Stamp, Watermark,
+    format::encoded_len,
+    mutation::{reached, rule},
+    versions::{Number, Token, Write},
+};
+use futures::future::try_join_all;
+use tokio::time::Instant;
+
+use crate::{
+    Bucket, Error, Object, Objects, Result, Summary, VersionId,
+    entries::swap::Claims,
+    schema::{
+        body,
+        names::{self, ARCHIVED},
+        object::{Editors, Head, dated_head},
+        versioning::{Amendment, History},
+    },
+};
+
+/// A version, wherever it lies. Its head has a date, and no history.
+#[derive(Clone)]
+pub(crate) struct Version {
+    pub head: Head,
+    pub body: Bytes,
+}
+
+/// A key's head, as one read found it.
+pub(crate) struct Seen<'a> {
+    /// No seal that the read met is later than this record.
+    pub bucket: Bucket,
+    pub key: &'a str,
+    pub place: Key,
+    /// Also that of a tombstone.
+    pub stamp: Option<Stamp>,
+    pub current: Option<(Version, History)>,
+    /// Its bytes, with a date. No other head of the key has ever had the same.
+    pub head: Option<Bytes>,
+    /// How far ahead of the clock the ballot of a step runs.
+    pub lead: Duration,
+    /// When the request began to wait for its turn.
+    pub born: Option<Date>,
+    /// How long the request has been trying.
+    pub age: Duration,
+    /// Whether a step may replace only the entry with this very stamp.
+    pub is_exact: bool,
+}
+
+impl Version {
+    pub(crate) fn decode(stamp: Stamp, Content { head, body }: Content) -> Result<(Self, Option<Box<History>>)> {
+        let mut head = Head { editors: Editors::default(), ..Head::decode(&head)?.dated(stamp) };
+        let history = head.history.take();
+        Ok((Self { head, body }, history))
+    }
+
+    pub(crate) fn content(&self) -> Content {
+        Content { head: self.head.clone().encode(), body: self.body.clone() }
+    }
+
+    pub(crate) fn summary(&self, number: Number, history: &History) -> Summary {
+        Summary { version: VersionId::of(number, history), ..self.head.summary(Stamp::default()) }
+    }
+
+    /// The result does not depend on the format in force, since everybody must make the same bytes.
+    pub(crate) fn amended(&self, Amendment { tags, acl }: &Amendment) -> Result<Self> {
+        let (mut attributes, manifest, tail) = body::decode(&self.body)?;
+        (attributes.tags, attributes.acl) = (tags.clone(), *acl);
+        let body = body::encode(&attributes, manifest, &tail, cobble_model::Format::RELEASE_0_3);
+        Ok(Self { head: Head { metadata: encoded_len(&attributes), ..self.head.clone() }, body })
+    }
+}
+
+impl Seen<'_> {
+    pub(crate) fn history(&self) -> Option<&History> {
+        self.current.as_ref().map(|(_, history)| history)
+    }
+
+    /// Of the current version.
+    pub(crate) fn summary(&self) -> Option<Summary> {
+        self.current.as_ref().map(|(version, history)| version.summary(history.current, history))
+    }
+
+    /// The token for the next step. `least` is a closed watermark that has been in the way.
+    pub(crate) fn next_token(&self, least: Watermark, now: Date) -> Token {
+        let last = self.history().map(|history| history.token).zip(self.stamp);
+        Token::after(last, self.bucket.shards.prefix, least.max(self.bucket.least_stamp()), now.micros())
+    }
+
+    pub(crate) fn object(&self, version: &Version, number: Number, history: &History) -> Result<Object> {
+        let entry = Entry { stamp: self.stamp.unwrap_or_default(), content: Some(version.content()) };
+        let object = Object::decode(self.place.clone(), entry)?.ok_or(Error::Unreadable)?;
+        Ok(Object { summary: version.summary(number, history), is_versioned: true, ..object })
+    }
+}
+
+impl Objects {
+    /// The version with this id, or else the current one. Either may be a delete marker.
+    pub async fn get_version(&self, bucket: &Bucket, key: &str, id: Option<VersionId>) -> Result<Option<Object>> {
+        let Some(id) = id else { return self.get_current(bucket, key).await };
+        self.note_request(bucket);
+        self.admit(Box::pin(self.find_version(bucket, key, id))).await
+    }
+
+    async fn find_version(&self, bucket: &Bucket, key: &str, id: VersionId) -> Result<Option<Object>> {
+        let (place, entry) = self.read_entry(bucket, &bucket.object_key(key)).await?;
+        let object = entry.clone().map(|entry| Object::decode(place.clone(), entry)).transpose()?.flatten();
+        if object.as_ref().is_none_or(|object| object.summary.version == id || !object.is_versioned) {
+            return Ok(object.filter(|object| object.summary.version == id));
+        }
+        let mut seen = Self::decode_head(bucket.clone(), key, place, entry)?;
+        loop {
+            let Some((history, number)) = seen.history().and_then(|it| Some((it, id.number(it)?))) else {
+                return Ok(None);
+            };
+            if let Some(version) = self.version_under(&seen, number).await? {
+                return seen.object(&version, number, history).map(Some);
+            }
+            let later = self.read_head(&seen.bucket, key).await?;
+            // If the null version has been replaced, the key has had one all along.
+            let may_have_moved = |it: &History| history.may_have_promoted(it) || id.number(it) != Some(number);
+            if !later.history().is_some_and(may_have_moved) {
+                return Ok(None);
+            }
+            reached("version_read_began_again");
+            seen = later;
+        }
+    }
+
+    pub(crate) async fn read_head<'a>(&self, bucket: &Bucket, key: &'a str) -> Result<Seen<'a>> {
+        let (bucket, place, entry) = self.read_to_change(bucket, &bucket.object_key(key)).await?;
+        Self::decode_head(bucket, key, place, entry)
+    }
+
+    fn decode_head(bucket: Bucket, key: &str, place: Key, entry: Option<Entry>) -> Result<Seen<'_>> {
+        let mut seen = Seen {
+            bucket,
+            key,
+            place,
+            stamp: entry.as_ref().map(|it| it.stamp),
+            current: None,
+            head: None,
+            lead: Duration::ZERO,
+            born: None,
+            age: Duration::ZERO,
+            is_exact: false,
+        };
+        if let Some(Entry { stamp, content: Some(content) }) = entry {
+            seen.head = Some(dated_head(&content.head, stamp)?);
+            let (version, history) = Version::decode(stamp, content)?;
+            seen.current = Some((version, history.map_or_else(History::unversioned, |history| *history)));
+        }
+        Ok(seen)
+    }
+
+    /// The version with this number. `None` may also mean that it has become the current one since `seen`.
+    pub(crate) async fn version_under(&self, seen: &Seen<'_>, number: Number) -> Result<Option<Version>> {
+        let Some((current, history)) = &seen.current else { return Ok(None) };
+        if number == history.current || !history.shows(number) {
+            return Ok((number == history.current).then(|| current.clone()));
+        }
+        let Some(version) = self.read_archived(seen, number).await? else { return Ok(None) };
+        history.amendment(number).map_or(Ok(version.clone()), |to| version.amended(to)).map(Some)
+    }
+
+    async fn read_archived(&self, seen: &Seen<'_>, number: Number) -> Result<Option<Version>> {
+        let (_, entry) = self.read_entry(&seen.bucket, &seen.bucket.archived_key(seen.key, number)).await?;
+        let Some(Entry { stamp, content: Some(content) }) = entry else { return Ok(None) };
+        Ok(Some(Version::decode(stamp, content)?.0))
+    }
+
+    /// The numbers of the `count` newest old versions that are not among `except`.
+    pub(crate) async fn newest_old(&self, seen: &Seen<'_>, count: usize, except: &[Number]) -> Result<Vec<Number>> {
+        let mut newest = Vec::new();
+        let Some(history) = seen.history().filter(|history| history.current != Number::default()) else {
+            return Ok(newest);
+        };
+        let mut scan = self.scan_bucket(&seen.bucket, ARCHIVED, &[seen.key.as_bytes(), &[0]].concat());
+        scan.skip_to([&seen.bucket.archived_key(seen.key, history.current).name[..], &[0]].concat());
+        while newest.len() < count {
+            let rows = scan.rows(count + except.len()).await?;
+            if rows.is_empty() {
+                break;
+            }
+            for row in rows {
+                let (_, number) = names::parse_archived(&row.key.name)?;
+                newest.extend(Some(number).filter(|number| history.shows(*number) && !except.contains(number)));
+            }
+        }
+        newest.truncate(count);
+        Ok(newest)
+    }
+
+    /// Makes the writes that this head dictates, and with `with_copy` archives its version too. Where its token is no
+    /// longer good for that, the head is renewed instead. The result says whether the writes are done.
+    pub(crate) async fn settle(&self, seen: &Seen<'_>, with_copy: bool) -> Result<bool> {
+        let Some((current, history)) = &seen.current else { return Ok(true) };
+        let mut writes = history.writes(with_copy);
+        if with_copy && !rule("step_completes_pending_writes") {
+            writes.iter_mut().for_each(|writes| writes.retain(|write| *write == Write::CopyCurrent));
+        }
+        let is_fresh = self.now() < Date::from_micros(history.token.time) + self.cluster.stamp_lifetime();
+        let mut least = Watermark::default();
+        match writes {
+            Some(writes) if writes.is_empty() => return Ok(true),
+            Some(writes) if is_fresh && history.token.is_good_in(seen.bucket.shards.prefix) => {
+                match try_join_all(writes.into_iter().map(|write| self.write_archive(seen, write))).await {
+                    Ok(_) => return Ok(true),
+                    Err(Error::Cluster(Expired)) => {
+                        least = self.cluster.announced(&seen.bucket.object_key(seen.key)).await?
+                    }
+                    // The version has been deleted since, and its blocks freed.
+                    Err(Error::Cluster(cobble_cluster::Error::MissingBlock))
+                        if self.read_head(&seen.bucket, seen.key).await?.head != seen.head =>
+                    {
+                        return Ok(false);
+                    }
+                    Err(error) => return Err(error),
+                }
+            }
+            _ => {}
+        }
+        reached("head_renewed");
+        // If one renewal has not lasted until the writes were done, the next lasts longer.
+        let least = Watermark::at(least.time.max(self.now().micros()).saturating_add(seen.age.as_micros() as u64));
+        let renewed = history.renewed(seen.next_token(least, self.now()), with_copy);
+        self.try_step(seen, (current, renewed)).await.map(|()| false)
+    }
+
+    async fn write_archive(&self, seen: &Seen<'_>, write: Write<'_, Amendment>) -> Result<()> {
+        let Some((current, history)) = &seen.current else { return Ok(()) };
+        let (number, version) = match write {
+            Write::CopyCurrent => (history.current, Some(current.clone())),
+            Write::Remove(number) => (number, None),
+            Write::Amend(number, to) => match self.read_archived(seen, number).await? {
+                Some(version) => (number, Some(version.amended(to)?)),
+                None => return Ok(()),
+            },
+        };
+        let blocks = match version.as_ref().filter(|_| rule("archived_version_claims_its_blocks")) {
+            Some(version) => self.blocks_of_object(&version.body).await?,
+            None => Vec::new(),
+        };
+        let key = seen.bucket.archived_key(seen.key, number);
+        let entry = Entry { stamp: history.token.stamp(&key), content: version.as_ref().map(Version::content) };
+        // No version of the key can be deleted until its amendment is written.
+        let is_due = matches!(write, Write::Amend(..)) && rule("amendment_needs_no_room");
+        let rank = if is_due { Rank::Deletion } else { Rank::New };
+        Ok(self.cluster.store_ranked_copy(&key, entry, &blocks, rank).await.map(drop)?)
+    }
+
+    /// Replaces the head, if it is still the one `seen`, and says whether it did.
+    pub(crate) async fn step(
+        &self,
+        seen: &Seen<'_>,
+        next: Option<(&Version, History)>,
+        claims: Claims<'_>,
+    ) -> Result<bool> {
+        let content = next.map(|(Version { head, body }, history)| Content {
+            head: Head { history: Some(history.into()), ..head.clone() }.encode(),
+            body: body.clone(),
+        });
+        self.replace_head(seen, content, claims).await
+    }
+
+    /// For a step that changes nothing which a member can see, so that it does not matter what became of it.
+    async fn try_step(&self, seen: &Seen<'_>, next: (&Version, History)) -> Result<()> {
+        match self.step(seen, Some(next), Claims::Kept).await {
+            Ok(_) | Err(Error::Contended) => Ok(()),
+            Err(error) => Err(error),
+        }
+    }
+
+    /// Stores the head again under a new stamp, if it is still the one `seen`. That buries every write which has failed so far.
+    pub(crate) async fn store_again(&self, seen: &Seen<'_>) -> Result<bool> {
+        let current = seen.head.clone().zip(seen.current.as_ref());
+        let content = current.map(|(head, (version, _))| Content { head, body: version.body.clone() });
+        let claims = if content.is_some() { Claims::Kept } else { Claims::None };
+        self.replace_head(seen, content, claims).await
+    }
+
+    pub(crate) async fn replace_head(
+        &self,
+        seen: &Seen<'_>,
+        content: Option<Content>,
+        claims: Claims<'_>,
+    ) -> Result<bool> {
+        let is_seen = |held: Option<(Stamp, &Bytes)>| {
+            let held = held.map(|(stamp, head)| dated_head(head, stamp)).transpose();
+            held.is_ok_and(|held| held == seen.head) || !rule("step_follows_the_head_that_it_read")
+        };
+        let least = Watermark::at(if seen.lead.is_zero() { 0 } else { (self.now() + seen.lead).micros() });
+        // Others may know already that the bucket has versioning.
+        let may_have_versions =
+            seen.bucket.versioning().is_some() || (seen.bucket.fence.is_some() && rule("fence_ends_the_upload_too"));
+        if may_have_versions && !claims.are_kept() && rule("step_ends_the_upload_first") {
+            Box::pin(self.finish_upload_of(seen)).await?;
+        }
+        let (key, base) = (seen.bucket.object_key(seen.key), seen.stamp.filter(|_| seen.is_exact));
+        match self.swap_entry(&seen.bucket, &key, (content, claims), (&is_seen, base), (least, seen.born)).await {
+            Err(Error::Conflict | Error::Cluster(Fenced)) => Ok(false),
+            made => Ok(made?.is_some()),
+        }
+    }
+
+    /// Makes the writes that a step has just dictated. They free room, and no answer waits for them to succeed: the
+    /// key's next step or housekeeping makes them otherwise.
+    pub(crate) async fn follow_up(&self, bucket: &Bucket, key: &str) {
+        if let Err(error) = regardless(self.complete_writes(bucket, key, false)).await {
+            tracing::debug!(bucket = bucket.name, %error, "left a deleted version to housekeeping");
+        }
+    }
+
+    /// Makes the writes that the key's head dictates. It then drops them from the head, if that is asked for or they
+    /// would slow every listing.
+    pub(crate) async fn complete_writes(&self, bucket: &Bucket, key: &str, drops_them: bool) -> Result<()> {
+        let began = Instant::now();
+        for _ in 0..3 {
+            let seen = Seen { age: began.elapsed(), ..self.read_head(bucket, key).await? };
+            if self.settle(&seen, false).await? {
+                let is_long = |history: &History| history.removed.len() > 2 || history.amended.is_some();
+                let is_due = |history: &History| is_long(history) || (drops_them && !history.removed.is_empty());
+                if let Some((current, history)) = seen.current.as_ref().filter(|(_, history)| is_due(history)) {
+                    let settled = history.settled(seen.next_token(Watermark::default(), self.now()));
+                    self.try_step(&seen, (current, settled)).await?;
+                }
+                return Ok(());
+            }
+        }
+        Err(Error::Contended)
+    }
+}

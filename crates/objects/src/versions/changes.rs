@@ -1,0 +1,306 @@
+//! Adding and deleting versions. Each request reads the key's head, [settles](Objects::settle) it, and takes
+//! effect at one [step](Objects::step). If another request's step comes first, it begins again.
+
+use std::{future::ready, time::Duration};
+
+use cobble_cluster::requester::note_progress;
+use cobble_model::{
+    Stamp, Watermark,
+    mutation::{Limit, reached, rule},
+    versions::{Number, Token},
+};
+use futures::future::{try_join, try_join_all};
+use parking_lot::Mutex;
+use tokio::time::{Instant, timeout};
+
+use crate::{
+    Attributes, Bucket, Error, Etag, Object, Objects, Result, Summary, VersionId, Versioning,
+    entries::swap::Claims,
+    schema::{body, object::Head, versioning::History},
+    versions::archive::{Seen, Version},
+};
+
+/// How many versions one step deletes. The head lists them until the next step.
+const REMOVALS_IN_STEP: Limit = Limit::new(64, 2);
+/// How long a request goes on while others' steps keep coming first. It is less than clients wait.
+const CONTENTION_TIMEOUT: Duration = Duration::from_secs(20);
+/// It makes this many attempts even so, since one on a large object may take longer than that.
+const MIN_ATTEMPTS: u32 = 3;
+/// Enough for an attempt over the longest links. Other proposers do not wait for a ballot that is 2 s ahead.
+const MAX_LEAD: Duration = Duration::from_millis(1900);
+
+/// What became of a version that was to be deleted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Removal {
+    Removed {
+        was_marker: bool,
+    },
+    /// The request's condition does not hold for it.
+    Kept,
+    Absent,
+}
+
+/// How one attempt at a change ended.
+pub(crate) enum Attempt<T> {
+    Done(T),
+    /// The head must be read again, since it was renewed, say.
+    Again,
+    /// Another request's step came first.
+    Lost,
+}
+
+impl<T> Attempt<T> {
+    pub(crate) fn done_if(is_made: bool, outcome: T) -> Self {
+        if is_made { Self::Done(outcome) } else { Self::Lost }
+    }
+}
+
+impl Objects {
+    /// Repeats `attempt` on the key's latest head until it is done. Requests through this gateway take turns.
+    ///
+    /// Those through different gateways go by age. One that has lost sets its ballots in the future, and others' swaps
+    /// wait for that time, as in any contest of proposers. Otherwise a near site could keep a far one out for ever.
+    pub(crate) async fn change_versions<'k, T, F: Future<Output = Result<Attempt<T>>>>(
+        &self,
+        bucket: &Bucket,
+        key: &'k str,
+        attempt: impl Fn(Seen<'k>) -> F,
+    ) -> Result<T> {
+        let queue = self.queues.of(&bucket.archived_key(key, Number::default()));
+        let (deadline, born) = (Instant::now() + CONTENTION_TIMEOUT, Some(self.now()));
+        let _turn = timeout(CONTENTION_TIMEOUT, queue.lock()).await.map_err(|_| Error::Contended)?;
+        let (mut bucket, began, mut lead) = (bucket.clone(), Instant::now(), Duration::ZERO);
+        for attempts in 1.. {
+            let seen = Seen { lead, born, age: began.elapsed(), ..self.read_head(&bucket, key).await? };
+            bucket = seen.bucket.clone();
+            match attempt(seen).await? {
+                Attempt::Done(outcome) => {
+                    note_progress();
+                    return Ok(outcome);
+                }
+                _ if Instant::now() > deadline && attempts > MIN_ATTEMPTS => break,
+                Attempt::Lost if rule("oldest_request_takes_the_next_step") => lead = MAX_LEAD.min(began.elapsed() / 2),
+                Attempt::Lost | Attempt::Again => {}
+            }
+        }
+        Err(Error::Contended)
+    }
+
+    pub(crate) fn token_after(&self, seen: &Seen<'_>) -> Token {
+        seen.next_token(Watermark::default(), self.now())
+    }
+
+    /// Makes `new` the key's current version, if `check` passes the head that it replaces.
+    pub(crate) async fn add_version(
+        &self,
+        bucket: &Bucket,
+        key: &str,
+        (new, claims): (Version, Claims<'_>),
+        check: impl Fn(&Seen<'_>) -> Result<()>,
+    ) -> Result<Option<Summary>> {
+        let (new, check) = (&new, &check);
+        let attempt = |seen| async move {
+            check(&seen)?;
+            self.try_to_add(&seen, (new, claims), ready(Ok(true))).await
+        };
+        let (summary, frees_room) = self.change_versions(bucket, key, attempt).await?;
+        if frees_room {
+            self.follow_up(bucket, key).await;
+        }
+        Ok(summary)
+    }
+
+    /// One attempt at that, which takes its step only with `permission`. It also says whether the step frees room.
+    pub(crate) async fn try_to_add(
+        &self,
+        seen: &Seen<'_>,
+        (new, claims): (&Version, Claims<'_>),
+        permission: impl Future<Output = Result<bool>>,
+    ) -> Result<Attempt<(Option<Summary>, bool)>> {
+        // Lifecycle rules count from this date, so it must not follow clocks that have jumped back.
+        let now = if rule("version_is_dated_by_the_later_time") { self.times().await?.latest() } else { self.now() };
+        let new = Version { head: Head { modified: Some(now), ..new.head.clone() }, body: new.body.clone() };
+        if seen.bucket.versioning().is_none() && seen.history().is_none_or(|it| *it == History::unversioned()) {
+            // If the fence is up, the attempt to enable versioning has not ended, or has failed.
+            if !permission.await? {
+                return Ok(Attempt::Again);
+            }
+            let plain = Some(&new).filter(|new| !new.head.is_marker);
+            let outcome = (plain.map(|new| new.head.summary(Stamp::default())), false);
+            return Ok(Attempt::done_if(self.replace_head(seen, plain.map(Version::content), claims).await?, outcome));
+        }
+        let is_null = seen.bucket.versioning() != Some(Versioning::Enabled);
+        let settling = self.settle(seen, seen.history().is_some_and(|history| history.keeps_current(is_null)));
+        if try_join(settling, permission).await? != (true, true) {
+            return Ok(Attempt::Again);
+        }
+        let (token, random) = (self.token_after(seen), self.cluster.random());
+        let history = match seen.history() {
+            Some(history) => history.pushed(token, random, is_null),
+            None => History::beginning(Number { time: token.time, random }, is_null, token),
+        };
+        // A null version that was never archived leaves nothing behind that would take room.
+        let frees_room = history.removed.iter().any(|&it| Some(it) != seen.history().map(|it| it.current));
+        let outcome = (Some(new.summary(history.current, &history)), frees_room);
+        Ok(Attempt::done_if(self.step(seen, Some((&new, history)), claims).await?, outcome))
+    }
+
+    /// For a request that is answered as if it had stored this object, which the key holds already. Afterwards no write
+    /// that had failed before can replace it.
+    pub async fn reaffirm(&self, bucket: &Bucket, key: &str, object: Summary) -> Result<()> {
+        let attempt = |seen| async move {
+            let seen: Seen<'_> = seen;
+            if seen.summary() != Some(object) {
+                return Err(Error::Contended);
+            }
+            self.bury_failed_writes(&seen, ()).await
+        };
+        self.admit(Box::pin(self.change_versions(bucket, key, attempt))).await
+    }
+
+    /// For a request that finds nothing to change, and is acknowledged as a write all the same.
+    async fn bury_failed_writes<T>(&self, seen: &Seen<'_>, outcome: T) -> Result<Attempt<T>> {
+        if !rule("idle_change_buries_failed_writes") {
+            return Ok(Attempt::Done(outcome));
+        }
+        match self.store_again(seen).await {
+            Err(Error::Contended) => Ok(Attempt::Lost),
+            is_stored => Ok(Attempt::done_if(is_stored?, outcome)),
+        }
+    }
+
+    pub(crate) fn delete_marker(&self) -> Version {
+        let head = Head { is_marker: true, ..Head::new(0, Etag::default(), &Attributes::default()) };
+        Version { head, body: body::encode(&Attributes::default(), None, &[], self.cluster.format()) }
+    }
+
+    /// Deletes versions of one key for good, each if `condition` holds for its index and itself. The outcomes are in
+    /// the order of `ids`. The condition is also shown the numbers of the key's `count` newest old versions.
+    pub(crate) async fn remove_versions(
+        &self,
+        bucket: &Bucket,
+        key: &str,
+        ids: &[VersionId],
+        count: usize,
+        condition: impl Fn(usize, &Object, &History, &[Number]) -> bool + Sync,
+    ) -> Result<Vec<Removal>> {
+        // Oldest first, so that no version is promoted only to be deleted.
+        let mut order: Vec<_> = ids.iter().copied().enumerate().collect();
+        order.sort_by_key(|(_, id)| *id);
+        let mut outcomes = vec![Removal::Absent; ids.len()];
+        for some in order.chunks(REMOVALS_IN_STEP.get()) {
+            let mut left = some.to_vec();
+            while !left.is_empty() {
+                let doubted = Mutex::default();
+                let attempt = |seen| self.try_removal(seen, (&left, &doubted), count, &condition);
+                let removals = self.change_versions(bucket, key, attempt).await?;
+                let mut removals = removals.into_iter();
+                left.retain(|(index, _)| removals.next().flatten().map(|it| outcomes[*index] = it).is_none());
+            }
+        }
+        if outcomes.iter().any(|outcome| matches!(outcome, Removal::Removed { .. })) {
+            self.follow_up(bucket, key).await;
+        }
+        Ok(outcomes)
+    }
+
+    /// A version without an outcome needs another attempt. `doubted` are those that an earlier step may have removed.
+    async fn try_removal(
+        &self,
+        seen: Seen<'_>,
+        (ids, doubted): (&[(usize, VersionId)], &Mutex<Vec<Summary>>),
+        count: usize,
+        condition: &(impl Fn(usize, &Object, &History, &[Number]) -> bool + Sync),
+    ) -> Result<Attempt<Vec<Option<Removal>>>> {
+        let seen = &seen;
+        let doubt = |id| doubted.lock().iter().copied().find(|it| it.version == id);
+        let gone = |id| doubt(id).map_or(Removal::Absent, |it| Removal::Removed { was_marker: it.is_marker });
+        // A write that has failed may yet make a null version.
+        let lacks_null =
+            ids.iter().any(|(_, id)| *id == VersionId::Null) && seen.history().is_none_or(|it| it.null.is_none());
+        let Some((current, history)) = &seen.current else {
+            let outcomes = ids.iter().map(|(_, id)| Some(gone(*id))).collect();
+            return if lacks_null {
+                self.bury_failed_writes(seen, outcomes).await
+            } else {
+                Ok(Attempt::Done(outcomes))
+            };
+        };
+        let newest = &self.newest_old(seen, count, &[]).await?;
+        let judge = |(index, id): (usize, VersionId)| async move {
+            let Some(number) = id.number(history) else { return Result::<_>::Ok((gone(id), None)) };
+            let Some(version) = self.version_under(seen, number).await? else { return Ok((gone(id), None)) };
+            let object = seen.object(&version, number, history)?;
+            // The key has another null version, and one request must not delete two.
+            if doubt(id).is_some_and(|it| it != object.summary) {
+                return Err(Error::Contended);
+            }
+            let holds = condition(index, &object, history, newest);
+            Ok(if holds {
+                (Removal::Removed { was_marker: object.summary.is_marker }, Some((number, object.summary)))
+            } else {
+                (Removal::Kept, None)
+            })
+        };
+        let judged = try_join_all(ids.iter().copied().map(judge)).await?;
+        let outcomes: Vec<_> = judged.iter().map(|(outcome, _)| Some(*outcome)).collect();
+        let mut numbers: Vec<Number> = judged.iter().filter_map(|(_, version)| Some(version.as_ref()?.0)).collect();
+        numbers.dedup();
+        if numbers.is_empty() {
+            return match lacks_null {
+                true => self.bury_failed_writes(seen, outcomes).await,
+                false => self.unless_moved(seen, outcomes).await,
+            };
+        }
+        if !self.settle(seen, false).await? {
+            return Ok(Attempt::Again);
+        }
+        let token = self.token_after(seen);
+        let (stepped, outcomes) = if !numbers.contains(&history.current) {
+            (self.step(seen, Some((current, history.without(token, &numbers))), Claims::Kept).await, outcomes)
+        } else if let Some(next) = self.newest_old(seen, 1, &numbers).await?.pop() {
+            (self.promote(seen, history.promoted(token, &numbers, next)).await, outcomes)
+        } else if history.may_end(&numbers) {
+            (self.step(seen, None, Claims::None).await, outcomes)
+        } else {
+            let is_old = |version: Option<(Number, _)>| version.is_none_or(|(number, _)| number != history.current);
+            let of_old = judged.iter().map(|&(outcome, version)| is_old(version).then_some(outcome)).collect();
+            (self.step(seen, Some((current, history.without(token, &numbers))), Claims::Kept).await, of_old)
+        };
+        match stepped {
+            // The step has been made or never will be, and the next head shows whether the versions are gone.
+            Err(Error::Contended) if rule("removal_in_doubt_looks_again") => {
+                doubted.lock().extend(judged.iter().filter_map(|(_, version)| Some(version.as_ref()?.1)));
+                Ok(Attempt::Lost)
+            }
+            is_made => Ok(Attempt::done_if(is_made?, outcomes)),
+        }
+    }
+
+    /// For an answer that takes no step, and may rest on a version's absence from the archive.
+    pub(crate) async fn unless_moved<T>(&self, seen: &Seen<'_>, outcome: T) -> Result<Attempt<T>> {
+        let later = self.read_head(&seen.bucket, seen.key).await?;
+        let has_moved = |(seen, later): (&History, &History)| seen.may_have_promoted(later) || seen.null != later.null;
+        Ok(if seen.history().zip(later.history()).is_some_and(has_moved) {
+            Attempt::Again
+        } else {
+            Attempt::Done(outcome)
+        })
+    }
+
+    async fn promote(&self, seen: &Seen<'_>, history: History) -> Result<bool> {
+        reached("version_promoted");
+        let Some(version) = self.version_under(seen, history.current).await? else { return Ok(false) };
+        let upload = self.cluster.begin_promotion(seen.bucket.object_key(seen.key), seen.bucket.salt());
+        let claim = async { Ok(upload.keep(&self.blocks_of_object(&version.body).await?).await?) };
+        match if rule("promoted_version_claims_its_blocks") { claim.await } else { Ok(()) } {
+            Err(Error::Cluster(cobble_cluster::Error::MissingBlock))
+                if self.read_head(&seen.bucket, seen.key).await?.head != seen.head =>
+            {
+                Ok(false)
+            }
+            Err(error) => Err(error),
+            Ok(()) => self.step(seen, Some((&version, history)), Claims::Promoted(&upload)).await,
+        }
+    }
+}

@@ -1,0 +1,53 @@
+//! Ending the upload that a version was assembled from. Whoever replaces that version does this first.
+//!
+//! Invariant: a [receipt](crate::uploads::receipt) is stored before its upload's entry is deleted.
+
+use cobble_cluster::requester::regardless;
+use cobble_model::{Content, mutation::rule};
+use futures::{StreamExt, TryStreamExt};
+
+use crate::{
+    Bucket, Checksum, MultipartId, Objects, Result,
+    schema::{
+        body,
+        receipt::{RECEIPT, Receipt},
+    },
+    versions::archive::Seen,
+};
+
+impl Seen<'_> {
+    /// The upload that the current version was assembled from, and its checksum. A copy keeps both.
+    pub(crate) fn assembly(&self) -> Result<Option<(MultipartId, Option<Checksum>)>> {
+        let Some((current, _)) = &self.current else { return Ok(None) };
+        let (attributes, manifest, _) = body::decode(&current.body)?;
+        Ok(manifest.and_then(|it| it.assembly.as_ref().map(|(id, _)| (*id, attributes.checksum))))
+    }
+}
+
+impl Objects {
+    /// Ends an upload that has taken effect. Anybody may do that, any number of times.
+    pub(crate) async fn finish(
+        &self,
+        bucket: &Bucket,
+        (key, id): (&str, MultipartId),
+        receipt: &Receipt,
+    ) -> Result<()> {
+        if rule("completion_leaves_a_receipt") {
+            let content = Content { head: RECEIPT.encode(receipt), ..Content::default() };
+            regardless(self.cluster.write(&bucket.receipt_key(key, id, self.cluster.partitions()), Some(content)))
+                .await?;
+        }
+        regardless(self.write_entry(bucket, &bucket.multipart_key(key, id), None)).await.map(drop)
+    }
+
+    /// Ends the upload that the current version came from, unless its own gateway has. An upload that is still there
+    /// shows that the version is no later copy.
+    pub(crate) async fn finish_upload_of(&self, seen: &Seen<'_>) -> Result<()> {
+        let Some(((id, checksum), summary)) = seen.assembly()?.zip(seen.summary()) else { return Ok(()) };
+        let (_, entry) = self.read_entry(&seen.bucket, &seen.bucket.multipart_key(seen.key, id)).await?;
+        if entry.is_none_or(|entry| entry.content.is_none()) {
+            return Ok(());
+        }
+        self.finish(&seen.bucket, (seen.key, id), &Receipt::new(summary, checksum)).await
+    }
+}

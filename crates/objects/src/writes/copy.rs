@@ -1,0 +1,77 @@
+//! Copying an object. The copy references the same blocks, and counts against the quota in full.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use cobble_model::{Stamp, mutation::rule};
+
+use crate::{
+    Attributes, Bucket, Condition, Error, Object, Objects, Result, Summary, Usage,
+    schema::{
+        body,
+        object::{Data, Editors, Head},
+    },
+    versions::archive::Seen,
+};
+
+/// The version that a copy onto itself has read. Its date tells it from another write of the same bytes, and stays when
+/// its stamp changes.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Original {
+    summary: Summary,
+    editors: Editors,
+    attributes: Attributes,
+}
+
+fn require(is_unchanged: bool) -> Result<()> {
+    if is_unchanged || !rule("copy_onto_itself_replaces_what_it_read") { Ok(()) } else { Err(Error::Conflict) }
+}
+
+impl Original {
+    /// Without versioning, new tags show in the head's editors.
+    pub(crate) fn check(&self, current: Option<(Stamp, &Bytes)>) -> Result<()> {
+        let Some((stamp, head)) = current else { return require(false) };
+        let head = Head::decode(head)?;
+        require(head.summary(stamp) == self.summary && head.editors == self.editors)
+    }
+
+    pub(crate) fn check_head(&self, seen: &Seen<'_>) -> Result<()> {
+        let Some((current, _)) = &seen.current else { return require(false) };
+        require(seen.summary() == Some(self.summary) && body::decode(&current.body)?.0 == self.attributes)
+    }
+}
+
+impl Objects {
+    /// The condition for a copy that may replace only this version.
+    pub fn original(&self, Object { summary, editors, attributes, .. }: &Object) -> Box<Original> {
+        Box::new(Original { summary: *summary, editors: editors.clone(), attributes: attributes.clone() })
+    }
+
+    /// Stores `source` again under `key`, with other attributes. No block moves.
+    pub async fn copy(
+        self: &Arc<Self>,
+        source: &Object,
+        bucket: &Bucket,
+        key: &str,
+        attributes: &Attributes,
+        condition: &Condition,
+    ) -> Result<Summary> {
+        self.note_request(bucket);
+        let Summary { size, etag, .. } = source.summary;
+        let (key, head) = (bucket.object_key(key), self.new_head(size, etag, attributes).await?);
+        let mut room = self.reserve(bucket, Usage::of_entry(&key, size, head.metadata)).await?;
+        let replaced = match &source.data {
+            Data::Inline(_) => {
+                let content = source.data.content(&head, attributes, self.cluster.format());
+                self.admit(room.spend(self.replace(bucket, &key, (Some(content), None), condition))).await?
+            }
+            Data::Blocks(manifest) => {
+                let upload = self.cluster.begin_upload(key.clone(), bucket.salt());
+                let data = self.adopt(&upload, manifest).await?;
+                let content = data.content(&head, attributes, self.cluster.format());
+                room.spend(self.replace(bucket, &key, (Some(content), Some(&upload)), condition)).await?
+            }
+        };
+        Ok(replaced.summary(&head))
+    }
+}

@@ -1,0 +1,198 @@
+//! A body on its way in. It is cut into blocks as it arrives, and nothing is visible until it is committed: a draft
+//! that is dropped leaves only references, which the cluster releases by itself.
+
+use std::{mem, sync::Arc};
+
+use bytes::Bytes;
+use cobble_cluster::{Direction, Upload, requester::note_progress};
+use cobble_model::{BLOCK_SIZE, BlockRef, Key, Site};
+
+use crate::{
+    Attributes, Bucket, Condition, Etag, Objects, Result, Summary, Usage,
+    quota::Reservation,
+    schema::{
+        object::{Data, Head, INLINE_LIMIT, Manifest},
+        table::{self, Table},
+    },
+    window::Window,
+    writes::condition::Replaced,
+};
+
+pub struct Draft {
+    pub(crate) objects: Arc<Objects>,
+    pub(crate) bucket: Arc<Bucket>,
+    pub(crate) key: Key,
+    pub(crate) size: u64,
+    pub(crate) room: Reservation,
+    /// It is tested when the body is committed.
+    pub condition: Condition,
+    /// The bytes since the last whole block.
+    buffer: Vec<u8>,
+    /// Begun as soon as the body fills a block.
+    transfer: Option<Transfer>,
+}
+
+struct Transfer {
+    upload: Arc<Upload>,
+    window: Window<BlockRef>,
+    stored: Vec<BlockRef>,
+    /// Until the first block.
+    unadmitted: Option<Arc<Objects>>,
+}
+
+impl Transfer {
+    async fn send(&mut self, block: Vec<u8>) -> Result<()> {
+        if let Some(objects) = self.unadmitted.take() {
+            objects.cluster.admit_transfer(Direction::Out, block.len()).await?;
+        }
+        while self.window.is_full() {
+            self.stored.extend(self.window.next().await?);
+            note_progress();
+        }
+        let upload = self.upload.clone();
+        self.window.start(async move { Ok(upload.put(block.into()).await?) });
+        Ok(())
+    }
+}
+
+impl Draft {
+    pub(crate) fn new(objects: &Arc<Objects>, bucket: &Arc<Bucket>, key: Key) -> Self {
+        objects.note_request(bucket);
+        let (objects, bucket, room) = (objects.clone(), bucket.clone(), objects.reservation(bucket));
+        Self {
+            objects,
+            bucket,
+            key,
+            size: 0,
+            room,
+            condition: Condition::default(),
+            buffer: Vec::new(),
+            transfer: None,
+        }
+    }
+
+    /// Takes room under the quotas for a body of this size, so that one which will not fit is refused before it comes.
+    pub async fn reserve(&mut self, size: u64) -> Result<()> {
+        self.room.cover(Usage::of_entry(&self.key, size, 0)).await
+    }
+
+    fn near_home(&self, upload: Upload) -> Upload {
+        match &self.bucket.home {
+            Some(home) => upload.near(Site(home.as_str().into()), self.bucket.shards().iter().copied()),
+            None => upload,
+        }
+    }
+
+    fn begin_transfer(&self) -> Transfer {
+        let upload = Arc::new(self.near_home(self.objects.cluster.begin_upload(self.key.clone(), self.bucket.salt())));
+        Transfer {
+            upload,
+            window: Window::new(self.objects.clone()),
+            stored: Vec::new(),
+            unadmitted: Some(self.objects.clone()),
+        }
+    }
+
+    /// Appends to the body. It waits while too many blocks are in flight.
+    pub async fn write(&mut self, mut bytes: &[u8]) -> Result<()> {
+        self.size += bytes.len() as u64;
+        self.reserve(self.size).await?;
+        if self.transfer.is_none() && self.size >= BLOCK_SIZE as u64 {
+            self.transfer = Some(self.begin_transfer());
+        }
+        while let Some(transfer) = &mut self.transfer
+            && let Some((fits, rest)) = bytes.split_at_checked(BLOCK_SIZE - self.buffer.len())
+        {
+            self.buffer.reserve_exact(fits.len());
+            self.buffer.extend_from_slice(fits);
+            self.room.in_blocks += BLOCK_SIZE as u64;
+            transfer.send(mem::take(&mut self.buffer)).await?;
+            self.buffer.reserve_exact(BLOCK_SIZE);
+            bytes = rest;
+        }
+        self.buffer.extend_from_slice(bytes);
+        Ok(())
+    }
+
+    /// Waits until the whole body is in blocks that are synced in two sites.
+    pub(crate) async fn flush(&mut self) -> Result<(Arc<Upload>, Table<BlockRef>)> {
+        let mut transfer = self.transfer.take().unwrap_or_else(|| self.begin_transfer());
+        self.room.in_blocks = self.size;
+        if !self.buffer.is_empty() {
+            transfer.send(mem::take(&mut self.buffer)).await?;
+        }
+        while let Some(block) = transfer.window.next().await? {
+            transfer.stored.push(block);
+            note_progress();
+        }
+        let blocks = table::store(&transfer.upload, transfer.stored).await?;
+        Ok((transfer.upload, blocks))
+    }
+
+    /// Makes the body the key's newest version.
+    pub async fn commit(mut self, etag: Etag, attributes: &Attributes) -> Result<Summary> {
+        let head = self.objects.new_head(self.size, etag, attributes).await?;
+        self.room.cover(Usage::of_entry(&self.key, head.size, head.metadata)).await?;
+        let replaced = if self.size <= INLINE_LIMIT as u64 {
+            let content = Data::Inline(mem::take(&mut self.buffer).into()).content(
+                &head,
+                attributes,
+                self.objects.cluster.format(),
+            );
+            let write = self.objects.replace(&self.bucket, &self.key, (Some(content), None), &self.condition);
+            self.objects.admit(self.room.spend(write)).await?
+        } else if self.transfer.is_none() {
+            Box::pin(self.commit_one_block(&head, attributes)).await?
+        } else {
+            Box::pin(self.commit_blocks(&head, attributes)).await?
+        };
+        Ok(replaced.summary(&head))
+    }
+
+    async fn commit_one_block(&mut self, head: &Head, attributes: &Attributes) -> Result<Replaced> {
+        let cluster = &self.objects.cluster;
+        cluster.admit_transfer(Direction::Out, self.buffer.len()).await?;
+        let upload = self.near_home(cluster.begin_short_upload(self.key.clone(), self.bucket.salt()));
+        let content = |block| {
+            Data::Blocks(Arc::new(Manifest { blocks: Table::Rows(vec![block]), assembly: None })).content(
+                head,
+                attributes,
+                self.objects.cluster.format(),
+            )
+        };
+        self.room.in_blocks = self.size;
+        self.room
+            .spend(self.objects.commit_one_block(
+                &self.bucket,
+                upload,
+                mem::take(&mut self.buffer).into(),
+                content,
+                &self.condition,
+            ))
+            .await
+    }
+
+    async fn commit_blocks(&mut self, head: &Head, attributes: &Attributes) -> Result<Replaced> {
+        let (upload, blocks) = self.flush().await?;
+        let data = Data::Blocks(Arc::new(Manifest { blocks, assembly: None }));
+        let content = data.content(head, attributes, self.objects.cluster.format());
+        self.room
+            .spend(self.objects.replace(&self.bucket, &self.key, (Some(content), Some(&upload)), &self.condition))
+            .await
+    }
+}
+
+impl Objects {
+    pub fn draft(self: &Arc<Self>, bucket: &Arc<Bucket>, key: &str) -> Draft {
+        Draft::new(self, bucket, bucket.object_key(key))
+    }
+
+    /// Stores a body that is already in memory, without attributes.
+    pub async fn put(self: &Arc<Self>, bucket: &Arc<Bucket>, key: &str, body: Bytes) -> Result<Summary> {
+        let mut etag = Etag::default();
+        blake3::Hasher::new().update(&body).finalize_xof().fill(&mut etag.digest);
+        let mut draft = self.draft(bucket, key);
+        draft.write(&body).await?;
+        draft.commit(etag, &Attributes::default()).await
+    }
+}
