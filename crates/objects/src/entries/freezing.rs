@@ -9,7 +9,7 @@ use cobble_model::{
     mutation::{reached, rule},
     shard_move::{self, Stage, is_final},
 };
-use futures::{StreamExt, future::try_join_all};
+use futures::future::try_join_all;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::{

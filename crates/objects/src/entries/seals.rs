@@ -5,7 +5,6 @@ use std::{future::poll_fn, pin::pin, task::Poll};
 
 use cobble_cluster::requester::regardless;
 use cobble_model::mutation::rule;
-use futures::StreamExt;
 use tokio::time::interval;
 
 use crate::{Bucket, Error, Objects, Result, entries::GLANCE};

@@ -5,7 +5,6 @@ use std::{fmt, str::FromStr};
 use bytes::Bytes;
 use cobble_model::{BlockRef, Date, Stamp};
 use data_encoding::HEXLOWER;
-use futures::{StreamExt, TryStreamExt};
 use serde::{Deserialize, Serialize};
 
 use crate::{Error, Etag, Objects, Result, Segment, schema::table::Table};

@@ -4,7 +4,6 @@
 
 use cobble_cluster::requester::regardless;
 use cobble_model::{Content, mutation::rule};
-use futures::{StreamExt, TryStreamExt};
 
 use crate::{
     Bucket, Checksum, MultipartId, Objects, Result,
