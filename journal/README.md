@@ -67,6 +67,7 @@ Older entries use words that the code has since dropped. [words.md](words.md) tr
 - [cpu.md](cpu.md): where the CPU goes
 - [memory.md](memory.md): a leak that was two allocators
 - [overload.md](overload.md): why an overloaded cluster collapsed, and a soak on one core failed, and what cured them
+- [stored-data.md](stored-data.md): two shapes of format 7, and archives of what old programs really wrote
 - [upgrades.md](upgrades.md): one format in force, which spreads on every call, and fixtures that pin its bytes
 
 ## How we know

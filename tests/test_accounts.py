@@ -1,13 +1,12 @@
 """Accounts and their keys, as operators handle them."""
 
 import json
-import os
 import time
 from concurrent.futures import ThreadPoolExecutor
 from datetime import datetime
 from threading import Event
 
-from harness import COBBLE, iam_client, wait_for
+from harness import iam_client, wait_for
 from wire import read, refused, signed, works
 
 

@@ -8,7 +8,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from harness import COBBLE, ROOT, client_environment, run, wait_for
+from harness import ROOT, client_environment, run, wait_for
 from test_collection import block_bytes
 from wire import MIB, keys, read, refused, send, signed
 

@@ -114,6 +114,22 @@ struct Gap {
     hides_swaps_until: u64,
 }
 
+/// A [`Lineage`] as commit `6f2fd36` stored it, under the same version. No bytes are both: after the same beginning, this
+/// has 32 for each gap, and that has more.
+#[derive(Serialize, Deserialize)]
+pub struct EarlyLineage {
+    versions: Vec<Stamp>,
+    last: Stamp,
+    gaps: Vec<(Stamp, Stamp)>,
+}
+
+impl From<EarlyLineage> for Lineage {
+    fn from(EarlyLineage { versions, last, gaps }: EarlyLineage) -> Self {
+        let gaps = gaps.into_iter().map(|(start, end)| Gap { start, end, hides_swaps_until: end.time }).collect();
+        Self { versions, last, gaps, last_blind: None }
+    }
+}
+
 /// What a lineage says of a request's earlier attempts, supposing that its last entry stays.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Fate {

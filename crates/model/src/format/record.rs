@@ -71,6 +71,12 @@ impl<T: DeserializeOwned> Record<T> {
         }
     }
 
+    /// Also reads a record that ends before its last field, and takes that for 0 or empty. Commit `6f2fd36` stored such
+    /// records under the same version.
+    pub fn decode_or_pad(self, bytes: &[u8]) -> Result<T, Undecodable> {
+        self.decode(bytes).or_else(|_| self.decode(&[bytes, &[0]].concat()))
+    }
+
     /// The caller must account for every byte of the tail.
     pub fn decode_with_tail(self, bytes: &[u8]) -> Result<(T, &[u8]), Undecodable> {
         let decoded = match self.is_enum {

@@ -1,4 +1,4 @@
-//! How a bucket's record is stored. A bucket that uses nothing new keeps the first form, which every release reads.
+//! How a bucket's record is stored. A bucket that uses nothing new keeps the first form, which is shorter.
 
 use std::collections::BTreeSet;
 
@@ -50,7 +50,7 @@ impl Registered for Bucket {
     }
 
     fn decode(bytes: &[u8]) -> Result<Self> {
-        Ok(match BUCKET.decode(bytes)? {
+        Ok(match BUCKET.decode_or_pad(bytes)? {
             Stored::V1(bucket) => bucket,
             Stored::V2(mut bucket, mut additions) => {
                 additions.exchange_with(&mut bucket);
@@ -70,4 +70,16 @@ fn a_bucket_takes_the_second_form_only_if_it_needs_it() {
     assert_eq!(bucket.encode()[0], 0);
     bucket.settings.versioning = Some(Versioning::Suspended);
     assert_eq!(Bucket::decode(&bucket.encode()).unwrap().settings, bucket.settings);
+}
+
+#[test]
+fn a_bucket_is_read_as_commit_6f2fd36_stored_it() {
+    let stored = "01023233610a564f270e063c023433290102323661383e6234432f190146010100285f2214252c3b1201514506152f5f0551232a\
+        470a5f0b634804112c3a255a421815232a0741243b49052530002643031d5c0f64303f00010238330101000121011a0102343202333401\
+        0134023432013c01580100450115010001030100010239340239390101370133011901460100470137014e600000013a4e1b1e0638083238";
+    let stored = data_encoding::HEXLOWER.decode(stored.as_bytes()).unwrap();
+    let bucket = Bucket::decode(&stored).unwrap();
+    assert_eq!(bucket.settings.versioning, Some(Versioning::Enabled));
+    assert!(bucket.fence.is_some() && bucket.settings.unasked.is_empty());
+    assert!(Bucket::decode(&stored[..stored.len() - 1]).is_err());
 }

@@ -9,7 +9,7 @@ use cobble_model::{
     Content, Entry, Key, NodeId, Stamp, Watermark,
     fast_write::AbortAnswer,
     mutation::{reached, rule},
-    swap::{InTime, Lineage, Promised},
+    swap::{EarlyLineage, InTime, Lineage, Promised},
     verdict::{Holding, Version},
 };
 use cobble_peers::{
@@ -32,6 +32,11 @@ const PROMISE: (Option<InTime>, u64) = "promise of a swap");
 cobble_model::record!(
 /// With the replica that accepted it, since repair may carry the row to others.
 const LINEAGE: (NodeId, Lineage) = "lineage of a swap");
+cobble_model::record!(const EARLY_LINEAGE: (NodeId, EarlyLineage) = "early lineage of a swap");
+
+fn decode_lineage(head: &[u8]) -> Option<(NodeId, Lineage)> {
+    LINEAGE.decode(head).or_else(|_| EARLY_LINEAGE.decode(head).map(|(node, early)| (node, early.into()))).ok()
+}
 
 /// A swap's first trip. Without a ballot it only reads, late or not.
 #[derive(Serialize, Deserialize)]
@@ -123,7 +128,7 @@ pub(super) fn routes(router: &mut Router<Table>) {
 /// What the row of a promise means to the replica `own`. One that does not decode vouches for nothing.
 pub fn promised(row: Option<&Head>, own: NodeId, resolved: Watermark) -> Promised {
     let Some(row) = row else { return Promised::default() };
-    Promised::new(row.stamp.time, row.head.as_ref().and_then(|head| PROMISE.decode(head).ok()?.0), own, resolved)
+    Promised::new(row.stamp.time, row.head.as_ref().and_then(|head| PROMISE.decode_or_pad(head).ok()?.0), own, resolved)
 }
 
 /// Whether an older request has a promise that is yet to be kept, and whose time has not come. Refusing a ballot is always
@@ -184,7 +189,7 @@ async fn prepare(
         let swaps = [stamp.filter(|stamp| stamp.is_swapped()), txn.held(&lineage).map(|row| row.stamp)];
         let is_over = |&it: &Stamp| stamp > Some(it) || (stamp < Some(it) && ballot > Some(it.time));
         let trace = fast_write.filter(is_over).map(|it| node.give_up_fast_write(txn, key, it, (stamp, &past)));
-        let lineage = txn.held(&lineage).and_then(|row| LINEAGE.decode(row.head.as_ref()?).ok());
+        let lineage = txn.held(&lineage).and_then(|row| decode_lineage(row.head.as_ref()?));
         let nothing = Holding::Nothing { resolved: watermarks.resolved };
         let prepared = Prepared {
             outbid_by: ballot.is_none().then_some(bound),
@@ -232,4 +237,19 @@ async fn accept(
         Ok(seal_of(txn, &key))
     };
     table.vote_writing(from, (partition_epoch, SyncPriority::Now), keys, change).await
+}
+
+#[test]
+fn promises_and_lineages_are_read_as_commit_6f2fd36_stored_them() {
+    use cobble_model::swap::{Fate, FirstAttempt::Unexplored};
+
+    let (node, stamp) = (NodeId([7; 32]), |time: u8| [[0, 0, 0, 0, 0, 0, 0, time], [0; 8]].concat());
+    let promise = [&[0, 1][..], &node.0, &[0]].concat();
+    assert_eq!(PROMISE.decode_or_pad(&promise), Ok((Some((node, None)), 0)));
+
+    let (first, last) = (stamp(4), stamp(20));
+    let lineage = [&[0][..], &node.0, &[2], &first, &last, &last, &[1], &first, &last].concat();
+    let (accepted_by, lineage) = decode_lineage(&lineage).unwrap();
+    let fates = [20, 12].map(|time| lineage.fate(&[Stamp { time, writer: 0 }], Unexplored));
+    assert_eq!((accepted_by, fates), (node, [Fate::Made(Stamp { time: 20, writer: 0 }), Fate::Unknown]));
 }

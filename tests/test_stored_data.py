@@ -1,0 +1,73 @@
+"""What earlier programs stored opens whole. stored_data.py tells what that is, and how the archives are made."""
+
+import fcntl
+import json
+import os
+import tarfile
+from pathlib import Path
+
+import pytest
+from harness import COBBLE, Node, wait_for
+from members import read, refusal
+from stored_data import ARCHIVES, contents, finish_upload, start, store, switch_format
+
+
+def check(cluster, stored):
+    start(cluster, COBBLE)
+    keys, first = stored["keys"], cluster.nodes[0]
+    cluster.key = keys["owner"]
+
+    def check_reads(nodes):
+        for node in nodes:
+            assert contents(cluster.s3(node), stored["has_versions"]) == stored["contents"]
+            guest = cluster.s3(node, keys["guest"])
+            assert read(guest, "plain", "empty") == b""
+            assert refusal(lambda guest=guest: guest.put_object(Bucket="plain", Key="empty"))[0] == 403
+            assert refusal(cluster.s3(node, keys["revoked"]).list_buckets)[0] == 403
+
+    check_reads(cluster.nodes)
+    wait_for("the partitions to move", lambda: first.status()["moving_partitions"] == 0)
+    wait_for("the bucket to move", lambda: not first.json("bucket", "show", "moving")["shards"]["moving"])
+    switch_format(cluster)
+    check_reads(cluster.nodes[1:2])
+    assert "quota" in refusal(lambda: cluster.s3(key=keys["limited"]).put_object(Bucket="limited", Key="more"))[1]
+
+    s3 = cluster.s3()
+    for upload in stored["uploads"]:
+        bucket, body = upload["Bucket"], finish_upload(s3, upload)
+        assert read(s3, bucket, upload["Key"]) == body
+        key = "swapped" if stored["has_versions"] else "small"
+        condition = {"Bucket": bucket, "Key": key, "IfMatch": stored["contents"][f"{bucket}/{key}"][1]}
+        s3.put_object(**condition, Body=b"next")
+        assert refusal(lambda condition=condition: s3.put_object(**condition, Body=b"late"))[0] == 412
+        assert read(s3, bucket, key) == b"next"
+
+    s3.put_bucket_versioning(Bucket="plain", VersioningConfiguration={"Status": "Enabled"})
+    old = read(s3, "plain", "blocks")
+    s3.delete_object(Bucket="plain", Key="blocks")
+    assert s3.get_object(Bucket="plain", Key="blocks", VersionId="null")["Body"].read() == old
+    rotated = first.json("key", "rotate", keys["limited"]["access_key_id"])
+    assert read(cluster.s3(key=rotated), "limited", "only") == b"one"
+
+
+@pytest.mark.parametrize("name", ["0.2.0-by-way-of-0.3.0", "6f2fd36", "0.3.0"])
+def test_folders_that_an_earlier_program_wrote_open_whole(new_cluster, name):
+    cluster, path = new_cluster(), ARCHIVES / f"{name}.tar.xz"
+    with tarfile.open(path) as archive:
+        archive.extractall(cluster.dir, filter="data")
+    stored = json.loads((cluster.dir / "stored.json").read_text())
+    cluster.nodes = [Node(cluster.dir / folder, *place) for folder, *place in stored["nodes"]]
+    # The folders name their ports, so two runs on one machine take turns.
+    with open(Path("/tmp") / f"cobble-{name}.lock", "w") as lock:
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        try:
+            check(cluster, stored)
+        finally:
+            for node in cluster.nodes:
+                node.kill()
+
+
+def test_folders_that_the_last_release_has_just_written_open_in_place(new_cluster):
+    """Unpacked folders count as copies, which start otherwise. Without COBBLE_PREVIOUS this release stands in."""
+    cluster = new_cluster(partitions=16, binary=os.environ.get("COBBLE_PREVIOUS") or COBBLE)
+    check(cluster, store(cluster))
