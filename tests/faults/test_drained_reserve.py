@@ -8,7 +8,7 @@ from steps import failures, run
 
 
 @slow
-@known_issue(32)
+@known_issue(32, "deletions failed with")
 @with_control
 def test_reads_and_restarts_leave_a_full_node_room_to_delete(new_cluster, control):
     """porto is full and has missed uploads, and gent is away. The control reads as often, with no restarts."""
@@ -39,4 +39,5 @@ def test_reads_and_restarts_leave_a_full_node_room_to_delete(new_cluster, contro
             porto.start()
             eventually(lambda: porto.s3("GET", "/_cobble/health", key=STRANGER).status == 200, 10)
     time.sleep(3)
-    assert not failures(each(lambda path: lyon.s3("DELETE", path), old, 100)), lyon.headline()
+    failed = failures(each(lambda path: lyon.s3("DELETE", path), old, 100))
+    assert not failed, f"deletions failed with {failed}: {lyon.headline()}"

@@ -9,7 +9,7 @@ from steps import failures, kill, run
 
 
 @slow
-@known_issue(84)
+@known_issue(84, "the uploads failed with")
 @with_control
 def test_a_long_upload_survives_the_loss_of_a_site_beside_a_node_that_takes_no_blocks(new_cluster, control):
     cluster = new_cluster(zones=("lyon", "gent", "porto") * 2, delays_ms=(0,) * 6, partitions=32, disk="300m")
@@ -24,4 +24,5 @@ def test_a_long_upload_survives_the_loss_of_a_site_beside_a_node_that_takes_no_b
     time.sleep(2)
     kill(porto, porto2)
     time.sleep(4)
-    assert not failures([finish(upload, body[-1000:]) for upload, body in zip(uploads, bodies)])
+    failed = failures([finish(upload, body[-1000:]) for upload, body in zip(uploads, bodies)])
+    assert not failed, f"the uploads failed with {failed}"

@@ -201,7 +201,7 @@ def test_a_power_cut_that_spoils_the_sector_under_way_at_two_sites_needs_no_oper
 
 
 @slow
-@known_issue(72)
+@known_issue(72, "deleted objects were read with")
 @with_control
 def test_a_disk_that_lies_about_its_syncs_brings_no_deleted_object_back(on_disks, control):
     """porto's disk keeps the deletions only in its cache, except in the control. gent is away during them, and lyon afterwards."""

@@ -65,7 +65,7 @@ def test_uploads_survive_a_long_freeze_of_their_gateway_while_a_site_is_away(new
 
 
 @slow
-@known_issue(60)
+@known_issue(60, "they got .*503", by_chance=True)
 @with_control
 def test_changes_of_tags_and_conditional_writes_succeed_while_their_bucket_moves(new_cluster, control):
     """Every site is up, on links of 300 ms. Each client has keys of its own. The control moves no bucket."""
@@ -91,7 +91,7 @@ def test_changes_of_tags_and_conditional_writes_succeed_while_their_bucket_moves
 
 
 @slow
-@known_issue(60)
+@known_issue(60, "the bucket moved to other shards", by_chance=True)
 @with_control
 def test_a_far_site_adds_and_deletes_versions_while_their_bucket_moves(new_cluster, control):
     """Every site is up, and graz is 270 ms from the others. No two clients share a key. The control moves no bucket."""
@@ -114,7 +114,7 @@ def test_a_far_site_adds_and_deletes_versions_while_their_bucket_moves(new_clust
             for bucket in buckets:
                 need(eventually(lambda: lyon.cli("bucket", "move", bucket, "--shards", shards), 90), "a move")
     answers = sum(asking.result(), Counter())
-    assert set(answers) == {204}, dict(answers)
+    assert set(answers) == {204}, f"the answers were {dict(answers)}"
 
 
 def error_code(reply):
@@ -209,7 +209,7 @@ def test_a_member_who_keeps_rewriting_a_tenth_of_the_quota_is_not_refused(new_cl
     assert not codes["QuotaExceeded"], f"with under 0.5 of 5 MB stored, {codes['QuotaExceeded']} of 30 writers were refused"
 
 
-@known_issue(63)
+@known_issue(63, "the DELETE got (503|no answer)")
 @with_control
 def test_a_large_version_is_deleted_promptly_with_one_site_away(new_cluster, control):
     """porto missed a backup of 150 MB, and is fetching it over a line of 20 Mbit/s when gent goes away.
@@ -254,7 +254,7 @@ def test_uploads_survive_the_loss_of_a_site_just_after_the_clocks_were_set_back(
     assert not failures(replies), f"of 16 uploads, failed {failures(replies)}: {reasons(replies)}"
 
 
-@known_issue(67)
+@known_issue(67, "a bucket needs all its replicas")
 @with_control
 def test_versioning_can_be_turned_on_while_one_site_is_away(new_cluster, control):
     """It is a write like any other, and has a quorum. In the control, no site is away."""
@@ -268,7 +268,7 @@ def test_versioning_can_be_turned_on_while_one_site_is_away(new_cluster, control
 
 
 @slow
-@known_issue(59)
+@known_issue(59, "the PUT got 400")
 @with_control
 def test_a_write_that_nobody_overtook_survives_a_freeze_of_its_gateway(new_cluster, control):
     """Tombstones are purged within seconds here, so a key without an entry may have been written. The gateway stands still
@@ -281,4 +281,5 @@ def test_a_write_that_nobody_overtook_survives_a_freeze_of_its_gateway(new_clust
     connection.send(b"b")
     time.sleep(5 if control else 35)
     lyon.process.send_signal(signal.SIGCONT)
-    assert finish(connection, b"").status == 200
+    status = finish(connection, b"").status
+    assert status == 200, f"the PUT got {status}"

@@ -175,7 +175,7 @@ def test_a_node_counts_as_a_copy_once_its_machine_has_a_new_generation(new_clust
 
 
 @slow
-@known_issue(25)
+@known_issue(25, "deleted objects")
 @with_control
 def test_a_disk_image_that_is_rolled_back_brings_no_deleted_object_back(new_cluster, control):
     roll_back_an_image(new_cluster, control, has_generation=False)

@@ -19,7 +19,7 @@ def blackout(cluster, machines, shift):
 
 
 @slow
-@known_issue(70)
+@known_issue(70, "worked long after")
 @with_control
 def test_an_invitation_that_ran_out_stays_so(new_cluster, control):
     cluster = new_cluster()

@@ -11,7 +11,7 @@ TAG = "<Tag><Key>%s</Key><Value>%s</Value></Tag>"
 
 
 @slow
-@known_issue(87)
+@known_issue(87, "bytes free", by_chance=True)
 @with_control
 def test_tags_of_the_same_size_do_not_use_up_the_reserve_of_full_nodes(new_cluster, control):
     """In the control the same requests go to objects without tags, and so are refused."""

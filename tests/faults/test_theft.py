@@ -74,7 +74,7 @@ def test_two_sites_take_the_cluster_back_from_a_thief_who_stays(new_cluster):
 
 
 @slow
-@known_issue(71)
+@known_issue(71, "the honest nodes keep")
 @with_control
 def test_a_thiefs_move_does_not_erase_the_honest_copies_at_once(new_cluster, control):
     """porto moves every partition to itself and two nodes of the thief's. In the control one of those stays off, so the move cannot end."""

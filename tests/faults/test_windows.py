@@ -23,7 +23,7 @@ def cut_between(*pairs):
 
 
 @slow
-@known_issue(2)
+@known_issue(2, "the key holds b.given up")
 @with_control
 def test_a_request_that_was_given_up_behind_a_proxy_replaces_no_later_write(new_cluster, control):
     """The client waits 15 s for a frozen node, hangs up, and writes through another. The proxy keeps its own connection

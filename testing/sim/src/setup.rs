@@ -126,10 +126,10 @@ pub fn needs_rule(rule: &str, scenario: impl Fn()) {
 }
 
 /// Adds to the seed of every world that this thread runs, until it is dropped.
-struct Redrawn(u64);
+pub(crate) struct Redrawn(u64);
 
 impl Redrawn {
-    fn by(shift: u64) -> Self {
+    pub(crate) fn by(shift: u64) -> Self {
         Self(REDRAWN_BY.replace(REDRAWN_BY.get() + shift))
     }
 }
@@ -151,35 +151,4 @@ fn a_rule_is_shown_to_be_needed_only_if_every_draw_until_then_passes_with_it() {
     };
     assert!(passes(0, DRAWS) && passes(DRAWS - 1, DRAWS) && !passes(DRAWS, DRAWS));
     assert!((0..=2).all(|broken_in| !passes(2, broken_in)));
-}
-
-/// How surely a scenario shows its bug. Nearly any change to the product draws every seed anew.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Shows {
-    /// So a pass means that the bug is mended, and the mark must go.
-    Always,
-    OnSomeDraws,
-}
-
-/// Marks a scenario that shows a bug which is still open. It is expected to fail, with a message that contains `reason`.
-pub fn known_issue(shows: Shows, reason: &str, scenario: impl FnOnce()) {
-    eprintln!("This is a known issue, so a failure should follow: {reason:?}");
-    match catch_unwind(AssertUnwindSafe(scenario)) {
-        Ok(()) => assert!(shows == Shows::OnSomeDraws, "it passes, so remove its mark and the README's known issue"),
-        Err(panic) => {
-            let message = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref().copied());
-            if !message.is_some_and(|message| message.contains(reason)) {
-                resume_unwind(panic);
-            }
-        }
-    }
-}
-
-#[test]
-fn a_known_issue_excuses_only_its_own_failure() {
-    let passes = |shows, scenario: fn()| catch_unwind(|| known_issue(shows, "the reason", scenario)).is_ok();
-    for shows in [Shows::Always, Shows::OnSomeDraws] {
-        assert!(passes(shows, || panic!("for the reason")) && !passes(shows, || panic!("for another")));
-        assert_eq!(passes(shows, || ()), shows == Shows::OnSomeDraws);
-    }
 }

@@ -11,10 +11,16 @@ fn the_first_seeds_keep_every_promise() {
     let reports = (0..48).into_par_iter().map(explore::run);
     let report = reports.reduce(explore::Report::default, explore::Report::plus);
     assert!(report.promised_requests > 1000 && report.failed_requests > 100, "{report}");
-    // Since tags change by swaps, a plain write beside them can meet known issues 56 and 57. It was owed a prompt success.
-    cobble_sim::known_issue(cobble_sim::Shows::OnSomeDraws, "a write beside a change of tags", || {
-        let is_one = |story: &&String| story.contains("of an edited object") || story.contains("of an expired object");
-        let found = report.known_failures.iter().map(|(_, story)| story).find(is_one);
+}
+
+/// Known issues 56 and 57. Such a write was owed a prompt success.
+#[test]
+#[ignore = "it may take hundreds of seeds"]
+fn a_plain_write_beside_a_change_of_tags_succeeds_promptly() {
+    cobble_sim::known_issue(cobble_sim::Shows::Always, "a write beside a change of tags", || {
+        let is_one = |story: &String| story.contains("of an edited object") || story.contains("of an expired object");
+        let story_of = |seed| explore::run(seed).known_failures.into_iter().map(|(_, story)| story).find(is_one);
+        let found = (0..5000).into_par_iter().find_map_any(story_of);
         assert!(found.is_none(), "a write beside a change of tags failed or was slow: {found:?}");
     });
 }

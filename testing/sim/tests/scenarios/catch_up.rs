@@ -301,7 +301,7 @@ fn more_than_a_quorum_can_take_is_told_to_slow_down_and_the_rest_succeeds() {
 /// Each replica takes what reaches it first. If that is its own gateway's writes on all three, few are taken twice.
 #[test]
 fn a_burst_through_all_three_replicas_at_once_does_not_waste_what_their_disks_take() {
-    known_issue(Shows::OnSomeDraws, "too few of the burst succeeded", || {
+    known_issue(Shows::Rarely, "too few of the burst succeeded", || {
         Setup::default().run(async |w| burst(w, async {}).await);
     });
     known_issue(Shows::OnSomeDraws, "too few of the burst succeeded", || {

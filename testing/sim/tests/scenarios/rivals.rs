@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use cobble_judge::Value;
 use cobble_model::NodeId;
-use cobble_sim::{Edits, Setup, Shows, Started, known_issue, needs_rule};
+use cobble_sim::{Edits, Setup, Shows, Started, known_issue, known_issue_among, needs_rule};
 use futures::future::{join, join_all};
 use tokio::time::sleep;
 
@@ -189,9 +189,7 @@ fn a_write_that_was_given_up_just_after_a_contest_undoes_no_later_one() {
 
 #[test]
 fn one_change_of_tags_does_not_hold_up_a_busy_key_for_good() {
-    for round_trip in [40, 250] {
-        known_issue(Shows::OnSomeDraws, "still slow", || tag_a_busy_key(round_trip));
-    }
+    known_issue_among(Shows::OnSomeDraws, "still slow", [40, 250], tag_a_busy_key);
 }
 
 /// Every PUT must succeed, also while the known issue lasts.

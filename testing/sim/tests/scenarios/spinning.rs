@@ -115,5 +115,5 @@ fn a_read_is_one_seek_and_overloaded_disks_keep_working_and_refuse_the_rest_at_o
 /// A read asks the busy disks one after another, in two attempts.
 #[test]
 fn overloaded_disks_refuse_a_read_within_a_second_over_any_links() {
-    known_issue(Shows::OnSomeDraws, "a refusal took over a second", || Setup::default().run(overload_the_disks));
+    known_issue(Shows::Rarely, "a refusal took over a second", || Setup::default().run(overload_the_disks));
 }

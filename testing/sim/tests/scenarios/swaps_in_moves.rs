@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use cobble_cluster::Error::MovedMeanwhile;
 use cobble_model::{mutation, shard_move::Stage};
 use cobble_objects::{Bucket, Error::Cluster};
-use cobble_sim::{Calls, Failure, Setup, Shows, fake::Trap, known_issue, needs_rule};
+use cobble_sim::{Calls, Failure, Setup, Shows, fake::Trap, known_issue, known_issue_among, needs_rule};
 use futures::future::join_all;
 use tokio::time::sleep;
 
@@ -84,25 +84,20 @@ fn a_gateway_that_has_not_heard_of_the_move_finds_the_object_in_the_new_shards()
 
 #[test]
 fn of_racing_creators_exactly_one_wins_in_every_stage_with_any_record_and_a_site_cut_off() {
-    for (seed, stage) in
-        (0..16).zip([Stage::Preparing, Stage::Draining, Stage::Freezing, Stage::Copying].into_iter().cycle())
-    {
-        known_issue(Shows::OnSomeDraws, LOST_IN_A_MOVE, || {
-            moving(Setup { seed, ..collecting() }, async |s| {
-                let (new, away) = (reach(s, stage).await, &s.replicas[2..2 + seed as usize / 8]);
-                s.w.isolate(away);
-                for key in ["k", "second", "third"] {
-                    let records = [&new, &s.bucket];
-                    let racers =
-                        s.w.nodes_except(away)
-                            .into_iter()
-                            .flat_map(|node| records.map(|it| s.w.swap(node, it, key, None)));
-                    let outcomes = answers(join_all(racers.collect::<Vec<_>>()).await);
-                    assert_eq!(outcomes.iter().flatten().count(), 1, "{outcomes:?}");
-                }
-            })
-        });
-    }
+    let cases = (0..16).zip([Stage::Preparing, Stage::Draining, Stage::Freezing, Stage::Copying].into_iter().cycle());
+    known_issue_among(Shows::Rarely, LOST_IN_A_MOVE, cases, |(seed, stage)| {
+        moving(Setup { seed, ..collecting() }, async |s| {
+            let (new, away) = (reach(s, stage).await, &s.replicas[2..2 + seed as usize / 8]);
+            s.w.isolate(away);
+            for key in ["k", "second", "third"] {
+                let records = [&new, &s.bucket];
+                let racers =
+                    s.w.nodes_except(away).into_iter().flat_map(|node| records.map(|it| s.w.swap(node, it, key, None)));
+                let outcomes = answers(join_all(racers.collect::<Vec<_>>()).await);
+                assert_eq!(outcomes.iter().flatten().count(), 1, "{outcomes:?}");
+            }
+        })
+    });
 }
 
 #[test]
@@ -157,7 +152,7 @@ fn a_swap_that_stalled_until_the_old_shards_were_cleared_starts_again_in_the_new
 fn a_bucket_moves_under_fifty_creations_a_second() {
     for rule in ["freezing_waits_for_repair", "swap_in_a_move_reaches_every_replica"] {
         needs_rule(rule, || {
-            known_issue(Shows::OnSomeDraws, LOST_IN_A_MOVE, || {
+            known_issue(Shows::Rarely, LOST_IN_A_MOVE, || {
                 scene(Setup::default(), async |s| {
                     reach(s, Stage::Preparing).await;
                     let mut creations = Vec::new();

@@ -2,7 +2,7 @@
 
 use cobble_model::{mutation, shard_move::Stage};
 use cobble_objects::{DAY, Etags, Rule, VersionId};
-use cobble_sim::{Calls, Shows, known_issue};
+use cobble_sim::{Calls, Shows, known_issue_among};
 use tokio::time::sleep;
 
 use super::*;
@@ -252,9 +252,8 @@ fn a_gateway_may_die_at_any_stage_of_a_move_under_versioning() {
 /// The move does not see an attempt that is only half listed. A later edit finishes the listing, when the base is gone.
 #[test]
 fn a_gateway_may_die_at_any_stage_of_a_move_without_versioning() {
-    for stage in [Stage::Draining, Stage::Freezing] {
-        known_issue(Shows::OnSomeDraws, "UploadInDoubt", || die_during_a_move(None, stage));
-    }
+    let stages = [Stage::Draining, Stage::Freezing];
+    known_issue_among(Shows::OnSomeDraws, "UploadInDoubt", stages, |stage| die_during_a_move(None, stage));
 }
 
 #[test]

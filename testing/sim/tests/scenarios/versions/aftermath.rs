@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use cobble_cluster::Tuning;
 use cobble_objects::{VersionId, Versioning};
-use cobble_sim::{Calls, Setup, Shows, known_issue, needs_rule};
+use cobble_sim::{Calls, Setup, Shows, known_issue, known_issue_among, needs_rule};
 
 use super::{Scene, calm, unversioned};
 use crate::staging::{YEAR, set_clocks, without};
@@ -98,21 +98,19 @@ fn control_a_deleted_object_frees_its_blocks_although_the_clocks_were_once_ahead
 
 #[test]
 fn deletions_of_the_null_version_succeed_among_writers_who_keep_replacing_it() {
-    for seed in 0..6 {
-        known_issue(Shows::OnSomeDraws, "Contended", || {
-            unversioned(Setup { seed, ..calm() }, async |s| {
-                let (w, bucket) = (s.w, &s.set(Versioning::Suspended).await);
-                let end = w.elapsed() + Duration::from_secs(40);
-                let client = async |(number, node)| {
-                    while w.elapsed() < end {
-                        match number {
-                            0 | 1 => drop(w.delete_versions(node, bucket, "k", &[VersionId::Null]).await.unwrap()),
-                            _ => _ = w.put_version(node, bucket, "k").await.unwrap(),
-                        }
+    known_issue_among(Shows::Rarely, "Contended", 0..6, |seed| {
+        unversioned(Setup { seed, ..calm() }, async |s| {
+            let (w, bucket) = (s.w, &s.set(Versioning::Suspended).await);
+            let end = w.elapsed() + Duration::from_secs(40);
+            let client = async |(number, node)| {
+                while w.elapsed() < end {
+                    match number {
+                        0 | 1 => drop(w.delete_versions(node, bucket, "k", &[VersionId::Null]).await.unwrap()),
+                        _ => _ = w.put_version(node, bucket, "k").await.unwrap(),
                     }
-                };
-                futures::future::join_all(w.nodes().repeat(2).into_iter().enumerate().map(client)).await;
-            })
+                }
+            };
+            futures::future::join_all(w.nodes().repeat(2).into_iter().enumerate().map(client)).await;
         })
-    }
+    });
 }
