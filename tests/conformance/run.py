@@ -21,6 +21,14 @@ sys.path.insert(0, str(Path(__file__).parent.parent))
 from harness import Cluster, run
 
 SCOPE = [line for line in Path(__file__).with_name("scope.txt").read_text().splitlines() if not line.startswith("#")]
+# In these Cobble follows Amazon, as docs/s3.md says.
+AMAZON_DIFFERS = {
+    "test_object_raw_get_x_amz_expires_out_max_range",
+    "test_object_raw_get_x_amz_expires_out_positive_range",
+    "test_object_raw_put_authenticated_expired",
+    "test_multipart_resend_first_finishes_last",
+    "test_copy_part_enc[sse-c-sse-c-STANDARD-STANDARD-8388608]",
+}
 USERS = ("s3 main", "s3 alt", "s3 tenant", "iam", "iam root", "iam alt root")
 # Each has its own keys, since some tests count a user's buckets. They take turns among the nodes.
 WORKERS = 12
@@ -85,6 +93,10 @@ def main():
         if problem:
             print(f"{name}  {problem.splitlines()[0][:200]}")
     print(f"{list(results.values()).count(None)} of {len(results)} passed")
+    if tests is SCOPE:
+        failed = {name for name, problem in results.items() if problem}
+        if len(results) != len(SCOPE) or failed != AMAZON_DIFFERS:
+            sys.exit(f"all {len(SCOPE)} should run, and just these should fail: {sorted(AMAZON_DIFFERS)}")
 
 
 if __name__ == "__main__":
