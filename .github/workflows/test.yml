@@ -12,7 +12,8 @@ permissions:
 jobs:
   test:
     runs-on: ubuntu-latest
-    timeout-minutes: 180
+    # On a few cores the stages take turns.
+    timeout-minutes: 360
     container:
       image: debian:bookworm
       # The tests make network namespaces, and mount disks that fail.
@@ -30,6 +31,12 @@ jobs:
             ~/.cargo
             ~/.rustup
             target/release
-          key: build-${{ hashFiles('Cargo.lock', 'run') }}
+            target/venv
+          key: build-${{ hashFiles('Cargo.lock', 'run', 'tests/requirements.txt', 'testing/formats/releases.txt') }}
           restore-keys: build-
       - run: ./run test
+      - uses: actions/upload-artifact@v4
+        if: failure()
+        with:
+          name: logs
+          path: target/gate/*.log
