@@ -69,11 +69,12 @@ def build_previous(shell: Shell) -> None:
     # It shares the libraries. Its profile differs, so cargo never takes its crates for the present ones.
     apart = (f'--config=build.build-dir="{TARGET}"', '--config=profile.release.debug="line-directives-only"')
     with tempfile.TemporaryDirectory() as folder:
-        source, build = Path(folder), ("cargo", "build", *CARGO_FLAGS, "--package", "cobble", "--target-dir", "out")
+        source = Path(folder)
+        places = ("--manifest-path", source / "Cargo.toml", "--target-dir", source / "out")
         if (
             shell.run("git", "archive", "--output", source / "all.tar", commit)
             and shell.run("tar", "--extract", "--touch", "--file", "all.tar", cwd=source)
-            and shell.run(*build, *apart, cwd=source)
+            and shell.run("cargo", "build", *CARGO_FLAGS, "--package", "cobble", *places, *apart)
         ):
             shutil.rmtree(binary.parent, ignore_errors=True)
             binary.parent.mkdir()
