@@ -12,6 +12,15 @@ pytestmark = NEEDS_ROOT
 
 OTHERS = {"gent", "porto"}
 AT_LYON = f"--resolve {HOME}:443:{ADDRESSES['lyon']} https://{HOME}/ada-site/index.html"
+# A transfer can take less time than another tool needs to start. So until all are under way, only 9 MB pass in each
+# direction, and then a trickle. Each transfer has 12. Small packets pass, so the last tool can still connect.
+TRICKLE = "quota over 9000000 bytes meta length > 1000 limit rate over 20 kbytes/second burst 70 kbytes drop"
+BRAKE = f"""
+table ip brake {{
+  chain down {{ type filter hook input priority 0; tcp sport 443 {TRICKLE}; }}
+  chain up {{ type filter hook output priority 0; tcp dport 443 {TRICKLE}; }}
+}}
+"""
 
 
 @pytest.fixture(scope="module")
@@ -25,8 +34,10 @@ def start_transfers(internet, member):
     member.run("restic init")
     transfers = Transfers(member, megabytes=12)
     internet.wait_until_it_leads(HOME, {"lyon"})
+    member.run("nft -f -", input=BRAKE)
     transfers.start()
     transfers.wait_until_under_way()
+    member.run("nft delete table ip brake")
     return transfers
 
 
