@@ -50,7 +50,7 @@ def real_time(shell: Shell) -> None:
 
 
 def s3(shell: Shell) -> None:
-    workers = ("--numprocesses", max(len(shell.cores) // 2, 1), "--dist", "loadfile", "--no-loadscope-reorder")
+    workers = ("--numprocesses", max(len(shell.cores) * 3 // 4, 1), "--dist", "loadfile", "--no-loadscope-reorder")
     previous = previous_binary() if previous_binary().exists() else ""
     shell.run(VENV / "bin/pytest", "tests", *workers, f"--junitxml={LOGS}/s3.xml", COBBLE_PREVIOUS=previous)
 
