@@ -51,6 +51,7 @@ Older entries use words that the code has since dropped. [words.md](words.md) tr
 - [operating.md](operating.md): telling a volunteer whether the data is safe
 - [dashboard.md](dashboard.md): a day of the whole cluster's waits at no idle cost, when room runs out, and acting safely from a browser
 - [suspensions.md](suspensions.md): suspending and deleting whatever a policy says, and the audit log
+- [admin-api.md](admin-api.md): refusing what is not understood, logging every act, secrets in doubt, and deleting only what was shown
 
 ## Network, disk and CPU
 

@@ -120,7 +120,7 @@ def test_waits_and_room_are_the_whole_clusters_and_outlast_a_restart(new_cluster
     assert abs(room["seconds_until_full"] / 86400 * room["growth_per_day"] / room["left"] - 1) < 0.01
 
     browser.driver.get(lyon.cli("dashboard").stdout.strip())
-    browser.wait_for("#room", "left", "of 100 GB", "It runs out in about", "a day, the pace of the last")
+    browser.wait_for("#room", "left", "of 100 GB", "It is too early to say", "a day, the pace of the last")
     browser.wait_for("#day-waits", "slowest 1%", "minutes ago")
     browser.wait_for("#heard", "All 4 nodes")
 

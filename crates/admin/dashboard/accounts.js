@@ -1,8 +1,8 @@
 // Members' accounts and their keys.
 
 import { get, path, post } from "./api.js";
-import { Pages, against, ask, button, choice, field, restrictions, secret } from "./controls.js";
-import { badge, bar, byId, count, counted, day, facts, fill, link, make, standing, table } from "./draw.js";
+import { Pages, against, ask, button, choice, field, quotaFields, readQuota, restrictions, secret } from "./controls.js";
+import { badge, bar, byId, count, day, facts, fill, link, make, prose, standing, table } from "./draw.js";
 
 const DAY = 86400;
 const pages = new Pages("accounts", "account-search");
@@ -34,7 +34,7 @@ export async function showAccount({ subject }) {
     place, name, state, quota,
     list: "#accounts",
     suspending: "Its keys stop working, and every request for its buckets and websites gets 403. Nothing is deleted.",
-    deleting: `This deletes its keys and ${counted(buckets.length, "bucket")}, with everything in them, whatever their policies say. It cannot be undone.`,
+    deleting: (what) => `This deletes its keys, and ${what}, whatever their policies say. It cannot be undone.`,
   });
   return () => fill("account-view",
     make("section.card.wide",
@@ -77,6 +77,16 @@ const handOver = ({ access_key_id, secret_access_key, warning }) => [
   secret(`AWS_ACCESS_KEY_ID=${access_key_id}\nAWS_SECRET_ACCESS_KEY=${secret_access_key}`),
 ];
 
+/** A request that failed may have made its key all the same, and then only the refusal has the secret. */
+async function makeKey(place, body) {
+  try {
+    return handOver(await post(place, body));
+  } catch (error) {
+    if (!error.keys) throw error;
+    return [make("p.bad", prose(error.message)), error.keys.map(handOver)];
+  }
+}
+
 function askForKey(account) {
   const places = (text) => text.split(/\s+/).filter(Boolean);
   ask({
@@ -89,7 +99,7 @@ function askForKey(account) {
     ],
     verb: "Make the key",
     act: async ({ name, access, only, except }) =>
-      handOver(await post("keys", { name, account, scope: { access, only: places(only), except: places(except) } })),
+      makeKey("keys", { name: name.trim(), account, scope: { access, only: places(only), except: places(except) } }),
   });
 }
 
@@ -101,7 +111,7 @@ function askToRotate(key) {
       choice("The old one stops working", "seconds", [[7 * DAY, "in a week"], [DAY, "in a day"], [0, "at once"]]),
     ],
     verb: "Rotate",
-    act: async ({ seconds }) => handOver(await post(path`keys/${key.access_key_id}/rotate`, { overlap_seconds: Number(seconds) })),
+    act: async ({ seconds }) => makeKey(path`keys/${key.access_key_id}/rotate`, { overlap_seconds: Number(seconds) }),
   });
 }
 
@@ -117,7 +127,7 @@ function askToRevoke(key) {
 
 byId("new-account").onclick = () => ask({
   title: "New account",
-  body: field("The member's name", "name", { required: "" }),
+  body: [field("The member's name", "name", { required: "" }), make("p.muted", "An empty field takes the default quota's limit."), quotaFields({})],
   verb: "Make the account",
-  act: async ({ name }) => handOver(await post("accounts", { name })),
+  act: (values) => makeKey("accounts", { name: values.name.trim(), quota: readQuota(values, undefined) }),
 });

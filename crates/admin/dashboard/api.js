@@ -17,8 +17,8 @@ async function send(method, path, body) {
   const reply = await fetch(`v1/${path}`, { method, headers, body, signal: AbortSignal.timeout(GIVE_UP_MS[method]) });
   if (reply.status === 401) throw new Unauthorized("That is not this node's token.");
   if (reply.ok) return reply.json();
-  const { error } = await reply.json().catch(() => ({ error: reply.statusText }));
-  throw new Refused(`${error[0].toUpperCase()}${error.slice(1)}.`);
+  const { error, keys } = await reply.json().catch(() => ({ error: reply.statusText }));
+  throw Object.assign(new Refused(`${error[0].toUpperCase()}${error.slice(1)}.`), { keys });
 }
 
 export const get = (path, query = {}) => send("GET", `${path}?${new URLSearchParams(query)}`);

@@ -9,6 +9,7 @@ import { showNodes } from "./nodes.js";
 import { showOverview } from "./overview.js";
 
 const REFRESH_MS = 3000;
+const SLOW_MS = 4000;
 const LONGEST_PRESS_MS = 5000;
 
 /** Each `show` fetches what it needs, and returns a function that draws it. Only live views are fetched unasked. */
@@ -51,8 +52,15 @@ async function refresh(isAsked) {
   const [[name, subject = ""], turn] = [route(), ++latest];
   inProgress++;
   byId("dashboard").ariaBusy = isAsked;
+  const since = lastHeard ? ` What you see is from ${lastHeard.toLocaleTimeString()}.` : "";
+  const slow = setTimeout(() => {
+    if (turn !== latest) return;
+    fill("stale", `Still waiting for this node.${since}`);
+    byId("stale").hidden = false;
+  }, SLOW_MS);
   try {
     const [draw] = await Promise.all([VIEWS[name].show({ subject: decodeURIComponent(subject), isAsked }), introduce()]);
+    clearTimeout(slow);
     await released;
     if (turn !== latest) return;
     for (const view of Object.keys(VIEWS)) byId(`${view}-view`).hidden = view !== name;
@@ -64,11 +72,11 @@ async function refresh(isAsked) {
   } catch (error) {
     if (turn !== latest) return;
     if (error instanceof Unauthorized) return signOut(error.message);
-    const since = lastHeard ? ` What you see is from ${lastHeard.toLocaleTimeString()}.` : "";
     fill("stale", error instanceof Refused ? prose(error.message) : `This node does not answer.${since} Every other node serves this page too.`);
     byId("stale").hidden = byId("tabs").hidden = false;
     if (!(error instanceof Refused)) console.warn(error);
   } finally {
+    clearTimeout(slow);
     inProgress--;
     if (turn === latest) byId("dashboard").ariaBusy = false;
   }

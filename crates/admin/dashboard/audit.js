@@ -7,7 +7,7 @@ const pages = new Pages("audit");
 const OUTCOMES = { done: "good", refused: "idle", unknown: "warn" };
 
 export async function showAudit() {
-  const [acts, pager] = await pages.fetch();
+  const [acts, pager, { gaps }] = await pages.fetch();
   const row = ({ action, subject, time, operator, node, reason, outcome }) => [
     [`${action} `, make("b", make("bdi", subject))],
     make("time", `${time.slice(0, 19).replace("T", " ")} UTC`),
@@ -16,5 +16,5 @@ export async function showAudit() {
     badge(OUTCOMES[outcome], outcome),
     make("bdi", reason),
   ];
-  return () => fill("act-list", table(["Act", "When", "Who", "On node", "Outcome", "Why"], acts.map(row), "Nothing has been recorded yet."), pager);
+  return () => fill("act-list", gaps.map((gap) => make("p.warn", gap)), table(["Act", "When", "Who", "On node", "Outcome", "Why"], acts.map(row), "Nothing has been recorded yet."), pager);
 }

@@ -2,14 +2,15 @@
 
 import { get, path } from "./api.js";
 import { Pages, against, restrictions } from "./controls.js";
-import { count, counted, day, facts, fill, link, make, standing, table } from "./draw.js";
+import { badge, count, counted, day, facts, fill, link, make, standing, table } from "./draw.js";
 
 const pages = new Pages("buckets", "bucket-search");
 const owner = (bucket) => link(path`#account/${bucket.owner}`, bucket.account);
+const served = ({ state, account_suspended }) => (account_suspended && state === "active" ? badge("warn", "account suspended") : standing(state));
 
 export async function showBuckets() {
   const [buckets, pager] = await pages.fetch();
-  const row = (bucket) => [link(path`#bucket/${bucket.name}`, bucket.name), standing(bucket.state), owner(bucket), bucket.home ?? "none", day(bucket.created)];
+  const row = (bucket) => [link(path`#bucket/${bucket.name}`, bucket.name), served(bucket), owner(bucket), bucket.home ?? "none", day(bucket.created)];
   const whenEmpty = pages.search.value ? "No bucket has that in its name." : "No buckets yet.";
   return () => fill("bucket-list", table(["Name", "State", "Owner", "Home", "Made"], buckets.map(row), whenEmpty), pager);
 }
@@ -21,12 +22,12 @@ export async function showBucket({ subject }) {
     place: path`buckets/${name}`, name, state, quota,
     list: "#buckets",
     suspending: "Every S3 and website request for it gets 403, its owner's too. Nothing is deleted.",
-    deleting: `This deletes ${counted(usage.objects, "object")} and all earlier versions, whatever its policy says. It cannot be undone.`,
+    deleting: (what) => `This deletes ${what}, with all earlier versions, whatever its policy says. It cannot be undone.`,
   });
   const rights = (grant) => ["read", "write", "owner"].filter((right) => grant[right]).join(", ");
   return () => fill("bucket-view",
     make("section.card.wide",
-      make("div.toolbar", make("h1", name, " ", standing(state)), make("span.buttons", buttons)),
+      make("div.toolbar", make("h1", name, " ", served(bucket)), make("span.buttons", buttons)),
       facts([
         ["Owner", owner(bucket)],
         ["Stored", against(usage.bytes, quota.bytes)],

@@ -1,7 +1,7 @@
 // What a person acts through: dialogs, and lists that are searched and paged.
 
 import { Refused, Unauthorized, get, post } from "./api.js";
-import { byId, bytes, count, fill, make, prose } from "./draw.js";
+import { byId, bytes, count, counted, fill, make, prose } from "./draw.js";
 
 const ROWS = 50;
 const TYPING_PAUSE_MS = 250;
@@ -69,34 +69,49 @@ export function ask({ title, body, verb, act, isGrave = false, typed }) {
 /** The buttons with which an account or a bucket at `place` in the API is limited, suspended, restored and deleted. */
 export function restrictions({ place, name, state, quota, suspending, deleting, list }) {
   const reason = () => field("Why? This goes into the audit log", "reason", { maxlength: 200 });
-  const restrict = (verb, explanation, more = {}) => () => ask({
+  const restrict = (verb, explanation, more = {}, shown) => () => ask({
     title: [`${verb} `, make("bdi", name), "?"],
     body: [make("p", explanation), reason()],
     verb,
     act: async ({ reason }) => {
-      await post(`${place}/${verb.toLowerCase()}`, { reason });
+      await post(`${place}/${verb.toLowerCase()}`, { reason, shown });
       if (verb === "Delete") location.hash = list;
     },
     ...more,
   });
+  // It is counted again now, and the node refuses if there is more by the time that the operator has agreed.
+  const askToDelete = async () => {
+    const details = await get(place).catch(() => null);
+    if (!details) return refresh();
+    const shown = { buckets: details.buckets ?? [name], ...details.usage };
+    const what = `${counted(shown.objects, "object")} of ${bytes(shown.bytes)} in ${counted(shown.buckets.length, "bucket")}`;
+    restrict("Delete", deleting(what), { isGrave: true, typed: name }, shown)();
+  };
   return [
     button("Set quota", () => askQuota(["Quota of ", make("bdi", name)], `${place}/quota`, quota)),
     state === "suspended"
       ? button("Restore", restrict("Restore", "It is served again, as it was."))
       : button("Suspend", restrict("Suspend", suspending, { isGrave: true })),
-    button("Delete", restrict("Delete", deleting, { isGrave: true, typed: name }), "grave"),
+    button("Delete", askToDelete, "grave"),
   ];
 }
 
+export const quotaFields = (quota) => [
+  field("Size, in GB", "size", { type: "number", min: 0, step: "any", value: quota.bytes == null ? "" : quota.bytes / GB }),
+  field("Objects", "objects", { type: "number", min: 0, value: quota.objects ?? "" }),
+];
+
+/** To the node, null lifts a limit and undefined leaves it. */
+export function readQuota({ size, objects }, whenEmpty) {
+  const number = (text, unit = 1) => (text === "" ? whenEmpty : Math.round(Number(text) * unit));
+  return { bytes: number(size, GB), objects: number(objects) };
+}
+
 function askQuota(title, place, quota) {
-  const number = (text, unit = 1) => (text === "" ? null : Math.round(Number(text) * unit));
-  const body = [
-    make("p.muted", "An empty field is no limit."),
-    field("Size, in GB", "size", { type: "number", min: 0, step: "any", value: quota.bytes == null ? "" : quota.bytes / GB }),
-    field("Objects", "objects", { type: "number", min: 0, value: quota.objects ?? "" }),
-  ];
-  const act = async ({ size, objects }) => void (await post(place, { bytes: number(size, GB), objects: number(objects) }));
-  ask({ title, body, verb: "Set quota", act });
+  const body = [make("p.muted", "An empty field is no limit."), quotaFields(quota)];
+  // A field that was left alone is not sent, since another operator may have set it after this page was drawn.
+  const changed = (values) => Object.entries(readQuota(values, null)).filter(([limit, value]) => value !== quota[limit]);
+  ask({ title, body, verb: "Set quota", act: async (values) => void (await post(place, Object.fromEntries(changed(values)))) });
 }
 
 /** "3 GB of 50 GB", and likewise for objects. */
@@ -113,6 +128,9 @@ export class Pages {
     this.path = path;
     this.search = searchId && byId(searchId);
     let timer;
+    // Whoever comes back to a list wants its start, where the newest acts are.
+    addEventListener("hashchange", () => (this.starts = [""]));
+    byId("tabs").addEventListener("click", ({ target }) => target.hash === `#${path}` && target.hash === location.hash && this.go([""]));
     this.search?.addEventListener("input", () => {
       clearTimeout(timer);
       timer = setTimeout(() => this.go([""]), TYPING_PAUSE_MS);
@@ -124,15 +142,16 @@ export class Pages {
     refresh();
   }
 
-  /** The page's items, and the line with which to leave it. */
+  /** The page's items, the line with which to leave it, and the whole answer. */
   async fetch() {
     const { starts } = this;
     const query = { limit: ROWS, search: this.search?.value.trim(), after: starts.at(-1) };
-    const { items, total, next } = await get(this.path, Object.entries(query).filter(([, value]) => value));
+    const page = await get(this.path, Object.entries(query).filter(([, value]) => value));
+    const { items, total, next } = page;
     const first = (starts.length - 1) * ROWS + 1;
     const range = items.length > 0 && `${count(first)} to ${count(first + items.length - 1)}${total == null ? "" : ` of ${count(total)}`}`;
     const [back, on] = [button("Previous", () => this.go(starts.slice(0, -1))), button("Next", () => this.go([...starts, next]))];
     [back.disabled, on.disabled] = [starts.length === 1, next == null];
-    return [items, make("p.pager", make("span.muted", range), !(back.disabled && on.disabled) && [back, on])];
+    return [items, make("p.pager", make("span.muted", range), !(back.disabled && on.disabled) && [back, on]), page];
   }
 }

@@ -31,18 +31,16 @@ export const nameOf = (node) => node.host_name ?? short(node.id);
 const label = (node) => [make("b", node.host_name), " ", make("code.muted", { title: node.id }, short(node.id))];
 export const lastSeen = (node) => (node.up ? "now" : node.last_seen ? ago(node.last_seen) : "not by this node");
 
-function list(status, { change }) {
+function list(status, { nodes, left_out }) {
   const isIn = (nodes, { id }) => nodes?.some((node) => node.id === id);
   const row = (node) => {
-    const [isLeaving, isJoining] = [isIn(change?.removed, node), isIn(change?.added, node)];
+    const isWanted = !left_out.includes(node.id);
+    const [isLeaving, isJoining] = [!isWanted && isIn(nodes, node), isWanted && !isIn(nodes, node)];
     const state = !node.up ? ["bad", "out of reach"]
       : node.safe_to_stop ? ["idle", "safe to stop"]
       : !node.in_layout ? ["idle", "not in the layout"]
       : node.behind ? ["blue", "catching up"] : ["good", "up"];
     const stage = (action) => () => askToStage(node, action);
-    // While applying would be refused there is no plan to say what is staged, so both ways are open.
-    const isUnknown = planned.layout.refusal != null;
-    const isWanted = isJoining || (isIn(planned.layout.nodes, node) && !isLeaving);
     return [
       label(node),
       node.zone,
@@ -51,8 +49,8 @@ function list(status, { change }) {
       lastSeen(node),
       bytes(node.capacity),
       make("span.buttons",
-        (isWanted || isUnknown) && button("Remove", stage("remove"), "small"),
-        (!isWanted || isUnknown) && button("Take back", stage("restore"), "small"),
+        isWanted && button("Remove", stage("remove"), "small"),
+        !isWanted && button("Take back", stage("restore"), "small"),
         node.id !== status.node_id && button("Expel", () => askToExpel(node), "small.grave")),
     ];
   };

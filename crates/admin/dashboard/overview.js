@@ -48,12 +48,14 @@ function showTrends({ nodes_heard, day, room }, { nodes }) {
 }
 
 function describeRoom({ usable, stored, left, growth_per_day, watched_seconds, seconds_until_full: seconds }) {
+  // Less than a day says nothing of nightly backups, nor of how long an upload will go on.
+  const isEarly = growth_per_day == null || watched_seconds < 86400;
   const outlook = left === 0 ? "It is full."
-    : growth_per_day == null ? "It is too early to say when it will run out."
+    : isEarly ? "It is too early to say when it will run out."
     : seconds == null ? "It is not filling up."
     : seconds > 10 * YEAR ? "It will not run out within ten years." : `It runs out in about ${duration(seconds)}.`;
   const pace = growth_per_day > 0 && `That is at ${bytes(growth_per_day)} a day, the pace of the last ${duration(watched_seconds)}.`;
-  const tone = left === 0 || seconds != null && seconds < YEAR / 12 ? "warn" : "blue";
+  const tone = left === 0 || !isEarly && seconds != null && seconds < YEAR / 12 ? "warn" : "blue";
   const lacking = usable - stored - left;
   return make("div.stack",
     make("p", make("b.large", `${bytes(left)} left`), ` of ${bytes(usable)}. `, make("b", outlook), " ", make("span.muted", pace)),

@@ -8,7 +8,7 @@ use ureq::{
     http::{Method, Request},
 };
 
-use crate::api::{OPERATOR_HEADER, Problem, Status};
+use crate::api::{OPERATOR_HEADER, Problem, RotatedKey, Status};
 
 /// Planning and agreeing on a layout for a thousand nodes takes seconds. A node that takes this long is frozen.
 const TIMEOUT: Duration = Duration::from_secs(120);
@@ -22,6 +22,9 @@ pub enum ClientError {
     Unreachable { address: SocketAddr, reason: String },
     #[error("{0}")]
     Refused(String),
+    /// These keys may have been made.
+    #[error("{0}")]
+    InDoubt(String, Vec<RotatedKey>),
     #[error("{address} did not answer as this release's nodes do ({reason}): restart the node if it was just upgraded")]
     Garbled { address: SocketAddr, reason: String },
 }
@@ -81,7 +84,8 @@ impl Client {
                 .map_err(|error| ClientError::Garbled { address, reason: error.to_string() });
         }
         Err(match serde_json::from_slice::<Problem>(&body) {
-            Ok(problem) => ClientError::Refused(problem.error),
+            Ok(Problem { error, keys }) if keys.is_empty() => ClientError::Refused(error),
+            Ok(Problem { error, keys }) => ClientError::InDoubt(error, keys),
             Err(_) => ClientError::Garbled { address, reason: reply.status().to_string() },
         })
     }

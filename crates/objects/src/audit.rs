@@ -1,18 +1,60 @@
 //! The audit log: what operators have done, with who and when.
 //!
-//! Its entries lie in one partition, so they have three replicas and cost no gossip. Each is numbered after the latest
-//! that its writer can read, so their order needs no clock, and whoever writes one removes those that have fallen
-//! [`KEPT`] behind it. Two that are written at once share a number, and both stay.
+//! Each [`Log`] lies in one partition, so it has three replicas and costs no gossip. An entry is numbered after the latest
+//! that its writer can read, so their order needs no clock, and whoever writes one removes those that have fallen too far
+//! behind it. Two that are written at once share a number, and both stay.
+
+use std::collections::VecDeque;
 
 use cobble_model::{Content, Date, Key, PartitionId};
+use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 
 use crate::{Error, Objects, Result, schema::names::AUDIT};
 
-/// At three acts a day, nine years. They take at most 6 MB.
-const KEPT: u64 = 10_000;
 /// More than one, to make up for writers that died before they had removed theirs.
 const REMOVED_AT_ONCE: usize = 4;
+
+/// The acts that come in bulk have logs of their own, so that they push out none of another kind.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Log {
+    Main,
+    Accounts,
+    Keys,
+    Rotations,
+    Quotas,
+}
+
+const LOGS: [Log; 5] = [Log::Main, Log::Accounts, Log::Keys, Log::Rotations, Log::Quotas];
+
+impl Log {
+    /// At three acts a day the main one lasts nine years. The others have room for two acts for each of 50,000 members.
+    fn kept(self) -> u64 {
+        if self == Self::Main { 10_000 } else { 100_000 }
+    }
+}
+
+/// The last entry that was read of each log. All zeros sort before the first.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub struct Bookmark([ActId; LOGS.len()]);
+
+impl Bookmark {
+    pub fn as_bytes(&self) -> &[u8] {
+        self.0.as_flattened()
+    }
+
+    pub fn from_bytes(bytes: &[u8]) -> Option<Self> {
+        let (ids, []) = bytes.as_chunks() else { return None };
+        ids.try_into().ok().map(Self)
+    }
+}
+
+pub struct ActPage {
+    pub acts: Vec<Act>,
+    pub next: Option<Bookmark>,
+    /// On the first page: how many entries each log has dropped, at least.
+    pub dropped: Vec<(Log, u64)>,
+}
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Act {
@@ -44,41 +86,68 @@ fn place_of(number: u64) -> [u8; 8] {
     (!number).to_be_bytes()
 }
 
+fn number_of(id: &ActId) -> u64 {
+    !((u128::from_be_bytes(*id) >> 64) as u64)
+}
+
 impl Objects {
-    fn act_key(&self, id: &[u8]) -> Key {
-        Key::new(PartitionId::of(b"audit log", self.cluster.partitions()), AUDIT, &[id])
+    /// The logs lie in consecutive partitions. In a cluster with too few, the last ones are part of the main one.
+    fn own_log(&self, log: Log) -> Log {
+        if (log as u16) < self.cluster.partitions() { log } else { Log::Main }
     }
 
-    async fn acts_from(&self, start: &[u8], limit: usize) -> Result<Vec<(ActId, Act)>> {
-        let Key { partition, name } = self.act_key(&[]);
+    fn act_key(&self, log: Log, id: &[u8]) -> Key {
+        let partitions = self.cluster.partitions();
+        let first = u32::from(PartitionId::of(b"audit log", partitions).0);
+        Key::new(PartitionId(((first + self.own_log(log) as u32) % u32::from(partitions)) as u16), AUDIT, &[id])
+    }
+
+    async fn acts_from(&self, log: Log, start: &[u8], limit: usize) -> Result<VecDeque<(ActId, Act)>> {
+        let Key { partition, name } = self.act_key(log, &[]);
         let mut scan = self.scan(vec![partition], name);
-        scan.skip_to(self.act_key(start).name.into());
+        scan.skip_to(self.act_key(log, start).name.into());
         let rows = scan.rows(limit).await?.into_iter();
         rows.map(|row| Ok((*row.key.name.last_chunk().ok_or(Error::Unreadable)?, ACT.decode(&row.head)?))).collect()
     }
 
-    /// The latest first.
-    pub async fn acts(&self, after: Option<ActId>, limit: usize) -> Result<Vec<(ActId, Act)>> {
-        self.acts_from(&after.map(|id| [&id[..], &[0]].concat()).unwrap_or_default(), limit).await
+    /// The latest first. Each log keeps its own order, and clocks decide only between logs.
+    pub async fn acts(&self, after: Bookmark, limit: usize) -> Result<ActPage> {
+        let read = |log: Log| async move {
+            let start = [&after.0[log as usize][..], &[0]].concat();
+            self.acts_from(log, &start, limit.saturating_add(1)).await.map(|acts| (log, acts))
+        };
+        let mut logs = try_join_all(LOGS.into_iter().filter(|&log| self.own_log(log) == log).map(read)).await?;
+        let dropped = logs.iter().filter(|_| after == Bookmark::default()).filter_map(|(log, acts)| {
+            Some((*log, number_of(&acts.front()?.0).checked_sub(log.kept())?.saturating_add(1)))
+        });
+        let (dropped, mut acts, mut next) = (dropped.collect(), Vec::new(), after);
+        while acts.len() < limit
+            && let Some((log, latest)) = logs.iter_mut().max_by_key(|(_, it)| it.front().map(|(_, act)| act.time))
+            && let Some((id, act)) = latest.pop_front()
+        {
+            next.0[*log as usize] = id;
+            acts.push(act);
+        }
+        Ok(ActPage { acts, next: logs.iter().any(|(_, rest)| !rest.is_empty()).then_some(next), dropped })
     }
 
-    /// Returns once two sites have the entry.
-    pub async fn log_act(&self, act: &Act) -> Result<ActId> {
-        let latest = self.acts(None, 1).await?.first().and_then(|(id, _)| id.first_chunk().copied());
-        let number = latest.map_or(0, |place| (!u64::from_be_bytes(place)).saturating_add(1));
-        if let Some(too_old) = number.checked_sub(KEPT) {
-            for (id, _) in self.acts_from(&place_of(too_old), REMOVED_AT_ONCE).await? {
-                self.cluster.write(&self.act_key(&id), None).await?;
+    /// Makes room for one more entry, and returns its place.
+    pub async fn place_act(&self, log: Log) -> Result<ActId> {
+        let latest = self.acts_from(log, &[], 1).await?;
+        let number = latest.front().map_or(0, |(id, _)| number_of(id).saturating_add(1));
+        if let Some(too_old) = number.checked_sub(self.own_log(log).kept()) {
+            for (id, _) in self.acts_from(log, &place_of(too_old), REMOVED_AT_ONCE).await? {
+                self.cluster.write(&self.act_key(log, &id), None).await?;
             }
         }
         let mut id: ActId = self.random();
         id[..8].copy_from_slice(&place_of(number));
-        self.amend_act(id, act).await.map(|()| id)
+        Ok(id)
     }
 
-    /// Only for the writer of the entry, to add its outcome.
-    pub async fn amend_act(&self, id: ActId, act: &Act) -> Result<()> {
+    /// Only for whoever has placed the entry. Returns once two sites have it.
+    pub async fn store_act(&self, log: Log, id: ActId, act: &Act) -> Result<()> {
         let content = Content { head: ACT.encode(act), ..Content::default() };
-        Ok(self.cluster.write(&self.act_key(&id), Some(content)).await.map(drop)?)
+        Ok(self.cluster.write(&self.act_key(log, &id), Some(content)).await.map(drop)?)
     }
 }

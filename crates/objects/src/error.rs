@@ -79,8 +79,32 @@ pub enum Error {
     NeedsUpgrade,
     #[error("a stored record is unreadable; a newer version of Cobble may have written it")]
     Unreadable,
+    #[error("{}", .0.cause)]
+    KeysInDoubt(Box<Doubt>),
     #[error(transparent)]
     Cluster(#[from] cobble_cluster::Error),
+}
+
+/// Keys that were proposed in a change that failed. It may have taken effect, or may yet, so the secrets must not be lost.
+pub struct Doubt {
+    pub cause: cobble_cluster::Error,
+    /// Its name.
+    pub account: String,
+    pub keys: Vec<ProposedKey>,
+}
+
+pub struct ProposedKey {
+    pub id: String,
+    pub secret: String,
+    pub name: String,
+    /// The id of the key that it replaces. Empty if there is none.
+    pub replaces: String,
+}
+
+impl std::fmt::Debug for Doubt {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        self.cause.fmt(f)
+    }
 }
 
 impl From<cobble_model::format::Undecodable> for Error {

@@ -29,12 +29,12 @@ use std::sync::Arc;
 pub use accounts::{
     Access, AccessKey, Account, AccountState, KeyState, MAX_KEYS, Manager, NewKey, Place, Scope, Signer,
 };
-pub use audit::{Act, ActId, Outcome};
+pub use audit::{Act, ActId, ActPage, Bookmark, Log, Outcome};
 pub use buckets::{catalog::NewBucket, holdings::MAX_BUCKETS};
 use cobble_cluster::Cluster;
 pub use cobble_cluster::{Edited, Times};
 pub use cobble_model::{Date, Format, shards::MAX_SHARDS};
-pub use error::{Error, Result};
+pub use error::{Doubt, Error, ProposedKey, Result};
 pub use import::Uploaded;
 pub use inspect::{Inspected, InspectedEntry};
 pub use reads::listing::{ListRequest, Page};
@@ -48,7 +48,7 @@ pub use schema::{
     part::{MultipartId, Part},
     receipt::Receipt,
     upload::{ChecksumPlan, Multipart, UploadSummary},
-    usage::{Quota, Usage},
+    usage::{Quota, QuotaChange, Usage},
     versioning::{VersionId, Versioning},
 };
 use tokio::sync::Semaphore;

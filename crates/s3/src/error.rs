@@ -95,6 +95,7 @@ impl From<Error> for Refusal {
             | Error::StillMoving
             | Error::ReplicaAway
             | Error::VersioningNeedsAllReplicas
+            | Error::KeysInDoubt(_)
             | Error::Cluster(_) => S3ErrorCode::ServiceUnavailable,
         };
         Self(S3Error::with_message(code, message))

@@ -1,7 +1,7 @@
 //! Buckets, and who may use which.
 
 use cobble_objects::{Quota, Usage};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 use utoipa::ToSchema;
 
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
@@ -15,9 +15,12 @@ pub struct Bucket {
     pub created: String,
     /// The site where its members are.
     pub home: Option<String>,
-    /// `active`, `suspended` or `deleting`. Its owner's account has a state too.
+    /// `active`, `suspended` or `deleting`.
     #[serde(default)]
     pub state: String,
+    /// If so, every request for the bucket gets 403, whatever its own state.
+    #[serde(default)]
+    pub account_suspended: bool,
 }
 
 /// Some of the buckets, in order of name.
@@ -55,8 +58,23 @@ impl From<Quota> for Amount {
     }
 }
 
-impl From<Amount> for Quota {
-    fn from(Amount { bytes, objects }: Amount) -> Self {
+/// A limit that is absent stays as it is, and null lifts it.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
+pub struct QuotaChange {
+    #[serde(default, deserialize_with = "present", skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<u64>)]
+    pub bytes: Option<Option<u64>>,
+    #[serde(default, deserialize_with = "present", skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<u64>)]
+    pub objects: Option<Option<u64>>,
+}
+
+fn present<'de, D: Deserializer<'de>>(field: D) -> Result<Option<Option<u64>>, D::Error> {
+    Option::deserialize(field).map(Some)
+}
+
+impl From<QuotaChange> for cobble_objects::QuotaChange {
+    fn from(QuotaChange { bytes, objects }: QuotaChange) -> Self {
         Self { bytes, objects }
     }
 }
@@ -122,7 +140,7 @@ pub struct Destination {
 pub struct Grant {
     /// The account's id. A request may give its name instead.
     pub access_key_id: String,
-    /// The account's name. A request leaves it out.
+    /// The account's name. A request leaves it out, or names the same account.
     #[serde(default)]
     pub account: String,
     pub read: bool,

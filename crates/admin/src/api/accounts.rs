@@ -3,11 +3,19 @@
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use super::Amount;
+use super::{Amount, QuotaChange};
 
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
 pub struct AccountName {
     pub name: String,
+}
+
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct NewAccount {
+    pub name: String,
+    /// Where it differs from the default quota.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub quota: Option<QuotaChange>,
 }
 
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
@@ -85,6 +93,12 @@ pub struct SecretKey {
     pub secret_access_key: String,
 }
 
+impl std::fmt::Debug for SecretKey {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str(&self.access_key_id)
+    }
+}
+
 #[derive(Serialize, Deserialize, ToSchema)]
 pub struct CreatedKey {
     #[serde(flatten)]
@@ -102,11 +116,11 @@ pub struct Rotation {
 }
 
 /// A key that has taken another's place, with the same name, scope and end.
-#[derive(Serialize, Deserialize, ToSchema)]
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
 pub struct RotatedKey {
     pub account: String,
     pub name: String,
-    /// The old key's id.
+    /// The old key's id. Empty in a `Problem`, for a key that replaces none.
     pub replaces: String,
     /// Present if some nodes could not be told. The new key works, but the old one may still work there too.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -148,6 +162,7 @@ pub struct KeyDetails {
 
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
 pub struct Expiry {
-    /// From now. Absent for never.
+    /// From now. Null for never.
+    #[schema(required)]
     pub in_seconds: Option<u64>,
 }

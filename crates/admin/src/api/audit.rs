@@ -13,6 +13,24 @@ pub struct Reason {
     pub reason: String,
 }
 
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct DeletionOrder {
+    /// For the audit log: one line of at most 200 characters.
+    #[serde(default)]
+    pub reason: String,
+    /// What the operator has agreed to destroy. If there is more, nothing is deleted. If absent, all that there is.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub shown: Option<Contents>,
+}
+
+/// What a deletion destroys, as the details of the account or bucket give it.
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct Contents {
+    pub buckets: Vec<String>,
+    pub bytes: u64,
+    pub objects: u64,
+}
+
 /// An entry of the audit log.
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
 pub struct Act {
@@ -35,6 +53,9 @@ pub struct Acts {
     pub items: Vec<Act>,
     /// The `after` of the next page, if there is one.
     pub next: Option<String>,
+    /// On the first page: a sentence for each kind of act of which the oldest have been dropped.
+    #[serde(default)]
+    pub gaps: Vec<String>,
 }
 
 /// A deletion that is under way.

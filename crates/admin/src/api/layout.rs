@@ -59,6 +59,9 @@ pub struct LayoutReport {
     pub change: Option<Change>,
     /// Why applying would be refused.
     pub refusal: Option<String>,
+    /// The ids of the known nodes that the next layout leaves out, even if applying would be refused.
+    #[serde(default)]
+    pub left_out: Vec<String>,
 }
 
 #[derive(Debug, Serialize, Deserialize, ToSchema)]

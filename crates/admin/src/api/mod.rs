@@ -23,6 +23,9 @@ use utoipa::ToSchema;
 pub struct Problem {
     /// What is wrong and what to do, in one line.
     pub error: String,
+    /// With a 503 only: the keys that were made if the request took effect all the same. No other answer has their secrets.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub keys: Vec<RotatedKey>,
 }
 
 /// The first items of a list.

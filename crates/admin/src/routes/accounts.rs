@@ -13,10 +13,13 @@ use tokio::time::{Instant, timeout_at};
 use utoipa::IntoParams;
 use utoipa_axum::routes;
 
-use super::{Answer, Routes, aside, keys};
+use super::{Answer, Noted, Routes, aside, keys};
 use crate::{
     Admin,
-    api::{Account, AccountDetails, AccountName, Accounts, Amount, CreatedKey, RotatedKey, Rotation},
+    api::{
+        Account, AccountDetails, AccountName, Accounts, Amount, CreatedKey, NewAccount, QuotaChange, RotatedKey,
+        Rotation,
+    },
     words::date,
 };
 
@@ -82,14 +85,14 @@ async fn accounts(
     Ok(Json(Accounts { items: stream::iter(page).map(count).buffered(COUNTS_AT_ONCE).collect().await, total, next }))
 }
 
-/// Makes an account with the default quota, and its first key. The name must be free
-#[utoipa::path(post, path = "/accounts", request_body = AccountName, responses((status = OK, body = CreatedKey)))]
+/// Makes an account, and its first key. The name must be free
+#[utoipa::path(post, path = "/accounts", request_body = NewAccount, responses((status = OK, body = CreatedKey)))]
 async fn create_account(
     State(admin): State<Arc<Admin>>,
-    Json(AccountName { name }): Json<AccountName>,
-) -> Answer<CreatedKey> {
-    let account = admin.objects.create_account(&name).await?;
-    Ok(Json(CreatedKey { key: keys::secret(&account.keys[0]), account: name }))
+    Json(NewAccount { name, quota }): Json<NewAccount>,
+) -> Noted<CreatedKey> {
+    let account = admin.objects.create_account_with(&name, quota.map(Into::into).unwrap_or_default()).await?;
+    keys::created(&name, &account.keys[0])
 }
 
 /// An account's keys, buckets, usage and quota
@@ -111,14 +114,14 @@ async fn account(State(admin): State<Arc<Admin>>, Path(name): Path<String>) -> A
 }
 
 /// Limits what all of an account's buckets together may hold
-#[utoipa::path(post, path = "/accounts/{name}/quota", request_body = Amount, responses((status = OK, body = Account)))]
+#[utoipa::path(post, path = "/accounts/{name}/quota", request_body = QuotaChange, responses((status = OK, body = Account)))]
 async fn set_account_quota(
     State(admin): State<Arc<Admin>>,
     Path(name): Path<String>,
-    Json(quota): Json<Amount>,
+    Json(quota): Json<QuotaChange>,
 ) -> Answer<Account> {
     let id = admin.objects.account_named(&name).await?.id;
-    Ok(Json(describe(&admin, &*admin.objects.set_account_quota(&id, quota.into()).await?, None)))
+    Ok(Json(describe(&admin, &*admin.objects.set_account_quota(&id, quota).await?, None)))
 }
 
 /// Gives an account another name. No other account can take the old one
@@ -145,7 +148,9 @@ async fn rotate_account(
     if rotated.value.is_empty() {
         return Ok(Json(rotated.everywhere().map(|_| Vec::new())?));
     }
-    Ok(Json(rotated.value.into_iter().map(|(old, new)| keys::rotated(&account, old, &new, &rotated.spread)).collect()))
+    Ok(Json(
+        rotated.value.into_iter().map(|(old, new)| keys::rotated(&account.name, old, &new, &rotated.spread)).collect(),
+    ))
 }
 
 /// The quota that new accounts get
@@ -155,10 +160,9 @@ async fn default_quota(State(admin): State<Arc<Admin>>) -> Answer<Amount> {
 }
 
 /// Sets the quota of the accounts that are made from now on
-#[utoipa::path(post, path = "/default-quota", request_body = Amount, responses((status = OK, body = Amount)))]
-async fn set_default_quota(State(admin): State<Arc<Admin>>, Json(quota): Json<Amount>) -> Answer<Amount> {
-    admin.objects.set_default_quota(quota.into()).await?;
-    Ok(Json(quota))
+#[utoipa::path(post, path = "/default-quota", request_body = QuotaChange, responses((status = OK, body = Amount)))]
+async fn set_default_quota(State(admin): State<Arc<Admin>>, Json(quota): Json<QuotaChange>) -> Answer<Amount> {
+    Ok(Json(admin.objects.set_default_quota(quota).await?.into()))
 }
 
 pub(super) fn describe(admin: &Admin, account: &cobble_objects::Account, usage: Option<Usage>) -> Account {

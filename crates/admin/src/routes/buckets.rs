@@ -8,7 +8,7 @@ use axum::{
 };
 use bytes::Bytes;
 use cobble_cluster::requester::urgently;
-use cobble_objects::{Acl, Document, MAX_SHARDS, Rights, Standing};
+use cobble_objects::{AccountState, Acl, Document, MAX_SHARDS, Rights, Standing};
 use serde::Deserialize;
 use utoipa::IntoParams;
 use utoipa_axum::routes;
@@ -16,7 +16,10 @@ use utoipa_axum::routes;
 use super::{Answer, Refusal, Routes, aside};
 use crate::{
     Admin,
-    api::{Amount, Bucket, BucketDetails, Buckets, Destination, Domain, Grant, ShardMove, Shards, SiteRequests},
+    api::{
+        Amount, Bucket, BucketDetails, Buckets, Destination, Domain, Grant, QuotaChange, ShardMove, Shards,
+        SiteRequests,
+    },
     words::date,
 };
 
@@ -124,14 +127,14 @@ async fn move_bucket(
 }
 
 /// Limits what a bucket may hold
-#[utoipa::path(post, path = "/buckets/{name}/quota", request_body = Amount, responses((status = OK, body = Bucket)))]
+#[utoipa::path(post, path = "/buckets/{name}/quota", request_body = QuotaChange, responses((status = OK, body = Bucket)))]
 async fn set_bucket_quota(
     State(admin): State<Arc<Admin>>,
     Path(name): Path<String>,
-    Json(quota): Json<Amount>,
+    Json(quota): Json<QuotaChange>,
 ) -> Answer<Bucket> {
     let bucket = admin.objects.current_bucket(&name).await?;
-    admin.objects.set_bucket_quota(&bucket, quota.into()).await?;
+    admin.objects.set_bucket_quota(&bucket, quota).await?;
     Ok(Json(describe(&admin, &bucket)))
 }
 
@@ -141,9 +144,12 @@ async fn grant(State(admin): State<Arc<Admin>>, Path(name): Path<String>, Json(g
     let bucket = admin.objects.current_bucket(&name).await?;
     // A grant to an account that has since been deleted can still be taken back.
     let id = match bucket.settings.grants.contains_key(&grant.access_key_id) {
-        true => grant.access_key_id,
+        true => grant.access_key_id.clone(),
         false => admin.objects.account_named(&grant.access_key_id).await?.id,
     };
+    if !["", &grant.access_key_id, &id, &account_name(&admin, &id)].contains(&grant.account.as_str()) {
+        return Err(Refusal::bad_request("`account` and `access_key_id` name different accounts: leave `account` out"));
+    }
     let rights = Rights { read: grant.read, write: grant.write, owner: grant.owner };
     let configured = urgently(admin.objects.configure(&bucket, |settings| settings.grant(&id, rights)));
     Ok(Json(describe(&admin, &*configured.await?)))
@@ -186,9 +192,11 @@ fn describe(admin: &Admin, bucket: &cobble_objects::Bucket) -> Bucket {
         Standing::Suspended => "suspended",
         Standing::Condemned => "deleting",
     };
+    let account = admin.objects.known_account(&owner);
     Bucket {
         name,
-        account: account_name(admin, &owner),
+        account_suspended: account.as_ref().is_some_and(|it| it.state == AccountState::Suspended),
+        account: account.map_or_else(|| owner.clone(), |it| it.name),
         owner,
         created: date(bucket.created),
         home,

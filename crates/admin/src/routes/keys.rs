@@ -10,10 +10,13 @@ use cobble_model::Date;
 use cobble_objects::{AccessKey, Account, Error, InForce, KeyState, Manager, Place};
 use utoipa_axum::routes;
 
-use super::{Answer, Limit, Refusal, Routes, audit::Operator};
+use super::{Answer, Limit, Noted, Refusal, Routes, noted};
 use crate::{
     Admin,
-    api::{Access, Amount, CreatedKey, Expiry, Key, KeyDetails, NewKey, Page, RotatedKey, Rotation, Scope, SecretKey},
+    api::{
+        Access, Amount, CreatedKey, Expiry, Key, KeyDetails, NewKey, Page, QuotaChange, RotatedKey, Rotation, Scope,
+        SecretKey,
+    },
     words::date,
 };
 
@@ -36,16 +39,20 @@ async fn keys(State(admin): State<Arc<Admin>>, Query(limit): Query<Limit>) -> An
 
 /// Makes an access key, for an account or in a new one
 #[utoipa::path(post, path = "/keys", request_body = NewKey, responses((status = OK, body = CreatedKey)))]
-async fn create_key(State(admin): State<Arc<Admin>>, Json(new): Json<NewKey>) -> Answer<CreatedKey> {
+async fn create_key(State(admin): State<Arc<Admin>>, Json(new): Json<NewKey>) -> Noted<CreatedKey> {
     let expires = after(&admin, new.expires_in_seconds).await?;
     let wanted = cobble_objects::NewKey { name: new.name, expires, scope: read_scope(new.scope)? };
     let Some(name) = new.account else {
         let account = admin.objects.create_lone_key(wanted).await?;
-        return Ok(Json(CreatedKey { key: secret(&account.keys[0]), account: account.name.clone() }));
+        return created(&account.name, &account.keys[0]);
     };
     let account = admin.objects.account_named(&name).await?;
     let key = admin.objects.add_key(&account.id, Manager::Operator, wanted).await?;
-    Ok(Json(CreatedKey { key: secret(&key), account: account.name }))
+    created(&account.name, &key)
+}
+
+pub(super) fn created(account: &str, key: &AccessKey) -> Noted<CreatedKey> {
+    noted(format!("as {} of {account}", key.id), CreatedKey { key: secret(key), account: account.to_owned() })
 }
 
 /// A key, and the buckets, usage and quota of its account
@@ -67,14 +74,14 @@ async fn key(State(admin): State<Arc<Admin>>, Path(id): Path<String>) -> Answer<
 }
 
 /// Sets the quota of a key's account
-#[utoipa::path(post, path = "/keys/{id}/quota", request_body = Amount, responses((status = OK, body = Key)))]
+#[utoipa::path(post, path = "/keys/{id}/quota", request_body = QuotaChange, responses((status = OK, body = Key)))]
 async fn set_key_quota(
     State(admin): State<Arc<Admin>>,
     Path(id): Path<String>,
-    Json(quota): Json<Amount>,
+    Json(quota): Json<QuotaChange>,
 ) -> Answer<Key> {
     let account = admin.objects.key(&id).await?.account;
-    answer(&admin, &*admin.objects.set_account_quota(&account, quota.into()).await?, &id)
+    answer(&admin, &*admin.objects.set_account_quota(&account, quota).await?, &id)
 }
 
 /// Sets when a key stops working
@@ -89,9 +96,8 @@ async fn expire_key(
 
 /// Stops a key from working, for good
 #[utoipa::path(post, path = "/keys/{id}/revoke", responses((status = OK, body = Key)))]
-async fn revoke_key(State(admin): State<Arc<Admin>>, by: Operator, Path(id): Path<String>) -> Answer<Key> {
+async fn revoke_key(State(admin): State<Arc<Admin>>, Path(id): Path<String>) -> Answer<Key> {
     let account = admin.objects.set_key_state(&id, Manager::Operator, KeyState::Revoked).await?;
-    by.has_done("revoke key", &format!("{id} of {}", account.name));
     answer(&admin, &account, &id)
 }
 
@@ -110,7 +116,7 @@ async fn rotate_key(
         admin.objects.rotate_keys(&account.id, |key| key.id == id, Duration::from_secs(overlap_seconds)).await?;
     let (old, new) =
         made.pop().ok_or_else(|| Refusal::bad_request("somebody else has just rotated or deleted this key"))?;
-    Ok(Json(rotated(&account, old, &new, &spread)))
+    Ok(Json(rotated(&account.name, old, &new, &spread)))
 }
 
 /// As it is now, by quorum.
@@ -153,15 +159,15 @@ fn describe_scope(scope: &cobble_objects::Scope) -> Scope {
     Scope { only: texts(&scope.only), access, except }
 }
 
-pub(super) fn secret(key: &AccessKey) -> SecretKey {
+fn secret(key: &AccessKey) -> SecretKey {
     SecretKey { access_key_id: key.id.clone(), secret_access_key: key.secret.clone() }
 }
 
-pub(super) fn rotated(account: &Account, replaces: String, new: &AccessKey, spread: &Result<(), Error>) -> RotatedKey {
+pub(super) fn rotated(account: &str, replaces: String, new: &AccessKey, spread: &Result<(), Error>) -> RotatedKey {
     let warn =
         |error| format!("the new key works, but the old one may still work on nodes that could not be told ({error})");
     let warning = spread.as_ref().err().map(warn);
-    RotatedKey { account: account.name.clone(), name: new.name.clone(), replaces, warning, key: secret(new) }
+    RotatedKey { account: account.to_owned(), name: new.name.clone(), replaces, warning, key: secret(new) }
 }
 
 pub(super) fn describe(admin: &Admin, account: &Account, key: &AccessKey, last_used: Option<&Date>) -> Key {

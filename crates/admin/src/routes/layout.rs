@@ -14,7 +14,7 @@ use tokio::time::{Instant, sleep};
 use utoipa::IntoParams;
 use utoipa_axum::routes;
 
-use super::{Answer, Refusal, Routes, audit::Operator};
+use super::{Answer, Noted, Refusal, Routes, noted};
 use crate::{
     Admin,
     api::{
@@ -57,6 +57,8 @@ async fn show(State(admin): State<Arc<Admin>>, Query(assumed): Query<Assumptions
         Err(why) => (None, Some(why.to_string())),
     };
     let layout = admin.cluster.layout().unwrap_or_default();
+    let known = admin.cluster.known_nodes().into_iter().map(|node| node.id);
+    let left_out = known.filter(|&id| !admin.cluster.is_wanted(&layout, id)).map(|id| id.to_string()).collect();
     Json(LayoutReport {
         version: layout.version,
         partitions: admin.cluster.partitions(),
@@ -66,6 +68,7 @@ async fn show(State(admin): State<Arc<Admin>>, Query(assumed): Query<Assumptions
         fail_together: describe_pairs(&layout),
         change,
         refusal,
+        left_out,
     })
 }
 
@@ -117,40 +120,38 @@ fn with_shares(nodes: &[cobble_model::LayoutNode], layout: &Layout) -> Vec<Layou
 
 /// Agrees on one new version, without waiting for the move
 #[utoipa::path(post, path = "/layout/apply", responses((status = OK, body = Applied)))]
-async fn apply(State(admin): State<Arc<Admin>>, by: Operator) -> Answer<Applied> {
+async fn apply(State(admin): State<Arc<Admin>>) -> Noted<Applied> {
     let is_up = |site: &Site| admin.cluster.links().iter().any(|link| link.site == *site && link.up);
     let patience = Instant::now() + TRUST_LIST_AWAITED;
     while admin.cluster.awaited_generation().is_some() {
         if Instant::now() > patience {
             let why = "the trust list is not in force yet; this node's log names the sites that have to accept it";
-            return Err(Refusal(StatusCode::CONFLICT, why.into()));
+            return Err(Refusal::new(StatusCode::CONFLICT, why));
         }
         sleep(Duration::from_millis(100)).await;
     }
     match admin.cluster.apply_layout().await {
         Err(Error::NoQuorum { unreachable }) if !unreachable.is_empty() && unreachable.iter().all(is_up) => {
             let why = "which can mean a full disk or a node that has just started; see `cobble doctor`, then try again";
-            Err(Refusal(StatusCode::SERVICE_UNAVAILABLE, format!("no vote came from {}, {why}", listed(unreachable))))
+            Err(Refusal::new(
+                StatusCode::SERVICE_UNAVAILABLE,
+                format!("no vote came from {}, {why}", listed(unreachable)),
+            ))
         }
         Err(error) => Err(error.into()),
-        Ok(version) => {
-            by.has_done("apply layout", &format!("version {version}"));
-            Ok(Json(Applied { version }))
-        }
+        Ok(version) => noted(format!("version {version}"), Applied { version }),
     }
 }
 
 /// Lets partitions that have lost two replicas for good go on with what the third holds
 #[utoipa::path(post, path = "/layout/accept-loss", request_body = AcceptLoss, responses((status = OK, body = Loss)))]
-async fn accept_loss(State(admin): State<Arc<Admin>>, by: Operator, Json(asked): Json<AcceptLoss>) -> Answer<Loss> {
+async fn accept_loss(State(admin): State<Arc<Admin>>, Json(asked): Json<AcceptLoss>) -> Noted<Loss> {
     let lost = BTreeSet::from_iter(admin.cluster.accept_loss(asked.confirm).await?);
-    if asked.confirm {
-        by.has_done("accept loss", &format!("in {}", counted(lost.len(), "partition")));
-    }
     let affected =
         admin.objects.buckets().into_iter().filter(|bucket| bucket.all_shards().any(|shard| lost.contains(&shard)));
     let buckets = affected.map(|bucket| bucket.name.clone()).collect();
-    Ok(Json(Loss { partitions: lost.iter().map(|partition| partition.0).collect(), buckets }))
+    let partitions = lost.iter().map(|partition| partition.0).collect();
+    noted(format!("in {}", counted(lost.len(), "partition")), Loss { partitions, buckets })
 }
 
 /// Switches the cluster to this node's newest format now. No node can go back afterwards
@@ -162,8 +163,7 @@ async fn finish_upgrade(State(admin): State<Arc<Admin>>, Json(asked): Json<Finis
 
 /// Vouches for the cluster's time, and returns it. Lifecycle rules then go by it, and so do the ends of URLs and keys
 #[utoipa::path(post, path = "/time/confirm", responses((status = OK, body = String)))]
-async fn confirm_time(State(admin): State<Arc<Admin>>, by: Operator) -> Answer<String> {
+async fn confirm_time(State(admin): State<Arc<Admin>>) -> Noted<String> {
     let time = date(admin.cluster.confirm_time()?);
-    by.has_done("confirm time", &time);
-    Ok(Json(time))
+    noted(time.clone(), time)
 }

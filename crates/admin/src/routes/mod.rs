@@ -8,12 +8,14 @@ mod keys;
 mod layout;
 mod name;
 mod nodes;
+mod recording;
+mod strict;
 mod suspensions;
 
 use std::sync::Arc;
 
 use axum::{
-    Json, Router,
+    Extension, Json, Router,
     extract::{Request, State},
     http::{StatusCode, header},
     middleware::{self, Next},
@@ -21,6 +23,7 @@ use axum::{
     routing::get,
 };
 use cobble_host::runtime::expendable;
+use cobble_objects::ProposedKey;
 use serde::Deserialize;
 use utoipa::{
     IntoParams, OpenApi,
@@ -28,9 +31,10 @@ use utoipa::{
 };
 use utoipa_axum::router::OpenApiRouter;
 
+use self::recording::Made;
 use crate::{
     Admin,
-    api::{Page, Problem},
+    api::{Page, Problem, RotatedKey, SecretKey},
 };
 
 /// The dashboard may load nothing but its own files, talk to nothing but this node, and turn no text into markup.
@@ -58,7 +62,7 @@ const DASHBOARD: &[(&str, &str, &str)] = dashboard! {
 
 #[derive(OpenApi)]
 #[openapi(
-    info(title = "Cobble's admin API", description = "Every node serves it. The body of a refusal is a `Problem`."),
+    info(title = "Cobble's admin API", description = "Every node serves it. It refuses any field or parameter that is not listed here. The body of a refusal is a `Problem`."),
     components(schemas(Problem)),
     security(("admin_token" = []))
 )]
@@ -66,6 +70,12 @@ struct Description;
 
 type Routes = OpenApiRouter<Arc<Admin>>;
 type Answer<T> = Result<Json<T>, Refusal>;
+/// With more for the audit log to say.
+type Noted<T> = Result<(Extension<Made>, Json<T>), Refusal>;
+
+fn noted<T>(made: String, answer: T) -> Noted<T> {
+    Ok((Extension(Made(made)), Json(answer)))
+}
 
 pub(crate) fn router(admin: Arc<Admin>, token: &str) -> Router {
     let v1 = health::routes()
@@ -82,7 +92,11 @@ pub(crate) fn router(admin: Arc<Admin>, token: &str) -> Router {
     description.components.get_or_insert_default().add_security_scheme("admin_token", bearer);
 
     let expected = blake3::hash(format!("Bearer {token}").as_bytes());
+    let described = Arc::new(serde_json::json!(description));
+    // The last one sees a request first.
     let mut router = api
+        .route_layer(middleware::from_fn_with_state(admin.clone(), recording::record))
+        .route_layer(middleware::from_fn_with_state(described, strict::check))
         .route_layer(middleware::from_fn_with_state(expected, check_token))
         .route("/health", get(health::can_serve))
         .route("/metrics", get(metrics))
@@ -104,9 +118,9 @@ async fn check_token(State(expected): State<blake3::Hash>, request: Request, nex
         // Some answers hold secrets.
         return Ok(([(header::CACHE_CONTROL, "no-store")], next.run(request).await).into_response());
     }
-    Err(Refusal(
+    Err(Refusal::new(
         StatusCode::UNAUTHORIZED,
-        "this is not the token of the node on this port: use its admin.token file".into(),
+        "this is not the token of the node on this port: use its admin.token file",
     ))
 }
 
@@ -135,25 +149,29 @@ impl Limit {
 /// For work that decodes tens of thousands of records. It runs away from the threads that serve members.
 async fn aside<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> Result<T, Refusal> {
     let done = tokio::task::spawn_blocking(work).await;
-    done.map_err(|_| Refusal(StatusCode::SERVICE_UNAVAILABLE, "the node is stopping".into()))
+    done.map_err(|_| Refusal::new(StatusCode::SERVICE_UNAVAILABLE, "the node is stopping"))
 }
 
 /// Its text says what is wrong and what to do.
-struct Refusal(StatusCode, String);
+struct Refusal(StatusCode, Problem);
 
 impl Refusal {
+    fn new(status: StatusCode, text: impl Into<String>) -> Self {
+        Self(status, Problem { error: text.into(), keys: Vec::new() })
+    }
+
     fn not_found(text: impl Into<String>) -> Self {
-        Self(StatusCode::NOT_FOUND, text.into())
+        Self::new(StatusCode::NOT_FOUND, text)
     }
 
     fn bad_request(text: impl Into<String>) -> Self {
-        Self(StatusCode::BAD_REQUEST, text.into())
+        Self::new(StatusCode::BAD_REQUEST, text)
     }
 }
 
 impl IntoResponse for Refusal {
     fn into_response(self) -> Response {
-        (self.0, Json(Problem { error: self.1 })).into_response()
+        (self.0, Json(self.1)).into_response()
     }
 }
 
@@ -161,25 +179,38 @@ impl From<cobble_cluster::Error> for Refusal {
     fn from(error: cobble_cluster::Error) -> Self {
         use cobble_cluster::Error::{NoLayout, NoQuorum, Refused};
         match error {
-            Refused(_) | NoLayout => Self(StatusCode::CONFLICT, error.to_string()),
+            Refused(_) | NoLayout => Self::new(StatusCode::CONFLICT, error.to_string()),
             NoQuorum { .. } => {
-                Self(StatusCode::SERVICE_UNAVAILABLE, format!("{error}; see `cobble doctor`, then try again"))
+                Self::new(StatusCode::SERVICE_UNAVAILABLE, format!("{error}; see `cobble doctor`, then try again"))
             }
-            _ => Self(StatusCode::SERVICE_UNAVAILABLE, error.to_string()),
+            _ => Self::new(StatusCode::SERVICE_UNAVAILABLE, error.to_string()),
         }
     }
 }
 
 impl From<cobble_objects::Error> for Refusal {
     fn from(error: cobble_objects::Error) -> Self {
-        use cobble_objects::Error::{BadKey, Cluster, NoSuchAccessKey, NoSuchAccount, NoSuchBucket};
+        use cobble_objects::Error::{BadKey, Cluster, KeysInDoubt, NoSuchAccessKey, NoSuchAccount, NoSuchBucket};
         match error {
             Cluster(error) => error.into(),
+            KeysInDoubt(doubt) => {
+                let error = format!(
+                    "{}, so this may or may not have taken effect. Keep the new secrets: they work if `cobble account show` \
+                     lists their keys once `cobble doctor` finds nothing wrong, and otherwise try again",
+                    doubt.cause
+                );
+                let describe = |ProposedKey { id, secret, name, replaces }| {
+                    let key = SecretKey { access_key_id: id, secret_access_key: secret };
+                    RotatedKey { account: doubt.account.clone(), name, replaces, warning: None, key }
+                };
+                let keys = doubt.keys.into_iter().map(describe).collect();
+                Self(StatusCode::SERVICE_UNAVAILABLE, Problem { error, keys })
+            }
             NoSuchAccessKey => Self::not_found(format!("{error}; `cobble key list` shows them")),
             NoSuchAccount => Self::not_found(format!("{error}; `cobble account list` shows them")),
             BadKey(_) => Self::bad_request(error.to_string()),
             NoSuchBucket => Self::not_found(format!("{error}; `cobble bucket list` shows them")),
-            _ => Self(StatusCode::CONFLICT, error.to_string()),
+            _ => Self::new(StatusCode::CONFLICT, error.to_string()),
         }
     }
 }

@@ -12,11 +12,10 @@ use serde::Deserialize;
 use utoipa::IntoParams;
 use utoipa_axum::routes;
 
-use super::{Answer, Refusal, Routes, audit::Operator};
+use super::{Answer, Refusal, Routes};
 use crate::{
     Admin,
     api::{Invitation, NewInvitation, NewTrustList, Node, TrustListDraft, TrustListNode},
-    words::{counted, short},
 };
 
 /// A slip of the finger must not name a node.
@@ -30,13 +29,8 @@ pub(super) fn routes() -> Routes {
 
 /// Makes a join token, which works while this node runs
 #[utoipa::path(post, path = "/invitations", request_body = NewInvitation, responses((status = OK, body = Invitation)))]
-async fn invite(
-    State(admin): State<Arc<Admin>>,
-    by: Operator,
-    Json(wanted): Json<NewInvitation>,
-) -> Answer<Invitation> {
+async fn invite(State(admin): State<Arc<Admin>>, Json(wanted): Json<NewInvitation>) -> Answer<Invitation> {
     let token = admin.cluster.invite(wanted.uses, Duration::from_secs(wanted.valid_seconds)).await?;
-    by.has_done("invite", &counted(wanted.uses, "node"));
     Ok(Json(Invitation { token: token.to_string() }))
 }
 
@@ -85,13 +79,12 @@ async fn stage(admin: &Admin, id: &str, change: Staged) -> Answer<Node> {
 
 /// Shuts a node out
 #[utoipa::path(post, path = "/nodes/{id}/expel", responses((status = OK, body = Node)))]
-async fn expel(State(admin): State<Arc<Admin>>, by: Operator, Path(id): Path<String>) -> Answer<Node> {
+async fn expel(State(admin): State<Arc<Admin>>, Path(id): Path<String>) -> Answer<Node> {
     let (id, node) = find(&admin, &id)?;
     if id == admin.cluster.id() {
         return Err(Refusal::bad_request("a node cannot expel itself: run this on another node"));
     }
     admin.cluster.expel(id).await?;
-    by.has_done("expel node", short(&node.id));
     Ok(Json(node))
 }
 

@@ -1,19 +1,20 @@
-//! Suspending, restoring and deleting accounts and buckets, whatever their owners have set. Each is in the audit log
-//! before it takes effect.
+//! Suspending, restoring and deleting accounts and buckets, whatever their owners have set.
 
 use std::sync::Arc;
 
 use axum::{
     Json,
     extract::{Path, State},
+    http::StatusCode,
 };
 use cobble_objects::{AccountState, Doomed, Standing};
 use utoipa_axum::routes;
 
-use super::{Answer, Routes, audit::Operator};
+use super::{Answer, Refusal, Routes};
 use crate::{
     Admin,
-    api::{Deletion, Reason},
+    api::{Contents, Deletion, DeletionOrder, Reason},
+    words::{counted, size},
 };
 
 pub(super) fn routes() -> Routes {
@@ -25,83 +26,121 @@ pub(super) fn routes() -> Routes {
 
 /// Has every S3 and website request for a bucket refused with 403
 #[utoipa::path(post, path = "/buckets/{name}/suspend", request_body = Reason, responses((status = OK)))]
-async fn suspend_bucket(
-    State(admin): State<Arc<Admin>>,
-    by: Operator,
-    Path(name): Path<String>,
-    Json(why): Json<Reason>,
-) -> Answer<()> {
+async fn suspend_bucket(State(admin): State<Arc<Admin>>, Path(name): Path<String>, _: Json<Reason>) -> Answer<()> {
     let bucket = admin.objects.current_bucket(&name).await?;
-    by.on_record(("suspend bucket", &name), why, admin.objects.set_standing(&bucket, Standing::Suspended))
-        .await
-        .map(|_| Json(()))
+    admin.objects.set_standing(&bucket, Standing::Suspended).await?;
+    Ok(Json(()))
 }
 
 /// Serves a suspended bucket again
 #[utoipa::path(post, path = "/buckets/{name}/restore", request_body = Reason, responses((status = OK)))]
-async fn restore_bucket(
-    State(admin): State<Arc<Admin>>,
-    by: Operator,
-    Path(name): Path<String>,
-    Json(why): Json<Reason>,
-) -> Answer<()> {
+async fn restore_bucket(State(admin): State<Arc<Admin>>, Path(name): Path<String>, _: Json<Reason>) -> Answer<()> {
     let bucket = admin.objects.current_bucket(&name).await?;
-    by.on_record(("restore bucket", &name), why, admin.objects.set_standing(&bucket, Standing::InService))
-        .await
-        .map(|_| Json(()))
+    admin.objects.set_standing(&bucket, Standing::InService).await?;
+    Ok(Json(()))
 }
 
 /// Deletes a bucket with all that it holds. It is closed at once, and emptied in the background
-#[utoipa::path(post, path = "/buckets/{name}/delete", request_body = Reason, responses((status = OK, body = Deletion)))]
+#[utoipa::path(post, path = "/buckets/{name}/delete", request_body = DeletionOrder, responses((status = OK, body = Deletion)))]
 async fn delete_bucket(
     State(admin): State<Arc<Admin>>,
-    by: Operator,
     Path(name): Path<String>,
-    Json(why): Json<Reason>,
+    Json(order): Json<DeletionOrder>,
 ) -> Answer<Deletion> {
-    let doomed = Doomed::Bucket { id: admin.objects.current_bucket(&name).await?.id, name: name.clone() };
-    by.on_record(("delete bucket", &name), why, admin.objects.delete_by_force(doomed.clone())).await?;
-    Ok(Json(describe(doomed)))
+    let bucket = admin.objects.current_bucket(&name).await?;
+    delete(&admin, Doomed::Bucket { id: bucket.id, name }, order.shown).await
 }
 
 /// Stops an account's keys from working, and has every request for its buckets refused with 403
 #[utoipa::path(post, path = "/accounts/{name}/suspend", request_body = Reason, responses((status = OK)))]
-async fn suspend_account(
-    State(admin): State<Arc<Admin>>,
-    by: Operator,
-    Path(name): Path<String>,
-    Json(why): Json<Reason>,
-) -> Answer<()> {
+async fn suspend_account(State(admin): State<Arc<Admin>>, Path(name): Path<String>, _: Json<Reason>) -> Answer<()> {
     let account = admin.objects.account_named(&name).await?;
-    let work = admin.objects.set_account_state(&account.id, AccountState::Suspended);
-    by.on_record(("suspend account", &account.name), why, work).await.map(|_| Json(()))
+    admin.objects.set_account_state(&account.id, AccountState::Suspended).await?;
+    Ok(Json(()))
 }
 
 /// Serves a suspended account again
 #[utoipa::path(post, path = "/accounts/{name}/restore", request_body = Reason, responses((status = OK)))]
-async fn restore_account(
-    State(admin): State<Arc<Admin>>,
-    by: Operator,
-    Path(name): Path<String>,
-    Json(why): Json<Reason>,
-) -> Answer<()> {
+async fn restore_account(State(admin): State<Arc<Admin>>, Path(name): Path<String>, _: Json<Reason>) -> Answer<()> {
     let account = admin.objects.account_named(&name).await?;
-    let work = admin.objects.set_account_state(&account.id, AccountState::Active);
-    by.on_record(("restore account", &account.name), why, work).await.map(|_| Json(()))
+    admin.objects.set_account_state(&account.id, AccountState::Active).await?;
+    Ok(Json(()))
 }
 
 /// Deletes an account with its keys and buckets. It is closed at once, and emptied in the background
-#[utoipa::path(post, path = "/accounts/{name}/delete", request_body = Reason, responses((status = OK, body = Deletion)))]
+#[utoipa::path(post, path = "/accounts/{name}/delete", request_body = DeletionOrder, responses((status = OK, body = Deletion)))]
 async fn delete_account(
     State(admin): State<Arc<Admin>>,
-    by: Operator,
     Path(name): Path<String>,
-    Json(why): Json<Reason>,
+    Json(order): Json<DeletionOrder>,
 ) -> Answer<Deletion> {
     let account = admin.objects.account_named(&name).await?;
-    let doomed = Doomed::Account { name: account.name.clone(), id: account.id.clone() };
-    by.on_record(("delete account", &account.name), why, admin.objects.delete_by_force(doomed.clone())).await?;
+    delete(&admin, Doomed::Account { name: account.name, id: account.id }, order.shown).await
+}
+
+async fn delete(admin: &Admin, doomed: Doomed, shown: Option<Contents>) -> Answer<Deletion> {
+    if let Some(shown) = shown {
+        check_no_more(admin, &doomed, &shown).await?;
+        // The count that decides is taken while members can add nothing.
+        if set_suspended(admin, &doomed, true).await?
+            && let Err(refusal) = check_no_more(admin, &doomed, &shown).await
+        {
+            return Err(match set_suspended(admin, &doomed, false).await {
+                Ok(_) => refusal,
+                Err(Refusal(status, problem)) => Refusal::new(
+                    status,
+                    format!("nothing was deleted, but it may be left suspended: {}", problem.error),
+                ),
+            });
+        }
+    }
+    admin.objects.delete_by_force(doomed.clone()).await?;
     Ok(Json(describe(doomed)))
+}
+
+/// Returns whether that was a change.
+async fn set_suspended(admin: &Admin, doomed: &Doomed, is_suspended: bool) -> Result<bool, Refusal> {
+    let objects = &admin.objects;
+    match doomed {
+        Doomed::Bucket { name, id } => {
+            let bucket = objects.current_bucket(name).await?;
+            let (from, to) = (Standing::InService, Standing::Suspended);
+            let (from, to) = if is_suspended { (from, to) } else { (to, from) };
+            if bucket.id != *id || bucket.standing != from {
+                return Ok(false);
+            }
+            objects.set_standing(&bucket, to).await?;
+        }
+        Doomed::Account { id, .. } => {
+            let to = if is_suspended { AccountState::Suspended } else { AccountState::Active };
+            if objects.current_account(id).await?.state == to {
+                return Ok(false);
+            }
+            objects.set_account_state(id, to).await?;
+        }
+    }
+    Ok(true)
+}
+
+async fn check_no_more(admin: &Admin, doomed: &Doomed, shown: &Contents) -> Result<(), Refusal> {
+    let buckets = match doomed {
+        Doomed::Bucket { name, .. } => vec![admin.objects.current_bucket(name).await?],
+        Doomed::Account { id, .. } => admin.objects.buckets_of(id).await?,
+    };
+    let buckets: Vec<_> = buckets.into_iter().map(Arc::unwrap_or_clone).collect();
+    let usage = admin.objects.usage_of(&buckets).await?;
+    let are_shown = buckets.iter().all(|bucket| shown.buckets.contains(&bucket.name));
+    if are_shown && usage.bytes <= shown.bytes && usage.objects <= shown.objects {
+        return Ok(());
+    }
+    let why = format!(
+        "nothing was deleted, since there is more than you were shown: now {} of {} in {}. Look at it again, and suspend it \
+         first if it keeps growing",
+        counted(usage.objects, "object"),
+        size(usage.bytes),
+        counted(buckets.len(), "bucket"),
+    );
+    Err(Refusal::new(StatusCode::CONFLICT, why))
 }
 
 /// The deletions that are still under way

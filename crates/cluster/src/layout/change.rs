@@ -182,7 +182,8 @@ impl Cluster {
         self.nodes().iter().map(Into::into).collect()
     }
 
-    pub(crate) fn is_wanted(&self, base: &Layout, node: NodeId) -> bool {
+    /// Whether the layout after `base` is to have the node.
+    pub fn is_wanted(&self, base: &Layout, node: NodeId) -> bool {
         let retired_in = base.retired.iter().find(|retired| retired.node.id == node).map(|retired| retired.version);
         let wanted = self.gossip.get(&name_of(STAGED, node)).and_then(|wanted| WISH.decode(&wanted).ok());
         !self.is_expelled(node)

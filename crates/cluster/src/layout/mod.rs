@@ -82,7 +82,7 @@ impl Cluster {
         };
         let ask = |node| timeout(POLL_LIMIT, insist(node));
         // A node whose own replica has been refusing its requests has missed itself.
-        let is_there = |&node: &NodeId| node == self.id() || !self.peers.is_away(node);
+        let is_there = |&node: &NodeId| node == self.id() || !(self.peers.is_away(node) || self.is_expelled(node));
         let nodes: Vec<NodeId> = nodes.into_iter().filter(is_there).collect();
         let replies = join_all(nodes.iter().copied().map(ask)).await;
         nodes.into_iter().zip(replies).filter_map(|(node, reply)| Some((node, reply.ok()?.ok()?))).collect()

@@ -4,7 +4,7 @@ use anyhow::Result;
 use bytesize::ByteSize;
 use cobble_admin::{
     Client,
-    api::{self, AccountDetails, AccountName, Accounts, Amount, CreatedKey},
+    api::{self, AccountDetails, AccountName, Accounts, Amount, CreatedKey, NewAccount},
     escaped,
     words::{counted, listed, size},
 };
@@ -73,7 +73,8 @@ impl Account {
     pub fn run(self, client: &Client) -> Result<()> {
         match self.action {
             Action::Create { name, output } => {
-                keys::hand_over(&client.post::<CreatedKey>("accounts", &AccountName { name })?.key, &output)
+                let made = client.post::<CreatedKey>("accounts", &NewAccount { name, quota: None });
+                keys::hand_over(&keys::or_in_doubt(made, &output)?.key, &output)
             }
             Action::List { search, limit, all, output } => {
                 let limit = if all { String::new() } else { format!("&limit={limit}") };

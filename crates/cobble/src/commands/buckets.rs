@@ -171,6 +171,9 @@ fn describe(
         let state = if bucket.state == "deleting" { "being deleted" } else { &bucket.state };
         lines.insert(1, format!("It is {state}, and every request for it gets 403. `cobble audit` says why."));
     }
+    if bucket.account_suspended {
+        lines.insert(1, "Its owner's account is suspended, so every request for it gets 403.".into());
+    }
     lines.push(match policy {
         // The owner wrote it, and JSON leaves some control characters as they are.
         Some(policy) => format!("Its ACL is {acl}, and its policy is:\n{policy:#}")

@@ -125,7 +125,7 @@ impl Key {
                 {
                     client.get::<api::Amount>("default-quota")?;
                 }
-                let CreatedKey { key, account } = client.post("keys", &new)?;
+                let CreatedKey { key, account } = or_in_doubt(client.post("keys", &new), &output)?;
                 if new.account.is_none() && !account.is_empty() && account != new.name {
                     eprintln!("The name {} is taken, so this key is in a new account called {account}.", new.name);
                 }
@@ -166,7 +166,8 @@ impl Rotate {
     fn run(self, client: &Client) -> Result<()> {
         let rotation = Rotation { overlap_seconds: self.overlap.as_secs() };
         if let Some(id) = self.access_key_id {
-            let RotatedKey { key, warning, .. } = client.post(&format!("keys/{id}/rotate"), &rotation)?;
+            let RotatedKey { key, warning, .. } =
+                or_in_doubt(client.post(&format!("keys/{id}/rotate"), &rotation), &self.output)?;
             hand_over(&key, &self.output)?;
             return warning.map_or(Ok(()), |warning| bail!("{warning}: revoke it again when they are back"));
         }
@@ -210,13 +211,21 @@ fn print_rotated(
     for (name, result) in results {
         let failure = match &result {
             Ok(keys) => keys.iter().find_map(|new| new.warning.clone()).map(|it| ("not known everywhere", it)),
+            Err(error @ ClientError::InDoubt(..)) => Some(("perhaps rotated", error.to_string())),
             Err(error) => Some(("not rotated", error.to_string())),
         };
         if let Some((what, error)) = failure {
             eprintln!("{what}: {name}");
             failed.push(error);
         }
-        for new in result.unwrap_or_default() {
+        let made = match result {
+            Ok(keys) => keys,
+            Err(ClientError::InDoubt(why, keys)) => {
+                keys.into_iter().map(|key| RotatedKey { warning: Some(why.clone()), ..key }).collect()
+            }
+            Err(_) => Vec::new(),
+        };
+        for new in made {
             let RotatedKey { account, name, replaces, key: SecretKey { access_key_id, secret_access_key }, .. } = &new;
             let line = match json {
                 true => format!("{}{}", std::mem::replace(&mut separator, ","), serde_json::to_string(&new)?),
@@ -232,6 +241,14 @@ fn print_rotated(
         say("]")?;
     }
     Ok(failed)
+}
+
+/// Prints the secret of a key that may have been made, though the request failed.
+pub(super) fn or_in_doubt<T>(result: Result<T, ClientError>, output: &Output) -> Result<T> {
+    if let Err(ClientError::InDoubt(_, keys)) = &result {
+        keys.iter().try_for_each(|new| hand_over(&new.key, output))?;
+    }
+    Ok(result?)
 }
 
 pub(super) fn hand_over(key: &SecretKey, output: &Output) -> Result<()> {

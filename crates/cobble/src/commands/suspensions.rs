@@ -5,8 +5,9 @@ use std::{thread, time::Duration};
 use anyhow::{Context, Result};
 use cobble_admin::{
     Client,
-    api::{Act, Acts, Deletion, Reason},
+    api::{AccountDetails, Act, Acts, BucketDetails, Contents, Deletion, DeletionOrder, Reason},
     escaped,
+    words::{counted, size},
 };
 
 use super::{Consent, Output, say, spinner, table};
@@ -53,8 +54,13 @@ impl Restriction {
                 say(format!("The {kind} {name} is restored."))
             }
             Self::Delete { subject: Subject { name, reason }, no_wait, consent } => {
-                consent.ask(&format!("Delete the {kind} {name}, with all that it holds? This cannot be undone."))?;
-                let deletion: Deletion = client.post(&path(&name, "delete"), &Reason { reason })?;
+                let shown = (!consent.yes).then(|| contents(kind, &name, client)).transpose()?;
+                if let Some(Contents { buckets, bytes, objects }) = &shown {
+                    let (objects, buckets) = (counted(*objects, "object"), counted(buckets.len(), "bucket"));
+                    let what = format!("{objects} of {} in {buckets}", size(*bytes));
+                    consent.ask(&format!("Delete the {kind} {name}? That destroys {what}, and cannot be undone."))?;
+                }
+                let deletion: Deletion = client.post(&path(&name, "delete"), &DeletionOrder { reason, shown })?;
                 if no_wait {
                     return say(format!("The {kind} {name} is closed, and is being deleted."));
                 }
@@ -70,6 +76,16 @@ impl Restriction {
     }
 }
 
+fn contents(kind: &str, name: &str, client: &Client) -> Result<Contents> {
+    let path = format!("{kind}s/{}", escaped(name));
+    let (buckets, usage) = match kind {
+        "account" => client.get(&path).map(|it: AccountDetails| (it.buckets, it.account.usage))?,
+        _ => client.get(&path).map(|it: BucketDetails| (vec![it.bucket.name], Some(it.usage)))?,
+    };
+    let (bytes, objects) = usage.and_then(|it| it.bytes.zip(it.objects)).unwrap_or_default();
+    Ok(Contents { buckets, bytes, objects })
+}
+
 #[derive(clap::Args)]
 pub struct Audit {
     #[command(flatten)]
@@ -78,7 +94,10 @@ pub struct Audit {
 
 impl Audit {
     pub fn run(self, client: &Client) -> Result<()> {
-        let Acts { mut items, mut next } = client.get("audit")?;
+        let Acts { mut items, mut next, gaps } = client.get("audit")?;
+        for gap in gaps {
+            eprintln!("{gap}");
+        }
         while let Some(after) = next {
             let page: Acts = client.get(&format!("audit?after={after}"))?;
             items.extend(page.items);

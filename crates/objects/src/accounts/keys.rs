@@ -3,7 +3,10 @@
 //! Invariant: no member gets a key that may do more, or lasts longer, than the one that asked for it. That one is
 //! judged in the same compare-and-set that makes the change, so a key that is being revoked cannot leave an heir.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
 
 use cobble_cluster::requester::urgently;
 use cobble_model::{Date, mutation::rule};
@@ -11,7 +14,7 @@ use data_encoding::{BASE32_NOPAD, HEXLOWER};
 use serde::{Deserialize, Serialize};
 
 use super::{Account, AccountState, Scope};
-use crate::{Error, InForce, Objects, Result};
+use crate::{Doubt, Error, InForce, Objects, ProposedKey, Result};
 
 /// Of one account. With the limits on names and scopes, it keeps a record under 27 KiB. Keys that have ended for good
 /// give up their places, and an operator's rotation is never refused.
@@ -57,6 +60,18 @@ pub struct Signer {
     pub account: String,
     pub account_state: AccountState,
     pub key: AccessKey,
+}
+
+/// `keys` are those that were proposed, each with the id of the one that it replaces, if any.
+pub(super) fn in_doubt(error: Error, account: &str, keys: Vec<(String, AccessKey)>) -> Error {
+    match error {
+        Error::Cluster(cause) if !keys.is_empty() && rule("secrets_in_doubt_are_handed_over") => {
+            let propose = |(replaces, AccessKey { id, secret, name, .. })| ProposedKey { id, secret, name, replaces };
+            let keys = keys.into_iter().map(propose).collect();
+            Error::KeysInDoubt(Box::new(Doubt { cause, account: account.into(), keys }))
+        }
+        error => error,
+    }
 }
 
 /// Who asks for a change to an account's keys.
@@ -178,6 +193,7 @@ impl Objects {
         new.check()?;
         self.cluster.hear_most_sites().await?;
         let (key, now) = (self.make_later_key(account, new), self.times().await?.earlier());
+        let proposed_to = OnceLock::new();
         let added = self.edit_keys(account, manager, |account, latest_end| {
             if account.key(&key.id).is_none() {
                 account.make_room(now);
@@ -185,11 +201,17 @@ impl Objects {
                     return Err(Error::TooManyKeys(MAX_KEYS));
                 }
                 account.keys.push(AccessKey { expires: earlier(key.expires, latest_end), ..key.clone() });
+                proposed_to.get_or_init(|| account.name.clone());
             }
             Ok(())
         });
+        let added = added.await.map_err(|error| match (proposed_to.get(), manager) {
+            // IAM's errors have no room for a secret. A member sees the key in their list, and can delete it.
+            (Some(name), Manager::Operator) => in_doubt(error, name, vec![(String::new(), key.clone())]),
+            _ => error,
+        });
         // It takes no right away, and a node that has not heard of the key looks it up.
-        added.await?.value.key(&key.id).filter(|added| added.secret == key.secret).cloned().ok_or(Error::Contended)
+        added?.value.key(&key.id).filter(|added| added.secret == key.secret).cloned().ok_or(Error::Contended)
     }
 
     /// Replaces keys of an account by new ones with the same names, scopes and ends. The old ones go on working for
@@ -206,15 +228,25 @@ impl Objects {
         let now = self.times().await?.earlier();
         // All that this call has made, also in rounds that seemed lost.
         let made = parking_lot::Mutex::new(Vec::<(String, AccessKey)>::new());
+        let name = OnceLock::new();
         let rotated = self.edit_keys(account, Manager::Operator, |account, _| {
+            name.get_or_init(|| account.name.clone());
             let mut made = made.lock();
             if made.iter().any(|(_, new)| account.key(&new.id).is_some()) {
                 return Ok(());
             }
-            let (first, id) = (made.len(), account.id.clone());
+            let (mut successors, id) = (Vec::new(), account.id.clone());
             for old in account.keys.iter_mut().filter(|key| which(key)) {
                 if old.replaced_by.is_none() {
+                    // Each key gets one successor in all rounds, so that there is one secret to hand over.
+                    let earlier_try = made.iter().find(|(replaced, _)| *replaced == old.id);
                     let new = self.make_successor(&id, old, now);
+                    let new = match earlier_try {
+                        Some((_, it)) => AccessKey { id: it.id.clone(), secret: it.secret.clone(), ..new },
+                        None => new,
+                    };
+                    made.retain(|(replaced, _)| *replaced != old.id);
+                    successors.push(new.clone());
                     old.replaced_by = Some(new.id.clone());
                     made.push((old.id.clone(), new));
                 }
@@ -224,13 +256,14 @@ impl Objects {
                     false => old.expires = earlier(old.expires, Some(now + overlap)),
                 }
             }
-            for (_, new) in &made[first..] {
+            for new in successors {
                 account.make_room(now);
-                account.keys.push(new.clone());
+                account.keys.push(new);
             }
             Ok(())
         });
-        let InForce { value: rotated, spread } = rotated.await?;
+        let InForce { value: rotated, spread } =
+            rotated.await.map_err(|error| in_doubt(error, name.get().map_or("", |it| it), made.lock().clone()))?;
         let value = made.into_inner().into_iter().filter(|(_, new)| rotated.key(&new.id).is_some()).collect();
         Ok(InForce { value, spread })
     }

@@ -22,7 +22,7 @@ pub use self::{
     keys::{AccessKey, KeyState, MAX_KEYS, Manager, NewKey, Signer},
     scope::{Access, Place, Scope},
 };
-use crate::{Error, InForce, Objects, Quota, Result, record::Registered};
+use crate::{Error, InForce, Objects, Quota, QuotaChange, Result, record::Registered};
 
 const ID_PREFIX: &str = "CK";
 const ID_LENGTH: usize = 20;
@@ -146,8 +146,9 @@ impl Objects {
     }
 
     /// For the accounts that are made from now on.
-    pub async fn set_default_quota(&self, quota: Quota) -> Result<()> {
-        self.change("", |_| Some(Defaults { quota })).await.map(drop)
+    pub async fn set_default_quota(&self, change: impl Into<QuotaChange>) -> Result<Quota> {
+        let (change, quota_of) = (change.into(), |held: Option<Defaults>| held.map(|it| it.quota).unwrap_or_default());
+        self.change("", |held| Some(Defaults { quota: change.applied_to(quota_of(held)) })).await.map(quota_of)
     }
 
     /// Changes nothing if `edit` fails. `edit` may run several times, and may meet its own earlier result.

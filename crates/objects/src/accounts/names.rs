@@ -6,14 +6,18 @@
 //! Whoever finds a claim whose account does not exist yet makes the account under that id. So those who race for a
 //! name, or come after a crash, meet in the account's register, where one of them wins.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
+use cobble_cluster::requester::urgently;
 use cobble_model::mutation::rule;
 use data_encoding::BASE32_NOPAD;
 
-use super::{Account, AccountState, ID_LENGTH, ID_PREFIX, NewKey, StoredAccount, keys::check_name};
-use crate::{Error, Objects, Result, record::Registered};
+use super::{
+    Account, AccountState, ID_LENGTH, ID_PREFIX, NewKey, StoredAccount,
+    keys::{check_name, in_doubt},
+};
+use crate::{Error, Objects, QuotaChange, Result, record::Registered};
 
 cobble_model::record!(const CLAIM: String = "claim to an account's name");
 
@@ -21,25 +25,40 @@ fn claim_of(name: &str) -> Vec<u8> {
     [b"account name/", name.as_bytes()].concat()
 }
 
+/// Otherwise two accounts could look the same.
+fn check_trimmed(name: &str) -> Result<()> {
+    if name.trim() == name {
+        Ok(())
+    } else {
+        Err(Error::BadKey("give a name that neither begins nor ends with a space"))
+    }
+}
+
 impl Objects {
     /// Makes an account with one key, which has the same name.
     pub async fn create_account(&self, name: &str) -> Result<Arc<Account>> {
-        self.create_named(name, NewKey::named(name)).await
+        self.create_account_with(name, QuotaChange::default()).await
+    }
+
+    /// The same with limits that differ from the default quota's.
+    pub async fn create_account_with(&self, name: &str, limits: QuotaChange) -> Result<Arc<Account>> {
+        self.create_named(name, NewKey::named(name), limits).await
     }
 
     /// Makes a key in an account of its own. If the name is taken, the account gets it with a few letters more.
     pub async fn create_lone_key(&self, key: NewKey) -> Result<Arc<Account>> {
-        match self.create_named(&key.name, key.clone()).await {
+        match self.create_named(&key.name, key.clone(), QuotaChange::default()).await {
             Err(Error::NameTaken(_)) => {
                 let name = format!("{}-{}", key.name, BASE32_NOPAD.encode(&self.random::<5>()).to_lowercase());
-                self.create_named(&name, key).await
+                self.create_named(&name, key, QuotaChange::default()).await
             }
             made => made,
         }
     }
 
-    async fn create_named(&self, name: &str, first: NewKey) -> Result<Arc<Account>> {
+    async fn create_named(&self, name: &str, first: NewKey, limits: QuotaChange) -> Result<Arc<Account>> {
         first.check()?;
+        check_trimmed(name)?;
         let mut id = format!("{ID_PREFIX}{}", BASE32_NOPAD.encode(&self.random::<16>()));
         id.truncate(ID_LENGTH);
         let (id, quota) = futures::try_join!(self.claim(name, &id), self.default_quota())?;
@@ -49,19 +68,29 @@ impl Objects {
             name: name.into(),
             created: key.created,
             state: AccountState::Active,
-            quota,
+            quota: limits.applied_to(quota),
             keys: vec![key],
         };
-        let made = self
-            .agree_on_rights(&account.id, |held: Option<StoredAccount>| held.is_none().then(|| account.clone().into()));
+        let proposed = OnceLock::new();
+        let make = |held: Option<StoredAccount>| {
+            held.is_none().then(|| proposed.get_or_init(|| account.clone()).clone().into())
+        };
+        let mut made = self.agree_on_rights(&account.id, make).await;
+        // If that has taken effect, the caller's next try would find the name taken. So a busy node settles it first.
+        if made.is_err() && proposed.get().is_some() {
+            made = Box::pin(urgently(self.agree_on_rights(&account.id, make))).await;
+        }
+        let keys = || proposed.get().into_iter().map(|it| (String::new(), it.keys[0].clone())).collect();
+        let made = made.map_err(|error| in_doubt(error, name, keys()));
         // A node that has not heard of the account looks it up, and the secret is shown only now.
-        let made = Account::from(made.await?.value.ok_or(Error::NoSuchAccount)?);
+        let made = Account::from(made?.value.ok_or(Error::NoSuchAccount)?);
         let is_ours = made.key(&account.id).is_some_and(|key| key.secret == account.keys[0].secret);
         if is_ours { Ok(Arc::new(made)) } else { Err(Error::NameTaken(name.into())) }
     }
 
     pub async fn rename_account(&self, id: &str, name: &str) -> Result<Arc<Account>> {
         check_name(name)?;
+        check_trimmed(name)?;
         if self.claim(name, id).await? != id {
             return Err(Error::NameTaken(name.into()));
         }

@@ -21,7 +21,7 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use self::estimate::{CHARGE, Charge, Estimate, LOWERED_AFTER, Published};
-use crate::{Account, Bucket, Error, Objects, Quota, Result, Usage};
+use crate::{Account, Bucket, Error, Objects, Quota, QuotaChange, Result, Usage};
 
 /// One gateway counts 100 shards a second for one quota, which is 400 packets, after a burst of two seconds' worth.
 const TIME_PER_SHARD: Duration = Duration::from_millis(10);
@@ -205,15 +205,17 @@ impl Objects {
         reservation.cover(usage).await.map(|()| reservation)
     }
 
-    pub async fn set_bucket_quota(&self, bucket: &Arc<Bucket>, quota: Quota) -> Result<Arc<Bucket>> {
-        self.count_first(QuotaHolder::Bucket(bucket.clone()), quota).await?;
-        self.configure(bucket, |settings| settings.quota = quota).await
+    pub async fn set_bucket_quota(&self, bucket: &Arc<Bucket>, change: impl Into<QuotaChange>) -> Result<Arc<Bucket>> {
+        let change = change.into();
+        self.count_first(QuotaHolder::Bucket(bucket.clone()), change.applied_to(bucket.settings.quota)).await?;
+        self.configure(bucket, |settings| settings.quota = change.applied_to(settings.quota)).await
     }
 
-    pub async fn set_account_quota(&self, id: &str, quota: Quota) -> Result<Arc<Account>> {
-        self.count_first(QuotaHolder::Account(self.account(id).await?.id), quota).await?;
+    pub async fn set_account_quota(&self, id: &str, change: impl Into<QuotaChange>) -> Result<Arc<Account>> {
+        let (change, known) = (change.into(), self.account(id).await?);
+        self.count_first(QuotaHolder::Account(known.id), change.applied_to(known.quota)).await?;
         self.edit_account(id, |account| {
-            account.quota = quota;
+            account.quota = change.applied_to(account.quota);
             Ok(())
         })
         .await

@@ -62,3 +62,22 @@ pub struct Quota {
     /// Unfinished uploads included.
     pub objects: Option<u64>,
 }
+
+/// New limits. One that is `None` stays as it is.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct QuotaChange {
+    pub bytes: Option<Option<u64>>,
+    pub objects: Option<Option<u64>>,
+}
+
+impl QuotaChange {
+    pub(crate) fn applied_to(self, old: Quota) -> Quota {
+        Quota { bytes: self.bytes.unwrap_or(old.bytes), objects: self.objects.unwrap_or(old.objects) }
+    }
+}
+
+impl From<Quota> for QuotaChange {
+    fn from(Quota { bytes, objects }: Quota) -> Self {
+        Self { bytes: Some(bytes), objects: Some(objects) }
+    }
+}

@@ -4,7 +4,9 @@
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use cobble_model::{Date, Kind, NodeId, PartitionId, shard_move::Stage};
-use cobble_objects::{Act, Attributes, Bucket, Doomed, Error, Etag, ListRequest, Outcome, Standing, Versioning};
+use cobble_objects::{
+    Act, Attributes, Bookmark, Bucket, Doomed, Error, Etag, ListRequest, Log, Outcome, Standing, Versioning,
+};
 use cobble_sim::{Calls, Failure, Setup, World, needs_rule};
 use futures::future::{join_all, try_join_all};
 use tokio::time::sleep;
@@ -171,11 +173,15 @@ fn the_audit_log_keeps_its_latest_acts_in_order_whatever_the_clocks_say() {
                 reason: String::new(),
                 outcome: Outcome::Done,
             };
-            w.as_member(w.nodes()[number as usize % 3], |objects| async move { objects.log_act(&act).await })
+            w.as_member(w.nodes()[number as usize % 3], |objects| async move {
+                objects.store_act(Log::Main, objects.place_act(Log::Main).await?, &act).await
+            })
         };
         let read = async || {
-            let acts = w.as_member(w.nodes()[0], |objects| async move { objects.acts(None, 20_000).await }).await;
-            Vec::from_iter(acts.unwrap().into_iter().map(|(_, act)| act.subject.parse::<u64>().unwrap()))
+            let acts = w
+                .as_member(w.nodes()[0], |objects| async move { objects.acts(Bookmark::default(), 20_000).await })
+                .await;
+            Vec::from_iter(acts.unwrap().acts.into_iter().map(|act| act.subject.parse::<u64>().unwrap()))
         };
         try_join_all((0..3).map(log)).await.unwrap();
         assert_eq!(BTreeSet::from_iter(read().await), [0, 1, 2].into(), "acts at the same moment are all kept");

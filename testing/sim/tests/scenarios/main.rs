@@ -36,6 +36,7 @@ mod most_sites;
 mod moves;
 mod moving_blocks;
 mod nonsense;
+mod operators;
 mod quotas;
 mod redirected_moves;
 mod registers;
