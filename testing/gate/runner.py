@@ -74,6 +74,11 @@ def clock(seconds: float) -> str:
     return f"{int(seconds) // 60:3}:{int(seconds) % 60:02}"
 
 
+def tell(seconds: float, news: str) -> None:
+    """In one write, since several threads call it."""
+    print(f"{clock(seconds)}  {news}\n", end="", flush=True)
+
+
 def with_needs(stages: Sequence[Stage], names: Sequence[str]) -> list[Stage]:
     """A stage comes after those that it needs, so one pass backwards finds them all."""
     wanted = set(names)
@@ -93,7 +98,7 @@ def run_stages(stages: Sequence[Stage], start: float) -> dict[str, Outcome]:
         if broken := [name for name in stage.needs if earlier[name].verdict != "passed"]:
             return Outcome("NOT RUN", remarks=[f"it needs {', '.join(broken)}"])
         began = time.monotonic()
-        print(f"{clock(began - start)}  {stage.name} begins", flush=True)
+        tell(began - start, f"{stage.name} begins")
         with stage.log.open("w") as log:
             shell = Shell(log, stage.cores)
             try:
@@ -101,7 +106,7 @@ def run_stages(stages: Sequence[Stage], start: float) -> dict[str, Outcome]:
             except Exception as error:
                 shell.failures.append(repr(error))
         verdict, ended = "FAILED" if shell.failures else "passed", time.monotonic()
-        print(f"{clock(ended - start)}  {stage.name} {verdict}", flush=True)
+        tell(ended - start, f"{stage.name} {verdict}")
         return Outcome(verdict, began - start, ended - began, shell.cpu, shell.failures + shell.notes)
 
     with ThreadPoolExecutor(len(stages)) as pool:

@@ -56,7 +56,7 @@ def s3(shell: Shell) -> None:
 
 
 def faults(shell: Shell) -> None:
-    shell.run("tests/faults/run", "--numprocesses", len(shell.cores), f"--junitxml={LOGS}/faults.xml")
+    shell.run("tests/faults/run", "--numprocesses", len(shell.cores) * 5 // 4, f"--junitxml={LOGS}/faults.xml")
 
 
 BUILDS = ["product", "lab", "last-release", "test-build"]
