@@ -136,7 +136,10 @@ impl Arm {
 }
 
 pub struct Disk {
-    dice: Dice,
+    /// Apart, so that one more read changes neither how long the syncs take nor what a power cut keeps.
+    reads: Dice,
+    syncs: Dice,
+    accidents: Dice,
     state: Mutex<State>,
     hung: watch::Sender<bool>,
     stalled: watch::Sender<bool>,
@@ -145,7 +148,9 @@ pub struct Disk {
 impl Disk {
     pub fn new(dice: Dice) -> Arc<Self> {
         let state = Mutex::new(State { slowness: 1, ..State::default() });
-        Arc::new(Self { dice, state, hung: watch::Sender::new(false), stalled: watch::Sender::new(false) })
+        let [reads, syncs, accidents] = ["reads", "syncs", "accidents"].map(|name| dice.of(name));
+        let (hung, stalled) = (watch::Sender::new(false), watch::Sender::new(false));
+        Arc::new(Self { reads, syncs, accidents, state, hung, stalled })
     }
 
     /// The disk as one process sees it: its [`Store`] and its [`BlockStore`].
@@ -246,7 +251,7 @@ impl Disk {
             && image.rotten.insert((partition, hash)).is_none()
         {
             let mut bytes = block.to_vec();
-            let from = self.dice.within(0..=block.len() - 1).min(block.len().saturating_sub(8));
+            let from = self.accidents.within(0..=block.len() - 1).min(block.len().saturating_sub(8));
             bytes[from..].iter_mut().for_each(|byte| *byte = !*byte);
             *block = bytes.into();
         }
@@ -257,14 +262,18 @@ impl Disk {
         let mut state = self.state.lock();
         let unsynced = std::mem::take(&mut state.unsynced).into_values();
         for change in state.refused.take().into_iter().chain(unsynced) {
-            if self.dice.chance(0.5) {
+            if self.accidents.chance(0.5) {
                 state.image.apply(change);
             }
         }
     }
 
-    async fn work(&self, millis: RangeInclusive<u64>) {
-        let time = self.dice.millis(millis) * self.state.lock().slowness;
+    async fn read(&self) {
+        self.work(self.reads.millis(READ_MILLIS)).await;
+    }
+
+    async fn work(&self, usual_time: Duration) {
+        let time = usual_time * self.state.lock().slowness;
         match time {
             Duration::ZERO => tokio::task::yield_now().await,
             _ => sleep(time).await,
@@ -289,7 +298,7 @@ impl Disk {
             state.unsynced.insert(number, change);
             number
         };
-        self.work(SYNC_MILLIS).await;
+        self.work(self.syncs.millis(SYNC_MILLIS)).await;
         wait_out(&self.stalled).await;
         let mut state = self.state.lock();
         let change = state.unsynced.remove(&number).ok_or_else(power_cut)?;
@@ -327,7 +336,7 @@ impl Rows for View {
         let (view, lag) = (self.clone(), self.disk.state.lock().read_lag);
         if let Err(error) = keys.iter().try_for_each(|key| self.disk.state.lock().image.damage.check(only(key))) {
             return Box::pin(async move {
-                view.disk.work(READ_MILLIS).await;
+                view.disk.read().await;
                 Err(error)
             });
         }
@@ -339,11 +348,11 @@ impl Rows for View {
         }
         let before = self.rows();
         Box::pin(async move {
-            view.disk.work(READ_MILLIS).await;
+            view.disk.read().await;
             let after = view.rows();
             Ok(keys
                 .iter()
-                .map(|key| if view.disk.dice.chance(0.5) { &before } else { &after }.get(key).cloned())
+                .map(|key| if view.disk.reads.chance(0.5) { &before } else { &after }.get(key).cloned())
                 .collect())
         })
     }
@@ -351,7 +360,7 @@ impl Rows for View {
     fn scan(&self, scan: Scan) -> DiskFuture<Vec<Row>> {
         let (disk, rows) = (self.disk.clone(), self.rows());
         Box::pin(async move {
-            disk.work(READ_MILLIS).await;
+            disk.read().await;
             let (mut found, mut bytes, mut end) = (Vec::new(), 0, scan.until.clone());
             for (key, value) in rows.range(scan.from.clone()..).take_while(|(key, _)| **key < scan.until) {
                 found.push((key.clone(), value.clone()));
@@ -387,7 +396,7 @@ impl Mount {
     fn read<T>(&self, read: impl FnOnce(&Image) -> T + Send + 'static) -> DiskFuture<T> {
         let disk = self.view.disk.clone();
         Box::pin(async move {
-            disk.work(READ_MILLIS).await;
+            disk.read().await;
             let state = disk.state.lock();
             if state.blocks_unreadable { Err(DiskError::Io("a bad cable".into())) } else { Ok(read(&state.image)) }
         })

@@ -211,8 +211,13 @@ impl Network {
         self.state.lock().digest.finish()
     }
 
+    /// What the next message of this kind on this link draws from. More messages of other kinds leave it as it is.
+    fn luck_of(&self, message: Message) -> Dice {
+        self.dice.of(message).fork()
+    }
+
     /// Accounts for a message, and says how long it will take, how long one packet would, and what it meets on its way.
-    fn send(&self, message: Message, bytes: &[u8]) -> Result<(Duration, Duration, Leg), NetError> {
+    fn send(&self, message: Message, luck: &Dice, bytes: &[u8]) -> Result<(Duration, Duration, Leg), NetError> {
         assert!(bytes.len() <= MAX_MESSAGE, "a {} of {} bytes is too large to send", message.name, bytes.len());
         let state = &mut *self.state.lock();
         let (sender, receiver) = message.ends();
@@ -222,11 +227,11 @@ impl Network {
         let (mut time, mut queued, mut lost) = (LAN_ROUND_TRIP / 2, Duration::ZERO, 0);
         let mut packet_time = time;
         if from != to {
-            let drawn = || self.dice.millis(WAN_ROUND_TRIP_MILLIS);
-            let round_trip = *state.round_trips.entry(ordered(from.clone(), to.clone())).or_insert_with(drawn);
-            time = round_trip.mul_f64(self.dice.within(0.5..=0.55));
+            let drawn = |(a, b): &(Site, Site)| self.dice.of(format_args!("{a} and {b}")).millis(WAN_ROUND_TRIP_MILLIS);
+            let round_trip = *state.round_trips.entry(ordered(from.clone(), to.clone())).or_insert_with_key(drawn);
+            time = round_trip.mul_f64(luck.within(0.5..=0.55));
             packet_time = time;
-            while self.dice.chance(state.packet_loss) {
+            while luck.chance(state.packet_loss) {
                 (time, lost) = (time + round_trip, lost + 1);
             }
             let former = state.former_round_trips.get(&ordered(from.clone(), to.clone()));
@@ -248,8 +253,8 @@ impl Network {
                 time += *busy_until - now;
             }
         }
-        if self.dice.chance(state.straggling) {
-            time += self.dice.millis(STRAGGLER_MILLIS);
+        if luck.chance(state.straggling) {
+            time += luck.millis(STRAGGLER_MILLIS);
         }
         (self.began.elapsed(), sender, receiver, bytes).hash(&mut state.digest);
         let traffic = state.traffic.entry((from, to, message.name)).or_default();
@@ -272,9 +277,9 @@ impl Network {
     }
 
     /// Resolves when the message is at its receiver's door.
-    async fn travel(&self, message: Message, time: Duration) -> Result<(), NetError> {
+    async fn travel(&self, message: Message, luck: &Dice, time: Duration) -> Result<(), NetError> {
         let (sender, receiver) = message.ends();
-        let give_up = Instant::now() + time + self.dice.millis(GIVE_UP_MILLIS);
+        let give_up = Instant::now() + time + luck.millis(GIVE_UP_MILLIS);
         trace!("{message} leaves");
         sleep(time).await;
         while self.state.lock().cuts.contains(&(sender, receiver)) {
@@ -291,7 +296,7 @@ impl Network {
                 return Err(unreachable("lost on purpose"));
             }
         }
-        if self.dice.chance(breakage) {
+        if luck.chance(breakage) {
             return Err(unreachable("the connection broke"));
         }
         trace!("{message} arrives");
@@ -299,16 +304,18 @@ impl Network {
     }
 
     async fn exchange(&self, message: Message, request: Bytes) -> Result<Bytes, NetError> {
-        let (time, out, there) = self.send(message, &request)?;
-        self.travel(message, time).await?;
+        let luck = &self.luck_of(message);
+        let (time, out, there) = self.send(message, luck, &request)?;
+        self.travel(message, luck, time).await?;
         self.note_arrival(message, there, Leg::default(), out * 2);
         let Some(reply) = self.answer(message, request).await else {
-            self.miss(message.callee).await;
+            self.miss(message.callee, luck).await;
             return Err(unreachable("the node is down"));
         };
         let message = Message { is_reply: true, ..message };
-        let (time, home, back) = self.send(message, reply.as_deref().unwrap_or_default())?;
-        self.travel(message, time).await?;
+        let luck = &self.luck_of(message);
+        let (time, home, back) = self.send(message, luck, reply.as_deref().unwrap_or_default())?;
+        self.travel(message, luck, time).await?;
         self.note_arrival(message, back, there, out + home);
         reply.ok_or_else(|| unreachable("the request was dropped"))
     }
@@ -330,8 +337,8 @@ impl Network {
     }
 
     /// A dead node is silent until the caller gives up, or until it runs again and resets the connection.
-    async fn miss(&self, node: NodeId) {
-        let give_up = Instant::now() + self.dice.millis(GIVE_UP_MILLIS);
+    async fn miss(&self, node: NodeId, luck: &Dice) {
+        let give_up = Instant::now() + luck.millis(GIVE_UP_MILLIS);
         while self.state.lock().endpoints[&node].process.is_dead() && Instant::now() < give_up {
             tokio::select! {
                 () = self.mended.notified() => {}
@@ -366,8 +373,10 @@ impl Transport for Socket {
         let (network, name) = (self.network.clone(), (self.network.name_of)(&request));
         let message = Message { name, class: Class::Request, caller: self.id, callee: peer, is_reply: false };
         tokio::spawn(noting_panics(async move {
-            let (time, out, there) = network.send(message, &request).ok().filter(|(.., there)| there.lost == 0)?;
-            network.travel(message, time).await.ok()?;
+            let luck = &network.luck_of(message);
+            let (time, out, there) =
+                network.send(message, luck, &request).ok().filter(|(.., there)| there.lost == 0)?;
+            network.travel(message, luck, time).await.ok()?;
             network.note_arrival(message, there, Leg::default(), out * 2);
             network.answer(message, request).await
         }));

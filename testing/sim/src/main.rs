@@ -12,7 +12,6 @@ use cobble_sim::explore::{self, Mix, Report};
 use indicatif::{ParallelProgressIterator, ProgressBar};
 use rayon::prelude::*;
 use tracing::Level;
-use tracing_subscriber::fmt::{format::Writer, time::FormatTime};
 
 /// One seed in this many is run twice, to check that it replays. A prime, so that all kinds of seed are.
 const REPLAY_EVERY: u64 = 23;
@@ -95,7 +94,7 @@ fn main() -> anyhow::Result<ExitCode> {
             Ok(run(mix, wanted.take(seeds).collect(), without.as_deref(), strict))
         }
         Command::Replay { seed, level } => {
-            tracing_subscriber::fmt().with_max_level(level).with_timer(Simulated).with_target(false).init();
+            let _log = cobble_sim::log_at(level);
             let _without = without.as_deref().map(mutation::without);
             print!("{}", explore::run_in(mix, seed));
             Ok(ExitCode::SUCCESS)
@@ -139,14 +138,4 @@ fn run(mix: &Mix, seeds: Vec<u64>, without: Option<&str>, is_strict: bool) -> Ex
     }
     println!("{} seeds FAILED. To see one: cobble-sim replay SEED, with the same options", total - report.runs);
     ExitCode::FAILURE
-}
-
-/// Dates the lines of a trace in the simulation's own time.
-struct Simulated;
-
-impl FormatTime for Simulated {
-    fn format_time(&self, line: &mut Writer<'_>) -> std::fmt::Result {
-        static BEGAN: std::sync::OnceLock<tokio::time::Instant> = std::sync::OnceLock::new();
-        write!(line, "{:9.3}", BEGAN.get_or_init(tokio::time::Instant::now).elapsed().as_secs_f64())
-    }
 }

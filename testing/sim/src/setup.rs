@@ -72,6 +72,7 @@ impl Setup {
         self.tuning.quiet_after = self.tuning.quiet_after.filter(|_| self.fast_writes);
         mutation::set_small_limits(self.small_limits);
         let _by_edits = self.tags_by_edits.then(|| mutation::without("change_of_tags_is_a_swap"));
+        let _log = crate::log::log_if_asked();
         let runtime = Builder::new_current_thread()
             .enable_time()
             .start_paused(true)

@@ -32,6 +32,8 @@ struct Machine {
     lineage: u64,
     /// The formats that its release reads.
     formats: RangeInclusive<Format>,
+    /// Each of its processes forks it.
+    dice: Dice,
     disk: Arc<Disk>,
     clock: Arc<Clock>,
     process: Option<Arc<Process>>,
@@ -56,7 +58,7 @@ pub struct World {
 impl World {
     pub(crate) fn new(setup: Setup) -> Self {
         let dice = Dice::new(setup.seed);
-        let net = Network::new(dice.clone(), cobble_cluster::message_name);
+        let net = Network::new(dice.of("network"), cobble_cluster::message_name);
         let began = Instant::now();
         let record = Record::new(began);
         Self { setup: setup.into(), dice, began, net, machines: Arc::default(), record, trail: Arc::default() }
@@ -64,7 +66,8 @@ impl World {
 
     /// What an operator does on the first day.
     pub(crate) async fn found(&self) {
-        let origin = Origin { cluster: self.dice.within(0..=u64::MAX), partitions: self.setup.partitions, token: None };
+        let dice = self.dice.of("founding");
+        let origin = Origin { cluster: dice.within(0..=u64::MAX), partitions: self.setup.partitions, token: None };
         let founder = self.install(0, origin);
         self.restart(founder).await;
         let sites = (0..self.setup.sites).flat_map(|site| vec![site; self.setup.nodes_per_site]);
@@ -74,15 +77,16 @@ impl World {
         if !self.setup.has_layout {
             return;
         }
-        self.apply_layout(self.dice.pick(&self.nodes())).await.expect("a first layout");
+        self.apply_layout(dice.pick(&self.nodes())).await.expect("a first layout");
         self.until("every node is ready", async || self.nodes().into_iter().all(|node| self.is_ready(node))).await;
     }
 
     fn install(&self, site: usize, origin: Origin) -> NodeId {
         let mut machines = self.machines.lock();
-        let mut id = NodeId(std::array::from_fn(|_| self.dice.within(0..=u8::MAX)));
+        let dice = self.dice.of(format_args!("machine {}", machines.len()));
+        let mut id = NodeId(std::array::from_fn(|_| dice.within(0..=u8::MAX)));
         id.0[..4].copy_from_slice(&(machines.len() as u32).to_be_bytes());
-        let (disk, clock) = (Disk::new(self.dice.clone()), Arc::new(Clock::new(self.began)));
+        let (disk, clock) = (Disk::new(dice.of("disk")), Arc::new(Clock::new(self.began)));
         let site_name = self.site_name(site);
         machines.insert(
             id,
@@ -94,6 +98,7 @@ impl World {
                 known: Vec::new(),
                 lineage: 0,
                 formats: Format::OLDEST..=self.setup.tuning.newest_format,
+                dice,
                 disk,
                 clock,
                 process: None,
@@ -158,6 +163,7 @@ impl World {
         &self.setup
     }
 
+    /// The scenario's own stream, which no link, disk or node draws from.
     pub fn dice(&self) -> &Dice {
         &self.dice
     }
@@ -257,7 +263,7 @@ impl World {
         info!("{node:?} starts");
         let (process, host, settings) = self.machine(node, |machine| {
             let span = tracing::error_span!(parent: None, "node", id = ?node);
-            let process = Process::new(self.dice.clone(), machine.clock.clone(), span);
+            let process = Process::new(machine.dice.fork(), machine.clock.clone(), span);
             machine.process = Some(process.clone());
             let net = self.net.attach(node, machine.site.clone(), process.clone());
             let disk = machine.disk.mount(process.clone());

@@ -70,28 +70,45 @@ fn the_first_seeds_with_small_limits_keep_every_promise() {
     (0..20).into_par_iter().for_each(|seed| _ = explore::run_in(&mixes[seed as usize / 4].with_small_limits(), seed));
 }
 
+/// Takes each rule out, and demands a seed whose run then fails with a message that contains `symptom`. The seed that
+/// last did so is tried first, since a search costs hundreds of runs.
+fn find_planted_bugs(mix: &explore::Mix, symptom: &str, rules_and_last_seeds: &[(&str, u64)]) {
+    for &(rule, last_seed) in rules_and_last_seeds {
+        let fails = |&seed: &u64| {
+            let _without = mutation::without(rule);
+            let panic = catch_unwind(|| explore::run_in(mix, seed)).err();
+            panic.is_some_and(|panic| panic.downcast_ref::<String>().map_or("", String::as_str).contains(symptom))
+        };
+        if !fails(&last_seed) {
+            let seed = (0..2000).into_par_iter().find_any(fails);
+            let seed = seed.unwrap_or_else(|| panic!("no seed needs the rule {rule:?}"));
+            println!("The rule {rule:?} is now needed by seed {seed}, which would be quicker to try first.");
+        }
+    }
+}
+
+const ANY_FAILURE: &str = "";
+const A_WRONG_ANSWER: &str = "violations";
+
 #[test]
 fn random_runs_find_planted_bugs_in_versions() {
-    for rule in ["current_version_is_archived_first", "promotion_removes_a_stray_copy", "reader_follows_a_promotion"] {
-        let fails = |seed| {
-            let _without = mutation::without(rule);
-            catch_unwind(|| explore::run_in(&explore::Mix::VERSIONS, seed)).is_err()
-        };
-        assert!((0..2000).into_par_iter().any(fails), "no seed needs the rule {rule:?}");
-    }
+    let rules = [
+        ("current_version_is_archived_first", 0),
+        ("promotion_removes_a_stray_copy", 500),
+        ("reader_follows_a_promotion", 0),
+    ];
+    find_planted_bugs(&explore::Mix::VERSIONS, ANY_FAILURE, &rules);
 }
 
 #[test]
 fn random_runs_find_planted_bugs_in_conditional_writes() {
-    let mix = explore::Mix::BROAD.with_swaps();
-    for rule in ["swap_tests_its_base", "swap_heeds_promises", "swap_looks_for_itself", "swap_supersedes_nothing"] {
-        let is_judged_wrong = |seed| {
-            let _without = mutation::without(rule);
-            let panic = catch_unwind(|| explore::run_in(&mix, seed)).err();
-            panic.is_some_and(|panic| panic.downcast_ref::<String>().is_some_and(|why| why.contains("violations")))
-        };
-        assert!((0..2000).into_par_iter().any(is_judged_wrong), "no seed needs the rule {rule:?}");
-    }
+    let rules = [
+        ("swap_tests_its_base", 0),
+        ("swap_heeds_promises", 0),
+        ("swap_looks_for_itself", 0),
+        ("swap_supersedes_nothing", 1),
+    ];
+    find_planted_bugs(&explore::Mix::BROAD.with_swaps(), A_WRONG_ANSWER, &rules);
 }
 
 #[test]
@@ -101,20 +118,15 @@ fn a_seed_replays_message_for_message() {
 
 #[test]
 fn random_runs_find_planted_bugs_without_being_told_where() {
-    for rule in [
-        "two_copies",
-        "stamp_above_what_was_heard",
-        "write_back",
-        "list_merges_tombstones",
-        "joining_does_not_count",
-        "release_waits_for_resolved_watermarks",
-    ] {
-        let fails = |seed| {
-            let _without = mutation::without(rule);
-            catch_unwind(|| explore::run(seed)).is_err()
-        };
-        assert!((0..2000).into_par_iter().any(fails), "no seed needs the rule {rule:?}");
-    }
+    let rules = [
+        ("two_copies", 0),
+        ("stamp_above_what_was_heard", 751),
+        ("write_back", 1250),
+        ("list_merges_tombstones", 0),
+        ("joining_does_not_count", 188),
+        ("release_waits_for_resolved_watermarks", 125),
+    ];
+    find_planted_bugs(&explore::Mix::BROAD, ANY_FAILURE, &rules);
 }
 
 #[test]

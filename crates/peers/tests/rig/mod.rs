@@ -26,13 +26,13 @@ pub struct Rig {
 impl Rig {
     pub fn new() -> Self {
         let dice = Dice::new(shifted(1));
-        Self { net: Network::new(dice.clone(), |_| "call"), dice }
+        Self { net: Network::new(dice.of("network"), |_| "call"), dice }
     }
 
     /// A machine with an empty disk, which takes the three [`NODES`] for its cluster and for being up.
     pub fn machine(&self, id: NodeId, generation: Generation) -> (Host, Arc<Peers>) {
-        let process = Process::new(self.dice.clone(), Arc::new(Clock::new(Instant::now())), tracing::Span::none());
-        let disk = Disk::new(self.dice.clone()).mount(process.clone());
+        let process = Process::new(self.dice.fork(), Arc::new(Clock::new(Instant::now())), tracing::Span::none());
+        let disk = Disk::new(self.dice.fork()).mount(process.clone());
         let net = self.net.attach(id, record(id).site, process.clone());
         let formats = Arc::new(Formats::new(Format::OLDEST, Format::NEWEST));
         let peers = Peers::new(process.clone(), net.clone(), id, record(id).site, generation, formats);

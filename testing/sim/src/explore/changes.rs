@@ -44,7 +44,7 @@ impl<'a> Changes<'a> {
     }
 
     async fn move_buckets(&self) {
-        let (world, dice) = (self.world, self.world.dice());
+        let (world, dice) = (self.world, self.world.dice().of("moves of buckets"));
         while self.weather.mix.moves_buckets && !self.weather.is_over() {
             sleep(dice.millis(1..=3_000)).await;
             let through = dice.pick(&world.nodes());
@@ -63,7 +63,7 @@ impl<'a> Changes<'a> {
     }
 
     async fn operator(&self) {
-        let (world, dice) = (self.world, self.world.dice());
+        let (world, dice) = (self.world, self.world.dice().of("operators"));
         let longest_pause = dice.pick(self.weather.mix.longest_pause_of_operators);
         while !self.weather.is_over() && self.commands.get() > 0 {
             self.commands.set(self.commands.get() - 1);
