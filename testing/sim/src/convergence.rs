@@ -55,6 +55,12 @@ impl World {
     /// Waits until every node counts in all its partitions again, and every block that is referenced now has three
     /// intact copies or is no longer needed. All nodes must be running.
     pub async fn recover(&self) {
+        self.recover_while(false).await;
+    }
+
+    /// While `buckets_move`, their holds can keep the reference of a failed upload for longer than this waits, although
+    /// its only copy has rotted. The caller must then check that [nothing is left](Self::moves_leave_nothing_but).
+    pub(crate) async fn recover_while(&self, buckets_move: bool) {
         for node in self.nodes() {
             let is_undamaged = || self.disk(node).image().damage.is_empty();
             let has_recovered =
@@ -68,6 +74,13 @@ impl World {
                 let still_live = self.live_references(partition).await;
                 for (key, claim) in referenced.keys().filter_map(|key| still_live.get_key_value(key)) {
                     let hash = Reference::hash_of(key).expect("a reference");
+                    let is_gone =
+                        || self.nodes().iter().all(|&node| !self.disk(node).image().has_intact(partition, hash));
+                    if let Some(claim) = claim.as_ref().filter(|_| buckets_move && is_gone())
+                        && !self.holds_claimed_version(claim).await
+                    {
+                        continue;
+                    }
                     if let Some(node) =
                         replicas.iter().find(|&&node| !self.disk(node).image().has_intact(partition, hash))
                     {
@@ -80,6 +93,16 @@ impl World {
             };
             self.until_ok(is_mended).await;
         }
+    }
+
+    /// Whether any node does.
+    async fn holds_claimed_version(&self, claim: &Claim) -> bool {
+        for node in self.nodes() {
+            if self.held_at(node, &claim.object).await.is_some_and(|entry| claim.covers(entry.stamp)) {
+                return true;
+            }
+        }
+        false
     }
 
     async fn live_references(&self, partition: PartitionId) -> BTreeMap<Key, Option<Claim>> {

@@ -13,15 +13,20 @@ pub(crate) type Branches = BTreeMap<&'static str, Duration>;
 pub(crate) struct Trail {
     watched: &'static [&'static str],
     taken: Arc<Mutex<Branches>>,
+    last_taken: Arc<Mutex<Branches>>,
 }
 
 impl Trail {
     pub fn new(watched: &'static [&'static str]) -> Self {
-        Self { watched, taken: Arc::default() }
+        Self { watched, taken: Arc::default(), last_taken: Arc::default() }
     }
 
     pub fn taken(&self) -> Branches {
         self.taken.lock().clone()
+    }
+
+    pub fn last_took(&self, branch: &str) -> Option<Duration> {
+        self.last_taken.lock().get(branch).copied()
     }
 
     /// A world has one thread, so whatever is reached while `work` is polled is its own doing.
@@ -35,6 +40,7 @@ impl Trail {
                 for (branch, _) in self.watched.iter().zip(before).filter(|(it, before)| mutation::times(it) > *before)
                 {
                     self.taken.lock().entry(branch).or_insert(began.elapsed());
+                    self.last_taken.lock().insert(branch, began.elapsed());
                 }
                 polled
             })

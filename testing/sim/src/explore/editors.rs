@@ -51,7 +51,7 @@ impl Editors {
     }
 
     async fn edit_behind_an_expiry(&self, load: &Load<'_>, key: String) {
-        let (world, dice) = (load.world, load.world.dice());
+        let (world, dice) = (load.world, &load.world.dice().of("editors").fork());
         sleep(dice.millis(0..=60_000)).await;
         let _ = timeout(PROMPT, self.edits.half_expire(dice.pick(&world.nodes()), &key, dice.millis(50..=800))).await;
         sleep(dice.millis(0..=20_000)).await;
@@ -60,7 +60,7 @@ impl Editors {
     }
 
     async fn client(&self, load: &Load<'_>, weather: &Weather<'_>) {
-        let (world, dice, edits) = (load.world, load.world.dice(), &self.edits);
+        let (world, dice, edits) = (load.world, &load.world.dice().of("editors").fork(), &self.edits);
         let longest_pause = dice.pick(&[20, 300, 2_000]);
         while !weather.is_over() {
             sleep(dice.millis(1..=longest_pause)).await;
@@ -93,8 +93,11 @@ impl Editors {
                     load.exposed_request((node, "change of tags"), ChangeWithoutARival, || edits.edit(node, &key))
                         .await;
                 }
-                13 => load.request(node, "LIST of edited objects", world.list_objects(node, &edits.bucket)).await,
-                _ => load.request(node, "GET of an edited object", edits.get(node, key)).await,
+                13 => {
+                    load.read_among_swaps((node, "LIST of edited objects"), || world.list_objects(node, &edits.bucket))
+                        .await
+                }
+                _ => load.read_among_swaps((node, "GET of an edited object"), || edits.get(node, key)).await,
             }
         }
     }

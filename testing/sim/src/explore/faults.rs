@@ -16,7 +16,10 @@ use tokio::time::sleep;
 use tracing::info;
 
 use super::{Mix, damage::Reach};
-use crate::{Calls, World, fake::Image};
+use crate::{
+    Calls, World,
+    fake::{Dice, Image},
+};
 
 const YEAR: i64 = 365 * 24 * 3600;
 
@@ -120,9 +123,10 @@ pub struct Weather<'a> {
 impl<'a> Weather<'a> {
     pub fn new(world: &'a World, mix: &'a Mix, is_storm: bool) -> Self {
         let possible = [mix.faults, if is_storm { EVERYWHERE } else { &[] }].concat();
-        let mut kinds: Vec<Fault> = (0..world.dice().within(2..=12)).map(|_| world.dice().pick(&possible)).collect();
+        let dice = world.dice().of("kinds of fault");
+        let mut kinds: Vec<Fault> = (0..dice.within(2..=12)).map(|_| dice.pick(&possible)).collect();
         // Beyond their cap, damaged ranges are merged. Those of two sites then overlap, which needs an operator.
-        let damages_all = mix.damages_rows && is_storm && !mix.has_small_limits && world.dice().chance(0.6);
+        let damages_all = mix.damages_rows && is_storm && !mix.has_small_limits && dice.chance(0.6);
         kinds.retain(|fault| !(damages_all && fault.loses_data()));
         if mix.damages_rows {
             kinds.extend([Fault::BadValues, Fault::LostRows].repeat(kinds.len() / 2 + 1));
@@ -172,14 +176,15 @@ impl<'a> Weather<'a> {
 
     /// Ends with everything healed.
     pub async fn run(&self) {
-        let (world, dice) = (self.world, self.world.dice());
+        let (world, dice) = (self.world, &self.world.dice().of("weather"));
         world.net().set_packet_loss(dice.pick(&[0.0, 0.01, if self.is_storm { 0.3 } else { 0.02 }]));
         self.recover().await;
         for _ in 0..dice.within(1..=3) {
-            let victim = self.any_site();
+            let victim = self.any_site(dice);
             let site = (!self.is_storm).then_some(victim);
             self.note_trouble(site, Duration::MAX);
-            join_all((0..dice.within(self.mix.faults_at_once.clone())).map(|_| self.episodes(victim))).await;
+            join_all((0..dice.within(self.mix.faults_at_once.clone())).map(|_| self.episodes(victim, dice.fork())))
+                .await;
             self.recover().await;
             self.note_trouble(site, world.elapsed());
         }
@@ -190,8 +195,8 @@ impl<'a> Weather<'a> {
         self.troubled_until.borrow_mut().extend(site.map(|site| (self.world.site_name(site), until)));
     }
 
-    fn any_site(&self) -> usize {
-        self.world.dice().within(0..=self.world.setup().sites - 1)
+    fn any_site(&self, dice: &Dice) -> usize {
+        dice.within(0..=self.world.setup().sites - 1)
     }
 
     async fn recover(&self) {
@@ -200,7 +205,7 @@ impl<'a> Weather<'a> {
         if !self.is_storm {
             world.nodes().into_iter().for_each(|node| world.clock(node).set_error(0));
         }
-        world.recover().await;
+        world.recover_while(self.mix.moves_buckets).await;
         for node in world.nodes() {
             self.backups.borrow_mut().entry(node).or_default().push(world.disk(node).image());
         }
@@ -208,24 +213,24 @@ impl<'a> Weather<'a> {
     }
 
     /// A few faults in a row, in the victim's site or, in a storm, anywhere.
-    async fn episodes(&self, victim: usize) {
-        let dice = self.world.dice();
+    async fn episodes(&self, victim: usize, dice: Dice) {
+        let dice = &dice;
         for _ in 0..dice.within(self.mix.faults_in_a_row.clone()) {
             sleep(dice.millis(0..=3_000)).await;
             if self.mix.is_aimed {
-                self.lurk().await;
+                self.lurk(dice).await;
             }
             let fault = dice.pick(&self.kinds);
             let site =
-                if self.damages_all || (self.is_storm && !fault.loses_data()) { self.any_site() } else { victim };
+                if self.damages_all || (self.is_storm && !fault.loses_data()) { self.any_site(dice) } else { victim };
             *self.counts.borrow_mut().entry(format!("{fault:?}")).or_default() += 1;
-            self.episode(fault, site).await;
+            self.episode(fault, site, &dice.fork()).await;
         }
     }
 
     /// Waits for the start of a move or for some later moment, and then until requests are under way.
-    async fn lurk(&self) {
-        let (world, dice) = (self.world, self.world.dice());
+    async fn lurk(&self, dice: &Dice) {
+        let world = self.world;
         let moves = || {
             let running = world.nodes().into_iter().filter(|&node| world.is_running(node));
             let mut layouts = running.filter_map(|node| world.cluster(node).layout());
@@ -240,8 +245,8 @@ impl<'a> Weather<'a> {
         sleep(dice.millis(0..=700)).await;
     }
 
-    async fn episode(&self, fault: Fault, site: usize) {
-        let (world, dice, net) = (self.world, self.world.dice(), self.world.net());
+    async fn episode(&self, fault: Fault, site: usize, dice: &Dice) {
+        let (world, net) = (self.world, self.world.net());
         let inside = world.site(site);
         let outside = world.nodes_except(&inside);
         let node = dice.pick(&inside);

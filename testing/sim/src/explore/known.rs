@@ -13,11 +13,12 @@ use super::load::PROMPT;
 use crate::{Failure, World, trail::Branches};
 
 const IS_LATE: &str = "late_write_is_finished";
-const LOSES_A_BALLOT: &str = "swap_loses_a_ballot";
+pub(super) const LOSES_A_BALLOT: &str = "swap_loses_a_ballot";
 const FINDS_A_GAP: &str = "fate_of_a_swap_is_unknown";
 const MEETS_A_FREEZE: &str = "edit_met_a_frozen_set";
+const MEETS_A_MOVE: &str = "request_met_a_seal";
 /// The branches of the product that tell the causes apart.
-pub(super) const CAUSES: &[&str] = &[IS_LATE, LOSES_A_BALLOT, FINDS_A_GAP, MEETS_A_FREEZE];
+pub(super) const CAUSES: &[&str] = &[IS_LATE, LOSES_A_BALLOT, FINDS_A_GAP, MEETS_A_FREEZE, MEETS_A_MOVE];
 
 /// How long a slow request may take in all.
 pub(super) const LONGEST_WAIT: Duration = Duration::from_secs(12);
@@ -28,6 +29,11 @@ pub enum KnownFailure {
     PlainWriteIsRefusedAmongSwaps,
     /// It came too late for a swap's promise, and then had to take its turn among the proposers.
     PlainWriteWaitsAmongSwaps,
+    /// The same, and it was still losing ballots when its client gave up.
+    PlainWriteStarvesAmongSwaps,
+    /// It found the key late at too many replicas. So it had to settle it among the same proposers, or to wait for the
+    /// freeze of a move, in which no key can be settled.
+    ReadWaitsAmongSwaps,
     /// A conditional write or a change of tags can be decided only once the old shards of a move are final.
     ChangeWaitsForAFreeze,
     /// Wrong clocks have put a promise far ahead. The key is late under it, so no claim on it can be ruled out.
@@ -39,6 +45,8 @@ pub enum KnownFailure {
 pub(super) enum Exposed {
     /// A PUT or DELETE of a key that others swap.
     PlainWriteAmongSwaps,
+    /// A GET, LIST or copy that reads such a key.
+    ReadAmongSwaps,
     /// A conditional creation or a change of tags, on a key of its own.
     ChangeWithoutARival,
 }
@@ -58,6 +66,7 @@ pub(super) struct Miss {
     pub end: End,
     pub took: Duration,
     pub branches: Branches,
+    pub last_lost_ballot: Option<Duration>,
 }
 
 impl Miss {
@@ -68,14 +77,29 @@ impl Miss {
         let has_only_waited = is_slow && matches!(self.end, End::Succeeded | End::Struck);
         let fell_into_a_gap = matches!(self.end, End::Failed(Failure::Objects(Error::Contended)))
             && self.branches.contains_key(FINDS_A_GAP);
+        // A move of its bucket costs a write many trips before it even comes to the swaps.
+        let is_late_after_a_move =
+            met_in_time(MEETS_A_MOVE) && [IS_LATE, LOSES_A_BALLOT].iter().all(|it| self.branches.contains_key(it));
+        let is_starved = matches!(self.end, End::Unanswered)
+            && self.took >= LONGEST_WAIT
+            && self.last_lost_ballot.is_some_and(|at| self.took - at < PROMPT);
         match request {
+            Exposed::PlainWriteAmongSwaps if is_late_after_a_move && has_only_waited => {
+                Some(KnownFailure::PlainWriteWaitsAmongSwaps)
+            }
             Exposed::PlainWriteAmongSwaps if !met_in_time(IS_LATE) => None,
+            Exposed::PlainWriteAmongSwaps if met_in_time(LOSES_A_BALLOT) && is_starved => {
+                Some(KnownFailure::PlainWriteStarvesAmongSwaps)
+            }
             Exposed::PlainWriteAmongSwaps if self.took <= PROMPT && fell_into_a_gap => {
                 Some(KnownFailure::PlainWriteIsRefusedAmongSwaps)
             }
             Exposed::PlainWriteAmongSwaps => (met_in_time(LOSES_A_BALLOT)
                 && (has_only_waited || (is_slow && fell_into_a_gap)))
                 .then_some(KnownFailure::PlainWriteWaitsAmongSwaps),
+            Exposed::ReadAmongSwaps => ((met_in_time(LOSES_A_BALLOT) || met_in_time(MEETS_A_FREEZE))
+                && has_only_waited)
+                .then_some(KnownFailure::ReadWaitsAmongSwaps),
             Exposed::ChangeWithoutARival => {
                 (met_in_time(MEETS_A_FREEZE) && has_only_waited).then_some(KnownFailure::ChangeWaitsForAFreeze)
             }
@@ -147,11 +171,20 @@ mod tests {
             let when = |index: usize| [None, Some(1), Some(5)][(case / 3u32.pow(index as u32) % 3) as usize];
             let met = CAUSES.iter().enumerate().filter_map(|(index, &cause)| Some((cause, when(index)?)));
             let branches: Branches = met.map(|(cause, at)| (cause, Duration::from_secs(at))).collect();
-            let is_met = |cause: &&str| branches.get(cause).is_some_and(|&at| at < PROMPT || *cause == FINDS_A_GAP);
-            let is_listed = ends.iter().any(|(listed, causes)| *listed == end && causes.iter().all(is_met));
+            let are_met = |causes: &[&str]| {
+                let may_be_late =
+                    |cause| cause == FINDS_A_GAP || (causes.contains(&MEETS_A_MOVE) && cause != MEETS_A_MOVE);
+                causes.iter().all(|&cause| branches.get(cause).is_some_and(|&at| at < PROMPT || may_be_late(cause)))
+            };
+            let is_listed = ends.iter().any(|(listed, causes)| *listed == end && are_met(causes));
             for took in [2, 6, LONGEST_WAIT.as_secs() + 1] {
-                let miss = Miss { end: make(), took: Duration::from_secs(took), branches: branches.clone() };
-                for other in [PlainWriteAmongSwaps, ChangeWithoutARival] {
+                let miss = Miss {
+                    end: make(),
+                    took: Duration::from_secs(took),
+                    branches: branches.clone(),
+                    last_lost_ballot: None,
+                };
+                for other in [PlainWriteAmongSwaps, ReadAmongSwaps, ChangeWithoutARival] {
                     let is_expected = is_listed && took == seconds && other == request;
                     assert_eq!(miss.known_failure(other) == Some(failure), is_expected, "{other:?}: {miss:?}");
                 }
@@ -168,8 +201,35 @@ mod tests {
     #[test]
     fn a_plain_writes_wait_is_known_only_if_it_was_late_and_lost_a_ballot() {
         let lost = &[IS_LATE, LOSES_A_BALLOT][..];
-        let ends = [(SUCCEEDED, lost), (STRUCK, lost), (CONTENDED, &[IS_LATE, LOSES_A_BALLOT, FINDS_A_GAP])];
+        let moved = &[MEETS_A_MOVE, IS_LATE, LOSES_A_BALLOT][..];
+        let ends = [
+            (SUCCEEDED, lost),
+            (STRUCK, lost),
+            (SUCCEEDED, moved),
+            (STRUCK, moved),
+            (CONTENDED, &[IS_LATE, LOSES_A_BALLOT, FINDS_A_GAP]),
+        ];
         only_this_counts_as(PlainWriteWaitsAmongSwaps, PlainWriteAmongSwaps, 6, &ends);
+    }
+
+    #[test]
+    fn a_reads_wait_is_known_only_if_it_had_to_settle_and_was_not_refused() {
+        let (lost, frozen) = (&[LOSES_A_BALLOT][..], &[MEETS_A_FREEZE][..]);
+        let ends = [(SUCCEEDED, lost), (STRUCK, lost), (SUCCEEDED, frozen), (STRUCK, frozen)];
+        only_this_counts_as(ReadWaitsAmongSwaps, ReadAmongSwaps, 6, &ends);
+    }
+
+    #[test]
+    fn a_write_without_an_answer_is_known_only_if_it_was_losing_ballots_to_the_end() {
+        let known = |request, causes: &[&'static str], last_lost_at| {
+            let branches = causes.iter().map(|&cause| (cause, Duration::from_secs(1))).collect();
+            let last_lost_ballot = Some(Duration::from_secs(last_lost_at));
+            Miss { end: End::Unanswered, took: LONGEST_WAIT, branches, last_lost_ballot }.known_failure(request)
+        };
+        assert_eq!(known(PlainWriteAmongSwaps, &[IS_LATE, LOSES_A_BALLOT], 11), Some(PlainWriteStarvesAmongSwaps));
+        assert_eq!(known(PlainWriteAmongSwaps, &[IS_LATE, LOSES_A_BALLOT], 7), None);
+        assert_eq!(known(PlainWriteAmongSwaps, &[LOSES_A_BALLOT], 11), None);
+        assert_eq!(known(ReadAmongSwaps, &[IS_LATE, LOSES_A_BALLOT], 11), None);
     }
 
     #[test]

@@ -14,11 +14,11 @@ use tracing::warn;
 use super::{
     Report,
     faults::Weather,
-    known::{CAUSES, End, Exposed, LONGEST_WAIT, Miss},
+    known::{CAUSES, End, Exposed, LONGEST_WAIT, LOSES_A_BALLOT, Miss},
     members::Members,
     register::Ledger,
 };
-use crate::{Started, World, trail::Trail};
+use crate::{Started, World, fake::Dice, trail::Trail};
 
 /// A dozen of the slowest round trips, and less than any silent connection takes to fail.
 pub const PROMPT: Duration = Duration::from_secs(4);
@@ -38,7 +38,8 @@ pub struct Load<'a> {
 
 impl<'a> Load<'a> {
     pub async fn new(world: &'a World, weather: &'a Weather<'a>) -> Self {
-        let keys = (0..world.dice().pick(&[2, 8, 40])).map(|n| format!("{}/{n}", ["a", "b"][n % 2])).collect();
+        let keys =
+            (0..world.dice().of("keys").pick(&[2, 8, 40])).map(|n| format!("{}/{n}", ["a", "b"][n % 2])).collect();
         Self {
             world,
             weather,
@@ -52,7 +53,8 @@ impl<'a> Load<'a> {
     }
 
     pub async fn run(&self) {
-        join_all((0..self.world.dice().within(self.weather.mix.clients.clone())).map(|_| self.client())).await;
+        let dice = self.world.dice().of("clients");
+        join_all((0..dice.within(self.weather.mix.clients.clone())).map(|_| self.client(dice.fork()))).await;
     }
 
     /// # Panics
@@ -62,20 +64,19 @@ impl<'a> Load<'a> {
         self.report.take()
     }
 
-    fn any_key(&self) -> usize {
-        let dice = self.world.dice();
+    fn any_key(&self, dice: &Dice) -> usize {
         dice.within(0..=dice.within(0..=self.keys.len() - 1))
     }
 
-    async fn client(&self) {
-        let (world, dice) = (self.world, self.world.dice());
+    async fn client(&self, dice: Dice) {
+        let (world, dice) = (self.world, &dice);
         let longest_pause = dice.pick(self.weather.mix.longest_pause_of_clients);
         let (uses_objects, uses_buckets) = (dice.chance(0.4) || self.weather.mix.moves_buckets, dice.chance(0.2));
         while !self.weather.is_over() {
             self.weather.rush().await;
             sleep(dice.millis(1..=longest_pause)).await;
             // Most faults show only to a request that comes right after another for the same key.
-            let key = if dice.chance(0.5) { self.last_key.get() } else { self.any_key() };
+            let key = if dice.chance(0.5) { self.last_key.get() } else { self.any_key(dice) };
             self.last_key.set(key);
             let (node, key) = (dice.pick(&world.nodes()), self.keys[key].as_str());
             match dice.within(0..=19) {
@@ -84,7 +85,7 @@ impl<'a> Load<'a> {
                 0..=4 => self.request(node, "PUT", world.put(node, key)).await,
                 5..=7 => self.request(node, "DELETE", world.delete(node, key)).await,
                 8..=12 => self.request(node, "GET", world.get(node, key)).await,
-                13..=15 => self.read_in_a_volley(key).await,
+                13..=15 => self.read_in_a_volley(key, dice).await,
                 16..=18 => {
                     let (prefix, after) = (dice.pick(&["", "a/", "b/1"]), dice.chance(0.3).then_some(key));
                     let page = world.list_page(node, prefix, after, None, dice.pick(&[5, 1000]));
@@ -96,8 +97,8 @@ impl<'a> Load<'a> {
     }
 
     /// Reads through one node after another without waiting for answers, so that some begin just as others end.
-    async fn read_in_a_volley(&self, key: &str) {
-        let (world, dice) = (self.world, self.world.dice());
+    async fn read_in_a_volley(&self, key: &str, dice: &Dice) {
+        let world = self.world;
         let read = async |node| {
             sleep(dice.millis(0..=400)).await;
             self.request(node, "GET", world.get(node, key)).await;
@@ -121,6 +122,10 @@ impl<'a> Load<'a> {
         let trail = Trail::new(CAUSES);
         let request = self.world.following(&trail, start);
         self.await_answer((node, what), Some((kind, &trail)), request).await;
+    }
+
+    pub async fn read_among_swaps<T, F: Started<T>>(&self, request: (NodeId, &str), start: impl FnOnce() -> F) {
+        self.exposed_request(request, Exposed::ReadAmongSwaps, start).await;
     }
 
     async fn await_answer<T>(
@@ -148,7 +153,8 @@ impl<'a> Load<'a> {
             return;
         }
         let branches = exposed.map(|(_, trail)| trail.taken()).unwrap_or_default();
-        let miss = Miss { end, took: self.world.elapsed() - start, branches };
+        let last_lost_ballot = exposed.and_then(|(_, trail)| trail.last_took(LOSES_A_BALLOT));
+        let miss = Miss { end, took: self.world.elapsed() - start, branches, last_lost_ballot };
         let story = format!("with one site in trouble, a {what} through {node:?} at {start:?}: {miss:?}");
         warn!("{story}");
         match exposed.and_then(|(kind, _)| miss.known_failure(kind)) {
@@ -165,7 +171,7 @@ impl<'a> Load<'a> {
             for read in join_all(self.keys.iter().map(|key| world.get(node, key))).await {
                 read.unwrap_or_else(|failure| panic!("a GET through {node:?} after healing: {failure}"));
             }
-            world.put(node, &self.keys[self.any_key()]).await.expect("a PUT after healing");
+            world.put(node, &self.keys[self.any_key(world.dice())]).await.expect("a PUT after healing");
             world.list(node, "").await.expect("a LIST after healing");
             self.ledger.append(world, node).await.expect("a compare-and-set after healing");
         }

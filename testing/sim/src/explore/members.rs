@@ -43,14 +43,16 @@ impl Members {
                 let delete = || world.delete_object(node, bucket, &existing);
                 load.exposed_request((node, "DELETE of an object"), PlainWriteAmongSwaps, delete).await;
             }
-            5..=7 => load.request(node, "GET of an object", world.get_object(node, bucket, &existing)).await,
-            8 => load.request(node, "LIST of objects", world.list_objects(node, bucket)).await,
+            5..=7 => {
+                load.read_among_swaps((node, "GET of an object"), || world.get_object(node, bucket, &existing)).await
+            }
+            8 => load.read_among_swaps((node, "LIST of objects"), || world.list_objects(node, bucket)).await,
             // It is many requests, and so owed no single prompt answer.
             9 => drop(timeout(PROMPT, world.put_object_in_parts(node, bucket, key)).await),
             _ => {
                 let copy = format!("copy{}", self.copies.borrow().len());
                 self.copies.borrow_mut().push(copy.clone());
-                load.request(node, "copy", world.copy_object(node, bucket, &existing, &copy)).await;
+                load.read_among_swaps((node, "copy"), || world.copy_object(node, bucket, &existing, &copy)).await;
             }
         }
     }

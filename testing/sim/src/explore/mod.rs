@@ -149,7 +149,7 @@ async fn tell(world: &World, mix: &Mix, is_storm: bool, spares: usize) -> Report
     let versioning = OptionFuture::from(versions.as_ref().map(|versions| versions.run(world, &weather)));
     join!(weather.run(), load.run(), changes.run(), editing, swapping, versioning);
     world.settle().await;
-    world.recover().await;
+    world.recover_while(mix.moves_buckets).await;
     let is_excused =
         async |object: &_| known::is_under_a_far_promise(world, object, weather.has_had_wrong_clocks()).await;
     let left = if mix.moves_buckets { world.moves_leave_nothing_but(is_excused).await } else { Vec::new() };

@@ -37,7 +37,7 @@ impl Swappers {
     }
 
     async fn client(&self, load: &Load<'_>, weather: &Weather<'_>) {
-        let (world, dice) = (load.world, load.world.dice());
+        let (world, dice) = (load.world, &load.world.dice().of("swappers").fork());
         let longest_pause = dice.pick(&[20, 300, 2_000]);
         while !weather.is_over() {
             sleep(dice.millis(1..=longest_pause)).await;
@@ -73,8 +73,13 @@ impl Swappers {
                     let create = || world.swap(node, bucket, &self.fresh_key(), None);
                     load.exposed_request((node, "creation without a rival"), ChangeWithoutARival, create).await;
                 }
-                15 => load.request(node, "LIST of swapped objects", world.list_objects(node, bucket)).await,
-                _ => load.request(node, "GET of a swapped object", world.get_object(node, bucket, key)).await,
+                15 => {
+                    load.read_among_swaps((node, "LIST of swapped objects"), || world.list_objects(node, bucket)).await
+                }
+                _ => {
+                    load.read_among_swaps((node, "GET of a swapped object"), || world.get_object(node, bucket, key))
+                        .await
+                }
             }
         }
     }
