@@ -177,6 +177,8 @@ fn a_joiner_drops_what_its_second_source_has_purged_since_it_copied_the_first() 
             w.wait(SEVERAL_COLLECTIONS).await;
 
             w.wipe(a);
+            // The trap is not meant for a call of the node's last life.
+            w.wait(1).await;
             let second_source = w.net().hold(Calls::named("Open").from(a).to(b));
             w.restart(a).await;
             second_source.catches(1).await;

@@ -369,6 +369,11 @@ fn a_fast_write_that_stays_pending_is_repaired_and_purged_like_any_entry() {
     Setup { fast_writes: true, ..collecting() }.run(async |w| {
         w.wait(10).await;
         let ([a, b, c], gateway) = (w.replicas("k"), outsider(w, "k"));
+        // A writer that has failed at the two nearest replicas does not try the third.
+        [(a, 40), (b, 200), (c, 200)]
+            .into_iter()
+            .for_each(|(replica, millis)| set_round_trip(w, gateway, replica, millis));
+        w.wait(30).await;
         let _missing = [b, c].map(|replica| missing_everything(w, replica));
         drop(w.delete(gateway, "k"));
         w.until("one replica has the fast write", async || w.held(a, "k").await.is_some()).await;

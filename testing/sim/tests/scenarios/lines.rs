@@ -323,9 +323,13 @@ fn a_replica_whose_relayed_body_is_lost_stores_nothing_until_the_gateway_sends_i
 async fn reads_sent_to_a_saturated_line(w: &World, bodies_per_second: u64) -> u64 {
     press_first_site(w, Duration::ZERO).await;
     let bucket = w.create_bucket(w.site(0)[0], "photos").await.unwrap();
-    w.net().choke(&w.site_name(0), Some(bodies_per_second * BODY as u64));
+    let choke = |bodies_per_second| w.net().choke(&w.site_name(0), Some(bodies_per_second * BODY as u64));
+    // The limit on requests may catch the fastest line before it is saturated. Once it is, it stays so while it refuses.
+    choke(50);
     let others = async {
-        w.wait(8).await;
+        w.wait(3).await;
+        choke(bodies_per_second);
+        w.wait(5).await;
         let asked = || w.net().traffic(|_, to, name| *to == w.site_name(0) && name == "Read").messages;
         let before = asked();
         w.net().set_round_trip(&w.site_name(1), &w.site_name(2), Duration::from_secs(1));

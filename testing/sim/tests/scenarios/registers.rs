@@ -85,6 +85,8 @@ fn a_half_made_change_that_one_lookup_saw_is_seen_by_all_later_ones() {
 #[test]
 fn every_node_has_an_agreed_value_at_once_and_a_cut_off_one_soon_after_it_returns() {
     Setup { sites: 4, nodes_per_site: 3, ..Setup::default() }.run(async |w| {
+        // A node that has just started answers nothing until it has asked the other sites who is expelled.
+        w.wait(5).await;
         let away = w.site(3);
         w.isolate(&away);
         let value = claim(w, w.site(0)[0]).await.unwrap();

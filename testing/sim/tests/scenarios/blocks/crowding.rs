@@ -61,7 +61,9 @@ fn a_block_that_is_slow_to_leave_a_full_line_is_not_fetched_over_it_meanwhile() 
 fn a_third_copy_comes_from_the_holder_whose_line_is_free() {
     needs_rule("repair_keeps_off_a_full_line", || {
         four_sites().run(async |w| {
-            let held_up = w.net().hold(Calls::named("FetchBlock"));
+            // The first site's own calls are not held, or their answers would later show it a line without a queue.
+            let fetches = w.nodes_except(&w.site(0)).into_iter().fold(Calls::named("FetchBlock"), Calls::from);
+            let held_up = w.net().hold(fetches);
             queue_at_first_site(w, Duration::ZERO).await;
             let stored = store(w, w.site(1)[0], "k", noise(w, 16, LARGE)).await;
             queue_at_first_site(w, QUEUE).await;

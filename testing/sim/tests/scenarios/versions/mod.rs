@@ -232,8 +232,8 @@ fn each_request_takes_the_trips_that_the_guide_says() {
         }
         s.w.wait(60).await;
         let (objects, mut last) = (s.w.objects(s.far), Instant::now());
-        let mut trips =
-            || (std::mem::replace(&mut last, Instant::now()).elapsed().div_duration_f64(trip)).round() as u32;
+        // Jitter adds up to a tenth to each trip, and takes nothing off.
+        let mut trips = || std::mem::replace(&mut last, Instant::now()).elapsed().div_duration_f64(trip).floor() as u32;
         let put = async || objects.put(&s.bucket, "k", "body".into()).await.unwrap().version;
         let first = put().await;
         assert_eq!(trips(), 3);
