@@ -16,7 +16,7 @@ pub struct NodeKey(pub(crate) SigningKey);
 
 impl NodeKey {
     pub fn generate() -> Self {
-        Self::from_secret(rand::random())
+        Self::from_secret(crate::chance::random())
     }
 
     pub fn from_secret(secret: [u8; 32]) -> Self {

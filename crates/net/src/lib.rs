@@ -12,6 +12,7 @@
 //! | `engine` | all peers: dialling, home routers, relays, the site's cap |
 //! | `network`, `socket` | the only parts that touch the world |
 
+mod chance;
 mod crypto;
 mod engine;
 mod key;

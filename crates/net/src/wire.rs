@@ -13,7 +13,10 @@ use cobble_host::{Class, net::Congestion};
 use cobble_model::{Format, NodeId, fixture};
 use serde::{Deserialize, Serialize};
 
-use crate::Traffic;
+use crate::{
+    Traffic,
+    chance::{random, random_range},
+};
 
 /// The formats that a release reads. A hello carries them, and nodes with none in common do not connect. The forms of a
 /// hello and of [`Packet::Incompatible`] never change, so that any two releases can tell.
@@ -61,7 +64,7 @@ impl SessionId {
     }
 
     pub fn random() -> Self {
-        Self([rand::random_range(FIRST_SEALED..=u8::MAX), rand::random(), rand::random(), rand::random()])
+        Self([random_range(FIRST_SEALED..=u8::MAX), random(), random(), random()])
     }
 }
 

@@ -17,6 +17,7 @@ use cobble_model::NodeId;
 
 use super::{Alarm, Engine, Slot};
 use crate::{
+    chance,
     crypto::{self, Greeting, Opening},
     outbox::{Outbox, Route},
     session::{Health, Link, MAX_CALL_BYTES, MAX_CALLS, Order, Session},
@@ -167,7 +168,7 @@ impl Engine {
             }
         }
         if peer.warm && !connected && dial.next_hello.or(dial.warming_at).is_none() {
-            let spread = WARMING_SPREAD.mul_f64(rand::random::<f64>() * peers * peers);
+            let spread = WARMING_SPREAD.mul_f64(chance::random::<f64>() * peers * peers);
             dial.warming_at = Some(now + dial.warming_pause + spread);
         }
         let at = dial.next_hello.into_iter().chain(dial.warming_at).min();

@@ -23,7 +23,6 @@ use std::{
 
 use bytes::Bytes;
 use cobble_model::NodeId;
-use foldhash::{HashMap, HashMapExt};
 
 use self::{
     dial::{Dial, Unproven},
@@ -33,6 +32,7 @@ use self::{
 };
 use crate::{
     NodeKey, Traffic,
+    chance::{self, HashMap},
     outbox::{Outbox, Route, Ticket},
     session::{Health, Order, ServiceTime, Session},
     wire::{Frame, MAX_PACKET, Packet, SessionId},
@@ -129,14 +129,14 @@ impl Engine {
         Self {
             id: key.id(),
             key,
-            life: rand::random(),
-            sessions: HashMap::new(),
-            peers: HashMap::new(),
+            life: chance::random(),
+            sessions: HashMap::default(),
+            peers: HashMap::default(),
             introduced_peers: 0,
-            openings: HashMap::new(),
+            openings: HashMap::default(),
             newcomers: VecDeque::new(),
             rate_limits: RateLimits::default(),
-            welcomed: HashMap::new(),
+            welcomed: HashMap::default(),
             reach: Reach::default(),
             line: Line::default(),
             alarms: Alarms::default(),

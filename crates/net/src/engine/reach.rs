@@ -18,6 +18,7 @@ use cobble_model::NodeId;
 
 use super::Engine;
 use crate::{
+    chance,
     outbox::{Outbox, Route},
     wire::{Frame, SessionId, Sighting},
 };
@@ -298,7 +299,7 @@ impl Engine {
 
     /// Peers that could be relays, from a random one on.
     fn some_relays(&self, now: Instant) -> impl Iterator<Item = NodeId> {
-        let first = rand::random_range(0..=self.peers.len());
+        let first = chance::random_range(0..=self.peers.len());
         let in_turn = self.peers.keys().skip(first).chain(self.peers.keys().take(first)).copied();
         in_turn.filter(move |id| self.relay_route(now, *id).is_some())
     }

@@ -85,6 +85,10 @@ pub fn address(node: usize) -> SocketAddr {
 impl World {
     /// Nodes that have all been introduced to each other.
     pub fn new(nodes: usize, seed: u64) -> Self {
+        #[cfg(test)]
+        let seed = cobble_fakes::shifted(seed);
+        #[cfg(test)]
+        crate::chance::reseed(!seed);
         let now = Instant::now();
         let node = |_| {
             let key = NodeKey::generate();

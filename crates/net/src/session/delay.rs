@@ -182,7 +182,10 @@ impl OneWay {
             Some((since, least)) if now - *since < BASE_PERIOD => *least = sample.min(*least),
             _ => {
                 self.let_the_base_rise(now, is_losing);
-                self.latest.clear();
+                // Without a pause they stay, or once in each period a single packet would pass for the queue.
+                if self.minima.back().is_some_and(|(since, _)| now - *since > 2 * BASE_PERIOD) {
+                    self.latest.clear();
+                }
                 self.minima.push_back((now, sample));
             }
         }
@@ -213,6 +216,18 @@ fn between(from: u16, to: u16) -> i64 {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn one_slow_packet_is_no_queue_whenever_it_comes() {
+        let start = Instant::now();
+        for slow in 10..40 {
+            let mut way = OneWay::new(start);
+            for number in 0..=slow {
+                way.sample(start + BASE_PERIOD / 10 * number, if number == slow { 300 } else { 100 }, false);
+            }
+            assert_eq!(way.queue(), Duration::ZERO, "packet {slow}");
+        }
+    }
 
     #[test]
     fn echoes_that_run_away_overflow_nothing() {

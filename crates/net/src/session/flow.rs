@@ -42,6 +42,8 @@ pub struct Flow {
 
 struct Lane {
     window: Window,
+    /// The counter of the last packet that counted as lost.
+    last_lost: Option<u32>,
     /// Runs of fragments to send. Lost ones go to the front.
     queue: VecDeque<(MessageId, std::ops::Range<u32>)>,
 }
@@ -55,7 +57,7 @@ struct Sent {
 
 impl Flow {
     pub fn new(now: Instant) -> Self {
-        let lane = |class| Lane { window: Window::new(now, class), queue: VecDeque::new() };
+        let lane = |class| Lane { window: Window::new(now, class), last_lost: None, queue: VecDeque::new() };
         let lanes = CLASSES.map(lane);
         Self {
             messages: BTreeMap::new(),
@@ -97,7 +99,12 @@ impl Flow {
     pub fn acknowledge(&mut self, now: Instant, ack: Ack, delay: &Delay, over_cap: Duration) -> Vec<MessageId> {
         self.newest_acknowledged = self.newest_acknowledged.max(ack.newest);
         let (round_trip, queue, mut delivered) = (delay.round_trip(), delay.queue().max(over_cap), Vec::new());
-        self.lanes.iter_mut().for_each(|lane| lane.window.pause(now, over_cap));
+        for lane in &mut self.lanes {
+            if lane.last_lost.take_if(|counter| ack.covers(*counter)).is_some() {
+                lane.window.was_only_late(now);
+            }
+            lane.window.pause(now, over_cap);
+        }
         let span = ack.newest.saturating_sub(Ack::SPAN)..=ack.newest;
         // An earlier fragment may have waited only because an ack was lost.
         let mut last_sent = now;
@@ -119,9 +126,10 @@ impl Flow {
     pub fn pump(&mut self, sender: &mut Sender) {
         let (now, round_trip) = (sender.now, sender.link.delay.round_trip());
         while self.next_loss(&sender.link.delay).is_some_and(|at| at <= now) {
-            let Some((_, Sent { at, class, message, index })) = self.in_flight.pop_first() else { break };
+            let Some((counter, Sent { at, class, message, index })) = self.in_flight.pop_first() else { break };
             let lane = &mut self.lanes[class as usize];
             lane.window.lost(now, at);
+            lane.last_lost = Some(counter);
             if self.messages.contains_key(&message) {
                 lane.queue.push_front((message, index..index + 1));
             }

@@ -178,6 +178,13 @@ impl Window {
         self.account(now, sent);
     }
 
+    /// The last fragment that counted as lost has arrived after all. That ends a rest, since a delay shows as a queue.
+    pub fn was_only_late(&mut self, now: Instant) {
+        if !self.policy.rest.is_zero() {
+            self.next_send = self.next_send.min(now);
+        }
+    }
+
     fn account(&mut self, now: Instant, sent: Instant) {
         self.in_flight -= 1;
         if sent > self.round.began {

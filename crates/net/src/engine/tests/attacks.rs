@@ -174,7 +174,7 @@ fn a_crowd_of_strangers_does_not_delay_warming() {
     let mut world = World::new(2, 0);
     for _ in 0..MAX_STRANGER_SESSIONS {
         // As a stranger is kept while it has a session.
-        world.nodes[0].engine.peers.entry(NodeId(rand::random())).or_default();
+        world.nodes[0].engine.peers.entry(NodeId(crate::chance::random())).or_default();
     }
     let peer = world.id(1);
     world.act(0, |engine, now, out| engine.keep_warm(now, peer, out));

@@ -45,15 +45,18 @@ fn jitter_is_not_taken_for_a_queue() {
         (world.jitter, world.in_order) = (jitter, keeps_order.then(Default::default));
         let (shares, waits) = share_a_line(&mut world, &[class]);
         // A transfer that takes it for one gets 0 to 14%.
-        assert!(shares[0] > 0.14, "{shares:?} with {jitter:?}");
-        if class == Class::Repair && shares[0] <= 0.33 {
-            // It is expected to fail so in one run of eleven, since the engine draws random numbers of its own.
-            eprintln!("This is known issue 88: repair got {shares:?} of the line with {jitter:?}");
-        } else {
-            assert!(shares[0] > 0.33, "{shares:?} with {jitter:?}");
-        }
+        assert!(shares[0] > 0.33, "{shares:?} with {jitter:?}");
         assert!(waits[waits.len() * 9 / 10] < ROUND_TRIP + jitter * 3, "{waits:?} with {jitter:?}");
     }
+}
+
+#[test]
+fn repair_does_not_rest_for_fragments_that_were_only_late() {
+    let mut world = warm(2);
+    world.stalled = Some((1, world.now + SECOND / 2));
+    let (start, block) = (world.now, world.start(0, 1, Class::Repair, request(1, 30_000, 0)));
+    world.finish(block).unwrap();
+    assert!(world.now - start < 3 * SECOND, "{:?}", world.now - start);
 }
 
 /// How long one block takes to a node that announces this congestion level for its downlink.
