@@ -64,7 +64,8 @@ struct Appraisal {
     fitness: Fitness,
     is_in_site: bool,
     reluctance: u32,
-    is_fuller: bool,
+    /// By how many margins its disk is fuller than the mean allows.
+    excess_fill: u8,
     is_at_home: bool,
     is_companion: bool,
     is_far: bool,
@@ -204,10 +205,15 @@ impl Blocks {
             let look = |node| *known.entry(node).or_insert_with(|| self.appraise(node, near, fullest));
             let voters: Vec<Appraisal> = voters.map(look).collect();
             let count = |test: fn(&&Appraisal) -> bool| voters.iter().filter(test).count();
+            let excess_fill = || voters.iter().map(|it| u32::from(it.excess_fill)).sum::<u32>();
             (
                 Rank::of(voters.iter().map(|it| (it.fitness, it.is_in_site))),
                 voters.iter().map(|it| it.reluctance).sum::<u32>(),
-                count(|it| it.is_fuller),
+                // One node that stays empty, as while it is away, can make all the others fuller than the mean.
+                (
+                    count(|it| it.excess_fill > 0),
+                    mutation::rule("blocks_spare_the_fullest_disk_most").then(excess_fill),
+                ),
                 [count(|it| it.is_at_home), count(|it| it.is_companion)].map(|found| found == 0),
                 count(|it| it.is_far),
             )
@@ -219,11 +225,12 @@ impl Blocks {
         let (peers, is_in_site, site) = (&self.peers, self.is_in_site(node), self.peers.site_of(node));
         let is_degraded = node != peers.id() && peers.health.status(node) > Status::Up;
         let reluctance = peers.lines.reluctance(peers.id(), node);
+        let excess_fill = self.condition_of(node).fill.saturating_sub(fullest).div_ceil(FILL_MARGIN);
         Appraisal {
             fitness: self.fitness(node).max(if is_degraded { Fitness::Overloaded } else { Fitness::Fit }),
             is_in_site,
             reluctance: if reluctance > 0 && mutation::rule("blocks_spare_a_thin_line") { reluctance } else { 0 },
-            is_fuller: self.condition_of(node).fill > fullest && mutation::rule("blocks_spare_a_fuller_disk"),
+            excess_fill: if excess_fill > 0 && mutation::rule("blocks_spare_a_fuller_disk") { excess_fill } else { 0 },
             is_at_home: site == near.home,
             is_companion: site == near.companion,
             is_far: !is_in_site && site.is_none_or(|site| !near.sites.contains(&site)),

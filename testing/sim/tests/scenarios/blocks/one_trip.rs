@@ -13,16 +13,25 @@ const THUMBNAIL: usize = 40 << 10;
 
 /// Runs a scenario in which each site is [`ROUND_TRIP`] times its number from the first one.
 fn run(sites: usize, nodes_per_site: usize, scenario: impl AsyncFnOnce(&World, NodeId)) {
+    run_with(ROUND_TRIP, sites, nodes_per_site, scenario);
+}
+
+fn run_with<T>(
+    step: Duration,
+    sites: usize,
+    nodes_per_site: usize,
+    scenario: impl AsyncFnOnce(&World, NodeId) -> T,
+) -> T {
     Setup { sites, nodes_per_site, partitions: 256, fast_writes: true, ..Setup::default() }.run(async |w| {
         for site in 1..sites {
-            w.net().set_round_trip(&w.site_name(0), &w.site_name(site), ROUND_TRIP * site as u32);
+            w.net().set_round_trip(&w.site_name(0), &w.site_name(site), step * site as u32);
         }
         // It forgets the round trips that the seed drew, once no message is on its way at their speed.
         w.wait(2).await;
         w.restart(w.site(0)[0]).await;
         w.wait(40).await;
-        scenario(w, w.site(0)[0]).await;
-    });
+        scenario(w, w.site(0)[0]).await
+    })
 }
 
 /// Writes `key`, with the name of its block as its body.
@@ -242,21 +251,39 @@ fn blocks_lie_in_their_buckets_home_where_they_can_however_little_it_shares_with
     });
 }
 
+/// Uploads 100 blocks through the first of six sites, while the last `away` of them are down. Returns how many each of
+/// the others then holds, the nearest first. Each block takes a hundredth of their disks.
+fn fill_small_disks(away: usize) -> Vec<usize> {
+    // The simulated jitter of a link of over 300 ms would look like a queue, which blocks avoid.
+    run_with(ROUND_TRIP / 2, 6, 1, async |w, node| {
+        for other in w.nodes_except(&[node]) {
+            w.set_capacity(other, 20 << 20).await;
+        }
+        w.wait(40).await;
+        let bucket = w.create_bucket(node, "photos").await.unwrap();
+        (6 - away..6).for_each(|site| w.crash(w.site(site)[0]));
+        w.wait(20).await;
+        for (key, body) in noise(w, 100, LARGE).into_iter().enumerate() {
+            put_object(w, node, &bucket, key, body).await.unwrap();
+        }
+        w.heal().await;
+        w.converge().await;
+        (1..6 - away).map(|site| blocks_in(w, &w.site_name(site))).collect()
+    })
+}
+
 #[test]
 fn the_nearest_site_does_not_fill_up_before_the_others() {
     needs_rule("blocks_spare_a_fuller_disk", || {
-        run(6, 1, async |w, node| {
-            for other in w.nodes_except(&[node]) {
-                w.set_capacity(other, 20 << 20).await;
-            }
-            w.wait(40).await;
-            let bucket = w.create_bucket(node, "photos").await.unwrap();
-            for (key, body) in noise(w, 100, LARGE).into_iter().enumerate() {
-                put_object(w, node, &bucket, key, body).await.unwrap();
-            }
-            w.converge().await;
-            let held: Vec<usize> = (1..6).map(|site| blocks_in(w, &w.site_name(site))).collect();
-            assert!(held.iter().all(|blocks| (20..=50).contains(blocks)), "{held:?}");
-        })
+        let held = fill_small_disks(0);
+        assert!(held.iter().all(|blocks| (20..=50).contains(blocks)), "{held:?}");
+    });
+}
+
+#[test]
+fn nor_does_it_while_an_empty_site_is_away() {
+    needs_rule("blocks_spare_the_fullest_disk_most", || {
+        let held = fill_small_disks(1);
+        assert!(held.iter().all(|blocks| (30..=60).contains(blocks)), "{held:?}");
     });
 }
