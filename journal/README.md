@@ -200,4 +200,5 @@ Each file tells how a bug showed, what caused it, how it was mended, what that c
 - [bug-refused-nonces.md](bug-refused-nonces.md): three refused nonces in a row failed an order, and so a test now and then
 - [bug-unheard-holder.md](bug-unheard-holder.md): just after a start, blocks with one copy could be fetched last
 - [bug-29-flagged-answers.md](bug-29-flagged-answers.md): answers that the judge had flagged on old desktops did not recur
-- [bug-88-repair-under-jitter.md](bug-88-repair-under-jitter.md): open: under jitter, repair now and then uses too little of a line
+- [bug-88-repair-under-jitter.md](bug-88-repair-under-jitter.md): under jitter, repair rested for packets that were only late, and took single packets for a queue
+- [random-streams.md](random-streams.md): a random stream for each link, disk and node, and what ten shifts of the seed then showed

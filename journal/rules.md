@@ -183,6 +183,7 @@ None of these guards an answer, only a wait or a line's bytes.
 | And transfers, behind a backlog | `backlog_refuses_transfers` | `a_line_that_is_far_behind_with_its_blocks_refuses_new_transfers_at_once` |
 | A thin uplink is spared reads | `body_comes_from_the_freer_line` | `a_thin_site_is_not_asked_for_a_body_that_another_has` |
 | And the third copy | `freer_line_passes_on` | `a_body_leaves_a_thin_site_once_and_a_holder_passes_it_on` |
+| Among disks that are all fuller than the mean, the fullest is spared | `blocks_spare_the_fullest_disk_most` | `nor_does_it_while_an_empty_site_is_away` |
 | A thin downlink is spared blocks | `blocks_spare_a_thin_line` | `new_blocks_go_where_downlinks_have_room` |
 | And bodies that its site has | `site_shares_small_bodies` | `a_thin_site_fetches_a_small_body_once_for_all_its_nodes_and_never_serves_it_stale` |
 | A full one is spared third copies | `third_copy_yields` | `a_full_line_is_sent_no_third_copies_and_repair_brings_them` |

@@ -66,6 +66,6 @@ Each is marked as a known issue that shows on some draws. The mark accepts only 
 | `a_burst_through_all_three_replicas_at_once…` | See above |
 | `overloaded_disks_refuse_a_read_within_a_second…` | In two draws of thirty a refusal took just over a second, and once 1.2 s. Over links of up to 200 ms, `a_read_is_one_seek…` still demands less than one |
 
-`a_third_copy_comes_from_the_holder_whose_line_is_free` and `a_write_takes_a_slightly_longer_trip…` each once sent a body another way. That has not been traced, is not marked, and did not recur in thirty draws.
+`a_write_takes_a_slightly_longer_trip…` once sent a body another way. That has not been traced, is not marked, and did not recur in thirty draws.
 Nor has this: in one draw of nineteen, `a_catch_up_that_is_interrupted_resumes` cost 1.67 times what was missed, where it allows 1.45.
-[Random runs](simulator.md) have two more open failures.
+[random-streams.md](random-streams.md) goes on from here.

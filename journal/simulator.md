@@ -224,7 +224,7 @@ These fresh seeds, from 7000000 and 7100000, ran once the [filter of promises](b
 | `--shards` | 60 | 200 | 2 | 1 | 5 | |
 | `--versions --shards` | 30 | 200 | 6 | | 8 | 2 |
 
-**Two failures of another kind are open, and nothing excuses them.** They showed one commit earlier, without the filter, in 150 fresh seeds and 14 old ones. The judge found nothing wrong in either.
+**Two failures of another kind** have since been [traced](random-streams.md#random-runs). They showed one commit earlier, without the filter, in 150 fresh seeds and 14 old ones. The judge found nothing wrong in either.
 
 | Seed | What happens | What we know |
 |---|---|---|
