@@ -27,3 +27,4 @@ seed (`chance.rs`), and `COBBLE_SEED_SHIFT`. The product is compiled without tha
 Every constant trades repair's share against members' waits, so none has changed. We had expected 3 to be the cause, and its cure to be free.
 
 **What is left.** The limit on waits lies in the tail of what the design gives: delay of up to three jumps is taken for no queue, and a transfer fills that. With other seeds, about one in 300 exceeds it by a few milliseconds, as one in 500 did before.
+And in one of 30 shifts, cause 3 kept an upload's window small for 12 of its 20 s under 150 ms of jitter, so that it got 31%. The test's own seed is fixed, so only a change to the transport can meet either.

@@ -42,9 +42,9 @@ No seed failed of 200 in the broad mix and 120 with `--swaps`. With `--shards`, 
 | Known failure | Excused only if |
 |---|---|
 | `ReadWaitsAmongSwaps` | A GET, LIST or copy lost a ballot or met a freeze within 4 s, while it settled a late key, and succeeded within 12 s |
-| `PlainWriteWaitsAmongSwaps`, which is wider | The write may also have been late and lost its ballot after 4 s, if it had met a move of its bucket before |
+| `PlainWriteWaitsAmongSwaps`, which is wider | Also a write that met a move of its bucket within 4 s, was then late, and succeeded within 12 s. That is the last sentence of known issue 57 |
 | `PlainWriteStarvesAmongSwaps` | It was late and lost a ballot within 4 s, had no answer after 12 s, and had lost another in the last 4 |
 
 **A referenced block that no replica has.** In the seed that we traced, a PUT failed on full disks with one copy of its block, and that copy rotted. No entry named the block. The reference should go, but was still there after ten minutes.
-Its bucket had been deleted in mid-move, and the hold of such a move stops collection until housekeeping lifts it, so we take that for the cause. While buckets move, a run now waits for no block that is intact nowhere and whose version no node holds.
+The holds of moves stop collection, and in these runs one move follows another. While buckets move, a run now waits for no block that is intact nowhere and whose version no node holds.
 At its end it still demands that such a reference is gone.

@@ -95,7 +95,7 @@ fn random_runs_find_planted_bugs_in_versions() {
     let rules = [
         ("current_version_is_archived_first", 0),
         ("promotion_removes_a_stray_copy", 500),
-        ("reader_follows_a_promotion", 0),
+        ("reader_follows_a_promotion", 3),
     ];
     find_planted_bugs(&explore::Mix::VERSIONS, ANY_FAILURE, &rules);
 }
@@ -105,8 +105,8 @@ fn random_runs_find_planted_bugs_in_conditional_writes() {
     let rules = [
         ("swap_tests_its_base", 0),
         ("swap_heeds_promises", 0),
-        ("swap_looks_for_itself", 0),
-        ("swap_supersedes_nothing", 1),
+        ("swap_looks_for_itself", 250),
+        ("swap_supersedes_nothing", 625),
     ];
     find_planted_bugs(&explore::Mix::BROAD.with_swaps(), A_WRONG_ANSWER, &rules);
 }
@@ -122,7 +122,7 @@ fn random_runs_find_planted_bugs_without_being_told_where() {
         ("two_copies", 0),
         ("stamp_above_what_was_heard", 751),
         ("write_back", 1250),
-        ("list_merges_tombstones", 0),
+        ("list_merges_tombstones", 1),
         ("joining_does_not_count", 188),
         ("release_waits_for_resolved_watermarks", 125),
     ];

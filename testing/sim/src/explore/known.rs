@@ -27,7 +27,8 @@ pub(super) const LONGEST_WAIT: Duration = Duration::from_secs(12);
 pub enum KnownFailure {
     /// It came too late for a swap's promise, and the key's lineage cannot tell whether it took effect.
     PlainWriteIsRefusedAmongSwaps,
-    /// It came too late for a swap's promise, and then had to take its turn among the proposers.
+    /// It came too late for a swap's promise, and then had to take its turn among the proposers, or had
+    /// already had to follow a move of its bucket.
     PlainWriteWaitsAmongSwaps,
     /// The same, and it was still losing ballots when its client gave up.
     PlainWriteStarvesAmongSwaps,
@@ -78,8 +79,7 @@ impl Miss {
         let fell_into_a_gap = matches!(self.end, End::Failed(Failure::Objects(Error::Contended)))
             && self.branches.contains_key(FINDS_A_GAP);
         // A move of its bucket costs a write many trips before it even comes to the swaps.
-        let is_late_after_a_move =
-            met_in_time(MEETS_A_MOVE) && [IS_LATE, LOSES_A_BALLOT].iter().all(|it| self.branches.contains_key(it));
+        let is_late_after_a_move = met_in_time(MEETS_A_MOVE) && self.branches.contains_key(IS_LATE);
         let is_starved = matches!(self.end, End::Unanswered)
             && self.took >= LONGEST_WAIT
             && self.last_lost_ballot.is_some_and(|at| self.took - at < PROMPT);
@@ -199,9 +199,9 @@ mod tests {
     }
 
     #[test]
-    fn a_plain_writes_wait_is_known_only_if_it_was_late_and_lost_a_ballot() {
+    fn a_plain_writes_wait_is_known_only_if_it_was_late_and_lost_a_ballot_or_met_a_move() {
         let lost = &[IS_LATE, LOSES_A_BALLOT][..];
-        let moved = &[MEETS_A_MOVE, IS_LATE, LOSES_A_BALLOT][..];
+        let moved = &[MEETS_A_MOVE, IS_LATE][..];
         let ends = [
             (SUCCEEDED, lost),
             (STRUCK, lost),
