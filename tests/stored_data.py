@@ -2,8 +2,8 @@
 
     target/venv/bin/python tests/stored_data.py NAME PROGRAM [LATER_PROGRAM...]
 
-packs the folders that PROGRAM wrote as tests/stored/NAME.tar.xz. Each LATER_PROGRAM first runs on them, until its format
-is in force. The keys in those folders belong to no real cluster.
+packs the folders that PROGRAM wrote as tests/stored/NAME.tar.xz. Each LATER_PROGRAM first runs on them, until its
+format is in force. The keys in those folders belong to no real cluster.
 """
 
 import hashlib
@@ -95,9 +95,9 @@ def store(cluster: Cluster) -> Json:
     lyon, s3 = cluster.nodes[0], cluster.s3()
     wait_for("the first format", lambda: lyon.status()["format"] > 5)
     has_versions = lyon.status()["format"] >= 7
-    modes = {"plain": [], "moving": []} | (
-        {"versioned": ["Enabled"], "suspended": ["Enabled", "Suspended"]} if has_versions else {}
-    )
+    modes: dict[str, list[str]] = {"plain": [], "moving": []}
+    if has_versions:
+        modes |= {"versioned": ["Enabled"], "suspended": ["Enabled", "Suspended"]}
     for bucket, statuses in modes.items():
         s3.create_bucket(Bucket=bucket)
         s3.put_object(Bucket=bucket, Key="small", Body=b"the first")
