@@ -28,8 +28,12 @@ Since [bug 24](bug-24-damage-passed-for-a-torn-write.md) the touch is a write of
 rewrites them breaks the claim, and one that skips them leaves the receipt of a commit that the log lacks. The time itself need not be safe, so this takes no commit of the file system's journal, and
 the thread syncs only once a second. `test_a_backup_from_the_last_moment_before_a_power_cut_is_noticed` shows it. A snapshot below the file system is another matter.
 
-**ZFS** makes a synced touch again after a power cut, with the time of that start, so each cut would have looked like a restore. The marks are therefore not synced there, and the receipts have files of their own, so that moment is still open: known issue 7. ZFS saves them by itself, and
-the moment lasts about 5 s. With `sync=always`, or after a `sync` in those seconds, a power cut still makes the folder a copy. This is from reading how ZFS replays its log, and was not tried.
+**ZFS** makes a synced touch again after a power cut, with the time of that start. The marks are therefore not synced there, and the receipts have files of their own. A power cut can then take the marks back
+by 5 s, and a tool that skips equal files rewrites only the receipts. That was known issue 7. A start on ZFS now demands that each receipt was last changed just before its mark.
+
+A receipt that ZFS has made again fails that too, so **a busy node on ZFS is a copy after a power cut**, and waits for both other replicas. A crash of the process, or a cut after 5 s of rest, costs nothing.
+We looked for a way to tell the two apart. A replay leaves both of a file's times equal, and `rsync -a` does not; but `rsync --inplace -c` does. A second receipt with a chosen time of modification would catch that one,
+for one more sync in each commit, and was not built. All this is from reading how ZFS replays its log. `on_zfs_a_backup_from_just_before_a_power_cut_is_noticed_and_a_crash_is_not` stages the files, and nothing ran on ZFS.
 
 **The tests.** `test_a_nightly_backup_that_is_restored_after_a_crash_brings_nothing_back`, `tests/faults/test_restores.py` for other tools and endings, and
 `rows_that_are_put_back_by_one_commit_are_noticed_and_a_crash_is_not`. `test_every_acknowledged_write_survives_power_cuts_at_all_sites` fails if a real power cut looks like a restore.

@@ -20,7 +20,9 @@ which also mends [bug 42](bug-42-spoilt-sector-after-the-log.md). The receipts g
 | A receipt in the log, behind the record | One bad stretch takes both |
 | One file for both receipts | A tool can put it back with the log, and no mark shows that |
 
-**What is left.** If the later receipt *and* its commit are both damaged, in two files, a start has only [the old rule](index-parity.md#telling-a-torn-write-from-damage). A node that cannot write a mark commits nothing.
+**A damaged receipt.** If the later receipt *and* its commit are both damaged, the log may show nothing, and a power cut may have undone the mark's time. So a start that cannot read the receipt which the *next* commit
+would have written makes the folder a [copy](restored-folders.md). Doing so for either receipt would be simpler, but a power cut that spoils the one under way would then need both other sites.
+A node that cannot write a mark commits nothing. `test_a_node_that_cannot_read_its_receipts_counts_as_a_copy` shows it.
 
 **The cost.** Each commit has one more write and one more flush, in place, with no commit of the file system's journal.
 The small run of `old-desktops` in [docs/lab.md](../docs/lab.md#old-desktops) gave this, at 400 PUT and 1,500 GET a second on six nodes and four shared cores:

@@ -135,7 +135,10 @@ impl Engine {
         let claim = last_claim(&db, &commits);
         // A store that has lost everything says so, and may show any old claim.
         let is_in_doubt = has_gap || has_lost_all || losses == ALL_KEYS.into();
-        let was_put_back = !is_in_doubt && claim.is_some_and(|claim| !claim.holds_in(dir));
+        let is_current = |claim: Claim| {
+            claim.holds_in(dir) && claim.is_known_to_be_last(dir, checkpoint.salt) && marks::receipts_follow(dir)
+        };
+        let was_put_back = !is_in_doubt && !claim.is_none_or(is_current);
 
         let engine = Self {
             db,

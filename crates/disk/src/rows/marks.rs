@@ -44,11 +44,15 @@ const TRIES: usize = 600;
 const PAUSE: Duration = Duration::from_millis(100);
 /// After a power cut ZFS makes each synced change again, at a new time. It saves the others as they were, within
 /// seconds. So there the marks are only touched and never synced, and the receipts have files of their own.
+/// A receipt that was made again cannot be told from one that a tool has put back, and both [count](receipts_follow) so.
 const ZFS: FsWord = 0x2fc1_2fc1;
 const RECEIPTS_ON_ZFS: [&str; 2] = ["receipt-even", "receipt-odd"];
 
+/// In nanoseconds. A mark is touched right after its receipt is written.
+const TOUCH_FOLLOWS_WITHIN: i64 = 1_000_000_000;
+
 fn is_on_zfs(folder: &Path) -> bool {
-    statfs(folder).is_ok_and(|found| found.f_type == ZFS)
+    statfs(folder).is_ok_and(|found| found.f_type == ZFS) || cfg!(test) && folder.join("as-on-zfs").exists()
 }
 
 fn receipt_files(folder: &Path) -> [PathBuf; 2] {
@@ -62,6 +66,16 @@ pub fn read_receipts(folder: &Path, salt: u64) -> Receipts {
         synced: ours.into_iter().chain([receipt::read(&unsynced, salt)]).flatten().max().unwrap_or_default(),
         is_exact: ours.iter().all(Option::is_some) && unsynced.try_exists().is_ok_and(|exists| !exists),
     }
+}
+
+/// Where receipts have files of their own: whether each was last changed just before its mark. A power cut can take the
+/// marks back to the moment of a backup, and a tool that skips equal files then rewrites only the receipts.
+pub fn receipts_follow(folder: &Path) -> bool {
+    let time = |file: &Path| fs::metadata(file).ok().map(|found| Times::of(found).0);
+    receipt_files(folder).iter().zip(NAMES).all(|(receipt, mark)| {
+        let gap = time(receipt).zip(time(&folder.join(mark))).map(|(written, touched)| touched.saturating_sub(written));
+        receipt.ends_with(mark) || gap.is_none_or(|gap| (0..TOUCH_FOLLOWS_WITHIN).contains(&gap))
+    })
 }
 
 /// The earliest and the latest of some times of change, in nanoseconds. A clock may go back, so they have no order.
@@ -91,6 +105,13 @@ pub struct Claim {
 cobble_model::fixture!("claim about a mark", type Claim);
 
 impl Claim {
+    /// Whether it is certain that no commit was acknowledged after this one. Its receipt would be in the claimed mark,
+    /// and the commit itself may have been wiped out without a trace.
+    pub fn is_known_to_be_last(self, folder: &Path, salt: u64) -> bool {
+        let file = &receipt_files(folder)[self.number as usize % 2];
+        folder.join(receipt::UNSYNCED).exists() || receipt::read(file, salt).is_some()
+    }
+
     pub fn holds_in(self, folder: &Path) -> bool {
         let look = |_| match fs::metadata(folder.join(NAMES[self.number as usize % 2])) {
             Err(error) if error.kind() != io::ErrorKind::NotFound => {

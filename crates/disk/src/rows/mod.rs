@@ -81,8 +81,8 @@ impl RocksStore {
         Ok(Self { upkeep, view: View::live(engine.clone()), engine })
     }
 
-    /// Whether the rows were found in an earlier state than they have had, or in other files. The first commit erases
-    /// the evidence.
+    /// Whether the rows may be in an earlier state than they have had, or were found in other files. The first commit
+    /// erases the evidence.
     pub fn was_put_back(&self) -> bool {
         self.engine.was_put_back
     }

@@ -5,7 +5,7 @@
 //!
 //! Invariant: while both receipts are sound, nobody has seen a change from a commit beyond the later one.
 
-use std::{fs::File, os::unix::fs::FileExt, path::Path};
+use std::{fs::File, io::ErrorKind, os::unix::fs::FileExt, path::Path, thread, time::Duration};
 
 use super::{
     files::{Address, PAGE, checksum},
@@ -14,6 +14,10 @@ use super::{
 
 /// Release 0.2 keeps one receipt in this file, and never syncs it. While it is there, ours may be out of date.
 pub const UNSYNCED: &str = "receipt";
+
+/// A read error must last two seconds to count as damage.
+const TRIES: usize = 20;
+const PAUSE: Duration = Duration::from_millis(100);
 
 /// What a start learns from the receipts.
 #[derive(Clone, Copy)]
@@ -38,7 +42,14 @@ pub fn page(synced: Checkpoint) -> Vec<u8> {
 
 pub fn read(file: &Path, salt: u64) -> Option<Address> {
     let mut found = [[0; 4]; 3];
-    File::open(file).ok()?.read_exact_at(found.as_flattened_mut(), 0).ok()?;
+    let look = |_| match File::open(file).and_then(|file| file.read_exact_at(found.as_flattened_mut(), 0)) {
+        Err(error) if ![ErrorKind::NotFound, ErrorKind::UnexpectedEof].contains(&error.kind()) => {
+            thread::sleep(PAUSE);
+            None
+        }
+        outcome => Some(outcome),
+    };
+    (0..TRIES).find_map(look)?.ok()?;
     let address = (u32::from_be_bytes(found[0]), u32::from_be_bytes(found[1]));
     (encode(salt, address) == found.as_flattened()).then_some(address)
 }

@@ -89,3 +89,35 @@ async fn a_commit_that_fails_after_its_receipt_makes_no_old_disk() {
         assert_eq!(rig.held().await, (vec![0, 1], vec![]));
     }
 }
+
+/// Rot changes no time, and a write from here would. So the receipts are judged by themselves.
+#[test]
+fn only_the_receipt_that_a_later_commit_would_have_written_must_be_sound() {
+    for commits in 1..=2 {
+        let rig = Rig::new();
+        (0..commits).for_each(|number| _ = rig.put([number]));
+        let salt = engine::decode::<record::Checkpoint>(&rig.engine.db.get(b"\0log").unwrap().unwrap()).unwrap().salt;
+        let claim: marks::Claim = engine::decode(&rig.engine.db.get(marks::CLAIM_ROWS[0]).unwrap().unwrap()).unwrap();
+        let [own, next] = [commits, commits + 1].map(|number| rig.marks()[number as usize % 2].clone());
+        overwrite(&own, 0, &[0xee; 512]);
+        assert!(claim.is_known_to_be_last(rig.dir.path(), salt));
+        overwrite(&next, 0, &[0xee; 512]);
+        assert!(!claim.is_known_to_be_last(rig.dir.path(), salt));
+    }
+}
+
+/// The power cut has taken the marks back to the backup's moment, so the tool skips them.
+#[test]
+fn on_zfs_a_backup_from_just_before_a_power_cut_is_noticed_and_a_crash_is_not() {
+    let dir = tempfile::tempdir().unwrap();
+    fs::write(dir.path().join("as-on-zfs"), []).unwrap();
+    let rig = Rig::open(dir);
+    rig.put([0]);
+    rig.put([1]);
+    let receipt = rig.dir.path().join("receipt-odd");
+    let rig = rig.crash_and(|| ());
+    assert!(!rig.engine.was_put_back);
+    // Some file systems keep whole seconds.
+    std::thread::sleep(Duration::from_millis(1100));
+    assert!(rig.crash_and(|| fs::write(&receipt, fs::read(&receipt).unwrap()).unwrap()).engine.was_put_back);
+}
