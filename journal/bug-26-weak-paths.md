@@ -14,6 +14,9 @@ a relay, and which could relay. A site is needed if it is the only relay of two 
 
 **What it costs.** A survey takes 3 kB more for each site, and one new call, which release 0.2 can do without. Nothing is sent while nobody asks.
 
-**What is left.** One node of each site is tried, and only from the site that asks. Requests are not steered around such a line.
+**Every node is tried.** At first one node of each site was. Trying them in turn would make a single `status` miss most, so a survey tries each node that has not passed in the last 30 s. One that fails counts as silent.
+That is 3 kB for each node, twice a minute at most. `test_status_tries_full_packets_on_every_node_of_a_site` shows it.
+
+**What is left.** Nodes are tried only from the one that asks. Requests are not steered around such a line.
 
 **The tests.** `test_status_names_a_site_that_gets_no_full_packets_in_either_direction` and its slow twin, `tests/faults/test_weak_spots.py`, and unit tests beside the code.

@@ -6,7 +6,8 @@
 //!
 //! Some lines pass small packets, and so heartbeats, but no full ones. A site behind such a line can carry no upload. So
 //! each survey also sends full packets there and back, and a site that fails this counts as silent. With them it
-//! learns which sites reach each other only through a third.
+//! learns which sites reach each other only through a third. Any one node may be behind such a path too, so each is
+//! tried that has not passed lately.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -35,6 +36,8 @@ const FRESH_FOR: Duration = Duration::from_millis(500);
 pub(crate) const LAN_TIMEOUT: Duration = Duration::from_millis(500);
 /// The LAN's wait, a handshake and two of the longest round trips.
 pub(crate) const WAN_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long a node that has passed full packets is not tried again. With 120 nodes, that is 12 kB/s at most.
+const WIDE_FOR: Duration = Duration::from_secs(30);
 /// More than any one packet carries.
 const PADDING: [u8; 1400] = [0; _];
 
@@ -56,6 +59,13 @@ pub struct Survey {
 }
 
 impl Survey {
+    fn with_silent(mut self, nodes: &[NodeId]) -> Self {
+        self.reports.retain(|(node, _)| !nodes.contains(node));
+        self.silent.retain(|node| !nodes.contains(node));
+        self.silent.extend(nodes);
+        self
+    }
+
     fn note(&mut self, node: NodeId, answer: Option<Option<Bytes>>) {
         match answer {
             Some(report) => self.reports.extend(report.map(|report| (node, report))),
@@ -101,6 +111,8 @@ pub(crate) struct Surveys {
     /// The other nodes of this site, as last asked at each depth.
     recent: [Mutex<Option<(Instant, Survey)>>; 2],
     weak_paths: parking_lot::Mutex<WeakPaths>,
+    /// When each node last passed full packets, if that was lately.
+    passed: parking_lot::Mutex<BTreeMap<NodeId, Instant>>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -146,22 +158,23 @@ impl Cluster {
         let ask = async |site: &Site, nodes: &[NodeId]| {
             // Everybody picks the same node of a site, so that they share its answers.
             let relay = if site == self.site() { self.id() } else { *nodes.iter().find(|&&node| self.is_up(node))? };
-            let (answer, echo) = futures::join!(
+            let (answer, echo, choked) = futures::join!(
                 timeout(WAN_TIMEOUT, self.peers.call(relay, &SurveySite(depth))),
-                timeout(WAN_TIMEOUT, self.peers.call(relay, &Echo(Bytes::from_static(&PADDING)))),
+                self.echo(relay),
+                self.choked(nodes.iter().copied().filter(|&node| node != relay)),
             );
-            let is_wide = !matches!(echo, Err(_) | Ok(Err(Failure::Unreachable)));
-            let answer = answer.ok().and_then(Result::ok);
+            let is_wide = echo.is_some();
+            let answer = answer.ok().and_then(Result::ok).map(|answer| answer.with_silent(&choked));
             // A full report is itself too long for such a line.
             let is_narrow = !is_wide && (answer.is_some() || self.peers.health.has_answered_since(site, late));
-            Some((answer.filter(|_| is_wide), is_narrow, echo.ok().and_then(Result::ok)))
+            Some((answer.filter(|_| is_wide), is_narrow, echo.flatten()))
         };
         let (mut answers, mut narrow, mut ways) = (Vec::new(), BTreeSet::new(), BTreeMap::new());
         for (site, found) in sites.keys().zip(join_all(sites.iter().map(|(site, nodes)| ask(site, nodes))).await) {
             let (answer, is_narrow, echo) = found.unwrap_or_default();
             answers.push(answer);
             narrow.extend(is_narrow.then(|| site.clone()));
-            ways.extend(echo.map(|(its_ways, _)| (site, its_ways)));
+            ways.extend(echo.map(|its_ways| (site, its_ways)));
         }
         *self.surveys.weak_paths.lock() = WeakPaths { narrow, only_relays: only_relays(&ways) };
         let mut survey = Survey::default();
@@ -171,6 +184,27 @@ impl Cluster {
             survey.silent.extend(part.silent);
         }
         survey
+    }
+
+    /// `None` if full packets do not get there and back.
+    async fn echo(self: &Arc<Self>, node: NodeId) -> Option<Option<Ways>> {
+        match timeout(WAN_TIMEOUT, self.peers.call(node, &Echo(Bytes::from_static(&PADDING)))).await {
+            Err(_) | Ok(Err(Failure::Unreachable)) => None,
+            Ok(reply) => Some(reply.ok().map(|(ways, _)| ways)),
+        }
+    }
+
+    /// Those of the nodes that seem up, and pass no full packets.
+    async fn choked(self: &Arc<Self>, nodes: impl Iterator<Item = NodeId>) -> Vec<NodeId> {
+        let passed = &self.surveys.passed;
+        passed.lock().retain(|_, when| when.elapsed() < WIDE_FOR);
+        let due = nodes.filter(|&node| self.is_up(node) && !passed.lock().contains_key(&node));
+        let fails = async |node| {
+            let has_passed = self.echo(node).await.is_some();
+            passed.lock().extend(has_passed.then(|| (node, Instant::now())));
+            (!has_passed).then_some(node)
+        };
+        join_all(due.map(fails)).await.into_iter().flatten().collect()
     }
 
     pub fn weak_paths(&self) -> WeakPaths {
