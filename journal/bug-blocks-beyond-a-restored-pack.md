@@ -11,7 +11,10 @@ have a hole where the index names a block. `has` now reads the record's name, so
 A folder that is a copy also marks each partition as doubted, in the index. Its next `list` reads every record's name, and forgets those that are not there. Such a block had been freed, but may have been
 uploaded again since.
 
-**What is left,** by reading. If `blocks/` alone is restored, or its disk cannot be written at the copy's first start, `list` still names a block in such a hole until the scrub meets it.
+**`blocks/` alone** used to go unnoticed, and so did a copy whose disk could not be written at its first start. Each index now names an **anchor** file by its inode and time of change (`disk/src/blocks/anchor.rs`),
+and the anchor is replaced within a second after blocks are freed. An index from before a hole names one that is gone or was made again, and all its partitions are doubted. That takes three syncs a second while blocks are being freed, and none otherwise.
+Comparing a pack's allocated size with the index would be free, but fails on a file system that compresses, and after a tool that fills holes.
+What is left is a backup of the index, a freeing and a crash within one second, with a restore before the next start.
 
 **The cost.** One look at each pack after a start, and one small read for each `has`. A copy, or a folder that was only moved, takes a seek for each block: by arithmetic, half a day for five million on a spinning disk.
 It serves meanwhile, and its audit waits.

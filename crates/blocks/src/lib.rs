@@ -61,6 +61,7 @@ pub struct Blocks {
     holdings: Holdings,
     steering: Steering,
     concurrency: resync::concurrency::ConcurrencyLimit,
+    strays: resync::strays::Strays,
 }
 
 impl Blocks {
@@ -77,6 +78,7 @@ impl Blocks {
             holdings: Default::default(),
             steering: Default::default(),
             concurrency: Default::default(),
+            strays: Default::default(),
         })
     }
 
@@ -84,6 +86,7 @@ impl Blocks {
     pub fn start(self: &Arc<Self>) {
         self.peers.spawn(resync::fetch::third_copies(self.clone()));
         self.peers.spawn(resync::fetch::missing_blocks(self.clone()));
+        self.peers.spawn(resync::strays::run(self.clone()));
         self.peers.spawn(gc::run(self.clone()));
         self.peers.spawn(resync::scrub::run(self.clone()));
     }

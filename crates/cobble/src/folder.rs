@@ -86,8 +86,9 @@ impl Folder {
         self.settings_file().exists()
     }
 
-    /// Makes a new node. The settings are written last, so an interrupted `init` can be run again.
-    pub fn create(&self, settings: &str) -> Result<()> {
+    /// Makes a new node. The settings are written last, so an interrupted `init` can be run again. One that `joins` may
+    /// find a dead node's blocks in `blocks/`.
+    pub fn create(&self, settings: &str, joins: bool) -> Result<()> {
         ensure!(
             !self.exists(),
             "{} already holds a node: choose another --dir, or run `cobble join`",
@@ -97,9 +98,10 @@ impl Folder {
             create_private(&folder)?;
             let mut files = fs::read_dir(&folder).with_context(|| format!("cannot read {}", folder.display()))?;
             ensure!(
-                files.all(|file| file.is_ok_and(|file| file.file_name() == MADE_BY_MKFS)),
+                joins && folder == self.blocks()
+                    || files.all(|file| file.is_ok_and(|file| file.file_name() == MADE_BY_MKFS)),
                 "{} holds data: if the node has lost its cobble.toml, copy another node's and correct the zone, the \
-                 capacity and the addresses; for a new node, choose another --dir, or empty this one",
+                 capacity and the addresses; for a new node, choose another --dir, or empty this one, but keep blocks/ if it joins the same cluster",
                 folder.display()
             );
         }
@@ -202,7 +204,7 @@ impl Folder {
         let Some(label) = label.filter(|label| !is_damaged(label)) else {
             return self.write_label(node, Format::OLDEST).map(|()| (lock, Format::OLDEST));
         };
-        let start_empty = "delete meta/ and blocks/, and the node refills from the cluster";
+        let start_empty = "delete meta/ and keep blocks/, and the node refills from the cluster";
         let Some(format) = format_of(&label).filter(|format| (Format::OLDEST..=newest).contains(format)) else {
             let advice = match label.format < Format::OLDEST.0.into() {
                 true => "install the releases one at a time, and let the cluster switch its format after each",

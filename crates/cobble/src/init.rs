@@ -65,7 +65,7 @@ impl Init {
     }
 
     pub fn create(&self, folder: &Folder) -> Result<()> {
-        folder.create(&self.checked_settings()?)
+        folder.create(&self.checked_settings()?, self.join.is_some())
     }
 
     fn checked_settings(&self) -> Result<String> {

@@ -6,7 +6,7 @@ use anyhow::{Context, Result};
 use bytes::Bytes;
 use cobble_admin::{History, Machine, api::Disk};
 use cobble_cluster::Cluster;
-use cobble_disk::{BlockDisks, DiskState, Reserve, RocksStore, StagedBlocks, is_one_disk};
+use cobble_disk::{BlockDisks, DiskState, Owner, Probe, Reserve, RocksStore, StagedBlocks, is_labelled, is_one_disk};
 use cobble_host::{
     Batch, Host, RealRuntime, Room, Rows, Scan, Store,
     disk::{LARGE_TABLE, LOST_TABLE},
@@ -30,6 +30,7 @@ const NEIGHBOURS_CHECKED_EVERY: Duration = Duration::from_secs(2);
 const MEMORY_CHECKED_EVERY: Duration = Duration::from_secs(2);
 const LAST_MOVE_TIME: Duration = Duration::from_secs(1);
 const RESERVE_TENDED_EVERY: Duration = Duration::from_secs(1);
+const PROBE_EVERY: Duration = Duration::from_secs(1);
 /// The rows' ballast is what a start may have to write: all of a young store, and at most its write buffers.
 const MIN_BALLAST: u64 = 4 << 20;
 const MAX_BALLAST: u64 = 64 << 20;
@@ -65,7 +66,10 @@ impl RealMachine {
         let disks: Vec<_> = iter::once(folder.blocks())
             .chain(settings.data_disks.iter().map(|disk| folder.path().join(disk)))
             .collect();
-        let blocks = BlockDisks::open(&disks)
+        // Only a node that has served under an older release has blocks of its own without a label.
+        let has_unlabelled_blocks = !is_labelled(&folder.blocks()) && !folder.peers().is_empty();
+        let owner = Owner { cluster: settings.origin()?.cluster, node: key.id().to_string(), has_unlabelled_blocks };
+        let blocks = BlockDisks::open_as(&disks, Some(owner))
             .with_context(|| format!("cannot open {}: check its disk", folder.blocks().display()))?;
         let (store, blocks) = (Arc::new(store), Arc::new(blocks));
         if !settings.data_disks.is_empty() && is_one_disk(&folder.meta(), &folder.blocks()) {
@@ -81,6 +85,7 @@ impl RealMachine {
         tokio::spawn(size_caches(store.clone()));
         let store = Arc::new(TimedStore::new(store, reserve.clone()));
         tokio::spawn(tend(reserve, store.clone()));
+        tokio::spawn(watch_for_death(Probe::new(&folder.rows().join("index")), store.clone()));
         let of_kernel = || fs::read_to_string(HOST_NAME_FILE).unwrap_or_default().trim().to_owned();
         let host_name = settings.host_name.clone().unwrap_or_else(of_kernel);
         Ok(Self { folder: folder.clone(), host_name, network, store, blocks, staged })
@@ -158,6 +163,14 @@ async fn tend(reserve: Arc<Reserve>, store: Arc<TimedStore>) {
         let tend = move || reserve.tend(MAX_BALLAST.min(MIN_BALLAST + store.inner().size_on_disk()));
         let _ = tokio::task::spawn_blocking(tend).await;
         tokio::time::sleep(RESERVE_TENDED_EVERY).await;
+    }
+}
+
+async fn watch_for_death(mut probe: Probe, store: Arc<TimedStore>) {
+    while let Ok((outcome, back)) = tokio::task::spawn_blocking(move || (probe.look(), probe)).await {
+        store.note_probe(outcome);
+        probe = back;
+        tokio::time::sleep(PROBE_EVERY).await;
     }
 }
 

@@ -20,6 +20,8 @@ pub struct TimedStore {
     reserve: Arc<Reserve>,
     commits: Arc<Mutex<Commits>>,
     read_time: Mutex<Duration>,
+    /// Why the probe finds the disk dead.
+    dead: Mutex<Option<DiskError>>,
 }
 
 #[derive(Default)]
@@ -33,7 +35,7 @@ struct Commits {
 
 impl TimedStore {
     pub fn new(store: Arc<RocksStore>, reserve: Arc<Reserve>) -> Self {
-        Self { store, reserve, commits: Arc::default(), read_time: Mutex::default() }
+        Self { store, reserve, commits: Arc::default(), read_time: Mutex::default(), dead: Mutex::default() }
     }
 
     /// How long commits have lately taken, or how long the present one has, if it hangs.
@@ -58,9 +60,14 @@ impl TimedStore {
         *self.read_time.lock()
     }
 
-    /// Why the last commit failed, if it did.
+    pub fn note_probe(&self, outcome: std::io::Result<()>) {
+        *self.dead.lock() = outcome.err().map(|error| DiskError::Io(error.to_string()));
+    }
+
+    /// Why the last commit failed, or else why the disk cannot be read.
     pub fn problem(&self) -> Option<String> {
-        self.commits.lock().last_error.as_ref().map(DiskError::to_string)
+        let failed = self.commits.lock().last_error.clone();
+        failed.or_else(|| self.dead.lock().clone()).as_ref().map(DiskError::to_string)
     }
 }
 

@@ -1,13 +1,15 @@
 //! A node's real storage, behind the interfaces of [`cobble_host::disk`].
 
 mod blocks;
+mod probe;
 mod reserve;
 mod rows;
 mod scheduler;
 mod staged;
 mod stopwatch;
 
-pub use blocks::{BlockDisks, DiskState, is_one_disk};
+pub use blocks::{BlockDisks, DiskState, Owner, is_labelled, is_one_disk};
+pub use probe::Probe;
 pub use reserve::Reserve;
 pub use rows::RocksStore;
 pub use staged::StagedBlocks;

@@ -41,6 +41,9 @@ pub enum DiskError {
         "the cluster has {of_layout} partitions, and cobble.toml says {of_settings}: put `partitions = {of_layout}` there"
     )]
     WrongPartitions { of_layout: usize, of_settings: u16 },
+    /// A folder of blocks is another node's or another cluster's, and this says how.
+    #[error("{NOT_ITS_OWN}: {0}")]
+    NotItsOwn(String),
     #[error("the disk failed: {0}")]
     Io(String),
 }
@@ -50,6 +53,9 @@ impl From<Undecodable> for DiskError {
         Self::Corrupt(error.to_string())
     }
 }
+
+/// How [`DiskError::NotItsOwn`] begins, for those who get only its text.
+pub const NOT_ITS_OWN: &str = "it is not this node's, and is left untouched";
 
 pub type DiskFuture<T> = BoxFuture<'static, Result<T, DiskError>>;
 

@@ -256,8 +256,7 @@ impl Findings {
                     Severity::Critical,
                     format!("disk_set_aside:{id}:{path}"),
                     format!("The disk {path} of {who} is set aside: {problem}."),
-                    "Free some space on it, or replace it and restart the node. \
-                     Its blocks are refilled from other copies.",
+                    advice_on_disk(problem),
                 );
             } else if disk.free < MIN_FREE || is_nearly_full(disk.used, disk.used + disk.free) {
                 self.add(
@@ -354,6 +353,17 @@ impl Findings {
 
 fn is_nearly_full(used: u64, room: u64) -> bool {
     used as f64 > room as f64 * NEARLY_FULL
+}
+
+fn advice_on_disk(problem: &str) -> &'static str {
+    if problem == cobble_host::DiskError::Full.to_string() {
+        "Free some space on it. The node takes it back by itself."
+    } else if problem.starts_with(cobble_host::disk::NOT_ITS_OWN) {
+        "Correct `data_disks` in cobble.toml, or what is mounted there. If nobody needs those blocks, empty the folder."
+    } else {
+        "Check that it is mounted, its cable, and `smartctl -a`. If it has died, replace it and restart the node. \
+         What it held is refilled from other copies."
+    }
 }
 
 #[cfg(test)]

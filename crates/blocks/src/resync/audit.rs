@@ -2,7 +2,8 @@
 //!
 //! Invariant: a replica frees a block only if it has every reference that was ever acknowledged to it, and none of them
 //! is live. One that it has not heard of yet was acknowledged by two others, who hold the bytes. A node that has left a
-//! partition frees nothing until the layout no longer lists it as a holder.
+//! partition frees nothing until the layout no longer lists it as a holder, and by itself only what it has handed
+//! over. The rest are [strays](super::strays).
 
 use std::{sync::Arc, time::Duration};
 
@@ -72,6 +73,10 @@ impl Blocks {
         if duty.keeps_all {
             let _ = self.refer_to_all(partition, &held, duty.resyncs).await;
             findings.look_again_in(RETRY_PAUSE);
+            return Ok(findings);
+        }
+        if duty.erases && !held.is_empty() && !self.strays.was_handed_over(partition) {
+            self.strays.note(partition);
             return Ok(findings);
         }
         held.sort_unstable();
@@ -147,7 +152,7 @@ impl Blocks {
         freeing.fold(true, |all, freed| async move { all && freed }).await
     }
 
-    async fn free(&self, partition: PartitionId, duty: Duty, hash: BlockHash) -> bool {
+    pub(super) async fn free(&self, partition: PartitionId, duty: Duty, hash: BlockHash) -> bool {
         let Some(_alone) = self.holdings.try_hold_alone(hash) else { return false };
         if duty.resyncs {
             let Ok(need) = BlockNeeds::new(partition, &hash.0).next(self).await else { return false };

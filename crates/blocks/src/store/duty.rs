@@ -14,6 +14,7 @@ pub(crate) struct Duty {
     /// It is a replica that counts, under this settled placement.
     pub knows_all_references: Option<Epoch>,
     pub has_draining_replicas: bool,
+    pub is_draining: bool,
     /// It is not even a draining replica.
     pub erases: bool,
     pub incarnation: u32,
@@ -37,6 +38,7 @@ impl Blocks {
             knows_all_references: (counts || resyncs && !mutation::rule("joiner_frees_nothing"))
                 .then_some(placement.since),
             has_draining_replicas: resyncs && !placement.draining.is_empty(),
+            is_draining,
             erases: !must_keep && !is_draining && !placement.voters().any(|node| node == self.peers.id()),
             incarnation: state.partition(partition).incarnation(self.peers.id()),
             keeps_all: must_keep && (!resyncs || state.whole_partition_epoch(partition).is_some()),

@@ -1,7 +1,7 @@
 //! One data disk: its share of the threads, its free space, and its way back from failures.
 //!
 //! Invariant: no failure is final. A disk that failed a write is **set aside** until it takes a trial write, and one
-//! that could not be opened is **closed** until it can be. [`Disk::tend`] keeps trying both.
+//! that cannot be opened or read is **closed** until it can be. [`Disk::tend`] keeps trying both.
 
 use std::{
     fs::{self, File},
@@ -10,7 +10,7 @@ use std::{
     path::{Path, PathBuf},
     sync::{
         Arc, OnceLock,
-        atomic::{AtomicU64, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     },
     time::{Duration, Instant},
 };
@@ -24,9 +24,10 @@ use tokio::sync::Semaphore;
 use super::{
     faults::Faults,
     index::{self, Index, Trouble},
+    owner::Owner,
     shelf::Shelf,
 };
-use crate::Reserve;
+use crate::{Probe, Reserve};
 
 /// Enough for concurrent writes to share their syncs, and few enough that a hung disk leaves threads for the others.
 const MAX_THREADS: usize = 32;
@@ -64,9 +65,16 @@ pub struct DiskState {
 
 pub struct Disk {
     path: PathBuf,
+    owner: Option<Owner>,
+    /// Keeps other nodes out of the folder.
+    claim: Mutex<Option<File>>,
+    /// Whether the log has said that the folder is not this node's.
+    has_refused: AtomicBool,
     /// Locked for writing only while the disk is closed.
     shelf: RwLock<Option<Shelf>>,
     closed: Mutex<Option<DiskError>>,
+    /// Why the probe finds it dead, although its index still answers from memory.
+    unreadable: Mutex<Option<DiskError>>,
     set_aside: Mutex<Option<DiskError>>,
     /// How often the index has failed since it was last rebuilt.
     index_failures: AtomicU64,
@@ -82,9 +90,16 @@ pub struct Disk {
     reads: Semaphore,
 }
 
+/// What [`Disk::tend`] keeps between its calls.
+pub struct Upkeep {
+    retry: Retry,
+    reread: Retry,
+    probe: Probe,
+}
+
 /// When to try something again that keeps failing.
 #[derive(Default)]
-pub struct Retry(Option<(Instant, Duration)>);
+struct Retry(Option<(Instant, Duration)>);
 
 impl Retry {
     fn is_due(&mut self, is_needed: bool, longest: Duration) -> bool {
@@ -96,9 +111,13 @@ impl Retry {
 }
 
 impl Disk {
-    pub fn open(path: &Path) -> Self {
+    pub fn open(path: &Path, owner: Option<Owner>) -> Self {
         let disk = Self {
             path: path.into(),
+            owner,
+            claim: None.into(),
+            has_refused: false.into(),
+            unreadable: None.into(),
             shelf: None.into(),
             closed: None.into(),
             set_aside: None.into(),
@@ -117,7 +136,8 @@ impl Disk {
     }
 
     pub fn why_closed(&self) -> Option<DiskError> {
-        self.closed.lock().clone()
+        let closed = self.closed.lock().clone();
+        closed.or_else(|| self.unreadable.lock().clone())
     }
 
     fn refusal(&self) -> Option<DiskError> {
@@ -232,8 +252,19 @@ impl Disk {
         if error.kind() == io::ErrorKind::UnexpectedEof { DiskError::Corrupt(text) } else { DiskError::Io(text) }
     }
 
+    pub fn upkeep(&self) -> Upkeep {
+        Upkeep { retry: Retry::default(), reread: Retry::default(), probe: Probe::new(&self.path.join(INDEX)) }
+    }
+
     /// Called every second, from a thread that may block.
-    pub fn tend(&self, [retry, reread]: &mut [Retry; 2]) {
+    pub fn tend(&self, Upkeep { retry, reread, probe }: &mut Upkeep) {
+        if matches!(self.why_closed(), Some(DiskError::NotItsOwn(_))) {
+            if retry.is_due(true, LAST_RETRY) {
+                self.reopen(|_| true);
+            }
+            return;
+        }
+        self.check_for_death(probe);
         self.reserve.tend(MAX_BALLAST.min(self.used.load(Relaxed) / 16));
         if retry.is_due(self.refusal().is_some(), LAST_RETRY) {
             let takes_writes = self.trial_write().is_ok();
@@ -246,12 +277,40 @@ impl Disk {
         if reread.is_due(has_unread, LAST_REREAD) && self.attempt(Shelf::read_unread_packs).is_err() {
             self.reopen_if_troubled();
         }
+        if self.refusal().is_none() && self.shelf.read().as_ref().is_some_and(Shelf::needs_new_anchor) {
+            let _ = self.attempt(Shelf::renew_anchor);
+        }
+    }
+
+    fn check_for_death(&self, probe: &mut Probe) {
+        let is_open = || self.shelf.read().is_some();
+        let mut error = is_open().then(|| probe.look().err()).flatten();
+        // The index has gone, and perhaps its disk. Or the disk is sound, and these files are not.
+        if error.as_ref().is_some_and(|it| it.kind() == io::ErrorKind::NotFound || self.takes_writes_and_reads()) {
+            self.reopen_if_troubled();
+            error = None;
+        }
+        let was_dead = self.unreadable.lock().is_some();
+        if error.is_some() != was_dead {
+            let why = error.map(|error| self.failed(&error));
+            *self.unreadable.lock() = why;
+            self.faults.note_surprise();
+        }
+    }
+
+    fn takes_writes_and_reads(&self) -> bool {
+        let path = self.path.join("trial");
+        let read = self.write_trial(&path).and_then(|()| crate::probe::read(&path));
+        read.and(fs::remove_file(path)).is_ok()
+    }
+
+    fn write_trial(&self, path: &Path) -> io::Result<()> {
+        File::create(path).and_then(|mut file| file.write_all(&[1; 4096]).and(file.sync_all()))
     }
 
     fn trial_write(&self) -> io::Result<()> {
         let path = self.path.join("trial");
-        let written = File::create(&path).and_then(|mut file| file.write_all(&[1; 4096]).and(file.sync_all()));
-        written.and(fs::remove_file(path))
+        self.write_trial(&path).and(fs::remove_file(path))
     }
 
     fn reopen_if_troubled(&self) {
@@ -276,6 +335,9 @@ impl Disk {
         let closed = shelf.with_upgraded(|shelf| {
             // The old index has to be closed before it can be opened or deleted.
             let trouble = shelf.take().and_then(|shelf| shelf.index().trouble());
+            if let Err(error) = self.claim() {
+                return Some(error);
+            }
             let opened = self
                 .open_index(trouble)
                 .and_then(|index| Shelf::open(&self.path, index, self.used.clone(), self.faults.clone()));
@@ -289,6 +351,23 @@ impl Disk {
         if has_changed {
             self.faults.note_surprise();
         }
+    }
+
+    /// Comes before each opening, since another disk may have been mounted meanwhile.
+    fn claim(&self) -> Result<(), DiskError> {
+        let Some(owner) = &self.owner else { return Ok(()) };
+        *self.claim.lock() = None;
+        match owner.claim(&self.path).map_err(|error| self.failed(&error))? {
+            Ok(claim) => *self.claim.lock() = Some(claim),
+            Err(why) => {
+                if !self.has_refused.swap(true, Relaxed) {
+                    tracing::error!("{why}; this node leaves it untouched");
+                }
+                self.used.store(0, Relaxed);
+                return Err(DiskError::NotItsOwn(why));
+            }
+        }
+        Ok(())
     }
 
     /// Opens the index. Rebuilding one takes hours, so one that is not known to be damaged gets a second chance. It is

@@ -29,6 +29,8 @@ const END: u8 = b'e';
 const UNREAD: u8 = b'u';
 /// The partitions in which it may name records that the packs lack.
 const DOUBTED: u8 = b'd';
+/// See [`super::anchor`].
+const ANCHOR: u8 = b'a';
 
 pub struct Index {
     db: DB,
@@ -115,6 +117,16 @@ impl Index {
         Ok(self.checked(self.db.get_pinned(key_in(DOUBTED, partition)))?.is_some())
     }
 
+    pub fn anchor(&self) -> io::Result<Option<Vec<u8>>> {
+        self.checked(self.db.get([ANCHOR]))
+    }
+
+    pub fn set_anchor(&self, anchor: &[u8]) -> io::Result<()> {
+        let mut batch = WriteBatch::default();
+        batch.put([ANCHOR], anchor);
+        self.write(batch, true)
+    }
+
     /// Those in which it names a block.
     pub fn partitions(&self) -> io::Result<Vec<PartitionId>> {
         let (mut rows, mut found) = (self.db.raw_iterator(), Vec::new());
@@ -132,9 +144,6 @@ impl Index {
     }
 
     pub fn commit(&self, changes: &Changes, end: Place, sync: bool) -> io::Result<()> {
-        if self.is_read_only {
-            return Err(io::ErrorKind::ReadOnlyFilesystem.into());
-        }
         let mut batch = WriteBatch::default();
         let places = changes.places.iter().map(|(name, place)| ([&[BLOCK], &name[..]].concat(), place.map(encode)));
         let live = changes.live.iter().map(|(pack, &live)| {
@@ -148,6 +157,13 @@ impl Index {
                 Some(value) => batch.put(key, value),
                 None => batch.delete(key),
             }
+        }
+        self.write(batch, sync)
+    }
+
+    fn write(&self, batch: WriteBatch, sync: bool) -> io::Result<()> {
+        if self.is_read_only {
+            return Err(io::ErrorKind::ReadOnlyFilesystem.into());
         }
         if self.halted.load(Relaxed) {
             // If this fails, so does the write below, and with the cause.

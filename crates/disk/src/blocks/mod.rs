@@ -4,10 +4,12 @@
 //! asked. A disk that is full or failing is set aside: it takes no new blocks, and serves what it still can. What it
 //! cannot serve is not listed, so the node fetches it again onto the others. But it is never said to be absent.
 
+mod anchor;
 mod clearing;
 mod disk;
 mod faults;
 mod index;
+mod owner;
 mod pack;
 mod shelf;
 #[cfg(test)]
@@ -31,7 +33,11 @@ use futures::{FutureExt, future::join_all};
 use tokio::sync::RwLock;
 
 use self::disk::Disk;
-pub use self::{clearing::is_one_disk, disk::DiskState};
+pub use self::{
+    clearing::is_one_disk,
+    disk::DiskState,
+    owner::{Owner, is_labelled},
+};
 
 const TEND_EVERY: Duration = Duration::from_secs(1);
 
@@ -56,25 +62,33 @@ impl BlockDisks {
     /// Fills a folder that no node has open with small blocks, for benchmarks that need millions.
     pub fn import(folder: &Path, blocks: impl Iterator<Item = (PartitionId, BlockHash, Bytes)>) -> io::Result<()> {
         const IN_ONE_SYNC: usize = 4096;
-        let (disk, mut blocks) = (Disk::open(folder), blocks.peekable());
+        let (disk, mut blocks) = (Disk::open(folder, None), blocks.peekable());
         while blocks.peek().is_some() {
             disk.attempt(|shelf| shelf.put_all(blocks.by_ref().take(IN_ONE_SYNC))).map_err(io::Error::other)?;
         }
         Ok(())
     }
 
-    /// Opens a store in each folder. It fails only if none can be opened, and not just for want of room.
+    /// Opens the folders whoever's they are, for tests and benchmarks.
     pub fn open(folders: &[PathBuf]) -> Result<Self, DiskError> {
-        let disks: Vec<_> = folders.iter().map(|folder| Arc::new(Disk::open(folder))).collect();
+        Self::open_as(folders, None)
+    }
+
+    /// Opens a store in each folder. It fails only if none can be opened, and not just for want of room.
+    pub fn open_as(folders: &[PathBuf], owner: Option<Owner>) -> Result<Self, DiskError> {
+        // The first is labelled last, so that its label vouches for the others'.
+        let mut disks: Vec<_> =
+            folders.iter().rev().map(|folder| Arc::new(Disk::open(folder, owner.clone()))).collect();
+        disks.reverse();
         if !disks.iter().any(|disk| matches!(disk.why_closed(), None | Some(DiskError::Full))) {
             let reason = disks.first().and_then(|disk| disk.why_closed());
             return Err(reason.unwrap_or_else(|| DiskError::Io("no folder was given for blocks".into())));
         }
         let start_tender = |disk: &Arc<Disk>| {
-            let (disk, (stop, stopped), mut retries) = (disk.clone(), mpsc::channel(), Default::default());
+            let (disk, (stop, stopped), mut upkeep) = (disk.clone(), mpsc::channel(), disk.upkeep());
             let tend = move || {
                 while stopped.recv_timeout(TEND_EVERY) == Err(RecvTimeoutError::Timeout) {
-                    disk.tend(&mut retries);
+                    disk.tend(&mut upkeep);
                 }
             };
             (stop, thread::spawn(tend))

@@ -15,7 +15,7 @@ use std::{
     path::{Path, PathBuf},
     sync::{
         Arc,
-        atomic::{AtomicU64, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
         mpsc,
     },
 };
@@ -26,6 +26,7 @@ use cobble_model::{BlockHash, PartitionId};
 use parking_lot::Mutex;
 
 use super::{
+    anchor,
     faults::Faults,
     index::{Changes, Index},
     pack::{self, Name, Place, Records},
@@ -58,6 +59,8 @@ pub struct Shelf {
     /// Their lengths, as far as they have been looked at.
     lengths: Mutex<BTreeMap<u32, u64>>,
     faults: Arc<Faults>,
+    /// Whether the anchor is missing, or older than a hole.
+    needs_new_anchor: AtomicBool,
 }
 
 impl Shelf {
@@ -81,9 +84,27 @@ impl Shelf {
         let marks = Changes { unread: unread.keys().map(|&pack| (pack, true)).collect(), ..Changes::default() };
         let (waiting, live, unread) = (Mutex::default(), live.into(), unread.into());
         let (root, first_own, lengths) = (root.into(), end.pack, Mutex::default());
-        let shelf = Self { root, index, waiting, end: end.into(), live, used, unread, first_own, lengths, faults };
+        let shelf = Self {
+            root,
+            index,
+            waiting,
+            end: end.into(),
+            live,
+            used,
+            unread,
+            first_own,
+            lengths,
+            faults,
+            needs_new_anchor: true.into(),
+        };
         if !shelf.index.is_read_only() {
             shelf.index.commit(&marks, end, false)?;
+            if !anchor::holds(&shelf.root, &shelf.index)? {
+                tracing::warn!("{} was copied or restored, so each block is looked for", shelf.root.display());
+                shelf.doubt()?;
+            }
+            // A crash may have come between a hole and its anchor. A failure is tried again later.
+            let _ = shelf.renew_anchor();
             // If the index fails here, the shelf's first use finds that too.
             let _ = shelf.read_unread_packs().inspect_err(|error| shelf.faults.note(error));
         }
@@ -92,6 +113,16 @@ impl Shelf {
 
     pub fn index(&self) -> &Index {
         &self.index
+    }
+
+    pub fn needs_new_anchor(&self) -> bool {
+        self.needs_new_anchor.load(Relaxed) && !self.index.is_read_only()
+    }
+
+    pub fn renew_anchor(&self) -> io::Result<()> {
+        self.index.check_in_place()?;
+        self.needs_new_anchor.store(false, Relaxed);
+        anchor::renew(&self.root, &self.index).inspect_err(|_| self.needs_new_anchor.store(true, Relaxed))
     }
 
     pub fn has_unread_packs(&self) -> bool {
@@ -294,6 +325,7 @@ impl Shelf {
                 self.faults.note(format_args!("cannot free a block in pack {}: {error}", place.pack));
             }
         }
+        self.needs_new_anchor.fetch_or(!replaced.is_empty(), Relaxed);
         changes.live.keys().filter(|&&pack| pack != end.pack).for_each(|&pack| self.delete_if_empty(pack, end));
         Ok(())
     }

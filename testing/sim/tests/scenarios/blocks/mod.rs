@@ -9,6 +9,7 @@ mod one_trip;
 mod placing;
 mod resyncing;
 mod safety;
+mod strays;
 
 use std::{sync::Arc, time::Duration};
 

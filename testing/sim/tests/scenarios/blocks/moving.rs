@@ -3,7 +3,7 @@
 use cobble_sim::{Calls, needs_rule};
 
 use super::*;
-use crate::staging::place;
+use crate::staging::{needs_rule_without, place};
 
 /// Adds a node to each of the three sites, and returns the old nodes and the new.
 async fn add_successors(w: &World) -> (Vec<NodeId>, Vec<NodeId>) {
@@ -38,7 +38,11 @@ fn draining_replicas_outlast_the_blocks_journey() {
 
 #[test]
 fn draining_replicas_keep_and_serve_their_blocks() {
-    needs_rule("draining_keeps_blocks", draining_replicas_outlast_the_blocks_journey);
+    needs_rule_without(
+        "strays_go_only_on_proof",
+        "draining_keeps_blocks",
+        draining_replicas_outlast_the_blocks_journey,
+    );
 }
 
 #[test]
@@ -48,7 +52,7 @@ fn a_move_is_not_over_until_the_blocks_have_followed() {
 
 #[test]
 fn draining_replicas_that_cannot_read_their_blocks_for_a_while_are_not_dismissed() {
-    needs_rule("unreadable_is_not_absent", || {
+    needs_rule_without("strays_go_only_on_proof", "unreadable_is_not_absent", || {
         collecting().run(async |w| {
             let stored = store(w, w.nodes()[0], "k", noise(w, 10, SMALL)).await;
             stored.settles(w).await;

@@ -1,0 +1,35 @@
+//! Asking a quorum whether anything needs a block, for nodes that are not its replicas.
+
+use std::sync::Arc;
+
+use cobble_model::{BlockHash, BlockRef, Key, Kind, PartitionId};
+use cobble_peers::{Error, Result};
+use cobble_table::coordinator::{ListQuery, Listed};
+
+use crate::Blocks;
+
+impl Blocks {
+    /// Whether the block is gone on purpose: nothing refers to it, and every holder says that it lacks it.
+    pub async fn was_freed(self: &Arc<Self>, block: BlockRef) -> Result<bool> {
+        if self.any_reference(block.partition, block.hash).await?.is_some() {
+            return Ok(false);
+        }
+        match self.read_verified(block).await {
+            Err(Error::MissingBlock) => Ok(true),
+            read => read.map(|_| false),
+        }
+    }
+
+    /// One of the block's live references, by quorum.
+    pub(super) async fn any_reference(
+        self: &Arc<Self>,
+        partition: PartitionId,
+        hash: BlockHash,
+    ) -> Result<Option<Key>> {
+        let prefix = Key::new(partition, Kind::REFERENCE, &[&hash.0]).name;
+        let query =
+            ListQuery { partitions: vec![partition], from: prefix.clone(), prefix, limit: 1, ..Default::default() };
+        let first = self.table.list(query).await?.items.into_iter().next();
+        Ok(first.as_ref().map(Listed::name).map(|name| Key { partition, name: name.clone() }))
+    }
+}

@@ -1,0 +1,83 @@
+//! Whose the blocks in a folder are. The names of two empty files say so, since a name needs no room and cannot rot
+//! apart from its folder.
+//!
+//! Invariant: a node opens no folder that another has open, or whose blocks are not known to be its cluster's. It would
+//! find no reference to them, and free them.
+
+use std::{
+    fs::{self, File, TryLockError},
+    io,
+    path::Path,
+};
+
+use super::pack;
+
+const CLUSTER: &str = "cluster-";
+const NODE: &str = "node-";
+
+#[derive(Clone)]
+pub struct Owner {
+    pub cluster: u64,
+    pub node: String,
+    /// Whether blocks that name no cluster are this node's, as release 0.3 left them.
+    pub has_unlabelled_blocks: bool,
+}
+
+/// The names of the files in the folder.
+fn names_in(folder: &Path) -> io::Result<Vec<String>> {
+    fs::read_dir(folder)?.map(|file| Ok(file?.file_name().to_string_lossy().into_owned())).collect()
+}
+
+/// Whether the folder names a cluster.
+pub fn is_labelled(folder: &Path) -> bool {
+    names_in(folder).is_ok_and(|names| names.iter().any(|name| name.starts_with(CLUSTER)))
+}
+
+impl Owner {
+    /// Labels the folder, and keeps other nodes out for as long as the returned file is open. The inner error says why
+    /// the folder must be left alone.
+    pub(super) fn claim(&self, folder: &Path) -> io::Result<Result<File, String>> {
+        fs::create_dir_all(folder)?;
+        let (lock, path) = (File::open(folder)?, folder.display());
+        if matches!(lock.try_lock(), Err(TryLockError::WouldBlock)) {
+            return Ok(Err(format!("a running node is using {path}, or `data_disks` names it twice")));
+        }
+        let (names, own) =
+            (names_in(folder)?, [format!("{CLUSTER}{:016x}", self.cluster), format!("{NODE}{}", self.node)]);
+        let labelled = |kind| names.iter().find_map(|name| name.strip_prefix(kind));
+        let packs: Vec<_> =
+            names.iter().map(|name| folder.join(name)).filter(|it| pack::number(it).is_some()).collect();
+        if !packs.is_empty() && !names.contains(&own[0]) {
+            match labelled(CLUSTER) {
+                Some(other) => return Ok(Err(format!("{path} holds blocks of another cluster, {other}"))),
+                None if self.has_unlabelled_blocks => {}
+                None => {
+                    let file = folder.join(&own[0]);
+                    return Ok(Err(format!(
+                        "{path} holds blocks and does not say whose; if they are this cluster's, run `touch {}`",
+                        file.display()
+                    )));
+                }
+            }
+        }
+        if let Some(other) = labelled(NODE).filter(|&other| other != self.node && !packs.is_empty()) {
+            tracing::warn!(
+                "{path} holds blocks that node {other} left; this node takes up those that it turns out to need, and \
+                 frees each of the others only once the cluster shows that it can do without"
+            );
+        }
+        if !own.iter().all(|name| names.contains(name)) {
+            let is_stale =
+                |name: &&String| [CLUSTER, NODE].iter().any(|it| name.starts_with(it)) && !own.contains(name);
+            let relabel = || {
+                own.iter()
+                    .try_for_each(|name| File::options().create(true).append(true).open(folder.join(name)).map(drop))?;
+                names.iter().filter(is_stale).try_for_each(|name| fs::remove_file(folder.join(name)))?;
+                lock.sync_all()
+            };
+            // Blocks that are there can still be read, but none may be the first in a folder with the wrong label.
+            relabel().or_else(|error| if packs.is_empty() { Err(error) } else { Ok(()) })?;
+        }
+        Ok(Ok(lock))
+    }
+}

@@ -1,0 +1,85 @@
+//! A new node that finds the blocks of a dead one on its disks.
+
+use cobble_sim::needs_rule;
+
+use super::*;
+
+/// Kills the node, and starts a new one in its site with its blocks.
+async fn heir_of(w: &World, site: usize) -> (NodeId, NodeId) {
+    let dead = w.site(site)[0];
+    w.crash(dead);
+    let (blocks, heir) = (w.disk(dead).image().blocks, w.add_node(site).await);
+    w.disk(dead).tamper(|image| image.blocks.clear());
+    w.crash(heir);
+    w.disk(heir).tamper(|image| image.blocks = blocks);
+    w.restart(heir).await;
+    w.until("the heir is ready", async || w.is_ready(heir)).await;
+    (dead, heir)
+}
+
+#[test]
+fn an_heir_fetches_no_block_that_it_found_and_frees_those_that_were_deleted_meanwhile() {
+    needs_rule("strays_go_only_on_proof", || {
+        collecting().run(async |w| {
+            let gateway = w.site(0)[0];
+            let [kept, deleted] =
+                [store(w, gateway, "k", noise(w, 20, SMALL)).await, store(w, gateway, "d", noise(w, 5, SMALL)).await];
+            kept.settles(w).await;
+            deleted.settles(w).await;
+            let (dead, heir) = heir_of(w, 2).await;
+            delete(w, gateway, "d").await.unwrap();
+            w.wait(60).await;
+            assert_eq!(blocks_on(w, heir), 25);
+
+            w.remove(gateway, &[dead]).await.unwrap();
+            kept.settles(w).await;
+            deleted.is_freed(w).await;
+            assert_eq!(w.cluster(heir).block_backlog().resynced, 0);
+        })
+    });
+}
+
+#[test]
+fn an_heir_keeps_all_until_it_has_partitions_and_then_frees_the_strays() {
+    needs_rule("newcomer_keeps_strays", || {
+        Setup { sites: 5, partitions: 16, ..collecting() }.run(async |w| {
+            let gateway = w.site(0)[0];
+            let (kept, deleted) =
+                (store(w, gateway, "k", noise(w, 40, SMALL)).await, store(w, gateway, "d", noise(w, 20, SMALL)).await);
+            kept.settles(w).await;
+            deleted.settles(w).await;
+            let mut all = w.disk(gateway).image().blocks;
+            w.nodes().into_iter().for_each(|node| all.extend(w.disk(node).image().blocks));
+            delete(w, gateway, "d").await.unwrap();
+            deleted.is_freed(w).await;
+
+            let heir = w.add_node(4).await;
+            w.crash(heir);
+            w.disk(heir).tamper(|image| image.blocks = all);
+            w.restart(heir).await;
+            w.wait(60).await;
+            assert_eq!(blocks_on(w, heir), 60);
+            w.apply_layout(gateway).await.unwrap();
+            kept.settles(w).await;
+            deleted.is_freed(w).await;
+        })
+    });
+}
+
+#[test]
+fn a_stray_that_is_the_last_copy_goes_to_its_replicas() {
+    needs_rule("last_stray_is_handed_on", || {
+        Setup { sites: 4, partitions: 16, ..collecting() }.run(async |w| {
+            let stored = store(w, w.nodes()[0], "k", noise(w, 1, SMALL)).await;
+            stored.settles(w).await;
+            let holders = replicas(w, &stored.blocks[0]);
+            let (outsider, blocks) = (w.nodes_except(&holders)[0], w.disk(holders[0]).image().blocks);
+            w.crash(outsider);
+            holders.into_iter().for_each(|node| w.disk(node).tamper(|image| image.blocks.clear()));
+            w.disk(outsider).tamper(|image| image.blocks = blocks);
+            w.restart(outsider).await;
+            stored.settles(w).await;
+            stored.assert_readable(w, outsider).await;
+        })
+    });
+}
