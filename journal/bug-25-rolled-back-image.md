@@ -14,7 +14,9 @@ The argument has two ways out: something that the rollback does not restore, or 
 **The fix, where the machine has a generation id** (`cobble/src/generation.rs`).
 
 - `generation_file` names a file that holds the id. The lineage's record keeps its digest, and a start that finds another makes the folder a [copy](restored-folders.md).
-- Linux announces a new id when a machine is resumed from a snapshot of its memory. The node listens for that, ends its lineage and starts again. It may answer in the moment before.
+- Linux announces a new id when a machine is resumed from a snapshot of its memory. The node listens for that, ends its lineage and starts again.
+- It used to answer until then, which took a sync. Now it takes in no message once it has heard, and reads `generation_file` for each message: an open and a read, only where that is set.
+  Without the file, the moment between the resumption and Linux's word remains, and no program can know of it sooner.
 
 The file is a setting, and is not looked for. Linux has no general place for the id, and QEMU with `guid=auto` draws a new one at each boot, so that every power cut would look like a rollback.
 Both ways were tested with a staged file and a staged announcement, and not under a real hypervisor.
@@ -25,4 +27,4 @@ if it only follows starts, it misses a snapshot from the same run. That was not 
 **The cost.** One thread that sleeps. A node does not start if it cannot read the file that it was given.
 
 **The tests.** `test_a_node_counts_as_a_copy_once_its_machine_has_a_new_generation` and `test_a_virtual_machine_that_is_rolled_back_brings_no_deleted_object_back`.
-`test_a_disk_image_that_is_rolled_back_brings_no_deleted_object_back` has no id, and stays a known issue.
+`test_a_disk_image_that_is_rolled_back_brings_no_deleted_object_back` had no id, and was a known issue. That is now [assumed](../README.md#what-it-assumes), and the test shows what is promised: the node that remembers exposes the image.

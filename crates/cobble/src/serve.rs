@@ -22,7 +22,8 @@ use tracing_subscriber::EnvFilter;
 
 use crate::{
     folder::Folder,
-    generation, lineage,
+    generation::Generation,
+    lineage,
     machine::RealMachine,
     memory, panics, rot,
     runtime::{self, Nap},
@@ -93,13 +94,13 @@ impl Serve {
         let machine = RealMachine::open(folder, &settings, &key).await?;
         let trust_list = folder.trust_list()?;
         let meta = folder.meta();
-        let generation = settings.generation_file.as_deref().map(generation::read).transpose()?;
+        let generation = Generation::new(meta.clone(), settings.generation_file.clone())?;
         let lineage = tokio::select! {
             biased;
-            lineage = lineage::at_start(&meta, generation, machine.doubt_contents()) => lineage?,
+            lineage = lineage::at_start(&meta, generation.digest(), machine.doubt_contents()) => lineage?,
             () = stop.clone() => return Ok(()),
         };
-        if let Err(error) = generation::watch(meta.clone()) {
+        if let Err(error) = generation.clone().watch() {
             tracing::debug!("cannot hear of snapshots: {error}");
         }
         let identity = cobble_cluster::Settings {
@@ -113,7 +114,9 @@ impl Serve {
             labelled_format,
             tuning: settings.tuning.clone(),
         };
-        let cluster = Cluster::start(machine.host(), identity)
+        let mut host = machine.host();
+        host.net = generation.guard(host.net);
+        let cluster = Cluster::start(host, identity)
             .await
             .map_err(|error| rot::diagnose(error, machine.rows().has_asked_for_salvage()))
             .with_context(|| format!("cannot start from {}", meta.display()))?;
