@@ -19,6 +19,9 @@ records. The next CreateBucket gave each a new id, and so emptied it. In the sam
 once more. There are two new calls, which release 0.2 can do without: its nodes neither give nor take records.
 
 **What is left.** Registers that are not gossiped go on from the third replica. The command cannot use a node that is off: its records count only if they are newer than the last tombstone that was dropped.
-A bucket is taken for deleted if only nodes that were cut off for over an hour ever knew of it.
+
+**A bucket that only a minority knew of** was taken for deleted, once the others had dropped a later tombstone. At `accept-loss` that cannot be told from a deletion which the third replica missed, so waiting for more nodes does not help.
+Keeping tombstones while any node is away would, but among 120 one nearly always is, and a member's share of the gossip map counts on their end. So CreateBucket is now spread as a change of rights is, and is acknowledged only once most sites have it.
+It takes some seconds longer if a node has just fallen silent, and fails on the smaller side of a cut.
 
 **The tests.** The scenarios of `lost_registers.rs`, and `test_accept_loss_keeps_a_bucket_whose_record_a_node_still_has`.

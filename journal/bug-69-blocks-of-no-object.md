@@ -11,8 +11,9 @@ Each version that no undamaged replica vouches for now claims its blocks again (
 
 **The cost.** One trip for each object with a lost block, once a minute, and for at most 10 s of a round. No format changed.
 
-**What is left.** Such an object is still listed, and cannot be read: its bytes are gone, and so is the version that replaced it. It could be deleted instead. But the same signs fit a current version whose data disks are
-only unmounted, and a head takes its key's other versions with it. Left to try: delete it where sound references prove that it was replaced. The list of versions to claim for is in memory and has room for 250,000,
-so a restart of all three replicas just after `accept-loss` forgets it.
+**An object that was listed and could not be read** was what remained, as known issue 69. Missing blocks alone also fit a current version whose data disks are only unmounted. But that one still has its references.
+So a revived version is deleted, by its id and on condition of its ETag and date, if one of its blocks has no reference at a quorum and every holder says that it lacks it. That costs a trip for each block of a revived version.
 
-**Tests.** `a_lost_block_is_reported_only_if_an_object_needs_it`, and the last two scenarios of `versions/lost_blocks.rs`, of which one is marked. On real nodes: `test_status_reports_no_lost_block_that_only_a_failed_upload_named`.
+**What is left.** The list of revived versions is in memory and has room for 250,000, so a restart of all three replicas just after `accept-loss` forgets it. A version is listed for the seconds until it is deleted.
+
+**Tests.** `a_lost_block_is_reported_only_if_an_object_needs_it`, and the last scenarios of `versions/lost_blocks.rs`. On real nodes: `test_status_reports_no_lost_block_that_only_a_failed_upload_named`.

@@ -317,6 +317,10 @@ impl Cluster {
         self.blocks.store_copy(key, entry, blocks, rank).await
     }
 
+    pub async fn was_freed(&self, block: BlockRef) -> Result<bool> {
+        self.blocks.was_freed(block).await
+    }
+
     pub async fn claim_for(&self, key: &Key, stamp: Stamp, blocks: &[BlockRef]) -> Result<()> {
         self.blocks.claim_for(key, stamp, blocks).await
     }

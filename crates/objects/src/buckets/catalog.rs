@@ -85,6 +85,11 @@ impl Objects {
     /// Makes a bucket. If `owner` already has one of this name, returns that one unchanged.
     pub async fn create_bucket(&self, name: &str, owner: &str, new: NewBucket) -> Result<Arc<Bucket>> {
         let owned = |bucket: Bucket| (bucket.owner == owner).then(|| Arc::new(bucket)).ok_or(Error::BucketTaken);
+        // Should its register be lost, most sites' lack of a bucket must show that it was deleted.
+        let needs_most_sites = rule("new_bucket_is_known_to_most_sites");
+        if needs_most_sites {
+            Box::pin(self.cluster.hear_most_sites()).await?;
+        }
         let mut found = self.lookup::<Bucket>(name).await?;
         // A deletion that has failed may have ended on one replica. A ballot either finishes that or buries it.
         let is_in_doubt = |it: &Bucket| it.owner == owner && matches!(it.state, State::Deleting { .. });
@@ -126,7 +131,10 @@ impl Objects {
             let is_first = *first_found.get_or_init(|| found) == found || !rule("bucket_id_lives_once");
             (is_free && is_first && found != Some(bucket.id)).then(|| bucket.clone())
         };
-        let made = self.release_if_withdrawn(Some(&holding), &times, self.change(name, make)).await?;
+        let change = async {
+            if needs_most_sites { self.change_rights(name, make).await } else { self.change(name, make).await }
+        };
+        let made = self.release_if_withdrawn(Some(&holding), &times, Box::pin(change)).await?;
         let made = made.ok_or(Error::NoSuchBucket)?;
         if made.id != bucket.id {
             regardless(self.cluster.write(&holding, None)).await?;

@@ -177,3 +177,22 @@ fn a_node_that_has_lost_its_gossip_shows_no_deletion() {
         })
     });
 }
+
+/// The others would later take their lack of it for a deletion.
+#[test]
+fn no_bucket_is_acknowledged_that_only_a_minority_of_the_sites_knows_of() {
+    needs_rule("new_bucket_is_known_to_most_sites", || {
+        for seconds_after_the_cut in [0, 10] {
+            one_partition(7).run(async |w| {
+                let replicas @ [a, ..] = w.replicas("k");
+                w.isolate(&replicas);
+                w.wait(seconds_after_the_cut).await;
+                for _ in 0..2 {
+                    assert!(w.create_bucket(a, "photos").await.is_err());
+                }
+                w.heal().await;
+                w.until("it is made", async || w.create_bucket(a, "photos").await.is_ok()).await;
+            })
+        }
+    });
+}

@@ -90,25 +90,60 @@ fn a_list_of_blocks_that_only_cannot_be_read_for_now_is_not_given_up() {
     })
 }
 
-/// An object is overwritten and its block freed. Then every replica loses the key's rows, finds the old ones in their
+#[derive(PartialEq)]
+enum OldBlock {
+    Freed,
+    /// Another object keeps it.
+    Shared,
+    /// The object is not overwritten, and its block is only out of sight.
+    Unmounted,
+    /// Its version is an old one, and is deleted by its id.
+    Archived,
+}
+
+/// An object is overwritten. Then every replica loses the key's rows, finds the old ones in their
 /// place, and the loss is accepted. Its answers are not judged.
-fn after_a_revival(scenario: impl AsyncFnOnce(&Scene, Vec<Image>)) {
-    unversioned(collecting(), async |s| {
-        let put = |byte: u8| {
+fn after_a_revival(block_is: OldBlock, scenario: impl AsyncFnOnce(&Scene, Vec<Image>)) {
+    unversioned(Setup { partitions: 1, ..collecting() }, async |s| {
+        let s =
+            if block_is == OldBlock::Archived { Scene { bucket: s.set(Versioning::Enabled).await, ..s } } else { s };
+        let put = |key: &'static str, byte: u8| {
             let (bucket, body) = (s.bucket.clone(), Bytes::from(vec![byte; 20_000]));
-            s.w.as_member(s.near, |it| async move { it.put(&bucket, "photo", body).await })
+            s.w.as_member(s.near, move |it| async move { it.put(&bucket, key, body).await })
         };
-        put(1).await.unwrap();
+        put("photo", 1).await.unwrap();
+        let bucket = s.bucket.clone();
+        let first = s.w.as_member(s.near, |it| async move { it.get(&bucket, "photo").await }).await.unwrap();
+        let first = first.unwrap().summary.version;
+        if block_is == OldBlock::Archived {
+            put("photo", 2).await.unwrap();
+        } else if block_is == OldBlock::Shared {
+            put("twin", 1).await.unwrap();
+        }
         s.w.wait(SEVERAL_COLLECTIONS).await;
         let earlier = s.w.replicas("").map(|node| s.w.disk(node).image());
-        put(2).await.unwrap();
-        s.w.wait(SEVERAL_COLLECTIONS).await;
-        s.until_blocks_are(1).await;
+        if block_is == OldBlock::Unmounted {
+            s.lose_all_blocks().await;
+        } else if block_is == OldBlock::Archived {
+            let bucket = s.bucket.clone();
+            let delete = move |it: Arc<cobble_objects::Objects>| async move {
+                it.delete_versions(&bucket, "photo", &[(first, &Default::default())]).await.map(drop)
+            };
+            s.w.as_member(s.near, delete).await.unwrap();
+            s.w.wait(SEVERAL_COLLECTIONS).await;
+            s.until_blocks_are(1).await;
+        } else {
+            put("photo", 2).await.unwrap();
+            s.w.wait(SEVERAL_COLLECTIONS).await;
+            s.until_blocks_are(if block_is == OldBlock::Shared { 2 } else { 1 }).await;
+        }
         s.w.replicas("").into_iter().for_each(|node| s.w.crash(node));
         for (node, earlier) in s.w.replicas("").into_iter().zip(&earlier) {
             s.w.disk(node).tamper(|image| {
+                let is_its =
+                    |row: &[u8]| row.windows(5).any(|it| it == b"photo") && !row.windows(6).any(|it| it == b"photos");
                 let rows = image.rows.keys().chain(earlier.rows.keys());
-                let lost = rows.filter(|row| row[0] == b'x' || b"ev".contains(&row[0]) && row.ends_with(b"photo"));
+                let lost = rows.filter(|row| row[0] == b'x' || b"ev".contains(&row[0]) && is_its(row));
                 let lost: Vec<_> = lost.map(|row| only(row)).collect();
                 image.damage.unreadable.extend(lost);
             });
@@ -134,21 +169,44 @@ impl Scene<'_> {
 }
 
 #[test]
-fn a_version_that_an_accepted_loss_revives_is_named_if_it_lacks_a_block_and_keeps_any_that_is_left() {
+fn a_version_that_an_accepted_loss_revives_keeps_the_blocks_that_are_left() {
     needs_rule("revived_version_is_claimed", || {
-        after_a_revival(async |s, earlier| {
-            assert_eq!(s.w.cluster(s.near).lost_objects().len(), 1);
-            s.w.disk(s.near).tamper(|image| image.blocks.extend(earlier[0].blocks.clone()));
+        after_a_revival(OldBlock::Shared, async |s, _| {
+            let bucket = s.bucket.clone();
+            s.w.as_member(s.near, |it| async move { it.delete(&bucket, "twin").await }).await.unwrap();
             s.w.wait(4 * SEVERAL_COLLECTIONS).await;
             assert_eq!(s.is_readable("photo").await, Some(true));
+        })
+    });
+}
+
+#[test]
+fn one_whose_blocks_are_only_out_of_sight_is_named_and_kept() {
+    after_a_revival(OldBlock::Unmounted, async |s, earlier| {
+        assert_eq!(s.w.cluster(s.near).lost_objects().len(), 1);
+        s.w.disk(s.near).tamper(|image| image.blocks.extend(earlier[0].blocks.clone()));
+        s.w.wait(4 * SEVERAL_COLLECTIONS).await;
+        assert_eq!(s.is_readable("photo").await, Some(true));
+        assert!(s.w.cluster(s.near).lost_objects().is_empty());
+    })
+}
+
+#[test]
+fn an_accepted_loss_revives_no_version_whose_blocks_were_freed() {
+    needs_rule("freed_version_is_not_revived", || {
+        after_a_revival(OldBlock::Freed, async |s, _| {
+            assert!(s.is_readable("photo").await != Some(false), "it cannot be read");
             assert!(s.w.cluster(s.near).lost_objects().is_empty());
         })
     });
 }
 
 #[test]
-fn an_accepted_loss_revives_no_version_whose_blocks_were_freed() {
-    known_issue(Shows::Always, "cannot be read", || {
-        after_a_revival(async |s, _| assert!(s.is_readable("photo").await != Some(false), "it cannot be read"))
+fn nor_an_old_version_that_was_deleted_by_its_id() {
+    needs_rule("freed_version_is_not_revived", || {
+        after_a_revival(OldBlock::Archived, async |s, _| {
+            assert!(s.w.cluster(s.near).lost_objects().is_empty());
+            assert_eq!(s.is_readable("photo").await, Some(true));
+        })
     });
 }
