@@ -141,7 +141,9 @@ Each file tells how a bug showed, what caused it, how it was mended, what that c
 - [bug-62-rewrites-added-up.md](bug-62-rewrites-added-up.md): `QuotaExceeded` came at a tenth of the quota
 - [bug-64-racing-deletions.md](bug-64-racing-deletions.md): racing deletions of a key's last version got 503
 - [bug-68-unframed-bodies.md](bug-68-unframed-bodies.md): an upload without a length was stored empty
-- [bug-72-lying-disk.md](bug-72-lying-disk.md): a disk that lies about its syncs, and why that stays open
+- [bug-found-disks.md](bug-found-disks.md): a new node erased the disks that it found
+- [bug-idle-dead-disk.md](bug-idle-dead-disk.md): an idle node did not notice a dead disk
+- [bug-72-lying-disk.md](bug-72-lying-disk.md): a disk that lies about its syncs, and why no program can tell
 - [bug-82-date-of-an-upload.md](bug-82-date-of-an-upload.md): an upload in parts was dated by its end
 - [bug-secret-never-shown.md](bug-secret-never-shown.md): a rotation took effect and kept its secret, and an expired key's successor never expired
 - [bug-85-failed-writes-that-surface.md](bug-85-failed-writes-that-surface.md): a write that had failed undid a later change of tags

@@ -13,4 +13,4 @@ A reading of 6f2fd36 listed it, and `test_a_disk_that_lies_about_its_syncs_bring
 | After any power cut, wait for both other replicas | The survivors of a blackout and a lost site would need an operator |
 
 **What is noticed.** Any node that remembers porto's later position exposes it, as lyon does when it returns. A disk that has kept a [receipt](bug-24-damage-passed-for-a-torn-write.md) and lost its commit shows
-a gap by itself. The test stays a known issue.
+a gap by itself. The README lists an honest sync among [what Cobble assumes](../README.md#what-it-assumes), and the test now has lyon return.

@@ -304,6 +304,8 @@ That repair yields on the line is the transport's work, and is tested in `crates
 | But a copied entry stays in the old set | `only_deleted_keys_are_erased_early` | the model `every_rule_of_a_shard_move_is_needed` |
 | New tags stop no deletion | `amendment_needs_no_room` | `an_old_version_can_be_deleted_although_the_disks_filled_while_its_tags_were_changed` |
 | A lost block costs only its object | `lost_block_is_claimed` | those in `versions/lost_blocks.rs` |
+| Nor does it drop a bucket that was acknowledged | `new_bucket_is_known_to_most_sites` | `no_bucket_is_acknowledged_that_only_a_minority_of_the_sites_knows_of` |
+| Nor keep a version whose bytes were freed | `freed_version_is_not_revived` | `an_accepted_loss_revives_no_version_whose_blocks_were_freed` |
 | Operators are told of lost objects, and of nothing else | `loss_asks_the_object`, `revived_version_is_claimed` | `a_lost_block_is_reported_only_if_an_object_needs_it`, and one in `versions/lost_blocks.rs` |
 | Nor of what an upload left at a site that is away | `block_out_of_reach_asks_the_object` | `a_block_that_only_an_absent_node_has_is_reported_only_if_an_object_needs_it` |
 
@@ -320,6 +322,7 @@ That repair yields on the line is the transport's work, and is tested in `crates
 | And then it votes, whatever it forgot before | `forgetting_ends_with_its_placement` | `a_node_that_left_before_it_had_refilled_counts_at_once_when_it_is_taken_back` |
 | A move waits for its learners | `wait_for_learners` | `a_move_does_not_finish_before_its_learners_have_joined` |
 | And for the fast writes from before it | `move_outlasts_fast_writes` | `a_fast_write_from_just_before_a_move_is_aborted_with_a_replica_down` |
+| Blocks that a node finds on its disks go only on proof | `strays_go_only_on_proof`, `newcomer_keeps_strays`, `last_stray_is_handed_on` | those of `blocks/strays.rs` |
 | A draining replica keeps its blocks until they have arrived | `draining_keeps_blocks`, `wait_for_blocks` | `draining_replicas_keep_and_serve_their_blocks`, `a_move_is_not_over_until_the_blocks_have_followed` |
 | Nobody is replaced with more than one site away | `replace_with_one_site_away` | `nobody_is_replaced_while_two_sites_are_away` |
 | Nor where that would overfill the rest | - | `a_dead_node_is_not_replaced_until_there_is_room` |

@@ -106,7 +106,8 @@ def hold_the_same(nodes):
     outputs = [node.cli("inspect", "entries") for node in nodes]
     if None in outputs:
         return False
-    held = [[it for it in map(json.loads, output.splitlines()) if not it["deleted"]] for output in outputs]
+    entries = [[json.loads(line) for line in output.splitlines() if line.startswith("{")] for output in outputs]
+    held = [[it for it in some if not it["deleted"]] for some in entries]
     return all(entries == held[0] for entries in held) and not any(entry["blocks_missing"] for entry in held[0])
 
 
