@@ -17,6 +17,8 @@ which XML cannot carry, gets a marker that spells out its position and is longer
 **A wrong guess** was that every tool follows the marker of an empty page. A tester found that s3cmd stops there, and that `s3cmd sync` then deleted its own copies. So the two calls that it makes go on, page after page, until
 they have something to show, unless the client asks for encoded keys, as the SDKs do. Such a request holds no more memory, and a stranger pays for each step, but its time grows with the deleted keys.
 
+That was mended for s3cmd alone. Since then [no listing has empty pages](dead-runs.md).
+
 **The cost.** Passing over short deleted keys takes about four times as many trips, also for DeleteBucket and lifecycle rules. Long live keys take a trip or two more. A client must follow the marker of an empty page, as it must with S3's delete markers.
 Whoever may list a bucket can see the names of some deleted keys. Pages end early only once an upgrade from 0.2 has ended, since an old node could not go on from them.
 

@@ -31,6 +31,8 @@ to take out, because the wrong way would be code that we do not have. The scenar
 | No clocks revive a URL or a key | `what_ran_out_stays_so` | `clocks_that_go_back_in_a_blackout_revive_nothing` |
 | A gateway hears of a setback that it has missed | `heartbeat_tells_of_a_setback` | `nor_when_it_has_started_only_since_clocks_that_were_ahead_were_set_right` |
 | One page of a listing costs little | `listing_ends_early`, `page_is_bounded_in_bytes` | `one_page_fetches_a_bounded_number_of_bytes_however_many_long_keys_were_deleted` |
+| Deleted keys cross no line | `listing_skips_dead_runs` | `deleted_keys_and_delete_markers_cross_no_line` |
+| But only those on which the replicas agree are skipped | `dead_run_is_agreed` | `a_key_that_one_replica_holds_as_deleted_is_not_skipped` |
 | And the next goes on inside a folder | `marker_resumes_within_a_prefix` | `pages_that_end_among_deleted_keys_leave_out_no_key_and_no_folder` |
 | An object expires under whatever stamp it has | `expiry_outlasts_a_new_stamp` | `an_object_expires_although_conditional_writes_were_refused_for_it` |
 | A block is sent again however late its call fails | `retries_count_from_the_failure` | `a_gateway_that_was_frozen_for_five_seconds_sends_a_block_again` |

@@ -5,14 +5,18 @@
 //! shown past the lowest point at which any reply was cut short.
 //!
 //! Deleted names take more rounds. Invariant: whatever their number, a round fetches a bounded number of bytes, and brings
-//! every shard that is behind further.
+//! every shard that is behind further. A shard that had nothing else to show [skips](crate::replica::range::dead_run)
+//! those on which its replicas agree.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use bytes::Bytes;
 use cobble_model::{
-    Content, Entry, Key, PartitionId, Stamp, Watermark,
-    mutation::{Limit, rule},
+    Content, Entry, Format, Key, PartitionId, Stamp, Watermark,
+    mutation::{Limit, reached, rule},
     verdict::{Holding, Verdict, Version, verdict},
     versions::is_delete_marker,
 };
@@ -24,6 +28,7 @@ use crate::{
     Table,
     replica::{
         calls::{Page, PageRow, Range, ends_its_group},
+        range::dead_run::{self, DeadRun},
         rows::{prefix_end, successor},
     },
 };
@@ -38,6 +43,12 @@ const WIDE_ROWS: usize = 8192;
 pub(super) const WIDE_ROUNDS: usize = 4;
 /// This many bytes of deleted names are as much [effort](Listing::effort) as a trip.
 const BYTES_PER_TRIP: u64 = 64 << 10;
+/// How many deleted names a wide round skips at most, in all shards together.
+const SKIPPED_ROWS: Limit = Limit::new(1 << 17, 8);
+/// A narrow round skips this many times the rows that it may fetch.
+const SKIPS_FURTHER: usize = 16;
+/// A name that is skipped crosses no line, but is read. That counts as this many bytes.
+const BYTES_PER_SKIPPED_ROW: u64 = 8;
 
 #[derive(Clone, Debug, Default)]
 pub struct ListQuery {
@@ -130,6 +141,11 @@ impl Table {
         let mut cursors: BTreeMap<PartitionId, Bytes> = partitions.iter().map(|&shard| (shard, from.clone())).collect();
         let (mut items, mut seal, mut resolved) = (BTreeMap::<Bytes, Listed>::new(), 0, Watermark::default());
         let (mut passed_over, mut effort) = (0, 0);
+        // A sealed range must reach its replicas.
+        let may_skip =
+            !shows_tombstones && range.seal.is_none() && self.peers.formats.state().format >= Format::RELEASE_0_4;
+        let narrow_skip = narrow.saturating_mul(SKIPS_FURTHER);
+        let (mut among_the_dead, mut skip) = (BTreeSet::new(), narrow_skip);
         let cut = loop {
             // One item beyond the page shows that there is more.
             let last = items.values().take(limit).next_back().filter(|_| items.len() > limit).map(Listed::name);
@@ -140,15 +156,29 @@ impl Table {
             } else if effort > 0 && patience.is_some_and(|patience| effort >= patience) {
                 break behind.into_iter().map(|(_, cursor)| cursor).min();
             }
-            let is_wide = wanted.saturating_mul(behind.len()) > narrow;
+            let is_wide = wanted.saturating_mul(behind.len()) > narrow || skip > narrow_skip;
             let turn = is_wide.then(|| self.coordinator.wide_rounds.try_acquire().ok()).flatten();
             wanted = wanted.min(if turn.is_some() { WIDE_ROWS.max(narrow) } else { narrow } / behind.len());
             let (each, before) = (wanted.try_into().unwrap_or(u32::MAX), passed_over);
+            skip = SKIPPED_ROWS.get().min(if turn.is_some() { skip } else { narrow_skip });
+            let most = (skip / behind.len()).max(1) as u32;
             let step = |(shard, from)| {
-                self.list_shard(shard, Range { from, limit: each, ..range.clone() }, is_final, hides_markers)
+                let (range, skips) = (Range { from, limit: each, ..range.clone() }, among_the_dead.contains(&shard));
+                async move {
+                    let listing = match skips {
+                        true => Box::pin(self.skip_and_list(shard, range, most, is_final, hides_markers)).await,
+                        false => self.list_shard(shard, range, is_final, hides_markers).await,
+                    };
+                    Result::<_>::Ok((shard, listing?))
+                }
             };
-            let steps: Vec<_> = behind.into_iter().map(step).collect();
-            for (shard, listing) in try_join_all(steps).await? {
+            let steps = try_join_all(behind.into_iter().map(step).collect::<Vec<_>>()).await?;
+            skip = skip.saturating_mul(if among_the_dead.is_empty() { 1 } else { 4 });
+            among_the_dead.clear();
+            for (shard, listing) in steps {
+                let is_dead =
+                    listing.passed_over > 0 && listing.items.iter().all(|it| matches!(it, Listed::Deleted(_)));
+                among_the_dead.extend((is_dead && may_skip && rule("listing_skips_dead_runs")).then_some(shard));
                 let shown =
                     listing.items.into_iter().filter(|item| shows_tombstones || !matches!(item, Listed::Deleted(_)));
                 for item in shown {
@@ -179,6 +209,33 @@ impl Table {
         Ok(Listing { next, items, seal, resolved, passed_over, effort })
     }
 
+    /// Skips up to `most` deleted names of one shard. If they end sooner, or its replicas differ, it lists from there.
+    async fn skip_and_list(
+        self: &Arc<Self>,
+        shard: PartitionId,
+        range: Range,
+        most: u32,
+        is_final: bool,
+        hides_markers: bool,
+    ) -> Result<Listing> {
+        let run = DeadRun { prefix: range.prefix.clone(), from: range.from.clone(), most, hides_markers };
+        let votes = self.gather(shard, Fanout::Nearest, || run.clone()).await?;
+        let Some(agreed) = dead_run::agreed(votes.answers()) else {
+            return self.list_shard(shard, range, is_final, hides_markers).await;
+        };
+        reached("listing_skipped_a_dead_run");
+        let from = successor(&agreed.last);
+        let mut listing = match agreed.count >= run.limit() {
+            true => Listing { next: Some(from), ..Listing::default() },
+            false => self.list_shard(shard, Range { from, ..range }, is_final, hides_markers).await?,
+        };
+        listing.passed_over += u64::from(agreed.count) * BYTES_PER_SKIPPED_ROW;
+        for answer in votes.answers() {
+            (listing.seal, listing.resolved) = (listing.seal.max(answer.seal), listing.resolved.max(answer.resolved));
+        }
+        Ok(listing)
+    }
+
     /// One trip's worth of one shard.
     async fn list_shard(
         self: &Arc<Self>,
@@ -186,7 +243,7 @@ impl Table {
         range: Range,
         is_final: bool,
         hides_markers: bool,
-    ) -> Result<(PartitionId, Listing)> {
+    ) -> Result<Listing> {
         let votes = self.gather(shard, Fanout::Nearest, || range.clone()).await?;
         let cuts = votes.answers().filter_map(|page| page.cut.clone());
         let mut next = if rule("list_stops_at_lowest_cut") { cuts.min() } else { cuts.max() };
@@ -236,7 +293,7 @@ impl Table {
             next = next.map(|next| after_last.filter(|after| *after < next).unwrap_or(next));
         }
         let next = next.map(|next| items.last().map(Listed::end).filter(|end| *end > next).unwrap_or(next));
-        Ok((shard, Listing { items, next, seal, resolved, passed_over, effort: 0 }))
+        Ok(Listing { items, next, seal, resolved, passed_over, effort: 0 })
     }
 }
 

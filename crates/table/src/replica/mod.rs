@@ -16,7 +16,7 @@ mod losses;
 mod merkle;
 pub(crate) mod positions;
 mod promise_filter;
-mod range;
+pub(crate) mod range;
 mod rebuild;
 mod registers;
 mod relay;

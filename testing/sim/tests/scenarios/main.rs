@@ -13,6 +13,7 @@ mod clocks;
 mod copies;
 mod damage;
 mod dates;
+mod dead_runs;
 mod edits;
 mod entries;
 mod expiries;

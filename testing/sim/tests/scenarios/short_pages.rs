@@ -7,7 +7,7 @@ use cobble_objects::{Attributes, Bucket, Condition, ListRequest, NewBucket, Obje
 use cobble_sim::{Setup, World, needs_rule};
 use futures::{StreamExt, stream};
 
-use crate::folders::stall_a_move;
+use crate::{folders::stall_a_move, staging::needs_rule_without};
 
 /// Each comes after a long run of deleted keys, two of them within their folder. The folder `dead/` has only such keys.
 const KEPT: [&str; 4] = ["a-kept", "folder/kept", "k", "other/kept"];
@@ -138,7 +138,7 @@ fn nor_do_pages_that_end_among_the_deleted_versions_of_one_key() {
 #[test]
 fn one_page_fetches_a_bounded_number_of_bytes_however_many_long_keys_were_deleted() {
     for rule in ["listing_ends_early", "page_is_bounded_in_bytes"] {
-        needs_rule(rule, || {
+        needs_rule_without("listing_skips_dead_runs", rule, || {
             Setup::default().run(async |w| {
                 let (gateway, bucket) = create(w, 4).await;
                 // The short ones come first, so that nothing warns of the long ones.

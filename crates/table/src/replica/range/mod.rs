@@ -1,5 +1,7 @@
 //! Voting on a range of names, for a listing.
 
+pub(crate) mod dead_run;
+
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -9,6 +11,7 @@ use cobble_model::{
     mutation::{Limit, rule},
 };
 use cobble_peers::rpc::{Refusal, Router};
+use futures::TryFutureExt;
 
 use super::{
     Replica, SyncPriority, Txn,
@@ -32,8 +35,15 @@ impl PageRow {
     pub(crate) const OVERHEAD: usize = 32;
 }
 
+impl Range {
+    fn rows(&self) -> usize {
+        (self.limit as usize).clamp(1, MAX_ROWS.get())
+    }
+}
+
 pub(super) fn routes(router: &mut Router<Table>) {
     router.on(range);
+    router.on(dead_run::answer);
 }
 
 async fn range(
@@ -56,13 +66,14 @@ async fn range(
     table
         .vote_reading(gateway, partition_epoch, |state| {
             page(&table.replica, &prefix, &range, state.resolved_watermark_for(&prefix))
+                .map_ok(|page| cut_to_size(page, &range))
         })
         .await
 }
 
 async fn page(replica: &Replica, prefix: &Key, range: &Range, resolved: Watermark) -> Result<Page, DiskError> {
     let (store, reports_confirmed) = (&*replica.store, replica.fast_write_states.confirmation_check());
-    let limit = (range.limit as usize).clamp(1, MAX_ROWS.get());
+    let limit = range.rows();
     let step = if range.delimiter.is_some() { GROUPED_SCAN_ROWS.get() } else { limit + 1 };
     let mut page = Page { rows: Vec::new(), cut: None, resolved, seal: 0 };
     let mut from = range.from.clone();
@@ -98,7 +109,14 @@ async fn page(replica: &Replica, prefix: &Key, range: &Range, resolved: Watermar
     if rule("late_entry_is_not_listed") {
         doubt_what_is_late(replica, prefix, range, &mut page).await?;
     }
-    let mut room = limit * BYTES_PER_ROW;
+    if let Some(seal) = prefix.seal() {
+        page.seal = attempt(rows::get(store, rows::head_key(&seal), rows::HEAD).await?.as_ref());
+    }
+    Ok(page)
+}
+
+fn cut_to_size(mut page: Page, range: &Range) -> Page {
+    let mut room = range.rows() * BYTES_PER_ROW;
     let fits = |row: &&PageRow| {
         let size = PageRow::OVERHEAD + row.suffix.len() + row.head.as_ref().map_or(0, Bytes::len);
         let left = room.saturating_sub(size);
@@ -108,10 +126,7 @@ async fn page(replica: &Replica, prefix: &Key, range: &Range, resolved: Watermar
     if let Some(first) = page.rows.drain(count..).next() {
         page.cut = Some([&range.prefix[..], &first.suffix].concat().into());
     }
-    if let Some(seal) = prefix.seal() {
-        page.seal = attempt(rows::get(store, rows::head_key(&seal), rows::HEAD).await?.as_ref());
-    }
-    Ok(page)
+    page
 }
 
 /// Reports the [late](cobble_model::swap) rows of a page as unconfirmed, so that the gateway reads them one by one. A late

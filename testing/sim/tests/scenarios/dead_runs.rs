@@ -1,0 +1,79 @@
+//! A listing skips runs of deleted keys on which the replicas agree, and no others.
+
+use std::sync::Arc;
+
+use cobble_model::mutation;
+use cobble_objects::{Bucket, ListRequest, NewBucket, Objects, Versioning};
+use cobble_sim::{Setup, World, needs_rule};
+use futures::{StreamExt, stream};
+
+use crate::staging::{unknown_to, without};
+
+async fn create(w: &World, shards: u16) -> (Arc<Objects>, Arc<Bucket>) {
+    let (gateway, new) = (w.objects(w.nodes()[0]), NewBucket { shards: Some(shards), ..NewBucket::default() });
+    let bucket = gateway.create_bucket("photos", "a member", new).await.unwrap();
+    (gateway, bucket)
+}
+
+fn key(number: usize) -> String {
+    format!("deleted/{number:0200}")
+}
+
+async fn delete_all(gateway: &Arc<Objects>, bucket: &Bucket, count: usize) {
+    let delete = async |number| gateway.delete(bucket, &key(number)).await.unwrap();
+    stream::iter(0..count).for_each_concurrent(50, delete).await;
+}
+
+/// All keys, and what the pages have cost.
+async fn list(gateway: &Objects, bucket: &Bucket) -> (Vec<String>, u64) {
+    let (mut keys, mut passed_over, mut next) = (Vec::new(), 0, Some(String::new()));
+    while let Some(after) = next {
+        let page = gateway.list(bucket, ListRequest { after, limit: 10, ..ListRequest::default() }).await.unwrap();
+        keys.extend(page.items.into_iter().map(|(key, _)| key));
+        (passed_over, next) = (passed_over + page.passed_over, page.next);
+    }
+    (keys, passed_over)
+}
+
+#[test]
+fn deleted_keys_and_delete_markers_cross_no_line() {
+    for (shards, is_versioned) in [(1, false), (4, true)] {
+        needs_rule("listing_skips_dead_runs", || {
+            Setup::default().run(async |w| {
+                let (gateway, mut bucket) = create(w, shards).await;
+                if is_versioned {
+                    bucket = w.set_versioning(w.nodes()[0], &bucket, Versioning::Enabled).await.unwrap();
+                }
+                delete_all(&gateway, &bucket, 2000).await;
+                gateway.put(&bucket, "kept", "body".into()).await.unwrap();
+                w.wait(30).await;
+                let (keys, passed_over) = list(&gateway, &bucket).await;
+                assert_eq!(keys, ["kept"]);
+                assert!(passed_over < 2000 * 200 / 8, "the deleted keys took {passed_over} bytes");
+            })
+        });
+    }
+}
+
+#[test]
+fn a_key_that_one_replica_holds_as_deleted_is_not_skipped() {
+    needs_rule("dead_run_is_agreed", || {
+        Setup::default().run(async |w| {
+            let (gateway, bucket) = create(w, 1).await;
+            delete_all(&gateway, &bucket, 1000).await;
+            w.wait(30).await;
+            let (_stopped, mut stored) = (w.stop_repair(), Vec::new());
+            // Each is missed by another replica, so whichever answers first lacks one.
+            for (node, number) in w.nodes().into_iter().zip((200..).step_by(90)) {
+                let through = w.objects(w.nodes_except(&[node])[0]);
+                let put = async || _ = through.put(&bucket, &key(number), "body".into()).await.unwrap();
+                without(w, node, async || unknown_to(w, node, put).await).await;
+                stored.push(key(number));
+            }
+            for node in w.nodes() {
+                assert_eq!(list(&w.objects(node), &bucket).await.0, stored);
+            }
+            assert!(mutation::times("listing_skipped_a_dead_run") > 0);
+        })
+    });
+}
