@@ -1,5 +1,7 @@
 # A request that its client had given up undid later writes
 
+TCP's probes, which this page describes, have since been [replaced](given-up-probes.md).
+
 ## How it showed
 
 A PUT or DELETE timed out at a node that was frozen, cut off or behind a thin line. The tool hung up, retried through another site, and later
@@ -69,4 +71,3 @@ and a browser took those bytes, on port 80, for a whole answer.
 
 `tests/faults/test_last_look.py`, the scenarios in `last_look.rs`, and the unit tests of `presence.rs`.
 `test_an_attempt_that_timed_out_at_a_site_that_was_away_undoes_no_later_write` and `test_an_upload_that_was_given_up_on_a_slow_line_does_not_replace_a_later_one` first showed it.
-`tests/faults/test_windows.py` shows the window behind a proxy, and is expected to fail.

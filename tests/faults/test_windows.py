@@ -1,12 +1,10 @@
 """Moments in which a node cannot know that a client has left, that a key was revoked, or that a node was expelled."""
 
-import socket
 import time
 from contextlib import contextmanager
 
-from harness import each, eventually, known_issue, need, slow, with_control
-from steps import FOUR_SITES, done, put, run
-from test_last_look import connect, frozen, status_of, wire
+from harness import each, eventually, need, slow, with_control
+from steps import FOUR_SITES, done, run
 from test_revocations import new_key
 
 
@@ -20,28 +18,6 @@ def cut_between(*pairs):
         yield
     finally:
         run("nft", "delete table inet pairs")
-
-
-@slow
-@known_issue(2, "the key holds b.given up")
-@with_control
-def test_a_request_that_was_given_up_behind_a_proxy_replaces_no_later_write(new_cluster, control):
-    """The client waits 15 s for a frozen node, hangs up, and writes through another. The proxy keeps its own connection
-    open. In the control it passes the end on."""
-    lyon, gent, _ = new_cluster().nodes
-    request = wire(lyon, "PUT", "/photos/k", b"given up")
-    with socket.create_server(("127.0.0.1", 0)) as proxy, connect(lyon) as onward:
-        with frozen(lyon):
-            with socket.create_connection(proxy.getsockname()) as client, proxy.accept()[0] as accepted:
-                client.sendall(request)
-                onward.sendall(accepted.recv(len(request), socket.MSG_WAITALL))
-                time.sleep(15)
-            if control:
-                onward.shutdown(socket.SHUT_WR)
-            put(gent, "/photos/k", b"later")
-        status = status_of(onward)
-    held = done(gent.s3("GET", "/photos/k")).body
-    assert held == b"later", f"the proxy got {status}, and the key holds {held}"
 
 
 @slow

@@ -4,6 +4,9 @@
 //! the site has the fewest, and copies bytes both ways. A handover starts with the receiver's secret, which only the
 //! cluster's nodes can ask for, and the client's address, so that limits by address still hold. A node accepts one only
 //! while it has a quorum. Whatever is not accepted promptly is served where it arrived.
+//!
+//! The receiver's kernel knows only the connection between the two nodes. So a handover has a ticket, with which the
+//! receiver can ask what the client itself has acknowledged.
 
 use std::{
     collections::BTreeMap,
@@ -14,13 +17,9 @@ use std::{
 };
 
 use cobble_cluster::Cluster;
-use cobble_model::{NodeId, record};
+use cobble_model::{Format, NodeId, record};
 use parking_lot::Mutex;
-use rustix::{
-    event::{PollFd, PollFlags, Timespec, poll},
-    io::retry_on_intr,
-    net::sockopt,
-};
+use rustix::net::sockopt;
 use serde::{Deserialize, Serialize};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt, copy},
@@ -28,16 +27,22 @@ use tokio::{
         TcpStream,
         tcp::{ReadHalf, WriteHalf},
     },
+    sync::{mpsc, oneshot},
     time::{Instant, sleep, timeout},
 };
 
 use crate::{
-    Locator,
+    Locator, TcpInfo,
     calls::{self, NameCall},
+    has_hung_up,
 };
 
 /// The first byte of a handover. Neither TLS nor HTTP starts with it.
-pub const HANDOVER: u8 = 0;
+const HANDOVER: u8 = 0;
+/// The same for one that has a [`Ticket`], since [`Format::RELEASE_0_4`].
+const HANDOVER_WITH_TICKET: u8 = 1;
+/// A connection that has waited to be accepted for longer is not handed over, or its request would seem new.
+const FRESH_FOR: Duration = Duration::from_secs(1);
 /// A round trip on a LAN, to a node that may be busy.
 const TIMEOUT: Duration = Duration::from_millis(250);
 /// How long a node that failed to accept is left alone.
@@ -55,6 +60,43 @@ const PIECE: usize = 8 << 10;
 pub(crate) struct Receiver {
     address: SocketAddr,
     secret: u128,
+}
+
+/// Names one connection that a node carries.
+#[derive(Serialize, Deserialize)]
+struct Ticket {
+    node: NodeId,
+    number: u64,
+}
+
+/// Asks how many bytes a client has acknowledged.
+type Question = oneshot::Sender<u64>;
+
+/// The node that has handed a connection to this one.
+pub struct Carrier {
+    cluster: Arc<Cluster>,
+    ticket: Ticket,
+}
+
+impl Carrier {
+    /// How many of the bytes that followed the handover the client's machine has acknowledged, unless the client has left.
+    pub async fn acknowledged(&self) -> Option<u64> {
+        let Ticket { node, number } = self.ticket;
+        calls::ask(&self.cluster, node, &NameCall::Acknowledged(number), ACKNOWLEDGED).await?
+    }
+}
+
+/// A ticket's number, which is known to its balancer for as long as this lives.
+struct Carried<'a>(&'a Balancer, u64);
+
+impl Drop for Carried<'_> {
+    fn drop(&mut self) {
+        self.0.carried.lock().remove(&self.1);
+    }
+}
+
+pub fn is_handover(first_byte: u8) -> bool {
+    matches!(first_byte, HANDOVER | HANDOVER_WITH_TICKET)
 }
 
 #[derive(Default)]
@@ -77,12 +119,15 @@ pub struct Balancer {
     pub(crate) own: Receiver,
     /// This node included.
     nodes: Mutex<BTreeMap<NodeId, Neighbour>>,
+    /// By the numbers of their tickets.
+    carried: Mutex<BTreeMap<u64, mpsc::Sender<Question>>>,
 }
 
 impl Balancer {
     /// `address` is this node's S3 port.
     pub(crate) fn new(cluster: Arc<Cluster>, locate: Locator, address: SocketAddr) -> Self {
-        Self { cluster, locate, own: Receiver { address, secret: rand::random() }, nodes: Mutex::default() }
+        let (nodes, carried) = Default::default();
+        Self { cluster, locate, own: Receiver { address, secret: rand::random() }, nodes, carried }
     }
 
     /// Picks the node for a new connection. That is this one if others already have `most` from it.
@@ -106,10 +151,16 @@ impl Balancer {
         if share.node == self.cluster.id() {
             return false;
         }
-        let Ok(Some(mut neighbour)) = timeout(TIMEOUT, self.open(share.node, from)).await else {
+        let (carried, (asker, questions)) = (Carried(self, rand::random()), mpsc::channel(1));
+        self.carried.lock().insert(carried.1, asker);
+        let opened = timeout(TIMEOUT, self.open(share.node, from, carried.1)).await.ok().flatten();
+        let is_fresh = TcpInfo::of(client).is_ok_and(|info| info.since_sent < FRESH_FOR);
+        let Some(mut neighbour) = opened.filter(|_| is_fresh) else {
             let mut nodes = self.nodes.lock();
-            let node = nodes.entry(share.node).or_default();
-            (node.receiver, node.resting_until) = (None, Some(Instant::now() + REST));
+            if is_fresh {
+                let node = nodes.entry(share.node).or_default();
+                (node.receiver, node.resting_until) = (None, Some(Instant::now() + REST));
+            }
             share.node = self.cluster.id();
             share.count = nodes.entry(share.node).or_default().connections.clone();
             return false;
@@ -120,13 +171,20 @@ impl Balancer {
             }
         };
         tokio::select! {
-            () = relay(client, &mut neighbour) => {}
+            () = relay(client, &mut neighbour, questions) => {}
             () = is_gone => {}
         }
         true
     }
 
-    async fn open(&self, node: NodeId, client: IpAddr) -> Option<TcpStream> {
+    /// The answer to [`Carrier::acknowledged`].
+    pub(crate) async fn acknowledged(&self, ticket: u64) -> Option<u64> {
+        let (asker, (question, answer)) = (self.carried.lock().get(&ticket)?.clone(), oneshot::channel());
+        asker.try_send(question).ok()?;
+        answer.await.ok()
+    }
+
+    async fn open(&self, node: NodeId, client: IpAddr, number: u64) -> Option<TcpStream> {
         let known = self.nodes.lock().get(&node)?.receiver;
         let receiver: Receiver = match known {
             Some(receiver) => receiver,
@@ -140,50 +198,71 @@ impl Balancer {
             IpAddr::V4(client) => client.to_ipv6_mapped(),
             IpAddr::V6(client) => client,
         };
-        stream.write_all(&[&[HANDOVER][..], &receiver.secret.to_be_bytes(), &client.octets()].concat()).await.ok()?;
+        let mut head = [&[HANDOVER][..], &receiver.secret.to_be_bytes(), &client.octets()].concat();
+        if self.cluster.format() >= Format::RELEASE_0_4 {
+            let ticket = TICKET.encode(&Ticket { node: self.cluster.id(), number });
+            head[0] = HANDOVER_WITH_TICKET;
+            head.push(ticket.len().try_into().ok()?);
+            head.extend(ticket);
+        }
+        stream.write_all(&head).await.ok()?;
         (stream.read_u8().await.ok()? == HANDOVER).then_some(stream)
     }
 
-    /// Accepts a connection that starts with [`HANDOVER`], and returns the address of its client.
-    pub async fn take_over(&self, stream: &mut TcpStream) -> io::Result<IpAddr> {
-        let head =
-            async { io::Result::Ok((stream.read_u8().await?, stream.read_u128().await?, stream.read_u128().await?)) };
-        let (_, secret, client) = timeout(TIMEOUT, head).await??;
+    /// Accepts a connection that [is a handover](is_handover), and returns the address of its client.
+    pub async fn take_over(&self, stream: &mut TcpStream) -> io::Result<(IpAddr, Option<Carrier>)> {
+        let head = async {
+            let (kind, secret, client) =
+                (stream.read_u8().await?, stream.read_u128().await?, stream.read_u128().await?);
+            let mut ticket = vec![0; if kind == HANDOVER_WITH_TICKET { stream.read_u8().await?.into() } else { 0 }];
+            stream.read_exact(&mut ticket).await?;
+            io::Result::Ok((secret, client, ticket))
+        };
+        let (secret, client, ticket) = timeout(TIMEOUT, head).await??;
         if secret != self.own.secret {
             return Err(io::ErrorKind::PermissionDenied.into());
         }
         stream.write_u8(HANDOVER).await?;
-        Ok(Ipv6Addr::from_bits(client).to_canonical())
+        let carrier = TICKET.decode(&ticket).ok().map(|ticket| Carrier { cluster: self.cluster.clone(), ticket });
+        Ok((Ipv6Addr::from_bits(client).to_canonical(), carrier))
     }
-}
-
-/// Whether the other end has closed the connection, or its own half of it, even if not all that it sent has been read.
-pub fn has_hung_up(stream: &TcpStream) -> bool {
-    retry_on_intr(|| poll(&mut [PollFd::new(stream, PollFlags::RDHUP)], Some(&Timespec::default()))) != Ok(0)
 }
 
 /// Passes on what the client sends. Once it has hung up, the end of its request leaves together with that news, or the
 /// neighbour could carry out a request that was given up long ago.
-async fn pass_on(client: &mut ReadHalf<'_>, neighbour: &mut WriteHalf<'_>) -> io::Result<()> {
+async fn pass_on(
+    client: &mut ReadHalf<'_>,
+    neighbour: &mut WriteHalf<'_>,
+    mut questions: mpsc::Receiver<Question>,
+) -> io::Result<()> {
     let mut piece = vec![0; PIECE];
-    while let length @ 1.. = client.read(&mut piece).await? {
-        if has_hung_up(client.as_ref()) {
+    loop {
+        let length = tokio::select! {
+            biased;
+            length = client.read(&mut piece) => length?,
+            Some(question) = questions.recv() => {
+                let _ = question.send(TcpInfo::of(client.as_ref())?.acknowledged);
+                continue;
+            }
+        };
+        if length == 0 {
+            return Ok(());
+        } else if has_hung_up(client.as_ref()) {
             sockopt::set_tcp_cork(neighbour.as_ref(), true)?;
         }
         neighbour.write_all(&piece[..length]).await?;
     }
-    Ok(())
 }
 
 /// Ends when the neighbour has no more to say, so that its limits on idle and slow clients bound this side too.
-async fn relay(client: &mut TcpStream, neighbour: &mut TcpStream) {
+async fn relay(client: &mut TcpStream, neighbour: &mut TcpStream, questions: mpsc::Receiver<Question>) {
     let _ = sockopt::set_tcp_keepidle(&*client, PROBE_EVERY)
         .and(sockopt::set_tcp_keepintvl(&*client, PROBE_EVERY))
         .and(sockopt::set_socket_keepalive(&*client, true));
     let ((mut from_client, mut to_client), (mut from_neighbour, mut to_neighbour)) =
         (client.split(), neighbour.split());
     let requests = async {
-        let _ = pass_on(&mut from_client, &mut to_neighbour).await;
+        let _ = pass_on(&mut from_client, &mut to_neighbour, questions).await;
         let _ = to_neighbour.shutdown().await;
         std::future::pending().await
     };
@@ -195,4 +274,6 @@ async fn relay(client: &mut TcpStream, neighbour: &mut TcpStream) {
     let _ = timeout(LINGER, copy(&mut from_client, &mut tokio::io::sink())).await;
 }
 
+record!(const TICKET: Ticket = "ticket of a handover");
+record!(pub(crate) const ACKNOWLEDGED: Option<u64> = "bytes that a client has acknowledged");
 record!(pub(crate) const RECEIVER: Receiver = "receiver of connections");

@@ -14,6 +14,8 @@ pub(crate) enum NameCall {
     Check(String),
     /// How do I hand you a member's connection?
     Handover,
+    /// How many bytes has the client with this ticket acknowledged? Since `Format::RELEASE_0_4`.
+    Acknowledged(u64),
 }
 
 pub(crate) async fn ask<T: DeserializeOwned>(

@@ -18,6 +18,7 @@ mod ports;
 mod register;
 mod settings;
 mod sites;
+mod tcp;
 
 use std::{
     collections::BTreeMap,
@@ -42,12 +43,13 @@ use self::{calls::NameCall, ports::Listeners, settings::is_within, sites::Sites}
 #[cfg(any(test, feature = "fuzz"))]
 pub use self::dns::fuzz;
 pub use self::{
-    balance::{Balancer, HANDOVER, Share, has_hung_up},
+    balance::{Balancer, Carrier, Share, is_handover},
     dns::delegation::Delegate,
     ports::{Arrivals, PublicPorts, listen},
     register::Register,
     settings::{InvalidSetting, Settings, SiteSettings, Stored},
     sites::{Condition, Endpoint, HEALTH_PATH, healthy_body},
+    tcp::{TcpInfo, has_hung_up},
 };
 
 /// After running out of file descriptors, for instance.
@@ -263,6 +265,9 @@ impl Names {
             NameCall::Check(site) if site == self.site() => None,
             NameCall::Check(site) => Some(sites::VERDICTS.encode(&self.sites.check(&site, &self.settings()).await)),
             NameCall::Handover => Some(balance::RECEIVER.encode(&self.balancer.own)),
+            NameCall::Acknowledged(ticket) => {
+                Some(balance::ACKNOWLEDGED.encode(&self.balancer.acknowledged(ticket).await))
+            }
         }
     }
 

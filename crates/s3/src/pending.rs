@@ -84,14 +84,8 @@ impl Pending {
         request: impl Future<Output = T>,
     ) -> T {
         let (grounds, verdict, has_passed) = Default::default();
-        let this = Arc::new(Self { context, presence: presence.clone(), grounds, verdict, has_passed });
-        let response = tokio::select! {
-            biased;
-            response = PENDING.scope(this.clone(), on_behalf_of(this, request)) => response,
-            never = presence.probe_when_slow().then(|()| pending()) => never,
-        };
-        presence.stop_probing();
-        response
+        let this = Arc::new(Self { context, presence, grounds, verdict, has_passed });
+        PENDING.scope(this.clone(), on_behalf_of(this, request)).await
     }
 
     /// It takes a trip only where a new request would. It says whether it has judged many rights one by one, which may

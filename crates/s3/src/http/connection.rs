@@ -3,7 +3,7 @@
 use std::{convert::Infallible, io, net::IpAddr, pin::pin, sync::Arc, time::Duration};
 
 use cobble_host::runtime::{expendable, extra_threads};
-use cobble_names::{Arrivals, HANDOVER};
+use cobble_names::{Arrivals, is_handover};
 use futures::{FutureExt, future::RemoteHandle};
 use hyper::{HeaderMap, body::Incoming, header::REFERER, server::conn::http1, service::service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
@@ -56,7 +56,7 @@ pub(super) struct Client {
     /// Whether it came to port 80 or 443 of this site.
     pub is_public: bool,
     pub since: Instant,
-    pub line: Line,
+    pub line: Arc<Line>,
 }
 
 impl Client {
@@ -129,9 +129,9 @@ impl Server {
 }
 
 impl Shared {
-    fn admit(&self, ip: IpAddr, is_public: bool) -> Arc<Client> {
+    fn admit(&self, ip: IpAddr, is_public: bool, line: Line) -> Arc<Client> {
         let slot = self.context.admission.connect(ip);
-        Arc::new(Client { address: Payer::at(ip), slot, ip, is_public, since: Instant::now(), line: Line::new() })
+        Arc::new(Client { address: Payer::at(ip), slot, ip, is_public, since: Instant::now(), line: line.into() })
     }
 
     async fn connect(
@@ -153,10 +153,11 @@ impl Shared {
         {
             return Ok(());
         }
-        let mut client = self.admit(from, is_public);
+        let mut client = self.admit(from, is_public, Line::new(&stream, None));
         let mut first = client.first_byte(&stream, &mut stopping).await?;
-        if first == Some(HANDOVER) && !is_public && names.is_serving() {
-            client = self.admit(names.balancer().take_over(&mut stream).await?, true);
+        if first.is_some_and(is_handover) && !is_public && names.is_serving() {
+            let (from, carrier) = names.balancer().take_over(&mut stream).await?;
+            client = self.admit(from, true, Line::new(&stream, carrier));
             first = client.first_byte(&stream, &mut stopping).await?;
         }
         let stream = client.line.attach(stream);
@@ -199,11 +200,12 @@ impl Shared {
 
     async fn converse(
         self: &Arc<Self>,
-        mut stream: impl AsyncRead + AsyncWrite + Unpin,
+        stream: impl AsyncRead + AsyncWrite + Unpin,
         client: &Arc<Client>,
         secure: bool,
         mut stopping: watch::Receiver<()>,
     ) -> io::Result<()> {
+        let mut stream = client.line.with_probes(stream);
         let service = service_fn(|request| async move {
             Ok::<_, Infallible>(match extra_threads() {
                 Some(threads) => self.respond_on(&threads, request, client, secure).await,

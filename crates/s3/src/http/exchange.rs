@@ -57,8 +57,8 @@ impl Exchange {
         Arc::new(Self { presence: presence.map(Arc::new), ..Self::default() })
     }
 
-    fn note_piece(&self, bytes: usize, is_last: bool) {
-        self.presence.iter().for_each(|presence| presence.note_piece(bytes, is_last));
+    fn note_piece(&self, bytes: usize) {
+        self.presence.iter().for_each(|presence| presence.note_piece(bytes));
     }
 
     pub(crate) fn of(extensions: &mut Extensions) -> Result<Arc<Self>> {
@@ -113,7 +113,6 @@ pub(super) struct RequestBody {
 impl RequestBody {
     pub(super) fn wrap(incoming: Incoming, exchange: &Arc<Exchange>) -> s3s::Body {
         if incoming.is_end_stream() {
-            exchange.note_piece(0, true);
             return s3s::Body::empty();
         }
         s3s::Body::http_body(Self { incoming, exchange: exchange.clone(), timeout: TIMEOUT, timer: None })
@@ -134,7 +133,6 @@ impl Body for RequestBody {
             Poll::Ready(Some(Err(_))) => return self.fail(Fault::BrokenOff),
             Poll::Ready(None) => {
                 self.exchange.has_read_body.store(true, Relaxed);
-                self.exchange.note_piece(0, true);
                 return Poll::Ready(None);
             }
             Poll::Pending => {
@@ -144,7 +142,7 @@ impl Body for RequestBody {
             }
         };
         self.exchange.has_read_body.store(self.incoming.is_end_stream(), Relaxed);
-        self.exchange.note_piece(frame.data_ref().map_or(0, Bytes::len), self.incoming.is_end_stream());
+        self.exchange.note_piece(frame.data_ref().map_or(0, Bytes::len));
         if let Some(timer) = self.timer.take() {
             self.timeout = timer.deadline().saturating_duration_since(Instant::now());
         }

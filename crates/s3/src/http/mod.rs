@@ -47,6 +47,7 @@ use crate::{
     error::{Refusal, Result},
     headers::{FORWARDED_SCHEME, text},
     pending::Pending,
+    presence::Manner,
     rules::{Rules, cors},
     strict::{
         self,
@@ -100,13 +101,14 @@ impl Server {
 
 impl Shared {
     async fn respond(&self, mut request: hyper::Request<Incoming>, client: &Client, secure: bool) -> Response {
+        let manner = Manner::of(&request);
         if secure {
             request.headers_mut().entry(FORWARDED_SCHEME).or_insert(HeaderValue::from_static("https"));
         }
         if let Some(response) = self.intercept(&request, client) {
             return response;
         }
-        let presence = || client.line.presence(signature::lag(request.headers(), self.context.objects.now()));
+        let presence = || client.line.presence(signature::lag(request.headers(), self.context.objects.now()), manner);
         let (started, exchange) = (Instant::now(), Exchange::new((!request.method().is_safe()).then(presence)));
         let expects_continue = request.headers().contains_key(EXPECT);
         let request = request.map(|body| RequestBody::wrap(body, &exchange));

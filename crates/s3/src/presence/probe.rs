@@ -1,0 +1,224 @@
+//! Probes: bytes that are sent to a client ahead of its answer. A machine acknowledges new bytes only for a program that
+//! still has the connection open. TCP's own probes carry none, and are answered for a closed connection too.
+//!
+//! Invariant: whatever probes were sent, the client reads well-formed HTTP. Every response begins as `100 Continue` does, so
+//! the first few probes are simply its first bytes. Further ones go on to spell out that interim response.
+
+use std::{
+    io::{self, IoSlice},
+    mem,
+    pin::Pin,
+    task::{Context, Poll, Waker, ready},
+};
+
+use hyper::{Request, Version, header::ORIGIN};
+use parking_lot::Mutex;
+use tokio::{
+    io::{AsyncRead, AsyncWrite, ReadBuf},
+    sync::oneshot,
+};
+
+use crate::headers::FORWARDED_SCHEME;
+
+const INTERIM: &[u8] = b"HTTP/1.1 100 Continue\r\n\r\n";
+/// How much of that any response begins with.
+const COMMON: usize = "HTTP/1.".len();
+
+/// What a client can be sent.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Manner {
+    /// A byte at a time, since some clients and proxies fail on an interim response that they did not ask for.
+    Bytes,
+    /// The same, and no interim response at all, for HTTP/1.0.
+    CommonBytes,
+    /// Whole interim responses. A browser takes half a status line for a success, if the connection then ends.
+    Whole,
+}
+
+impl Manner {
+    pub(crate) fn of<B>(request: &Request<B>) -> Self {
+        let has = |name: &str| request.headers().contains_key(name);
+        if request.version() != Version::HTTP_11 {
+            Self::CommonBytes
+        } else if has(ORIGIN.as_str()) && !has("x-forwarded-for") && !has(FORWARDED_SCHEME) {
+            Self::Whole
+        } else {
+            Self::Bytes
+        }
+    }
+}
+
+/// The probes of one connection.
+#[derive(Default)]
+pub(super) struct Probes(Mutex<State>);
+
+#[derive(Default)]
+struct State {
+    /// The connection's task, which sends them.
+    waker: Option<Waker>,
+    wanted: Option<(Manner, oneshot::Sender<()>)>,
+    /// Is told once `unsent` has been flushed.
+    under_way: Option<oneshot::Sender<()>>,
+    unsent: &'static [u8],
+    /// How much of [`INTERIM`] is ahead of HTTP's own writing, `unsent` included.
+    ahead: usize,
+}
+
+impl Probes {
+    /// Says whether a new probe has been handed to the kernel.
+    pub(super) async fn send(&self, manner: Manner) -> bool {
+        let (sender, sent) = oneshot::channel();
+        let waker = {
+            let mut state = self.0.lock();
+            state.wanted = Some((manner, sender));
+            state.waker.take()
+        };
+        waker.into_iter().for_each(Waker::wake);
+        sent.await.is_ok()
+    }
+
+    /// No probe may follow the beginning of a response.
+    pub(super) fn cancel(&self) {
+        self.0.lock().wanted = None;
+    }
+
+    pub(super) fn carry<S>(&self, stream: S) -> Probed<'_, S> {
+        Probed { stream, probes: self }
+    }
+}
+
+impl State {
+    fn advance_to(&mut self, end: usize) {
+        self.unsent = &INTERIM[self.ahead..end];
+        self.ahead = end % INTERIM.len();
+    }
+
+    fn poll_unsent(&mut self, stream: &mut (impl AsyncWrite + Unpin), cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        while !self.unsent.is_empty() {
+            match ready!(Pin::new(&mut *stream).poll_write(cx, self.unsent))? {
+                0 => return Poll::Ready(Err(io::ErrorKind::WriteZero.into())),
+                length => self.unsent = &self.unsent[length..],
+            }
+        }
+        Poll::Ready(Ok(()))
+    }
+}
+
+/// A connection as HTTP sees it, above any TLS.
+pub(crate) struct Probed<'a, S> {
+    stream: S,
+    probes: &'a Probes,
+}
+
+impl<S: AsyncRead + Unpin> AsyncRead for Probed<'_, S> {
+    fn poll_read(mut self: Pin<&mut Self>, cx: &mut Context<'_>, buffer: &mut ReadBuf<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.stream).poll_read(cx, buffer)
+    }
+}
+
+impl<S: AsyncWrite + Unpin> AsyncWrite for Probed<'_, S> {
+    fn poll_write(self: Pin<&mut Self>, cx: &mut Context<'_>, bytes: &[u8]) -> Poll<io::Result<usize>> {
+        self.poll_write_vectored(cx, &[IoSlice::new(bytes)])
+    }
+
+    fn poll_write_vectored(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+        slices: &[IoSlice<'_>],
+    ) -> Poll<io::Result<usize>> {
+        let mut state = self.probes.0.lock();
+        ready!(state.poll_unsent(&mut self.stream, cx))?;
+        if state.ahead > COMMON {
+            state.advance_to(INTERIM.len());
+            ready!(state.poll_unsent(&mut self.stream, cx))?;
+        }
+        match mem::take(&mut state.ahead) {
+            0 => Pin::new(&mut self.stream).poll_write_vectored(cx, slices),
+            // HTTP writes a response's head at once, and this much of it has gone already.
+            ahead => {
+                let mut bytes = slices.iter().flat_map(|slice| slice.iter());
+                let fits = INTERIM[..ahead].iter().all(|sent| bytes.next() == Some(sent));
+                Poll::Ready(if fits { Ok(ahead) } else { Err(io::Error::other("a probe does not fit its response")) })
+            }
+        }
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        self.stream.is_write_vectored()
+    }
+
+    /// HTTP calls this whenever its task is woken and it has nothing left to write, so a probe lands in no response.
+    fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        let mut state = self.probes.0.lock();
+        if !state.waker.as_ref().is_some_and(|waker| waker.will_wake(cx.waker())) {
+            state.waker = Some(cx.waker().clone());
+        }
+        ready!(state.poll_unsent(&mut self.stream, cx))?;
+        if let Some((manner, sent)) = state.wanted.take()
+            && (manner != Manner::CommonBytes || state.ahead < COMMON)
+        {
+            let end = if manner == Manner::Whole { INTERIM.len() } else { state.ahead + 1 };
+            state.advance_to(end);
+            state.under_way = Some(sent);
+            ready!(state.poll_unsent(&mut self.stream, cx))?;
+        }
+        ready!(Pin::new(&mut self.stream).poll_flush(cx))?;
+        let _ = state.under_way.take().map(|sent| sent.send(()));
+        Poll::Ready(Ok(()))
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.stream).poll_shutdown(cx)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::convert::Infallible;
+
+    use hyper::{Response, server::conn::http1, service::service_fn};
+    use hyper_util::rt::TokioIo;
+    use tokio::io::{AsyncReadExt, AsyncWriteExt, duplex};
+
+    use super::*;
+
+    /// What a client reads for two pipelined requests that are each probed so often, and whose bodies say how many probes
+    /// were sent. The line takes three bytes at a time.
+    async fn read_after(count: usize, version: &str, header: &str) -> String {
+        let ((mut client, server), probes) = (duplex(3), Probes::default());
+        let service = service_fn(|request| {
+            let (manner, probes) = (Manner::of(&request), &probes);
+            async move {
+                let mut sent = 0;
+                for _ in 0..count {
+                    sent += usize::from(probes.send(manner).await);
+                }
+                Ok::<_, Infallible>(Response::new(format!("<{sent}>")))
+            }
+        });
+        let mut builder = http1::Builder::new();
+        let served = builder.auto_date_header(false).serve_connection(TokioIo::new(probes.carry(server)), service);
+        let request = |end| format!("PUT / HTTP/{version}\r\n{header}Connection: {end}\r\n\r\n");
+        let ((mut from, mut to), mut read) = (tokio::io::split(&mut client), String::new());
+        let requests = request("keep-alive") + &request("close");
+        let (served, ..) = tokio::join!(served, to.write_all(requests.as_bytes()), from.read_to_string(&mut read));
+        served.unwrap();
+        read
+    }
+
+    #[tokio::test]
+    async fn a_client_reads_its_answers_whole_after_any_number_of_probes() {
+        let interim = str::from_utf8(INTERIM).unwrap();
+        for count in 0..60 {
+            let in_bytes = (count + INTERIM.len() - COMMON - 1) / INTERIM.len();
+            let cases = [("1.1", "", count, in_bytes), ("1.1", "Origin: a\r\n", count, count)];
+            for (version, header, sent, interims) in cases.into_iter().chain([("1.0", "", count.min(COMMON), 0)]) {
+                let read = read_after(count, version, header).await;
+                let answers: Vec<_> = read.split_inclusive('>').collect();
+                let start = format!("{}HTTP/{version} 200 OK\r\n", interim.repeat(interims));
+                let is_whole = |answer: &&str| answer.starts_with(&start) && answer.ends_with(&format!("\n<{sent}>"));
+                assert!(answers.len() == 2 && answers.iter().all(is_whole), "after {count} probes: {read:?}");
+            }
+        }
+    }
+}
