@@ -144,6 +144,9 @@ Each file tells how a bug showed, what caused it, how it was mended, what that c
 - [bug-found-disks.md](bug-found-disks.md): a new node erased the disks that it found
 - [bug-idle-dead-disk.md](bug-idle-dead-disk.md): an idle node did not notice a dead disk
 - [bug-72-lying-disk.md](bug-72-lying-disk.md): a disk that lies about its syncs, and why no program can tell
+- [bug-72-lying-disk.md](bug-72-lying-disk.md): a disk that lies about its syncs, and why that stays open
+- [given-up-probes.md](given-up-probes.md): a request that was given up replaced a write of five minutes later, since TCP's probes prove nothing
+- [dead-runs.md](dead-runs.md): no listing has empty pages, and replicas skip runs of deleted keys on which they agree
 - [bug-82-date-of-an-upload.md](bug-82-date-of-an-upload.md): an upload in parts was dated by its end
 - [bug-secret-never-shown.md](bug-secret-never-shown.md): a rotation took effect and kept its secret, and an expired key's successor never expired
 - [bug-85-failed-writes-that-surface.md](bug-85-failed-writes-that-surface.md): a write that had failed undid a later change of tags

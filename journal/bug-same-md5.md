@@ -4,6 +4,10 @@
 
 **The cause.** A repeated write was recognised by its size and its ETag.
 
-**The fix.** The checksums must agree too, where both bodies have one of the same kind, as today's SDKs send. Without one, and under a customer's key, MD5 still decides. Such a pair never arises by chance: one person must craft both.
+**A first fix** compared checksums too, where both bodies had one of the same kind. That left bodies without one, and CRCs, which are easier to match than MD5.
 
-**Test.** `test_an_add_only_key_gets_200_only_for_the_bytes_that_are_held`, in `tests/faults/test_tools.py`.
+**The fix.** The bytes are compared by BLAKE3. A PUT by an add-only key is hashed as it comes. A copy or a completion is first compared by its list of blocks, which are named by their hashes, and otherwise read.
+
+**The cost.** A repeated PUT reads the object that is there, which before only an upload in other parts did. Repeating an encrypted upload in parts needs the customer's key at its completion, and otherwise gets 403.
+
+**Tests.** `test_an_add_only_key_is_not_told_that_other_bytes_with_the_same_md5_are_stored`, in `tests/faults/test_true_answers.py`.

@@ -1,7 +1,8 @@
-"""A listing among very many deleted keys has pages that end early, or are empty. No tool may take one for the last."""
+"""A listing among very many deleted keys has pages that end early. None is empty, since tools take that for the last."""
 
 import json
 import os
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -35,7 +36,7 @@ def test_boto3_and_the_aws_cli_list_to_the_end(cluster, littered, call, delimite
         return [item.get("Key") or item["Prefix"] for item in items]
 
     pages = list(cluster.s3().get_paginator(call).paginate(Bucket=littered, Delimiter=delimiter))
-    assert pages[0]["IsTruncated"] and not names(pages[0]), "the first page was to be empty"
+    assert all(names(page) for page in pages if page["IsTruncated"]), "a page is empty"
     assert kept(name for page in pages for name in names(page)) == expected
     command = ["s3api", call.replace("_", "-"), "--bucket", littered, "--delimiter", delimiter, "--output", "json"]
     assert kept(names(json.loads(cluster.tool("aws", *command).stdout))) == expected
@@ -50,6 +51,28 @@ def test_rclone_lists_to_the_end(cluster, littered, way, encoded):
 
     assert names() == ["a-kept", "folder/", "z"]
     assert names("--recursive", "--files-only", "--fast-list") == KEPT
+
+
+@pytest.mark.parametrize("call", ["list_objects", "list_objects_v2", "list_object_versions"])
+@pytest.mark.parametrize("prefix, first", [("", "a-kept"), ("folder/", "folder/kept"), ("dead/", None)])
+def test_one_page_tells_whether_a_folder_holds_anything(cluster, littered, call, prefix, first):
+    """pyarrow and s3fs ask for one key."""
+    page = getattr(cluster.s3(), call)(Bucket=littered, Prefix=prefix, MaxKeys=1)
+    assert [item["Key"] for item in page.get("Contents") or page.get("Versions") or []] == [first] * bool(first)
+    assert first or not page["IsTruncated"]
+
+
+def test_one_page_tells_whether_any_upload_is_open(cluster):
+    s3, bucket = cluster.s3(), cluster.new_bucket()
+
+    def begin_and_abort(number):
+        upload = {"Bucket": bucket, "Key": f"{number:01000}"}
+        s3.abort_multipart_upload(**upload, UploadId=s3.create_multipart_upload(**upload)["UploadId"])
+
+    with ThreadPoolExecutor(10) as pool:
+        list(pool.map(begin_and_abort, range(1500)))
+    s3.create_multipart_upload(Bucket=bucket, Key="open")
+    assert [it["Key"] for it in s3.list_multipart_uploads(Bucket=bucket, EncodingType="url")["Uploads"]] == ["open"]
 
 
 def test_restic_finds_its_key(cluster, littered, tmp_path):

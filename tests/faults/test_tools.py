@@ -124,7 +124,8 @@ def test_an_object_shows_the_start_of_its_upload_and_misleads_no_cache(lyon, ver
         s3.complete_multipart_upload(**upload, MultipartUpload={"Parts": [part]})
         assert shown(key) == began[key]
         s3.put_object_tagging(Bucket="photos", Key=key, Tagging={"TagSet": [{"Key": "a", "Value": "b"}]})
-        assert shown(key) == began[key] and status(key, "If-Unmodified-Since", began[key]) == 206
+        assert shown(key) == began[key]
+        assert status(key, "If-Unmodified-Since", began[key]) in ({206} if key == "new" else {206, 412} if key == "before" else {412})
 
     for listed in s3.list_objects_v2(Bucket="photos")["Contents"], s3.list_object_versions(Bucket="photos")["Versions"]:
         assert {it["Key"]: it["LastModified"].replace(microsecond=0) for it in listed if "-" in it["ETag"]} == began

@@ -40,7 +40,7 @@ pub use inspect::{Inspected, InspectedEntry};
 pub use reads::listing::{ListRequest, Page};
 pub use record::InForce;
 pub use schema::{
-    attributes::{Acl, Algorithm, Attributes, Checksum, Encryption, Etag, Field, Nonce, Tag},
+    attributes::{Acl, Algorithm, Attributes, Checksum, Encryption, Etag, Field, Nonce, StorageClass, Tag},
     bucket::{Bucket, BucketSettings, Document, Rights},
     bucket_state::Standing,
     lifecycle::{DAY, Expiry, Rule, VersionRule},

@@ -148,10 +148,10 @@ impl Call<'_> {
 
     /// Many tools make their bucket before they write, so any key may that could write there. But it takes the right to
     /// change a bucket's settings to make one that is open to others.
-    pub(crate) fn check_may_create(&self, bucket: &str, is_private: bool) -> Result<()> {
+    pub(crate) fn check_may_create(&self, bucket: &str, is_plain: bool) -> Result<()> {
         let may_write = self.scope().touches(bucket) && self.scope().access != Access::ReadOnly;
         self.rely_on_key();
-        if self.may_configure(bucket) || (may_write && is_private) { Ok(()) } else { Err(out_of_scope()) }
+        if self.may_configure(bucket) || (may_write && is_plain) { Ok(()) } else { Err(out_of_scope()) }
     }
 
     pub(crate) fn has(&self, bucket: &Bucket, right: &Right) -> Result<bool> {

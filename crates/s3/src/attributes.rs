@@ -9,6 +9,7 @@ use percent_encoding::percent_decode;
 use s3s::{dto, header as amz};
 
 use crate::{
+    classes,
     dates::http_date,
     error::Result,
     headers::{header_name, header_value, text},
@@ -40,7 +41,8 @@ pub(crate) fn from_headers(headers: &HeaderMap) -> Result<Attributes> {
     require!(percent_decode(tags).decode_utf8().is_ok(), InvalidTag, "Tags must be in UTF-8.");
     let tags = form_urlencoded::parse(tags);
     let tags = checked_tags(tags.into_owned().map(|(key, value)| Tag { key, value }).collect(), MAX_OBJECT_TAGS)?;
-    Ok(Attributes { fields: fields(headers)?, tags, acl, ..Attributes::default() })
+    let class = classes::asked(headers)?.map(|class| (Field::Class(class), Vec::new()));
+    Ok(Attributes { fields: fields(headers)?.into_iter().chain(class).collect(), tags, acl, ..Attributes::default() })
 }
 
 fn fields(headers: &HeaderMap) -> Result<Vec<(Field, Vec<u8>)>> {
@@ -107,6 +109,10 @@ pub(crate) fn tags_from_xml(tags: Vec<dto::Tag>, most: usize) -> Result<Vec<Tag>
 pub(crate) fn add_to_headers(attributes: &Attributes, headers: &mut HeaderMap) -> Result<()> {
     for (field, value) in &attributes.fields {
         let name = match field {
+            Field::Class(class) => {
+                headers.insert(amz::X_AMZ_STORAGE_CLASS, HeaderValue::from_static(classes::name(*class)));
+                None
+            }
             Field::User(own) => Some(header_name(&format!("{USER_PREFIX}{own}"))?),
             _ => WELL_KNOWN.iter().find(|(_, known)| known == field).map(|(name, _)| name.clone()),
         };

@@ -8,13 +8,13 @@ use hyper::{
     HeaderMap,
     header::{AsHeaderName, CONTENT_TYPE, HeaderName, HeaderValue},
 };
-use s3s::TrailingHeaders;
 
 use crate::{
     admission::{Admission, COST_OF_LOOKUP, Payer, Permit},
     error::Result,
     headers::{header_name, header_value, text},
     rules::{Rules, policy_conditions::Source},
+    unsigned_chunks::Trailer,
 };
 
 /// What all of a node's requests share.
@@ -103,6 +103,8 @@ pub(crate) struct Sender {
     pub withheld: Vec<(HeaderName, HeaderValue)>,
     /// The operation that `strict` took it for, if it changes anything.
     pub change: Option<&'static str>,
+    /// Of a body whose chunks `s3s` does not get to see.
+    pub trailer: Option<Trailer>,
 }
 
 pub(crate) struct Call<'a> {
@@ -113,7 +115,7 @@ pub(crate) struct Call<'a> {
     /// With whatever a presigned URL or a form carried in place of headers.
     pub headers: HeaderMap,
     pub query: Query,
-    pub trailers: Option<TrailingHeaders>,
+    pub trailer: Option<Trailer>,
 }
 
 impl<'a> Call<'a> {
@@ -125,7 +127,7 @@ impl<'a> Call<'a> {
         source: Source,
         headers: HeaderMap,
     ) -> Self {
-        Self { context, payer, key, source, headers, query: Query::default(), trailers: None }
+        Self { context, payer, key, source, headers, query: Query::default(), trailer: None }
     }
 
     pub(crate) fn objects(&self) -> &'a Arc<Objects> {
@@ -216,4 +218,11 @@ pub(crate) fn stands_for_header(parameter: &str) -> bool {
     let is_amazons = parameter.get(.."x-amz-".len()).is_some_and(|start| start.eq_ignore_ascii_case("x-amz-"));
     (is_amazons && !SIGNATURE_PARAMETERS.contains(&parameter))
         || STANDARD.iter().any(|name| name.eq_ignore_ascii_case(parameter))
+}
+
+/// Whether a parameter chooses a header of a download. It says nothing about any other request.
+pub(crate) fn overrides_a_header(parameter: &str) -> Option<&str> {
+    const OVERRIDABLE: [&str; 6] =
+        ["cache-control", "content-disposition", "content-encoding", "content-language", "content-type", "expires"];
+    parameter.strip_prefix("response-").filter(|name| OVERRIDABLE.contains(name))
 }

@@ -1,6 +1,6 @@
 //! Conditional requests. Reads are judged here, in the order that RFC 9110 gives: a condition on the ETag overrides the one on the date.
 
-use cobble_objects::{Bucket, Condition, Date, Etags, Summary};
+use cobble_objects::{Bucket, Condition, Etags, Summary};
 use hyper::{HeaderMap, header::HeaderValue};
 
 use crate::{
@@ -39,19 +39,11 @@ fn lists(tags: &str, summary: &Summary, weak_too: bool) -> bool {
     })
 }
 
-/// Whether a copy with this date is of this object, as far as seconds can tell.
-fn is_dated(date: Date, summary: &Summary) -> bool {
-    let is_ambiguous = summary.began.is_some_and(|began| began.is_ambiguous);
-    date.seconds() == if is_ambiguous { summary.modified } else { summary.last_modified() }.seconds()
-}
-
 /// `None` if the date cannot be read, in which case the condition is passed over. An upload in parts can replace an
 /// object that shows a later date than its own, so any date but its own is compared with the upload's end.
-fn modified_since(date: &str, summary: &Summary, is_for_a_cache: bool) -> Option<bool> {
+fn modified_since(date: &str, summary: &Summary) -> Option<bool> {
     let date = parse_http_date(date)?;
-    let is_own =
-        if is_for_a_cache { is_dated(date, summary) } else { date.seconds() == summary.last_modified().seconds() };
-    Some(!is_own && summary.modified.seconds() > date.seconds())
+    Some(!summary.is_known_by(date) && summary.modified.seconds() > date.seconds())
 }
 
 impl Conditions {
@@ -67,7 +59,7 @@ impl Conditions {
         let [matching, unmodified, not_matching, modified] = self.0.map(|name| text(headers, name));
         let is_same = |tags: Option<&str>, date: Option<&str>, is_for_a_cache| match tags {
             Some(tags) => Some(lists(tags, summary, is_for_a_cache)),
-            None => modified_since(date?, summary, is_for_a_cache).map(|modified| !modified),
+            None => modified_since(date?, summary).map(|modified| !modified),
         };
         if is_same(matching, unmodified, false) == Some(false) {
             Outcome::Failed
@@ -122,13 +114,15 @@ impl Call<'_> {
 /// Whether a download that is being resumed is still of the same object.
 pub(crate) fn range_applies(headers: &HeaderMap, summary: &Summary) -> bool {
     text(headers, "if-range").is_none_or(|validator| match parse_http_date(validator) {
-        Some(date) => is_dated(date, summary),
+        Some(date) => summary.is_known_by(date),
         None => lists(validator, summary, false),
     })
 }
 
 #[cfg(test)]
 mod tests {
+    use cobble_objects::Date;
+
     use super::{Outcome::*, *};
 
     const OURS: &str = "\"00000000000000000000000000000000\"";
@@ -144,6 +138,7 @@ mod tests {
             began: None,
             version: cobble_objects::VersionId::Null,
             is_marker: false,
+            class: Default::default(),
         };
         let weak_in_list = format!("\"other\", W/{OURS}");
         for (sent, outcome) in [

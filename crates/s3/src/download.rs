@@ -3,7 +3,7 @@
 use std::{ops::Range, sync::Arc};
 
 use bytes::Bytes;
-use cobble_objects::{Bucket, Checksum, Object, Segment};
+use cobble_objects::{Bucket, Checksum, Document, Object, Segment};
 use futures::{
     StreamExt, TryStreamExt,
     stream::{self, BoxStream},
@@ -27,6 +27,7 @@ use crate::{
     encryption::{self, CustomerKey},
     error::{Refusal, Result},
     headers::header_value,
+    rules::cors,
     versions,
 };
 
@@ -35,6 +36,9 @@ const TYPICAL_HEADERS: usize = 12;
 
 /// What is known of one part takes this much memory at most.
 pub(crate) const BYTES_PER_PART: u64 = 512;
+
+/// How the `Content-Range` of a refused range begins. The object's size follows.
+pub(crate) const NO_RANGE_OF: &str = "bytes */";
 
 pub(crate) struct Download {
     pub status: StatusCode,
@@ -74,6 +78,9 @@ impl Call<'_> {
         headers.insert(header::LAST_MODIFIED, header_value(http_date(summary.last_modified()))?);
         versions::add_to_headers(versions::shown(bucket, summary.version), &mut headers)?;
         attributes::add_to_headers(attributes, &mut headers)?;
+        if bucket.settings.documents.contains_key(&Document::Cors) {
+            cors::note_variation(&mut headers);
+        }
         match conditions::OF_READ.check(&self.headers, summary) {
             Outcome::Proceed => {}
             Outcome::NotModified => return Ok(Download { status: StatusCode::NOT_MODIFIED, headers, body: None }),
@@ -122,7 +129,12 @@ impl Call<'_> {
         };
         let size = object.summary.size;
         let range = range.check(size).ok().filter(|range| !range.is_empty());
-        range.map(Some).ok_or_else(|| refusal!(InvalidRange, "The range is outside the object's {size} bytes."))
+        range.map(Some).ok_or_else(|| {
+            let mut refusal = refusal!(InvalidRange, "The range is outside the object's {size} bytes.");
+            let whole = header_value(format!("{NO_RANGE_OF}{size}")).map(|whole| (header::CONTENT_RANGE, whole));
+            refusal.0.set_headers(whole.into_iter().collect());
+            refusal
+        })
     }
 
     /// The bytes of the part at this position, counting from 1. An object that has no parts is its own first part.

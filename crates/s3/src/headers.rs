@@ -2,7 +2,7 @@
 
 use hyper::{
     HeaderMap,
-    header::{AsHeaderName, HOST, HeaderName, HeaderValue},
+    header::{AsHeaderName, CACHE_CONTROL, CONTENT_ENCODING, CONTENT_LANGUAGE, HOST, HeaderName, HeaderValue},
 };
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use s3s::header::X_AMZ_CONTENT_SHA256;
@@ -24,6 +24,21 @@ pub(crate) fn header_value(value: impl AsRef<[u8]>) -> Result<HeaderValue> {
 
 pub(crate) fn header_name(name: &str) -> Result<HeaderName> {
     name.try_into().map_err(|_| refusal!(InvalidArgument, "A name cannot be sent as a header."))
+}
+
+/// HTTP lets a list come on several lines, and S3 reads an object's own metadata in the same way.
+pub(crate) fn join_lists(headers: &mut HeaderMap) -> Result<()> {
+    if headers.len() == headers.keys_len() {
+        return Ok(());
+    }
+    let is_list = |name: &&HeaderName| {
+        [CACHE_CONTROL, CONTENT_ENCODING, CONTENT_LANGUAGE].contains(name) || name.as_str().starts_with("x-amz-meta-")
+    };
+    for name in headers.keys().filter(is_list).cloned().collect::<Vec<_>>() {
+        let joined = headers.get_all(&name).iter().map(HeaderValue::as_bytes).collect::<Vec<_>>().join(&b',');
+        headers.insert(name, header_value(joined)?);
+    }
+    Ok(())
 }
 
 pub(crate) fn is_chunked(headers: &HeaderMap) -> bool {

@@ -23,6 +23,7 @@ use crate::{
     encryption::{Cipher, CustomerKey},
     error::{Refusal, Result},
     headers::text,
+    unsigned_chunks::Trailer,
 };
 
 /// The most that one request may store. S3 allows 5 GiB.
@@ -124,6 +125,7 @@ struct Digests {
     sha256: Option<Sha256>,
     checksum: Option<Box<dyn Hasher>>,
     cipher: Option<Box<Cipher>>,
+    hash: Option<Box<blake3::Hasher>>,
 }
 
 impl Digests {
@@ -133,6 +135,7 @@ impl Digests {
             sha256: claims.sha256.map(|_| Sha256::new()),
             checksum: claims.algorithm.map(checksum::hasher),
             cipher: cipher.map(Box::new),
+            hash: None,
         }
     }
 
@@ -141,6 +144,7 @@ impl Digests {
         Hasher::update(&mut self.md5, &piece);
         self.sha256.iter_mut().for_each(|hasher| Hasher::update(hasher, &piece));
         self.checksum.iter_mut().for_each(|hasher| hasher.update(&piece));
+        self.hash.iter_mut().for_each(|hasher| _ = hasher.update(&piece));
         let Some(cipher) = &mut self.cipher else { return piece };
         let mut piece = Vec::from(piece);
         cipher.apply(&mut piece);
@@ -155,12 +159,15 @@ pub(crate) struct Received {
     pub checksum: Option<Checksum>,
     /// Present if it was encrypted.
     pub nonce: Option<Nonce>,
+    /// Of the plain bytes, if it was wanted.
+    pub hash: Option<blake3::Hash>,
 }
 
 /// The terms under which a body comes.
 pub(crate) struct Intake<'a> {
     pub claims: Claims,
     pub key: Option<&'a CustomerKey>,
+    pub wants_hash: bool,
 }
 
 impl Intake<'_> {
@@ -181,6 +188,7 @@ impl Intake<'_> {
         let nonce = self.key.map(|_| call.objects().random());
         let cipher = self.key.zip(nonce).map(|(key, nonce)| key.cipher([(nonce, u64::MAX)], 0));
         let (mut digests, mut size, mut body) = (Digests::new(&self.claims, cipher), 0, pin!(body));
+        digests.hash = self.wants_hash.then(Box::default);
         while let Some(mut piece) = body.next().await.transpose()? {
             size += piece.len() as u64;
             if size > room {
@@ -198,7 +206,7 @@ impl Intake<'_> {
         }
         require!(size == room, IncompleteBody, "The body is shorter than the request says.");
 
-        let trailer = call.trailers.as_ref().and_then(|trailers| trailers.take());
+        let trailer = call.trailer.as_ref().and_then(Trailer::take);
         match trailer.as_ref().map(checksum::claimed).transpose()?.flatten() {
             Some((algorithm, value)) if self.claims.in_trailer && Some(algorithm) == self.claims.algorithm => {
                 self.claims.checksum = Some(value)
@@ -206,12 +214,14 @@ impl Intake<'_> {
             None if !self.claims.in_trailer => {}
             _ => return Err(refusal!(InvalidRequest, "The trailer is not the one that x-amz-trailer names.")),
         }
+        let hash = digests.hash.take().map(|hasher| hasher.finalize());
         let (md5, checksum) = self.claims.judge(digests)?;
         Ok(Received {
             size,
             etag: Etag { digest: self.key.map_or(md5, |key| key.disguise(md5)), parts: 0 },
             checksum,
             nonce,
+            hash,
         })
     }
 }

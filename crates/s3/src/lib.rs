@@ -22,6 +22,7 @@ mod attributes;
 mod call;
 #[macro_use]
 mod checksum;
+mod classes;
 mod conditions;
 mod dates;
 mod download;
@@ -41,6 +42,7 @@ mod rules;
 mod settings;
 mod standing;
 mod strict;
+mod unsigned_chunks;
 mod unsupported;
 mod versions;
 mod xml_text;

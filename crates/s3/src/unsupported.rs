@@ -13,7 +13,7 @@ fn missing_feature(method: &Method, name: &str, value: &[u8]) -> Option<&'static
     };
     let starts = |prefix| name.starts_with(prefix);
     Some(match name {
-        "storage-class" if value != b"STANDARD" => "Storage classes other than STANDARD",
+        "storage-class" if matches!(value, b"GLACIER" | b"DEEP_ARCHIVE") => "Storage classes that need a restore",
         "bucket-object-lock-enabled" if !value.eq_ignore_ascii_case(b"false") => "Object locks",
         "object-ownership" if value != b"BucketOwnerPreferred" => "Settings for object ownership",
         "bucket-namespace" if value != b"global" => "Bucket namespaces",

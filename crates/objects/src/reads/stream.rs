@@ -99,6 +99,13 @@ impl Objects {
         stream::try_unfold(reader, |mut reader| async { Ok(reader.next().await?.map(|bytes| (bytes, reader))) }).boxed()
     }
 
+    /// Whether both consist of the same blocks, which proves their stored bytes equal without reading them.
+    pub async fn have_same_blocks(&self, one: &Object, other: &Object) -> Result<bool> {
+        let (Data::Blocks(one), Data::Blocks(other)) = (&one.data, &other.data) else { return Ok(false) };
+        let (one, other) = futures::try_join!(self.load(&one.blocks), self.load(&other.blocks))?;
+        Ok(one.iter().map(|block| block.hash).eq(other.iter().map(|block| block.hash)))
+    }
+
     /// The parts of a multipart object in order, and none for any other.
     pub async fn segments(&self, object: &Object) -> Result<Vec<Segment>> {
         match object.assembly() {

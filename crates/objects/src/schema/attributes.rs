@@ -27,6 +27,27 @@ pub enum Field {
     WebsiteRedirect,
     /// The member's own, without S3's prefix.
     User(String),
+    /// It has no value, and is left out for the standard class. Since [`cobble_model::Format::RELEASE_0_4`].
+    Class(StorageClass),
+}
+
+/// A label that tools send and read back. All objects are kept alike.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum StorageClass {
+    #[default]
+    Standard,
+    ReducedRedundancy,
+    StandardInfrequent,
+    OneZoneInfrequent,
+    IntelligentTiering,
+    GlacierInstant,
+}
+
+impl Attributes {
+    pub fn class(&self) -> StorageClass {
+        let class = |(field, _): &(Field, _)| if let Field::Class(class) = field { Some(*class) } else { None };
+        self.fields.iter().find_map(class).unwrap_or_default()
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

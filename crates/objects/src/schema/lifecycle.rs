@@ -101,6 +101,7 @@ mod tests {
             size,
             etag: Default::default(),
             began: None,
+            class: Default::default(),
             modified: Date::UNIX_EPOCH + 10 * DAY + Duration::from_micros(1),
             version: crate::VersionId::Null,
             is_marker: false,

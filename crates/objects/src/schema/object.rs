@@ -8,7 +8,7 @@ use cobble_model::{BlockRef, Content, Date, Entry, Format, Key, Stamp, format::e
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Attributes, Checksum, Etag, MultipartId, Nonce, Objects, Result, VersionId,
+    Attributes, Checksum, Etag, MultipartId, Nonce, Objects, Result, StorageClass, VersionId,
     schema::{body, compression, table::Table, versioning::History},
 };
 
@@ -26,6 +26,7 @@ pub struct Summary {
     pub version: VersionId,
     /// Only the operations that deal in versions ever show a delete marker.
     pub is_marker: bool,
+    pub class: StorageClass,
 }
 
 /// When the upload in parts began that an object came from.
@@ -53,6 +54,8 @@ pub(crate) struct Head {
     pub is_marker: bool,
     #[serde(skip)]
     pub began: Option<Began>,
+    #[serde(skip)]
+    pub class: StorageClass,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -62,6 +65,8 @@ enum StoredHead {
     /// Replicas know it by [its index](cobble_model::versions::MARKER_TAG).
     Marker(Head, Option<Box<History>>),
     Assembled(Head, Option<Box<History>>, Began),
+    /// Since [`Format::RELEASE_0_4`].
+    Classed(Head, Option<Box<History>>, Option<Began>, StorageClass),
 }
 
 /// A random number for each of a version's latest [edits](crate::writes::edit), the last one first.
@@ -86,11 +91,16 @@ impl Head {
             history: None,
             is_marker: false,
             began: None,
+            class: attributes.class(),
         }
     }
 
     pub(crate) fn encode(mut self) -> Bytes {
+        let class = self.class;
         HEAD.encode(&match (self.history.take(), self.is_marker, self.began) {
+            (history, false, began) if class != StorageClass::Standard => {
+                StoredHead::Classed(self, history, began, class)
+            }
             (None, false, None) => StoredHead::V1(self),
             (Some(history), false, None) => StoredHead::Versioned(self, history),
             (history, false, Some(began)) => StoredHead::Assembled(self, history, began),
@@ -104,6 +114,7 @@ impl Head {
             StoredHead::Versioned(head, history) => Self { history: Some(history), ..head },
             StoredHead::Marker(head, history) => Self { history, is_marker: true, ..head },
             StoredHead::Assembled(head, history, began) => Self { history, began: Some(began), ..head },
+            StoredHead::Classed(head, history, began, class) => Self { history, began, class, ..head },
         })
     }
 
@@ -120,6 +131,7 @@ impl Head {
             began: self.began,
             version: self.history.as_ref().map_or(VersionId::Null, |it| VersionId::of(it.current, it)),
             is_marker: self.is_marker,
+            class: self.class,
         }
     }
 }
@@ -128,6 +140,12 @@ impl Summary {
     /// As on S3, an object that was uploaded in parts shows the start of its upload.
     pub fn last_modified(&self) -> Date {
         self.began.map_or(self.modified, |began| began.date.min(self.modified))
+    }
+
+    /// Whether a client that was shown this date was shown this object, as far as seconds can tell.
+    pub fn is_known_by(&self, date: Date) -> bool {
+        let is_ambiguous = self.began.is_some_and(|began| began.is_ambiguous);
+        date.seconds() == self.last_modified().seconds() && (!is_ambiguous || date.seconds() == self.modified.seconds())
     }
 
     pub(crate) fn decode(head: &[u8], stamp: Stamp) -> Result<Self> {

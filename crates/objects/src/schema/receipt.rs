@@ -24,7 +24,15 @@ impl Receipt {
 
     pub fn summary(&self) -> Summary {
         let version = self.version.map_or(VersionId::Null, VersionId::Numbered);
-        Summary { size: self.size, etag: self.etag, modified: self.modified, began: None, version, is_marker: false }
+        Summary {
+            size: self.size,
+            etag: self.etag,
+            modified: self.modified,
+            began: None,
+            version,
+            is_marker: false,
+            class: Default::default(),
+        }
     }
 }
 

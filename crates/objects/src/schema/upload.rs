@@ -7,7 +7,7 @@ use cobble_model::{BucketId, Content, Date, Key, Stamp, UploadId};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Algorithm, Attributes, Bucket, Etag, Receipt, Result,
+    Algorithm, Attributes, Bucket, Etag, Receipt, Result, StorageClass,
     schema::part::{Counted, MultipartId},
 };
 
@@ -27,6 +27,8 @@ pub struct UploadSummary {
     /// The id of the access key that began it, if any did.
     pub initiator: Option<String>,
     pub checksum: Option<ChecksumPlan>,
+    #[serde(skip)]
+    pub class: StorageClass,
 }
 
 /// An upload that is under way.
@@ -50,7 +52,7 @@ impl Multipart {
     /// `editor` is a random number, since two edits of one entry must differ in their heads.
     pub(crate) fn content_with(&self, progress: Progress, editor: u64) -> Content {
         let counted = Counted { size: 0, metadata: self.metadata, head: self.summary.clone() };
-        Content { head: UPLOAD_HEAD.encode(&UploadHead::Edited(counted, progress, editor)), body: self.body.clone() }
+        Content { head: UploadHead::encode(counted, Some((progress, editor))), body: self.body.clone() }
     }
 
     pub(crate) fn part_key(&self, number: u16) -> Key {
@@ -62,6 +64,22 @@ impl Multipart {
 enum UploadHead {
     V1(Counted<UploadSummary>),
     Edited(Counted<UploadSummary>, Progress, u64),
+    /// Since [`Format::RELEASE_0_4`](cobble_model::Format::RELEASE_0_4).
+    Classed(Counted<UploadSummary>, Progress, u64, StorageClass),
+}
+
+impl UploadHead {
+    /// `edit` is its progress and its editor, unless it has just begun.
+    fn encode(counted: Counted<UploadSummary>, edit: Option<(Progress, u64)>) -> Bytes {
+        UPLOAD_HEAD.encode(&match (counted.head.class, edit) {
+            (StorageClass::Standard, None) => Self::V1(counted),
+            (StorageClass::Standard, Some((progress, editor))) => Self::Edited(counted, progress, editor),
+            (class, edit) => {
+                let (progress, editor) = edit.unwrap_or((Progress::Attempts(Vec::new()), 0));
+                Self::Classed(counted, progress, editor, class)
+            }
+        })
+    }
 }
 
 cobble_model::record!(const UPLOAD_HEAD: enum UploadHead = "head of a multipart upload");
@@ -70,12 +88,16 @@ pub(crate) fn decode_head(head: &[u8]) -> Result<(Counted<UploadSummary>, Progre
     Ok(match UPLOAD_HEAD.decode(head)? {
         UploadHead::V1(counted) => (counted, Progress::Attempts(Vec::new())),
         UploadHead::Edited(counted, progress, _) => (counted, progress),
+        UploadHead::Classed(mut counted, progress, _, class) => {
+            counted.head.class = class;
+            (counted, progress)
+        }
     })
 }
 
 /// The head of an upload that has just begun.
 pub(crate) fn first_head(summary: UploadSummary, metadata: u64) -> Bytes {
-    UPLOAD_HEAD.encode(&UploadHead::V1(Counted { size: 0, metadata, head: summary }))
+    UploadHead::encode(Counted { size: 0, metadata, head: summary }, None)
 }
 
 /// Whether this is the head of an upload that some request has begun to complete.

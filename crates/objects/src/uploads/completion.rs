@@ -12,14 +12,14 @@ use cobble_cluster::{
     requester::{last_look, regardless},
 };
 use cobble_model::{
-    Content, Stamp, UploadId,
+    BlockRef, Content, Stamp, UploadId,
     mutation::{reached, rule},
 };
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::sync::Mutex;
 
 use crate::{
-    Condition, Error, Etag, Multipart, Objects, Part, Receipt, Result, Summary,
+    Condition, Error, Etag, Multipart, Object, Objects, Part, Receipt, Result, Segment, Summary,
     entries::swap::Claims,
     schema::{
         object::{Began, Data, Head, Manifest},
@@ -89,6 +89,28 @@ impl Objects {
         if summary.etag == etag { Ok(summary) } else { Err(Error::NoSuchUpload) }
     }
 
+    /// What these parts would make, only to be read. Nothing is stored.
+    pub async fn preview(&self, upload: &Multipart, parts: Vec<Part>, etag: Etag) -> Result<Object> {
+        let (blocks, segments) = self.lay_out(parts).await?;
+        let head = Head::new(segments.iter().map(|segment| segment.size).sum(), etag, &upload.attributes);
+        let assembly = Some((upload.summary.id, table::Table::Rows(segments)));
+        Ok(Object {
+            summary: head.summary(upload.stamp),
+            attributes: upload.attributes.clone(),
+            stamp: upload.stamp,
+            place: upload.place.clone(),
+            editors: head.editors,
+            is_versioned: false,
+            data: Data::Blocks(Arc::new(Manifest { blocks: table::Table::Rows(blocks), assembly })),
+        })
+    }
+
+    async fn lay_out(&self, parts: Vec<Part>) -> Result<(Vec<BlockRef>, Vec<Segment>)> {
+        let segments = parts.iter().map(|part| part.segment.clone()).collect();
+        let load = |part: Part| async move { self.load(&part.blocks.ok_or(Error::NoSuchUpload)?).await };
+        Ok((stream::iter(parts).map(load).buffered(PARTS_AT_ONCE).try_concat().await?, segments))
+    }
+
     async fn assemble(
         &self,
         upload: &Multipart,
@@ -96,9 +118,7 @@ impl Objects {
         head: &Head,
         references: &Upload,
     ) -> Result<Content> {
-        let segments: Vec<_> = parts.iter().map(|part| part.segment.clone()).collect();
-        let load = |part: Part| async move { self.load(&part.blocks.ok_or(Error::NoSuchUpload)?).await };
-        let blocks: Vec<_> = stream::iter(parts).map(load).buffered(PARTS_AT_ONCE).try_concat().await?;
+        let (blocks, segments) = self.lay_out(parts).await?;
         let blocks = references.adopt(&blocks).await?;
         let (blocks, segments) =
             futures::try_join!(table::store(references, blocks), table::store(references, segments))?;

@@ -60,7 +60,7 @@ impl Objects {
             MultipartId(Stamp { time: self.times().await?.latest().micros(), writer: self.cluster.random() }.into());
         let (key, metadata) = (bucket.multipart_key(key, id), encoded_len(attributes));
         let mut room = self.reserve(bucket, Usage::of_entry(&key, 0, metadata)).await?;
-        let head = first_head(UploadSummary { id, initiator, checksum }, metadata);
+        let head = first_head(UploadSummary { id, initiator, checksum, class: attributes.class() }, metadata);
         let content = Content { head, body: ATTRIBUTES.encode(attributes) };
         room.spend(self.write_entry(bucket, &key, Some(content))).await?;
         Ok(id)

@@ -27,7 +27,7 @@ pub struct Condition {
     pub differs_from: Option<Etags>,
     /// If there is an object, it must have this size.
     pub size: Option<u64>,
-    /// If there is an object, it must have been modified in this second.
+    /// If there is an object, it must be [known by](Summary::is_known_by) this date.
     pub modified: Option<Date>,
     /// No old version may be lost, as the null version is by a write while versioning is suspended.
     pub keeps_old_versions: bool,
@@ -88,7 +88,7 @@ impl Condition {
         let holds = self.matches.as_ref().is_none_or(|etags| etags.contain(*etag))
             && self.differs_from.as_ref().is_none_or(|etags| !etags.contain(*etag))
             && self.size.is_none_or(|wanted| wanted == *size)
-            && self.modified.is_none_or(|wanted| wanted.seconds() == summary.last_modified().seconds());
+            && self.modified.is_none_or(|wanted| summary.is_known_by(wanted));
         if holds { Ok(()) } else { Err(Error::PreconditionFailed) }
     }
 }

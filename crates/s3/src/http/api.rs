@@ -22,6 +22,7 @@ use crate::{
     http::{Exchange, bucket_in_host},
     intake::MAX_BODY,
     ops::{absent, acl, bucket, copy, delete, documents, list, multipart, object, tags},
+    unsigned_chunks::Trailer,
 };
 
 /// A signed chunk is held in memory until its signature is verified. SDKs send 64 KiB to 1 MiB.
@@ -79,11 +80,12 @@ impl Api {
     fn call<T>(&self, operation: &'static str, request: S3Request<T>) -> Result<(Call<'_>, T)> {
         let S3Request { input, method, mut headers, mut extensions, trailing_headers, .. } = request;
         Exchange::of(&mut extensions)?.name(operation);
-        let Sender { payer, key, source, query, withheld, change } =
+        let Sender { payer, key, source, query, withheld, change, trailer } =
             extensions.remove().ok_or_else(|| refusal!(InternalError))?;
         require!(method.is_safe() || change == Some(operation), NotImplemented, "The request can be read in two ways.");
         headers.extend(withheld);
-        Ok((Call { context: &self.0, payer, key, source, headers, query, trailers: trailing_headers }, input))
+        let trailer = trailer.or(trailing_headers.map(Trailer::Signed));
+        Ok((Call { context: &self.0, payer, key, source, headers, query, trailer }, input))
     }
 }
 

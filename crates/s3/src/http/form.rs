@@ -156,11 +156,22 @@ fn parse_policy(encoded: &str) -> Result<PostPolicy> {
     let unreadable = |error: &dyn Display| refusal!(InvalidPolicyDocument, "The form's policy cannot be read: {error}");
     let json = utf8(BASE64.decode(encoded.as_bytes()).map_err(|error| unreadable(&error))?)?;
     json::check_no_repeats(json.as_bytes()).map_err(|error| unreadable(&error))?;
-    let fields: serde_json::Value = serde_json::from_str(&json).map_err(|error| unreadable(&error))?;
+    let mut fields: serde_json::Value = serde_json::from_str(&json).map_err(|error| unreadable(&error))?;
     if fields["expiration"].as_str().is_some_and(|date| date.contains(' ')) {
         return Err(unreadable(&"its expiration is not an ISO 8601 date"));
     }
-    PostPolicy::from_json(&json).map_err(|error| unreadable(&error))
+    // S3 reads a size that is written as text too.
+    let conditions = fields.get_mut("conditions").and_then(|it| it.as_array_mut()).into_iter().flatten();
+    for condition in conditions.filter_map(|it| it.as_array_mut()) {
+        if let [name, sizes @ ..] = &mut condition[..]
+            && name.as_str().is_some_and(|name| name.eq_ignore_ascii_case("content-length-range"))
+        {
+            for size in sizes {
+                size.as_str().and_then(|text| text.parse::<u64>().ok()).inspect(|&number| *size = number.into());
+            }
+        }
+    }
+    PostPolicy::from_json(&fields.to_string()).map_err(|error| unreadable(&error))
 }
 
 /// The file's bytes, ending in an error if there are too many or too few.

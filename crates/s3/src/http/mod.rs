@@ -26,9 +26,9 @@ use hyper::{
     HeaderMap, Method, StatusCode,
     body::{Body as _, Incoming},
     header::{
-        ACCESS_CONTROL_REQUEST_METHOD, CONNECTION, CONTENT_DISPOSITION, CONTENT_SECURITY_POLICY, CONTENT_TYPE, EXPECT,
-        HOST, HeaderName, HeaderValue, IF_MATCH, IF_MODIFIED_SINCE, IF_NONE_MATCH, IF_UNMODIFIED_SINCE, ORIGIN, RANGE,
-        VARY, X_CONTENT_TYPE_OPTIONS,
+        ACCESS_CONTROL_REQUEST_METHOD, AUTHORIZATION, CONNECTION, CONTENT_DISPOSITION, CONTENT_SECURITY_POLICY,
+        CONTENT_TYPE, DATE, EXPECT, HOST, HeaderName, HeaderValue, IF_MATCH, IF_MODIFIED_SINCE, IF_NONE_MATCH,
+        IF_UNMODIFIED_SINCE, ORIGIN, RANGE, X_CONTENT_TYPE_OPTIONS,
     },
     http::request::Parts,
 };
@@ -44,8 +44,9 @@ use self::{
 use crate::{
     admission::{Admission, COST_OF_UNSIGNED, Payer},
     call::{Call, Context, Query, SIGNATURE_PARAMETERS, Sender, SigningKey},
+    dates::http_date,
     error::{Refusal, Result},
-    headers::{FORWARDED_SCHEME, text},
+    headers::{FORWARDED_SCHEME, header_value, join_lists, text},
     pending::Pending,
     presence::Manner,
     rules::{Rules, cors},
@@ -53,7 +54,7 @@ use crate::{
         self,
         operations::{Payload, Target},
     },
-    unsupported,
+    unsigned_chunks, unsupported,
 };
 
 pub(crate) use self::{exchange::Exchange, names::bucket_in_host};
@@ -100,13 +101,20 @@ impl Server {
 }
 
 impl Shared {
+    /// Some SDKs sign by the `Date` of the last response, so that is the time by which signatures are judged.
+    fn dated(&self, mut response: Response) -> Response {
+        let now = header_value(http_date(self.context.objects.known_times().median));
+        response.headers_mut().extend(now.ok().map(|now| (DATE, now)));
+        response
+    }
+
     async fn respond(&self, mut request: hyper::Request<Incoming>, client: &Client, secure: bool) -> Response {
         let manner = Manner::of(&request);
         if secure {
             request.headers_mut().entry(FORWARDED_SCHEME).or_insert(HeaderValue::from_static("https"));
         }
         if let Some(response) = self.intercept(&request, client) {
-            return response;
+            return self.dated(response);
         }
         let presence = || client.line.presence(signature::lag(request.headers(), self.context.objects.now()), manner);
         let (started, exchange) = (Instant::now(), Exchange::new((!request.method().is_safe()).then(presence)));
@@ -130,7 +138,7 @@ impl Shared {
         let is_last = (came_by_name && self.should_move_on(client, &response, started).await) || is_last;
         response.headers_mut().extend(is_last.then(|| (CONNECTION, HeaderValue::from_static("close"))));
         client.line.note_answer();
-        response
+        self.dated(response)
     }
 
     async fn route(&self, request: Request, client: &Client, exchange: &Arc<Exchange>) -> Response {
@@ -171,7 +179,7 @@ impl Shared {
         }
         if !consent.is_empty() {
             response.headers_mut().extend(consent);
-            response.headers_mut().append(VARY, HeaderValue::from_static(CORS_VARIES_BY));
+            cors::note_variation(response.headers_mut());
         }
         response
     }
@@ -189,6 +197,7 @@ impl Shared {
         let (payer, key) = identify_as(&self.context, client, signer, payer_of).await?;
         // The length is the one that HTTP enforces, and not one that the request merely claims.
         exchange.hold(self.context.admission.enter(&payer, body.size_hint().exact()).await?);
+        join_lists(&mut head.headers)?;
         unsupported::check(&head.method, &head.headers)?;
         let source = client.source(&head.headers);
         if let Some(read) = PlainRead::recognise(&self.context, &head, &query) {
@@ -197,7 +206,7 @@ impl Shared {
             confine(response.headers_mut());
             return Ok(response);
         }
-        let mut sender = Sender { payer, key, source, query, withheld: Vec::new(), change: None };
+        let mut sender = Sender { payer, key, source, query, withheld: Vec::new(), change: None, trailer: None };
         let mut _parsed = None;
         if !head.method.is_safe() {
             let (bucket, target) = names::target(&self.context.names.settings().s3_domains, &head)?;
@@ -206,6 +215,9 @@ impl Shared {
             sender.change = Some(operation.name);
             if matches!(operation.payload, Payload::Streamed) {
                 strict::check_framing(&head, &body)?;
+                if unsigned_chunks::is_announced(&head.headers) && !head.headers.contains_key(AUTHORIZATION) {
+                    sender.trailer = Some(unsigned_chunks::decode(&mut head.headers, &mut body)?);
+                }
             } else {
                 let call = Call::plain(
                     &self.context,
@@ -289,8 +301,6 @@ fn confine(response: &mut HeaderMap) {
 /// It would also refuse a file name with an accent.
 static READ_BY_HTTP_RULES: [HeaderName; 6] =
     [CONTENT_DISPOSITION, RANGE, IF_MATCH, IF_NONE_MATCH, IF_MODIFIED_SINCE, IF_UNMODIFIED_SINCE];
-
-const CORS_VARIES_BY: &str = "Origin, Access-Control-Request-Headers, Access-Control-Request-Method";
 
 fn preflight(request: &HeaderMap, consent: &HeaderMap) -> Result<Response> {
     let is_complete = request.contains_key(ORIGIN) && request.contains_key(ACCESS_CONTROL_REQUEST_METHOD);

@@ -12,12 +12,13 @@ use std::{
 use data_encoding::HEXLOWER;
 use hyper::{
     StatusCode,
-    header::{CONTENT_LENGTH, HeaderValue},
+    header::{CONTENT_LENGTH, CONTENT_RANGE, HeaderValue},
 };
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use super::Response;
+use crate::{download::NO_RANGE_OF, headers::text};
 
 /// A node that is cut off refuses thousands of requests a second, which must not fill its disk.
 const FAILURES_LOGGED_A_SECOND: u64 = 10;
@@ -79,7 +80,11 @@ impl RequestIds {
         }
         // Clients read the id from an error's body, and most errors are written by `s3s`, which does not know it.
         if let Some(start) = error {
-            let body = id.with_text(|id| [start, b"<RequestId>", id.as_bytes(), b"</RequestId>", END].concat());
+            // Amazon's CRT client begins every download with a range, and learns from this that a file is empty.
+            let size = text(response.headers(), CONTENT_RANGE).and_then(|range| range.strip_prefix(NO_RANGE_OF));
+            let size = size.map(|size| format!("<ActualObjectSize>{size}</ActualObjectSize>")).unwrap_or_default();
+            let body = id
+                .with_text(|id| [start, size.as_bytes(), b"<RequestId>", id.as_bytes(), b"</RequestId>", END].concat());
             *response.body_mut() = body.into();
             response.headers_mut().remove(CONTENT_LENGTH);
         }

@@ -29,10 +29,11 @@ use subtle::ConstantTimeEq;
 use super::bucket_in_host;
 use crate::{
     admission::Payer,
-    call::{Context, Query},
+    call::{Context, Query, overrides_a_header},
     dates,
     error::{Refusal, Result},
     headers::{encode_path, is_chunked, text},
+    unsigned_chunks,
 };
 
 pub(super) const V4_ALGORITHM: &str = "AWS4-HMAC-SHA256";
@@ -119,6 +120,7 @@ pub(super) fn check_v2_is_on(keys: &impl Keys) -> Result<()> {
 
 /// Returns the id of the key that signed the request, if any did, and leaves the request as `s3s` is to see it.
 pub(crate) async fn authenticate(keys: &impl Keys, request: &mut Parts, query: &Query) -> Result<Option<String>> {
+    let has_signed_chunks = |headers: &HeaderMap| is_chunked(headers) && !unsigned_chunks::is_announced(headers);
     let in_chunks = is_chunked(&request.headers);
     let in_url = query.has(V4_PARAMETER) || query.has(V2_PARAMETER);
     let in_header = request.headers.contains_key(AUTHORIZATION);
@@ -129,30 +131,33 @@ pub(crate) async fn authenticate(keys: &impl Keys, request: &mut Parts, query: &
             let payload = text(&request.headers, X_AMZ_CONTENT_SHA256);
             Some(v4_header(keys, request, query, ("s3", payload)).await?)
         }
-        _ if in_chunks => return Err(needs_v4_header()),
+        _ if has_signed_chunks(&request.headers) || (in_chunks && in_header) => return Err(needs_v4_header()),
         Some(_) => Some(Box::pin(v2(keys, request, query, Mode::HeaderAuth)).await?),
         None if query.has(V4_PARAMETER) => Some(Box::pin(v4_url(keys, request, query)).await?),
         None if query.has(V2_PARAMETER) => Some(Box::pin(v2(keys, request, query, Mode::PresignedUrl)).await?),
         None => None,
     };
     query.hoist(&mut request.headers)?;
-    if !in_chunks && is_chunked(&request.headers) {
+    if !in_chunks && has_signed_chunks(&request.headers) {
         return Err(needs_v4_header());
     }
-    if in_url {
-        request.uri = without_signature(&request.uri).ok_or_else(|| refusal!(InvalidURI))?;
-    } else if !in_chunks {
+    if in_url || query.pairs().any(|(name, _)| overrides_a_header(name).is_some()) {
+        request.uri = for_s3s(&request.uri).ok_or_else(|| refusal!(InvalidURI))?;
+    }
+    if !in_chunks {
         request.headers.remove(AUTHORIZATION);
     }
     Ok(id)
 }
 
 fn needs_v4_header() -> Refusal {
-    refusal!(NotImplemented, "A body in chunks needs a version 4 header.")
+    refusal!(NotImplemented, "A body in signed chunks needs a version 4 header.")
 }
 
-fn without_signature(uri: &Uri) -> Option<Uri> {
-    let is_kept = |pair: &&str| !matches!(pair.split('=').next(), Some(V4_PARAMETER | V2_PARAMETER));
+/// Without a signature, which has been judged, and without the headers that it chooses, which `s3s` wants in ASCII.
+fn for_s3s(uri: &Uri) -> Option<Uri> {
+    let is_ours = |name: &str| matches!(name, V4_PARAMETER | V2_PARAMETER) || overrides_a_header(name).is_some();
+    let is_kept = |pair: &&str| !pair.split('=').next().is_some_and(is_ours);
     format!("{}?{}", uri.path(), uri.query()?.split('&').filter(is_kept).collect::<Vec<_>>().join("&")).parse().ok()
 }
 

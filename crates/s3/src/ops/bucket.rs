@@ -1,9 +1,9 @@
 //! Making, finding and deleting buckets. There is one region, which answers to any name.
 
-use cobble_objects::{Acl, MAX_SHARDS, NewBucket};
+use cobble_objects::{Acl, Document, MAX_SHARDS, NewBucket};
 use s3s::dto::*;
 
-use super::{Reply, acl, reply};
+use super::{Reply, acl, documents, reply};
 use crate::{
     access::Action,
     admission::COST_OF_LOOKUP,
@@ -23,23 +23,27 @@ pub(crate) async fn create_bucket(call: &Call<'_>, input: CreateBucketInput) -> 
     let is_host_name = !input.bucket.contains("-.") && !input.bucket.contains(".-");
     require!(is_host_name, InvalidBucketName, "A bucket's name is a host name, so no hyphen stands beside a dot.");
 
-    let site = input.create_bucket_configuration.and_then(|wishes| wishes.location_constraint);
-    let location = site.map(|site| site.as_str().to_owned());
+    let wishes = input.create_bucket_configuration.unwrap_or_default();
+    let tags = wishes.tags.filter(|tags| !tags.is_empty()).map(documents::tagging).transpose()?;
+    let location = wishes.location_constraint.map(|site| site.as_str().to_owned());
     let mut new = NewBucket { location, ..NewBucket::default() };
     if let Some(shards) = call.header(SHARDS_HEADER) {
         new.shards = shards.parse().ok().filter(|shards| (1..=MAX_SHARDS).contains(shards));
         require!(new.shards.is_some(), InvalidArgument, "{SHARDS_HEADER} is from 1 to {MAX_SHARDS}.");
     }
     let (acl, grants) = acl::requested(call, owner, None).await?.unwrap_or_default();
-    call.check_may_create(&input.bucket, acl == Acl::Private && grants.is_empty())?;
+    call.check_may_create(&input.bucket, acl == Acl::Private && grants.is_empty() && tags.is_none())?;
     new.settings.acl = acl;
+    new.settings.documents.extend(tags.clone().map(|tags| (Document::Tagging, tags)));
     call.objects().replace_grants(&mut new.settings, grants.clone());
 
     // Asking again for one's own bucket succeeds, as in S3's first region, unless that would hide a difference.
     call.context.check_name_is_in_service(&call.payer, &input.bucket).await?;
     let bucket = call.objects().create_bucket(&input.bucket, owner, new).await?;
     let is_as_asked = bucket.settings.acl == acl && (grants.is_empty() || bucket.settings.grants == grants);
-    require!(is_as_asked, BucketAlreadyExists, "You already have this bucket, with another ACL.");
+    require!(is_as_asked, BucketAlreadyOwnedByYou, "You already have this bucket, with another ACL.");
+    let has_tags = tags.is_none() || bucket.settings.documents.get(&Document::Tagging) == tags.as_ref();
+    require!(has_tags, BucketAlreadyOwnedByYou, "You already have this bucket, with other tags.");
     reply(CreateBucketOutput { location: Some(format!("/{}", bucket.name)), ..Default::default() })
 }
 

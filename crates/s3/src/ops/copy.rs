@@ -105,20 +105,25 @@ async fn copy_to(
     let Source { bucket, key, version, object, customer_key } = source(call, &input.copy_source).await?;
     let new_fields = replaces(call.header("x-amz-metadata-directive"))?;
     let new_tags = replaces(call.header("x-amz-tagging-directive"))?;
-    let held_algorithm = object.attributes.checksum.as_ref().map(|checksum| checksum.algorithm);
-    let algorithm = call.header("x-amz-checksum-algorithm").map(checksum::parse).transpose()?.or(held_algorithm);
-    let new_bytes = customer_key.is_some() || destination.customer_key.is_some() || algorithm != held_algorithm;
+    let held = object.attributes.checksum.as_ref();
+    let asked = call.header("x-amz-checksum-algorithm").map(checksum::parse).transpose()?;
+    // Whoever asks for a checksum gets that of the bytes, which one that was made from the parts' is not.
+    let has_it = asked.is_none_or(|asked| held.is_some_and(|held| held.algorithm == asked && !held.composite));
+    let algorithm = asked.or(held.map(|held| held.algorithm));
+    let new_bytes = customer_key.is_some() || destination.customer_key.is_some() || !has_it;
 
-    let redirect = destination.attributes.fields.iter().find(|(field, _)| *field == Field::WebsiteRedirect).cloned();
-    let changes = new_fields || new_tags || new_bytes || redirect.is_some() || input.storage_class.is_some();
+    // These are never taken from the source.
+    let is_its_own = |(field, _): &&(Field, _)| matches!(field, Field::WebsiteRedirect | Field::Class(_));
+    let own: Vec<_> = destination.attributes.fields.iter().filter(is_its_own).cloned().collect();
+    let changes = new_fields || new_tags || new_bytes || !own.is_empty() || input.storage_class.is_some();
     let is_onto_itself = (bucket.id, key) == (destination.bucket.id, destination.key)
         && version.and_then(|id| versions::shown(&bucket, id)).is_none();
     require!(changes || !is_onto_itself, InvalidRequest, "Copying an object onto itself must change something.");
     let original = current.as_ref().or(is_onto_itself.then_some(&object));
     destination.terms.condition.original = original.map(|original| call.objects().original(original));
     if !new_fields {
-        let kept = object.attributes.fields.iter().filter(|(field, _)| *field != Field::WebsiteRedirect);
-        destination.attributes.fields = kept.cloned().chain(redirect).collect();
+        let kept = object.attributes.fields.iter().filter(|field| !is_its_own(field));
+        destination.attributes.fields = kept.cloned().chain(own).collect();
     }
     if !new_tags {
         // Tags can be read from the copy, so they come along only for a caller who may read them.
@@ -136,9 +141,7 @@ async fn copy_to(
         destination.attributes.checksum = object.attributes.checksum.clone();
         let Destination { bucket, key, attributes, terms, .. } = &*destination;
         match call.objects().copy(&object, bucket, key, attributes, &terms.condition).await {
-            copied if terms.have_stopped(&copied) => {
-                add_only::repeat(call, bucket, key, Sent::copy_of(call, &object).await?).await?
-            }
+            copied if terms.have_stopped(&copied) => add_only::repeat(call, bucket, key, Sent::Stored(&object)).await?,
             copied => copied?,
         }
     };

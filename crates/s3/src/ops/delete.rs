@@ -101,7 +101,7 @@ pub(crate) async fn delete_objects(call: &Call<'_>, input: DeleteObjectsInput) -
         require!(object.key.len() <= MAX_KEY_BYTES, KeyTooLongError, "A key may have {MAX_KEY_BYTES} bytes.");
         Ok(Target {
             condition: condition_of(&object),
-            version: versions::parse(object.version_id.as_deref())?,
+            version: versions::parse(object.version_id.as_deref().filter(|id| !id.is_empty()))?,
             key: object.key,
         })
     };

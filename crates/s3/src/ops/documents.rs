@@ -4,7 +4,7 @@
 use bytes::Bytes;
 use cobble_objects::{Acl, Bucket, BucketSettings, Document};
 use hyper::StatusCode;
-use s3s::dto::*;
+use s3s::dto::{TransitionDefaultMinimumObjectSize as LeastSize, *};
 
 use super::{Reply, reply};
 use crate::{
@@ -22,6 +22,9 @@ use crate::{
 
 /// S3's limit for a policy. Every node keeps every document in memory, so it applies to the others too.
 const MAX_DOCUMENT: usize = 20 << 10;
+
+/// Ends lifecycle rules that came with this least size for transitions. There are none, but tools wait to read it back.
+const SIZE_VARIES: &str = "<!--varies_by_storage_class-->";
 
 /// The actions that read and change a document, and the answer when there is none.
 fn terms(document: Document) -> (&'static str, &'static str, Refusal) {
@@ -61,9 +64,8 @@ async fn change(
         _ => terms(document).1,
     };
     let bucket = call.current_bucket(bucket, Action::administer(action)).await?;
-    let fits = text.as_ref().is_none_or(|text| text.len() <= MAX_DOCUMENT);
-    require!(fits, MaxMessageLengthExceeded, "A bucket's document may have {MAX_DOCUMENT} bytes.");
     if let Some(text) = &text {
+        check_size(text)?;
         check_fit(call, &bucket, document, text).await?;
     }
     let edit = |settings: &mut BucketSettings| {
@@ -74,6 +76,15 @@ async fn change(
         }
     };
     call.configure(&bucket, Action::administer(action), document == Document::Lifecycle, edit).await
+}
+
+fn check_size(text: &[u8]) -> Result<()> {
+    require!(
+        text.len() <= MAX_DOCUMENT,
+        MaxMessageLengthExceeded,
+        "A bucket's document may have {MAX_DOCUMENT} bytes."
+    );
+    Ok(())
 }
 
 /// Refuses a document that this bucket cannot take.
@@ -113,8 +124,15 @@ pub(crate) async fn get_bucket_lifecycle_configuration(
     call: &Call<'_>,
     input: GetBucketLifecycleConfigurationInput,
 ) -> Reply<GetBucketLifecycleConfigurationOutput> {
-    let stored: BucketLifecycleConfiguration = from_xml(&get(call, &input.bucket, Document::Lifecycle).await?)?;
-    reply(GetBucketLifecycleConfigurationOutput { rules: Some(stored.rules), ..Default::default() })
+    let text = get(call, &input.bucket, Document::Lifecycle).await?;
+    let (text, least_size) = match text.strip_suffix(SIZE_VARIES.as_bytes()) {
+        Some(text) => (text, LeastSize::VARIES_BY_STORAGE_CLASS),
+        None => (&text[..], LeastSize::ALL_STORAGE_CLASSES_128K),
+    };
+    reply(GetBucketLifecycleConfigurationOutput {
+        rules: Some(from_xml::<BucketLifecycleConfiguration>(text)?.rules),
+        transition_default_minimum_object_size: Some(LeastSize::from_static(least_size)),
+    })
 }
 
 pub(crate) async fn put_bucket_lifecycle_configuration(
@@ -123,8 +141,16 @@ pub(crate) async fn put_bucket_lifecycle_configuration(
 ) -> Reply<PutBucketLifecycleConfigurationOutput> {
     let mut configuration = input.lifecycle_configuration.unwrap_or_default();
     let rules = lifecycle::interpret(&mut configuration.rules)?;
-    change(call, &input.bucket, Document::Lifecycle, Some(to_xml(&configuration)?), rules).await?;
-    reply(PutBucketLifecycleConfigurationOutput::default())
+    let least_size = input.transition_default_minimum_object_size;
+    let least_size = least_size.unwrap_or(LeastSize::from_static(LeastSize::ALL_STORAGE_CLASSES_128K));
+    let note = match least_size.as_str() {
+        LeastSize::ALL_STORAGE_CLASSES_128K => "",
+        LeastSize::VARIES_BY_STORAGE_CLASS => SIZE_VARIES,
+        _ => return Err(refusal!(InvalidArgument, "There is no such default for the least size of a transition.")),
+    };
+    let text = [&to_xml(&configuration)?[..], note.as_bytes()].concat();
+    change(call, &input.bucket, Document::Lifecycle, Some(text.into()), rules).await?;
+    reply(PutBucketLifecycleConfigurationOutput { transition_default_minimum_object_size: Some(least_size) })
 }
 
 pub(crate) async fn delete_bucket_lifecycle(
@@ -198,8 +224,14 @@ pub(crate) async fn get_bucket_tagging(call: &Call<'_>, input: GetBucketTaggingI
 }
 
 pub(crate) async fn put_bucket_tagging(call: &Call<'_>, input: PutBucketTaggingInput) -> Reply<PutBucketTaggingOutput> {
-    tags_from_xml(input.tagging.tag_set.clone(), MAX_BUCKET_TAGS)?;
-    set(call, &input.bucket, Document::Tagging, Some(to_xml(&input.tagging)?)).await
+    set(call, &input.bucket, Document::Tagging, Some(tagging(input.tagging.tag_set)?)).await
+}
+
+/// The document that holds these tags of a bucket.
+pub(super) fn tagging(tag_set: Vec<Tag>) -> Result<Bytes> {
+    tags_from_xml(tag_set.clone(), MAX_BUCKET_TAGS)?;
+    let text = to_xml(&Tagging { tag_set })?;
+    check_size(&text).map(|()| text)
 }
 
 pub(crate) async fn delete_bucket_tagging(

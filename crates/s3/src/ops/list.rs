@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use cobble_objects::{Bucket, ListRequest, ListedVersion, Page, Summary};
+use cobble_objects::{Bucket, ListRequest, ListedVersion, Page, Summary, VersionId};
 use data_encoding::BASE64URL_NOPAD;
 use s3s::dto::{
     CommonPrefix, DeleteMarkerEntry, EncodingType, ListMultipartUploadsInput, ListMultipartUploadsOutput,
@@ -12,11 +12,12 @@ use s3s::dto::{
 };
 use s3s::{S3Response, xml};
 
-use super::{OwnBody, Reply, STORAGE_CLASS, etag, multipart, page_size, reply, size};
+use super::{OwnBody, Reply, etag, multipart, page_size, reply, size};
 use crate::{
     access::{Action, MAX_KEY_BYTES},
     admission::Permit,
     call::Call,
+    classes,
     dates::timestamp,
     error::Result,
     headers::encode_path,
@@ -80,20 +81,41 @@ impl Listing {
         Ok(Self { bucket, request, encoded: encoding.is_some(), traffic: traffic as u64, _turn })
     }
 
-    /// Where to go on instead of answering with this page. s3cmd takes an empty page for the last, whatever its marker
-    /// says, and `s3cmd sync` would then delete its own copies. The SDKs, which ask for encoded keys, follow the marker.
+    /// Where to go on instead of answering with this page. Many tools take an empty page for the last, whatever its marker
+    /// says: pyarrow then finds no folder, and `s3cmd sync` deletes its own copies.
     fn beyond_empty<T>(&self, call: &Call<'_>, page: &Page<T>) -> Option<ListRequest> {
         let is_empty = page.items.is_empty() && page.prefixes.is_empty();
-        let after = page.next.clone().filter(|_| is_empty && !self.encoded)?;
+        let after = page.next.clone().filter(|_| is_empty && self.request.limit > 0)?;
         // A refusal here would carry no marker, so that no retry could get further.
         call.context.admission.owe(&call.payer, self.traffic);
         Some(ListRequest { after, ..self.request.clone() })
     }
 
-    async fn objects(&self, call: &Call<'_>, request: ListRequest) -> Result<Page> {
-        let page = call.objects().list(&self.bucket, request).await?;
-        call.check_again(&self.bucket, Action::LIST, None).await?;
-        Ok(charged(call, page))
+    async fn objects(&self, call: &Call<'_>) -> Result<Page> {
+        let mut request = self.request.clone();
+        loop {
+            let page = call.objects().list(&self.bucket, request).await?;
+            call.check_again(&self.bucket, Action::LIST, None).await?;
+            let page = charged(call, page);
+            let Some(beyond) = self.beyond_empty(call, &page) else { return Ok(page) };
+            request = beyond;
+        }
+    }
+
+    /// The page, and where in its last key the next one starts.
+    async fn versions(
+        &self,
+        call: &Call<'_>,
+        mut after: Option<VersionId>,
+    ) -> Result<(Page<ListedVersion>, Option<VersionId>)> {
+        let mut request = self.request.clone();
+        loop {
+            let listed = call.objects().list_versions(&self.bucket, request, after).await?;
+            call.check_again(&self.bucket, Action::LIST_VERSIONS, None).await?;
+            let page = charged(call, listed.page);
+            let Some(beyond) = self.beyond_empty(call, &page) else { return Ok((page, listed.next_version)) };
+            (request, after) = (beyond, listed.next_version);
+        }
     }
 
     fn show(&self, text: &str) -> Option<String> {
@@ -127,7 +149,7 @@ impl Listing {
             size: size(summary.size),
             last_modified: Some(timestamp(summary.last_modified())),
             owner: owner.clone(),
-            storage_class: Some(ObjectStorageClass::from_static(STORAGE_CLASS)),
+            storage_class: Some(ObjectStorageClass::from_static(classes::name(summary.class))),
             ..Default::default()
         };
         Some(page.items.iter().map(object).collect())
@@ -146,10 +168,7 @@ fn charged<T>(call: &Call<'_>, page: Page<T>) -> Page<T> {
 
 pub(crate) async fn list_objects(call: &Call<'_>, input: ListObjectsInput) -> Reply<ListObjectsOutput> {
     let listing = Listing::new(call, &input.bucket, Action::LIST, input.marker.as_deref(), input.max_keys).await?;
-    let mut page = listing.objects(call, listing.request.clone()).await?;
-    while let Some(request) = listing.beyond_empty(call, &page) {
-        page = listing.objects(call, request).await?;
-    }
+    let page = listing.objects(call).await?;
     reply(ListObjectsOutput {
         name: Some(input.bucket),
         // In this listing alone, the AWS SDKs do not decode the prefix.
@@ -176,7 +195,7 @@ pub(crate) async fn list_objects_v2(call: &Call<'_>, input: ListObjectsV2Input) 
         input.continuation_token.as_deref().filter(|token| !token.is_empty()).map(decode_token).transpose()?;
     let after = resumed.as_deref().or(input.start_after.as_deref());
     let listing = Listing::new(call, &input.bucket, Action::LIST, after, input.max_keys).await?;
-    let page = listing.objects(call, listing.request.clone()).await?;
+    let page = listing.objects(call).await?;
     let owner = if input.fetch_owner == Some(true) { Some(call.owner(&listing.bucket).await?) } else { None };
     reply(ListObjectsV2Output {
         name: Some(input.bucket),
@@ -204,9 +223,8 @@ pub(crate) async fn list_object_versions(
     let after_version = versions::parse(input.version_id_marker.as_deref().filter(|id| !id.is_empty()))?;
     let has_key = !listing.request.after.is_empty();
     require!(has_key || after_version.is_none(), InvalidArgument, "A version id marker needs a key marker.");
-    let listed = call.objects().list_versions(&listing.bucket, listing.request.clone(), after_version).await?;
-    call.check_again(&listing.bucket, Action::LIST_VERSIONS, None).await?;
-    let (page, owner) = (charged(call, listed.page), Some(call.owner(&listing.bucket).await?));
+    let (page, next_version) = listing.versions(call, after_version).await?;
+    let owner = Some(call.owner(&listing.bucket).await?);
     let mut items = Vec::new();
     let mut writer = xml::Serializer::new(&mut items);
     for (key, ListedVersion { summary, is_current, .. }) in &page.items {
@@ -225,7 +243,7 @@ pub(crate) async fn list_object_versions(
                     last_modified,
                     e_tag: etag(summary.etag),
                     size: size(summary.size),
-                    storage_class: Some(ObjectVersionStorageClass::from_static(STORAGE_CLASS)),
+                    storage_class: Some(ObjectVersionStorageClass::from_static(classes::name(summary.class))),
                     ..Default::default()
                 },
             )
@@ -242,7 +260,7 @@ pub(crate) async fn list_object_versions(
         encoding_type: input.encoding_type,
         is_truncated: Some(page.next.is_some()),
         next_key_marker: listing.next(&page),
-        next_version_id_marker: listed.next_version.map(|id| id.to_string()),
+        next_version_id_marker: next_version.map(|id| id.to_string()),
         common_prefixes: listing.common_prefixes(&page),
         ..Default::default()
     })?;
@@ -276,7 +294,7 @@ pub(crate) async fn list_multipart_uploads(
             initiated: Some(timestamp(upload.id.initiated())),
             initiator: multipart::initiator(upload.initiator.clone()),
             owner: Some(owner.clone()),
-            storage_class: Some(StorageClass::from_static(STORAGE_CLASS)),
+            storage_class: Some(StorageClass::from_static(classes::name(upload.class))),
             checksum_algorithm,
             checksum_type,
         }

@@ -29,8 +29,6 @@ pub(crate) struct OwnBody(pub bytes::Bytes);
 /// The most items in one page of any listing.
 const MAX_PAGE: i32 = 1000;
 
-const STORAGE_CLASS: &str = "STANDARD";
-
 fn reply<T>(output: T) -> Reply<T> {
     Ok(S3Response::new(output))
 }

@@ -20,7 +20,7 @@ use s3s::{
 };
 
 use super::{
-    Reply, STORAGE_CLASS,
+    Reply,
     add_only::{self, Sent, Terms},
     etag,
     object::Destination,
@@ -30,7 +30,7 @@ use crate::{
     access::{Action, denied},
     attributes,
     call::Call,
-    checksum,
+    checksum, classes,
     dates::timestamp,
     download::BYTES_PER_PART,
     encryption::{self, CustomerKey},
@@ -119,7 +119,7 @@ impl PartDestination {
         body: impl Stream<Item = Result<Bytes>>,
     ) -> Result<Part> {
         let claims = claims.with_algorithm(self.upload.summary.checksum.map(|plan| plan.algorithm))?;
-        let intake = Intake { claims, key: self.customer_key.as_ref() };
+        let intake = Intake { claims, key: self.customer_key.as_ref(), wants_hash: false };
         let mut draft = call.objects().draft_part(&self.upload, self.number);
         let received = intake.receive(call, body, &mut draft.body).await?;
         let part = draft.commit(received.etag, received.checksum, received.nonce).await;
@@ -165,7 +165,7 @@ pub(crate) async fn list_parts(call: &Call<'_>, input: ListPartsInput) -> Reply<
         upload_id: Some(input.upload_id),
         initiator: initiator(upload.summary.initiator),
         owner: Some(call.owner(&upload.bucket).await?),
-        storage_class: Some(StorageClass::from_static(STORAGE_CLASS)),
+        storage_class: Some(StorageClass::from_static(classes::name(upload.summary.class))),
         checksum_algorithm,
         checksum_type,
         max_parts: limit.try_into().ok(),
@@ -262,12 +262,11 @@ async fn assemble(
     let digests: Vec<_> = parts.iter().flat_map(|part| part.etag.digest).collect();
     let etag = Etag { digest: Md5::checksum(&digests), parts: parts.len() as u16 };
     let attributes = upload.attributes.clone();
-    let sizes = parts.iter().map(|part| part.segment.size).collect();
+    let kept = if terms.is_imposed { parts.clone() } else { Vec::new() };
     let completed = call.objects().complete_if(upload.clone(), parts, etag, &terms.condition).await;
     if terms.have_stopped(&completed) {
-        let sent =
-            Sent { etag, sizes, is_encrypted: attributes.encryption.is_some(), checksum: attributes.checksum.clone() };
-        let summary = add_only::repeat(call, &upload.bucket, &upload.key, sent).await?;
+        let sent = call.objects().preview(&upload, kept, etag).await?;
+        let summary = add_only::repeat(call, &upload.bucket, &upload.key, Sent::Stored(&sent)).await?;
         let receipt =
             call.objects().answer_multipart(upload, Receipt::new(summary, attributes.checksum.clone())).await?;
         return Ok((receipt.summary(), attributes));

@@ -3,21 +3,21 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use cobble_objects::{Acl, Attributes, Bucket, Summary};
+use cobble_objects::{Acl, Attributes, Bucket, Format, Summary};
 use futures::Stream;
 use hyper::{HeaderMap, header};
 use s3s::{S3Response, dto::*};
 
 use super::{
-    Reply, STORAGE_CLASS,
+    Reply,
     add_only::{self, Sent, Terms},
     etag, page_size, reply, size,
 };
 use crate::{
     access::{Action, MAX_KEY_BYTES},
     attributes,
-    call::Call,
-    checksum, conditions,
+    call::{Call, overrides_a_header},
+    checksum, classes, conditions,
     dates::timestamp,
     download::{Download, Wanted, etag_header},
     encryption::{self, CustomerKey},
@@ -26,10 +26,6 @@ use crate::{
     intake::{self, Claims, Intake},
     versions, xml_text,
 };
-
-/// The response headers that a request may choose, each by a parameter such as `response-expires`.
-const OVERRIDABLE: [&str; 6] =
-    ["cache-control", "content-disposition", "content-encoding", "content-language", "content-type", "expires"];
 
 /// A new object, before its body.
 pub(crate) struct Destination<'a> {
@@ -50,6 +46,9 @@ impl<'a> Destination<'a> {
             "A key cannot hold control characters, which no listing can show."
         );
         let attributes = attributes::from_headers(&call.headers)?;
+        if attributes.class() != Default::default() {
+            call.objects().require_format(Format::RELEASE_0_4)?;
+        }
         let allows = |bucket: &Bucket| {
             let may = |action| call.may(bucket, action, Some(key));
             Ok(may(Action::PUT)?
@@ -71,17 +70,13 @@ impl<'a> Destination<'a> {
     ) -> Result<Summary> {
         let (key, mut draft) = (self.customer_key.as_ref(), call.objects().draft(&self.bucket, self.key));
         draft.condition = self.terms.condition.clone();
-        let received = Intake { claims, key }.receive(call, body, &mut draft).await?;
+        let received =
+            Intake { claims, key, wants_hash: self.terms.is_imposed }.receive(call, body, &mut draft).await?;
         self.attributes.checksum = received.checksum;
         self.attributes.encryption = key.zip(received.nonce).map(|(key, nonce)| key.seal(nonce));
         let stored = draft.commit(received.etag, &self.attributes).await;
-        if self.terms.have_stopped(&stored) {
-            let sent = Sent {
-                etag: received.etag,
-                sizes: vec![received.size],
-                is_encrypted: key.is_some(),
-                checksum: self.attributes.checksum.clone(),
-            };
+        if let Some(hash) = received.hash.filter(|_| self.terms.have_stopped(&stored)) {
+            let sent = Sent::Body { size: received.size, etag: received.etag, is_encrypted: key.is_some(), hash };
             return Box::pin(add_only::repeat(call, &self.bucket, self.key, sent)).await;
         }
         Ok(stored?)
@@ -116,7 +111,7 @@ async fn read<T>(
     let (bucket, object) = call.object(bucket, Action::GET, key).await?;
     let Download { status, mut headers, body } = call.download(&bucket, key, &object, wanted).await?;
     for (name, value) in call.query.pairs() {
-        if let Some(name) = name.strip_prefix("response-").filter(|name| OVERRIDABLE.contains(name)) {
+        if let Some(name) = overrides_a_header(name) {
             require!(call.caller().is_some(), InvalidRequest, "Only a signed request may choose response headers.");
             headers.insert(header_name(name)?, header_value(value)?);
         }
@@ -178,7 +173,8 @@ pub(crate) async fn get_object_attributes(
         e_tag: etag(object.summary.etag).filter(|_| wants(ObjectAttributes::ETAG)),
         last_modified: Some(timestamp(object.summary.last_modified())),
         object_size: size(object.summary.size).filter(|_| wants(ObjectAttributes::OBJECT_SIZE)),
-        storage_class: wants(ObjectAttributes::STORAGE_CLASS).then(|| StorageClass::from_static(STORAGE_CLASS)),
+        storage_class: wants(ObjectAttributes::STORAGE_CLASS)
+            .then(|| StorageClass::from_static(classes::name(object.summary.class))),
         ..Default::default()
     })
 }

@@ -46,6 +46,15 @@ fn allows(rule: &CORSRule, origin: &str, method: &str, headers: &str) -> bool {
         && headers.split(',').map(str::trim).all(allows_header)
 }
 
+/// Tells caches that a response depends on who asks. A browser would otherwise give a script the answer that it has kept
+/// for a picture, which lacks the consent.
+pub(crate) fn note_variation(response: &mut HeaderMap) {
+    const VARIES_BY: &str = "Origin, Access-Control-Request-Headers, Access-Control-Request-Method";
+    if !response.get_all(VARY).iter().any(|names| names == VARIES_BY) {
+        response.append(VARY, HeaderValue::from_static(VARIES_BY));
+    }
+}
+
 /// The headers with which the first rule that fits agrees to a request, if one does.
 pub(crate) fn consent(configuration: &CORSConfiguration, method: &str, request: &HeaderMap) -> Option<HeaderMap> {
     let origin = text(request, ORIGIN)?;

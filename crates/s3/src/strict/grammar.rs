@@ -11,6 +11,13 @@ pub(crate) struct Element {
     pub content: Content,
 }
 
+impl Element {
+    /// Some SDKs call the list of parts by the name of its type.
+    pub(super) fn is_called(&self, name: &str) -> bool {
+        name == self.name || (self.name, name) == (COMPLETION.name, "CompletedMultipartUpload")
+    }
+}
+
 pub(crate) enum Content {
     Text,
     Integer,
@@ -77,7 +84,7 @@ pub(crate) static NEW_BUCKET: Element = group(
         text("LocationConstraint"),
         unsupported("Bucket", "Directory buckets"),
         unsupported("Location", "Directory buckets"),
-        unsupported("Tags", "Tags at a bucket's creation"),
+        group("Tags", &[many(TAG)]),
     ],
 );
 

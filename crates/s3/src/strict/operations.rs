@@ -7,7 +7,7 @@ use self::{Payload::Streamed, Target::*};
 use super::grammar::{self, Element};
 use crate::{
     access::Action,
-    call::{Query, SIGNATURE_PARAMETERS, stands_for_header},
+    call::{Query, SIGNATURE_PARAMETERS, overrides_a_header, stands_for_header},
     error::Result,
 };
 
@@ -168,7 +168,10 @@ pub(crate) fn identify(
             "{name} appears twice."
         );
         require!(!value.contains(char::REPLACEMENT_CHARACTER), InvalidArgument, "{name} is not UTF-8.");
-        let is_general = SIGNATURE_PARAMETERS.contains(&name) || stands_for_header(name) || name == "x-id";
+        let is_general = SIGNATURE_PARAMETERS.contains(&name)
+            || stands_for_header(name)
+            || overrides_a_header(name).is_some()
+            || name == "x-id";
         if !is_general && (name, target) != ("versionId", Object) {
             require!(
                 PART.contains(&name) || value.is_empty(),

@@ -78,7 +78,7 @@ impl Pass<'_> {
             match self.reader.read_event().map_err(malformed)? {
                 Event::Start(start) => {
                     let name = start.name().into_inner();
-                    let index = allowed.iter().position(|element| element.name == name);
+                    let index = allowed.iter().position(|element| element.is_called(name));
                     let index = index.ok_or_else(|| refusal!(MalformedXML, "{place} cannot hold <{name:.64}>."))?;
                     counts[index] += 1;
                     let most = allowed[index].most;
