@@ -66,7 +66,7 @@ def test_a_key_switches_on_none_that_outlasts_it(cluster):
 
 @pytest.mark.parametrize("day", ["9999-12-31", "9999-12-30", "0000-01-01", "2030-02-30", "é" * 4, "-" * 99, ""])
 def test_no_day_upsets_a_node(cluster, day):
-    key = cluster.new_key(f"calendar {day}"[:40])
+    key = cluster.new_key(f"calendar {day}"[:40].strip())
     member = iam_client(cluster.nodes[0].s3_url, key)
     try:
         member.create_access_key(UserName=f"until={day}")
