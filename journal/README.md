@@ -74,6 +74,7 @@ Older entries use words that the code has since dropped. [words.md](words.md) tr
 ## How we know
 
 - [simulator.md](simulator.md): the simulator, and what it found
+- [test-gate.md](test-gate.md): making `./run test` short, and taking chance out of it
 - [seeds.md](seeds.md): scenarios that passed only with some seeds, and five small bugs behind them
 - [small-limits.md](small-limits.md): pages, batches and caps that every random run crosses, and what lies beyond each
 - [outside-checks.md](outside-checks.md): the checks of the promises, and every defect that they found
