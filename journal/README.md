@@ -95,8 +95,10 @@ Each file tells how a bug showed, what caused it, how it was mended, what that c
 
 - [bug-01-folders.md](bug-01-folders.md): a listing left out a folder whose own key had been deleted
 - [bug-02-given-up-requests.md](bug-02-given-up-requests.md): a request that its client had given up undid later writes
+- [sightings.md](sightings.md): how an interrupted completion always gets its answer
 - [bug-03-uploads-once.md](bug-03-uploads-once.md): a multipart upload could take effect twice, or after its abort
 - [bug-04-copy-onto-itself.md](bug-04-copy-onto-itself.md): a copy onto itself undid a write that came between
+- [bug-overlapping-moves.md](bug-overlapping-moves.md): a simulated replica lacked a block for as long as buckets kept moving
 - [bug-05-removed-rule.md](bug-05-removed-rule.md): a lifecycle rule went on deleting after its removal
 - [bug-06-null-version.md](bug-06-null-version.md): a listing of versions showed neither the old `null` version nor the new
 - [bug-07-restored-after-a-crash.md](bug-07-restored-after-a-crash.md): a backup that was put back after a crash was not noticed

@@ -37,14 +37,13 @@ A full disk takes them. They are removed after one to two days. After that a rep
 
 A plain write reads nothing and leaves no trace of what it replaced. But the key's lineage now [reaches across it](bug-56-57-58-rivals-for-one-key.md), and tells whether the attempt's swap came before.
 
-**What is left.** In a bucket without versioning, nothing may tell of an attempt whose gateway died or lost track of its swap, if the evidence was purged, moved away or pushed out before anybody looked.
+**What was left,** until [sightings](sightings.md) came with format 8. In a bucket without versioning, nothing may tell of an attempt whose gateway died or lost track of its swap, if the evidence was purged, moved away or pushed out before anybody looked.
 It takes 32 swaps to push it out, or a fast write and, 30 s later, another write. The upload is
 then **in doubt**. It is never made again. A completion gets 503, and an abort ends it and gets `NoSuchUpload`. The member has to upload the file again. Either guess would be
 a wrong answer in some history. A mark in the object's own entry would settle it, but every conditional write, edit, expiry and listing would have to know of that mark.
 
 A gateway can also die amid the edit that lists its attempt. No read shows that attempt, so housekeeping and moves pass it by, and the upload's next edit finishes the listing.
 It was never made, but nothing says so any more. If its evidence has gone by then, the upload is in doubt too, and an abort gets `NoSuchUpload` even after a completion has got 412.
-A scenario in `uploads/deaths.rs` is marked as a known issue for all this.
 
 A completion that has stood still for 30 s takes a key without an entry, or its own new stamp, for a later write. It gets 503, and its repetition goes on.
 

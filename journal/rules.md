@@ -401,10 +401,10 @@ The scenarios are in `versions/`. The model is `versions.rs` in `testing/proofs`
 | Nor do other buckets' stamps keep its blocks | `fence_ignores_other_buckets_stamps` | `a_deleted_version_frees_its_blocks_although_the_clocks_were_once_ahead` |
 | One key holds up no other's expiry | `expiry_passes_over_a_key` | `rules_free_full_disks_although_those_take_no_marker` |
 | Lifecycle rules spare what was restored | `expiry_spares_a_restored_version` | `a_version_that_is_restored_after_the_rules_were_applied_to_it_stays` |
-| A rule deletes nothing once its removal is acknowledged | `deletion_needs_a_lease_on_its_rule`, `change_of_rules_outlasts_their_leases` | `a_rule_deletes_nothing_once_its_removal_or_change_is_acknowledged`, `nor_at_a_node_that_was_frozen_at_any_point_of_its_pass` |
+| A rule deletes nothing once its removal is acknowledged | `deletion_looks_at_its_notice`, `change_of_rules_recalls_notices` | `a_rule_deletes_nothing_once_its_removal_or_change_is_acknowledged`, `nor_at_a_node_that_was_frozen_at_any_point_of_its_pass` |
 | Nor through a change of tags that meets its half-made expiry | `edit_buries_an_expiry_without_a_rule` | `nor_does_a_change_of_an_object_finish_the_expiry_that_such_a_node_left_half_made` |
 | A lone marker expires wherever a page ends | `marker_at_the_end_of_a_page_expires` | `a_marker_with_which_a_page_ends_goes_only_if_it_is_alone` |
-| A pass that slow links have stalled does not wait a day | `stalled_pass_is_tried_again_soon` | `a_pass_whose_links_are_too_slow_for_a_lease_does_not_wait_for_the_same_hour_of_the_next_day` |
+| Nor does a deletion that it had sent already | `recall_buries_deletions` | `nor_does_a_deletion_that_was_sent_in_time_and_is_held_up_on_its_way`, `nor_one_that_has_reached_only_a_replica_that_is_away_while_the_rule_is_removed` |
 
 ## Multipart uploads and copies
 
@@ -415,6 +415,10 @@ The scenarios are in `versions/`. The model is `versions.rs` in `testing/proofs`
 | Only its own request takes an attempt for overwritten | `only_own_attempt_is_overwritten` | `a_repetition_undoes_no_write_that_replaced_the_object` |
 | So does a step that replaces its object | `step_ends_the_upload_first` | `a_repetition_undoes_no_write_that_replaced_the_object` |
 | Also just as versioning begins | `fence_ends_the_upload_too` | `a_gateway_that_knows_of_the_fence_and_not_yet_of_versioning_ends_the_upload_whose_object_it_replaces` |
+| No repetition is left in doubt | `completed_object_is_provisional` | `a_repetition_is_answered_however_late_it_comes` |
+| An object that was seen is not made again | `read_records_a_sighting`, `listing_records_a_sighting`, `swap_records_a_sighting` | `a_repetition_does_not_bring_back_an_object_that_a_member_has_seen_in_any_way` |
+| A purged base may still be swapped | `absence_buries_no_attempt` | the model's `an_attempt_on_a_purged_tombstone_may_yet_be_made` |
+| Sightings do not pile up | `notes_are_cleared` | `housekeeping_confirms_the_objects_of_dead_gateways_and_clears_the_sightings` |
 | A conditional write leaves no doubt | `lineage_tells_of_an_attempt` | `a_conditional_write_in_between_is_neither_undone_nor_taken_to_have_replaced_the_upload` |
 | Nor does the purging of tombstones | `housekeeping_settles_attempts` | `housekeeping_finds_out_what_became_of_an_attempt_before_the_tombstones_go` |
 | Nor does a move | `move_settles_attempts` | `a_move_finds_out_what_became_of_an_attempt_before_it_leaves_the_tombstones_behind` |

@@ -229,7 +229,7 @@ These fresh seeds, from 7000000 and 7100000, ran once the [filter of promises](b
 | Seed | What happens | What we know |
 |---|---|---|
 | `--versions --shards --swaps` 5000064 | A LIST takes 4.4 s with one site in trouble | A creation that took 11.1 s (C) had hidden it. Its bucket was moving, and its gateway kept reading and preparing swaps meanwhile. So it looks like a wait for a late key to be settled, which we did not confirm |
-| `--shards --swaps` 6000059 | After wrong clocks and rotten blocks, a replica lacks a referenced block for good | It passes without `late_entry_frees_nothing`. So it looks like D, for a failed upload whose only copy had rotted |
+| `--shards --swaps` 6000059 | After wrong clocks and rotten blocks, a replica lacks a referenced block for good | It passes without `late_entry_frees_nothing`. So it looked like D, for a failed upload whose only copy had rotted. [It was not](bug-overlapping-moves.md) |
 
 ## Planted bugs
 

@@ -4,20 +4,24 @@
 //! the object's entry, its **base**, and permits a [swap](crate::swap) of that very stamp and no other.
 //!
 //! Invariant: all listed attempts have one base, so at most one takes effect. An attempt leaves the list only on proof
-//! that it never will, and an upload is aborted only while the list is empty.
+//! that nobody has seen its object or ever will, and an upload is aborted only while the list is empty.
+//!
+//! A plain write leaves no lasting trace of what it replaced. So the swap stores a **provisional** object, and whoever
+//! finds one records a **sighting** and reads the key again before acting on it. Whoever finds the object gone looks for
+//! the sighting afterwards. One of the two sees what the other has done.
 
 use crate::mutation::rule;
 
 /// What has become of an attempt.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Outcome {
-    /// Its base is still there.
+    /// Its base may still be there.
     Pending,
     Made,
     /// It counts as made just before a plain write that came while its request was under way.
     Overwritten,
     NotMade,
-    /// Only the gateway that made the attempt may know.
+    /// Its object was not provisional, and only the gateway that made the attempt may know.
     Unknown,
 }
 
@@ -34,6 +38,10 @@ pub struct Evidence {
     pub is_own: bool,
     /// Whether the attempt was made, if its gateway or the entry's lineage tells.
     pub was_made: Option<bool>,
+    /// Whether a read that began afterwards has found a sighting. `None` if the attempt's object was not provisional.
+    pub was_sighted: Option<bool>,
+    /// The key has no entry. A replica may yet hold the tombstone that the others have purged.
+    pub is_absent: bool,
 }
 
 impl Evidence {
@@ -51,8 +59,14 @@ impl Evidence {
             {
                 Outcome::Overwritten
             }
-            None if rule("attempt_leaves_only_on_proof") => Outcome::Unknown,
-            _ => Outcome::NotMade,
+            Some(false) => Outcome::NotMade,
+            None => match self.was_sighted {
+                // A sighting may be of the same request's earlier attempt.
+                Some(_) if self.is_absent && rule("absence_buries_no_attempt") => Outcome::Pending,
+                Some(true) => Outcome::Made,
+                None if rule("attempt_leaves_only_on_proof") => Outcome::Unknown,
+                _ => Outcome::NotMade,
+            },
         }
     }
 }

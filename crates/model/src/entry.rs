@@ -185,10 +185,12 @@ impl Kind {
     pub const OBJECT: Self = Self(16);
     /// The answer that a multipart upload got when it was [completed](crate::completion).
     pub const RECEIPT: Self = Self(20);
+    /// Word of work that is under way in a bucket. Since [`Format::RELEASE_0_4`](crate::Format::RELEASE_0_4).
+    pub const NOTE: Self = Self(22);
 
     /// Whether it belongs to a bucket, whose id follows in the name.
     pub fn is_in_a_bucket(self) -> bool {
-        self.0 >= Self::OBJECT.0 && self != Self::RECEIPT
+        self.0 >= Self::OBJECT.0 && ![Self::RECEIPT, Self::NOTE].contains(&self)
     }
 
     /// Whether the watermarks apply. Entries of the other kinds pass every closed watermark and are never purged.

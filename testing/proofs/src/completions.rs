@@ -130,6 +130,7 @@ impl Completions {
                 has_plain_write: seen.version.is_plain && seen.stamp > Some(base),
                 is_own: writer == me,
                 was_made: (was_refused && writer == me).then_some(false),
+                ..Evidence::default()
             };
             match evidence.outcome(self.is_conditional, self.is_versioned) {
                 Outcome::Made => return Some(Gateway::WritesReceipt),

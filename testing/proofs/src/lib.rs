@@ -16,6 +16,8 @@ mod fast_writes_in_a_move;
 mod forgetting;
 mod moves;
 mod registers;
+mod removed_rules;
 mod shard_moves;
+mod sightings;
 mod swaps;
 mod versions;

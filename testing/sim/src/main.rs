@@ -39,6 +39,9 @@ struct Options {
     /// Adds conditional writes
     #[arg(long, global = true)]
     swaps: bool,
+    /// Adds completions that are interrupted and repeated, and lifecycle rules that are removed in mid-pass
+    #[arg(long, global = true)]
+    interruptions: bool,
     /// Dwells on the versions of objects. With --shards, their bucket moves too
     #[arg(long, global = true, conflicts_with_all = ["moves", "expiries", "damage"])]
     versions: bool,
@@ -75,7 +78,8 @@ enum Command {
 }
 
 fn main() -> anyhow::Result<ExitCode> {
-    let Options { command, without, moves, expiries, damage, shards, swaps, versions, small_limits } = Options::parse();
+    let Options { command, without, moves, expiries, damage, shards, swaps, interruptions, versions, small_limits } =
+        Options::parse();
     let mix = match (moves, expiries) {
         (true, _) => &Mix::MOVES,
         (_, true) => &Mix::EXPIRIES,
@@ -86,6 +90,7 @@ fn main() -> anyhow::Result<ExitCode> {
         _ => &Mix::BROAD,
     };
     let mix = &if swaps { mix.with_swaps() } else { mix.clone() };
+    let mix = &if interruptions { mix.with_interruptions() } else { mix.clone() };
     let mix = &if small_limits { mix.with_small_limits() } else { mix.clone() };
     match command {
         Command::Run { seeds, first, threads, only_edits, strict } => {

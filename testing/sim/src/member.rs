@@ -8,7 +8,8 @@ use bytes::Bytes;
 use cobble_judge::{Action, Value};
 use cobble_model::{BLOCK_SIZE, NodeId, id::short_hash};
 use cobble_objects::{
-    Attributes, Bucket, Condition, Error, Etag, INLINE_LIMIT, ListRequest, NewBucket, Object, Objects, Summary,
+    Attributes, Bucket, Condition, Error, Etag, INLINE_LIMIT, ListRequest, Multipart, NewBucket, Object, Objects,
+    Summary,
 };
 use futures::TryStreamExt;
 
@@ -70,6 +71,15 @@ pub(crate) async fn upload_if(
 }
 
 async fn upload_in_parts(objects: &Arc<Objects>, bucket: &Arc<Bucket>, key: &str, value: Value) -> Result<(), Error> {
+    complete_parts(objects, store_parts(objects, bucket, key, value).await?, value).await
+}
+
+pub(crate) async fn store_parts(
+    objects: &Arc<Objects>,
+    bucket: &Arc<Bucket>,
+    key: &str,
+    value: Value,
+) -> Result<Multipart, Error> {
     let id = objects.begin_multipart(bucket, key, None, None, &Attributes::default()).await?;
     let upload = objects.multipart(bucket, key, id).await?;
     let mut first = body(value);
@@ -79,6 +89,10 @@ async fn upload_in_parts(objects: &Arc<Objects>, bucket: &Arc<Bucket>, key: &str
         part.body.write(&bytes).await?;
         part.commit(Etag::default(), None, None).await?;
     }
+    Ok(upload)
+}
+
+pub(crate) async fn complete_parts(objects: &Arc<Objects>, upload: Multipart, value: Value) -> Result<(), Error> {
     let parts = objects.parts(&upload, vec![1, 2]).await?.into_iter().collect::<Option<_>>();
     objects.complete(upload, parts.expect("both parts were acknowledged"), etag(value)).await.map(drop)
 }

@@ -64,6 +64,16 @@ fn the_first_seeds_with_conditional_writes_keep_every_promise() {
 }
 
 #[test]
+fn the_first_seeds_with_interruptions_keep_every_promise() {
+    let mixes = [explore::Mix::BROAD.with_interruptions(), explore::Mix::SHARDS.with_interruptions()];
+    let reports = (0..12).into_par_iter().map(|seed| explore::run_in(&mixes[usize::from(seed >= 8)], seed));
+    let report = reports.reduce(explore::Report::default, explore::Report::plus);
+    for branch in ["read_met_a_provisional_object", "listing_met_a_provisional_object"] {
+        assert!(report.branches.contains_key(branch), "{report}");
+    }
+}
+
+#[test]
 fn the_first_seeds_with_small_limits_keep_every_promise() {
     use explore::Mix;
     let mixes = [Mix::BROAD.with_swaps(), Mix::DAMAGE, Mix::EXPIRIES, Mix::VERSIONS, Mix::MOVING_VERSIONS];

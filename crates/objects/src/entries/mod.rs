@@ -6,6 +6,7 @@
 
 pub(crate) mod freezing;
 pub(crate) mod intent;
+pub(crate) mod notes;
 pub(crate) mod queues;
 pub(crate) mod scan;
 pub(crate) mod seals;
@@ -30,7 +31,11 @@ use futures::{
 use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 
-use crate::{Bucket, Error, Objects, Result, entries::seals::Shows, schema::shards::Move};
+use crate::{
+    Bucket, Error, Objects, Result,
+    entries::seals::Shows,
+    schema::{object::Provisional, shards::Move},
+};
 
 /// How often a request that waits for a newer record looks whether gossip has brought it.
 pub(crate) const GLANCE: Duration = Duration::from_millis(10);
@@ -99,7 +104,7 @@ impl Objects {
         bucket: &'a Bucket,
         key: &Key,
     ) -> Result<(Cow<'a, Bucket>, u64, Key, Option<Entry>)> {
-        let mut bucket = Cow::Borrowed(bucket);
+        let (mut bucket, mut sighted) = (Cow::Borrowed(bucket), None);
         loop {
             let key = bucket.current_place(key);
             let read = match bucket.overlay() {
@@ -118,6 +123,13 @@ impl Objects {
             let (key, entry, signs) = read?;
             if let Some(newer) = self.superseding(&bucket, signs).await? {
                 bucket = Cow::Owned(*newer);
+                continue;
+            }
+            let provisional = entry.as_ref().and_then(|entry| Provisional::of(&key, entry.head()?));
+            if let Some(it) = provisional.filter(|&it| sighted != Some(it) && rule("read_records_a_sighting")) {
+                reached("read_met_a_provisional_object");
+                Box::pin(self.record_sighting(&bucket, &key, it)).await?;
+                sighted = Some(it);
                 continue;
             }
             let is_live = entry.as_ref().is_some_and(|entry| entry.content.is_some());

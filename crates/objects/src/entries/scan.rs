@@ -114,7 +114,10 @@ impl Scan<'_> {
                 self.bucket = Some(*newer);
                 continue;
             }
-            items.extend(listing.items);
+            items.extend(match &self.bucket {
+                Some(bucket) => self.objects.sight_listed(bucket, listing.items, !self.query.hides_markers).await?,
+                None => listing.items,
+            });
             self.passed_over += listing.passed_over;
             self.step = self.step.max(signs.step());
             match listing.next {

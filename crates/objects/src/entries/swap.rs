@@ -13,19 +13,22 @@ use bytes::Bytes;
 use cobble_cluster::{
     Error::{Fenced, Moved, MovedMeanwhile, Overloaded},
     LateWrite, Rank, ShardIs, Swap, Swapped, Test, Upload, Written,
+    requester::regardless,
 };
 use cobble_model::{
-    Content, Date, Key, Stamp, Watermark,
+    Content, Date, Entry, Key, Stamp, Watermark,
     mutation::{reached, rule},
     shard_move::{self, Access},
     swap::{FirstAttempt, Lineage},
 };
 use futures::future::try_join3;
+use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::{
     Bucket, Error, Objects, Result,
     entries::{Signs, seals::Shows},
+    schema::object::{Head, Provisional},
 };
 
 /// How long a swap waits for those of the same key through this gateway.
@@ -97,24 +100,76 @@ impl Objects {
         swap: Swap<'_>,
         upload: Option<&Upload>,
     ) -> Result<Option<Stamp>> {
+        self.swap_after_sighting(bucket, key, swap, upload, None).await
+    }
+
+    /// The same. No provisional object is put to the test but the one that has been `sighted`.
+    async fn swap_after_sighting(
+        &self,
+        bucket: &Bucket,
+        key: &Key,
+        swap: Swap<'_>,
+        upload: Option<&Upload>,
+        sighted: Option<Provisional>,
+    ) -> Result<Option<Stamp>> {
         let (queue, arrived) = (self.queues.of(key), self.now());
         let _turn = timeout(QUEUE_TIMEOUT, queue.lock()).await.map_err(|_| Error::Conflict)?;
         let (is_live, test) = (swap.content.is_some() || swap.remake.is_some(), swap.test);
-        let has_met_an_object = AtomicBool::new(false);
+        let (has_met_an_object, sighted, unsighted) = (AtomicBool::new(false), Mutex::new(sighted), Mutex::new(None));
         let test = |current: Option<(Stamp, &Bytes)>| {
             has_met_an_object.store(current.is_some(), Relaxed);
-            test(current)
+            let met = current.and_then(|(_, head)| Provisional::of(key, head));
+            let met = met.filter(|&it| *sighted.lock() != Some(it) && rule("swap_records_a_sighting"));
+            *unsighted.lock() = met;
+            met.is_none() && test(current)
         };
         let mut swap = Swap { test: &test, born: swap.born.or(Some(arrived)), ..swap };
-        let Ended { place, swapped, seal } = self.swap_anywhere(bucket, key, &mut swap, upload).await?;
-        match swapped {
-            Swapped::Made(stamp) => self.conclude(bucket, &place, is_live, Written { stamp, seal }).await.map(Some),
-            Swapped::Refused => {
-                let shows = Shows::an_object_if(has_met_an_object.load(Relaxed));
-                self.confirm(bucket, shard_move::number(seal), shows).await.map(|()| None)
+        loop {
+            let Ended { place, swapped, seal } = self.swap_anywhere(bucket, key, &mut swap, upload).await?;
+            let met = unsighted.lock().take();
+            match (swapped, met) {
+                (Swapped::Made(stamp), _) => {
+                    return self.conclude(bucket, &place, is_live, Written { stamp, seal }).await.map(Some);
+                }
+                (Swapped::Refused, Some(it)) => {
+                    reached("swap_met_a_provisional_object");
+                    Box::pin(self.record_sighting(bucket, key, it)).await?;
+                    *sighted.lock() = Some(it);
+                    swap.attempts.clear();
+                }
+                (Swapped::Refused, None) => {
+                    let shows = Shows::an_object_if(has_met_an_object.load(Relaxed));
+                    return self.confirm(bucket, shard_move::number(seal), shows).await.map(|()| None);
+                }
+                (Swapped::Unknown, _) => return Err(Error::Contended),
             }
-            Swapped::Unknown => Err(Error::Contended),
         }
+    }
+
+    /// Stores the key's object again under a new stamp, and says whether there was one. With `confirming`, it must be that
+    /// provisional object, whose sighting has been recorded, and is then provisional no longer.
+    pub(crate) async fn renew_object(
+        &self,
+        bucket: &Bucket,
+        key: &str,
+        confirming: Option<Provisional>,
+    ) -> Result<bool> {
+        let key = bucket.object_key(key);
+        let test = |current: Option<(Stamp, &Bytes)>| {
+            current.is_some_and(|(_, head)| confirming.is_none() || Provisional::of(&key, head) == confirming)
+        };
+        let remake = |Entry { stamp, content }| {
+            let Content { head, body } = content?;
+            Some(Content { head: Head { provisional: None, ..Head::decode(&head).ok()?.dated(stamp) }.encode(), body })
+        };
+        let swap = Swap {
+            remake: Some(&remake),
+            keeps_blocks: true,
+            frees_room: true,
+            passes_fence: true,
+            ..Swap::new(None, &test)
+        };
+        Ok(regardless(self.swap_after_sighting(bucket, &key, swap, None, confirming)).await?.is_some())
     }
 
     /// Where the key's entry lies, and the versions that led to it.

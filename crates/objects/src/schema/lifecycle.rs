@@ -76,6 +76,11 @@ impl Rule {
 }
 
 impl BucketSettings {
+    /// Whether some rule expires the object by `now`, if it has the right tags.
+    pub(crate) fn may_expire(&self, key: &str, summary: &Summary, now: Date) -> bool {
+        self.lifecycle.iter().any(|rule| rule.expires(key, summary).is_some_and(|time| time <= now))
+    }
+
     /// When an object expires, and by which rule.
     pub fn expiry(&self, key: &str, summary: &Summary, tags: &[Tag]) -> Option<(Date, &Rule)> {
         let rules = self.lifecycle.iter().filter(|rule| rule.matches(tags));

@@ -8,6 +8,7 @@ pub(crate) mod bucket_state;
 pub(crate) mod compression;
 pub(crate) mod lifecycle;
 pub(crate) mod names;
+pub(crate) mod note;
 pub(crate) mod object;
 pub(crate) mod part;
 pub(crate) mod receipt;

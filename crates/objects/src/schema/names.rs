@@ -7,10 +7,12 @@
 //! | multipart upload | the key's shard | the set's prefix, key, 0, upload id |
 //! | part | the upload's shard | the set's prefix, upload id, number |
 //! | receipt of an upload | by the upload | a hash of the bucket's id and the key, upload id |
+//! | notice of deletions | by the bucket | bucket id, 0, a random number |
+//! | sighting | by the attempt | bucket id, 1, the attempt's writer |
 //! | holding | by the owner | account id, 0, bucket name, 0, bucket id, and for all but the first a random number |
 //! | operator's act | one for all | its [place in the log](crate::ActId) |
 
-use cobble_model::{Key, Kind, PartitionId, id::short_hash, versions::Number};
+use cobble_model::{Key, Kind, PartitionId, UploadId, id::short_hash, versions::Number};
 
 use crate::{Bucket, Error, MultipartId, Result};
 
@@ -108,10 +110,29 @@ impl Bucket {
         Key::new(PartitionId::of(&id.0, partitions), Kind::RECEIPT, &[&object, &id.0])
     }
 
+    /// The partition and the common start of its notices.
+    pub(crate) fn notices(&self, partitions: u16) -> Key {
+        Key::new(PartitionId::of(&self.id.0, partitions), Kind::NOTE, &[&self.id.0, &[0]])
+    }
+
+    pub(crate) fn notice_key(&self, random: u64, partitions: u16) -> Key {
+        let start = self.notices(partitions);
+        Key::new(start.partition, Kind::NOTE, &[start.rest(), &random.to_be_bytes()])
+    }
+
+    pub(crate) fn sighting_key(&self, writer: UploadId, partitions: u16) -> Key {
+        let writer = writer.0.to_be_bytes();
+        Key::new(PartitionId::of(&writer, partitions), Kind::NOTE, &[&self.id.0, &[1], &writer])
+    }
+
     pub(crate) fn holding_key(&self, partitions: u16) -> Key {
         let Key { partition, name } = holdings(&self.owner, partitions);
         Key::new(partition, HOLDING, &[&name[1..], self.name.as_bytes(), &[0], &self.id.0])
     }
+}
+
+pub(crate) fn is_note_of(note: &Key, bucket: &Bucket) -> bool {
+    note.rest().starts_with(&bucket.id.0)
 }
 
 /// The partition and the common start of one account's holdings.

@@ -4,7 +4,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use cobble_model::{BlockRef, Content, Date, Entry, Format, Key, Stamp, format::encoded_len};
+use cobble_model::{BlockRef, Content, Date, Entry, Format, Key, Kind, Stamp, UploadId, format::encoded_len};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -56,7 +56,28 @@ pub(crate) struct Head {
     pub began: Option<Began>,
     #[serde(skip)]
     pub class: StorageClass,
+    /// Only an object without a history is ever provisional.
+    #[serde(skip)]
+    pub provisional: Option<Provisional>,
 }
+
+/// The attempt that a [provisional](cobble_model::completion) object came from.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Provisional {
+    pub upload: MultipartId,
+    pub writer: UploadId,
+}
+
+impl Provisional {
+    /// That of the entry with this key and head, if it is a provisional object.
+    pub(crate) fn of(key: &Key, head: &[u8]) -> Option<Self> {
+        let is_one = key.kind() == Kind::OBJECT && head.first() == Some(&PROVISIONAL_TAG);
+        is_one.then(|| Head::decode(head).ok()?.provisional)?
+    }
+}
+
+/// The index of [`StoredHead::Provisional`], by which a read tells it without decoding the head.
+const PROVISIONAL_TAG: u8 = 5;
 
 #[derive(Serialize, Deserialize)]
 enum StoredHead {
@@ -67,6 +88,7 @@ enum StoredHead {
     Assembled(Head, Option<Box<History>>, Began),
     /// Since [`Format::RELEASE_0_4`].
     Classed(Head, Option<Box<History>>, Option<Began>, StorageClass),
+    Provisional(Head, Began, StorageClass, Provisional),
 }
 
 /// A random number for each of a version's latest [edits](crate::writes::edit), the last one first.
@@ -92,11 +114,15 @@ impl Head {
             is_marker: false,
             began: None,
             class: attributes.class(),
+            provisional: None,
         }
     }
 
     pub(crate) fn encode(mut self) -> Bytes {
         let class = self.class;
+        if let Some((began, provisional)) = self.began.zip(self.provisional).filter(|_| self.history.is_none()) {
+            return HEAD.encode(&StoredHead::Provisional(self, began, class, provisional));
+        }
         HEAD.encode(&match (self.history.take(), self.is_marker, self.began) {
             (history, false, began) if class != StorageClass::Standard => {
                 StoredHead::Classed(self, history, began, class)
@@ -115,6 +141,9 @@ impl Head {
             StoredHead::Marker(head, history) => Self { history, is_marker: true, ..head },
             StoredHead::Assembled(head, history, began) => Self { history, began: Some(began), ..head },
             StoredHead::Classed(head, history, began, class) => Self { history, began, class, ..head },
+            StoredHead::Provisional(head, began, class, it) => {
+                Self { began: Some(began), class, provisional: Some(it), ..head }
+            }
         })
     }
 
@@ -295,6 +324,16 @@ mod tests {
         {
             let head = Head { is_marker, history, ..head.clone() }.encode();
             assert_eq!(cobble_model::versions::is_delete_marker(&name, &head), is_marker);
+        }
+    }
+
+    #[test]
+    fn a_read_can_tell_a_provisional_object() {
+        let key = Bucket::example([0; 8]).object_key("photo");
+        let began = Some(Began { date: Date::UNIX_EPOCH, is_ambiguous: false });
+        for provisional in [None, Some(Provisional { upload: MultipartId([1; 16]), writer: UploadId(2) })] {
+            let head = Head { began, provisional, ..Head::new(2, Etag::default(), &Attributes::default()) };
+            assert_eq!(Provisional::of(&key, &head.encode()), provisional);
         }
     }
 

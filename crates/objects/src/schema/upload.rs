@@ -40,6 +40,8 @@ pub struct Multipart {
     /// Those of the finished object.
     pub attributes: Attributes,
     pub(crate) progress: Progress,
+    /// Whether its attempts make [provisional](cobble_model::completion) objects. Those that 0.3 has listed do not.
+    pub(crate) has_sightings: bool,
     /// Where its entry lies, and that entry's stamp and body.
     pub(crate) place: Key,
     pub(crate) stamp: Stamp,
@@ -52,7 +54,11 @@ impl Multipart {
     /// `editor` is a random number, since two edits of one entry must differ in their heads.
     pub(crate) fn content_with(&self, progress: Progress, editor: u64) -> Content {
         let counted = Counted { size: 0, metadata: self.metadata, head: self.summary.clone() };
-        Content { head: UploadHead::encode(counted, Some((progress, editor))), body: self.body.clone() }
+        let head = match self.has_sightings {
+            true => UPLOAD_HEAD.encode(&UploadHead::WithSightings(counted, progress, editor, self.summary.class)),
+            false => UploadHead::encode(counted, Some((progress, editor))),
+        };
+        Content { head, body: self.body.clone() }
     }
 
     pub(crate) fn part_key(&self, number: u16) -> Key {
@@ -66,6 +72,7 @@ enum UploadHead {
     Edited(Counted<UploadSummary>, Progress, u64),
     /// Since [`Format::RELEASE_0_4`](cobble_model::Format::RELEASE_0_4).
     Classed(Counted<UploadSummary>, Progress, u64, StorageClass),
+    WithSightings(Counted<UploadSummary>, Progress, u64, StorageClass),
 }
 
 impl UploadHead {
@@ -84,15 +91,16 @@ impl UploadHead {
 
 cobble_model::record!(const UPLOAD_HEAD: enum UploadHead = "head of a multipart upload");
 
-pub(crate) fn decode_head(head: &[u8]) -> Result<(Counted<UploadSummary>, Progress)> {
-    Ok(match UPLOAD_HEAD.decode(head)? {
-        UploadHead::V1(counted) => (counted, Progress::Attempts(Vec::new())),
-        UploadHead::Edited(counted, progress, _) => (counted, progress),
-        UploadHead::Classed(mut counted, progress, _, class) => {
-            counted.head.class = class;
-            (counted, progress)
-        }
-    })
+/// Also says whether the upload [has sightings](Multipart::has_sightings).
+pub(crate) fn decode_head(head: &[u8]) -> Result<(Counted<UploadSummary>, Progress, bool)> {
+    let (mut counted, progress, class, has_sightings) = match UPLOAD_HEAD.decode(head)? {
+        UploadHead::V1(counted) => (counted, Progress::Attempts(Vec::new()), StorageClass::Standard, false),
+        UploadHead::Edited(counted, progress, _) => (counted, progress, StorageClass::Standard, false),
+        UploadHead::Classed(counted, progress, _, class) => (counted, progress, class, false),
+        UploadHead::WithSightings(counted, progress, _, class) => (counted, progress, class, true),
+    };
+    counted.head.class = class;
+    Ok((counted, progress, has_sightings))
 }
 
 /// The head of an upload that has just begun.
@@ -102,7 +110,7 @@ pub(crate) fn first_head(summary: UploadSummary, metadata: u64) -> Bytes {
 
 /// Whether this is the head of an upload that some request has begun to complete.
 pub(crate) fn has_progress(head: &[u8]) -> bool {
-    decode_head(head).is_ok_and(|(_, progress)| progress != Progress::Attempts(Vec::new()))
+    decode_head(head).is_ok_and(|(_, progress, _)| progress != Progress::Attempts(Vec::new()))
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -4,12 +4,11 @@
 //! Each bucket is tidied once a day, in an hour that its id picks, by its **steward**: the first reachable replica of
 //! its first shard. Two nodes may both think that they are the steward, which only wastes work. An expiry is an
 //! edit of the version that was examined, so it removes no other. If that version has only had a new stamp, a swap follows.
-//! Whatever a rule deletes, it deletes under a [lease](crate::upkeep::rule_lease). A pass whose links are too slow for one is
-//! tried again at each waking, since they may be so at the same hour every day.
+//! Whatever a rule deletes, it deletes under a [notice](crate::upkeep::notice).
 //! A bucket without rules is not scanned unless a partition's housekeeper, in its own hour, finds parts of it on its disk.
 //! Ages are judged by a [time that no clock can bring forward](cobble_cluster::Times::of_rules).
 
-use std::{collections::BTreeSet, mem, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use cobble_cluster::{Edited, Error::Fenced};
@@ -22,6 +21,7 @@ use crate::{
     entries::{scan::Row, swap::Claims},
     schema::{
         names::{self, BUCKET_PREFIX, MULTIPART, PART},
+        note::Target,
         object::dated_head,
     },
 };
@@ -47,17 +47,14 @@ pub(crate) async fn settle_uploads(objects: Arc<Objects>) {
 }
 
 pub(crate) async fn run(objects: Arc<Objects>) {
-    let (mut done, mut stalled) = (None, BTreeSet::new());
+    let mut done = None;
     loop {
         tokio::time::sleep(WAKE_EVERY).await;
         let hour = objects.now().seconds() / 3600;
         let first = done.map_or(hour, |done: u64| done + 1).max(hour.saturating_sub(23));
         let has_its_hour = |id: u64| (first..=hour).any(|hour| hour % 24 == id % 24);
-        let again = mem::take(&mut stalled);
-        let has_its_turn =
-            |bucket: &Bucket| has_its_hour(u64::from_le_bytes(bucket.id.0)) || again.contains(&bucket.id);
         // A deleted bucket is searched for what is left in it every time, since its record soon leaves the gossip map.
-        let is_due = |bucket: &Bucket| !bucket.exists() || has_its_turn(bucket);
+        let is_due = |bucket: &Bucket| !bucket.exists() || has_its_hour(u64::from_le_bytes(bucket.id.0));
         let due: Vec<_> =
             objects.all_cached().filter(|bucket| is_due(bucket) && objects.is_housekeeper(bucket)).collect();
         for bucket in due {
@@ -65,9 +62,6 @@ pub(crate) async fn run(objects: Arc<Objects>) {
                 if bucket.exists() { objects.tidy_now(&bucket).await } else { objects.clear_deleted(&bucket).await };
             if let Err(error) = result {
                 tracing::info!(bucket = bucket.name, %error, "housekeeping will try this bucket again");
-                if matches!(error, Error::Contended) && rule("stalled_pass_is_tried_again_soon") {
-                    stalled.insert(bucket.id);
-                }
             }
         }
         if let Err(error) = objects.lift_orphaned_holds().await {
@@ -75,8 +69,8 @@ pub(crate) async fn run(objects: Arc<Objects>) {
         }
         let partitions = (0..objects.cluster.partitions()).filter(|&number| has_its_hour(number.into()));
         for partition in partitions.map(PartitionId).filter(|&partition| objects.is_housekeeper_of(partition)) {
-            if let Err(error) = objects.tidy_parts_in(partition).await.and(objects.remove_receipts_in(partition).await)
-            {
+            let tidied = objects.tidy_parts_in(partition).await.and(objects.remove_receipts_in(partition).await);
+            if let Err(error) = tidied.and(objects.clear_notes_in(partition).await) {
                 tracing::info!(partition = partition.0, %error, "housekeeping will try this partition again");
             }
         }
@@ -138,11 +132,15 @@ impl Objects {
         self.fit(&bucket, now).await
     }
 
-    async fn expire_under(&self, bucket: &Bucket, prefix: &str, now: Date) -> Result<()> {
+    async fn expire_under(self: &Arc<Self>, bucket: &Bucket, prefix: &str, now: Date) -> Result<()> {
         let mut scan = self.scan_bucket(bucket, Kind::OBJECT, prefix.as_bytes());
         while let Some(rows) = scan.page().await? {
             let expire = |bucket: Arc<Bucket>, row| async move { self.expire_if_due(&bucket, row, now).await };
-            if self.apply_rules(bucket, &rows, expire).await?.fence.is_some() {
+            let target = |bucket: &Bucket, row: &Row| {
+                let (key, summary) = (names::parse_object(&row.key.name)?, Summary::decode(&row.head, row.stamp)?);
+                Ok(bucket.settings.may_expire(&key, &summary, now).then_some(Target::Object(key)))
+            };
+            if self.apply_rules(bucket, &rows, target, expire).await?.fence.is_some() {
                 break;
             }
         }
@@ -156,8 +154,7 @@ impl Objects {
         let (key, summary) = (names::parse_object(&row.key.name)?, Summary::decode(&row.head, row.stamp)?);
         let is_due = |tags: &[_]| bucket.settings.expiry(&key, &summary, tags).is_some_and(|(time, _)| time <= now);
         let mut due = is_due(&[]);
-        let mut rules = bucket.settings.lifecycle.iter();
-        if !due && rules.any(|rule| rule.expires(&key, &summary).is_some_and(|time| time <= now)) {
+        if !due && bucket.settings.may_expire(&key, &summary, now) {
             // It depends on the tags, which a listing does not show.
             let entry = self.cluster.read(&row.key).await?.entry;
             let object = entry.map(|entry| Object::decode(row.key.clone(), entry)).transpose()?.flatten();
@@ -191,7 +188,7 @@ impl Objects {
     }
 
     /// A bucket without rules can only have parts that came too late. Few have any parts, and this node can tell which.
-    async fn tidy_parts_in(&self, partition: PartitionId) -> Result<()> {
+    async fn tidy_parts_in(self: &Arc<Self>, partition: PartitionId) -> Result<()> {
         let prefixes = self.cluster.local_prefixes(partition, PART, BUCKET_PREFIX).await?;
         if prefixes.is_empty() {
             return Ok(());
@@ -205,7 +202,7 @@ impl Objects {
     }
 
     /// Gives up the uploads that a rule says to, and removes the parts that have no upload.
-    async fn tidy_uploads(&self, bucket: &Bucket, now: Date) -> Result<()> {
+    async fn tidy_uploads(self: &Arc<Self>, bucket: &Bucket, now: Date) -> Result<()> {
         // Parts are listed first. Each had its upload by then, so an upload that is missing afterwards has ended.
         let mut orphans = self.uploads_with_parts(bucket).await?;
         if orphans.is_empty() && bucket.settings.lifecycle.is_empty() {
@@ -213,28 +210,32 @@ impl Objects {
         }
         let mut scan = self.scan_bucket(bucket, MULTIPART, b"");
         while let Some(rows) = scan.page().await? {
-            let orphans = &Mutex::new(&mut orphans);
-            let abandon = |bucket: Arc<Bucket>, row| async move {
-                self.abandon_if_due(&bucket, row, now).await.map(|kept| _ = kept.map(|id| orphans.lock().remove(&id)))
+            let uploads = rows.iter().map(|row| names::parse_multipart(&row.key.name)).collect::<Result<Vec<_>>>()?;
+            let with_parts: BTreeSet<_> = uploads.iter().map(|(_, id)| *id).filter(|id| orphans.remove(id)).collect();
+            let ended = Mutex::new(BTreeSet::new());
+            let is_due = |bucket: &Bucket, (key, id): &(String, MultipartId)| {
+                bucket.settings.abandonment(key, id.initiated()).is_some_and(|(time, _)| time <= now)
             };
-            self.apply_rules(bucket, &rows, abandon).await?;
+            let target = |bucket: &Bucket, it: &_| Ok(is_due(bucket, it).then(|| Target::Upload(it.0.clone(), it.1)));
+            let abandon = |bucket: Arc<Bucket>, upload: &(String, MultipartId)| {
+                let (is_due, (key, id), ended) = (is_due(&bucket, upload), upload.clone(), &ended);
+                async move {
+                    if is_due {
+                        if let Some(upload) = self.find_multipart(&bucket, &key, id).await? {
+                            self.abort(upload).await?;
+                        }
+                        ended.lock().insert(id);
+                    }
+                    Ok(())
+                }
+            };
+            self.apply_rules(bucket, &uploads, target, abandon).await?;
+            orphans.extend(with_parts.intersection(&ended.into_inner()));
         }
         for id in orphans {
             self.remove_parts(bucket, id).await?;
         }
         Ok(())
-    }
-
-    /// Returns the upload's id if it goes on.
-    async fn abandon_if_due(&self, bucket: &Arc<Bucket>, row: &Row, now: Date) -> Result<Option<MultipartId>> {
-        let (key, id) = names::parse_multipart(&row.key.name)?;
-        if bucket.settings.abandonment(&key, id.initiated()).is_none_or(|(time, _)| time > now) {
-            return Ok(Some(id));
-        }
-        if let Some(upload) = self.find_multipart(bucket, &key, id).await? {
-            self.abort(upload).await?;
-        }
-        Ok(None)
     }
 
     async fn uploads_with_parts(&self, bucket: &Bucket) -> Result<BTreeSet<MultipartId>> {

@@ -5,6 +5,7 @@ pub(crate) mod fitting;
 pub(crate) mod forced_deletion;
 pub(crate) mod housekeeping;
 pub(crate) mod moving;
+pub(crate) mod notes;
+pub(crate) mod notice;
 pub(crate) mod revival;
-pub(crate) mod rule_lease;
 pub(crate) mod version_expiry;

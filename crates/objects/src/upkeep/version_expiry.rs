@@ -6,7 +6,6 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use cobble_cluster::Error::{DiskFull, MissingBlock};
 use cobble_model::{
     Date, Kind,
     mutation::{Limit, rule},
@@ -15,9 +14,10 @@ use cobble_model::{
 use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::{
-    Bucket, Error, ListRequest, ListedVersion, Object, Objects, Result, Summary, Tag, VersionPage,
+    Bucket, BucketSettings, Error, ListRequest, ListedVersion, Object, Objects, Result, Summary, Tag, VersionPage,
     entries::swap::Claims,
-    schema::{names, object::Head, versioning::History},
+    schema::{names, note::Target, object::Head, versioning::History},
+    upkeep::notice::concerns_one_key,
     versions::archive::Seen,
 };
 
@@ -36,16 +36,37 @@ struct Versions {
     old: Vec<(ListedVersion, Rank)>,
 }
 
-/// A key that is busy, has lost a block or needs room for a marker waits for another day, and holds up no other.
-fn pass_over_one_key(outcome: Result<()>) -> Result<()> {
-    match outcome {
-        Err(Error::Contended | Error::Cluster(DiskFull | MissingBlock)) if rule("expiry_passes_over_a_key") => Ok(()),
-        outcome => outcome,
+impl Versions {
+    /// Whether some rule may delete any of them, depending on their tags.
+    fn may_be_due(&self, settings: &BucketSettings, key: &str, now: Date) -> bool {
+        self.old.iter().any(|(version, rank)| is_due(settings, key, (&version.summary, *rank), None, now))
+            || self.current.is_some_and(|(ListedVersion { summary, .. }, is_alone)| match summary.is_marker {
+                true => is_alone && is_marker_due(settings, key, &summary, now),
+                false => settings.may_expire(key, &summary, now),
+            })
     }
 }
 
+/// Of an old version. Without tags, it says whether some might make it due.
+fn is_due(
+    settings: &BucketSettings,
+    key: &str,
+    (summary, rank): (&Summary, Rank),
+    tags: Option<&[Tag]>,
+    now: Date,
+) -> bool {
+    let rules = settings.version_rules.iter().filter(|it| tags.is_none_or(|tags| it.filter.matches(tags)));
+    rules.filter_map(|it| it.expires(key, summary, rank)).any(|time| time <= now)
+}
+
+/// As in S3, a rule that expires objects after some days does the same to lone markers.
+fn is_marker_due(settings: &BucketSettings, key: &str, marker: &Summary, now: Date) -> bool {
+    settings.version_rules.iter().any(|it| it.removes_lone_markers && it.filter.applies(key, marker))
+        || settings.expiry(key, marker, &[]).is_some_and(|(time, _)| time <= now)
+}
+
 impl Objects {
-    pub(crate) async fn expire_versions(&self, bucket: &Bucket, prefix: &str, now: Date) -> Result<()> {
+    pub(crate) async fn expire_versions(self: &Arc<Self>, bucket: &Bucket, prefix: &str, now: Date) -> Result<()> {
         let (mut request, mut after_version) =
             (ListRequest { prefix: prefix.into(), limit: PAGE.get(), ..ListRequest::default() }, None);
         // The key that was listed last, the promotions that it had when it was first met, and its next version's rank.
@@ -80,9 +101,12 @@ impl Objects {
             }
             let expire = |bucket: Arc<Bucket>, item: &(String, Versions)| {
                 let (key, versions) = item.clone();
-                async move { pass_over_one_key(self.expire_versions_of(&bucket, &key, versions, now).await) }
+                async move { self.expire_versions_of(&bucket, &key, versions, now).await }
             };
-            self.apply_rules(bucket, &Vec::from_iter(keys), expire).await?;
+            let target = |bucket: &Bucket, (key, versions): &(String, Versions)| {
+                Ok(versions.may_be_due(&bucket.settings, key, now).then(|| Target::Object(key.clone())))
+            };
+            self.apply_rules(bucket, &Vec::from_iter(keys), target, expire).await?;
             let Some(next) = page.next else { return Ok(()) };
             (request.after, after_version) = (next, next_version);
         }
@@ -95,12 +119,8 @@ impl Objects {
         Versions { current, mut old }: Versions,
         now: Date,
     ) -> Result<()> {
-        // Without tags, it says whether some might make it due.
-        let is_due = |summary: &Summary, rank: Rank, tags: Option<&[Tag]>| {
-            let rules =
-                bucket.settings.version_rules.iter().filter(|it| tags.is_none_or(|tags| it.filter.matches(tags)));
-            rules.filter_map(|it| it.expires(key, summary, rank)).any(|time| time <= now)
-        };
+        let is_due =
+            |summary: &Summary, rank, tags: Option<&[Tag]>| is_due(&bucket.settings, key, (summary, rank), tags, now);
         old.retain(|(version, rank)| is_due(&version.summary, *rank, None));
         let is_still_due = |index: usize, object: &Object, history: &History, newest: &[Number]| {
             let (listed, mut rank) = old[index];
@@ -124,12 +144,9 @@ impl Objects {
         }
     }
 
-    /// As in S3, a rule that expires objects after some days does the same to lone markers.
     async fn expire_lone_marker(&self, bucket: &Bucket, key: &str, marker: ListedVersion, now: Date) -> Result<()> {
-        let (settings, summary) = (&bucket.settings, &marker.summary);
-        let is_due = settings.version_rules.iter().any(|it| it.removes_lone_markers && it.filter.applies(key, summary))
-            || settings.expiry(key, summary, &[]).is_some_and(|(time, _)| time <= now);
-        if is_due {
+        let summary = &marker.summary;
+        if is_marker_due(&bucket.settings, key, summary, now) {
             // Versions are only ever added above it, so it is alone whenever it is the current one.
             let is_alone = |_, object: &Object, history: &History, _: &[_]| {
                 object.summary == *summary && history.current == marker.number
@@ -140,8 +157,7 @@ impl Objects {
     }
 
     async fn expire_current(&self, bucket: &Bucket, key: &str, listed: ListedVersion, now: Date) -> Result<()> {
-        let mut rules = bucket.settings.lifecycle.iter();
-        if !rules.any(|rule| rule.expires(key, &listed.summary).is_some_and(|time| time <= now)) {
+        if !bucket.settings.may_expire(key, &listed.summary, now) {
             return Ok(());
         }
         let is_still_due = |seen: &Seen<'_>| {
@@ -166,8 +182,10 @@ impl Objects {
                     keys.push(names::parse_object(&row.key.name)?);
                 }
             }
-            let complete =
-                |key: String| async move { pass_over_one_key(self.complete_writes(bucket, &key, true).await) };
+            let complete = |key: String| async move {
+                let outcome = self.complete_writes(bucket, &key, true).await;
+                outcome.or_else(|error| if concerns_one_key(&error) { Ok(()) } else { Err(error) })
+            };
             stream::iter(keys).map(Ok).try_for_each_concurrent(KEYS_AT_ONCE, complete).await?;
         }
         Ok(())

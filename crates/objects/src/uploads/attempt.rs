@@ -97,14 +97,14 @@ impl Objects {
         }
         let (mut attempts, mut is_in_doubt) = (Vec::new(), false);
         for attempt in listed {
-            match self.outcome_of(attempt, seen, own).await? {
-                Outcome::Made => {
-                    return self.finish(&seen.bucket, name, &attempt.receipt).await.map(|()| Review::Changed);
-                }
-                Outcome::Overwritten => {
-                    reached("completion_was_overwritten");
-                    // A client that has given up may have made that write itself, knowing that the object was not there.
-                    last_look(Duration::ZERO).await?;
+            match self.outcome_of(upload, attempt, seen, own).await? {
+                // A sighting may have come too late for a rival who is about to strike the attempt off.
+                outcome @ (Outcome::Made | Outcome::Overwritten) => {
+                    if outcome == Outcome::Overwritten {
+                        reached("completion_was_overwritten");
+                        // A client that has given up may have made that write itself, knowing that the object was not there.
+                        last_look(Duration::ZERO).await?;
+                    }
                     let answered = Progress::Answered(attempt.receipt.clone());
                     if self.change_upload(upload, Some(answered)).await? == Edited::Made {
                         self.finish(&seen.bucket, name, &attempt.receipt).await?;
@@ -121,7 +121,7 @@ impl Objects {
         Ok(Review::Open { attempts, is_in_doubt })
     }
 
-    async fn outcome_of(&self, attempt: &Attempt, seen: &Seen<'_>, own: Own) -> Result<Outcome> {
+    async fn outcome_of(&self, upload: &Multipart, attempt: &Attempt, seen: &Seen<'_>, own: Own) -> Result<Outcome> {
         let was_refused = own.refused == Some(attempt.writer);
         let has_stamp_of_base = (seen.place.bucket(), seen.stamp) == (attempt.set, Some(attempt.base));
         // A write that had failed before the request began can come out at any time, and must not bury it.
@@ -132,6 +132,8 @@ impl Objects {
             has_plain_write: seen.is_plain_write_after(attempt, since),
             is_own: own.latest == Some(attempt.writer),
             was_made: (was_refused || (has_stamp_of_base && seen.is_frozen())).then_some(false),
+            was_sighted: None,
+            is_absent: seen.stamp.is_none(),
         };
         let outcome = |evidence: Evidence| evidence.outcome(attempt.is_conditional, attempt.is_versioned);
         if outcome(evidence) == Outcome::Unknown && rule("lineage_tells_of_an_attempt") {
@@ -140,6 +142,10 @@ impl Objects {
                 evidence.was_made = lineage.was_followed_by(attempt.base, attempt.writer);
                 evidence.has_plain_write |= lineage.has_plain_write_after(attempt.base.max(since));
             }
+        }
+        if outcome(evidence) == Outcome::Unknown && upload.has_sightings {
+            reached("sighting_tells_of_an_attempt");
+            evidence.was_sighted = Some(self.was_sighted(&seen.bucket, attempt.writer).await?);
         }
         if outcome(evidence) == Outcome::Unknown {
             tracing::debug!(?attempt, ?evidence, ?seen.place, ?seen.stamp, "nothing tells of an attempt");

@@ -12,7 +12,7 @@ use cobble_cluster::{
     requester::{last_look, regardless},
 };
 use cobble_model::{
-    BlockRef, Content, Stamp, UploadId,
+    BlockRef, Content, Format, Stamp, UploadId,
     mutation::{reached, rule},
 };
 use futures::{StreamExt, TryStreamExt, stream};
@@ -22,7 +22,7 @@ use crate::{
     Condition, Error, Etag, Multipart, Object, Objects, Part, Receipt, Result, Segment, Summary,
     entries::swap::Claims,
     schema::{
-        object::{Began, Data, Head, Manifest},
+        object::{Began, Data, Head, Manifest, Provisional},
         table,
         upload::{Attempt, Progress},
     },
@@ -206,6 +206,11 @@ impl Objects {
             is_versioned: seen.bucket.versioning().is_some(),
             receipt: Receipt::new(Summary { modified: self.now(), ..new.head.summary(base) }, checksum.clone()),
         };
+        upload.has_sightings |= attempts.is_empty()
+            && self.cluster.has_format(Format::RELEASE_0_4)
+            && rule("completed_object_is_provisional");
+        let is_provisional = upload.has_sightings && !attempt.is_versioned;
+        new.head.provisional = is_provisional.then_some(Provisional { upload: upload.summary.id, writer });
         let was_unsure = attempts.iter().any(|it| it.writer == writer);
         attempts.retain(|it| it.writer != writer);
         attempts.push(attempt);
@@ -216,6 +221,11 @@ impl Objects {
         *own = Own { latest: Some(writer), refused: None, ..*own };
         match self.try_to_add(&seen, (new, Claims::New(references)), listing).await {
             Ok(Done((summary, frees_room))) => {
+                if let Some(it) = new.head.provisional
+                    && !self.confirm_own_object(&seen, it).await?
+                {
+                    return Ok(Again);
+                }
                 let receipt = Receipt::new(summary.ok_or(Error::Unreadable)?, checksum);
                 self.finish(&seen.bucket, (seen.key, upload.summary.id), &receipt).await?;
                 if frees_room {
@@ -234,6 +244,15 @@ impl Objects {
                 Err(error)
             }
             Err(error) => Err(error),
+        }
+    }
+
+    /// Says whether the object was still there once its sighting had been recorded. If not, the upload's entry decides.
+    async fn confirm_own_object(&self, seen: &Seen<'_>, it: Provisional) -> Result<bool> {
+        self.record_sighting(&seen.bucket, &seen.place, it).await?;
+        match self.renew_object(&seen.bucket, seen.key, Some(it)).await {
+            Err(Error::Contended | Error::Conflict | Error::Cluster(MovedMeanwhile(_))) => Ok(false),
+            is_there => is_there,
         }
     }
 

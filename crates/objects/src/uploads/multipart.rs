@@ -179,8 +179,8 @@ impl Objects {
     ) -> Result<Option<Multipart>> {
         let (place, entry) = self.read_entry(bucket, &bucket.multipart_key(key, id)).await?;
         let Some(Entry { stamp, content: Some(Content { head, body }) }) = entry else { return Ok(None) };
-        let (Counted { metadata, head: summary, .. }, progress) = decode_head(&head)?;
+        let (Counted { metadata, head: summary, .. }, progress, has_sightings) = decode_head(&head)?;
         let (bucket, key, attributes) = (bucket.clone(), key.to_owned(), ATTRIBUTES.decode(&body)?);
-        Ok(Some(Multipart { bucket, key, summary, attributes, progress, place, stamp, body, metadata }))
+        Ok(Some(Multipart { bucket, key, summary, attributes, progress, has_sightings, place, stamp, body, metadata }))
     }
 }

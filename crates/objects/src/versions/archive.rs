@@ -60,7 +60,7 @@ pub(crate) struct Seen<'a> {
 
 impl Version {
     pub(crate) fn decode(stamp: Stamp, Content { head, body }: Content) -> Result<(Self, Option<Box<History>>)> {
-        let mut head = Head { editors: Editors::default(), ..Head::decode(&head)?.dated(stamp) };
+        let mut head = Head { editors: Editors::default(), provisional: None, ..Head::decode(&head)?.dated(stamp) };
         let history = head.history.take();
         Ok((Self { head, body }, history))
     }

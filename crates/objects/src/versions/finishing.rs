@@ -9,6 +9,7 @@ use crate::{
     Bucket, Checksum, MultipartId, Objects, Result,
     schema::{
         body,
+        object::Provisional,
         receipt::{RECEIPT, Receipt},
     },
     versions::archive::Seen,
@@ -43,6 +44,10 @@ impl Objects {
     /// shows that the version is no later copy.
     pub(crate) async fn finish_upload_of(&self, seen: &Seen<'_>) -> Result<()> {
         let Some(((id, checksum), summary)) = seen.assembly()?.zip(seen.summary()) else { return Ok(()) };
+        // Once the upload is gone, nobody would see to that.
+        if let Some(it) = seen.head.as_ref().and_then(|head| Provisional::of(&seen.place, head)) {
+            self.renew_object(&seen.bucket, seen.key, Some(it)).await?;
+        }
         let (_, entry) = self.read_entry(&seen.bucket, &seen.bucket.multipart_key(seen.key, id)).await?;
         if entry.is_none_or(|entry| entry.content.is_none()) {
             return Ok(());

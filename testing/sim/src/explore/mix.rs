@@ -32,6 +32,8 @@ pub struct Mix {
     pub(super) moves_buckets: bool,
     /// Whether some members write conditionally.
     pub(super) has_swaps: bool,
+    /// Whether completions are interrupted and repeated, and lifecycle rules removed in mid-pass.
+    pub(super) has_interruptions: bool,
     /// Whether members also use a bucket with versioning.
     pub(super) has_versions: bool,
     /// Whether pages, batches and caps are so small that every run crosses them.
@@ -59,6 +61,7 @@ impl Mix {
         damages_rows: false,
         moves_buckets: false,
         has_swaps: false,
+        has_interruptions: false,
         has_versions: false,
         has_small_limits: false,
     };
@@ -95,6 +98,7 @@ impl Mix {
         has_versions: false,
         doomed_keys: 0,
         has_swaps: false,
+        has_interruptions: false,
         has_small_limits: false,
     };
 
@@ -102,6 +106,11 @@ impl Mix {
     #[must_use]
     pub fn with_swaps(&self) -> Self {
         Self { has_swaps: true, ..self.clone() }
+    }
+
+    #[must_use]
+    pub fn with_interruptions(&self) -> Self {
+        Self { has_interruptions: true, ..self.clone() }
     }
 
     #[must_use]

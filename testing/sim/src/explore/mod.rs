@@ -6,15 +6,17 @@
 //! In every third pair of seeds the layout keeps changing meanwhile, by operators' commands and by itself. In every
 //! fifth pair, those that end in 8 and 9, objects also have their tags changed and expire.
 //! Each run ends with an [`ambush`]. That is the broad [`Mix`]; others dwell on moves, expiries, damage or buckets that
-//! change their shards. Any of them can have conditional writes added, and its limits made small.
+//! change their shards. Any of them can have conditional writes or interrupted work added, and its limits made small.
 //!
 //! A request that misses what it was owed fails the run only at its end, so that it hides no worse failure. A few
 //! [`KnownFailure`]s are only reported.
 
 mod ambush;
 mod changes;
+mod completers;
 mod damage;
 mod editors;
+mod expirers;
 mod faults;
 mod known;
 mod load;
@@ -31,7 +33,10 @@ use cobble_model::mutation;
 use futures::{future::OptionFuture, join};
 use tokio::time::sleep;
 
-use self::{changes::Changes, editors::Editors, faults::Weather, load::Load, swappers::Swappers, versions::Versions};
+use self::{
+    changes::Changes, completers::Completers, editors::Editors, expirers::Expirers, faults::Weather, load::Load,
+    swappers::Swappers, versions::Versions,
+};
 pub use self::{known::KnownFailure, mix::Mix};
 use crate::{Setup, World, fake::Dice};
 
@@ -147,7 +152,11 @@ async fn tell(world: &World, mix: &Mix, is_storm: bool, spares: usize) -> Report
     let swapping = OptionFuture::from(swappers.as_ref().map(|swappers| swappers.run(&load, &weather)));
     let versions = OptionFuture::from(mix.has_versions.then(|| Versions::new(world))).await;
     let versioning = OptionFuture::from(versions.as_ref().map(|versions| versions.run(world, &weather)));
-    join!(weather.run(), load.run(), changes.run(), editing, swapping, versioning);
+    let completers = OptionFuture::from(mix.has_interruptions.then(|| Completers::new(world))).await;
+    let completing = OptionFuture::from(completers.as_ref().map(|completers| completers.run(&load, &weather)));
+    let expirers = OptionFuture::from(mix.has_interruptions.then(|| Expirers::new(world))).await;
+    let expiring = OptionFuture::from(expirers.as_ref().map(|expirers| expirers.run(world, &weather)));
+    join!(weather.run(), load.run(), changes.run(), editing, swapping, versioning, completing, expiring);
     world.settle().await;
     world.recover_while(mix.moves_buckets).await;
     let is_excused =
@@ -166,6 +175,8 @@ async fn tell(world: &World, mix: &Mix, is_storm: bool, spares: usize) -> Report
         swappers.read_everything(world).await;
     }
     OptionFuture::from(versions.as_ref().map(|versions| versions.read_everything(world))).await;
+    OptionFuture::from(completers.as_ref().map(|completers| completers.finish_everything(world))).await;
+    OptionFuture::from(expirers.as_ref().map(|expirers| expirers.read_everything(world))).await;
     let ambush = OptionFuture::from(mix.has_ambush.then(|| ambush::spring(world))).await;
     let others = ambush.map(|name| (name, 1)).into_iter().chain([("LayoutChange".into(), changes.made())]);
     let mut report = load.report();

@@ -38,6 +38,7 @@ mod moves;
 mod moving_blocks;
 mod nonsense;
 mod operators;
+mod overlapping_moves;
 mod quotas;
 mod redirected_moves;
 mod registers;

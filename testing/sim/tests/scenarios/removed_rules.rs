@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use cobble_model::{Date, NodeId};
 use cobble_objects::{Acl, Attributes, Bucket, DAY, Expiry, ListRequest, Rule, VersionRule, Versioning};
-use cobble_sim::{Calls, Setup, Shows, World, known_issue, needs_rule};
+use cobble_sim::{Calls, Setup, World, needs_rule};
 use futures::future::join_all;
 use tokio::time::sleep;
 
@@ -125,7 +125,7 @@ fn in_mid_pass(doomed: Doomed, scenario: impl AsyncFnOnce(&Scene)) {
 
 #[test]
 fn a_rule_deletes_nothing_once_its_removal_or_change_is_acknowledged() {
-    for rule in ["deletion_needs_a_lease_on_its_rule", "change_of_rules_outlasts_their_leases"] {
+    for rule in ["deletion_looks_at_its_notice", "change_of_rules_recalls_notices"] {
         needs_rule(rule, || {
             for doomed in ALL {
                 for new in [Default::default(), doomed.rules("other/")] {
@@ -142,7 +142,7 @@ fn a_rule_deletes_nothing_once_its_removal_or_change_is_acknowledged() {
 #[test]
 fn nor_at_a_node_that_was_frozen_at_any_point_of_its_pass() {
     for doomed in ALL {
-        needs_rule("deletion_needs_a_lease_on_its_rule", || {
+        needs_rule("change_of_rules_recalls_notices", || {
             for half_trips in 0..8 {
                 in_mid_pass(doomed, async |s| {
                     sleep(TRIP / 2 * half_trips).await;
@@ -163,6 +163,8 @@ fn nor_does_a_change_of_an_object_finish_the_expiry_that_such_a_node_left_half_m
             accepted.catches(3).await;
             s.w.pause(s.tidier);
             accepted.release();
+            // As in format 7, no recall finishes or buries it.
+            let _unburied = cobble_model::mutation::without("recall_buries_deletions");
             s.change_rules(Default::default()).await;
             let publish = async |number| {
                 let (gateway, key) = (s.w.objects(s.member), format!("{number:03}"));
@@ -182,15 +184,46 @@ fn nor_does_a_change_of_an_object_finish_the_expiry_that_such_a_node_left_half_m
     needs_rule("edit_buries_an_expiry_without_a_rule", scenario);
 }
 
+impl Doomed {
+    /// The call by which its deletion reaches a replica's entry.
+    fn last_call(self) -> Calls {
+        Calls::named(if matches!(self, Self::Objects | Self::Uploads) { "CommitEdit" } else { "AcceptSwap" })
+    }
+}
+
+/// The first swap of a lone marker is not yet its deletion, so holding that up needs no burial.
+fn needs_burial(scenario: impl AsyncFn(&Scene)) {
+    for doomed in ALL {
+        match doomed {
+            Doomed::Markers => in_mid_pass(doomed, &scenario),
+            _ => needs_rule("recall_buries_deletions", || in_mid_pass(doomed, &scenario)),
+        }
+    }
+}
+
 #[test]
 fn nor_does_a_deletion_that_was_sent_in_time_and_is_held_up_on_its_way() {
-    known_issue(Shows::Always, "failed: Objects", || {
-        in_mid_pass(Doomed::Objects, async |s| {
-            let on_their_way = s.w.net().hold(Calls::named("CommitEdit").from(s.tidier));
-            on_their_way.catches(3).await;
-            s.change_rules(Default::default()).await;
-            s.nothing_more_goes(async || on_their_way.release()).await;
-        })
+    needs_burial(async |s| {
+        let on_their_way = s.w.net().hold(s.doomed.last_call().from(s.tidier));
+        on_their_way.catches(3).await;
+        s.change_rules(Default::default()).await;
+        s.nothing_more_goes(async || on_their_way.release()).await;
+    });
+}
+
+#[test]
+fn nor_one_that_has_reached_only_a_replica_that_is_away_while_the_rule_is_removed() {
+    needs_burial(async |s| {
+        let ([a, b, away], repair) = (s.w.replicas(""), s.w.stop_repair());
+        let never_arrive = s.w.net().hold(s.doomed.last_call().from(s.tidier).to(a).to(b));
+        never_arrive.catches(2).await;
+        sleep(3 * TRIP).await;
+        s.w.restart(s.tidier).await;
+        s.w.isolate(&[away]);
+        repair.release();
+        s.w.wait(10).await;
+        s.change_rules(Default::default()).await;
+        s.nothing_more_goes(async || s.w.heal().await).await;
     });
 }
 
@@ -230,33 +263,27 @@ fn a_pass_goes_on_over_the_longest_links_while_its_line_is_full() {
 }
 
 #[test]
-fn a_pass_whose_links_are_too_slow_for_a_lease_does_not_wait_for_the_same_hour_of_the_next_day() {
-    needs_rule("stalled_pass_is_tried_again_soon", || {
-        Setup { partitions: 1, ..Setup::default() }.run(async |w| {
-            let [a, b, c] = w.replicas("");
-            let set_links = |millis| [(a, b), (a, c), (b, c)].map(|(x, y)| set_round_trip(w, x, y, millis));
-            let (gateway, bucket) = (w.objects(a), w.create_bucket(a, "photos").await.unwrap());
-            w.wait(21 * 60).await;
-            gateway.put(&bucket, "k", "body".into()).await.unwrap();
-            let at_once = Rule { expiry: Some(Expiry::At(Date::UNIX_EPOCH)), ..Rule::default() };
-            gateway.configure(&bucket, |it| it.lifecycle = vec![at_once.clone()]).await.unwrap();
+fn a_pass_gets_through_however_slow_its_links_are() {
+    Setup { partitions: 1, ..Setup::default() }.run(async |w| {
+        let [a, b, c] = w.replicas("");
+        let (gateway, bucket) = (w.objects(a), w.create_bucket(a, "photos").await.unwrap());
+        w.wait(21 * 60).await;
+        gateway.put(&bucket, "k", "body".into()).await.unwrap();
+        let at_once = Rule { expiry: Some(Expiry::At(Date::UNIX_EPOCH)), ..Rule::default() };
+        gateway.configure(&bucket, |it| it.lifecycle = vec![at_once.clone()]).await.unwrap();
 
-            // The clocks jump past the bucket's hour, and to half a day before the next.
-            let hours = 24 + (u64::from_le_bytes(bucket.id.0) % 24 + 36 - gateway.now().seconds() / 3600 % 24) % 24;
-            w.nodes().into_iter().for_each(|node| w.clock(node).set_error(hours as i64 * 3600));
-            set_links(1800);
-            w.wait(25 * 60).await;
-            set_links(100);
-            assert!(gateway.get(&bucket, "k").await.unwrap().is_some(), "the pass has not stalled");
-            w.wait(25 * 60).await;
-            assert!(gateway.get(&bucket, "k").await.unwrap().is_none());
-        })
+        // The clocks jump past the bucket's hour, and to half a day before the next.
+        let hours = 24 + (u64::from_le_bytes(bucket.id.0) % 24 + 36 - gateway.now().seconds() / 3600 % 24) % 24;
+        w.nodes().into_iter().for_each(|node| w.clock(node).set_error(hours as i64 * 3600));
+        [(a, b), (a, c), (b, c)].into_iter().for_each(|(x, y)| set_round_trip(w, x, y, 1800));
+        w.wait(25 * 60).await;
+        assert!(gateway.get(&bucket, "k").await.unwrap().is_none());
     });
 }
 
 #[test]
 fn nor_once_new_rules_are_acknowledged_that_were_put_just_after_its_removal() {
-    needs_rule("change_of_rules_outlasts_their_leases", || {
+    needs_rule("change_of_rules_recalls_notices", || {
         in_mid_pass(Doomed::Objects, async |s| {
             let removed = s.w.objects(s.member).configure(&s.bucket, |it| it.lifecycle.clear()).await.unwrap();
             Scene { bucket: removed, ..*s }.change_rules(s.doomed.rules("other/")).await;

@@ -2,19 +2,24 @@
 
 use cobble_model::{mutation, shard_move::Stage};
 use cobble_objects::{DAY, Etags, Rule, VersionId};
-use cobble_sim::{Calls, Shows, known_issue_among};
+use cobble_sim::Calls;
 use tokio::time::sleep;
 
 use super::*;
 use crate::staging::{SEVERAL_COLLECTIONS, collecting};
 
 /// More half trips than the longest completion takes.
-const MOMENTS: usize = 48;
+const MOMENTS: usize = 54;
+
+/// Until it is dropped, completions go as in format 7, where only the key's history tells what became of an attempt.
+fn without_sightings() -> impl Sized {
+    mutation::without("completed_object_is_provisional")
+}
 
 impl Scene<'_> {
-    /// Begins to complete uploads half a trip apart, and then cuts their gateway's power. Each comes with its object, if
-    /// that can be read. With `replaces`, each key holds an object beforehand.
-    async fn interrupted(&self, replaces: bool, on: &Condition) -> Vec<(Upload, Option<Summary>)> {
+    /// Begins to complete uploads half a trip apart, and then cuts their gateway's power. With `replaces`, each key
+    /// holds an object beforehand.
+    pub(super) async fn die_amid_completions(&self, replaces: bool, on: &Condition) -> Vec<Upload> {
         let uploads = self.uploads(&format!("{replaces}/"), MOMENTS).await;
         join_all(uploads.iter().filter(|_| replaces).map(|upload| self.put(upload, "earlier"))).await;
         for upload in &uploads {
@@ -23,6 +28,12 @@ impl Scene<'_> {
         }
         self.w.restart(self.far).await;
         self.w.wait(1).await;
+        uploads
+    }
+
+    /// The same. Each upload comes with its object, if that can be read.
+    async fn interrupted(&self, replaces: bool, on: &Condition) -> Vec<(Upload, Option<Summary>)> {
+        let uploads = self.die_amid_completions(replaces, on).await;
         let objects = join_all(uploads.iter().map(|upload| self.get(upload))).await;
         let made: Vec<_> = objects.into_iter().map(|it| it.map(|it| it.0).filter(|it| it.etag == UPLOADED)).collect();
         assert!(made[0].is_some() && made[MOMENTS - 1].is_none(), "the moments span a whole completion");
@@ -91,7 +102,7 @@ fn a_repetition_undoes_no_write_that_replaced_the_object() {
 
 #[test]
 fn a_conditional_write_in_between_is_neither_undone_nor_taken_to_have_replaced_the_upload() {
-    needs_rule("lineage_tells_of_an_attempt", || {
+    let scenario = || {
         in_every_mode(async |s, replaces| {
             let on = if replaces { Condition::default() } else { Condition::absent() };
             for (upload, made) in s.interrupted(replaces, &on).await {
@@ -105,7 +116,10 @@ fn a_conditional_write_in_between_is_neither_undone_nor_taken_to_have_replaced_t
                 assert_eq!(s.held(&upload).await, if made.is_some() { "later" } else { "uploaded" });
             }
         });
-    });
+    };
+    scenario();
+    let _old = without_sightings();
+    needs_rule("lineage_tells_of_an_attempt", scenario);
 }
 
 /// Returns how many of the uploads that made no object were left in doubt, where each should get 412 and be aborted.
@@ -209,6 +223,7 @@ async fn repeat_after(s: &Scene<'_>, meanwhile: impl Future) {
 
 #[test]
 fn housekeeping_finds_out_what_became_of_an_attempt_before_the_tombstones_go() {
+    let _old = without_sightings();
     needs_rule("housekeeping_settles_attempts", || {
         let mut setup = calm();
         setup.tuning.collection_delay = Duration::from_secs(25 * 60);
@@ -218,6 +233,7 @@ fn housekeeping_finds_out_what_became_of_an_attempt_before_the_tombstones_go() {
 
 #[test]
 fn a_move_finds_out_what_became_of_an_attempt_before_it_leaves_the_tombstones_behind() {
+    let _old = without_sightings();
     needs_rule("move_settles_attempts", || {
         for mode in MODES {
             scene(calm(), mode, async |s| {
@@ -252,12 +268,14 @@ fn a_gateway_may_die_at_any_stage_of_a_move_under_versioning() {
 /// The move does not see an attempt that is only half listed. A later edit finishes the listing, when the base is gone.
 #[test]
 fn a_gateway_may_die_at_any_stage_of_a_move_without_versioning() {
-    let stages = [Stage::Draining, Stage::Freezing];
-    known_issue_among(Shows::OnSomeDraws, "UploadInDoubt", stages, |stage| die_during_a_move(None, stage));
+    for stage in [Stage::Draining, Stage::Freezing] {
+        die_during_a_move(None, stage);
+    }
 }
 
 #[test]
 fn an_upload_of_which_nothing_tells_is_not_made_again_and_can_be_ended() {
+    let _old = without_sightings();
     needs_rule("attempt_leaves_only_on_proof", || {
         scene(collecting(), None, async |s| {
             let interrupted = s.interrupted(false, &Condition::default()).await;
@@ -278,6 +296,7 @@ fn an_upload_of_which_nothing_tells_is_not_made_again_and_can_be_ended() {
 
 #[test]
 fn a_completion_that_was_interrupted_can_be_answered_after_a_plain_write() {
+    let _old = without_sightings();
     for on in [Condition::default(), Condition::absent()] {
         needs_rule("lineage_bridges_a_plain_write", || {
             scene(calm(), None, async |s| {

@@ -3,6 +3,7 @@
 mod copies;
 mod deaths;
 mod races;
+mod sightings;
 
 use std::{sync::Arc, time::Duration};
 

@@ -1,0 +1,63 @@
+//! Writing [notes](crate::schema::note), and recording the sightings of provisional objects. The rules are in
+//! [`cobble_model::completion`].
+//!
+//! Invariant: nothing is answered or stored on account of a provisional object, unless its sighting had been recorded
+//! before it was read. Reads, listings and swaps each see to that in one place.
+
+use bytes::Bytes;
+use cobble_cluster::{Listed, requester::regardless};
+use cobble_model::{
+    Content, Entry, Key, UploadId,
+    mutation::{reached, rule},
+};
+use futures::future::try_join_all;
+
+use crate::{
+    Bucket, Objects, Result,
+    schema::{
+        names,
+        note::{NOTE, Note, Subject},
+        object::{Head, Provisional},
+    },
+};
+
+impl Objects {
+    pub(crate) async fn write_note(&self, bucket: &Bucket, key: &Key, subject: Subject, body: Bytes) -> Result<()> {
+        let head = NOTE.encode(&Note { bucket: bucket.name.clone(), subject });
+        Ok(regardless(self.cluster.write(key, Some(Content { head, body }))).await.map(drop)?)
+    }
+
+    pub(crate) async fn delete_note(&self, key: &Key) -> Result<()> {
+        Ok(regardless(self.cluster.write(key, None)).await.map(drop)?)
+    }
+
+    /// `key` is that of the object's entry.
+    pub(crate) async fn record_sighting(&self, bucket: &Bucket, key: &Key, of: Provisional) -> Result<()> {
+        let subject = Subject::Sighting { key: names::parse_object(&key.name)?, upload: of.upload };
+        self.write_note(bucket, &bucket.sighting_key(of.writer, self.cluster.partitions()), subject, Bytes::new()).await
+    }
+
+    pub(crate) async fn was_sighted(&self, bucket: &Bucket, writer: UploadId) -> Result<bool> {
+        let found = self.cluster.read(&bucket.sighting_key(writer, self.cluster.partitions())).await?;
+        Ok(found.entry.is_some_and(|entry| entry.content.is_some()))
+    }
+
+    /// Replaces each provisional object of a listing by what a read of its key finds.
+    pub(crate) async fn sight_listed(&self, bucket: &Bucket, items: Vec<Listed>, markers: bool) -> Result<Vec<Listed>> {
+        let is_provisional =
+            |item: &Listed| matches!(item, Listed::Entry { key, head, .. } if Provisional::of(key, head).is_some());
+        if !items.iter().any(is_provisional) || !rule("listing_records_a_sighting") {
+            return Ok(items);
+        }
+        reached("listing_met_a_provisional_object");
+        let sight = |item: Listed| async move {
+            let (true, Listed::Entry { key, .. }) = (is_provisional(&item), &item) else { return Ok(Some(item)) };
+            let (key, Some(Entry { stamp, content: Some(content) })) = self.read_entry(bucket, key).await? else {
+                return Result::<_>::Ok(None);
+            };
+            let is_shown = markers || !Head::decode(&content.head)?.is_marker;
+            Ok(is_shown.then_some(Listed::Entry { key, stamp, head: content.head }))
+        };
+        Ok(try_join_all(items.into_iter().map(sight)).await?.into_iter().flatten().collect())
+    }
+}

@@ -1,0 +1,231 @@
+//! Deleting by lifecycle rules only while they are in force. `journal/bug-05-removed-rule.md` has the argument.
+//!
+//! A pass posts a **notice** of the keys that it may delete next, and reads the rules after that. Each deletion takes a
+//! [last look](cobble_cluster::requester) at the notice once its ballot is fixed. A change of the rules **recalls** every
+//! notice, and then stores each of its keys again under a higher ballot.
+//!
+//! Invariant: a deletion that may yet take effect is on a notice. So once a change of the rules is acknowledged, each
+//! deletion by the old ones has been made or never will be. That takes only quorums, and no clock.
+
+use std::{sync::Arc, time::Duration};
+
+use cobble_cluster::{
+    Edited,
+    Error::{DiskFull, MissingBlock, Withdrawn},
+    requester::{self, Requester, on_behalf_of, regardless},
+};
+use cobble_model::{
+    Format, Key,
+    format::encoded_len,
+    mutation::{Limit, reached, rule},
+};
+use futures::{FutureExt, StreamExt, TryStreamExt, future::BoxFuture, stream};
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep};
+
+use crate::{
+    Bucket, BucketSettings, Error, Objects, Result,
+    schema::note::{NOTE, Subject, TARGETS, Target},
+};
+
+/// A change of the rules stores this many keys again for each pass that it interrupts.
+const TARGETS_IN_NOTICE: Limit = Limit::new(64, 2);
+/// So that a notice is no larger than a small object.
+const BYTES_IN_NOTICE: u64 = 12 << 10;
+/// Few, to leave the links to members.
+const DELETIONS_AT_ONCE: usize = 16;
+/// A member waits for these.
+const BURIALS_AT_ONCE: usize = 64;
+/// How often the burial of one key may lose to others who change it.
+const BURIAL_ATTEMPTS: u32 = 8;
+/// Nodes of 0.3 post no notices. They go on deleting for this long after they have read the rules.
+const LEASE_OF_0_3: Duration = Duration::from_secs(3);
+
+impl BucketSettings {
+    fn has_rules(&self) -> bool {
+        !self.lifecycle.is_empty() || !self.version_rules.is_empty()
+    }
+
+    fn has_the_rules_of(&self, other: &Self) -> bool {
+        self.lifecycle == other.lifecycle && self.version_rules == other.version_rules
+    }
+}
+
+/// A key that is busy, has lost a block or needs room for a marker waits for another day, and holds up no other.
+pub(crate) fn concerns_one_key(error: &Error) -> bool {
+    matches!(error, Error::Contended | Error::Cluster(DiskFull | MissingBlock)) && rule("expiry_passes_over_a_key")
+}
+
+/// The deletions of one notice.
+struct Batch {
+    objects: Arc<Objects>,
+    /// As it was read after the notice had been posted.
+    bucket: Arc<Bucket>,
+    /// There is none until the cluster's format has notes.
+    notice: Option<Key>,
+}
+
+impl Batch {
+    async fn may_go_on(&self) -> Result<bool> {
+        let Some(Key { partition, name }) = self.notice.clone() else {
+            return Ok(self.objects.current(&self.bucket).await?.settings.has_the_rules_of(&self.bucket.settings));
+        };
+        // A listing leaves the keys behind.
+        let Some(row) = self.objects.scan(vec![partition], name).rows(1).await?.pop() else { return Ok(false) };
+        Ok(NOTE.decode(&row.head)?.subject == Subject::Deletions { is_recalled: false })
+    }
+}
+
+impl Requester for Batch {
+    fn passes_at_once(&self) -> bool {
+        false
+    }
+
+    fn look(&self, _: Duration) -> BoxFuture<'_, Result<(), cobble_cluster::Error>> {
+        let judge = |may_go_on| match may_go_on {
+            Ok(true) => Ok(()),
+            _ if !rule("deletion_looks_at_its_notice") => Ok(()),
+            Err(Error::Cluster(error)) => Err(error),
+            _ => Err(Withdrawn(requester::Withdrawn::ForbiddenMeanwhile)),
+        };
+        regardless(self.may_go_on()).map(judge).boxed()
+    }
+
+    fn note_progress(&self) {}
+}
+
+impl Objects {
+    /// Changes a bucket's lifecycle rules, as its owner may, and applies the new ones in the background.
+    pub async fn configure_lifecycle(
+        self: &Arc<Self>,
+        bucket: &Bucket,
+        edit: impl Fn(&mut BucketSettings) + Send + Sync,
+    ) -> Result<()> {
+        let bucket = self.configure_within_limits(bucket, edit).await?;
+        // Also if nothing has changed, since whoever made the change may have failed here.
+        if !self.cluster.has_format(Format::RELEASE_0_4) {
+            sleep(LEASE_OF_0_3).await;
+        } else if rule("change_of_rules_recalls_notices") {
+            let Key { partition, name } = bucket.notices(self.cluster.partitions());
+            for row in self.scan(vec![partition], name).all().await? {
+                Box::pin(self.recall_notice(&bucket, &row.key)).await?;
+            }
+        }
+        if bucket.settings.has_rules() {
+            self.tidy_soon(bucket);
+        }
+        Ok(())
+    }
+
+    /// Has `apply` judge each of `items` by the record in force, and delete what is due. It may be dropped at any point,
+    /// and is then called again with a later record. It is not called for an item without a `target`, and deletes nothing
+    /// else. Returns the last record.
+    ///
+    /// The rules are read after the items were listed, so a rule that was removed never touches what was stored since.
+    pub(crate) async fn apply_rules<'a, T: Sync, F: Future<Output = Result<()>>>(
+        self: &Arc<Self>,
+        bucket: &Bucket,
+        mut items: &'a [T],
+        target: impl Fn(&Bucket, &T) -> Result<Option<Target>>,
+        apply: impl Fn(Arc<Bucket>, &'a T) -> F,
+    ) -> Result<Arc<Bucket>> {
+        let mut bucket = Arc::new(self.current(bucket).await?);
+        loop {
+            let (mut due, mut targets, mut bytes, mut rest) = (Vec::new(), Vec::new(), 0, items);
+            while let Some((item, others)) = rest.split_first()
+                && due.len() < TARGETS_IN_NOTICE.get()
+                && bytes < BYTES_IN_NOTICE
+            {
+                if let Some(target) = target(&bucket, item)? {
+                    bytes += encoded_len(&target);
+                    due.push(item);
+                    targets.push(target);
+                }
+                rest = others;
+            }
+            if due.is_empty() {
+                return Ok(bucket);
+            }
+            let notice = self.post_notice(&bucket, &targets).await?;
+            bucket = self.current(&bucket).await?.into();
+            let unsure = Mutex::new(Vec::new());
+            let work = stream::iter(0..due.len()).map(Ok).try_for_each_concurrent(DELETIONS_AT_ONCE, |index| {
+                apply(bucket.clone(), due[index]).map({
+                    let (unsure, target) = (&unsure, &targets[index]);
+                    move |outcome| match outcome {
+                        Err(error) if concerns_one_key(&error) => {
+                            unsure.lock().push(target.clone());
+                            Ok(())
+                        }
+                        outcome => outcome,
+                    }
+                })
+            });
+            let batch = Batch { objects: self.clone(), bucket: bucket.clone(), notice: notice.clone() };
+            match on_behalf_of(Arc::new(batch), work).await {
+                // Whoever has recalled the notice also deletes it.
+                Err(Error::Cluster(Withdrawn(_))) => {
+                    reached("notice_was_recalled");
+                    bucket = self.current(&bucket).await?.into();
+                    continue;
+                }
+                outcome => outcome?,
+            }
+            if let Some(notice) = notice {
+                match self.end_notice(&bucket, &notice, unsure.into_inner()).await {
+                    Err(error) if concerns_one_key(&error) => {}
+                    ended => ended?,
+                }
+            }
+            items = rest;
+        }
+    }
+
+    async fn post_notice(&self, bucket: &Bucket, targets: &Vec<Target>) -> Result<Option<Key>> {
+        if !self.cluster.has_format(Format::RELEASE_0_4) {
+            return Ok(None);
+        }
+        let key = bucket.notice_key(self.cluster.random(), self.cluster.partitions());
+        self.write_note(bucket, &key, Subject::Deletions { is_recalled: false }, TARGETS.encode(targets)).await?;
+        Ok(Some(key))
+    }
+
+    /// Anybody may do this at any time. If the notice's pass is alive, it posts another.
+    pub(crate) async fn recall_notice(&self, bucket: &Bucket, notice: &Key) -> Result<()> {
+        let Some(content) = self.cluster.read(notice).await?.entry.and_then(|it| it.content) else { return Ok(()) };
+        self.end_notice(bucket, notice, TARGETS.decode(&content.body)?).await
+    }
+
+    /// Deletes a notice, once no deletion of the `unsure` targets can take effect any more.
+    async fn end_notice(&self, bucket: &Bucket, notice: &Key, unsure: Vec<Target>) -> Result<()> {
+        if !unsure.is_empty() {
+            self.write_note(bucket, notice, Subject::Deletions { is_recalled: true }, TARGETS.encode(&unsure)).await?;
+            let bucket = &Arc::new(bucket.clone());
+            let targets = stream::iter(unsure).map(Ok);
+            regardless(targets.try_for_each_concurrent(BURIALS_AT_ONCE, |it| self.bury_deletions(bucket, it))).await?;
+        }
+        self.delete_note(notice).await
+    }
+
+    /// Stores the target again as it is, unless it is gone.
+    async fn bury_deletions(&self, bucket: &Arc<Bucket>, target: Target) -> Result<()> {
+        for attempt in (0..BURIAL_ATTEMPTS).filter(|_| rule("recall_buries_deletions")) {
+            let began = Instant::now();
+            let is_buried = match &target {
+                Target::Object(key) => self.renew_object(bucket, key, None).await.map(|_| true),
+                Target::Upload(key, id) => match self.find_multipart(bucket, key, *id).await? {
+                    Some(it) => self.change_upload(&it, Some(it.progress.clone())).await.map(|it| it == Edited::Made),
+                    None => Ok(true),
+                },
+            };
+            match is_buried {
+                Ok(true) => break,
+                Ok(false) | Err(Error::Contended | Error::Conflict) if attempt + 1 < BURIAL_ATTEMPTS => {
+                    self.cluster.back_off(began, attempt).await;
+                }
+                outcome => return outcome.and(Err(Error::Contended)),
+            }
+        }
+        Ok(())
+    }
+}
