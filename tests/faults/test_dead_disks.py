@@ -71,6 +71,7 @@ def test_the_disk_of_a_running_node_or_of_another_cluster_is_left_untouched(new_
     give_data_disk(porto, lyon.dir / "blocks")
     gent.restart()
     porto.restart()
+    eventually(lambda: all(why in json.dumps(about_disks(lyon)) for why in ("another cluster", "a running node")), 60)
     assert packed(foreign) == before
     said = json.dumps(about_disks(lyon))
     assert "another cluster" in said and "a running node" in said and "Free some space" not in said, said

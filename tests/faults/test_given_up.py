@@ -4,7 +4,7 @@ import os
 import socket
 import ssl
 import time
-from contextlib import nullcontext
+from contextlib import nullcontext, suppress
 from pathlib import Path
 
 import pytest
@@ -95,6 +95,14 @@ def test_the_same_holds_over_tls(new_cluster, tmp_path):
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
     context.check_hostname, context.verify_mode = False, ssl.CERT_NONE
     ready = [context.wrap_socket(connect(lyon)) for _ in WAYS * len(ENDS)]
+    # Closing with a session ticket unread would send a reset, which `hide_the_end` lets through.
+    time.sleep(1)
+    for connection in ready:
+        timeout = connection.gettimeout()
+        connection.setblocking(False)
+        with suppress(ssl.SSLWantReadError):
+            connection.recv(1)
+        connection.settimeout(timeout)
     check_given_up(lyon, gent, ready.pop, WAYS, is_frozen=True)
 
 
