@@ -77,6 +77,7 @@ Older entries use words that the code has since dropped. [words.md](words.md) tr
 - [test-gate.md](test-gate.md): making `./run test` short, and taking chance out of it
 - [seeds.md](seeds.md): scenarios that passed only with some seeds, and five small bugs behind them
 - [small-limits.md](small-limits.md): pages, batches and caps that every random run crosses, and what lies beyond each
+- [second-reading-of-format-8.md](second-reading-of-format-8.md): whether the tests that changed after release 0.3 are as strict as before
 - [outside-checks.md](outside-checks.md): the checks of the promises, and every defect that they found
 - [outside-checks-of-the-fixes.md](outside-checks-of-the-fixes.md): what the outside checks found once bugs 1 to 18 were mended
 - [benchmark-history.md](benchmark-history.md): every published run before release 0.2, beside the first version and Garage
