@@ -30,9 +30,14 @@ def lint_python(shell: Shell) -> None:
         shell.run(VENV / "bin/mypy", *strictly, "--cache-dir", LOGS / "mypy", *files, cwd=folder)
 
 
+def lint_page(shell: Shell) -> None:
+    """Types, lints and format, and that the committed bundle is what the sources give."""
+    shell.run("npm", "run", "--silent", "lint", cwd=ROOT / "page")
+
+
 def lint(shell: Shell) -> None:
     """One function for each language. One that needs npm's packages also names its folder in `NPM_PROJECTS`."""
-    for language in (lint_python, lint_rust):
+    for language in (lint_python, lint_page, lint_rust):
         language(shell)
 
 

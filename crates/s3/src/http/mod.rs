@@ -10,6 +10,7 @@ mod http2;
 mod iam;
 mod metrics;
 pub(crate) mod names;
+mod page;
 mod plain_read;
 mod request_id;
 pub(crate) mod signature;
@@ -163,6 +164,8 @@ impl Shared {
             charged.and_then(|()| preflight(request.headers(), &consent))
         } else if let Some(site) = site {
             Ok(Box::pin(website::serve(context, client, site, request, exchange)).await)
+        } else if page::is_asked_for(context, &request) {
+            Box::pin(page::serve(context, client, request, exchange)).await
         } else if iam::is_for_iam(&request) {
             Ok(Box::pin(iam::serve(context, client, request, exchange)).await)
         } else if form::is_form(&request) {

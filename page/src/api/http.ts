@@ -1,0 +1,176 @@
+// Signed requests to the node that served the page. Hashes are computed in JavaScript, because browsers have no
+// `crypto.subtle` on plain HTTP, and requests use XMLHttpRequest, because `fetch` cannot tell an upload's progress.
+import { hmac } from "@noble/hashes/hmac.js";
+import { sha256 } from "@noble/hashes/sha2.js";
+import { utf8ToBytes } from "@noble/hashes/utils.js";
+import { SignatureV4 } from "@smithy/signature-v4";
+
+export interface Key {
+  id: string;
+  secret: string;
+}
+
+type Fields = Record<string, string>;
+
+export interface Request {
+  method: string;
+  /** Not yet escaped, and without the first slash. */
+  path: string;
+  service?: "iam";
+  query?: Fields;
+  headers?: Fields;
+  /** A blob is not signed, so it needs a Content-MD5 among the headers. */
+  body?: string | Blob;
+  signal?: AbortSignal;
+  onProgress?: (bytes: number) => void;
+  /** For a request that must not take effect twice. */
+  once?: boolean;
+}
+
+export interface Answer {
+  xml: Element | undefined;
+  header(name: string): string;
+}
+
+export class Refusal extends Error {
+  constructor(
+    /** 0 if nothing answered. */
+    readonly status: number,
+    readonly code: string,
+    message: string,
+  ) {
+    super(message);
+  }
+}
+
+export const isRefusal = (error: unknown, ...statuses: number[]): error is Refusal =>
+  error instanceof Refusal && statuses.includes(error.status);
+
+export const isDeadKey = (error: unknown) =>
+  error instanceof Refusal && ["InvalidAccessKeyId", "InvalidClientTokenId"].includes(error.code);
+
+export const children = (parent: Element | undefined, name: string) => [...(parent?.getElementsByTagName(name) ?? [])];
+export const text = (parent: Element | undefined, name: string) => children(parent, name)[0]?.textContent ?? "";
+
+/** A cut-off site loses its name within about 10 s, so these outlast that. */
+const RETRY_AFTER_MS = [300, 1000, 2000, 4000, 8000];
+/** A site that has lost its line cannot say so. docs/s3.md asks for 15 s or more. */
+const SILENCE_MS = 40_000;
+
+function bytesOf(data: string | ArrayBuffer | ArrayBufferView) {
+  if (typeof data === "string") return utf8ToBytes(data);
+  return ArrayBuffer.isView(data)
+    ? new Uint8Array(data.buffer, data.byteOffset, data.byteLength)
+    : new Uint8Array(data);
+}
+
+class Sha256 {
+  private readonly state;
+  constructor(secret?: Parameters<typeof bytesOf>[0]) {
+    this.state = secret === undefined ? sha256.create() : hmac.create(sha256, bytesOf(secret));
+  }
+  update(data: Parameters<typeof bytesOf>[0]) {
+    this.state.update(bytesOf(data));
+  }
+  async digest() {
+    return this.state.digest();
+  }
+}
+
+export const escapeUrl = (part: string) =>
+  encodeURIComponent(part).replace(/[!'()*]/g, (char) => `%${char.charCodeAt(0).toString(16).toUpperCase()}`);
+
+/** A browser would resolve `a/../b` to another object, so such a path has its slashes escaped too. */
+function escapePath(path: string) {
+  const segments = path.split("/");
+  return "/" + segments.map(escapeUrl).join(segments.some((it) => it === "." || it === "..") ? "%2F" : "/");
+}
+
+export const escapeFields = (fields: object) =>
+  Object.entries(fields)
+    .map(([name, value]) => `${escapeUrl(name)}=${escapeUrl(value)}`)
+    .join("&");
+
+function urlOf({ path, query }: { path: string; query?: object }) {
+  const fields = escapeFields(query ?? {});
+  return location.origin + path + (fields && `?${fields}`);
+}
+
+function toSign({ method, path, service, query, headers, body }: Request) {
+  const payload: Fields = service || typeof body === "string" ? {} : { "x-amz-content-sha256": "UNSIGNED-PAYLOAD" };
+  const { protocol, hostname, host } = location;
+  return { method, protocol, hostname, path: escapePath(path), query, headers: { ...headers, ...payload, host }, body };
+}
+
+function exchange(url: string, headers: Fields, { method, body, signal, onProgress }: Request) {
+  return new Promise<Answer>((resolve, reject) => {
+    signal?.throwIfAborted();
+    const xhr = new XMLHttpRequest();
+    const abort = () => xhr.abort();
+    let timer = setTimeout(abort, SILENCE_MS);
+    const heard = () => {
+      clearTimeout(timer);
+      timer = setTimeout(abort, SILENCE_MS);
+    };
+    xhr.open(method, url);
+    xhr.overrideMimeType("text/xml");
+    for (const [name, value] of Object.entries(headers)) if (name !== "host") xhr.setRequestHeader(name, value);
+    // What a member's Cache-Control lets the browser keep must not answer for the store.
+    xhr.setRequestHeader("cache-control", "no-cache");
+    xhr.onprogress = heard;
+    xhr.upload.onprogress = ({ loaded }) => {
+      heard();
+      onProgress?.(loaded);
+    };
+    xhr.onloadend = () => {
+      clearTimeout(timer);
+      signal?.removeEventListener("abort", abort);
+      const xml = xhr.responseText ? xhr.responseXML?.documentElement : undefined;
+      if (signal?.aborted) reject(signal.reason);
+      else if (xhr.status === 0) reject(new Refusal(0, "", "The store does not answer. Check your connection."));
+      else if (xhr.status < 300 && xml?.tagName !== "Error") {
+        resolve({ xml, header: (name) => xhr.getResponseHeader(name) ?? "" });
+      } else {
+        const code = text(xml, "Code");
+        const message = text(xml, "Message") || `The store refused this (${code || xhr.status}).`;
+        reject(new Refusal(xhr.status < 300 ? 500 : xhr.status, code, message));
+      }
+    };
+    signal?.addEventListener("abort", abort);
+    xhr.send(body);
+  });
+}
+
+const mayPass = (error: unknown) =>
+  isRefusal(error, 0, 500, 502, 503, 504) ||
+  (error instanceof Refusal && ["RequestTimeout", "ConditionalRequestConflict"].includes(error.code));
+
+export class Client {
+  constructor(
+    readonly key: Key,
+    private readonly onDeadKey?: () => void,
+  ) {}
+
+  private signer(service = "s3") {
+    const credentials = { accessKeyId: this.key.id, secretAccessKey: this.key.secret };
+    return new SignatureV4({ credentials, service, region: "us-east-1", sha256: Sha256, uriEscapePath: false });
+  }
+
+  async send(request: Request): Promise<Answer> {
+    for (let attempt = 0; ; attempt++) {
+      try {
+        const signed = await this.signer(request.service).sign(toSign(request));
+        return await exchange(urlOf(signed), signed.headers, request);
+      } catch (error) {
+        if (isDeadKey(error)) this.onDeadKey?.();
+        const pause = RETRY_AFTER_MS[attempt];
+        if (request.once || pause === undefined || !mayPass(error)) throw error;
+        await new Promise((resolve) => setTimeout(resolve, pause));
+      }
+    }
+  }
+
+  async presign(path: string, query: Fields, seconds: number) {
+    return urlOf(await this.signer().presign(toSign({ method: "GET", path, query }), { expiresIn: seconds }));
+  }
+}

@@ -1,0 +1,180 @@
+// The calls of S3 that the page makes.
+import { md5 } from "@noble/hashes/legacy.js";
+import { utf8ToBytes } from "@noble/hashes/utils.js";
+import { children, type Client, escapeUrl, isRefusal, text } from "./http";
+
+/** An object, or one version of it. */
+export interface Name {
+  key: string;
+  version?: string;
+}
+
+export interface Entry extends Name {
+  size: number;
+  date: string;
+  isLatest: boolean;
+  /** A delete marker. */
+  isDeletion: boolean;
+}
+
+/** The parameters that ask for a later page of a listing. */
+export type Cursor = Record<string, string>;
+
+export interface Page {
+  folders: string[];
+  entries: Entry[];
+  next?: Cursor;
+}
+
+export interface Listing {
+  bucket: string;
+  prefix: string;
+  /** Stop at folders. */
+  shallow?: boolean;
+  versions?: boolean;
+  size?: number;
+  signal?: AbortSignal;
+}
+
+export interface Unfinished {
+  key: string;
+  id: string;
+  date: string;
+}
+
+export const base64 = (bytes: Uint8Array) => btoa(String.fromCharCode(...bytes));
+export const element = (name: string, content: string | number) =>
+  `<${name}>${String(content).replace(/[<>&\r\n\t]/g, (char) => `&#${char.charCodeAt(0)};`)}</${name}>`;
+const decoded = (parent: Element | undefined, name: string) =>
+  decodeURIComponent(text(parent, name).replaceAll("+", " "));
+const isTruncated = (xml: Element | undefined) => text(xml, "IsTruncated") === "true";
+const versionOf = ({ version }: Name): Cursor => (version ? { versionId: version } : {});
+
+export async function listBuckets(client: Client) {
+  const { xml } = await client.send({ method: "GET", path: "" });
+  return children(xml, "Bucket").map((bucket) => text(bucket, "Name"));
+}
+
+export const createBucket = (client: Client, bucket: string) => client.send({ method: "PUT", path: bucket });
+export const deleteBucket = (client: Client, bucket: string) => client.send({ method: "DELETE", path: bucket });
+
+/** "unknown" for a key or a guest that may not read the setting. */
+export async function versioning(client: Client, bucket: string) {
+  try {
+    const { xml } = await client.send({ method: "GET", path: bucket, query: { versioning: "" } });
+    return (text(xml, "Status") || "never") as "Enabled" | "Suspended" | "never";
+  } catch (error) {
+    if (isRefusal(error, 403)) return "unknown";
+    throw error;
+  }
+}
+
+export function keepVersions(client: Client, bucket: string) {
+  const body = `<VersioningConfiguration>${element("Status", "Enabled")}</VersioningConfiguration>`;
+  return client.send({ method: "PUT", path: bucket, query: { versioning: "" }, body });
+}
+
+/** Among many deleted keys a page may be empty and yet not the last. This yields no such page. */
+export async function* pages(client: Client, listing: Listing, from: Cursor = {}): AsyncGenerator<Page, void> {
+  const { bucket, prefix, shallow, versions, size = 1000, signal } = listing;
+  const kind: Cursor = versions ? { versions: "" } : { "list-type": "2" };
+  const fixed = { ...kind, prefix, "encoding-type": "url", "max-keys": `${size}`, ...(shallow && { delimiter: "/" }) };
+  for (let next: Cursor | undefined = from; next;) {
+    const { xml } = await client.send({ method: "GET", path: bucket, query: { ...fixed, ...next }, signal });
+    const folders = children(xml, "CommonPrefixes").map((it) => decoded(it, "Prefix"));
+    const entries = [...(xml?.querySelectorAll("Contents, Version, DeleteMarker") ?? [])].map((it) => ({
+      key: decoded(it, "Key"),
+      version: text(it, "VersionId") || undefined,
+      size: Number(text(it, "Size")),
+      date: text(it, "LastModified"),
+      isLatest: text(it, "IsLatest") !== "false",
+      isDeletion: it.tagName === "DeleteMarker",
+    }));
+    const position = text(xml, "NextVersionIdMarker");
+    const cursor: Cursor = versions
+      ? { "key-marker": decoded(xml, "NextKeyMarker"), ...(position && { "version-id-marker": position }) }
+      : { "continuation-token": text(xml, "NextContinuationToken") };
+    next = isTruncated(xml) ? cursor : undefined;
+    if (folders.length || entries.length) yield { folders, entries, next };
+  }
+}
+
+export async function onePage(client: Client, listing: Listing, from?: Cursor): Promise<Page> {
+  return (await pages(client, listing, from).next()).value ?? { folders: [], entries: [] };
+}
+
+/** The current one first, and then from new to old. Older delete markers may be out of place. */
+export async function versionsOf(client: Client, bucket: string, key: string) {
+  const found: Entry[] = [];
+  for await (const { entries } of pages(client, { bucket, prefix: key, versions: true })) {
+    found.push(...entries.filter((it) => it.key === key));
+    if (entries.some((it) => it.key !== key)) break;
+  }
+  // Not by date, since an upload in parts is dated by its start.
+  return found.sort((a, b) => Number(b.isLatest) - Number(a.isLatest));
+}
+
+/** At most 1,000. */
+export async function deleteObjects(client: Client, bucket: string, names: Name[], signal?: AbortSignal) {
+  const objects = names.map(
+    ({ key, version }) => `<Object>${element("Key", key)}${version ? element("VersionId", version) : ""}</Object>`,
+  );
+  const body = `<Delete>${element("Quiet", "true")}${objects.join("")}</Delete>`;
+  const headers = { "content-md5": base64(md5(utf8ToBytes(body))) };
+  const { xml } = await client.send({ method: "POST", path: bucket, query: { delete: "" }, headers, body, signal });
+  const [failed] = children(xml, "Error");
+  if (failed) throw new Error(`${text(failed, "Key")}: ${text(failed, "Message") || text(failed, "Code")}`);
+}
+
+/** Copies a version on top of the others, which all stay. */
+export function restore(client: Client, bucket: string, { key, version = "null" }: Name) {
+  const headers = { "x-amz-copy-source": `${bucket}/${escapeUrl(key)}?versionId=${escapeUrl(version)}` };
+  return client.send({ method: "PUT", path: `${bucket}/${key}`, headers });
+}
+
+export function createFolder(client: Client, bucket: string, prefix: string) {
+  return client.send({ method: "PUT", path: `${bucket}/${prefix}`, body: "" });
+}
+
+/** It lasts long enough for a picture that is scrolled to much later. */
+export const pictureUrl = (client: Client, bucket: string, name: Name) =>
+  client.presign(`${bucket}/${name.key}`, versionOf(name), 12 * 3600);
+
+/** The browser saves what this leads to, and never shows it. */
+export function downloadUrl(client: Client, bucket: string, name: Name) {
+  const disposition = `attachment; filename*=UTF-8''${escapeUrl(name.key.split("/").at(-1) ?? "")}`;
+  const query = { ...versionOf(name), "response-content-disposition": disposition };
+  return client.presign(`${bucket}/${name.key}`, query, 3600);
+}
+
+export async function unfinishedUploads(client: Client, bucket: string, prefix: string, signal?: AbortSignal) {
+  const found: Unfinished[] = [];
+  for (let from: Cursor = {}; ;) {
+    const query = { uploads: "", prefix, "encoding-type": "url", ...from };
+    const { xml } = await client.send({ method: "GET", path: bucket, query, signal });
+    for (const it of children(xml, "Upload")) {
+      found.push({ key: decoded(it, "Key"), id: text(it, "UploadId"), date: text(it, "Initiated") });
+    }
+    if (!isTruncated(xml)) return found;
+    from = { "key-marker": decoded(xml, "NextKeyMarker"), "upload-id-marker": text(xml, "NextUploadIdMarker") };
+  }
+}
+
+/** The ETag of each part that has arrived, by its number. */
+export async function listParts(client: Client, path: string, uploadId: string, signal: AbortSignal) {
+  const parts = new Map<number, string>();
+  for (let from: Cursor = {}; ;) {
+    const { xml } = await client.send({ method: "GET", path, query: { uploadId, ...from }, signal });
+    for (const it of children(xml, "Part")) parts.set(Number(text(it, "PartNumber")), text(it, "ETag"));
+    if (!isTruncated(xml)) return parts;
+    from = { "part-number-marker": text(xml, "NextPartNumberMarker") };
+  }
+}
+
+export async function abortUpload(client: Client, path: string, uploadId: string) {
+  try {
+    await client.send({ method: "DELETE", path, query: { uploadId } });
+  } catch (error) {
+    if (!isRefusal(error, 404)) throw error;
+  }
+}

@@ -1,0 +1,19 @@
+const UNITS = ["B", "kB", "MB", "GB", "TB", "PB"];
+
+/** In powers of 1,000, as operators set quotas. */
+export function size(bytes: number) {
+  const rounded = Number(bytes.toPrecision(3));
+  const power = Math.max(0, Math.min(UNITS.length - 1, Math.floor(Math.log10(rounded) / 3)));
+  return `${Number((rounded / 1000 ** power).toPrecision(3))} ${UNITS[power]}`;
+}
+
+export const count = (number: number, noun: string) =>
+  `${number.toLocaleString("en")} ${noun}${number === 1 ? "" : "s"}`;
+
+const DATE = new Intl.DateTimeFormat(undefined, { dateStyle: "medium", timeStyle: "short" });
+export const date = (iso: string) => DATE.format(new Date(iso));
+
+/** The last part of a key or a folder's prefix. */
+export const baseName = (key: string) => key.replace(/\/$/, "").split("/").at(-1) || "(no name)";
+
+export const messageOf = (error: unknown) => (error instanceof Error ? error.message : String(error));

@@ -1,0 +1,29 @@
+// Where the member is. It lies in the URL's fragment, so the node sees only "/" and the Back button works.
+import { useEffect, useState } from "preact/hooks";
+
+export interface Route {
+  view?: string;
+  bucket?: string;
+  folder?: string;
+}
+
+export const link = (route: Route) => `#${new URLSearchParams(Object.entries(route).filter(([, value]) => value))}`;
+
+export const BUCKET_NAME = /^[a-z0-9][a-z0-9.-]{1,61}[a-z0-9]$/;
+
+function current(): Route {
+  const { view, bucket = "", folder = "" } = Object.fromEntries(new URLSearchParams(location.hash.slice(1)));
+  // Anybody can send a member a link, and a bucket with a slash in it would name an object.
+  return BUCKET_NAME.test(bucket) ? { bucket, folder } : { view };
+}
+
+export function useRoute() {
+  const [route, setRoute] = useState(current);
+  useEffect(() => {
+    const follow = () => setRoute(current());
+    follow();
+    addEventListener("hashchange", follow);
+    return () => removeEventListener("hashchange", follow);
+  }, []);
+  return route;
+}

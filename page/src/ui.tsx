@@ -1,0 +1,148 @@
+// What the views share: loading, forms and dialogs.
+import type { ComponentChildren } from "preact";
+import { useEffect, useId, useLayoutEffect, useRef, useState } from "preact/hooks";
+import { messageOf } from "./format";
+
+interface Loaded<T> {
+  value?: T;
+  error?: string;
+  reload(): void;
+}
+
+/** Loads anew when `subject` changes. When only `revision` does, the old value stays in view meanwhile. */
+export function useLoad<T>(load: (signal: AbortSignal) => Promise<T>, subject: unknown, revision = 0): Loaded<T> {
+  const id = JSON.stringify(subject);
+  const [state, setState] = useState<{ id?: string; value?: T; error?: string }>({});
+  const [reloads, setReloads] = useState(0);
+  useEffect(() => {
+    const stop = new AbortController();
+    load(stop.signal).then(
+      (value) => stop.signal.aborted || setState({ id, value }),
+      (error) => stop.signal.aborted || setState({ id, error: messageOf(error) }),
+    );
+    return () => stop.abort();
+    // oxlint-disable-next-line react/exhaustive-deps -- `subject` stands for all that `load` uses.
+  }, [id, revision, reloads]);
+  return { ...(state.id === id && state), reload: () => setReloads((it) => it + 1) };
+}
+
+export function Pending({ of }: { of: Loaded<unknown> }) {
+  if (of.error === undefined) return of.value === undefined ? <output class="quiet">Loading…</output> : null;
+  return (
+    <p role="alert">
+      {of.error} <button onClick={of.reload}>Try again</button>
+    </p>
+  );
+}
+
+/** It takes the focus, so that a keyboard or a screen reader begins at the top of each new view. */
+export function Title({ children }: { children: string }) {
+  const heading = useRef<HTMLHeadingElement>(null);
+  useLayoutEffect(() => {
+    document.title = `${children} · Cobble`;
+    heading.current?.focus();
+  }, [children]);
+  return (
+    <h1 tabIndex={-1} ref={heading}>
+      <bdi>{children}</bdi>
+    </h1>
+  );
+}
+
+interface FormProps {
+  verb: string;
+  danger?: boolean;
+  /** `field` gives "" for a box that is not ticked. `signal` tells that the form has been closed. */
+  action(field: (name: string) => string, signal: AbortSignal): Promise<unknown>;
+  onCancel?(): void;
+  children?: ComponentChildren;
+}
+
+export function Form({ verb, danger, action, onCancel, children }: FormProps) {
+  const [{ isBusy, error }, setState] = useState({ isBusy: false, error: "" });
+  const [closed] = useState(() => new AbortController());
+  useLayoutEffect(() => () => closed.abort(), [closed]);
+  async function submit(event: Event) {
+    event.preventDefault();
+    if (isBusy) return;
+    const fields = new FormData(event.currentTarget as HTMLFormElement);
+    setState({ isBusy: true, error: "" });
+    const failure = await action((name) => String(fields.get(name) ?? ""), closed.signal).then(() => "", messageOf);
+    setState({ isBusy: false, error: failure });
+  }
+  return (
+    <form onSubmit={submit}>
+      {children}
+      {error && <p role="alert">{error}</p>}
+      <div class="buttons">
+        {onCancel && (
+          <button type="button" onClick={onCancel}>
+            Cancel
+          </button>
+        )}
+        <button class={danger ? "danger" : "primary"} aria-disabled={isBusy}>
+          {isBusy ? "Working…" : verb}
+        </button>
+      </div>
+    </form>
+  );
+}
+
+interface DialogProps {
+  title: string;
+  onClose(): void;
+  children?: ComponentChildren;
+}
+
+export function Dialog({ title, onClose, children }: DialogProps) {
+  const [dialog, id] = [useRef<HTMLDialogElement>(null), useId()];
+  useLayoutEffect(() => {
+    const [element, opener] = [dialog.current, document.activeElement as HTMLElement | null];
+    element?.showModal();
+    return () => {
+      element?.close();
+      opener?.focus();
+    };
+  }, [dialog]);
+  return (
+    <dialog ref={dialog} onClose={(event) => event.currentTarget.isConnected && onClose()} aria-labelledby={id}>
+      <h2 id={id}>{title}</h2>
+      {children}
+    </dialog>
+  );
+}
+
+/** A dialog that is one form, and closes when that has succeeded. */
+export function Ask({ title, onClose, action, ...form }: DialogProps & FormProps) {
+  const actAndClose: FormProps["action"] = async (field, signal) => {
+    await action(field, signal);
+    if (!signal.aborted) onClose();
+  };
+  return (
+    <Dialog title={title} onClose={onClose}>
+      <Form {...form} action={actAndClose} onCancel={onClose} />
+    </Dialog>
+  );
+}
+
+export function CloseButton({ onClose }: { onClose(): void }) {
+  return (
+    <div class="buttons">
+      <button onClick={onClose}>Close</button>
+    </div>
+  );
+}
+
+const ICONS = {
+  bucket: "M4 7c0-4 16-4 16 0s-16 4-16 0l2 12c1 3 11 3 12 0l2-12",
+  folder: "M3 6h6l2 2h10v11H3z",
+  file: "M6 3h8l4 4v14H6zM14 3v4h4",
+};
+
+export function Icon({ of }: { of: keyof typeof ICONS }) {
+  return (
+    <svg class={`icon ${of}`} viewBox="0 0 24 24" aria-hidden="true">
+      <path d={ICONS[of]} />
+    </svg>
+  );
+}

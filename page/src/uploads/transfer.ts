@@ -1,0 +1,156 @@
+// Uploading one file. The browser remembers nothing: what has already arrived is found in the store, and trusted only
+// if its MD5 is that of the local bytes. So an upload resumes after a reload, and even from another device.
+import { md5 } from "@noble/hashes/legacy.js";
+import { bytesToHex, concatBytes } from "@noble/hashes/utils.js";
+import { type Client, isRefusal, text } from "../api/http";
+import { abortUpload, base64, element, listParts, unfinishedUploads } from "../api/s3";
+
+const MIB = 1 << 20;
+/** As the AWS CLI's, so that its uploads of the same bytes have the same ETag. */
+const PART_BYTES = 8 * MIB;
+const MOST_PARTS = 10_000;
+const PARTS_AT_ONCE = 2;
+
+/** "taken": the name holds other bytes, and nothing was changed. */
+export type Outcome = "stored" | "same" | "taken";
+
+interface Attempt {
+  replace: boolean;
+  signal: AbortSignal;
+  onProgress(bytes: number): void;
+}
+
+const etagOf = (digest: Uint8Array, suffix = "") => `"${bytesToHex(digest)}${suffix}"`;
+
+export class Transfer {
+  private readonly path: string;
+  private readonly partBytes: number;
+  private readonly numbers: number[];
+  private readonly digests = new Map<number, Uint8Array>();
+  private uploadId?: string;
+
+  constructor(
+    private readonly client: Client,
+    readonly bucket: string,
+    readonly key: string,
+    readonly file: File,
+  ) {
+    this.path = `${bucket}/${key}`;
+    this.partBytes = Math.max(PART_BYTES, Math.ceil(file.size / MOST_PARTS / MIB) * MIB);
+    this.numbers = Array.from({ length: Math.max(1, Math.ceil(file.size / this.partBytes)) }, (_, at) => at + 1);
+  }
+
+  async run(attempt: Attempt): Promise<Outcome> {
+    const { replace, signal } = attempt;
+    const before = await this.current(signal);
+    if (before && (await this.isSameAs(before, signal))) return "same";
+    if (before && !replace) return "taken";
+    const condition: Record<string, string> = replace ? {} : { "if-none-match": "*" };
+    try {
+      await (this.numbers.length > 1 ? this.sendParts(condition, attempt) : this.sendWhole(condition, attempt));
+      return "stored";
+    } catch (error) {
+      if (!isRefusal(error, 412)) throw error;
+      // Either somebody else was quicker, or the answer to an earlier try of ours was lost.
+      const after = await this.current(signal);
+      return after && (await this.isSameAs(after, signal)) ? "stored" : "taken";
+    }
+  }
+
+  /** Frees the room that its parts take. */
+  async discard() {
+    if (this.uploadId) await abortUpload(this.client, this.path, this.uploadId);
+  }
+
+  private part(number: number) {
+    return this.file.slice((number - 1) * this.partBytes, number * this.partBytes);
+  }
+
+  /** A MiB at a time, so that the page stays responsive. */
+  private async digest(number: number, signal: AbortSignal) {
+    const known = this.digests.get(number);
+    if (known) return known;
+    const [part, state] = [this.part(number), md5.create()];
+    for (let at = 0; at < part.size; at += MIB) {
+      signal.throwIfAborted();
+      state.update(new Uint8Array(await part.slice(at, at + MIB).arrayBuffer()));
+    }
+    const digest = state.digest();
+    this.digests.set(number, digest);
+    return digest;
+  }
+
+  private async current(signal: AbortSignal) {
+    try {
+      const { header } = await this.client.send({ method: "HEAD", path: this.path, signal });
+      return { etag: header("etag"), size: Number(header("content-length")) };
+    } catch (error) {
+      // An answer to HEAD gives no reason. If a refusal matters, the write meets it again, with one.
+      if (isRefusal(error, 400, 403, 404)) return undefined;
+      throw error;
+    }
+  }
+
+  private async isSameAs({ etag, size }: { etag: string; size: number }, signal: AbortSignal) {
+    if (size !== this.file.size) return false;
+    if (this.numbers.length === 1) return etag === etagOf(await this.digest(1, signal));
+    const digests = [];
+    for (const number of this.numbers) digests.push(await this.digest(number, signal));
+    return etag === etagOf(md5(concatBytes(...digests)), `-${digests.length}`);
+  }
+
+  private get type() {
+    return { "content-type": this.file.type || "application/octet-stream" };
+  }
+
+  private async sendWhole(condition: Record<string, string>, { signal, onProgress }: Attempt) {
+    const headers = { ...this.type, ...condition, "content-md5": base64(await this.digest(1, signal)) };
+    await this.client.send({ method: "PUT", path: this.path, headers, body: this.file, signal, onProgress });
+  }
+
+  /** Goes on with an unfinished upload only if all its parts are this file's, since it may be another program's. */
+  private async resumeOrBegin(signal: AbortSignal) {
+    const { client, path } = this;
+    const unlessRefused = (error: unknown) => (isRefusal(error, 403, 404) ? undefined : Promise.reject(error));
+    const unfinished = await unfinishedUploads(client, this.bucket, this.key, signal).catch(unlessRefused);
+    candidates: for (const { id } of unfinished?.filter((it) => it.key === this.key) ?? []) {
+      const parts = await listParts(client, path, id, signal).catch(unlessRefused);
+      if (!parts || (parts.size === 0 && id !== this.uploadId)) continue;
+      for (const [number, etag] of parts) {
+        if (number > this.numbers.length || etag !== etagOf(await this.digest(number, signal))) continue candidates;
+      }
+      return { uploadId: id, parts };
+    }
+    const { xml } = await client.send({ method: "POST", path, query: { uploads: "" }, headers: this.type, signal });
+    return { uploadId: text(xml, "UploadId"), parts: new Map<number, string>() };
+  }
+
+  private async sendParts(condition: Record<string, string>, { signal, onProgress }: Attempt) {
+    const { client, path } = this;
+    const { uploadId, parts } = await this.resumeOrBegin(signal);
+    this.uploadId = uploadId;
+    const sent = new Map([...parts.keys()].map((number) => [number, this.part(number).size]));
+    const missing = this.numbers.filter((number) => !parts.has(number));
+    const work = async () => {
+      for (let number; (number = missing.shift());) await sendPart(number);
+    };
+    const sendPart = async (number: number) => {
+      const { header } = await client.send({
+        method: "PUT",
+        path,
+        query: { uploadId, partNumber: `${number}` },
+        headers: { "content-md5": base64(await this.digest(number, signal)) },
+        body: this.part(number),
+        signal,
+        onProgress: (bytes) => onProgress([...sent.set(number, bytes).values()].reduce((a, b) => a + b)),
+      });
+      parts.set(number, header("etag"));
+    };
+    await Promise.all(Array.from({ length: PARTS_AT_ONCE }, work));
+    const list = this.numbers.map(
+      (it) => `<Part>${element("PartNumber", it)}${element("ETag", parts.get(it) ?? "")}</Part>`,
+    );
+    const body = `<CompleteMultipartUpload>${list.join("")}</CompleteMultipartUpload>`;
+    await client.send({ method: "POST", path, query: { uploadId }, headers: condition, body, signal });
+  }
+}

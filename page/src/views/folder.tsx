@@ -1,0 +1,215 @@
+// One folder, a page at a time, so that its size makes no difference.
+import type { ComponentChildren } from "preact";
+import { useEffect, useRef, useState } from "preact/hooks";
+import { createFolder, type Cursor, deleteBucket, keepVersions, onePage, versioning } from "../api/s3";
+import { baseName, messageOf } from "../format";
+import { link } from "../route";
+import type { Member } from "../session";
+import { Ask, Pending, Title, useLoad } from "../ui";
+import { chosen, dropped, type Picked } from "../uploads/picked";
+import type { Queue } from "../uploads/queue";
+import { DeleteDialog } from "./delete";
+import { Entries, isPicture } from "./entries";
+import { FileDialog } from "./file";
+
+const PAGE_SIZE = 100;
+
+function Trail({ bucket, folder }: { bucket: string; folder: string }) {
+  const ends = [...folder.slice(0, -1).matchAll(/\//g)].map((slash) => folder.slice(0, slash.index + 1));
+  return (
+    <nav class="trail" aria-label="Folders above">
+      <a href={link({})}>Your buckets</a>
+      {(folder ? ["", ...ends] : []).map((above) => (
+        <a key={above} href={link({ bucket, folder: above })}>
+          <bdi>{above ? baseName(above) : bucket}</bdi>
+        </a>
+      ))}
+    </nav>
+  );
+}
+
+function Picker({ folders, onPick }: { folders?: boolean; onPick(files: Picked[]): void }) {
+  const input = useRef<HTMLInputElement>(null);
+  function pick({ currentTarget }: { currentTarget: HTMLInputElement }) {
+    onPick(chosen(currentTarget.files));
+    currentTarget.value = "";
+  }
+  return (
+    <>
+      <button class={folders ? "" : "primary"} onClick={() => input.current?.click()}>
+        {folders ? "Upload a folder" : "Upload files"}
+      </button>
+      <input ref={input} type="file" hidden multiple onChange={pick} {...(folders && { webkitdirectory: true })} />
+    </>
+  );
+}
+
+/** The whole window takes a drop. */
+function DropTarget({ queue, bucket, folder }: { queue: Queue; bucket: string; folder: string }) {
+  const [isOver, setOver] = useState(false);
+  const [error, setError] = useState("");
+  useEffect(() => {
+    const stop = new AbortController();
+    const options = { signal: stop.signal };
+    const drop = ({ dataTransfer }: DragEvent) => {
+      setOver(false);
+      setError("");
+      if (!dataTransfer?.types.includes("Files")) return;
+      dropped(dataTransfer).then(
+        (files) => queue.add(bucket, folder, files),
+        (failure) => setError(`Nothing was uploaded, since a file could not be read. ${messageOf(failure)}`),
+      );
+    };
+    addEventListener("dragover", (event) => setOver(event.dataTransfer?.types.includes("Files") ?? false), options);
+    addEventListener("dragleave", (event) => event.relatedTarget || setOver(false), options);
+    addEventListener("drop", drop, options);
+    return () => stop.abort();
+  }, [queue, bucket, folder]);
+  if (isOver) return <div class="drop">Drop to upload here</div>;
+  return error ? <p role="alert">{error}</p> : null;
+}
+
+interface Props {
+  member: Member;
+  queue: Queue;
+  bucket: string;
+  folder: string;
+}
+
+export function Folder({ member, queue, bucket, folder }: Props) {
+  const { client } = member;
+  /** `cursors` lead to the second page and each further one, up to the one that is shown. */
+  const [where, setWhere] = useState({ start: "", withDeleted: false, cursors: [] as Cursor[] });
+  const { start, withDeleted, cursors } = where;
+  const [wantsGrid, setWantsGrid] = useState<boolean>();
+  const [selected, setSelected] = useState<string[]>([]);
+  const [dialog, setDialog] = useState<ComponentChildren>();
+  const listing = { bucket, prefix: folder + start, shallow: true, versions: withDeleted, size: PAGE_SIZE };
+  const page = useLoad((signal) => onePage(client, { ...listing, signal }, cursors.at(-1)), where, queue.rounds);
+  const setting = useLoad(() => versioning(client, bucket), bucket);
+
+  const hasVersions = setting.value !== undefined && setting.value !== "never";
+  const { folders = [], entries = [], next } = page.value ?? {};
+  const files = entries.filter((it) => it.isLatest && !(it.key === folder && folder.endsWith("/")));
+  const isGrid = wantsGrid ?? files.filter(isPicture).length > files.length / 2;
+  const isEmpty = page.value && !next && folders.length + files.length === 0;
+  const isWhole = !start && cursors.length === 0;
+
+  function go(change: Partial<typeof where>) {
+    setWhere({ ...where, cursors: [], ...change });
+    setSelected([]);
+    scrollTo(0, 0);
+  }
+  function close() {
+    setDialog(undefined);
+    page.reload();
+  }
+  const upload = (picked: Picked[]) => queue.add(bucket, folder, picked);
+  const open = (key: string) => {
+    const entry = files.find((it) => it.key === key);
+    setDialog(entry && <FileDialog {...{ client, bucket, entry, hasVersions }} onClose={close} />);
+  };
+  function askToDelete() {
+    const targets = selected.map((key) => ({ key, isFolder: folders.includes(key) }));
+    const onDeleted = () => setSelected([]);
+    setDialog(<DeleteDialog {...{ client, bucket, targets, onDeleted }} setting={setting.value} onClose={close} />);
+  }
+  function askForFolder() {
+    async function make(field: (name: string) => string) {
+      const name = field("name").trim();
+      if (!name || name.includes("/")) throw new Error("Give a name that has no slash.");
+      await createFolder(client, bucket, `${folder}${name}/`);
+    }
+    setDialog(
+      <Ask title="New folder" verb="Make folder" action={make} onClose={close}>
+        <label>
+          Name
+          <input name="name" required autocomplete="off" />
+        </label>
+      </Ask>,
+    );
+  }
+  function askToKeepVersions() {
+    const action = () => keepVersions(client, bucket).then(setting.reload);
+    setDialog(
+      <Ask title="Keep older versions" verb="Keep them" action={action} onClose={close}>
+        <p>
+          From now on you can get back what you replace or delete in {bucket}. Older versions count against your quota
+          until you erase them.
+        </p>
+      </Ask>,
+    );
+  }
+  function askToDeleteBucket() {
+    const action = () => deleteBucket(client, bucket).then(() => (location.hash = link({})));
+    setDialog(
+      <Ask title={`Delete ${bucket}?`} verb="Delete bucket" danger action={action} onClose={close}>
+        <p>This works only if it holds no files and no older versions. Any member can then take its name.</p>
+      </Ask>,
+    );
+  }
+
+  return (
+    <>
+      <Trail bucket={bucket} folder={folder} />
+      <div class="bar">
+        <Title>{folder ? baseName(folder) : bucket}</Title>
+        <Picker onPick={upload} />
+        <Picker onPick={upload} folders />
+        <button onClick={askForFolder}>New folder</button>
+      </div>
+      <DropTarget queue={queue} bucket={bucket} folder={folder} />
+      <div class="bar tools">
+        <input
+          type="search"
+          aria-label="Names that begin with"
+          placeholder="Names that begin with…"
+          autocapitalize="none"
+          onInput={(event) => go({ start: event.currentTarget.value })}
+        />
+        {hasVersions && (
+          <label class="choice">
+            <input
+              type="checkbox"
+              name="deleted"
+              onChange={(event) => go({ withDeleted: event.currentTarget.checked })}
+            />
+            Show deleted files
+          </label>
+        )}
+        <button onClick={() => setWantsGrid(!isGrid)}>{isGrid ? "Show as list" : "Show as grid"}</button>
+        <button disabled={selected.length === 0} onClick={askToDelete}>
+          Delete
+        </button>
+      </div>
+      <Pending of={page} />
+      {isEmpty && (
+        <p class="empty">{isWhole ? "Nothing here yet. Drop files or folders on this page." : "No such files."}</p>
+      )}
+      {page.value && !isEmpty && (
+        <Entries {...{ client, bucket, folders, files, isGrid, selected }} onSelect={setSelected} onOpen={open} />
+      )}
+      {(next || cursors.length > 0) && (
+        <nav class="pages" aria-label="Pages">
+          <button disabled={cursors.length === 0} onClick={() => go({ cursors: cursors.slice(0, -1) })}>
+            Previous
+          </button>
+          <span>Page {cursors.length + 1}</span>
+          <button aria-disabled={!next} onClick={() => next && go({ cursors: [...cursors, next] })}>
+            Next
+          </button>
+        </nav>
+      )}
+      {!folder && (
+        <footer class="bar">
+          {setting.value === "Enabled" && <span class="quiet">This bucket keeps older versions.</span>}
+          {(setting.value === "never" || setting.value === "Suspended") && (
+            <button onClick={askToKeepVersions}>Keep older versions</button>
+          )}
+          {isEmpty && isWhole && <button onClick={askToDeleteBucket}>Delete this bucket</button>}
+        </footer>
+      )}
+      {dialog}
+    </>
+  );
+}

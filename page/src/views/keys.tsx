@@ -1,0 +1,80 @@
+import { useState } from "preact/hooks";
+import { deleteKey, isUnlimited, type KeyInfo, listKeys } from "../api/iam";
+import { date } from "../format";
+import { isSessionKey, type Member } from "../session";
+import { Ask, Pending, Title, useLoad } from "../ui";
+import { NewKey } from "./new-key";
+
+const MAY = { full: "Everything", "read-only": "Only read", "add-only": "Read and add" };
+
+const endOf = ({ until }: KeyInfo) => (until ? Date.parse(until) : Infinity);
+
+function nameOf(key: KeyInfo, member: Member) {
+  if (!isSessionKey(key)) return key.name || member.account;
+  return key.id === member.key.id ? "This sign-in" : "Another sign-in";
+}
+
+export function Keys({ member }: { member: Member }) {
+  const keys = useLoad(() => listKeys(member.client), "keys");
+  const [isMaking, setMaking] = useState(false);
+  const [doomed, setDoomed] = useState<KeyInfo>();
+  const shown = keys.value?.filter((key) => key.works || !isSessionKey(key)) ?? [];
+  const full = shown.filter((key) => key.works && isUnlimited(key) && !isSessionKey(key));
+  /** Without it the member would be locked out, now or when the others end. */
+  const isLast = (key: KeyInfo) => full.includes(key) && full.every((it) => it === key || endOf(it) < endOf(key));
+  function close() {
+    setMaking(false);
+    setDoomed(undefined);
+    keys.reload();
+  }
+  return (
+    <>
+      <div class="bar">
+        <Title>Keys</Title>
+        <button class="primary" onClick={() => setMaking(true)}>
+          New key
+        </button>
+      </div>
+      <p class="quiet">
+        Give each device and program its own key, so that you can end one without touching the others.
+      </p>
+      <Pending of={keys} />
+      <table>
+        <tbody>
+          {shown.map((key) => (
+            <tr key={key.id}>
+              <td>
+                <bdi>{nameOf(key, member)}</bdi>
+                <small>{key.id}</small>
+                {key.id === member.signedInWith && <small>You signed in with it</small>}
+              </td>
+              <td>
+                {key.works ? MAY[key.access] : "Switched off or ended"}
+                {key.only.length > 0 && <bdi> in {key.only.join(", ")}</bdi>}
+                <small>made {date(key.created)}</small>
+                {key.until && <small>until {date(key.until)}</small>}
+              </td>
+              <td class="actions">
+                {key.id !== member.key.id && !isLast(key) && <button onClick={() => setDoomed(key)}>End</button>}
+                {isLast(key) && <small>Make another full key before you end this one</small>}
+              </td>
+            </tr>
+          ))}
+        </tbody>
+      </table>
+      {isMaking && <NewKey member={member} onClose={close} />}
+      {doomed && (
+        <Ask
+          title={`End “${nameOf(doomed, member)}”?`}
+          verb="End key"
+          danger
+          action={() => deleteKey(member.client, doomed.id)}
+          onClose={close}
+        >
+          <p>Whatever uses this key stops working. Your files stay.</p>
+          {isUnlimited(doomed) && <p>If it was stolen, also end every key and sign-in that you did not make.</p>}
+        </Ask>
+      )}
+    </>
+  );
+}

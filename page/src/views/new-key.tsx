@@ -1,0 +1,109 @@
+// Making a key, and the settings that put it to use.
+import { useRef, useState } from "preact/hooks";
+import { Client, type Key } from "../api/http";
+import { createKey, type Terms } from "../api/iam";
+import { listBuckets } from "../api/s3";
+import { explainBadKey, isTraded, type Member } from "../session";
+import { CloseButton, Dialog, Form, useLoad } from "../ui";
+
+/** No text of the member's is in these, but a bucket's name, which needs no quoting. */
+function settings({ id, secret }: Key, bucket: string, account: string) {
+  const suggested = [...(account.toLowerCase().match(/[a-z0-9]{1,20}/g) ?? []).slice(0, 2), "backups"].join("-");
+  const exports = [`AWS_ACCESS_KEY_ID=${id}`, `AWS_SECRET_ACCESS_KEY=${secret}`, "AWS_DEFAULT_REGION=us-east-1"];
+  const shell = (last: string) => [...exports, last].map((line) => `export ${line}`).join("\n");
+  const remote = `provider=Other endpoint='${location.origin}' access_key_id=${id} secret_access_key=${secret}`;
+  return {
+    "AWS CLI": shell(`AWS_ENDPOINT_URL='${location.origin}'`),
+    rclone: `rclone config create cobble s3 ${remote} no_check_bucket=${Boolean(bucket)}`,
+    restic: shell(`RESTIC_REPOSITORY='s3:${location.origin}/${bucket || suggested}'`),
+  };
+}
+
+function Copyable({ label, text }: { label: string; text: string }) {
+  const block = useRef<HTMLPreElement>(null);
+  const [isCopied, setCopied] = useState(false);
+  function copy() {
+    // Plain HTTP has no `navigator.clipboard`.
+    if (block.current) getSelection()?.selectAllChildren(block.current);
+    setCopied(document.execCommand("copy"));
+  }
+  return (
+    <section>
+      <div class="bar">
+        <h3>{label}</h3>
+        <button aria-label={`Copy: ${label}`} onClick={copy}>
+          {isCopied ? "Copied" : "Copy"}
+        </button>
+      </div>
+      <pre ref={block}>{text}</pre>
+    </section>
+  );
+}
+
+export function NewKey({ member, onClose }: { member: Member; onClose(): void }) {
+  const buckets = useLoad(() => listBuckets(member.client), "buckets");
+  const [made, setMade] = useState<{ key: Key; bucket: string }>();
+  async function make(field: (name: string) => string) {
+    const [access, bucket] = [field("access") as Terms["access"], field("bucket")];
+    if (access === "add-only" && !bucket) throw new Error("Choose the bucket that holds the backups.");
+    // restic must be able to remove its locks.
+    const except = access === "add-only" ? [`${bucket}/locks/`] : [];
+    const terms = { name: field("name").trim(), access, only: bucket ? [bucket] : [], except, until: field("until") };
+    // No key outlasts the one that made it, so the page's own will not do.
+    const maker = isTraded(member)
+      ? new Client({ id: member.signedInWith, secret: field("secret").trim() })
+      : member.client;
+    setMade({ key: await createKey(maker, terms).catch(explainBadKey), bucket });
+  }
+  if (made) {
+    return (
+      <Dialog key="made" title="Your new key" onClose={onClose}>
+        <p>The secret is shown only now. Keep it in a safe place, or paste one of the settings into a terminal.</p>
+        <Copyable label="Key id" text={made.key.id} />
+        <Copyable label="Secret" text={made.key.secret} />
+        {Object.entries(settings(made.key, made.bucket, member.account)).map(([tool, text]) => (
+          <Copyable key={tool} label={tool} text={text} />
+        ))}
+        <CloseButton onClose={onClose} />
+      </Dialog>
+    );
+  }
+  return (
+    <Dialog title="New key" onClose={onClose}>
+      <Form verb="Make key" action={make} onCancel={onClose}>
+        <label>
+          Name
+          <input name="name" required autocomplete="off" placeholder="laptop" />
+        </label>
+        <label>
+          It may
+          <select name="access">
+            <option value="full">Do everything</option>
+            <option value="add-only">Add backups, but not erase them</option>
+            <option value="read-only">Only read</option>
+          </select>
+        </label>
+        <label>
+          In
+          <select name="bucket">
+            <option value="">All my buckets</option>
+            {buckets.value?.map((bucket) => (
+              <option key={bucket}>{bucket}</option>
+            ))}
+          </select>
+        </label>
+        <label>
+          Ends when this day begins (optional)
+          <input name="until" type="date" />
+        </label>
+        {isTraded(member) && (
+          <label>
+            The secret that you signed in with
+            <input name="secret" type="password" required autocomplete="current-password" />
+            <small>The page has not kept it, and needs it to make a key that lasts.</small>
+          </label>
+        )}
+      </Form>
+    </Dialog>
+  );
+}
