@@ -5,19 +5,16 @@ import os
 import struct
 import urllib.error
 import urllib.request
-import uuid
 import zlib
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from browser import Browser
-from harness import ROOT, client_environment, iam_client, run, wait_for
-from selenium.webdriver import ActionChains, Keys
-from wire import read
+from harness import ROOT, client_environment, run, wait_for
+from page_member import Member
+from selenium.webdriver import Keys
 
 SETTINGS = '[s3]\ndomains = ["store.test"]\nwebsite_domains = ["web.test"]'
 PART = 8 << 20
-NAMES = ".entries bdi"
 
 
 def picture(shade):
@@ -27,86 +24,6 @@ def picture(shade):
     rows = b"".join(b"\0" + bytes([shade * 37 % 256, 80 + 3 * y, 200 - 2 * y]) * 64 for y in range(48))
     head = chunk(b"IHDR", struct.pack(">IIBBBBB", 64, 48, 8, 2, 0, 0, 0))
     return b"\x89PNG\r\n\x1a\n" + head + chunk(b"IDAT", zlib.compress(rows)) + chunk(b"IEND", b"")
-
-
-class Member(Browser):
-    def __init__(self, cluster):
-        super().__init__(f"host-resolver-rules=MAP *.test {cluster.host}")
-        self.cluster, self.origin = cluster, f"http://store.test:{cluster.nodes[0].s3_port}"
-        self.script, self.devtools = self.driver.execute_script, self.driver.execute_cdp_cmd
-
-    def become_new(self, downloads):
-        """A new account with one bucket, in a new tab."""
-        self.name = self.bucket = f"ada-{uuid.uuid4().hex[:8]}"
-        self.key = self.cluster.new_key(self.name)
-        self.s3, self.iam = self.cluster.s3(key=self.key), iam_client(self.cluster.nodes[0].s3_url, self.key)
-        self.s3.create_bucket(Bucket=self.bucket)
-        self.driver.switch_to.new_window("tab")
-        self.devtools("Network.enable", {})
-        self.devtools("Browser.setDownloadBehavior", {"behavior": "allow", "downloadPath": str(downloads)})
-
-    def put(self, objects, **more):
-        with ThreadPoolExecutor(8) as pool:
-            list(
-                pool.map(
-                    lambda key: self.s3.put_object(Bucket=self.bucket, Key=key, Body=objects[key], **more), objects
-                )
-            )
-
-    def stored(self):
-        keys = [entry["Key"] for entry in self.s3.list_objects_v2(Bucket=self.bucket).get("Contents", [])]
-        return {key: read(self.s3, self.bucket, key) for key in keys}
-
-    def key_names(self):
-        return [key["UserName"] for key in self.iam.list_access_keys()["AccessKeyMetadata"]]
-
-    def parts(self):
-        uploads = self.s3.list_multipart_uploads(Bucket=self.bucket).get("Uploads", [])
-        lists = [self.s3.list_parts(Bucket=self.bucket, Key=it["Key"], UploadId=it["UploadId"]) for it in uploads]
-        return [[part["PartNumber"] for part in it.get("Parts", [])] for it in lists]
-
-    def sign_in(self, key=None):
-        key = key or self.key
-        self.driver.get(self.origin)
-        self.type("[name=id]", key["access_key_id"])
-        self.type("[name=secret]", key["secret_access_key"] + Keys.ENTER)
-
-    def enter_bucket(self):
-        self.sign_in()
-        self.press(self.bucket)
-        self.wait_for("h1", self.bucket)
-
-    def shows(self, *names):
-        wait_for(f"the names {names}", lambda: self.texts(NAMES) == list(names))
-
-    def select(self, *names):
-        find = "return [...document.querySelectorAll('input')].filter(e => e.ariaLabel === arguments[0])"
-        for name in names:
-            self.click_one(name, find, f"Select {name}")
-
-    def drop(self, *paths):
-        """As from a file manager."""
-        wait_for("the folder", lambda: self.texts(".entries, .empty"))
-        data = {"items": [], "files": [str(path) for path in paths], "dragOperationsMask": 1}
-        for step in ("dragEnter", "dragOver", "drop"):
-            self.devtools("Input.dispatchDragEvent", {"type": step, "x": 300, "y": 300, "data": data})
-
-    def block(self, *part_numbers):
-        self.devtools("Network.setBlockedURLs", {"urls": [f"*partNumber={number}*" for number in part_numbers]})
-
-    def keys(self, *keys):
-        ActionChains(self.driver).send_keys(*keys).perform()
-
-    def tab_to(self, label):
-        def is_there():
-            self.keys(Keys.TAB)
-            return self.script("const e = document.activeElement; return e.ariaLabel ?? e.textContent") == label
-
-        assert any(is_there() for _ in range(40)), f"the keyboard does not reach {label}"
-
-    def complaints(self):
-        """What the browser has logged, but for answers that the page handles."""
-        return [it["message"] for it in self.driver.get_log("browser") if it["source"] != "network"]
 
 
 @pytest.fixture(scope="module")
@@ -296,11 +213,13 @@ def test_an_upload_retries_a_part_and_resumes_after_a_reload_only_with_the_same_
     ada.s3.upload_part(Bucket=ada.bucket, Key=film.name, UploadId=other, PartNumber=2, Body=bytes(PART))
     film.write_bytes(content)
     ada.enter_bucket()
-    ada.block(2)
+    ada.devtools("Fetch.enable", {"patterns": [{"urlPattern": "*partNumber=2*"}]})  # It hangs.
     ada.drop(film)
     wait_for("the other parts", lambda: sorted(ada.parts()) == [[1, 3], [2]])
     ada.wait_for(".uploads", "8.39 MB of 16.8 MB")
     ada.driver.refresh()
+    ada.devtools("Fetch.disable", {})
+    assert sorted(ada.parts()) == [[1, 3], [2]]
 
     ada.block(1, 2, 3)
     ada.drop(film)
