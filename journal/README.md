@@ -47,6 +47,7 @@ Older entries use words that the code has since dropped. [words.md](words.md) tr
 - [wrong-clocks.md](wrong-clocks.md): keeping fences from refusing writes, and collection and signatures going, when clocks jump
 - [planner.md](planner.md): planning a layout that moves the least
 - [moves.md](moves.md): moving a partition, and agreeing that it moves
+- [leases.md](leases.md): leases on rights, so that no cut or delay lets a node obey a revoked key
 - [stolen-node.md](stolen-node.md): taking the cluster back from a thief, and the design that a review sank
 - [operating.md](operating.md): telling a volunteer whether the data is safe
 - [members-page.md](members-page.md): one committed file, kept apart from members' files on the same host, with a traded key and uploads that resume by MD5
@@ -195,7 +196,7 @@ Each file tells how a bug showed, what caused it, how it was mended, what that c
 - [bug-49-sites-lost-together.md](bug-49-sites-lost-together.md): two sites that were lost together were never replaced
 - [bug-51-open-deletion.md](bug-51-open-deletion.md): a deletion that was left open kept a bucket from moving
 - [bug-55-host-in-use.md](bug-55-host-in-use.md): `bucket domain` gave away a host that was in use
-- [bug-71-thiefs-move.md](bug-71-thiefs-move.md): a thief's move erases the honest copies (open)
+- [bug-71-thiefs-move.md](bug-71-thiefs-move.md): a thief could freeze a key, and why his moves cannot be prevented
 - [bug-completion-lost-to-a-failed-write.md](bug-completion-lost-to-a-failed-write.md): a completion got 200, and was lost to a write that had failed before it
 - [bug-failed-write-in-a-move.md](bug-failed-write-in-a-move.md): while a bucket moved, a failed write undid a later completion or conditional write
 - [bug-upload-twice-in-a-move.md](bug-upload-twice-in-a-move.md): while a versioned bucket moved, one upload made two versions

@@ -38,11 +38,8 @@ which release 0.2 can do without.
 **What is left.**
 
 - A write that has passed its commit, and whose calls are held up, may still land. It began before the right ended.
-- A node that hears the others, but to which a change takes over 4 s to get, goes by the old record until it comes. So does one whose clocks all stood still, as in a virtual machine that was frozen: until its next heartbeat has brought a pull.
-- A node that the changing node and its own site take to be away, but which still hears most other sites, is not waited for. It goes by the old record until its next heartbeat has brought a pull, in a second or two.
-  That is known issue 13, and a scenario of `most_sites.rs` shows it. Passing on to single nodes is left to try. It would slow every change of rights while any node is dead.
-- Two or more sites that are cut off together still hear each other. They notice that the rest is silent within about 4 s, which may be a moment after the rest has stopped waiting.
-- Nodes of release 0.2 keep the bug, and their changes do not wait.
+- Three windows, which [leases](leases.md) have since closed: a change that took over 4 s to reach a node, a node that only third sites could reach, and sites that were cut off together.
+  They stay open until an upgrade from 0.3 has ended.
 
 A request that fails because its key cannot be looked up is still logged under its operation, if that is a change or a common read.
 

@@ -33,11 +33,12 @@ The same could happen while sites joined. A tester also found that a named pair,
 layout. A change of layout that adds or removes a site takes a round trip more, and up to 5 s if a node has just fallen silent. If it then fails, its sites count until the next version. A node that is not caught up calls every
 node of the layout before a change of rights.
 
-## What is left
+## What is assumed
 
 A node that can reach the thief and no node that knows of the expulsion cannot know better. It trusts him until it does, and what he does to data, the layout or other nodes' standing with its help stays. Only the nodes
 that he invites are put out again. If whole sites have missed the expulsion, and with his are most, he can also make keys. They see just what they would if the other sites were merely away, so no rule of theirs
 can tell. `expel` could only refuse to work without most sites, which would keep nobody out. The records are not signed, so a changed program needs a trust list, as before.
+Keys and admissions that an operator signs would limit the harm, but [no command may need such a key](bug-71-thiefs-move.md#why-the-move-cannot-be-prevented). So the README lists this among its assumptions.
 
-**Tests.** The scenarios of `expulsions.rs` and `most_sites.rs`, of which the last shows what is left and is expected to fail. In `tests/faults/`: `test_an_expelled_node_cannot_come_back_through_a_site_that_was_away`,
+**Tests.** The scenarios of `expulsions.rs` and `most_sites.rs`, of which the last shows that a rotation ends the keys which he makes in this way. In `tests/faults/`: `test_an_expelled_node_cannot_come_back_through_a_site_that_was_away`,
 `test_half_of_the_sites_that_are_cut_off_with_a_stolen_node_obey_no_revoked_key` and `test_a_thief_makes_no_key_through_a_node_that_missed_his_expulsion`.

@@ -1,4 +1,4 @@
-# Bug 71, open: a thief's move erases the honest copies
+# A thief could freeze a key, and can move partitions away
 
 **How it shows.** A reading of 6f2fd36 found it. A thief with a running node invites two more, and removes the honest ones from the layout. They erase their copies as soon as the move has finished. With a changed program he can
 also freeze a key, by a stamp of the greatest value.
@@ -19,12 +19,38 @@ The marked test passed with it. It was not kept, for these reasons:
 - **Kept copies take room that nothing gives back.** A move is planned as if a node's leaving partitions made way for those that arrive. Erasing under pressure must come first, and a thief can make that pressure by uploading.
 - **A removed node would never be `safe to stop`,** which waits for an empty disk. Without that wait, members' data leaves with the disk.
 
-**What is left to try.**
-
-- Have the founder of a trust list ask each node which partitions it keeps, and since which epoch, and give each to its latest keepers. Then add the limits of days and of room. Model it first: a kept copy is old, and must never count without `accept-loss`.
-  None of this saves anything from a thief who deletes the objects first, which his keys allow.
-- *Refuse a stamp above a fixed bound.* He then forges the bound itself. It must rise with the time, say a thousand years ahead of it, and hold for watermarks, ballots and gossip too. Nothing of this has been built.
-
 Keeping a copy only where two replicas left at once does not help: the thief then moves one at a time.
 
-**The test.** `test_a_thiefs_move_does_not_erase_the_honest_copies_at_once` is expected to fail. It asks only that entries are kept, so a fix also needs a test that reads them back with six sites. The forged stamp has none.
+## Why the move cannot be prevented
+
+`layout remove` and `layout apply --yes` work at any node, with nothing but its folder. The thief has the folder. So whatever he sends, an honest operator could have sent from that node, byte for byte, and the others must obey or break the command.
+
+| Option | Why not |
+|---|---|
+| An operator's key, kept on no node, signs each layout | The commands would need it, at every site. If it is optional it protects no cluster by default. Dead nodes are replaced with nobody there to sign |
+| Demand the key only for changes that add nodes | The same, for the commonest change |
+| Ask a second site to confirm | One volunteer could no longer act, and the thief invites the second site first |
+| Erase a drained copy only after some days | Tried, above. It would also make a removed node wait for days until it is `safe to stop` |
+
+And none of them would save an object. Every node holds every member's key, since it checks signatures by itself, and a signature of S3 needs the secret. So the thief can delete each object and version as its owner, which is quicker than a move.
+That a node is not in hostile hands while it belongs is therefore an assumption, and the README lists it as one. An encrypted disk makes it true of a machine that is carried off.
+
+## Forged stamps: the horizon
+
+What a thief destroys cannot be helped, but the cluster should work again once he is out. A stamp, ballot, watermark or version of the greatest value prevented that, even the revocation of an access key.
+
+| Option | Why not, or why |
+|---|---|
+| A fixed bound | He forges the bound itself |
+| A bound by the calendar, or by the cluster's time | The later of two calendars wins, so one heartbeat moves the first. Sites that he invites move the second |
+| A bound a few days ahead | Wrong clocks would then refuse honest writes |
+| **A thousand years ahead of each machine's own clock** | Built (`model/src/horizon.rs`). No Linux clock is wrong by over 292 years, and the bound rises a million steps a second, where a change needs two |
+
+It is enforced in two places: where a replica changes an entry or a watermark, and where the gossip map takes a peer's record. Ballots of registers and edits are stamps of entries. It costs a reading of the clock for each batch, and no byte.
+
+A forgery just within the horizon is taken, and later changes pass it. A replica whose clock is behind refuses those for as long as it is behind, and what they replace keeps its room for good. A first version missed that a
+forged plain record could sit under an account's name, where no change of the register would pass it. A register now passes whatever the map holds under its name.
+
+Seals are exempt, since a deleted bucket's is the greatest value. A forged one amounts to deleting the bucket.
+
+**Tests.** The scenarios of `forgeries.rs`, and `no_watermark_passes_the_horizon`. `test_a_thiefs_move_does_not_erase_the_honest_copies_at_once` asked for what is not promised, and has gone.

@@ -29,6 +29,9 @@ to take out, because the wrong way would be code that we do not have. The scenar
 | Not by dating back either | `no_date_before_the_proven_time` | `clocks_that_are_all_behind_make_nothing_expire_early_once_they_are_set_right` |
 | Retired sites do not stop the calendar | `calendar_counts_the_layouts_sites` | `rules_lose_no_time_once_half_of_the_sites_have_retired` |
 | No clocks revive a URL or a key | `what_ran_out_stays_so` | `clocks_that_go_back_in_a_blackout_revive_nothing` |
+| Nor do a few minutes that a blackout loses | `refusal_waits_for_the_calendar` | `what_was_refused_stays_so_when_clocks_lose_some_minutes_in_a_blackout` |
+| Confirming the time revives no key | `confirmed_time_takes_back_ends` | `confirming_the_time_gives_no_key_more_life_than_it_had_left` |
+| And no invitation | `confirmed_time_ends_untimed_invitations` | `nor_does_it_revive_an_invitation` |
 | A gateway hears of a setback that it has missed | `heartbeat_tells_of_a_setback` | `nor_when_it_has_started_only_since_clocks_that_were_ahead_were_set_right` |
 | One page of a listing costs little | `listing_ends_early`, `page_is_bounded_in_bytes` | `one_page_fetches_a_bounded_number_of_bytes_however_many_long_keys_were_deleted` |
 | Deleted keys cross no line | `listing_skips_dead_runs` | `deleted_keys_and_delete_markers_cross_no_line` |
@@ -460,6 +463,10 @@ The scenarios are in `versions/`. The model is `versions.rs` in `testing/proofs`
 | Of two halves only one is most | `only_one_half_is_most` | `of_two_halves_one_goes_on_and_the_other_obeys_no_revoked_key_whoever_is_expelled` |
 | Also while sites join | `new_sites_are_announced` | `sites_that_have_missed_the_joining_of_others_do_not_take_themselves_for_most` |
 | A change reaches a site that only others hear | `other_sites_pass_a_change_on` | `a_site_that_is_reached_only_through_others_obeys_no_revoked_key` |
+| A change of rights may be slow to come | `rights_need_a_lease`, `lease_needs_the_grantors_changes` | `a_node_to_which_a_revocation_is_slow_to_come_does_not_obey_the_key` |
+| Nodes that lack it do not keep each other going | `leases_of_most_sites` | `nor_do_two_that_have_leases_of_each_other` |
+| It outlasts the leases of those whom it has missed | `change_outlasts_leases` | `nor_does_a_node_that_only_some_nodes_of_other_sites_reach` |
+| Many changes end no lease | `lease_lists_the_latest_changes` | `nodes_keep_their_leases_while_rights_keep_changing_and_a_site_goes_away` |
 | A node that may have missed an expulsion gives no right | `returning_node_gives_no_right_alone` | `a_thief_makes_no_key_with_a_node_that_missed_his_expulsion` |
 | Catching up finds deletions whose tombstones have gone | `catching_up_finds_what_was_deleted` | `a_node_that_returns_after_the_tombstone_has_gone_obeys_no_deleted_account` |
 
@@ -468,6 +475,8 @@ The scenarios are in `versions/`. The model is `versions.rs` in `testing/proofs`
 | Invariant or trap | Rule | Scenario |
 |---|---|---|
 | Whomever an expelled node invites stays out | `invitations_of_the_expelled_are_void` | `nodes_that_an_expelled_one_invites_stay_out_although_an_absent_site_has_let_them_in` |
+| No forged stamp or version is the last | `nothing_lies_beyond_the_horizon` | `a_forged_stamp_freezes_no_key`, `a_forged_version_keeps_no_access_key_from_being_revoked` |
+| Whatever kind of record it claims to be | `register_passes_any_copy` | the second |
 | A node that returns hears of expulsions first | `returning_node_hears_expulsions_first` | `a_site_that_returns_hears_of_an_expulsion_before_it_listens_to_a_nearer_thief` |
 | Nodes under different trust lists do not hear each other | `generations_do_not_mix` | `a_trust_list_needs_a_majority_of_its_sites_and_the_others_follow_later_with_every_answer_right` |
 | A trust list keeps a step that was chosen and not spread | `trust_list_takes_the_pending_step` | `a_step_that_was_chosen_and_that_only_an_absent_site_has_adopted_is_kept` |

@@ -3,7 +3,7 @@
 import os
 import time
 
-from harness import Node, eventually, known_issue, need, with_control
+from harness import Node, eventually, need, with_control
 from machine import Machine
 from steps import kill
 
@@ -38,7 +38,6 @@ def test_an_invitation_runs_out_in_time(new_cluster, control):
     assert not eventually(lambda: len(lyon.status()["nodes"]) == 4, 8), "it was valid for 2 s, and worked after 6"
 
 
-@known_issue(70, "gets 403, and after `confirm-time` 200")
 @with_control
 def test_a_rotated_key_stays_dead(new_cluster, control):
     cluster = new_cluster()

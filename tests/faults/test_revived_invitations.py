@@ -2,7 +2,7 @@
 
 import time
 
-from harness import Node, eventually, known_issue, need, slow, with_control
+from harness import Node, eventually, need, slow, with_control
 from machine import Machine
 from steps import kill
 
@@ -19,7 +19,6 @@ def blackout(cluster, machines, shift):
 
 
 @slow
-@known_issue(70, "worked long after")
 @with_control
 def test_an_invitation_that_ran_out_stays_so(new_cluster, control):
     cluster = new_cluster()
@@ -28,7 +27,7 @@ def test_an_invitation_that_ran_out_stays_so(new_cluster, control):
     invitation = need(lyon.cli("invite", "--valid-for", "2s"), "an invitation").strip()
     time.sleep(3)
     blackout(cluster, machines, 0)
-    lyon.cli("confirm-time", "--yes")
+    need(eventually(lambda: lyon.cli("confirm-time", "--yes"), 30), "the time to be confirmed")
     time.sleep(2)
     graz = Node(cluster, "graz")
     if graz.init("--capacity", "100GB", "--join", invitation):

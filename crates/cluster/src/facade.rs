@@ -58,6 +58,10 @@ impl Cluster {
         self.peers.times()
     }
 
+    pub fn time_to_confirm(&self) -> Result<Date> {
+        self.peers.time_to_confirm()
+    }
+
     pub fn confirm_time(&self) -> Result<Date> {
         self.peers.confirm_time()
     }

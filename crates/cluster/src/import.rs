@@ -22,7 +22,8 @@ pub async fn entries<I: Iterator<Item = (Key, Entry)>>(
 ) -> Result<()> {
     let blocks = Arc::new(Backlog::new(Tuning::default().collection_delay));
     let formats = Arc::new(Formats::new(Format::OLDEST, Format::NEWEST));
-    let replica = Replica::open(&RealRuntime, store, id, false, blocks, formats, Arc::default()).await?;
+    let replica =
+        Replica::open(&(Arc::new(RealRuntime) as _), store, id, false, blocks, formats, Arc::default()).await?;
     let mut entries = entries(replica.state().own_partitions().map(|(partition, _)| partition).collect()).peekable();
     while entries.peek().is_some() {
         let some: Vec<(Key, Entry)> = entries.by_ref().take(ENTRIES_PER_CHANGE).collect();
@@ -33,7 +34,7 @@ pub async fn entries<I: Iterator<Item = (Key, Entry)>>(
 }
 
 pub async fn gossip(store: &dyn Store) -> Result<Gossip> {
-    Ok(Gossip::load(store).await?)
+    Ok(Gossip::load(store, 0).await?)
 }
 
 /// A block as a block store takes it.

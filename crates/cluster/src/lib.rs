@@ -4,6 +4,7 @@
 //! bodies. This crate adds what steers them: gossip, heartbeats, membership, the layout, and surveys for operators.
 //! The crates above see only [`Cluster`]. All of it reaches the world only through a [`Host`].
 
+mod ends;
 mod facade;
 #[cfg(feature = "fuzz")]
 pub mod fuzz;
@@ -21,7 +22,6 @@ mod traffic;
 use std::{
     collections::BTreeMap,
     sync::{Arc, LazyLock},
-    time::Duration,
 };
 
 use bytes::Bytes;
@@ -41,7 +41,7 @@ pub use cobble_table::{
 };
 use cobble_table::{Table, replica};
 use futures::future::BoxFuture;
-use tokio::{sync::Mutex, time::Instant};
+use tokio::sync::Mutex;
 
 pub use self::{
     gossip::{DELETED, Gossip},
@@ -58,8 +58,10 @@ pub struct Cluster {
     host: Host,
     settings: Settings,
     gossip: Gossip,
-    /// Held while an invitation is being used. It has the lifetimes of those that were made since the start.
-    admitting: Mutex<BTreeMap<[u8; 16], (Instant, Duration)>>,
+    /// Held while an invitation is being used. It has those that were made since the start.
+    admitting: Mutex<BTreeMap<[u8; 16], membership::Invited>>,
+    /// The latest calendar that this node has had most sites save.
+    spread_calendar: Mutex<Option<cobble_peers::CalendarNote>>,
     screening: gossip::screening::Screening,
     join_problem: parking_lot::Mutex<Option<String>>,
     layouts: layout::Layouts,
@@ -75,7 +77,7 @@ impl Cluster {
         replica::take_in_losses(&*host.store, settings.origin.partitions).await?;
         let generation =
             membership::enter_generation(&*host.store, settings.generation(), settings.trust_list.as_ref()).await?;
-        let gossip = Gossip::load(&*host.store).await?;
+        let gossip = Gossip::load(&*host.store, host.runtime.random()).await?;
 
         let formats = Arc::new(Formats::new(settings.labelled_format, settings.tuning.newest_format()));
         let peers =
@@ -94,6 +96,7 @@ impl Cluster {
             settings,
             gossip,
             admitting: Mutex::default(),
+            spread_calendar: Mutex::default(),
             screening: Default::default(),
             join_problem: Default::default(),
             layouts: layout::Layouts::default(),
@@ -108,6 +111,7 @@ impl Cluster {
         peers.spawn(gossip::screening::run(cluster.clone()));
         peers.spawn(heartbeat::run(cluster.clone()));
         peers.spawn(gossip::catch_up::run(cluster.clone()));
+        peers.spawn(gossip::leases::run(cluster.clone()));
         peers.spawn(lines::run(peers.clone()));
         peers.spawn(traffic::run(cluster.clone()));
         layout::start(&cluster);
@@ -139,6 +143,7 @@ static ROUTER: LazyLock<Router<Cluster>> = LazyLock::new(|| {
         router.include(cobble_peers::routes, |cluster| &cluster.peers);
         router.include(cobble_table::routes, |cluster| &cluster.table);
         router.include(cobble_blocks::routes, |cluster| &cluster.blocks);
+        ends::routes(router);
         gossip::routes(router);
         heartbeat::routes(router);
         layout::routes(router);

@@ -19,6 +19,9 @@ use serde::{Deserialize, Serialize};
 /// whenever their median wavers.
 const SLACK: Duration = Duration::from_secs(60);
 
+/// How far behind the calendar things end, since the nodes' calendars differ by up to this.
+const DIFFERENCE: Duration = Duration::from_secs(1);
+
 /// What a node stores, and tells the others.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CalendarNote {
@@ -32,6 +35,21 @@ pub struct CalendarNote {
 impl CalendarNote {
     pub(crate) fn proven(self) -> Date {
         self.proven.min(self.reached)
+    }
+
+    /// How often an operator has confirmed the time.
+    pub fn confirmations(self) -> u64 {
+        self.confirmations
+    }
+
+    /// A node that starts with this note refuses whatever has run out by then, whatever its clocks say.
+    pub fn ended(self) -> Date {
+        self.reached - DIFFERENCE
+    }
+
+    /// Whether that covers `end`, and is not from before a confirmation that `current` has had.
+    pub fn keeps_ended(self, end: Date, current: Self) -> bool {
+        self.confirmations == current.confirmations && self.ended() >= end
     }
 
     fn merge(self, other: Self) -> Self {
@@ -81,6 +99,10 @@ impl Calendar {
     pub fn hear(&self, other: CalendarNote) {
         let heard = &mut self.0.lock().heard;
         *heard = Some(heard.map_or(other, |earlier| earlier.merge(other)));
+    }
+
+    pub fn saved(&self) -> Option<CalendarNote> {
+        self.0.lock().saved
     }
 
     pub fn mark_saved(&self, note: CalendarNote) {

@@ -95,7 +95,7 @@ impl Table {
         observer: Arc<dyn Observer>,
     ) -> Result<Arc<Self>, DiskError> {
         let replica = Replica::open(
-            &*peers.runtime,
+            &peers.runtime,
             store,
             peers.id(),
             settings.has_served,

@@ -108,3 +108,17 @@ async fn three_nodes_that_claim_one_register_all_learn_the_same_winner() {
     let read = tables[1].read_register(b"name", |_| false).await.unwrap().unwrap();
     assert_eq!(winners, vec![read.value; 3]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn no_watermark_passes_the_horizon() {
+    let tables = start(&Rig::new()).await;
+    let forged = cobble_model::Watermark::at(u64::MAX);
+    let raise = move |txn: &mut cobble_table::replica::Txn| {
+        txn.change_partition(PartitionId(1), |state| state.watermarks.raise_closed_watermark(forged, forged));
+    };
+    for table in &tables {
+        assert!(table.replica.update(Vec::new(), raise).await.is_err());
+    }
+    tables[0].write(&key("a"), value("later")).await.unwrap();
+    assert_eq!(get(&tables[1], "a").await, value("later"));
+}

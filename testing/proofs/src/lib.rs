@@ -14,6 +14,7 @@ mod edits;
 mod fast_writes;
 mod fast_writes_in_a_move;
 mod forgetting;
+mod leases;
 mod moves;
 mod registers;
 mod removed_rules;

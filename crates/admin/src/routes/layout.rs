@@ -164,6 +164,6 @@ async fn finish_upgrade(State(admin): State<Arc<Admin>>, Json(asked): Json<Finis
 /// Vouches for the cluster's time, and returns it. Lifecycle rules then go by it, and so do the ends of URLs and keys
 #[utoipa::path(post, path = "/time/confirm", responses((status = OK, body = String)))]
 async fn confirm_time(State(admin): State<Arc<Admin>>) -> Noted<String> {
-    let time = date(admin.cluster.confirm_time()?);
+    let time = date(admin.objects.confirm_time().await?);
     noted(time.clone(), time)
 }

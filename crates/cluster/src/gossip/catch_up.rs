@@ -5,7 +5,8 @@
 //! than they stop waiting for it. After that, as after a start, it must pull from a node that is caught up. If there is none,
 //! it must pull from every node of most sites, since most had each change.
 //!
-//! Meanwhile each record is [read from its register](Cluster::refresh) before it is used.
+//! Meanwhile, and while it lacks [leases](super::leases), each record is [read from its register](Cluster::refresh)
+//! before it is used.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -14,7 +15,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use cobble_model::{Date, Layout, NodeId, Site, layout::Sites, mutation::rule};
+use cobble_model::{Date, Layout, NodeId, Site, mutation::rule};
 use cobble_peers::{
     OUT_OF_TOUCH_AFTER, TICK,
     requester::is_urgent,
@@ -108,9 +109,9 @@ impl Cluster {
 
     /// Call it at every tick.
     pub(crate) fn note_presence(&self) {
-        let is_heard = |site: &Site| site == self.site() || !self.peers.health.is_silent(site);
-        let hears_most = |sites: &Sites| sites.are_most(|site, nodes| self.as_named_now(site, nodes, is_heard));
-        let is_in_minority = self.layout().is_some_and(|layout| !self.counted_sites(&layout).iter().all(hears_most));
+        let is_heard = |site: &Site| !self.peers.health.is_silent(site);
+        let is_in_minority =
+            self.layout().is_some_and(|layout| !self.make_most(&self.counted_sites(&layout), is_heard));
         let (mut presence, now) = (self.gossip.catch_up.presence.lock(), self.host.runtime.wall_clock());
         if (is_in_minority && rule("minority_is_away")) || presence.has_slept(now) {
             presence.doubted = Some(Instant::now());
@@ -119,17 +120,18 @@ impl Cluster {
     }
 
     /// Once it has returned, this node's copy of a register, if it has one, may be used to judge rights. It takes no
-    /// trip on a node that is caught up. Returns the size of the value if this call has read it, and not shared another's
+    /// trip while it [judges by gossip](Self::judges_by_gossip). Returns the size of the value if this call has read it, and not shared another's
     /// lookup.
     pub async fn refresh(self: &Arc<Self>, name: &[u8]) -> Result<Option<usize>> {
-        if self.is_caught_up() || self.gossip.version(name) == 0 || !rule("returning_node_asks_a_quorum") {
+        if self.judges_by_gossip() || self.gossip.version(name) == 0 || !rule("returning_node_asks_a_quorum") {
             return Ok(None);
         }
         let arrived = Instant::now();
         let last = self.gossip.catch_up.lookups.lock().entry(Bytes::copy_from_slice(name)).or_default().clone();
         let mut last = last.lock().await;
-        // From then on every change has been brought here.
-        let is_settled = |time| self.present_since().is_some_and(|since| since + SETTLING <= time);
+        // From then on every change has been sent here. Only a lease proves that it has come.
+        let is_settled =
+            |time| !self.uses_leases() && self.present_since().is_some_and(|since| since + SETTLING <= time);
         match &*last {
             Some((began, outcome)) if *began >= arrived => return outcome.clone().map(|()| None),
             Some((began, Ok(()))) if is_settled(*began) => return Ok(None),
@@ -248,6 +250,9 @@ pub(crate) async fn run(cluster: Arc<Cluster>) {
     let mut progress = None;
     loop {
         sleep(TICK).await;
+        if cluster.judges_by_gossip() {
+            cluster.gossip.catch_up.lookups.lock().clear();
+        }
         let since = cluster.present_since().filter(|since| since.elapsed() >= SETTLING && !cluster.is_caught_up());
         let Some((since, layout)) = since.zip(cluster.layout()) else { continue };
         let mut pulled = progress.take().filter(|(of, _)| *of == since).map_or_else(Pulled::new, |(_, it)| it);
@@ -259,7 +264,6 @@ pub(crate) async fn run(cluster: Arc<Cluster>) {
         };
         if cluster.pull_until(&mut pulled, is_enough).await {
             cluster.gossip.catch_up.presence.lock().caught_up = Some(since);
-            cluster.gossip.catch_up.lookups.lock().clear();
             tracing::debug!("this node has caught up with the cluster's keys and buckets");
         } else {
             // These are asked again, in case one has caught up meanwhile.

@@ -4,13 +4,15 @@
 //! dropped a tombstone, it never again accepts an older value of that name from a peer.
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     ops::Bound,
 };
 
 use bytes::Bytes;
 use cobble_model::{id::short_hash, mutation::rule};
 use serde::{Deserialize, Serialize};
+
+use super::names::PROPOSED_SITES;
 
 /// Branches of the tree, and leaves of each branch. 40,000 members with 100,000 buckets put 35 records in each leaf.
 pub(super) const FANOUT: u16 = 64;
@@ -19,6 +21,8 @@ const LEAVES: u16 = FANOUT * FANOUT;
 pub(super) const PAGE_BYTES: usize = 256 << 10;
 /// A request for a page names at most this many records that its sender has, in 8 bytes each.
 const MAX_FINGERPRINTS: usize = 4096;
+/// The latest changes of rights that are remembered for [leases](super::leases): several hundred a second.
+const MAX_LATEST_CHANGES: usize = 1024;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) enum RecordKind {
@@ -97,6 +101,9 @@ pub(super) struct Map {
     pub bytes: u64,
     /// No tombstone with a later version has been dropped.
     pub dropped_through: u64,
+    /// How many records have been taken since the start on which rights may depend, and the names and versions of the last.
+    pub changes_of_rights: u64,
+    latest_changes: VecDeque<(Bytes, u64)>,
 }
 
 impl Map {
@@ -112,6 +119,8 @@ impl Map {
             digest: 0,
             bytes: 0,
             dropped_through,
+            changes_of_rights: 0,
+            latest_changes: VecDeque::new(),
         }
     }
 
@@ -177,7 +186,20 @@ impl Map {
         if (self.is_watched)(&name, &value) {
             self.watched.insert(name.clone());
         }
+        if record.kind != RecordKind::Plain || name.starts_with(PROPOSED_SITES) {
+            if self.latest_changes.len() == MAX_LATEST_CHANGES {
+                self.latest_changes.pop_front();
+            }
+            self.latest_changes.push_back((name.clone(), record.version));
+            self.changes_of_rights += 1;
+        }
         self.records.insert(name, GossipRecord { value, ..*record });
+    }
+
+    /// Those after the first `count`, unless they are too many.
+    pub(super) fn changes_of_rights_since(&self, count: u64) -> Option<Vec<(Bytes, u64)>> {
+        let wanted = usize::try_from(self.changes_of_rights.checked_sub(count)?).ok()?;
+        Some(self.latest_changes.range(self.latest_changes.len().checked_sub(wanted)?..).cloned().collect())
     }
 
     pub(super) fn remove(&mut self, name: &[u8]) {

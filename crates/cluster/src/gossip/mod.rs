@@ -4,13 +4,14 @@
 //! The higher version of a name wins. A change is pushed at once to one node of each site, which passes it on over its
 //! LAN. A node that missed it sees a different digest in a later heartbeat, and [pulls](pull) what it lacks. The map is
 //! only a cache: whatever must be agreed is agreed in a register first. Rights are judged by it only while the node is
-//! [caught up](catch_up).
+//! [caught up](catch_up) and holds [leases].
 //!
 //! So a tombstone can be dropped after a while, however long some node has been away. A record that is older than a
 //! dropped tombstone is not taken from a peer, but read from its register, which never forgets.
 
 pub(crate) mod catch_up;
 pub(crate) mod expulsions;
+pub(crate) mod leases;
 mod map;
 mod most_sites;
 pub(crate) mod names;
@@ -29,7 +30,7 @@ use std::{
 
 use bytes::Bytes;
 use cobble_host::{DiskError, Rows};
-use cobble_model::{Site, mutation::rule};
+use cobble_model::{Horizon, Site, mutation::rule};
 use cobble_peers::rpc::{Call, Refusal, Router};
 use cobble_table::replica::{
     Txn,
@@ -53,6 +54,8 @@ pub(crate) use self::{
 const LAN_WAIT: Duration = Duration::from_millis(250);
 /// How long a publisher tries to reach at least one other site.
 const SPREAD_WAIT: Duration = Duration::from_secs(4);
+/// How often to look whether what is waited for has come, or is away by now.
+const GLANCE: Duration = Duration::from_millis(100);
 
 cobble_model::record!(const DROPPED: u64 = "newest dropped gossip");
 cobble_model::record!(pub(crate) const GOSSIPED: GossipRecord = "gossip");
@@ -65,19 +68,21 @@ pub struct Gossip {
     /// The sites whose digest differs from this node's, each with the time since which no pull has made progress.
     behind: Mutex<BTreeMap<Site, Instant>>,
     catch_up: catch_up::CatchUp,
+    leases: leases::Leases,
     /// Held while [`Peers`](cobble_peers::Peers) is told who belongs, so that no older verdict follows a newer.
     noting_nodes: Mutex<()>,
 }
 
 impl Gossip {
-    pub(crate) async fn load(store: &dyn Rows) -> Result<Self, DiskError> {
+    pub(crate) async fn load(store: &dyn Rows, random: u64) -> Result<Self, DiskError> {
         let mut map =
             Map::new(rows::get(store, Keyspace::Disk.key(&[rows::DROPPED_GOSSIP_ROW]), DROPPED).await?.unwrap_or(0));
         for (key, value) in rows::whole_table(store, Keyspace::Gossip).await? {
             map.insert(&key[1..], &GOSSIPED.decode(&value)?);
         }
         let (pulling, unsaved, behind, catch_up, noting_nodes) = Default::default();
-        Ok(Self { map: RwLock::new(map), pulling, unsaved, behind, catch_up, noting_nodes })
+        let leases = leases::Leases::new(random);
+        Ok(Self { map: RwLock::new(map), pulling, unsaved, behind, catch_up, leases, noting_nodes })
     }
 
     pub fn get(&self, name: &[u8]) -> Option<Bytes> {
@@ -143,6 +148,7 @@ impl Call for PushRecords {
 
 pub(crate) fn routes(router: &mut Router<Cluster>) {
     catch_up::routes(router);
+    leases::routes(router);
     pull::routes(router);
     restoring::routes(router);
     screening::routes(router);
@@ -156,7 +162,7 @@ pub(crate) fn routes(router: &mut Router<Cluster>) {
             }
         };
         // Records that may be older than a dropped tombstone are left to the next pull.
-        cluster.remember(&records);
+        cluster.receive(&records)?;
         futures::join!(cluster.save(records.iter().map(|(name, _)| name.clone()).collect()), passed_on).0
     });
 }
@@ -190,6 +196,10 @@ impl Cluster {
         let record = GossipRecord { version, kind: RecordKind::Plain, value };
         self.remember_certain(&vec![(name.clone(), record.clone())]);
         self.spawn(async move { drop(cluster.spread(&name, record).await) });
+    }
+
+    fn is_site_away(&self, site: &Site) -> bool {
+        self.peers.membership.in_site(site).into_iter().all(|node| self.peers.is_away(node))
     }
 
     pub(crate) async fn spread(self: &Arc<Self>, name: &[u8], record: GossipRecord) -> Result<()> {
@@ -230,7 +240,24 @@ impl Cluster {
     ///
     /// Memory comes before the disk, so that a node with a hung disk still learns of a revoked key.
     fn remember(&self, records: &GossipRecords) -> (Vec<Bytes>, Vec<Bytes>) {
-        self.merge_with(Map::merge, records)
+        let horizon = self.horizon();
+        let merge = |map: &mut Map, name: &Bytes, record: &GossipRecord| match record.kind {
+            _ if horizon.admits(record.version) => map.merge(name, record),
+            RecordKind::Plain => Merged::Ignored,
+            // It is forged, or has passed a forged one by a clock that is ahead of this node's.
+            RecordKind::Register | RecordKind::Tombstone => Merged::Doubtful,
+        };
+        self.merge_with(merge, records)
+    }
+
+    fn horizon(&self) -> Horizon {
+        Horizon::at(self.host.runtime.wall_clock())
+    }
+
+    /// Takes records that were pushed. It refuses them if the sender must not count on that.
+    fn receive(&self, records: &GossipRecords) -> Result<Vec<Bytes>, Refusal> {
+        let is_admitted = records.iter().all(|(_, record)| self.horizon().admits(record.version));
+        if is_admitted { Ok(self.remember(records).0) } else { Err(Refusal::Busy) }
     }
 
     /// Takes records from a peer, and saves them in the background.
@@ -244,7 +271,7 @@ impl Cluster {
 
     fn merge_with(
         &self,
-        merge: fn(&mut Map, &Bytes, &GossipRecord) -> Merged,
+        merge: impl Fn(&mut Map, &Bytes, &GossipRecord) -> Merged,
         records: &GossipRecords,
     ) -> (Vec<Bytes>, Vec<Bytes>) {
         let (mut map, mut news, mut doubtful) = (self.gossip.map.write(), Vec::new(), Vec::new());

@@ -194,7 +194,9 @@ fn drop_old_tombstones(cluster: &Arc<Cluster>, peer_dropped_through: u64) {
     // Others take its lack of an older record for a deletion.
     let before = if cluster.is_caught_up() { before } else { 0 };
     let mut map = cluster.gossip.map.write();
-    map.dropped_through = map.dropped_through.max(peer_dropped_through);
+    if cluster.horizon().admits(peer_dropped_through) {
+        map.dropped_through = map.dropped_through.max(peer_dropped_through);
+    }
     let (tombstones, dropped) = (map.tombstones_before(before), map.drop_tombstones(before));
     drop(map);
     if !dropped.is_empty() {

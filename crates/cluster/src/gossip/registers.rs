@@ -70,7 +70,10 @@ impl Cluster {
 
     fn known(&self, name: &[u8]) -> Option<Known> {
         let is_caught_up = self.is_caught_up() || !rule("lagging_node_restores_no_record");
-        let held = self.gossip.map.read().get(name).filter(|held| is_whole_copy(name, held))?.clone();
+        // A plain record under a register's name is forged. Unless the register passes it, no change would reach the map.
+        let is_forged = |held: &GossipRecord| held.kind == RecordKind::Plain && rule("register_passes_any_copy");
+        let held =
+            self.gossip.map.read().get(name).filter(|held| is_whole_copy(name, held) || is_forged(held))?.clone();
         let agreed = Agreed { ballot: Ballot::last_of(held.version), value: held.value };
         let is_in_doubt = held.kind == RecordKind::Register && !is_caught_up;
         rule("register_does_not_fall_behind_gossip").then_some(Known { agreed, is_in_doubt })

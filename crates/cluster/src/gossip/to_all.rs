@@ -3,8 +3,9 @@
 //! Invariant: when that has succeeded, each node has the record or has been silent for longer than it takes to notice
 //! that itself, and to stop being [caught up](super::catch_up). And [most sites](super::most_sites) have answered.
 //!
-//! A site that is silent here may still hear most others, and so stay caught up. One of those has then answered. So each
-//! site is asked to **pass on** the record to the silent ones.
+//! A node that is silent here may still hear most sites, and so stay caught up. So every site is then asked to outlast the
+//! [leases](super::leases) of the nodes that were missed. In a format without leases it is only asked to **pass on** the
+//! record to the sites that were.
 
 use std::{collections::BTreeSet, pin::pin, sync::Arc, time::Duration};
 
@@ -23,13 +24,14 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
-use super::{GossipRecord, GossipRecords, LAN_WAIT, SPREAD_WAIT};
+use super::{GLANCE, GossipRecord, GossipRecords, LAN_WAIT, SPREAD_WAIT};
 use crate::{Cluster, Error, Result};
 
 const _: () = assert!(OUT_OF_TOUCH_AFTER.as_millis() < SPREAD_WAIT.as_millis());
 
-/// How often to look whether those who are still waited for are away by now.
-const GLANCE: Duration = Duration::from_millis(100);
+/// How long sites have to pass a change on or to outlast leases, and then how much longer if too few have.
+const SECOND_WAIT: Duration = SPREAD_WAIT.saturating_add(Duration::from_secs(1));
+const LAST_WAIT: Duration = Duration::from_secs(2);
 
 /// Like a [`super::PushRecords`] that is passed on. The reply names the nodes of the site that are not known to have them, nor
 /// to be away.
@@ -39,6 +41,40 @@ struct PushRecords(GossipRecords);
 impl Call for PushRecords {
     const ID: u8 = 156;
     type Reply = Vec<NodeId>;
+}
+
+/// The same, in the formats that have leases.
+mod leased {
+    use super::*;
+
+    #[derive(Serialize, Deserialize)]
+    pub(super) struct PushRecords(pub GossipRecords);
+
+    impl Call for PushRecords {
+        const ID: u8 = 231;
+        type Reply = Relayed;
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+struct Relayed {
+    reached: Vec<NodeId>,
+    /// Without those that are away.
+    missed: Vec<NodeId>,
+}
+
+/// The reply comes once none of these nodes holds a lease from the receiver without having the records.
+#[derive(Serialize, Deserialize)]
+struct OutlastLeases {
+    records: GossipRecords,
+    holders: BTreeSet<NodeId>,
+    /// Nor from another node of its site.
+    relay: bool,
+}
+
+impl Call for OutlastLeases {
+    const ID: u8 = 232;
+    type Reply = ();
 }
 
 /// The reply comes once each node of these sites has the records, or is away.
@@ -59,21 +95,46 @@ pub(super) fn routes(router: &mut Router<Cluster>) {
         Delivery::new(&cluster, records).reach_sites(sites, || true).await;
         Ok(())
     });
-    router.on(|cluster, _, PushRecords(records)| async move {
-        cluster.remember(&records);
-        let saved = cluster.save(records.iter().map(|(name, _)| name.clone()).collect());
-        let post = super::PushRecords { records, relay: false };
-        let (away, mates): (Vec<_>, _) = cluster.site_mates().into_iter().partition(|&it| cluster.peers.is_away(it));
-        // They may have just returned.
-        away.into_iter()
-            .for_each(|mate| cluster.spawn(timeout(SPREAD_WAIT, cluster.peers.call(mate, &post)).map(drop)));
-        let pass_on = |mate| {
-            let call = timeout(LAN_WAIT, cluster.peers.call(mate, &post));
-            async move { (!call.await.is_ok_and(|reply| is_received(&reply))).then_some(mate) }
+    router.on(|cluster, _, PushRecords(records)| async move { Ok(relay(cluster, records).await?.missed) });
+    router.on(|cluster, _, leased::PushRecords(records)| relay(cluster, records));
+    router.on(|cluster, _, OutlastLeases { records, holders, relay }| async move {
+        cluster.save_soon(cluster.receive(&records)?);
+        let call = &OutlastLeases { records, holders, relay: false };
+        let cluster = &cluster;
+        let ask = |mate| async move {
+            let insist = async {
+                while cluster.peers.call(mate, call).await.is_err() {
+                    sleep(GLANCE).await;
+                }
+            };
+            tokio::select! { biased; () = until(|| cluster.peers.is_away(mate)) => {}, () = insist => {} }
         };
-        let (saved, missed) = futures::join!(saved, join_all(mates.into_iter().map(pass_on)));
-        saved.map(|()| missed.into_iter().flatten().collect())
+        let mates = join_all(cluster.site_mates().into_iter().filter(|_| relay).map(ask));
+        let _ = futures::join!(cluster.outlast_leases(&call.records, &call.holders), timeout(SPREAD_WAIT, mates));
+        Ok(())
     });
+}
+
+async fn relay(cluster: Arc<Cluster>, records: GossipRecords) -> Result<Relayed, Refusal> {
+    cluster.receive(&records)?;
+    let saved = cluster.save(records.iter().map(|(name, _)| name.clone()).collect());
+    let post = super::PushRecords { records, relay: false };
+    let (away, mates): (Vec<_>, Vec<_>) = cluster.site_mates().into_iter().partition(|&it| cluster.peers.is_away(it));
+    // They may have just returned.
+    away.into_iter().for_each(|mate| cluster.spawn(timeout(SPREAD_WAIT, cluster.peers.call(mate, &post)).map(drop)));
+    let pass_on = |&mate| {
+        let call = timeout(LAN_WAIT, cluster.peers.call(mate, &post));
+        async move { call.await.is_ok_and(|reply| is_received(&reply)).then_some(mate) }
+    };
+    let (saved, reached) = futures::join!(saved, join_all(mates.iter().map(pass_on)));
+    let reached: Vec<NodeId> = reached.into_iter().flatten().chain([cluster.id()]).collect();
+    saved.map(|()| Relayed { missed: mates.into_iter().filter(|mate| !reached.contains(mate)).collect(), reached })
+}
+
+async fn until(is_so: impl Fn() -> bool) {
+    while !is_so() {
+        sleep(GLANCE).await;
+    }
 }
 
 /// A node has the records in memory even if its disk has refused them.
@@ -88,6 +149,8 @@ struct Delivery {
     until: Instant,
     /// The sites in which some node has it on its disk.
     saved: Mutex<BTreeSet<Site>>,
+    /// The nodes that are known to have it.
+    reached: Mutex<BTreeSet<NodeId>>,
 }
 
 impl Delivery {
@@ -97,17 +160,16 @@ impl Delivery {
             records,
             until: Instant::now() + SPREAD_WAIT,
             saved: Mutex::default(),
+            reached: Mutex::new([cluster.id()].into()),
         })
-    }
-
-    fn is_away(&self, site: &Site) -> bool {
-        self.cluster.peers.membership.in_site(site).into_iter().all(|node| self.cluster.peers.is_away(node))
     }
 
     /// Resolves once each site has it or is away, and that `is_enough`, or the time is up.
     async fn reach_sites(self: &Arc<Self>, mut awaited: Vec<Site>, is_enough: impl Fn() -> bool) {
         let mut posts: FuturesUnordered<_> = awaited.iter().map(|site| self.clone().reach_site(site.clone())).collect();
-        while Instant::now() < self.until && !(is_enough() && awaited.iter().all(|site| self.is_away(site))) {
+        while Instant::now() < self.until
+            && !(is_enough() && awaited.iter().all(|site| self.cluster.is_site_away(site)))
+        {
             match timeout(GLANCE, posts.next()).await {
                 Ok(Some(reached)) => awaited.retain(|site| *site != reached),
                 Ok(None) => sleep(GLANCE).await,
@@ -131,11 +193,6 @@ impl Delivery {
             return;
         }
         let ask = |site: Site| async move {
-            let is_away = async {
-                while !self.is_away(&site) {
-                    sleep(GLANCE).await;
-                }
-            };
             let insist = async {
                 for relay in peers.relays(&site) {
                     if is_received(&peers.call(relay, call).await) {
@@ -143,11 +200,58 @@ impl Delivery {
                     }
                 }
             };
-            tokio::select! { biased; () = is_away => {}, () = insist => {} }
+            tokio::select! { biased; () = until(|| self.cluster.is_site_away(&site)) => {}, () = insist => {} }
         };
         let mut others = peers.membership.sites();
         others.retain(|site| site != peers.site() && call.sites != [site.clone()]);
-        let _ = timeout(SPREAD_WAIT + SPREAD_WAIT / 4, join_all(others.into_iter().map(ask))).await;
+        let _ = timeout(SECOND_WAIT, join_all(others.into_iter().map(ask))).await;
+    }
+
+    /// Fails unless enough sites have outlasted the leases of the nodes that are not known to have it.
+    async fn outlast_leases(&self, counted: &[Sites]) -> Result<()> {
+        let (cluster, sites) = (&self.cluster, self.cluster.peers.membership.sites());
+        let mut holders: BTreeSet<_> = sites.iter().flat_map(|site| cluster.peers.membership.in_site(site)).collect();
+        holders.retain(|node| !self.reached.lock().contains(node));
+        if holders.is_empty() {
+            return Ok(());
+        }
+        let (call, done) =
+            (&OutlastLeases { records: self.records.clone(), holders, relay: true }, Mutex::new(Vec::new()));
+        let ask = async |site: &Site| {
+            let mut relays = cluster.peers.relays(site);
+            relays.sort_by_key(|relay| call.holders.contains(relay));
+            // A relay that has died cannot be told from one that waits, so a second is asked meanwhile.
+            let ask = |(turn, relay)| async move {
+                sleep(SPREAD_WAIT / 2 * turn).await;
+                while cluster.peers.call(relay, call).await.is_err() {
+                    sleep(GLANCE).await;
+                }
+            };
+            let mut calls: FuturesUnordered<_> = (0..2).zip(relays).map(ask).collect();
+            let outlasted = calls.next().await;
+            done.lock().extend(outlasted.map(|()| site.clone()));
+        };
+        let is_done = |site: &Site| done.lock().contains(site);
+        let are_enough = || {
+            cluster.are_enough(counted, |site, nodes| cluster.as_named_now(site, nodes, is_done))
+                || !rule("change_of_rights_needs_most_sites")
+        };
+        let patience = sleep(SECOND_WAIT).then(|()| timeout(LAST_WAIT, until(are_enough)));
+        let are_all =
+            until(|| are_enough() && sites.iter().all(|site| is_done(site) || self.cluster.is_site_away(site)));
+        tokio::select! { biased; _ = join_all(sites.iter().map(ask)) => {}, () = are_all => {}, _ = patience => {} }
+        let unreachable = sites.iter().filter(|site| !is_done(site)).cloned().collect();
+        if are_enough() { Ok(()) } else { Err(Error::NoQuorum { unreachable }) }
+    }
+
+    async fn push_through(&self, relay: NodeId) -> Result<Vec<NodeId>, Failure> {
+        let (peers, records) = (&self.cluster.peers, self.records.clone());
+        if !self.cluster.uses_leases() {
+            return peers.call(relay, &PushRecords(records)).await;
+        }
+        let Relayed { reached, missed } = peers.call(relay, &leased::PushRecords(records)).await?;
+        self.reached.lock().extend(reached);
+        Ok(missed)
     }
 
     /// Resolves once every node of the site has it or is away, or the time is up.
@@ -155,8 +259,7 @@ impl Delivery {
         let peers = &self.cluster.peers;
         let mut missed = peers.membership.in_site(&site);
         for relay in peers.relays(&site) {
-            if let Ok(Ok(mates)) = timeout(SPREAD_WAIT / 2, peers.call(relay, &PushRecords(self.records.clone()))).await
-            {
+            if let Ok(Ok(mates)) = timeout(SPREAD_WAIT / 2, self.push_through(relay)).await {
                 self.saved.lock().insert(site.clone());
                 missed = mates;
                 break;
@@ -168,27 +271,32 @@ impl Delivery {
     }
 
     async fn reach_node(&self, node: NodeId, site: &Site) {
-        let (peers, post) = (&self.cluster.peers, super::PushRecords { records: self.records.clone(), relay: false });
+        let peers = &self.cluster.peers;
         let insist = async {
-            loop {
-                match peers.call(node, &post).await {
-                    Ok(()) => return self.saved.lock().extend([site.clone()]),
-                    reply if is_received(&reply) => return,
-                    _ => sleep(GLANCE).await,
-                }
-            }
+            let is_saved = self.cluster.push_until_received(node, &self.records).await;
+            self.saved.lock().extend(is_saved.then(|| site.clone()));
+            self.reached.lock().insert(node);
         };
         let is_away = async {
             sleep(LAN_WAIT + peers.health.round_trip(node)).await;
-            while !peers.is_away(node) {
-                sleep(GLANCE).await;
-            }
+            until(|| peers.is_away(node)).await;
         };
         tokio::select! { biased; () = insist => {}, () = is_away => {} }
     }
 }
 
 impl Cluster {
+    /// Returns whether the node has also saved them.
+    pub(super) async fn push_until_received(&self, node: NodeId, records: &GossipRecords) -> bool {
+        let post = super::PushRecords { records: records.clone(), relay: false };
+        loop {
+            match self.peers.call(node, &post).await {
+                reply if is_received(&reply) => return reply.is_ok(),
+                _ => sleep(GLANCE).await,
+            }
+        }
+    }
+
     /// If it fails, the record still spreads when links return.
     pub(super) async fn spread_to_all(self: &Arc<Self>, name: &[u8], record: GossipRecord) -> Result<()> {
         if !rule("change_of_rights_waits_for_every_node") {
@@ -222,6 +330,9 @@ impl Cluster {
             direct.await;
             if is_known_widely() { Ok(()) } else { Err(Error::NoQuorum { unreachable: delivery.lacking() }) }
         };
-        futures::try_join!(direct, delivery.pass_on().map(Ok)).map(drop)
+        let second = async {
+            if self.uses_leases() { delivery.outlast_leases(counted).await } else { delivery.pass_on().map(Ok).await }
+        };
+        futures::try_join!(direct, second).map(drop)
     }
 }

@@ -2,12 +2,13 @@
 
 use std::{collections::BTreeSet, fmt, pin::pin, str::FromStr, sync::Arc, time::Duration};
 
-use cobble_model::{Date, NodeId};
+use bytes::Bytes;
+use cobble_model::{Date, NodeId, mutation::rule};
 use cobble_peers::rpc::{Call, Failure, Refusal, Router};
 use cobble_table::replica::rows::{self, Keyspace};
 use data_encoding::BASE32_NOPAD;
 use serde::{Deserialize, Serialize};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::{
     Cluster, Contact, Error, Generation, NodeRecord, Result,
@@ -71,8 +72,11 @@ struct Invitation {
 cobble_model::record!(const TOKEN: Token = "join token");
 cobble_model::record!(const INVITATION: Invitation = "invitation");
 
-fn invitation_key(secret: &[u8; 16]) -> bytes::Bytes {
-    Keyspace::Invitations.key(&[blake3::hash(secret).as_bytes()])
+/// What a node knows of an invitation until it stops.
+pub(crate) struct Invited {
+    at: Instant,
+    lifetime: Duration,
+    key: Bytes,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -103,20 +107,25 @@ impl Cluster {
         }
     }
 
+    /// It changes whenever an operator confirms the time. The date on which an invitation ends may be meaningless after that, so
+    /// one that nothing else times is no longer found.
+    fn invitation_key(&self, secret: &[u8; 16]) -> Bytes {
+        let count = self.peers.clock.calendar().note().map_or(0, |note| note.confirmations());
+        let count = (count > 0 && rule("confirmed_time_ends_untimed_invitations")).then(|| count.to_be_bytes());
+        Keyspace::Invitations.key(&[blake3::hash(secret).as_bytes(), count.as_ref().map_or(&[], |count| count)])
+    }
+
     /// Makes a join token, which works while this node runs.
     pub async fn invite(&self, uses: u32, valid_for: Duration) -> Result<Token> {
         let secret = (u128::from(self.random()) << 64 | u128::from(self.random())).to_le_bytes();
         // The calendar may be far ahead, and be taken back. So it judges only those whose age nothing else tells.
         let expires = self.times().by_the_clocks() + valid_for;
-        let mut lifetimes = self.admitting.lock().await;
-        lifetimes.retain(|_, (made, lifetime)| made.elapsed() <= *lifetime);
-        lifetimes.insert(secret, (tokio::time::Instant::now(), valid_for));
-        drop(lifetimes);
-        let invitation = INVITATION.encode(&Invitation { uses, expires, admitted: BTreeSet::new() });
-        self.table
-            .replica
-            .update(Vec::new(), move |txn| txn.set_row(invitation_key(&secret), Some(invitation)))
-            .await?;
+        let key = self.invitation_key(&secret);
+        self.admitting
+            .lock()
+            .await
+            .insert(secret, Invited { at: Instant::now(), lifetime: valid_for, key: key.clone() });
+        self.save_invitation(key, Invitation { uses, expires, admitted: BTreeSet::new() }).await?;
         let inviter = Contact { id: self.id(), addresses: self.host.net.addresses() };
         Ok(Token {
             cluster: self.settings.origin.cluster,
@@ -132,23 +141,36 @@ impl Cluster {
         let denied = |why: &str| {
             Refusal::Denied(format!("{why}; run `cobble invite` on a node of the cluster, and {NEW_TOKEN}"))
         };
-        let lifetimes = self.admitting.lock().await;
-        let key = invitation_key(secret);
+        let invited = self.admitting.lock().await;
+        // Before the key, so that a time which was confirmed in between judges no earlier invitation.
+        let (invited, times) = (invited.get(secret), self.times());
+        let key = invited.map_or_else(|| self.invitation_key(secret), |invited| invited.key.clone());
         let invitation = rows::get(&*self.host.store, key.clone(), INVITATION).await?;
         let mut invitation = invitation.ok_or_else(|| denied("the inviting node does not know this token"))?;
         if !invitation.admitted.insert(node) {
             return Ok(());
         }
-        let has_expired = match lifetimes.get(secret) {
-            Some((made, lifetime)) => made.elapsed() > *lifetime || self.times().by_the_clocks() > invitation.expires,
-            None => self.times().later() > invitation.expires,
+        let has_expired = match invited {
+            Some(Invited { at, lifetime, .. }) => {
+                at.elapsed() > *lifetime || times.by_the_clocks() > invitation.expires
+            }
+            None => times.later() > invitation.expires,
         };
         if has_expired {
+            // So that no clock has a say again.
+            if std::mem::replace(&mut invitation.expires, Date::UNIX_EPOCH) > Date::UNIX_EPOCH {
+                invitation.admitted.remove(&node);
+                self.save_invitation(key, invitation).await?;
+            }
             return Err(denied("the token has expired"));
         }
         if invitation.admitted.len() > invitation.uses as usize {
             return Err(denied("the token is used up"));
         }
+        self.save_invitation(key, invitation).await
+    }
+
+    async fn save_invitation(&self, key: Bytes, invitation: Invitation) -> Result<(), Refusal> {
         self.table.replica.update(Vec::new(), move |txn| txn.set_row(key, Some(INVITATION.encode(&invitation)))).await
     }
 }

@@ -18,7 +18,10 @@ pub use self::{
     admission::Token,
     trust_list::{Draft, TrustList},
 };
-pub(crate) use self::{admission::routes, trust_list::enter_generation};
+pub(crate) use self::{
+    admission::{Invited, routes},
+    trust_list::enter_generation,
+};
 
 pub(crate) fn start(cluster: &Arc<Cluster>) {
     for contact in cluster.settings.known.iter().filter(|contact| contact.id != cluster.id()) {

@@ -331,9 +331,9 @@ impl Objects {
         let edited = self.agree_on_account(id, |account| {
             // A key that ends itself must not be refused when it meets its own earlier result.
             let mut last = last.lock();
-            if last.as_ref() != Some(account) {
+            if last.as_ref() != Some(&account.keys) {
                 edit(account, account.admit(manager, now)?)?;
-                *last = Some(account.clone());
+                *last = Some(account.keys.clone());
             }
             Ok(())
         });

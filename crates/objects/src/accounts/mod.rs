@@ -3,6 +3,7 @@
 //! So whatever is done to an account's keys is one compare-and-set, and a request finds its key, scope and account in one
 //! record of the gossip map. An account's id is the id of its first key, and the id of each later key begins with it.
 
+mod ends;
 mod keys;
 mod last_use;
 mod names;
@@ -14,6 +15,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use cobble_cluster::requester::urgently;
 use cobble_model::Date;
+use cobble_model::Format;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::last_use::Uses;
@@ -42,6 +44,9 @@ pub struct Account {
     pub quota: Quota,
     /// The oldest first.
     pub keys: Vec<AccessKey>,
+    /// It is stored beside the rest.
+    #[serde(skip)]
+    pub ends_set: ends::EndsSet,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -166,8 +171,13 @@ impl Objects {
         edit: impl Fn(&mut Account) -> Result<()> + Send + Sync,
     ) -> Result<InForce<Arc<Account>>> {
         let edited = |held: Option<StoredAccount>| {
-            let mut account = held.map(Account::from).filter(Account::exists).ok_or(Error::NoSuchAccount)?;
+            let before = held.map(Account::from).filter(Account::exists).ok_or(Error::NoSuchAccount)?;
+            let mut account = before.clone();
             edit(&mut account)?;
+            account.note_ends(&before, self.known_times().earlier());
+            if !self.cluster.has_format(Format::RELEASE_0_4) {
+                account.ends_set.clear();
+            }
             Ok::<_, Error>(StoredAccount::from(account))
         };
         let refusal = parking_lot::Mutex::new(None);

@@ -70,6 +70,7 @@ impl Objects {
             state: AccountState::Active,
             quota: limits.applied_to(quota),
             keys: vec![key],
+            ends_set: Default::default(),
         };
         let proposed = OnceLock::new();
         let make = |held: Option<StoredAccount>| {

@@ -6,13 +6,15 @@ use bytes::Bytes;
 use cobble_model::Date;
 use serde::{Deserialize, Serialize};
 
-use super::{AccessKey, Account, AccountState, KeyState, Scope};
+use super::{AccessKey, Account, AccountState, KeyState, Scope, ends::EndsSet};
 use crate::{Quota, Result, record::Registered};
 
 #[derive(Serialize, Deserialize)]
 pub(super) enum StoredAccount {
     V1(OneKey),
     V2(Account),
+    /// Since [`cobble_model::Format::RELEASE_0_4`], for one that has been changed and has a key with an end.
+    V3(Account, EndsSet),
 }
 
 /// An account with one key, which has the account's id and name, and may do everything.
@@ -50,11 +52,12 @@ impl From<StoredAccount> for Account {
         let OneKey { id, secret, name, created, expires, revoked, quota } = match stored {
             StoredAccount::V1(key) => key,
             StoredAccount::V2(account) => return account,
+            StoredAccount::V3(account, ends_set) => return Self { ends_set, ..account },
         };
         let state = if revoked { KeyState::Revoked } else { KeyState::Active };
         let (scope, replaced_by) = (Scope::default(), None);
         let key = AccessKey { id: id.clone(), secret, name: name.clone(), created, expires, state, replaced_by, scope };
-        Self { id, name, created, state: AccountState::Active, quota, keys: vec![key] }
+        Self { id, name, created, state: AccountState::Active, quota, keys: vec![key], ends_set: EndsSet::new() }
     }
 }
 
@@ -72,7 +75,8 @@ impl From<Account> for StoredAccount {
             });
         match simple.filter(|simple| Account::from(Self::V1(simple.clone())) == account) {
             Some(simple) => Self::V1(simple),
-            None => Self::V2(account),
+            None if account.ends_set.is_empty() => Self::V2(account),
+            None => Self::V3(account.clone(), account.ends_set),
         }
     }
 }
@@ -85,7 +89,7 @@ mod tests {
 
     proptest! {
         #[test]
-        fn arbitrary_bytes_never_panic_the_decoder(version in 0..2u8, rest: Vec<u8>) {
+        fn arbitrary_bytes_never_panic_the_decoder(version in 0..3u8, rest: Vec<u8>) {
             let _ = StoredAccount::from_value(&Bytes::from([&[version], &rest[..]].concat()));
         }
 

@@ -390,13 +390,18 @@ impl Peers {
         self.clock.adjust(self.runtime.wall_clock(), self.runtime.oscillator(), self.membership.sites().len());
     }
 
-    /// Has the calendar start again from the cluster's time, on an operator's word that this is right.
-    pub fn confirm_time(&self) -> Result<Date> {
+    /// The cluster's time, if it is fit to be confirmed.
+    pub fn time_to_confirm(&self) -> Result<Date> {
         self.adjust_clock();
         if !self.clock.0.read().is_borne_out {
             return Err(Error::Refused("most sites' clocks must be heard, and agree; see `cobble doctor`".into()));
         }
-        let now = self.now();
+        Ok(self.times().median)
+    }
+
+    /// Has the calendar start again from the cluster's time, on an operator's word that this is right.
+    pub fn confirm_time(&self) -> Result<Date> {
+        let now = self.time_to_confirm()?;
         self.clock.1.confirm(now);
         self.adjust_clock();
         Ok(now)

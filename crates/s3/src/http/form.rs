@@ -7,7 +7,6 @@
 use std::{collections::BTreeMap, fmt::Display};
 
 use bytes::Bytes;
-use cobble_objects::Date;
 use data_encoding::BASE64;
 use futures::{
     Stream, StreamExt, TryStreamExt,
@@ -28,7 +27,7 @@ use super::{
     Client, Exchange, Request, Response,
     form_parts::{File, MAX_FIELDS, open, utf8},
     identify, names, response,
-    signature::{Keyring, Keys, V4_ALGORITHM, check_match, check_v2_is_on},
+    signature::{Keyring, Keys, V4_ALGORITHM, check_end, check_match, check_v2_is_on},
 };
 use crate::{
     access::MAX_KEY_BYTES,
@@ -97,8 +96,7 @@ impl Fields {
     }
 
     /// Checks the fields against the policy, and returns the least and the most bytes that it allows the file.
-    fn obey(&self, policy: &PostPolicy, now: Date) -> Result<(u64, u64)> {
-        require!(now < from_timestamp(policy.expiration.clone()), AccessDenied, "The form's policy has expired.");
+    fn obey(&self, policy: &PostPolicy) -> Result<(u64, u64)> {
         let (mut sizes, mut mentioned) = ((0, u64::MAX), Vec::new());
         for condition in &policy.conditions {
             let (name, holds) = match condition {
@@ -223,7 +221,12 @@ impl Form {
         fields.0.insert("bucket".into(), bucket.into());
         let signer = fields.signer(keys).await?;
         let sizes = match fields.get("policy") {
-            Some(policy) => fields.obey(&parse_policy(policy)?, keys.now().await?.later)?,
+            Some(policy) => {
+                let policy = parse_policy(policy)?;
+                let (end, now) = (from_timestamp(policy.expiration.clone()), keys.now().await?.later);
+                check_end(keys, end, now, "The form's policy has expired.").await?;
+                fields.obey(&policy)?
+            }
             None => (0, u64::MAX),
         };
         Ok(Self { signer, key, headers: fields.as_headers()?, file: sized(file, sizes).boxed(), fields })
@@ -297,11 +300,11 @@ mod tests {
             let policy = r#"{"expiration": "2030-01-01T00:00:00Z", "conditions": [["starts-with", "$key", "up/"]]}"#;
             let policy = PostPolicy::from_json(policy).unwrap();
             let mut fields = Fields([("key".into(), "up/a".into())].into());
-            prop_assert!(fields.obey(&policy, Date::from_micros(0)).is_ok());
+            prop_assert!(fields.obey(&policy).is_ok());
             prop_assume!(!value.starts_with("up/"));
             prop_assume!(name != "x-amz-signature" && !name.starts_with("x-amz-checksum-"));
             fields.0.insert(name, value);
-            prop_assert!(fields.obey(&policy, Date::from_micros(0)).is_err());
+            prop_assert!(fields.obey(&policy).is_err());
         }
     }
 }

@@ -58,6 +58,11 @@ pub(crate) trait Keys: Sync {
 
     fn now(&self) -> impl Future<Output = Result<Now>> + Send;
 
+    /// Call it before refusing something because `end` has come, so that no clock revives it.
+    fn remember_end(&self, _end: Date) -> impl Future<Output = ()> + Send {
+        async {}
+    }
+
     /// Fails unless the key exists and still works.
     fn secret(&self, id: &str) -> impl Future<Output = Result<SecretKey>> + Send;
 }
@@ -100,10 +105,17 @@ impl Keys for Keyring<'_> {
         Ok(Now { median: times.median, steady: times.steady, later: times.later(), ended: times.ended() })
     }
 
+    async fn remember_end(&self, end: Date) {
+        Box::pin(self.context.objects.remember_end(end)).await
+    }
+
     async fn secret(&self, id: &str) -> Result<SecretKey> {
-        let named = self.context.key(self.payer, id).await?;
+        let (named, now) = (self.context.key(self.payer, id).await?, self.now().await?.later);
+        if let Some(end) = named.key.expires.filter(|&end| end <= now) {
+            self.remember_end(end).await;
+        }
         require!(
-            named.key.works_at(self.now().await?.later),
+            named.key.works_at(now),
             InvalidAccessKeyId,
             "This access key has expired, or was revoked or switched off."
         );
@@ -173,9 +185,14 @@ fn check_skew(date: Date, Now { median, steady, .. }: Now) -> Result<()> {
     Ok(())
 }
 
-fn check_lifetime(from: Date, until: Date, now: Date) -> Result<()> {
-    require!(from <= now + MAX_SKEW, AccessDenied, "Request is not valid yet");
-    require!(now < until, AccessDenied, "Request has expired");
+const EXPIRED: &str = "Request has expired";
+
+/// Refuses with this message if `end` has come.
+pub(super) async fn check_end(keys: &impl Keys, end: Date, now: Date, message: &'static str) -> Result<()> {
+    if end <= now {
+        keys.remember_end(end).await;
+    }
+    require!(now < end, AccessDenied, "{message}");
     Ok(())
 }
 
@@ -290,7 +307,10 @@ async fn v4_url(keys: &impl Keys, request: &Parts, query: &Query) -> Result<Stri
     let (from, times) = (dates::from_amz_date(&url.amz_date).unwrap_or(Date::UNIX_EPOCH), keys.now().await?);
     let until = from + Duration::from_secs(url.expires.as_secs().try_into().unwrap_or(0));
     // Clocks that have jumped back must not revive a URL.
-    check_lifetime(from, until, times.steady.max(times.ended)).or_else(|_| check_lifetime(from, until, times.later))?;
+    if !(from - MAX_SKEW..until).contains(&times.steady.max(times.ended)) {
+        require!(from <= times.later + MAX_SKEW, AccessDenied, "Request is not valid yet");
+        check_end(keys, until, times.later, EXPIRED).await?;
+    }
     let PresignedUrlV4 { algorithm, credential, amz_date: date, signed_headers, signature, .. } = url;
     let parts =
         V4 { service: "s3", algorithm, credential, date, signed_headers: &signed_headers, signature, payload: None };
@@ -326,7 +346,7 @@ async fn v2(keys: &impl Keys, request: &Parts, query: &Query, mode: Mode) -> Res
         let url =
             PresignedUrlV2::parse(query.as_slice()).map_err(|_| refusal!(AccessDenied, "The URL is incomplete."))?;
         let expires = dates::from_seconds(url.expires_time.as_second());
-        require!(times.later < expires, AccessDenied, "Request has expired");
+        check_end(keys, expires, times.later, EXPIRED).await?;
         (url.access_key, url.signature)
     } else {
         let header = AuthorizationV2::parse(text(&request.headers, AUTHORIZATION).unwrap_or_default());

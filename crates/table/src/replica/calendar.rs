@@ -33,6 +33,16 @@ pub(super) fn add(txn: &mut Txn, note: CalendarNote) {
     txn.note(Keyspace::Disk.key(&[CALENDAR_ROW]), CALENDAR.encode(&note));
 }
 
+impl Table {
+    pub async fn save_calendar(&self) -> Result<(), cobble_peers::rpc::Refusal> {
+        let calendar = self.peers.clock.calendar().clone();
+        let save = move |txn: &mut Txn| calendar.note().inspect(|&note| add(txn, note));
+        let saved = self.replica.update(Vec::new(), save).await?;
+        saved.into_iter().for_each(|note| self.peers.clock.calendar().mark_saved(note));
+        Ok(())
+    }
+}
+
 pub(crate) async fn save_while_idle(table: Arc<Table>) {
     loop {
         sleep(TICK).await;

@@ -73,7 +73,7 @@ pub struct Replica {
 
 impl Replica {
     pub async fn open(
-        runtime: &dyn Runtime,
+        runtime: &Arc<dyn Runtime>,
         store: Arc<dyn Store>,
         id: NodeId,
         has_served: bool,
@@ -100,6 +100,7 @@ impl Replica {
             observer,
             formats,
             calendar,
+            runtime: runtime.clone(),
         };
         runtime.spawn(Box::pin(writer.run(queue)));
         let (unguarded, store) = (store.clone(), Arc::new(Guarded { state: state.clone(), rows: store }));

@@ -7,9 +7,9 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use cobble_host::{Batch, DiskError, Store};
+use cobble_host::{Batch, DiskError, Runtime, Store};
 use cobble_model::{
-    Entry, Key, Layout, PartitionId, Stamp,
+    Entry, Horizon, Key, Kind, Layout, PartitionId, Stamp, Watermarks,
     fast_write::ReplacedStamps,
     mutation::{Limit, rule},
     position::LogPosition,
@@ -87,6 +87,9 @@ pub struct Txn {
     counts: bool,
     observer: Arc<dyn Observer>,
     watched_changes: Vec<(Key, Option<Entry>)>,
+    horizon: Horizon,
+    /// Whether the current change has tried to store something beyond that. It was left out, and the change fails.
+    has_overreached: bool,
 }
 
 impl Txn {
@@ -112,6 +115,12 @@ impl Txn {
 
     /// Every change to an entry passes here.
     pub(crate) fn replace_held(&mut self, key: &Key, entry: Option<&Entry>, is_in_tree: bool) {
+        // A deleted bucket's seal is the greatest there is.
+        let new = entry.filter(|entry| key.kind() != Kind::SEAL && entry.replaces(self.held(key).map(|it| it.stamp)));
+        if new.is_some_and(|entry| !self.horizon.admits(entry.stamp.time)) {
+            self.has_overreached = true;
+            return;
+        }
         if let Some((old, item)) = self.held(key).map(|old| (old.stamp, index::item(key, old.stamp, old.head.as_ref())))
         {
             self.set_row(index::item_key(key.partition, item), None);
@@ -206,6 +215,12 @@ impl Txn {
     pub fn change_partition(&mut self, partition: PartitionId, change: impl FnOnce(&mut PartitionState)) {
         let mut state = self.state.partition(partition).clone();
         change(&mut state);
+        let highest = |it: Watermarks| it.announced.max(it.closed).max(it.resolved).max(it.cleared).time;
+        let (before, after) = (highest(self.state.partition(partition).watermarks), highest(state.watermarks));
+        if after > before && !self.horizon.admits(after) {
+            self.has_overreached = true;
+            return;
+        }
         invariants::check_partition(self.state.partition(partition), &state);
         // A head that resync restores was counted before it was lost.
         if state.damage.damaged_ranges != self.state.partition(partition).damage.damaged_ranges {
@@ -281,11 +296,14 @@ impl Replica {
         self.unguarded.preload(keys.iter().map(rows::head_key).collect()).await?;
         let (tell, told) = oneshot::channel();
         let change: QueuedChange = Box::new(move |txn| {
-            let outcome = txn.map(change);
+            let outcome = txn.map(|txn| (change(txn), std::mem::take(&mut txn.has_overreached)));
             Box::new(move |committed| drop(tell.send(committed.and(outcome))))
         });
         self.jobs.try_send(Job { keys, change, priority }).map_err(|_| Refusal::Busy)?;
-        Ok(told.await.map_err(|_| Refusal::Busy)??)
+        match told.await.map_err(|_| Refusal::Busy)?? {
+            (outcome, false) => Ok(outcome),
+            (_, true) => Err(Refusal::Denied("a stamp lies centuries ahead, so some node must have forged it".into())),
+        }
     }
 }
 
@@ -300,6 +318,7 @@ pub(super) struct Writer {
     pub observer: Arc<dyn Observer>,
     pub formats: Arc<Formats>,
     pub calendar: Arc<Calendar>,
+    pub runtime: Arc<dyn Runtime>,
 }
 
 impl Writer {
@@ -318,6 +337,8 @@ impl Writer {
                 counts: false,
                 observer: self.observer.clone(),
                 watched_changes: Vec::new(),
+                horizon: Horizon::at(self.runtime.wall_clock()),
+                has_overreached: false,
             };
             let keys: Vec<Key> = jobs.iter_mut().flat_map(|job| std::mem::take(&mut job.keys)).collect();
             let read = rows::heads(&*self.store, &keys).await;

@@ -23,6 +23,7 @@ mod load;
 mod members;
 mod mix;
 mod register;
+mod rights;
 mod swappers;
 mod versions;
 
@@ -156,7 +157,8 @@ async fn tell(world: &World, mix: &Mix, is_storm: bool, spares: usize) -> Report
     let completing = OptionFuture::from(completers.as_ref().map(|completers| completers.run(&load, &weather)));
     let expirers = OptionFuture::from(mix.has_interruptions.then(|| Expirers::new(world))).await;
     let expiring = OptionFuture::from(expirers.as_ref().map(|expirers| expirers.run(world, &weather)));
-    join!(weather.run(), load.run(), changes.run(), editing, swapping, versioning, completing, expiring);
+    let rights = rights::keep_changing(world, &weather);
+    join!(weather.run(), load.run(), rights, changes.run(), editing, swapping, versioning, completing, expiring);
     world.settle().await;
     world.recover_while(mix.moves_buckets).await;
     let is_excused =

@@ -74,6 +74,11 @@ fn the_name_of_a_deleted_account_is_free_and_its_id_and_keys_are_not() {
     });
 }
 
+fn no_gossip_for(w: &World, stale: NodeId) -> [cobble_sim::fake::Trap; 3] {
+    let [push, outlast] = ["PushRecords", "OutlastLeases"].map(|name| Calls::named(name).to(stale));
+    [Calls::named("BranchSums"), push, outlast].map(|it| w.net().lose(it))
+}
+
 #[test]
 fn a_gateway_that_has_not_heard_of_a_revocation_makes_no_key_for_the_thief() {
     needs_rule("keys_are_judged_in_the_change", || {
@@ -81,8 +86,7 @@ fn a_gateway_that_has_not_heard_of_a_revocation_makes_no_key_for_the_thief() {
             let (a, stale) = (w.nodes()[0], w.nodes()[2]);
             let stolen = create(w, a, "ada").await.unwrap().id.clone();
             w.wait(5).await;
-            let _no_gossip =
-                [Calls::named("BranchSums"), Calls::named("PushRecords").to(stale)].map(|it| w.net().lose(it));
+            let _no_gossip = no_gossip_for(w, stale);
             let id = stolen.clone();
             let revoke = |objects: Arc<cobble_objects::Objects>| async move {
                 objects.set_key_state(&id, Manager::Operator, KeyState::Revoked).await
@@ -133,7 +137,7 @@ fn a_second_key_works_at_once_through_a_gateway_that_knows_only_the_first() {
         let (a, stale) = (w.nodes()[0], w.nodes()[2]);
         let first = create(w, a, "ada").await.unwrap().id.clone();
         w.wait(5).await;
-        let _no_gossip = [Calls::named("BranchSums"), Calls::named("PushRecords").to(stale)].map(|it| w.net().lose(it));
+        let _no_gossip = no_gossip_for(w, stale);
         let second = add_key(w, a, &first).await.unwrap();
         assert!(w.objects(stale).known_key(&second).is_none());
         assert_eq!(

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use cobble_model::{Date, NodeId};
+use cobble_objects::{Manager, NewKey};
 use cobble_sim::{Setup, World, needs_rule};
 use futures::future::join_all;
 
@@ -47,8 +48,26 @@ impl Scene<'_> {
     }
 
     async fn confirm_time(&self) {
-        self.w.cluster(self.nodes[0]).confirm_time().unwrap();
+        self.w.as_member(self.nodes[0], |objects| async move { objects.confirm_time().await }).await.unwrap();
         self.w.wait(10).await;
+    }
+
+    /// The id of a new account, and of its key.
+    async fn key(&self, name: &'static str, lifetime: Option<Duration>) -> String {
+        let made = self.w.as_member(self.nodes[0], move |objects| async move {
+            let expires = lifetime.map(|lifetime| objects.known_times().earlier() + lifetime);
+            objects.create_lone_key(NewKey { expires, ..NewKey::named(name) }).await
+        });
+        made.await.unwrap().id.clone()
+    }
+
+    /// All nodes must agree.
+    fn works(&self, key: &str) -> bool {
+        let works =
+            |node| self.w.objects(node).known_key(key).unwrap().key.works_at(self.w.cluster(node).times().later());
+        let answers = self.nodes.map(works);
+        assert_eq!(answers, [answers[0]; 3]);
+        answers[0]
     }
 }
 
@@ -152,6 +171,89 @@ fn an_operator_takes_back_a_time_that_never_was_even_at_a_site_that_is_away() {
         recover(s.w, s.nodes[2]).await;
         s.w.wait(10).await;
         assert_eq!(s.nodes.map(ends_early), [false; 3]);
+    });
+}
+
+#[test]
+fn confirming_the_time_gives_no_key_more_life_than_it_had_left() {
+    needs_rule("confirmed_time_takes_back_ends", || {
+        scene(async |s| {
+            let node = s.nodes[0];
+            let [rotated, limited] = [s.key("rotated", None).await, s.key("limited", None).await];
+            let from_before = s.key("before", Some(600 * MINUTE)).await;
+            s.black_out(0, YEAR).await;
+            let [short, long] = [s.key("short", Some(MINUTE)).await, s.key("long", Some(20 * MINUTE)).await];
+            let (first, second) = (rotated.clone(), limited.clone());
+            let changes = s.w.as_member(node, |objects| async move {
+                let successors = objects.rotate_keys(&first, |_| true, MINUTE).await?.everywhere()?;
+                objects.delete_key(&successors[0].1.id, Manager::Operator).await?;
+                objects.expire_key(&second, Some(objects.known_times().earlier() + 20 * MINUTE)).await
+            });
+            changes.await.unwrap();
+            s.w.wait(70).await;
+            s.black_out(0, 0).await;
+            let (from_after, parent) = (s.key("after", Some(600 * MINUTE)).await, long.clone());
+            let heir = s.w.as_member(node, |objects| async move {
+                let heir = objects.add_key(&parent, Manager::Member(&parent), NewKey::named("heir")).await?;
+                objects.delete_key(&parent, Manager::Operator).await.map(|()| heir.id)
+            });
+            let heir = heir.await.unwrap();
+
+            let working = || [&rotated, &short, &limited, &heir, &from_before, &from_after].map(|key| s.works(key));
+            assert_eq!(working(), [false, false, true, true, false, false]);
+            for _ in 0..2 {
+                s.confirm_time().await;
+                assert_eq!(working(), [false, false, true, true, true, true]);
+            }
+            s.w.wait(20 * 60).await;
+            assert_eq!(working(), [false, false, false, false, true, true]);
+        })
+    });
+}
+
+#[test]
+fn nor_does_it_revive_an_invitation() {
+    needs_rule("confirmed_time_ends_untimed_invitations", || {
+        scene(async |s| {
+            let invite = async || s.w.on(s.nodes[0], |it| async move { it.invite(1, MINUTE).await }).await.unwrap();
+            let gets_in = async |token| {
+                let node = s.w.join(3, token).await;
+                s.w.wait(10).await;
+                s.w.cluster(s.nodes[0]).nodes().iter().any(|member| member.id == node)
+            };
+            s.black_out(0, YEAR).await;
+            let ran_out = invite().await;
+            s.w.wait(70).await;
+            s.black_out(0, 0).await;
+            let fresh = invite().await;
+            s.confirm_time().await;
+            assert!(!gets_in(ran_out).await && gets_in(fresh).await);
+            let later = invite().await;
+            s.black_out(0, 0).await;
+            assert!(gets_in(later).await);
+        })
+    });
+}
+
+/// The node that has refused it stays off.
+#[test]
+fn what_was_refused_stays_so_when_clocks_lose_some_minutes_in_a_blackout() {
+    needs_rule("refusal_waits_for_the_calendar", || {
+        scene(async |s| {
+            let [refuser, others @ ..] = s.nodes;
+            s.w.wait(200).await;
+            let end = s.w.cluster(refuser).times().later();
+            let refusal = s.w.as_member(refuser, move |objects| async move {
+                objects.remember_end(end).await;
+                Ok(())
+            });
+            refusal.await.unwrap();
+            s.nodes.into_iter().for_each(|node| s.w.crash(node));
+            set_clocks(s.w, &s.nodes, -180).await;
+            join_all(others.map(|node| s.w.restart(node))).await;
+            s.w.wait(5).await;
+            assert!(others.iter().all(|&node| s.w.cluster(node).times().later() >= end));
+        })
     });
 }
 

@@ -123,7 +123,8 @@ fn a_gateway_that_missed_a_suspension_learns_of_it_by_its_first_read_and_a_move_
     needs_rule("suspension_seals_the_shards", || {
         let stages = [Stage::Preparing, Stage::Draining, Stage::Freezing, Stage::Copying, Stage::Clearing];
         for stage in [None].into_iter().chain(stages.map(Some)) {
-            collecting().run(async |w| {
+            // Most sites must take the suspension without the two gateways.
+            cobble_sim::Setup { sites: 5, ..collecting() }.run(async |w| {
                 let [mover, operator, lister] = w.replicas("");
                 let reader = w.nodes_except(&w.replicas(""))[0];
                 let bucket = filled(w, mover).await;
@@ -134,8 +135,12 @@ fn a_gateway_that_missed_a_suspension_learns_of_it_by_its_first_read_and_a_move_
                     sleep(Duration::from_millis(5)).await;
                 }
                 let deaf = [reader, lister].map(|node| {
-                    [Calls::named("PushRecords").to(node), Calls::named("Missing").from(node)]
-                        .map(|it| w.net().lose(it))
+                    [
+                        Calls::named("PushRecords").to(node),
+                        Calls::named("OutlastLeases").to(node),
+                        Calls::named("Missing").from(node),
+                    ]
+                    .map(|it| w.net().lose(it))
                 });
                 let (record, standing) = (bucket.clone(), |node| w.known_record(node, &bucket).standing);
                 w.as_member(

@@ -1,8 +1,11 @@
 //! Cuts on both sides of which nodes might believe that they have most sites.
 
-use cobble_model::{NodeId, Site};
-use cobble_objects::{Manager, NewKey};
-use cobble_sim::{Calls, Setup, Shows, World, known_issue, needs_rule};
+use std::time::Duration;
+
+use cobble_cluster::Tuning;
+use cobble_model::{Format, NodeId, Site};
+use cobble_objects::{KeyState, Manager, NewKey};
+use cobble_sim::{Calls, Setup, World, needs_rule};
 use futures::future::join_all;
 
 use crate::returning::{all_catch_up, new_key, revoke, works};
@@ -110,9 +113,9 @@ fn a_node_whose_zone_was_renamed_stands_for_its_old_site_while_another_is_away()
 
 #[test]
 fn a_site_that_is_reached_only_through_others_obeys_no_revoked_key() {
-    needs_rule("other_sites_pass_a_change_on", || {
+    let scenario = |newest_format| {
         for since_the_cut in [0, 2, 20] {
-            with_sites(4).run(async |w| {
+            Setup { tuning: Tuning { newest_format, ..Tuning::default() }, ..with_sites(4) }.run(async |w| {
                 let [near, _, _, far] = firsts(w);
                 let keys = keys(w, near).await;
                 // Gossip would bring it in a second or two.
@@ -122,25 +125,27 @@ fn a_site_that_is_reached_only_through_others_obeys_no_revoked_key() {
                 assert_eq!(revoke_and_try(w, &keys, near, far).await, keys.len());
             });
         }
-    });
+    };
+    needs_rule("other_sites_pass_a_change_on", || scenario(Format::OLDEST));
+    scenario(Format::NEWEST);
 }
 
 #[test]
 fn nor_does_a_node_that_its_own_site_cannot_reach_either() {
-    known_issue(Shows::Always, "a revoked key works", || {
+    needs_rule("rights_need_a_lease", || {
         Setup { nodes_per_site: 2, ..with_sites(4) }.run(async |w| {
             let (near, far) = (w.site(0)[0], w.site(3)[1]);
             let keys = keys(w, near).await;
             let _no_pulls = w.net().lose(Calls::named("BranchSums").from(far));
             w.net().cut(&[far], &[near, w.site(0)[1], w.site(3)[0]]);
             w.wait(20).await;
-            revoke_and_try(w, &keys, near, far).await;
+            assert_eq!(revoke_and_try(w, &keys, near, far).await, keys.len());
         })
     });
 }
 
 /// The thief asks for keys, through his node and through one that has missed his expulsion and reaches only him.
-async fn thief_makes_no_key(w: &World, [by, absent, stolen]: [NodeId; 3]) {
+async fn keys_of_the_thief(w: &World, [by, absent, stolen]: [NodeId; 3]) -> Vec<String> {
     let accounts = keys(w, by).await;
     [absent, stolen].into_iter().for_each(|node| w.crash(node));
     expel(w, by, stolen).await;
@@ -154,7 +159,11 @@ async fn thief_makes_no_key(w: &World, [by, absent, stolen]: [NodeId; 3]) {
     join_all(accounts.iter().flat_map(|account| [absent, stolen].map(|node| add_key(node, account.clone())))).await;
     w.heal().await;
     w.wait(30).await;
-    assert!(w.objects(by).accounts().all(|account| account.keys.len() == 1), "the thief has made keys");
+    w.objects(by).accounts().flat_map(|account| account.keys.into_iter().skip(1)).map(|key| key.id).collect()
+}
+
+async fn thief_makes_no_key(w: &World, nodes: [NodeId; 3]) {
+    assert!(keys_of_the_thief(w, nodes).await.is_empty(), "the thief has made keys");
 }
 
 #[test]
@@ -170,10 +179,22 @@ fn a_thief_makes_no_key_with_a_node_that_missed_his_expulsion() {
     });
 }
 
-/// They see just what they would if the other two were merely away.
+/// They see just what they would if the other two were merely away, so he can. That is why the guide rotates again.
 #[test]
-fn nor_with_sites_that_missed_it_and_are_most_with_his() {
-    known_issue(Shows::Always, "the thief has made keys", || {
-        with_sites(4).run(async |w| thief_makes_no_key(w, [2, 0, 3].map(|site| w.site(site)[0])).await)
+fn keys_that_he_makes_with_whole_sites_that_missed_it_end_with_the_next_rotation() {
+    with_sites(4).run(async |w| {
+        let [by, absent, stolen] = [2, 0, 3].map(|site| w.site(site)[0]);
+        let made = keys_of_the_thief(w, [by, absent, stolen]).await;
+        assert!(!made.is_empty() && w.cluster(absent).is_expelled(stolen));
+        let rotations = w.objects(by).accounts().map(|account| {
+            w.as_member(
+                by,
+                |it| async move { it.rotate_keys(&account.id, |_| true, Duration::ZERO).await?.everywhere() },
+            )
+        });
+        assert!(join_all(rotations).await.iter().all(Result::is_ok));
+        for node in w.nodes_except(&[stolen]) {
+            assert!(made.iter().all(|key| w.objects(node).known_key(key).unwrap().key.state == KeyState::Revoked));
+        }
     });
 }

@@ -58,7 +58,8 @@ fn a_site_that_was_stopped_paused_or_cut_off_obeys_no_key_that_was_revoked_meanw
                 let key = new_key(w, node).await;
                 take_away(w, &away);
                 w.wait(10).await;
-                let _unheard = w.net().lose(away.iter().copied().fold(Calls::named("PushRecords"), Calls::to));
+                let _unheard = ["PushRecords", "OutlastLeases"]
+                    .map(|name| w.net().lose(away.iter().copied().fold(Calls::named(name), Calls::to)));
                 revoke(w, node, &key).await.unwrap();
                 w.wait(30).await;
                 w.heal().await;
@@ -179,7 +180,7 @@ fn a_node_that_returns_after_the_tombstone_has_gone_obeys_no_deleted_account() {
             // Otherwise the others would find the record here, and send its tombstone.
             let _unseen = w.net().lose(Calls::named("BranchSums").to(away));
             w.restart(away).await;
-            all_catch_up(w, &[away]).await;
+            w.until("it asks no quorum", async || w.cluster(away).judges_by_gossip()).await;
             assert!(!works(w, away, &key).await.unwrap());
         })
     });
