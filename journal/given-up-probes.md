@@ -37,7 +37,8 @@ None but the last was built.
 A machine acknowledges *new* bytes only while a program has the connection open, and otherwise resets it. So the look sends a **probe**, and waits until the kernel counts it as acknowledged (`s3/src/presence/probe.rs`).
 Each look that needs one sends its own, after its stamp is fixed. So a client that takes it can give up only afterwards, and what it then writes is stamped later.
 
-Every response begins with `HTTP/1.`, so seven probes are invisible. Further ones spell out `HTTP/1.1 100 Continue`, which is then finished before the answer. Bug 2's journal had dropped this idea for two faults.
+Every response begins with `HTTP/1.`, so seven probes are invisible. Further ones spell out `HTTP/1.1 100 Continue`, which is then finished before the answer. That was first done for every client. Then a completion that kept losing its key for 20 s got such a response, and the outside checker's client could not read it. Nor can Node's `fetch`.
+So only a client that sent `Expect`, and a batch of deletions, now gets more than seven probes. Any other request that needs an eighth gets 503. Bug 2's journal had dropped this idea for two faults.
 Unacknowledged bytes silence TCP's probes, which are no longer used. And a browser takes half a status line for an answer, so a request with an `Origin` that no proxy has passed on gets whole interim responses.
 
 A request's age is now an upper bound, which nothing renews: since the connection was made or last answered, by the kernel's count, and narrowed by a signed date only as far as earlier requests have shown the client's clock.

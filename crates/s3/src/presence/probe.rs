@@ -2,7 +2,8 @@
 //! still has the connection open. TCP's own probes carry none, and are answered for a closed connection too.
 //!
 //! Invariant: whatever probes were sent, the client reads well-formed HTTP. Every response begins as `100 Continue` does, so
-//! the first few probes are simply its first bytes. Further ones go on to spell out that interim response.
+//! the first few probes are simply its first bytes. Further ones go on to spell out that interim response, where that is worth
+//! the risk: some clients and proxies fail on one that they did not ask for.
 
 use std::{
     io::{self, IoSlice},
@@ -11,7 +12,10 @@ use std::{
     task::{Context, Poll, Waker, ready},
 };
 
-use hyper::{Request, Version, header::ORIGIN};
+use hyper::{
+    Request, Version,
+    header::{EXPECT, ORIGIN},
+};
 use parking_lot::Mutex;
 use tokio::{
     io::{AsyncRead, AsyncWrite, ReadBuf},
@@ -27,9 +31,10 @@ const COMMON: usize = "HTTP/1.".len();
 /// What a client can be sent.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Manner {
-    /// A byte at a time, since some clients and proxies fail on an interim response that they did not ask for.
+    /// A byte at a time, without end. That is for a client that has asked for an interim response, and for a batch of
+    /// deletions, which may need a probe for each of its keys.
     Bytes,
-    /// The same, and no interim response at all, for HTTP/1.0.
+    /// Only the bytes with which every response begins. A request that needs more has been failing for long, and is refused.
     CommonBytes,
     /// Whole interim responses. A browser takes half a status line for a success, if the connection then ends.
     Whole,
@@ -38,12 +43,15 @@ pub(crate) enum Manner {
 impl Manner {
     pub(crate) fn of<B>(request: &Request<B>) -> Self {
         let has = |name: &str| request.headers().contains_key(name);
+        let is_batch = || request.uri().query().is_some_and(|query| query.split(['&', '=']).any(|it| it == "delete"));
         if request.version() != Version::HTTP_11 {
             Self::CommonBytes
         } else if has(ORIGIN.as_str()) && !has("x-forwarded-for") && !has(FORWARDED_SCHEME) {
             Self::Whole
-        } else {
+        } else if has(EXPECT.as_str()) || is_batch() {
             Self::Bytes
+        } else {
+            Self::CommonBytes
         }
     }
 }
@@ -206,13 +214,21 @@ mod tests {
         read
     }
 
+    #[test]
+    fn only_a_batch_gets_an_interim_response_unasked() {
+        let manner = |uri| Manner::of(&Request::post(uri).body(()).unwrap());
+        assert_eq!(["/a?delete", "/a?delete=&x-id=b"].map(manner), [Manner::Bytes; 2]);
+        assert_eq!(["/a/delete", "/a/b?uploadId=c"].map(manner), [Manner::CommonBytes; 2]);
+    }
+
     #[tokio::test]
     async fn a_client_reads_its_answers_whole_after_any_number_of_probes() {
         let interim = str::from_utf8(INTERIM).unwrap();
         for count in 0..60 {
             let in_bytes = (count + INTERIM.len() - COMMON - 1) / INTERIM.len();
-            let cases = [("1.1", "", count, in_bytes), ("1.1", "Origin: a\r\n", count, count)];
-            for (version, header, sent, interims) in cases.into_iter().chain([("1.0", "", count.min(COMMON), 0)]) {
+            let cases = [("1.1", "Expect: 100-continue\r\n", count, in_bytes), ("1.1", "Origin: a\r\n", count, count)];
+            let unasked = ["1.0", "1.1"].map(|version| (version, "", count.min(COMMON), 0));
+            for (version, header, sent, interims) in cases.into_iter().chain(unasked) {
                 let read = read_after(count, version, header).await;
                 let answers: Vec<_> = read.split_inclusive('>').collect();
                 let start = format!("{}HTTP/{version} 200 OK\r\n", interim.repeat(interims));
