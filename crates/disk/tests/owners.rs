@@ -41,6 +41,18 @@ async fn a_folder_passes_to_another_node_but_not_to_another_cluster_and_not_whil
 }
 
 #[tokio::test]
+async fn an_operators_own_files_are_no_labels_and_stay() {
+    let folder = tempfile::tempdir().unwrap();
+    let (folders, own) = ([folder.path().into()], ["node-v22.tar.xz", "node-1", "cluster-notes.txt", "anchor.jpg"]);
+    own.iter().for_each(|name| fs::write(folder.path().join(name), "mine").unwrap());
+    fs::create_dir(folder.path().join("node-2")).unwrap();
+    put(&BlockDisks::open(&folders).unwrap(), 1).await;
+    let owner = Owner { cluster: 1, node: "a".into(), has_unlabelled_blocks: true };
+    assert_eq!(count(BlockDisks::open_as(&folders, Some(owner))).await, 1);
+    assert_eq!(own.map(|name| fs::read_to_string(folder.path().join(name)).unwrap()), ["mine"; 4]);
+}
+
+#[tokio::test]
 async fn blocks_without_a_label_are_taken_at_an_upgrade_or_on_an_operators_word() {
     for is_upgrade in [false, true] {
         let folder = tempfile::tempdir().unwrap();

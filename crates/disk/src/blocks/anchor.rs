@@ -14,7 +14,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use super::index::Index;
+use super::{index::Index, owner::label};
 
 const PREFIX: &str = "anchor.";
 const NUMBER: usize = size_of::<u32>();
@@ -44,7 +44,7 @@ pub fn renew(root: &Path, index: &Index) -> io::Result<()> {
     let described = synced.and_then(|()| describe(root, number)).inspect_err(|_| _ = fs::remove_file(&new))?;
     index.set_anchor(&described)?;
     for file in fs::read_dir(root)?.flatten() {
-        if file.file_name().to_string_lossy().starts_with(PREFIX) && file.path() != new {
+        if label(root, &file.file_name().to_string_lossy(), PREFIX).is_some() && file.path() != new {
             fs::remove_file(file.path())?;
         }
     }

@@ -28,9 +28,15 @@ fn names_in(folder: &Path) -> io::Result<Vec<String>> {
     fs::read_dir(folder)?.map(|file| Ok(file?.file_name().to_string_lossy().into_owned())).collect()
 }
 
+/// What follows `kind` in the name of a file that is only a name. The folder may hold an operator's own files too.
+pub(super) fn label<'a>(folder: &Path, name: &'a str, kind: &str) -> Option<&'a str> {
+    let is_empty = || fs::symlink_metadata(folder.join(name)).is_ok_and(|file| file.is_file() && file.len() == 0);
+    name.strip_prefix(kind).filter(|rest| rest.bytes().all(|it| it.is_ascii_hexdigit()) && is_empty())
+}
+
 /// Whether the folder names a cluster.
 pub fn is_labelled(folder: &Path) -> bool {
-    names_in(folder).is_ok_and(|names| names.iter().any(|name| name.starts_with(CLUSTER)))
+    names_in(folder).is_ok_and(|names| names.iter().any(|name| label(folder, name, CLUSTER).is_some()))
 }
 
 impl Owner {
@@ -44,7 +50,7 @@ impl Owner {
         }
         let (names, own) =
             (names_in(folder)?, [format!("{CLUSTER}{:016x}", self.cluster), format!("{NODE}{}", self.node)]);
-        let labelled = |kind| names.iter().find_map(|name| name.strip_prefix(kind));
+        let labelled = |kind| names.iter().find_map(|name| label(folder, name, kind));
         let packs: Vec<_> =
             names.iter().map(|name| folder.join(name)).filter(|it| pack::number(it).is_some()).collect();
         if !packs.is_empty() && !names.contains(&own[0]) {
@@ -67,8 +73,9 @@ impl Owner {
             );
         }
         if !own.iter().all(|name| names.contains(name)) {
-            let is_stale =
-                |name: &&String| [CLUSTER, NODE].iter().any(|it| name.starts_with(it)) && !own.contains(name);
+            let is_stale = |name: &&String| {
+                [CLUSTER, NODE].iter().any(|it| label(folder, name, it).is_some()) && !own.contains(name)
+            };
             let relabel = || {
                 own.iter()
                     .try_for_each(|name| File::options().create(true).append(true).open(folder.join(name)).map(drop))?;
