@@ -2,9 +2,9 @@
 
 use std::sync::Arc;
 
-use cobble_model::mutation;
+use cobble_model::{mutation, ranges::only};
 use cobble_objects::{Bucket, ListRequest, NewBucket, Objects, Versioning};
-use cobble_sim::{Setup, World, needs_rule};
+use cobble_sim::{Calls, Setup, World, fake::Image, needs_rule};
 use futures::{StreamExt, stream};
 
 use crate::staging::{unknown_to, without};
@@ -74,6 +74,31 @@ fn a_key_that_one_replica_holds_as_deleted_is_not_skipped() {
                 assert_eq!(list(&w.objects(node), &bucket).await.0, stored);
             }
             assert!(mutation::times("listing_skipped_a_dead_run") > 0);
+        })
+    });
+}
+
+/// Each name is still sound on two replicas.
+#[test]
+fn a_run_is_listed_though_two_replicas_are_damaged_at_different_names() {
+    needs_rule("dead_run_ends_at_damage", || {
+        Setup { partitions: 1, ..Setup::default() }.run(async |w| {
+            let (gateway, bucket) = create(w, 1).await;
+            delete_all(&gateway, &bucket, 1000).await;
+            gateway.put(&bucket, "kept", "body".into()).await.unwrap();
+            w.wait(30).await;
+            let ([a, b, c], _no_resync) = (w.replicas(""), w.net().lose(Calls::named("ReadExcerpt")));
+            for (node, number) in [(a, 300), (b, 600)] {
+                w.disk(node).tamper(|image| {
+                    let is_lost =
+                        |row: &[u8]| row[0] == b'x' || b"ev".contains(&row[0]) && row.ends_with(key(number).as_bytes());
+                    let lost: Vec<_> = image.rows.keys().filter(|row| is_lost(row)).map(|row| only(row)).collect();
+                    image.damage.unreadable.extend(lost);
+                });
+                w.salvage(node, &Image::default()).await;
+                w.wait(10).await;
+            }
+            assert_eq!(list(&w.objects(c), &bucket).await.0, ["kept"]);
         })
     });
 }

@@ -106,7 +106,7 @@ async fn walk(replica: &Replica, prefix: &Key, asked: &DeadRun, resolved: Waterm
         range.limit = asked.limit().div_ceil(PAGES).max(PAGES).min(asked.limit() - count);
         let page = page(replica, prefix, &range, resolved).await?;
         run.seal = page.seal;
-        for row in page.rows.iter().take(range.limit as usize) {
+        for row in &page.rows {
             let name = [&range.prefix[..], &row.suffix].concat();
             let is_dead = row.head.as_ref().is_none_or(|head| hides_markers && is_delete_marker(&name, head));
             if !is_dead || !row.reports_confirmed || room == 0 {
@@ -120,7 +120,11 @@ async fn walk(replica: &Replica, prefix: &Key, asked: &DeadRun, resolved: Waterm
                 run.milestones.push(milestone(count, &last, &hasher));
             }
         }
-        match page.cut.filter(|_| !page.rows.is_empty()) {
+        // Reading on into a damaged range would cost this replica its vote on the names before it.
+        let is_sound = |cut: &Bytes| {
+            !replica.state().hides(&Key { name: cut.clone(), ..*prefix }) || !rule("dead_run_ends_at_damage")
+        };
+        match page.cut.filter(|cut| !page.rows.is_empty() && is_sound(cut)) {
             Some(cut) => range.from = cut,
             None => break,
         }
