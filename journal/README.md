@@ -152,6 +152,7 @@ Each file tells how a bug showed, what caused it, how it was mended, what that c
 - [bug-72-lying-disk.md](bug-72-lying-disk.md): a disk that lies about its syncs, and why no program can tell
 - [bug-72-lying-disk.md](bug-72-lying-disk.md): a disk that lies about its syncs, and why that stays open
 - [given-up-probes.md](given-up-probes.md): a request that was given up replaced a write of five minutes later, since TCP's probes prove nothing
+- [attempts-to-break-format-8.md](attempts-to-break-format-8.md): what broke and what held among the first fixes of disks, the S3 front and the admin API
 - [dead-runs.md](dead-runs.md): no listing has empty pages, and replicas skip runs of deleted keys on which they agree
 - [bug-82-date-of-an-upload.md](bug-82-date-of-an-upload.md): an upload in parts was dated by its end
 - [bug-secret-never-shown.md](bug-secret-never-shown.md): a rotation took effect and kept its secret, and an expired key's successor never expired

@@ -36,6 +36,7 @@ to take out, because the wrong way would be code that we do not have. The scenar
 | One page of a listing costs little | `listing_ends_early`, `page_is_bounded_in_bytes` | `one_page_fetches_a_bounded_number_of_bytes_however_many_long_keys_were_deleted` |
 | Deleted keys cross no line | `listing_skips_dead_runs` | `deleted_keys_and_delete_markers_cross_no_line` |
 | But only those on which the replicas agree are skipped | `dead_run_is_agreed` | `a_key_that_one_replica_holds_as_deleted_is_not_skipped` |
+| A run of them ends at a damaged range | `dead_run_ends_at_damage` | `a_run_is_listed_though_two_replicas_are_damaged_at_different_names` |
 | And the next goes on inside a folder | `marker_resumes_within_a_prefix` | `pages_that_end_among_deleted_keys_leave_out_no_key_and_no_folder` |
 | An object expires under whatever stamp it has | `expiry_outlasts_a_new_stamp` | `an_object_expires_although_conditional_writes_were_refused_for_it` |
 | A block is sent again however late its call fails | `retries_count_from_the_failure` | `a_gateway_that_was_frozen_for_five_seconds_sends_a_block_again` |

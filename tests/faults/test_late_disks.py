@@ -1,0 +1,41 @@
+"""Data disks that come back after a loss has been accepted."""
+
+import shutil
+import time
+
+from harness import eventually, known_issue, need, slow, with_control
+from steps import FOUR_SITES, kill, move, stage
+
+
+@slow
+@with_control
+@known_issue(100, "objects cannot be read", by_chance=True)
+def test_a_disk_that_is_mounted_after_accept_loss_keeps_the_blocks_of_objects_that_survived(new_cluster, control):
+    """porto misses the uploads, and lyon and gent lose meta/. Some entries survive on graz, while the references to
+    their blocks do not. The two data disks are unmounted during `accept-loss`, except in the control."""
+    cluster = new_cluster(zones=FOUR_SITES)
+    lyon, gent, porto, graz = cluster.nodes
+    need(move(graz, 8) and eventually(lambda: stage(graz) is None, 60), "eight shards")
+    porto.stop()
+    objects = {path: body for node in (lyon, gent, graz) for path, body in node.store(node.zone, 40, 2_200_000).items()}
+    kill(lyon, gent)
+    for node in (lyon, gent):
+        node.wipe("meta")
+        if not control:
+            (node.dir / "blocks").rename(node.dir / "unmounted")
+    for node in (lyon, gent, porto):
+        node.start()
+    time.sleep(20)
+    need(eventually(lambda: "Accepted" in (graz.cli("layout", "accept-loss", "--yes") or ""), 60), "an accepted loss")
+    need(eventually(lambda: all(it.status().get("recovering_partitions") == 0 for it in cluster.nodes), 90), "joins")
+    time.sleep(20)
+    for node in () if control else (lyon, gent):
+        node.stop()
+        shutil.rmtree(node.dir / "blocks")
+        (node.dir / "unmounted").rename(node.dir / "blocks")
+        node.start()
+    need(eventually(cluster.is_whole, 120), "the cluster to recover")
+    time.sleep(20)
+    survivors = need({path: body for path, body in objects.items() if graz.s3("HEAD", path).status == 200}, "survivors")
+    wrong = graz.wrong_reads(survivors)
+    assert not wrong, f"{sum(wrong.values())} of {len(survivors)} objects cannot be read. {graz.headline()}"
