@@ -163,8 +163,6 @@ fn nor_does_a_change_of_an_object_finish_the_expiry_that_such_a_node_left_half_m
             accepted.catches(3).await;
             s.w.pause(s.tidier);
             accepted.release();
-            // As in format 7, no recall finishes or buries it.
-            let _unburied = cobble_model::mutation::without("recall_buries_deletions");
             s.change_rules(Default::default()).await;
             let publish = async |number| {
                 let (gateway, key) = (s.w.objects(s.member), format!("{number:03}"));
@@ -179,6 +177,9 @@ fn nor_does_a_change_of_an_object_finish_the_expiry_that_such_a_node_left_half_m
             .await;
         })
     };
+    scenario();
+    // As in format 7, no recall finishes or buries the expiry.
+    let _unburied = cobble_model::mutation::without("recall_buries_deletions");
     scenario();
     let _by_edits = cobble_model::mutation::without("change_of_tags_is_a_swap");
     needs_rule("edit_buries_an_expiry_without_a_rule", scenario);

@@ -6,15 +6,13 @@ use cobble_sim::Calls;
 use tokio::time::sleep;
 
 use super::*;
-use crate::staging::{SEVERAL_COLLECTIONS, collecting};
+use crate::staging::{SEVERAL_COLLECTIONS, collecting, needs_rule_without};
 
 /// More half trips than the longest completion takes.
 const MOMENTS: usize = 54;
 
-/// Until it is dropped, completions go as in format 7, where only the key's history tells what became of an attempt.
-fn without_sightings() -> impl Sized {
-    mutation::without("completed_object_is_provisional")
-}
+/// Without this rule, completions go as in format 7, where only the key's history tells what became of an attempt.
+const SIGHTINGS: &str = "completed_object_is_provisional";
 
 impl Scene<'_> {
     /// Begins to complete uploads half a trip apart, and then cuts their gateway's power. With `replaces`, each key
@@ -117,9 +115,7 @@ fn a_conditional_write_in_between_is_neither_undone_nor_taken_to_have_replaced_t
             }
         });
     };
-    scenario();
-    let _old = without_sightings();
-    needs_rule("lineage_tells_of_an_attempt", scenario);
+    needs_rule_without(SIGHTINGS, "lineage_tells_of_an_attempt", scenario);
 }
 
 /// Returns how many of the uploads that made no object were left in doubt, where each should get 412 and be aborted.
@@ -223,8 +219,7 @@ async fn repeat_after(s: &Scene<'_>, meanwhile: impl Future) {
 
 #[test]
 fn housekeeping_finds_out_what_became_of_an_attempt_before_the_tombstones_go() {
-    let _old = without_sightings();
-    needs_rule("housekeeping_settles_attempts", || {
+    needs_rule_without(SIGHTINGS, "housekeeping_settles_attempts", || {
         let mut setup = calm();
         setup.tuning.collection_delay = Duration::from_secs(25 * 60);
         scene(setup, None, async |s| repeat_after(&s, s.w.wait(75 * 60)).await);
@@ -233,8 +228,7 @@ fn housekeeping_finds_out_what_became_of_an_attempt_before_the_tombstones_go() {
 
 #[test]
 fn a_move_finds_out_what_became_of_an_attempt_before_it_leaves_the_tombstones_behind() {
-    let _old = without_sightings();
-    needs_rule("move_settles_attempts", || {
+    needs_rule_without(SIGHTINGS, "move_settles_attempts", || {
         for mode in MODES {
             scene(calm(), mode, async |s| {
                 let moved = async {
@@ -275,7 +269,7 @@ fn a_gateway_may_die_at_any_stage_of_a_move_without_versioning() {
 
 #[test]
 fn an_upload_of_which_nothing_tells_is_not_made_again_and_can_be_ended() {
-    let _old = without_sightings();
+    let _old = mutation::without(SIGHTINGS);
     needs_rule("attempt_leaves_only_on_proof", || {
         scene(collecting(), None, async |s| {
             let interrupted = s.interrupted(false, &Condition::default()).await;
@@ -296,9 +290,8 @@ fn an_upload_of_which_nothing_tells_is_not_made_again_and_can_be_ended() {
 
 #[test]
 fn a_completion_that_was_interrupted_can_be_answered_after_a_plain_write() {
-    let _old = without_sightings();
     for on in [Condition::default(), Condition::absent()] {
-        needs_rule("lineage_bridges_a_plain_write", || {
+        needs_rule_without(SIGHTINGS, "lineage_bridges_a_plain_write", || {
             scene(calm(), None, async |s| {
                 for (upload, made) in s.interrupted(false, &on).await {
                     s.put(&upload, "later").await;
