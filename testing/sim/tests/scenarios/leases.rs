@@ -7,11 +7,7 @@ use cobble_sim::{Calls, Setup, World, fake::Trap, needs_rule};
 use futures::future::join_all;
 use tokio::time::{Instant, sleep};
 
-use crate::returning::{new_key, revoke, works};
-
-async fn all_hold_leases(w: &World) {
-    w.until("all hold leases", async || w.nodes().into_iter().all(|node| w.cluster(node).judges_by_gossip())).await;
-}
+use crate::returning::{all_hold_leases, new_key, revoke, works};
 
 /// Heartbeats and leases get through to these nodes, and no record does.
 fn hold_records_for(w: &World, nodes: &[NodeId]) -> [Trap; 3] {
@@ -24,7 +20,6 @@ fn slow_sites_obey_no_revoked_key(sites: usize, slow: &[usize]) {
     Setup { sites, ..Setup::default() }.run(async |w| {
         let (near, slow) = (w.site(0)[0], Vec::from_iter(slow.iter().map(|&site| w.site(site)[0])));
         let key = new_key(w, near).await;
-        all_hold_leases(w).await;
         let held = hold_records_for(w, &slow);
         revoke(w, near, &key).await.unwrap();
         for &node in &slow {

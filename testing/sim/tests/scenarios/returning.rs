@@ -8,11 +8,15 @@ use cobble_sim::{Calls, Setup, Started, World, needs_rule};
 use futures::future::join_all;
 use tokio::time::sleep;
 
-/// The id of a new account, and of its key. Every node has caught up by then.
+/// The id of a new account, and of its key. Every node judges it by gossip by then.
 pub async fn new_key(w: &World, node: NodeId) -> String {
     let account = w.as_member(node, |objects| async move { objects.create_account("ada").await }).await.unwrap();
-    all_catch_up(w, &w.nodes()).await;
+    all_hold_leases(w).await;
     account.id.clone()
+}
+
+pub async fn all_hold_leases(w: &World) {
+    w.until("all hold leases", async || w.nodes().into_iter().all(|node| w.cluster(node).judges_by_gossip())).await;
 }
 
 pub async fn all_catch_up(w: &World, nodes: &[NodeId]) {
