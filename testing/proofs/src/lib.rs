@@ -11,6 +11,7 @@ mod catching_up;
 mod completions;
 mod dead_runs;
 mod edits;
+mod failed_writes;
 mod fast_writes;
 mod fast_writes_in_a_move;
 mod forgetting;
