@@ -30,6 +30,10 @@ def delete(start, end, ok=True):
     return Request("DELETE", "k", start, end, ok)
 
 
+def refused(write):
+    return replace(write, ok=False, status=503)
+
+
 def listing(shown, start, end):
     return Request("LIST", "", start, end, True, listed=[(key, etag, 0) for key, etag in shown])
 
@@ -44,6 +48,9 @@ LIES = [
     ("lost write", [put("a", 0, 1), delete(2, 3, ok=False), get(ABSENT, 4, 5), put("b", 6, 7), get(ABSENT, 8, 9)]),
     ("resurrection", [put("a", 0, 1), delete(2, 3), get("a", 4, 5)]),
     ("resurrection", [put("a", 0, 1), delete(2, 3, ok=False), get(ABSENT, 4, 5), get("a", 6, 7)]),
+    ("undone by a failed write", [refused(put("a", 0, 1)), put("b", 2, 3), get("a", 4, 5)]),
+    ("undone by a failed write", [refused(put("a", 0, 1)), delete(2, 3), listing([("k", "a")], 4, 5)]),
+    ("undone by a failed write", [refused(delete(0, 1)), put("a", 2, 3), get(ABSENT, 4, 5)]),
     ("torn body", [put("a", 0, 1), put("b", 0, 1), get("a", 2, 3, digest="half of each")]),
     ("read from the future", [get("a", 0, 1), put("a", 2, 3)]),
     ("invented key", [listing([("other", "a")], 0, 1)]),
@@ -54,6 +61,16 @@ LIES = [
 @pytest.mark.parametrize("kind, history", LIES)
 def test_a_lie_is_caught(kind, history):
     assert [found for found, _ in wrong_answers(history)] == [kind]
+
+
+def test_a_failed_write_may_show_late_and_replace_one_that_began_before_its_error():
+    for history in [
+        [put("a", 0, 1), refused(put("b", 2, 3)), get("a", 4, 5), get("b", 6, 7)],
+        [refused(put("a", 0, 3)), put("b", 2, 4), get("a", 5, 6)],
+        [put("a", 0, 1, ok=False), put("b", 2, 3), get("a", 4, 5)],
+        [refused(delete(0, 1)), put("a", 2, 3), refused(delete(4, 5)), get(ABSENT, 6, 7)],
+    ]:
+        assert not list(wrong_answers(history))
 
 
 def test_the_histories_of_a_true_register_pass():
@@ -225,7 +242,8 @@ def test_the_histories_of_a_true_compare_and_set_pass():
             lost = draw.random() < 0.2
             if write.status == 200 and (not lost or draw.random() < 0.5):
                 value = write.etag
-            history.append(replace(write, ok=False, end=start, status=503) if lost else write)
+            failure = refused(write) if moment % 2 else replace(write, ok=False, end=start, status=0)
+            history.append(failure if lost else write)
         assert not list(wrong_swaps(history, Counter()))
 
 

@@ -26,7 +26,7 @@ def doomed(request):
 
 def wrong_edits(requests, tally):
     """Yields (kind, evidence) for every wrong answer, those of `wrong_answers` included."""
-    expiries = [replace(write, verb="DELETE", ok=False) for write in requests if doomed(write)]
+    expiries = [replace(write, verb="DELETE", ok=False, status=0) for write in requests if doomed(write)]
     misses = [replace(read, verb="GET", etag=ABSENT) for read in requests if missed(read) and read.verb != "COPY"]
     plain = [r for r in requests if r.verb in ("PUT", "DELETE", "GET", "LIST") and not missed(r)]
     yield from wrong_answers(plain + expiries + misses + _copies(requests))

@@ -2,7 +2,8 @@
 
 Every PUT has a body of its own, so a read names the write that it saw. A write and its reads must then fit in one
 stretch of time that nothing else on that key enters (Gibbons and Korach, 1997). Deletions all look alike, so the reads
-that found nothing are matched with deletions instead. A write that failed may take effect at any later time.
+that found nothing are matched with deletions instead. A write that failed may take effect at any later time,
+but if it was answered with an error, not over a write that began after that.
 """
 
 import bisect
@@ -10,6 +11,7 @@ import itertools
 import math
 from collections import Counter, defaultdict
 from dataclasses import dataclass, field
+from operator import attrgetter
 
 ABSENT = "absent"
 EDITS = ("PUT tags", "PUT acl")  # These take turns, and may be told to slow down.
@@ -45,6 +47,11 @@ class Request:
     def latest(self):
         """The last moment at which it can have taken effect."""
         return self.end if self.ok else math.inf
+
+    @property
+    def deadline(self):
+        """It replaces no write that begins after this moment."""
+        return self.end if self.ok or self.status >= 400 else math.inf
 
     def __str__(self):
         etag = "" if self.verb.startswith("LIST") else self.etag[:8]
@@ -83,7 +90,7 @@ def wrong_answers(requests):
         reads = [(read, read.etag, read.size) for read in own if read.verb == "GET" and read.ok]
         for prefix in filter(key.startswith, listings):
             reads += [(request, *shown.get(key, (ABSENT, 0))) for request, shown in listings[prefix]]
-        for kind, evidence in _register(own, reads):
+        for kind, evidence in list(_register(own, reads)) or undone(own, reads):
             yield kind, f"{key}: {evidence}"
 
 
@@ -134,6 +141,31 @@ def _register(own, reads):
             deleted_at = min(spent.latest, miss.end)
         else:
             yield "lost write", f"{miss} found nothing after {older}"
+
+
+def _best_before(requests, time, rank):
+    """Returns a function from a moment to the best by `rank` of the requests whose `time` is before it, or None."""
+    requests = sorted(requests, key=time)
+    times = [time(request) for request in requests]
+    best = [None, *itertools.accumulate(requests, lambda a, b: max(a, b, key=rank))]
+    return lambda moment: best[bisect.bisect_left(times, moment)]
+
+
+def undone(own, reads):
+    """Finds the reads that only a failed write explains, although another began after its error and was acknowledged."""
+    start, end, deadline = attrgetter("start"), attrgetter("end"), attrgetter("deadline")
+    puts, deletes = ([write for write in own if write.verb == verb] for verb in ("PUT", "DELETE"))
+    last_put = _best_before([put for put in puts if put.ok], end, start)
+    last_write = _best_before([w for w in puts + [d for d in deletes if not d.condition] if w.ok], end, start)
+    last_delete = _best_before(deletes, start, deadline)
+    failed = {put.etag: put for put in puts if not put.ok}
+    for read, etag, _ in reads:
+        if etag == ABSENT:
+            cause, later = last_delete(math.nextafter(read.end, math.inf)), last_put(read.start)
+        else:
+            cause, later = failed.get(etag), last_write(read.start)
+        if cause and later and cause.deadline < later.start:
+            yield "undone by a failed write", f"{read} showed {cause} after {later}"
 
 
 def wrong_outcomes(requests, troubles, zones, tally, homes=None):

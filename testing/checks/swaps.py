@@ -8,7 +8,7 @@ import math
 from collections import Counter, defaultdict
 from dataclasses import dataclass
 
-from history import ABSENT, Request
+from history import ABSENT, Request, undone
 
 ANY = "*"  # As a condition: `If-Match: *`. `If-None-Match: *` is ABSENT, and any other condition is an ETag.
 UNSEEN = "unseen"  # What a write that failed has left, if nobody ever saw it.
@@ -53,9 +53,12 @@ def wrong_swaps(requests, tally):
         for write in (write for write in writes if write.condition):
             tally[f"conditional {write.status if write.ok else 'failures'}"] += 1
         steps = [step for request in own for step in _steps(request)]
+        reads = [(read, read.etag, 0) for read in own if read.verb == "GET" and read.ok]
         for prefix in filter(key.startswith, listings):
+            reads += [(read, shown.get(key, ABSENT), 0) for read, shown in listings[prefix]]
             steps += [Step(read, read.start, read.end, shown.get(key, ABSENT)) for read, shown in listings[prefix]]
         found = [*_torn(own), *_needless_conflicts(own), *_no_winner(writes), *_search(steps)]
+        found = found or undone([write for write in writes if not declined(write)], reads)
         yield from ((kind, f"{key}: {evidence}") for kind, evidence in found)
 
 

@@ -113,7 +113,7 @@ class Key:
                     yield "invented version", f"{request} showed {version} {etag[:8]}"
                     continue
                 # Any failed deletion may have made a marker that nobody was told of, so take the earliest start.
-                self.makers[name] = maker if maker.ok or etag != MARKER else self.failed_deletions[0]
+                self.makers[name] = maker if maker.ok or etag != MARKER else replace(self.failed_deletions[0], status=0)
                 self.lives[name] = Life(self.makers[name].start, request.end)
                 self.markers |= {name} if etag == MARKER else set()
             self.lives[name].born = min(self.lives[name].born, request.end)

@@ -7,6 +7,7 @@
 //! The check is exact: it raises no false alarm, and misses nothing that is wrong for a single key. A listing is taken
 //! as one read of each key in its range, not as a snapshot, which S3 does not promise either.
 
+mod failures;
 mod listing;
 mod register;
 mod swaps;
@@ -107,8 +108,18 @@ impl History {
         self.keys.keys().map(String::as_str)
     }
 
+    /// Like [`Self::check`], and no write that failed may replace one that began after its end. A write that got no
+    /// answer must be recorded with its start for its end.
+    pub fn check_with_failures(&self) -> Verdict {
+        self.judge(true)
+    }
+
     /// Reports each malformed listing, and one violation for each key that has any.
     pub fn check(&self) -> Verdict {
+        self.judge(false)
+    }
+
+    fn judge(&self, with_failures: bool) -> Verdict {
         let mut verdict = Verdict { keys: self.keys.len(), operations: self.lists.len(), violations: Vec::new() };
         let mut well_formed = Vec::new();
         for list in &self.lists {
@@ -123,10 +134,13 @@ impl History {
             verdict.operations += recorded.len();
             ops.clone_from(recorded);
             ops.extend(listings.reads_of(key));
+            let check_plain = |ops: &[Op]| {
+                register::check(ops).and_then(|()| if with_failures { failures::check(ops) } else { Ok(()) })
+            };
             let checked = if ops.iter().any(|op| op.action.is_conditional()) {
-                register::check(&Vec::from_iter(ops.iter().flat_map(swaps::loosened))).and_then(|()| swaps::check(&ops))
+                check_plain(&Vec::from_iter(ops.iter().flat_map(swaps::loosened))).and_then(|()| swaps::check(&ops))
             } else {
-                register::check(&ops)
+                check_plain(&ops)
             };
             if let Err((kind, evidence)) = checked {
                 verdict.violations.push(Violation::new(key, kind, evidence));
@@ -135,6 +149,8 @@ impl History {
         for (key, ops) in &self.versions {
             (verdict.keys, verdict.operations) = (verdict.keys + 1, verdict.operations + ops.len());
             verdict.violations.extend(versions::check(key, ops));
+            let undone = with_failures.then(|| failures::check_versions(ops).err()).flatten();
+            verdict.violations.extend(undone.map(|(kind, evidence)| Violation::new(key, kind, evidence)));
         }
         verdict
     }

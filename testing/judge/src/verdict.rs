@@ -24,6 +24,7 @@ pub enum Kind {
     BrokenCondition,
     /// So many requests overlap or failed that the key could not be judged.
     TooTangled,
+    Undone,
 }
 
 impl fmt::Display for Kind {
@@ -39,6 +40,7 @@ impl fmt::Display for Kind {
             Self::BadRecord => "bad record: two PUTs share a value, or a request ends before it starts",
             Self::BrokenCondition => "broken condition: no order of the requests explains which were made and refused",
             Self::TooTangled => "not judged: too many conditional requests overlap or failed",
+            Self::Undone => "undone: a write that had failed replaced one that began afterwards",
         })
     }
 }

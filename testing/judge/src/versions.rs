@@ -53,7 +53,7 @@ pub struct VersionOp {
 }
 
 impl VersionOp {
-    fn with(&self, action: Action) -> Op {
+    pub(crate) fn with(&self, action: Action) -> Op {
         Op { client: self.client, start: self.start, end: self.end, action }
     }
 
