@@ -8,7 +8,7 @@
 
 **The cost.** That scan, once for each bucket. The call is new in format 7, and now names the bucket.
 
-**What is left,** as known issue 52. What was itself written or promised under such a stamp keeps its blocks until that date, and such a bucket's floor is still ahead. `so_does_an_object_that_was_stored_while_they_were` shows it.
+**What was left,** until [the stamp clock](stamp-clock.md), which goes on from such stamps. What was itself written or promised under such a stamp keeps its blocks until that date, and such a bucket's floor is still ahead. `so_does_an_object_that_was_stored_while_they_were` shows it.
 Raising the watermarks to those stamps would free them, and cost the partition its fast writes for twice the error. Left to try: stamp by the steady time while the clocks are ahead of it, which prevents most cases; or let a deletion release
 the references of the version that it replaces by name, which needs a new proof that no late write can bring it back.
 

@@ -10,4 +10,6 @@ needs both, and neither one clock that is ahead nor a wrong calendar leaves stam
 
 **The cost.** None that we know of. After a blackout of both sites the stamps begin where the calendar stopped, so they are behind by its length. Dates are not.
 
+**That was wrong.** A write that had failed could still undo them. Entries now go by [the stamp clock](stamp-clock.md), and this fix serves only dates and registers.
+
 **Test.** `a_node_that_starts_with_a_slow_clock_while_a_site_is_away_stamps_nothing_in_the_past`.

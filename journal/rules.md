@@ -14,6 +14,12 @@ to take out, because the wrong way would be code that we do not have. The scenar
 |---|---|---|
 | A write is on two replicas before it is acknowledged | `two_copies` | `an_acknowledged_write_survives_the_loss_of_its_gateways_site` |
 | A stamp passes all that was heard, whatever the clock says | `stamp_above_what_was_heard` | `a_later_write_wins_although_every_clock_has_jumped_back` |
+| A failed write undoes no later one | `stamp_clock_never_goes_back`, `start_passes_the_reservation` | `nor_once_all_clocks_have_been_set_back`, `nor_after_a_blackout_of_the_other_sites_that_leaves_their_clocks_slow` |
+| Its stamp has witnesses before it leaves | `stamp_is_covered`, `fast_write_is_covered` | `nor_when_its_gateway_alone_has_seen_most_clocks_ahead` |
+| Also among its replicas' sites | `replicas_sites_are_witnesses` | `nor_when_most_sites_have_seen_that_and_the_later_gateway_is_cut_off_from_them` |
+| A later gateway has heard them | `stamp_clock_is_shared`, `gateway_without_a_lease_asks` | `nor_when_the_later_gateway_has_missed_that` |
+| A jump of the stamp clock ages nothing | `jump_ages_no_entry` | `a_jump_of_the_stamp_clock_makes_no_entry_look_old` |
+| No watermark stays ahead of it | `stamp_clock_passes_own_watermarks` | `the_stamp_clock_passes_watermarks_that_an_older_release_left_ahead` |
 | One wrong clock dates no stamp and refuses no request | `median_clock` | `one_wrong_clock_dates_neither_stamps_nor_requests` |
 | A jump of most clocks erases neither the time nor an object | `steady_time` | `the_steady_time_outlives_jumps_of_all_clocks_and_restarts_of_all_nodes`, `clocks_that_all_jump_ahead_expire_nothing_and_abort_no_upload` |
 | A node that has just started judges no date by its own clock | `dates_wait_for_other_clocks` | `a_node_that_starts_with_a_wrong_clock_judges_no_date_by_it` |
@@ -24,7 +30,7 @@ to take out, because the wrong way would be code that we do not have. The scenar
 | Nothing is removed on one clock's word against another's | `removal_waits_for_most_clocks` | `not_even_when_it_has_restarted_and_forgotten_the_clock_that_left` |
 | One clock dates nothing back | `date_heeds_the_later_clock`, `doubtful_stamp_is_no_date` | `one_of_the_two_clocks_that_return_from_a_blackout_dates_nothing_back`, `nor_does_a_clock_that_has_crept_back_while_a_site_is_away` |
 | Not even after the other has restarted | `restart_takes_back_no_date` | `not_even_if_the_only_other_node_then_restarts_and_takes_its_time`, `nor_if_the_node_whose_clock_has_crept_restarts_after_that` |
-| Nor does it stamp anything in the past | `stamp_heeds_the_calendar` | `a_node_that_starts_with_a_slow_clock_while_a_site_is_away_stamps_nothing_in_the_past` |
+| Nor does it stamp anything in the past | `time_heeds_the_calendar` | `a_node_that_starts_with_a_slow_clock_while_a_site_is_away_stamps_nothing_in_the_past` |
 | No clocks bring an expiry forward | `rules_wait_for_the_proven_time` | `clocks_that_are_ahead_expire_nothing_early_after_a_blackout`, `clocks_that_are_slewed_ahead_bring_no_expiry_forward` |
 | Not by dating back either | `no_date_before_the_proven_time` | `clocks_that_are_all_behind_make_nothing_expire_early_once_they_are_set_right` |
 | Retired sites do not stop the calendar | `calendar_counts_the_layouts_sites` | `rules_lose_no_time_once_half_of_the_sites_have_retired` |
@@ -32,7 +38,6 @@ to take out, because the wrong way would be code that we do not have. The scenar
 | Nor do a few minutes that a blackout loses | `refusal_waits_for_the_calendar` | `what_was_refused_stays_so_when_clocks_lose_some_minutes_in_a_blackout` |
 | Confirming the time revives no key | `confirmed_time_takes_back_ends` | `confirming_the_time_gives_no_key_more_life_than_it_had_left` |
 | And no invitation | `confirmed_time_ends_untimed_invitations` | `nor_does_it_revive_an_invitation` |
-| A gateway hears of a setback that it has missed | `heartbeat_tells_of_a_setback` | `nor_when_it_has_started_only_since_clocks_that_were_ahead_were_set_right` |
 | One page of a listing costs little | `listing_ends_early`, `page_is_bounded_in_bytes` | `one_page_fetches_a_bounded_number_of_bytes_however_many_long_keys_were_deleted` |
 | Deleted keys cross no line | `listing_skips_dead_runs` | `deleted_keys_and_delete_markers_cross_no_line` |
 | But only those on which the replicas agree are skipped | `dead_run_is_agreed` | `a_key_that_one_replica_holds_as_deleted_is_not_skipped` |
@@ -40,7 +45,7 @@ to take out, because the wrong way would be code that we do not have. The scenar
 | And the next goes on inside a folder | `marker_resumes_within_a_prefix` | `pages_that_end_among_deleted_keys_leave_out_no_key_and_no_folder` |
 | An object expires under whatever stamp it has | `expiry_outlasts_a_new_stamp` | `an_object_expires_although_conditional_writes_were_refused_for_it` |
 | A block is sent again however late its call fails | `retries_count_from_the_failure` | `a_gateway_that_was_frozen_for_five_seconds_sends_a_block_again` |
-| Nor one that its node has not yet compared | `stamp_heeds_the_steady_time` | `a_replica_that_has_heard_no_other_clock_yet_dates_nothing_back` |
+| Nor one that its node has not yet compared | - | `a_replica_that_has_heard_no_other_clock_yet_dates_nothing_back` |
 | A few wrong clocks found no steady time | `steady_time_begins_with_most_sites` | `a_few_wrong_clocks_that_are_first_back_from_a_blackout_leave_no_time_behind` |
 | What is not synced is no copy | `sync_before_reply` | `a_write_that_is_not_yet_synced_counts_as_no_copy` |
 | A read gets its answer onto a quorum first | `write_back` | `a_version_that_one_read_returned_is_returned_by_every_later_read` |
@@ -54,9 +59,6 @@ to take out, because the wrong way would be code that we do not have. The scenar
 | The copy of a fresh fast write is pending too | `copy_of_a_fast_write_is_pending` | `a_write_in_a_move_does_not_come_to_need_a_replica_that_falls_silent` |
 | A gateway does not take its own pause for the replicas' silence | `own_pause_is_no_silence` | `a_gateway_that_was_paused_in_a_write_hears_its_quorum_out_with_a_site_away`, `a_gateway_that_was_paused_waits_for_answers_that_it_reads_only_a_moment_later` |
 | A read takes the writer's word of any fast write that it has met | `read_listens_for_every_fast_write` | `a_read_ends_on_the_writers_word_of_any_fast_write_that_it_has_met` |
-| A gateway whose own watermarks are ahead makes none | `no_fast_write_below_own_watermarks` | `the_first_write_after_the_clocks_went_back_needs_no_answer_from_a_site_just_cut_off` |
-| Nor does one whose time has jumped back, until it has asked that partition | `first_write_after_a_setback_asks` | `nor_does_it_when_its_gateway_holds_no_partition`, `nor_when_that_gateway_has_restarted_since` |
-| Nor until the time has met watermarks that go on meanwhile | `outlook_allows_for_half_pace` | `nor_does_the_first_after_a_lull_in_which_the_closed_watermarks_went_on` |
 | A fast write below the closed watermarks waits for every refusal | `closed_out_fast_write_awaits_every_refusal` | `a_fast_write_below_all_closed_watermarks_is_given_up_although_one_refusal_comes_late` |
 | Also when it is the gateway's time that is behind | `closed_watermark_is_judged_by_the_fast_write` | `so_is_one_that_is_below_them_because_its_gateways_time_is_behind` |
 | A join casts no doubt on keys that it did not bring | `absent_key_has_no_past` | `a_join_that_brought_a_stamp_from_the_future_casts_no_doubt_on_new_keys` |

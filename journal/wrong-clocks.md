@@ -157,6 +157,8 @@ day of grace, and objects would expire early.
 
 ## The first write after a setback
 
+[The stamp clock](stamp-clock.md) has since replaced all of this: stamps and marks no longer follow the clocks back.
+
 A gateway whose own marks did not show it learned that a partition's fences were in the future from its first offer there. If that
 very offer went to a replica that had just died, nobody could say whether it was taken, and the PUT got a 503. A story shows it with
 the default collection delay.

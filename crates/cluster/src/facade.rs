@@ -9,8 +9,8 @@ use std::{
 
 use bytes::Bytes;
 use cobble_model::{
-    BlockRef, BucketId, Content, Date, Entry, Key, Kind, Layout, NodeId, PartitionId, Salt, Site, Stamp, Watermark,
-    ranges::Ranges,
+    BlockRef, BucketId, Content, Date, Entry, Format, Key, Kind, Layout, NodeId, PartitionId, Salt, Site, Stamp,
+    Watermark, ranges::Ranges,
 };
 use tokio::time::Instant;
 
@@ -47,7 +47,28 @@ impl Cluster {
     }
 
     pub fn now(&self) -> Date {
+        self.peers.date()
+    }
+
+    /// The time to compare with entries' stamps, and with nothing else.
+    pub fn stamp_time(&self) -> Date {
         self.peers.now()
+    }
+
+    /// The same, once it has passed every write of `key` that had failed before the call.
+    pub async fn time_past_failed_writes(&self, key: &Key) -> Result<Date> {
+        self.table.pass_failed_writes(key.partition).await.map(|()| self.stamp_time())
+    }
+
+    /// Whether writes may take an extra trip until this node has heard more of that site's stamp clock.
+    pub fn awaits_witness(&self, site: &Site) -> bool {
+        let now = self.peers.now();
+        self.format() >= Format::RELEASE_0_4
+            && !(self.peers.clock.stamps().covers(now) && self.peers.is_witnessed_by(site, now))
+    }
+
+    pub fn age_of(&self, stamp: Stamp) -> Duration {
+        self.peers.age_of(stamp)
     }
 
     pub async fn heard_times(&self) -> Result<Times> {

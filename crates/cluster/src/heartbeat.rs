@@ -7,15 +7,15 @@
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
-use cobble_model::{Epoch, NodeId, layout::Sites, position::LogPosition};
+use cobble_model::{Epoch, Format, NodeId, layout::Sites, position::LogPosition};
 use cobble_peers::{
-    CalendarNote, Clocks, TICK,
-    rpc::{Call, Router},
+    CalendarNote, Clocks, StampReading, TICK,
+    rpc::{Call, Failure, Router},
 };
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::{Cluster, HEARTBEAT_ID, gossip};
+use crate::{Cluster, HEARTBEAT_ID, OLD_HEARTBEAT_ID, gossip};
 
 /// Another site gets a heartbeat at every second tick: about 350 B/s each way.
 const TICKS_PER_SITE: usize = 2;
@@ -30,6 +30,10 @@ const ROTA: usize = 10;
 #[derive(Serialize, Deserialize)]
 struct Heartbeat;
 
+/// That of format 7, which shares no stamp clock.
+#[derive(Serialize, Deserialize)]
+struct OldHeartbeat;
+
 #[derive(Serialize, Deserialize)]
 struct HeartbeatReply {
     clocks: Clocks,
@@ -40,7 +44,7 @@ struct HeartbeatReply {
     away: BTreeSet<NodeId>,
 }
 
-/// What a node knows of the time that has been.
+/// What a node knows of the time that has been, in format 7.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 struct Past {
     calendar: Option<CalendarNote>,
@@ -49,15 +53,35 @@ struct Past {
 
 impl Call for Heartbeat {
     const ID: u8 = HEARTBEAT_ID;
+    type Reply = (HeartbeatReply, Option<CalendarNote>, Option<StampReading>);
+}
+
+impl Call for OldHeartbeat {
+    const ID: u8 = OLD_HEARTBEAT_ID;
     type Reply = (HeartbeatReply, Past);
 }
 
 pub(super) fn routes(router: &mut Router<Cluster>) {
+    router.on(|cluster, from, OldHeartbeat| async move {
+        let calendar = cluster.peers.clock.calendar().note();
+        Ok((reply_to(&cluster, from), Past { calendar, has_watermarks_ahead: false }))
+    });
     router.on(|cluster, from, Heartbeat| async move {
         let clock = &cluster.peers.clock;
-        let has_watermarks_ahead = clock.is_agreed() && cluster.table.has_own_watermarks_ahead();
-        Ok((reply_to(&cluster, from), Past { calendar: clock.calendar().note(), has_watermarks_ahead }))
+        Ok((reply_to(&cluster, from), clock.calendar().note(), clock.stamps().show()))
     });
+}
+
+async fn ask(cluster: &Cluster, peer: NodeId) -> Result<(HeartbeatReply, Option<CalendarNote>), Failure> {
+    if cluster.format() < Format::RELEASE_0_4 {
+        return cluster.peers.call(peer, &OldHeartbeat).await.map(|(reply, past)| (reply, past.calendar));
+    }
+    let asked_at = Instant::now();
+    let (reply, calendar, stamps) = cluster.peers.call(peer, &Heartbeat).await?;
+    if let Some(site) = cluster.peers.site_of(peer) {
+        cluster.peers.clock.stamps().hear(site, stamps, asked_at);
+    }
+    Ok((reply, calendar))
 }
 
 fn reply_to(cluster: &Cluster, from: NodeId) -> HeartbeatReply {
@@ -105,7 +129,10 @@ fn heartbeat_targets(cluster: &Cluster, tick: usize, to_every_site: bool) -> BTr
     }
     // The sites that answer share all the turns, or a node would seem to be out of touch whenever some are silent.
     for (index, site) in sites.iter().enumerate() {
-        if to_every_site || tick % (sites.len() * TICKS_PER_SITE) == index * TICKS_PER_SITE {
+        if to_every_site
+            || cluster.awaits_witness(site)
+            || tick % (sites.len() * TICKS_PER_SITE) == index * TICKS_PER_SITE
+        {
             let relays = cluster.peers.relays(site);
             peers.extend(relays.first());
             // Otherwise a node that was missed once would be listed as down until a request happened to need it.
@@ -122,7 +149,7 @@ fn heartbeat_targets(cluster: &Cluster, tick: usize, to_every_site: bool) -> BTr
 pub(crate) async fn heartbeat(cluster: Arc<Cluster>, peer: NodeId) {
     let sent = Instant::now();
     let late = cluster.peers.health.asking(peer, sent).max(TICK);
-    let mut call = Box::pin(cluster.peers.call(peer, &Heartbeat));
+    let mut call = Box::pin(ask(&cluster, peer));
     let (reply, in_time) = match timeout(late, &mut call).await {
         Ok(reply) => (reply.ok(), true),
         Err(_) => {
@@ -130,17 +157,14 @@ pub(crate) async fn heartbeat(cluster: Arc<Cluster>, peer: NodeId) {
             (timeout(HEARTBEAT_TIMEOUT, call).await.ok().and_then(Result::ok), false)
         }
     };
-    let Some((reply, past)) = reply else { return cluster.peers.missed(peer) };
+    let Some((reply, calendar)) = reply else { return cluster.peers.missed(peer) };
 
     let round_trip = sent.elapsed();
     cluster.peers.health.answered(peer, Some(round_trip));
     cluster.screen_soon();
     cluster.table.witness.hear(peer, reply.position);
     cluster.peers.health.report(peer, reply.away);
-    past.calendar.into_iter().for_each(|note| cluster.peers.clock.calendar().hear(note));
-    if past.has_watermarks_ahead {
-        cluster.peers.clock.hear_of_setback();
-    }
+    calendar.into_iter().for_each(|note| cluster.peers.clock.calendar().hear(note));
     let is_first = !cluster.peers.clock.has_heard();
     if let Some(site) = cluster.peers.site_of(peer).filter(|it| (in_time || is_first) && it != cluster.site()) {
         cluster.peers.clock.observe(site, reply.clocks, round_trip);

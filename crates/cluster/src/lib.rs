@@ -31,7 +31,8 @@ pub use cobble_host::Room;
 use cobble_host::{DiskError, Host, Service};
 use cobble_model::NodeId;
 pub use cobble_peers::{
-    Contact, Direction, Error, Generation, LateWrite, Link, NodeRecord, Release, Result, Times, requester,
+    Contact, Direction, Error, Generation, LateWrite, Link, NodeRecord, Release, Result, Times, outlasting_its_stamps,
+    requester,
 };
 use cobble_peers::{Formats, Node, Peers, lines, rpc::Router};
 pub use cobble_table::{
@@ -135,7 +136,9 @@ impl Cluster {
 }
 
 /// The id of the heartbeat, which is answered even while other calls wait for screening.
-const HEARTBEAT_ID: u8 = 177;
+const HEARTBEAT_ID: u8 = 178;
+/// The same in format 7.
+const OLD_HEARTBEAT_ID: u8 = 177;
 
 /// Every call that a node answers.
 static ROUTER: LazyLock<Router<Cluster>> = LazyLock::new(|| {

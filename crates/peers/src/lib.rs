@@ -31,7 +31,7 @@ use tokio::sync::{Semaphore, oneshot};
 
 pub use self::{
     calendar::{Calendar, CalendarNote},
-    clock::{Clocks, ClusterClock, Times},
+    clock::{Clocks, ClusterClock, StampClock, StampReading, Times, outlasting_its_stamps},
     error::{Error, LateWrite, Result},
     formats::{FormatNote, Formats},
     generation::Generation,

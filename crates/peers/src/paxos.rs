@@ -73,6 +73,9 @@ pub trait Decision {
     fn commit(&mut self, ballot: Ballot, value: Self::Value)
     -> impl Future<Output = Phase<Self::Outcome, Self>> + Send;
 
+    /// Whether its ballots are stamps of entries, and so go by the stamp clock. Others go by the date.
+    const IS_OF_AN_ENTRY: bool = false;
+
     /// Whether the ballot that has just lost, after this many others, is known to have met a proposer at work.
     fn has_met_a_rival(&self, _losses: u32) -> bool {
         false
@@ -107,7 +110,7 @@ impl Peers {
         let (born, mut losses) = (Instant::now(), 0);
         // In microseconds: how far ahead of the clock the rivals' time is.
         let mut shift = 0;
-        let now = |shift| self.now().micros().saturating_add(shift);
+        let now = |shift| if D::IS_OF_AN_ENTRY { self.now() } else { self.date() }.micros().saturating_add(shift);
         while losses < MIN_BALLOTS || born.elapsed() < CONTENTION_TIMEOUT {
             let (began, is_senior) = (Instant::now(), losses > 0 && rule("oldest_proposer_goes_first"));
             let mut lead = if is_senior { MAX_LEAD.min((began - born) / AGE_PER_LEAD) } else { Duration::ZERO };

@@ -13,6 +13,9 @@
 //! `rules` holds the small languages that members configure buckets in. Whatever S3 offers and Cobble does not is
 //! refused with 501, by `strict`, `unsupported` or `s3s`, and is never ignored.
 
+// The future of a connection holds that of every protocol below it.
+#![recursion_limit = "256"]
+
 #[macro_use]
 mod error;
 

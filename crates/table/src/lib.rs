@@ -104,6 +104,7 @@ impl Table {
             peers.clock.calendar().clone(),
         )
         .await?;
+        replica::stamp_clock::load(&*replica.store, peers.clock.stamps()).await;
         let table = Arc::new(Self {
             witness: Witness::load(&*replica.store).await?,
             room: Box::new(room),
@@ -135,6 +136,7 @@ impl Table {
         self.peers.spawn(recovery::resync::run(self.clone(), layouts));
         self.peers.spawn(gc::keep_house(self.clone()));
         self.peers.spawn(replica::calendar::save_while_idle(self.clone()));
+        self.peers.spawn(replica::stamp_clock::keep_reserving(self.clone()));
         let table = self.clone();
         self.peers.spawn(async move {
             loop {

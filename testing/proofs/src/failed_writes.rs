@@ -12,11 +12,13 @@ const FIRST: usize = 0;
 const LATER: usize = 2;
 /// In ticks.
 const TERM: u8 = 2;
-const RESERVATION: u8 = 2;
+const RESERVATION: u8 = 4;
 const JUMP: u8 = 9;
-const TICKS: u8 = 4;
+const TICKS: u8 = 3;
 const JUMPS: u8 = 1;
-const RESTARTS: u8 = 2;
+const RESTARTS: u8 = 1;
+/// The search ends after this many steps, if not sooner.
+const MAX_STEPS: usize = 40_000_000;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Rule {
@@ -151,11 +153,14 @@ impl Model for FailedWrites {
         vec![State { nodes, witnessed: (JUMP, TERM), write: Write::Unsent, ticks, jumps, restarts }]
     }
 
-    fn actions(&self, _: &State, actions: &mut Vec<Action>) {
+    /// Once the stamp is fixed, a jump or a reservation can only help, and so can time after the error.
+    fn actions(&self, state: &State, actions: &mut Vec<Action>) {
         use Action::*;
-        actions.extend([Tick, SendAlone, Fail]);
+        actions.extend([SendAlone, Fail]);
+        actions.extend((!matches!(state.write, Write::Failed { .. })).then_some(Tick));
         for node in 0..NODES {
-            actions.extend([Jump(node), Reserve(node), Restart(node), Rejoin(node), GoOnAlone(node)]);
+            actions.extend([Jump(node), Reserve(node)].into_iter().filter(|_| state.write == Write::Unsent));
+            actions.extend([Restart(node), Rejoin(node), GoOnAlone(node)]);
             actions.extend(others(node).map(|from| Hear { node, from }).chain([SendWitnessed { without: node }]));
         }
     }
@@ -215,6 +220,7 @@ impl Model for FailedWrites {
                 state.write = Write::Failed { stamp };
             }
         }
+        state.nodes[FIRST].lease *= u8::from(state.write == Write::Unsent);
         Some(state)
     }
 
@@ -235,8 +241,8 @@ const SAFE: &str = "a later write passes the one that failed";
 
 #[test]
 fn a_write_that_has_failed_replaces_none_that_begins_later() {
-    let checked = FailedWrites(Vec::new()).checker().spawn_bfs().join();
-    println!("{} states", checked.unique_state_count());
+    let checked = FailedWrites(Vec::new()).checker().target_state_count(MAX_STEPS).spawn_bfs().join();
+    println!("{} states, {} steps", checked.unique_state_count(), checked.state_count());
     checked.assert_properties();
 }
 

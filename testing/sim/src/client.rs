@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use cobble_cluster::{Cluster, Error, ListQuery, Listed};
+use cobble_cluster::{Cluster, Error, ListQuery, Listed, outlasting_its_stamps};
 use cobble_judge::{Action, Value};
 use cobble_model::{BucketId, Content, Key, Kind, NodeId, PartitionId, mutation::rule};
 use futures::TryFutureExt;
@@ -77,7 +77,7 @@ impl World {
     fn write(&self, node: NodeId, name: &str, value: Option<Value>) -> impl Started<()> + use<> {
         let (request, key, name) = (self.request(node), self.key(name), name.to_owned());
         self.on(node, move |cluster| async move {
-            request.write(&name, value, write_once(&cluster, &key, value.map(content))).await
+            request.write(&name, value, outlasting_its_stamps(write_once(&cluster, &key, value.map(content)))).await
         })
     }
 

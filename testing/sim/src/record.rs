@@ -41,11 +41,12 @@ impl Record {
         self.last_value
     }
 
-    pub fn verdict(&self) -> Verdict {
+    /// An edit is stamped just above the version that it changes, so a write that had failed may replace it.
+    pub fn verdict(&self, has_edits: bool) -> Verdict {
         let mut history = self.reads.clone();
         self.writes.iter().flatten().for_each(|(key, op)| history.record(key, *op));
         self.versions.iter().for_each(|(key, op)| history.record_version(key, op.clone()));
-        history.check()
+        if has_edits { history.check() } else { history.check_with_failures() }
     }
 }
 
@@ -114,7 +115,8 @@ impl Request {
     pub fn note_version(&self, key: &str, action: VersionAction) -> usize {
         debug!("{action:?} by {}, of {}", self.client, self.key(key));
         let record = &mut *self.record.lock();
-        let op = VersionOp { client: self.client, start: self.start, end: record.now(), action };
+        let end = if matches!(action, VersionAction::FailedToMake(_)) { self.start } else { record.now() };
+        let op = VersionOp { client: self.client, start: self.start, end, action };
         record.versions.push((self.key(key), op));
         record.versions.len() - 1
     }

@@ -87,7 +87,7 @@ impl Setup {
                 timeout(LONGEST_SCENARIO, scenario(&world)).await.expect("the scenario never ended")
             };
             let outcome = AssertUnwindSafe(until_a_task_panics(story)).catch_unwind().await;
-            let verdict = world.record.lock().verdict();
+            let verdict = world.record.lock().verdict(world.setup().tags_by_edits);
             assert!(verdict.is_clean(), "{verdict}");
             outcome.unwrap_or_else(|panic| resume_unwind(panic))
         };

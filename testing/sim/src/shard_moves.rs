@@ -41,8 +41,8 @@ impl World {
             self.wait(if self.cluster(node).local_holds().await.is_empty() { 0 } else { 20 * 60 }).await;
         }
         // A deadline that wrong clocks have put further ahead than this keeps its block until the time has come.
-        let soon =
-            self.nodes().into_iter().map(|node| self.cluster(node).now().micros()).min().unwrap_or(0) + 120_000_000;
+        let soon = self.nodes().into_iter().map(|node| self.cluster(node).stamp_time().micros()).min().unwrap_or(0)
+            + 120_000_000;
         let began = self.elapsed();
         self.until_ok(async || {
             let mut live = std::collections::BTreeMap::new();

@@ -74,7 +74,8 @@ impl World {
         let (request, bucket, key) = (self.request_in(node, bucket), bucket.clone(), key.to_owned());
         self.as_member(node, move |objects| async move {
             let index = request.note_version(&key, VersionAction::FailedToMake(Some(value)));
-            let summary = upload(&objects, &bucket, &key, value, &Attributes::default()).await?;
+            let failed = |_: &_| request.end_version(index, VersionAction::FailedToMake(Some(value)));
+            let summary = upload(&objects, &bucket, &key, value, &Attributes::default()).await.inspect_err(failed)?;
             request.end_version(index, VersionAction::Made(version(&summary)));
             Ok(summary.version)
         })
@@ -198,7 +199,7 @@ impl World {
             .nodes()
             .into_iter()
             .filter(|&node| self.is_running(node))
-            .map(|node| self.cluster(node).now().micros())
+            .map(|node| self.cluster(node).stamp_time().micros())
             .min()
             .unwrap_or(0)
             + 120_000_000;

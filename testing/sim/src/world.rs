@@ -79,6 +79,10 @@ impl World {
         }
         self.apply_layout(dice.pick(&self.nodes())).await.expect("a first layout");
         self.until("every node is ready", async || self.nodes().into_iter().all(|node| self.is_ready(node))).await;
+        // The cluster chooses its first format meanwhile.
+        self.wait(1).await;
+        let awaits = |node| (0..self.setup.sites).any(|site| self.cluster(node).awaits_witness(&self.site_name(site)));
+        self.until("every stamp clock has its witnesses", async || !self.nodes().into_iter().any(awaits)).await;
     }
 
     fn install(&self, site: usize, origin: Origin) -> NodeId {

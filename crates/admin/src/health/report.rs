@@ -4,7 +4,7 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use bytes::Bytes;
 use cobble_cluster::{Depth, Survey};
-use cobble_model::{record, safety::Problems};
+use cobble_model::{Date, record, safety::Problems};
 use serde::{Deserialize, Serialize};
 
 use super::{RELEASE, Reports};
@@ -69,7 +69,8 @@ impl Admin {
     }
 
     pub(crate) fn vitals(&self) -> Vitals {
-        let wall_clock = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as i64;
+        let wall_clock = Date::UNIX_EPOCH + SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
+        let other_clocks = self.cluster.times().of_other_clocks(wall_clock);
         let (entries, blocks) = (self.cluster.entry_backlog(), self.cluster.block_backlog());
         let damaged = self.cluster.damaged_partitions().len();
         let has_met_damage = self.cluster.since_damaged_rows().is_some_and(|since| since < DAMAGE_SHOWN_FOR);
@@ -79,7 +80,7 @@ impl Admin {
             unproven: self.objects.unproven(UNPROVEN_SHOWN),
             lost_objects: self.objects.lost(UNPROVEN_SHOWN),
             release: RELEASE.into(),
-            clock_offset_ms: wall_clock - (self.cluster.now().micros() / 1000) as i64,
+            clock_offset_ms: (wall_clock.micros() / 1000) as i64 - (other_clocks.micros() / 1000) as i64,
             sync_ms: self.machine.sync_time().as_secs_f64() * 1000.0,
             gossip_stuck_seconds: self.cluster.gossip_stuck_for().as_secs(),
             awaits_trust_list: self.cluster.awaited_generation().is_some(),

@@ -60,7 +60,7 @@ impl<'a> Piggyback<'a> {
         self.has_left = true;
         let write = blocks.table.begin_fast_write(&claim.object, Some((self.content)(block)), claim.upload.writer());
         self.write = write.filter(|write| claim.covers(write.stamp()));
-        Some(Forward { first, to: self.to, fast_write: self.write.as_mut()?.call_for(self.to) })
+        Some(Forward { first, to: self.to, fast_write: self.write.as_mut()?.call_for(&blocks.table, self.to) })
     }
 
     /// Takes the word of the node that it left with.

@@ -17,7 +17,7 @@ use std::{borrow::Cow, collections::BTreeSet, time::Duration};
 use cobble_cluster::{
     Edited,
     Error::{Fenced, Late, Moved, MovedMeanwhile},
-    Found, Rank, Upload, Written,
+    Found, Rank, Upload, Written, outlasting_its_stamps,
 };
 use cobble_model::{
     BucketId, Content, Entry, Key, Kind, PartitionId, Stamp, Watermark,
@@ -267,7 +267,7 @@ impl Objects {
                 }
             }
         };
-        self.write_with(bucket, key, is_live, write).await
+        outlasting_its_stamps(self.write_with(bucket, key, is_live, write)).await
     }
 
     /// For a write that may lie in the old set, and so must not be sent to the new one as well. If no member's write is
@@ -317,7 +317,7 @@ impl Objects {
                 }
             }
         };
-        self.write_with(bucket, upload.key(), true, commit).await
+        outlasting_its_stamps(self.write_with(bucket, upload.key(), true, commit)).await
     }
 
     /// The record for a write, whose request may have held `bucket` for as long as its body took to come.

@@ -73,7 +73,8 @@ impl Objects {
         condition: &Condition,
     ) -> Result<Summary> {
         let (bucket, id) = (upload.bucket.clone(), upload.summary.id);
-        let own = Own { began: self.now().micros(), ..Own::default() };
+        let began = self.cluster.time_past_failed_writes(&bucket.object_key(&upload.key)).await?;
+        let own = Own { began: began.micros(), ..Own::default() };
         let references = self.cluster.begin_upload(bucket.object_key(&upload.key), bucket.salt());
         let head = self.new_head(parts.iter().map(|part| part.segment.size).sum(), etag, &upload.attributes).await?;
         let content = match self.assemble(&upload, parts, &head, &references).await {
@@ -185,7 +186,7 @@ impl Objects {
             return if is_unchanged { Err(refusal) } else { Ok(Again) };
         }
         // A request that is refused neither lists an attempt nor gives the key a new stamp.
-        last_look(seen.stamp.map_or(Duration::ZERO, |stamp| self.now().since(stamp.date()))).await?;
+        last_look(seen.stamp.map_or(Duration::ZERO, |stamp| self.cluster.age_of(stamp))).await?;
         let Some(base) = self.base_for(&seen, &attempts, new.head.etag) else {
             if !self.prune(upload, &attempts).await? {
                 self.restamp(&seen).await?;
@@ -261,7 +262,9 @@ impl Objects {
         let may_join = pending.len() < MAX_ATTEMPTS && pending.iter().all(|it| it.receipt.etag == etag);
         // Once a tombstone is purged, nothing shows that the key has stayed as it was.
         let lasts = |stamp: &Stamp| {
-            seen.current.is_some() || !pending.is_empty() || self.now() < stamp.date() + self.base_lifetime()
+            seen.current.is_some()
+                || !pending.is_empty()
+                || self.cluster.stamp_time() < stamp.date() + self.base_lifetime()
         };
         seen.stamp.filter(lasts).filter(|_| may_join && !seen.is_frozen())
     }

@@ -41,9 +41,10 @@ impl PartDraft {
         body.reserve(body.size).await?;
         let (upload, blocks) = body.flush().await?;
         let segment = Segment { size: body.size, number, checksum, nonce };
-        let content = Content { head: head_of_part(&segment, etag, None), body: BLOCKS.encode(&blocks) };
+        let modified = body.objects.times().await?.date_beside_stamp();
+        let content = Content { head: head_of_part(&segment, etag, modified), body: BLOCKS.encode(&blocks) };
         let stamp = body.room.spend(body.objects.commit_entry(&body.bucket, &upload, content)).await?;
-        Ok(Part { segment, etag, modified: stamp.date(), blocks: Some(blocks) })
+        Ok(Part { segment, etag, modified: modified.unwrap_or(stamp.date()), blocks: Some(blocks) })
     }
 }
 

@@ -43,8 +43,9 @@ impl Objects {
         }
         let (now, mut scan) =
             (self.times().await?.earliest(), self.scan(vec![partition], vec![Kind::RECEIPT.0].into()));
+        let lead = self.cluster.stamp_time().since(self.known_times().latest());
         while let Some(rows) = scan.page().await? {
-            let old = rows.into_iter().filter(|row| row.stamp.date() + DAY <= now).map(|row| row.key);
+            let old = rows.into_iter().filter(|row| row.stamp.date() + DAY <= now + lead).map(|row| row.key);
             let remove = |key: Key| async move { self.cluster.write(&key, None).await.map(drop).map_err(Error::from) };
             stream::iter(old.collect::<Vec<_>>()).map(Ok).try_for_each_concurrent(REMOVALS_AT_ONCE, remove).await?;
         }

@@ -210,7 +210,8 @@ impl Objects {
         if with_copy && !rule("step_completes_pending_writes") {
             writes.iter_mut().for_each(|writes| writes.retain(|write| *write == Write::CopyCurrent));
         }
-        let is_fresh = self.now() < Date::from_micros(history.token.time) + self.cluster.stamp_lifetime();
+        let is_fresh =
+            self.cluster.stamp_time() < Date::from_micros(history.token.time) + self.cluster.stamp_lifetime();
         let mut least = Watermark::default();
         match writes {
             Some(writes) if writes.is_empty() => return Ok(true),
@@ -233,8 +234,10 @@ impl Objects {
         }
         reached("head_renewed");
         // If one renewal has not lasted until the writes were done, the next lasts longer.
-        let least = Watermark::at(least.time.max(self.now().micros()).saturating_add(seen.age.as_micros() as u64));
-        let renewed = history.renewed(seen.next_token(least, self.now()), with_copy);
+        let least = Watermark::at(
+            least.time.max(self.cluster.stamp_time().micros()).saturating_add(seen.age.as_micros() as u64),
+        );
+        let renewed = history.renewed(seen.next_token(least, self.cluster.stamp_time()), with_copy);
         self.try_step(seen, (current, renewed)).await.map(|()| false)
     }
 
@@ -300,7 +303,8 @@ impl Objects {
             let held = held.map(|(stamp, head)| dated_head(head, stamp)).transpose();
             held.is_ok_and(|held| held == seen.head) || !rule("step_follows_the_head_that_it_read")
         };
-        let least = Watermark::at(if seen.lead.is_zero() { 0 } else { (self.now() + seen.lead).micros() });
+        let least =
+            Watermark::at(if seen.lead.is_zero() { 0 } else { (self.cluster.stamp_time() + seen.lead).micros() });
         // Others may know already that the bucket has versioning.
         let may_have_versions =
             seen.bucket.versioning().is_some() || (seen.bucket.fence.is_some() && rule("fence_ends_the_upload_too"));
@@ -332,7 +336,7 @@ impl Objects {
                 let is_long = |history: &History| history.removed.len() > 2 || history.amended.is_some();
                 let is_due = |history: &History| is_long(history) || (drops_them && !history.removed.is_empty());
                 if let Some((current, history)) = seen.current.as_ref().filter(|(_, history)| is_due(history)) {
-                    let settled = history.settled(seen.next_token(Watermark::default(), self.now()));
+                    let settled = history.settled(seen.next_token(Watermark::default(), self.cluster.stamp_time()));
                     self.try_step(&seen, (current, settled)).await?;
                 }
                 return Ok(());

@@ -87,7 +87,7 @@ impl Objects {
     }
 
     pub(crate) fn token_after(&self, seen: &Seen<'_>) -> Token {
-        seen.next_token(Watermark::default(), self.now())
+        seen.next_token(Watermark::default(), self.cluster.stamp_time())
     }
 
     /// Makes `new` the key's current version, if `check` passes the head that it replaces.

@@ -4,7 +4,7 @@
 use std::{mem, sync::Arc};
 
 use bytes::Bytes;
-use cobble_cluster::{Direction, Upload, requester::note_progress};
+use cobble_cluster::{Direction, Upload, outlasting_its_stamps, requester::note_progress};
 use cobble_model::{BLOCK_SIZE, BlockRef, Key, Site};
 
 use crate::{
@@ -161,15 +161,9 @@ impl Draft {
             )
         };
         self.room.in_blocks = self.size;
-        self.room
-            .spend(self.objects.commit_one_block(
-                &self.bucket,
-                upload,
-                mem::take(&mut self.buffer).into(),
-                content,
-                &self.condition,
-            ))
-            .await
+        let bytes = mem::take(&mut self.buffer).into();
+        let commit = self.objects.commit_one_block(&self.bucket, upload, bytes, content, &self.condition);
+        self.room.spend(outlasting_its_stamps(commit)).await
     }
 
     async fn commit_blocks(&mut self, head: &Head, attributes: &Attributes) -> Result<Replaced> {

@@ -1,7 +1,7 @@
 //! The cluster's time: the median of the sites' wall clocks, so that one wrong clock refuses no request.
 //!
-//! It dates objects, judges signatures and expiries, and keeps stamps near the truth. No write is safe or unsafe
-//! because of it.
+//! It dates objects, and judges signatures and expiries. No write is safe or unsafe because of it: entries are stamped
+//! by a [clock of their own](stamps).
 //!
 //! Most clocks can also jump at once, and nobody here can tell whether they broke or were corrected. So there is a
 //! second time, the **steady** one. It equals the median until that jumps. It then runs on by the monotonic clock for
@@ -10,13 +10,17 @@
 //!
 //! What must outlast that day, or a restart of all sites, goes by the [calendar](crate::calendar).
 
+mod stamps;
+
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use cobble_model::{Date, Site, layout::Sites, mutation::rule};
+use cobble_model::{Date, Site, Stamp, layout::Sites, mutation::rule};
 use parking_lot::RwLock;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
+use self::stamps::Voters;
+pub use self::stamps::{StampClock, StampReading, outlasting_its_stamps};
 use crate::{Calendar, CalendarNote, Error, Peers, Result, calendar::Outlook};
 
 /// A reading older than this is from a site that has gone away.
@@ -45,13 +49,15 @@ pub struct Times {
     pub steady: Date,
     /// The latest time that more than half of the reachable clocks have passed.
     passed: Date,
+    /// The upper one of two middle clocks, of which `passed` is the lower.
+    contested: Date,
     /// The latest time that at least half of the reachable sites say has come.
     reached: Date,
-    /// Whether there is a steady time. Otherwise `steady` is only the median.
-    is_steady: bool,
     /// The calendar's two times, if there is one yet.
     pub proven: Option<Date>,
     pub remembered: Option<Date>,
+    /// What the stamp clock reads, unless it may be about to jump.
+    stamp: Option<Date>,
 }
 
 impl Times {
@@ -96,18 +102,15 @@ impl Times {
         self.median.max(self.steady).max(reached).max(proven - AGREEMENT)
     }
 
-    /// No write that this node stamps from now on lies before this time, whatever another node's clock says.
-    pub fn least_stamp(self) -> Date {
-        if self.is_steady && rule("stamp_heeds_the_steady_time") {
-            self.earlier() - AGREEMENT
-        } else {
-            Date::UNIX_EPOCH
-        }
+    /// What a machine's clock that reads `own` is to be compared with. Where the sites' clocks fall into two halves, it is
+    /// the other half's: the median would be that very clock.
+    pub fn of_other_clocks(self, own: Date) -> Date {
+        std::cmp::max_by_key(self.passed, self.contested, |middle| middle.abs_diff(own))
     }
 
     /// The date that a new object must carry, unless its stamp is sure to be as good.
     pub fn date_beside_stamp(self) -> Option<Date> {
-        let is_as_good = self.is_steady && self.latest().since(self.earlier()) < AGREEMENT;
+        let is_as_good = self.stamp.is_some_and(|stamp| stamp.abs_diff(self.latest()) < AGREEMENT);
         (!is_as_good && rule("doubtful_stamp_is_no_date")).then(|| self.latest())
     }
 }
@@ -160,7 +163,7 @@ impl Clocks {
     }
 }
 
-pub struct ClusterClock(RwLock<ClockState>, Arc<Calendar>);
+pub struct ClusterClock(RwLock<ClockState>, Arc<Calendar>, StampClock);
 
 struct ClockState {
     /// The latest reading from each other site.
@@ -170,10 +173,12 @@ struct ClockState {
     reading: ClockReading,
     /// How far the median is ahead of the lower one of two middle clocks.
     disputed: Duration,
+    /// How far those two are apart.
+    spread: Duration,
     /// How far the median is behind the upper middle one of the sites' steady times, or without any, of their clocks.
     /// Unless most clocks agree, it reaches the calendar too.
     lag: Duration,
-    /// How far stamps are ahead of the median: up to the calendar, if the later of two middle clocks bears that out.
+    /// How far the cluster's time is ahead of the median: up to the calendar, if the later of two middle clocks bears that out.
     lift: Duration,
     /// This node's site, and the layout's. Only those count for the calendar, since retired ones never answer again.
     voters: Option<(Site, Sites)>,
@@ -182,15 +187,12 @@ struct ClockState {
     /// Whether the clocks of most sites, counting those that are not heard, are within a jump of the median.
     is_borne_out: bool,
     /// In microseconds: a jump that has lost its majority only because a site went away. It may have been a correction,
-    /// so [`Times`] still show it. Stamps do not follow it, since nobody can correct an absent clock.
+    /// so [`Times`] still show it. The median does not follow it, since nobody can correct an absent clock.
     orphaned_jump: i64,
     /// Whether the median has left the steady time, and most clocks have not agreed with that since.
     has_jumped: bool,
     is_agreed: bool,
     has_heard: bool,
-    setbacks: u64,
-    /// When another node last told of watermarks in the future.
-    told_of_setback: Option<Instant>,
 }
 
 impl ClusterClock {
@@ -200,6 +202,7 @@ impl ClusterClock {
             first_answer: None,
             reading: ClockReading::new(Clocks { wall: own, steady: None }),
             disputed: Duration::ZERO,
+            spread: Duration::ZERO,
             lag: Duration::ZERO,
             lift: Duration::ZERO,
             voters: None,
@@ -209,14 +212,16 @@ impl ClusterClock {
             has_jumped: false,
             is_agreed: false,
             has_heard: false,
-            setbacks: 0,
-            told_of_setback: None,
         };
-        Self(RwLock::new(state), Arc::default())
+        Self(RwLock::new(state), Arc::default(), StampClock::default())
     }
 
     pub fn calendar(&self) -> &Arc<Calendar> {
         &self.1
+    }
+
+    pub fn stamps(&self) -> &StampClock {
+        &self.2
     }
 
     pub fn count_sites(&self, own: Site, of_layout: Sites) {
@@ -265,7 +270,7 @@ impl ClusterClock {
         let steady = steady.filter(|_| state.has_heard);
 
         state.reading = ClockReading::new(Clocks { wall: median, steady });
-        state.disputed = median.since(low);
+        (state.disputed, state.spread) = (median.since(low), high.since(low));
 
         let most_show = |test: &dyn Fn(Date) -> bool| {
             let count = readings.iter().filter(|clocks| test(clocks.wall)).count();
@@ -289,7 +294,7 @@ impl ClusterClock {
         state.calendar = self.1.tick(oscillator, outlook);
         // A site that restarts takes the other's steady time, even if that has crept back. The calendar has not.
         let reached = state.calendar.filter(|_| !state.is_borne_out).map_or(Date::UNIX_EPOCH, |note| note.reached);
-        state.lift = if rule("stamp_heeds_the_calendar") { reached.min(high).since(median) } else { Duration::ZERO };
+        state.lift = if rule("time_heeds_the_calendar") { reached.min(high).since(median) } else { Duration::ZERO };
         let reached = if rule("restart_takes_back_no_date") { reached } else { Date::UNIX_EPOCH };
         let steady_times = readings.iter().filter_map(|clocks| clocks.steady.filter(Steady::is_in_force));
         state.lag = middles(steady_times).map_or(high, |[_, upper]| upper.time).max(reached).since(median);
@@ -297,9 +302,17 @@ impl ClusterClock {
         state.has_jumped = (steady.is_some() && !is_confirmed) || (state.has_jumped && !state.is_agreed);
         let with_absent = state.sites.values().map(|reading| reading.now().wall).chain([own]);
         state.orphaned_jump = if is_confirmed && counts_absent { jump_of_most(with_absent, median) } else { 0 };
-        // A node that has just started learns from the steady time where the median has been.
-        let learned = steady.filter(|_| before.steady.is_none()).map_or(Date::UNIX_EPOCH, |steady| steady.time);
-        state.setbacks += u64::from(before.wall.max(learned).since(median) >= JUMP);
+    }
+
+    /// Has the stamp clock follow the time that most sites' clocks have passed, or the calendar has.
+    fn adjust_stamps(&self, (home, own): (&Site, Date), known: Vec<Site>) {
+        let state = self.0.read();
+        let sites = state.voters.as_ref().map_or(Voters::Known(known), |(_, sites)| Voters::Layout(sites.clone()));
+        let fresh = state.sites.iter().filter(|(_, reading)| reading.at.elapsed() < MAX_AGE);
+        let walls = fresh.map(|(site, reading)| (site, reading.now().wall)).chain([(home, own)]).collect();
+        let median = state.reading.now().wall;
+        let of_calendar = (!state.lift.is_zero()).then_some(median + state.lift);
+        self.2.tick((home, &sites), sites.passed_by_most(&walls).max(of_calendar), median - state.disputed);
     }
 
     fn times(&self) -> Times {
@@ -309,28 +322,17 @@ impl ClusterClock {
             median: Date::from_micros(wall.micros().saturating_add_signed(state.orphaned_jump)),
             steady: steady.map_or(wall, |steady| steady.time),
             passed: wall - state.disputed,
+            contested: wall - state.disputed + state.spread,
             reached: wall + state.lag,
-            is_steady: steady.is_some(),
             proven: state.calendar.map(|note| note.proven() + state.reading.at.elapsed()),
             remembered: state.calendar.map(|note| note.reached + state.reading.at.elapsed()),
+            stamp: self.2.now().filter(|_| self.2.is_settled()),
         }
     }
 
     /// Whether enough sites have answered since the start that this node need not go by its own clock alone.
     pub fn has_heard(&self) -> bool {
         self.0.read().has_heard
-    }
-
-    /// How often the cluster's time has jumped back.
-    pub fn setbacks(&self) -> u64 {
-        self.0.read().setbacks
-    }
-
-    /// Another node's watermarks are in the future. That is a setback which this one may have missed.
-    pub fn hear_of_setback(&self) {
-        let mut state = self.0.write();
-        let is_news = state.told_of_setback.replace(Instant::now()).is_none_or(|at| at.elapsed() > MAX_AGE);
-        state.setbacks += u64::from(is_news && rule("heartbeat_tells_of_a_setback"));
     }
 
     /// Whether most clocks, and at least two, agree with the cluster's time.
@@ -363,8 +365,23 @@ fn carried(readings: &[Clocks], median: Date) -> Option<Steady> {
 }
 
 impl Peers {
-    /// The cluster's time.
+    /// The [stamp clock](stamps), for all that is compared with an entry's stamp. It may be far from the date.
     pub fn now(&self) -> Date {
+        self.clock.2.now().unwrap_or_else(|| self.date())
+    }
+
+    /// Whether the stamp clock of `site` is known to have reached `time`, for good.
+    pub fn is_witnessed_by(&self, site: &Site, time: Date) -> bool {
+        self.clock.2.is_witnessed_by(Some(site).filter(|site| *site != self.site()), time)
+    }
+
+    /// How long ago an entry got this stamp, at the least. The stamp clock may have jumped ahead since.
+    pub fn age_of(&self, stamp: Stamp) -> Duration {
+        self.now().min(if rule("jump_ages_no_entry") { self.date() } else { Date::MAX }).since(stamp.date())
+    }
+
+    /// The cluster's time.
+    pub fn date(&self) -> Date {
         let state = self.clock.0.read();
         state.reading.now().wall + state.lift
     }
@@ -387,7 +404,9 @@ impl Peers {
     }
 
     pub fn adjust_clock(&self) {
-        self.clock.adjust(self.runtime.wall_clock(), self.runtime.oscillator(), self.membership.sites().len());
+        let (own, sites) = (self.runtime.wall_clock(), self.membership.sites());
+        self.clock.adjust(own, self.runtime.oscillator(), sites.len());
+        self.clock.adjust_stamps((self.site(), own), sites);
     }
 
     /// The cluster's time, if it is fit to be confirmed.

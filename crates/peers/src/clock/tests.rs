@@ -106,3 +106,17 @@ async fn one_other_site_is_enough_to_go_by_once_the_rest_have_had_their_time() {
     clock.adjust(START, Duration::ZERO, 4);
     assert!(clock.has_heard());
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_clock_is_compared_with_the_other_half_where_the_sites_are_split() {
+    for (own, others, expected) in
+        [(25, [25, 0, 0], 0), (0, [0, 25, 25], 25), (25, [25, 25, 0], 25), (0, [25, 25, 25], 25)]
+    {
+        let clock = ClusterClock::new(Date::from_seconds(own));
+        for (site, seconds) in ["a", "b", "c"].into_iter().zip(others) {
+            clock.observe(site.into(), Clocks { wall: Date::from_seconds(seconds), steady: None }, Duration::ZERO);
+        }
+        clock.adjust(Date::from_seconds(own), Duration::ZERO, 4);
+        assert_eq!(clock.times().of_other_clocks(Date::from_seconds(own)).seconds(), expected);
+    }
+}

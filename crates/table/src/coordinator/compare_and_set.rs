@@ -90,6 +90,7 @@ impl Decision for EditProposer<'_> {
     /// With the stamp under which it is installed.
     type Value = (Proposal<Content>, Stamp);
     type Outcome = Edited;
+    const IS_OF_AN_ENTRY: bool = true;
 
     async fn prepare(&mut self, ballot: Ballot) -> Phase<Self::Value, Self> {
         let prepare = || PrepareEdit { name: self.key.name.clone(), of: self.own.of, ballot };
@@ -109,8 +110,8 @@ impl Decision for EditProposer<'_> {
         let proposal = edit::pending(&promises).unwrap_or(&self.own);
         if *proposal == self.own {
             // A stamp does not tell when its version was edited.
-            let (seen, now) = (self.own.of, self.table.peers.now());
-            last_look(if seen.edits() == 0 { now.since(seen.date()) } else { Duration::ZERO }).await?;
+            let seen = self.own.of;
+            last_look(if seen.edits() == 0 { self.table.peers.age_of(seen) } else { Duration::ZERO }).await?;
         }
         if self.spares && proposal.content.is_none() && rule("edit_buries_an_expiry_without_a_rule") {
             // Settling finds the expiry if a reader may have seen it, and otherwise stamps the version above it.

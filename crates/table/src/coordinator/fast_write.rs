@@ -27,23 +27,10 @@ use crate::{
     replica::{
         SyncPriority,
         calls::{
-            Abort, Asked, At, BodyRoute, Confirm, FAR_AHEAD, FastWrite, FastWriteVote, Held, PassOn, Read, Source,
-            Store, Stored, Voted,
+            Abort, At, BodyRoute, Confirm, FastWrite, FastWriteVote, Held, PassOn, Read, Source, Store, Stored, Voted,
         },
     },
 };
-
-/// What first trips have shown of the stamps in one partition.
-#[derive(Clone, Copy, Default)]
-pub(super) struct StampEstimate {
-    /// The highest stamp seen. The partition gets no fast writes until the cluster's time has passed it, and has caught
-    /// up with the watermarks.
-    stamps_ahead: u64,
-    watermarks_met: u64,
-    /// How often the cluster's time had jumped back when this was last updated. After one more jump, the partition's
-    /// closed watermarks may be anywhere.
-    setbacks: u64,
-}
 
 /// A fast write that has its stamp. Another node may deliver it to one replica first.
 pub struct PendingWrite {
@@ -59,7 +46,8 @@ impl PendingWrite {
     }
 
     /// The call for `replica`, which from now on may have taken the fast write.
-    pub fn call_for(&mut self, replica: NodeId) -> At<FastWrite> {
+    pub fn call_for(&mut self, table: &Table, replica: NodeId) -> At<FastWrite> {
+        table.note_sent(self.entry.stamp);
         self.votes.asked.push(replica);
         let (name, entry) = (self.key.name.clone(), self.entry.clone());
         At(
@@ -78,48 +66,7 @@ impl Table {
     /// Whether a fast write is likely to be taken.
     pub fn should_write_fast(&self, key: &Key) -> bool {
         let last_written = self.coordinator.settled.peek(key).map(|entry| entry.stamp).unwrap_or_default();
-        let (now, estimate) = (
-            self.peers.now().micros(),
-            self.coordinator.stamp_estimates.lock().get(&key.partition).copied().unwrap_or_default(),
-        );
-        self.peers.clock.is_agreed()
-            && self.is_quiet(last_written, now)
-            && estimate.stamps_ahead.max(estimate.watermarks_met) < now
-            && (estimate.setbacks == self.peers.clock.setbacks() || !rule("first_write_after_a_setback_asks"))
-            && !self.has_watermarks_ahead(key, now)
-    }
-
-    /// Whether the closed watermarks are in the future, as after the clocks have gone back. A fast write would then be
-    /// below them, and could be neither finished nor aborted unless every replica answered. All partitions raise their
-    /// watermarks together, so any that this node holds will tell.
-    fn has_watermarks_ahead(&self, key: &Key, now: u64) -> bool {
-        let announced = self.replica.state().partition(key.partition).watermarks.announced;
-        (announced.time.saturating_sub(now) > FAR_AHEAD || self.has_own_watermarks_ahead())
-            && rule("no_fast_write_below_own_watermarks")
-    }
-
-    /// Heartbeats pass it on, for the gateways that hold no partition.
-    pub fn has_own_watermarks_ahead(&self) -> bool {
-        let (state, now) = (self.replica.state(), self.peers.now().micros());
-        let any_own = state.own_partitions().next().map(|(partition, _)| state.partition(partition).watermarks);
-        any_own.is_some_and(|watermarks| watermarks.announced.time.saturating_sub(now) > FAR_AHEAD)
-    }
-
-    /// Notes stamps that wrong clocks have left in the future. There fast writes lose, and replicas may be unable to
-    /// help abort them.
-    pub(super) fn note_stamps_ahead(&self, votes: &Votes<Asked>) {
-        let (setbacks, now) = (self.peers.clock.setbacks(), self.peers.now().micros());
-        let is_ahead = |time: &u64| time.saturating_sub(now) > FAR_AHEAD;
-        let stamps = votes.answers().flat_map(|asked| [asked.held.unwrap_or_default().time, asked.past_unknown]);
-        // Watermarks that are ahead advance at half speed, so the time takes twice their lead to catch up.
-        let met = |watermark: u64| {
-            if rule("outlook_allows_for_half_pace") { watermark.saturating_add(watermark - now) } else { watermark }
-        };
-        let watermarks_met = votes.answers().map(|asked| asked.announced).filter(is_ahead).map(met).max().unwrap_or(0);
-        let mut stamp_estimates = self.coordinator.stamp_estimates.lock();
-        let estimate = stamp_estimates.entry(votes.partition_epoch().partition).or_default();
-        let stamps_ahead = stamps.filter(is_ahead).fold(estimate.stamps_ahead, u64::max);
-        *estimate = StampEstimate { stamps_ahead, watermarks_met, setbacks };
+        self.is_quiet(last_written, self.peers.now().micros()) && self.may_stamp_alone(key.partition)
     }
 
     /// Stamps the content from the clock, unless the write had better take two trips. `writer` makes the stamp unique.
@@ -155,17 +102,16 @@ impl Table {
         let first_priority =
             if votes.asked.is_empty() { self.priority_of_nearest(votes.placement()) } else { SyncPriority::Now };
         let priority = |asked_before| if asked_before == 0 { first_priority } else { SyncPriority::Now };
-        let request = |asked_before| FastWrite {
-            name: key.name.clone(),
-            entry: entry.clone(),
-            priority: priority(asked_before),
-            route: BodyRoute::Direct,
+        let request = |asked_before| {
+            self.note_sent(entry.stamp);
+            let (name, entry) = (key.name.clone(), entry.clone());
+            FastWrite { name, entry, priority: priority(asked_before), route: BodyRoute::Direct }
         };
         self.complete_quorum(&mut votes, Fanout::Nearest, &[], request).await?;
         let mut holders = votes.carry(FastWriteVote::stored);
         if !holders.is_quorum() {
             let refusals = votes.carry(FastWriteVote::refusal);
-            let heard = self.heard(&refusals, asked_at);
+            let heard = Heard::of(&refusals, asked_at);
             let is_out = votes.asked.iter().any(|&node| !never_accepted(&votes, node));
             match after_refusal(entry.stamp, heard.held, is_out) {
                 Next::Restamp => return Ok(ControlFlow::Continue(heard)),

@@ -17,6 +17,7 @@ mod register;
 mod shard_move;
 mod site_cache;
 mod source;
+mod stamp_clock;
 mod survey;
 mod swap;
 mod tally;
@@ -25,7 +26,7 @@ mod write;
 
 use std::{collections::BTreeMap, sync::OnceLock};
 
-use cobble_model::{Entry, Key, NodeId, PartitionId};
+use cobble_model::{Entry, Key, NodeId};
 use cobble_peers::rpc::Router;
 use parking_lot::Mutex;
 use quick_cache::{Weighter, sync::Cache};
@@ -50,8 +51,6 @@ const SHORT_BODY: usize = 256;
 pub(crate) struct Coordinator {
     /// Entries known to have reached a quorum. A read that finds the same stamp needs no content and no write-back.
     settled: Cache<Key, Entry, EntryBytes>,
-
-    stamp_estimates: Mutex<BTreeMap<PartitionId, fast_write::StampEstimate>>,
     acknowledged: acknowledged::RecentAcks,
     /// What each replica with a slow disk last said that it holds, in bytes.
     sizes: Mutex<BTreeMap<NodeId, f64>>,
@@ -67,7 +66,6 @@ impl Coordinator {
         let settled = Cache::with_weighter((CACHE_BYTES / 4096) as usize, CACHE_BYTES, EntryBytes);
         Self {
             settled,
-            stamp_estimates: Mutex::default(),
             acknowledged: Default::default(),
             sizes: Mutex::default(),
             restamp: OnceLock::new(),

@@ -204,7 +204,7 @@ impl<F: FnMut(Option<&Bytes>) -> Option<Bytes> + Send> Decision for Change<'_, F
             }
             (changed_at, value) = (Some(known.agreed.ballot.round), Some(known.agreed.value.clone()));
         }
-        let unchanged_for = self.table.peers.now().since(Date::from_micros(changed_at.unwrap_or(0)));
+        let unchanged_for = self.table.peers.date().since(Date::from_micros(changed_at.unwrap_or(0)));
         let mut draft = Draft { value, unchanged_for };
         // A change that is withdrawn still carries the riders, or a row of such would keep them waiting.
         let is_wanted = self.own.apply(&mut draft).await.is_ok();

@@ -100,7 +100,7 @@ impl Table {
 
     /// Deletes an entry that no request can use any more, even from a frozen shard.
     pub async fn erase(self: &Arc<Self>, key: &Key) -> Result<()> {
-        let stamp = self.ask(key).await?.next_stamp(Stamp::writer(self.peers.random()));
+        let stamp = self.ask(key).await?.next_stamp(self.peers.now(), Stamp::writer(self.peers.random()));
         let store = || Store { name: key.name.clone(), entry: Entry { stamp, content: None }, source: Source::Eraser };
         self.gather(key.partition, Fanout::All, store).await.map(drop)
     }

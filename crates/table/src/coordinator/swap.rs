@@ -182,6 +182,7 @@ impl Table {
         upload: UploadId,
         cover: impl Fn(u64) -> F + Send + Sync,
     ) -> Result<(Swapped, u64)> {
+        self.pass_failed_writes(key.partition).await?;
         let (least, wants_body, found) = (Ballot::last_below(swap.least), swap.remake.is_some(), Found::default());
         let proposer = SwapProposer {
             table: self,
@@ -370,9 +371,10 @@ impl<C> SwapProposer<'_, '_, C> {
 impl<C: Fn(u64) -> F + Send + Sync, F: Future<Output = Result<()>> + Send> Decision for SwapProposer<'_, '_, C> {
     type Value = Proposed;
     type Outcome = (Swapped, Found);
+    const IS_OF_AN_ENTRY: bool = true;
 
     async fn prepare(&mut self, Ballot { round: time, .. }: Ballot) -> Phase<Proposed, Self> {
-        self.swap.born.get_or_insert_with(|| self.table.peers.now());
+        self.swap.born.get_or_insert_with(|| self.table.peers.date());
         if self.swap.is_plain && self.swap.is_outbid && rule("late_write_looks_before_it_bids_again") {
             self.stop_if_overwritten().boxed().await?;
         }

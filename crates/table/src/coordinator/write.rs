@@ -7,11 +7,12 @@
 use std::{ops::ControlFlow, sync::Arc, time::Duration};
 
 use cobble_model::{
-    Content, Entry, Key, NodeId, Stamp, Watermark, mutant,
+    Content, Date, Entry, Key, NodeId, Stamp, Watermark, mutant,
     mutation::rule,
     shard_move::{refuses_plain_writes, turns_writes_away},
 };
 use cobble_peers::{Error, LateWrite, Result, paxos::LONGEST_TURN, requester};
+use futures::{FutureExt, future::join};
 use tokio::time::{Instant, sleep};
 
 use super::{Votes, quorum::Fanout};
@@ -40,14 +41,21 @@ pub struct Heard {
     pub announced: Watermark,
     /// The highest of those announcements that is a promise to a swap, or 0.
     pub promised: u64,
-    /// The median of the clocks, so that one dead battery stamps nothing in the year 2100. Of two clocks that is the
-    /// lower one, so it is at least this node's [steady time](cobble_peers::Times::least_stamp).
-    pub time: u64,
     pub asked_at: Instant,
     pub seal: u64,
 }
 
 impl Heard {
+    pub(super) fn of(votes: &Votes<Asked>, asked_at: Instant) -> Self {
+        Self {
+            held: votes.answers().filter_map(|asked| asked.held).max(),
+            announced: Watermark::at(votes.answers().map(|asked| asked.announced).max().unwrap_or(0)),
+            promised: votes.answers().map(|asked| asked.announced).filter(|time| time & 1 == 1).max().unwrap_or(0),
+            asked_at,
+            seal: votes.answers().map(|asked| asked.seal).max().unwrap_or(0),
+        }
+    }
+
     /// Fails if the write belongs in other shards, or has to be a swap. Otherwise its stamp will also pass `least`.
     pub fn cleared_above(self, key: &Key, least: Watermark) -> Result<Self> {
         if turns_writes_away(self.seal) {
@@ -59,10 +67,10 @@ impl Heard {
         }
     }
 
-    /// A stamp above every write that was acknowledged before the first trip began.
-    pub fn next_stamp(&self, writer: u64) -> Stamp {
+    /// A stamp above every write that was acknowledged before the first trip began. `now` is the stamp clock's.
+    pub fn next_stamp(&self, now: Date, writer: u64) -> Stamp {
         let held = self.held.filter(|_| rule("stamp_above_what_was_heard")).unwrap_or_default();
-        Stamp::after(self.announced.last_stamp().max(held), self.time, writer)
+        Stamp::after(self.announced.last_stamp().max(held), now.micros(), writer)
     }
 }
 
@@ -116,8 +124,8 @@ impl Table {
             heard = Box::pin(self.ask(key)).await?;
         }
         let heard = self.wait_out_leads(key, heard, least).await?;
-        self.store_after(&heard, key, Entry { stamp: heard.next_stamp(Stamp::writer(self.peers.random())), content })
-            .await
+        let stamp = heard.next_stamp(self.peers.now(), Stamp::writer(self.peers.random()));
+        self.store_after(&heard, key, Entry { stamp, content }).await
     }
 
     /// Does what [`Heard::cleared_above`] does, once no swap of the key has a ballot ahead of the clock. A write that was stamped
@@ -134,7 +142,7 @@ impl Table {
             if lead.is_zero() || lead > LONGEST_TURN || !is_swapped || !rule("write_waits_out_a_lead") {
                 return Ok(heard);
             } else if began.elapsed() + lead > PATIENCE {
-                let stamp = heard.next_stamp(Stamp::writer(self.peers.random()));
+                let stamp = heard.next_stamp(self.peers.now(), Stamp::writer(self.peers.random()));
                 return Err(Error::Late(LateWrite { stamp, has_passed_a_quorum: true }));
             }
             sleep(lead).await;
@@ -144,6 +152,7 @@ impl Table {
 
     /// A write's second trip, after a first that learned `heard`.
     pub async fn store_after(self: &Arc<Self>, heard: &Heard, key: &Key, entry: Entry) -> Result<Written> {
+        self.cover(key.partition, entry.stamp).await?;
         if !requester::passes_at_once() {
             // The first trip may be from before whatever has held the request up.
             let Heard { held, announced, .. } = Box::pin(self.ask(key)).await?;
@@ -152,7 +161,8 @@ impl Table {
         let written = self.store(key, entry.clone()).await?;
         // Remembering a busy key spares the next write a fast write that would be refused, and the next read the
         // content.
-        if self.settings.quiet_after.is_some() && heard.held.is_some_and(|held| !self.is_quiet(held, heard.time)) {
+        if self.settings.quiet_after.is_some() && heard.held.is_some_and(|held| !self.is_quiet(held, entry.stamp.time))
+        {
             self.coordinator.settled.insert(key.clone(), entry);
         }
         Ok(written)
@@ -161,30 +171,21 @@ impl Table {
     /// How long ago a key was last written. Where nothing is `held`, a tombstone may have been purged below `watermark`,
     /// but not before that was enforced.
     pub(super) fn unchanged_for(&self, held: Option<Stamp>, watermark: Watermark) -> Duration {
-        let age = |stamp: Stamp| self.peers.now().since(stamp.date());
+        let age = |stamp: Stamp| self.peers.age_of(stamp);
         held.map_or_else(|| age(watermark.last_stamp()).max(self.settings.collection_delay / 2), age)
     }
 
     /// A write's first trip.
     pub async fn ask(self: &Arc<Self>, key: &Key) -> Result<Heard> {
         let asked_at = Instant::now();
-        let votes = self.gather(key.partition, Fanout::Nearest, || Ask { name: key.name.clone() }).await?;
-        Ok(self.heard(&votes, asked_at))
-    }
-
-    pub(super) fn heard(&self, votes: &Votes<Asked>, asked_at: Instant) -> Heard {
-        let others = votes.votes.iter().filter(|vote| vote.node != self.peers.id()).map(|vote| vote.answer.clock);
-        let mut clocks: Vec<u64> = others.chain([self.peers.now().micros()]).collect();
-        clocks.sort_unstable();
-        self.note_stamps_ahead(votes);
-        Heard {
-            held: votes.answers().filter_map(|asked| asked.held).max(),
-            announced: Watermark::at(votes.answers().map(|asked| asked.announced).max().unwrap_or(0)),
-            promised: votes.answers().map(|asked| asked.announced).filter(|time| time & 1 == 1).max().unwrap_or(0),
-            time: clocks[(clocks.len() - 1) / 2].max(self.peers.times().least_stamp().micros()),
-            asked_at,
-            seal: votes.answers().map(|asked| asked.seal).max().unwrap_or(0),
+        let asking = self.gather(key.partition, Fanout::Nearest, || Ask { name: key.name.clone() });
+        let (votes, passed) = join(asking.boxed(), self.pass_failed_writes(key.partition)).await;
+        let votes = votes?;
+        // A node that seems to be cut off tries only the first of two rounds.
+        if passed.is_err() {
+            self.pass_failed_writes(key.partition).await?;
         }
+        Ok(Heard::of(&votes, asked_at))
     }
 
     /// Whether a closed watermark that was not yet announced in that first trip may be enforced before a second one
@@ -224,7 +225,10 @@ impl Table {
         key: &Key,
         entry: &Entry,
     ) -> Result<()> {
-        let request = |_| Store { name: key.name.clone(), entry: entry.clone(), source };
+        let request = |_| {
+            self.note_sent(entry.stamp);
+            Store { name: key.name.clone(), entry: entry.clone(), source }
+        };
         let stored = self.complete_quorum(holders, Fanout::All, &[], request).await;
         mutant! { crate::mutants::undo_if_failed(self, key, entry.stamp, &stored); }
         stored.map_err(|error| error.of_write(LateWrite { stamp: entry.stamp, has_passed_a_quorum: true }))

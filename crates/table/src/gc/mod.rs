@@ -50,7 +50,9 @@ pub(super) async fn raise_closed_watermarks(table: Arc<Table>) {
         let wait = shortest + (delay - table.peers.now().micros().saturating_add(shortest) % delay) % delay;
         sleep(Duration::from_micros(wait)).await;
 
+        // The stamp clock may have run slow, or jumped. What is announced should not lie ahead of it.
         let now = table.peers.now().micros().saturating_add(delay / 8);
+        sleep(Duration::from_micros((now - now % delay).saturating_sub(table.peers.now().micros()))).await;
         // The watermarks stand still while a replica is away. Then the cluster's time is also a median of at least
         // three.
         let state = table.replica.state();

@@ -20,7 +20,7 @@ const CALENDAR_ROW: &[u8] = b"calendar";
 
 /// How far the store may fall behind on a node that commits anyway.
 pub(super) const LAG_WHEN_BUSY: Duration = Duration::from_secs(10);
-const PAUSE_AFTER_FAILURE: Duration = Duration::from_secs(60);
+pub(super) const PAUSE_AFTER_FAILURE: Duration = Duration::from_secs(60);
 
 pub(super) async fn load(store: &dyn Store, calendar: &Calendar) {
     if let Ok(Some(note)) = rows::get(store, Keyspace::Disk.key(&[CALENDAR_ROW]), CALENDAR).await {

@@ -24,6 +24,7 @@ pub(crate) mod room;
 pub mod rows;
 mod serve;
 mod shard_move;
+pub(crate) mod stamp_clock;
 mod state;
 pub mod swap;
 mod tallies;
@@ -140,6 +141,7 @@ pub(crate) fn routes(router: &mut Router<Table>) {
     registers::routes(router);
     relay::routes(router);
     serve::routes(router);
+    stamp_clock::routes(router);
     swap::routes(router);
 }
 

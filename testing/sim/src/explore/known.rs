@@ -116,7 +116,7 @@ pub(super) async fn is_under_a_far_promise(world: &World, object: &Key, clocks_w
         let key = ClaimedKey {
             held: world.held_at(node, object).await.map(|entry| entry.stamp),
             promised: promised(row.as_ref(), node, Watermark::at(0)),
-            now: world.cluster(node).now().micros(),
+            now: world.cluster(node).stamp_time().micros(),
         };
         if key.is_under_a_far_promise(clocks_were_wrong) {
             return true;

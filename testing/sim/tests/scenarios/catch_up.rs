@@ -158,12 +158,14 @@ fn repair_begins_when_the_link_returns_and_an_idle_cluster_does_none() {
         w.wait(60).await;
         let rows_but_the_time = || {
             let rows = w.disk(a).image().rows.into_iter();
-            Vec::from_iter(rows.filter(|(key, _)| !matches!(&key[..], b"dcalendar" | b"zdcalendar")))
+            Vec::from_iter(rows.filter(|(key, _)| {
+                !matches!(&key[..], b"dcalendar" | b"zdcalendar" | b"dreservation" | b"zdreservation")
+            }))
         };
         let (traffic, rows) = (repair_bytes(w), rows_but_the_time());
         w.wait(600).await;
         assert_eq!(repair_bytes(w), traffic);
-        assert!(rows_but_the_time() == rows, "an idle node writes nothing but its calendar");
+        assert!(rows_but_the_time() == rows, "an idle node writes nothing but the time");
     });
 }
 

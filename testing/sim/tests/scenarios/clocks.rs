@@ -8,7 +8,7 @@ use cobble_sim::{Calls, Setup, World, fake::Trap, needs_rule};
 
 use crate::staging::{
     SEVERAL_COLLECTIONS, YEAR, collecting, needs_rule_if_unaware, outsider, place, recover, set_clocks, set_round_trip,
-    until_purged,
+    unaware_of_setbacks, until_purged,
 };
 
 /// All clocks are a year ahead for a while, and one replica's watermarks miss that. The others' are left in the future.
@@ -36,7 +36,7 @@ fn a_fast_write_that_one_replica_has_taken_meets_no_closed_watermark_at_the_othe
 
 #[test]
 fn tombstones_that_are_stamped_in_the_future_are_purged_all_the_same() {
-    needs_rule("watermarks_go_on_ahead_of_the_clock", || {
+    needs_rule_if_unaware("watermarks_go_on_ahead_of_the_clock", || {
         collecting().run(async |w| {
             let [a, ..] = w.replicas("k");
             drop(jump_ahead_without(w, a).await);
@@ -48,6 +48,7 @@ fn tombstones_that_are_stamped_in_the_future_are_purged_all_the_same() {
 
 #[test]
 fn the_time_catches_up_with_watermarks_that_are_ahead_of_it() {
+    let _left_ahead = unaware_of_setbacks();
     collecting().run(async |w| {
         let [a, ..] = w.replicas("k");
         w.wait(SEVERAL_COLLECTIONS).await;
@@ -65,7 +66,7 @@ fn the_time_catches_up_with_watermarks_that_are_ahead_of_it() {
 
 #[test]
 fn an_edit_is_not_outbid_for_ever_by_watermarks_that_are_ahead_of_the_clock() {
-    needs_rule("ballot_runs_ahead_of_the_watermarks", || {
+    needs_rule_if_unaware("ballot_runs_ahead_of_the_watermarks", || {
         let tuning = Tuning { collection_delay: Duration::from_millis(100), ..Tuning::default() };
         Setup { tuning, ..collecting() }.run(async |w| {
             let ([a, b, c], gateway, key) = (w.replicas("k"), outsider(w, "k"), w.key("k"));
@@ -108,7 +109,7 @@ fn a_fast_write_below_all_closed_watermarks_is_given_up_although_one_refusal_com
 
 #[test]
 fn so_is_one_that_is_below_them_because_its_gateways_time_is_behind() {
-    needs_rule("closed_watermark_is_judged_by_the_fast_write", || {
+    crate::staging::needs_rule_without("fast_write_is_covered", "closed_watermark_is_judged_by_the_fast_write", || {
         Setup { fast_writes: true, ..collecting() }.run(async |w| {
             let gateway = outsider(w, "k");
             w.wait(10).await;
@@ -124,7 +125,7 @@ fn so_is_one_that_is_below_them_because_its_gateways_time_is_behind() {
 #[test]
 fn the_first_write_after_the_clocks_went_back_needs_no_answer_from_a_site_just_cut_off() {
     for site in 0..4 {
-        needs_rule_if_unaware("no_fast_write_below_own_watermarks", || {
+        needs_rule("stamp_clock_never_goes_back", || {
             Setup { fast_writes: true, partitions: 8, ..collecting() }.run(async |w| {
                 let gateway = w.site(site)[0];
                 let [near, far, other] = w.nodes_except(&[gateway])[..] else { unreachable!() };
@@ -166,13 +167,13 @@ const MINUTE: Duration = Duration::from_secs(60);
 #[test]
 fn nor_does_it_when_its_gateway_holds_no_partition() {
     for (delay, hours) in [(Tuning::default().collection_delay, [0, -24]), (MINUTE, [1, 0])] {
-        needs_rule("first_write_after_a_setback_asks", || write_after_a_setback(delay, hours, async |_, _| {}));
+        needs_rule("stamp_clock_never_goes_back", || write_after_a_setback(delay, hours, async |_, _| {}));
     }
 }
 
 #[test]
 fn nor_when_that_gateway_has_restarted_since() {
-    needs_rule("first_write_after_a_setback_asks", || {
+    needs_rule("stamp_clock_never_goes_back", || {
         write_after_a_setback(MINUTE, [0, -1], async |w, gateway| {
             recover(w, gateway).await;
             w.wait(10).await;
@@ -182,7 +183,7 @@ fn nor_when_that_gateway_has_restarted_since() {
 
 #[test]
 fn nor_when_it_has_started_only_since_clocks_that_were_ahead_were_set_right() {
-    needs_rule("heartbeat_tells_of_a_setback", || {
+    needs_rule("stamp_clock_never_goes_back", || {
         write_after_a_setback(MINUTE, [1, 0], async |w, gateway| {
             recover(w, gateway).await;
             w.wait(10).await;
@@ -192,7 +193,7 @@ fn nor_when_it_has_started_only_since_clocks_that_were_ahead_were_set_right() {
 
 #[test]
 fn nor_does_the_first_after_a_lull_in_which_the_closed_watermarks_went_on() {
-    needs_rule("outlook_allows_for_half_pace", || {
+    needs_rule("stamp_clock_never_goes_back", || {
         write_after_a_setback(MINUTE, [0, -1], async |w, gateway| {
             w.put(gateway, "before the lull").await.unwrap();
             w.wait(70 * 60).await;
@@ -223,6 +224,22 @@ fn they_also_resume_once_clocks_that_went_back_are_set_right() {
         w.put(gateway, "first").await.unwrap();
         let _first_trips = w.net().lose(Calls::named("Ask"));
         w.put(gateway, "k").await.unwrap();
+    });
+}
+
+#[test]
+fn the_stamp_clock_passes_watermarks_that_an_older_release_left_ahead() {
+    needs_rule("stamp_clock_passes_own_watermarks", || {
+        Setup { fast_writes: true, ..collecting() }.run(async |w| {
+            let (older_release, [a, ..]) = (unaware_of_setbacks(), w.replicas("k"));
+            set_clocks(w, &w.nodes(), YEAR).await;
+            w.wait(SEVERAL_COLLECTIONS).await;
+            set_clocks(w, &w.nodes(), 0).await;
+            drop(older_release);
+            w.wait(10).await;
+            let _second_trips = w.net().lose(Calls::named("Store"));
+            w.put(a, "k").await.unwrap();
+        })
     });
 }
 

@@ -146,12 +146,10 @@ fn a_node_that_knows_the_time_dates_rightly_beside_a_wrong_clock() {
 
 #[test]
 fn a_replica_that_has_heard_no_other_clock_yet_dates_nothing_back() {
-    needs_rule("stamp_heeds_the_steady_time", || {
-        scene(async |s| {
-            let _deaf = s.w.net().lose(Calls::named("Heartbeat").from(s.nodes[1]));
-            s.restart_without_the_third(&s.nodes[1..2], -20 * YEAR).await;
-            s.dates_are_right(&s.nodes[..1]).await;
-        })
+    scene(async |s| {
+        let _deaf = s.w.net().lose(Calls::named("Heartbeat").from(s.nodes[1]));
+        s.restart_without_the_third(&s.nodes[1..2], -20 * YEAR).await;
+        s.dates_are_right(&s.nodes[..1]).await;
     });
 }
 
@@ -240,12 +238,13 @@ fn clocks_that_are_all_behind_make_nothing_expire_early_once_they_are_set_right(
 /// A write that looks old may be replaced by a request that was given up, so the stamps must be right too.
 #[test]
 fn a_node_that_starts_with_a_slow_clock_while_a_site_is_away_stamps_nothing_in_the_past() {
-    needs_rule("stamp_heeds_the_calendar", || {
+    needs_rule("time_heeds_the_calendar", || {
         scene(async |s| {
             let [right, slow, _] = s.nodes;
             s.restart_without_the_third(&[slow], -20 * YEAR).await;
             let began = s.truth();
             s.dates_are_right(&[slow]).await;
+            assert!(s.w.cluster(slow).now() > began - SLACK, "registers' ballots go by the date");
             let held = s.w.cluster(right).local_entries(PartitionId(0), Default::default(), 1000).await.unwrap();
             let prefix = format!("{slow:?}/");
             let is_new = |name: &[u8]| name.windows(prefix.len()).any(|part| part == prefix.as_bytes());

@@ -14,7 +14,7 @@ const CENTURY: i64 = 100 * 365 * 24 * 3600;
 
 #[test]
 fn a_later_write_wins_although_every_clock_has_jumped_back() {
-    needs_rule("stamp_above_what_was_heard", || {
+    crate::staging::needs_rule_if_unaware("stamp_above_what_was_heard", || {
         Setup::default().run(async |w| {
             let [a, b, c] = w.replicas("k");
             w.put(a, "k").await.unwrap();

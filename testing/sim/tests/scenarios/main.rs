@@ -54,6 +54,7 @@ mod shared_ballots;
 mod short_pages;
 mod spinning;
 mod staging;
+mod stamp_clock;
 mod swaps;
 mod swaps_in_moves;
 mod theft;

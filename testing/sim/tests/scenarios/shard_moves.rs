@@ -162,7 +162,7 @@ fn a_deletion_in_the_new_shards_outlasts_any_number_of_collections() {
 
 #[test]
 fn a_write_under_clocks_that_went_back_still_beats_the_copy() {
-    needs_rule("writes_stay_above_the_copies", || {
+    crate::staging::needs_rule_if_unaware("writes_stay_above_the_copies", || {
         scene(false, async |s| {
             s.w.put_object(s.mover, &s.old, "k").await.unwrap();
             s.w.wait(SEVERAL_COLLECTIONS).await;

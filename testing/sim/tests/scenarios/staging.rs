@@ -102,7 +102,7 @@ pub const SEVERAL_COLLECTIONS: u64 = 25;
 /// others' closed watermarks pass a write that begins now, and theirs do not.
 pub async fn lagging_closed_watermarks(w: &World, replicas: &[NodeId]) -> Trap {
     let delay = w.setup().tuning.collection_delay.as_micros() as u64;
-    let until_next_round = delay - w.cluster(replicas[0]).now().micros() % delay;
+    let until_next_round = delay - w.cluster(replicas[0]).stamp_time().micros() % delay;
     tokio::time::sleep(Duration::from_micros(until_next_round + delay * 5 / 2)).await;
     w.net().lose(replicas.iter().fold(Calls::named("AskStatus"), |calls, &replica| calls.from(replica)))
 }
@@ -181,12 +181,12 @@ pub async fn set_clocks(w: &World, nodes: &[NodeId], error: i64) {
     w.wait(10).await;
 }
 
-/// Gateways go on making fast writes after the clocks have gone back, as one does that never saw them ahead.
+/// Stamps follow the clocks back, and so leave entries and watermarks in the future, as they do in release 0.3.
 pub fn unaware_of_setbacks() -> impl Sized {
-    mutation::without("first_write_after_a_setback_asks")
+    mutation::without("stamp_clock_never_goes_back")
 }
 
-/// The scenario must pass as the code stands, and shows the need for `rule` with gateways that missed the setback.
+/// The scenario must pass as the code stands, and shows the need for `rule` with stamps that follow the clocks back.
 pub fn needs_rule_if_unaware(rule: &str, scenario: impl Fn()) {
     scenario();
     let _fast_writing = unaware_of_setbacks();

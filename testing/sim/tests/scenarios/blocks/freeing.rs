@@ -234,7 +234,7 @@ fn blocks_deleted_while_a_replica_was_away_are_freed_when_it_returns() {
 #[test]
 fn blocks_are_freed_after_the_clocks_have_been_set_back() {
     for rule in ["far_deadlines_are_checked", "watermarks_go_on_ahead_of_the_clock"] {
-        needs_rule(rule, || {
+        crate::staging::needs_rule_if_unaware(rule, || {
             collecting().run(async |w| {
                 w.wait(10).await;
                 let stored = store(w, w.nodes()[0], "k", noise(w, 3, SMALL)).await;

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use cobble_cluster::Tuning;
 use cobble_objects::{VersionId, Versioning};
-use cobble_sim::{Calls, Setup, Shows, known_issue, known_issue_among, needs_rule};
+use cobble_sim::{Calls, Setup, Shows, known_issue_among, needs_rule};
 
 use super::{Scene, calm, unversioned};
 use crate::staging::{YEAR, set_clocks, without};
@@ -70,13 +70,13 @@ fn delete_after_wrong_clocks(has_versioning: bool) {
 
 #[test]
 fn a_deleted_version_frees_its_blocks_although_the_clocks_were_once_ahead() {
-    needs_rule("fence_ignores_other_buckets_stamps", || delete_after_wrong_clocks(true));
+    crate::staging::needs_rule_if_unaware("fence_ignores_other_buckets_stamps", || delete_after_wrong_clocks(true));
 }
 
 /// The object is stored while all clocks are a year ahead, and deleted once they are right.
 #[test]
 fn so_does_an_object_that_was_stored_while_they_were() {
-    known_issue(Shows::Always, "1 blocks are kept", || {
+    needs_rule("stamp_clock_never_goes_back", || {
         let tuning = Tuning { collection_delay: Duration::from_secs(60), ..Tuning::default() };
         unversioned(Setup { tuning, ..calm() }, async |s| {
             s.w.wait(70 - s.w.cluster(s.near).now().seconds() % 60).await;

@@ -1,0 +1,85 @@
+use tokio::time::advance;
+
+use super::*;
+use crate::TICK;
+
+const START: Date = Date::from_seconds(1_800_000_000);
+const HOUR: Duration = Duration::from_secs(3600);
+
+struct ThreeSites([(Site, StampClock); 3]);
+
+impl ThreeSites {
+    async fn new() -> Self {
+        let sites = Self(["lyon", "gent", "porto"].map(|site| (site.into(), StampClock::default())));
+        sites.run(30, |_| true).await;
+        sites
+    }
+
+    fn clock(&self, index: usize) -> &StampClock {
+        &self.0[index].1
+    }
+
+    async fn run(&self, ticks: u32, hears: impl Fn(usize) -> bool) {
+        let voters = Voters::Known(self.0.iter().map(|(site, _)| site.clone()).collect());
+        for _ in 0..ticks {
+            advance(TICK).await;
+            for (index, (home, clock)) in self.0.iter().enumerate() {
+                for (site, other) in self.0.iter().filter(|(site, _)| site != home && hears(index)) {
+                    clock.hear(site.clone(), other.show(), Instant::now());
+                }
+                clock.tick((home, &voters), None, START);
+                clock.next_reservation().into_iter().for_each(|time| clock.mark_reserved(time));
+            }
+        }
+    }
+
+    /// How long the first site holds back the outcome of a write that it stamps now.
+    async fn hold(&self, outcome: Result<(), ()>) -> Duration {
+        let (began, clock) = (Instant::now(), self.clock(0));
+        let write = async {
+            clock.note_sent(clock.now().unwrap());
+            outcome
+        };
+        assert_eq!(outlasting_its_stamps(write).await, outcome);
+        began.elapsed()
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_error_is_held_for_a_moment_and_a_success_not_at_all() {
+    let sites = ThreeSites::new().await;
+    assert_eq!(sites.hold(Ok(())).await, Duration::ZERO);
+    assert!(sites.hold(Err(())).await.abs_diff(MARGIN) < Duration::from_millis(10));
+}
+
+#[tokio::test(start_paused = true)]
+async fn after_a_jump_an_error_is_held_until_a_node_that_has_missed_it_has_no_lease() {
+    let sites = ThreeSites::new().await;
+    let ahead = sites.clock(0).advance_to(START + HOUR).unwrap();
+    assert!(!sites.clock(0).covers(ahead));
+    sites.run(3, |index| index != 2).await;
+    assert!(sites.clock(0).covers(ahead) && sites.clock(2).has_lease() && sites.clock(2).now() < Some(ahead));
+    tokio::join!(sites.run(13, |index| index != 2), async {
+        sites.hold(Err(())).await;
+        assert!(!sites.clock(2).has_lease());
+    });
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_stamp_is_covered_beyond_what_most_sites_have_reserved() {
+    let sites = ThreeSites::new().await;
+    let (home, clock) = &sites.0[0];
+    clock.hear("gent".into(), Some(StampReading { time: START + HOUR, reserved: START }), Instant::now());
+    clock.mark_reserved(START + 2 * HOUR);
+    clock.tick((home, &Voters::Known(sites.0.iter().map(|(site, _)| site.clone()).collect())), None, START);
+    assert!(clock.now() >= Some(START + HOUR) && !clock.covers(START + HOUR));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_forged_time_leaves_the_clock_room_to_go_on() {
+    let sites = ThreeSites::new().await;
+    sites.clock(0).hear("gent".into(), Some(StampReading { time: Date::MAX, reserved: Date::MAX }), Instant::now());
+    sites.run(30, |_| true).await;
+    let now = sites.clock(2).now().unwrap();
+    assert!(FARTHEST < now && now < FARTHEST + HOUR && sites.clock(2).covers(now));
+}

@@ -1,0 +1,190 @@
+//! A write that has failed replaces no write that begins afterwards, whatever the wall clocks do and whoever restarts.
+
+use std::time::Duration;
+
+use cobble_model::NodeId;
+use cobble_sim::{Calls, Setup, World, needs_rule};
+
+use crate::staging::{YEAR, outsider, set_clocks};
+
+const HOUR: i64 = 3600;
+
+fn run(sites: usize, fast_writes: bool, scenario: impl AsyncFnOnce(&World)) {
+    Setup { sites, fast_writes, partitions: 1, ..Setup::default() }.run(async |w| {
+        w.wait(15).await;
+        scenario(w).await
+    })
+}
+
+/// Leaves a write of "k" on the first replica alone, and cuts that off.
+async fn fail(w: &World) {
+    let [a, b, c] = w.replicas("k");
+    let (_repair, before) = (w.stop_repair(), w.held(a, "k").await);
+    let _lost = ["FastWrite", "Store"].map(|call| [b, c].map(|to| w.net().lose(Calls::named(call).to(to))));
+    w.put(a, "k").await.unwrap_err();
+    assert_ne!(w.held(a, "k").await, before);
+    w.isolate(&[a]);
+}
+
+/// Writes "k" again, and then has the failed write meet that.
+async fn write_later(w: &World, gateway: NodeId) {
+    let value = w.put(gateway, "k").await.unwrap();
+    w.heal().await;
+    w.wait(20).await;
+    assert_eq!(w.get(w.replicas("k")[0], "k").await.unwrap(), Some(value));
+}
+
+/// Restarts these nodes together, with clocks that are wrong by `error` seconds.
+async fn restart(w: &World, nodes: &[NodeId], error: i64) {
+    for &node in nodes {
+        w.crash(node);
+        w.clock(node).set_error(error);
+    }
+    for &node in nodes {
+        w.restart(node).await;
+    }
+}
+
+/// How far the node's stamp clock is ahead of its date.
+fn lead(w: &World, node: NodeId) -> Duration {
+    w.cluster(node).stamp_time().since(w.cluster(node).now())
+}
+
+#[test]
+fn a_failed_write_undoes_nothing_where_half_of_the_clocks_have_drifted() {
+    for fast_writes in [false, true] {
+        run(4, fast_writes, async |w| {
+            let ([_, _, c], gateway) = (w.replicas("k"), outsider(w, "k"));
+            set_clocks(w, &[c, gateway], -50).await;
+            fail(w).await;
+            write_later(w, gateway).await;
+        })
+    }
+}
+
+#[test]
+fn nor_once_all_clocks_have_been_set_back() {
+    for (fast_writes, error) in [(false, -50), (true, -50), (true, -YEAR)] {
+        needs_rule("stamp_clock_never_goes_back", || {
+            run(3, fast_writes, async |w| {
+                fail(w).await;
+                restart(w, &w.replicas("k")[1..2], error).await;
+                set_clocks(w, &w.nodes(), error).await;
+                w.put(w.replicas("k")[1], "other").await.unwrap();
+                write_later(w, w.replicas("k")[1]).await;
+            })
+        });
+    }
+}
+
+#[test]
+fn nor_after_a_blackout_of_the_other_sites_that_leaves_their_clocks_slow() {
+    for (fast_writes, error) in [(false, -600), (true, -20 * YEAR)] {
+        needs_rule("start_passes_the_reservation", || {
+            run(3, fast_writes, async |w| {
+                let [_, b, c] = w.replicas("k");
+                w.wait(100).await;
+                fail(w).await;
+                restart(w, &[b, c], error).await;
+                write_later(w, b).await;
+            })
+        });
+    }
+}
+
+#[test]
+fn nor_when_its_gateway_alone_has_seen_most_clocks_ahead() {
+    for (rule, fast_writes) in [("stamp_is_covered", false), ("fast_write_is_covered", true)] {
+        needs_rule(rule, || {
+            run(3, fast_writes, async |w| {
+                let [a, b, c] = w.replicas("k");
+                let unaware = [b, c].map(|node| w.net().lose(Calls::named("Heartbeat").from(node).to(a)));
+                set_clocks(w, &[a, b], HOUR).await;
+                set_clocks(w, &[a, b], 0).await;
+                assert!(lead(w, a) > lead(w, b) + Duration::from_secs(3000));
+                fail(w).await;
+                drop(unaware);
+                write_later(w, b).await;
+            })
+        });
+    }
+}
+
+#[test]
+fn nor_when_the_later_gateway_has_missed_that() {
+    for (rule, hears_again) in [("stamp_clock_is_shared", true), ("gateway_without_a_lease_asks", false)] {
+        needs_rule(rule, || {
+            run(4, true, async |w| {
+                let gateway = outsider(w, "k");
+                let deaf = w.net().lose(Calls::named("Heartbeat").from(gateway));
+                set_clocks(w, &w.nodes(), HOUR).await;
+                set_clocks(w, &w.nodes(), 0).await;
+                let _deaf = (!hears_again).then_some(deaf);
+                fail(w).await;
+                w.wait(if hears_again { 10 } else { 0 }).await;
+                write_later(w, gateway).await;
+            })
+        });
+    }
+}
+
+#[test]
+fn nor_when_most_sites_have_seen_that_and_the_later_gateway_is_cut_off_from_them() {
+    needs_rule("replicas_sites_are_witnesses", || {
+        run(5, true, async |w| {
+            let [a, b, c] = w.replicas("k");
+            w.isolate(&[b, c]);
+            set_clocks(w, &w.nodes_except(&[b, c]), HOUR).await;
+            w.put(a, "k").await.unwrap_err();
+            write_later(w, b).await;
+        })
+    });
+}
+
+#[test]
+fn a_quiet_key_takes_one_trip_with_a_site_away_and_clocks_that_differ_or_have_been_ahead() {
+    run(3, true, async |w| {
+        let [a, b, c] = w.replicas("k");
+        set_clocks(w, &w.nodes(), YEAR).await;
+        set_clocks(w, &w.nodes(), 0).await;
+        set_clocks(w, &[b], -25).await;
+        w.put(a, "first").await.unwrap();
+        let _other_trips = ["Ask", "Advance"].map(|call| w.net().lose(Calls::named(call)));
+        w.isolate(&[c]);
+        for number in 0..30 {
+            w.put(a, &format!("k{number}")).await.unwrap();
+            w.wait(1).await;
+        }
+    })
+}
+
+#[test]
+fn restarts_in_turn_leave_the_stamp_clock_at_the_date_and_the_lead_of_a_blackout_wears_off() {
+    run(3, true, async |w| {
+        for node in w.nodes() {
+            restart(w, &[node], 0).await;
+            w.wait(5).await;
+        }
+        assert!(w.nodes().into_iter().all(|node| lead(w, node) < Duration::from_secs(1)));
+        restart(w, &w.nodes(), 0).await;
+        w.wait(5).await;
+        let at_first = lead(w, w.nodes()[0]);
+        assert!((40..340).contains(&at_first.as_secs()), "{at_first:?}");
+        w.wait(600).await;
+        assert!(lead(w, w.nodes()[0]) + Duration::from_secs(2) < at_first);
+    });
+}
+
+/// An entry that looks old may be replaced by a request that was given up.
+#[test]
+fn a_jump_of_the_stamp_clock_makes_no_entry_look_old() {
+    needs_rule("jump_ages_no_entry", || {
+        run(3, true, async |w| {
+            let [a, ..] = w.replicas("k");
+            w.put(a, "k").await.unwrap();
+            restart(w, &w.nodes(), 0).await;
+            w.wait(5).await;
+            assert!(w.cluster(a).age_of(w.held(a, "k").await.unwrap().stamp) < Duration::from_secs(20));
+        })
+    });
+}
