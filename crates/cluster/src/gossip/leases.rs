@@ -106,7 +106,7 @@ impl Leases {
 
 impl Cluster {
     pub(super) fn uses_leases(&self) -> bool {
-        self.format() >= Format::RELEASE_0_4 && rule("rights_need_a_lease")
+        self.peers.formats.state().format >= Format::RELEASE_0_4 && rule("rights_need_a_lease")
     }
 
     /// Whether this node may judge rights by its gossip map, with no trip.
