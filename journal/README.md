@@ -83,6 +83,7 @@ Older entries use words that the code has since dropped. [words.md](words.md) tr
 - [second-reading-of-format-8.md](second-reading-of-format-8.md): whether the tests that changed after release 0.3 are as strict as before
 - [outside-checks.md](outside-checks.md): the checks of the promises, and every defect that they found
 - [outside-checks-of-the-fixes.md](outside-checks-of-the-fixes.md): what the outside checks found once bugs 1 to 18 were mended
+- [outside-checks-of-format-8.md](outside-checks-of-format-8.md): what the outside checks found in format 8, a rule for failed writes, and the promises that nothing checks
 - [benchmark-history.md](benchmark-history.md): every published run before release 0.2, beside the first version and Garage
 - [release-0.2.md](release-0.2.md): the runs of that release, which is commit `a237037`
 - [costs-of-the-fixes.md](costs-of-the-fixes.md): what mending the worst bugs cost in waits and CPU
