@@ -26,12 +26,17 @@ blocks where 40 are its share. Now ties go to the candidate that is least over t
 |---|---|---|
 | `the_nearest_site_does_not_fill_up…` | The simulated jitter of its link of 500 ms looked like a queue, so the furthest site was avoided | Links of 50 to 250 ms. A second scenario has a site away on purpose |
 | `every_node_has_an_agreed_value_at_once…` | The cut came while a new node still asked who is expelled, and answered nothing. We first thought that a publisher does not wait for sites that it has not heard yet, and that cure changed nothing | It waits for the start to end |
-| `a_key_that_is_overwritten_during_a_join…` | The first fill after the start pulled the write | It waits for that fill |
+| `a_key_that_is_overwritten_during_a_join…`, and in further shifts three more | The first fill after the start pulled a write that a replica was to miss | The helpers that stage such writes wait for that fill |
+| `a_listing_shows_once_a_version…` | A third copy was still on its way, so the listing looked again, and rightly saw a later version | It waits for that copy |
+| `a_read_loses_no_time_when_a_link_that_was_queued…` | In one of 320 worlds the third replica was not asked at once. We take it that a message at the drawn speed made its link look queued | The gateway restarts once those have arrived |
+| `safety_counts_*` | Three faults left no node with a layout | Such a run loses no site |
 | `a_joiner_drops_what_its_second_source…` | The trap caught a call of the node's last life | That call arrives first |
 | `each_request_takes_the_trips…` | Jitter made seven trips take as long as 7.5, which was rounded to eight | It rounds down |
 | `a_third_copy_comes_from_the_holder…` | The answers to calls that had been held since before the queue showed a free line for a moment | The full site's own calls are not held |
 | `a_fast_write_that_stays_pending…` | The writer failed at the two nearest replicas, and rightly left the third alone | The replica that takes it is the nearest |
 | `other_sites_leave_a_saturated_line…` | The first site was not spared behind the fastest line. We take it that the limit on requests caught that line before it was saturated | Each line begins as the slowest |
+
+**One is open, and not marked.** `a_catch_up_that_is_interrupted_resumes` cost 1.70 in one of sixteen shifts, where it allows 1.45. After the second cut the two replicas that were up to date pulled from the one that was behind, which is waste in the product.
 
 ## Random runs
 
@@ -48,3 +53,5 @@ No seed failed of 200 in the broad mix and 120 with `--swaps`. With `--shards`, 
 **A referenced block that no replica has.** In the seed that we traced, a PUT failed on full disks with one copy of its block, and that copy rotted. No entry named the block. The reference should go, but was still there after ten minutes.
 The holds of moves stop collection, and in these runs one move follows another. While buckets move, a run now waits for no block that is intact nowhere and whose version no node holds.
 At its end it still demands that such a reference is gone.
+
+With both, none failed of 220 fresh seeds with `--shards`.

@@ -21,6 +21,8 @@ async fn timed<T>(w: &World, request: impl Future<Output = T>) -> (T, Duration) 
 /// A node remembers the least round trip of each link for minutes. After those that the seed drew, a link that a
 /// scenario has made longer would look queued, and reads would be hedged otherwise than the scenario means them to be.
 async fn forget_round_trips(w: &World, node: NodeId) {
+    // Or a message that is on its way at the old speed would remind it.
+    w.wait(2).await;
     w.restart(node).await;
 }
 

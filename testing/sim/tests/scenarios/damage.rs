@@ -180,8 +180,6 @@ fn a_body_that_nobody_else_has_is_read_around_and_given_up() {
             let value = w.put(a, "k").await.unwrap();
             w.converge().await;
             let (_repair, resyncing) = (stop_anti_entropy(w), stop_resyncing(w));
-            // The first fill after the start needs no comparison, and would pull the write.
-            w.wait(2).await;
             write_only_to(w, a, "k").await;
             spoil_body(w, a, "k");
             assert_eq!(w.get(a, "k").await.unwrap(), Some(value));
@@ -299,8 +297,6 @@ fn a_stray_on_an_old_disk_does_not_keep_out_the_version_below_it() {
             w.put(a, "k").await.unwrap();
             w.converge().await;
             let repair = stop_anti_entropy(w);
-            // The first fill after the start needs no comparison, and would pull the write.
-            w.wait(2).await;
             write_only_to(w, a, "k").await;
             let with_the_stray_version = w.disk(a).image();
             w.wipe(a);

@@ -143,8 +143,6 @@ fn a_key_that_is_overwritten_during_a_join_is_not_missed() {
             let [a, b, c] = w.replicas("k");
             let _repair = stop_anti_entropy(w);
             place(w, a, c, b);
-            // The first fill after the start needs no comparison, and would pull the write.
-            w.wait(2).await;
             put_unknown_to(w, c, a).await;
             write_in_bulk(w, a, 0..20, true).await;
             w.wait(1).await;

@@ -49,8 +49,16 @@ pub async fn without<T>(w: &World, replica: NodeId, request: impl AsyncFnOnce() 
     request().await
 }
 
+/// Each replica's first fill after the start needs no comparison, and would pull a write that it is meant to miss.
+async fn first_fills_end(w: &World) {
+    if let Some(left) = Duration::from_secs(6).checked_sub(w.elapsed()) {
+        tokio::time::sleep(left).await;
+    }
+}
+
 /// Runs writes that reach every replica but this one.
 pub async fn unknown_to(w: &World, replica: NodeId, writes: impl AsyncFnOnce()) {
+    first_fills_end(w).await;
     let _missing = missing_writes(w, &[replica]);
     writes().await;
     w.wait(1).await;
@@ -64,6 +72,7 @@ pub async fn put_unknown_to(w: &World, replica: NodeId, gateway: NodeId) {
 
 /// Leaves a version on this replica alone, as a gateway that died in mid-write would.
 pub async fn write_only_to(w: &World, replica: NodeId, key: &str) {
+    first_fills_end(w).await;
     let others: Vec<NodeId> = w.replicas(key).into_iter().filter(|&node| node != replica).collect();
     let _missing = missing_writes(w, &others);
     w.put(replica, key).await.expect_err("one copy is no quorum");

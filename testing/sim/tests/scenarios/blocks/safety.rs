@@ -70,6 +70,10 @@ async fn lose_a_site_if_told_so(w: &World) -> bool {
     }
     w.wait(90).await;
 
+    // Three faults can leave no node that could assess anything.
+    if !w.nodes().into_iter().any(|node| w.is_running(node) && w.cluster(node).layout().is_some()) {
+        return false;
+    }
     let nodes = survey(w);
     let needed = assess(&w.layout(), &nodes).needed;
     let spare: Vec<_> = (0..w.setup().sites).filter(|&site| !needed.contains(&w.site_name(site))).collect();

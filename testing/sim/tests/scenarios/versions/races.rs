@@ -154,6 +154,8 @@ fn a_listing_shows_once_a_version_that_is_promoted_or_archived_between_its_trips
         let scenario = || {
             scene_in(calm(), async |s| {
                 let [first, second] = [s.put().await, s.put().await];
+                // Replicas that still differ would make the listing look again, and rightly see a later version.
+                s.w.wait(2).await;
                 let held = s.w.net().hold(Calls::named("Range").from(s.far).replies());
                 let listing = s.w.list_versions(s.far, &s.bucket, (&["k"], 10));
                 held.catches(3).await;
