@@ -36,7 +36,8 @@ blocks where 40 are its share. Now ties go to the candidate that is least over t
 | `a_fast_write_that_stays_pending…` | The writer failed at the two nearest replicas, and rightly left the third alone | The replica that takes it is the nearest |
 | `other_sites_leave_a_saturated_line…` | The first site was not spared behind the fastest line. We take it that the limit on requests caught that line before it was saturated | Each line begins as the slowest |
 
-**One is open, and not marked.** `a_catch_up_that_is_interrupted_resumes` cost 1.70 in one of sixteen shifts, where it allows 1.45. After the second cut the two replicas that were up to date pulled from the one that was behind, which is waste in the product.
+**A second was the product's.** `a_catch_up_that_is_interrupted_resumes` cost 1.70 in one of sixteen shifts, where it allows 1.45. A replica that is behind is left to pull first, but only while it gains. Over long links it needed 1.5 s after
+the cut to get its first page, and by then its peers had given up and pulled its old entries. Now it has 5 s after an outage: `laggard_has_time_to_begin`. What only it holds may be fetched that much later.
 
 ## Random runs
 

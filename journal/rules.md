@@ -308,6 +308,7 @@ That repair yields on the line is the transport's work, and is tested in `crates
 | A long upload is in two sites at its end | `copies_are_counted_again` | `a_long_upload_is_in_two_sites_although_a_disk_was_lost_during_it` |
 | Reads leave a full node its reserve | `write_back_spares_a_full_replica`, `reserve_has_a_floor` | those of reads in `room.rs` |
 | A full replica stops no collection | `laggard_is_pulled_from_in_the_end`, `pull_goes_on_without_room`, `full_replica_takes_a_successor`, `full_replica_awaits_no_version` | those in `blocks/full_replicas.rs` |
+| A replica that is back has time to begin catching up | `laggard_has_time_to_begin` | `nobody_pulls_old_entries_from_a_replica_that_takes_a_moment_to_resume` |
 | Deletions get a move out of a lack of room | `move_needs_room`, `move_passes_the_capacity`, `full_replica_lets_a_shard_go`, `stalled_move_erases_what_is_deleted`, `deletion_copies_without_room` | those in `versions/full_disks.rs` |
 | But a copied entry stays in the old set | `only_deleted_keys_are_erased_early` | the model `every_rule_of_a_shard_move_is_needed` |
 | New tags stop no deletion | `amendment_needs_no_room` | `an_old_version_can_be_deleted_although_the_disks_filled_while_its_tags_were_changed` |

@@ -67,5 +67,4 @@ Each is marked as a known issue that shows on some draws. The mark accepts only 
 | `overloaded_disks_refuse_a_read_within_a_second…` | In two draws of thirty a refusal took just over a second, and once 1.2 s. Over links of up to 200 ms, `a_read_is_one_seek…` still demands less than one |
 
 `a_write_takes_a_slightly_longer_trip…` once sent a body another way. That has not been traced, is not marked, and did not recur in thirty draws.
-Nor has this: in one draw of nineteen, `a_catch_up_that_is_interrupted_resumes` cost 1.67 times what was missed, where it allows 1.45.
 [random-streams.md](random-streams.md) goes on from here.

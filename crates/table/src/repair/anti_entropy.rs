@@ -38,6 +38,8 @@ const FIRST_RETRY: Duration = Duration::from_millis(500);
 /// The first pause after a link has returned, which doubles likewise. Gateways notice the return at different moments,
 /// and until then go on leaving the replica out.
 const FIRST_FOLLOW_UP: Duration = Duration::from_secs(2);
+/// After an outage, a peer has this long to begin catching up. That takes it about six of the longest round trips.
+const TIME_TO_BEGIN: Duration = Duration::from_secs(5);
 /// A full node fetches all that it lacks in every session, only to drop most of it. So it rests this many times as long.
 const FULL_NODES_REST: u32 = 9;
 /// Partitions under one digest. Three nodes share 4,096, which then take 2 kB to compare.
@@ -65,6 +67,8 @@ struct PeerSchedule {
     received: Digest,
     /// By how much this node's trees outweighed the peer's, in the partitions that the last session left alone.
     lead: Option<u64>,
+    /// The last moment of its last outage.
+    was_away_at: Option<Instant>,
 }
 
 impl PeerSchedule {
@@ -85,6 +89,7 @@ impl PeerSchedule {
             looked_at: 0,
             received: Digest::default(),
             lead: None,
+            was_away_at: None,
         }
     }
 }
@@ -112,7 +117,9 @@ impl AntiEntropy {
     fn lets_catch_up(&self, peer: NodeId, lead: u64) -> bool {
         let mut peers = self.peers.lock();
         let Some(peer) = peers.get_mut(&peer) else { return false };
-        let waits = lead > 0 && peer.lead.is_none_or(|earlier| lead < earlier) && rule("behind_pulls_first");
+        let is_back = peer.was_away_at.is_some_and(|at| at.elapsed() < TIME_TO_BEGIN);
+        let gains = peer.lead.is_none_or(|earlier| lead < earlier) || (is_back && rule("laggard_has_time_to_begin"));
+        let waits = lead > 0 && gains && rule("behind_pulls_first");
         peer.lead = waits.then_some(lead);
         peer.owed |= waits;
         waits
@@ -228,6 +235,9 @@ fn start_due_sessions(table: &Arc<Table>, batches: u64, is_calm: bool) {
     for (&id, peer) in peers.iter_mut() {
         let is_up = table.peers.is_up(id);
         peer.may_have_gaps |= !is_up;
+        if !is_up && (peer.was_up || peer.was_away_at.is_some()) {
+            peer.was_away_at = Some(now);
+        }
         if peer.was_up && !is_up && rule("follow_up_an_outage") {
             peer.follow_up = FIRST_FOLLOW_UP;
         }

@@ -128,6 +128,15 @@ fn nobody_fetches_the_outdated_versions_of_a_site_that_is_behind() {
 
 #[test]
 fn a_catch_up_that_is_interrupted_resumes() {
+    interrupt_a_catch_up(0);
+}
+
+#[test]
+fn nobody_pulls_old_entries_from_a_replica_that_takes_a_moment_to_resume() {
+    needs_rule("laggard_has_time_to_begin", || interrupt_a_catch_up(3));
+}
+
+fn interrupt_a_catch_up(seconds_to_resume: u64) {
     let cost = cost_of_missing(10_000, 10_000, async |w| {
         let c = w.replicas("k")[2];
         let before = w.cluster(c).entry_backlog().pulled;
@@ -139,6 +148,8 @@ fn a_catch_up_that_is_interrupted_resumes() {
         w.isolate(&[c]);
         w.wait(60).await;
         w.heal().await;
+        let _slow = w.net().hold(Calls::named("Open").from(c));
+        w.wait(seconds_to_resume).await;
     });
     assert!(cost < 1.45, "starting over would cost 1.5, and this cost {cost}");
 }
