@@ -6,10 +6,17 @@ use cobble_model::mutation;
 use cobble_sim::{Failure, Setup, explore};
 use rayon::prelude::*;
 
+/// A known failure is excused only while it is rare. In the mixes that meet most, one request in 1,700 does.
+fn sum_of(reports: impl ParallelIterator<Item = explore::Report>) -> explore::Report {
+    let report = reports.reduce(explore::Report::default, explore::Report::plus);
+    assert!(report.known_failures.len() as u64 * 100 < report.promised_requests, "too many known failures: {report}");
+    report
+}
+
 #[test]
 fn the_first_seeds_keep_every_promise() {
     let reports = (0..48).into_par_iter().map(explore::run);
-    let report = reports.reduce(explore::Report::default, explore::Report::plus);
+    let report = sum_of(reports);
     assert!(report.promised_requests > 1000 && report.failed_requests > 100, "{report}");
 }
 
@@ -28,7 +35,7 @@ fn a_plain_write_beside_a_change_of_tags_succeeds_promptly() {
 #[test]
 fn the_first_seeds_with_damaged_rows_keep_every_promise() {
     let reports = (0..32).into_par_iter().map(|seed| explore::run_in(&explore::Mix::DAMAGE, seed));
-    let report = reports.reduce(explore::Report::default, explore::Report::plus);
+    let report = sum_of(reports);
     for branch in ["damaged_range_is_closed", "bookkeeping_is_lost"] {
         assert!(report.branches.contains_key(branch), "{report}");
     }
@@ -37,7 +44,7 @@ fn the_first_seeds_with_damaged_rows_keep_every_promise() {
 #[test]
 fn the_first_seeds_with_moving_buckets_keep_every_promise() {
     let reports = (0..16).into_par_iter().map(|seed| explore::run_in(&explore::Mix::SHARDS, seed));
-    let report = reports.reduce(explore::Report::default, explore::Report::plus);
+    let report = sum_of(reports);
     for branch in ["bucket_moved", "entry_copied", "read_from_the_old_set"] {
         assert!(report.branches.contains_key(branch), "{report}");
     }
@@ -47,7 +54,7 @@ fn the_first_seeds_with_moving_buckets_keep_every_promise() {
 fn the_first_seeds_with_versions_keep_every_promise() {
     let seeds = (0..16).into_par_iter().map(|seed| explore::run_in(&explore::Mix::VERSIONS, seed));
     let moving = (0..8).into_par_iter().map(|seed| explore::run_in(&explore::Mix::MOVING_VERSIONS, seed));
-    let report = seeds.chain(moving).reduce(explore::Report::default, explore::Report::plus);
+    let report = sum_of(seeds.chain(moving));
     for branch in ["version_promoted", "head_renewed", "bucket_moved"] {
         assert!(report.branches.contains_key(branch), "{report}");
     }
@@ -57,7 +64,7 @@ fn the_first_seeds_with_versions_keep_every_promise() {
 fn the_first_seeds_with_conditional_writes_keep_every_promise() {
     let mixes = [explore::Mix::BROAD.with_swaps(), explore::Mix::SHARDS.with_swaps()];
     let reports = (0..32).into_par_iter().map(|seed| explore::run_in(&mixes[usize::from(seed >= 24)], seed));
-    let report = reports.reduce(explore::Report::default, explore::Report::plus);
+    let report = sum_of(reports);
     for branch in ["key_is_settled", "late_write_is_finished", "swap_in_the_old_set"] {
         assert!(report.branches.contains_key(branch), "{report}");
     }
@@ -67,7 +74,7 @@ fn the_first_seeds_with_conditional_writes_keep_every_promise() {
 fn the_first_seeds_with_interruptions_keep_every_promise() {
     let mixes = [explore::Mix::BROAD.with_interruptions(), explore::Mix::SHARDS.with_interruptions()];
     let reports = (0..12).into_par_iter().map(|seed| explore::run_in(&mixes[usize::from(seed >= 8)], seed));
-    let report = reports.reduce(explore::Report::default, explore::Report::plus);
+    let report = sum_of(reports);
     for branch in ["read_met_a_provisional_object", "listing_met_a_provisional_object"] {
         assert!(report.branches.contains_key(branch), "{report}");
     }

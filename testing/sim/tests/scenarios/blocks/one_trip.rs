@@ -253,9 +253,8 @@ fn blocks_lie_in_their_buckets_home_where_they_can_however_little_it_shares_with
 
 /// Uploads 100 blocks through the first of six sites, while the last `away` of them are down. Returns how many each of
 /// the others then holds, the nearest first. Each block takes a hundredth of their disks.
-fn fill_small_disks(away: usize) -> Vec<usize> {
-    // The simulated jitter of a link of over 300 ms would look like a queue, which blocks avoid.
-    run_with(ROUND_TRIP / 2, 6, 1, async |w, node| {
+fn fill_small_disks(step: Duration, away: usize) -> Vec<usize> {
+    run_with(step, 6, 1, async |w, node| {
         for other in w.nodes_except(&[node]) {
             w.set_capacity(other, 20 << 20).await;
         }
@@ -275,15 +274,22 @@ fn fill_small_disks(away: usize) -> Vec<usize> {
 #[test]
 fn the_nearest_site_does_not_fill_up_before_the_others() {
     needs_rule("blocks_spare_a_fuller_disk", || {
-        let held = fill_small_disks(0);
+        let held = fill_small_disks(ROUND_TRIP / 2, 0);
         assert!(held.iter().all(|blocks| (20..=50).contains(blocks)), "{held:?}");
     });
+}
+
+/// The simulated jitter of a link of over 300 ms can look like a queue, which blocks avoid.
+#[test]
+fn nor_does_it_where_the_furthest_links_look_queued() {
+    let held = fill_small_disks(ROUND_TRIP, 0);
+    assert!(held[0] <= 60, "{held:?}");
 }
 
 #[test]
 fn nor_does_it_while_an_empty_site_is_away() {
     needs_rule("blocks_spare_the_fullest_disk_most", || {
-        let held = fill_small_disks(1);
+        let held = fill_small_disks(ROUND_TRIP / 2, 1);
         assert!(held.iter().all(|blocks| (30..=60).contains(blocks)), "{held:?}");
     });
 }
