@@ -38,3 +38,29 @@ CreateBucket for a bucket that exists, as rclone sends it, now needs a node that
 **Not tried:** two new nodes that are each full of the other's blocks, a stopped node's disk given to another, storage classes in a mixed cluster, and secrets that come with a 503.
 
 **Wrong guesses.** We expected a run of deleted keys to skip a key that a damaged replica had lost, but the store itself refuses such a read. We expected the audit layer to keep an operator from deleting a bucket on full disks, but the log's writes went through.
+
+## Sightings, leases and the stamp clock
+
+`c3f55fe`, `b2a10c4` and `53c3a10` were read by somebody who had written none of them, and then staged on three or four real nodes, once each unless a test is named. No data was lost.
+
+| What broke | How it was found | What became of it |
+|---|---|---|
+| While stamps lead the date, an upload in parts counts as [ambiguous](bug-82-date-of-an-upload.md) if its key was written or deleted within that lead. The completion compares the entry's stamp with the upload's date | Reading, then a blackout: its own date got 412 from a read and from a deletion, and no 304. Release 0.3 gave 200, 204 and 304 | Known issue 101, `test_dates_after_a_blackout.py`. A live object without a history needs no stamp there, since it has a date. A tombstone has none, and subtracting the lead would let a jump hide a change |
+| In a mixed cluster, two of three clocks went an hour ahead for 6 s. The new node's stamp clock stayed there. A gateway of 0.3 then overwrote one of its keys, and took the stamp for the date | Reading, then real nodes: Last-Modified was an hour ahead, and after the next overwrite `If-Modified-Since` got 304. Three nodes of 0.3 were right | Left, and in the README. Release 0.3 expects stamps to come back with the clocks, so a mend would keep the old rules for setbacks until the switch |
+
+| What held | Result |
+|---|---|
+| A gateway was killed amid 60 completions, each at another step. The keys were then read, listed, tagged, copied or not looked at, then replaced or deleted, and each completion was repeated. Also with a move before the repetition, and with versioning turned on | Every repetition got 200. No object that had been seen came back, and no upload stayed |
+| The same with 80 completions, then disks without a free byte, a site away and a restart | Reads, a listing and all deletions worked. Once there was room, none of the 21 objects that had been read came back |
+| After a blackout, a rule was removed in mid-pass over 900 objects, while the node that had put it was dead or frozen | It took 4.6 s. Nothing more was deleted, also after that node's return |
+| Keys were revoked while a node was frozen, cut off or dead, and while a second restarted. A bucket was made private while one was frozen or cut off | Each took 4 to 4.4 s. Afterwards the node that had been away served no such request |
+| Upgrading node by node under small, large and conditional PUTs, going back once, and the switch, also forced with a site away | No request failed. The slowest took 2.6 s, at the forced switch |
+| Restarts with a site away, under the same load | None failed. The slowest took 2.9 s, against 1.9 s in release 0.3. Each restart added 5.3 minutes to the lead |
+| Dates after a blackout: PUTs of three sizes, copies, tags, ACLs, parts, completions, a move and versions. And 2,300 overwrites across six jumps of the stamp clock | None was ahead. Versions kept their order across three jumps |
+| Full disks, a site away and a restart, so that a reservation was due | Deletions, reads and the removal of rules worked |
+| One clock a year ahead through a blackout, then a fourth site with a fast clock and a new layout | The stamp clock did not follow either. While only that site and one other ran, objects were dated a year ahead and its gateway answered 403, both as in release 0.3 |
+| All clocks a year ahead for 6 s, with a `collection_delay` of 2 s, a PUT and an upload in parts under way, and then a move | Both ended well, and every object was right |
+
+**Not tried:** choked links, sites of several nodes, bucket policies, `confirm-time`, the horizon, and requests that are given up while stamps lead.
+
+**Wrong guesses.** We expected writes to fail at the switch, when no node is a witness yet, but gateways ask again. We expected writes that wait for a restarting node to be dated ahead by its jump, and met none.
