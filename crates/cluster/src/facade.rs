@@ -63,7 +63,7 @@ impl Cluster {
     /// Whether writes may take an extra trip until this node has heard more of that site's stamp clock.
     pub fn awaits_witness(&self, site: &Site) -> bool {
         let now = self.peers.now();
-        self.format() >= Format::RELEASE_0_4
+        self.peers.formats.state().format >= Format::RELEASE_0_4
             && !(self.peers.clock.stamps().covers(now) && self.peers.is_witnessed_by(site, now))
     }
 

@@ -103,9 +103,11 @@ impl Times {
     }
 
     /// What a machine's clock that reads `own` is to be compared with. Where the sites' clocks fall into two halves, it is
-    /// the other half's: the median would be that very clock.
+    /// the other half's: the median would be that very clock. But if they are a jump apart, the steady time tells which half
+    /// is right, and the median follows it.
     pub fn of_other_clocks(self, own: Date) -> Date {
-        std::cmp::max_by_key(self.passed, self.contested, |middle| middle.abs_diff(own))
+        let other_half = std::cmp::max_by_key(self.passed, self.contested, |middle| middle.abs_diff(own));
+        if self.contested.since(self.passed) < JUMP { other_half } else { self.median }
     }
 
     /// The date that a new object must carry, unless its stamp is sure to be as good.

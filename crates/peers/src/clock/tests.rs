@@ -109,9 +109,13 @@ async fn one_other_site_is_enough_to_go_by_once_the_rest_have_had_their_time() {
 
 #[tokio::test(start_paused = true)]
 async fn a_clock_is_compared_with_the_other_half_where_the_sites_are_split() {
-    for (own, others, expected) in
-        [(25, [25, 0, 0], 0), (0, [0, 25, 25], 25), (25, [25, 25, 0], 25), (0, [25, 25, 25], 25)]
-    {
+    for (own, others, expected) in [
+        (25, [25, 0, 0], 0),
+        (0, [0, 25, 25], 25),
+        (25, [25, 25, 0], 25),
+        (0, [25, 25, 25], 25),
+        (900, [900, 0, 0], 900),
+    ] {
         let clock = ClusterClock::new(Date::from_seconds(own));
         for (site, seconds) in ["a", "b", "c"].into_iter().zip(others) {
             clock.observe(site.into(), Clocks { wall: Date::from_seconds(seconds), steady: None }, Duration::ZERO);
