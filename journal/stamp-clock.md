@@ -85,4 +85,6 @@ Where a site has several nodes, it assumes that they hear each other within a te
 - **That most sites are witnesses enough.** The judge's new rule found otherwise at once, in a scenario about trust lists: two sites of seven went on by themselves with a key's quorum, and had not heard of a jump.
 - **That the clock could come back once all sites are present.** Nodes would come back at different moments, which is the bug again.
 - **That an entry's age can be read off the stamp clock.** A jump would make a write of a second ago look five minutes old, and a request that was given up could then replace it. The age is the lesser of that and the one by the date.
+- **That half a round trip is a good enough guess at a reply's age.** On a line that takes 120 ms one way and 3 back, it put a node's stamp clock 58 ms ahead. A PUT that was given up there then undid one that
+  began 20 ms later elsewhere, in 17 and 24 of the 60 tries of `test_contests.py`. A reading now counts as the node's own time wherever the round trip allows that.
 - Registers' ballots still go by the date. They leave a promise, and the gossip map forgets deleted buckets by them.

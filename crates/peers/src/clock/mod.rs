@@ -147,11 +147,19 @@ impl Steady {
 struct ClockReading {
     clocks: Clocks,
     at: Instant,
+    /// How far off it may be, since the two ways of a round trip need not take equally long.
+    error: Duration,
 }
 
 impl ClockReading {
     fn new(clocks: Clocks) -> Self {
-        Self { clocks, at: Instant::now() }
+        Self { clocks, at: Instant::now(), error: Duration::ZERO }
+    }
+
+    /// Of all that the wall clock may show now, what is nearest to `own`. So where clocks are right, no line's delay enters.
+    fn wall_nearest_to(self, own: Date) -> Date {
+        let wall = self.now().wall;
+        own.clamp(wall - self.error, wall + self.error)
     }
 
     fn now(self) -> Clocks {
@@ -238,7 +246,8 @@ impl ClusterClock {
     pub fn observe(&self, site: Site, clocks: Clocks, round_trip: Duration) {
         let mut state = self.0.write();
         state.first_answer.get_or_insert_with(Instant::now);
-        state.sites.insert(site, ClockReading::new(clocks.after(round_trip / 2)));
+        let error = round_trip / 2;
+        state.sites.insert(site, ClockReading { error, ..ClockReading::new(clocks.after(error)) });
     }
 
     /// Works out all times again. `all_sites` also counts those that have not been heard.
@@ -311,7 +320,7 @@ impl ClusterClock {
         let state = self.0.read();
         let sites = state.voters.as_ref().map_or(Voters::Known(known), |(_, sites)| Voters::Layout(sites.clone()));
         let fresh = state.sites.iter().filter(|(_, reading)| reading.at.elapsed() < MAX_AGE);
-        let walls = fresh.map(|(site, reading)| (site, reading.now().wall)).chain([(home, own)]).collect();
+        let walls = fresh.map(|(site, reading)| (site, reading.wall_nearest_to(own))).chain([(home, own)]).collect();
         let median = state.reading.now().wall;
         let of_calendar = (!state.lift.is_zero()).then_some(median + state.lift);
         self.2.tick((home, &sites), sites.passed_by_most(&walls).max(of_calendar), median - state.disputed);

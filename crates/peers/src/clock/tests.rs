@@ -124,3 +124,17 @@ async fn a_clock_is_compared_with_the_other_half_where_the_sites_are_split() {
         assert_eq!(clock.times().of_other_clocks(Date::from_seconds(own)).seconds(), expected);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_line_that_is_slower_one_way_puts_no_stamp_ahead_of_right_clocks() {
+    let (own, sites) = (Date::from_seconds(1000), ["a", "b", "c"].map(Site::from));
+    for way_back in [3, 120].map(Duration::from_millis) {
+        let clock = ClusterClock::new(own);
+        for site in &sites[1..] {
+            clock.observe(site.clone(), Clocks { wall: own - way_back, steady: None }, Duration::from_millis(123));
+        }
+        clock.adjust(own, Duration::ZERO, 3);
+        clock.adjust_stamps((&sites[0], own), sites.to_vec());
+        assert_eq!(clock.stamps().now(), Some(own));
+    }
+}
