@@ -161,7 +161,7 @@ fn a_panic_in_a_task_that_nobody_awaits_fails_the_run() {
 #[test]
 fn a_failure_of_the_scenario_does_not_hide_a_wrong_answer() {
     let stale_read = || {
-        let _without = mutation::without("stamp_above_what_was_heard");
+        let _without = ["stamp_above_what_was_heard", "stamp_clock_never_goes_back"].map(mutation::without);
         Setup::default().run(async |w| {
             let [a, b, c] = w.replicas("k");
             w.put(a, "k").await.unwrap();
