@@ -22,6 +22,7 @@ once more. There are two new calls, which release 0.2 can do without: its nodes 
 
 **A bucket that only a minority knew of** was taken for deleted, once the others had dropped a later tombstone. At `accept-loss` that cannot be told from a deletion which the third replica missed, so waiting for more nodes does not help.
 Keeping tombstones while any node is away would, but among 120 one nearly always is, and a member's share of the gossip map counts on their end. So CreateBucket is now spread as a change of rights is, and is acknowledged only once most sites have it.
+That first missed a repetition: 5 s after a cut, a node of the small side had not yet noticed, found the bucket that its failed request had made, and gave 200. So a bucket of under 30 s is spread again.
 It takes some seconds longer if a node has just fallen silent, and fails on the smaller side of a cut.
 
 **The tests.** The scenarios of `lost_registers.rs`, and `test_accept_loss_keeps_a_bucket_whose_record_a_node_still_has`.

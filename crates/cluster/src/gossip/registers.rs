@@ -101,6 +101,12 @@ impl Cluster {
         Ok(self.table.read_register(name, |_| false).await?.map(|agreed| agreed.value))
     }
 
+    /// Spreads this node's copy of a register as a change of rights is spread, since that may have failed.
+    pub async fn spread_again(self: &Arc<Self>, name: &[u8]) -> Result<()> {
+        let Some(record) = self.gossip.map.read().get(name).cloned() else { return Ok(()) };
+        self.spread_to_all(name, record).await
+    }
+
     pub(super) async fn read_register(self: &Arc<Self>, name: &[u8]) -> Result<Option<GossipRecord>> {
         // Only values that were chosen are ever gossiped.
         let (cluster, key) = (self.clone(), Bytes::copy_from_slice(name));

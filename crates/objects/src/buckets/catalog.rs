@@ -6,6 +6,7 @@ use std::{
         Arc, OnceLock,
         atomic::{AtomicU32, Ordering::Relaxed},
     },
+    time::Duration,
 };
 
 use cobble_cluster::requester::regardless;
@@ -18,6 +19,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::{
     Error, Objects, Result, Standing,
+    record::Registered,
     schema::{
         bucket::{Bucket, BucketSettings, Rights},
         bucket_state::State,
@@ -25,6 +27,8 @@ use crate::{
     },
 };
 
+/// By then a node on the small side of a cut knows that it is, and acknowledges no bucket.
+const CUT_IS_NOTICED: Duration = Duration::from_secs(30);
 const NO_HOME: &str = "none";
 /// Enough to tell each site's share of the shards within a tenth, in about a millisecond.
 const SAMPLED_BUCKETS: usize = 512;
@@ -97,6 +101,10 @@ impl Objects {
             found = self.change(name, |_| None).await?;
         }
         if let Some(bucket) = found.filter(Bucket::exists) {
+            // This may repeat a request that reached too few sites.
+            if needs_most_sites && bucket.owner == owner && self.now().since(bucket.created) < CUT_IS_NOTICED {
+                Box::pin(self.cluster.spread_again(&Bucket::register(name))).await?;
+            }
             return owned(bucket);
         }
         let (home, id) = (self.home_named(new.location), BucketId(self.random()));
