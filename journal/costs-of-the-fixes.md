@@ -60,3 +60,29 @@ Three nodes were then 100 ms apart, with fast disks and objects of 1 KiB. A run'
 
 Both changes are what [bug 85](bug-85-failed-writes-that-surface.md) counted from the code: a change of tags takes a trip less, and its key then takes no fast writes for about an hour. A DELETE of a key whose tags were never changed was not timed here.
 The slowest overwrite of every run took two trips, as it does [within a second of the last write](one-trip-writes.md), so that row does not compare with the first table of this file.
+
+## What the first fixes of format 8 cost
+
+`f7d41da` against `53c3a10`, which has leases, sightings and the stamp clock. Three alternating runs of plain builds on an otherwise idle machine with 32 cores, by `cobble-lab run homes --scale 0.25`.
+All six passed their gates, with about a million requests each. Each figure is the range of the runs. No fix was measured by itself.
+
+| Small requests' p99, ms | GET before | GET after | PUT before | PUT after |
+|---|---|---|---|---|
+| Healthy | 242 to 245 | 242 to 244 | 249 to 256 | 248 to 255 |
+| A site cut | 266 to 276 | 264 to 276 | 277 to 281 | 266 to 280 |
+| **Healed** | 250 to 251 | **268 to 276** | 258 to 268 | **280 to 282** |
+| A site choked | 246 to 253 | 248 to 275 | 257 to 266 | 257 to 279 |
+
+Medians did not move, and the ranges of CPU and of bytes between sites overlap in every phase. The rise after healing was not traced. A guess: a site that returns has no leases yet, so it reads keys by quorum and writes in three trips.
+
+Three nodes were then 100 ms apart, with objects of 1 KiB. A run's wait is the median of five requests.
+
+| Wait, in ms | Before | After |
+|---|---|---|
+| PUT of a new key | 111 to 113 | 111 to 113 |
+| Overwrite, GET, DELETE | 106 to 109 | 106 to 109 |
+| CreateBucket | 631 to 634 | 629 to 637 |
+| PutBucketAcl | 419 | 418 to 419 |
+| **CompleteMultipartUpload** | 1,768 to 1,769 | **2,080 to 2,085** |
+
+The last is the price of [sightings](sightings.md). Idle traffic, to which leases add, was not measured.
