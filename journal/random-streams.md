@@ -13,7 +13,7 @@
 Only the last was built. Round trips are drawn by the pair of sites, and ids by the node's number. A disk has streams for reads, syncs and accidents, and each life of a node has one. In random runs so have the faults and most clients.
 So a seed keeps its cluster, its distances and its list of faults whatever the product does. What is still shared is tokio's choice between branches that are ready at once. And a change of timing still changes which request meets which fault.
 
-**Planted bugs** try the seed that last found them, and search only if it misses.
+**Planted bugs** try the seed that last found them, and search only if it misses. A change of protocol still makes about half of those seeds miss.
 
 ## What other seeds showed
 
@@ -29,6 +29,7 @@ blocks where 40 are its share. Now ties go to the candidate that is least over t
 | `a_key_that_is_overwritten_during_a_join…`, and in further shifts three more | The first fill after the start pulled a write that a replica was to miss | The helpers that stage such writes wait for that fill |
 | `a_listing_shows_once_a_version…` | A third copy was still on its way, so the listing looked again, and rightly saw a later version | It waits for that copy |
 | `a_read_loses_no_time_when_a_link_that_was_queued…` | In one of 320 worlds the third replica was not asked at once. We take it that a message at the drawn speed made its link look queued | The gateway restarts once those have arrived |
+| `a_node_whose_pulls_keep_failing…` | The node stopped differing from the others, so we take it that the new bucket came by way of the leases | It also misses a plain record |
 | `safety_counts_*` | Three faults left no node with a layout | Such a run loses no site |
 | `a_joiner_drops_what_its_second_source…` | The trap caught a call of the node's last life | That call arrives first |
 | `each_request_takes_the_trips…` | Jitter made seven trips take as long as 7.5, which was rounded to eight | It rounds down |
@@ -38,6 +39,8 @@ blocks where 40 are its share. Now ties go to the candidate that is least over t
 
 **A second was the product's.** `a_catch_up_that_is_interrupted_resumes` cost 1.70 in one of sixteen shifts, where it allows 1.45. A replica that is behind is left to pull first, but only while it gains. Over long links it needed 1.5 s after
 the cut to get its first page, and by then its peers had given up and pulled its old entries. Now it has 5 s after an outage: `laggard_has_time_to_begin`. What only it holds may be fetched that much later.
+
+**Open, and not marked.** In 2 of 30 shifts both scenarios of an interrupted catch-up fail in their check of the backlog halfway, which has not been traced. In 2 more, the second passes without its rule.
 
 ## Random runs
 

@@ -111,8 +111,8 @@ const A_WRONG_ANSWER: &str = "violations";
 fn random_runs_find_planted_bugs_in_versions() {
     let rules = [
         ("current_version_is_archived_first", 0),
-        ("promotion_removes_a_stray_copy", 500),
-        ("reader_follows_a_promotion", 3),
+        ("promotion_removes_a_stray_copy", 2),
+        ("reader_follows_a_promotion", 376),
     ];
     find_planted_bugs(&explore::Mix::VERSIONS, ANY_FAILURE, &rules);
 }
@@ -121,9 +121,9 @@ fn random_runs_find_planted_bugs_in_versions() {
 fn random_runs_find_planted_bugs_in_conditional_writes() {
     let rules = [
         ("swap_tests_its_base", 0),
-        ("swap_heeds_promises", 0),
+        ("swap_heeds_promises", 62),
         ("swap_looks_for_itself", 250),
-        ("swap_supersedes_nothing", 625),
+        ("swap_supersedes_nothing", 1000),
     ];
     find_planted_bugs(&explore::Mix::BROAD.with_swaps(), A_WRONG_ANSWER, &rules);
 }
@@ -137,11 +137,11 @@ fn a_seed_replays_message_for_message() {
 fn random_runs_find_planted_bugs_without_being_told_where() {
     let rules = [
         ("two_copies", 0),
-        ("stamp_above_what_was_heard", 751),
+        ("stamp_above_what_was_heard", 1189),
         ("write_back", 1250),
-        ("list_merges_tombstones", 1),
+        ("list_merges_tombstones", 62),
         ("joining_does_not_count", 188),
-        ("release_waits_for_resolved_watermarks", 125),
+        ("release_waits_for_resolved_watermarks", 1756),
     ];
     find_planted_bugs(&explore::Mix::BROAD, ANY_FAILURE, &rules);
 }

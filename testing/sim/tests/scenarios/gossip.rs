@@ -136,6 +136,8 @@ fn a_node_whose_pulls_keep_failing_says_so_until_one_succeeds() {
         let traps =
             [Calls::named("PushRecords").to(stuck), Calls::named("Missing").from(stuck)].map(|it| w.net().lose(it));
         w.create_bucket(node, "photos").await.unwrap();
+        // A bucket has other ways to reach a node, for the sake of leases. A plain record has none.
+        w.cluster(node).publish_soon(b"plain", 1, Default::default());
         w.wait(90).await;
         assert!(w.cluster(stuck).gossip_stuck_for() > Duration::from_secs(60));
         assert!(w.cluster(node).gossip_stuck_for() < Duration::from_secs(10));
