@@ -33,8 +33,12 @@ The first fix had turned a mark down because "every conditional write, edit, exp
 Counted from the code. A completion without versioning takes three trips more, 19 in place of 16: one write and one swap. A read or a conditional write that meets the object in those three trips takes two or three more, and a listing three or four.
 If the gateway dies there, that lasts until the next repetition, or housekeeping within 20 minutes. Other reads compare one byte. A sighting is one row with the key's name, for up to a day. Buckets with versioning pay nothing.
 
+A reader first looks whether a sighting is there. We had every reader write one, and a random run showed the price: on a key that several clients kept completing, a GET took 4.2 s. It met provisional
+objects, and its fast write of a sighting lost to another's and had to be aborted. The look costs the first reader one trip more.
+
 ## What is left
 
+- A read goes on until it finds an object that is not provisional, or that it has sighted. Completions that follow each other within three trips can keep it at that.
 - Attempts that were listed in format 7 made no provisional objects. So the lineage, the settling before a move, and the doubt all stay until no such upload can exist. The older scenarios switch `completed_object_is_provisional` off to test them.
 - A listing that shows only the object's *folder* records no sighting, since replicas roll names up, and neither does a count of usage. The lineage is asked first, and covers that for as long as it lasts. After that, a repetition can make an object
   again that was deleted unread, and so bring its folder back.

@@ -128,7 +128,10 @@ impl Objects {
             let provisional = entry.as_ref().and_then(|entry| Provisional::of(&key, entry.head()?));
             if let Some(it) = provisional.filter(|&it| sighted != Some(it) && rule("read_records_a_sighting")) {
                 reached("read_met_a_provisional_object");
-                Box::pin(self.record_sighting(&bucket, &key, it)).await?;
+                // Mostly its own gateway has recorded one, and readers who all write that key get in each other's way.
+                if !Box::pin(self.was_sighted(&bucket, it.writer)).await? {
+                    Box::pin(self.record_sighting(&bucket, &key, it)).await?;
+                }
                 sighted = Some(it);
                 continue;
             }
