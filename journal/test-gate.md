@@ -54,6 +54,9 @@ That test waited until five tools were all in mid-transfer. But rclone downloads
 With the CLI started 8 s late, it and its neighbour both failed with "a transfer ended too soon". Larger files would only make that rarer, and stopping each tool once it has connected
 races with the poll. Now a quota in the kernel passes 9 MB and then a trickle, until all are under way. With the same delay, both pass.
 
+**One failure is not traced.** In one whole run of three, `test_an_old_request_replaces_a_newer_write_only_if_its_client_is_known_to_wait` got no 200 for the request that had waited, at once after the thaw, and the node logged nothing.
+Its steps up to there then passed 300 times. Its assertion now shows the status.
+
 **What is left.** Some fault tests bound a wait, since the wait is the bug: 2 s in `test_neighbours.py`, and 5 and 10 s in `test_revocations.py`. Their limits are unchanged, and they passed in every run here.
 
 Among the `slow` tests, `test_an_order_outlasts_an_authority_that_refuses_half_of_all_nonces` failed in one run of five, and got no certificate. That is not traced. We suspect that

@@ -164,7 +164,7 @@ def test_an_old_request_replaces_a_newer_write_only_if_its_client_is_known_to_wa
         subprocess.run(["nft", f"table inet line {{ chain cut {{ {rules} }}; }}"], check=True)
         time.sleep(12)
     waiting = status_of(connections["waiting"])
-    assert waiting == 200 or time.monotonic() > began + 29
+    assert waiting == 200 or time.monotonic() > began + 29, f"{waiting}, and the exit code is {lyon.process.poll()}"
     time.sleep(max(0, began + 33 - time.monotonic()))
     for name in names[2:]:
         connections[name].sendall(requests[name])
