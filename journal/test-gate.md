@@ -24,6 +24,9 @@ The CPU's minutes are the better guide. An idle machine, a run from nothing and 
 
 The longest chain is the three builds and then the simulator. Neither run passed whole: each found two real faults of its commit, and nothing failed by chance.
 
+Three later runs took 16:17, 18:59 and 16:55, at a load of 40 to 65, with the libraries and the last release built. They found, among others, a given-up PUT that undid a later one, a bucket that was
+acknowledged on the small side of a cut, and a false alarm of `doctor`. Each lay where two changes met whose own tests had passed.
+
 **Compiling costs more than testing, and it is a chain.** Each crate waits for the one below it, and the compiler's front end has one thread: in run 1, 94 s for `s3` alone.
 The scenarios are one crate, which took 217 s after the simulator's 99. More cores shorten none of this, and cargo builds one thing at a time in one folder.
 
@@ -54,8 +57,8 @@ That test waited until five tools were all in mid-transfer. But rclone downloads
 With the CLI started 8 s late, it and its neighbour both failed with "a transfer ended too soon". Larger files would only make that rarer, and stopping each tool once it has connected
 races with the poll. Now a quota in the kernel passes 9 MB and then a trickle, until all are under way. With the same delay, both pass.
 
-**One failure is not traced.** In one whole run of three, `test_an_old_request_replaces_a_newer_write_only_if_its_client_is_known_to_wait` got no 200 for the request that had waited, at once after the thaw, and the node logged nothing.
-Its steps up to there then passed 300 times. Its assertion now shows the status.
+**Two failures came from how the tests were started.** Twice a node that a test had frozen was dead at the thaw, and had logged nothing. We suspected the product, and repeated one of the tests 300 times in vain.
+Both runs had been put in the background, and the shell that started them ended during the freeze. Doing that on purpose killed the frozen node in two tries of two. Use `setsid` for a run in the background.
 
 **What is left.** Some fault tests bound a wait, since the wait is the bug: 2 s in `test_neighbours.py`, and 5 and 10 s in `test_revocations.py`. Their limits are unchanged, and they passed in every run here.
 
