@@ -1,0 +1,61 @@
+//! One call of a round, and what its reply tells of the replica.
+
+use std::time::Duration;
+
+use cobble_model::NodeId;
+use cobble_peers::{
+    DiskWork,
+    rpc::{Failure, Refusal},
+};
+use tokio::time::Instant;
+
+use super::QuorumRound;
+use crate::replica::calls::{At, QuorumRequest, Voted};
+
+impl<Q: QuorumRequest, F> QuorumRound<'_, Q, F> {
+    /// `detour` is the most that relaying may add to its time.
+    pub(super) fn ask(&mut self, node: NodeId, request: At<Q>, detour: Duration, now: Instant) {
+        let table = self.table.clone();
+        let leeway = request.1.priority().leeway();
+        let late_at = now
+            + table.peers.health.asking_for(node, Q::DISK, now)
+            + leeway
+            + detour
+            + table.peers.lines.allowance(table.peers.id(), node);
+
+        let call = table.peers.call(node, &request);
+        let reply = async move {
+            let reply = call.await;
+            if let Ok(Voted { position: Some(position), .. }) = reply {
+                table.witness.hear(node, position);
+            }
+            match reply {
+                Ok(Voted { disk, position, .. }) => {
+                    let is_timed = Q::QUICK && detour.is_zero();
+                    table.peers.health.answered(node, is_timed.then(|| now.elapsed().saturating_sub(disk.spent())));
+                    let sought = if position.is_none() { disk.spent() } else { Duration::ZERO };
+                    table.peers.health.note_disk(node, DiskWork::Seek, disk.wait().max(sought));
+                    if let Some(size) = disk.size() {
+                        table.coordinator.sizes.lock().insert(node, size);
+                    }
+                    if position.is_some() && leeway.is_zero() {
+                        table.peers.health.note_disk(node, DiskWork::Sync, disk.spent());
+                    }
+                }
+                Err(Failure::Refused(Refusal::NewerLayout(epoch))) => Box::pin(table.reach_epoch(node, epoch)).await,
+                Err(Failure::Refused(
+                    Refusal::BelowWatermark
+                    | Refusal::DiskFull
+                    | Refusal::DiskBusy
+                    | Refusal::Damaged
+                    | Refusal::NoBody
+                    | Refusal::Late,
+                )) => table.peers.health.answered(node, None),
+                Err(_) => table.peers.missed(node),
+            }
+            reply
+        };
+        self.calls.start(node, Some(late_at), reply);
+        self.last_request = Some(request.1);
+    }
+}
