@@ -16,7 +16,7 @@ use tokio::time::Instant;
 
 use crate::{
     BlockBacklog, Cluster, Contact, Direction, Edited, EntryBacklog, Found, Link, ListQuery, Listing, NodeRecord, Rank,
-    Restamp, Result, Room, Swap, Swapped, Tally, Times, Upload, Written,
+    Restamp, Result, Room, Swap, SwapOutcome, SwapProgress, Tally, Times, Upload, Written,
 };
 
 impl Cluster {
@@ -145,8 +145,8 @@ impl Cluster {
         self.table.read_final(key).await
     }
 
-    pub async fn swap(&self, key: &Key, swap: &mut Swap<'_>) -> Result<(Swapped, u64)> {
-        self.table.swap(key, swap).await
+    pub async fn swap(&self, key: &Key, swap: &Swap<'_>, progress: &mut SwapProgress) -> Result<SwapOutcome> {
+        self.table.swap(key, swap, progress).await
     }
 
     pub fn restamp_with(&self, restamp: Restamp) {

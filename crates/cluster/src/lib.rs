@@ -37,7 +37,10 @@ pub use cobble_peers::{
 use cobble_peers::{Formats, Node, Peers, lines, rpc::Router};
 pub use cobble_table::{
     EntryBacklog,
-    coordinator::{Edited, Found, ListQuery, Listed, Listing, Restamp, ShardIs, Swap, Swapped, Test, Written},
+    coordinator::{
+        Edited, Found, ListQuery, Listed, Listing, Outcome as SwapOutcome, Progress as SwapProgress, Restamp, ShardIs,
+        Swap, Swapped, Test, Written,
+    },
     replica::{Rank, Tally, rows::LAYOUT_ROW},
 };
 use cobble_table::{Table, replica};

@@ -141,8 +141,9 @@ pub enum Fate {
 }
 
 /// What is known of a request's first attempt, which may have been a plain write.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub enum FirstAttempt {
+    #[default]
     Unexplored,
     /// It has no condition, and its stamp is above every write that ended before it began. So it can be ordered just before
     /// any greater plain write.

@@ -17,7 +17,7 @@ use cobble_model::{
 };
 use cobble_peers::{Direction, Error, Result};
 use cobble_table::{
-    coordinator::{Heard, Swap, Swapped, Written},
+    coordinator::{Heard, Outcome, Progress, Swap, Written},
     replica::Rank,
 };
 use futures::{
@@ -289,12 +289,13 @@ impl Upload {
     }
 
     /// Swaps the entry for one that may name those blocks.
-    pub async fn swap(&self, swap: &mut Swap<'_>) -> Result<(Swapped, u64)> {
+    pub async fn swap(&self, swap: &Swap<'_>, progress: &mut Progress) -> Result<Outcome> {
         let UploadClaims { blocks, key, id, .. } = &*self.claims;
         let is_due = || mutation::rule("swap_within_deadline");
         // Between its two trips, rivals would outbid it meanwhile.
         self.claims.count_copies().await?;
-        blocks.table.swap_upload(key, swap, *id, |time| self.claims.cover(if is_due() { time } else { 0 })).await
+        let cover = |time| self.claims.cover(if is_due() { time } else { 0 });
+        blocks.table.swap_upload(key, swap, progress, (*id, cover)).await
     }
 
     async fn commit_after(&self, heard: Option<Heard>, content: Content, least: Watermark) -> Result<Written> {

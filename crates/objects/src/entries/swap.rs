@@ -12,14 +12,14 @@ use std::{
 use bytes::Bytes;
 use cobble_cluster::{
     Error::{Fenced, Moved, MovedMeanwhile, Overloaded},
-    LateWrite, Rank, ShardIs, Swap, Swapped, Test, Upload, Written,
+    LateWrite, Rank, ShardIs, Swap, SwapOutcome, SwapProgress, Swapped, Test, Upload, Written,
     requester::regardless,
 };
 use cobble_model::{
     Content, Date, Entry, Key, Stamp, Watermark,
     mutation::{reached, rule},
     shard_move::{self, Access},
-    swap::{FirstAttempt, Lineage},
+    swap::Lineage,
 };
 use futures::future::try_join3;
 use parking_lot::Mutex;
@@ -57,13 +57,6 @@ impl Claims<'_> {
     pub(crate) fn are_kept(self) -> bool {
         matches!(self, Self::Kept | Self::KeptAndGrown)
     }
-}
-
-/// A swap that has ended in one set of shards.
-struct Ended {
-    place: Key,
-    swapped: Swapped,
-    seal: u64,
 }
 
 impl Objects {
@@ -124,9 +117,11 @@ impl Objects {
             met.is_none() && test(current)
         };
         let mut swap = Swap { test: &test, born: swap.born.or(Some(arrived)), ..swap };
+        let mut progress = SwapProgress::default();
         loop {
-            let Ended { place, swapped, seal } = self.swap_anywhere(bucket, key, &mut swap, upload).await?;
-            let met = unsighted.lock().take();
+            let (place, SwapOutcome { swapped, found, .. }) =
+                self.swap_anywhere(bucket, key, (&mut swap, &mut progress), upload).await?;
+            let (met, seal) = (unsighted.lock().take(), found.seal);
             match (swapped, met) {
                 (Swapped::Made(stamp), _) => {
                     return self.conclude(bucket, &place, is_live, Written { stamp, seal }).await.map(Some);
@@ -135,12 +130,13 @@ impl Objects {
                     reached("swap_met_a_provisional_object");
                     Box::pin(self.record_sighting(bucket, key, it)).await?;
                     *sighted.lock() = Some(it);
-                    swap.attempts.clear();
+                    progress.forget_attempts();
                 }
                 (Swapped::Refused, None) => {
                     let shows = Shows::an_object_if(has_met_an_object.load(Relaxed));
                     return self.confirm(bucket, shard_move::number(seal), shows).await.map(|()| None);
                 }
+                (Swapped::Fenced, _) => return Err(Fenced.into()),
                 (Swapped::Unknown, _) => return Err(Error::Contended),
             }
         }
@@ -173,79 +169,80 @@ impl Objects {
     }
 
     /// Where the key's entry lies, and the versions that led to it.
-    pub(crate) async fn lineage(&self, bucket: &Bucket, key: &Key) -> Result<(Key, Option<Lineage>)> {
-        let mut swap = Swap { passes_fence: true, wants_lineage: true, ..Swap::new(None, &|_| false) };
-        let Ended { place, .. } = self.swap_anywhere(bucket, key, &mut swap, None).await?;
-        Ok((place, swap.lineage))
+    pub(crate) async fn lineage(&self, bucket: &Bucket, key: &Key) -> Result<(Key, Lineage)> {
+        let inquiry = (&mut Swap::idle(), &mut SwapProgress::of_inquiry());
+        self.swap_anywhere(bucket, key, inquiry, None).await.map(|(place, outcome)| (place, outcome.lineage))
     }
 
-    /// Finishes a plain write that was late at `place`: it has taken effect under `stamp`, or does now under another.
+    /// Finishes a plain write that was late at `place`: it has taken effect under its stamp, or does now under another.
     pub(crate) async fn finish_late(
         &self,
         bucket: &Bucket,
-        (place, LateWrite { stamp, has_passed_a_quorum }): (&Key, LateWrite),
+        (place, write): (&Key, LateWrite),
         content: Option<Content>,
         upload: Option<&Upload>,
     ) -> Result<Written> {
         reached("late_write_is_finished");
-        // Only a first trip shows that the write began before its bucket left the shard.
-        let shard = if stamp.is_tentative() { ShardIs::Current } else { ShardIs::Owner };
-        let first = if has_passed_a_quorum { FirstAttempt::Blind } else { FirstAttempt::Unexplored };
-        let mut swap = Swap { attempts: vec![stamp], shard, first, is_plain: true, ..Swap::new(content, &|_| true) };
-        match self.swap_anywhere(bucket, place, &mut swap, upload).await? {
-            Ended { swapped: Swapped::Made(stamp), seal, .. } => Ok(Written { stamp, seal }),
+        let finishing = (&mut Swap::new(content, &|_| true), &mut SwapProgress::of_late_write(write));
+        let (_, SwapOutcome { swapped, found, .. }) = self.swap_anywhere(bucket, place, finishing, upload).await?;
+        match swapped {
+            Swapped::Made(stamp) => Ok(Written { stamp, seal: found.seal }),
+            Swapped::Fenced => Err(Fenced.into()),
             _ => Err(Error::Contended),
         }
     }
 
-    /// If `swap` has attempts already, they were made at `key`.
+    /// If the swap has attempts already, they were made at `key`.
     async fn swap_anywhere(
         &self,
         bucket: &Bucket,
         key: &Key,
-        swap: &mut Swap<'_>,
+        (swap, progress): (&mut Swap<'_>, &mut SwapProgress),
         upload: Option<&Upload>,
-    ) -> Result<Ended> {
+    ) -> Result<(Key, SwapOutcome)> {
         let (mut bucket, mut place, mut redirected) = (self.latest(bucket).into_owned(), key.clone(), None);
         loop {
-            if swap.attempts.is_empty() {
+            if progress.first_attempt().is_none() {
                 let deletes = (swap.content.is_none() || swap.frees_room) && rule("deletion_copies_without_room");
                 let rank = if deletes { Rank::Deletion } else { Rank::New };
-                (place, swap.shard) = self.place_of_swap(&mut bucket, key, rank).await?;
+                (place, progress.shard) = self.place_of_swap(&mut bucket, key, rank).await?;
             }
-            swap.has_met_fence |= !swap.passes_fence && bucket.is_fenced_against(&place);
+            if !swap.passes_fence && bucket.is_fenced_against(&place) {
+                progress.meet_fence();
+            }
             swap.least = swap.least.max(bucket.least_stamp());
             if let Some(upload) = redirected.as_ref().or(upload).filter(|upload| *upload.key() != place) {
                 redirected = Some(Box::pin(upload.redirect(place.clone())).await?);
             }
             let outcome = match redirected.as_ref().or(upload) {
-                Some(upload) => upload.swap(swap).await,
-                None => self.cluster.swap(&place, swap).await,
+                Some(upload) => upload.swap(swap, progress).await,
+                None => self.cluster.swap(&place, swap, progress).await,
             };
-            match (outcome, swap.shard, swap.attempts.first().copied()) {
-                (Ok((swapped, seal)), _, attempt) => {
-                    if Access::of(seal) < Access::Frozen || !self.is_cleared(&mut bucket, &place).await? {
-                        let is_turned_away = swap.has_met_fence && swapped == Swapped::Refused;
-                        return if is_turned_away { Err(Fenced.into()) } else { Ok(Ended { place, swapped, seal }) };
+            match (outcome, progress.shard, progress.first_attempt()) {
+                (Ok(outcome), _, attempt) => {
+                    if Access::of(outcome.found.seal) < Access::Frozen || !self.is_cleared(&mut bucket, &place).await? {
+                        return Ok((place, outcome));
                     } else if let Some(attempt) = attempt {
                         return Err(MovedMeanwhile(attempt).into());
                     }
                 }
                 (Err(Moved), ShardIs::Current, Some(attempt)) => {
                     self.require_unwritten_in_new_set(&bucket, &place, attempt).await?;
-                    swap.shard = ShardIs::Owner;
+                    progress.shard = ShardIs::Owner;
                 }
                 (Err(Moved), ShardIs::Current, None) => bucket = self.record_after_move(&bucket).await?,
                 (Err(Moved), ShardIs::Owner, _) => {
                     bucket = Box::pin(self.end_freezing(&bucket, &place)).await?;
-                    swap.shard = if bucket.has_frozen(&place) { ShardIs::Final } else { ShardIs::Owner };
-                    swap.attempts.retain(|_| rule("swap_stays_with_its_attempts"));
+                    progress.shard = if bucket.has_frozen(&place) { ShardIs::Final } else { ShardIs::Owner };
+                    if !rule("swap_stays_with_its_attempts") {
+                        progress.forget_attempts();
+                    }
                 }
                 (Err(Moved), ShardIs::Final, Some(attempt)) if self.is_cleared(&mut bucket, &place).await? => {
                     return Err(MovedMeanwhile(attempt).into());
                 }
-                (Err(Moved), ShardIs::Final, _) => swap.attempts.clear(),
-                (Err(Overloaded), _, None) if swap.is_outbid => return Err(Error::Conflict),
+                (Err(Moved), ShardIs::Final, _) => progress.forget_attempts(),
+                (Err(Overloaded), _, None) if progress.is_outbid() => return Err(Error::Conflict),
                 (Err(error), ..) => return Err(error.into()),
             }
         }

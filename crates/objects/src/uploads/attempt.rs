@@ -138,7 +138,7 @@ impl Objects {
         let outcome = |evidence: Evidence| evidence.outcome(attempt.is_conditional, attempt.is_versioned);
         if outcome(evidence) == Outcome::Unknown && rule("lineage_tells_of_an_attempt") {
             let (place, lineage) = self.lineage(&seen.bucket, &seen.place).await?;
-            if let Some(lineage) = lineage.filter(|_| place.bucket() == attempt.set) {
+            if place.bucket() == attempt.set {
                 evidence.was_made = lineage.was_followed_by(attempt.base, attempt.writer);
                 evidence.has_plain_write |= lineage.has_plain_write_after(attempt.base.max(since));
             }

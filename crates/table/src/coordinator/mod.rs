@@ -18,7 +18,6 @@ mod shard_move;
 mod site_cache;
 mod source;
 mod stamp_clock;
-mod survey;
 mod swap;
 mod tally;
 mod votes;
@@ -40,7 +39,7 @@ pub use self::{
     quorum::Fanout,
     read::Found,
     register::{Agreed, Changed, Known},
-    swap::{Restamp, ShardIs, Swap, Swapped, Test},
+    swap::{Outcome, Progress, Restamp, ShardIs, Swap, Swapped, Test},
     votes::{Vote, Votes},
     write::{Heard, Written},
 };

@@ -1,4 +1,4 @@
-//! What the answers to a [swap](super::swap)'s prepare show. It sends nothing and keeps nothing.
+//! What the answers to a swap's prepare show. It sends nothing and keeps nothing.
 
 use bytes::Bytes;
 use cobble_model::{
@@ -9,8 +9,10 @@ use cobble_model::{
     verdict::{Holding, Verdict, Version, verdict},
 };
 
-use super::{Found, Votes, votes::Vote};
-use crate::replica::swap::Prepared;
+use crate::{
+    coordinator::{Found, Vote, Votes},
+    replica::swap::Prepared,
+};
 
 pub(super) struct Survey {
     pub version: Option<Version>,

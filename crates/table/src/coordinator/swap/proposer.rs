@@ -1,12 +1,7 @@
-//! Replacing whatever a key holds if that passes a test, in two trips: prepare and accept. The rules, and why they are
-//! safe, are in [`cobble_model::swap`].
-//!
-//! Invariant: a swap takes effect at most once, directly after a version that passed its test. It is said to be refused
-//! only if none of its attempts has taken effect or ever will.
+//! The ballots of one swap.
 
-use std::{future::ready, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
-use bytes::Bytes;
 use cobble_model::{
     Ballot, Content, Date, Entry, Key, NodeId, Stamp, UploadId, Watermark,
     mutation::{reached, rule},
@@ -23,13 +18,12 @@ use futures::{FutureExt, future::join_all};
 use tokio::time::timeout;
 
 use super::{
-    Found, Votes,
-    compare_and_set::HEAD_START,
-    quorum::Fanout,
+    Outcome, Progress, Purpose, ShardIs, Swap, Swapped,
     survey::{Survey, first_attempt},
 };
 use crate::{
     Table,
+    coordinator::{Fanout, Found, Votes, compare_and_set::HEAD_START},
     replica::{
         calls::{At, FAR_AHEAD},
         swap::{AcceptSwap, PrepareSwap, Prepared, PullSwap},
@@ -43,106 +37,12 @@ const PRECEDENCE: u64 = 10 * LONGEST_REQUEST;
 /// How long a proposer waits for a lineage beyond two round trips.
 const LEEWAY: Duration = Duration::from_secs(1);
 
-/// A condition on the stamp and head of a key's live entry. It may be asked several times. Settling changes the stamp.
-pub type Test<'a> = &'a (dyn Fn(Option<(Stamp, &Bytes)>) -> bool + Sync);
-
-/// Makes a swap's content from the live entry that it is to replace. `None` refuses. It may be asked several times.
-pub type Remake<'a> = &'a (dyn Fn(Entry) -> Option<Content> + Sync);
-
-/// Gives the head that an entry has under a new stamp, from its head and its present stamp.
-pub type Restamp = fn(&[u8], Stamp) -> Option<Bytes>;
-
-/// One request to swap. It outlives a call that has failed because the bucket is moving.
-pub struct Swap<'a> {
-    /// `None` deletes.
-    pub content: Option<Content>,
-    pub test: Test<'a>,
-    /// It takes the place of the content, once the test has passed.
-    pub remake: Option<Remake<'a>>,
-    /// The only version that it may replace, live or not.
-    pub base: Option<Stamp>,
-    /// That of what the key held when it last looked.
-    pub lineage: Option<Lineage>,
-    /// Whether that must tell all it can, even if the key has to be settled for it.
-    pub wants_lineage: bool,
-    pub first: FirstAttempt,
-    /// Whether the content names the blocks of the entry that it replaces, and no others.
-    pub keeps_blocks: bool,
-    /// Whether a full disk takes it too.
-    pub frees_room: bool,
-    /// Whether it knows of its bucket's versions. Otherwise a [fence](cobble_model::shard_move::SWAPS_ONLY) turns it away.
-    pub passes_fence: bool,
-    /// Whether one has. It is then refused as if its test had failed.
-    pub has_met_fence: bool,
-    /// The stamps under which the content may be out already.
-    pub attempts: Vec<Stamp>,
-    /// What its stamp must pass.
-    pub least: Watermark,
-    /// Whether it finishes a plain write. Its test passes everything, and it goes before its conditional rivals.
-    pub is_plain: bool,
-    /// When the request began, if that was before its first ballot.
-    pub born: Option<Date>,
-    pub shard: ShardIs,
-    /// Whether it has lost a ballot to another proposer.
-    pub is_outbid: bool,
-}
-
-/// What a request knows of the shard, in case its bucket is leaving it.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum ShardIs {
-    /// The request must start again if the bucket has left.
-    Current,
-    /// It began before the key was written anywhere else, and so may end here.
-    Owner,
-    /// The shard will never change again.
-    Final,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Swapped {
-    /// It took effect under this stamp.
-    Made(Stamp),
-    /// The test failed. Nobody will ever see the content.
-    Refused,
-    /// An attempt may have taken effect, and been overwritten since.
-    Unknown,
-}
-
-impl<'a> Swap<'a> {
-    pub fn new(content: Option<Content>, test: Test<'a>) -> Self {
-        let (attempts, least) = Default::default();
-        Self {
-            content,
-            test,
-            remake: None,
-            base: None,
-            lineage: None,
-            wants_lineage: false,
-            first: FirstAttempt::Unexplored,
-            keeps_blocks: false,
-            frees_room: false,
-            passes_fence: false,
-            has_met_fence: false,
-            attempts,
-            least,
-            is_plain: false,
-            born: None,
-            shard: ShardIs::Current,
-            is_outbid: false,
-        }
-    }
-
-    /// One that only finds out what has become of `attempts`. Readers wait for it, so no older request keeps it out.
-    fn settling(attempts: Vec<Stamp>, shard: ShardIs) -> Self {
-        Self { attempts, shard, born: Some(Date::UNIX_EPOCH), ..Self::new(None, &|_| false) }
-    }
-}
-
 /// One gateway's part in deciding a key's next entry.
-struct SwapProposer<'a, 'b, C> {
+pub(super) struct Proposer<'a, C> {
     table: &'a Arc<Table>,
     key: &'a Key,
-    swap: &'a mut Swap<'b>,
+    swap: &'a Swap<'a>,
+    progress: &'a mut Progress,
     upload: UploadId,
     /// Makes the upload's references last until this time.
     cover: C,
@@ -151,82 +51,35 @@ struct SwapProposer<'a, 'b, C> {
     has_doubted: bool,
     /// Its swaps that are known to have failed. A busy key's lineage may not reach back to them for long.
     ruled_out: Vec<Stamp>,
-    /// What the key holds in the end. Its body is there if it was wanted from the start.
-    found: Found,
+    /// The highest that the accepting replicas had.
+    seal: u64,
 }
 
 /// An entry to be accepted, and what that will mean for the request.
-struct Proposed {
+pub(super) struct Proposed {
     entry: Entry,
     base: Survey,
     /// `None` if the entry is the request's own.
     outcome: Option<Swapped>,
 }
 
-impl Table {
-    /// Says how heads change when their entries are settled. Until then they stay as they are.
-    pub fn restamp_with(&self, restamp: Restamp) {
-        let _ = self.coordinator.restamp.set(restamp);
+impl<'a, C: Fn(u64) -> F + Send + Sync, F: Future<Output = Result<()>> + Send> Proposer<'a, C> {
+    pub(super) fn new(
+        table: &'a Arc<Table>,
+        key: &'a Key,
+        swap: &'a Swap<'a>,
+        progress: &'a mut Progress,
+        (upload, cover): (UploadId, C),
+    ) -> Self {
+        let wants_body = swap.remake.is_some() || progress.purpose == Purpose::Read;
+        progress.born = progress.born.or(swap.born).or(Some(table.peers.date()));
+        let (has_doubted, ruled_out, seal) = Default::default();
+        Self { table, key, swap, progress, upload, cover, wants_body, has_doubted, ruled_out, seal }
     }
 
-    /// Returns the outcome and the seal. After [`Error::Moved`] it may be called again with the same `swap`.
-    pub async fn swap(self: &Arc<Self>, key: &Key, swap: &mut Swap<'_>) -> Result<(Swapped, u64)> {
-        self.swap_upload(key, swap, UploadId::new(self.peers.random()), |_| ready(Ok(()))).await
-    }
-
-    /// The same, for content that names the blocks of `upload`. `cover` is awaited with the time of each attempt.
-    pub async fn swap_upload<F: Future<Output = Result<()>> + Send>(
-        self: &Arc<Self>,
-        key: &Key,
-        swap: &mut Swap<'_>,
-        upload: UploadId,
-        cover: impl Fn(u64) -> F + Send + Sync,
-    ) -> Result<(Swapped, u64)> {
-        self.pass_failed_writes(key.partition).await?;
-        let (least, wants_body, found) = (Ballot::last_below(swap.least), swap.remake.is_some(), Found::default());
-        let proposer = SwapProposer {
-            table: self,
-            key,
-            swap,
-            upload,
-            cover,
-            wants_body,
-            has_doubted: false,
-            ruled_out: Vec::new(),
-            found,
-        };
-        self.peers.propose(proposer, least).await.map(|(swapped, found)| (swapped, found.seal))
-    }
-
-    /// Reads a key that is late at too many replicas, and says what has become of `attempts`.
-    pub(super) async fn settle(self: &Arc<Self>, key: &Key, attempts: Vec<Stamp>) -> Result<(Swapped, Found)> {
-        self.look(key, Swap::settling(attempts, ShardIs::Owner)).await
-    }
-
-    /// Reads a key in a shard that will never change again, where no promise can be kept or broken any more.
-    pub async fn read_final(self: &Arc<Self>, key: &Key) -> Result<Found> {
-        match self.read(key).await {
-            Err(Error::Moved) if rule("final_shard_heeds_no_promise") => {
-                Ok(self.look(key, Swap::settling(Vec::new(), ShardIs::Final)).boxed().await?.1)
-            }
-            found => found,
-        }
-    }
-
-    async fn look(self: &Arc<Self>, key: &Key, mut swap: Swap<'_>) -> Result<(Swapped, Found)> {
-        let (upload, cover, found) = (UploadId::new(self.peers.random()), |_| ready(Ok(())), Found::default());
-        let proposer = SwapProposer {
-            table: self,
-            key,
-            swap: &mut swap,
-            upload,
-            cover,
-            wants_body: true,
-            has_doubted: false,
-            ruled_out: Vec::new(),
-            found,
-        };
-        self.peers.propose(proposer, Ballot::default()).await
+    pub(super) async fn run(self) -> Result<Outcome> {
+        let (table, least) = (self.table, Ballot::last_below(self.swap.least));
+        table.peers.propose(self, least).await
     }
 }
 
@@ -234,7 +87,7 @@ fn holds_more(answer: &Prepared, than: Option<Stamp>) -> bool {
     matches!(answer.holding, Holding::Version(version) if Some(version.stamp) > than)
 }
 
-impl<C> SwapProposer<'_, '_, C> {
+impl<C> Proposer<'_, C> {
     /// What the next ballot must exceed. Watermarks that are ahead of the clock keep rising, so a ballot just above them
     /// could be too low again at every attempt.
     fn outbid<T>(&self, votes: &Votes<Prepared>) -> Stop<T> {
@@ -247,25 +100,25 @@ impl<C> SwapProposer<'_, '_, C> {
     }
 
     fn fate(&self, lineage: &Lineage) -> Fate {
-        let open = self.swap.attempts.iter().copied().filter(|it| !self.ruled_out.contains(it));
-        lineage.fate(&open.collect::<Vec<_>>(), self.swap.first)
+        let open = self.progress.attempts.iter().copied().filter(|it| !self.ruled_out.contains(it));
+        lineage.fate(&open.collect::<Vec<_>>(), self.progress.first)
     }
 
     /// The request's first attempt, if that is a fast write of which nothing is known yet.
     fn fast_write(&self) -> Option<Stamp> {
-        let is_open = self.swap.first == FirstAttempt::Unexplored && rule("late_fast_write_is_traced");
-        self.swap.attempts.first().copied().filter(|first| first.is_tentative() && is_open)
+        let is_open = self.progress.first == FirstAttempt::Unexplored && rule("late_fast_write_is_traced");
+        self.progress.attempts.first().copied().filter(|first| first.is_tentative() && is_open)
     }
 
     fn request(&self, ballot: Option<u64>) -> PrepareSwap {
         PrepareSwap {
             name: self.key.name.clone(),
             ballot,
-            born: self.swap.born.map_or(0, Date::micros).saturating_sub(if self.swap.is_plain {
-                PRECEDENCE
-            } else {
-                0
-            }),
+            born: self
+                .progress
+                .born
+                .map_or(0, Date::micros)
+                .saturating_sub(if self.progress.purpose == Purpose::Finish { PRECEDENCE } else { 0 }),
             want_content: self.wants_body,
             fast_write: self.fast_write(),
         }
@@ -277,7 +130,7 @@ impl<C> SwapProposer<'_, '_, C> {
             Fate::Made(stamp) => Some(Swapped::Made(stamp)),
             Fate::Unknown => {
                 reached("fate_of_a_swap_is_unknown");
-                tracing::debug!(attempts = ?self.swap.attempts, ?base.lineage, "a swap cannot tell what became of it");
+                tracing::debug!(attempts = ?self.progress.attempts, ?base.lineage, "a swap cannot tell what became of it");
                 Some(Swapped::Unknown)
             }
             Fate::NotMade if !rule("swap_tests_its_base") => None,
@@ -286,6 +139,11 @@ impl<C> SwapProposer<'_, '_, C> {
             }
             Fate::NotMade => (!(self.swap.test)(base.live())).then_some(Swapped::Refused),
         }
+    }
+
+    fn end(&self, swapped: Swapped, found: Found, base: Survey) -> Outcome {
+        let is_fenced = swapped == Swapped::Refused && self.progress.has_met_fence;
+        Outcome { swapped: if is_fenced { Swapped::Fenced } else { swapped }, found, lineage: base.lineage }
     }
 
     /// A second ballot may tell more: a replica may have answered too early, or have still held the request's fast write.
@@ -297,11 +155,11 @@ impl<C> SwapProposer<'_, '_, C> {
     fn survey<T>(&mut self, votes: &Votes<Prepared>) -> Result<Survey, Stop<T>> {
         let mut base = Survey::of(votes).ok_or_else(|| self.outbid(votes))?;
         if self.fast_write().is_some() {
-            self.swap.first = first_attempt(votes);
+            self.progress.first = first_attempt(votes);
         }
         let has_failed = |it: &Stamp| it.is_swapped() && (self.ruled_out.contains(it) || base.rules_out(*it));
-        self.ruled_out = self.swap.attempts.iter().copied().filter(has_failed).collect();
-        if self.swap.shard == ShardIs::Final {
+        self.ruled_out = self.progress.attempts.iter().copied().filter(has_failed).collect();
+        if self.progress.shard == ShardIs::Final {
             base.lineage = base.sure_lineage.clone();
         }
         Ok(base)
@@ -323,20 +181,20 @@ impl<C> SwapProposer<'_, '_, C> {
             Some((node, timeout(peers.health.round_trip(node) * 2 + LEEWAY, peers.call(node, look)).await.ok()?.ok()?))
         };
         for (node, voted) in join_all(votes.placement().voters().filter(is_left).map(ask)).await.into_iter().flatten() {
-            if self.swap.shard != ShardIs::Final || !holds_more(&voted.answer, base.stamp()) {
+            if self.progress.shard != ShardIs::Final || !holds_more(&voted.answer, base.stamp()) {
                 votes.add(node, voted);
             }
         }
     }
 
     /// Ends a late write that has taken effect by now, without a ballot. Each promise makes other writes late in turn.
-    async fn stop_if_overwritten(&mut self) -> Result<(), Stop<(Swapped, Found)>> {
+    async fn stop_if_overwritten(&mut self) -> Result<(), Stop<Outcome>> {
         let votes = self.table.gather(self.key.partition, Fanout::All, || self.request(None)).await?;
         let base = self.survey(&votes)?;
-        let is_settled = base.is_chosen && base.sure_lineage.has_passed(&self.swap.attempts);
+        let is_settled = base.is_chosen && base.sure_lineage.has_passed(&self.progress.attempts);
         match self.fate(&base.sure_lineage) {
-            Fate::Made(stamp) if is_settled && self.swap.shard != ShardIs::Current => {
-                Err(Stop::Done((Swapped::Made(stamp), base.found())))
+            Fate::Made(stamp) if is_settled && self.progress.shard != ShardIs::Current => {
+                Err(Stop::Done(self.end(Swapped::Made(stamp), base.found(), base)))
             }
             _ => Ok(()),
         }
@@ -368,17 +226,19 @@ impl<C> SwapProposer<'_, '_, C> {
     }
 }
 
-impl<C: Fn(u64) -> F + Send + Sync, F: Future<Output = Result<()>> + Send> Decision for SwapProposer<'_, '_, C> {
+impl<C: Fn(u64) -> F + Send + Sync, F: Future<Output = Result<()>> + Send> Decision for Proposer<'_, C> {
     type Value = Proposed;
-    type Outcome = (Swapped, Found);
+    type Outcome = Outcome;
     const IS_OF_AN_ENTRY: bool = true;
 
     async fn prepare(&mut self, Ballot { round: time, .. }: Ballot) -> Phase<Proposed, Self> {
-        self.swap.born.get_or_insert_with(|| self.table.peers.date());
-        if self.swap.is_plain && self.swap.is_outbid && rule("late_write_looks_before_it_bids_again") {
+        if self.progress.purpose == Purpose::Finish
+            && self.progress.is_outbid
+            && rule("late_write_looks_before_it_bids_again")
+        {
             self.stop_if_overwritten().boxed().await?;
         }
-        let (table, key, is_final) = (self.table, self.key, self.swap.shard == ShardIs::Final);
+        let (table, key, is_final) = (self.table, self.key, self.progress.shard == ShardIs::Final);
         let mut votes = table.gather(key.partition, Fanout::All, || self.request((!is_final).then_some(time))).await?;
         let is_outbid = votes.answers().any(|answer| answer.outbid_by.is_some());
         let mut base = self.survey(&votes)?;
@@ -389,31 +249,34 @@ impl<C: Fn(u64) -> F + Send + Sync, F: Future<Output = Result<()>> + Send> Decis
         let has_promises = !is_outbid
             && votes.is_quorum_of(|vote| vote.answer.outbid_by.is_none())
             && base.stamp().is_none_or(|stamp| stamp.time < time);
-        if self.swap.shard == ShardIs::Current {
+        if self.progress.shard == ShardIs::Current {
             if turns_writes_away(base.seal) && rule("swap_heeds_the_move") {
                 return Err(Error::Moved.into());
             }
-            self.swap.shard = ShardIs::Owner;
+            self.progress.shard = ShardIs::Owner;
         }
-        self.swap.lineage = Some(base.lineage.clone());
         let outcome = self.outcome(&base);
-        self.swap.has_met_fence |= !self.swap.passes_fence && refuses_plain_writes(base.seal, key.kind());
-        let outcome = outcome.or(self.swap.has_met_fence.then_some(Swapped::Refused));
-        let is_sure = match self.swap.wants_lineage {
+        self.progress.has_met_fence |= !self.swap.passes_fence && refuses_plain_writes(base.seal, key.kind());
+        let outcome = outcome.or(self.progress.has_met_fence.then_some(Swapped::Refused));
+        let is_sure = match self.progress.purpose == Purpose::Explain {
             true => base.sure_lineage == base.lineage,
             false => self.fate(&base.sure_lineage) == self.fate(&base.lineage) || !rule("bridged_lineage_is_accepted"),
         };
-        let is_settled = is_final || (base.is_chosen && is_sure && base.lineage.has_passed(&self.swap.attempts));
+        let is_settled = is_final || (base.is_chosen && is_sure && base.lineage.has_passed(&self.progress.attempts));
         match outcome {
             Some(outcome) if is_settled && !(self.wants_body && base.lacks_body()) => {
                 let tries_again = self.tries_again(outcome);
-                return Err(if tries_again { self.outbid(&votes) } else { Stop::Done((outcome, base.found())) });
+                return Err(if tries_again {
+                    self.outbid(&votes)
+                } else {
+                    Stop::Done(self.end(outcome, base.found(), base))
+                });
             }
             Some(_) if is_final => return Err(self.outbid(&votes)),
             _ if is_final || refuses_writes(base.seal) => return Err(Error::Moved.into()),
             _ if !has_promises => {
                 reached("swap_loses_a_ballot");
-                self.swap.is_outbid = true;
+                self.progress.is_outbid = true;
                 return Err(self.outbid(&votes));
             }
             _ => {}
@@ -451,10 +314,10 @@ impl<C: Fn(u64) -> F + Send + Sync, F: Future<Output = Result<()>> + Send> Decis
         let name = &self.key.name;
         let lineage = match outcome {
             Some(_) => base.lineage.settled(entry.stamp),
-            None if self.swap.is_plain => base.lineage.then_blindly(entry.stamp),
+            None if self.progress.purpose == Purpose::Finish => base.lineage.then_blindly(entry.stamp),
             None => base.lineage.then(entry.stamp),
         };
-        self.swap.attempts.extend(outcome.is_none().then_some(entry.stamp));
+        self.progress.attempts.extend(outcome.is_none().then_some(entry.stamp));
         let needs_room = outcome.is_none() && !self.swap.frees_room;
         let accept = || AcceptSwap {
             name: name.clone(),
@@ -469,11 +332,11 @@ impl<C: Fn(u64) -> F + Send + Sync, F: Future<Output = Result<()>> + Send> Decis
             self.spread(entry.stamp, &seals);
         }
         match accepted {
-            Ok(()) => self.found.seal = seals.answers().copied().fold(base.seal, u64::max),
+            Ok(()) => self.seal = seals.answers().copied().fold(base.seal, u64::max),
             // The next prepare shows why.
             Err(Error::Undecided | Error::Expired) => {
                 reached("swap_loses_a_ballot");
-                self.swap.is_outbid = true;
+                self.progress.is_outbid = true;
                 return Err(Stop::Outbid(ballot));
             }
             Err(error) => return Err(error.into()),
@@ -484,17 +347,18 @@ impl<C: Fn(u64) -> F + Send + Sync, F: Future<Output = Result<()>> + Send> Decis
     async fn commit(
         &mut self,
         ballot: Ballot,
-        Proposed { entry, outcome, .. }: Proposed,
+        Proposed { entry, outcome, base }: Proposed,
     ) -> Phase<Self::Outcome, Self> {
         self.table.coordinator.settled.insert(self.key.clone(), entry.clone());
         if outcome.is_some_and(|outcome| self.tries_again(outcome)) {
             return Err(Stop::Outbid(ballot));
         }
-        Ok((outcome.unwrap_or(Swapped::Made(entry.stamp)), Found { entry: Some(entry), ..self.found }))
+        let swapped = outcome.unwrap_or(Swapped::Made(entry.stamp));
+        Ok(self.end(swapped, Found { entry: Some(entry), seal: self.seal, ..Found::default() }, base))
     }
 
     fn overtakes(&self) -> bool {
-        self.swap.is_plain
+        self.progress.purpose == Purpose::Finish
     }
 
     fn may_be_overtaken(&self) -> bool {

@@ -1,0 +1,208 @@
+//! Replacing whatever a key holds if that passes a test, in two trips: prepare and accept. The rules, and why they are
+//! safe, are in [`cobble_model::swap`].
+//!
+//! A [`Swap`] is the request, its [`Progress`] what its ballots have done so far, and an [`Outcome`] its result.
+//!
+//! Invariant: a swap takes effect at most once, directly after a version that passed its test. It is said to be refused
+//! only if none of its attempts has taken effect or ever will.
+
+mod proposer;
+mod survey;
+
+use std::{future::ready, sync::Arc};
+
+use bytes::Bytes;
+use cobble_model::{
+    Content, Date, Entry, Key, Stamp, UploadId, Watermark,
+    mutation::rule,
+    swap::{FirstAttempt, Lineage},
+};
+use cobble_peers::{Error, LateWrite, Result};
+use futures::FutureExt;
+
+use self::proposer::Proposer;
+use super::Found;
+use crate::Table;
+
+/// A condition on the stamp and head of a key's live entry. It may be asked several times. Settling changes the stamp.
+pub type Test<'a> = &'a (dyn Fn(Option<(Stamp, &Bytes)>) -> bool + Sync);
+
+/// Makes a swap's content from the live entry that it is to replace. `None` refuses. It may be asked several times.
+pub type Remake<'a> = &'a (dyn Fn(Entry) -> Option<Content> + Sync);
+
+/// Gives the head that an entry has under a new stamp, from its head and its present stamp.
+pub type Restamp = fn(&[u8], Stamp) -> Option<Bytes>;
+
+/// One request to swap.
+pub struct Swap<'a> {
+    /// `None` deletes.
+    pub content: Option<Content>,
+    pub test: Test<'a>,
+    /// It takes the place of the content, once the test has passed.
+    pub remake: Option<Remake<'a>>,
+    /// The only version that it may replace, live or not.
+    pub base: Option<Stamp>,
+    /// Whether the content names the blocks of the entry that it replaces, and no others.
+    pub keeps_blocks: bool,
+    /// Whether a full disk takes it too.
+    pub frees_room: bool,
+    /// Whether it knows of its bucket's versions. Otherwise a [fence](cobble_model::shard_move::SWAPS_ONLY) turns it away.
+    pub passes_fence: bool,
+    /// What its stamp must pass.
+    pub least: Watermark,
+    /// When the request began, if that was before its first ballot.
+    pub born: Option<Date>,
+}
+
+impl<'a> Swap<'a> {
+    pub fn new(content: Option<Content>, test: Test<'a>) -> Self {
+        let (remake, base, keeps_blocks, frees_room, passes_fence, least, born) = Default::default();
+        Self { content, test, remake, base, keeps_blocks, frees_room, passes_fence, least, born }
+    }
+
+    /// One that changes nothing, and so only finds out what the key holds.
+    pub fn idle() -> Self {
+        Self { passes_fence: true, ..Self::new(None, &|_| false) }
+    }
+}
+
+/// What a request knows of the shard, in case its bucket is leaving it.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub enum ShardIs {
+    /// The request must start again if the bucket has left.
+    #[default]
+    Current,
+    /// It began before the key was written anywhere else, and so may end here.
+    Owner,
+    /// The shard will never change again.
+    Final,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+enum Purpose {
+    #[default]
+    Change,
+    /// To finish a plain write that was late.
+    Finish,
+    /// To read a key that is late at too many replicas.
+    Read,
+    /// To learn all that the key's lineage can tell, even if the key has to be settled for it.
+    Explain,
+}
+
+/// How far one request has come. It outlives a call that has failed because the bucket is moving.
+#[derive(Default)]
+pub struct Progress {
+    pub shard: ShardIs,
+    purpose: Purpose,
+    /// The stamps under which the content may be out already.
+    attempts: Vec<Stamp>,
+    first: FirstAttempt,
+    born: Option<Date>,
+    has_met_fence: bool,
+    is_outbid: bool,
+}
+
+impl Progress {
+    /// That of a plain write which was late. Its swap's test must pass everything.
+    pub fn of_late_write(LateWrite { stamp, has_passed_a_quorum }: LateWrite) -> Self {
+        // Only a first trip shows that the write began before its bucket left the shard.
+        let shard = if stamp.is_tentative() { ShardIs::Current } else { ShardIs::Owner };
+        let first = if has_passed_a_quorum { FirstAttempt::Blind } else { FirstAttempt::Unexplored };
+        Self { shard, purpose: Purpose::Finish, attempts: vec![stamp], first, ..Self::default() }
+    }
+
+    /// That of a request for the key's lineage.
+    pub fn of_inquiry() -> Self {
+        Self { purpose: Purpose::Explain, ..Self::default() }
+    }
+
+    pub fn first_attempt(&self) -> Option<Stamp> {
+        self.attempts.first().copied()
+    }
+
+    /// Only for attempts that are known to have failed for good.
+    pub fn forget_attempts(&mut self) {
+        self.attempts.clear();
+    }
+
+    /// From now on the request makes no new attempt, as if a replica had shown it the fence.
+    pub fn meet_fence(&mut self) {
+        self.has_met_fence = true;
+    }
+
+    /// Whether it has lost a ballot to another proposer.
+    pub fn is_outbid(&self) -> bool {
+        self.is_outbid
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Swapped {
+    /// It took effect under this stamp.
+    Made(Stamp),
+    /// The test failed. Nobody will ever see the content.
+    Refused,
+    /// The same, because of a fence.
+    Fenced,
+    /// An attempt may have taken effect, and been overwritten since.
+    Unknown,
+}
+
+/// How a request has ended.
+#[derive(Debug)]
+pub struct Outcome {
+    pub swapped: Swapped,
+    /// What the key held then. Its body is there only if the request needed that.
+    pub found: Found,
+    /// That of what the last ballot found.
+    pub lineage: Lineage,
+}
+
+impl Table {
+    /// Says how heads change when their entries are settled. Until then they stay as they are.
+    pub fn restamp_with(&self, restamp: Restamp) {
+        let _ = self.coordinator.restamp.set(restamp);
+    }
+
+    /// After [`Error::Moved`] it may be called again with the same `progress`.
+    pub async fn swap(self: &Arc<Self>, key: &Key, swap: &Swap<'_>, progress: &mut Progress) -> Result<Outcome> {
+        self.swap_upload(key, swap, progress, (UploadId::new(self.peers.random()), |_| ready(Ok(())))).await
+    }
+
+    /// The same, for content that names the blocks of an `upload`. That comes with a way to make its references last,
+    /// which is awaited with the time of each attempt.
+    pub async fn swap_upload<F: Future<Output = Result<()>> + Send>(
+        self: &Arc<Self>,
+        key: &Key,
+        swap: &Swap<'_>,
+        progress: &mut Progress,
+        upload: (UploadId, impl Fn(u64) -> F + Send + Sync),
+    ) -> Result<Outcome> {
+        self.pass_failed_writes(key.partition).await?;
+        Proposer::new(self, key, swap, progress, upload).run().await
+    }
+
+    /// Reads a key that is late at too many replicas, and says what has become of `attempts`.
+    pub(super) async fn settle(self: &Arc<Self>, key: &Key, attempts: Vec<Stamp>) -> Result<(Swapped, Found)> {
+        self.read_by_ballot(key, attempts, ShardIs::Owner).await.map(|it| (it.swapped, it.found))
+    }
+
+    /// Reads a key in a shard that will never change again, where no promise can be kept or broken any more.
+    pub async fn read_final(self: &Arc<Self>, key: &Key) -> Result<Found> {
+        match self.read(key).await {
+            Err(Error::Moved) if rule("final_shard_heeds_no_promise") => {
+                Ok(self.read_by_ballot(key, Vec::new(), ShardIs::Final).boxed().await?.found)
+            }
+            found => found,
+        }
+    }
+
+    async fn read_by_ballot(self: &Arc<Self>, key: &Key, attempts: Vec<Stamp>, shard: ShardIs) -> Result<Outcome> {
+        // Readers wait for it, so no older request keeps it out.
+        let swap = Swap { born: Some(Date::UNIX_EPOCH), ..Swap::idle() };
+        let mut progress = Progress { shard, purpose: Purpose::Read, attempts, ..Progress::default() };
+        let upload = (UploadId::new(self.peers.random()), |_| ready(Ok(())));
+        Proposer::new(self, key, &swap, &mut progress, upload).run().await
+    }
+}
