@@ -28,6 +28,10 @@ fn body(value: Value) -> Bytes {
     seed.to_le_bytes().into_iter().cycle().take(size).collect()
 }
 
+pub(crate) fn is_small(value: Value) -> bool {
+    body(value).len() <= INLINE_LIMIT
+}
+
 pub(crate) fn has_own_block(value: Value) -> bool {
     let body = body(value);
     body.len() > INLINE_LIMIT && body.starts_with(&value.to_le_bytes())
@@ -98,6 +102,11 @@ pub(crate) async fn complete_parts(objects: &Arc<Objects>, upload: Multipart, va
 }
 
 impl World {
+    /// From now on every new body fits its entry.
+    pub fn use_small_bodies(&self) {
+        self.record.lock().has_only_small_bodies = true;
+    }
+
     /// Like [`World::on`], one layer higher.
     pub fn as_member<T, F, W>(&self, node: NodeId, work: W) -> impl Started<T> + use<T, F, W>
     where

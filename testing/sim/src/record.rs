@@ -12,6 +12,7 @@ pub(crate) struct Record {
     began: Instant,
     last_event: u64,
     last_value: Value,
+    pub has_only_small_bodies: bool,
     reads: History,
     /// Each counts as failed from its start until it is acknowledged, which covers those that never end.
     writes: Vec<Option<(String, Op)>>,
@@ -24,6 +25,7 @@ impl Record {
             began,
             last_event: 0,
             last_value: 0,
+            has_only_small_bodies: false,
             reads: History::default(),
             writes: Vec::new(),
             versions: Vec::new(),
@@ -38,6 +40,9 @@ impl Record {
 
     pub fn new_value(&mut self) -> Value {
         self.last_value += 1;
+        while self.has_only_small_bodies && !crate::member::is_small(self.last_value) {
+            self.last_value += 1;
+        }
         self.last_value
     }
 

@@ -11,6 +11,7 @@ mod calendar;
 mod catch_up;
 mod clocks;
 mod copies;
+mod crowded_keys;
 mod damage;
 mod dates;
 mod dead_runs;
