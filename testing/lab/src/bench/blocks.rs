@@ -52,7 +52,7 @@ impl Probe<'_> {
         self.time(site, self.cluster.endpoints(site)[0], async |client| client.put(&self.path(body), bytes).await)
     }
 
-    fn get(&self, site: usize, node: SocketAddr, body: Body) -> Result<Duration> {
+    pub(super) fn get(&self, site: usize, node: SocketAddr, body: Body) -> Result<Duration> {
         self.time(site, node, async |client| {
             let answer = client.get(&self.path(body)).await?;
             ensure!(answer == Answer::Found { version: body.version }, "a large GET was answered wrongly: {answer:?}");

@@ -13,6 +13,7 @@ mod hostile;
 mod lines;
 mod loads;
 mod moves;
+mod operations;
 
 use std::time::Instant;
 
@@ -81,13 +82,16 @@ pub enum Group {
     Hostile,
     /// How long a move takes, beside what `cobble layout show` said. Runs only when it is named.
     Estimate,
+    /// Every S3 operation by itself, in trips, bytes and CPU, on wide lines and home lines. Runs only when it is named.
+    Operations,
     /// Raises the load until the small p99 passes one second. Runs only when it is named.
     Ceiling,
 }
 
 impl Group {
     fn runs_alone(self) -> bool {
-        self <= Self::Thousand || matches!(self, Self::FullNode | Self::OldDesktops | Self::Hostile | Self::Ceiling)
+        self <= Self::Thousand
+            || matches!(self, Self::FullNode | Self::OldDesktops | Self::Hostile | Self::Operations | Self::Ceiling)
     }
 
     fn figures(self, bench: &Bench) -> Result<Vec<Figure>> {
@@ -111,6 +115,7 @@ impl Group {
             Self::OldDesktops => desktops::old_desktops(bench),
             Self::Hostile => hostile::hostile(bench),
             Self::Estimate => moves::estimate(bench),
+            Self::Operations => operations::operations(bench),
             Self::Ceiling => loads::ceiling(bench),
         }
     }
@@ -153,6 +158,8 @@ pub struct Request {
     /// How many of the light groups run side by side [default: one for every 8 cores].
     #[arg(long)]
     at_once: Option<usize>,
+    #[command(flatten)]
+    operations: operations::Selection,
 }
 
 pub struct Bench<'a> {
@@ -168,6 +175,8 @@ pub struct Bench<'a> {
     /// In the scratch folder.
     room: u64,
     at_once: usize,
+    asked_nodes: Option<usize>,
+    operations: operations::Selection,
 }
 
 /// Measures the groups, and saves `bench.json` and `bench.txt` after each. One that fails does not stop the others.
@@ -220,6 +229,8 @@ impl<'a> Bench<'a> {
             asked_objects: request.objects,
             room,
             at_once: request.at_once.unwrap_or(cores / CORES_PER_LIGHT_GROUP).max(1),
+            asked_nodes: request.nodes,
+            operations: request.operations.clone(),
         })
     }
 
@@ -230,7 +241,7 @@ impl<'a> Bench<'a> {
             true => "That is the full size".to_owned(),
             false => format!("THAT IS SCALED DOWN from the whole peak, {FULL_NODES} nodes and {FULL_CHANGES} changes"),
         };
-        let by_name = "Only by name: `full-node` (a node at its real share), `old-desktops`, `hostile`, `ceiling`.";
+        let by_name = "Only by name: `full-node`, `old-desktops`, `hostile`, `operations`, `ceiling`.";
         let others = "To compare another store, run again with --store.";
         Ok(format!("On {}: {sizes}; light groups {at_once} at a time.\n{verdict}.\n{by_name}\n{others}", machine()?))
     }

@@ -1,6 +1,8 @@
 //! As little of an S3 client as the load needs: path-style, plain HTTP, unsigned payloads, and no retry that could
 //! hide a failure.
 
+use std::borrow::Cow;
+use std::collections::BTreeMap;
 use std::fmt::Write;
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -97,7 +99,7 @@ impl Client {
     /// Replaces the object with this ETag, or with `None` creates one.
     pub async fn put_if(&self, path: &str, etag: Option<&str>, body: Bytes) -> Result<Answer> {
         let condition = etag.map_or(("if-none-match", "*"), |etag| ("if-match", etag));
-        let Err(error) = self.send_if(Method::PUT, (path, ""), Some(condition), body, |_| ()).await else {
+        let Err(error) = self.send_with(Method::PUT, (path, ""), Some(condition), body, |_| ()).await else {
             return Ok(Answer::Done);
         };
         match error.downcast_ref::<Refused>().map(|refused| &*refused.code) {
@@ -175,14 +177,15 @@ impl Client {
         body: Bytes,
         take: impl FnMut(&[u8]),
     ) -> Result<Head> {
-        self.send_if(method, (path, query), None, body, take).await
+        self.send_with(method, (path, query), None, body, take).await
     }
 
-    async fn send_if(
+    /// The same with one more header.
+    pub(crate) async fn send_with(
         &self,
         method: Method,
         (path, query): (&str, &str),
-        condition: Option<(&'static str, &str)>,
+        header: Option<(&'static str, &str)>,
         body: Bytes,
         mut take: impl FnMut(&[u8]),
     ) -> Result<Head> {
@@ -190,8 +193,8 @@ impl Client {
         let mut head = String::with_capacity(HEAD_BYTES);
         let mark = if query.is_empty() { "" } else { "?" };
         write!(head, "{method} {path}{mark}{query} HTTP/1.1\r\ncontent-length: {}\r\n", body.len())?;
-        let condition = condition.map(|(name, value)| (name, value.to_owned()));
-        for (name, value) in self.signed_headers(&method, path, query).into_iter().chain(condition) {
+        let signed = self.signing_also(&method, (path, query), header.filter(|(name, _)| name.starts_with("x-amz-")));
+        for (name, value) in signed.into_iter().chain(header.map(|(name, value)| (name, value.to_owned()))) {
             head.extend([name, ": ", &value, "\r\n"]);
         }
         head.push_str("\r\n");
@@ -215,19 +218,40 @@ impl Client {
     }
 
     pub fn signed_headers(&self, method: &Method, path: &str, query: &str) -> [(&'static str, String); 4] {
+        self.signing_also(method, (path, query), None)
+    }
+
+    fn signing_also(
+        &self,
+        method: &Method,
+        target: (&str, &str),
+        also: Option<(&str, &str)>,
+    ) -> [(&'static str, String); 4] {
         let time = jiff::Timestamp::now().strftime("%Y%m%dT%H%M%SZ").to_string();
         [
             ("host", self.host.clone()),
-            ("authorization", self.authorization(method, path, query, &time)),
+            ("authorization", self.authorization(method, target, also, &time)),
             ("x-amz-content-sha256", PAYLOAD.into()),
             ("x-amz-date", time),
         ]
     }
 
-    fn authorization(&self, method: &Method, path: &str, query: &str, time: &str) -> String {
+    fn authorization(
+        &self,
+        method: &Method,
+        (path, query): (&str, &str),
+        also: Option<(&str, &str)>,
+        time: &str,
+    ) -> String {
         let (host, day) = (&self.host, &time[..8]);
-        let headers = ["host:", host, "\nx-amz-content-sha256:", PAYLOAD, "\nx-amz-date:", time, "\n"].concat();
-        let request = Sha256::digest([method.as_str(), path, query, &headers, SIGNED_HEADERS, PAYLOAD].join("\n"));
+        let mut headers = ["host:", host, "\nx-amz-content-sha256:", PAYLOAD, "\nx-amz-date:", time, "\n"].concat();
+        let mut names = Cow::from(SIGNED_HEADERS);
+        if also.is_some() {
+            let all: BTreeMap<_, _> = headers.lines().filter_map(|line| line.split_once(':')).chain(also).collect();
+            names = all.keys().copied().collect::<Vec<_>>().join(";").into();
+            headers = all.iter().map(|(name, value)| format!("{name}:{value}\n")).collect();
+        }
+        let request = Sha256::digest([method.as_str(), path, query, &headers, &names, PAYLOAD].join("\n"));
         let scope = [day, "us-east-1/s3/aws4_request"].join("/");
         let mut key = self.signing_key.lock();
         key.take_if(|(derived_for, _)| derived_for != day);
@@ -237,7 +261,7 @@ impl Client {
         });
         let text = ["AWS4-HMAC-SHA256", time, &scope, &HEXLOWER.encode(&request)].join("\n");
         let (id, signature) = (&self.credentials.access_key_id, &HEXLOWER.encode(&sign(key.clone(), &text)));
-        ["AWS4-HMAC-SHA256 Credential=", id, "/", &scope, ", SignedHeaders=", SIGNED_HEADERS, ", Signature=", signature]
+        ["AWS4-HMAC-SHA256 Credential=", id, "/", &scope, ", SignedHeaders=", &names, ", Signature=", signature]
             .concat()
     }
 }

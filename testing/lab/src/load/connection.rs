@@ -48,7 +48,7 @@ impl Connection {
         mut request: impl Buf,
         take: impl FnMut(u16, &[u8]),
     ) -> Result<(Head, Option<Self>)> {
-        let (from, mut to) = self.0.split();
+        let ((from, mut to), has_body) = (self.0.split(), !request.chunk().starts_with(b"HEAD "));
         // A server may refuse a request, and close, before it has read the body.
         let send = async {
             let _ = to.write_all_buf(&mut request).await;
@@ -57,7 +57,7 @@ impl Connection {
         let head = tokio::select! {
             biased;
             head = send => head,
-            head = Reader { from, buffer: BytesMut::new() }.answer(take) => head?,
+            head = Reader { from, buffer: BytesMut::new() }.answer(has_body, take) => head?,
         };
         let is_reusable = head.stays_open && !request.has_remaining();
         Ok((head, is_reusable.then_some(self)))
@@ -70,8 +70,8 @@ struct Reader<'a> {
 }
 
 impl Reader<'_> {
-    async fn answer(mut self, mut take: impl FnMut(u16, &[u8])) -> Result<Head> {
-        let mut head = self.parse(Head::parse).await.context("no answer")?;
+    async fn answer(mut self, has_body: bool, mut take: impl FnMut(u16, &[u8])) -> Result<Head> {
+        let mut head = self.parse(|bytes| Head::parse(bytes, has_body)).await.context("no answer")?;
         self.body(head.length, |bytes| take(head.status, bytes)).await.context("the body was cut short")?;
         head.stays_open &= self.buffer.is_empty();
         Ok(head)
@@ -128,7 +128,7 @@ impl Reader<'_> {
 }
 
 impl Head {
-    fn parse(bytes: &[u8]) -> Result<Status<(usize, Self)>> {
+    fn parse(bytes: &[u8], has_body: bool) -> Result<Status<(usize, Self)>> {
         let mut headers = [httparse::EMPTY_HEADER; MAX_HEADERS];
         let mut parsed = httparse::Response::new(&mut headers);
         let Status::Complete(used) = parsed.parse(bytes)? else { return Ok(Status::Partial) };
@@ -137,7 +137,8 @@ impl Head {
             str::from_utf8(found.value).ok()
         };
         let status = parsed.code.context("an answer has no status")?;
-        let length = if status == 204 { Some(0) } else { header("content-length").map(str::parse).transpose()? };
+        let length =
+            if status == 204 || !has_body { Some(0) } else { header("content-length").map(str::parse).transpose()? };
         ensure!(length.is_some() || header("transfer-encoding") == Some("chunked"), "an answer has no length");
         let (etag, stays_open) = (header("etag").map(String::from), header("connection") != Some("close"));
         let version_id = header("x-amz-version-id").map(String::from);

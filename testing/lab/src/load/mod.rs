@@ -26,8 +26,9 @@ use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use self::body::Body;
+use self::client::NotSent;
+pub(crate) use self::client::Refused;
 pub use self::client::{Client, Credentials};
-use self::client::{NotSent, Refused};
 pub use self::record::{Answer, Micros, Record, Request, SECOND};
 pub use self::schedule::Stream;
 use self::schedule::{Due, PART_BYTES, Schedule, Task};
