@@ -157,6 +157,7 @@ Each file tells how a bug showed, what caused it, how it was mended, what that c
 - [attempts-to-break-format-8.md](attempts-to-break-format-8.md): what broke and what held among the first fixes of disks, the S3 front and the admin API
 - [dead-runs.md](dead-runs.md): no listing has empty pages, and replicas skip runs of deleted keys on which they agree
 - [bug-82-date-of-an-upload.md](bug-82-date-of-an-upload.md): an upload in parts was dated by its end
+- [bug-84-block-tied-to-its-partition.md](bug-84-block-tied-to-its-partition.md): a long upload failed with a site lost and a node full
 - [bug-secret-never-shown.md](bug-secret-never-shown.md): a rotation took effect and kept its secret, and an expired key's successor never expired
 - [bug-85-failed-writes-that-surface.md](bug-85-failed-writes-that-surface.md): a write that had failed undid a later change of tags
 - [bug-69-blocks-of-no-object.md](bug-69-blocks-of-no-object.md): lost blocks of no object were reported, and objects without blocks were not

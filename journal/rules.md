@@ -306,6 +306,7 @@ That repair yields on the line is the transport's work, and is tested in `crates
 | Must hold | Rule | Scenario |
 |---|---|---|
 | A long upload is in two sites at its end | `copies_are_counted_again` | `a_long_upload_is_in_two_sites_although_a_disk_was_lost_during_it` |
+| A long upload outlasts a site beside a node that takes no blocks | `long_upload_moves_its_blocks` | `a_long_upload_outlasts_a_site_beside_a_node_without_room` |
 | Reads leave a full node its reserve | `write_back_spares_a_full_replica`, `reserve_has_a_floor` | those of reads in `room.rs` |
 | A full replica stops no collection | `laggard_is_pulled_from_in_the_end`, `pull_goes_on_without_room`, `full_replica_takes_a_successor`, `full_replica_awaits_no_version` | those in `blocks/full_replicas.rs` |
 | A replica that is back has time to begin catching up | `laggard_has_time_to_begin` | `nobody_pulls_old_entries_from_a_replica_that_takes_a_moment_to_resume` |

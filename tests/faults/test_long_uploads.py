@@ -4,12 +4,11 @@ import os
 import shutil
 import time
 
-from harness import finish, known_issue, slow, with_control
+from harness import finish, slow, with_control
 from steps import failures, kill, run
 
 
 @slow
-@known_issue(84, "the uploads failed with")
 @with_control
 def test_a_long_upload_survives_the_loss_of_a_site_beside_a_node_that_takes_no_blocks(new_cluster, control):
     cluster = new_cluster(zones=("lyon", "gent", "porto") * 2, delays_ms=(0,) * 6, partitions=32, disk="300m")

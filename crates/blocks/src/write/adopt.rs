@@ -9,6 +9,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use cobble_model::{
     BlockRef, NodeId,
+    block::Fitness,
     mutation::{self, Limit},
     quorum::is_quorum,
     reference::Claim,
@@ -43,6 +44,7 @@ pub(super) enum BlockHome {
     Same,
     /// The same, for a version that exists already. One of its blocks that is lost does not stop it from moving.
     SameEvenIfLost,
+    /// The partition that it has now, unless that has no quorum for it.
     AnyCandidate,
 }
 
@@ -81,7 +83,12 @@ impl Blocks {
         mutation::reached("adoption_moved_bytes");
         let candidates = match home {
             BlockHome::Same | BlockHome::SameEvenIfLost => vec![block.partition],
-            BlockHome::AnyCandidate => self.rank_candidates(block.hash, &Default::default()),
+            BlockHome::AnyCandidate => {
+                let votes = self.table.no_votes::<()>(block.partition)?;
+                let may_stay = is_quorum(votes.placement(), |node| self.fitness(node) != Fitness::Unfit);
+                let others = self.rank_candidates(block.hash, &Default::default());
+                may_stay.then_some(block.partition).into_iter().chain(others).collect()
+            }
         };
         match (self.read_verified(block).await, home) {
             (Err(Error::MissingBlock), BlockHome::SameEvenIfLost) if mutation::rule("lost_block_is_claimed") => {

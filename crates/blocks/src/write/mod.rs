@@ -4,6 +4,7 @@
 //! are there already. The entry of an object of one block may travel with it, in [`one_trip`].
 
 pub(crate) mod adopt;
+mod moves;
 mod one_trip;
 pub(crate) mod place;
 pub(crate) mod upload;

@@ -32,6 +32,7 @@ use tokio::{
 
 use super::{
     adopt::{Adopted, BlockHome},
+    moves::Moves,
     one_trip::Piggyback,
 };
 use crate::{Blocks, store::format::Verified, transfer::steering::Near};
@@ -63,6 +64,7 @@ struct UploadClaims {
     placed: Mutex<BTreeMap<BlockRef, Placed>>,
     /// What becomes of a block that is claimed again.
     home: BlockHome,
+    moves: Mutex<Moves>,
 }
 
 #[derive(Clone, Copy)]
@@ -100,6 +102,7 @@ impl Blocks {
             deadline: Mutex::new(0),
             placed: Mutex::default(),
             home,
+            moves: Mutex::default(),
         });
         let (stops_renewing, stopped) = oneshot::channel();
         let background = futures::future::join(
@@ -165,6 +168,22 @@ impl Upload {
         }
         self
     }
+
+    /// Lets a block go to another partition if its own can no longer keep two copies. The commit then fails before its
+    /// entry leaves, until the caller has [followed](Self::follow_moves).
+    #[must_use]
+    pub fn movable(self) -> Self {
+        if mutation::rule("long_upload_moves_its_blocks") {
+            *self.claims.moves.lock() = Moves::allowed();
+        }
+        self
+    }
+
+    /// Gives `blocks` their new places. If it returns true, some had moved, and no commit so far can take effect.
+    pub fn follow_moves(&self, blocks: &mut [BlockRef]) -> bool {
+        self.claims.moves.lock().follow(blocks)
+    }
+
     /// The claim with which an upload begins. A clock that no others agree with may be years ahead, and the references
     /// of a failed upload would stay that long. The deadline is then counted from the object's announced closed
     /// watermark, which the resolved watermarks are sure to pass.
@@ -265,6 +284,9 @@ impl Upload {
 
     /// An upload to another key, which keeps all of this one's blocks where they are.
     pub async fn redirect(&self, key: Key) -> Result<Self> {
+        if self.claims.moves.lock().are_allowed() {
+            self.claims.cover(0).await?;
+        }
         let upload = self.claims.blocks.begin(key, self.salt, true, self.claims.home);
         let placed: Vec<BlockRef> = self.claims.placed.lock().keys().copied().collect();
         upload.keep(&placed).await?;
@@ -353,7 +375,8 @@ impl UploadClaims {
     /// Sees to it that an entry which is stamped at `time` may be sent now.
     async fn cover(&self, time: u64) -> Result<()> {
         self.renew_through(time).await?;
-        self.count_copies().await
+        self.count_copies().await?;
+        if self.moves.lock().end() { Ok(()) } else { Err(Error::Overloaded) }
     }
 
     /// Resolves once every block has just been seen in two sites. One that has lost a copy gets another.
@@ -386,10 +409,20 @@ impl UploadClaims {
 
     async fn claim_again(&self, blocks: &[BlockRef], time: u64) -> Result<()> {
         let claim = self.claim(time);
-        match self.blocks.adopt(blocks, &claim, self.home).await {
-            Err(Error::MissingBlock) => Err(Error::Expired),
-            renewed => renewed.map(|renewed| self.note(&renewed, &claim)),
+        let home = if self.moves.lock().are_allowed() { BlockHome::AnyCandidate } else { self.home };
+        let renewed = match self.blocks.adopt(blocks, &claim, home).await {
+            Err(Error::MissingBlock) => return Err(Error::Expired),
+            renewed => renewed?,
+        };
+        let mut moves = self.moves.lock();
+        self.note(&renewed, &claim);
+        for (&from, &to) in blocks.iter().zip(&renewed.blocks) {
+            // A body may have the same block twice, and one of the two may have gone where the other was.
+            if from != to && moves.add(from, to) && !renewed.blocks.contains(&from) {
+                self.placed.lock().remove(&from);
+            }
         }
+        Ok(())
     }
 }
 

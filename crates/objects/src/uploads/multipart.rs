@@ -39,12 +39,20 @@ impl PartDraft {
     pub async fn commit(self, etag: Etag, checksum: Option<Checksum>, nonce: Option<Nonce>) -> Result<Part> {
         let Self { mut body, number } = self;
         body.reserve(body.size).await?;
-        let (upload, blocks) = body.flush().await?;
-        let segment = Segment { size: body.size, number, checksum, nonce };
-        let modified = body.objects.times().await?.date_beside_stamp();
-        let content = Content { head: head_of_part(&segment, etag, modified), body: BLOCKS.encode(&blocks) };
-        let stamp = body.room.spend(body.objects.commit_entry(&body.bucket, &upload, content)).await?;
-        Ok(Part { segment, etag, modified: modified.unwrap_or(stamp.date()), blocks: Some(blocks) })
+        let (objects, bucket) = &(body.objects.clone(), body.bucket.clone());
+        let segment = &Segment { size: body.size, number, checksum, nonce };
+        body.flush(|upload, blocks| async move {
+            let modified = objects.times().await?.date_beside_stamp();
+            let content = Content { head: head_of_part(segment, etag, modified), body: BLOCKS.encode(&blocks) };
+            let stamp = objects.commit_entry(bucket, &upload, content).await?;
+            Ok(Part {
+                segment: segment.clone(),
+                etag,
+                modified: modified.unwrap_or(stamp.date()),
+                blocks: Some(blocks),
+            })
+        })
+        .await
     }
 }
 

@@ -18,6 +18,9 @@ use crate::{
     writes::condition::Replaced,
 };
 
+/// A commit begins again each time that it finds blocks moved, which takes a new fault.
+const MAX_COMMITS: usize = 4;
+
 pub struct Draft {
     pub(crate) objects: Arc<Objects>,
     pub(crate) bucket: Arc<Bucket>,
@@ -84,9 +87,9 @@ impl Draft {
     }
 
     fn begin_transfer(&self) -> Transfer {
-        let upload = Arc::new(self.near_home(self.objects.cluster.begin_upload(self.key.clone(), self.bucket.salt())));
+        let upload = self.near_home(self.objects.cluster.begin_upload(self.key.clone(), self.bucket.salt()));
         Transfer {
-            upload,
+            upload: Arc::new(upload.movable()),
             window: Window::new(self.objects.clone()),
             stored: Vec::new(),
             unadmitted: Some(self.objects.clone()),
@@ -114,8 +117,11 @@ impl Draft {
         Ok(())
     }
 
-    /// Waits until the whole body is in blocks that are synced in two sites.
-    pub(crate) async fn flush(&mut self) -> Result<(Arc<Upload>, Table<BlockRef>)> {
+    /// Waits until the whole body is in blocks that are synced in two sites, and has `commit` write their entry.
+    pub(crate) async fn flush<T, F: Future<Output = Result<T>>>(
+        &mut self,
+        commit: impl Fn(Arc<Upload>, Table<BlockRef>) -> F,
+    ) -> Result<T> {
         let mut transfer = self.transfer.take().unwrap_or_else(|| self.begin_transfer());
         self.room.in_blocks = self.size;
         if !self.buffer.is_empty() {
@@ -125,8 +131,16 @@ impl Draft {
             transfer.stored.push(block);
             note_progress();
         }
-        let blocks = table::store(&transfer.upload, transfer.stored).await?;
-        Ok((transfer.upload, blocks))
+        let (Transfer { upload, window, mut stored, .. }, mut commits) = (transfer, 0);
+        drop(window);
+        loop {
+            let blocks = table::store(&upload, stored.clone()).await?;
+            commits += 1;
+            match self.room.spend(commit(upload.clone(), blocks)).await {
+                Err(_) if commits < MAX_COMMITS && upload.follow_moves(&mut stored) => {}
+                committed => return committed,
+            }
+        }
     }
 
     /// Makes the body the key's newest version.
@@ -167,12 +181,13 @@ impl Draft {
     }
 
     async fn commit_blocks(&mut self, head: &Head, attributes: &Attributes) -> Result<Replaced> {
-        let (upload, blocks) = self.flush().await?;
-        let data = Data::Blocks(Arc::new(Manifest { blocks, assembly: None }));
-        let content = data.content(head, attributes, self.objects.cluster.format());
-        self.room
-            .spend(self.objects.replace(&self.bucket, &self.key, (Some(content), Some(&upload)), &self.condition))
-            .await
+        let (objects, bucket, condition) = &(self.objects.clone(), self.bucket.clone(), self.condition.clone());
+        let commit = |upload: Arc<Upload>, blocks| async move {
+            let data = Data::Blocks(Arc::new(Manifest { blocks, assembly: None }));
+            let content = data.content(head, attributes, objects.cluster.format());
+            objects.replace(bucket, upload.key(), (Some(content), Some(&upload)), condition).await
+        };
+        self.flush(commit).await
     }
 }
 

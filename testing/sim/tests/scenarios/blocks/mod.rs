@@ -3,6 +3,7 @@
 mod crowding;
 mod freeing;
 mod full_replicas;
+mod long_uploads;
 mod losses;
 mod moving;
 mod one_trip;
