@@ -28,6 +28,7 @@ to take out, because the wrong way would be code that we do not have. The scenar
 | Nor on one site's word | `tie_undoes_no_jump` | `a_node_that_restarts_beside_a_clock_that_has_crept_back_revives_nothing` |
 | A jump outlasts the absence of a site that made it | `absence_undoes_no_jump` | `clocks_that_were_set_right_do_not_go_back_when_one_of_them_leaves`, `nor_does_a_clock_that_was_left_ahead_then_expire_objects_early` |
 | Nothing is removed on one clock's word against another's | `removal_waits_for_most_clocks` | `not_even_when_it_has_restarted_and_forgotten_the_clock_that_left` |
+| An upload in parts is known by its date while stamps lead | `upload_notes_the_lead_of_stamps` | `an_upload_in_parts_is_known_by_its_date_while_stamps_are_ahead` |
 | One clock dates nothing back | `date_heeds_the_later_clock`, `doubtful_stamp_is_no_date` | `one_of_the_two_clocks_that_return_from_a_blackout_dates_nothing_back`, `nor_does_a_clock_that_has_crept_back_while_a_site_is_away` |
 | Not even after the other has restarted | `restart_takes_back_no_date` | `not_even_if_the_only_other_node_then_restarts_and_takes_its_time`, `nor_if_the_node_whose_clock_has_crept_restarts_after_that` |
 | Nor does it stamp anything in the past | `time_heeds_the_calendar` | `a_node_that_starts_with_a_slow_clock_while_a_site_is_away_stamps_nothing_in_the_past` |
@@ -424,7 +425,7 @@ The scenarios are in `versions/`. The model is `versions.rs` in `testing/proofs`
 | So does a step that replaces its object | `step_ends_the_upload_first` | `a_repetition_undoes_no_write_that_replaced_the_object` |
 | Also just as versioning begins | `fence_ends_the_upload_too` | `a_gateway_that_knows_of_the_fence_and_not_yet_of_versioning_ends_the_upload_whose_object_it_replaces` |
 | No repetition is left in doubt | `completed_object_is_provisional` | `a_repetition_is_answered_however_late_it_comes` |
-| An object that was seen is not made again | `read_records_a_sighting`, `listing_records_a_sighting`, `swap_records_a_sighting` | `a_repetition_does_not_bring_back_an_object_that_a_member_has_seen_in_any_way` |
+| An object that was seen is not made again | `read_records_a_sighting`, `listing_records_a_sighting`, `folder_records_a_sighting`, `swap_records_a_sighting` | `a_repetition_does_not_bring_back_an_object_that_a_member_has_seen_in_any_way` |
 | A purged base may still be swapped | `absence_buries_no_attempt` | the model's `an_attempt_on_a_purged_tombstone_may_yet_be_made` |
 | Sightings do not pile up | `notes_are_cleared` | `housekeeping_confirms_the_objects_of_dead_gateways_and_clears_the_sightings` |
 | A conditional write leaves no doubt | `lineage_tells_of_an_attempt` | `a_conditional_write_in_between_is_neither_undone_nor_taken_to_have_replaced_the_upload` |

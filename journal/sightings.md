@@ -40,8 +40,7 @@ objects, and its fast write of a sighting lost to another's and had to be aborte
 
 - A read goes on until it finds an object that is not provisional, or that it has sighted. Completions that follow each other within three trips can keep it at that.
 - Attempts that were listed in format 7 made no provisional objects. So the lineage, the settling before a move, and the doubt all stay until no such upload can exist. The older scenarios switch `completed_object_is_provisional` off to test them.
-- A listing that shows only the object's *folder* records no sighting, since replicas roll names up, and neither does a count of usage. The lineage is asked first, and covers that for as long as it lasts. After that, a repetition can make an object
-  again that was deleted unread, and so bring its folder back.
+- A count of usage records no sighting. At first a listing that showed only the object's *folder* recorded none either: [that is mended](dates-while-stamps-lead.md#a-folder-came-back).
 
 ## Tests
 

@@ -4,7 +4,7 @@ import hashlib
 import time
 from contextlib import closing
 
-from harness import eventually, known_issue, need, with_control
+from harness import eventually, need, with_control
 from steps import answered, done, kill, texts
 
 
@@ -13,7 +13,6 @@ def last_modified(node, path):
         return need(connection.getresponse().getheader("Last-Modified"), "the object's date")
 
 
-@known_issue(101, "its own date got 412")
 @with_control
 def test_an_upload_in_parts_meets_a_condition_on_its_own_date(new_cluster, control):
     """The key was deleted some seconds before the upload began, so no other object can have shown that date."""

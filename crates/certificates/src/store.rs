@@ -53,7 +53,7 @@ impl Store {
             let page = self.0.list(query).await?;
             statuses.extend(page.items.into_iter().filter_map(|item| match item {
                 Listed::Entry { head, .. } => STATUS.decode(&head).ok(),
-                Listed::Prefix(_) | Listed::Deleted(_) => None,
+                Listed::Prefix(..) | Listed::Deleted(_) => None,
             }));
             next = page.next;
         }

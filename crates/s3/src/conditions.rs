@@ -1,6 +1,6 @@
 //! Conditional requests. Reads are judged here, in the order that RFC 9110 gives: a condition on the ETag overrides the one on the date.
 
-use cobble_objects::{Bucket, Condition, Etags, Summary};
+use cobble_objects::{Bucket, Condition, Date, Etags, Summary};
 use hyper::{HeaderMap, header::HeaderValue};
 
 use crate::{
@@ -55,8 +55,11 @@ impl Conditions {
         Ok(())
     }
 
-    pub(crate) fn check(&self, headers: &HeaderMap, summary: &Summary) -> Outcome {
+    pub(crate) fn check(&self, headers: &HeaderMap, summary: &Summary, now: impl Fn() -> Date) -> Outcome {
         let [matching, unmodified, not_matching, modified] = self.0.map(|name| text(headers, name));
+        // A date that has not come yet proves nothing, as on S3: an earlier object may have got it from wrong clocks.
+        let has_come = |date: Date| date.seconds() <= now().seconds() + 1 || summary.is_known_by(date);
+        let modified = modified.filter(|date| parse_http_date(date).is_some_and(has_come));
         let is_same = |tags: Option<&str>, date: Option<&str>, is_for_a_cache| match tags {
             Some(tags) => Some(lists(tags, summary, is_for_a_cache)),
             None => modified_since(date?, summary).map(|modified| !modified),
@@ -121,8 +124,6 @@ pub(crate) fn range_applies(headers: &HeaderMap, summary: &Summary) -> bool {
 
 #[cfg(test)]
 mod tests {
-    use cobble_objects::Date;
-
     use super::{Outcome::*, *};
 
     const OURS: &str = "\"00000000000000000000000000000000\"";
@@ -148,10 +149,12 @@ mod tests {
             (&[("if-none-match", &weak_in_list)], NotModified),
             (&[("if-none-match", "\"other\""), ("if-modified-since", THEN)], Proceed),
             (&[("if-modified-since", THEN)], NotModified),
+            (&[("if-modified-since", "Thu, 01 Jan 1970 00:00:20 GMT")], NotModified),
+            (&[("if-modified-since", "Thu, 01 Jan 1970 01:00:00 GMT")], Proceed),
             (&[("if-modified-since", "yesterday")], Proceed),
         ] {
             let headers = sent.iter().map(|&(name, value)| (name.try_into().unwrap(), value.try_into().unwrap()));
-            assert_eq!(OF_READ.check(&headers.collect(), &summary), outcome, "{sent:?}");
+            assert_eq!(OF_READ.check(&headers.collect(), &summary, || Date::from_seconds(20)), outcome, "{sent:?}");
         }
     }
 }

@@ -81,7 +81,7 @@ impl Call<'_> {
         if bucket.settings.documents.contains_key(&Document::Cors) {
             cors::note_variation(&mut headers);
         }
-        match conditions::OF_READ.check(&self.headers, summary) {
+        match conditions::OF_READ.check(&self.headers, summary, || self.objects().known_times().latest()) {
             Outcome::Proceed => {}
             Outcome::NotModified => return Ok(Download { status: StatusCode::NOT_MODIFIED, headers, body: None }),
             Outcome::Failed => return Err(refusal!(PreconditionFailed, "A condition of the request does not hold.")),

@@ -141,7 +141,7 @@ async fn fetch_page(cluster: &Arc<Cluster>, query: ListQuery) -> Result<Page, Er
         match item {
             Listed::Entry { key, head, .. } => page.found.push((key_of(&key.name), value_of(&head))),
             Listed::Deleted(key) => panic!("a listing shows the tombstone of {key:?}"),
-            Listed::Prefix(prefix) => page.prefixes.push(key_of(&prefix)),
+            Listed::Prefix(prefix, _) => page.prefixes.push(key_of(&prefix)),
         }
     }
     Ok(page)

@@ -5,19 +5,15 @@
 //! before it was read. Reads, listings and swaps each see to that in one place.
 
 use bytes::Bytes;
-use cobble_cluster::{Listed, requester::regardless};
-use cobble_model::{
-    Content, Entry, Key, UploadId,
-    mutation::{reached, rule},
-};
-use futures::future::try_join_all;
+use cobble_cluster::requester::regardless;
+use cobble_model::{Content, Key, UploadId};
 
 use crate::{
     Bucket, Objects, Result,
     schema::{
         names,
         note::{NOTE, Note, Subject},
-        object::{Head, Provisional},
+        object::Provisional,
     },
 };
 
@@ -40,24 +36,5 @@ impl Objects {
     pub(crate) async fn was_sighted(&self, bucket: &Bucket, writer: UploadId) -> Result<bool> {
         let found = self.cluster.read(&bucket.sighting_key(writer, self.cluster.partitions())).await?;
         Ok(found.entry.is_some_and(|entry| entry.content.is_some()))
-    }
-
-    /// Replaces each provisional object of a listing by what a read of its key finds.
-    pub(crate) async fn sight_listed(&self, bucket: &Bucket, items: Vec<Listed>, markers: bool) -> Result<Vec<Listed>> {
-        let is_provisional =
-            |item: &Listed| matches!(item, Listed::Entry { key, head, .. } if Provisional::of(key, head).is_some());
-        if !items.iter().any(is_provisional) || !rule("listing_records_a_sighting") {
-            return Ok(items);
-        }
-        reached("listing_met_a_provisional_object");
-        let sight = |item: Listed| async move {
-            let (true, Listed::Entry { key, .. }) = (is_provisional(&item), &item) else { return Ok(Some(item)) };
-            let (key, Some(Entry { stamp, content: Some(content) })) = self.read_entry(bucket, key).await? else {
-                return Result::<_>::Ok(None);
-            };
-            let is_shown = markers || !Head::decode(&content.head)?.is_marker;
-            Ok(is_shown.then_some(Listed::Entry { key, stamp, head: content.head }))
-        };
-        Ok(try_join_all(items.into_iter().map(sight)).await?.into_iter().flatten().collect())
     }
 }

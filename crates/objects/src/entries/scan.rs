@@ -9,8 +9,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use cobble_cluster::{Error::Moved, ListQuery, Listed, Listing};
 use cobble_model::{
-    Key, Kind, PartitionId, Stamp,
-    mutation::{Limit, rule},
+    Content, Entry, Key, Kind, PartitionId, Stamp,
+    mutation::{Limit, reached, rule},
     shard_move::Stage,
 };
 use futures::{
@@ -23,6 +23,7 @@ use crate::{
     entries::Signs,
     schema::{
         names::{self, AFTER_ALL_TEXT, BUCKET_PREFIX},
+        object::{Head, Provisional},
         shards::{Move, ShardSet},
     },
 };
@@ -115,7 +116,7 @@ impl Scan<'_> {
                 continue;
             }
             items.extend(match &self.bucket {
-                Some(bucket) => self.objects.sight_listed(bucket, listing.items, !self.query.hides_markers).await?,
+                Some(bucket) => self.sight(bucket, listing.items).await?,
                 None => listing.items,
             });
             self.passed_over += listing.passed_over;
@@ -130,6 +131,51 @@ impl Scan<'_> {
             }
         }
         Ok(items)
+    }
+
+    /// Replaces whatever is shown for a provisional object by what a second look finds, which records its sighting.
+    fn sight<'b>(&'b self, bucket: &'b Bucket, items: Vec<Listed>) -> BoxFuture<'b, Result<Vec<Listed>>> {
+        let is_provisional = |item: &Listed| match item {
+            Listed::Entry { key, head, .. } => {
+                Provisional::of(key, head).is_some() && rule("listing_records_a_sighting")
+            }
+            Listed::Prefix(_, Some((key, head))) => {
+                Provisional::of(key, head).is_some() && rule("folder_records_a_sighting")
+            }
+            Listed::Prefix(_, None) | Listed::Deleted(_) => false,
+        };
+        let look_again = move |item: Listed| async move {
+            Result::<_>::Ok(match (is_provisional(&item), item) {
+                (true, Listed::Entry { key, .. }) => match self.objects.read_entry(bucket, &key).await? {
+                    (key, Some(Entry { stamp, content: Some(Content { head, .. }) })) => {
+                        let is_hidden = self.query.hides_markers && Head::decode(&head)?.is_marker;
+                        (!is_hidden).then_some(Listed::Entry { key, stamp, head })
+                    }
+                    _ => None,
+                },
+                (true, Listed::Prefix(group, _)) => {
+                    let mut scan = self.within(&group);
+                    scan.query.patience = None;
+                    (!scan.take(1).await?.is_empty()).then_some(Listed::Prefix(group, None))
+                }
+                (_, item) => Some(item),
+            })
+        };
+        async move {
+            if !items.iter().any(is_provisional) {
+                return Ok(items);
+            }
+            reached("listing_met_a_provisional_object");
+            Ok(try_join_all(items.into_iter().map(look_again)).await?.into_iter().flatten().collect())
+        }
+        .boxed()
+    }
+
+    /// A walk over the names that a common prefix stands for.
+    fn within(&self, group: &Bytes) -> Self {
+        let from = group.clone().max(self.query.from.clone());
+        let query = ListQuery { prefix: group.clone(), from, delimiter: None, ..self.query.clone() };
+        Scan { query, passed_over: 0, ..self.clone() }
     }
 
     async fn ask(&self, query: ListQuery) -> Result<Listing> {
@@ -193,16 +239,18 @@ impl Scan<'_> {
             next = cut_group.map(|group| [&group[..], &[AFTER_ALL_TEXT]].concat().into()).or(next);
 
             let look_into = |group: Bytes| async move {
-                let from = group.clone().max(self.query.from.clone());
-                let query = ListQuery { prefix: group.clone(), from, delimiter: None, ..self.query.clone() };
-                let mut scan = Scan { query, passed_over: 0, ..self.clone() };
+                let mut scan = self.within(&group);
                 Result::<_>::Ok((group, !scan.take(1).await?.is_empty(), scan))
             };
             for (group, is_live, scan) in try_join_all(doubted.into_iter().map(look_into)).await? {
                 signs.old_seal = signs.old_seal.max(moving.stage.access().seal(scan.step));
                 passed_over += scan.passed_over;
                 effort = effort.max(self.query.patience.zip(scan.query.patience).map_or(0, |(had, left)| had - left));
-                _ = if is_live { items.insert(group.clone(), Listed::Prefix(group)) } else { items.remove(&group) };
+                _ = if is_live {
+                    items.insert(group.clone(), Listed::Prefix(group, None))
+                } else {
+                    items.remove(&group)
+                };
                 if !is_live && !scan.ended {
                     next = next.into_iter().chain([bucket.shards.rename(&scan.query.from)]).min();
                 }
@@ -227,7 +275,7 @@ impl Scan<'_> {
     pub(crate) async fn rows(&mut self, count: usize) -> Result<Vec<Row>> {
         let rows = self.take(count).await?.into_iter().filter_map(|item| match item {
             Listed::Entry { key, stamp, head } => Some(Row { key, stamp, head }),
-            Listed::Prefix(_) | Listed::Deleted(_) => None,
+            Listed::Prefix(..) | Listed::Deleted(_) => None,
         });
         Ok(rows.collect())
     }

@@ -122,7 +122,7 @@ impl Objects {
                 Listed::Entry { key, stamp, head } => {
                     page.items.push((names::parse_object(&key.name)?, Summary::decode(&head, stamp)?))
                 }
-                Listed::Prefix(name) => page.prefixes.push(names::parse_object(&name)?),
+                Listed::Prefix(name, _) => page.prefixes.push(names::parse_object(&name)?),
                 Listed::Deleted(_) => {}
             }
         }

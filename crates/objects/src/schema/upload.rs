@@ -1,6 +1,6 @@
 //! A [multipart upload](crate::uploads::multipart) as an entry.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use cobble_model::{BucketId, Content, Date, Key, Stamp, UploadId};
@@ -29,6 +29,9 @@ pub struct UploadSummary {
     pub checksum: Option<ChecksumPlan>,
     #[serde(skip)]
     pub class: StorageClass,
+    /// How far the stamp clock was ahead of the date when it began.
+    #[serde(skip)]
+    pub(crate) lead: Duration,
 }
 
 /// An upload that is under way.
@@ -54,10 +57,7 @@ impl Multipart {
     /// `editor` is a random number, since two edits of one entry must differ in their heads.
     pub(crate) fn content_with(&self, progress: Progress, editor: u64) -> Content {
         let counted = Counted { size: 0, metadata: self.metadata, head: self.summary.clone() };
-        let head = match self.has_sightings {
-            true => UPLOAD_HEAD.encode(&UploadHead::WithSightings(counted, progress, editor, self.summary.class)),
-            false => UploadHead::encode(counted, Some((progress, editor))),
-        };
+        let head = UploadHead::encode(counted, Some((progress, editor)), self.has_sightings);
         Content { head, body: self.body.clone() }
     }
 
@@ -73,18 +73,21 @@ enum UploadHead {
     /// Since [`Format::RELEASE_0_4`](cobble_model::Format::RELEASE_0_4).
     Classed(Counted<UploadSummary>, Progress, u64, StorageClass),
     WithSightings(Counted<UploadSummary>, Progress, u64, StorageClass),
+    /// With sightings too, and its [lead](UploadSummary::lead).
+    WithLead(Counted<UploadSummary>, Progress, u64, StorageClass, Duration),
 }
 
 impl UploadHead {
     /// `edit` is its progress and its editor, unless it has just begun.
-    fn encode(counted: Counted<UploadSummary>, edit: Option<(Progress, u64)>) -> Bytes {
-        UPLOAD_HEAD.encode(&match (counted.head.class, edit) {
-            (StorageClass::Standard, None) => Self::V1(counted),
-            (StorageClass::Standard, Some((progress, editor))) => Self::Edited(counted, progress, editor),
-            (class, edit) => {
-                let (progress, editor) = edit.unwrap_or((Progress::Attempts(Vec::new()), 0));
-                Self::Classed(counted, progress, editor, class)
-            }
+    fn encode(counted: Counted<UploadSummary>, edit: Option<(Progress, u64)>, has_sightings: bool) -> Bytes {
+        let (class, lead, is_edited) = (counted.head.class, counted.head.lead, edit.is_some());
+        let (progress, editor) = edit.unwrap_or((Progress::Attempts(Vec::new()), 0));
+        UPLOAD_HEAD.encode(&match class {
+            _ if !lead.is_zero() => Self::WithLead(counted, progress, editor, class, lead),
+            _ if has_sightings => Self::WithSightings(counted, progress, editor, class),
+            StorageClass::Standard if is_edited => Self::Edited(counted, progress, editor),
+            StorageClass::Standard => Self::V1(counted),
+            _ => Self::Classed(counted, progress, editor, class),
         })
     }
 }
@@ -98,6 +101,10 @@ pub(crate) fn decode_head(head: &[u8]) -> Result<(Counted<UploadSummary>, Progre
         UploadHead::Edited(counted, progress, _) => (counted, progress, StorageClass::Standard, false),
         UploadHead::Classed(counted, progress, _, class) => (counted, progress, class, false),
         UploadHead::WithSightings(counted, progress, _, class) => (counted, progress, class, true),
+        UploadHead::WithLead(mut counted, progress, _, class, lead) => {
+            counted.head.lead = lead;
+            (counted, progress, class, true)
+        }
     };
     counted.head.class = class;
     Ok((counted, progress, has_sightings))
@@ -105,7 +112,7 @@ pub(crate) fn decode_head(head: &[u8]) -> Result<(Counted<UploadSummary>, Progre
 
 /// The head of an upload that has just begun.
 pub(crate) fn first_head(summary: UploadSummary, metadata: u64) -> Bytes {
-    UploadHead::encode(Counted { size: 0, metadata, head: summary }, None)
+    UploadHead::encode(Counted { size: 0, metadata, head: summary }, None, false)
 }
 
 /// Whether this is the head of an upload that some request has begun to complete.

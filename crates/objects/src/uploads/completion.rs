@@ -164,7 +164,9 @@ impl Objects {
     async fn try_to_complete(&self, completion: &mut Completion<'_>, seen: Seen<'_>) -> Result<Turn<Summary>> {
         let Completion { upload, new, references, condition, own, doubt, has_restamped } = completion;
         let date = upload.summary.id.initiated();
-        let stamped = seen.stamp.filter(|_| !*has_restamped).map(|stamp| stamp.date());
+        // Only the stamp tells when an object or a version was deleted.
+        let may_hide_one = !*has_restamped && (seen.current.is_none() || seen.bucket.versioning().is_some());
+        let stamped = seen.stamp.filter(|_| may_hide_one).map(|stamp| stamp.date() - upload.summary.lead);
         let changed = seen.summary().map(|it| it.modified).max(stamped);
         new.head.began.get_or_insert(Began { date, is_ambiguous: false }).is_ambiguous |=
             changed.is_some_and(|changed| changed.seconds() >= date.seconds());

@@ -2,10 +2,10 @@
 //! can take any part. Completing references the parts' blocks from the object's entry, and moves no byte.
 //! [`crate::uploads::completion`] ends an upload.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use cobble_cluster::requester::note_progress;
-use cobble_model::{Content, Entry, Stamp, format::encoded_len, mutation::rule};
+use cobble_model::{Content, Date, Entry, Format, Stamp, format::encoded_len, mutation::rule};
 use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::{
@@ -28,6 +28,9 @@ pub const MAX_OBJECT_SIZE: u64 = 1 << 40;
 
 /// A page of uploads ends once it has fetched this many bytes that its common prefixes stand for.
 const MAX_ROLLED_UP: u64 = 1 << 20;
+
+/// Stamps that are less ahead than this are as good as dates.
+const LEAST_LEAD: Duration = Duration::from_secs(1);
 
 /// A part's body on its way in.
 pub struct PartDraft {
@@ -65,11 +68,16 @@ impl Objects {
         checksum: Option<ChecksumPlan>,
         attributes: &Attributes,
     ) -> Result<MultipartId> {
-        let id =
-            MultipartId(Stamp { time: self.times().await?.latest().micros(), writer: self.cluster.random() }.into());
+        let stamp_time = match self.cluster.has_format(Format::RELEASE_0_4) && rule("upload_notes_the_lead_of_stamps") {
+            true => self.cluster.time_past_failed_writes(&bucket.object_key(key)).await?,
+            false => Date::UNIX_EPOCH,
+        };
+        let date = self.times().await?.latest();
+        let lead = Some(stamp_time.since(date)).filter(|lead| *lead >= LEAST_LEAD).unwrap_or_default();
+        let id = MultipartId(Stamp { time: date.micros(), writer: self.cluster.random() }.into());
         let (key, metadata) = (bucket.multipart_key(key, id), encoded_len(attributes));
         let mut room = self.reserve(bucket, Usage::of_entry(&key, 0, metadata)).await?;
-        let head = first_head(UploadSummary { id, initiator, checksum, class: attributes.class() }, metadata);
+        let head = first_head(UploadSummary { id, initiator, checksum, class: attributes.class(), lead }, metadata);
         let content = Content { head, body: ATTRIBUTES.encode(attributes) };
         room.spend(self.write_entry(bucket, &key, Some(content))).await?;
         Ok(id)

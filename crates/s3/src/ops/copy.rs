@@ -60,7 +60,8 @@ async fn source<'a>(call: &Call<'_>, named: &'a CopySource) -> Result<Source<'a>
         _ => refusal,
     })?;
     conditions::OF_COPY.check_dates(&call.headers)?;
-    let holds = conditions::OF_COPY.check(&call.headers, &object.summary) == Outcome::Proceed;
+    let now = || call.objects().known_times().latest();
+    let holds = conditions::OF_COPY.check(&call.headers, &object.summary, now) == Outcome::Proceed;
     require!(holds, PreconditionFailed, "A condition on the source does not hold.");
     let customer_key = encryption::OF_SOURCE.unlock(&call.headers, object.attributes.encryption)?;
     Ok(Source { bucket, key, version, object, customer_key })

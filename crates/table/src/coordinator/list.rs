@@ -75,8 +75,13 @@ pub struct ListQuery {
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Listed {
-    Entry { key: Key, stamp: Stamp, head: Bytes },
-    Prefix(Bytes),
+    Entry {
+        key: Key,
+        stamp: Stamp,
+        head: Bytes,
+    },
+    /// With the key and head of the entry that it is shown for, unless its names have been listed apart.
+    Prefix(Bytes, Option<(Key, Bytes)>),
     Deleted(Key),
 }
 
@@ -99,20 +104,20 @@ impl Listed {
     pub fn name(&self) -> &Bytes {
         match self {
             Self::Entry { key, .. } | Self::Deleted(key) => &key.name,
-            Self::Prefix(prefix) => prefix,
+            Self::Prefix(prefix, _) => prefix,
         }
     }
 
     /// Whether it is this common prefix. A deleted key that ends in the delimiter has the same name as its own.
     fn is_prefix(&self, group: &[u8]) -> bool {
-        self.name() == group && (matches!(self, Self::Prefix(_)) || !rule("tombstone_is_no_common_prefix"))
+        self.name() == group && (matches!(self, Self::Prefix(..)) || !rule("tombstone_is_no_common_prefix"))
     }
 
     /// The first name that this item does not stand for.
     fn end(&self) -> Bytes {
         match self {
             Self::Entry { key, .. } | Self::Deleted(key) => successor(&key.name),
-            Self::Prefix(prefix) => prefix_end(prefix),
+            Self::Prefix(prefix, _) => prefix_end(prefix),
         }
     }
 }
@@ -274,7 +279,9 @@ impl Table {
             let is_tombstone = entry.as_ref().is_some_and(|entry| entry.content.is_none());
             match (entry.and_then(|entry| Some((entry.stamp, entry.content?.head))), range.group(&key.name)) {
                 (_, Some(group)) if items.last().is_some_and(|item| item.is_prefix(group)) => {}
-                (Some(_), Some(group)) => items.push(Listed::Prefix(key.name.slice(..group.len()))),
+                (Some((_, head)), Some(group)) => {
+                    items.push(Listed::Prefix(key.name.slice(..group.len()), Some((key, head))))
+                }
                 (Some((stamp, head)), None) => items.push(Listed::Entry { key, stamp, head }),
                 (None, _) => {
                     passed_over += (PageRow::OVERHEAD + key.name.len()) as u64;

@@ -256,3 +256,45 @@ fn a_node_that_starts_with_a_slow_clock_while_a_site_is_away_stamps_nothing_in_t
         })
     });
 }
+
+/// Whether an upload in parts is known by its own date, if its key was written and deleted before it began, or meanwhile.
+async fn is_known_by_its_date(
+    gateway: Arc<Objects>,
+    bucket: Arc<Bucket>,
+    meanwhile: bool,
+) -> cobble_objects::Result<bool> {
+    let key = format!("film {meanwhile}");
+    let come_and_go = async || {
+        gateway.put(&bucket, &key, "earlier".into()).await?;
+        gateway.delete_if(&bucket, &key, &Condition::default()).await?;
+        tokio::time::sleep(SLACK).await;
+        cobble_objects::Result::<()>::Ok(())
+    };
+    come_and_go().await?;
+    let id = gateway.begin_multipart(&bucket, &key, None, None, &Attributes::default()).await?;
+    let upload = gateway.multipart(&bucket, &key, id).await?;
+    let part = gateway.draft_part(&upload, 1).commit(Etag::default(), None, None).await?;
+    if meanwhile {
+        come_and_go().await?;
+    }
+    tokio::time::sleep(SLACK).await;
+    gateway.complete(upload, vec![part], Etag::default()).await?;
+    let summary = gateway.get(&bucket, &key).await?.unwrap().summary;
+    Ok(summary.is_known_by(summary.last_modified()))
+}
+
+#[test]
+fn an_upload_in_parts_is_known_by_its_date_while_stamps_are_ahead() {
+    needs_rule("upload_notes_the_lead_of_stamps", || {
+        scene(async |s| {
+            s.restart_without_the_third(&s.nodes[..2], 0).await;
+            s.nodes[..2].iter().for_each(|&node| s.w.crash(node));
+            join_all(s.nodes[..2].iter().map(|&node| s.w.restart(node))).await;
+            s.w.wait(20).await;
+            for (bucket, meanwhile) in s.buckets.iter().flat_map(|it| [(it.clone(), false), (it.clone(), true)]) {
+                let is_known = s.w.as_member(s.nodes[0], |it| is_known_by_its_date(it, bucket, meanwhile)).await;
+                assert_eq!(is_known.unwrap(), !meanwhile);
+            }
+        });
+    });
+}

@@ -91,7 +91,11 @@ impl Scene<'_> {
                 part.commit(Etag::default(), None, None).await.map(|_| Upload { key, id })
             })
         };
-        join_all((0..count).map(|number| begin(format!("{prefix}{number:02}")))).await.into_iter().flatten().collect()
+        join_all((0..count).map(|number| begin(format!("{prefix}{number:02}/film"))))
+            .await
+            .into_iter()
+            .flatten()
+            .collect()
     }
 
     fn complete_if(&self, node: NodeId, upload: &Upload, on: &Condition) -> impl Started<Summary> + use<> {

@@ -10,6 +10,8 @@ use crate::staging::{SEVERAL_COLLECTIONS, collecting};
 enum Look {
     Get,
     List,
+    /// By a listing that shows only its common prefix.
+    Folder,
     /// By a conditional write that is refused either way.
     Condition,
 }
@@ -23,6 +25,11 @@ impl Scene<'_> {
                 Look::List => {
                     let request = ListRequest { prefix: key, limit: 1, ..ListRequest::default() };
                     !objects.list(&bucket, request).await?.items.is_empty()
+                }
+                Look::Folder => {
+                    let prefix = key.trim_end_matches("/film").into();
+                    let request = ListRequest { prefix, delimiter: "/".into(), limit: 1, ..ListRequest::default() };
+                    !objects.list(&bucket, request).await?.prefixes.is_empty()
                 }
                 Look::Condition => {
                     let never = Condition { matches: Some(Etags::Listed(Vec::new())), ..Condition::default() };
@@ -80,6 +87,7 @@ fn a_repetition_is_answered_however_late_it_comes() {
 fn a_repetition_does_not_bring_back_an_object_that_a_member_has_seen_in_any_way() {
     needs_rule("read_records_a_sighting", || repeat_after_a_look(Look::Get, false));
     needs_rule("listing_records_a_sighting", || repeat_after_a_look(Look::List, false));
+    needs_rule("folder_records_a_sighting", || repeat_after_a_look(Look::Folder, false));
     needs_rule("swap_records_a_sighting", || repeat_after_a_look(Look::Condition, false));
 }
 
