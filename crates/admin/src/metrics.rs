@@ -1,7 +1,12 @@
 //! The node's own gauges for Prometheus. Those about safety rest on a brief survey, as `status` does.
 
-use std::{collections::BTreeSet, fmt, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fmt,
+    sync::Arc,
+};
 
+use cobble_cluster::{Cluster, Direction};
 use prometheus_client::{
     collector::Collector,
     encoding::{DescriptorEncoder, EncodeMetric, text},
@@ -18,10 +23,44 @@ use crate::{
 impl Admin {
     pub(crate) async fn all_metrics(self: Arc<Self>) -> String {
         let verdict = self.recent_verdict().await;
-        let (mut metrics, mut own) = (self.registered_metrics(), Registry::with_prefix("cobble"));
-        own.register_collector(Box::new(NodeMetrics(self, verdict)));
-        text::encode(&mut metrics, &own).expect("a string takes any text");
-        metrics
+        encoded(self.registered_metrics(), [LineMetrics::of(&self.cluster), Box::new(NodeMetrics(self, verdict))])
+    }
+
+    /// These need no survey, so looking puts nothing on the line.
+    pub(crate) fn line_metrics(&self) -> String {
+        encoded(String::new(), [LineMetrics::of(&self.cluster)])
+    }
+}
+
+fn encoded(mut metrics: String, collectors: impl IntoIterator<Item = Box<dyn Collector>>) -> String {
+    let mut own = Registry::with_prefix("cobble");
+    collectors.into_iter().for_each(|collector| own.register_collector(collector));
+    text::encode(&mut metrics, &own).expect("a string takes any text");
+    metrics
+}
+
+/// Bytes, by their labels.
+#[derive(Debug, Default)]
+struct LineMetrics(BTreeMap<[(&'static str, &'static str); 2], u64>);
+
+impl LineMetrics {
+    fn of(cluster: &Cluster) -> Box<dyn Collector> {
+        let mut sums = Self::default();
+        for (direction, name) in [(Direction::Out, "up"), (Direction::In, "down")] {
+            // Two versions of a call may have one name.
+            for (call, bytes) in cluster.line_bytes(direction) {
+                *sums.0.entry([("call", call), ("direction", name)]).or_default() += bytes;
+            }
+        }
+        Box::new(sums)
+    }
+}
+
+impl Collector for LineMetrics {
+    fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
+        let help = "What each kind of call has taken over the site's line since the start";
+        let mut family = encoder.encode_descriptor("line_bytes", help, None, MetricType::Gauge)?;
+        self.0.iter().try_for_each(|(labels, &sum)| ConstGauge::new(sum as f64).encode(family.encode_family(labels)?))
     }
 }
 

@@ -89,3 +89,10 @@ impl Cluster {
         join_all(self.links().into_iter().map(|link| ask(link.site))).await.into_iter().flatten().collect()
     }
 }
+
+impl Cluster {
+    /// The bytes that each kind of call has taken over the site's line, to or from this node, since its start.
+    pub fn line_bytes(&self, direction: crate::Direction) -> impl Iterator<Item = (&'static str, u64)> {
+        self.peers.lines.bytes_by_call(direction).map(|(id, bytes)| (crate::message_name(&[id]), bytes))
+    }
+}

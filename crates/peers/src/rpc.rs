@@ -22,7 +22,7 @@ use cobble_model::{
 use futures::{FutureExt, future::BoxFuture};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-use crate::{Error, Formats, Peers};
+use crate::{Direction, Error, Formats, Peers};
 
 /// What can cross the network or lie on a disk.
 pub trait Wire: Serialize + DeserializeOwned + Send + Sync + 'static {}
@@ -146,7 +146,9 @@ impl Peers {
         if peer == self.id() {
             self.straggle(self.call(peer, call).map(drop));
         } else if self.knows(peer) {
-            self.net.tell(peer, self.request(call));
+            let request = self.request(call);
+            self.lines.meter(peer, C::ID).count(Direction::Out, request.len());
+            self.net.tell(peer, request);
         }
     }
 
@@ -165,7 +167,10 @@ impl Peers {
                 if !peers.knows(peer) && peers.is_expelled(peer) {
                     return Err(Failure::Unreachable);
                 }
-                peers.net.call(peer, C::CLASS, request).await.map_err(|error| match error {
+                let meter = peers.lines.meter(peer, C::ID);
+                meter.count(Direction::Out, request.len());
+                let reply = peers.net.call(peer, C::CLASS, request).await;
+                reply.inspect(|reply| meter.count(Direction::In, reply.len())).map_err(|error| match error {
                     NetError::Congested => Failure::Refused(Refusal::Busy),
                     _ => Failure::Unreachable,
                 })
@@ -226,8 +231,10 @@ impl<N: 'static> Router<N> {
             if !peers.generation.is_named_by(trailer) && rule("generations_do_not_mix") {
                 return None;
             }
-            let formats = peers.formats.clone();
-            Some(handle(node.clone(), from, call).map(move |outcome| reply(&formats, &outcome)).boxed())
+            let (formats, meter) = (peers.formats.clone(), peers.lines.meter(from, C::ID));
+            meter.count(Direction::In, request.len());
+            let encode = move |outcome| reply(&formats, &outcome).inspect(|it| meter.count(Direction::Out, it.len()));
+            Some(handle(node.clone(), from, call).map(encode).boxed())
         });
         let route = Route {
             name: name_of::<C>(),

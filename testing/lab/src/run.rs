@@ -1,5 +1,6 @@
 //! One run of a scenario: start a cluster, send the load while faults strike, let replicas settle, read every key.
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::io::BufReader;
 use std::path::{Path, PathBuf};
@@ -15,7 +16,7 @@ use crate::attack::Attackers;
 use crate::cluster::{Cluster, Node, Store, Usage};
 use crate::fault::{Fault, NodeFault};
 use crate::load::{Micros, Plan, Record, SECOND, Sender};
-use crate::report::{Evidence, Report, Sample, millis, percentile};
+use crate::report::{CallBytes, Evidence, Report, Sample, millis, percentile};
 use crate::rig::Rig;
 use crate::sandbox::NotAllowed;
 use crate::scenario::{Absence, Event, Scenario};
@@ -241,13 +242,18 @@ impl Director<'_> {
         let give_up = |_: &anyhow::Error| self.over.store(true, Relaxed);
         let samples = std::thread::scope(|scope| {
             let sampler = scope.spawn(|| self.sample_every_second(records, clients).inspect_err(give_up));
+            let counter = scope.spawn(|| self.count_calls());
             let links = scope.spawn(|| self.strike_links(&events).inspect_err(give_up));
             let attacks = scope.spawn(|| attackers.map_or(Ok(()), |them| self.attack(them)).inspect_err(give_up));
             if events.iter().any(|event| matches!(event.fault, Fault::Node(NodeFault::Apply))) {
                 scope.spawn(|| self.watch_moves());
             }
             let nodes = self.strike_nodes(&events, &absences, scope).inspect_err(give_up);
-            let samples = sampler.join().map_err(|_| anyhow!("the sampler panicked"))??;
+            let mut samples = sampler.join().map_err(|_| anyhow!("the sampler panicked"))??;
+            let mut counts = counter.join().map_err(|_| anyhow!("the count of calls panicked"))?;
+            for (second, sample) in (0..).zip(&mut samples) {
+                sample.calls = counts.remove(&(second * SECOND)).unwrap_or_default();
+            }
             links.join().map_err(|_| anyhow!("a fault panicked"))?.and(nodes)?;
             attacks.join().map_err(|_| anyhow!("an attack panicked"))??;
             self.cluster.mend().inspect_err(give_up)?;
@@ -257,6 +263,24 @@ impl Director<'_> {
         let mut absences = absences.into_inner();
         absences.iter_mut().for_each(|absence| absence.time.end = absence.time.end.min(self.now()));
         Ok((samples, absences))
+    }
+
+    /// Asks all nodes at the end of each phase, where lines are the limit.
+    fn count_calls(&self) -> BTreeMap<Micros, BTreeMap<(usize, usize), CallBytes>> {
+        let ask = |node: &Node| {
+            let metrics = node.ask_admin(self.cluster.rig, "/metrics/line").ok()?;
+            Some(((node.site, node.number), CallBytes::from_metrics(&metrics)))
+        };
+        let ask_all = || {
+            let nodes = self.cluster.nodes();
+            std::thread::scope(|scope| {
+                let asked: Vec<_> = nodes.iter().map(|node| scope.spawn(move || ask(node))).collect();
+                asked.into_iter().filter_map(|answer| answer.join().ok()?).collect()
+            })
+        };
+        let has_lines = self.plan.topology.lines.iter().any(|line| line.mbit.is_some());
+        let ends = self.plan.scenario.spans().map(|(_, span)| span.end);
+        ends.take_while(|&end| has_lines && self.sleep_until(end)).map(|end| (end, ask_all())).collect()
     }
 
     /// On a thread of its own, since the node that it asks may be paused.
@@ -383,6 +407,7 @@ impl Director<'_> {
         Ok(Sample {
             wan: rig.counts()?,
             flows: rig.wan.as_ref().filter(|_| ends_a_phase).map_or(0, |wan| wan.take_flows()),
+            calls: BTreeMap::new(),
             nodes: nodes.len(),
             nodes_cpu_s: usage.iter().map(|usage| usage.cpu.as_secs_f64()).sum(),
             clients_cpu_s: clients.iter().map(|&pid| Usage::of(pid).cpu.as_secs_f64()).sum(),

@@ -100,6 +100,7 @@ pub(crate) fn router(admin: Arc<Admin>, token: &str) -> Router {
         .route_layer(middleware::from_fn_with_state(expected, check_token))
         .route("/health", get(health::can_serve))
         .route("/metrics", get(metrics))
+        .route("/metrics/line", get(line_metrics))
         .route("/openapi.json", get(async move || Json(description)));
     for &(path, kind, text) in DASHBOARD {
         let headers = [
@@ -125,7 +126,15 @@ async fn check_token(State(expected): State<blake3::Hash>, request: Request, nex
 }
 
 async fn metrics(State(admin): State<Arc<Admin>>) -> impl IntoResponse {
-    ([(header::CONTENT_TYPE, "application/openmetrics-text; version=1.0.0; charset=utf-8")], admin.all_metrics().await)
+    open_metrics(admin.all_metrics().await)
+}
+
+async fn line_metrics(State(admin): State<Arc<Admin>>) -> impl IntoResponse {
+    open_metrics(admin.line_metrics())
+}
+
+fn open_metrics(text: String) -> impl IntoResponse {
+    ([(header::CONTENT_TYPE, "application/openmetrics-text; version=1.0.0; charset=utf-8")], text)
 }
 
 #[derive(Deserialize, IntoParams)]

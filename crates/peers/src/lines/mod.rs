@@ -16,6 +16,7 @@
 mod admission;
 mod congestion;
 mod gauge;
+mod meter;
 mod pages;
 mod throttle;
 mod transfers;
@@ -32,6 +33,7 @@ use self::{
     admission::Admission,
     congestion::Level,
     gauge::{Gauge, Reading},
+    meter::Meter,
     pages::Pacer,
     throttle::Throttle,
     transfers::Crowd,
@@ -71,6 +73,7 @@ pub struct Lines {
     /// By [`Direction`].
     throttles: [Throttle; 2],
     pacer: Pacer,
+    meter: Arc<Meter>,
 }
 
 #[derive(Default)]
@@ -101,6 +104,7 @@ impl Lines {
             crowd: Crowd::default(),
             throttles: Default::default(),
             pacer: Pacer::default(),
+            meter: Arc::default(),
         }
     }
 

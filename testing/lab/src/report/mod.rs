@@ -4,6 +4,7 @@
 //! Apart from those, a run is void when the lab itself fell behind. Its answers still count then, but not its waits.
 
 mod answers;
+mod calls;
 mod compare;
 mod disks;
 mod page;
@@ -20,6 +21,7 @@ use anyhow::Result;
 use rayon::prelude::*;
 use serde::Serialize;
 
+pub use self::calls::{CallBytes, LineUse};
 pub use self::compare::Plot;
 pub use self::disks::DiskCosts;
 pub use self::sites::Site;
@@ -43,6 +45,8 @@ pub struct Sample {
     pub wan: Counts,
     /// At the end of a phase: the ends of connections that sent anything over the WAN in it.
     pub flows: usize,
+    /// At the end of a phase: what each node that answered has put on its line, by its site and number.
+    pub calls: BTreeMap<(usize, usize), CallBytes>,
     pub nodes: usize,
     pub nodes_cpu_s: f64,
     pub clients_cpu_s: f64,
@@ -230,10 +234,11 @@ impl Report {
         self.phases.iter().find(|phase| phase.name == name)
     }
 
-    /// Writes `report.txt`, `report.json` and `report.html`.
+    /// Writes `report.txt`, `lines.txt`, `report.json` and `report.html`.
     pub fn save(&self, folder: &Path) -> Result<()> {
         fs::create_dir_all(folder)?;
         fs::write(folder.join("report.txt"), self.to_string())?;
+        fs::write(folder.join("lines.txt"), table(&self.line_rows(), 3).trim_fmt() + "\n")?;
         fs::write(folder.join("report.json"), serde_json::to_vec_pretty(self)?)?;
         Ok(fs::write(folder.join("report.html"), page::render(self)?)?)
     }

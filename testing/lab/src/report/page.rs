@@ -52,6 +52,9 @@ pub fn render(report: &Report) -> Result<String> {
                 @if report.site_rows().len() > 1 {
                     section { h2 { "The fullest lines, and their sites' clients" } (table(&report.site_rows())) }
                 }
+                @if report.line_rows().len() > 1 {
+                    section { h2 { "What each line carried" } (table(&report.line_rows())) }
+                }
                 @if report.move_rows().len() > 1 {
                     section { h2 { "Partitions that were moving" } (table(&report.move_rows())) }
                 }

@@ -5,7 +5,7 @@ use std::ops::Range;
 use serde::Serialize;
 
 use super::waits::{Class, percentile};
-use super::{Evidence, samples_of};
+use super::{Evidence, LineUse, samples_of};
 use crate::load::{Micros, Record, SECOND};
 
 #[derive(Clone, Debug, Serialize)]
@@ -16,6 +16,8 @@ pub struct Site {
     pub down_mbit: f64,
     /// The busier direction, over the line's rate without faults.
     pub full_percent: f64,
+    /// Up and down. Empty if the store does not count its calls.
+    pub line: Vec<LineUse>,
     pub answered_per_s: f64,
     pub failed_per_s: f64,
     /// Of its small GETs and PUTs that succeeded.
@@ -40,11 +42,17 @@ impl Site {
             let small = answered.iter().filter(|record| Class::of(record) <= Class::SmallPut);
             let mut small: Vec<_> = small.map(|record| record.wait_ms()).collect();
             let mut refusals: Vec<_> = failed.iter().map(|record| record.to_answer_ms()).collect();
+            let rate = topology.lines[site].mbit?;
+            let before = first.calls.range((site, 0)..(site + 1, 0));
+            let nodes: Vec<_> = before.filter_map(|(node, before)| Some((before, last.calls.get(node)?))).collect();
+            let line = [("up", up_mbit), ("down", down_mbit)]
+                .map(|(direction, offered)| LineUse::new(direction, (offered, rate), &nodes, seconds));
             Some(Self {
+                line: line.into_iter().filter(|used| used.total() > used.rest).collect(),
                 name: topology.names[site].clone(),
                 up_mbit,
                 down_mbit,
-                full_percent: up_mbit.max(down_mbit) * 100.0 / topology.lines[site].mbit?,
+                full_percent: up_mbit.max(down_mbit) * 100.0 / rate,
                 answered_per_s: answered.len() as f64 / seconds,
                 failed_per_s: failed.len() as f64 / seconds,
                 small_p50_ms: percentile(&mut small, 50.0),

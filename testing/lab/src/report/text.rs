@@ -4,6 +4,7 @@ use std::fmt;
 
 use comfy_table::{CellAlignment, Table};
 
+use super::calls::KINDS;
 use super::{Class, Moves, Report};
 
 const FULLEST: usize = 4;
@@ -163,6 +164,20 @@ impl Report {
                 row.extend([site.full_percent, site.answered_per_s, site.failed_per_s].map(|value| number(value, 0)));
                 row.extend([site.small_p50_ms, site.small_p99_ms, site.refusal_p99_ms].map(millis));
                 row
+            }));
+        }
+        rows
+    }
+
+    /// Every direction of every line, by kind of call. It is too long for the terminal.
+    pub(super) fn line_rows(&self) -> Rows {
+        let kinds = KINDS.map(|(kind, _)| kind).join("|");
+        let mut rows = vec![header(&format!("phase|site|way|Mbit/s|% of it: {kinds}|rest|awaited|all"))];
+        for (phase, site) in self.phases.iter().flat_map(|phase| phase.sites.iter().map(move |site| (phase, site))) {
+            rows.extend(site.line.iter().map(|used| {
+                let labels = [phase.name.clone(), site.name.clone(), used.direction.into(), number(used.rate, 0)];
+                let mbits = used.kinds.into_iter().chain([used.rest, used.awaited(), used.total()]);
+                labels.into_iter().chain(mbits.map(|mbit| number(100.0 * mbit.abs() / used.rate, 0))).collect()
             }));
         }
         rows
