@@ -76,6 +76,11 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} lacks {{ $value }} blocks, and no fewer than six hours ago."
+      - alert: CobbleCopiesLate
+        expr: cobble_late_copy_seconds > 6 * 3600
+        labels: { severity: warning }
+        annotations:
+          summary: "Some data has had only two copies for hours, because {{ $labels.instance }} has yet to fetch the third."
       - alert: CobbleCertificateRunningOut
         expr: cobble_certificate_running_out > 0
         for: 1h

@@ -64,7 +64,7 @@ function describeRoom({ usable, stored, left, growth_per_day, watched_seconds, s
       legend([[tone, `${bytes(stored)} stored, counting one of its three copies`], ...(lacking > 0 ? [["idle", `${bytes(lacking)} that the disks do not have free`]] : [])])));
 }
 
-function verdict({ status: { safety, summary, partitions } }) {
+function verdict({ status: { safety, summary, partitions, late_copies } }) {
   ["safe", "spare"].forEach((id, at) => {
     const [tone, answer] = ANSWERS[safety][at];
     byId(id).className = `answer ${tone}`;
@@ -72,7 +72,7 @@ function verdict({ status: { safety, summary, partitions } }) {
   });
   byId("verdict").className = `card wide ${ANSWERS[safety][1][0]}`;
   document.title = safety === "safe" ? "Cobble" : "⚠ Cobble";
-  fill("summary", prose(summary));
+  fill("summary", prose(late_copies ? `${summary} ${describeLateCopies(late_copies)}` : summary));
   const parts = [
     ["good", partitions.whole, "with all three replicas"],
     ["warn", partitions.exposed, "with no site to spare"],
@@ -83,6 +83,12 @@ function verdict({ status: { safety, summary, partitions } }) {
     bar(parts.map(([tone, number]) => [tone, number / total])),
     legend(parts.map(([tone, number, text]) => [tone, `${count(number)} partitions ${text}${safety === "cut_off" ? " from here" : ""}`])),
   ]);
+}
+
+function describeLateCopies({ entries, blocks, seconds }) {
+  const late = [[entries, "change"], [blocks, "block"]].filter(([number]) => number > 0);
+  const what = late.map(([number, noun]) => `${count(number)} ${noun}${number === 1 ? "" : "s"}`).join(" and ");
+  return `There are only two copies of ${what}. The oldest has waited about ${duration(seconds)} for its third.`;
 }
 
 function figures({ status, vitals, links }) {

@@ -130,6 +130,10 @@ impl Collector for NodeMetrics {
             "Entries that this node has yet to pull, at least",
             vitals.entries_missing as f64,
         )?;
+        let (entries, blocks, age) = cluster.late_copies();
+        let late = [("entries", entries as f64), ("blocks", blocks as f64)];
+        gauges.by("kind", "late_copies", "What has only two copies until this node has fetched it", late)?;
+        gauges.one("late_copy_seconds", "How long the oldest of those has waited, at most", age.as_secs_f64())?;
         let repair = cluster.entry_backlog();
         gauges.one("entries_pulled", "Entries that repair has fetched since the start", repair.pulled as f64)?;
         gauges.one("tombstones_purged", "Tombstones purged since the start", repair.purged as f64)?;

@@ -10,6 +10,18 @@ use crate::Cluster;
 pub(crate) const HUNG: Duration = Duration::from_secs(10);
 
 impl Cluster {
+    /// The entries and the blocks that wait for their third copy on this node, and for how long the oldest has.
+    pub fn late_copies(&self) -> (u64, u64, Duration) {
+        let ((entries, age), blocks) = (self.table.late_entries(), self.block_backlog().overdue());
+        // What a move has yet to bring still has its three old copies.
+        let is_moving = self.layout().is_some_and(|layout| layout.moving_partitions() > 0);
+        if blocks == 0 || is_moving {
+            (entries, 0, age)
+        } else {
+            (entries, blocks, age.max(self.blocks.longest_lack()))
+        }
+    }
+
     pub fn problems(&self) -> Problems {
         let (room, state) = (self.room(), self.table.replica.state());
         let mut lacking = self.blocks.lacking_blocks();

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::words::about;
+use crate::words::{about, counted, listed};
 
 /// Whether the data is safe, and whether it would be if another site failed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -57,6 +57,8 @@ pub struct Status {
     /// How far the clocks are behind a time that most of them have shown before.
     #[serde(default)]
     pub setback_seconds: u64,
+    /// Over all nodes that answered. Absent while every third copy is made promptly.
+    pub late_copies: Option<LateCopies>,
     #[serde(rename = "zones")]
     pub sites: Vec<SiteStatus>,
     /// This node and every joined one. A removed node is listed until it is stopped.
@@ -74,6 +76,32 @@ impl Status {
         let (size, way) =
             (self.clock_jump_seconds.unsigned_abs(), if self.clock_jump_seconds > 0 { "ahead" } else { "back" });
         (size > 0).then(|| format!("Most clocks have jumped {way} by {}.", about(size)))
+    }
+}
+
+/// What has only two copies, because a node has yet to fetch the third.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct LateCopies {
+    /// At least this many.
+    pub entries: u64,
+    pub blocks: u64,
+    /// How long the oldest has waited, at most.
+    pub seconds: u64,
+}
+
+impl LateCopies {
+    pub(crate) fn and(self, other: Self) -> Self {
+        Self {
+            entries: self.entries.saturating_add(other.entries),
+            blocks: self.blocks.saturating_add(other.blocks),
+            seconds: self.seconds.max(other.seconds),
+        }
+    }
+
+    pub fn sentence(self) -> String {
+        let late = [(self.entries, "change"), (self.blocks, "block")].into_iter().filter(|&(count, _)| count > 0);
+        let late = listed(late.map(|(count, what)| counted(count, what)));
+        format!("There are only two copies of {late}. The oldest has waited {} for its third.", about(self.seconds))
     }
 }
 

@@ -16,6 +16,8 @@ const LEAST_UNPROVEN: u64 = 24 * 3600;
 const SLOW_SYNC_MS: f64 = 300.0;
 /// A node compares its gossip with each of 12 sites five times in this, and one pull takes seconds.
 const STUCK_GOSSIP_SECONDS: u64 = 60;
+/// A peak of ten minutes, and the quarter of an hour in which its third copies are made.
+const LATEST_COPY_SECONDS: u64 = 25 * 60;
 /// Of a disk or of a capacity. The last tenth of a 4 TB disk leaves weeks to find another.
 const NEARLY_FULL: f64 = 0.9;
 /// Compactions need room, however little a disk holds.
@@ -306,6 +308,15 @@ impl Findings {
                 "Add nodes or disks. Uploads go to others while they have room, and are refused after that.",
             );
         }
+        if let Some(late) = status.late_copies.filter(|late| late.entries > 0 && late.seconds > LATEST_COPY_SECONDS) {
+            self.add(
+                Severity::Warning,
+                "copies_late",
+                late.sentence(),
+                "`cobble status` shows which nodes are behind. If this lasts, their line is too thin for what they \
+                 hold: lower their `capacity`, or give busy buckets another home.",
+            );
+        }
         let short_of_blocks: Vec<_> = answered().filter(|(_, vitals)| vitals.blocks_missing > 0).collect();
         if !short_of_blocks.is_empty() {
             let blocks = counted(short_of_blocks.iter().map(|(_, vitals)| vitals.blocks_missing).sum::<u64>(), "block");
@@ -403,6 +414,7 @@ mod tests {
             clock_jump_seconds: 0,
             unproven_seconds: 0,
             setback_seconds: 0,
+            late_copies: None,
             summary: String::new(),
             safety: Safety::Safe,
             node_id: "lyon".into(),

@@ -30,7 +30,7 @@ pub(crate) use self::{
 };
 use crate::{
     Admin,
-    api::{Finding, Link, NodeStatus, Overview, Partitions, Safety, SiteStatus, Status, Vitals},
+    api::{Finding, LateCopies, Link, NodeStatus, Overview, Partitions, Safety, SiteStatus, Status, Vitals},
     words::{counted, date, listed, short, size},
 };
 
@@ -179,6 +179,7 @@ impl Admin {
             unproven_seconds: times.proven.map_or(0, |proven| times.earlier().since(proven).as_secs()),
             setback_seconds: times.remembered.map_or(0, |time| time.since(times.median.max(times.steady)).as_secs()),
             summary: if join_problem.is_some() { "This node has not joined its cluster.".into() } else { summary },
+            late_copies: reports.values().flatten().filter_map(|report| report.late_copies).reduce(LateCopies::and),
             join_problem,
             safety,
             node_id: self.cluster.id().to_string(),

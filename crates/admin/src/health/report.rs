@@ -4,13 +4,13 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use bytes::Bytes;
 use cobble_cluster::{Depth, Survey};
-use cobble_model::{Date, record, safety::Problems};
+use cobble_model::{Date, Format, record, safety::Problems};
 use serde::{Deserialize, Serialize};
 
 use super::{RELEASE, Reports};
 use crate::{
     Admin,
-    api::{Behind, Link, Vitals},
+    api::{Behind, LateCopies, Link, Vitals},
 };
 
 const DAMAGE_SHOWN_FOR: Duration = Duration::from_secs(24 * 3600);
@@ -20,6 +20,7 @@ const UNPROVEN_SHOWN: usize = 100;
 const QUEUED_READ: Duration = Duration::from_millis(150);
 
 record!(const REPORT: Report = "survey report");
+record!(const LATE_COPIES: LateCopies = "late copies");
 
 /// The API types in it are part of the format too.
 #[derive(Serialize, Deserialize)]
@@ -28,6 +29,21 @@ pub(super) struct Report {
     pub behind: Option<Behind>,
     /// Only at [`Depth::Full`].
     pub details: Option<Details>,
+    /// It follows as a record of its own, from format 8 on.
+    #[serde(skip)]
+    pub late_copies: Option<LateCopies>,
+}
+
+impl Report {
+    fn encode(&self) -> Bytes {
+        REPORT.encode_with_tail(self, &self.late_copies.map(|late| LATE_COPIES.encode(&late)).unwrap_or_default())
+    }
+
+    fn decode(bytes: &[u8]) -> Option<Self> {
+        let (report, tail) = REPORT.decode_with_tail(bytes).ok()?;
+        let late_copies = (!tail.is_empty()).then(|| LATE_COPIES.decode(tail)).transpose().ok()?;
+        Some(Self { late_copies, ..report })
+    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -39,15 +55,16 @@ pub(super) struct Details {
 
 impl Admin {
     pub(crate) fn report(&self, depth: Depth) -> Option<Bytes> {
-        let report = self.own_report(depth);
+        let mut report = self.own_report(depth);
+        report.late_copies.take_if(|_| self.cluster.format() < Format::RELEASE_0_4);
         let has_news = report.problems != Problems::default() || report.behind.is_some() || report.details.is_some();
-        has_news.then(|| REPORT.encode(&report))
+        (has_news || report.late_copies.is_some()).then(|| report.encode())
     }
 
     /// A report that this release cannot read counts as no answer.
     pub(super) async fn survey(&self, depth: Depth) -> Reports {
         let Survey { reports, silent } = self.cluster.survey(depth).await;
-        let read = reports.into_iter().map(|(node, report)| (node, REPORT.decode(&report).ok()));
+        let read = reports.into_iter().map(|(node, report)| (node, Report::decode(&report)));
         read.chain(silent.into_iter().map(|node| (node, None))).collect()
     }
 
@@ -55,8 +72,14 @@ impl Admin {
         Report {
             problems: self.cluster.problems(),
             behind: self.behind(),
+            late_copies: self.late_copies(),
             details: (depth == Depth::Full).then(|| Details { vitals: self.vitals(), links: self.own_links() }),
         }
+    }
+
+    fn late_copies(&self) -> Option<LateCopies> {
+        let (entries, blocks, age) = self.cluster.late_copies();
+        (entries > 0 || blocks > 0).then_some(LateCopies { entries, blocks, seconds: age.as_secs() })
     }
 
     pub(crate) fn behind(&self) -> Option<Behind> {
@@ -118,4 +141,17 @@ impl Admin {
 
 pub(super) fn round_trip_ms(link: &cobble_cluster::Link) -> Option<f64> {
     link.round_trip.filter(|_| link.up).map(|trip| trip.as_micros() as f64 / 1000.0)
+}
+
+#[test]
+fn late_copies_travel_behind_the_report_and_are_summed_into_a_sentence() {
+    let sent = |late_copies| {
+        let report = Report { problems: Problems::default(), behind: None, details: None, late_copies };
+        Report::decode(&report.encode()).unwrap().late_copies
+    };
+    let late = [(700, 0, 30), (50, 1, 250)].map(|(entries, blocks, seconds)| LateCopies { entries, blocks, seconds });
+    assert_eq!(
+        late.map(Some).into_iter().chain([None]).filter_map(sent).reduce(LateCopies::and).unwrap().sentence(),
+        "There are only two copies of 750 changes and 1 block. The oldest has waited about 4 minutes for its third."
+    );
 }

@@ -386,7 +386,9 @@ impl Blocks {
                 continue;
             }
             if !self.is_in_site(source) && !has_room {
-                has_room = timeout(LONGEST_WAIT, self.peers.lines.admit_repair_from(source, block.len)).await.is_ok();
+                has_room = timeout(LONGEST_WAIT, self.peers.lines.admit_repair_from(source, block.len, fetching.since))
+                    .await
+                    .is_ok();
                 if !has_room {
                     return false;
                 }

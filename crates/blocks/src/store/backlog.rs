@@ -67,6 +67,8 @@ impl BlockBacklog {
 #[derive(Clone, Default, PartialEq)]
 pub(crate) struct AuditState {
     pub due: Option<Instant>,
+    /// Since when every audit has found something missing.
+    short_since: Option<Instant>,
     pub missing: u64,
     pub missing_bytes: u64,
     pub endangered: u64,
@@ -115,14 +117,22 @@ struct Notes {
     /// By the time of the reference's stamp.
     expected: BTreeSet<(u64, BlockRef)>,
     hinted: VecDeque<(BlockRef, Vec<NodeId>)>,
-    /// Blocks that are hinted or being fetched, so that nothing fetches one twice.
-    claimed: BTreeSet<BlockRef>,
+    /// Blocks that are hinted or being fetched, so that nothing fetches one twice, and since when they have been missing.
+    claimed: BTreeMap<BlockRef, Instant>,
     totals: BlockBacklog,
     last_damage: Option<Instant>,
     /// When the present stretch of resyncing began, the bytes fetched in it, and when the last of them came.
     stretch: Option<(Instant, u64, Instant)>,
     /// Whether a partition had yet to be joined when the audit states were last brought up to date.
     was_joining: bool,
+}
+
+impl Notes {
+    /// Since when the block has been missing, or `None` if it is claimed already.
+    fn claim(&mut self, block: BlockRef) -> Option<Instant> {
+        let since = self.ledgers.get(&block.partition).and_then(|it| it.short_since).unwrap_or_else(Instant::now);
+        (!self.claimed.contains_key(&block)).then(|| *self.claimed.entry(block).or_insert(since))
+    }
 }
 
 pub struct Backlog {
@@ -136,6 +146,8 @@ pub struct Backlog {
 pub(crate) struct Fetching<'a> {
     backlog: &'a Backlog,
     pub block: BlockRef,
+    /// Since when it has been missing, at most.
+    pub since: Instant,
 }
 
 impl Drop for Fetching<'_> {
@@ -190,7 +202,7 @@ impl Backlog {
 
     pub(crate) fn hint(&self, block: BlockRef, sources: Vec<NodeId>) {
         let mut notes = self.notes.lock();
-        if notes.hinted.len() < MAX_HINTED.get() && notes.claimed.insert(block) {
+        if notes.hinted.len() < MAX_HINTED.get() && notes.claim(block).is_some() {
             notes.hinted.push_back((block, sources));
             self.owing.notify_one();
         }
@@ -201,15 +213,18 @@ impl Backlog {
         loop {
             let next = self.notes.lock().hinted.pop_front();
             match next {
-                Some((block, sources)) => return (Fetching { backlog: self, block }, sources),
+                Some((block, sources)) => {
+                    let since = self.notes.lock().claimed.get(&block).copied().unwrap_or_else(Instant::now);
+                    return (Fetching { backlog: self, block, since }, sources);
+                }
                 None => self.owing.notified().await,
             }
         }
     }
 
     pub(crate) fn begin_fetch(&self, block: BlockRef) -> Option<Fetching<'_>> {
-        let is_first = self.notes.lock().claimed.insert(block);
-        is_first.then(|| Fetching { backlog: self, block })
+        let since = self.notes.lock().claim(block)?;
+        Some(Fetching { backlog: self, block, since })
     }
 
     pub(super) fn is_behind(&self) -> bool {
@@ -220,6 +235,7 @@ impl Backlog {
         let ledgers = &mut self.notes.lock().ledgers;
         let ledger = ledgers.entry(partition).or_default();
         let result = change(ledger);
+        ledger.short_since = (ledger.missed() > 0).then(|| ledger.short_since.unwrap_or_else(Instant::now));
         if *ledger == AuditState::default() {
             ledgers.remove(&partition);
         }
@@ -283,7 +299,7 @@ impl Blocks {
             backlog.missing_bytes += ledger.missing_bytes.saturating_sub(ledger.unwanted.1);
             backlog.endangered += ledger.endangered.min(ledger.missed());
         }
-        for block in notes.claimed.iter().filter(|it| notes.ledgers.get(&it.partition).is_none_or(|it| it.missing == 0))
+        for block in notes.claimed.keys().filter(|it| notes.ledgers.get(&it.partition).is_none_or(|it| it.missing == 0))
         {
             backlog.missing += 1;
             backlog.arriving += u64::from(notes.hinted.len() <= BEHIND);
@@ -297,6 +313,13 @@ impl Blocks {
                 .ok()
         });
         backlog
+    }
+
+    /// No block has been missing here for longer, as far as this node has known since its start.
+    pub fn longest_lack(&self) -> Duration {
+        let notes = self.backlog.notes.lock();
+        let since = notes.ledgers.values().filter_map(|it| it.short_since).chain(notes.claimed.values().copied());
+        since.min().map_or(Duration::ZERO, |since| since.elapsed())
     }
 
     /// See [`cobble_model::safety::Problems::lacking`].

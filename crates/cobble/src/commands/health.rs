@@ -61,6 +61,9 @@ impl Status {
                 here += &format!("\n{} {what}. Follow it with `cobble wait`.", counted(number, "partition"));
             }
         }
+        if let Some(late) = status.late_copies {
+            here += &format!("\n{}", style(late.sentence()).yellow());
+        }
         here += &format!("\n{}", describe_releases(status));
         if let Some(advice) = &status.format_mismatch {
             here += &format!("\n{}", style(advice).red());

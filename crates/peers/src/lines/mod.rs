@@ -20,6 +20,7 @@ mod meter;
 mod pages;
 mod throttle;
 mod transfers;
+mod waiting;
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
@@ -133,11 +134,13 @@ impl Lines {
         self.admission.follow(state.readings, nodes_in_site);
         state.is_saturated = self.admission.is_saturated();
         let members_wait = self.admission.has_waiters();
-        for ((reading, level), throttle) in state.readings.iter().zip(&mut state.levels).zip(&self.throttles) {
+        for direction in [Direction::Out, Direction::In] {
+            let (reading, level) = (state.readings[direction as usize], &mut state.levels[direction as usize]);
             // Holding members back shortens the queue, which must not be taken for room.
             let is_short_of_room = members_wait && level.is_shedding();
             level.follow(if is_short_of_room { Duration::MAX } else { reading.queue }, elapsed);
-            throttle.tick(elapsed, is_short_of_room || reading.is_long());
+            let carried = self.bytes_by_call(direction).map(|(_, bytes)| bytes).sum();
+            self.throttles[direction as usize].tick(elapsed, is_short_of_room || reading.is_long(), carried);
         }
         if state.own_congestion().down >= THIN_LEVEL {
             state.thin_until = Some(now + THIN_FOR);

@@ -6,14 +6,14 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use cobble_model::NodeId;
+use cobble_model::{NodeId, mutation::rule};
 use parking_lot::Mutex;
 use tokio::{
-    sync::{Notify, Semaphore, SemaphorePermit},
+    sync::{Semaphore, SemaphorePermit},
     time::Instant,
 };
 
-use super::Lines;
+use super::{Direction, Lines, throttle::Throttle, waiting::Waiting};
 
 pub const MAX_PAGE: usize = 256 << 10;
 const MIN_PAGE: usize = 16 << 10;
@@ -63,9 +63,8 @@ impl Window {
 struct Source {
     /// With the time of its last use.
     window: Mutex<(Window, Instant)>,
-    /// Fetches wait here in order of arrival, and the first of them for `room`.
-    queue: tokio::sync::Mutex<()>,
-    room: Notify,
+    /// By the time since which their entries have been missing.
+    fetches: Waiting<Instant>,
 }
 
 pub(super) struct Pacer {
@@ -86,10 +85,13 @@ pub struct Page<'a> {
     /// Until the page has arrived.
     line: Option<Arc<Source>>,
     memory: Option<SemaphorePermit<'a>>,
+    /// The one that has been paid for a full page.
+    throttle: Option<&'a Throttle>,
 }
 
 impl Page<'_> {
-    pub fn arrived(&mut self) {
+    pub fn arrived(&mut self, len: usize) {
+        self.throttle.take().inspect(|throttle| throttle.pay(len as f64 - self.bytes as f64));
         if let Some(line) = &self.line {
             line.window.lock().0.arrived(self.bytes, self.began.elapsed());
         }
@@ -100,7 +102,7 @@ impl Page<'_> {
         if let Some(line) = self.line.take() {
             let (window, used) = &mut *line.window.lock();
             (window.in_flight, *used) = (window.in_flight - self.bytes, Instant::now());
-            line.room.notify_one();
+            line.fetches.wake_first();
         }
     }
 }
@@ -112,32 +114,28 @@ impl Drop for Page<'_> {
 }
 
 impl Lines {
-    /// Waits until a page of at most `wanted` bytes may be fetched from `source`.
-    pub async fn admit_page(&self, source: NodeId, wanted: usize) -> Page<'_> {
-        let mut page = self.pacer.turn(source, wanted).await;
-        if self.is_shedding() {
-            self.admit_repair_from(source, page.bytes as u32).await;
-            page.began = Instant::now();
+    /// Waits until a page of at most `wanted` bytes may be fetched from `source`. What has been missing `since` the
+    /// earliest goes first.
+    pub async fn admit_page(&self, source: NodeId, wanted: usize, since: Instant) -> Page<'_> {
+        let since = if rule("oldest_copy_comes_first") { since } else { Instant::now() };
+        let mut page = self.pacer.turn(source, wanted, since).await;
+        if self.is_shedding() && !self.is_in_site(source) {
+            self.admit_repair_from(source, page.bytes as u32, since).await;
+            (page.began, page.throttle) = (Instant::now(), Some(&self.throttles[Direction::In as usize]));
         }
         page
     }
 }
 
 impl Pacer {
-    async fn turn(&self, source: NodeId, wanted: usize) -> Page<'_> {
+    async fn turn(&self, source: NodeId, wanted: usize, since: Instant) -> Page<'_> {
         let line = self.line_to(source);
-        let _first = line.queue.lock().await;
-        let bytes = loop {
-            let granted = {
-                let (window, _) = &mut *line.window.lock();
-                Some(wanted.min(window.page())).filter(|&bytes| window.try_ask(bytes))
-            };
-            match granted {
-                Some(bytes) => break bytes,
-                None => line.room.notified().await,
-            }
+        let ask = || {
+            let (window, _) = &mut *line.window.lock();
+            Some(wanted.min(window.page())).filter(|&bytes| window.try_ask(bytes))
         };
-        let mut turn = Page { bytes, began: Instant::now(), line: Some(line.clone()), memory: None };
+        let bytes = line.fetches.until(since, ask).await;
+        let mut turn = Page { bytes, began: Instant::now(), line: Some(line.clone()), memory: None, throttle: None };
         turn.memory = self.unapplied.acquire_many(bytes as u32).await.ok();
         turn.began = Instant::now();
         turn
@@ -146,11 +144,7 @@ impl Pacer {
     fn line_to(&self, source: NodeId) -> Arc<Source> {
         let mut lines = self.lines.lock();
         lines.retain(|_, line| Arc::strong_count(line) > 1 || line.window.lock().1.elapsed() < STALE);
-        let new = || Source {
-            window: Mutex::new((Window::FIRST, Instant::now())),
-            queue: <_>::default(),
-            room: Notify::new(),
-        };
+        let new = || Source { window: Mutex::new((Window::FIRST, Instant::now())), fetches: Waiting::default() };
         lines.entry(source).or_insert_with(|| Arc::new(new())).clone()
     }
 }

@@ -2,20 +2,23 @@
 //!
 //! The transport makes each long transfer yield to members. But many at their slowest still fill a thin line, and a
 //! small block is over before it has learnt anything. So while the line's queue is long, repair gets less than it has
-//! been using, and otherwise more. It never stops.
+//! been using, and otherwise more. It always has a tenth of what this node moves over the line, and what has been
+//! missing for longest goes first.
 
 use std::time::Duration;
 
 use cobble_model::{BLOCK_SIZE, NodeId, mutation::rule};
 
 use parking_lot::Mutex;
-use tokio::time::sleep;
+use tokio::time::Instant;
 
-use super::{Direction, Lines};
+use super::{Direction, Lines, waiting::Waiting};
 
 /// In bytes a second. At the least, ten nodes take a quarter of the thinnest line. The most is over twice the fastest.
 const LEAST: f64 = BLOCK_SIZE as f64 / 15.0;
 const MOST: f64 = 64e6;
+/// The share of this node's bytes on the line that repair gets however full that is.
+const LEAST_SHARE: f64 = 0.1;
 /// On a saturated line, a byte counts as this many.
 const COST_WHEN_SATURATED: u32 = 8;
 /// In a second. So repair keeps its rate unless the queue is long for over half of the time.
@@ -24,51 +27,67 @@ const GROWTH: f64 = 2.0;
 /// This much of the rate may begin at once, and what repair uses is averaged over about this long.
 const BURST: Duration = Duration::from_millis(250);
 const USE_TIME: Duration = Duration::from_secs(2);
-const LOOK_EVERY: Duration = Duration::from_millis(100);
 
 pub(super) struct Throttle {
     bucket: Mutex<Bucket>,
-    /// Fetches wait here in order of arrival.
-    queue: tokio::sync::Mutex<()>,
+    /// By the time since which they have been missing.
+    fetches: Waiting<Instant>,
 }
 
 struct Bucket {
     rate: f64,
     /// In bytes. A block pays afterwards, so that small ones cannot keep a large one out.
     credit: f64,
-    /// A decaying sum, in bytes a second.
+    /// Decaying sums, in bytes a second: of repair, and of all calls.
     used: f64,
+    traffic: f64,
+    /// All calls' bytes up to the last tick.
+    carried: u64,
 }
 
 impl Default for Throttle {
     fn default() -> Self {
-        let bucket = Bucket { rate: MOST, credit: MOST * BURST.as_secs_f64(), used: 0.0 };
-        Self { bucket: Mutex::new(bucket), queue: Default::default() }
+        let bucket = Bucket { rate: MOST, credit: MOST * BURST.as_secs_f64(), used: 0.0, traffic: 0.0, carried: 0 };
+        Self { bucket: Mutex::new(bucket), fetches: Waiting::default() }
     }
 }
 
 impl Throttle {
-    pub(super) fn tick(&self, elapsed: Duration, is_queue_long: bool) {
-        let (Bucket { rate, credit, used }, seconds) = (&mut *self.bucket.lock(), elapsed.as_secs_f64());
+    /// `total` is all that this node has moved in this direction since its start.
+    pub(super) fn tick(&self, elapsed: Duration, is_queue_long: bool, total: u64) {
+        let Bucket { rate, credit, used, traffic, carried } = &mut *self.bucket.lock();
+        let (seconds, kept) = (elapsed.as_secs_f64(), (-elapsed.div_duration_f64(USE_TIME)).exp());
+        *traffic = *traffic * kept + (total - std::mem::replace(carried, total)) as f64 / USE_TIME.as_secs_f64();
         // A rate far above what is in use falls faster, since cutting it would not be felt.
         let changed = if is_queue_long {
             rate.min(*used * 2.0).max(*rate / 2.0) * CUT.powf(seconds)
         } else {
             *rate * GROWTH.powf(seconds)
         };
-        *rate = changed.clamp(LEAST, MOST);
+        *rate = changed
+            .max(if is_queue_long && rule("repair_has_its_share") { *traffic * LEAST_SHARE } else { 0.0 })
+            .clamp(LEAST, MOST);
         *credit = (*credit + *rate * seconds).min(*rate * BURST.max(elapsed).as_secs_f64());
-        *used *= (-elapsed.div_duration_f64(USE_TIME)).exp();
+        *used *= kept;
+        self.fetches.wake_first();
     }
 
     fn admits(&self, len: u32) -> bool {
-        let bucket = &mut *self.bucket.lock();
-        let is_due = bucket.credit > 0.0;
+        let is_due = self.bucket.lock().credit > 0.0;
         if is_due {
-            bucket.credit -= f64::from(len);
-            bucket.used += f64::from(len) / USE_TIME.as_secs_f64();
+            self.pay(len.into());
         }
         is_due
+    }
+
+    /// A negative amount is given back.
+    pub(super) fn pay(&self, bytes: f64) {
+        let bucket = &mut *self.bucket.lock();
+        bucket.credit -= bytes;
+        bucket.used = (bucket.used + bytes / USE_TIME.as_secs_f64()).max(0.0);
+        if bytes < 0.0 {
+            self.fetches.wake_first();
+        }
     }
 }
 
@@ -87,13 +106,11 @@ impl Lines {
         !is_spared && self.repair_may_begin(Direction::Out, len)
     }
 
-    /// Waits until `len` bytes may be fetched from `source` for repair.
-    pub async fn admit_repair_from(&self, source: NodeId, len: u32) {
+    /// Waits until `len` bytes, which have been missing `since` then, may be fetched from `source` for repair.
+    pub async fn admit_repair_from(&self, source: NodeId, len: u32, since: Instant) {
         if !self.is_in_site(source) {
-            let _first = self.throttles[Direction::In as usize].queue.lock().await;
-            while !self.repair_may_begin(Direction::In, len) {
-                sleep(LOOK_EVERY).await;
-            }
+            let begin = || self.repair_may_begin(Direction::In, len).then_some(());
+            self.throttles[Direction::In as usize].fetches.until(since, begin).await;
         }
     }
 }
@@ -105,7 +122,7 @@ mod tests {
     /// The blocks that repair gets in so many seconds.
     fn blocks(throttle: &Throttle, seconds: usize, is_long: impl Fn(usize) -> bool) -> usize {
         let tick = |tick: usize| {
-            throttle.tick(Duration::from_millis(100), is_long(tick / 10));
+            throttle.tick(Duration::from_millis(100), is_long(tick / 10), 0);
             std::iter::from_fn(|| throttle.admits(BLOCK_SIZE as u32).then_some(())).count()
         };
         (0..seconds * 10).map(tick).sum()

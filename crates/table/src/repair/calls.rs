@@ -24,6 +24,12 @@ const FASTEST_COMPRESSION: i32 = 1;
 #[derive(Serialize, Deserialize)]
 pub(super) struct Compressed<T>(Bytes, PhantomData<fn() -> T>);
 
+impl<T> Compressed<T> {
+    pub(super) fn len(&self) -> usize {
+        self.0.len()
+    }
+}
+
 /// What travels [`Compressed`].
 pub(super) trait Packable: Wire {
     const RECORD: Record<Self>;

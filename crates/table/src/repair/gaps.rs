@@ -23,7 +23,10 @@ use futures::{
     future::try_join_all,
     stream::{self, FuturesUnordered},
 };
-use tokio::{sync::watch, time::timeout};
+use tokio::{
+    sync::watch,
+    time::{Instant, timeout},
+};
 
 use super::{
     PAGE_BYTES,
@@ -108,7 +111,9 @@ async fn find_gaps(table: &Table, bundle: &[Terms]) -> Result<Vec<Span>, PullErr
 
 /// Returns how many of the partitions the page covered: at least one.
 async fn fetch_page(table: &Arc<Table>, source: NodeId, bundle: &[Terms], gaps: &[Span]) -> Result<usize, PullError> {
-    let mut turn = table.peers.lines.admit_page(source, PAGE_BYTES.get()).await;
+    let since =
+        bundle.iter().map(|terms| table.repair.late.since(terms.partition_epoch.partition, Duration::MAX)).min();
+    let mut turn = table.peers.lines.admit_page(source, PAGE_BYTES.get(), since.unwrap_or_else(Instant::now)).await;
     let call = Fill {
         partitions: PartitionList::new(bundle.iter().map(|terms| terms.partition_epoch.partition)),
         terms: digest(bundle.iter().map(|terms| (terms.partition_epoch, terms.source_incarnation))),
@@ -116,7 +121,7 @@ async fn fetch_page(table: &Arc<Table>, source: NodeId, bundle: &[Terms], gaps: 
         max_bytes: turn.bytes as u32,
     };
     let packed = table.peers.call(source, &call).await?;
-    turn.arrived();
+    turn.arrived(packed.len());
 
     let _unpacked = table.repair.unpacked_bytes.acquire_many(turn.bytes as u32).await;
     let pages = table.work_on_page(move || packed.unpack()).await.flatten();

@@ -12,6 +12,7 @@ pub(crate) mod anti_entropy;
 mod backlog;
 pub(crate) mod calls;
 mod gaps;
+mod late;
 pub(crate) mod pull;
 pub(crate) mod round;
 pub(crate) mod source;
@@ -20,12 +21,15 @@ mod watermarks;
 
 use std::time::Duration;
 
-use cobble_model::{Key, NodeId, mutation::Limit};
+use cobble_model::{Key, NodeId, PartitionId, mutation::Limit};
 use cobble_peers::{
     lines::MAX_PAGE,
     rpc::{Refusal, Router},
 };
-use tokio::{sync::Semaphore, time::sleep};
+use tokio::{
+    sync::Semaphore,
+    time::{Instant, sleep},
+};
 
 use crate::{
     Table,
@@ -60,6 +64,7 @@ pub(crate) struct Repair {
     fills: gaps::Fills,
 
     pub(crate) backlog: backlog::RepairBacklog,
+    late: late::LateEntries,
     writer_turns: Semaphore,
     unpacked_bytes: Semaphore,
     page_turns: Semaphore,
@@ -75,10 +80,17 @@ impl Repair {
             resolved_watermarks: Default::default(),
             fills: Default::default(),
             backlog: Default::default(),
+            late: Default::default(),
             writer_turns: Semaphore::new(WAITING_ENTRIES),
             unpacked_bytes: Semaphore::new(UNPACKED_BYTES),
             page_turns: Semaphore::new(PAGES_AT_WORK),
         }
+    }
+
+    /// This replica has all that a peer had `at` that moment.
+    fn caught_up(&self, partition: PartitionId, at: Instant) {
+        self.backlog.caught_up(partition);
+        self.late.caught_up(partition, at);
     }
 }
 

@@ -8,6 +8,7 @@ use std::{
         Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
     },
+    time::Duration,
 };
 
 use cobble_host::DiskError;
@@ -131,6 +132,8 @@ pub(crate) struct Surplus {
 pub(super) struct FirstLevel {
     /// At least this many entries are missing here.
     pub missing: u64,
+    /// None of them has an older stamp.
+    pub age: Duration,
     /// The source has far more to pull from this replica. Until it has, most of what it could send is out of date.
     pub source_is_behind: bool,
 }
@@ -207,7 +210,9 @@ impl Pull {
         let lacks_the_newest = surpluses.find(|surplus| surplus.abs() > FAR_BEHIND).is_some_and(i128::is_positive);
         // Of two replicas only one is the heavier, so they never wait for each other.
         let source_is_behind = lacks_the_newest && own.tree.weight() > self.weight && rule("behind_pulls_first");
-        Ok(FirstLevel { missing: missing.fold(0, u64::saturating_add), source_is_behind })
+        let oldest = differing.iter().find(|part| part.missing() > 0);
+        let age = oldest.map_or(Duration::ZERO, |part| self.table.age_of_time(part.span.first));
+        Ok(FirstLevel { missing: missing.fold(0, u64::saturating_add), age, source_is_behind })
     }
 
     /// Once this succeeds, the replica has every entry of the source's snapshot, or something newer.
@@ -263,12 +268,13 @@ impl Pull {
         self.view()?.visit(span, self.cleared, |item| unmatched.push(item)).await?;
         let (mut seen, mut bookmark) = (Fingerprint::default(), None);
         let mut wanted_bytes = usize::try_from(theirs.count).unwrap_or(usize::MAX).saturating_mul(ENTRY_BYTES);
+        let since = table.repair.late.since(partition_epoch.partition, table.age_of_time(span.first));
         loop {
-            let mut turn = table.peers.lines.admit_page(source, wanted_bytes).await;
+            let mut turn = table.peers.lines.admit_page(source, wanted_bytes, since).await;
             let have = unmatched.iter().take(MAX_NAMED.get()).map(|item| item.id).collect();
             let call = Fetch { place: self.place(span), bookmark, have, max_bytes: turn.bytes as u32 };
             let fetched = table.peers.call(source, &call).await?;
-            turn.arrived();
+            turn.arrived(fetched.page.len());
 
             let _unpacked = table.repair.unpacked_bytes.acquire_many(turn.bytes as u32).await;
             let page = table.work_on_page(move || unpack(partition_epoch, &fetched.page)).await.flatten();
@@ -367,6 +373,7 @@ impl Table {
             let change = move |txn: &mut Txn| terms.check(txn.state()).map(|()| take(&table, txn, mode, some));
             let mut refused = self.update_in_background(keys, change).await??;
             self.repair.backlog.pulled(terms.partition_epoch.partition, count);
+            self.repair.late.pulled(terms.partition_epoch.partition, count);
             if matches!(mode, Mode::Join { .. }) {
                 outranked.append(&mut refused);
             } else if let Some((key, stamp)) = refused.pop() {

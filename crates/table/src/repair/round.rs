@@ -78,6 +78,7 @@ impl BusyPartitions {
 /// Returns the pulls that were finished. The others failed or were put off, and are for the caller to try again.
 pub(crate) async fn pull_all(table: &Arc<Table>, source: NodeId, orders: &[PullOrder]) -> Result<Vec<Pull>, PullError> {
     let partitions: Vec<PartitionId> = orders.iter().map(|order| order.partition_epoch.partition).collect();
+    let began = Instant::now();
     let (_, views) = table.replica.freeze(&partitions).await;
     let mut earlier: BTreeMap<PartitionId, _> =
         views.into_iter().flatten().map(|view| (view.partition, view)).collect();
@@ -90,6 +91,9 @@ pub(crate) async fn pull_all(table: &Arc<Table>, source: NodeId, orders: &[PullO
     let mut walks = Vec::with_capacity(surveyed.len());
     for (order, survey, pull) in surveyed {
         let is_repair = matches!(order.mode, Mode::Merge);
+        if let Some(survey) = survey.as_ref().ok().filter(|_| is_repair) {
+            table.repair.late.found(order.partition_epoch.partition, began, survey.missing, survey.age);
+        }
         let waits = |is_behind| is_repair && table.waits_for(source, order.partition_epoch.partition, is_behind);
         if let Some(survey) = survey.ok().filter(|survey| !waits(survey.source_is_behind)) {
             table.repair.backlog.lacks(order.partition_epoch.partition, survey.missing);
@@ -111,7 +115,7 @@ pub(crate) async fn pull_all(table: &Arc<Table>, source: NodeId, orders: &[PullO
         outcome
             .inspect_err(|error| tracing::debug!(?source, partition = partition.0, "a pull broke off: {error}"))
             .ok()?;
-        table.repair.backlog.caught_up(partition);
+        table.repair.caught_up(partition, began);
         Some(pull)
     });
     let walks: Vec<_> = walks.collect();

@@ -1,7 +1,7 @@
 //! The order in which a pull works on the spans that differ.
 //!
-//! Spans where the source has more go first, newest first. Their entries replace old ones here, so most of the other
-//! spans match by the time that their turn comes, and are never walked.
+//! Spans where the source has more go first, the oldest of them first. Their entries replace old ones here, so most of the
+//! other spans match by the time that their turn comes, and are never walked.
 
 use std::collections::BTreeMap;
 
@@ -71,7 +71,8 @@ impl SpanQueue {
             true if is_time_for_later => (&mut self.later, &mut self.later_begun),
             true => return None,
         };
-        let (_, part) = list.pop_last()?;
+        let is_lacking = list.values().next()?.missing() > 0 && rule("oldest_copy_comes_first");
+        let (_, part) = if is_lacking { list.pop_first() } else { list.pop_last() }?;
         *count += 1;
         self.running += 1;
         Some(part)

@@ -15,7 +15,7 @@ const BODY: usize = 8000;
 const ROUND_TRIP: Duration = Duration::from_millis(10);
 /// In a round trip. The short one only sends bodies other ways, and the long one turns third copies away too.
 const SHORT_QUEUE: Duration = Duration::from_millis(20);
-const LONG_QUEUE: Duration = Duration::from_millis(100);
+pub(crate) const LONG_QUEUE: Duration = Duration::from_millis(100);
 
 fn sites(sites: usize) -> Setup {
     Setup { sites, partitions: 64, fast_writes: true, ..Setup::default() }
@@ -55,7 +55,7 @@ fn refusals(outcomes: &[(Duration, bool)]) -> impl Iterator<Item = Duration> {
 
 /// Puts `queue` on the first site's line, for long enough that everybody knows. Up to a long one, that site stays the
 /// nearest to every other.
-async fn press_first_site(w: &World, queue: Duration) {
+pub(crate) async fn press_first_site(w: &World, queue: Duration) {
     let (sites, far) = (w.setup().sites, queue.clamp(SHORT_QUEUE, LONG_QUEUE) * 2);
     for (a, b) in (0..sites).flat_map(|a| (0..a).map(move |b| (a, b))) {
         w.net().set_round_trip(&w.site_name(a), &w.site_name(b), if b == 0 { ROUND_TRIP } else { far });
@@ -76,7 +76,7 @@ fn keys(w: &World, in_first_site: bool) -> impl Iterator<Item = String> {
     (0..).map(|number| format!("k{number}")).filter(move |key| is_there(key) == in_first_site).take(10)
 }
 
-async fn write(w: &World, node: NodeId, key: &str) -> Bytes {
+pub(crate) async fn write(w: &World, node: NodeId, key: &str) -> Bytes {
     let (key, body) = (w.key(key), noise(w, BODY));
     let content = Content { head: Bytes::new(), body: body.clone() };
     w.on(node, |cluster| async move { cluster.write(&key, Some(content)).await }).await.unwrap();

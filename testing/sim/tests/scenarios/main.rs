@@ -30,6 +30,7 @@ mod gossip;
 mod housekeeping;
 mod joins;
 mod last_look;
+mod late_copies;
 mod leases;
 mod lines;
 mod listings;
