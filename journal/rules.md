@@ -204,7 +204,9 @@ None of these guards an answer, only a wait or a line's bytes.
 | Must hold | Rule | Scenario |
 |---|---|---|
 | A backlog is never a queue | - | `a_replica_too_slow_for_the_load_holds_up_no_write_and_catches_up_later` |
-| The newest span comes first | `newest_first` | `the_versions_that_new_entries_replace_are_not_searched_for` |
+| The oldest missing copy is fetched first | `oldest_copy_comes_first` | `late_copies_are_counted_with_their_age_and_the_oldest_are_made_first` |
+| Repair gets a tenth of a full line | `repair_has_its_share` | `a_line_that_stays_full_gives_late_copies_a_tenth` |
+| Spans with missing entries come first | `newest_first` | `the_versions_that_new_entries_replace_are_not_searched_for` |
 | A few changes in many partitions share one call | `gaps_first` | `a_few_entries_in_each_of_many_partitions_are_as_cheap` |
 | An outage is followed up | `follow_up_an_outage` | `what_is_missed_just_after_a_link_has_returned_does_not_wait_for_the_ordinary_pause` |
 | A site's return is that of all its nodes | `return_of_a_site_excuses_its_nodes` | `no_node_of_a_large_site_is_still_left_out_once_the_site_has_returned` |

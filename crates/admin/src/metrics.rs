@@ -39,28 +39,37 @@ fn encoded(mut metrics: String, collectors: impl IntoIterator<Item = Box<dyn Col
     metrics
 }
 
-/// Bytes, by their labels.
-#[derive(Debug, Default)]
-struct LineMetrics(BTreeMap<[(&'static str, &'static str); 2], u64>);
+struct LineMetrics(Arc<Cluster>);
 
 impl LineMetrics {
-    fn of(cluster: &Cluster) -> Box<dyn Collector> {
-        let mut sums = Self::default();
-        for (direction, name) in [(Direction::Out, "up"), (Direction::In, "down")] {
-            // Two versions of a call may have one name.
-            for (call, bytes) in cluster.line_bytes(direction) {
-                *sums.0.entry([("call", call), ("direction", name)]).or_default() += bytes;
-            }
-        }
-        Box::new(sums)
+    fn of(cluster: &Arc<Cluster>) -> Box<dyn Collector> {
+        Box::new(Self(cluster.clone()))
+    }
+}
+
+impl fmt::Debug for LineMetrics {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("LineMetrics")
     }
 }
 
 impl Collector for LineMetrics {
-    fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
+    fn encode(&self, encoder: DescriptorEncoder) -> fmt::Result {
+        let ((entries, blocks, age), mut gauges) = (self.0.late_copies(), Gauges(encoder));
+        let late = [("entries", entries as f64), ("blocks", blocks as f64)];
+        gauges.by("kind", "late_copies", "What has only two copies until this node has fetched it", late)?;
+        gauges.one("late_copy_seconds", "How long the oldest of those has waited, at most", age.as_secs_f64())?;
+
+        // Two versions of a call may have one name.
+        let mut sums = BTreeMap::<_, u64>::new();
+        for (direction, name) in [(Direction::Out, "up"), (Direction::In, "down")] {
+            for (call, bytes) in self.0.line_bytes(direction) {
+                *sums.entry([("call", call), ("direction", name)]).or_default() += bytes;
+            }
+        }
         let help = "What each kind of call has taken over the site's line since the start";
-        let mut family = encoder.encode_descriptor("line_bytes", help, None, MetricType::Gauge)?;
-        self.0.iter().try_for_each(|(labels, &sum)| ConstGauge::new(sum as f64).encode(family.encode_family(labels)?))
+        let mut family = gauges.0.encode_descriptor("line_bytes", help, None, MetricType::Gauge)?;
+        sums.iter().try_for_each(|(labels, &sum)| ConstGauge::new(sum as f64).encode(family.encode_family(labels)?))
     }
 }
 
@@ -130,10 +139,6 @@ impl Collector for NodeMetrics {
             "Entries that this node has yet to pull, at least",
             vitals.entries_missing as f64,
         )?;
-        let (entries, blocks, age) = cluster.late_copies();
-        let late = [("entries", entries as f64), ("blocks", blocks as f64)];
-        gauges.by("kind", "late_copies", "What has only two copies until this node has fetched it", late)?;
-        gauges.one("late_copy_seconds", "How long the oldest of those has waited, at most", age.as_secs_f64())?;
         let repair = cluster.entry_backlog();
         gauges.one("entries_pulled", "Entries that repair has fetched since the start", repair.pulled as f64)?;
         gauges.one("tombstones_purged", "Tombstones purged since the start", repair.purged as f64)?;

@@ -17,4 +17,5 @@ pub mod run;
 pub mod sandbox;
 pub mod scenario;
 pub mod script;
+pub mod slow_motion;
 pub mod wan;

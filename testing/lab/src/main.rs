@@ -19,7 +19,7 @@ use cobble_lab::run::{Lab, Options};
 use cobble_lab::sandbox::isolate;
 use cobble_lab::scenario::Choice;
 use cobble_lab::wan::{Links, Topology};
-use cobble_lab::{bench, script};
+use cobble_lab::{bench, script, slow_motion};
 
 /// Packets are freed by another thread than made them, which took a sixth of the WAN's time with the system's
 /// allocator.
@@ -43,6 +43,9 @@ enum Cli {
         choice: Choice,
         #[command(flatten)]
         options: Options,
+        /// Slows time by this factor, so that the load needs fewer cores. Processors and disks then seem that much faster.
+        #[arg(long, value_name = "FACTOR")]
+        slow_motion: Option<f64>,
     },
     /// Prints an SVG plot of saved reports.
     #[command(subcommand)]
@@ -146,7 +149,8 @@ impl Cli {
                 print!("\n{results}");
                 return Ok(results.passed());
             }
-            Self::Run { choice, options } => {
+            Self::Run { choice, options, slow_motion } => {
+                slow_motion.map_or(Ok(()), |factor| slow_motion::enter(factor, &options.out))?;
                 let (scenario, lab) = (choice.scenario()?, Lab { options, isolated: isolate() });
                 return Ok(show(&lab.run(&scenario)?, &lab.folder(&scenario)));
             }

@@ -16,7 +16,7 @@ use crate::attack::Attackers;
 use crate::cluster::{Cluster, Node, Store, Usage};
 use crate::fault::{Fault, NodeFault};
 use crate::load::{Micros, Plan, Record, SECOND, Sender};
-use crate::report::{CallBytes, Evidence, Report, Sample, millis, percentile};
+use crate::report::{Evidence, LineMetrics, Report, Sample, millis, percentile};
 use crate::rig::Rig;
 use crate::sandbox::NotAllowed;
 use crate::scenario::{Absence, Event, Scenario};
@@ -48,6 +48,9 @@ pub struct Options {
     /// How long the replicas may take to converge after the load.
     #[arg(long, value_name = "SECONDS", default_value_t = 120)]
     pub settle: u64,
+    /// Ends with the load, for a quick try. Nothing checks that the replicas converge, or reads every key again.
+    #[arg(long)]
+    pub load_only: bool,
 }
 
 /// The means to run scenarios, one after another.
@@ -124,11 +127,14 @@ impl Lab {
             fs::write(folder.join("attack.txt"), summary)?;
         }
         fs::write(folder.join("metrics.txt"), first.ask_admin(cluster.rig, "/metrics").unwrap_or_default())?;
-        // Before the sweep, whose reads would mend what repair has missed.
-        eprintln!("{}: waiting for the replicas to converge", plan.scenario.name);
-        let replicas = cluster.converge(Duration::from_secs(self.options.settle))?.map(|(found, _)| found);
-        eprintln!("{}: reading every key", plan.scenario.name);
-        run_stage(cluster, &plan, "sweep", &records, |_| Ok(()))?;
+        let mut replicas = None;
+        if !self.options.load_only {
+            // Before the sweep, whose reads would mend what repair has missed.
+            eprintln!("{}: waiting for the replicas to converge", plan.scenario.name);
+            replicas = cluster.converge(Duration::from_secs(self.options.settle))?.map(|(found, _)| found);
+            eprintln!("{}: reading every key", plan.scenario.name);
+            run_stage(cluster, &plan, "sweep", &records, |_| Ok(()))?;
+        }
         cluster.nodes().iter().try_for_each(|node| node.ensure_alive())?;
         absences.extend(plan.scenario.outages()?);
         let has_wan = cluster.rig.wan.is_some();
@@ -266,10 +272,10 @@ impl Director<'_> {
     }
 
     /// Asks all nodes at the end of each phase, where lines are the limit.
-    fn count_calls(&self) -> BTreeMap<Micros, BTreeMap<(usize, usize), CallBytes>> {
+    fn count_calls(&self) -> BTreeMap<Micros, BTreeMap<(usize, usize), LineMetrics>> {
         let ask = |node: &Node| {
             let metrics = node.ask_admin(self.cluster.rig, "/metrics/line").ok()?;
-            Some(((node.site, node.number), CallBytes::from_metrics(&metrics)))
+            Some(((node.site, node.number), LineMetrics::from_metrics(&metrics)))
         };
         let ask_all = || {
             let nodes = self.cluster.nodes();

@@ -15,6 +15,7 @@ const BUILT_IN: &[(&str, &str)] = &[
     ("peak", include_str!("../scenarios/peak.toml")),
     ("lines", include_str!("../scenarios/lines.toml")),
     ("homes", include_str!("../scenarios/homes.toml")),
+    ("evening", include_str!("../scenarios/evening.toml")),
     ("surge", include_str!("../scenarios/surge.toml")),
     ("photos", include_str!("../scenarios/photos.toml")),
     ("overhead", include_str!("../scenarios/overhead.toml")),
@@ -121,7 +122,7 @@ pub struct Absence {
 pub struct Choice {
     /// A file, or one of: peak, lines, homes, surge, photos, overhead, idle, short-faults, all-faults, swaps, grow,
     /// grow-faults, grow-homes, grow-lines, reshape, operators, relocate, long-cuts, clocks-back, slow-disks,
-    /// stale-site, full-line, refill, refill-site, drain, old-desktops, hostile, versions, training.
+    /// stale-site, full-line, refill, refill-site, drain, old-desktops, hostile, versions, training, evening.
     pub scenario: PathBuf,
     /// Multiplies the rates of small requests, and the number of keys.
     #[arg(long)]

@@ -148,6 +148,7 @@ impl Node {
         if self.clock().exists() {
             let library = format!("/usr/lib/{}-linux-gnu/faketime/libfaketimeMT.so.1", std::env::consts::ARCH);
             ensure!(Path::new(&library).exists(), "shifting a clock needs the package libfaketime");
+            ensure!(crate::slow_motion::factor().is_none(), "a clock cannot be shifted in slow motion");
             serve.env("LD_PRELOAD", library).env("FAKETIME_TIMESTAMP_FILE", self.clock());
             serve.envs(
                 ["FAKETIME_CACHE_DURATION", "FAKETIME_DONT_FAKE_MONOTONIC", "FAKETIME_DISABLE_SHM"].map(|on| (on, "1")),

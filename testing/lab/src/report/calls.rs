@@ -17,22 +17,43 @@ pub const KINDS: [(&str, &[&str]); 7] = [
 ];
 const AWAITED: usize = 4;
 
-/// One node's bytes since its start, by direction and call.
+/// One node's metrics of its line, by their names with their labels.
 #[derive(Clone, Default)]
-pub struct CallBytes(BTreeMap<(String, String), f64>);
+pub struct LineMetrics(BTreeMap<String, f64>);
 
-impl CallBytes {
+impl LineMetrics {
     pub fn from_metrics(metrics: &str) -> Self {
         let parse = |line: &str| {
-            let (call, rest) = line.strip_prefix("cobble_line_bytes{call=\"")?.split_once("\",direction=\"")?;
-            let (direction, bytes) = rest.split_once("\"} ")?;
-            Some(((direction.to_owned(), call.to_owned()), bytes.parse().ok()?))
+            let (name, value) = line.strip_prefix("cobble_")?.rsplit_once(' ')?;
+            Some((name.to_owned(), value.parse().ok()?))
         };
         Self(metrics.lines().filter_map(parse).collect())
     }
 
+    fn gauge(&self, name: &str) -> f64 {
+        self.0.get(name).copied().unwrap_or(0.0)
+    }
+
     fn of(&self, direction: &str, calls: &[&str]) -> f64 {
-        calls.iter().filter_map(|&call| self.0.get(&(direction.to_owned(), call.to_owned()))).sum()
+        calls.iter().map(|call| self.gauge(&format!(r#"line_bytes{{call="{call}",direction="{direction}"}}"#))).sum()
+    }
+}
+
+/// What has only two copies, and how long the oldest has waited.
+#[derive(Clone, Copy, Default, Serialize)]
+pub struct LateCopies {
+    pub entries: f64,
+    pub blocks: f64,
+    pub seconds: f64,
+}
+
+impl LateCopies {
+    pub(super) fn of<'a>(nodes: impl Iterator<Item = &'a LineMetrics>) -> Self {
+        nodes.fold(Self::default(), |sum, node| Self {
+            entries: sum.entries + node.gauge(r#"late_copies{kind="entries"}"#),
+            blocks: sum.blocks + node.gauge(r#"late_copies{kind="blocks"}"#),
+            seconds: sum.seconds.max(node.gauge("late_copy_seconds")),
+        })
     }
 }
 
@@ -53,7 +74,7 @@ impl LineUse {
     pub(super) fn new(
         direction: &'static str,
         (offered, rate): (f64, f64),
-        nodes: &[(&CallBytes, &CallBytes)],
+        nodes: &[(&LineMetrics, &LineMetrics)],
         seconds: f64,
     ) -> Self {
         let kinds = KINDS.map(|(_, calls)| {
@@ -75,7 +96,7 @@ impl LineUse {
 #[test]
 fn calls_are_summed_by_kind_and_what_no_call_explains_is_the_rest() {
     let counted = |read: u32, fetch: u32| {
-        CallBytes::from_metrics(&format!(
+        LineMetrics::from_metrics(&format!(
             "cobble_line_bytes{{call=\"Read\",direction=\"up\"}} {read}.0\n\
              cobble_line_bytes{{call=\"Read\",direction=\"down\"}} 77.0\n\
              cobble_line_bytes{{call=\"Fetch\",direction=\"up\"}} {fetch}.0\n"

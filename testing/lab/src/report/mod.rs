@@ -21,7 +21,7 @@ use anyhow::Result;
 use rayon::prelude::*;
 use serde::Serialize;
 
-pub use self::calls::{CallBytes, LineUse};
+pub use self::calls::{LateCopies, LineMetrics, LineUse};
 pub use self::compare::Plot;
 pub use self::disks::DiskCosts;
 pub use self::sites::Site;
@@ -46,7 +46,7 @@ pub struct Sample {
     /// At the end of a phase: the ends of connections that sent anything over the WAN in it.
     pub flows: usize,
     /// At the end of a phase: what each node that answered has put on its line, by its site and number.
-    pub calls: BTreeMap<(usize, usize), CallBytes>,
+    pub calls: BTreeMap<(usize, usize), LineMetrics>,
     pub nodes: usize,
     pub nodes_cpu_s: f64,
     pub clients_cpu_s: f64,
@@ -120,6 +120,8 @@ pub struct PhaseReport {
     pub sites: Vec<Site>,
     pub disks: Option<DiskCosts>,
     pub moves: Option<Moves>,
+    /// At the phase's end.
+    pub late_copies: LateCopies,
 }
 
 /// The partitions that were moving in a phase, blocks included.
@@ -194,6 +196,10 @@ impl Report {
                     due_in(&sorted, span.clone()).iter().filter(|record| !record.failed()).count(),
                     span,
                 ),
+                late_copies: samples_of(evidence, span)
+                    .and_then(<[_]>::last)
+                    .map(|last| LateCopies::of(last.calls.values()))
+                    .unwrap_or_default(),
                 moves: samples_of(evidence, span).and_then(Moves::new),
             }
         };
@@ -331,8 +337,10 @@ pub fn machine() -> Result<String> {
     let processors = fs::read_to_string("/proc/cpuinfo")?;
     let model = processors.lines().find_map(|line| line.strip_prefix("model name")?.split_once(": "));
     let memory = nix::sys::sysinfo::sysinfo()?.ram_total() >> 30;
+    let slowed =
+        crate::slow_motion::factor().map(|factor| format!(", with time slowed by {factor}")).unwrap_or_default();
     Ok(format!(
-        "{} cores of {}, {memory} GiB",
+        "{} cores of {}, {memory} GiB{slowed}",
         std::thread::available_parallelism()?,
         model.map_or("CPU", |model| model.1)
     ))

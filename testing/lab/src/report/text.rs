@@ -5,7 +5,7 @@ use std::fmt;
 use comfy_table::{CellAlignment, Table};
 
 use super::calls::KINDS;
-use super::{Class, Moves, Report};
+use super::{Class, LateCopies, Moves, Report};
 
 const FULLEST: usize = 4;
 
@@ -87,6 +87,15 @@ impl Report {
             Some(vec![phase.name.clone(), most.to_string(), seconds.to_string(), left_at_the_end.to_string()])
         });
         [header("phase|most at once|for seconds|left at its end")].into_iter().chain(rows).collect()
+    }
+
+    pub(super) fn late_rows(&self) -> Rows {
+        let has_any = self.phases.iter().any(|phase| phase.late_copies.seconds > 0.0);
+        let rows = self.phases.iter().filter(|_| has_any).map(|phase| {
+            let LateCopies { entries, blocks, seconds } = phase.late_copies;
+            [phase.name.clone()].into_iter().chain([entries, blocks, seconds].map(|it| number(it, 0))).collect()
+        });
+        [header("phase|entries|blocks|the oldest, s")].into_iter().chain(rows).collect()
     }
 
     pub(super) fn cost_rows(&self) -> Rows {
@@ -225,6 +234,7 @@ impl fmt::Display for Report {
             ("Clients of a site or node that was away, ms", self.apart_rows(), 1),
             ("The fullest lines, and their sites' clients", self.site_rows(), 2),
             ("Partitions that were moving", self.move_rows(), 1),
+            ("With only two copies, at the end of each phase", self.late_rows(), 1),
             ("Costs", self.cost_rows(), 1),
             ("Disks", self.disk_rows(), 1),
         ];
