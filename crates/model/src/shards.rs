@@ -24,6 +24,9 @@ const NODE_PRICE: f64 = 0.05;
 const EXPOSED_PRICE: f64 = 10.0;
 /// Shards that are taken to be spread evenly already. Otherwise a young cluster's first bucket would overfill any home.
 const IMAGINED_SHARDS: f64 = 64.0;
+/// A home has room for its share of at least this many shards for each site. Otherwise most shards of a small site's
+/// first buckets would lie elsewhere, and each of its members' writes would cross its thin line twice.
+const SHARDS_TO_COME: f64 = 64.0;
 /// Bounds the work in a cluster of very many partitions.
 const MAX_CANDIDATES: usize = 4096;
 
@@ -116,12 +119,12 @@ pub fn choose(
         let least_at_home = at_home.map(|(node, _)| node.chosen).fold(f64::MAX, f64::min);
         let price = |(node, &site): (&ShardLoad, &usize)| {
             let ShardLoad { share, held, .. } = sites[site];
-            let fullness = (held / share + 3.0 * IMAGINED_SHARDS) / total;
             // A small site is on a thin line, which it needs for its own members' buckets.
-            let (size, chosen) = match Some(site) == home_site {
-                true => (1.0, node.chosen - least_at_home),
-                false => (share * sites.len() as f64, node.chosen),
+            let (size, chosen, total) = match Some(site) == home_site {
+                true => (1.0, node.chosen - least_at_home, total.max(3.0 * SHARDS_TO_COME * sites.len() as f64)),
+                false => (share * sites.len() as f64, node.chosen, total),
             };
+            let fullness = (held / share + 3.0 * IMAGINED_SHARDS) / total;
             SITE_PRICE * fullness.powi(2) / size + NODE_PRICE * (node.held / node.share / total + chosen)
         };
         let prices: Vec<f64> = nodes.iter().zip(&site_of).map(price).collect();
@@ -260,6 +263,12 @@ mod tests {
     #[test]
     fn a_home_with_one_node_gets_every_shard_of_its_first_bucket() {
         assert_eq!(held(&make(&layout(&[1; 5], 128), [Some(0)].into_iter()), 0), 1.0);
+    }
+
+    #[test]
+    fn the_first_buckets_of_a_small_site_lie_there() {
+        let layout = layout(&[3, 14, 13, 14, 7, 14, 11, 13, 6, 9, 3, 13], 4096);
+        assert_eq!(held(&make(&layout, [Some(0); 3].into_iter()), 0), 1.0);
     }
 
     #[test]
