@@ -52,6 +52,8 @@ fn late_copies_are_counted_with_their_age_and_the_oldest_are_made_first() {
             assert!(newest_made < 20, "{newest_made} of the newest sixty were made");
 
             w.converge().await;
+            // The pull from the second source has yet to find that nothing is left.
+            w.wait(15).await;
             assert_eq!(w.cluster(behind).late_copies(), Default::default());
         })
     });
