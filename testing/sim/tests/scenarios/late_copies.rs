@@ -48,8 +48,10 @@ fn late_copies_are_counted_with_their_age_and_the_oldest_are_made_first() {
             assert!(entries.abs_diff(lacking.len() as u64) < 20, "{entries} shown, {} lacking", lacking.len());
             let oldest = now - written[lacking[0] as usize];
             assert!(age >= oldest && age <= now, "{age:?} shown, and {oldest:?} is true");
-            let newest_made = held[held.len() * 9 / 10..].iter().filter(|&&is_held| is_held).count();
-            assert!(newest_made < 20, "{newest_made} of the newest sixty were made");
+            // The first pages leave before the older spans have been compared.
+            let made = |half: &[bool]| half.iter().filter(|&&is_held| is_held).count();
+            let [older, newer] = <[_; 2]>::from(held.split_at(held.len() / 2)).map(made);
+            assert!(older > 2 * newer, "{older} of the older half were made, and {newer} of the newer");
 
             w.converge().await;
             // The pull from the second source has yet to find that nothing is left.
