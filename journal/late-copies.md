@@ -15,7 +15,7 @@ Only the last was built. An acknowledged entry that one replica lacks lies on bo
 stamps of the spans that differ, bound the age from above. After a restart the age is counted from the restart. The counts follow the survey's report as a record of their own, from format 8 on.
 
 **The oldest first.** Pages and blocks wait for the line in the order of that age, and a pull begins with its oldest span. We expected that to cost bytes, since new entries replace old ones. The scenarios that
-bound a catch-up's bytes still pass: what matters is only that spans with missing entries precede those with surplus ones. The first few pages of a pull leave before the older spans have been compared.
+bound a catch-up's bytes still pass: what matters is only that spans with missing entries precede those with surplus ones. The first pages of a pull, some eighty entries in a scenario, leave before the older spans have been compared.
 
 **The share.** Repair gets at least a tenth of the bytes that its node moves over the line. That bounds the lag only while third copies are under a tenth of the line, and at the whole
 peak they are a third. So `doctor` warns after 25 minutes.

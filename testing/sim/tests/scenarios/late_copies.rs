@@ -32,7 +32,7 @@ async fn leave_first_site_behind(w: &World, keys: u32) -> (Vec<Duration>, Trap) 
 
 #[test]
 fn late_copies_are_counted_with_their_age_and_the_oldest_are_made_first() {
-    const KEYS: u32 = 600;
+    const KEYS: u32 = 1800;
     needs_rule("oldest_copy_comes_first", || {
         Setup { partitions: 2, ..Setup::default() }.run(async |w| {
             w.converge().await;
