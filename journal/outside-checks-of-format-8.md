@@ -69,3 +69,5 @@ The change is sound, since format 8 skips a pure run and is meant to charge only
 - A draft of the stamp clock: clocks 81441, storm 81442, clocks_back 81443.
 - `53c3a10`: clocks 81451, storm 81452, three_nodes 81453, stale_pair 81454, clocks_back 81455, bucket_faults 81456, null_versions 81468, pauses 81457.
 - `ed2771e`: mayhem 81458, expiries 81459, names 81461, bucket_disks 81460, restarts 81463, cuts 81462.
+
+The checks that followed are on [a page of their own](outside-checks-of-the-last-fixes.md).
