@@ -3,13 +3,12 @@
 import shutil
 import time
 
-from harness import eventually, known_issue, need, slow, with_control
+from harness import eventually, need, slow, with_control
 from steps import FOUR_SITES, kill, move, stage
 
 
 @slow
 @with_control
-@known_issue(100, "objects cannot be read", by_chance=True)
 def test_a_disk_that_is_mounted_after_accept_loss_keeps_the_blocks_of_objects_that_survived(new_cluster, control):
     """porto misses the uploads, and lyon and gent lose meta/. Some entries survive on graz, while the references to
     their blocks do not. The two data disks are unmounted during `accept-loss`, except in the control."""

@@ -30,6 +30,7 @@ use cobble_table::Table;
 #[cfg(feature = "fuzz")]
 pub use self::store::format::decode as decode_block;
 pub use self::{
+    resync::rebuilding::Walk,
     serve::routes,
     store::{
         backlog::{Backlog, BlockBacklog},
@@ -62,6 +63,7 @@ pub struct Blocks {
     steering: Steering,
     concurrency: resync::concurrency::ConcurrencyLimit,
     strays: resync::strays::Strays,
+    rebuilding: resync::rebuilding::Rebuilding,
 }
 
 impl Blocks {
@@ -79,6 +81,7 @@ impl Blocks {
             steering: Default::default(),
             concurrency: Default::default(),
             strays: Default::default(),
+            rebuilding: Default::default(),
         })
     }
 
@@ -87,6 +90,8 @@ impl Blocks {
         self.peers.spawn(resync::fetch::third_copies(self.clone()));
         self.peers.spawn(resync::fetch::missing_blocks(self.clone()));
         self.peers.spawn(resync::strays::run(self.clone()));
+        self.peers.spawn(resync::marks::run(self.clone()));
+        self.peers.spawn(resync::rebuilding::run(self.clone()));
         self.peers.spawn(gc::run(self.clone()));
         self.peers.spawn(resync::scrub::run(self.clone()));
     }

@@ -26,7 +26,7 @@ use std::{
 
 use bytes::Bytes;
 use cobble_blocks::{Backlog, Blocks};
-pub use cobble_blocks::{BlockBacklog, Upload};
+pub use cobble_blocks::{BlockBacklog, Upload, Walk};
 pub use cobble_host::Room;
 use cobble_host::{DiskError, Host, Service};
 use cobble_model::NodeId;

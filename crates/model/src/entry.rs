@@ -170,6 +170,9 @@ impl Kind {
     /// While it is live, the partition's closed watermark stands still, because a bucket is [moving](crate::shard_move)
     /// there.
     pub const HOLD: Self = Self(4);
+    /// The mark of a partition that has lost references, or the order to rebuild them. Since
+    /// [`Format::RELEASE_0_4`](crate::Format::RELEASE_0_4).
+    pub const LOSS: Self = Self(5);
     /// An upload's claim on a block.
     pub const REFERENCE: Self = Self(8);
     /// The highest ballot promised for an [edit](crate::edit) of the entry whose name follows: a tombstone, stamped
@@ -223,6 +226,11 @@ impl Key {
         name.push(kind.0);
         pieces.iter().for_each(|piece| name.extend_from_slice(piece));
         Self { partition, name: name.into() }
+    }
+
+    /// The key of the entry which says that the partition has lost references.
+    pub fn loss_mark(partition: PartitionId) -> Self {
+        Self::new(partition, Kind::LOSS, &[b"mark"])
     }
 
     pub fn kind(&self) -> Kind {

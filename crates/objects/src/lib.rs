@@ -103,6 +103,7 @@ impl Objects {
         objects.cluster.gossip().watch(upkeep::moving::is_moving);
         objects.cluster.spawn(upkeep::housekeeping::run(objects.clone()));
         objects.cluster.spawn(upkeep::housekeeping::settle_uploads(objects.clone()));
+        objects.cluster.spawn(upkeep::reclaiming::run(objects.clone()));
         objects.cluster.spawn(upkeep::revival::run(objects.clone()));
         objects.cluster.spawn(upkeep::fitting::run(objects.clone()));
         objects.cluster.spawn(upkeep::forced_deletion::run(objects.clone()));

@@ -91,6 +91,7 @@ pub(crate) fn of_change(headers: &HeaderMap) -> Result<Condition> {
             .transpose()
     }
     Ok(Condition {
+        committed: None,
         matches: parse(headers, "if-match", |list| Some(etags(list)))?,
         differs_from: parse(headers, "if-none-match", |list| Some(etags(&list.replace("W/", ""))))?,
         size: parse(headers, "x-amz-if-match-size", |size| size.parse().ok())?,

@@ -66,6 +66,12 @@ impl Blocks {
         let duty = self.duty(partition);
         let names_all = self.backlog.ledger(partition, |ledger| ledger.found_only_lost);
         let mut findings = AuditFindings { duty, names_all, ..AuditFindings::default() };
+        if duty.is_whole {
+            self.look_for_rebuilding(partition).await;
+        }
+        if self.owes_mark(partition) {
+            self.rebuilding.owed.add(partition);
+        }
         if !duty.resyncs && !duty.erases && !duty.keeps_all {
             return Ok(findings);
         }
@@ -75,9 +81,16 @@ impl Blocks {
             findings.look_again_in(RETRY_PAUSE);
             return Ok(findings);
         }
-        if duty.erases && !held.is_empty() && !self.strays.was_handed_over(partition) {
-            self.strays.note(partition);
-            return Ok(findings);
+        if duty.erases && !held.is_empty() {
+            let is_handed_over = self.is_all_handed_over(partition).await;
+            match is_handed_over {
+                Some(true) => {}
+                Some(false) => self.strays.note(partition),
+                None => findings.look_again_in(RETRY_PAUSE),
+            }
+            if is_handed_over != Some(true) {
+                return Ok(findings);
+            }
         }
         held.sort_unstable();
         let mut needed = vec![false; held.len()];
@@ -144,7 +157,8 @@ impl Blocks {
             if !self.table.replica.state().is_sound() {
                 return false;
             }
-        } else if duty.knows_all_references.is_none() {
+        } else if duty.knows_all_references.is_none() || matches!(self.doubts_own_references(partition).await, Ok(true))
+        {
             return true;
         }
         let freeing =
@@ -155,6 +169,7 @@ impl Blocks {
     pub(super) async fn free(&self, partition: PartitionId, duty: Duty, hash: BlockHash) -> bool {
         let Some(_alone) = self.holdings.try_hold_alone(hash) else { return false };
         if duty.resyncs {
+            let Ok(false) = self.doubts_own_references(partition).await else { return false };
             let Ok(need) = BlockNeeds::new(partition, &hash.0).next(self).await else { return false };
             if need.is_some_and(|(_, need)| need.live.is_some() || self.wait_for_readers(need).is_some()) {
                 return true;

@@ -2,14 +2,17 @@
 //!
 //! An [`audit`] finds where they differ, and frees what nothing needs. [`fetch`] gets what is missing, the third copy
 //! of each new block included, with a [`concurrency`] that suits the line. [`scrub`] finds what has rotted. After an
-//! accepted loss of references, a replica has to [`retain`] all that it holds. Blocks outside its partitions are
-//! [`strays`], and go only once others show that there is no [`need`] for them.
+//! accepted loss of references, a replica has to [`retain`] all that it holds, and [`marks`] keep it from freeing any
+//! other block during their [`rebuilding`]. Blocks outside its partitions are [`strays`], and go only once others
+//! show that there is no [`need`] for them.
 
 pub(crate) mod audit;
 pub(crate) mod concurrency;
 pub(crate) mod fetch;
 pub(crate) mod losses;
+pub(crate) mod marks;
 mod need;
+pub(crate) mod rebuilding;
 mod retain;
 pub(crate) mod scrub;
 pub(crate) mod strays;

@@ -2,16 +2,32 @@
 
 use std::sync::Arc;
 
-use cobble_model::{BlockHash, BlockRef, Key, Kind, PartitionId};
+use cobble_model::{BlockHash, BlockRef, Key, Kind, PartitionId, mutation::rule};
 use cobble_peers::{Error, Result};
 use cobble_table::coordinator::{ListQuery, Listed};
 
-use crate::Blocks;
+use super::marks::is_open;
+use crate::{Blocks, calls::HasBlocks};
 
 impl Blocks {
-    /// Whether the block is gone on purpose: nothing refers to it, and every holder says that it lacks it.
+    /// Whether the block is gone on purpose: nothing refers to it, and every holder says that it lacks it. That proves
+    /// nothing where references are lost, since its disk may only be unmounted.
     pub async fn was_freed(self: &Arc<Self>, block: BlockRef) -> Result<bool> {
         if self.any_reference(block.partition, block.hash).await?.is_some() {
+            return Ok(false);
+        }
+        let mut can_tell = false;
+        for node in self.table.no_votes::<()>(block.partition)?.placement().replicas {
+            let answer = self.while_answering(node, self.peers.call(node, &HasBlocks(vec![block]))).await;
+            can_tell |= matches!(answer.as_deref(), Ok([Some(_)]));
+        }
+        // They may all owe a mark.
+        if !can_tell {
+            return Err(Error::NoQuorum { unreachable: Vec::new() });
+        }
+        let is_in_doubt = is_open(self.mark(block.partition).await?) && rule("lost_reference_is_no_release");
+        // Its reference may have been rebuilt meanwhile.
+        if is_in_doubt || self.any_reference(block.partition, block.hash).await?.is_some() {
             return Ok(false);
         }
         match self.read_verified(block).await {

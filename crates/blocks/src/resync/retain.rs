@@ -3,14 +3,15 @@
 //! Invariant: a replica frees no block because of references that may be incomplete.
 //!
 //! An object's entry and the references to its blocks lie in different partitions, so a live object may have lost its
-//! references. Nothing says which blocks those are. So each replica takes a reference that never runs out to every
-//! block that it holds whose references lay among the lost names. Repair spreads these as any others, which also gives
-//! each such block its three copies back.
+//! references. [Rebuilding](super::rebuilding) them takes long, and such a block may have one copy left. So each replica
+//! first takes a reference that never runs out to every block that it holds whose references lay among the lost names.
+//! Repair spreads these as any others, which gives each such block its three copies back.
 
 use std::sync::Arc;
 
 use cobble_model::{
     BLOCK_SIZE, BlockHash, BlockRef, Key, Kind, PartitionId, mutation,
+    ranges::only,
     reference::{Claim, Reference},
 };
 use cobble_peers::{Result, rpc::Refusal};
@@ -58,7 +59,8 @@ impl Blocks {
         }
         let done = move |txn: &mut Txn| {
             txn.change_partition(partition, |state| {
-                state.lost_references = state.lost_references.clone().without(&lost)
+                state.lost_references = state.lost_references.clone().without(&lost);
+                state.lost_references.extend([only(&Key::loss_mark(partition).name)]);
             });
         };
         Ok(self.table.replica.update(Vec::new(), done).await?)

@@ -1,10 +1,11 @@
 //! **Strays**: blocks of partitions that this node does not hold, and was not seen to hand over. They come with the disks
 //! of a node that has died, with a backup, or with a restart in the middle of a move.
 //!
-//! Invariant: a stray is freed only if all three replicas have it, or a quorum has no reference to it. A node that has
-//! yet to get its first partitions frees none, since they may be the very blocks that it is about to need.
+//! Invariant: a stray is freed only if all three replicas have it, or a quorum has no reference to it and no open
+//! [mark](super::marks). A node that has yet to get its first partitions frees none, since they may be the very
+//! blocks that it is about to need.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use cobble_model::{BLOCK_SIZE, BlockHash, BlockRef, NodeId, PartitionId, mutation::rule, reference::Reference};
 use cobble_peers::Result;
@@ -12,10 +13,10 @@ use futures::{StreamExt, future::try_join_all, stream};
 use parking_lot::Mutex;
 use tokio::{
     sync::Notify,
-    time::{Instant, sleep},
+    time::{Instant, sleep, timeout},
 };
 
-use super::audit::RETRY_PAUSE;
+use super::{audit::RETRY_PAUSE, marks::is_open};
 use crate::{
     Blocks,
     calls::{HasBlocks, MAX_BATCH},
@@ -25,6 +26,8 @@ use crate::{
 const AT_ONCE: usize = 8;
 /// Each question costs the replicas a seek. So after a round that left some strays, it rests this many times as long.
 const REST_FACTOR: u32 = 4;
+/// How long an audit waits for a quorum. Nothing is fetched meanwhile.
+const ASKING_TIME: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub(crate) struct Strays {
@@ -82,6 +85,16 @@ pub(crate) async fn run(blocks: Arc<Blocks>) {
 }
 
 impl Blocks {
+    /// Whether the replicas have taken all that is needed. They take only what has a reference, so a move proves nothing
+    /// in a partition that has ever lost some. `None` if that cannot be found out now.
+    pub(super) async fn is_all_handed_over(&self, partition: PartitionId) -> Option<bool> {
+        let was_handed_over = self.strays.was_handed_over(partition);
+        if !was_handed_over || !rule("move_proves_nothing_after_a_loss") {
+            return Some(was_handed_over);
+        }
+        Some(!self.owes_mark(partition) && timeout(ASKING_TIME, self.mark(partition)).await.ok()?.ok()?.is_none())
+    }
+
     /// The partition's replicas, if they are worth asking now.
     fn replicas_to_ask(&self, partition: PartitionId) -> Option<[NodeId; 3]> {
         let layout = self.table.layout().filter(|_| self.table.replica.state().is_sound())?;
@@ -106,12 +119,18 @@ impl Blocks {
                 &HasBlocks(hashes.iter().map(|&hash| BlockRef { hash, partition, len: BLOCK_SIZE as u32 }).collect());
             let asked = replicas.map(|node| self.while_answering(node, self.peers.call(node, call)));
             let Ok(answers) = try_join_all(asked).await else { return false };
+            // A replica says that it lacks a block only once it owes no mark, so the mark is asked for after that.
+            let Ok(mark) = self.mark(partition).await else { return false };
+            let has_all_references = self.can_mark() && !(is_open(mark) && rule("open_mark_keeps_strays"));
             let answers = &answers;
             let clear = |index: usize| async move {
                 let hash = hashes[index];
                 let all_say = |has| answers.iter().all(|answer| answer.get(index) == Some(&Some(has)));
-                let is_spare =
-                    all_say(true) || self.is_unneeded(partition, hash, all_say(false)).await.unwrap_or(false);
+                let all_can_tell = answers.iter().all(|answer| matches!(answer.get(index), Some(Some(_))));
+                let is_spare = all_say(true)
+                    || self.is_unneeded(partition, hash, all_say(false)).await.unwrap_or(false)
+                        && all_can_tell
+                        && has_all_references;
                 is_spare && self.free(partition, duty, hash).await
             };
             let cleared = stream::iter(0..hashes.len()).map(clear).buffer_unordered(AT_ONCE);

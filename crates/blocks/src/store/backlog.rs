@@ -158,10 +158,13 @@ impl Drop for Fetching<'_> {
 
 impl Observer for Backlog {
     fn watches(&self, key: &Key) -> bool {
-        key.kind() == Kind::REFERENCE
+        matches!(key.kind(), Kind::REFERENCE | Kind::LOSS)
     }
 
     fn entry_changed(&self, key: &Key, entry: Option<&Entry>) {
+        if key.kind() == Kind::LOSS {
+            return self.audit_soon(key.partition);
+        }
         let live =
             entry.and_then(|entry| Some((Reference::block_of(key, &entry.content.as_ref()?.head)?, entry.stamp)));
         match live {

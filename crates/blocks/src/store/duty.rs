@@ -1,6 +1,7 @@
 //! What this node has to do for the blocks of each partition.
 
-use cobble_model::{Epoch, PartitionId, mutation};
+use cobble_model::{Epoch, Kind, PartitionId, mutation};
+use cobble_table::replica::rows;
 
 use crate::Blocks;
 
@@ -11,6 +12,8 @@ pub(crate) struct Duty {
     pub resyncs: bool,
     /// It is a replica, and has no join to finish.
     pub has_joined: bool,
+    /// It votes, and has no join to finish.
+    pub is_whole: bool,
     /// It is a replica that counts, under this settled placement.
     pub knows_all_references: Option<Epoch>,
     pub has_draining_replicas: bool,
@@ -28,13 +31,15 @@ impl Blocks {
         let Some(placement) = state.placement(partition) else {
             return Duty::default();
         };
-        let must_keep = !state.partition(partition).lost_references.is_empty();
+        let lost = &state.partition(partition).lost_references;
+        let must_keep = !lost.is_empty() && lost.overlaps(rows::all_with(vec![Kind::REFERENCE.0].into()));
         let counts = state.whole_partition_epoch(partition).is_some() && placement.old.is_none() && !must_keep;
         let resyncs = placement.replicas.contains(&self.peers.id());
         let is_draining = placement.draining.contains(&self.peers.id()) && mutation::rule("draining_keeps_blocks");
         Duty {
             resyncs,
             has_joined: resyncs && state.has_joined(partition),
+            is_whole: state.whole_partition_epoch(partition).is_some(),
             knows_all_references: (counts || resyncs && !mutation::rule("joiner_frees_nothing"))
                 .then_some(placement.since),
             has_draining_replicas: resyncs && !placement.draining.is_empty(),

@@ -11,12 +11,13 @@ use std::{
     sync::Arc,
 };
 
+use cobble_blocks::Walk;
 use cobble_model::{
-    Epoch, Kind, Layout, NodeId, PartitionId, Placement,
+    Epoch, Key, Kind, Layout, NodeId, PartitionId, Placement,
     damage::ALL_NAMES,
     layout::{LayoutVoter, MoveProgressStep, Step},
     mutation::rule,
-    ranges::{Ranges, in_two},
+    ranges::{Ranges, in_two, only},
 };
 use cobble_peers::rpc::{Call, Refusal, Router};
 use cobble_table::replica::{Txn, rows};
@@ -100,6 +101,8 @@ pub(super) fn routes(router: &mut Router<Cluster>) {
         let note = move |txn: &mut Txn| {
             for (partition, Lost { names, .. }) in lost {
                 let references = names.within(rows::all_with(vec![Kind::REFERENCE.0].into()));
+                // A mark that is lost may have been an open one.
+                let references = references.chain(names.within(only(&Key::loss_mark(partition).name)));
                 let id = txn.state().id;
                 let holds = txn.state().placement(partition).is_some_and(|at| at.holders().any(|node| node == id));
                 txn.change_partition(partition, |state| {
@@ -204,6 +207,19 @@ impl Cluster {
         self.restore_registers(partitions.iter().copied().collect(), &holders).await?;
         accept.all_know = true;
         self.tell_all(holders, &accept).await.map(|()| partitions)
+    }
+
+    /// Waits for partitions whose entries may have to claim their blocks again, since references were lost.
+    pub async fn partitions_to_walk(&self) -> BTreeSet<PartitionId> {
+        self.blocks.partitions_to_walk().await
+    }
+
+    pub async fn walk_due(&self, partition: PartitionId) -> Result<Option<Walk>> {
+        self.blocks.walk_due(partition).await
+    }
+
+    pub async fn end_walk(&self, walk: &Walk) -> Result<()> {
+        self.blocks.end_walk(walk).await
     }
 
     async fn tell_all(self: &Arc<Self>, mut untold: BTreeSet<NodeId>, accept: &AcceptLoss) -> Result<()> {

@@ -72,9 +72,13 @@ pub(crate) fn dated_head(head: &[u8], stamp: Stamp) -> Result<Bytes> {
     Ok(head_of_part(&segment, etag, Some(modified)))
 }
 
+pub(crate) fn table_of_part(body: &[u8]) -> Result<Table<BlockRef>> {
+    Ok(BLOCKS.decode(body)?)
+}
+
 impl Objects {
     /// All the blocks that the body of a part's entry needs.
     pub(crate) async fn blocks_of_part(&self, body: &[u8]) -> Result<Vec<BlockRef>> {
-        self.blocks_of(&BLOCKS.decode(body)?).await
+        self.blocks_of(&table_of_part(body)?).await
     }
 }

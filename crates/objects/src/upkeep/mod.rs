@@ -7,5 +7,6 @@ pub(crate) mod housekeeping;
 pub(crate) mod moving;
 pub(crate) mod notes;
 pub(crate) mod notice;
+pub(crate) mod reclaiming;
 pub(crate) mod revival;
 pub(crate) mod version_expiry;

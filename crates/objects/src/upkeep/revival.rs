@@ -6,14 +6,14 @@
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
-use cobble_model::{Entry, Key, Kind, mutation::rule};
+use cobble_model::{Key, Kind, mutation::rule};
 use futures::{StreamExt, stream};
 use tokio::time::sleep;
 
 use crate::{
-    Bucket, Condition, Error, Object, Objects, Result, VersionId,
+    Bucket, Condition, Error, Object, Objects, Removal, Result, VersionId,
     schema::{
-        names::{self, ARCHIVED, PART},
+        names::{self, ARCHIVED},
         object::{Data, Head},
         table::Table,
     },
@@ -40,22 +40,17 @@ pub(crate) async fn run(objects: Arc<Objects>) {
 
 impl Objects {
     async fn claim_again(&self, key: &Key) -> Result<()> {
-        let Some(Entry { stamp, content: Some(content) }) = self.cluster.read_final(key).await?.entry else {
-            return Ok(());
-        };
+        let Some(entry) = self.cluster.read_final(key).await?.entry else { return Ok(()) };
         if matches!(key.kind(), Kind::OBJECT | ARCHIVED)
             && rule("freed_version_is_not_revived")
-            && let Some(object) = Object::decode(key.clone(), Entry { stamp, content: Some(content.clone()) })?
+            && let Some(object) = Object::decode(key.clone(), entry.clone())?
             && self.has_freed_block(&object).await?
+            && self.delete_again(key, &object).await?
         {
-            return self.delete_again(key, &object).await;
+            return Ok(());
         }
-        let blocks = match key.kind() {
-            Kind::OBJECT | ARCHIVED => self.blocks_of_object(&content.body).await?,
-            PART => self.blocks_of_part(&content.body).await?,
-            _ => Vec::new(),
-        };
-        Ok(self.cluster.claim_for(key, stamp, &blocks).await?)
+        self.claim_lists(key, &entry, |_| true).await?;
+        self.claim_data(key, &entry, |_| true).await
     }
 
     /// Of the blocks that its entry names itself.
@@ -73,26 +68,32 @@ impl Objects {
         Ok(false)
     }
 
-    async fn delete_again(&self, place: &Key, object: &Object) -> Result<()> {
+    /// Returns whether it was deleted.
+    async fn delete_again(&self, place: &Key, object: &Object) -> Result<bool> {
         let has_it = |bucket: &Bucket| bucket.sets().any(|set| Some(set.prefix) == place.bucket());
-        let Some(bucket) = self.all_cached::<Bucket>().find(|bucket| has_it(bucket)) else { return Ok(()) };
+        let Some(bucket) = self.all_cached::<Bucket>().find(|bucket| has_it(bucket)) else { return Ok(false) };
         let (key, id) = if place.kind() == ARCHIVED {
             let (key, number) = names::parse_archived(&place.name)?;
             let head = self.read_entry(&bucket, &bucket.object_key(&key)).await?.1.and_then(|entry| entry.content);
             let history = head.map(|it| Head::decode(&it.head)).transpose()?.and_then(|head| head.history);
-            let Some(history) = history else { return Ok(()) };
+            let Some(history) = history else { return Ok(false) };
             (key, VersionId::of(number, &history))
         } else {
             (names::parse_object(&place.name)?, object.summary.version)
         };
         // A member may have written the key meanwhile.
-        let modified = Some(object.summary.last_modified());
-        let is_the_same = Condition { modified, ..Condition::matching(object.summary.etag) };
+        let mut is_the_same = Condition::matching(object.summary.etag);
+        if rule("revived_version_is_known_by_its_commit") {
+            is_the_same.committed = Some(object.summary.modified);
+        } else {
+            is_the_same.modified = Some(object.summary.last_modified());
+        }
         tracing::warn!(
             bucket = bucket.name,
             key,
             "an accepted loss left a version whose bytes were freed; deleting it"
         );
-        self.delete_versions(&bucket, &key, &[(id, &is_the_same)]).await.map(drop)
+        let removals = self.delete_versions(&bucket, &key, &[(id, &is_the_same)]).await?;
+        Ok(matches!(removals[..], [Removal::Removed { .. }]))
     }
 }

@@ -29,6 +29,8 @@ pub struct Condition {
     pub size: Option<u64>,
     /// If there is an object, it must be [known by](Summary::is_known_by) this date.
     pub modified: Option<Date>,
+    /// If there is an object, it must have been committed at this very moment, whatever date it shows.
+    pub committed: Option<Date>,
     /// No old version may be lost, as the null version is by a write while versioning is suspended.
     pub keeps_old_versions: bool,
     /// It must still be this. Otherwise the request fails with [`Error::Conflict`].
@@ -88,6 +90,7 @@ impl Condition {
         let holds = self.matches.as_ref().is_none_or(|etags| etags.contain(*etag))
             && self.differs_from.as_ref().is_none_or(|etags| !etags.contain(*etag))
             && self.size.is_none_or(|wanted| wanted == *size)
+            && self.committed.is_none_or(|wanted| wanted == summary.modified)
             && self.modified.is_none_or(|wanted| summary.is_known_by(wanted));
         if holds { Ok(()) } else { Err(Error::PreconditionFailed) }
     }

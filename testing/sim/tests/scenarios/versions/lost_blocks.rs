@@ -99,6 +99,10 @@ enum OldBlock {
     Unmounted,
     /// Its version is an old one, and is deleted by its id.
     Archived,
+    /// It is freed. Its version was uploaded in parts, and the key was written while that went on.
+    InParts,
+    /// It is unmounted, and its references are lost too.
+    Unreferenced,
 }
 
 /// An object is overwritten. Then every replica loses the key's rows, finds the old ones in their
@@ -111,7 +115,11 @@ fn after_a_revival(block_is: OldBlock, scenario: impl AsyncFnOnce(&Scene, Vec<Im
             let (bucket, body) = (s.bucket.clone(), Bytes::from(vec![byte; 20_000]));
             s.w.as_member(s.near, move |it| async move { it.put(&bucket, key, body).await })
         };
-        put("photo", 1).await.unwrap();
+        if block_is == OldBlock::InParts {
+            s.upload_around_a_write().await;
+        } else {
+            put("photo", 1).await.unwrap();
+        }
         let bucket = s.bucket.clone();
         let first = s.w.as_member(s.near, |it| async move { it.get(&bucket, "photo").await }).await.unwrap();
         let first = first.unwrap().summary.version;
@@ -121,8 +129,14 @@ fn after_a_revival(block_is: OldBlock, scenario: impl AsyncFnOnce(&Scene, Vec<Im
             put("twin", 1).await.unwrap();
         }
         s.w.wait(SEVERAL_COLLECTIONS).await;
-        let earlier = s.w.replicas("").map(|node| s.w.disk(node).image());
-        if block_is == OldBlock::Unmounted {
+        let mut earlier = s.w.replicas("").map(|node| s.w.disk(node).image());
+        let hash = earlier[0].blocks.keys().next().unwrap().1;
+        let is_lost_reference =
+            |row: &[u8]| block_is == OldBlock::Unreferenced && row.windows(32).any(|it| it == hash.0);
+        for image in &mut earlier {
+            image.rows = image.rows.clone().into_iter().filter(|(row, _)| !is_lost_reference(row)).collect();
+        }
+        if matches!(block_is, OldBlock::Unmounted | OldBlock::Unreferenced) {
             s.lose_all_blocks().await;
         } else if block_is == OldBlock::Archived {
             let bucket = s.bucket.clone();
@@ -143,22 +157,48 @@ fn after_a_revival(block_is: OldBlock, scenario: impl AsyncFnOnce(&Scene, Vec<Im
                 let is_its =
                     |row: &[u8]| row.windows(5).any(|it| it == b"photo") && !row.windows(6).any(|it| it == b"photos");
                 let rows = image.rows.keys().chain(earlier.rows.keys());
-                let lost = rows.filter(|row| row[0] == b'x' || b"ev".contains(&row[0]) && is_its(row));
+                let lost = rows
+                    .filter(|row| row[0] == b'x' || b"ev".contains(&row[0]) && is_its(row) || is_lost_reference(row));
                 let lost: Vec<_> = lost.map(|row| only(row)).collect();
                 image.damage.unreadable.extend(lost);
             });
             s.w.salvage(node, earlier).await;
         }
         s.w.wait(30).await;
+        let slow_rebuilding =
+            (block_is == OldBlock::Unreferenced).then(|| s.w.net().lose(cobble_sim::Calls::named("HintBlock")));
         accept_loss(s.w, s.near, true).await.unwrap();
+        if let Some(slow_rebuilding) = slow_rebuilding {
+            s.w.wait(60).await;
+            slow_rebuilding.release();
+        }
         s.w.wait(4 * SEVERAL_COLLECTIONS).await;
         scenario(&s, earlier.into()).await;
     })
 }
 
 impl Scene<'_> {
+    async fn upload_around_a_write(&self) {
+        let bucket = self.bucket.clone();
+        let upload = |it: Arc<cobble_objects::Objects>| async move {
+            let id = it.begin_multipart(&bucket, "photo", None, None, &Default::default()).await?;
+            let mut part = it.draft_part(&it.multipart(&bucket, "photo", id).await?, 1);
+            part.body.write(&[1; 20_000]).await?;
+            part.commit(Default::default(), None, None).await?;
+            it.put(&bucket, "photo", Bytes::new()).await?;
+            tokio::time::sleep(std::time::Duration::from_secs(2)).await;
+            let upload = it.multipart(&bucket, "photo", id).await?;
+            let parts = it.parts(&upload, vec![1]).await?.into_iter().flatten().collect();
+            it.complete_if(upload, parts, cobble_objects::Etag { digest: [7; 16], parts: 1 }, &Default::default())
+                .await?;
+            it.get(&bucket, "photo").await
+        };
+        let summary = self.w.as_member(self.near, upload).await.unwrap().unwrap().summary;
+        assert!(!summary.is_known_by(summary.last_modified()));
+    }
+
     /// `None` if there is no such object.
-    async fn is_readable(&self, key: &'static str) -> Option<bool> {
+    pub(super) async fn is_readable(&self, key: &'static str) -> Option<bool> {
         let bucket = self.bucket.clone();
         let read = |it: Arc<cobble_objects::Objects>| async move {
             let Some(object) = it.get(&bucket, key).await? else { return Ok(None) };
@@ -209,4 +249,24 @@ fn nor_an_old_version_that_was_deleted_by_its_id() {
             assert_eq!(s.is_readable("photo").await, Some(true));
         })
     });
+}
+
+#[test]
+fn nor_an_upload_in_parts_whose_date_is_ambiguous() {
+    needs_rule("revived_version_is_known_by_its_commit", || {
+        after_a_revival(OldBlock::InParts, async |s, _| {
+            assert!(s.is_readable("photo").await != Some(false), "it cannot be read");
+            assert!(s.w.cluster(s.near).lost_objects().is_empty());
+        })
+    });
+}
+
+#[test]
+fn a_revived_version_is_not_taken_for_a_deleted_one_because_its_references_are_lost() {
+    after_a_revival(OldBlock::Unreferenced, async |s, earlier| {
+        assert_eq!(s.w.cluster(s.near).lost_objects().len(), 1);
+        s.w.disk(s.near).tamper(|image| image.blocks.extend(earlier[0].blocks.clone()));
+        s.w.wait(4 * SEVERAL_COLLECTIONS).await;
+        assert_eq!(s.is_readable("photo").await, Some(true));
+    })
 }

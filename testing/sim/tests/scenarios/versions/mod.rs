@@ -3,6 +3,7 @@
 mod aftermath;
 mod enabling;
 mod full_disks;
+mod late_disks;
 mod lifecycle;
 mod lost_blocks;
 mod races;
