@@ -10,14 +10,14 @@ once each unless a test is named.
 | A node deleted an operator's own files from a data disk's folder, if their names began with `node-`, `cluster-` or `anchor.`. It took them for stale labels | Reading, then real nodes: three of three files were gone after one start | Mended. A label is an empty file whose name ends in hex digits. `an_operators_own_files_are_no_labels_and_stay` |
 | A replica read on from a [run of deleted keys](dead-runs.md) into a damaged range, and so lost its vote on the names before it. With two replicas damaged at different names, the listing failed | Reading, then the simulator | Mended. A run ends at damage. `a_run_is_listed_though_two_replicas_are_damaged_at_different_names` |
 | A run passed over a late absence that lay just behind a full page, since the page was cut to its limit | Reading only | The cut is gone. Such a row is unconfirmed, and so ends the run |
-| A data disk that comes back after `accept-loss` has blocks freed that listed objects need, and `status` says that data is safe | [It was suspected](bug-found-disks.md). Seven sites lost three nodes, whose heirs joined late: 22 of 76 listed objects could not be read, and for 16 a sampled block was on no disk any more | Known issue 100, `test_late_disks.py` |
+| A data disk that comes back after `accept-loss` has blocks freed that listed objects need, and `status` says that data is safe | [It was suspected](bug-found-disks.md). Seven sites lost three nodes, whose heirs joined late: 22 of 76 listed objects could not be read, and for 16 a sampled block was on no disk any more | [Mended later](bug-100-late-disks.md), `test_late_disks.py` |
 | Node's `fetch` fails on a [probe](given-up-probes.md) that is a whole `100 Continue` | Real clients against a node that was frozen for 15 s | Narrowed in `640788d`. It still takes an `Origin` header, or a DeleteObjects that needs over seven probes. The client gets an error, and may send the request again |
 | An upload in parts that was under way while its bucket moved counted as [ambiguous](bug-82-date-of-an-upload.md), so `If-Unmodified-Since` with its own date got 412 | Real nodes, with versioning. By reading, the completion goes by the entry's stamp too | Left. It errs toward refusing, and the ETag works |
 
-**Why issue 100 is not mended yet.** Each holder takes lasting references to what it holds when the loss is accepted, and then forgets the loss. A disk that comes later is judged by references that look complete.
+**Why issue 100 was not mended at once.** Each holder takes lasting references to what it holds when the loss is accepted, and then forgets the loss. A disk that comes later is judged by references that look complete.
 A mend has to keep, for good, which partitions have lost references, for instance in the layout, and must then retain whatever a newly opened disk holds of them. That is a change of format.
 
-**By reading only.** `accept-loss` deletes a revived version on condition of its date, which an ambiguous upload in parts does not meet. Such a version stays listed, and `doctor` does not name it.
+**By reading only.** `accept-loss` deletes a revived version on condition of its date, which an ambiguous upload in parts does not meet. Such a version stays listed, and `doctor` does not name it. That was [mended with issue 100](bug-100-late-disks.md).
 CreateBucket for a bucket that exists, as rclone sends it, now needs a node that is caught up or hears most sites. In the one blackout that we staged for this, release 0.3 refused it too.
 
 ## What held

@@ -24,6 +24,9 @@ Two more bugs of this kind were found on the way. A node that had handed a parti
 | One node lists all objects by quorum | No orders are needed. But 400 million heads of 100 bytes from two replicas are 80 GB, and a read of each at 640 a second takes a week |
 | Stop taking lasting references | It would free their space. But a block with one copy left would wait for the walk before it got more |
 
+**What went wrong at first.** A walk that could not read an object's list of blocks claimed that list again every 5 s. Its reference was then always new, so the block counted as still on its way, and `status` never named the object.
+The list in that test stayed missing after the disks were back, and we suspected the packs. But a small block lies in `meta/` for its first two seconds, and the test had wiped both of those.
+
 **The cost.** Without a loss: two local lookups in each audit, two more for a freed block, and one small question to a quorum for each partition that a node has handed over.
 After a loss each node reads its rows once, which is 10 million at full size. We have not timed that. Only references into marked partitions cross the lines, and the leader's two questions to each partition in a turn.
 
@@ -31,6 +34,7 @@ After a loss each node reads its rows once, which is 10 million at full size. We
 
 - Marked partitions free no space until the walks end. A block that nobody has is claimed on all three replicas, so that can wait for a node that is away.
 - An object over 64 MiB keeps its list of blocks in a block. While that is missing, any block could be the object's, so the marks stay open until it is back or the object is deleted. `status` names it.
+- The rebuilding has no model in `testing/proofs`, and the random runs accept no loss.
 - Marks are format 8. During an upgrade from 0.3 a holder keeps its mark in its own state until the switch, and frees nothing of that partition. No node frees a stray for lack of a reference before the switch.
   A node of 0.3, or one that gets the partition between the loss and the switch, knows nothing of this. Nor is there any record of a loss that 0.3 accepted.
 

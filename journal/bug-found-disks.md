@@ -26,6 +26,6 @@ So a folder that release 0.3 wrote cannot be told from another cluster's. A node
 **The cost.** Nothing for a node that stays, or drains without a restart. A stray costs each replica one seek, and one that is not on all three a listing by quorum. No call is new, and release 0.3 ignores the files.
 
 **What is left.** Strays count against the capacity until their partition is at rest, so two new nodes that are each full of the other's strays wait for each other.
-A disk that is mounted only after `accept-loss` has run is judged by references that may be incomplete. A node that is only stopped loses its disk to another that is given it, and says so when it starts.
+A disk that is mounted only after `accept-loss` has run [was a bug of its own](bug-100-late-disks.md). A node that is only stopped loses its disk to another that is given it, and says so when it starts.
 
 **The tests.** `blocks/strays.rs` in the simulator, `disk/tests/owners.rs`, and the first two of `tests/faults/test_dead_disks.py`.

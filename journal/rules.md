@@ -302,6 +302,8 @@ That repair yields on the line is the transport's work, and is tested in `crates
 | A block that nobody can read holds up no recovery | `recovery_ends_without_unreadable_blocks` | `a_block_that_no_node_can_read_names_its_object_and_holds_up_no_recovery` |
 | A copied folder takes on no damage | `copy_inherits_no_damage` | `a_folder_that_is_moved_beside_a_damaged_replica_needs_no_command` |
 | It frees no live block | `accepted_loss_keeps_blocks`, `leaver_hands_on_what_it_keeps` | `an_accepted_loss_frees_no_block_whose_reference_it_took`, `a_replica_that_is_leaving_hands_on_the_blocks_whose_references_were_lost` |
+| Nor one on a disk that comes later | `lost_references_are_rebuilt`, `open_mark_keeps_blocks`, `open_mark_keeps_strays`, `move_proves_nothing_after_a_loss`, `lost_reference_is_no_release` | those of `versions/late_disks.rs` |
+| It deletes a revived version whatever date that shows | `revived_version_is_known_by_its_commit` | `nor_an_upload_in_parts_whose_date_is_ambiguous` |
 | What it brings back has its blocks | `release_waits_for_the_third` | `the_version_that_an_accepted_loss_brings_back_still_has_its_blocks` |
 
 ## Full disks and lost blocks
