@@ -65,6 +65,7 @@ Older entries use words that the code has since dropped. [words.md](words.md) tr
 - [thin-lines.md](thin-lines.md): what gives way on a line that is offered too much, and in which order
 - [near-blocks.md](near-blocks.md): writing a thumbnail in one trip
 - [lines-measured.md](lines-measured.md): what home lines carry, what that costs, and each heuristic taken out in turn
+- [whole-peak.md](whole-peak.md): what each line must carry at the whole peak, and how members come first
 - [late-copies.md](late-copies.md): how much has only two copies, for how long, and what bounds it
 - [rows.md](rows.md): entries in RocksDB
 - [spinning-disks.md](spinning-disks.md): a log of our own for small bodies, against RocksDB used well
