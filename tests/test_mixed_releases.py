@@ -1,7 +1,11 @@
 """Keys, grants, quotas and versions work while some nodes run the last release, and what is new waits for them."""
 
 import os
+import time
+from concurrent.futures import ThreadPoolExecutor
+from itertools import permutations, product
 
+from botocore.exceptions import ClientError
 from harness import COBBLE, wait_for
 from stored_data import switch_format
 from test_accounts import buckets, everywhere
@@ -11,11 +15,23 @@ from wire import read, refused
 HELD_BACK = "newest_format = 0"
 
 
-def test_rights_and_versions_hold_at_every_step_of_a_rolling_upgrade(new_cluster):
+def previous_release(new_cluster):
     """Without COBBLE_PREVIOUS this release stands in, held to its oldest format."""
     previous = os.environ.get("COBBLE_PREVIOUS")
     settings = "" if previous else f"[tuning]\n{HELD_BACK}"
-    cluster = new_cluster(partitions=16, settings=settings, binary=previous or COBBLE).form()
+    return new_cluster(partitions=16, settings=settings, binary=previous or COBBLE).form()
+
+
+def upgrade(cluster, node):
+    node.stop()
+    file, node.binary = node.dir / "cobble.toml", COBBLE
+    file.write_text(file.read_text().replace(HELD_BACK, ""))
+    node.start()
+    cluster.wait_ready()
+
+
+def test_rights_and_versions_hold_at_every_step_of_a_rolling_upgrade(new_cluster):
+    cluster = previous_release(new_cluster)
     lyon, _, porto = cluster.nodes
     ada, guest = cluster.new_key("ada"), cluster.new_key("guest")
     cluster.s3(key=ada).create_bucket(Bucket="of-ada")
@@ -43,11 +59,7 @@ def test_rights_and_versions_hold_at_every_step_of_a_rolling_upgrade(new_cluster
 
     wait_for("it to be counted", lambda: lyon.json("account", "show", "ada")["usage"]["objects"] == 1)
     for node in cluster.nodes:
-        node.stop()
-        file, node.binary = node.dir / "cobble.toml", COBBLE
-        file.write_text(file.read_text().replace(HELD_BACK, ""))
-        node.start()
-        cluster.wait_ready()
+        upgrade(cluster, node)
         check()
         with refused("NotImplemented"):
             put(cluster.s3(node), bucket, "cold", StorageClass="STANDARD_IA")
@@ -56,3 +68,52 @@ def test_rights_and_versions_hold_at_every_step_of_a_rolling_upgrade(new_cluster
     check()
     put(cluster.s3(), bucket, "cold", StorageClass="STANDARD_IA")
     assert cluster.s3(porto).head_object(Bucket=bucket, Key="cold")["StorageClass"] == "STANDARD_IA"
+
+
+def race_for_an_upload(bucket, key, gateways, aborts, head_start):
+    """Begins an upload. The function returned completes it through one gateway, while another repeats or aborts it."""
+    (first, second), name = gateways, {"Bucket": bucket, "Key": key}
+    upload = name | {"UploadId": second.create_multipart_upload(**name)["UploadId"]}
+    part = {"PartNumber": 1, "ETag": first.upload_part(**upload, PartNumber=1, Body=b"uploaded")["ETag"]}
+
+    def end(s3, aborts, delay):
+        time.sleep(max(0, delay))
+        try:
+            if aborts:
+                return bool(s3.abort_multipart_upload(**upload))
+            s3.complete_multipart_upload(**upload, MultipartUpload={"Parts": [part]})
+        except ClientError as error:
+            if error.response["Error"]["Code"] != "NoSuchUpload":
+                raise
+            return False
+        return True
+
+    def race():
+        with ThreadPoolExecutor(1) as pool:
+            completion, has_won = pool.submit(end, first, False, -head_start), end(second, aborts, head_start)
+            is_aborted = aborts and has_won
+            if not is_aborted:
+                assert read(second, bucket, key) == b"uploaded"
+                second.delete_object(**name)
+            assert completion.result() != is_aborted and (aborts or has_won)
+        with refused("NoSuchKey"):
+            read(first, bucket, key)
+        return is_aborted
+
+    return race
+
+
+def test_an_upload_takes_effect_once_or_never_between_gateways_of_both_releases(new_cluster):
+    """Each round's uploads are begun before a step of the upgrade, and ended after it."""
+    cluster = previous_release(new_cluster)
+    bucket, clients = cluster.new_bucket(), [cluster.s3(node) for node in cluster.nodes]
+    cases = list(product(permutations(clients, 2), [False, True], [-0.02, -0.003, 0, 0.003, 0.01, 0.03]))
+    for step, node in enumerate([*cluster.nodes, None]):
+        races = [race_for_an_upload(bucket, f"{step}/{number}", *case) for number, case in enumerate(cases)]
+        if node:
+            upgrade(cluster, node)
+        else:
+            switch_format(cluster)
+        with ThreadPoolExecutor(4) as pool:
+            print(sum(pool.map(lambda race: race(), races)), "aborted")
+        assert all("Uploads" not in s3.list_multipart_uploads(Bucket=bucket) for s3 in clients)

@@ -15,7 +15,7 @@ use cobble_model::{
 use tokio::time::Instant;
 
 use crate::{
-    BlockBacklog, Cluster, Contact, Direction, Edited, EntryBacklog, Found, Link, ListQuery, Listing, NodeRecord, Rank,
+    BlockBacklog, Cluster, Contact, Direction, EntryBacklog, Found, Link, ListQuery, Listing, NodeRecord, Rank,
     Restamp, Result, Room, Swap, SwapOutcome, SwapProgress, Tally, Times, Upload, Written,
 };
 
@@ -129,12 +129,8 @@ impl Cluster {
         self.table.room()
     }
 
-    pub async fn edit(&self, key: &Key, seen: Stamp, content: Option<Content>) -> Result<Edited> {
+    pub async fn edit(&self, key: &Key, seen: Stamp, content: Option<Content>) -> Result<bool> {
         self.table.edit(key, seen, content).await
-    }
-
-    pub async fn edit_sparing(&self, key: &Key, seen: Stamp, content: Option<Content>, spares: bool) -> Result<Edited> {
-        self.table.edit_sparing(key, seen, content, spares).await
     }
 
     pub async fn read(&self, key: &Key) -> Result<Found> {

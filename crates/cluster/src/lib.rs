@@ -38,8 +38,8 @@ use cobble_peers::{Formats, Node, Peers, lines, rpc::Router};
 pub use cobble_table::{
     EntryBacklog,
     coordinator::{
-        Edited, Found, ListQuery, Listed, Listing, Outcome as SwapOutcome, Progress as SwapProgress, Restamp, ShardIs,
-        Swap, Swapped, Test, Written,
+        Found, ListQuery, Listed, Listing, Outcome as SwapOutcome, Progress as SwapProgress, Restamp, ShardIs, Swap,
+        Swapped, Test, Written,
     },
     replica::{Rank, Tally, rows::LAYOUT_ROW},
 };

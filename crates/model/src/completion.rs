@@ -1,72 +1,38 @@
-//! The rules by which a multipart upload takes effect once or never. `journal/bug-03-uploads-once.md` has the argument.
+//! The rule by which a multipart upload takes effect once or never. `docs/protocols/uploads.md` has the argument.
 //!
-//! A completion first lists an **attempt** in the upload's entry, by compare-and-set. The attempt names one version of
-//! the object's entry, its **base**, and permits a [swap](crate::swap) of that very stamp and no other.
+//! The upload's entry holds a **permit**, which names a time. A completion may [swap](crate::swap) only an entry of the
+//! key that is stamped up to that time, and stamps its object after it. The permit is then **spent**, as it is by any
+//! other write of the key.
 //!
-//! Invariant: all listed attempts have one base, so at most one takes effect. An attempt leaves the list only on proof
-//! that nobody has seen its object or ever will, and an upload is aborted only while the list is empty.
-//!
-//! A plain write leaves no lasting trace of what it replaced. So the swap stores a **provisional** object, and whoever
-//! finds one records a **sighting** and reads the key again before acting on it. Whoever finds the object gone looks for
-//! the sighting afterwards. One of the two sees what the other has done.
+//! Invariant: a permit makes at most one object, and leaves the upload's entry only once it is spent.
 
-use crate::mutation::rule;
+use serde::{Deserialize, Serialize};
 
-/// What has become of an attempt.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub enum Outcome {
-    /// Its base may still be there.
-    Pending,
-    Made,
-    /// It counts as made just before a plain write that came while its request was under way.
-    Overwritten,
-    NotMade,
-    /// Its object was not provisional, and only the gateway that made the attempt may know.
-    Unknown,
+use crate::{BucketId, Stamp, UploadId, Watermark, mutation::rule};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Permit {
+    /// It names the sighting of the permit's object.
+    pub id: UploadId,
+    /// The only set of shards in which it holds. Stamps in different sets cannot be compared.
+    pub set: BucketId,
+    pub until: Watermark,
 }
 
-/// What a read of the object's entry shows of an attempt that was listed before the read began. The entry does not hold
-/// the upload's object.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Evidence {
-    pub has_stamp_of_base: bool,
-    /// It is the object that the base was, under another stamp or with other tags.
-    pub has_object_of_base: bool,
-    /// A plain write has taken effect since the base, and was stamped after the request that reads had begun.
-    pub has_plain_write: bool,
-    /// It is the attempt of the request that reads. Any other may have failed for all to see before that write.
-    pub is_own: bool,
-    /// Whether the attempt was made, if its gateway or the entry's lineage tells.
-    pub was_made: Option<bool>,
-    /// Whether a read that began afterwards has found a sighting. `None` if the attempt's object was not provisional.
-    pub was_sighted: Option<bool>,
-    /// The key has no entry. A replica may yet hold the tombstone that the others have purged.
-    pub is_absent: bool,
-}
+impl Permit {
+    /// Whether it may let a completion replace what a read has found in `set`. Only the swap can tell that of a key
+    /// without an entry, whose tombstone may have been purged.
+    pub fn may_cover(self, set: BucketId, stamp: Option<Stamp>) -> bool {
+        set == self.set && stamp.is_none_or(|stamp| stamp <= self.until)
+    }
 
-impl Evidence {
-    /// Under versioning, whoever replaces an upload's object first ends that upload. So while the upload's entry is
-    /// unchanged, an attempt whose object is not there was not made.
-    pub fn outcome(self, is_conditional: bool, is_versioned: bool) -> Outcome {
-        match self.was_made {
-            None if self.has_stamp_of_base => Outcome::Pending,
-            _ if self.has_stamp_of_base || self.has_object_of_base || is_versioned => Outcome::NotMade,
-            Some(true) => Outcome::Made,
-            // A condition may not have held by the time of that write.
-            _ if self.has_plain_write
-                && !is_conditional
-                && (self.is_own || !rule("only_own_attempt_is_overwritten")) =>
-            {
-                Outcome::Overwritten
-            }
-            Some(false) => Outcome::NotMade,
-            None => match self.was_sighted {
-                // A sighting may be of the same request's earlier attempt.
-                Some(_) if self.is_absent && rule("absence_buries_no_attempt") => Outcome::Pending,
-                Some(true) => Outcome::Made,
-                None if rule("attempt_leaves_only_on_proof") => Outcome::Unknown,
-                _ => Outcome::NotMade,
-            },
+    /// Whether that read proves that it will make no object any more. `newest` is the set that the bucket has, or is
+    /// moving to. Absence proves nothing, since a swap may still find a replica that has purged nothing.
+    pub fn is_spent(self, set: BucketId, stamp: Option<Stamp>, newest: BucketId) -> bool {
+        match stamp {
+            Some(stamp) if set == self.set => stamp > self.until,
+            Some(_) => self.set != newest,
+            None => !rule("absence_spends_no_permit"),
         }
     }
 }

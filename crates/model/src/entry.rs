@@ -19,7 +19,7 @@ pub struct Stamp {
     /// Microseconds since 1970, raised where needed to pass every stamp that the writer heard of.
     pub time: u64,
     /// Drawn at random for each write. It breaks ties, and holds the write's [`UploadId`]. Its lowest bits count
-    /// the [edits](crate::edit) that the write has had.
+    /// the [edits](crate::edits_of_0_3) that the write has had.
     pub writer: u64,
 }
 
@@ -66,11 +66,6 @@ impl Stamp {
     /// How many edits have led to this version.
     pub fn edits(self) -> u64 {
         self.writer & MAX_EDITS
-    }
-
-    /// Whether one more edit leaves room for an expiry.
-    pub fn can_be_edited(self) -> bool {
-        self.edits() < MAX_EDITS - 1
     }
 
     /// The stamp of this version's edit. No other lies between the two.
@@ -175,7 +170,7 @@ impl Kind {
     pub const LOSS: Self = Self(5);
     /// An upload's claim on a block.
     pub const REFERENCE: Self = Self(8);
-    /// The highest ballot promised for an [edit](crate::edit) of the entry whose name follows: a tombstone, stamped
+    /// The highest ballot promised for an [edit](crate::edits_of_0_3) of the entry whose name follows: a tombstone, stamped
     /// with the ballot.
     pub const EDIT_PROMISE: Self = Self(9);
     /// The edit last accepted for the entry whose name follows. Its stamp is the ballot.
@@ -186,6 +181,8 @@ impl Kind {
     pub const LINEAGE: Self = Self(15);
     /// An object.
     pub const OBJECT: Self = Self(16);
+    /// A multipart upload that is under way.
+    pub const MULTIPART: Self = Self(17);
     /// The answer that a multipart upload got when it was [completed](crate::completion).
     pub const RECEIPT: Self = Self(20);
     /// Word of work that is under way in a bucket. Since [`Format::RELEASE_0_4`](crate::Format::RELEASE_0_4).
@@ -207,7 +204,7 @@ impl Kind {
         self.is_collected() && (!is_kept || [Self::PROPOSAL, Self::SWAP_PROMISE, Self::LINEAGE].contains(&self))
     }
 
-    /// Whether an entry is a tombstone that is stamped as an [edit](crate::edit) of the version that it expired.
+    /// Whether an entry is a tombstone that is stamped as an [edit](crate::edits_of_0_3) of the version that it expired.
     pub fn is_expiry_marker(self, Version { stamp, live }: Version) -> bool {
         self.0 >= Self::OBJECT.0 && !live && stamp.edits() > 0 && stamp.origin() != 0
     }
@@ -258,17 +255,17 @@ impl Key {
         [Kind::EDIT_PROMISE, Kind::PROPOSAL].map(|kind| Self::new(self.partition, kind, &[&self.name]))
     }
 
-    /// The key of the promise made to swaps of this entry. Only objects are swapped.
+    /// The key of the promise made to swaps of this entry. Only objects and uploads are swapped.
     pub fn swap_promise(&self) -> Option<Key> {
-        self.beside_an_object(Kind::SWAP_PROMISE)
+        self.beside_a_swapped_entry(Kind::SWAP_PROMISE)
     }
 
     pub fn lineage(&self) -> Option<Key> {
-        self.beside_an_object(Kind::LINEAGE)
+        self.beside_a_swapped_entry(Kind::LINEAGE)
     }
 
-    fn beside_an_object(&self, kind: Kind) -> Option<Key> {
-        (self.kind() == Kind::OBJECT).then(|| Self::new(self.partition, kind, &[&self.name]))
+    fn beside_a_swapped_entry(&self, kind: Kind) -> Option<Key> {
+        [Kind::OBJECT, Kind::MULTIPART].contains(&self.kind()).then(|| Self::new(self.partition, kind, &[&self.name]))
     }
 
     /// This key, and those that decide whether a replica may vote on it: its seal's and its promise's, if it has them.

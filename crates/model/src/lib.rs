@@ -5,7 +5,7 @@ pub mod block;
 pub mod completion;
 pub mod damage;
 mod date;
-pub mod edit;
+pub mod edits_of_0_3;
 pub mod entry;
 pub mod fast_write;
 pub mod format;

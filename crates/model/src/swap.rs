@@ -268,10 +268,6 @@ impl Lineage {
         .then_some(false)
     }
 
-    pub fn has_plain_write_after(&self, base: Stamp) -> bool {
-        self.versions.iter().any(|version| version.is_plain() && version.unedited() > base.unedited())
-    }
-
     /// Whether none of the `attempts` can replace the last entry any more.
     pub fn has_passed(&self, attempts: &[Stamp]) -> bool {
         attempts.iter().all(|attempt| *attempt <= self.last) || !rule("refused_swap_buries_its_attempts")
@@ -347,11 +343,9 @@ mod tests {
         let follows = |base, time| after.was_followed_by(base, swapped(time).upload());
         assert_eq!([follows(plain(4), 8), follows(plain(4), 6)], [Some(true), Some(false)]);
         assert_eq!([follows(swapped(12), 14), follows(plain(2), 6)], [None, None]);
-        assert_eq!([swapped(12), plain(20)].map(|base| after.has_plain_write_after(base)), [true, false]);
 
         let purged = Lineage::of(None, Watermark::at(30), [].iter(), None);
         assert_eq!(purged.was_followed_by(swapped(30), swapped(32).upload()), None);
-        assert!(!purged.has_plain_write_after(plain(4)));
     }
 
     #[test]

@@ -32,7 +32,7 @@ pub use accounts::{
 pub use audit::{Act, ActId, ActPage, Bookmark, Log, Outcome};
 pub use buckets::{catalog::NewBucket, holdings::MAX_BUCKETS};
 use cobble_cluster::Cluster;
-pub use cobble_cluster::{Edited, Times};
+pub use cobble_cluster::Times;
 pub use cobble_model::{Date, Format, shards::MAX_SHARDS};
 pub use error::{Doubt, Error, ProposedKey, Result};
 pub use import::Uploaded;
@@ -102,7 +102,7 @@ impl Objects {
         });
         objects.cluster.gossip().watch(upkeep::moving::is_moving);
         objects.cluster.spawn(upkeep::housekeeping::run(objects.clone()));
-        objects.cluster.spawn(upkeep::housekeeping::settle_uploads(objects.clone()));
+        objects.cluster.spawn(upkeep::housekeeping::resolve_uploads(objects.clone()));
         objects.cluster.spawn(upkeep::reclaiming::run(objects.clone()));
         objects.cluster.spawn(upkeep::revival::run(objects.clone()));
         objects.cluster.spawn(upkeep::fitting::run(objects.clone()));

@@ -98,6 +98,7 @@ pub(crate) fn of_change(headers: &HeaderMap) -> Result<Condition> {
         modified: parse(headers, "x-amz-if-match-last-modified-time", parse_http_date)?,
         keeps_old_versions: false,
         original: None,
+        bounds: None,
     })
 }
 

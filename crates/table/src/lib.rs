@@ -1,6 +1,6 @@
 //! A replicated table: linearizable keys, each on the three replicas that the layout gives its partition.
 //!
-//! It offers [`read`](Table::read), [`write`](Table::write), [`edit`](Table::edit), [`list`](Table::list) and
+//! It offers [`read`](Table::read), [`write`](Table::write), [`swap`](Table::swap), [`list`](Table::list) and
 //! [registers](Table::agree_on). Values are bytes to it, and it never decides a layout. Each folder uses only those
 //! before it:
 //!
@@ -8,9 +8,11 @@
 //! 2. [`coordinator`] runs the quorum protocols for this node's own callers.
 //! 3. `repair` finds and pulls what a replica has missed.
 //! 4. `recovery` refills a replica that has lost something.
-//! 5. `gc` purges tombstones.
+//! 5. `edits_of_0_3` lets it work beside nodes of that release.
+//! 6. `gc` purges tombstones.
 
 pub mod coordinator;
+mod edits_of_0_3;
 mod gc;
 mod recovery;
 mod repair;
@@ -81,6 +83,7 @@ pub struct Table {
 pub fn routes(router: &mut Router<Table>) {
     replica::routes(router);
     coordinator::routes(router);
+    edits_of_0_3::routes(router);
     repair::routes(router);
     recovery::routes(router);
 }

@@ -7,11 +7,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use cobble_model::{Content, Entry, Key, Kind, PartitionId};
 use cobble_peers::Error;
-use cobble_table::{
-    Table,
-    coordinator::{Edited, ListQuery},
-    replica::Observer,
-};
+use cobble_table::{Table, coordinator::ListQuery, replica::Observer};
 use futures::future::join_all;
 use rig::{FixedLayout, NODES, Rig, until};
 
@@ -93,7 +89,7 @@ async fn of_three_edits_of_one_version_one_takes_effect() {
     let result = get(&tables[0], "a").await;
     assert!(wishes.contains(&result));
     for (outcome, wish) in outcomes.into_iter().zip(wishes) {
-        assert_ne!(outcome.unwrap(), if wish == result { Edited::NotMade } else { Edited::Made });
+        assert!(!outcome.unwrap() || wish == result);
     }
 }
 

@@ -7,14 +7,14 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use cobble_judge::{Action, Value};
-use cobble_model::{NodeId, mutation::rule};
-use cobble_objects::{Attributes, Bucket, Date, Edited, Error, Expiry, Object, Objects, Rule, Tag};
+use cobble_model::NodeId;
+use cobble_objects::{Attributes, Bucket, Error, Object, Objects, Tag};
 use parking_lot::Mutex;
 use tokio::time::timeout;
 
 use crate::{
     Started, World,
-    member::{is_whole, upload, value_of},
+    member::{expire, is_whole, upload, value_of},
     record::Request,
 };
 
@@ -35,7 +35,7 @@ struct Histories {
     follows_one_of: BTreeMap<Value, Vec<Value>>,
 }
 
-fn settle(known: &mut BTreeMap<Value, Option<Value>>, value: Value, neighbour: Option<Value>, what: &str) {
+fn link(known: &mut BTreeMap<Value, Option<Value>>, value: Value, neighbour: Option<Value>, what: &str) {
     let before = *known.entry(value).or_insert(neighbour);
     assert_eq!(before, neighbour, "edits: {value} has two {what}s");
 }
@@ -43,8 +43,8 @@ fn settle(known: &mut BTreeMap<Value, Option<Value>>, value: Value, neighbour: O
 impl Histories {
     fn note(&mut self, history: &[Value]) {
         for (&earlier, &later) in history.iter().zip(&history[1..]) {
-            settle(&mut self.next, earlier, Some(later), "successor");
-            settle(&mut self.previous, later, Some(earlier), "predecessor");
+            link(&mut self.next, earlier, Some(later), "successor");
+            link(&mut self.previous, later, Some(earlier), "predecessor");
         }
         self.check_candidates();
     }
@@ -110,10 +110,8 @@ impl Visit {
             self.tags.write(&self.key, Some(value), self.objects.edit(&self.bucket, &self.key, seen, change)).await;
         match edited {
             Ok(()) => {
-                // An edit gives up one version before it tries the next. A swap may be made in any of its attempts, which
-                // follow a dry run on what it read.
-                let mut tried = made.into_inner();
-                tried.drain(..if rule("change_of_tags_is_a_swap") { 1 } else { tried.len() - 1 });
+                // It may be made in any of its attempts, which follow a dry run on what it read.
+                let tried = made.into_inner().split_off(1);
                 if tried.iter().all(|history| history[0] == tried[0][0]) {
                     self.body.read(&self.key, Action::Read(Some(tried[0][0])));
                 }
@@ -127,40 +125,30 @@ impl Visit {
             }
             Err(Error::NoSuchKey) => {
                 self.body.read(&self.key, Action::Read(None));
-                settle(&mut self.histories.lock().previous, value, None, "predecessor");
+                link(&mut self.histories.lock().previous, value, None, "predecessor");
             }
             Err(_) => {}
         }
         edited
     }
 
-    async fn expire(&self) -> Result<Edited, Error> {
+    async fn expire(&self) -> Result<bool, Error> {
         let seen = self.get().await?.ok_or(Error::NoSuchKey)?;
         let deletions = [&self.body, &self.tags].map(|request| (request, request.begin_write(&self.key, None)));
-        let edited = self.objects.expire(&self.bucket, &seen).await?;
-        if edited == Edited::Made {
-            settle(&mut self.histories.lock().next, last_value(&seen), None, "successor");
+        let is_made = expire(&self.objects, &self.bucket, &self.key, &seen).await?;
+        if is_made {
+            link(&mut self.histories.lock().next, last_value(&seen), None, "successor");
             self.histories.lock().check_candidates();
         }
-        if edited != Edited::Unknown {
-            let action = (edited == Edited::Made).then_some(Action::Delete);
-            deletions.into_iter().for_each(|(request, write)| request.end_write(&self.key, write, action));
+        for (request, write) in deletions {
+            request.end_write(&self.key, write, is_made.then_some(Action::Delete));
         }
-        Ok(edited)
+        Ok(is_made)
     }
 }
 
 impl Edits {
-    /// Its requests go by a record in which a rule expires everything. No pass of housekeeping ever sees that.
     pub async fn new(world: &World) -> Self {
-        let mut edits = Self::without_a_rule(world).await;
-        let rule = Rule { expiry: Some(Expiry::At(Date::UNIX_EPOCH)), ..Rule::default() };
-        Arc::make_mut(&mut edits.bucket).settings.lifecycle = vec![rule];
-        edits
-    }
-
-    /// To its edits, each expiry is that of a rule which has been removed since.
-    pub async fn without_a_rule(world: &World) -> Self {
         let bucket = world.create_bucket(world.nodes()[0], "edited").await.expect("nothing has failed yet");
         Self { world: world.clone(), bucket, histories: Arc::default() }
     }
@@ -212,8 +200,8 @@ impl Edits {
         })
     }
 
-    /// Expires the version that it finds, as a lifecycle rule would that depends on the tags.
-    pub fn expire(&self, node: NodeId, key: &str) -> impl Started<Edited> + use<> {
+    /// Expires the version that it finds, as a lifecycle rule would that depends on the tags, and says whether it did.
+    pub fn expire(&self, node: NodeId, key: &str) -> impl Started<bool> + use<> {
         self.visit(node, key, |visit| async move { visit.expire().await })
     }
 

@@ -101,6 +101,15 @@ pub(crate) async fn complete_parts(objects: &Arc<Objects>, upload: Multipart, va
     objects.complete(upload, parts.expect("both parts were acknowledged"), etag(value)).await.map(drop)
 }
 
+/// Deletes this very version, on the condition that a lifecycle rule uses, and says whether it did.
+pub(crate) async fn expire(objects: &Arc<Objects>, bucket: &Bucket, key: &str, seen: &Object) -> Result<bool, Error> {
+    let is_unchanged = Condition { original: Some(objects.original(seen)), ..Condition::default() };
+    match objects.delete_if(bucket, key, &is_unchanged).await {
+        Err(Error::Conflict | Error::PreconditionFailed) => Ok(false),
+        deleted => deleted.map(|_| true),
+    }
+}
+
 impl World {
     /// From now on every new body fits its entry.
     pub fn use_small_bodies(&self) {

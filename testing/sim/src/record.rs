@@ -46,12 +46,11 @@ impl Record {
         self.last_value
     }
 
-    /// An edit is stamped just above the version that it changes, so a write that had failed may replace it.
-    pub fn verdict(&self, has_edits: bool) -> Verdict {
+    pub fn verdict(&self) -> Verdict {
         let mut history = self.reads.clone();
         self.writes.iter().flatten().for_each(|(key, op)| history.record(key, *op));
         self.versions.iter().for_each(|(key, op)| history.record_version(key, op.clone()));
-        if has_edits { history.check() } else { history.check_with_failures() }
+        history.check_with_failures()
     }
 }
 

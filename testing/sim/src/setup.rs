@@ -42,8 +42,6 @@ pub struct Setup {
     pub has_layout: bool,
     /// Whether pages, batches and caps are so small that a few keys cross them.
     pub small_limits: bool,
-    /// Whether tags and ACLs change by edits, as they do until an upgrade from format 6 has ended.
-    pub tags_by_edits: bool,
 }
 
 impl Default for Setup {
@@ -57,7 +55,6 @@ impl Default for Setup {
             tuning: Tuning::default(),
             has_layout: true,
             small_limits: false,
-            tags_by_edits: false,
         }
     }
 }
@@ -71,7 +68,6 @@ impl Setup {
         self.seed = shifted(self.seed).wrapping_add(REDRAWN_BY.get());
         self.tuning.quiet_after = self.tuning.quiet_after.filter(|_| self.fast_writes);
         mutation::set_small_limits(self.small_limits);
-        let _by_edits = self.tags_by_edits.then(|| mutation::without("change_of_tags_is_a_swap"));
         let _log = crate::log::log_if_asked();
         let runtime = Builder::new_current_thread()
             .enable_time()
@@ -87,7 +83,7 @@ impl Setup {
                 timeout(LONGEST_SCENARIO, scenario(&world)).await.expect("the scenario never ended")
             };
             let outcome = AssertUnwindSafe(until_a_task_panics(story)).catch_unwind().await;
-            let verdict = world.record.lock().verdict(world.setup().tags_by_edits);
+            let verdict = world.record.lock().verdict();
             assert!(verdict.is_clean(), "{verdict}");
             outcome.unwrap_or_else(|panic| resume_unwind(panic))
         };

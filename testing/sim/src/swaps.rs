@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use cobble_judge::{Action, Value};
 use cobble_model::NodeId;
-use cobble_objects::{Attributes, Bucket, Condition, Edited, Error};
+use cobble_objects::{Attributes, Bucket, Condition, Error};
 
 use crate::{
     Started, World,
@@ -59,21 +59,16 @@ impl World {
         })
     }
 
-    /// Expires the version that it finds, which to the judge is a conditional delete. Two expiries of one version are
-    /// the same edit, so success shows only that the object was gone.
-    pub fn expire_object(&self, node: NodeId, bucket: &Arc<Bucket>, key: &str) -> impl Started<Edited> + use<> {
+    /// Expires the version that it finds, which to the judge is a conditional delete.
+    pub fn expire_object(&self, node: NodeId, bucket: &Arc<Bucket>, key: &str) -> impl Started<bool> + use<> {
         let (request, bucket, key) = (self.request_in(node, bucket), bucket.clone(), key.to_owned());
         self.as_member(node, move |objects| async move {
             let seen = objects.get(&bucket, &key).await?.ok_or(Error::NoSuchKey)?;
             let (from, to) = (Some(value_of(seen.summary.etag)), None);
             let index = request.begin_as(&key, Action::FailedSwap { from, to });
-            let edited = objects.expire(&bucket, &seen).await?;
-            match edited {
-                Edited::Made => request.read(&key, Action::Read(None)),
-                Edited::NotMade => request.end_write(&key, index, None),
-                Edited::Unknown => {}
-            }
-            Ok(edited)
+            let is_made = crate::member::expire(&objects, &bucket, &key, &seen).await?;
+            request.end_write(&key, index, is_made.then_some(Action::Swap { from, to }));
+            Ok(is_made)
         })
     }
 

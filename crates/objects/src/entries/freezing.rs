@@ -26,9 +26,9 @@ use crate::{
 const REPAIR_TIME: Duration = Duration::from_millis(700);
 /// How long a step that needs every replica waits for an answer.
 pub(crate) const MOVERS_LIMIT: Duration = Duration::from_secs(20);
-/// The same where a member's edit is waiting.
-const EDITORS_LIMIT: Duration = Duration::from_millis(700);
-/// How long such an edit leaves the step to the mover, if that seems able to take it.
+/// The same where a member's swap is waiting.
+const MEMBERS_LIMIT: Duration = Duration::from_millis(700);
+/// How long such a swap leaves the step to the mover, if that seems able to take it.
 const MOVERS_HEAD_START: Duration = Duration::from_secs(1);
 
 impl Objects {
@@ -94,7 +94,7 @@ impl Objects {
         if digests.iter().any(Vec::is_empty) { Err(Error::ReplicaAway) } else { Ok(digests) }
     }
 
-    /// Edits and swaps wait while a set is frozen and not yet final, so it opens again at the first difficulty. But swaps
+    /// Swaps wait while a set is frozen and not yet final, so it opens again at the first difficulty. But swaps
     /// that are under way always leave its replicas unequal, so those get a moment to catch up.
     pub(crate) async fn freeze(&self, bucket: &Bucket, moving: &Move, limit: Duration) -> Result<Bucket> {
         let (patience, mut unequal_since) =
@@ -118,7 +118,7 @@ impl Objects {
         Ok(bucket)
     }
 
-    /// An edit has found the entry at `place` frozen. If the mover does not take the next step soon, it does.
+    /// A swap has found the entry at `place` frozen. If the mover does not take the next step soon, it does.
     pub(crate) async fn end_freezing(&self, bucket: &Bucket, place: &Key) -> Result<Bucket> {
         reached("edit_met_a_frozen_set");
         let has_stepped = |newer: &Bucket| newer.overlay().is_none_or(|it| it.stage != Stage::Freezing);
@@ -140,7 +140,7 @@ impl Objects {
         let step = async {
             match (moving.stage, bucket.state) {
                 (_, State::Deleting { attempt }) => self.change_bucket(&bucket, |held| held.state.fail(attempt)).await,
-                (Stage::Freezing, _) => self.freeze(&bucket, moving, EDITORS_LIMIT).await,
+                (Stage::Freezing, _) => self.freeze(&bucket, moving, MEMBERS_LIMIT).await,
                 _ => self.reopen(bucket.clone()).await,
             }
         };

@@ -1,4 +1,4 @@
-//! Reading, writing and editing a bucket's entries, wherever they lie. Listings are in [`crate::entries::scan`].
+//! Reading and writing a bucket's entries, wherever they lie. Listings are in [`crate::entries::scan`].
 //!
 //! Invariant: an answer is given only if no seal or resolved watermark that it met shows the bucket's
 //! record to be out of date in a way that matters. Otherwise the request starts again with a newer record. A bucket at
@@ -15,9 +15,8 @@ pub(crate) mod swap;
 use std::{borrow::Cow, collections::BTreeSet, time::Duration};
 
 use cobble_cluster::{
-    Edited,
     Error::{Fenced, Late, Moved, MovedMeanwhile},
-    Found, Rank, Upload, Written, outlasting_its_stamps,
+    Found, Upload, Written, outlasting_its_stamps,
 };
 use cobble_model::{
     BucketId, Content, Entry, Key, Kind, PartitionId, Stamp, Watermark,
@@ -126,13 +125,13 @@ impl Objects {
                 continue;
             }
             let provisional = entry.as_ref().and_then(|entry| Provisional::of(&key, entry.head()?));
-            if let Some(it) = provisional.filter(|&it| sighted != Some(it) && rule("read_records_a_sighting")) {
+            if let Some(it) = provisional.filter(|it| sighted != Some(it.permit) && rule("read_records_a_sighting")) {
                 reached("read_met_a_provisional_object");
                 // Mostly its own gateway has recorded one, and readers who all write that key get in each other's way.
-                if !Box::pin(self.was_sighted(&bucket, it.writer)).await? {
-                    Box::pin(self.record_sighting(&bucket, &key, it)).await?;
+                if Box::pin(self.sighting(&bucket, it.permit)).await?.is_none() {
+                    Box::pin(self.record_sighting(&bucket, &key, &it)).await?;
                 }
-                sighted = Some(it);
+                sighted = Some(it.permit);
                 continue;
             }
             let is_live = entry.as_ref().is_some_and(|entry| entry.content.is_some());
@@ -377,34 +376,6 @@ impl Objects {
             Box::pin(self.cluster.erase(key)).await?;
         }
         confirmed.map(|()| written.stamp)
-    }
-
-    /// Edits the version that a read found at `place`. With `None` the edit is not made, because the version has moved,
-    /// and a new read finds it where it can be edited. `spares` says that no rule expires it now.
-    pub(crate) async fn edit_entry(
-        &self,
-        bucket: &Bucket,
-        (place, seen): (&Key, Stamp),
-        content: Option<Content>,
-        spares: bool,
-    ) -> Result<Option<Edited>> {
-        let (mut bucket, mut may_be_made) = (self.known_later(bucket).unwrap_or_else(|| bucket.clone()), false);
-        while !bucket.has_frozen(place) {
-            match self.cluster.edit_sparing(place, seen, content.clone(), spares).await {
-                Err(Moved) => {}
-                Err(MovedMeanwhile(_)) => may_be_made = true,
-                Ok(Edited::NotMade) if may_be_made => return Ok(Some(Edited::Unknown)),
-                edited => return Ok(Some(edited?)),
-            }
-            bucket = Box::pin(self.end_freezing(&bucket, place)).await?;
-        }
-        if let Some(moving) = bucket.overlay().filter(|moving| place.bucket() == Some(moving.other.prefix)) {
-            let rank = if content.is_none() { Rank::Deletion } else { Rank::Successor };
-            Box::pin(self.copy_entry(&bucket, moving, place, rank)).await?;
-        }
-        let is_changed =
-            may_be_made && self.cluster.read_final(place).await?.entry.is_none_or(|entry| entry.stamp != seen);
-        Ok(is_changed.then_some(Edited::Unknown))
     }
 
     pub(crate) fn note_request(&self, bucket: &Bucket) {

@@ -1,5 +1,8 @@
-//! Writing [notes](crate::schema::note), and recording the sightings of provisional objects. The rules are in
-//! [`cobble_model::completion`].
+//! Writing [notes](crate::schema::note), and recording the sightings of provisional objects.
+//!
+//! A plain write leaves no lasting trace of what it replaced. So an upload's object is **provisional** until the upload has
+//! its answer, and whoever finds one records a **sighting** and reads the key again before acting on it. Whoever finds the
+//! object gone looks for the sighting afterwards. One of the two sees what the other has done.
 //!
 //! Invariant: nothing is answered or stored on account of a provisional object, unless its sighting had been recorded
 //! before it was read. Reads, listings and swaps each see to that in one place.
@@ -9,11 +12,12 @@ use cobble_cluster::requester::regardless;
 use cobble_model::{Content, Key, UploadId};
 
 use crate::{
-    Bucket, Objects, Result,
+    Bucket, Objects, Receipt, Result,
     schema::{
         names,
         note::{NOTE, Note, Subject},
         object::Provisional,
+        receipt::RECEIPT,
     },
 };
 
@@ -28,13 +32,15 @@ impl Objects {
     }
 
     /// `key` is that of the object's entry.
-    pub(crate) async fn record_sighting(&self, bucket: &Bucket, key: &Key, of: Provisional) -> Result<()> {
+    pub(crate) async fn record_sighting(&self, bucket: &Bucket, key: &Key, of: &Provisional) -> Result<()> {
         let subject = Subject::Sighting { key: names::parse_object(&key.name)?, upload: of.upload };
-        self.write_note(bucket, &bucket.sighting_key(of.writer, self.cluster.partitions()), subject, Bytes::new()).await
+        let note = bucket.sighting_key(of.permit, self.cluster.partitions());
+        self.write_note(bucket, &note, subject, RECEIPT.encode(&of.receipt)).await
     }
 
-    pub(crate) async fn was_sighted(&self, bucket: &Bucket, writer: UploadId) -> Result<bool> {
-        let found = self.cluster.read(&bucket.sighting_key(writer, self.cluster.partitions())).await?;
-        Ok(found.entry.is_some_and(|entry| entry.content.is_some()))
+    /// The answer that goes with a permit's object, if that has been sighted.
+    pub(crate) async fn sighting(&self, bucket: &Bucket, permit: UploadId) -> Result<Option<Receipt>> {
+        let found = self.cluster.read(&bucket.sighting_key(permit, self.cluster.partitions())).await?;
+        Ok(found.entry.and_then(|entry| entry.content).map(|content| RECEIPT.decode(&content.body)).transpose()?)
     }
 }

@@ -2,10 +2,10 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use cobble_model::{Key, mutation::rule};
+use cobble_model::Key;
 use parking_lot::Mutex;
 
-/// Makes the edits of one key through one gateway run one after another. Many at once over long links would outbid each
+/// Makes the swaps of one key through one gateway run one after another. Many at once over long links would outbid each
 /// other until all gave up.
 #[derive(Default)]
 pub(crate) struct Queues(Mutex<BTreeMap<Key, Arc<tokio::sync::Mutex<()>>>>);
@@ -14,6 +14,6 @@ impl Queues {
     pub(crate) fn of(&self, key: &Key) -> Arc<tokio::sync::Mutex<()>> {
         let mut queues = self.0.lock();
         queues.retain(|_, queue| Arc::strong_count(queue) > 1);
-        if rule("edits_take_turns") { queues.entry(key.clone()).or_default().clone() } else { Arc::default() }
+        queues.entry(key.clone()).or_default().clone()
     }
 }

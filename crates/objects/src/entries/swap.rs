@@ -5,7 +5,10 @@
 //! and the attempt is known to have failed.
 
 use std::{
-    sync::atomic::{AtomicBool, Ordering::Relaxed},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
@@ -16,7 +19,7 @@ use cobble_cluster::{
     requester::regardless,
 };
 use cobble_model::{
-    Content, Date, Entry, Key, Stamp, Watermark,
+    Content, Date, Entry, Key, Stamp, UploadId, Watermark,
     mutation::{reached, rule},
     shard_move::{self, Access},
     swap::Lineage,
@@ -39,12 +42,23 @@ const QUEUE_TIMEOUT: Duration = Duration::from_secs(10);
 const INTENT_TIMEOUT: Duration = Duration::from_secs(15);
 const INTENT_PAUSE: Duration = Duration::from_millis(100);
 
+/// What a completion's [permit](cobble_model::completion) lets it replace, in the set of shards that its blocks are
+/// claimed for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Bounds {
+    pub(crate) latest_base: Stamp,
+    /// What its own stamp must pass.
+    pub(crate) above: Watermark,
+}
+
 /// What keeps the blocks that new content names.
 #[derive(Clone, Copy)]
 pub(crate) enum Claims<'a> {
     /// It names none.
     None,
     New(&'a Upload),
+    /// The same for a completion. Beyond the bounds it fails with [`Error::PreconditionFailed`].
+    Within(&'a Upload, Bounds),
     /// It names those of the entry that it replaces, which the test must make sure of. A full disk takes it too.
     Kept,
     /// The same with more tags, which need room.
@@ -60,7 +74,7 @@ impl Claims<'_> {
 }
 
 impl Objects {
-    /// Replaces the key's entry if that passes `test` and has the stamp `base`, if any. Returns the new stamp. `None` means that it did not pass, and
+    /// Replaces the key's entry if that passes `test`. Returns the new stamp. `None` means that it did not pass, and
     /// that nobody will ever see `content`. So does [`Error::Conflict`]. After any other error it may yet take effect.
     /// If `bucket` has a [fence](crate::schema::versioning::Fence), the caller answers for the key's versions. The ballot
     /// passes `least`, and goes before those of requests that were `born` later.
@@ -69,20 +83,32 @@ impl Objects {
         bucket: &Bucket,
         key: &Key,
         (content, claims): (Option<Content>, Claims<'_>),
-        (test, base): (Test<'_>, Option<Stamp>),
+        test: Test<'_>,
         (least, born): (Watermark, Option<Date>),
     ) -> Result<Option<Stamp>> {
+        let (upload, bounds) = match claims {
+            Claims::New(upload) | Claims::Promoted(upload) => (Some(upload), None),
+            Claims::Within(upload, bounds) => (Some(upload), Some(bounds)),
+            _ => (None, None),
+        };
+        let was_tested = AtomicBool::new(false);
+        let test = |held: Option<(Stamp, &Bytes)>| {
+            was_tested.store(true, Relaxed);
+            test(held)
+        };
         let swap = Swap {
             keeps_blocks: claims.are_kept(),
             frees_room: matches!(claims, Claims::Kept | Claims::Promoted(_)),
             passes_fence: bucket.fence.is_some(),
-            base,
-            least,
+            base: bounds.map(|it| it.latest_base).filter(|_| rule("completion_keeps_to_its_permit")),
+            least: bounds.map_or(least, |it| least.max(it.above)),
             born,
-            ..Swap::new(content, test)
+            ..Swap::new(content, &test)
         };
-        let upload = if let Claims::New(upload) | Claims::Promoted(upload) = claims { Some(upload) } else { None };
-        self.swap_in_turn(bucket, key, swap, upload).await
+        match self.swap_in_turn(bucket, key, swap, upload).await? {
+            None if bounds.is_some() && !was_tested.into_inner() => Err(Error::PreconditionFailed),
+            made => Ok(made),
+        }
     }
 
     /// The same for any `swap`, once those of the same key through this gateway have ended.
@@ -96,14 +122,14 @@ impl Objects {
         self.swap_after_sighting(bucket, key, swap, upload, None).await
     }
 
-    /// The same. No provisional object is put to the test but the one that has been `sighted`.
+    /// The same. No provisional object is put to the test but that of the permit which has been `sighted`.
     async fn swap_after_sighting(
         &self,
         bucket: &Bucket,
         key: &Key,
         swap: Swap<'_>,
         upload: Option<&Upload>,
-        sighted: Option<Provisional>,
+        sighted: Option<UploadId>,
     ) -> Result<Option<Stamp>> {
         let (queue, arrived) = (self.queues.of(key), self.now());
         let _turn = timeout(QUEUE_TIMEOUT, queue.lock()).await.map_err(|_| Error::Conflict)?;
@@ -112,8 +138,8 @@ impl Objects {
         let test = |current: Option<(Stamp, &Bytes)>| {
             has_met_an_object.store(current.is_some(), Relaxed);
             let met = current.and_then(|(_, head)| Provisional::of(key, head));
-            let met = met.filter(|&it| *sighted.lock() != Some(it) && rule("swap_records_a_sighting"));
-            *unsighted.lock() = met;
+            let met = met.filter(|it| *sighted.lock() != Some(it.permit) && rule("swap_records_a_sighting"));
+            unsighted.lock().clone_from(&met);
             met.is_none() && test(current)
         };
         let mut swap = Swap { test: &test, born: swap.born.or(Some(arrived)), ..swap };
@@ -128,8 +154,8 @@ impl Objects {
                 }
                 (Swapped::Refused, Some(it)) => {
                     reached("swap_met_a_provisional_object");
-                    Box::pin(self.record_sighting(bucket, key, it)).await?;
-                    *sighted.lock() = Some(it);
+                    Box::pin(self.record_sighting(bucket, key, &it)).await?;
+                    *sighted.lock() = Some(it.permit);
                     progress.forget_attempts();
                 }
                 (Swapped::Refused, None) => {
@@ -143,12 +169,12 @@ impl Objects {
     }
 
     /// Stores the key's object again under a new stamp, and says whether there was one. With `confirming`, it must be that
-    /// provisional object, whose sighting has been recorded, and is then provisional no longer.
+    /// provisional object, which has been sighted or answered for, and is then provisional no longer.
     pub(crate) async fn renew_object(
         &self,
         bucket: &Bucket,
         key: &str,
-        confirming: Option<Provisional>,
+        confirming: Option<Arc<Provisional>>,
     ) -> Result<bool> {
         let key = bucket.object_key(key);
         let test = |current: Option<(Stamp, &Bytes)>| {
@@ -165,7 +191,8 @@ impl Objects {
             passes_fence: true,
             ..Swap::new(None, &test)
         };
-        Ok(regardless(self.swap_after_sighting(bucket, &key, swap, None, confirming)).await?.is_some())
+        let sighted = confirming.as_ref().map(|it| it.permit);
+        Ok(regardless(self.swap_after_sighting(bucket, &key, swap, None, sighted)).await?.is_some())
     }
 
     /// Where the key's entry lies, and the versions that led to it.
@@ -206,6 +233,10 @@ impl Objects {
                 let deletes = (swap.content.is_none() || swap.frees_room) && rule("deletion_copies_without_room");
                 let rank = if deletes { Rank::Deletion } else { Rank::New };
                 (place, progress.shard) = self.place_of_swap(&mut bucket, key, rank).await?;
+                if swap.base.is_some() && upload.is_some_and(|it| *it.key() != place) && rule("permit_holds_in_one_set")
+                {
+                    return Err(Error::PreconditionFailed);
+                }
             }
             if !swap.passes_fence && bucket.is_fenced_against(&place) {
                 progress.meet_fence();

@@ -8,10 +8,11 @@
 //! | part | the upload's shard | the set's prefix, upload id, number |
 //! | receipt of an upload | by the upload | a hash of the bucket's id and the key, upload id |
 //! | notice of deletions | by the bucket | bucket id, 0, a random number |
-//! | sighting | by the attempt | bucket id, 1, the attempt's writer |
+//! | sighting | by the permit | bucket id, 1, the permit's id |
 //! | holding | by the owner | account id, 0, bucket name, 0, bucket id, and for all but the first a random number |
 //! | operator's act | one for all | its [place in the log](crate::ActId) |
 
+use bytes::Bytes;
 use cobble_model::{Key, Kind, PartitionId, UploadId, id::short_hash, versions::Number};
 
 use crate::{Bucket, Error, MultipartId, Result};
@@ -20,7 +21,7 @@ use crate::{Bucket, Error, MultipartId, Result};
 /// It also [charges](crate::buckets::holdings) the bucket's record to that account.
 pub(crate) const HOLDING: Kind = Kind(12);
 pub(crate) const AUDIT: Kind = Kind(14);
-pub(crate) const MULTIPART: Kind = Kind(17);
+pub(crate) const MULTIPART: Kind = Kind::MULTIPART;
 pub(crate) const PART: Kind = Kind(18);
 /// An entry of a key's [archive](crate::versions::archive).
 pub(crate) const ARCHIVED: Kind = Kind(19);
@@ -120,9 +121,9 @@ impl Bucket {
         Key::new(start.partition, Kind::NOTE, &[start.rest(), &random.to_be_bytes()])
     }
 
-    pub(crate) fn sighting_key(&self, writer: UploadId, partitions: u16) -> Key {
-        let writer = writer.0.to_be_bytes();
-        Key::new(PartitionId::of(&writer, partitions), Kind::NOTE, &[&self.id.0, &[1], &writer])
+    pub(crate) fn sighting_key(&self, permit: UploadId, partitions: u16) -> Key {
+        let permit = permit.0.to_be_bytes();
+        Key::new(PartitionId::of(&permit, partitions), Kind::NOTE, &[&self.id.0, &[1], &permit])
     }
 
     pub(crate) fn holding_key(&self, partitions: u16) -> Key {
@@ -158,6 +159,11 @@ pub(crate) fn parse_archived(name: &[u8]) -> Result<(String, Number)> {
 pub(crate) fn parse_multipart(name: &[u8]) -> Result<(String, MultipartId)> {
     let (rest, id) = name.split_last_chunk().ok_or(Error::Unreadable)?;
     Ok((text(rest.strip_suffix(&[0]).and_then(|rest| rest.get(BUCKET_PREFIX..)))?, MultipartId(*id)))
+}
+
+/// The name of the object that the upload with this name would make.
+pub(crate) fn object_of_multipart(name: &[u8]) -> Bytes {
+    [&[Kind::OBJECT.0], name.get(1..BUCKET_PREFIX).unwrap_or_default(), shard_key(name)].concat().into()
 }
 
 pub(crate) fn parse_part(name: &[u8]) -> Result<(MultipartId, u16)> {

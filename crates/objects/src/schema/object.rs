@@ -8,7 +8,7 @@ use cobble_model::{BlockRef, Content, Date, Entry, Format, Key, Kind, Stamp, Upl
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Attributes, Checksum, Etag, MultipartId, Nonce, Objects, Result, StorageClass, VersionId,
+    Attributes, Checksum, Etag, MultipartId, Nonce, Objects, Receipt, Result, StorageClass, VersionId,
     schema::{body, compression, table::Table, versioning::History},
 };
 
@@ -44,7 +44,10 @@ pub(crate) struct Head {
     /// The size of the attributes.
     pub metadata: u64,
     pub etag: Etag,
-    pub editors: Editors,
+    /// A random number that each change of the tags or the ACL draws anew, so that it shows in the head. It is a list
+    /// because earlier releases kept several.
+    #[serde(rename = "editors")]
+    pub revision: Vec<u32>,
     /// Otherwise it is the time of the entry's stamp, which a move does not keep.
     pub modified: Option<Date>,
     /// In a key's own entry, once that has been changed under versioning.
@@ -58,19 +61,21 @@ pub(crate) struct Head {
     pub class: StorageClass,
     /// Only an object without a history is ever provisional.
     #[serde(skip)]
-    pub provisional: Option<Provisional>,
+    pub provisional: Option<Arc<Provisional>>,
 }
 
-/// The attempt that a [provisional](cobble_model::completion) object came from.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// The completion that a [provisional](crate::entries::notes) object came from.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Provisional {
     pub upload: MultipartId,
-    pub writer: UploadId,
+    pub permit: UploadId,
+    /// The answer that the upload gets, if the object counts.
+    pub receipt: Receipt,
 }
 
 impl Provisional {
     /// That of the entry with this key and head, if it is a provisional object.
-    pub(crate) fn of(key: &Key, head: &[u8]) -> Option<Self> {
+    pub(crate) fn of(key: &Key, head: &[u8]) -> Option<Arc<Self>> {
         let is_one = key.kind() == Kind::OBJECT && head.first() == Some(&PROVISIONAL_TAG);
         is_one.then(|| Head::decode(head).ok()?.provisional)?
     }
@@ -88,12 +93,8 @@ enum StoredHead {
     Assembled(Head, Option<Box<History>>, Began),
     /// Since [`Format::RELEASE_0_4`].
     Classed(Head, Option<Box<History>>, Option<Began>, StorageClass),
-    Provisional(Head, Began, StorageClass, Provisional),
+    Provisional(Head, Began, StorageClass, Arc<Provisional>),
 }
-
-/// A random number for each of a version's latest [edits](crate::writes::edit), the last one first.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Editors(pub Vec<u32>);
 
 /// The head for a copy of the entry under another stamp.
 pub(crate) fn dated_head(head: &[u8], stamp: Stamp) -> Result<Bytes> {
@@ -108,7 +109,7 @@ impl Head {
             size,
             metadata: encoded_len(attributes),
             etag,
-            editors: Editors::default(),
+            revision: Vec::new(),
             modified: None,
             history: None,
             is_marker: false,
@@ -120,7 +121,7 @@ impl Head {
 
     pub(crate) fn encode(mut self) -> Bytes {
         let class = self.class;
-        if let Some((began, provisional)) = self.began.zip(self.provisional).filter(|_| self.history.is_none()) {
+        if let Some((began, provisional)) = self.began.zip(self.provisional.take()).filter(|_| self.history.is_none()) {
             return HEAD.encode(&StoredHead::Provisional(self, began, class, provisional));
         }
         HEAD.encode(&match (self.history.take(), self.is_marker, self.began) {
@@ -222,7 +223,7 @@ pub struct Object {
     pub stamp: Stamp,
     /// Where the entry with that stamp lies.
     pub(crate) place: Key,
-    pub(crate) editors: Editors,
+    pub(crate) revision: Vec<u32>,
     /// Whether it can be changed only by a [step](crate::versions::archive).
     pub(crate) is_versioned: bool,
     pub(crate) data: Data,
@@ -244,7 +245,7 @@ impl Object {
             attributes,
             stamp: entry.stamp,
             place,
-            editors: head.editors,
+            revision: head.revision,
             is_versioned: head.history.is_some(),
             data,
         }))
@@ -331,8 +332,12 @@ mod tests {
     fn a_read_can_tell_a_provisional_object() {
         let key = Bucket::example([0; 8]).object_key("photo");
         let began = Some(Began { date: Date::UNIX_EPOCH, is_ambiguous: false });
-        for provisional in [None, Some(Provisional { upload: MultipartId([1; 16]), writer: UploadId(2) })] {
-            let head = Head { began, provisional, ..Head::new(2, Etag::default(), &Attributes::default()) };
+        let head = Head { began, ..Head::new(2, Etag::default(), &Attributes::default()) };
+        let receipt = Receipt::new(head.summary(Stamp::default()), None);
+        for provisional in
+            [None, Some(Provisional { upload: MultipartId([1; 16]), permit: UploadId(2), receipt }.into())]
+        {
+            let head = Head { provisional: provisional.clone(), ..head.clone() };
             assert_eq!(Provisional::of(&key, &head.encode()), provisional);
         }
     }

@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use cobble_model::{BucketId, Content, Date, Key, Stamp, UploadId};
+use cobble_model::{BucketId, Content, Date, Key, Stamp, UploadId, completion::Permit};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -43,8 +43,6 @@ pub struct Multipart {
     /// Those of the finished object.
     pub attributes: Attributes,
     pub(crate) progress: Progress,
-    /// Whether its attempts make [provisional](cobble_model::completion) objects. Those that 0.3 has listed do not.
-    pub(crate) has_sightings: bool,
     /// Where its entry lies, and that entry's stamp and body.
     pub(crate) place: Key,
     pub(crate) stamp: Stamp,
@@ -54,11 +52,13 @@ pub struct Multipart {
 }
 
 impl Multipart {
-    /// `editor` is a random number, since two edits of one entry must differ in their heads.
-    pub(crate) fn content_with(&self, progress: Progress, editor: u64) -> Content {
-        let counted = Counted { size: 0, metadata: self.metadata, head: self.summary.clone() };
-        let head = UploadHead::encode(counted, Some((progress, editor)), self.has_sightings);
-        Content { head, body: self.body.clone() }
+    /// Two [edits](cobble_model::edits_of_0_3) of one entry must differ in their heads, so those hold a `random` number.
+    pub(crate) fn content_with(&self, progress: Progress, random: u64) -> Content {
+        Content { head: encode_head(self.summary.clone(), self.metadata, progress, random), body: self.body.clone() }
+    }
+
+    pub(crate) fn permit(&self) -> Option<Permit> {
+        if let Progress::Permitted(permit) = self.progress { Some(permit) } else { None }
     }
 
     pub(crate) fn part_key(&self, number: u16) -> Key {
@@ -71,55 +71,36 @@ enum UploadHead {
     V1(Counted<UploadSummary>),
     Edited(Counted<UploadSummary>, Progress, u64),
     /// Since [`Format::RELEASE_0_4`](cobble_model::Format::RELEASE_0_4).
-    Classed(Counted<UploadSummary>, Progress, u64, StorageClass),
-    WithSightings(Counted<UploadSummary>, Progress, u64, StorageClass),
-    /// With sightings too, and its [lead](UploadSummary::lead).
-    WithLead(Counted<UploadSummary>, Progress, u64, StorageClass, Duration),
-}
-
-impl UploadHead {
-    /// `edit` is its progress and its editor, unless it has just begun.
-    fn encode(counted: Counted<UploadSummary>, edit: Option<(Progress, u64)>, has_sightings: bool) -> Bytes {
-        let (class, lead, is_edited) = (counted.head.class, counted.head.lead, edit.is_some());
-        let (progress, editor) = edit.unwrap_or((Progress::Attempts(Vec::new()), 0));
-        UPLOAD_HEAD.encode(&match class {
-            _ if !lead.is_zero() => Self::WithLead(counted, progress, editor, class, lead),
-            _ if has_sightings => Self::WithSightings(counted, progress, editor, class),
-            StorageClass::Standard if is_edited => Self::Edited(counted, progress, editor),
-            StorageClass::Standard => Self::V1(counted),
-            _ => Self::Classed(counted, progress, editor, class),
-        })
-    }
+    Classed(Counted<UploadSummary>, Progress, StorageClass, Duration),
 }
 
 cobble_model::record!(const UPLOAD_HEAD: enum UploadHead = "head of a multipart upload");
 
-/// Also says whether the upload [has sightings](Multipart::has_sightings).
-pub(crate) fn decode_head(head: &[u8]) -> Result<(Counted<UploadSummary>, Progress, bool)> {
-    let (mut counted, progress, class, has_sightings) = match UPLOAD_HEAD.decode(head)? {
-        UploadHead::V1(counted) => (counted, Progress::Attempts(Vec::new()), StorageClass::Standard, false),
-        UploadHead::Edited(counted, progress, _) => (counted, progress, StorageClass::Standard, false),
-        UploadHead::Classed(counted, progress, _, class) => (counted, progress, class, false),
-        UploadHead::WithSightings(counted, progress, _, class) => (counted, progress, class, true),
-        UploadHead::WithLead(mut counted, progress, _, class, lead) => {
-            counted.head.lead = lead;
-            (counted, progress, class, true)
+pub(crate) fn encode_head(summary: UploadSummary, metadata: u64, progress: Progress, random: u64) -> Bytes {
+    let (class, lead, counted) = (summary.class, summary.lead, Counted { size: 0, metadata, head: summary });
+    UPLOAD_HEAD.encode(&match class {
+        _ if class != StorageClass::Standard || !lead.is_zero() => UploadHead::Classed(counted, progress, class, lead),
+        _ if random == 0 && progress == Progress::NONE => UploadHead::V1(counted),
+        _ => UploadHead::Edited(counted, progress, random),
+    })
+}
+
+pub(crate) fn decode_head(head: &[u8]) -> Result<(Counted<UploadSummary>, Progress)> {
+    Ok(match UPLOAD_HEAD.decode(head)? {
+        UploadHead::V1(counted) => (counted, Progress::NONE),
+        UploadHead::Edited(counted, progress, _) => (counted, progress),
+        UploadHead::Classed(counted, progress, class, lead) => {
+            (Counted { head: UploadSummary { class, lead, ..counted.head }, ..counted }, progress)
         }
-    };
-    counted.head.class = class;
-    Ok((counted, progress, has_sightings))
+    })
 }
 
-/// The head of an upload that has just begun.
-pub(crate) fn first_head(summary: UploadSummary, metadata: u64) -> Bytes {
-    UploadHead::encode(Counted { size: 0, metadata, head: summary }, None, false)
+/// Whether an upload's head shows that some request has begun to complete it.
+pub(crate) fn is_half_completed(head: &[u8]) -> bool {
+    decode_head(head).is_ok_and(|(_, it)| it != Progress::NONE && !matches!(it, Progress::Permitted(_)))
 }
 
-/// Whether this is the head of an upload that some request has begun to complete.
-pub(crate) fn has_progress(head: &[u8]) -> bool {
-    decode_head(head).is_ok_and(|(_, progress, _)| progress != Progress::Attempts(Vec::new()))
-}
-
+/// What [format 7](crate::uploads::attempts_of_0_3) has in place of a permit.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Attempt {
     /// What the stamp of its swap will show.
@@ -138,6 +119,17 @@ pub(crate) struct Attempt {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Progress {
     Attempts(Vec<Attempt>),
-    /// It has this answer, and writes no object.
+    /// It has ended with this answer, and writes no object any more.
     Answered(Receipt),
+    /// Since [`Format::RELEASE_0_4`](cobble_model::Format::RELEASE_0_4).
+    Permitted(Permit),
+}
+
+impl Progress {
+    /// No completion may write the object as things stand.
+    pub(crate) const NONE: Self = Self::Attempts(Vec::new());
+
+    pub(crate) fn is_answered(&self) -> bool {
+        matches!(self, Self::Answered(_))
+    }
 }

@@ -2,43 +2,46 @@
 //! [fitting](crate::upkeep::fitting) the shards to the bucket.
 //!
 //! Each bucket is tidied once a day, in an hour that its id picks, by its **steward**: the first reachable replica of
-//! its first shard. Two nodes may both think that they are the steward, which only wastes work. An expiry is an
-//! edit of the version that was examined, so it removes no other. If that version has only had a new stamp, a swap follows.
+//! its first shard. Two nodes may both think that they are the steward, which only wastes work. An expiry is a
+//! conditional deletion of the version that was examined, under whatever stamp that has by then.
 //! Whatever a rule deletes, it deletes under a [notice](crate::upkeep::notice).
 //! A bucket without rules is not scanned unless a partition's housekeeper, in its own hour, finds parts of it on its disk.
 //! Ages are judged by a [time that no clock can bring forward](cobble_cluster::Times::of_rules).
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, iter::repeat, sync::Arc, time::Duration};
 
-use bytes::Bytes;
-use cobble_cluster::{Edited, Error::Fenced};
-use cobble_model::{Date, Kind, PartitionId, Stamp, mutation::rule};
+use cobble_cluster::Error::Fenced;
+use cobble_model::{Date, Kind, PartitionId, mutation::rule};
 use futures::future::try_join_all;
 use parking_lot::Mutex;
 
 use crate::{
-    Bucket, Error, MultipartId, Object, Objects, Result, Summary,
-    entries::{scan::Row, swap::Claims},
+    Bucket, Condition, Error, MultipartId, Object, Objects, Result, Summary,
+    entries::scan::Row,
     schema::{
         names::{self, BUCKET_PREFIX, MULTIPART, PART},
         note::Target,
-        object::dated_head,
     },
 };
 
 /// Several times an hour, so that no bucket's hour is slept through.
 const WAKE_EVERY: Duration = Duration::from_secs(20 * 60);
 
+/// A stop of all nodes interrupts completions, and those of 0.2 leave no trace but their object, which may soon be deleted.
+const AFTER_A_START: [Duration; 2] = [Duration::from_millis(500), Duration::from_secs(2)];
+
 /// Passes that members can set off at once on one node, by changing their rules.
 pub(crate) const PROMPT_PASSES: usize = 4;
 
 /// It runs beside the daily passes, which may take longer than a tombstone is kept.
-pub(crate) async fn settle_uploads(objects: Arc<Objects>) {
-    while rule("housekeeping_settles_attempts") {
-        tokio::time::sleep(WAKE_EVERY).await;
+pub(crate) async fn resolve_uploads(objects: Arc<Objects>) {
+    for pause in
+        AFTER_A_START.into_iter().chain(repeat(WAKE_EVERY)).take_while(|_| rule("housekeeping_settles_attempts"))
+    {
+        tokio::time::sleep(pause).await;
         for partition in (0..objects.cluster.partitions()).map(PartitionId) {
             if objects.is_housekeeper_of(partition)
-                && let Err(error) = objects.settle_uploads_in(partition).await
+                && let Err(error) = objects.resolve_uploads_in(partition).await
             {
                 tracing::info!(partition = partition.0, %error, "housekeeping will look at these uploads again");
             }
@@ -151,38 +154,20 @@ impl Objects {
         if bucket.fence.is_some() {
             return Ok(());
         }
-        let (key, summary) = (names::parse_object(&row.key.name)?, Summary::decode(&row.head, row.stamp)?);
-        let is_due = |tags: &[_]| bucket.settings.expiry(&key, &summary, tags).is_some_and(|(time, _)| time <= now);
-        let mut due = is_due(&[]);
-        if !due && bucket.settings.may_expire(&key, &summary, now) {
-            // It depends on the tags, which a listing does not show.
-            let entry = self.cluster.read(&row.key).await?.entry;
-            let object = entry.map(|entry| Object::decode(row.key.clone(), entry)).transpose()?.flatten();
-            due = object.is_some_and(|object| object.stamp == row.stamp && is_due(&object.attributes.tags));
-        }
-        if due && self.edit_entry(bucket, (&row.key, row.stamp), None, false).await? != Some(Edited::Made) {
-            Box::pin(self.expire_by_swap(bucket, row)).await?;
-        }
-        Ok(())
-    }
-
-    /// Deletes the listed version under whatever stamp it has by now. A conditional write that was refused changes that,
-    /// and so does a move. Every other change shows in the head.
-    async fn expire_by_swap(&self, bucket: &Bucket, row: &Row) -> Result<()> {
-        if !rule("expiry_outlasts_a_new_stamp") {
-            return Ok(());
-        }
-        let listed = dated_head(&row.head, row.stamp)?;
-        let is_listed = |current: Option<(Stamp, &Bytes)>| {
-            current.is_some_and(|(stamp, head)| dated_head(head, stamp).is_ok_and(|head| head == listed))
+        // A listing does not show the tags, and a swap that is refused would still get in the way of the key's writers.
+        let (place, Some(entry)) = self.read_entry(bucket, &row.key).await? else { return Ok(()) };
+        let key = names::parse_object(&place.name)?;
+        let is_due = |it: &Object| {
+            bucket.settings.expiry(&key, &it.summary, &it.attributes.tags).is_some_and(|(time, _)| time <= now)
         };
-        // A swap that is refused would still get in the way of the key's writers.
-        let (_, entry) = self.read_entry(bucket, &row.key).await?;
-        if !is_listed(entry.as_ref().and_then(|entry| Some((entry.stamp, entry.head()?)))) {
+        // The rules were read after the listing, and may have been removed before a later version was stored.
+        let listed = Summary::decode(&row.head, row.stamp)?;
+        let Some(object) = Object::decode(place, entry)?.filter(|it| it.summary == listed && is_due(it)) else {
             return Ok(());
-        }
-        match self.swap_entry(bucket, &row.key, (None, Claims::None), (&is_listed, None), Default::default()).await {
-            Ok(_) | Err(Error::Contended | Error::Conflict | Error::Cluster(Fenced)) => Ok(()),
+        };
+        let is_unchanged = Condition { original: Some(self.original(&object)), ..Condition::default() };
+        match self.replace_unversioned(bucket, &object.place, (None, None), &is_unchanged).await {
+            Ok(_) | Err(Error::Conflict | Error::PreconditionFailed | Error::Cluster(Fenced)) => Ok(()),
             Err(error) => Err(error),
         }
     }

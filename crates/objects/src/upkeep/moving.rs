@@ -161,7 +161,7 @@ impl Objects {
                     return Err(Error::ReplicaAway);
                 }
                 // No lineage is read from a frozen set.
-                self.settle_uploads_of(bucket, Duration::ZERO).await?;
+                self.resolve_attempts_in(bucket, Duration::ZERO).await?;
                 let ShardSet { prefix, partitions } = &moving.other;
                 let holds =
                     partitions.iter().map(|&shard| self.cluster.hold(shard, *prefix, bucket.name.clone().into()));
@@ -199,7 +199,7 @@ impl Objects {
                     self.erase_deleted(bucket, moving).await?;
                 }
                 copied?;
-                self.settle_uploads_of(bucket, GOSSIP_TIME).await?;
+                self.resolve_attempts_in(bucket, GOSSIP_TIME).await?;
                 self.enter(bucket, moving, Stage::Clearing).await?;
             }
             Stage::Clearing => {

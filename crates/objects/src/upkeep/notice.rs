@@ -10,7 +10,6 @@
 use std::{sync::Arc, time::Duration};
 
 use cobble_cluster::{
-    Edited,
     Error::{DiskFull, MissingBlock, Withdrawn},
     requester::{self, Requester, on_behalf_of, regardless},
 };
@@ -214,7 +213,7 @@ impl Objects {
             let is_buried = match &target {
                 Target::Object(key) => self.renew_object(bucket, key, None).await.map(|_| true),
                 Target::Upload(key, id) => match self.find_multipart(bucket, key, *id).await? {
-                    Some(it) => self.change_upload(&it, Some(it.progress.clone())).await.map(|it| it == Edited::Made),
+                    Some(it) => self.change_upload(&it, Some(it.progress.clone())).await,
                     None => Ok(true),
                 },
             };

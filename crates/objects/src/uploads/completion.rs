@@ -1,60 +1,56 @@
-//! Completing a multipart upload. The rules are in [`cobble_model::completion`].
+//! Completing a multipart upload: one swap of the key, under the upload's [permit](cobble_model::completion), and one of
+//! the upload's entry, which records the answer.
 //!
-//! Invariant: a completion succeeds only once its [receipt](crate::uploads::receipt) is stored. Whichever step a gateway
-//! dies at, the next request finds out how far it came, and goes on from there.
+//! Invariant: a completion succeeds only once its answer is stored. Whichever step a gateway dies at, the next request
+//! [finds out](crate::uploads::review) how far it came, and goes on from there.
 
 use std::{sync::Arc, time::Duration};
 
 use cobble_cluster::{
-    Edited,
-    Error::{DiskFull, MissingBlock, MovedMeanwhile, Withdrawn},
+    Error::{DiskFull, MissingBlock, Withdrawn},
     Upload,
     requester::{last_look, regardless},
 };
 use cobble_model::{
-    BlockRef, Content, Format, Stamp, UploadId,
+    BlockRef, Date, Format, Stamp, Watermark,
+    completion::Permit,
     mutation::{reached, rule},
 };
 use futures::{StreamExt, TryStreamExt, stream};
-use tokio::sync::Mutex;
+use tokio::time::Instant;
 
 use crate::{
     Condition, Error, Etag, Multipart, Object, Objects, Part, Receipt, Result, Segment, Summary,
-    entries::swap::Claims,
+    entries::swap::Bounds,
     schema::{
         object::{Began, Data, Head, Manifest, Provisional},
         table,
-        upload::{Attempt, Progress},
+        upload::Progress,
     },
     uploads::{
-        attempt::{Doubt, Own, Review},
+        attempts_of_0_3::OwnAttempts,
         parts::PARTS_AT_ONCE,
+        review::{CONTENTION_TIMEOUT, MAX_LEAD, MIN_TURNS, Outcome, or_next_turn},
     },
-    versions::{
-        archive::{Seen, Version},
-        changes::{
-            Attempt as Turn,
-            Attempt::{Again, Done, Lost},
-        },
-    },
+    versions::archive::Seen,
 };
-
-/// How many completions may try one base. Those of gateways that died stay listed until the base is gone.
-const MAX_ATTEMPTS: usize = 8;
-/// A tombstone is a fit base for at least this long, however soon tombstones are purged.
-const MIN_BASE_LIFETIME: Duration = Duration::from_secs(5);
 
 /// One request to complete an upload.
 struct Completion<'a> {
-    /// As it was last read.
+    objects: &'a Arc<Objects>,
+    /// As it was last read or changed.
     upload: Multipart,
-    new: Version,
+    head: Head,
+    data: Data,
     references: Upload,
     condition: &'a Condition,
-    own: Own,
-    doubt: Doubt,
+    /// The last under which its swap has failed.
+    failed_permit: Option<Permit>,
+    /// How far its next permit runs ahead, so that others' writes do not spend that too.
+    lead: Duration,
     /// Then the stamp of the key's entry no longer tells when a client changed it.
     has_restamped: bool,
+    own: OwnAttempts,
 }
 
 impl Objects {
@@ -72,22 +68,29 @@ impl Objects {
         etag: Etag,
         condition: &Condition,
     ) -> Result<Summary> {
-        let (bucket, id) = (upload.bucket.clone(), upload.summary.id);
-        let began = self.cluster.time_past_failed_writes(&bucket.object_key(&upload.key)).await?;
-        let own = Own { began: began.micros(), ..Own::default() };
-        let references = self.cluster.begin_upload(bucket.object_key(&upload.key), bucket.salt());
-        let head = self.new_head(parts.iter().map(|part| part.segment.size).sum(), etag, &upload.attributes).await?;
-        let content = match self.assemble(&upload, parts, &head, &references).await {
+        let (key, mut own) = (upload.bucket.object_key(&upload.key), OwnAttempts::default());
+        own.began = self.cluster.time_past_failed_writes(&key).await?.micros();
+        let references = self.cluster.begin_upload(key, upload.bucket.salt());
+        let head = Head::new(parts.iter().map(|part| part.segment.size).sum(), etag, &upload.attributes);
+        let data = match self.assemble(&upload, parts, &references).await {
             Err(Error::Cluster(MissingBlock)) => self.confirm_under_way(&upload).await.and(Err(MissingBlock.into()))?,
-            content => content?,
+            data => data?,
         };
-        let new = Version::decode(Stamp::default(), content)?.0;
-        let completion =
-            Completion { upload, new, references, condition, own, doubt: Doubt::default(), has_restamped: false };
-        let summary = Box::pin(self.complete_once(completion)).await?;
-        self.clear_parts(&bucket, id).await;
+        let (failed_permit, lead, has_restamped) = Default::default();
+        let completion = Completion {
+            objects: self,
+            upload,
+            head,
+            data,
+            references,
+            condition,
+            failed_permit,
+            lead,
+            has_restamped,
+            own,
+        };
         // Otherwise it has been completed with other parts.
-        if summary.etag == etag { Ok(summary) } else { Err(Error::NoSuchUpload) }
+        Some(Box::pin(completion.run()).await?.summary()).filter(|it| it.etag == etag).ok_or(Error::NoSuchUpload)
     }
 
     /// What these parts would make, only to be read. Nothing is stored.
@@ -100,7 +103,7 @@ impl Objects {
             attributes: upload.attributes.clone(),
             stamp: upload.stamp,
             place: upload.place.clone(),
-            editors: head.editors,
+            revision: head.revision,
             is_versioned: false,
             data: Data::Blocks(Arc::new(Manifest { blocks: table::Table::Rows(blocks), assembly })),
         })
@@ -112,167 +115,160 @@ impl Objects {
         Ok((stream::iter(parts).map(load).buffered(PARTS_AT_ONCE).try_concat().await?, segments))
     }
 
-    async fn assemble(
-        &self,
-        upload: &Multipart,
-        parts: Vec<Part>,
-        head: &Head,
-        references: &Upload,
-    ) -> Result<Content> {
+    async fn assemble(&self, upload: &Multipart, parts: Vec<Part>, references: &Upload) -> Result<Data> {
         let (blocks, segments) = self.lay_out(parts).await?;
         let blocks = references.adopt(&blocks).await?;
         let (blocks, segments) =
             futures::try_join!(table::store(references, blocks), table::store(references, segments))?;
-        let data = Data::Blocks(Arc::new(Manifest { blocks, assembly: Some((upload.summary.id, segments)) }));
-        Ok(data.content(head, &upload.attributes, self.cluster.format()))
+        Ok(Data::Blocks(Arc::new(Manifest { blocks, assembly: Some((upload.summary.id, segments)) })))
     }
+}
 
-    async fn complete_once(&self, completion: Completion<'_>) -> Result<Summary> {
-        let (upload, completion) = (&completion.upload.clone(), Mutex::new(completion));
-        let shared = &completion;
-        let turn = |seen| async move {
-            let completion = &mut *shared.lock().await;
-            let turn = self.try_to_complete(completion, seen).await?;
-            if matches!(turn, Done(_)) || self.read_again(&mut completion.upload).await? {
-                return Ok(turn);
+impl Completion<'_> {
+    async fn run(mut self) -> Result<Receipt> {
+        let (objects, began) = (self.objects, Instant::now());
+        let (bucket, key, id) = (self.upload.bucket.clone(), self.upload.key.clone(), self.upload.summary.id);
+        for _ in (0..).take_while(|&turns| turns < MIN_TURNS || began.elapsed() < CONTENTION_TIMEOUT) {
+            let seen = objects.read_head(&bucket, &key).await?;
+            if let Some(receipt) = or_next_turn(self.take_turn(&seen).await)? {
+                return Ok(receipt);
+            } else if !objects.read_again(&mut self.upload).await? {
+                return objects.receipt(&bucket, &key, id).await?.ok_or(Error::NoSuchUpload);
+            } else if self.failed_permit.is_some() && rule("permit_runs_ahead_of_a_busy_key") {
+                self.lead = began.elapsed().min(MAX_LEAD);
             }
-            let receipt = self.read_receipt(&upload.bucket, &upload.key, upload.summary.id).await?;
-            Ok(Done(receipt.ok_or(Error::NoSuchUpload)?.summary()))
+        }
+        Err(Error::Contended)
+    }
+
+    /// With `None` the upload and the key have to be read again.
+    async fn take_turn(&mut self, seen: &Seen<'_>) -> Result<Option<Receipt>> {
+        let objects = self.objects;
+        let is_pending = match objects.review(&self.upload, seen, &self.own).await? {
+            Outcome::Made(_) => return Ok(None),
+            outcome => matches!(outcome, Outcome::Pending),
         };
-        let outcome = self.change_versions(&upload.bucket, &upload.key, turn).await;
-        if let (Err(_), Completion { upload, own: Own { refused: Some(writer), .. }, .. }) =
-            (&outcome, completion.into_inner())
-            && let Err(error) = self.withdraw(upload, writer).await
-        {
-            tracing::debug!(%error, "left a failed completion's attempt to the next request");
+        if let Err(refusal) = self.condition.check_head(seen, false) {
+            // What fails the condition may have replaced this very upload's object, before its gateway has said so.
+            let is_final = is_pending || objects.change_upload(&self.upload, Some(Progress::NONE)).await?;
+            return if is_final { Err(refusal) } else { Ok(None) };
         }
-        outcome
-    }
-
-    /// Only this request may know that its attempt has failed.
-    async fn withdraw(&self, mut upload: Multipart, writer: UploadId) -> Result<()> {
-        if self.read_again(&mut upload).await?
-            && let Progress::Attempts(listed) = &upload.progress
-            && listed.iter().any(|it| it.writer == writer)
-        {
-            let others = listed.iter().filter(|it| it.writer != writer).cloned().collect();
-            self.change_upload(&upload, Some(Progress::Attempts(others))).await?;
-        }
-        Ok(())
-    }
-
-    async fn try_to_complete(&self, completion: &mut Completion<'_>, seen: Seen<'_>) -> Result<Turn<Summary>> {
-        let Completion { upload, new, references, condition, own, doubt, has_restamped } = completion;
-        let date = upload.summary.id.initiated();
+        let date = self.upload.summary.id.initiated();
         // Only the stamp tells when an object or a version was deleted.
-        let may_hide_one = !*has_restamped && (seen.current.is_none() || seen.bucket.versioning().is_some());
-        let stamped = seen.stamp.filter(|_| may_hide_one).map(|stamp| stamp.date() - upload.summary.lead);
+        let may_hide_one = !self.has_restamped && (seen.current.is_none() || seen.bucket.versioning().is_some());
+        let stamped = seen.stamp.filter(|_| may_hide_one).map(|stamp| stamp.date() - self.upload.summary.lead);
         let changed = seen.summary().map(|it| it.modified).max(stamped);
-        new.head.began.get_or_insert(Began { date, is_ambiguous: false }).is_ambiguous |=
+        self.head.began.get_or_insert(Began { date, is_ambiguous: false }).is_ambiguous |=
             changed.is_some_and(|changed| changed.seconds() >= date.seconds());
-        let Review::Open { mut attempts, is_in_doubt } = self.review(upload, &seen, *own).await? else {
-            return Ok(Again);
-        };
-        if is_in_doubt {
-            reached("completion_is_in_doubt");
-            let goes_on = self.prune(upload, &attempts).await? || doubt.may_pass().await;
-            return if goes_on { Ok(Again) } else { Err(Error::UploadInDoubt) };
+        self.head.modified = Some(objects.times().await?.latest());
+        if *self.references.key() != seen.place {
+            self.references = Box::pin(self.references.redirect(seen.place.clone())).await?;
         }
-        if let Err(refusal) = condition.check_head(&seen, false) {
-            if self.prune(upload, &attempts).await? {
-                return Ok(Again);
+        let is_usable = |it: Permit| it.may_cover(seen.set(), seen.stamp) && !seen.is_frozen();
+        // The key's tombstone may have been purged since the permit's time.
+        let has_run_out = seen.stamp.is_none() && self.failed_permit.is_some();
+        if has_run_out || !self.upload.permit().is_some_and(is_usable) {
+            // A request that is refused changes neither the upload's entry nor the key's stamp.
+            last_look(seen.stamp.map_or(Duration::ZERO, |stamp| objects.cluster.age_of(stamp))).await?;
+            let Some(renewed) = self.renewed(seen, is_pending) else {
+                self.has_restamped = true;
+                return self.restamp(seen, is_pending).await.map(|()| None);
+            };
+            reached("permit_is_renewed");
+            if !objects.change_upload(&self.upload, Some(renewed.clone())).await? {
+                return Ok(None);
             }
-            // What fails the condition may have replaced this very upload's object.
-            let now = self.find_multipart(&upload.bucket, &upload.key, upload.summary.id).await?;
-            let is_unchanged = now.is_some_and(|now| (&now.place, now.stamp) == (&upload.place, upload.stamp));
-            return if is_unchanged { Err(refusal) } else { Ok(Again) };
+            self.upload.progress = renewed;
         }
-        // A request that is refused neither lists an attempt nor gives the key a new stamp.
-        last_look(seen.stamp.map_or(Duration::ZERO, |stamp| self.cluster.age_of(stamp))).await?;
-        let Some(base) = self.base_for(&seen, &attempts, new.head.etag) else {
-            if !self.prune(upload, &attempts).await? {
-                self.restamp(&seen).await?;
-                *has_restamped = true;
+        self.store(seen).await
+    }
+
+    /// The progress under which it may replace what it has seen, unless the key needs a new stamp first.
+    fn renewed(&self, seen: &Seen<'_>, is_pending: bool) -> Option<Progress> {
+        let (objects, stamp) = (self.objects, seen.stamp.filter(|_| !seen.is_frozen())?);
+        // The format has come with the key's votes, so whoever reads what followed a permit's object knows of permits.
+        if !objects.cluster.has_format(Format::RELEASE_0_4) {
+            let (writer, is_conditional) = (self.references.id(), !self.condition.is_none());
+            return objects.with_attempt((&self.upload, seen), writer, self.receipt(None), is_conditional);
+        }
+        let until = stamp.date().max(objects.cluster.stamp_time() + self.lead);
+        (!is_pending).then(|| objects.new_permit(seen.set(), until))
+    }
+
+    async fn restamp(&self, seen: &Seen<'_>, is_pending: bool) -> Result<()> {
+        let (objects, upload) = (self.objects, &self.upload);
+        // A new stamp in a move's new set would hide that the attempts in the old one have failed.
+        if !is_pending && upload.progress != Progress::NONE {
+            return objects.change_upload(upload, Some(Progress::NONE)).await.map(drop);
+        }
+        objects.spend_permit(upload, seen).await
+    }
+
+    /// `made` is the version, if the bucket has turned out to have versions.
+    fn receipt(&self, made: Option<Summary>) -> Receipt {
+        Receipt::new(made.unwrap_or(self.head.summary(Default::default())), self.upload.attributes.checksum.clone())
+    }
+
+    /// Which of the key's entries its object may replace.
+    fn bounds(&self, seen: &Seen<'_>) -> Bounds {
+        let Some(Permit { until, .. }) = self.upload.permit() else {
+            return Bounds { latest_base: seen.stamp.unwrap_or_default(), above: Watermark::default() };
+        };
+        // A change that it has not seen may have shown the object's date too.
+        let second_of = |date: Date| Stamp {
+            time: (Date::from_seconds(date.seconds()) + self.upload.summary.lead).micros(),
+            writer: 0,
+        };
+        let as_seen = self.head.began.filter(|it| !it.is_ambiguous).map(|it| seen.stamp.unwrap_or(second_of(it.date)));
+        Bounds { latest_base: as_seen.unwrap_or(until.last_stamp()).min(until.last_stamp()), above: until }
+    }
+
+    async fn store(&mut self, seen: &Seen<'_>) -> Result<Option<Receipt>> {
+        let (objects, upload, permit) = (self.objects, &self.upload, self.upload.permit());
+        let provisional = permit.filter(|_| rule("completed_object_is_provisional")).map(|permit| {
+            Arc::new(Provisional { upload: upload.summary.id, permit: permit.id, receipt: self.receipt(None) })
+        });
+        let head = Head { provisional: provisional.clone(), ..self.head.clone() };
+        let new =
+            (Some(self.data.content(&head, &upload.attributes, objects.cluster.format())), Some(&self.references));
+        let condition = Condition { bounds: Some(self.bounds(seen)), ..self.condition.clone() };
+        let made = match objects.replace(&seen.bucket, &seen.place, new, &condition).await {
+            Ok(replaced) => replaced.version(),
+            Err(error @ Error::Cluster(DiskFull | Withdrawn(_))) if permit.is_none() => {
+                // If the attempt stayed listed, the key's next plain write could leave the upload in doubt.
+                regardless(objects.resolve_upload(&seen.bucket, &upload.place)).await;
+                return Err(error);
             }
-            return Ok(Again);
+            Err(error) => {
+                let is_refusal =
+                    matches!(error, Error::PreconditionFailed | Error::NoSuchKey | Error::WouldLoseVersion);
+                self.own.note(self.references.id(), is_refusal);
+                self.failed_permit = permit;
+                return if is_refusal { Ok(None) } else { Err(error) };
+            }
         };
-        if *references.key() != seen.place {
-            *references = Box::pin(references.redirect(seen.place.clone())).await?;
+        let (receipt, (bucket, key, id)) =
+            (self.receipt(made), (upload.bucket.clone(), upload.key.clone(), upload.summary.id));
+        if permit.is_none() {
+            objects.finish(&bucket, (&key, id), &receipt).await?;
+            objects.clear_parts(&bucket, id).await;
+            return Ok(Some(receipt));
+        } else if !objects.change_upload(upload, Some(Progress::Answered(receipt.clone()))).await? {
+            return Ok(None);
         }
-        let (writer, checksum) = (references.id(), crate::schema::body::decode(&new.body)?.0.checksum);
-        let attempt = Attempt {
-            writer,
-            set: seen.place.bucket(),
-            base,
-            replaces: seen.which_object(),
-            is_conditional: !condition.is_none(),
-            is_versioned: seen.bucket.versioning().is_some(),
-            receipt: Receipt::new(Summary { modified: self.now(), ..new.head.summary(base) }, checksum.clone()),
-        };
-        upload.has_sightings |= attempts.is_empty()
-            && self.cluster.has_format(Format::RELEASE_0_4)
-            && rule("completed_object_is_provisional");
-        let is_provisional = upload.has_sightings && !attempt.is_versioned;
-        new.head.provisional = is_provisional.then_some(Provisional { upload: upload.summary.id, writer });
-        let was_unsure = attempts.iter().any(|it| it.writer == writer);
-        attempts.retain(|it| it.writer != writer);
-        attempts.push(attempt);
-        let seen = Seen { is_exact: rule("attempt_replaces_only_its_base"), ..seen };
-        let listing =
-            async { Ok(self.change_upload(upload, Some(Progress::Attempts(attempts))).await? == Edited::Made) };
-        // Until the swap has ended, nobody knows. One that ended unknown may still be pending.
-        *own = Own { latest: Some(writer), refused: None, ..*own };
-        match self.try_to_add(&seen, (new, Claims::New(references)), listing).await {
-            Ok(Done((summary, frees_room))) => {
-                if let Some(it) = new.head.provisional
-                    && !self.confirm_own_object(&seen, it).await?
-                {
-                    return Ok(Again);
+        let (gateway, answer) = (objects.clone(), receipt.clone());
+        let provisional = provisional.filter(|_| seen.bucket.versioning().is_none());
+        let wind_up = async move {
+            let end = async {
+                if provisional.is_some() {
+                    gateway.renew_object(&bucket, &key, provisional).await?;
                 }
-                let receipt = Receipt::new(summary.ok_or(Error::Unreadable)?, checksum);
-                self.finish(&seen.bucket, (seen.key, upload.summary.id), &receipt).await?;
-                if frees_room {
-                    self.follow_up(&seen.bucket, seen.key).await;
-                }
-                Ok(Done(receipt.summary()))
-            }
-            Ok(turn) => {
-                own.refused = (!was_unsure).then_some(writer);
-                Ok(if matches!(turn, Lost) { Lost } else { Again })
-            }
-            Err(Error::Contended | Error::Cluster(MovedMeanwhile(_))) => Ok(Lost),
-            Err(error @ Error::Cluster(DiskFull | Withdrawn(_))) => {
-                // If the attempt stayed listed, the key's next plain write would leave the upload in doubt.
-                regardless(self.settle_upload(&seen.bucket, &upload.place)).await;
-                Err(error)
-            }
-            Err(error) => Err(error),
-        }
-    }
-
-    /// Says whether the object was still there once its sighting had been recorded. If not, the upload's entry decides.
-    async fn confirm_own_object(&self, seen: &Seen<'_>, it: Provisional) -> Result<bool> {
-        self.record_sighting(&seen.bucket, &seen.place, it).await?;
-        match self.renew_object(&seen.bucket, seen.key, Some(it)).await {
-            Err(Error::Contended | Error::Conflict | Error::Cluster(MovedMeanwhile(_))) => Ok(false),
-            is_there => is_there,
-        }
-    }
-
-    /// The stamp that a new attempt may replace, beside those that are `pending`. With `None` the entry needs a new one.
-    fn base_for(&self, seen: &Seen<'_>, pending: &[Attempt], etag: Etag) -> Option<Stamp> {
-        let may_join = pending.len() < MAX_ATTEMPTS && pending.iter().all(|it| it.receipt.etag == etag);
-        // Once a tombstone is purged, nothing shows that the key has stayed as it was.
-        let lasts = |stamp: &Stamp| {
-            seen.current.is_some()
-                || !pending.is_empty()
-                || self.cluster.stamp_time() < stamp.date() + self.base_lifetime()
+                gateway.finish(&bucket, (&key, id), &receipt).await
+            };
+            let (ended, removed) = futures::join!(end, gateway.remove_parts(&bucket, id));
+            ended.and(removed)
         };
-        seen.stamp.filter(lasts).filter(|_| may_join && !seen.is_frozen())
-    }
-
-    /// How old a tombstone may be, and still outlast both a turn of a completion and the wait for housekeeping.
-    fn base_lifetime(&self) -> Duration {
-        (self.cluster.stamp_lifetime() / 2).max(MIN_BASE_LIFETIME)
+        objects.clear_up(wind_up).await;
+        Ok(Some(answer))
     }
 }

@@ -5,7 +5,10 @@
 use std::{sync::Arc, time::Duration};
 
 use cobble_cluster::requester::note_progress;
-use cobble_model::{Content, Date, Entry, Format, Stamp, format::encoded_len, mutation::rule};
+use cobble_model::{
+    BucketId, Content, Date, Entry, Format, Stamp, UploadId, Watermark, completion::Permit, format::encoded_len,
+    mutation::rule,
+};
 use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::{
@@ -16,7 +19,7 @@ use crate::{
     schema::{
         names::{self, AFTER_ALL_TEXT, MULTIPART, PART},
         part::{BLOCKS, Counted, MultipartId, Part, head_of_part},
-        upload::{ATTRIBUTES, ChecksumPlan, UploadSummary, decode_head, first_head},
+        upload::{ATTRIBUTES, ChecksumPlan, Progress, UploadSummary, decode_head, encode_head},
     },
     uploads::parts::PARTS_AT_ONCE,
 };
@@ -77,17 +80,31 @@ impl Objects {
         let id = MultipartId(Stamp { time: date.micros(), writer: self.cluster.random() }.into());
         let (key, metadata) = (bucket.multipart_key(key, id), encoded_len(attributes));
         let mut room = self.reserve(bucket, Usage::of_entry(&key, 0, metadata)).await?;
-        let head = first_head(UploadSummary { id, initiator, checksum, class: attributes.class(), lead }, metadata);
+        // While the bucket moves, only a read of the key tells in which set a permit would have to hold.
+        let progress = match self.cluster.has_format(Format::RELEASE_0_4) && bucket.overlay().is_none() {
+            true => self.new_permit(bucket.shards.prefix, self.cluster.stamp_time()),
+            false => Progress::NONE,
+        };
+        let head = encode_head(
+            UploadSummary { id, initiator, checksum, class: attributes.class(), lead },
+            metadata,
+            progress,
+            0,
+        );
         let content = Content { head, body: ATTRIBUTES.encode(attributes) };
         room.spend(self.write_entry(bucket, &key, Some(content))).await?;
         Ok(id)
+    }
+
+    pub(super) fn new_permit(&self, set: BucketId, until: Date) -> Progress {
+        Progress::Permitted(Permit { id: UploadId(self.cluster.random()), set, until: Watermark::at(until.micros()) })
     }
 
     /// Removes the parts of an upload that has ended while one of them was on its way.
     pub fn clear_late_parts(self: &Arc<Self>, upload: &Multipart) {
         let (objects, bucket, key, id) = (self.clone(), upload.bucket.clone(), upload.key.clone(), upload.summary.id);
         self.cluster.spawn(async move {
-            if let Ok(None) = objects.find_multipart(&bucket, &key, id).await {
+            if let Err(Error::NoSuchUpload) = objects.multipart(&bucket, &key, id).await {
                 objects.clear_parts(&bucket, id).await;
             }
         });
@@ -156,8 +173,8 @@ impl Objects {
             // One more than is wanted tells whether the page is the last.
             for row in scan.rows((request.limit - page.len()).saturating_add(1)).await? {
                 let (key, _) = names::parse_multipart(&row.key.name)?;
-                let common = request.roll_up(&key);
-                if common.is_some() && common == page.prefixes.last().map(String::as_str) {
+                let (common, (counted, progress)) = (request.roll_up(&key), decode_head(&row.head)?);
+                if progress.is_answered() || (common.is_some() && common == page.prefixes.last().map(String::as_str)) {
                     page.passed_over += (row.key.name.len() + row.head.len()) as u64;
                     continue;
                 } else if page.len() == request.limit {
@@ -167,7 +184,7 @@ impl Objects {
                     scan.skip_to(past_prefix(common));
                     page.prefixes.push(common.to_owned());
                 } else {
-                    page.items.push((key, decode_head(&row.head)?.0.head));
+                    page.items.push((key, counted.head));
                 }
             }
             let Some(position) = scan.position() else { break };
@@ -185,9 +202,10 @@ impl Objects {
 
     /// An id finds its upload only together with the bucket and key that it was made for.
     pub async fn multipart(&self, bucket: &Arc<Bucket>, key: &str, id: MultipartId) -> Result<Multipart> {
-        self.find_multipart(bucket, key, id).await?.ok_or(Error::NoSuchUpload)
+        self.find_multipart(bucket, key, id).await?.filter(|it| !it.progress.is_answered()).ok_or(Error::NoSuchUpload)
     }
 
+    /// It also finds one that has its answer, and only remains to be cleared away.
     pub(crate) async fn find_multipart(
         &self,
         bucket: &Arc<Bucket>,
@@ -196,8 +214,8 @@ impl Objects {
     ) -> Result<Option<Multipart>> {
         let (place, entry) = self.read_entry(bucket, &bucket.multipart_key(key, id)).await?;
         let Some(Entry { stamp, content: Some(Content { head, body }) }) = entry else { return Ok(None) };
-        let (Counted { metadata, head: summary, .. }, progress, has_sightings) = decode_head(&head)?;
+        let (Counted { metadata, head: summary, .. }, progress) = decode_head(&head)?;
         let (bucket, key, attributes) = (bucket.clone(), key.to_owned(), ATTRIBUTES.decode(&body)?);
-        Ok(Some(Multipart { bucket, key, summary, attributes, progress, has_sightings, place, stamp, body, metadata }))
+        Ok(Some(Multipart { bucket, key, summary, attributes, progress, place, stamp, body, metadata }))
     }
 }

@@ -18,13 +18,19 @@ pub(crate) const PARTS_AT_ONCE: usize = 128;
 const REMOVAL_PATIENCE: Duration = Duration::from_secs(2);
 
 impl Objects {
-    /// For an upload that has ended. Its parts count toward the quota until they are gone, so the answer waits for that
-    /// if it is quick. What this node fails to remove is left to housekeeping.
+    /// For an upload that has ended.
     pub(crate) async fn clear_parts(self: &Arc<Self>, bucket: &Arc<Bucket>, id: MultipartId) {
-        let (objects, bucket, (ends, ended)) = (self.clone(), bucket.clone(), oneshot::channel::<()>());
+        let (objects, bucket) = (self.clone(), bucket.clone());
+        self.clear_up(async move { objects.remove_parts(&bucket, id).await }).await;
+    }
+
+    /// An upload's parts count toward the quota until they are gone, so its answer waits for the `work` that removes them,
+    /// if that is quick. What this node fails to remove is left to housekeeping.
+    pub(super) async fn clear_up(&self, work: impl Future<Output = Result<()>> + Send + 'static) {
+        let (ends, ended) = oneshot::channel::<()>();
         self.cluster.spawn(async move {
-            if let Err(error) = objects.remove_parts(&bucket, id).await {
-                tracing::debug!(bucket = bucket.name, %error, "left an upload's parts to housekeeping");
+            if let Err(error) = work.await {
+                tracing::debug!(%error, "left the remains of an upload to housekeeping");
             }
             drop(ends);
         });

@@ -10,7 +10,10 @@ use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::{
     Bucket, DAY, Error, MultipartId, Objects, Result,
-    schema::receipt::{RECEIPT, Receipt},
+    schema::{
+        receipt::{RECEIPT, Receipt},
+        upload::Progress,
+    },
 };
 
 const REMOVALS_AT_ONCE: usize = 16;
@@ -23,9 +26,16 @@ impl Objects {
         key: &str,
         id: MultipartId,
     ) -> Result<Option<Receipt>> {
+        match self.find_multipart(bucket, key, id).await? {
+            Some(upload) if upload.progress.is_answered() => {
+                Box::pin(self.change_unless_made(upload, Some(Progress::NONE))).await?;
+            }
+            Some(_) => return self.read_receipt(bucket, key, id).await,
+            None => {}
+        }
         let receipt = self.read_receipt(bucket, key, id).await?;
-        // The gateway that completed it may have died before this. Parts go only once their upload has.
-        if receipt.is_some() && self.find_multipart(bucket, key, id).await?.is_none() {
+        // The gateway that completed it may have died before this. Parts go only once their upload has ended.
+        if receipt.is_some() {
             self.clear_parts(bucket, id).await;
         }
         Ok(receipt)

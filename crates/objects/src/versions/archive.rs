@@ -25,7 +25,7 @@ use crate::{
     schema::{
         body,
         names::{self, ARCHIVED},
-        object::{Editors, Head, dated_head},
+        object::{Head, dated_head},
         versioning::{Amendment, History},
     },
 };
@@ -54,13 +54,11 @@ pub(crate) struct Seen<'a> {
     pub born: Option<Date>,
     /// How long the request has been trying.
     pub age: Duration,
-    /// Whether a step may replace only the entry with this very stamp.
-    pub is_exact: bool,
 }
 
 impl Version {
     pub(crate) fn decode(stamp: Stamp, Content { head, body }: Content) -> Result<(Self, Option<Box<History>>)> {
-        let mut head = Head { editors: Editors::default(), provisional: None, ..Head::decode(&head)?.dated(stamp) };
+        let mut head = Head { revision: Vec::new(), provisional: None, ..Head::decode(&head)?.dated(stamp) };
         let history = head.history.take();
         Ok((Self { head, body }, history))
     }
@@ -154,7 +152,6 @@ impl Objects {
             lead: Duration::ZERO,
             born: None,
             age: Duration::ZERO,
-            is_exact: false,
         };
         if let Some(Entry { stamp, content: Some(content) }) = entry {
             seen.head = Some(dated_head(&content.head, stamp)?);
@@ -311,8 +308,8 @@ impl Objects {
         if may_have_versions && !claims.are_kept() && rule("step_ends_the_upload_first") {
             Box::pin(self.finish_upload_of(seen)).await?;
         }
-        let (key, base) = (seen.bucket.object_key(seen.key), seen.stamp.filter(|_| seen.is_exact));
-        match self.swap_entry(&seen.bucket, &key, (content, claims), (&is_seen, base), (least, seen.born)).await {
+        let key = seen.bucket.object_key(seen.key);
+        match self.swap_entry(&seen.bucket, &key, (content, claims), &is_seen, (least, seen.born)).await {
             Err(Error::Conflict | Error::Cluster(Fenced)) => Ok(false),
             made => Ok(made?.is_some()),
         }

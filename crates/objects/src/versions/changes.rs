@@ -1,7 +1,7 @@
 //! Adding and deleting versions. Each request reads the key's head, [settles](Objects::settle) it, and takes
 //! effect at one [step](Objects::step). If another request's step comes first, it begins again.
 
-use std::{future::ready, time::Duration};
+use std::time::Duration;
 
 use cobble_cluster::requester::note_progress;
 use cobble_model::{
@@ -9,7 +9,7 @@ use cobble_model::{
     mutation::{Limit, reached, rule},
     versions::{Number, Token},
 };
-use futures::future::{try_join, try_join_all};
+use futures::future::try_join_all;
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
 
@@ -101,7 +101,7 @@ impl Objects {
         let (new, check) = (&new, &check);
         let attempt = |seen| async move {
             check(&seen)?;
-            self.try_to_add(&seen, (new, claims), ready(Ok(true))).await
+            self.try_to_add(&seen, (new, claims)).await
         };
         let (summary, frees_room) = self.change_versions(bucket, key, attempt).await?;
         if frees_room {
@@ -110,28 +110,23 @@ impl Objects {
         Ok(summary)
     }
 
-    /// One attempt at that, which takes its step only with `permission`. It also says whether the step frees room.
-    pub(crate) async fn try_to_add(
+    /// One attempt at that. It also says whether the step frees room.
+    async fn try_to_add(
         &self,
         seen: &Seen<'_>,
         (new, claims): (&Version, Claims<'_>),
-        permission: impl Future<Output = Result<bool>>,
     ) -> Result<Attempt<(Option<Summary>, bool)>> {
         // Lifecycle rules count from this date, so it must not follow clocks that have jumped back.
         let now = if rule("version_is_dated_by_the_later_time") { self.times().await?.latest() } else { self.now() };
         let new = Version { head: Head { modified: Some(now), ..new.head.clone() }, body: new.body.clone() };
         if seen.bucket.versioning().is_none() && seen.history().is_none_or(|it| *it == History::unversioned()) {
             // If the fence is up, the attempt to enable versioning has not ended, or has failed.
-            if !permission.await? {
-                return Ok(Attempt::Again);
-            }
             let plain = Some(&new).filter(|new| !new.head.is_marker);
             let outcome = (plain.map(|new| new.head.summary(Stamp::default())), false);
             return Ok(Attempt::done_if(self.replace_head(seen, plain.map(Version::content), claims).await?, outcome));
         }
         let is_null = seen.bucket.versioning() != Some(Versioning::Enabled);
-        let settling = self.settle(seen, seen.history().is_some_and(|history| history.keeps_current(is_null)));
-        if try_join(settling, permission).await? != (true, true) {
+        if !self.settle(seen, seen.history().is_some_and(|history| history.keeps_current(is_null))).await? {
             return Ok(Attempt::Again);
         }
         let (token, random) = (self.token_after(seen), self.cluster.random());

@@ -6,7 +6,7 @@ use cobble_cluster::requester::regardless;
 use cobble_model::{Content, mutation::rule};
 
 use crate::{
-    Bucket, Checksum, MultipartId, Objects, Result,
+    Bucket, MultipartId, Objects, Result,
     schema::{
         body,
         object::Provisional,
@@ -16,11 +16,12 @@ use crate::{
 };
 
 impl Seen<'_> {
-    /// The upload that the current version was assembled from, and its checksum. A copy keeps both.
-    pub(crate) fn assembly(&self) -> Result<Option<(MultipartId, Option<Checksum>)>> {
-        let Some((current, _)) = &self.current else { return Ok(None) };
+    /// The upload that the current version was assembled from, and the answer that goes with it. A copy names the upload
+    /// too.
+    pub(crate) fn receipt(&self) -> Result<Option<(MultipartId, Receipt)>> {
+        let Some(((current, _), summary)) = self.current.as_ref().zip(self.summary()) else { return Ok(None) };
         let (attributes, manifest, _) = body::decode(&current.body)?;
-        Ok(manifest.and_then(|it| it.assembly.as_ref().map(|(id, _)| (*id, attributes.checksum))))
+        Ok(manifest.and_then(|it| Some((it.assembly.as_ref()?.0, Receipt::new(summary, attributes.checksum)))))
     }
 }
 
@@ -43,15 +44,20 @@ impl Objects {
     /// Ends the upload that the current version came from, unless its own gateway has. An upload that is still there
     /// shows that the version is no later copy.
     pub(crate) async fn finish_upload_of(&self, seen: &Seen<'_>) -> Result<()> {
-        let Some(((id, checksum), summary)) = seen.assembly()?.zip(seen.summary()) else { return Ok(()) };
-        // Once the upload is gone, nobody would see to that.
-        if let Some(it) = seen.head.as_ref().and_then(|head| Provisional::of(&seen.place, head)) {
-            self.renew_object(&seen.bucket, seen.key, Some(it)).await?;
-        }
+        let Some((id, receipt)) = seen.receipt()? else { return Ok(()) };
+        self.confirm_object(seen).await?;
         let (_, entry) = self.read_entry(&seen.bucket, &seen.bucket.multipart_key(seen.key, id)).await?;
         if entry.is_none_or(|entry| entry.content.is_none()) {
             return Ok(());
         }
-        self.finish(&seen.bucket, (seen.key, id), &Receipt::new(summary, checksum)).await
+        self.finish(&seen.bucket, (seen.key, id), &receipt).await
+    }
+
+    /// Makes a provisional object an ordinary one. Once its upload is gone, nobody would see to that.
+    pub(crate) async fn confirm_object(&self, seen: &Seen<'_>) -> Result<()> {
+        match seen.head.as_ref().and_then(|head| Provisional::of(&seen.place, head)) {
+            Some(it) => self.renew_object(&seen.bucket, seen.key, Some(it)).await.map(drop),
+            None => Ok(()),
+        }
     }
 }

@@ -12,8 +12,11 @@ use parking_lot::Mutex;
 
 use crate::{
     Bucket, Error, Etag, Object, Objects, Removal, Result, Summary, Usage, VersionId, Versioning,
-    entries::swap::Claims,
-    schema::{names, object::Head},
+    entries::swap::{Bounds, Claims},
+    schema::{
+        names,
+        object::{Head, Provisional},
+    },
     versions::archive::{Seen, Version},
     writes::copy::Original,
 };
@@ -35,6 +38,8 @@ pub struct Condition {
     pub keeps_old_versions: bool,
     /// It must still be this. Otherwise the request fails with [`Error::Conflict`].
     pub original: Option<Box<Original>>,
+    /// Only the completion of an upload has these.
+    pub bounds: Option<Bounds>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -64,6 +69,10 @@ impl Condition {
 
     pub fn is_none(&self) -> bool {
         *self == Self::default()
+    }
+
+    fn claims<'a>(&self, upload: Option<&'a Upload>) -> Claims<'a> {
+        upload.map_or(Claims::None, |it| self.bounds.map_or(Claims::New(it), |bounds| Claims::Within(it, bounds)))
     }
 
     /// The same where `current` may be a delete marker. To a write that is no object. A deletion fails, as in S3.
@@ -229,8 +238,11 @@ impl Objects {
         let check = |seen: &Seen<'_>| condition.check_head(seen, is_deletion);
         let made = match content {
             Some(content) => {
-                let new = Version::decode(Stamp::default(), content)?.0;
-                self.add_version(bucket, key, (new, upload.map_or(Claims::None, Claims::New)), check).await?
+                // Behind a fence the bucket may still be without versioning, and stay so.
+                let provisional = Provisional::of(place, &content.head);
+                let mut new = Version::decode(Stamp::default(), content)?.0;
+                new.head.provisional = provisional;
+                self.add_version(bucket, key, (new, condition.claims(upload)), check).await?
             }
             None if names::is_fit(key) => self.add_marker(bucket, (key, place), check).await?,
             // No such object can have been stored.
@@ -261,7 +273,7 @@ impl Objects {
         }
     }
 
-    async fn replace_unversioned(
+    pub(crate) async fn replace_unversioned(
         &self,
         bucket: &Bucket,
         key: &Key,
@@ -269,13 +281,7 @@ impl Objects {
         condition: &Condition,
     ) -> Result<Stamp> {
         if !condition.is_none() {
-            return Box::pin(self.replace_if(
-                bucket,
-                key,
-                (content, upload.map_or(Claims::None, Claims::New)),
-                condition,
-            ))
-            .await;
+            return Box::pin(self.replace_if(bucket, key, (content, condition.claims(upload)), condition)).await;
         }
         match (content, upload) {
             (Some(content), Some(upload)) => self.commit_entry(bucket, upload, content).await,
@@ -298,7 +304,7 @@ impl Objects {
             *why_not = summary.and_then(|it| condition.check_version(it, is_deletion)).and_then(is_original).err();
             why_not.is_none()
         };
-        let made = self.swap_entry(bucket, key, new, (&test, None), (Watermark::default(), None)).await?;
+        let made = self.swap_entry(bucket, key, new, &test, (Watermark::default(), None)).await?;
         made.ok_or_else(|| why_not.into_inner().unwrap_or(Error::PreconditionFailed))
     }
 }

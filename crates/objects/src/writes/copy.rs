@@ -9,17 +9,17 @@ use crate::{
     Attributes, Bucket, Condition, Error, Object, Objects, Result, Summary, Usage,
     schema::{
         body,
-        object::{Data, Editors, Head},
+        object::{Data, Head},
     },
     versions::archive::Seen,
 };
 
-/// The version that a copy onto itself has read. Its date tells it from another write of the same bytes, and stays when
-/// its stamp changes.
+/// The version that an expiry or a copy onto itself has read. Its date tells it from another write of the same bytes, and
+/// stays when its stamp changes.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Original {
     summary: Summary,
-    editors: Editors,
+    revision: Vec<u32>,
     attributes: Attributes,
 }
 
@@ -28,11 +28,11 @@ fn require(is_unchanged: bool) -> Result<()> {
 }
 
 impl Original {
-    /// Without versioning, new tags show in the head's editors.
+    /// Without versioning, new tags show in the head's revision.
     pub(crate) fn check(&self, current: Option<(Stamp, &Bytes)>) -> Result<()> {
         let Some((stamp, head)) = current else { return require(false) };
         let head = Head::decode(head)?;
-        require(head.summary(stamp) == self.summary && head.editors == self.editors)
+        require(head.summary(stamp) == self.summary && head.revision == self.revision)
     }
 
     pub(crate) fn check_head(&self, seen: &Seen<'_>) -> Result<()> {
@@ -42,9 +42,9 @@ impl Original {
 }
 
 impl Objects {
-    /// The condition for a copy that may replace only this version.
-    pub fn original(&self, Object { summary, editors, attributes, .. }: &Object) -> Box<Original> {
-        Box::new(Original { summary: *summary, editors: editors.clone(), attributes: attributes.clone() })
+    /// The condition for a request that may replace only this version.
+    pub fn original(&self, Object { summary, revision, attributes, .. }: &Object) -> Box<Original> {
+        Box::new(Original { summary: *summary, revision: revision.clone(), attributes: attributes.clone() })
     }
 
     /// Stores `source` again under `key`, with other attributes. No block moves.

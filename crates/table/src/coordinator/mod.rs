@@ -3,7 +3,6 @@
 //! Invariant: every key is a linearizable register, whatever the clocks say.
 
 mod acknowledged;
-mod compare_and_set;
 mod crowds;
 mod decide;
 mod fast_write;
@@ -32,8 +31,8 @@ use quick_cache::{Weighter, sync::Cache};
 
 use crate::Table;
 
+pub(crate) use self::swap::HEAD_START;
 pub use self::{
-    compare_and_set::Edited,
     fast_write::PendingWrite,
     list::{ListQuery, Listed, Listing},
     quorum::Fanout,

@@ -8,7 +8,7 @@ use std::{sync::Arc, time::Duration};
 
 use cobble_model::{
     Entry, Key, NodeId, Stamp, Watermark,
-    edit::may_return,
+    edits_of_0_3::may_return,
     id::short_hash,
     mutation::{reached, rule},
 };

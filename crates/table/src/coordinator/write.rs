@@ -254,7 +254,7 @@ impl Table {
 
     /// Asks again once a closed watermark is in the way, naming one of the `holders` for the others to pull the entry
     /// from.
-    pub(super) async fn complete_past_closed_watermarks<Q: QuorumRequest>(
+    pub(crate) async fn complete_past_closed_watermarks<Q: QuorumRequest>(
         self: &Arc<Self>,
         holders: &mut Votes<Q::Answer>,
         request: impl Fn(Option<NodeId>) -> Q,

@@ -3,8 +3,6 @@
 //! Resolved watermarks rise in anti-entropy sessions. The delay here only decides how long a gateway may be frozen
 //! before its write is refused. Nothing is safe or unsafe because of it.
 
-mod convert_expiries;
-
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use cobble_model::{
@@ -14,9 +12,9 @@ use cobble_model::{
 use futures::{StreamExt, stream};
 use tokio::time::sleep;
 
-use self::convert_expiries::convert_expiry_markers;
 use crate::{
     Table,
+    edits_of_0_3::convert_expiry_markers,
     recovery::join::find_sources,
     repair::{ENTRIES_PER_CHANGE, pull::PullError},
     replica::{State, Txn, calls::PartitionEpoch, index},

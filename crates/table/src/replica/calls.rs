@@ -4,7 +4,6 @@ use bytes::Bytes;
 use cobble_host::Class;
 use cobble_model::{
     Ballot, Content, Entry, Epoch, NodeId, PartitionId, Stamp, Watermark,
-    edit::{Promise, Proposal},
     fast_write::AbortAnswer,
     id::short_hash,
     mutation::rule,
@@ -423,51 +422,6 @@ pub(crate) struct Aborted {
     /// [`Source::Writer`].
     pub is_closed: bool,
     pub seal: u64,
-}
-
-/// An [edit](cobble_model::edit)'s first trip, for the version stamped `of`.
-#[derive(Serialize, Deserialize)]
-pub(crate) struct PrepareEdit {
-    pub name: Bytes,
-    pub of: Stamp,
-    pub ballot: Ballot,
-}
-
-impl QuorumRequest for PrepareEdit {
-    const ID: u8 = 28;
-    type Answer = Promise<Content>;
-}
-
-#[derive(Serialize, Deserialize)]
-pub(crate) struct Propose {
-    pub name: Bytes,
-    pub ballot: Ballot,
-    pub proposal: Proposal<Content>,
-}
-
-impl QuorumRequest for Propose {
-    const ID: u8 = 29;
-    /// This ballot if the proposal was accepted, and otherwise what a ballot has to pass.
-    type Answer = Ballot;
-}
-
-/// Stores an edit that was chosen under `ballot`. The vote says that this entry or a greater one is synced.
-#[derive(Serialize, Deserialize)]
-pub(crate) struct CommitEdit {
-    pub name: Bytes,
-    pub ballot: Ballot,
-    pub entry: Entry,
-    /// As in [`Source::Copy`].
-    pub holder: Option<NodeId>,
-}
-
-impl QuorumRequest for CommitEdit {
-    const ID: u8 = 30;
-    type Answer = ();
-
-    fn yields_to_a_closed_watermark(&self) -> bool {
-        true
-    }
 }
 
 /// Names in order, tombstones included. Of the names that share a common prefix, none follow the first that

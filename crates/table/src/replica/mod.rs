@@ -5,7 +5,6 @@
 
 pub(crate) mod calendar;
 pub mod calls;
-mod compare_and_set;
 pub(crate) mod damage;
 mod fast_write;
 mod guard;
@@ -22,7 +21,7 @@ mod registers;
 mod relay;
 pub(crate) mod room;
 pub mod rows;
-mod serve;
+pub(crate) mod serve;
 mod shard_move;
 pub(crate) mod stamp_clock;
 mod state;
@@ -134,7 +133,6 @@ impl Replica {
 }
 
 pub(crate) fn routes(router: &mut Router<Table>) {
-    compare_and_set::routes(router);
     layout::routes(router);
     fast_write::routes(router);
     range::routes(router);

@@ -130,7 +130,7 @@ impl Table {
     }
 
     /// For an edit's proposal, which holds the whole entry once more until the watermarks collect it.
-    pub(super) fn admit_proposal(&self, key: &Key, content: Option<&Content>) -> Result<(), Refusal> {
+    pub(crate) fn admit_proposal(&self, key: &Key, content: Option<&Content>) -> Result<(), Refusal> {
         self.draw_on_reserve(size(key, content), Rank::Successor)
     }
 }

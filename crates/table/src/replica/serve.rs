@@ -272,7 +272,7 @@ pub(super) fn is_closed(txn: &Txn, key: &Key, stamp: Stamp) -> bool {
 }
 
 /// Whether the key's bucket has left this shard, which then takes new entries only from its other replicas.
-pub(super) fn is_frozen(txn: &Txn, key: &Key) -> bool {
+pub(crate) fn is_frozen(txn: &Txn, key: &Key) -> bool {
     refuses_writes(seal_of(txn, key))
 }
 
@@ -286,7 +286,7 @@ pub(super) fn seal_of(txn: &Txn, key: &Key) -> u64 {
 
 /// Takes what `holder` has for the key, past the closed watermark. The gateway cannot hedge a wait that it does not
 /// see, so this returns as soon as the holder is late. What comes afterwards is there for the gateway's next attempt.
-pub(super) async fn fetch(table: &Arc<Table>, holder: NodeId, partition_epoch: PartitionEpoch, key: &Key) {
+pub(crate) async fn fetch(table: &Arc<Table>, holder: NodeId, partition_epoch: PartitionEpoch, key: &Key) {
     let ((tell, told), pull) = (oneshot::channel(), pull(table.clone(), holder, partition_epoch, key.clone()));
     table.peers.spawn(async move { _ = tell.send(pull.await) });
     let limit = table.peers.health.round_trip(holder) * 2 + HOLDERS_LEEWAY;

@@ -148,7 +148,7 @@ impl Txn {
     }
 
     /// Refuses to vote for an entry with this stamp if a swap may have overlooked it.
-    pub(super) fn require_in_time(&self, key: &Key, stamp: Stamp) -> Result<(), Refusal> {
+    pub(crate) fn require_in_time(&self, key: &Key, stamp: Stamp) -> Result<(), Refusal> {
         if key.swap_promise().is_none() || self.promised(key).may_vote(stamp, self.held(key).map(|held| held.stamp)) {
             return Ok(());
         }
@@ -162,7 +162,7 @@ fn entry(stamp: Stamp, head: Bytes) -> Entry {
 }
 
 fn side_keys(key: &Key) -> Result<(Key, Key), Refusal> {
-    key.swap_promise().zip(key.lineage()).ok_or_else(|| Refusal::Denied("only objects are swapped".into()))
+    key.swap_promise().zip(key.lineage()).ok_or_else(|| Refusal::Denied("only objects and uploads are swapped".into()))
 }
 
 async fn prepare(

@@ -36,11 +36,7 @@ fn keys(doomed: usize) -> impl Iterator<Item = String> {
 
 impl Editors {
     pub async fn new(world: &World, doomed: usize) -> Self {
-        let edits = if world.setup().seed.is_multiple_of(2) {
-            Edits::new(world).await
-        } else {
-            Edits::without_a_rule(world).await
-        };
+        let edits = Edits::new(world).await;
         try_join_all(keys(doomed).map(|key| edits.put(world.nodes()[0], &key))).await.expect("nothing has failed yet");
         Self { edits, quiet_edits: Cell::new(0), doomed }
     }

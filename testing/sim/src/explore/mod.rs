@@ -123,7 +123,6 @@ pub fn run_in(mix: &Mix, seed: u64) -> Report {
             (dice.millis(1_000..=9_000), dice.millis(3_000..=15_000));
     }
     let setup = Setup {
-        tags_by_edits: seed.is_multiple_of(3),
         fast_writes: true,
         seed,
         sites: dice.pick(&[3, 3, 4, 5]),

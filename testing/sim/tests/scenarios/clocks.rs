@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use cobble_cluster::{Edited, Times, Tuning};
+use cobble_cluster::{Times, Tuning};
 use cobble_model::NodeId;
 use cobble_sim::{Calls, Setup, World, fake::Trap, needs_rule};
 
@@ -80,7 +80,7 @@ fn an_edit_is_not_outbid_for_ever_by_watermarks_that_are_ahead_of_the_clock() {
             set_clocks(w, &w.nodes(), -YEAR).await;
 
             let edit = w.on(gateway, |cluster| async move { cluster.edit(&key, held.stamp, held.content).await });
-            assert_eq!(edit.await.unwrap(), Edited::Made);
+            assert!(edit.await.unwrap());
         })
     });
 }

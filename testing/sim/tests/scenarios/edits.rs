@@ -5,22 +5,13 @@ use std::{sync::Arc, time::Duration};
 use bytes::Bytes;
 use cobble_model::{BLOCK_SIZE, Kind, NodeId, PartitionId};
 use cobble_objects::{Acl, Attributes, Bucket, INLINE_LIMIT, Tag};
-use cobble_sim::{Calls, Setup, Started, World, needs_rule};
+use cobble_sim::{Calls, Setup, Started, World};
 use futures::{TryStreamExt, future::join_all};
 
 use crate::staging::collecting;
 
-/// Tags change by edits here, as they do until an upgrade has ended. [`crate::rivals`] has the swaps.
-fn with_object(setup: Setup, size: usize, scenario: impl AsyncFnOnce(&World, &Arc<Bucket>, [NodeId; 2])) -> Attributes {
-    with_object_in(Setup { tags_by_edits: true, ..setup }, size, scenario)
-}
-
 /// Gives the scenario two gateways that are no replicas. Then reads the object's bytes, and returns its attributes.
-fn with_object_in(
-    setup: Setup,
-    size: usize,
-    scenario: impl AsyncFnOnce(&World, &Arc<Bucket>, [NodeId; 2]),
-) -> Attributes {
+fn with_object(setup: Setup, size: usize, scenario: impl AsyncFnOnce(&World, &Arc<Bucket>, [NodeId; 2])) -> Attributes {
     Setup { sites: 5, partitions: 1, ..setup }.run(async |w| {
         let nodes = w.replicas("");
         let bucket = w.create_bucket(nodes[0], "photos").await.unwrap();
@@ -69,30 +60,11 @@ fn publish(attributes: &mut Attributes) {
 }
 
 #[test]
-fn an_edit_that_outbids_another_finishes_it_first() {
-    needs_rule("edit_finishes_a_pending_one", || {
-        let attributes = with_object(Setup::default(), 3, async |w, bucket, [x, y]| {
-            let [lower, higher] = [x, y].map(|node| w.net().hold(Calls::named("CommitEdit").from(node)));
-            let first = edit(w, x, bucket, publish);
-            lower.catches(3).await;
-            let second = edit(w, y, bucket, tag(0));
-            higher.catches(3).await;
-
-            lower.release();
-            first.await.unwrap();
-            higher.release();
-            second.await.unwrap();
-        });
-        assert_eq!((attributes.acl, attributes.tags.len()), (Acl::PublicRead, 1));
-    });
-}
-
-#[test]
 fn an_edit_that_stalled_before_its_bid_finds_the_one_that_overtook_it() {
     // Which of the two ballots is the greater is a matter of chance.
     for seed in 0..16 {
         let attributes = with_object(Setup { seed, ..Setup::default() }, 3, async |w, bucket, [x, y]| {
-            let stalled = w.net().hold(Calls::named("PrepareEdit").from(y));
+            let stalled = w.net().hold(Calls::named("PrepareSwap").from(y));
             let second = edit(w, y, bucket, tag(0));
             stalled.catches(3).await;
             edit(w, x, bucket, publish).await.unwrap();
@@ -104,10 +76,10 @@ fn an_edit_that_stalled_before_its_bid_finds_the_one_that_overtook_it() {
 }
 
 #[test]
-fn an_edit_takes_four_trips_and_a_swap_three_whatever_the_size_and_the_age() {
+fn a_change_of_tags_takes_three_trips_whatever_the_size_and_the_age() {
     const TRIP: Duration = Duration::from_millis(200);
-    for (size, tags_by_edits) in [(3, true), (3 * BLOCK_SIZE, true), (3, false), (3 * BLOCK_SIZE, false)] {
-        with_object_in(Setup { tags_by_edits, ..collecting() }, size, async |w, bucket, [x, _]| {
+    for size in [3, 3 * BLOCK_SIZE] {
+        with_object(collecting(), size, async |w, bucket, [x, _]| {
             w.replicas("").iter().for_each(|&replica| w.net().set_round_trip(&w.site_of(x), &w.site_of(replica), TRIP));
             // Between two rounds of the watermarks, which would outbid the ballot.
             let period = w.setup().tuning.collection_delay.as_micros() as u64;
@@ -115,7 +87,7 @@ fn an_edit_takes_four_trips_and_a_swap_three_whatever_the_size_and_the_age() {
             tokio::time::sleep(Duration::from_micros(period * 3 / 2 - w.cluster(x).now().micros() % period)).await;
             let began = w.elapsed();
             edit(w, x, bucket, publish).await.unwrap();
-            assert_eq!((w.elapsed() - began).div_duration_f64(TRIP) as u32, if tags_by_edits { 4 } else { 3 });
+            assert_eq!((w.elapsed() - began).div_duration_f64(TRIP) as u32, 3);
         });
     }
 }
@@ -123,9 +95,9 @@ fn an_edit_takes_four_trips_and_a_swap_three_whatever_the_size_and_the_age() {
 #[test]
 fn a_crowd_of_edits_of_an_old_object_loses_nothing_and_leaves_nothing_behind() {
     let cases = (0..12).zip([3, INLINE_LIMIT + 1].into_iter().cycle());
-    for ((seed, size), tags_by_edits) in cases.flat_map(|case| [(case, true), (case, false)]) {
+    for (seed, size) in cases {
         let mut acknowledged = Vec::new();
-        let attributes = with_object_in(Setup { seed, tags_by_edits, ..collecting() }, size, async |w, bucket, _| {
+        let attributes = with_object(Setup { seed, ..collecting() }, size, async |w, bucket, _| {
             w.wait(60).await;
             let edits = w.nodes().into_iter().enumerate().map(|(name, node)| edit(w, node, bucket, tag(name)));
             let outcomes = join_all(edits.collect::<Vec<_>>()).await;
@@ -133,7 +105,7 @@ fn a_crowd_of_edits_of_an_old_object_loses_nothing_and_leaves_nothing_behind() {
 
             w.wait(600).await;
             let entries = w.entries(w.replicas("")[0], PartitionId(0)).await;
-            let of_ballots = [Kind::EDIT_PROMISE, Kind::PROPOSAL, Kind::SWAP_PROMISE, Kind::LINEAGE];
+            let of_ballots = [Kind::SWAP_PROMISE, Kind::LINEAGE];
             assert!(entries.iter().all(|(key, _)| !of_ballots.contains(&key.kind())));
         });
         let is_kept = |name: &usize| has_tag(&attributes, *name);
@@ -143,50 +115,44 @@ fn a_crowd_of_edits_of_an_old_object_loses_nothing_and_leaves_nothing_behind() {
 
 #[test]
 fn in_a_crowd_over_long_links_every_edit_is_answered_in_time() {
-    let scenario = |tags_by_edits, limit| {
-        with_object_in(Setup { tags_by_edits, ..Setup::default() }, 3, async |w, bucket, _| {
-            let (nodes, began) = (w.nodes(), w.elapsed());
-            for (site, other) in (0..nodes.len()).flat_map(|site| (0..site).map(move |other| (site, other))) {
-                w.net().set_round_trip(&w.site_name(site), &w.site_name(other), Duration::from_millis(300));
-            }
-            let edits: Vec<_> = (0..20).map(|name| edit(w, nodes[name % nodes.len()], bucket, tag(name))).collect();
-            assert!(join_all(edits).await.iter().any(Result::is_ok));
-            assert!(w.elapsed() - began < Duration::from_secs(limit));
-        });
-    };
-    // Swaps go by age, and are given 20 s.
-    scenario(false, 21);
-    needs_rule("edit_gives_up_in_time", || scenario(true, 11));
+    with_object(Setup::default(), 3, async |w, bucket, _| {
+        let (nodes, began) = (w.nodes(), w.elapsed());
+        for (site, other) in (0..nodes.len()).flat_map(|site| (0..site).map(move |other| (site, other))) {
+            w.net().set_round_trip(&w.site_name(site), &w.site_name(other), Duration::from_millis(300));
+        }
+        let edits: Vec<_> = (0..20).map(|name| edit(w, nodes[name % nodes.len()], bucket, tag(name))).collect();
+        assert!(join_all(edits).await.iter().any(Result::is_ok));
+        assert!(w.elapsed() - began < Duration::from_secs(21));
+    });
 }
 
 #[test]
 fn a_crowd_over_long_links_gets_some_edits_made_whatever_the_seed() {
-    needs_rule("edits_take_turns", || {
-        let made = |seed| {
-            let mut made = 0;
-            with_object(Setup { seed, ..Setup::default() }, 3, async |w, bucket, _| {
-                let nodes = w.nodes();
-                for (site, other) in (0..nodes.len()).flat_map(|site| (0..site).map(move |other| (site, other))) {
-                    w.net().set_round_trip(&w.site_name(site), &w.site_name(other), Duration::from_millis(300));
-                }
-                let edits = (0..20).map(|name| edit(w, nodes[name % nodes.len()], bucket, tag(name)));
-                made = join_all(edits).await.into_iter().flatten().count();
-            });
-            made
-        };
-        let made: Vec<usize> = (0..50).map(made).collect();
-        println!("{} edits were made: {made:?}", made.iter().sum::<usize>());
-        assert!(!made.contains(&0));
-    });
+    let made = |seed| {
+        let mut made = 0;
+        with_object(Setup { seed, ..Setup::default() }, 3, async |w, bucket, _| {
+            let nodes = w.nodes();
+            for (site, other) in (0..nodes.len()).flat_map(|site| (0..site).map(move |other| (site, other))) {
+                w.net().set_round_trip(&w.site_name(site), &w.site_name(other), Duration::from_millis(300));
+            }
+            let edits = (0..20).map(|name| edit(w, nodes[name % nodes.len()], bucket, tag(name)));
+            made = join_all(edits).await.into_iter().flatten().count();
+        });
+        made
+    };
+    let made: Vec<usize> = (0..50).map(made).collect();
+    println!("{} edits were made: {made:?}", made.iter().sum::<usize>());
+    assert!(!made.contains(&0));
 }
 
-fn edit_amid_faults(tags_by_edits: bool) {
+#[test]
+fn changes_lose_nothing_while_nodes_crash_and_sites_are_cut_off() {
     let mut total = 0;
     for seed in 0..40 {
         let mut acknowledged = Vec::new();
         let size = [3, INLINE_LIMIT + 1][seed as usize % 2];
-        let setup = Setup { seed, fast_writes: true, tags_by_edits, ..collecting() };
-        let attributes = with_object_in(setup, size, async |w, bucket, _| {
+        let setup = Setup { seed, fast_writes: true, ..collecting() };
+        let attributes = with_object(setup, size, async |w, bucket, _| {
             let (nodes, mut edits) = (w.nodes(), Vec::new());
             let any_node = || nodes[w.dice().within(0..=nodes.len() - 1)];
             for name in 0..12 {
@@ -213,19 +179,9 @@ fn edit_amid_faults(tags_by_edits: bool) {
 }
 
 #[test]
-fn edits_lose_nothing_while_nodes_crash_and_sites_are_cut_off() {
-    needs_rule("edit_finishes_a_pending_one", || edit_amid_faults(true));
-}
-
-#[test]
-fn nor_do_changes_of_tags_by_swaps() {
-    edit_amid_faults(false);
-}
-
-#[test]
 fn a_crowd_over_long_links_gets_all_its_swaps_made() {
     for seed in 0..12 {
-        let attributes = with_object_in(Setup { seed, ..Setup::default() }, 3, async |w, bucket, _| {
+        let attributes = with_object(Setup { seed, ..Setup::default() }, 3, async |w, bucket, _| {
             let nodes = w.nodes();
             for (site, other) in (0..nodes.len()).flat_map(|site| (0..site).map(move |other| (site, other))) {
                 w.net().set_round_trip(&w.site_name(site), &w.site_name(other), Duration::from_millis(300));

@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use cobble_cluster::Edited;
 use cobble_model::Content;
 use cobble_sim::{Calls, Setup, needs_rule};
 
@@ -192,10 +191,10 @@ fn a_put_that_stalled_while_the_version_before_it_expired_is_not_acknowledged() 
             let put = w.put(slow, "k");
             on_its_way.catches(3).await;
 
-            // Long enough for a closed watermark to pass it, and not for its gateway to give up.
-            w.wait(12).await;
+            // The expiry gets a stamp above the PUT's, before the PUT's gateway gives up.
             let expired = w.on(a, |cluster| async move { cluster.edit(&key, seen, None).await }).await;
-            assert_eq!(expired.unwrap(), Edited::Made);
+            assert!(expired.unwrap());
+            w.until("the marker is converted", async || w.held(a, "k").await.unwrap().stamp != seen.edited()).await;
             on_its_way.release();
             put.await.unwrap_err();
         })
@@ -226,27 +225,25 @@ fn a_read_of_a_busy_key_needs_no_write_back_and_misses_no_acknowledged_write() {
 
 #[test]
 fn an_expiry_in_flight_does_not_beat_a_stalled_put_that_lagging_closed_watermarks_let_through() {
-    needs_rule("expiry_above_a_resolved_watermark", || {
-        collecting().run(async |w| {
-            let ([a, b, c], slow, key) = (w.replicas("k"), outsider(w, "k"), w.key("k"));
-            w.put(a, "k").await.unwrap();
-            let seen = w.held(a, "k").await.unwrap().stamp;
-            let _repair = w.stop_repair();
-            let _lagging = lagging_closed_watermarks(w, &[b, c]).await;
-            let on_its_way = w.net().hold(Calls::named("Store").from(slow));
-            let put = w.put(slow, "k");
-            on_its_way.catches(3).await;
-            w.wait(11).await;
+    collecting().run(async |w| {
+        let ([a, b, c], slow, key) = (w.replicas("k"), outsider(w, "k"), w.key("k"));
+        w.put(a, "k").await.unwrap();
+        let seen = w.held(a, "k").await.unwrap().stamp;
+        let _repair = w.stop_repair();
+        let _lagging = lagging_closed_watermarks(w, &[b, c]).await;
+        let on_its_way = w.net().hold(Calls::named("Store").from(slow));
+        let put = w.put(slow, "k");
+        on_its_way.catches(3).await;
+        w.wait(11).await;
 
-            let in_flight = w.net().hold(Calls::named("CommitEdit").from(a));
-            let expiry = w.on(a, |cluster| async move { cluster.edit(&key, seen, None).await });
-            // It is either put off, or about to be installed.
-            w.wait(2).await;
-            on_its_way.release();
-            let value = put.await.unwrap();
-            in_flight.release();
-            let _ = expiry.await;
-            assert_eq!(w.get(slow, "k").await.unwrap(), Some(value));
-        })
+        let in_flight = w.net().hold(Calls::named("CommitEdit").from(a));
+        let expiry = w.on(a, |cluster| async move { cluster.edit(&key, seen, None).await });
+        // It is either put off, or about to be installed.
+        w.wait(2).await;
+        on_its_way.release();
+        let value = put.await.unwrap();
+        in_flight.release();
+        let _ = expiry.await;
+        assert_eq!(w.get(slow, "k").await.unwrap(), Some(value));
     });
 }

@@ -1,21 +1,16 @@
-//! Edits and expiries that meet each other, stalled writes, purges and joins. [`Edits`] checks every answer.
+//! Changes of tags and expiries that meet each other, stalled writes, purges and joins. [`Edits`] checks every answer.
 
 use std::time::Duration;
 
-use cobble_cluster::{Edited, Tuning};
-use cobble_judge::Value;
+use cobble_cluster::Tuning;
 use cobble_model::{Kind, NodeId, PartitionId};
 use cobble_sim::{Calls, Edits, Setup, World, fake::Trap, needs_rule};
 use futures::FutureExt;
 
 use crate::{
     moves::old_and_new,
-    staging::{SEVERAL_COLLECTIONS, missing_writes, place, recover, stop_anti_entropy, without},
+    staging::{SEVERAL_COLLECTIONS, collecting, place, recover, stop_anti_entropy},
 };
-
-fn collecting() -> Setup {
-    Setup { tags_by_edits: true, ..crate::staging::collecting() }
-}
 
 /// Gives the scenario the object "k", which the watermarks have passed, its replicas, and two gateways that are no
 /// replicas.
@@ -36,41 +31,13 @@ async fn holds_no_object(w: &World, node: NodeId) -> bool {
     w.entries(node, PartitionId(0)).await.iter().all(|(key, _)| key.kind() != Kind::OBJECT)
 }
 
-async fn holds_a_expiry_marker(w: &World, node: NodeId) -> bool {
-    w.entries(node, PartitionId(0)).await.iter().any(|(key, entry)| key.kind().is_expiry_marker(entry.version()))
-}
-
 fn hold(w: &World, call: &'static str, gateway: NodeId) -> Trap {
     w.net().hold(Calls::named(call).from(gateway))
 }
 
 #[test]
-fn an_object_that_expires_just_as_its_tags_change_does_not_come_back() {
-    needs_rule("edit_finishes_a_pending_one", || {
-        Setup { sites: 5, partitions: 1, tags_by_edits: true, ..Setup::default() }.run(async |w| {
-            let (edits, replicas) = (Edits::new(w).await, w.replicas(""));
-            let [x, y] = [0, 1].map(|index| w.nodes_except(&replicas)[index]);
-            edits.put(x, "k").await.unwrap();
-            w.wait(5).await;
-            let [first, second] = [x, y].map(|node| hold(w, "CommitEdit", node));
-            let expiry = edits.expire(x, "k");
-            first.catches(3).await;
-            let edit = edits.edit(y, "k");
-            second.catches(3).await;
-
-            first.release();
-            assert_eq!(expiry.await.unwrap(), Edited::Made);
-            assert!(edits.get(x, "k").await.unwrap().is_empty());
-            second.release();
-            assert_eq!(edit.await.unwrap(), None);
-            assert!(edits.get(x, "k").await.unwrap().is_empty());
-        })
-    });
-}
-
-#[test]
 fn a_change_of_tags_that_is_acknowledged_stops_an_expiry_that_had_not_seen_it() {
-    for call in ["PrepareEdit", "Propose"] {
+    for call in ["PrepareSwap", "AcceptSwap"] {
         with_old_object(async |w, edits, _, [x, y]| {
             let (stalled, expiry) = loop {
                 let (stalled, expiry) = (hold(w, call, x), edits.expire(x, "k"));
@@ -81,7 +48,7 @@ fn a_change_of_tags_that_is_acknowledged_stops_an_expiry_that_had_not_seen_it() 
             };
             let value = edits.edit(y, "k").await.unwrap();
             stalled.release();
-            assert_ne!(expiry.await.unwrap(), Edited::Made);
+            assert!(!expiry.await.unwrap());
             assert_eq!(edits.get(x, "k").await.unwrap().pop(), value);
         });
     }
@@ -89,14 +56,12 @@ fn a_change_of_tags_that_is_acknowledged_stops_an_expiry_that_had_not_seen_it() 
 
 #[test]
 fn a_change_of_tags_that_an_expiry_overtakes_learns_that_the_object_is_gone() {
-    needs_rule("edit_sees_that_it_lost", || {
-        with_old_object(async |w, edits, _, [x, y]| {
-            let (stalled, edit) = (hold(w, "Propose", y), edits.edit(y, "k"));
-            stalled.catches(3).await;
-            assert_eq!(edits.expire(x, "k").await.unwrap(), Edited::Made);
-            stalled.release();
-            assert_eq!(edit.await.unwrap(), None);
-        })
+    with_old_object(async |w, edits, _, [x, y]| {
+        let (stalled, edit) = (hold(w, "AcceptSwap", y), edits.edit(y, "k"));
+        stalled.catches(3).await;
+        assert!(edits.expire(x, "k").await.unwrap());
+        stalled.release();
+        assert_eq!(edit.await.unwrap(), None);
     });
 }
 
@@ -112,7 +77,7 @@ async fn lose_a_site_between_closed_watermark_and_resolved_watermark(w: &World, 
 #[test]
 fn a_change_of_tags_finishes_a_half_made_expiry_while_a_site_is_away() {
     with_old_object(async |w, edits, [_, _, c], [x, y]| {
-        let (lost, _expiry) = (w.net().lose(Calls::named("CommitEdit").from(x)), edits.expire(x, "k"));
+        let (lost, _expiry) = (w.net().lose(Calls::named("AcceptSwap").from(x).replies()), edits.expire(x, "k"));
         lost.catches(3).await;
         w.crash(x);
         lose_a_site_between_closed_watermark_and_resolved_watermark(w, c).await;
@@ -126,74 +91,28 @@ fn a_change_of_tags_finishes_a_half_made_expiry_while_a_site_is_away() {
 }
 
 #[test]
-fn a_change_of_tags_that_finishes_an_expiry_is_not_sent_back_by_a_rising_closed_watermark() {
-    needs_rule("rivals_expiry_is_an_expiry_marker", || {
-        with_old_object(async |w, edits, _, [x, y]| {
-            // Halfway between two rounds the resolved watermarks are level with the closed watermarks.
-            w.wait(6 - w.cluster(x).now().micros() / 1_000_000 % 4).await;
-            let (lost, _expiry) = (w.net().lose(Calls::named("CommitEdit").from(x)), edits.expire(x, "k"));
-            lost.catches(3).await;
-            let (stalled, edit) = (hold(w, "CommitEdit", y), edits.edit(y, "k"));
-            stalled.catches(3).await;
-            w.wait(3).await;
-
-            let (again, released) = (hold(w, "PrepareEdit", y), w.elapsed());
-            stalled.release();
-            assert_eq!(edit.await.unwrap(), None);
-            assert!(again.caught() == 0 && w.elapsed() - released < Duration::from_secs(1));
-        })
-    });
-}
-
-#[test]
 fn an_object_that_expires_while_a_site_is_away_stays_gone_and_is_forgotten() {
-    needs_rule("expiry_marker_is_not_purged", || {
-        with_old_object(async |w, edits, replicas @ [.., c], [x, _]| {
-            lose_a_site_between_closed_watermark_and_resolved_watermark(w, c).await;
-            assert_eq!(edits.expire(x, "k").await.unwrap(), Edited::Made);
-            assert!(holds_a_expiry_marker(w, replicas[0]).await);
-            w.list_objects(x, &edits.bucket).await.unwrap();
-            recover(w, c).await;
-            for node in replicas {
-                w.until("nothing is left of the object", async || holds_no_object(w, node).await).await;
-            }
-        })
-    });
-}
-
-#[test]
-fn an_expiry_marker_on_one_replica_buries_no_put_that_only_another_holds() {
-    with_old_object(async |w, edits, [a, b, c], [x, y]| {
-        let apart = stop_anti_entropy(w);
-        // A session that has begun already could still carry the PUT to another replica.
-        w.wait(3).await;
-        let missing = missing_writes(w, &[a, b]);
-        edits.put(c, "k").await.unwrap_err();
-        missing.release();
-        w.wait(SEVERAL_COLLECTIONS).await;
-        w.crash(c);
-        let lost = w.net().lose(Calls::named("CommitEdit").to(b));
-        edits.expire(x, "k").await.unwrap_err();
-        assert!(holds_a_expiry_marker(w, a).await);
-
-        drop((apart, lost));
+    with_old_object(async |w, edits, replicas @ [.., c], [x, _]| {
+        lose_a_site_between_closed_watermark_and_resolved_watermark(w, c).await;
+        assert!(edits.expire(x, "k").await.unwrap());
+        w.list_objects(x, &edits.bucket).await.unwrap();
         recover(w, c).await;
-        w.wait(SEVERAL_COLLECTIONS).await;
-        assert!(!edits.get(y, "k").await.unwrap().is_empty());
+        for node in replicas {
+            w.until("nothing is left of the object", async || holds_no_object(w, node).await).await;
+        }
     });
 }
 
 #[test]
-fn an_expiry_marker_is_carried_through_a_move_and_buried_after_it() {
+fn an_expiry_is_carried_through_a_move_and_forgotten_after_it() {
     Setup { sites: 3, ..collecting() }.run(async |w| {
         let edits = Edits::new(w).await;
         let (old, new) = old_and_new(w).await;
         edits.put(old[0], "k").await.unwrap();
         w.wait(SEVERAL_COLLECTIONS).await;
-        let (apart, lost) = (stop_anti_entropy(w), w.net().lose(Calls::named("CommitEdit").to(old[2])));
+        let (apart, lost) = (stop_anti_entropy(w), w.net().lose(Calls::named("AcceptSwap").to(old[2])));
         w.wait(SEVERAL_COLLECTIONS).await;
-        assert_eq!(edits.expire(old[0], "k").await.unwrap(), Edited::Made);
-        assert!(holds_a_expiry_marker(w, old[0]).await);
+        assert!(edits.expire(old[0], "k").await.unwrap());
 
         w.remove(old[0], &old).await.unwrap();
         drop((apart, lost));
@@ -207,146 +126,66 @@ fn an_expiry_marker_is_carried_through_a_move_and_buried_after_it() {
 
 #[test]
 fn an_edit_that_a_rival_finished_is_not_made_a_second_time() {
-    needs_rule("edit_looks_for_itself", || {
-        with_old_object(async |w, edits, [a, b, c], [x, y]| {
-            let unaccepted = w.net().hold(Calls::named("Propose").from(x).to(b).to(c));
-            let first = edits.edit(x, "k");
-            unaccepted.catches(2).await;
-            w.wait(1).await;
-            let _hears_a = w.net().lose(Calls::named("PrepareEdit").from(y).to(c));
-            edits.edit(y, "k").await.unwrap();
-            unaccepted.release();
-            first.await.unwrap();
-            assert_eq!(edits.get(a, "k").await.unwrap().len(), 3);
-        })
+    with_old_object(async |w, edits, [a, b, c], [x, y]| {
+        let unaccepted = w.net().hold(Calls::named("AcceptSwap").from(x).to(b).to(c));
+        let first = edits.edit(x, "k");
+        unaccepted.catches(2).await;
+        w.wait(1).await;
+        let _hears_a = w.net().lose(Calls::named("PrepareSwap").from(y).to(c));
+        edits.edit(y, "k").await.unwrap();
+        unaccepted.release();
+        first.await.unwrap();
+        assert_eq!(edits.get(a, "k").await.unwrap().len(), 3);
     });
 }
 
 #[test]
-fn an_edit_brings_back_no_bytes_that_a_failed_put_was_seen_to_replace() {
-    with_old_object(async |w, edits, [a, b, c], [_, y]| {
-        let original = edits.get(c, "k").await.unwrap();
-        let _apart = stop_anti_entropy(w);
-        // A session that has begun already could still carry the PUT to another replica.
-        w.wait(3).await;
-        let missing = missing_writes(w, &[a, b]);
-        edits.put(c, "k").await.unwrap_err();
-        missing.release();
-        // The closed watermarks pass the failed PUT, and then stand still.
+fn an_edit_that_stalled_until_its_promise_was_purged_undoes_no_other() {
+    with_old_object(async |w, edits, [a, ..], [x, y]| {
+        let stalled = hold(w, "AcceptSwap", x);
+        let first = edits.edit(x, "k");
+        stalled.catches(3).await;
+        w.pause(x);
         w.wait(SEVERAL_COLLECTIONS).await;
-        w.net().cut(&[a], &[b, c]);
-        w.wait(15).await;
+        let overtaken = hold(w, "AcceptSwap", y);
+        let second = edits.edit(y, "k");
+        overtaken.catches(3).await;
 
-        let (unaware, stalled) = (w.net().lose(Calls::any().from(y).to(c)), hold(w, "CommitEdit", y));
-        let edit = edits.edit(y, "k");
-        stalled.catches(2).await;
-        let replaced = without(w, a, async || edits.get(c, "k").await).await.unwrap();
-        assert_ne!(replaced, original);
-        drop((unaware, stalled));
-        edit.await.unwrap();
-        assert_eq!(edits.get(y, "k").await.unwrap(), replaced);
-        w.heal().await;
-        w.wait(5).await;
-    });
-}
-
-#[test]
-fn an_edit_that_stalled_until_its_proposal_was_purged_undoes_no_other() {
-    needs_rule("install_heeds_its_ballot", || {
-        with_old_object(async |w, edits, [a, ..], [x, y]| {
-            let stalled = hold(w, "CommitEdit", x);
-            let first = edits.edit(x, "k");
-            stalled.catches(3).await;
-            w.pause(x);
-            w.wait(SEVERAL_COLLECTIONS).await;
-            let overtaken = hold(w, "CommitEdit", y);
-            let second = edits.edit(y, "k");
-            overtaken.catches(3).await;
-
-            stalled.release();
-            w.wait(1).await;
-            edits.get(a, "k").await.unwrap();
-            overtaken.release();
-            let value = second.await.unwrap().unwrap();
-            w.resume(x);
-            let _ = first.await;
-            assert!(edits.get(a, "k").await.unwrap().contains(&value));
-        })
-    });
-}
-
-#[test]
-fn an_edit_that_comes_late_finds_the_one_whose_proposal_is_purged() {
-    needs_rule("edit_looks_again_after_its_bid", || {
-        collecting().run(async |w| {
-            let [a, b, _] = w.replicas("k");
-            w.put(a, "k").await.unwrap();
-            let seen = w.held(a, "k").await.unwrap();
-            let edit = |node| {
-                let (key, seen) = (w.key("k"), seen.clone());
-                w.on(node, move |cluster| async move { cluster.edit(&key, seen.stamp, seen.content).await })
-            };
-            assert_eq!(edit(a).await.unwrap(), Edited::Made);
-            w.wait(SEVERAL_COLLECTIONS).await;
-            assert_eq!(edit(b).await.unwrap(), Edited::NotMade);
-        })
+        stalled.release();
+        w.wait(1).await;
+        edits.get(a, "k").await.unwrap();
+        overtaken.release();
+        let value = second.await.unwrap().unwrap();
+        w.resume(x);
+        let _ = first.await;
+        assert!(edits.get(a, "k").await.unwrap().contains(&value));
     });
 }
 
 #[test]
 fn an_edit_that_stalled_until_a_deletion_was_purged_revives_nothing() {
-    needs_rule("edit_revives_nothing", || {
-        let tuning = Tuning { collection_delay: Duration::from_secs(60), ..Tuning::default() };
-        Setup { sites: 5, tuning, ..collecting() }.run(async |w| {
-            let (edits, replicas) = (Edits::new(w).await, w.replicas(""));
-            let [x, y] = [0, 1].map(|index| w.nodes_except(&replicas)[index]);
-            edits.put(x, "k").await.unwrap();
-            // A closed watermark comes to lie between the deletion's stamp and the edit's ballot.
-            w.wait(178 - w.cluster(x).now().micros() / 1_000_000 % 60).await;
-            let (undelivered, deletion) = (hold(w, "Store", y), edits.delete(y, "k"));
-            w.wait(4).await;
-            let (stalled, edit) = (hold(w, "CommitEdit", x), edits.edit(x, "k"));
-            stalled.catches(3).await;
-            undelivered.release();
-            deletion.await.unwrap();
-            edit.await.unwrap_err();
-            for node in replicas {
-                w.until("the tombstone is purged", async || holds_no_object(w, node).await).await;
-            }
-
-            stalled.release();
-            w.wait(1).await;
-            assert!(edits.get(y, "k").await.unwrap().is_empty());
-        })
-    });
-}
-
-#[test]
-fn a_replica_that_joins_from_two_which_differ_by_an_edit_keeps_it() {
-    // Either of the two may be the first source.
-    let scenario = || {
-        for (holder, is_first) in [(0, false), (0, true), (1, false), (1, true)] {
-            with_old_object(async |w, edits, replicas, [x, _]| {
-                let (lagging, c) = (replicas[1 - holder], replicas[2]);
-                let _apart = stop_anti_entropy(w);
-                let _missing = w.net().lose(Calls::named("CommitEdit").to(lagging));
-                let value = edits.edit(x, "k").await.unwrap();
-                let (near, far) = if is_first { (replicas[holder], lagging) } else { (lagging, replicas[holder]) };
-                place(w, c, near, far);
-                w.wipe(c);
-                recover(w, c).await;
-                let read = without(w, replicas[holder], async || edits.get(x, "k").await).await;
-                assert_eq!(read.unwrap().pop(), value);
-            });
+    let tuning = Tuning { collection_delay: Duration::from_secs(60), ..Tuning::default() };
+    Setup { sites: 5, tuning, ..collecting() }.run(async |w| {
+        let (edits, replicas) = (Edits::new(w).await, w.replicas(""));
+        let [x, y] = [0, 1].map(|index| w.nodes_except(&replicas)[index]);
+        edits.put(x, "k").await.unwrap();
+        // A closed watermark comes to lie between the deletion's stamp and the edit's ballot.
+        w.wait(178 - w.cluster(x).now().micros() / 1_000_000 % 60).await;
+        let (undelivered, deletion) = (hold(w, "Store", y), edits.delete(y, "k"));
+        w.wait(4).await;
+        let (stalled, edit) = (hold(w, "AcceptSwap", x), edits.edit(x, "k"));
+        stalled.catches(3).await;
+        undelivered.release();
+        deletion.await.unwrap();
+        edit.await.unwrap_err();
+        for node in replicas {
+            w.until("the tombstone is purged", async || holds_no_object(w, node).await).await;
         }
-    };
-    scenario();
-    // Either rule alone keeps the edit. The second does so by hiding the key until it has been fetched again.
-    let rules = ["join_keeps_edits_of_held_writes", "join_misses_nothing_behind_a_stray"];
-    for (needed, other) in [(rules[0], rules[1]), (rules[1], rules[0])] {
-        let _alone = cobble_model::mutation::without(other);
-        needs_rule(needed, scenario);
-    }
+
+        stalled.release();
+        w.wait(1).await;
+        assert!(edits.get(y, "k").await.unwrap().is_empty());
+    });
 }
 
 #[test]
@@ -356,65 +195,13 @@ fn an_edit_is_read_although_the_nearest_replica_missed_it_and_has_a_full_disk() 
             let _apart = stop_anti_entropy(w);
             place(w, y, near, b);
             place(w, y, near, c);
-            let _missing = w.net().lose(Calls::named("CommitEdit").to(near));
+            let _missing = w.net().lose(Calls::named("AcceptSwap").to(near));
             let value = edits.edit(x, "k").await.unwrap();
             w.wait(60).await;
             w.disk(near).fill();
             let began = w.elapsed();
             assert_eq!(edits.get(y, "k").await.unwrap().pop(), value);
             assert!(w.elapsed() - began < Duration::from_secs(2));
-        })
-    });
-}
-
-/// Leaves an edit on the first replica alone, and keeps it there until the trap is released.
-async fn edit_one_replica(w: &World, edits: &Edits, [_, b, c]: [NodeId; 3], gateway: NodeId) -> Trap {
-    let (apart, _missing) = (stop_anti_entropy(w), w.net().lose(Calls::named("CommitEdit").to(b).to(c)));
-    edits.edit(gateway, "k").await.unwrap_err();
-    apart
-}
-
-/// Wipes the replica that held an edit, lets the proposal be purged, and makes another edit under the same stamp.
-async fn lose_it_and_edit_again(w: &World, edits: &Edits, holder: NodeId, apart: Trap) -> Vec<Value> {
-    w.wipe(holder);
-    recover(w, holder).await;
-    apart.release();
-    w.wait(SEVERAL_COLLECTIONS).await;
-    edits.edit(holder, "k").await.unwrap();
-    let history = edits.get(holder, "k").await.unwrap();
-    assert_eq!(history.len(), 2);
-    history
-}
-
-#[test]
-fn a_slow_reader_does_not_take_a_lost_edit_for_the_one_that_got_its_stamp() {
-    needs_rule("edit_is_read_from_a_holder", || {
-        with_old_object(async |w, edits, replicas @ [a, _, c], [x, y]| {
-            let apart = edit_one_replica(w, edits, replicas, x).await;
-            let (unasked, stalled) = (w.net().lose(Calls::named("Read").from(y).to(c)), hold(w, "Store", y));
-            let read = edits.get(y, "k");
-            stalled.catches(2).await;
-            w.pause(y);
-
-            let history = lose_it_and_edit_again(w, edits, a, apart).await;
-            drop((unasked, stalled));
-            w.wait(1).await;
-            w.resume(y);
-            assert_eq!(read.await.unwrap(), history);
-        })
-    });
-}
-
-#[test]
-fn an_old_disk_does_not_keep_a_lost_edit_for_the_one_that_got_its_stamp() {
-    needs_rule("tree_tells_edits_apart", || {
-        with_old_object(async |w, edits, replicas @ [a, ..], [x, _]| {
-            let apart = edit_one_replica(w, edits, replicas, x).await;
-            let old_disk = w.disk(a).image();
-            lose_it_and_edit_again(w, edits, a, apart).await;
-            w.restore(a, old_disk);
-            recover(w, a).await;
-            w.converge().await;
         })
     });
 }
@@ -436,71 +223,14 @@ fn an_old_object_can_be_edited_while_its_learners_hold_nothing() {
     });
 }
 
-#[test]
-fn a_slow_reader_does_not_bring_back_an_expiry_that_was_buried_and_lost() {
-    needs_rule("burial_waits_for_its_proposal", || {
-        with_old_object(async |w, edits, replicas @ [a, b, c], [x, y]| {
-            // A replica looks at its markers when its cleared watermark rises, so that must have some way left to go.
-            let lagging = [b, c].map(|node| crate::staging::stop_pulls(w, a, node));
-            w.wait(10).await;
-            let apart = stop_anti_entropy(w);
-            drop(lagging);
-            w.wait(SEVERAL_COLLECTIONS).await;
-            let lost = w.net().lose(Calls::named("CommitEdit").to(b).to(c));
-            edits.expire(x, "k").await.unwrap_err();
-            assert!(holds_a_expiry_marker(w, a).await);
-            drop(lost);
-            w.wait(SEVERAL_COLLECTIONS).await;
-
-            // The rest happens between two rounds of closed watermarks.
-            let [still, _b, _c] = replicas.map(|node| hold_closed_watermarks(w, node));
-            w.wait(10).await;
-            let unpulled = [b, c].map(|node| crate::staging::stop_pulls(w, node, a));
-            drop(apart);
-            w.wait(15).await;
-            w.crash(a);
-            recover(w, a).await;
-            w.wait(15).await;
-
-            let (unasked, stalled) = (w.net().lose(Calls::named("Read").from(y).to(c)), hold(w, "Store", y));
-            let _read = edits.get(y, "k");
-            stalled.catches(2).await;
-            w.pause(y);
-
-            w.wipe(a);
-            drop((still, unpulled));
-            recover(w, a).await;
-            for node in replicas {
-                let has_none =
-                    async || w.entries(node, PartitionId(0)).await.iter().all(|(key, _)| key.kind() != Kind::PROPOSAL);
-                w.until("the proposal is purged", has_none).await;
-            }
-            let value = edits.edit(x, "k").await.unwrap().expect("the expiry was lost");
-            drop((unasked, stalled));
-            w.wait(1).await;
-            w.resume(y);
-            w.wait(10).await;
-            assert_eq!(
-                edits.get(x, "k").await.unwrap().pop(),
-                Some(value),
-                "an acknowledged change of tags was expired"
-            );
-        })
-    });
-}
-
-fn hold_closed_watermarks(w: &World, node: NodeId) -> Trap {
-    w.net().lose(Calls::named("AskStatus").from(node))
-}
-
-/// Those above change tags by edits, whose calls they stage. Here it is a swap. Either request is held at each of its calls
-/// while the other runs, and may die there, also with a replica away and until the watermarks have passed it.
+/// Either request is held at each of its calls while the other runs, and may die there, also with a replica away and until
+/// the watermarks have passed it.
 #[test]
 fn a_swap_of_tags_and_an_expiry_never_both_follow_one_version() {
-    for call in ["PrepareSwap", "AcceptSwap", "PrepareEdit", "Propose"] {
+    for (call, is_tagging) in ["PrepareSwap", "AcceptSwap"].into_iter().flat_map(|it| [(it, true), (it, false)]) {
         for case in 0..16 {
             let [at_replies, dies, lacks_one, is_long] = [1, 2, 4, 8].map(|bit| case & bit != 0);
-            Setup { seed: case, sites: 5, ..crate::staging::collecting() }.run(async |w| {
+            Setup { seed: case, sites: 5, ..collecting() }.run(async |w| {
                 let (edits, replicas) = (Edits::new(w).await, w.replicas(""));
                 let [x, y] = [0, 1].map(|index| w.nodes_except(&replicas)[index]);
                 edits.put(x, "k").await.unwrap();
@@ -512,10 +242,10 @@ fn a_swap_of_tags_and_an_expiry_never_both_follow_one_version() {
                 };
                 let calls = Calls::named(call).from(x);
                 let stalled = w.net().hold(if at_replies { calls.replies() } else { calls });
-                let first = begin(x, call.ends_with("Swap"));
+                let first = begin(x, is_tagging);
                 stalled.catches(1).await;
                 w.pause(x);
-                begin(y, !call.ends_with("Swap")).await;
+                begin(y, !is_tagging).await;
                 w.wait(if is_long { SEVERAL_COLLECTIONS } else { 0 }).await;
                 stalled.release();
                 w.resume(x);

@@ -39,31 +39,27 @@ impl Scene<'_> {
 #[test]
 fn a_write_that_had_failed_undoes_no_change_of_tags() {
     for deletes in [false, true] {
-        needs_rule("change_of_tags_is_a_swap", || {
-            scene(Setup::default(), async |s| {
-                s.put(s.gateways[0]).await.unwrap();
-                let (stored, _) = s.object().await.unwrap();
-                let tag = async || s.w.tag_object(s.gateways[1], &s.bucket, "k").await.unwrap();
-                s.after_a_failure(async || s.replace(deletes).await, tag).await;
-                assert_eq!(s.object().await, Some((stored, 1)));
-            })
+        scene(Setup::default(), async |s| {
+            s.put(s.gateways[0]).await.unwrap();
+            let (stored, _) = s.object().await.unwrap();
+            let tag = async || s.w.tag_object(s.gateways[1], &s.bucket, "k").await.unwrap();
+            s.after_a_failure(async || s.replace(deletes).await, tag).await;
+            assert_eq!(s.object().await, Some((stored, 1)));
         });
     }
 }
 
 #[test]
 fn nor_does_one_that_no_replica_had_got_yet() {
-    needs_rule("change_of_tags_is_a_swap", || {
-        scene(Setup::default(), async |s| {
-            let [x, y] = s.gateways;
-            s.put(x).await.unwrap();
-            let ((stored, _), on_its_way) = (s.object().await.unwrap(), s.hold("Store", x, &[]));
-            s.put(x).await.unwrap_err();
-            s.w.tag_object(y, &s.bucket, "k").await.unwrap();
-            on_its_way.release();
-            s.w.wait(5).await;
-            assert_eq!(s.object().await, Some((stored, 1)));
-        })
+    scene(Setup::default(), async |s| {
+        let [x, y] = s.gateways;
+        s.put(x).await.unwrap();
+        let ((stored, _), on_its_way) = (s.object().await.unwrap(), s.hold("Store", x, &[]));
+        s.put(x).await.unwrap_err();
+        s.w.tag_object(y, &s.bucket, "k").await.unwrap();
+        on_its_way.release();
+        s.w.wait(5).await;
+        assert_eq!(s.object().await, Some((stored, 1)));
     });
 }
 

@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use cobble_cluster::Edited;
 use cobble_judge::Value;
 use cobble_model::{NodeId, mutation};
 use cobble_sim::{Calls, Setup, Started, World, fake::Trap, needs_rule};
@@ -208,7 +207,7 @@ fn an_expiry_does_not_beat_a_fast_write_that_stalled_and_is_acknowledged() {
         // Long enough for a closed watermark to pass it, and not for its gateway to give up.
         w.wait(12).await;
         let expired = w.on(a, |cluster| async move { cluster.edit(&key, seen, None).await }).await;
-        assert_eq!(expired.unwrap(), Edited::Made);
+        assert!(expired.unwrap());
         on_its_way.release();
         // The expiry is made behind the judge's back, so only an acknowledged write is looked for.
         if let Ok(value) = put.await {

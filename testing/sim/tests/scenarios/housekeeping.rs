@@ -118,7 +118,7 @@ fn clocks_that_all_jump_ahead_expire_nothing_and_abort_no_upload() {
 #[test]
 fn an_expiry_loses_to_an_overwrite_that_it_did_not_see() {
     // The overwrite comes after the listing, and before each of the expiry's trips.
-    for held_up in ["PrepareEdit", "Propose", "CommitEdit"] {
+    for held_up in ["Read", "PrepareSwap", "AcceptSwap"] {
         with_rule(after_two_days(), async |w, bucket, [a, b, _]| {
             put(w, a, bucket, b"old".into()).await.unwrap();
             w.wait(1).await;
@@ -137,25 +137,23 @@ fn an_expiry_loses_to_an_overwrite_that_it_did_not_see() {
 #[test]
 fn an_object_expires_although_conditional_writes_were_refused_for_it() {
     for keeps_trying in [false, true] {
-        needs_rule("expiry_outlasts_a_new_stamp", || {
-            with_rule(after_two_days(), async |w, bucket, [a, b, _]| {
-                put(w, a, bucket, b"old".into()).await.unwrap();
-                let gateway = w.objects(a);
-                let is_taken = async || {
-                    let mut draft = gateway.draft(bucket, "k");
-                    draft.condition = Condition::absent();
-                    draft.commit(Default::default(), &Attributes::default()).await.is_ok()
-                };
-                assert!(!is_taken().await);
-                let pass = tidy_as_in(w, b, bucket, 3);
-                for _ in 0..if keeps_trying { 100 } else { 0 } {
-                    if is_taken().await {
-                        break;
-                    }
+        with_rule(after_two_days(), async |w, bucket, [a, b, _]| {
+            put(w, a, bucket, b"old".into()).await.unwrap();
+            let gateway = w.objects(a);
+            let is_taken = async || {
+                let mut draft = gateway.draft(bucket, "k");
+                draft.condition = Condition::absent();
+                draft.commit(Default::default(), &Attributes::default()).await.is_ok()
+            };
+            assert!(!is_taken().await);
+            let pass = tidy_as_in(w, b, bucket, 3);
+            for _ in 0..if keeps_trying { 100 } else { 0 } {
+                if is_taken().await {
+                    break;
                 }
-                pass.await.unwrap();
-                assert_ne!(get(w, b, bucket).await.as_deref(), Some(&b"old"[..]));
-            })
+            }
+            pass.await.unwrap();
+            assert_ne!(get(w, b, bucket).await.as_deref(), Some(&b"old"[..]));
         });
     }
 }
@@ -171,7 +169,7 @@ fn an_expiry_loses_to_new_tags_that_it_did_not_see() {
         };
         put(w, a, bucket, b"old".into()).await.unwrap();
         tag("y").await;
-        let delay = w.net().hold(Calls::named("PrepareEdit").from(b));
+        let delay = w.net().hold(Calls::named("PrepareSwap").from(b));
         let pass = tidy_as_in(w, b, bucket, 3);
         delay.catches(1).await;
         tag("n").await;

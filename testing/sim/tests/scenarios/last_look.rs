@@ -116,8 +116,6 @@ fn a_swap_that_was_given_up_takes_no_new_ballot() {
 #[test]
 fn an_edit_that_was_given_up_changes_no_later_version() {
     undoes_nothing(None, "PrepareSwap", open_object::<true>, open_object::<false>);
-    let _by_edits = cobble_model::mutation::without("change_of_tags_is_a_swap");
-    undoes_nothing(None, "PrepareEdit", open_object::<true>, open_object::<false>);
 }
 
 #[test]

@@ -16,6 +16,7 @@ mod damage;
 mod dates;
 mod dead_runs;
 mod edits;
+mod edits_of_0_3;
 mod entries;
 mod expiries;
 mod expulsions;

@@ -56,7 +56,9 @@ impl Scene<'_> {
         let (gateway, bucket) = (self.w.objects(self.member), &self.bucket);
         match self.doomed {
             Doomed::Uploads => {
-                _ = gateway.begin_multipart(bucket, &key, None, None, &Attributes::default()).await.unwrap()
+                gateway.begin_multipart(bucket, &key, None, None, &Attributes::default()).await.unwrap();
+                // That spends its permit, so the abort's only swap is its deletion.
+                gateway.delete(bucket, &key).await.unwrap();
             }
             Doomed::Markers => gateway.delete(bucket, &key).await.unwrap(),
             _ => {
@@ -159,7 +161,7 @@ fn nor_at_a_node_that_was_frozen_at_any_point_of_its_pass() {
 fn nor_does_a_change_of_an_object_finish_the_expiry_that_such_a_node_left_half_made() {
     let scenario = || {
         in_mid_pass(Doomed::Objects, async |s| {
-            let accepted = s.w.net().hold(Calls::named("Propose").from(s.tidier).replies());
+            let accepted = s.w.net().hold(Calls::named("AcceptSwap").from(s.tidier).replies());
             accepted.catches(3).await;
             s.w.pause(s.tidier);
             accepted.release();
@@ -181,15 +183,6 @@ fn nor_does_a_change_of_an_object_finish_the_expiry_that_such_a_node_left_half_m
     // As in format 7, no recall finishes or buries the expiry.
     let _unburied = cobble_model::mutation::without("recall_buries_deletions");
     scenario();
-    let _by_edits = cobble_model::mutation::without("change_of_tags_is_a_swap");
-    needs_rule("edit_buries_an_expiry_without_a_rule", scenario);
-}
-
-impl Doomed {
-    /// The call by which its deletion reaches a replica's entry.
-    fn last_call(self) -> Calls {
-        Calls::named(if matches!(self, Self::Objects | Self::Uploads) { "CommitEdit" } else { "AcceptSwap" })
-    }
 }
 
 /// The first swap of a lone marker is not yet its deletion, so holding that up needs no burial.
@@ -205,7 +198,7 @@ fn needs_burial(scenario: impl AsyncFn(&Scene)) {
 #[test]
 fn nor_does_a_deletion_that_was_sent_in_time_and_is_held_up_on_its_way() {
     needs_burial(async |s| {
-        let on_their_way = s.w.net().hold(s.doomed.last_call().from(s.tidier));
+        let on_their_way = s.w.net().hold(Calls::named("AcceptSwap").from(s.tidier));
         on_their_way.catches(3).await;
         s.change_rules(Default::default()).await;
         s.nothing_more_goes(async || on_their_way.release()).await;
@@ -216,7 +209,7 @@ fn nor_does_a_deletion_that_was_sent_in_time_and_is_held_up_on_its_way() {
 fn nor_one_that_has_reached_only_a_replica_that_is_away_while_the_rule_is_removed() {
     needs_burial(async |s| {
         let ([a, b, away], repair) = (s.w.replicas(""), s.w.stop_repair());
-        let never_arrive = s.w.net().hold(s.doomed.last_call().from(s.tidier).to(a).to(b));
+        let never_arrive = s.w.net().hold(Calls::named("AcceptSwap").from(s.tidier).to(a).to(b));
         never_arrive.catches(2).await;
         sleep(3 * TRIP).await;
         s.w.restart(s.tidier).await;

@@ -146,7 +146,7 @@ fn contenders_for_a_lock_file_all_get_a_verdict_with_every_site_up_or_one_away()
 fn changes_of_tags_all_succeed_beside_each_other_and_beside_overwrites() {
     for seed in 0..12 {
         scene(fast_writing(seed), async |s| {
-            let (edits, away) = (Edits::without_a_rule(s.w).await, &s.replicas[..seed as usize % 2]);
+            let (edits, away) = (Edits::new(s.w).await, &s.replicas[..seed as usize % 2]);
             edits.put(s.gateways[0], "k").await.unwrap();
             s.w.isolate(away);
             s.w.wait(10).await;

@@ -356,26 +356,21 @@ fn tags_can_be_changed_in_every_stage() {
 
 #[test]
 fn an_edit_of_a_version_that_was_read_before_the_move_is_made_in_the_new_shards() {
-    let scenario = |call| {
-        scene(false, async |s| {
-            s.w.put_object(s.mover, &s.old, "k").await.unwrap();
-            let (objects, old) = (s.w.objects(s.replicas[0]), s.old.clone());
-            let seen = objects.get(&old, "k").await.unwrap().unwrap();
-            s.reach(Stage::Freezing).await;
-            let stalled = s.w.net().hold(Calls::named(call).from(s.replicas[0]));
-            let tag = || Tag { key: "seen".into(), value: String::new() };
-            let edit = s.w.as_member(s.replicas[0], move |objects| async move {
-                objects.edit(&old, "k", seen, |attributes| attributes.tags.push(tag())).await
-            });
-            s.reach(Stage::Clearing).await;
-            stalled.release();
-            edit.await.unwrap();
-            assert_eq!(objects.get(&s.old, "k").await.unwrap().unwrap().attributes.tags, [tag()]);
-        })
-    };
-    scenario("PrepareSwap");
-    let _by_edits = cobble_model::mutation::without("change_of_tags_is_a_swap");
-    needs_rule("frozen_shard_takes_no_edit", || scenario("PrepareEdit"));
+    scene(false, async |s| {
+        s.w.put_object(s.mover, &s.old, "k").await.unwrap();
+        let (objects, old) = (s.w.objects(s.replicas[0]), s.old.clone());
+        let seen = objects.get(&old, "k").await.unwrap().unwrap();
+        s.reach(Stage::Freezing).await;
+        let stalled = s.w.net().hold(Calls::named("PrepareSwap").from(s.replicas[0]));
+        let tag = || Tag { key: "seen".into(), value: String::new() };
+        let edit = s.w.as_member(s.replicas[0], move |objects| async move {
+            objects.edit(&old, "k", seen, |attributes| attributes.tags.push(tag())).await
+        });
+        s.reach(Stage::Clearing).await;
+        stalled.release();
+        edit.await.unwrap();
+        assert_eq!(objects.get(&s.old, "k").await.unwrap().unwrap().attributes.tags, [tag()]);
+    });
 }
 
 #[test]

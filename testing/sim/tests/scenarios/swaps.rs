@@ -2,7 +2,6 @@
 
 use std::{sync::Arc, time::Duration};
 
-use cobble_cluster::Edited;
 use cobble_judge::Value;
 use cobble_model::{BLOCK_SIZE, Entry, Key, Kind, NodeId, PartitionId, Stamp, mutation};
 use cobble_objects::{Attributes, Bucket, Condition, Error, Etag, Summary};
@@ -388,15 +387,17 @@ fn a_fast_write_that_a_swap_has_seen_is_not_made_again() {
 }
 
 #[test]
-fn an_expiry_and_a_swap_of_one_version_never_both_win() {
+fn an_expiry_by_0_3_and_a_swap_of_one_version_never_both_win() {
     needs_rule("edit_heeds_swaps", || {
         scene(Setup::default(), async |s| {
             let ([x, y], from) = (s.gateways, s.put(s.gateways[0]).await.ok());
-            let (stalled, expiry) = (s.hold("CommitEdit", x, &[]), s.w.expire_object(x, &s.bucket, "k"));
+            s.until_equal(&s.replicas).await;
+            let (stalled, (key, seen)) = (s.hold("CommitEdit", x, &[]), s.held(s.replicas[0]).await.unwrap());
+            let expiry = s.w.on(x, |cluster| async move { cluster.edit(&key, seen.stamp, None).await });
             stalled.catches(3).await;
             s.swap(y, from).await.unwrap().unwrap();
             stalled.release();
-            assert_eq!(expiry.await.unwrap(), Edited::NotMade);
+            assert!(!expiry.await.unwrap());
         })
     });
 }
@@ -429,23 +430,24 @@ fn the_middle_of_three_replies_is_not_returned_if_a_swap_will_bury_it() {
 
 #[test]
 fn an_object_that_is_settled_keeps_its_date_and_its_blocks() {
-    let scenario = |tags_by_edits: bool| {
-        scene(Setup { tags_by_edits, ..collecting() }, async |s| {
-            let [x, y] = s.gateways;
+    let scenario = || {
+        scene(collecting(), async |s| {
+            let ([a, _, c], [x, y]) = (s.replicas, s.gateways);
+            // The refusal rests on a quorum of which one replica lacks the object.
+            let traps = (s.w.stop_repair(), missing_writes(s.w, &[c]), s.lose("PrepareSwap", y, &[a]));
             let stored = s.store(x, 2 * BLOCK_SIZE, Condition::default()).await.unwrap();
             s.w.wait(60).await;
             let settled_before = mutation::times("key_is_settled");
             s.store(y, 3, Condition::absent()).await.unwrap_err();
+            assert!(mutation::times("key_is_settled") > settled_before);
+            drop(traps);
             s.w.tag_object(x, &s.bucket, "large").await.unwrap();
-            // A swap of the tags gives the entry its new stamp itself.
-            assert!(mutation::times("key_is_settled") > settled_before || !tags_by_edits);
             s.w.wait(4 * SEVERAL_COLLECTIONS).await;
             assert_eq!(s.fetch(y).await.unwrap(), stored);
         })
     };
-    scenario(false);
     for rule in ["settling_keeps_the_date", "claim_covers_a_settled_entry"] {
-        needs_rule(rule, || scenario(true));
+        needs_rule(rule, scenario);
     }
 }
 

@@ -20,6 +20,7 @@ use cobble_model::{
 use cobble_peers::{Error, LateWrite, Result};
 use futures::FutureExt;
 
+pub(crate) use self::proposer::HEAD_START;
 use self::proposer::Proposer;
 use super::Found;
 use crate::Table;
@@ -40,7 +41,8 @@ pub struct Swap<'a> {
     pub test: Test<'a>,
     /// It takes the place of the content, once the test has passed.
     pub remake: Option<Remake<'a>>,
-    /// The only version that it may replace, live or not.
+    /// The latest stamp that it may replace, live or not. A key without an entry may have had any up to its resolved
+    /// watermark.
     pub base: Option<Stamp>,
     /// Whether the content names the blocks of the entry that it replaces, and no others.
     pub keeps_blocks: bool,

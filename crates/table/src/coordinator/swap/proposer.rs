@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use cobble_model::{
-    Ballot, Content, Date, Entry, Key, NodeId, Stamp, UploadId, Watermark,
+    Ballot, Content, Date, Entry, Key, Kind, NodeId, Stamp, UploadId, Watermark,
     mutation::{reached, rule},
     shard_move::{Access, refuses_plain_writes, refuses_writes, turns_writes_away},
     swap::{Fate, FirstAttempt, Lineage, needs_a_second_look},
@@ -23,13 +23,15 @@ use super::{
 };
 use crate::{
     Table,
-    coordinator::{Fanout, Found, Votes, compare_and_set::HEAD_START},
+    coordinator::{Fanout, Found, Votes},
     replica::{
         calls::{At, FAR_AHEAD},
         swap::{AcceptSwap, PrepareSwap, Prepared, PullSwap},
     },
 };
 
+/// In microseconds: more than the watermarks rise in the longest pause between two ballots.
+pub(crate) const HEAD_START: u64 = 10_000_000;
 /// In microseconds.
 const LONGEST_REQUEST: u64 = 30_000_000;
 /// In microseconds: a plain write counts as this much older, and so goes before every conditional one.
@@ -134,7 +136,9 @@ impl<C> Proposer<'_, C> {
                 Some(Swapped::Unknown)
             }
             Fate::NotMade if !rule("swap_tests_its_base") => None,
-            Fate::NotMade if self.swap.base.is_some_and(|only| base.version.is_none_or(|it| it.stamp != only)) => {
+            Fate::NotMade
+                if self.swap.base.is_some_and(|latest| base.stamp().unwrap_or(base.resolved.last_stamp()) > latest) =>
+            {
                 Some(Swapped::Refused)
             }
             Fate::NotMade => (!(self.swap.test)(base.live())).then_some(Swapped::Refused),
@@ -219,7 +223,12 @@ impl<C> Proposer<'_, C> {
         let Some((stamp, head)) = base.live() else {
             return Some(Entry { stamp: Stamp::swapped(time, self.upload), content: None });
         };
-        let restamp = self.table.coordinator.restamp.get().filter(|_| rule("settling_keeps_the_date"));
+        let restamp = self
+            .table
+            .coordinator
+            .restamp
+            .get()
+            .filter(|_| self.key.kind() == Kind::OBJECT && rule("settling_keeps_the_date"));
         let head = restamp.and_then(|restamp| restamp(head, stamp)).unwrap_or_else(|| head.clone());
         let content = Content { head, body: base.body.clone()? };
         Some(Entry { stamp: Stamp::swapped(time, stamp.upload()), content: Some(content) })

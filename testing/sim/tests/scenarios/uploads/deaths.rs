@@ -6,13 +6,16 @@ use cobble_sim::Calls;
 use tokio::time::sleep;
 
 use super::*;
-use crate::staging::{SEVERAL_COLLECTIONS, collecting, needs_rule_without};
+use crate::staging::{SEVERAL_COLLECTIONS, collecting};
 
 /// More half trips than the longest completion takes.
 const MOMENTS: usize = 54;
 
-/// Without this rule, completions go as in format 7, where only the key's history tells what became of an attempt.
-const SIGHTINGS: &str = "completed_object_is_provisional";
+/// Runs the scenario in both formats, of which the older needs the rule.
+fn format_7_needs(rule: &str, setup: Setup, scenario: impl Fn(&Setup)) {
+    scenario(&setup);
+    needs_rule(rule, || scenario(&in_format_7(setup.clone())));
+}
 
 impl Scene<'_> {
     /// Begins to complete uploads half a trip apart, and then cuts their gateway's power. With `replaces`, each key
@@ -30,7 +33,7 @@ impl Scene<'_> {
     }
 
     /// The same. Each upload comes with its object, if that can be read.
-    async fn interrupted(&self, replaces: bool, on: &Condition) -> Vec<(Upload, Option<Summary>)> {
+    pub(super) async fn interrupted(&self, replaces: bool, on: &Condition) -> Vec<(Upload, Option<Summary>)> {
         let uploads = self.die_amid_completions(replaces, on).await;
         let objects = join_all(uploads.iter().map(|upload| self.get(upload))).await;
         let made: Vec<_> = objects.into_iter().map(|it| it.map(|it| it.0).filter(|it| it.etag == UPLOADED)).collect();
@@ -39,16 +42,16 @@ impl Scene<'_> {
     }
 
     /// Repeats the completion twice. It must give one answer, which names the object that was `made`, if any was.
-    async fn repeat(&self, upload: &Upload, made: Option<Summary>, on: &Condition) {
+    pub(super) async fn repeat(&self, upload: &Upload, made: Option<Summary>, on: &Condition) {
         let answer = self.complete_if(self.near, upload, on).await.unwrap_or_else(|it| panic!("{upload:?}: {it:?}"));
         assert_eq!(answer.version, made.unwrap_or(answer).version);
         assert_eq!(self.complete_if(self.near, upload, on).await.unwrap(), answer);
     }
 }
 
-fn in_every_mode(scenario: impl AsyncFn(&Scene, bool)) {
+fn in_every_mode(setup: &Setup, scenario: impl AsyncFn(&Scene, bool)) {
     for mode in MODES {
-        scene(calm(), mode, async |s| {
+        scene(setup.clone(), mode, async |s| {
             for replaces in [false, true] {
                 scenario(&s, replaces).await;
             }
@@ -79,9 +82,9 @@ fn the_next_request_finishes_what_a_dead_gateway_began_and_makes_one_version() {
 
 #[test]
 fn a_repetition_undoes_no_write_that_replaced_the_object() {
-    for rule in ["only_own_attempt_is_overwritten", "step_ends_the_upload_first"] {
+    for rule in ["completed_object_is_provisional", "step_ends_the_upload_first"] {
         needs_rule(rule, || {
-            in_every_mode(async |s, replaces| {
+            in_every_mode(&calm(), async |s, replaces| {
                 let (on, later) = (Condition::default(), if replaces { "later" } else { "" });
                 for (upload, made) in s.interrupted(replaces, &on).await {
                     if replaces {
@@ -100,8 +103,8 @@ fn a_repetition_undoes_no_write_that_replaced_the_object() {
 
 #[test]
 fn a_conditional_write_in_between_is_neither_undone_nor_taken_to_have_replaced_the_upload() {
-    let scenario = || {
-        in_every_mode(async |s, replaces| {
+    let scenario = |setup: &Setup| {
+        in_every_mode(setup, async |s, replaces| {
             let on = if replaces { Condition::default() } else { Condition::absent() };
             for (upload, made) in s.interrupted(replaces, &on).await {
                 let any = Condition { matches: Some(Etags::Any), ..Condition::default() };
@@ -115,45 +118,25 @@ fn a_conditional_write_in_between_is_neither_undone_nor_taken_to_have_replaced_t
             }
         });
     };
-    needs_rule_without(SIGHTINGS, "lineage_tells_of_an_attempt", scenario);
+    format_7_needs("lineage_tells_of_an_attempt", calm(), scenario);
 }
 
-/// Returns how many of the uploads that made no object were left in doubt, where each should get 412 and be aborted.
-async fn follow_with_plain_writes(s: &Scene<'_>, replaces: bool) -> usize {
-    let mut in_doubt = 0;
-    for (upload, made) in s.interrupted(replaces, &holding(replaces)).await {
-        s.delete(&upload).await;
-        s.put(&upload, "later").await;
-        if made.is_some() {
-            s.repeat(&upload, made, &holding(replaces)).await;
-        } else {
-            let refused = s.complete_if(s.near, &upload, &Condition::absent()).await;
-            match (refused, s.abort(s.near, &upload).await) {
-                (Err(Failure::Objects(Error::PreconditionFailed)), Ok(())) => {}
-                // With 412 the attempt was only half listed, and so never made. The abort's edit finishes the listing.
-                (Err(Failure::Objects(Error::UploadInDoubt | Error::PreconditionFailed)), aborted) => {
-                    assert!(is_gone(&aborted) && is_gone(&s.complete(s.near, &upload).await));
-                    in_doubt += 1;
-                }
-                outcomes => panic!("{outcomes:?}"),
+#[test]
+fn a_conditional_completion_that_a_plain_write_follows_is_not_made_again_or_can_be_aborted() {
+    in_every_mode(&calm(), async |s, replaces| {
+        for (upload, made) in s.interrupted(replaces, &holding(replaces)).await {
+            s.delete(&upload).await;
+            s.put(&upload, "later").await;
+            if made.is_some() {
+                s.repeat(&upload, made, &holding(replaces)).await;
+            } else {
+                let refused = s.complete_if(s.near, &upload, &Condition::absent()).await;
+                assert!(matches!(refused, Err(Failure::Objects(Error::PreconditionFailed))), "{refused:?}");
+                s.abort(s.near, &upload).await.unwrap();
             }
+            assert_eq!(s.held(&upload).await, "later");
         }
-        assert_eq!(s.held(&upload).await, "later");
-    }
-    in_doubt
-}
-
-#[test]
-fn a_conditional_completion_that_a_plain_write_follows_is_not_made_again() {
-    in_every_mode(async |s, replaces| {
-        let in_doubt = follow_with_plain_writes(s, replaces).await;
-        assert_eq!(in_doubt, 0);
     });
-}
-
-#[test]
-fn a_conditional_completion_that_was_not_made_can_be_aborted_after_a_plain_write() {
-    scene(calm(), None, async |s| assert_eq!(follow_with_plain_writes(&s, false).await, 0, "left in doubt"));
 }
 
 #[test]
@@ -177,7 +160,7 @@ fn a_version_that_was_deleted_for_good_is_not_made_again() {
 
 #[test]
 fn an_abort_succeeds_exactly_where_the_object_was_not_made() {
-    in_every_mode(async |s, replaces| {
+    in_every_mode(&calm(), async |s, replaces| {
         for (upload, made) in s.interrupted(replaces, &Condition::default()).await {
             let (aborted, completed) = (s.abort(s.near, &upload).await, s.complete(s.near, &upload).await);
             assert_eq!((aborted.is_ok(), completed.is_ok()), (made.is_none(), made.is_some()));
@@ -189,7 +172,7 @@ fn an_abort_succeeds_exactly_where_the_object_was_not_made() {
 
 #[test]
 fn a_lifecycle_rule_ends_every_upload_and_takes_no_answer_away() {
-    in_every_mode(async |s, replaces| {
+    in_every_mode(&calm(), async |s, replaces| {
         let interrupted = s.interrupted(replaces, &Condition::default()).await;
         let tidied = s.at(s.near, |objects, bucket| async move {
             let rule = Rule { abort_after_days: Some(1), ..Rule::default() };
@@ -219,18 +202,18 @@ async fn repeat_after(s: &Scene<'_>, meanwhile: impl Future) {
 
 #[test]
 fn housekeeping_finds_out_what_became_of_an_attempt_before_the_tombstones_go() {
-    needs_rule_without(SIGHTINGS, "housekeeping_settles_attempts", || {
-        let mut setup = calm();
-        setup.tuning.collection_delay = Duration::from_secs(25 * 60);
-        scene(setup, None, async |s| repeat_after(&s, s.w.wait(75 * 60)).await);
+    let mut setup = calm();
+    setup.tuning.collection_delay = Duration::from_secs(25 * 60);
+    format_7_needs("housekeeping_settles_attempts", setup, |setup| {
+        scene(setup.clone(), None, async |s| repeat_after(&s, s.w.wait(75 * 60)).await);
     });
 }
 
 #[test]
 fn a_move_finds_out_what_became_of_an_attempt_before_it_leaves_the_tombstones_behind() {
-    needs_rule_without(SIGHTINGS, "move_settles_attempts", || {
+    format_7_needs("move_settles_attempts", calm(), |setup| {
         for mode in MODES {
-            scene(calm(), mode, async |s| {
+            scene(setup.clone(), mode, async |s| {
                 let moved = async {
                     s.w.move_bucket(s.near, &s.bucket, 1).await.unwrap();
                     s.w.wait(1).await;
@@ -259,7 +242,6 @@ fn a_gateway_may_die_at_any_stage_of_a_move_under_versioning() {
     }
 }
 
-/// The move does not see an attempt that is only half listed. A later edit finishes the listing, when the base is gone.
 #[test]
 fn a_gateway_may_die_at_any_stage_of_a_move_without_versioning() {
     for stage in [Stage::Draining, Stage::Freezing] {
@@ -269,9 +251,9 @@ fn a_gateway_may_die_at_any_stage_of_a_move_without_versioning() {
 
 #[test]
 fn an_upload_of_which_nothing_tells_is_not_made_again_and_can_be_ended() {
-    let _old = mutation::without(SIGHTINGS);
     needs_rule("attempt_leaves_only_on_proof", || {
-        scene(collecting(), None, async |s| {
+        scene(in_format_7(collecting()), None, async |s| {
+            let mut in_doubt = 0;
             let interrupted = s.interrupted(false, &Condition::default()).await;
             join_all(interrupted.iter().filter(|(_, made)| made.is_some()).map(|(upload, _)| s.delete(upload))).await;
             s.w.wait(SEVERAL_COLLECTIONS).await;
@@ -281,8 +263,9 @@ fn an_upload_of_which_nothing_tells_is_not_made_again_and_can_be_ended() {
                 assert_eq!(s.held(upload).await, if is_made_now { "uploaded" } else { "" });
                 assert!(matches!(repeated, Ok(_) | Err(Failure::Objects(Error::UploadInDoubt))), "{repeated:?}");
                 assert!(is_gone(&s.abort(s.near, upload).await));
+                in_doubt += usize::from(repeated.is_err());
             }
-            assert!(mutation::times("completion_is_in_doubt") > 0);
+            assert!(in_doubt > 0);
             assert_eq!(s.usage().await.uploads, 0);
         });
     });
@@ -291,8 +274,8 @@ fn an_upload_of_which_nothing_tells_is_not_made_again_and_can_be_ended() {
 #[test]
 fn a_completion_that_was_interrupted_can_be_answered_after_a_plain_write() {
     for on in [Condition::default(), Condition::absent()] {
-        needs_rule_without(SIGHTINGS, "lineage_bridges_a_plain_write", || {
-            scene(calm(), None, async |s| {
+        format_7_needs("lineage_bridges_a_plain_write", calm(), |setup| {
+            scene(setup.clone(), None, async |s| {
                 for (upload, made) in s.interrupted(false, &on).await {
                     s.put(&upload, "later").await;
                     s.repeat(&upload, made, &Condition::default()).await;

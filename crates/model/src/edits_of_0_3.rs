@@ -1,5 +1,5 @@
-//! The rules of an **edit**: a compare-and-set that replaces one version of an entry by another made from it, such as
-//! an object with other tags. An expiry is an edit to a tombstone.
+//! The rules of an **edit**, the compare-and-set by which release 0.3 expires objects and changes uploads' entries. This
+//! release makes one only in format 7. `journal/deleting-the-edit.md` lists what goes with that format.
 //!
 //! Invariant: a version has at most one edit, and no write is stamped between the two.
 //!
@@ -11,13 +11,11 @@
 //!
 //! **Which stamp it gets** follows from the version. An edit keeps the time and adds one to the writer, so it is the
 //! very next stamp. A replica that holds the write accepts its edit even below the closed watermark, since resolved
-//! watermarks need to know only of writes. An expiry is stamped just above a resolved watermark, below which every
-//! write is known, and is then a tombstone like any other.
+//! watermarks need to know only of writes.
 //!
-//! While a closed watermark is ahead of the resolved ones there is no such stamp, and the expiry is stamped like an
-//! edit. The result is an **expiry marker**: a tombstone that resolved watermarks do not cover, and that is therefore
-//! never purged. A replica converts it to an ordinary tombstone once its own resolved watermark has reached its closed
-//! one. So any quorum can finish any proposal.
+//! A deletion that is stamped so is an **expiry marker**: a tombstone that resolved watermarks do not cover, and that is
+//! therefore never purged. A replica converts it to an ordinary tombstone once its own resolved watermark has reached its
+//! closed one. A node of 0.3 also stores such a tombstone at once, where it can.
 
 use serde::{Deserialize, Serialize};
 
@@ -67,35 +65,6 @@ pub fn must_read_again<C>(seen: Stamp, promises: &[Promise<C>]) -> bool {
 pub fn pending<C>(promises: &[Promise<C>]) -> Option<&Proposal<C>> {
     let latest = promises.iter().filter_map(|promise| promise.accepted.as_ref()).max_by_key(|(ballot, _)| *ballot);
     latest.map(|(_, proposal)| proposal).filter(|_| rule("edit_finishes_a_pending_one"))
-}
-
-/// The proposal that a whole quorum has accepted under one ballot. No other edit of its version will be committed.
-pub fn chosen<C>(promises: &[Promise<C>]) -> Option<&Proposal<C>> {
-    let (ballot, proposal) = promises.first()?.accepted.as_ref()?;
-    let has_accepted = |promise: &Promise<C>| promise.accepted.as_ref().is_some_and(|(other, _)| other == ballot);
-    (promises.iter().all(has_accepted) && rule("edit_sees_that_it_lost")).then_some(proposal)
-}
-
-/// The stamp under which `proposal` is committed. An expiry becomes an expiry marker in two cases. One is that the
-/// resolved watermarks are still behind the closed ones, since a write that nobody here has seen may lie between them.
-/// The other is that a competing proposer finishes it: that one has a client waiting, and would have to start again if
-/// a closed watermark rose meanwhile.
-pub fn stamp<C>(proposal: &Proposal<C>, is_own: bool, promises: &[Promise<C>]) -> Stamp {
-    let next = proposal.of.edited();
-    if proposal.content.is_some() || (!is_own && rule("rivals_expiry_is_an_expiry_marker")) {
-        return next;
-    }
-    // A replica that holds a later version may have seen such a write, and replaced it.
-    let witnesses =
-        promises.iter().filter(|promise| promise.held <= Some(proposal.of) || !rule("resolved_watermark_of_a_holder"));
-    let clear =
-        witnesses.map(
-            |Promise { watermarks, .. }| {
-                if rule("expiry_above_a_resolved_watermark") { watermarks.resolved } else { watermarks.closed }
-            },
-        );
-    let stamp = clear.map(Stamp::just_above).fold(next, Stamp::max);
-    if promises.iter().all(|promise| promise.watermarks.admits(stamp)) { stamp } else { next }
 }
 
 /// The stamp of the tombstone to which a replica with these watermarks may convert its expiry marker. No write lies

@@ -5,7 +5,7 @@
 use std::sync::Arc;
 
 use cobble_host::Scan;
-use cobble_model::{Entry, Key, PartitionId, edit, mutation::reached};
+use cobble_model::{Entry, Key, PartitionId, edits_of_0_3 as edit, mutation::reached};
 
 use crate::{
     Table,
@@ -14,7 +14,7 @@ use crate::{
 };
 
 /// Converts the markers of one partition. Those that cannot be converted yet stay for the next time.
-pub(super) async fn convert_expiry_markers(table: &Arc<Table>, partition: PartitionId) -> Result<(), PullError> {
+pub(crate) async fn convert_expiry_markers(table: &Arc<Table>, partition: PartitionId) -> Result<(), PullError> {
     let start = rows::expiry_marker_key(partition, b"");
     let (mut from, until) = (start.clone(), rows::prefix_end(&start));
     loop {

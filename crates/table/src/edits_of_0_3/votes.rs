@@ -1,4 +1,4 @@
-//! A replica's side of an edit. The rules are in [`cobble_model::edit`].
+//! A replica's side of an edit.
 //!
 //! The promise and the proposal are entries, stamped with their ballots. So they travel with every repair, join and
 //! move.
@@ -7,22 +7,70 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use cobble_model::{
-    Ballot, Content, Entry, Key, NodeId,
-    edit::{self, Promise, Proposal},
+    Ballot, Content, Entry, Key, NodeId, Stamp,
+    edits_of_0_3::{self as edit, Promise, Proposal},
     mutation::rule,
 };
 use cobble_peers::rpc::{Refusal, Router};
+use serde::{Deserialize, Serialize};
 
-use super::{
-    SyncPriority, Txn,
-    calls::{At, CommitEdit, PrepareEdit, Propose, Voted},
-    serve::{fetch, is_frozen},
+use crate::{
+    Table,
+    replica::{
+        Rank, SyncPriority, Txn,
+        calls::{At, QuorumRequest, Voted},
+        serve::{fetch, is_frozen},
+    },
 };
-use crate::Table;
 
 cobble_model::record!(const PROPOSAL: Proposal<Content> = "proposed edit");
 
-pub(super) fn routes(router: &mut Router<Table>) {
+/// An edit's first trip, for the version stamped `of`.
+#[derive(Serialize, Deserialize)]
+pub(super) struct PrepareEdit {
+    pub name: Bytes,
+    pub of: Stamp,
+    pub ballot: Ballot,
+}
+
+impl QuorumRequest for PrepareEdit {
+    const ID: u8 = 28;
+    type Answer = Promise<Content>;
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct Propose {
+    pub name: Bytes,
+    pub ballot: Ballot,
+    pub proposal: Proposal<Content>,
+}
+
+impl QuorumRequest for Propose {
+    const ID: u8 = 29;
+    /// This ballot if the proposal was accepted, and otherwise what a ballot has to pass.
+    type Answer = Ballot;
+}
+
+/// Stores an edit that was chosen under `ballot`. The vote says that this entry or a greater one is synced.
+#[derive(Serialize, Deserialize)]
+pub(super) struct CommitEdit {
+    pub name: Bytes,
+    pub ballot: Ballot,
+    pub entry: Entry,
+    /// As in [`Source::Copy`](crate::replica::calls::Source::Copy).
+    pub holder: Option<NodeId>,
+}
+
+impl QuorumRequest for CommitEdit {
+    const ID: u8 = 30;
+    type Answer = ();
+
+    fn yields_to_a_closed_watermark(&self) -> bool {
+        true
+    }
+}
+
+pub(crate) fn routes(router: &mut Router<Table>) {
     router.on(prepare);
     router.on(propose);
     router.on(commit_edit);
@@ -90,7 +138,7 @@ async fn commit_edit(
 ) -> Result<Voted<()>, Refusal> {
     let CommitEdit { name, ballot, entry, holder } = call;
     let key = partition_epoch.key(name);
-    table.admit_ranked(&key, &entry, super::Rank::Read).await?;
+    table.admit_ranked(&key, &entry, Rank::Read).await?;
     if let Some(holder) = holder {
         fetch(&table, holder, partition_epoch, &key).await;
     }

@@ -1,0 +1,120 @@
+//! Finding out whether an upload has made its object. The rule is in [`cobble_model::completion`].
+//!
+//! Invariant: the upload's entry is read first, then the key, and then the sighting. What is concluded from them takes
+//! effect by a swap of the upload's entry as it was read.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use cobble_cluster::{Error::MovedMeanwhile, requester::regardless};
+use cobble_model::{
+    BucketId, Format, Stamp,
+    mutation::{reached, rule},
+};
+use tokio::time::sleep;
+
+use crate::{
+    Error, Multipart, Objects, Receipt, Result,
+    entries::swap::Claims,
+    schema::upload::{Progress, decode_head},
+    uploads::attempts_of_0_3::OwnAttempts,
+    versions::archive::Seen,
+};
+
+/// How long a request goes on while others keep coming first. It is less than clients wait.
+pub(super) const CONTENTION_TIMEOUT: Duration = Duration::from_secs(20);
+/// It takes this many turns even so, which is what it may need without any rival.
+pub(super) const MIN_TURNS: u32 = 4;
+/// How far a permit may run ahead of the clock. Other writers take a stamp that is 2 s ahead for a wrong clock's.
+pub(super) const MAX_LEAD: Duration = Duration::from_millis(1900);
+
+/// Whether an upload has made its object.
+pub(super) enum Outcome {
+    /// Not so far, and a completion that is under way may still make it.
+    Pending,
+    Made(Receipt),
+    /// Nobody has seen such an object, and nobody will unless the upload's entry changes.
+    NotMade,
+}
+
+impl Seen<'_> {
+    pub(super) fn set(&self) -> BucketId {
+        self.place.bucket().unwrap_or(self.bucket.shards.prefix)
+    }
+
+    pub(super) fn is_frozen(&self) -> bool {
+        self.bucket.has_frozen(&self.place)
+    }
+}
+
+/// For a step that may have lost to a rival, or lost track of itself. The next turn reads what became of it.
+pub(super) fn or_next_turn<T: Default>(outcome: Result<T>) -> Result<T> {
+    match outcome {
+        Err(Error::Contended | Error::Conflict | Error::Cluster(MovedMeanwhile(_))) => Ok(T::default()),
+        outcome => outcome,
+    }
+}
+
+impl Objects {
+    /// If the upload has made its object, this also tries to end it. Its entry must then be read again.
+    pub(super) async fn review(&self, upload: &Multipart, seen: &Seen<'_>, own: &OwnAttempts) -> Result<Outcome> {
+        let (bucket, name) = (&seen.bucket, (seen.key, upload.summary.id));
+        let shown = seen.receipt()?.filter(|(id, _)| *id == upload.summary.id).map(|(_, receipt)| receipt);
+        if shown.is_some() {
+            reached("completion_is_finished_by_another");
+            self.confirm_object(seen).await?;
+        }
+        let outcome = match (&upload.progress, &shown) {
+            (Progress::Answered(receipt), _) | (_, Some(receipt)) => {
+                return self.finish(bucket, name, receipt).await.map(|()| Outcome::Made(receipt.clone()));
+            }
+            (Progress::Attempts(listed), _) => self.outcome_of_attempts(upload, listed, seen, own).await?,
+            (Progress::Permitted(permit), _) if permit.is_spent(seen.set(), seen.stamp, bucket.shards.prefix) => {
+                self.sighting(bucket, permit.id).await?.map_or(Outcome::NotMade, Outcome::Made)
+            }
+            (Progress::Permitted(_), _) => Outcome::Pending,
+        };
+        // A sighting may have come too late for a rival, who is about to abort the upload or to make it again.
+        if let Outcome::Made(receipt) = &outcome
+            && self.change_upload(upload, Some(Progress::Answered(receipt.clone()))).await?
+        {
+            self.finish(bucket, name, receipt).await?;
+        }
+        Ok(outcome)
+    }
+
+    /// Replaces the upload's progress, if that is still as it was read. `None` aborts it, and only that takes a last
+    /// look. Unless it returns true, the entry must be read again.
+    pub(crate) async fn change_upload(&self, upload: &Multipart, progress: Option<Progress>) -> Result<bool> {
+        let content = progress.map(|progress| upload.content_with(progress, self.cluster.random()));
+        let is_abort = content.is_none();
+        let change = Box::pin(async {
+            if !self.cluster.has_format(Format::RELEASE_0_4) {
+                return self.edit_upload(upload, content).await;
+            }
+            let is_as_read = |held: Option<(Stamp, &Bytes)>| {
+                held.is_some_and(|(_, head)| decode_head(head).is_ok_and(|(_, held)| held == upload.progress))
+                    || !rule("upload_changes_as_it_was_read")
+            };
+            let new = (content, Claims::Kept);
+            let made = self.swap_entry(&upload.bucket, &upload.place, new, &is_as_read, Default::default()).await;
+            Ok(or_next_turn(made)?.is_some())
+        });
+        if is_abort { change.await } else { regardless(change).await }
+    }
+
+    /// Says whether the upload's entry is still there.
+    pub(super) async fn read_again(&self, upload: &mut Multipart) -> Result<bool> {
+        let found = self.find_multipart(&upload.bucket, &upload.key, upload.summary.id).await?;
+        Ok(found.map(|found| *upload = found).is_some())
+    }
+
+    /// Spends the upload's permit by giving the key a new stamp, unless somebody else changes it. A key that has no entry
+    /// gets a tombstone.
+    pub(super) async fn spend_permit(&self, upload: &Multipart, seen: &Seen<'_>) -> Result<()> {
+        if let Progress::Permitted(permit) = upload.progress {
+            sleep(permit.until.last_stamp().date().since(self.cluster.stamp_time()).min(MAX_LEAD)).await;
+        }
+        or_next_turn(regardless(self.store_again(seen)).await).map(drop)
+    }
+}

@@ -1,0 +1,165 @@
+//! Changing an object's tags or ACL. The body and its blocks stay as they are.
+//!
+//! Invariant: a change takes effect at most once, and no write that had failed before it began undoes it. So it is a swap,
+//! which gives the object a stamp above any such write.
+
+use std::{ops::ControlFlow, sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use cobble_cluster::Swap;
+use cobble_model::{Content, Entry, Stamp, format::encoded_len};
+use parking_lot::Mutex;
+use tokio::time::timeout;
+
+use crate::{
+    Attributes, Bucket, Error, Object, Objects, Result, Usage, VersionId,
+    entries::swap::Claims,
+    schema::{body, object::Head, versioning::Amendment},
+    versions::{archive::Seen, changes::Attempt},
+};
+
+/// How long a request waits for competing swaps. It is less than clients wait.
+const CONTENTION_TIMEOUT: Duration = Duration::from_secs(20);
+
+/// Why a change was not made to what a key holds.
+enum Obstacle {
+    Versions,
+    /// It needs room for this many more bytes.
+    Quota(u64),
+    Failure(Error),
+}
+
+impl Objects {
+    /// Changes some attributes of `object`, which this request has read. If it has been replaced since, `change` is
+    /// made to whatever has taken its place.
+    pub async fn edit(
+        self: &Arc<Self>,
+        bucket: &Bucket,
+        key: &str,
+        object: Object,
+        change: impl Fn(&mut Attributes) + Sync,
+    ) -> Result<()> {
+        self.edit_version(bucket, (key, None), object, change).await.map(drop)
+    }
+
+    /// The same for the version with this id, if there is one. Returns the id of the version that was changed.
+    pub async fn edit_version(
+        self: &Arc<Self>,
+        bucket: &Bucket,
+        (key, id): (&str, Option<VersionId>),
+        object: Object,
+        change: impl Fn(&mut Attributes) + Sync,
+    ) -> Result<VersionId> {
+        if !object.is_versioned {
+            // Giving up at any point is as safe as dying there.
+            let swap = timeout(CONTENTION_TIMEOUT, Box::pin(self.swap_attributes(bucket, key, object, &change)));
+            if swap.await.unwrap_or(Err(Error::Contended))?.is_break() {
+                return Ok(VersionId::Null);
+            }
+        }
+        Box::pin(self.amend_version(bucket, (key, id), change)).await
+    }
+
+    /// The content of `object` after a change, and by how many bytes it has grown.
+    fn changed(&self, object: Object, revision: u32, change: impl Fn(&mut Attributes)) -> (Content, u64) {
+        let Object { summary, mut attributes, data, .. } = object;
+        let had = encoded_len(&attributes);
+        change(&mut attributes);
+        let head = Head {
+            revision: vec![revision],
+            modified: Some(summary.modified),
+            began: summary.began,
+            ..Head::new(summary.size, summary.etag, &attributes)
+        };
+        (data.content(&head, &attributes, self.cluster.format()), head.metadata.saturating_sub(had))
+    }
+
+    /// Changes whatever object the key holds when the swap has its turn, so that overwrites cannot starve it. It continues
+    /// if the key turns out to have versions, before anything has changed.
+    async fn swap_attributes(
+        self: &Arc<Self>,
+        bucket: &Bucket,
+        key: &str,
+        seen: Object,
+        change: impl Fn(&mut Attributes) + Sync,
+    ) -> Result<ControlFlow<()>> {
+        let (entry_key, revision, born) = (bucket.object_key(key), self.cluster.random() as u32, Some(self.now()));
+        let (mut room, mut covered) = (self.reservation(bucket), self.changed(seen, revision, &change).1);
+        loop {
+            room.cover(Usage { metadata: covered, ..Usage::default() }).await?;
+            let obstacle = Mutex::new(Obstacle::Versions);
+            let test = |current: Option<(Stamp, &Bytes)>| {
+                *obstacle.lock() = Obstacle::Failure(Error::NoSuchKey);
+                current.is_some()
+            };
+            let changed = |entry: Entry| {
+                let object = Object::decode(entry_key.clone(), entry).and_then(|it| it.ok_or(Error::NoSuchKey));
+                let object = Some(object.map_err(Obstacle::Failure)?).filter(|it| !it.is_versioned);
+                let (content, growth) = self.changed(object.ok_or(Obstacle::Versions)?, revision, &change);
+                if growth > covered { Err(Obstacle::Quota(growth)) } else { Ok(content) }
+            };
+            let remake = |entry| changed(entry).map_err(|why| *obstacle.lock() = why).ok();
+            let swap = Swap {
+                remake: Some(&remake),
+                keeps_blocks: true,
+                frees_room: covered == 0,
+                passes_fence: true,
+                born,
+                ..Swap::new(None, &test)
+            };
+            match room.spend(self.swap_in_turn(bucket, &entry_key, swap, None)).await {
+                Ok(Some(_)) => return Ok(ControlFlow::Break(())),
+                Ok(None) => match obstacle.into_inner() {
+                    Obstacle::Versions => return Ok(ControlFlow::Continue(())),
+                    Obstacle::Quota(growth) => covered = growth,
+                    Obstacle::Failure(error) => return Err(error),
+                },
+                Err(Error::Conflict) => {}
+                Err(error) => return Err(error),
+            }
+        }
+    }
+
+    /// Changes the tags or the ACL of the version with this id, or else of the current one, and returns its id.
+    async fn amend_version<'k>(
+        self: &Arc<Self>,
+        bucket: &Bucket,
+        (key, id): (&'k str, Option<VersionId>),
+        change: impl Fn(&mut Attributes),
+    ) -> Result<VersionId> {
+        let change = &change;
+        let attempt = |seen: Seen<'k>| async move {
+            let number = seen.history().and_then(|it| id.map_or(Some(it.current), |id| id.number(it)));
+            let Some((number, (current, history))) = number.zip(seen.current.as_ref()) else {
+                return Ok(Attempt::Done(None));
+            };
+            let Some(version) = self.version_under(&seen, number).await?.filter(|it| !it.head.is_marker) else {
+                return self.unless_moved(&seen, None).await;
+            };
+            let mut attributes = body::decode(&version.body)?.0;
+            change(&mut attributes);
+            let to = Amendment { tags: attributes.tags, acl: attributes.acl };
+            let amended = version.amended(&to)?;
+            let metadata = amended.head.metadata.saturating_sub(version.head.metadata);
+            let mut room = self.reserve(bucket, Usage { metadata, ..Usage::default() }).await?;
+            if !self.settle(&seen, false).await? {
+                return Ok(Attempt::Again);
+            }
+            let (token, is_old) = (self.token_after(&seen), number != history.current);
+            let next = if is_old {
+                (current, history.amending(token, number, to))
+            } else {
+                (&amended, history.settled(token))
+            };
+            let claims = if metadata > 0 { Claims::KeptAndGrown } else { Claims::Kept };
+            let is_made = room.spend(self.step(&seen, Some(next), claims)).await?;
+            Ok(Attempt::done_if(is_made, Some((VersionId::of(number, history), is_old))))
+        };
+        let absent = if id.is_some() { Error::NoSuchVersion } else { Error::NoSuchKey };
+        let (id, is_old) = self.change_versions(bucket, key, attempt).await?.ok_or(absent)?;
+        if is_old {
+            self.follow_up(bucket, key).await;
+        }
+        Ok(id)
+    }
+}
