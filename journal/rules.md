@@ -29,6 +29,7 @@ to take out, because the wrong way would be code that we do not have. The scenar
 | A jump outlasts the absence of a site that made it | `absence_undoes_no_jump` | `clocks_that_were_set_right_do_not_go_back_when_one_of_them_leaves`, `nor_does_a_clock_that_was_left_ahead_then_expire_objects_early` |
 | Nothing is removed on one clock's word against another's | `removal_waits_for_most_clocks` | `not_even_when_it_has_restarted_and_forgotten_the_clock_that_left` |
 | An upload in parts is known by its date while stamps lead | `upload_notes_the_lead_of_stamps` | `an_upload_in_parts_is_known_by_its_date_while_stamps_are_ahead` |
+| An empty bucket gets versioning with a site away | `fence_may_mean_a_fresh_start`, `upload_fails_a_fresh_start`, `dropped_set_answers_nothing` | `an_empty_bucket_gets_versioning_without_the_replica_that_holds_a_failed_write`, `a_fresh_start_loses_no_write_that_races_it` |
 | One clock dates nothing back | `date_heeds_the_later_clock`, `doubtful_stamp_is_no_date` | `one_of_the_two_clocks_that_return_from_a_blackout_dates_nothing_back`, `nor_does_a_clock_that_has_crept_back_while_a_site_is_away` |
 | Not even after the other has restarted | `restart_takes_back_no_date` | `not_even_if_the_only_other_node_then_restarts_and_takes_its_time`, `nor_if_the_node_whose_clock_has_crept_restarts_after_that` |
 | Nor does it stamp anything in the past | `time_heeds_the_calendar` | `a_node_that_starts_with_a_slow_clock_while_a_site_is_away_stamps_nothing_in_the_past` |

@@ -14,6 +14,7 @@ mod failed_writes;
 mod fast_writes;
 mod fast_writes_in_a_move;
 mod forgetting;
+mod fresh_start;
 mod leases;
 mod moves;
 mod registers;

@@ -11,7 +11,7 @@ use std::{
 
 use cobble_cluster::requester::regardless;
 use cobble_model::{
-    BucketId, PartitionId, Site,
+    BucketId, PartitionId, Site, Watermark,
     mutation::rule,
     shards::{self, FIRST_SHARDS, Home, MAX_SHARDS},
 };
@@ -24,6 +24,7 @@ use crate::{
         bucket::{Bucket, BucketSettings, Rights},
         bucket_state::State,
         shards::ShardSet,
+        versioning::Fence,
     },
 };
 
@@ -122,7 +123,8 @@ impl Objects {
             moving: None,
             state: State::default(),
             held_bytes: 0,
-            fence: None,
+            // Nobody can know of it without knowing of its versioning, so its shards need no seal.
+            fence: new.settings.versioning.map(|_| Fence { set: id, floor: Watermark::default() }),
             settings: new.settings,
             standing: Standing::InService,
         };

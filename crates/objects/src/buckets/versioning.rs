@@ -23,10 +23,10 @@ const FENCE_LIMIT: Duration = Duration::from_secs(10);
 const FENCE_PAUSE: Duration = Duration::from_millis(500);
 
 impl Objects {
-    /// `bucket` is the record in force. The first change needs all the bucket's replicas, and later ones a quorum.
+    /// `bucket` is the record in force. The first change needs all the replicas of a bucket that is not empty, and others a quorum.
     pub async fn set_versioning(&self, bucket: &Bucket, versioning: Versioning) -> Result<Arc<Bucket>> {
         let fenced = match bucket.versioning() {
-            None => Some(self.raise_fence(bucket).await?),
+            None => Some(self.shut_out_plain_writes(bucket, versioning).await?),
             Some(_) => None,
         };
         let change = |held: &mut Bucket| {
@@ -52,6 +52,22 @@ impl Objects {
             self.seal_with_step(&changed).await?;
         }
         Ok(Arc::new(changed))
+    }
+
+    /// A fresh start is the second choice, since it makes every gateway's record useless.
+    async fn shut_out_plain_writes(&self, bucket: &Bucket, versioning: Versioning) -> Result<Bucket> {
+        if self.can_move(bucket) {
+            return match self.raise_fence(bucket).await {
+                Err(error @ Error::VersioningNeedsAllReplicas) => {
+                    self.start_afresh(bucket, versioning).await?.ok_or(error)
+                }
+                fenced => fenced,
+            };
+        }
+        match self.start_afresh(bucket, versioning).await? {
+            Some(started) => Ok(started),
+            None => self.raise_fence(bucket).await,
+        }
     }
 
     /// Returns the record under which the shards were fenced, with the floor that was learned.

@@ -33,7 +33,7 @@ use tokio::time::{sleep, timeout};
 use crate::{
     Bucket, Error, Objects, Result,
     entries::seals::Shows,
-    schema::{object::Provisional, shards::Move},
+    schema::{names::MULTIPART, object::Provisional, shards::Move},
 };
 
 /// How often a request that waits for a newer record looks whether gossip has brought it.
@@ -65,7 +65,11 @@ impl Signs {
 }
 
 fn shows(key: &Key, is_live: bool) -> Shows {
-    Shows::an_object_if(is_live && key.kind() == Kind::OBJECT)
+    match key.kind() {
+        Kind::OBJECT if is_live => Shows::AnObject,
+        MULTIPART if is_live => Shows::AnUpload,
+        _ => Shows::NoObject,
+    }
 }
 
 impl Objects {
@@ -135,8 +139,11 @@ impl Objects {
                 continue;
             }
             let is_live = entry.as_ref().is_some_and(|entry| entry.content.is_some());
-            self.confirm(&bucket, signs.step(), shows(&key, is_live)).await?;
-            return Ok((bucket, signs.step(), key, entry));
+            let confirmed = self.confirm(&bucket, signs.step(), shows(&key, is_live)).await;
+            match self.after_fresh_start(&bucket, &key, &confirmed) {
+                Some(newer) => bucket = Cow::Owned(newer),
+                None => return confirmed.map(|()| (bucket, signs.step(), key, entry)),
+            }
         }
     }
 
@@ -205,7 +212,11 @@ impl Objects {
         let is_news =
             (has_left || shard_move::number(signs.old_seal) > bucket.state.step()) && rule("read_heeds_a_newer_seal");
         let is_over = bucket.overlay().is_some_and(|moving| shard_move::is_over(signs.resolved, moving.base));
-        if !is_news && !is_over {
+        let may_be_dropped = signs.seal & shard_move::SWAPS_ONLY != 0
+            && bucket.versioning().is_none()
+            && signs.step() > bucket.state.step()
+            && rule("fence_may_mean_a_fresh_start");
+        if !is_news && !is_over && !may_be_dropped {
             return Ok(None);
         }
         let explains = |newer: &Bucket| match (has_left, is_over) {
@@ -357,9 +368,19 @@ impl Objects {
             };
             match written {
                 Err(Error::Cluster(Moved)) => bucket = Cow::Owned(self.record_after_move(&bucket).await?),
-                outcome => return self.conclude(&bucket, &key, is_live, outcome?).await,
+                outcome => {
+                    let concluded = self.conclude(&bucket, &key, is_live, outcome?).await;
+                    let Some(newer) = self.after_fresh_start(&bucket, &key, &concluded) else { return concluded };
+                    bucket = Cow::Owned(newer);
+                }
             }
         }
+    }
+
+    /// The record with which to start again, if this is the `outcome` because the set of `key` has been dropped.
+    fn after_fresh_start<T>(&self, bucket: &Bucket, key: &Key, outcome: &Result<T>) -> Option<Bucket> {
+        let later = matches!(outcome, Err(Error::BucketReplaced)).then(|| self.known_later(bucket))?;
+        later.filter(|later| later.has_dropped(key.bucket()))
     }
 
     /// The record for a write that the bucket's shards have turned away.
@@ -370,7 +391,8 @@ impl Objects {
 
     /// What follows every write, before it may be acknowledged.
     pub(crate) async fn conclude(&self, bucket: &Bucket, key: &Key, is_live: bool, written: Written) -> Result<Stamp> {
-        let confirmed = self.confirm(bucket, shard_move::number(written.seal), shows(key, is_live)).await;
+        let confirmed =
+            self.confirm_in(bucket, key.bucket(), shard_move::number(written.seal), shows(key, is_live)).await;
         // The only write that is ever undone: nobody can read a deleted bucket.
         if is_live && matches!(confirmed, Err(Error::NoSuchBucket | Error::BucketReplaced)) {
             Box::pin(self.cluster.erase(key)).await?;

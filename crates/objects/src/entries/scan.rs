@@ -20,7 +20,7 @@ use futures::{
 
 use crate::{
     Bucket, Error, Objects, Result,
-    entries::Signs,
+    entries::{Signs, seals::Shows},
     schema::{
         names::{self, AFTER_ALL_TEXT, BUCKET_PREFIX},
         object::{Head, Provisional},
@@ -78,6 +78,12 @@ impl Scan<'_> {
     pub(crate) fn bounded(mut self) -> Self {
         self.query.patience = rule("listing_ends_early").then(|| PATIENCE.get() as u64);
         self
+    }
+
+    /// Checks that what it has found may be shown.
+    pub(crate) async fn confirm(&self, shows: Shows) -> Result<()> {
+        let Some(bucket) = &self.bucket else { return Ok(()) };
+        self.objects.confirm(bucket, self.step, shows).await
     }
 
     pub(crate) fn is_spent(&self) -> bool {

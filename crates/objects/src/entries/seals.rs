@@ -4,7 +4,7 @@
 use std::{future::poll_fn, pin::pin, task::Poll};
 
 use cobble_cluster::requester::regardless;
-use cobble_model::mutation::rule;
+use cobble_model::{BucketId, mutation::rule};
 use tokio::time::interval;
 
 use crate::{Bucket, Error, Objects, Result, entries::GLANCE};
@@ -14,6 +14,8 @@ use crate::{Bucket, Error, Objects, Result, entries::GLANCE};
 pub(crate) enum Shows {
     /// The bucket holds an object, so an attempt under way must fail.
     AnObject,
+    /// That makes only a [fresh start](crate::buckets::fresh_start) fail.
+    AnUpload,
     NoObject,
 }
 
@@ -33,15 +35,34 @@ impl Objects {
     /// Checks that an answer from replicas whose seal has this number may be given. It nearly always may,
     /// without a trip.
     pub(crate) async fn confirm(&self, bucket: &Bucket, seal: u64, shows: Shows) -> Result<()> {
+        self.confirm_in(bucket, Some(bucket.shards.prefix), seal, shows).await
+    }
+
+    /// The same for an answer from this `set` of its shards.
+    pub(crate) async fn confirm_in(
+        &self,
+        bucket: &Bucket,
+        set: Option<BucketId>,
+        seal: u64,
+        shows: Shows,
+    ) -> Result<()> {
+        let judge = |record: &Bucket| match record.exists() {
+            true if record.has_dropped(set) && rule("dropped_set_answers_nothing") => Err(Error::BucketReplaced),
+            true => Ok(()),
+            false => Err(Error::NoSuchBucket),
+        };
         if bucket.state.has_outlived(seal) {
-            return Ok(());
+            return judge(bucket);
         }
         let consult = async {
             let mut current = self.record_that(bucket, |newer| newer.state.has_outlived(seal)).await?;
-            if shows == Shows::AnObject && !current.state.has_outlived(seal) {
+            let keeps_uploads =
+                current.has_tried_afresh() && current.versioning().is_none() && rule("upload_fails_a_fresh_start");
+            let must_fail = shows == Shows::AnObject || (shows == Shows::AnUpload && keeps_uploads);
+            if must_fail && !current.state.has_outlived(seal) {
                 current = self.fail_attempt(bucket, seal).await?;
             }
-            if current.exists() { Ok(()) } else { Err(Error::NoSuchBucket) }
+            judge(&current)
         };
         // Boxed, so that this rare path does not enlarge the future of every request.
         Box::pin(regardless(consult)).await

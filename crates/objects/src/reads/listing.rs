@@ -109,7 +109,7 @@ impl Objects {
         scan.skip_to(bucket.prefix(Kind::OBJECT, &request.start()));
         // One more than is wanted tells whether the page is the last.
         let items = scan.take(request.limit.saturating_add(1)).await?;
-        self.confirm(bucket, scan.step, Shows::an_object_if(!items.is_empty())).await?;
+        scan.confirm(Shows::an_object_if(!items.is_empty())).await?;
 
         let mut page = Page { passed_over: scan.passed_over, ..Page::new() };
         let stopped = scan.position().filter(|_| items.len() <= request.limit && request.limit > 0);

@@ -64,6 +64,11 @@ pub struct BucketSettings {
 }
 
 impl BucketSettings {
+    /// For a bucket that is yet to be made.
+    pub fn with_versioning(self) -> Self {
+        Self { versioning: Some(Versioning::Enabled), ..self }
+    }
+
     /// The accounts that answer for the bucket beside its owner: those that an operator has given an owner's rights, or
     /// that had them in release 0.2.
     pub fn heirs(&self) -> impl Iterator<Item = &String> {

@@ -105,7 +105,8 @@ impl Bucket {
 
     /// The seal that one of its sets gets in the step with this number.
     pub(crate) fn seal(&self, set: &ShardSet, access: Access, step: u64) -> u64 {
-        let is_fenced = self.fence.is_some_and(|fence| fence.set == set.prefix);
+        let is_fenced = self.fence.is_some_and(|fence| fence.set == set.prefix)
+            || (self.has_tried_afresh() && set.prefix == self.id);
         access.seal(step) | if is_fenced { shard_move::SWAPS_ONLY } else { 0 }
     }
 

@@ -82,6 +82,21 @@ impl Bucket {
         self.settings.versioning
     }
 
+    /// The prefix of the set that a [fresh start](crate::buckets::fresh_start) gives it.
+    pub(crate) fn fresh_prefix(&self) -> BucketId {
+        BucketId(self.id.0.map(|byte| !byte))
+    }
+
+    /// Whether the last attempt to give it versioning was a fresh start.
+    pub(crate) fn has_tried_afresh(&self) -> bool {
+        self.fence.is_some_and(|fence| fence.set == self.fresh_prefix())
+    }
+
+    /// Whether a fresh start has left this set behind.
+    pub(crate) fn has_dropped(&self, set: Option<BucketId>) -> bool {
+        self.has_tried_afresh() && self.versioning().is_some() && set == Some(self.id)
+    }
+
     /// Whether a write of this key must keep its versions. Only one set of shards would tell a writer that.
     pub(crate) fn is_fenced_against(&self, key: &Key) -> bool {
         self.fence.is_some() && key.kind() == Kind::OBJECT && rule("fence_follows_the_bucket")

@@ -196,7 +196,7 @@ impl Objects {
             }
         }
         page.passed_over += scan.passed_over;
-        self.confirm(bucket, scan.step, Shows::NoObject).await?;
+        scan.confirm(if page.len() > 0 { Shows::AnUpload } else { Shows::NoObject }).await?;
         Ok(page)
     }
 

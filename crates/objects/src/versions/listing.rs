@@ -175,7 +175,7 @@ impl Objects {
         // One more than is wanted tells whether the page is the last.
         let wanted = request.limit.saturating_add(1);
         let listed = heads.take(wanted.saturating_add(resumes.into())).await?;
-        self.confirm(bucket, heads.step, Shows::an_object_if(!listed.is_empty())).await?;
+        heads.confirm(Shows::an_object_if(!listed.is_empty())).await?;
 
         let mut archive = Archive { bucket, scan: scan(ARCHIVED), fetched: VecDeque::new() };
         let (mut items, mut walked, mut looked_at) = (Vec::new(), BTreeMap::new(), 0);

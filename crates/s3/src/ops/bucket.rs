@@ -17,6 +17,8 @@ const REGION: &str = "us-east-1";
 
 /// Sets how many partitions a new bucket's keys are spread over.
 const SHARDS_HEADER: &str = "x-cobble-shards";
+/// Has a new bucket keep versions from its first object on.
+const VERSIONING_HEADER: &str = "x-cobble-versioning";
 
 pub(crate) async fn create_bucket(call: &Call<'_>, input: CreateBucketInput) -> Reply<CreateBucketOutput> {
     let owner = call.signer()?;
@@ -31,8 +33,14 @@ pub(crate) async fn create_bucket(call: &Call<'_>, input: CreateBucketInput) -> 
         new.shards = shards.parse().ok().filter(|shards| (1..=MAX_SHARDS).contains(shards));
         require!(new.shards.is_some(), InvalidArgument, "{SHARDS_HEADER} is from 1 to {MAX_SHARDS}.");
     }
+    if let Some(status) = call.header(VERSIONING_HEADER) {
+        require!(status == "Enabled", InvalidArgument, "{VERSIONING_HEADER} can only be Enabled.");
+        new.settings = new.settings.with_versioning();
+    }
+    let versioning = new.settings.versioning;
     let (acl, grants) = acl::requested(call, owner, None).await?.unwrap_or_default();
-    call.check_may_create(&input.bucket, acl == Acl::Private && grants.is_empty() && tags.is_none())?;
+    let is_plain = acl == Acl::Private && grants.is_empty() && tags.is_none() && versioning.is_none();
+    call.check_may_create(&input.bucket, is_plain)?;
     new.settings.acl = acl;
     new.settings.documents.extend(tags.clone().map(|tags| (Document::Tagging, tags)));
     call.objects().replace_grants(&mut new.settings, grants.clone());
@@ -44,6 +52,8 @@ pub(crate) async fn create_bucket(call: &Call<'_>, input: CreateBucketInput) -> 
     require!(is_as_asked, BucketAlreadyOwnedByYou, "You already have this bucket, with another ACL.");
     let has_tags = tags.is_none() || bucket.settings.documents.get(&Document::Tagging) == tags.as_ref();
     require!(has_tags, BucketAlreadyOwnedByYou, "You already have this bucket, with other tags.");
+    let has_versioning = versioning.is_none() || bucket.versioning() == versioning;
+    require!(has_versioning, BucketAlreadyOwnedByYou, "You already have this bucket, without versioning.");
     reply(CreateBucketOutput { location: Some(format!("/{}", bucket.name)), ..Default::default() })
 }
 

@@ -87,7 +87,8 @@ const SOURCE: Headers = &[
 /// Clients that copy in parts send these with the start of the upload and with each part too.
 const DIRECTIVES: Headers = &["metadata-directive", "tagging-directive"];
 const ACL: Headers = &["acl", "grant-full-control", "grant-read", "grant-read-acp", "grant-write", "grant-write-acp"];
-const NEW_BUCKET: Headers = &["bucket-namespace", "bucket-object-lock-enabled", "object-ownership", "x-cobble-shards"];
+const NEW_BUCKET: Headers =
+    &["bucket-namespace", "bucket-object-lock-enabled", "object-ownership", "x-cobble-shards", "x-cobble-versioning"];
 /// Nothing is ever locked, so there is nothing to bypass.
 const DELETION: Headers = &["bypass-governance-retention"];
 const CONDITIONS: Headers = &["if-match", "if-none-match"];

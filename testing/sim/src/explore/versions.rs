@@ -7,7 +7,7 @@ use std::{
 
 use cobble_model::NodeId;
 use cobble_objects::{Bucket, VersionId, Versioning};
-use futures::future::{join, join_all, try_join_all};
+use futures::future::{join, join_all, join3, try_join_all};
 use tokio::time::{sleep, timeout};
 
 use super::{faults::Weather, load::PROMPT};
@@ -49,7 +49,26 @@ impl Versions {
 
     pub async fn run(&self, world: &World, weather: &Weather<'_>) {
         let clients = join_all((0..world.dice().within(2..=6)).map(|_| self.client(world, weather)));
-        join(clients, self.switch(world, weather)).await;
+        join3(clients, self.switch(world, weather), Self::begin_new_buckets(world, weather)).await;
+    }
+
+    /// Each gets its versioning and its first writes at about the same time, whoever is away.
+    async fn begin_new_buckets(world: &World, weather: &Weather<'_>) {
+        let (dice, node) = (world.dice(), || world.dice().pick(&world.nodes()));
+        for number in (0..).take_while(|_| !weather.is_over()) {
+            let begin = async {
+                let bucket = world.create_bucket(node(), &format!("new-{number}")).await.ok()?;
+                let write = async {
+                    for _ in 0..2 {
+                        sleep(dice.millis(0..=3_000)).await;
+                        drop(world.put_version(node(), &bucket, KEYS[0]).await);
+                    }
+                };
+                drop(join(world.set_versioning(node(), &bucket, Versioning::Enabled), write).await);
+                world.list_versions(node(), &bucket, (&KEYS, 1000)).await.ok()
+            };
+            drop(join(timeout(PROMPT * 4, begin), sleep(dice.millis(1_000..=10_000))).await);
+        }
     }
 
     /// Each setting is asked for until it is acknowledged, so that no earlier one is still under way.

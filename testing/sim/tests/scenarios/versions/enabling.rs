@@ -13,7 +13,7 @@ use crate::staging::{missing_writes, set_round_trip, without};
 
 impl Scene<'_> {
     /// Leaves on one replica a plain DELETE of "k" that has failed, from a gateway whose clock is a minute ahead.
-    async fn stray_delete(&self, replica: NodeId) {
+    pub(super) async fn stray_delete(&self, replica: NodeId) {
         let _lost = missing_writes(self.w, &self.w.nodes_except(&[replica]));
         let key = Key::new(PartitionId(0), Kind::OBJECT, &[&self.bucket.id.0, b"k"]);
         let stamp = Stamp::after(Stamp::default(), self.w.cluster(replica).now().micros() + 60_000_000, 1 << 40);
@@ -217,6 +217,7 @@ fn a_failed_plain_write_on_one_replica_replaces_no_version() {
 fn versioning_begins_only_with_all_three_replicas_and_then_needs_two() {
     needs_rule("fence_needs_all_three", || {
         unversioned(calm(), async |s| {
+            s.w.put_version(s.near, &s.bucket, "not empty").await.unwrap();
             let (third, repair) = (s.w.replicas("")[2], s.w.stop_repair());
             s.stray_delete(third).await;
             s.w.crash(third);

@@ -2,6 +2,7 @@
 
 mod aftermath;
 mod enabling;
+mod fresh_start;
 mod full_disks;
 mod late_disks;
 mod lifecycle;

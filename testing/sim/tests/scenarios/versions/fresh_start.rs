@@ -1,0 +1,84 @@
+//! New buckets that get versioning while a site is away.
+
+use cobble_objects::{Attributes, BucketSettings, ListRequest, NewBucket, VersionId, Versioning};
+use cobble_sim::needs_rule;
+use futures::future::join;
+use tokio::time::{Duration, sleep};
+
+use super::{Scene, calm, unversioned};
+
+#[test]
+fn a_bucket_is_made_with_versioning_while_a_site_is_away() {
+    unversioned(calm(), async |s| {
+        s.w.crash(s.w.replicas("")[2]);
+        s.w.wait(30).await;
+        let settings = BucketSettings::default().with_versioning();
+        let new = NewBucket { settings, ..NewBucket::default() };
+        let made = s.w.as_member(s.near, |it| async move { it.create_bucket("backups", "owner", new).await });
+        let s = Scene { bucket: made.await.unwrap(), ..s };
+        let [first, second] = [s.put().await, s.put().await];
+        s.w.heal().await;
+        s.w.converge().await;
+        assert_eq!(s.versions().await, [second, first]);
+    });
+}
+
+#[test]
+fn an_empty_bucket_gets_versioning_without_the_replica_that_holds_a_failed_write() {
+    for unnoticed in [0, 30] {
+        needs_rule("fence_may_mean_a_fresh_start", || {
+            unversioned(calm(), async |s| {
+                let (third, repair) = (s.w.replicas("")[2], s.w.stop_repair());
+                s.stray_delete(third).await;
+                s.w.crash(third);
+                s.w.wait(unnoticed).await;
+                s.set(Versioning::Enabled).await;
+                // These go by the record from before.
+                let [first, second] = [s.put().await, s.put().await];
+                assert_ne!(first, VersionId::Null);
+                repair.release();
+                s.w.heal().await;
+                s.w.converge().await;
+                assert_eq!(s.versions().await, [second, first]);
+            })
+        });
+    }
+}
+
+/// Begins a PUT or an upload in parts at each moment of a fresh start.
+fn race(in_parts: bool) {
+    let mut outcomes = Vec::new();
+    for delay in (0..1500).step_by(40) {
+        unversioned(calm(), async |s| {
+            s.w.crash(s.w.replicas("")[2]);
+            s.w.wait(30).await;
+            let (old, name) = (s.bucket.clone(), s.bucket.name.clone());
+            let write = async {
+                sleep(Duration::from_millis(delay)).await;
+                let begin = |it: std::sync::Arc<cobble_objects::Objects>| async move {
+                    it.begin_multipart(&old, "k", None, None, &Attributes::default()).await
+                };
+                match in_parts {
+                    true => s.w.as_member(s.far, begin).await.is_ok(),
+                    false => s.w.put_version(s.far, &s.bucket, "k").await.is_ok(),
+                }
+            };
+            let (set, is_written) = join(s.w.set_versioning(s.near, &s.bucket, Versioning::Enabled), write).await;
+            let count = s.w.as_member(s.near, |it| async move {
+                let (bucket, all) = (it.current_bucket(&name).await?, ListRequest { limit: 9, ..<_>::default() });
+                let objects = it.list(&bucket, all.clone()).await?.items.len();
+                Ok(objects + it.list_multiparts(&bucket, all, None).await?.items.len())
+            });
+            assert_eq!((is_written, count.await.unwrap()), (true, 1), "after {delay} ms");
+            outcomes.push(set.is_ok());
+        });
+    }
+    assert!(outcomes.contains(&true) && outcomes.contains(&false));
+}
+
+#[test]
+fn a_fresh_start_loses_no_write_that_races_it() {
+    race(false);
+    needs_rule("upload_fails_a_fresh_start", || race(true));
+    needs_rule("dropped_set_answers_nothing", || race(true));
+}
