@@ -46,6 +46,7 @@ Older entries use words that the code has since dropped. [words.md](words.md) tr
 - [restored-folders.md](restored-folders.md): noticing, with no witness, that a folder came from a backup
 - [full-disks.md](full-disks.md): a full node that still starts, reads and deletes
 - [stamp-clock.md](stamp-clock.md): keeping a write that failed from undoing later ones, whatever the wall clocks say
+- [outside-checks-of-the-last-fixes.md](outside-checks-of-the-last-fixes.md): attacks on the last fixes of lost data and wrong answers
 - [dates-while-stamps-lead.md](dates-while-stamps-lead.md): the dates of uploads in parts while stamps are ahead, and a folder that came back
 - [wrong-clocks.md](wrong-clocks.md): keeping fences from refusing writes, and collection and signatures going, when clocks jump
 - [planner.md](planner.md): planning a layout that moves the least

@@ -67,6 +67,10 @@ impl Cluster {
             && !(self.peers.clock.stamps().covers(now) && self.peers.is_witnessed_by(site, now))
     }
 
+    pub fn recent_jump_of_stamps(&self) -> Duration {
+        self.peers.clock.stamps().recent_jump()
+    }
+
     pub fn age_of(&self, stamp: Stamp) -> Duration {
         self.peers.age_of(stamp)
     }

@@ -76,7 +76,8 @@ impl Objects {
             false => Date::UNIX_EPOCH,
         };
         let date = self.times().await?.latest();
-        let lead = Some(stamp_time.since(date)).filter(|lead| *lead >= LEAST_LEAD).unwrap_or_default();
+        let jump = self.cluster.recent_jump_of_stamps();
+        let lead = Some((stamp_time - jump).since(date)).filter(|lead| *lead >= LEAST_LEAD).unwrap_or_default();
         let id = MultipartId(Stamp { time: date.micros(), writer: self.cluster.random() }.into());
         let (key, metadata) = (bucket.multipart_key(key, id), encoded_len(attributes));
         let mut room = self.reserve(bucket, Usage::of_entry(&key, 0, metadata)).await?;

@@ -222,6 +222,13 @@ impl StampClock {
         state.reading().map(|reading| reading.time)
     }
 
+    /// How far it has jumped within the last term. Other gateways may still be that far behind.
+    pub fn recent_jump(&self) -> Duration {
+        let state = self.0.read();
+        let jump = state.time.zip(state.witnessed.front()).map(|(own, oldest)| own.now().since(oldest.now()));
+        jump.filter(|jump| *jump > state.term).unwrap_or_default()
+    }
+
     /// Whether this node's clock has passed every write that has failed.
     pub fn has_lease(&self) -> bool {
         self.0.read().lease().is_some()

@@ -83,3 +83,20 @@ async fn a_forged_time_leaves_the_clock_room_to_go_on() {
     let now = sites.clock(2).now().unwrap();
     assert!(FARTHEST < now && now < FARTHEST + HOUR && sites.clock(2).covers(now));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_jump_is_recent_for_one_term() {
+    let (clock, [home, other]) = (StampClock::default(), ["lyon", "gent"].map(Site::from));
+    let (sites, mut jumps) = (Voters::Known(vec![home.clone(), other.clone()]), Vec::new());
+    for second in 0..20 {
+        if second == 10 {
+            clock.advance_to(clock.now().unwrap() + RESERVATION);
+        }
+        clock.hear(other.clone(), clock.show(), Instant::now());
+        clock.tick((&home, &sites), None, Date::from_seconds(1000));
+        clock.mark_reserved(FARTHEST);
+        jumps.push(clock.recent_jump() > RESERVATION / 2);
+        tokio::time::advance(Duration::from_secs(1)).await;
+    }
+    assert_eq!(jumps, Vec::from_iter((0..20).map(|second| (10..16).contains(&second))));
+}
